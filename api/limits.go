@@ -1,0 +1,34 @@
+package api
+
+import "time"
+
+// ProtocolVersion is the version that Hello carries.
+const ProtocolVersion = 1
+
+// Limits on requests. A request that exceeds one is refused with STATUS_TOO_LARGE.
+const (
+	MaxKeyBytes              = 4096
+	MaxHolderBytes           = 1024
+	MaxValueBytes            = 1 << 20
+	MaxTransactionOperations = 128
+	MaxTransactionBytes      = 4 << 20
+	MaxIdempotencyKeyBytes   = 256
+	// MaxClientFrameBytes bounds a request or response frame.
+	MaxClientFrameBytes = MaxTransactionBytes + 1<<20
+)
+
+// Bounds on a lease's time to live.
+const (
+	DefaultTTL = 20 * time.Second
+	MinTTL     = 100 * time.Millisecond
+	MaxTTL     = 7 * 24 * time.Hour
+)
+
+const (
+	// OutcomeRetention is the serving time for which a partition keeps a write's outcome, memory permitting.
+	OutcomeRetention = 20 * time.Second
+	// IdempotencyRetention is the time for which a partition keeps the outcome of a request with an idempotency key.
+	IdempotencyRetention = 10 * time.Minute
+	// MaxWait bounds wait_ms.
+	MaxWait = 10 * time.Second
+)

@@ -1,0 +1,22 @@
+package api
+
+// IsWrite reports whether the request can change a partition, and so needs a request ID.
+func (r *Request) IsWrite() bool {
+	switch r.Operation {
+	case Operation_OPERATION_PUT, Operation_OPERATION_DELETE,
+		Operation_OPERATION_LEASE_ACQUIRE, Operation_OPERATION_LEASE_RENEW,
+		Operation_OPERATION_LEASE_RELEASE, Operation_OPERATION_LEASE_REVOKE,
+		Operation_OPERATION_LOCK_ENQUEUE, Operation_OPERATION_LOCK_REFRESH, Operation_OPERATION_LOCK_CANCEL,
+		Operation_OPERATION_RESOLVE, Operation_OPERATION_RAISE_VERSION:
+		return true
+	case Operation_OPERATION_TRANSACTION:
+		for _, operation := range r.Transaction.GetOperations() {
+			if operation.GetOperation() != Operation_OPERATION_GET {
+				return true
+			}
+		}
+		return false
+	default:
+		return false
+	}
+}

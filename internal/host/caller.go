@@ -1,0 +1,9 @@
+package host
+
+import "github.com/epochkv/epochkv/api"
+
+// Caller is the authenticated identity of a client. A nil Caller, on a plaintext connection, has every right.
+type Caller interface {
+	// Authorize returns an error that names the missing right if the caller must not send request.
+	Authorize(request *api.Request) error
+}

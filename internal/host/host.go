@@ -1,0 +1,77 @@
+// Package host defines the boundary between a deterministic process (a storage node or a controller member)
+// and whatever runs it (a server or the simulator).
+//
+// A host calls a Process from one goroutine at a time. A Process starts no goroutine after its construction,
+// reads no clock, and does not let map iteration order affect its behavior.
+package host
+
+import "time"
+
+// TickInterval is the period at which a host calls Tick.
+const TickInterval = 10 * time.Millisecond
+
+// MaxMemberFrameBytes bounds a message between members.
+const MaxMemberFrameBytes = 64 << 20
+
+// Connection identifies a client's connection. A process never sees the same value for two connections.
+type Connection uint64
+
+// Channel selects one of the connections to a member.
+type Channel uint8
+
+const (
+	// ChannelMain carries replication and control messages.
+	ChannelMain Channel = iota
+	// ChannelBulk carries snapshots, so that they do not delay ChannelMain.
+	ChannelBulk
+)
+
+// Queue selects a disk worker. The jobs of one queue run in order, one at a time.
+type Queue uint8
+
+const (
+	// QueueLog writes the write-ahead log.
+	QueueLog Queue = iota
+	// QueueFiles writes snapshots and prepares or removes files.
+	QueueFiles
+	// QueueCount is the number of queues.
+	QueueCount
+)
+
+// Message is a protobuf message with vtprotobuf's generated methods.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+}
+
+// Host provides a Process with a clock, a network and disk workers. No method blocks or calls the Process.
+type Host interface {
+	// Now returns a monotonic time, sampled after the input that is being handled was received.
+	Now() time.Duration
+	// Send encodes message before it returns, and queues it for the member at address.
+	// Messages can be lost, delayed, duplicated and reordered.
+	Send(address string, channel Channel, message Message)
+	// Reply copies an encoded api.Response to a client's connection. It drops the reply if the connection has closed.
+	Reply(connection Connection, payload []byte)
+	// RunDisk runs work concurrently with the Process. It then calls done with the result, as it calls the Process's methods.
+	RunDisk(queue Queue, work func() error, done func(error))
+	// Stop ends the process: with a failure if err is not nil. The host makes no further call to the Process.
+	Stop(err error)
+}
+
+// Process is a deterministic state machine. A payload is valid only during the call that receives it.
+type Process interface {
+	// HandleMessage receives an encoded wire.Envelope. On an error the host logs it and closes the connection.
+	HandleMessage(payload []byte) error
+	// HandleRequest receives an encoded api.Request, at most once. On an error the host answers
+	// with STATUS_INVALID and closes the connection. Otherwise the process calls Reply at most once for it.
+	HandleRequest(connection Connection, caller Caller, payload []byte) error
+	// HandleLinkFailure reports that the ChannelMain connection to address was reset, closed or refused.
+	HandleLinkFailure(address string)
+	// Tick advances timeouts.
+	Tick()
+	// Flush emits what earlier calls have queued. The host calls it after each batch of other calls, done included.
+	Flush()
+	// Shutdown starts a graceful exit, which ends with a call to Stop.
+	Shutdown()
+}

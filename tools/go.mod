@@ -1,0 +1,3 @@
+module github.com/epochkv/epochkv/tools
+
+go 1.26.8
