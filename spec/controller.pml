@@ -1,0 +1,228 @@
+/*
+ * Raft among the controller's members, where member 0 can restart any number of times with an
+ * old or empty disk. Checks that a term has one leader and that no committed entry is lost.
+ *
+ * Each leader appends one entry, so a log is identified by the term of its last entry.
+ * A vote or an acknowledgement stays counted after its sender has forgotten it, which covers
+ * replies in flight. See journal/controller-old-disk-rule.md.
+ */
+
+#ifndef MEMBER_COUNT
+#define MEMBER_COUNT 5
+#endif
+#ifndef MAX_TERM
+#define MAX_TERM 3
+#endif
+#define MAJORITY (MEMBER_COUNT / 2 + 1)
+
+/* REPORT_COUNT other members intersect every majority that contained member 0. */
+#ifdef MUTANT_ONE_REPORT_FEWER
+#define REPORT_COUNT (MEMBER_COUNT - MAJORITY)
+#endif
+#ifndef REPORT_COUNT
+#define REPORT_COUNT (MEMBER_COUNT - MAJORITY + 1)
+#endif
+
+/* The grantor of a pre-vote for term t has a durable term of at least t - PRE_VOTE_GAP. */
+#if defined(MUTANT_LIBRARY_PRE_VOTE)
+#define PRE_VOTE_GAP MAX_TERM
+#elif defined(MUTANT_STALE_PRE_VOTE)
+#define PRE_VOTE_GAP 2
+#else
+#define PRE_VOTE_GAP 1
+#endif
+
+/* ONE_ROUND collects terms and positions together, takes the highest term and fences nobody. */
+#ifdef MUTANT_ONE_ROUND
+#define ONE_ROUND
+#endif
+
+#define VOTING 0
+#define READING_TERMS 1
+#define FENCING 2
+
+typedef Member {
+	byte term;
+	byte last_term;
+	byte vote_count;	/* nonzero only in a candidate */
+	bit has_voted;
+	bit has_vote_of_0;
+	bit has_reported	/* in member 0's present round */
+}
+
+Member members[MEMBER_COUNT];
+
+/* Member 0 only. */
+byte phase, report_count, fence_term, position_floor, highest_term_ever;
+byte backup_term, backup_last_term;
+
+/* Per term. A set of terms is a bit mask. */
+byte leader_log[MAX_TERM + 1];	/* the terms in the leader's log; 0 if none was elected */
+byte ack_count[MAX_TERM + 1];
+byte terms_acked_by_0;
+
+hidden byte i, j, count;
+hidden Member swapped;
+
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
+#define IS_VOTING(m) (m != 0 || phase == VOTING)
+#define FLOOR(m) (m == 0 -> position_floor : 0)
+#define SORT_KEY(m) (members[m].term << 12 | members[m].last_term << 8 | members[m].vote_count << 3 | \
+	members[m].has_voted << 2 | members[m].has_vote_of_0 << 1 | members[m].has_reported)
+
+inline copy_member(target, source) {
+	target.term = source.term; target.last_term = source.last_term;
+	target.vote_count = source.vote_count; target.has_voted = source.has_voted;
+	target.has_vote_of_0 = source.has_vote_of_0; target.has_reported = source.has_reported
+}
+
+/* Members 1 and above are interchangeable, so sorting them merges symmetric states. */
+inline sort_members() {
+	for (i : 2 .. MEMBER_COUNT - 1) {
+		j = i;
+		do
+		:: j > 1 && SORT_KEY(j - 1) > SORT_KEY(j) ->
+			copy_member(swapped, members[j]);
+			copy_member(members[j], members[j - 1]);
+			copy_member(members[j - 1], swapped);
+			j--
+		:: else -> break
+		od
+	}
+}
+
+inline end_candidacy(m) { members[m].vote_count = 0; members[m].has_vote_of_0 = 0 }
+
+inline raise_term(m, new_term) {
+	if
+	:: new_term > members[m].term -> members[m].term = new_term; members[m].has_voted = 0; end_candidacy(m)
+	:: else
+	fi;
+	highest_term_ever = MAX(highest_term_ever, members[0].term)
+}
+
+inline start_round(next_phase) {
+	for (i : 1 .. MEMBER_COUNT - 1) { members[i].has_reported = 0 }
+	report_count = 0;
+	phase = next_phase
+}
+
+inline start_election(m) {
+	count = 0;
+	for (i : 0 .. MEMBER_COUNT - 1) {
+		count = count + ((i == 0 -> highest_term_ever : members[i].term) + PRE_VOTE_GAP > members[m].term)
+	}
+	if
+	:: count >= MAJORITY ->
+		count = members[m].term + 1;
+		raise_term(m, count);
+		members[m].has_voted = 1; members[m].vote_count = 1; members[m].has_vote_of_0 = (m == 0)
+	:: else
+	fi
+}
+
+inline grant_vote(voter, candidate) {
+	members[voter].has_voted = 1;
+	members[candidate].vote_count++;
+	members[candidate].has_vote_of_0 = members[candidate].has_vote_of_0 || voter == 0;
+	if
+	:: members[candidate].vote_count == MAJORITY ->
+		assert(leader_log[members[candidate].term] == 0);	/* one leader per term */
+		leader_log[members[candidate].term] = leader_log[members[candidate].last_term] | 1 << members[candidate].term;
+		end_candidacy(candidate)
+	:: else
+	fi
+}
+
+/* The leader's own durable write is an append like any other. */
+inline accept_append(m, leader_term) {
+	raise_term(m, leader_term);
+	end_candidacy(m);
+	members[m].last_term = leader_term;
+	ack_count[leader_term] = ack_count[leader_term] +
+		(ack_count[leader_term] < MAJORITY && (m != 0 || !(terms_acked_by_0 >> leader_term & 1)));
+	terms_acked_by_0 = terms_acked_by_0 | (m == 0) << leader_term
+}
+
+inline restart_member_0(disk_term, disk_last_term) {
+	members[0].term = disk_term; members[0].last_term = disk_last_term; members[0].has_voted = 0;
+	end_candidacy(0);
+	fence_term = disk_term; position_floor = 0;
+#ifdef ONE_ROUND
+	start_round(FENCING)
+#else
+	start_round(READING_TERMS)
+#endif
+}
+
+inline report_term(m) {
+	fence_term = MAX(fence_term, members[m].term);
+	members[m].has_reported = 1; report_count++;
+	if
+	:: report_count == REPORT_COUNT ->
+#ifndef MUTANT_NO_TERM_INCREMENT
+		fence_term++;
+#endif
+		start_round(FENCING)
+	:: else
+	fi
+}
+
+inline report_position(m) {
+#if defined(ONE_ROUND)
+	fence_term = MAX(fence_term, members[m].term);
+#elif !defined(MUTANT_NO_FENCE)
+	raise_term(m, fence_term);
+#endif
+#ifndef MUTANT_NO_POSITION_FLOOR
+	position_floor = MAX(position_floor, members[m].last_term);
+#endif
+	members[m].has_reported = 1; report_count++;
+	if
+	:: report_count == REPORT_COUNT ->
+		raise_term(0, fence_term);
+#ifndef MUTANT_NO_VOTE_BLOCK
+		members[0].has_voted = 1;
+#endif
+		fence_term = 0;
+		start_round(VOTING)
+	:: else
+	fi
+}
+
+/* Every leader has the entries that any earlier term committed. */
+inline check_leader_completeness() {
+	for (i : 1 .. MAX_TERM) {
+		for (j : i + 1 .. MAX_TERM) {
+			assert(ack_count[i] < MAJORITY || leader_log[j] == 0 || leader_log[j] >> i & 1)
+		}
+	}
+}
+
+#define STEP(guard, action) d_step { guard -> action; check_leader_completeness(); sort_members(); skip }
+
+#define CAN_VOTE(voter, candidate) (candidate < MEMBER_COUNT && IS_VOTING(voter) && !members[voter].has_voted && \
+	members[candidate].vote_count > 0 && members[candidate].term == members[voter].term && \
+	!(voter == 0 && members[candidate].has_vote_of_0) && \
+	members[candidate].last_term >= MAX(members[voter].last_term, FLOOR(voter)))
+#define CAN_ACCEPT(m, t) (t <= MAX_TERM && IS_VOTING(m) && leader_log[t] != 0 && \
+	members[m].term <= t && members[m].last_term < t)
+#define VOTE(candidate) STEP(CAN_VOTE(_pid, candidate), grant_vote(_pid, candidate))
+#define APPEND(t) STEP(CAN_ACCEPT(_pid, t), accept_append(_pid, t))
+
+active [MEMBER_COUNT] proctype run_member() {
+	do
+	/* A term can rise at any time, which covers every message and fence that raises one. */
+	:: STEP(members[_pid].term < MAX_TERM, count = members[_pid].term + 1; raise_term(_pid, count))
+	:: STEP(IS_VOTING(_pid) && members[_pid].term < MAX_TERM && members[_pid].last_term >= FLOOR(_pid), start_election(_pid))
+	:: VOTE(0) :: VOTE(1) :: VOTE(2) :: VOTE(3) :: VOTE(4)
+	:: APPEND(1) :: APPEND(2) :: APPEND(3) :: APPEND(4) :: APPEND(5)
+	:: STEP(_pid != 0 && phase == READING_TERMS && !members[_pid].has_reported, report_term(_pid))
+	:: STEP(_pid != 0 && phase == FENCING && !members[_pid].has_reported && fence_term <= MAX_TERM + 1, report_position(_pid))
+	:: STEP(_pid == 0, restart_member_0(0, 0))
+#ifdef OLD_DISK
+	:: STEP(_pid == 0, backup_term = members[0].term; backup_last_term = members[0].last_term)
+	:: STEP(_pid == 0, restart_member_0(backup_term, backup_last_term))
+#endif
+	od
+}
