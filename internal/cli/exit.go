@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Exit statuses.
+const (
+	exitSuccess         = 0
+	exitNotApplied      = 1
+	exitUsage           = 2
+	exitConditionFailed = 3
+	exitNotFound        = 4
+	exitUnknown         = 5
+)
+
+// errAlreadyReported fails a command without a further message.
+var errAlreadyReported = errors.New("the failure is already reported")
+
+type exitError struct {
+	error
+	status int
+}
+
+func (e exitError) Unwrap() error { return e.error }
+
+// withExitStatus returns err with the exit status that it causes.
+func withExitStatus(status int, err error) error { return exitError{err, status} }
+
+// newUsageError returns an error that causes exitUsage.
+func newUsageError(format string, arguments ...any) error {
+	return withExitStatus(exitUsage, fmt.Errorf(format, arguments...))
+}
+
+func getExitStatus(err error) int {
+	if explicit, isExplicit := errors.AsType[exitError](err); isExplicit {
+		return explicit.status
+	}
+	return exitNotApplied
+}

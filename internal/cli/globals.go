@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+const (
+	outputText = "text"
+	outputJSON = "json"
+)
+
+// globals holds the flags that every command accepts.
+type globals struct {
+	endpoints []string
+	timeout   time.Duration
+	output    string
+}
+
+// connectionSettings tells a client or an administrative client how to reach the cluster.
+type connectionSettings struct {
+	endpoints []string
+	// tlsConfig is nil for plaintext.
+	tlsConfig *tls.Config
+}
+
+func (g *globals) addFlags(root *cobra.Command) {
+	flags := root.PersistentFlags()
+	flags.StringSliceVar(&g.endpoints, "endpoints", []string{"127.0.0.1:7400", "127.0.0.1:7401", "127.0.0.1:7402"},
+		"addresses of any storage nodes; the default is the dev cluster")
+	flags.DurationVar(&g.timeout, "timeout", 15*time.Second, "time limit of a request, retries included")
+	flags.StringVarP(&g.output, "output", "o", outputText, "output format: text or json")
+	cobra.CheckErr(root.RegisterFlagCompletionFunc("output",
+		cobra.FixedCompletions([]string{outputText, outputJSON}, cobra.ShellCompDirectiveNoFileComp)))
+}
+
+func (g *globals) validate() error {
+	if g.output != outputText && g.output != outputJSON {
+		return fmt.Errorf("--output %q: expected text or json", g.output)
+	}
+	if g.timeout <= 0 {
+		return fmt.Errorf("--timeout %v: expected a positive duration", g.timeout)
+	}
+	return nil
+}
+
+// getConnectionSettings returns the settings from which every command builds its connections.
+func (g *globals) getConnectionSettings() (connectionSettings, error) {
+	if len(g.endpoints) == 0 {
+		return connectionSettings{}, newUsageError("--endpoints is empty: expected host:port")
+	}
+	for _, endpoint := range g.endpoints {
+		if _, _, err := net.SplitHostPort(endpoint); err != nil {
+			return connectionSettings{}, newUsageError("--endpoints %q: expected host:port", endpoint)
+		}
+	}
+	return connectionSettings{endpoints: g.endpoints}, nil
+}
+
+// withTimeout returns the context of command, limited by --timeout.
+func (g *globals) withTimeout(command *cobra.Command) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(command.Context(), g.timeout)
+}
+
+// printResult writes result as one line of JSON if --output is json. Otherwise it calls printText.
+func (g *globals) printResult(command *cobra.Command, result any, printText func(io.Writer)) error {
+	output := &checkedWriter{writer: command.OutOrStdout()}
+	if g.output == outputText {
+		printText(output)
+		return output.err
+	}
+	encoder := json.NewEncoder(output)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(result)
+}
+
+// checkedWriter keeps the first error of its writer.
+type checkedWriter struct {
+	writer io.Writer
+	err    error
+}
+
+func (w *checkedWriter) Write(data []byte) (count int, _ error) {
+	if w.err == nil {
+		count, w.err = w.writer.Write(data)
+	}
+	return count, w.err
+}

@@ -1,0 +1,124 @@
+// Package cli implements the epochkv command line. Each command group has its own file.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+const environmentPrefix = "EPOCHKV_"
+
+const rootHelp = `epochkv is a replicated key-value store for leases, locks and ownership.
+
+Every flag can also be set by a variable: --data-dir is EPOCHKV_DATA_DIR. The flag wins.
+
+Exit status: 0 success; 1 error, certainly not applied; 2 usage; 3 condition failed or lease held;
+4 not found; 5 outcome unknown.`
+
+// listCommands returns the top-level commands.
+func listCommands(g *globals) []*cobra.Command {
+	return []*cobra.Command{
+		newVersionCommand(g),
+	}
+}
+
+// Main runs the process's command line and returns its exit status.
+// The first SIGINT or SIGTERM cancels the command's context, and a second one ends the process.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	return Run(ctx, os.Args[1:], os.LookupEnv, os.Stdin, os.Stdout, os.Stderr)
+}
+
+// Run runs one command line, without the program's name, and returns its exit status.
+func Run(ctx context.Context, arguments []string, lookupEnv func(string) (string, bool),
+	stdin io.Reader, stdout, stderr io.Writer,
+) int {
+	root := newRootCommand(lookupEnv)
+	root.SetArgs(arguments)
+	root.SetIn(stdin)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	hasStarted := false
+	prepareCommands(root, &hasStarted)
+
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitSuccess
+	}
+	status := exitUsage
+	if hasStarted {
+		status = getExitStatus(err)
+	}
+	if !errors.Is(err, errAlreadyReported) {
+		fmt.Fprintf(stderr, "epochkv: %v\n", err)
+		if status == exitUsage {
+			fmt.Fprintf(stderr, "Usage: %s\nRun '%s --help' for details.\n", command.UseLine(), command.CommandPath())
+		}
+	}
+	return status
+}
+
+func newRootCommand(lookupEnv func(string) (string, bool)) *cobra.Command {
+	g := &globals{}
+	root := &cobra.Command{
+		Use:           "epochkv",
+		Short:         "A replicated key-value store for leases, locks and ownership",
+		Long:          rootHelp,
+		Version:       getBuildInfo().Version,
+		SilenceErrors: true,
+		SilenceUsage:  true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			if err := applyEnvironment(command.Flags(), lookupEnv); err != nil {
+				return err
+			}
+			return g.validate()
+		},
+	}
+	g.addFlags(root)
+	root.AddCommand(listCommands(g)...)
+	return root
+}
+
+// prepareCommands makes each command set hasStarted when its RunE starts, so that every earlier error is
+// a usage error. It also makes a command group refuse an unknown subcommand, which cobra would accept.
+func prepareCommands(parent *cobra.Command, hasStarted *bool) {
+	for _, command := range parent.Commands() {
+		if run := command.RunE; run != nil {
+			command.RunE = func(command *cobra.Command, arguments []string) error {
+				*hasStarted = true
+				return run(command, arguments)
+			}
+		} else if command.HasSubCommands() {
+			command.Args = cobra.NoArgs
+			command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+		}
+		prepareCommands(command, hasStarted)
+	}
+}
+
+// applyEnvironment sets each flag that the command line omits from its non-empty EPOCHKV_* variable.
+func applyEnvironment(flags *pflag.FlagSet, lookupEnv func(string) (string, bool)) error {
+	var errs []error
+	flags.VisitAll(func(flag *pflag.Flag) {
+		name := environmentPrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		value, _ := lookupEnv(name)
+		if flag.Changed || value == "" || flag.Annotations[cobra.FlagSetByCobraAnnotation] != nil {
+			return
+		}
+		if err := flags.Set(flag.Name, value); err != nil {
+			errs = append(errs, fmt.Errorf("variable %s: %w", name, err))
+		}
+	})
+	return errors.Join(errs...)
+}

@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochkv/epochkv/api"
+)
+
+type buildInfo struct {
+	Version         string `json:"version"`
+	GoVersion       string `json:"go_version"`
+	ProtocolVersion int    `json:"protocol_version"`
+}
+
+func getBuildInfo() buildInfo {
+	result := buildInfo{Version: "(devel)", GoVersion: runtime.Version(), ProtocolVersion: api.ProtocolVersion}
+	if info, exists := debug.ReadBuildInfo(); exists && info.Main.Version != "" {
+		result.Version = info.Main.Version
+	}
+	return result
+}
+
+func newVersionCommand(g *globals) *cobra.Command {
+	return &cobra.Command{
+		Use:     "version",
+		Short:   "Print the versions of this binary and its protocol",
+		Example: "  epochkv version --output json",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			info := getBuildInfo()
+			return g.printResult(command, info, func(output io.Writer) {
+				fmt.Fprintf(output, "epochkv %s (protocol %d, %s)\n", info.Version, info.ProtocolVersion, info.GoVersion)
+			})
+		},
+	}
+}
