@@ -1,0 +1,56 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+)
+
+// MaxHelloBytes bounds the payload of a connection's first frame.
+const MaxHelloBytes = 1024
+
+// Dialer opens connections to a node or a controller member. The zero value dials as a plaintext client.
+type Dialer struct {
+	// TLS enables TLS if it is not nil. An empty ServerName stands for the host of the dialed address.
+	TLS *tls.Config
+	// MemberName is the ID of the dialing member. It is empty for a client.
+	MemberName string
+	// UserTimeout, if positive, fails a connection whose sent data stays unacknowledged for that long. It needs Linux.
+	UserTimeout time.Duration
+}
+
+// Dial connects to address and sends Hello. ctx bounds only the dial and the TLS handshake.
+func (d Dialer) Dial(ctx context.Context, address string) (net.Conn, error) {
+	dialer := &net.Dialer{Control: newSocketControl(d.UserTimeout)}
+	dial := dialer.DialContext
+	if d.TLS != nil {
+		dial = (&tls.Dialer{NetDialer: dialer, Config: d.TLS}).DialContext
+	}
+	connection, err := dial(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	hello := &api.Hello{ProtocolVersion: api.ProtocolVersion, MemberName: d.MemberName}
+	if _, err := connection.Write(AppendMessage(nil, hello)); err != nil {
+		connection.Close()
+		return nil, fmt.Errorf("sending Hello to %s: %w", address, err)
+	}
+	return connection, nil
+}
+
+// ParseHello decodes a connection's first payload, and checks its protocol version.
+func ParseHello(payload []byte) (*api.Hello, error) {
+	hello := &api.Hello{}
+	if err := hello.UnmarshalVT(payload); err != nil {
+		return nil, fmt.Errorf("the first frame is not a Hello: %w", err)
+	}
+	if hello.ProtocolVersion != api.ProtocolVersion {
+		return nil, fmt.Errorf("protocol version %d is not supported: this server speaks version %d",
+			hello.ProtocolVersion, api.ProtocolVersion)
+	}
+	return hello, nil
+}

@@ -1,0 +1,111 @@
+package transport
+
+import (
+	"errors"
+	"io"
+)
+
+const (
+	initialBufferBytes = 1024
+	// retainedFraction is the part of the frame limit that a Reader may hold while it waits for a frame.
+	retainedFraction = 32
+	// shrinkAfterReads is the number of consecutive small reads after which a Reader halves its buffer.
+	shrinkAfterReads = 8
+)
+
+// Reader splits a byte stream into frames. Its buffer grows with the bytes that arrive, never with a declared size
+// alone, and shrinks when the traffic falls. A Reader is not safe for concurrent use.
+type Reader struct {
+	source io.Reader
+	limit  int
+	// buffer[start:end] holds the bytes that Next has not returned.
+	buffer         []byte
+	start, end     int
+	smallReadCount int
+}
+
+// NewReader returns a Reader that refuses payloads of more than limit bytes.
+func NewReader(source io.Reader, limit int) *Reader {
+	return &Reader{source: source, limit: limit}
+}
+
+// SetLimit changes the limit for the frames that Next has not returned yet.
+func (r *Reader) SetLimit(limit int) { r.limit = limit }
+
+// Next returns the payload of the next buffered frame, without I/O. isComplete is false if Fill must be called first.
+// The payload is valid until the next call of Fill or ReadFrame. The only error is a *FrameSizeError.
+func (r *Reader) Next() (payload []byte, isComplete bool, err error) {
+	frameBytes, err := GetFrameBytes(r.buffer[r.start:r.end], r.limit)
+	if err != nil || frameBytes > r.end-r.start {
+		return nil, false, err
+	}
+	frameEnd := r.start + frameBytes
+	payload = r.buffer[r.start+HeaderBytes : frameEnd : frameEnd]
+	r.start = frameEnd
+	return payload, true, nil
+}
+
+// Fill reads from the source once. Callers invoke it after Next has found no complete frame.
+// It returns io.ErrUnexpectedEOF if the stream ends within a frame.
+func (r *Reader) Fill() error {
+	r.prepareBuffer()
+	count, err := r.source.Read(r.buffer[r.end:])
+	r.end += count
+	if r.end <= len(r.buffer)/4 {
+		r.smallReadCount++
+	} else {
+		r.smallReadCount = 0
+	}
+	switch {
+	case count > 0:
+		return nil // The source repeats a lasting error in the next read.
+	case r.end > 0 && errors.Is(err, io.EOF):
+		return io.ErrUnexpectedEOF
+	default:
+		return err
+	}
+}
+
+// ReadFrame blocks until it can return the next payload, which is valid until the next call of Fill or ReadFrame.
+func (r *Reader) ReadFrame() ([]byte, error) {
+	for {
+		payload, isComplete, err := r.Next()
+		if isComplete || err != nil {
+			return payload, err
+		}
+		if err := r.Fill(); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// prepareBuffer moves the pending bytes to the start of a buffer that has free space.
+func (r *Reader) prepareBuffer() {
+	pending := r.buffer[r.start:r.end]
+	if size := r.chooseBufferBytes(len(pending)); size != len(r.buffer) {
+		r.buffer = make([]byte, size)
+		r.smallReadCount = 0
+	} else if r.start == 0 {
+		return
+	}
+	r.start, r.end = 0, copy(r.buffer, pending)
+}
+
+func (r *Reader) chooseBufferBytes(pendingBytes int) int {
+	size := len(r.buffer)
+	retainedBytes := max(r.limit/retainedFraction, initialBufferBytes)
+	switch {
+	case size == 0:
+		return initialBufferBytes
+	case pendingBytes == size:
+		return max(min(4*size, HeaderBytes+r.limit), size+1)
+	case pendingBytes == 0 && size > retainedBytes:
+		return retainedBytes
+	case r.end == size && size < retainedBytes:
+		return min(2*size, retainedBytes)
+	case r.smallReadCount >= shrinkAfterReads:
+		return max(size/2, initialBufferBytes)
+	default:
+		return size
+	}
+}

@@ -1,0 +1,23 @@
+package transport
+
+import (
+	"errors"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// newSocketControl returns a net.Dialer.Control function that sets TCP_USER_TIMEOUT, or nil if userTimeout is 0.
+func newSocketControl(userTimeout time.Duration) func(network, address string, socket syscall.RawConn) error {
+	if userTimeout <= 0 {
+		return nil
+	}
+	return func(_, _ string, socket syscall.RawConn) error {
+		var optionErr error
+		err := socket.Control(func(descriptor uintptr) {
+			optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(userTimeout.Milliseconds()))
+		})
+		return errors.Join(err, optionErr)
+	}
+}

@@ -1,0 +1,13 @@
+//go:build !linux
+
+package transport
+
+import (
+	"syscall"
+	"time"
+)
+
+// newSocketControl returns nil, because only Linux has TCP_USER_TIMEOUT.
+func newSocketControl(time.Duration) func(network, address string, socket syscall.RawConn) error {
+	return nil
+}
