@@ -214,9 +214,12 @@ type Register struct {
 	Nonce       uint64                 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	HttpAddress string                 `protobuf:"bytes,4,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	// machine identifies the host. Copies of a partition avoid sharing one, as they avoid sharing a rack.
-	Machine       string `protobuf:"bytes,5,opt,name=machine,proto3" json:"machine,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Machine string `protobuf:"bytes,5,opt,name=machine,proto3" json:"machine,omitempty"`
+	// superseded_incarnation echoes the latest RegisterReply.challenge, and is 0 before one has arrived.
+	// It keeps a delayed Register of an earlier process from superseding a live one.
+	SupersededIncarnation uint64 `protobuf:"varint,6,opt,name=superseded_incarnation,json=supersededIncarnation,proto3" json:"superseded_incarnation,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Register) Reset() {
@@ -284,6 +287,13 @@ func (x *Register) GetMachine() string {
 	return ""
 }
 
+func (x *Register) GetSupersededIncarnation() uint64 {
+	if x != nil {
+		return x.SupersededIncarnation
+	}
+	return 0
+}
+
 type RegisterReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -295,8 +305,11 @@ type RegisterReply struct {
 	// previous_incarnation is 0 at a node's first registration.
 	PreviousIncarnation uint64 `protobuf:"varint,5,opt,name=previous_incarnation,json=previousIncarnation,proto3" json:"previous_incarnation,omitempty"`
 	RootCount           uint32 `protobuf:"varint,6,opt,name=root_count,json=rootCount,proto3" json:"root_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// challenge, if not 0, is the node's registered incarnation, and only nonce is set beside it.
+	// The node repeats its Register at once, with challenge as superseded_incarnation.
+	Challenge     uint64 `protobuf:"varint,7,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegisterReply) Reset() {
@@ -367,6 +380,13 @@ func (x *RegisterReply) GetPreviousIncarnation() uint64 {
 func (x *RegisterReply) GetRootCount() uint32 {
 	if x != nil {
 		return x.RootCount
+	}
+	return 0
+}
+
+func (x *RegisterReply) GetChallenge() uint64 {
+	if x != nil {
+		return x.Challenge
 	}
 	return 0
 }
@@ -1155,13 +1175,14 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"leaderHint\x12\x1c\n" +
 	"\tconsensus\x18\t \x01(\fR\tconsensus\x12#\n" +
 	"\rreply_address\x18\n" +
-	" \x01(\tR\freplyAddress\"\x85\x01\n" +
+	" \x01(\tR\freplyAddress\"\xbc\x01\n" +
 	"\bRegister\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12!\n" +
 	"\fhttp_address\x18\x04 \x01(\tR\vhttpAddress\x12\x18\n" +
-	"\amachine\x18\x05 \x01(\tR\amachine\"\xc3\x01\n" +
+	"\amachine\x18\x05 \x01(\tR\amachine\x125\n" +
+	"\x16superseded_incarnation\x18\x06 \x01(\x04R\x15supersededIncarnation\"\xe1\x01\n" +
 	"\rRegisterReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x12\n" +
@@ -1169,7 +1190,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x121\n" +
 	"\x14previous_incarnation\x18\x05 \x01(\x04R\x13previousIncarnation\x12\x1d\n" +
 	"\n" +
-	"root_count\x18\x06 \x01(\rR\trootCount\"f\n" +
+	"root_count\x18\x06 \x01(\rR\trootCount\x12\x1c\n" +
+	"\tchallenge\x18\a \x01(\x04R\tchallenge\"f\n" +
 	"\n" +
 	"LeaderHint\x12%\n" +
 	"\x0eleader_address\x18\x01 \x01(\tR\rleaderAddress\x121\n" +

@@ -61,6 +61,7 @@ func (m *Register) CloneVT() *Register {
 	r.Nonce = m.Nonce
 	r.HttpAddress = m.HttpAddress
 	r.Machine = m.Machine
+	r.SupersededIncarnation = m.SupersededIncarnation
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -83,6 +84,7 @@ func (m *RegisterReply) CloneVT() *RegisterReply {
 	r.Incarnation = m.Incarnation
 	r.PreviousIncarnation = m.PreviousIncarnation
 	r.RootCount = m.RootCount
+	r.Challenge = m.Challenge
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -391,6 +393,9 @@ func (this *Register) EqualVT(that *Register) bool {
 	if this.Machine != that.Machine {
 		return false
 	}
+	if this.SupersededIncarnation != that.SupersededIncarnation {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -423,6 +428,9 @@ func (this *RegisterReply) EqualVT(that *RegisterReply) bool {
 		return false
 	}
 	if this.RootCount != that.RootCount {
+		return false
+	}
+	if this.Challenge != that.Challenge {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -968,6 +976,11 @@ func (m *Register) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SupersededIncarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupersededIncarnation))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Machine) > 0 {
 		i -= len(m.Machine)
 		copy(dAtA[i:], m.Machine)
@@ -1034,6 +1047,11 @@ func (m *RegisterReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Challenge != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Challenge))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.RootCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RootCount))
@@ -1875,6 +1893,9 @@ func (m *Register) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SupersededIncarnation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SupersededIncarnation))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1903,6 +1924,9 @@ func (m *RegisterReply) SizeVT() (n int) {
 	}
 	if m.RootCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RootCount))
+	}
+	if m.Challenge != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Challenge))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2743,6 +2767,25 @@ func (m *Register) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Machine = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupersededIncarnation", wireType)
+			}
+			m.SupersededIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupersededIncarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2908,6 +2951,25 @@ func (m *RegisterReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RootCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Challenge", wireType)
+			}
+			m.Challenge = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Challenge |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5418,6 +5480,25 @@ func (m *Register) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Machine = stringValue
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupersededIncarnation", wireType)
+			}
+			m.SupersededIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupersededIncarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5587,6 +5668,25 @@ func (m *RegisterReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RootCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Challenge", wireType)
+			}
+			m.Challenge = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Challenge |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
