@@ -1,0 +1,182 @@
+// Package admin sends administrative calls to a cluster's controller.
+package admin
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/transport"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+const (
+	// attemptTimeout bounds one exchange, so that a paused process does not use up the caller's deadline.
+	attemptTimeout = 2 * time.Second
+	retryDelay     = 20 * time.Millisecond
+	maxRetryDelay  = 250 * time.Millisecond
+	// maxReplyBytes is above the client frame limit because a reply can list every partition.
+	maxReplyBytes = 64 << 20
+)
+
+// Errors with which Call gives up.
+var (
+	// ErrNoLeader means that a controller member answered, but not as the leader.
+	ErrNoLeader = errors.New("the controller has no leader")
+	// ErrUnreachable means that no controller member answered.
+	ErrUnreachable = errors.New("no controller member answers")
+)
+
+// RefusedError is a definite refusal of a call.
+type RefusedError struct {
+	Status api.Status
+	Reason string
+}
+
+func (e *RefusedError) Error() string { return e.Reason }
+
+// RedirectError is the answer of a process that is not the controller's leader.
+type RedirectError struct {
+	// Addresses holds the leader's address if a controller member knows it, or the members' if a node answered.
+	Addresses []string
+	// IsFromNode is set if a storage node answered.
+	IsFromNode bool
+}
+
+func (e *RedirectError) Error() string {
+	if e.IsFromNode {
+		return fmt.Sprintf("it is a storage node, whose controllers are %q", e.Addresses)
+	}
+	return "it is not the controller's leader"
+}
+
+// Config tells a Client where the cluster is. It needs at least one address.
+type Config struct {
+	// Endpoints are addresses of nodes, which are asked for the controller's addresses.
+	Endpoints []string
+	// Controllers are addresses of controller members.
+	Controllers []string
+	// TLS enables TLS if it is not nil.
+	TLS *tls.Config
+}
+
+// Client holds no connection between calls. It is safe for concurrent use.
+type Client struct {
+	dialer transport.Dialer
+	mutex  sync.Mutex
+	// addresses starts with the most promising address.
+	addresses []string
+}
+
+// New returns a Client. It does no I/O.
+func New(config Config) *Client {
+	return &Client{
+		dialer:    transport.Dialer{TLS: config.TLS},
+		addresses: slices.Concat(config.Controllers, config.Endpoints),
+	}
+}
+
+// Call sends request to the controller's leader, retrying until ctx ends. The error is a *RefusedError, or wraps
+// ctx's error and ErrNoLeader or ErrUnreachable.
+func (c *Client) Call(ctx context.Context, request *wire.AdminRequest) (*wire.AdminReply, error) {
+	search := &leaderSearch{client: c, request: request, failures: map[string]error{}}
+	for delay := retryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		if reply, err := search.tryEachAddress(ctx); reply != nil || err != nil {
+			return reply, err
+		}
+		if err := sleep(ctx, delay); err != nil {
+			return nil, search.describeFailure(err)
+		}
+	}
+}
+
+// CallMember sends request once to the process at address. Its error is a *RefusedError, a *RedirectError, or
+// a failure after which the call may have taken effect.
+func (c *Client) CallMember(ctx context.Context, address string, request *wire.AdminRequest) (*wire.AdminReply, error) {
+	value, err := request.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.exchange(ctx, address, &api.Request{CallId: 1, Operation: api.Operation_OPERATION_ADMIN, Value: value})
+	if err != nil {
+		return nil, err
+	}
+	addresses := strings.FieldsFunc(response.Message, func(character rune) bool { return character == ',' })
+	switch {
+	case response.Status == api.Status_STATUS_REDIRECT:
+		return nil, &RedirectError{Addresses: addresses}
+	case response.Status == api.Status_STATUS_OVERLOADED:
+		return nil, fmt.Errorf("the process is not ready, or overloaded: %s", response.Message)
+	case response.Status != api.Status_STATUS_OK:
+		return nil, &RefusedError{Status: response.Status, Reason: response.Message}
+	case len(response.Value) == 0 && len(addresses) > 0:
+		return nil, &RedirectError{Addresses: addresses, IsFromNode: true}
+	}
+	reply := &wire.AdminReply{}
+	if err := reply.UnmarshalVT(response.Value); err != nil {
+		return nil, fmt.Errorf("decoding the reply: %w", err)
+	}
+	return reply, nil
+}
+
+func (c *Client) exchange(ctx context.Context, address string, request *api.Request) (*api.Response, error) {
+	connection, err := c.dialer.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { connection.Close() })()
+	if _, err := connection.Write(transport.AppendMessage(nil, request)); err != nil {
+		return nil, err
+	}
+	payload, err := transport.NewReader(connection, maxReplyBytes).ReadFrame()
+	if err != nil {
+		if ctx.Err() != nil {
+			return nil, fmt.Errorf("no answer: %w", ctx.Err())
+		}
+		return nil, err
+	}
+	response := &api.Response{}
+	if err := response.UnmarshalVT(payload); err != nil {
+		return nil, fmt.Errorf("decoding the response: %w", err)
+	}
+	return response, nil
+}
+
+// findUntried returns the most promising address that is not in isTried.
+func (c *Client) findUntried(isTried map[string]bool) (string, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index := slices.IndexFunc(c.addresses, func(address string) bool { return !isTried[address] })
+	if index < 0 {
+		return "", false
+	}
+	return c.addresses[index], true
+}
+
+// reorder moves or adds addresses to the start of the list, or to its end.
+func (c *Client) reorder(toStart bool, addresses ...string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	others := slices.DeleteFunc(c.addresses, func(address string) bool { return slices.Contains(addresses, address) })
+	if toStart {
+		c.addresses = slices.Concat(addresses, others)
+	} else {
+		c.addresses = slices.Concat(others, addresses)
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}

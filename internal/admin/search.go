@@ -1,0 +1,65 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// maxListedFailures bounds the addresses that an error message names.
+const maxListedFailures = 6
+
+// leaderSearch is the state of one Call.
+type leaderSearch struct {
+	client      *Client
+	request     *wire.AdminRequest
+	hasFollower bool
+	// failures holds the last failure of each address that did not answer.
+	failures map[string]error
+}
+
+// tryEachAddress returns the leader's reply or a refusal, or neither if no address leads to the leader.
+func (s *leaderSearch) tryEachAddress(ctx context.Context) (*wire.AdminReply, error) {
+	isTried := map[string]bool{}
+	for ctx.Err() == nil {
+		address, exists := s.client.findUntried(isTried)
+		if !exists {
+			break
+		}
+		isTried[address] = true
+		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+		reply, err := s.client.CallMember(attemptContext, address, s.request)
+		cancel()
+		if _, isRefused := errors.AsType[*RefusedError](err); isRefused || err == nil {
+			s.client.reorder(true, address)
+			return reply, err
+		}
+		s.client.reorder(false, address)
+		if redirect, isRedirect := errors.AsType[*RedirectError](err); isRedirect {
+			s.hasFollower = s.hasFollower || !redirect.IsFromNode
+			s.client.reorder(true, redirect.Addresses...)
+			delete(s.failures, address)
+		} else if ctx.Err() == nil || s.failures[address] == nil {
+			s.failures[address] = err
+		}
+	}
+	return nil, nil
+}
+
+func (s *leaderSearch) describeFailure(contextErr error) error {
+	cause := ErrUnreachable
+	if s.hasFollower {
+		cause = ErrNoLeader
+	}
+	var details strings.Builder
+	addresses := slices.Sorted(maps.Keys(s.failures))
+	for _, address := range addresses[:min(len(addresses), maxListedFailures)] {
+		fmt.Fprintf(&details, "; %s: %v", address, s.failures[address])
+	}
+	return fmt.Errorf("%w (%w%s)", cause, contextErr, details.String())
+}
