@@ -1,0 +1,136 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/transport"
+)
+
+const (
+	dialTimeout = 2 * time.Second
+	// linkUserTimeout replaces a connection whose data is not acknowledged. Without it, a link would resume only
+	// at TCP's next retransmission, whose delay grows with the length of a network cut.
+	linkUserTimeout = 2 * time.Second
+	minRedialDelay  = 5 * time.Millisecond
+	maxRedialDelay  = 100 * time.Millisecond
+	// stableLinkDuration is the lifetime after which a connection's failure counts as a new one.
+	stableLinkDuration = time.Second
+	linkIdleTimeout    = time.Minute
+)
+
+type linkKey struct {
+	address string
+	channel host.Channel
+}
+
+// link is the one-way connection to a member. The server's mutex guards it.
+type link struct {
+	// output belongs to the current connection or dial. It is nil between a failure and the next message.
+	output     *outbox
+	lastSendAt time.Duration
+	// redialDelay is 0 until a connection has failed.
+	redialDelay time.Duration
+	redialAt    time.Duration
+}
+
+func (s *Server) sendLocked(key linkKey, message host.Message) {
+	if s.isStopped {
+		return
+	}
+	target := s.links[key]
+	if target == nil {
+		target = &link{}
+		s.links[key] = target
+	}
+	if target.output == nil {
+		s.openLinkLocked(key, target)
+	}
+	target.lastSendAt = s.now
+	isQueued, needsTransmit := target.output.enqueueMessage(message)
+	if !isQueued {
+		s.stats.DroppedMessageCount++
+	} else if needsTransmit {
+		pending := s.getEffectsLocked()
+		pending.links = append(pending.links, target.output)
+	}
+}
+
+func (s *Server) openLinkLocked(key linkKey, target *link) {
+	output, delay := &outbox{buffers: &s.buffers}, target.redialAt-s.now
+	target.output = output
+	s.networkTasks.Add(1)
+	s.deferTaskLocked(func() {
+		defer s.networkTasks.Done()
+		select {
+		case <-time.After(delay):
+		case <-s.closed.Done():
+			return
+		}
+		lifetime, err := s.runLink(key.address, output)
+		s.Call(func() { s.failLinkLocked(key, target, lifetime, err) })
+	})
+}
+
+// runLink connects output to address, and blocks until the connection fails. The remote side sends nothing but a
+// refusal, so a read returns as soon as its process dies.
+func (s *Server) runLink(address string, output *outbox) (lifetime time.Duration, _ error) {
+	dialer := transport.Dialer{MemberName: s.config.Name, UserTimeout: linkUserTimeout}
+	if s.config.Security != nil {
+		dialer.TLS = s.config.Security.DialTLS
+	}
+	ctx, cancel := context.WithTimeout(s.closed, dialTimeout)
+	connection, err := dialer.Dial(ctx, address)
+	cancel()
+	if err != nil {
+		return 0, err
+	}
+	defer connection.Close()
+	defer context.AfterFunc(s.closed, func() { connection.Close() })()
+	connectedAt := time.Now()
+	output.attach(connection)
+
+	payload, err := transport.NewReader(connection, api.MaxClientFrameBytes).ReadFrame()
+	if err == nil {
+		refusal := &api.Response{}
+		if err = refusal.UnmarshalVT(payload); err == nil {
+			err = fmt.Errorf("refused: %s", refusal.Message)
+		}
+	}
+	return time.Since(connectedAt), err
+}
+
+// failLinkLocked drops what was queued for a failed connection, and delays the next dial.
+func (s *Server) failLinkLocked(key linkKey, target *link, lifetime time.Duration, err error) {
+	if s.links[key] != target {
+		return // It was closed as idle.
+	}
+	if lifetime >= stableLinkDuration {
+		target.redialDelay = 0
+	}
+	if target.redialDelay == 0 {
+		s.deferTaskLocked(func() { s.config.Logger.Info("link failed", "address", key.address, "error", err) })
+	}
+	s.stats.LinkFailureCount++
+	target.output = nil
+	target.redialDelay = min(max(2*target.redialDelay, minRedialDelay), maxRedialDelay)
+	target.redialAt = s.now + target.redialDelay
+	if key.channel == host.ChannelMain {
+		s.process.HandleLinkFailure(key.address)
+	}
+}
+
+func (s *Server) closeIdleLinksLocked() {
+	for key, target := range s.links {
+		if s.now-target.lastSendAt < linkIdleTimeout {
+			continue
+		}
+		delete(s.links, key)
+		if target.output != nil {
+			s.deferTaskLocked(target.output.finish)
+		}
+	}
+}

@@ -1,0 +1,235 @@
+// Package server runs a host.Process on real sockets, clocks and disks.
+//
+// The process runs under one mutex, in turns. The goroutine that has input takes the mutex, samples the clock,
+// hands over its whole batch, calls Flush and releases the mutex. It then performs the system calls that the turn
+// requested, so that no input or output ever blocks the process.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/host"
+)
+
+const (
+	// closeTimeout bounds the delivery of queued output after the process has stopped.
+	closeTimeout = time.Second
+	// diskTimeout bounds the wait for running disk jobs after the process has stopped.
+	diskTimeout = 10 * time.Second
+)
+
+// ErrShutdownTimeout reports a process that did not call Stop in time after Shutdown.
+var ErrShutdownTimeout = errors.New("graceful shutdown timed out")
+
+// Identity holds the rights of a connection's remote side.
+type Identity struct {
+	// Caller authorizes its requests. A nil Caller has every right.
+	Caller host.Caller
+	// IsMember permits it to send member messages.
+	IsMember bool
+}
+
+// Security enables TLS on all of a server's connections.
+type Security struct {
+	// ServerTLS is used for accepted connections, and DialTLS for links to other members.
+	ServerTLS, DialTLS *tls.Config
+	// Authenticate maps a completed handshake to an Identity. An error refuses the connection.
+	Authenticate func(state tls.ConnectionState) (Identity, error)
+}
+
+// Config holds the settings of a Server.
+type Config struct {
+	// Name is the member's ID, which its links send in Hello.
+	Name string
+	// Listener accepts clients and members. The Server closes it.
+	Listener net.Listener
+	Logger   *slog.Logger
+	// Security is nil for plaintext, where every connection has every right.
+	Security *Security
+	// MaxClientCount, if positive, bounds the client connections. Members are accepted beyond it.
+	MaxClientCount int
+	// HelloTimeout bounds the time from accept to Hello. The default is 5 seconds.
+	HelloTimeout time.Duration
+}
+
+// Stats counts a server's connections and what it has dropped.
+type Stats struct {
+	ClientCount int
+	LinkCount   int
+	// DroppedMessageCount counts the member messages that found their link's queue full or closed.
+	DroppedMessageCount uint64
+	LinkFailureCount    uint64
+}
+
+// Server is the host of one process.
+type Server struct {
+	config    Config
+	startTime time.Time
+	// stopped is canceled when the process stops, and closed when the connections must end.
+	stopped, closed       context.Context
+	markStopped, closeAll context.CancelFunc
+	// networkTasks and diskTasks count the goroutines that Wait waits for.
+	networkTasks, diskTasks sync.WaitGroup
+	buffers                 bufferPool
+	effectPool              sync.Pool
+
+	// mutex guards the process and the fields below.
+	mutex          sync.Mutex
+	process        host.Process
+	now            time.Duration
+	isStopped      bool
+	stopErr        error
+	effects        *effects
+	clients        map[host.Connection]clientOutput
+	lastConnection host.Connection
+	links          map[linkKey]*link
+	disks          [host.QueueCount]diskQueue
+	stats          Stats
+}
+
+// Start constructs a process with newProcess, and runs it until it stops. If Start succeeds, the caller must call Wait.
+func Start(config Config, newProcess func(host.Host) (host.Process, error)) (*Server, error) {
+	if config.HelloTimeout == 0 {
+		config.HelloTimeout = defaultHelloTimeout
+	}
+	s := &Server{
+		config:    config,
+		startTime: time.Now(),
+		clients:   map[host.Connection]clientOutput{},
+		links:     map[linkKey]*link{},
+	}
+	s.stopped, s.markStopped = context.WithCancel(context.Background())
+	s.closed, s.closeAll = context.WithCancel(context.Background())
+
+	s.beginTurn()
+	process, err := newProcess((*processHost)(s))
+	if err != nil {
+		s.stopLocked(err)
+	} else {
+		s.process, s.now = process, time.Since(s.startTime)
+	}
+	s.endTurn()
+	if err != nil {
+		return nil, s.Wait()
+	}
+	s.networkTasks.Go(s.acceptConnections)
+	s.networkTasks.Go(s.runTicker)
+	return s, nil
+}
+
+// Call runs function as a call of the process. It returns false, without running it, if the process has stopped.
+func (s *Server) Call(function func()) bool {
+	if !s.beginTurn() {
+		return false
+	}
+	defer s.endTurn()
+	function()
+	return true
+}
+
+// GetStats returns the server's counters.
+func (s *Server) GetStats() Stats {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	stats := s.stats
+	stats.ClientCount, stats.LinkCount = len(s.clients), len(s.links)
+	return stats
+}
+
+// Shutdown asks the process to exit gracefully, and blocks until it has stopped.
+// After timeout it stops the process with ErrShutdownTimeout.
+func (s *Server) Shutdown(timeout time.Duration) {
+	s.Call(func() { s.process.Shutdown() })
+	select {
+	case <-s.Stopped():
+	case <-time.After(timeout):
+		s.Abort(fmt.Errorf("%w after %v", ErrShutdownTimeout, timeout))
+	}
+}
+
+// Abort stops the process at once, as if it had called Stop(err).
+func (s *Server) Abort(err error) {
+	s.Call(func() { s.stopLocked(err) })
+}
+
+// Stopped returns a channel that is closed when the process has stopped.
+func (s *Server) Stopped() <-chan struct{} { return s.stopped.Done() }
+
+// Wait blocks until the process has stopped, delivers its queued output, releases the server's resources,
+// and returns the error with which the process stopped.
+func (s *Server) Wait() error {
+	<-s.Stopped()
+	s.config.Listener.Close()
+	s.finishOutputs()
+	waitWithTimeout(&s.networkTasks, closeTimeout)
+	s.closeAll()
+	s.networkTasks.Wait()
+	if !waitWithTimeout(&s.diskTasks, diskTimeout) {
+		return errors.Join(s.stopErr, fmt.Errorf("a disk operation has not returned after %v", diskTimeout))
+	}
+	return s.stopErr
+}
+
+// finishOutputs ends every outgoing stream after its queued data.
+func (s *Server) finishOutputs() {
+	var outputs []interface{ finish() }
+	s.mutex.Lock()
+	for _, output := range s.clients {
+		outputs = append(outputs, output)
+	}
+	for _, link := range s.links {
+		if link.output != nil {
+			outputs = append(outputs, link.output)
+		}
+	}
+	s.mutex.Unlock()
+	for _, output := range outputs {
+		output.finish()
+	}
+}
+
+func (s *Server) stopLocked(err error) {
+	if !s.isStopped {
+		s.isStopped, s.stopErr = true, err
+		s.markStopped()
+	}
+}
+
+func (s *Server) runTicker() {
+	tick := time.NewTicker(host.TickInterval)
+	defer tick.Stop()
+	sweep := time.NewTicker(linkIdleTimeout / 4)
+	defer sweep.Stop()
+	for {
+		select {
+		case <-tick.C:
+			s.Call(s.process.Tick)
+		case <-sweep.C:
+			s.Call(s.closeIdleLinksLocked)
+		case <-s.Stopped():
+			return
+		}
+	}
+}
+
+// waitWithTimeout reports whether group finished within timeout.
+func waitWithTimeout(group *sync.WaitGroup, timeout time.Duration) bool {
+	done := make(chan struct{})
+	go func() {
+		group.Wait()
+		close(done)
+	}()
+	select {
+	case <-done:
+		return true
+	case <-time.After(timeout):
+		return false
+	}
+}

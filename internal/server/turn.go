@@ -1,0 +1,109 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/host"
+)
+
+// repliesPerGoroutine is the number of client connections that one goroutine writes to after a turn.
+const repliesPerGoroutine = 32
+
+// effects holds the work that a turn has requested, which runs after the mutex is released.
+type effects struct {
+	// tasks each run in a goroutine of their own.
+	tasks   []func()
+	links   []*outbox
+	clients []clientOutput
+}
+
+// beginTurn takes the mutex and samples the clock. It returns false, without the mutex, if the process has stopped.
+func (s *Server) beginTurn() bool {
+	s.mutex.Lock()
+	if s.isStopped {
+		s.mutex.Unlock()
+		return false
+	}
+	s.now = time.Since(s.startTime)
+	return true
+}
+
+// endTurn flushes the process, releases the mutex and performs the turn's effects, those on the commit path first.
+func (s *Server) endTurn() {
+	if !s.isStopped {
+		s.process.Flush()
+	}
+	pending := s.effects
+	s.effects = nil
+	s.mutex.Unlock()
+	if pending == nil {
+		return
+	}
+	for _, task := range pending.tasks {
+		go task()
+	}
+	for _, output := range pending.links {
+		output.transmit()
+	}
+	clients := pending.clients
+	for ; len(clients) > repliesPerGoroutine; clients = clients[repliesPerGoroutine:] {
+		go transmitReplies(slices.Clone(clients[:repliesPerGoroutine]))
+	}
+	transmitReplies(clients)
+
+	clear(pending.tasks)
+	clear(pending.links)
+	clear(pending.clients)
+	*pending = effects{pending.tasks[:0], pending.links[:0], pending.clients[:0]}
+	s.effectPool.Put(pending)
+}
+
+func transmitReplies(outputs []clientOutput) {
+	for _, output := range outputs {
+		output.transmit()
+	}
+}
+
+func (s *Server) getEffectsLocked() *effects {
+	if s.effects == nil {
+		var isPooled bool
+		if s.effects, isPooled = s.effectPool.Get().(*effects); !isPooled {
+			s.effects = &effects{}
+		}
+	}
+	return s.effects
+}
+
+// deferTaskLocked starts task in a goroutine when the turn has ended.
+func (s *Server) deferTaskLocked(task func()) {
+	pending := s.getEffectsLocked()
+	pending.tasks = append(pending.tasks, task)
+}
+
+// processHost is the view of a Server that its process has. Its methods run within a turn.
+type processHost Server
+
+func (h *processHost) Now() time.Duration {
+	if h.process == nil {
+		return time.Since(h.startTime) // Construction includes recovery, which can take seconds.
+	}
+	return h.now
+}
+
+func (h *processHost) Send(address string, channel host.Channel, message host.Message) {
+	(*Server)(h).sendLocked(linkKey{address, channel}, message)
+}
+
+func (h *processHost) Reply(connection host.Connection, payload []byte) {
+	if output, isOpen := h.clients[connection]; isOpen && output.enqueueReply(payload) {
+		pending := (*Server)(h).getEffectsLocked()
+		pending.clients = append(pending.clients, output)
+	}
+}
+
+func (h *processHost) RunDisk(queue host.Queue, work func() error, done func(error)) {
+	(*Server)(h).enqueueDiskJobLocked(&h.disks[queue], diskJob{work, done})
+}
+
+func (h *processHost) Stop(err error) { (*Server)(h).stopLocked(err) }
