@@ -199,7 +199,9 @@ inline check_leader_completeness() {
 	}
 }
 
-#define STEP(guard, action) d_step { guard -> action; check_leader_completeness(); sort_members(); skip }
+/* printf has an effect only when a counterexample is replayed. */
+#define STEP(guard, action) d_step { guard -> printf("member %d: ", _pid); printf(#action); printf("\n"); \
+	action; check_leader_completeness(); sort_members(); skip }
 
 #define CAN_VOTE(voter, candidate) (candidate < MEMBER_COUNT && IS_VOTING(voter) && !members[voter].has_voted && \
 	members[candidate].vote_count > 0 && members[candidate].term == members[voter].term && \

@@ -1,0 +1,465 @@
+/*
+ * One partition: epoch changes, membership changes, reads, restarts, old disks and a split.
+ *
+ * Epoch 0 is active at the start, with owner 0 and members 0, 1 and 2. Each epoch has at most
+ * two entries: its epoch-start entry and one write. A log is the bit mask of its entries, so
+ * comparing two logs as integers compares their last (epoch, index).
+ *
+ * There are no channels. Any request that an owner could have sent can be handled at any later
+ * time, any number of times, or never. README.md explains the abstractions.
+ *
+ * Optional features: MOVES, SPLIT, LATE_PROMISES, CLONED_NODE=<node ID>.
+ */
+
+#ifndef MAX_EPOCH
+#define MAX_EPOCH 2	/* at most 3 */
+#endif
+#ifndef MAX_RESTARTS
+#define MAX_RESTARTS 1
+#endif
+
+/* Process 3 is a fourth node under MOVES, and a second process of one node under CLONED_NODE. */
+#if defined(MOVES) || defined(CLONED_NODE)
+#define PROCESS_COUNT 4
+#else
+#define PROCESS_COUNT 3
+#endif
+#ifdef CLONED_NODE
+#define NODE_BIT(p) (1 << (p == 3 -> CLONED_NODE : p))
+#define IS_RUNNING(p) (p != 3 || has_clone_started)
+#define IS_REGISTERED(p) (IS_RUNNING(p) && (p != CLONED_NODE || !has_clone_started))
+#ifdef MUTANT_OWNER_ADDRESSES_OWN_CLONE
+#define IS_OWNERS_CLONE(p, e) false
+#else
+#define IS_OWNERS_CLONE(p, e) (p != epochs[e].owner && NODE_BIT(p) == NODE_BIT(epochs[e].owner))
+#endif
+#define IS_IGNORED(p, e) (p == CLONED_NODE && copies[epochs[e].owner].has_seen_clone || IS_OWNERS_CLONE(p, e))
+#define IS_SYMMETRIC_BEGIN(p) false
+#else
+#define NODE_BIT(p) (1 << p)
+#define IS_RUNNING(p) true
+#define IS_REGISTERED(p) true
+#define IS_IGNORED(p, e) false
+/* Nodes 1 and 2 are interchangeable, so the first change need not try both as its owner. */
+#define IS_SYMMETRIC_BEGIN(p) (p == 2 && latest_epoch == 0)
+#endif
+
+#define NONE 255
+#define START_ENTRY(e) (1 << 2 * (e))
+#define WRITE_ENTRY(e) (2 << 2 * (e))
+#define START_LOG(e) (epochs[e].log & ~WRITE_ENTRY(e))
+#define CONTAINS(log, entries) (((log) & (entries)) == (entries))
+#define LOWEST_BIT(mask) ((mask) & -(mask))
+#define HAS_TWO_BITS(mask) (((mask) & ((mask) - 1)) != 0)
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
+#define IS_MEMBER(p, e) ((epochs[e].members & NODE_BIT(p)) != 0)
+
+/* The phases of an epoch's owner. */
+#define STOPPED 0
+#define BEGUN 1
+#define SEALING 2
+#define ADOPTING 3
+#define REPLICATING 4
+#define SERVING 5
+
+typedef Copy {
+	byte log;	/* durable; 0 means that there is no copy */
+	byte promised_epoch;
+	bit is_current;
+	bit has_forked;
+	bit has_seen_clone
+}
+
+typedef Epoch {
+	byte owner, members, phase;
+	byte sealed_epoch;	/* the epoch that was active at Begin */
+	byte replied, replied_current, replied_with_copy;	/* sets of nodes */
+	byte best_log, best_source;
+	byte log;	/* the owner's log in memory, kept afterwards for appends in flight */
+	byte has_start, has_write;	/* sets of nodes whose acknowledgements were counted */
+	byte catch_up_log[PROCESS_COUNT];	/* 0 until the owner addresses the present incarnation */
+	bit has_delete_order
+}
+
+Copy copies[PROCESS_COUNT];
+Epoch epochs[MAX_EPOCH + 1];
+
+/* The controller. */
+byte active_epoch, latest_epoch;
+bit is_activation_requested, is_latest_a_split, has_clone_started;
+byte split_epoch = NONE;
+
+/* The fault budget, and what clients have been told. */
+byte restart_count, damaged_process = NONE;
+byte committed = START_ENTRY(0);
+
+hidden byte i, j, count, missing;
+
+inline clear_seal(e) {
+	epochs[e].replied = 0; epochs[e].replied_current = 0; epochs[e].replied_with_copy = 0
+}
+
+inline stop_owner(e) {
+	epochs[e].phase = STOPPED; epochs[e].sealed_epoch = 0; clear_seal(e);
+	epochs[e].best_log = 0; epochs[e].best_source = 0; epochs[e].has_start = 0; epochs[e].has_write = 0
+}
+
+/* An owner that promises a later epoch makes its log durable and stops. */
+inline raise_promise(p, e) {
+	copies[p].promised_epoch = MAX(copies[p].promised_epoch, e);
+	for (i : 0 .. MAX_EPOCH) {
+		epochs[i].catch_up_log[p] = (i < e -> 0 : epochs[i].catch_up_log[p]);
+		if
+		:: i < e && epochs[i].owner == p && epochs[i].phase != STOPPED ->
+			copies[p].log = (epochs[i].phase >= REPLICATING && copies[p].log < epochs[i].log -> epochs[i].log : copies[p].log);
+#ifndef MUTANT_OWNER_IGNORES_OWN_PROMISE
+			stop_owner(i)
+#endif
+		:: else
+		fi
+	}
+}
+
+/* ---- Split. The model follows one child; its sibling can only cause an earlier fork. ---- */
+
+#define NAMES_CHILD(e) (split_epoch != NONE && e > split_epoch)
+#define IS_DROPPED(p, e) (copies[p].has_forked && e < split_epoch)
+
+inline fork_copy_if(p, condition) {
+	if
+	:: (condition) && !copies[p].has_forked ->
+#if defined(MUTANT_FORK_MARKS_CURRENT)
+		copies[p].is_current = 1;
+#elif defined(MUTANT_FORK_DISCARDS_LOG)
+		copies[p].log = 0;
+#elif defined(WITNESS_DIVERGENT_FORK)
+		assert(!(latest_epoch > split_epoch && epochs[split_epoch].phase == STOPPED &&
+			!CONTAINS(epochs[split_epoch].log, copies[p].log)));
+#endif
+		copies[p].has_forked = 1
+	:: else
+	fi
+}
+
+/* ---- Epoch change ---- */
+
+#define CAN_RECEIVE(p, e) (IS_RUNNING(p) && copies[p].promised_epoch <= e && !IS_DROPPED(p, e))
+#define IS_OWNER(p, e, owner_phase) (epochs[e].owner == p && epochs[e].phase == owner_phase)
+
+inline begin_epoch(p, new_members, is_split) {
+	latest_epoch++;
+	is_activation_requested = 0; is_latest_a_split = is_split;
+	epochs[latest_epoch].owner = p; epochs[latest_epoch].members = new_members;
+	epochs[latest_epoch].sealed_epoch = active_epoch; epochs[latest_epoch].phase = BEGUN;
+#ifndef MUTANT_BEGIN_OMITS_INCARNATIONS
+	copies[p].has_seen_clone = has_clone_started
+#endif
+}
+
+inline start_seal(p, e) {
+	fork_copy_if(p, NAMES_CHILD(e));
+	raise_promise(p, e);
+	epochs[e].phase = SEALING
+}
+
+inline record_incarnation(p, e) {
+#if defined(CLONED_NODE) && !defined(MUTANT_ACCEPTS_LOWER_INCARNATION)
+	copies[epochs[e].owner].has_seen_clone = copies[epochs[e].owner].has_seen_clone || p == 3
+#else
+	skip
+#endif
+}
+
+/* A restart clears an epoch's owner, so this names the incarnation that served the epoch. */
+#define IS_SERVING_INCARNATION(p, e) (epochs[e].owner == p)
+#ifdef MUTANT_SEAL_WITH_ONE_REPLY
+#define HAS_CURRENT_QUORUM(e) (epochs[e].replied_current != 0)
+#else
+#define HAS_CURRENT_QUORUM(e) HAS_TWO_BITS(epochs[e].replied_current)
+#endif
+
+inline answer_seal(p, e) {
+	fork_copy_if(p, NAMES_CHILD(e));
+	raise_promise(p, e);
+	record_incarnation(p, e);
+	epochs[e].replied = epochs[e].replied | NODE_BIT(p);
+#ifdef MUTANT_SEAL_COUNTS_RECOVERING
+	epochs[e].replied_current = epochs[e].replied;
+#else
+	epochs[e].replied_current = epochs[e].replied_current | copies[p].is_current * NODE_BIT(p);
+#endif
+	epochs[e].replied_with_copy = epochs[e].replied_with_copy | (copies[p].log != 0) * NODE_BIT(p);
+#ifdef MUTANT_FETCH_UNVERIFIED
+	epochs[e].best_source = (copies[p].log > epochs[e].best_log -> p : epochs[e].best_source);
+#endif
+	epochs[e].best_log = MAX(epochs[e].best_log, copies[p].log);
+	if
+	:: HAS_CURRENT_QUORUM(e) || IS_SERVING_INCARNATION(p, epochs[e].sealed_epoch) ||
+	   epochs[e].replied == epochs[epochs[e].sealed_epoch].members && HAS_TWO_BITS(epochs[e].replied_with_copy) ->
+		epochs[e].phase = ADOPTING; clear_seal(e)
+	:: else
+	fi
+}
+
+/* Appends the first entry of source_log that p lacks, and truncates a conflicting suffix. */
+inline append_next_entry(p, source_log) {
+	missing = source_log & ~copies[p].log;
+	copies[p].log = (missing == 0 -> copies[p].log : source_log & (2 * LOWEST_BIT(missing) - 1))
+}
+
+inline adopt_piece(p, e) {
+#if defined(MUTANT_FETCH_UNVERIFIED)
+	epochs[e].best_log = copies[epochs[e].best_source].log;
+#elif defined(MUTANT_ADOPT_REPLACES_LOG)
+	copies[p].log = (epochs[e].best_source -> copies[p].log : 0); epochs[e].best_source = 1;
+#endif
+	if
+	:: CONTAINS(copies[p].log, epochs[e].best_log) && copies[p].log != 0 ->
+		epochs[e].log = epochs[e].best_log | START_ENTRY(e);
+		epochs[e].best_log = 0; epochs[e].best_source = 0; epochs[e].phase = REPLICATING;
+		epochs[e].catch_up_log[p] = (copies[p].is_current -> 0 : epochs[e].log)
+	:: else -> append_next_entry(p, epochs[e].best_log)
+	fi
+}
+
+#if defined(MUTANT_ACTIVATE_WITH_ONE_COPY)
+#define IS_REPLICATED(e) (epochs[e].has_start != 0)
+#elif defined(MUTANT_SKIP_NEW_MEMBER_WAIT)
+#define IS_REPLICATED(e) HAS_TWO_BITS(epochs[e].has_start)
+#else
+#define IS_REPLICATED(e) (HAS_TWO_BITS(epochs[e].has_start) && \
+	CONTAINS(epochs[e].has_start, epochs[e].members & ~epochs[epochs[e].sealed_epoch].members))
+#endif
+
+inline activate_epoch(e) {
+	assert(CONTAINS(START_LOG(e), committed));	/* no acknowledged write is lost */
+	committed = START_LOG(e);
+	active_epoch = e; is_activation_requested = 0;
+	split_epoch = (is_latest_a_split -> e : split_epoch); is_latest_a_split = 0;
+	epochs[e].sealed_epoch = 0;
+	epochs[e].phase = (epochs[e].phase == REPLICATING -> SERVING : epochs[e].phase);
+#ifndef MOVES
+	epochs[e].has_start = 0
+#endif
+}
+
+/* ---- Replication. The owner's own disk is one of the three receivers. ---- */
+
+#ifdef MUTANT_CATCH_UP_IGNORES_INCARNATION
+#define CATCH_UP_LOG(p, e) START_LOG(e)
+#else
+#define CATCH_UP_LOG(p, e) epochs[e].catch_up_log[p]
+#endif
+
+inline count_acknowledgement(p, e) {
+	record_incarnation(p, e);
+	epochs[e].has_start = epochs[e].has_start | CONTAINS(copies[p].log, START_ENTRY(e)) * NODE_BIT(p);
+	epochs[e].has_write = epochs[e].has_write | CONTAINS(copies[p].log, WRITE_ENTRY(e)) * NODE_BIT(p);
+	is_activation_requested = is_activation_requested || e == latest_epoch && e != active_epoch && IS_REPLICATED(e);
+#ifdef MOVES
+	epochs[e].has_delete_order = epochs[e].has_delete_order || e == active_epoch && epochs[e].has_start == epochs[e].members;
+#else
+	epochs[e].has_start = (epochs[e].phase == SERVING -> 0 : epochs[e].has_start);	/* no longer read */
+#endif
+	if
+	:: HAS_TWO_BITS(epochs[e].has_write) ->
+		assert(e == active_epoch || CONTAINS(committed, epochs[e].log));	/* an old epoch commits nothing new */
+		committed = committed | epochs[e].log
+	:: else
+	fi
+}
+
+inline accept_append(p, e) {
+	fork_copy_if(p, NAMES_CHILD(e));
+	raise_promise(p, e);
+	append_next_entry(p, epochs[e].log);
+	fork_copy_if(p, e == split_epoch && CONTAINS(copies[p].log, WRITE_ENTRY(e)));
+	if
+	:: CATCH_UP_LOG(p, e) != 0 && CONTAINS(copies[p].log, CATCH_UP_LOG(p, e)) ->
+		copies[p].is_current = 1;
+		damaged_process = (damaged_process == p -> NONE : damaged_process)
+	:: else
+	fi;
+	if
+	:: epochs[e].phase >= REPLICATING && copies[p].is_current && !IS_IGNORED(p, e) -> count_acknowledgement(p, e)
+	:: else
+	fi
+}
+
+inline delete_copy(p, e) {
+	fork_copy_if(p, NAMES_CHILD(e));
+	raise_promise(p, e);
+	copies[p].log = 0; copies[p].is_current = 0
+}
+
+/* ---- Faults ---- */
+
+/* The oldest controller state that a node may read is the one at its registration. */
+inline restore_promise(p) {
+#if defined(MUTANT_RESTORE_BEFORE_REGISTRATION)
+	copies[p].promised_epoch = MAX(copies[p].promised_epoch + 1, latest_epoch) - 1;
+#elif defined(MUTANT_RESTORE_ACTIVE_EPOCH)
+	copies[p].promised_epoch = MAX(copies[p].promised_epoch, active_epoch);
+#else
+	copies[p].promised_epoch = latest_epoch;
+#endif
+	fork_copy_if(p, split_epoch != NONE)
+}
+
+inline restart_process(p, has_valid_marker) {
+	restart_count++;
+	for (i : 0 .. MAX_EPOCH) {
+		epochs[i].catch_up_log[p] = 0;
+		if
+		:: epochs[i].owner == p ->
+			stop_owner(i);
+#ifndef MUTANT_SEAL_TRUSTS_RESTARTED_OWNER
+			epochs[i].owner = NONE
+#endif
+		:: else
+		fi
+	}
+	copies[p].is_current = copies[p].is_current && has_valid_marker;
+	copies[p].has_seen_clone = 0;
+	restore_promise(p)
+}
+
+inline restart_with_old_disk(p, old_log) {
+	damaged_process = p;
+	copies[p].log = old_log; copies[p].promised_epoch = 0; copies[p].has_forked = 0;
+	restart_process(p, false)
+}
+
+inline start_clone(old_log) {
+	has_clone_started = 1; damaged_process = 3;
+	copies[3].log = old_log;
+#ifdef MUTANT_CLONE_USES_MARKER
+	copies[3].log = copies[CLONED_NODE].log; copies[3].is_current = copies[CLONED_NODE].is_current;
+#endif
+	restore_promise(3)
+}
+
+/* ---- Invariants ---- */
+
+#define IS_ACTIVE_MEMBER(p) (IS_REGISTERED(p) && IS_MEMBER(p, active_epoch))
+#ifdef MUTANT_READ_SKIPS_REPLICA_PROMISE
+#define CAN_CONFIRM(p, e) true
+#else
+#define CAN_CONFIRM(p, e) (CAN_RECEIVE(p, e) && copies[p].is_current && !IS_IGNORED(p, e))
+#endif
+
+inline check_invariants() {
+	count = 0;
+	for (i : 0 .. PROCESS_COUNT - 1) {
+		count = count + (IS_ACTIVE_MEMBER(i) && (CONTAINS(copies[i].log, committed) || i == damaged_process));
+		/* Any two current members would give a seal every committed entry. */
+		for (j : i + 1 .. PROCESS_COUNT - 1) {
+			assert(!(IS_ACTIVE_MEMBER(i) && IS_ACTIVE_MEMBER(j) && copies[i].is_current && copies[j].is_current) ||
+				CONTAINS(MAX(copies[i].log, copies[j].log), committed))
+		}
+		/* No replica would confirm a read that arrives now at the owner of an old epoch. */
+		for (j : 0 .. MAX_EPOCH) {
+			assert(!(j < active_epoch && epochs[j].phase == SERVING && IS_MEMBER(i, j) &&
+				NODE_BIT(i) != NODE_BIT(epochs[j].owner) && CAN_CONFIRM(i, j)))
+		}
+	}
+	assert(count >= 2);	/* committed entries are on two members, counting a damaged disk */
+	count = 0;
+	for (i : 0 .. PROCESS_COUNT - 1) { count = count + (IS_ACTIVE_MEMBER(i) && copies[i].log != 0) }
+	assert(count >= 2)	/* a seal completes if all three members reply */
+}
+
+/* ---- Steps ---- */
+
+/* printf has an effect only when a counterexample is replayed. */
+#define STEP(guard, action) :: d_step { guard -> printf("p=%d ", _pid - 1); printf(#action); printf("\n"); action; skip }
+
+#if MAX_EPOCH == 1
+#define FOR_EPOCHS(steps) steps(0) steps(1)
+#elif MAX_EPOCH == 2
+#define FOR_EPOCHS(steps) steps(0) steps(1) steps(2)
+#else
+#define FOR_EPOCHS(steps) steps(0) steps(1) steps(2) steps(3)
+#endif
+
+#define CAN_BEGIN(new_members) (latest_epoch < MAX_EPOCH && IS_REGISTERED(p) && !IS_SYMMETRIC_BEGIN(p) && \
+	((new_members) & NODE_BIT(p)))
+
+#define OWNER_STEPS(e) \
+	STEP(IS_OWNER(p, e, BEGUN) && CAN_RECEIVE(p, e), start_seal(p, e)) \
+	STEP(IS_OWNER(p, e, ADOPTING), adopt_piece(p, e)) \
+	STEP(IS_OWNER(p, e, SERVING) && epochs[e].log == START_LOG(e), \
+		fork_copy_if(p, e == split_epoch); epochs[e].log = epochs[e].log | WRITE_ENTRY(e))
+
+#define MEMBER_STEPS(e) \
+	STEP(epochs[e].phase == SEALING && IS_MEMBER(p, epochs[e].sealed_epoch) && CAN_RECEIVE(p, e) && !IS_IGNORED(p, e), \
+		answer_seal(p, e)) \
+	STEP(epochs[e].phase >= REPLICATING && IS_MEMBER(p, e) && IS_RUNNING(p) && !IS_IGNORED(p, e) && \
+		!copies[p].is_current && epochs[e].catch_up_log[p] == 0, \
+		record_incarnation(p, e); epochs[e].catch_up_log[p] = epochs[e].log) \
+	STEP(epochs[e].log != 0 && IS_MEMBER(p, e) && CAN_RECEIVE(p, e), accept_append(p, e))
+
+#ifdef MUTANT_DELETE_IGNORES_PROMISE
+#define DELETE_STEPS(e) STEP(epochs[e].has_delete_order && !IS_MEMBER(p, e), delete_copy(p, e))
+#elif defined(MUTANT_DELETE_BEFORE_ACTIVATION)
+#define DELETE_STEPS(e) STEP(e <= latest_epoch && !IS_MEMBER(p, e) && CAN_RECEIVE(p, e), delete_copy(p, e))
+#else
+#define DELETE_STEPS(e) STEP(epochs[e].has_delete_order && !IS_MEMBER(p, e) && CAN_RECEIVE(p, e), delete_copy(p, e))
+#endif
+
+/* An old disk holds any log that has ever existed, which includes all of its own past. */
+#define CAN_RESTART (restart_count < MAX_RESTARTS && IS_REGISTERED(p))
+#ifdef CLONED_NODE
+#define DAMAGE_DISK(old_log) STEP(p == 3 && !has_clone_started, start_clone(old_log))
+#else
+#define DAMAGE_DISK(old_log) STEP(CAN_RESTART && (damaged_process == NONE || damaged_process == p), restart_with_old_disk(p, old_log))
+#endif
+#define OLD_DISK_STEPS(e) DAMAGE_DISK(START_LOG(e)) DAMAGE_DISK(epochs[e].log)
+
+proctype run_node(byte p) {
+	do
+	STEP(CAN_BEGIN(epochs[active_epoch].members), begin_epoch(p, epochs[active_epoch].members, false))
+	FOR_EPOCHS(OWNER_STEPS)
+	FOR_EPOCHS(MEMBER_STEPS)
+	STEP(CAN_RESTART, restart_process(p, true))
+	STEP(CAN_RESTART, restart_process(p, false))
+	DAMAGE_DISK(0)
+	FOR_EPOCHS(OLD_DISK_STEPS)
+#ifdef MOVES
+	/* Any three of the four nodes, named by the one that is left out. */
+#define MOVE_STEP(n) STEP(CAN_BEGIN(15 & ~(1 << n)), begin_epoch(p, 15 & ~(1 << n), false))
+	MOVE_STEP(0) MOVE_STEP(1) MOVE_STEP(2) MOVE_STEP(3)
+	FOR_EPOCHS(DELETE_STEPS)
+#endif
+#ifdef SPLIT
+	STEP(split_epoch == NONE && CAN_BEGIN(epochs[active_epoch].members), begin_epoch(p, epochs[active_epoch].members, true))
+	STEP(split_epoch != NONE, fork_copy_if(p, true))
+#endif
+#ifdef LATE_PROMISES
+	/* A promise restored from a later controller state, or a seal whose reply is lost. */
+	STEP(IS_RUNNING(p), fork_copy_if(p, split_epoch != NONE); raise_promise(p, latest_epoch))
+#endif
+	od
+}
+
+init {
+	d_step {
+		epochs[0].members = 7; epochs[0].phase = SERVING; epochs[0].log = START_ENTRY(0);
+		for (i : 0 .. 2) { copies[i].log = START_ENTRY(0); copies[i].is_current = 1 }
+		skip
+	}
+	atomic {
+		run run_node(0); run run_node(1); run run_node(2);
+#if PROCESS_COUNT == 4
+		run run_node(3)
+#endif
+	}
+	do
+#ifdef MUTANT_SKIP_ACTIVATION_CHECK
+#define ACTIVATE_STEP(e) STEP(epochs[e].phase == REPLICATING && e > active_epoch && IS_REPLICATED(e), activate_epoch(e))
+	FOR_EPOCHS(ACTIVATE_STEP)
+#endif
+	STEP(is_activation_requested, activate_epoch(latest_epoch))
+	:: d_step { check_invariants(); skip }
+	od
+}
