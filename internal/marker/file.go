@@ -1,0 +1,139 @@
+package marker
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	formatVersion = 1
+	fileBytes     = int(unsafe.Sizeof(layout{}))
+)
+
+// layout is the content of the mapped file, in the machine's byte order.
+type layout struct {
+	// identity is a hash of the format version and the boot ID.
+	identity [sha256.Size]byte
+	// activeSlot is 1 + the index of the slot that holds the value, or 0 if there is no value.
+	activeSlot atomic.Uint64
+	slots      [2]Value
+}
+
+// File is a Marker in a memory-mapped file.
+type File struct {
+	mapping []byte
+	content *layout
+}
+
+// GetDefaultDirectory returns the directory for the current user's markers. On Linux it is on tmpfs.
+func GetDefaultDirectory() string {
+	return filepath.Join(defaultParentDirectory, fmt.Sprintf("epochkv-%d", os.Getuid()))
+}
+
+// Open maps the marker of dataDirectory, which must exist and be locked by the caller.
+// The marker's file is in directory, or in GetDefaultDirectory if that is empty.
+// A marker written before the machine's last boot holds no value.
+func Open(directory, dataDirectory string) (*File, error) {
+	if directory == "" {
+		directory = GetDefaultDirectory()
+	}
+	marker, err := openFile(directory, dataDirectory)
+	if err != nil {
+		return nil, fmt.Errorf("open marker in %q: %w", directory, err)
+	}
+	return marker, nil
+}
+
+func openFile(directory, dataDirectory string) (*File, error) {
+	name, err := getFileName(dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	bootID, err := readBootID()
+	if err != nil {
+		return nil, fmt.Errorf("read boot ID: %w", err)
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	return mapFile(filepath.Join(directory, name), bootID)
+}
+
+// getFileName identifies dataDirectory by device and inode, because containers
+// that share a marker directory can have different data directories at one path.
+func getFileName(dataDirectory string) (string, error) {
+	var status unix.Stat_t
+	if err := unix.Stat(dataDirectory, &status); err != nil {
+		return "", fmt.Errorf("data directory %q: %w", dataDirectory, err)
+	}
+	return fmt.Sprintf("%x-%x.marker", status.Dev, status.Ino), nil
+}
+
+func mapFile(path, bootID string) (*File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if err := resetIfStale(file, sha256.Sum256(fmt.Appendf(nil, "%d %s", formatVersion, bootID))); err != nil {
+		return nil, err
+	}
+	mapping, err := unix.Mmap(int(file.Fd()), 0, fileBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, fmt.Errorf("map %q: %w", path, err)
+	}
+	return &File{mapping: mapping, content: (*layout)(unsafe.Pointer(&mapping[0]))}, nil
+}
+
+// resetIfStale empties a marker that does not start with identity. It uses a write, which reports
+// a full file system as an error where a store to the mapping would raise SIGBUS.
+func resetIfStale(file *os.File, identity [sha256.Size]byte) error {
+	content := make([]byte, fileBytes)
+	_, err := file.ReadAt(content, 0)
+	if err == nil && bytes.HasPrefix(content, identity[:]) {
+		return nil
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	clear(content)
+	copy(content, identity[:])
+	_, err = file.WriteAt(content, 0)
+	return err
+}
+
+// Load implements Marker.
+func (f *File) Load() (Value, bool) {
+	slot := f.content.activeSlot.Load()
+	if slot == 0 || slot > uint64(len(f.content.slots)) {
+		return Value{}, false
+	}
+	return f.content.slots[slot-1], true
+}
+
+// Store implements Marker. It fills the inactive slot, and then activates that slot with one atomic write.
+func (f *File) Store(value Value) {
+	index := f.content.activeSlot.Load() % 2
+	f.content.slots[index] = value
+	f.content.activeSlot.Store(index + 1)
+}
+
+// Delete implements Marker.
+func (f *File) Delete() {
+	f.content.activeSlot.Store(0)
+}
+
+// Close unmaps the marker, which keeps its value. No other method may be called afterwards.
+func (f *File) Close() error {
+	f.content = nil
+	return unix.Munmap(f.mapping)
+}

@@ -1,0 +1,198 @@
+// Package wal is a write-ahead log with group commit into pre-written, recycled segments.
+// docs/storage.md describes the format and the recovery.
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/host"
+)
+
+const (
+	// DefaultSegmentBytes is the default of Options.SegmentBytes.
+	DefaultSegmentBytes = 32 << 20
+	// MaxRecordBytes bounds the encoded size of a record.
+	MaxRecordBytes = 1 << 30
+)
+
+// ErrNewerFormat reports a log that only a later release can read.
+var ErrNewerFormat = errors.New("log has a newer format")
+
+// Offset counts the bytes of all records ever appended, with their length prefixes but without frame headers or padding.
+type Offset uint64
+
+// Options configures a Log.
+type Options struct {
+	// SegmentBytes is the size that segments grow to, by doubling. 0 means DefaultSegmentBytes.
+	SegmentBytes int64
+	// UsesPageCache replaces direct writes by buffered writes and fdatasync.
+	UsesPageCache bool
+	// OnFailure is called once, like a done callback of RunDisk, if a disk operation fails. Durable never advances afterwards.
+	OnFailure func(error)
+}
+
+// Record is a recovered record.
+type Record struct {
+	// Offset is the log's End before the record was appended.
+	Offset Offset
+	// Data shares memory with the other records of its segment. A caller that keeps it should copy it.
+	Data []byte
+}
+
+// Log is a write-ahead log. Its methods are called like those of a host.Process.
+type Log struct {
+	options  Options
+	segments segmentSet
+	// pending collects records while inFlight is written.
+	pending, inFlight frameBuffer
+	end, durable      Offset
+	damage            string
+	failure           error
+
+	isWriting      bool
+	writeStartedAt time.Duration
+	// lastChecksum is the checksum of the last frame. Only the write in flight accesses it.
+	lastChecksum uint32
+}
+
+// Append buffers message as a record, and returns End.
+func (l *Log) Append(message host.Message) Offset {
+	size := message.SizeVT()
+	if size > MaxRecordBytes {
+		panic(fmt.Sprintf("log record of %d bytes exceeds the limit of %d bytes", size, MaxRecordBytes))
+	}
+	if _, err := message.MarshalToSizedBufferVT(l.pending.addRecord(size)); err != nil {
+		panic(fmt.Sprintf("encode log record of %d bytes: %v", size, err))
+	}
+	l.end += Offset(recordHeaderBytes + size)
+	return l.end
+}
+
+// Start returns the offset of the first retained record.
+func (l *Log) Start() Offset {
+	return l.segments.retained[0].start
+}
+
+// End returns the offset that the next record gets.
+func (l *Log) End() Offset {
+	return l.end
+}
+
+// Durable returns the offset below which all records are durable.
+func (l *Log) Durable() Offset {
+	return l.durable
+}
+
+// PendingBytes returns the size of the records that are not yet durable.
+func (l *Log) PendingBytes() int {
+	return int(l.end - l.durable)
+}
+
+// WriteStartedAt returns the time at which the write in flight started, and false if there is none.
+func (l *Log) WriteStartedAt() (time.Duration, bool) {
+	return l.writeStartedAt, l.isWriting
+}
+
+// DiskBytes returns the bytes written to the retained segments. Because of padding it can be many times End - Start.
+// It falls as soon as Release frees a segment, and excludes the pre-written space, which is bounded.
+func (l *Log) DiskBytes() int64 {
+	return l.segments.usedBytes
+}
+
+// OldestSegmentEnd returns the lowest offset for which Release frees a segment, and false if there is only one segment.
+func (l *Log) OldestSegmentEnd() (Offset, bool) {
+	if len(l.segments.retained) == 1 {
+		return 0, false
+	}
+	return l.segments.retained[1].start, true
+}
+
+// Damage describes the records that Open discarded. It is empty if the log was intact up to its last write.
+func (l *Log) Damage() string {
+	return l.damage
+}
+
+// Release declares that the records below before are no longer needed. The caller has made their replacement durable.
+// The segments that hold only such records are recycled after the next Flush, which records the new Start.
+func (l *Log) Release(before Offset) {
+	l.segments.release(min(before, l.durable))
+}
+
+// Flush starts a write of all buffered records on host.QueueLog, unless one is in flight.
+// When the write is durable, it advances Durable and calls onDurable.
+func (l *Log) Flush(h host.Host, onDurable func()) {
+	if l.isWriting || l.failure != nil || (l.end == l.durable && len(l.segments.released) == 0) {
+		return
+	}
+	l.isWriting, l.writeStartedAt = true, h.Now()
+	end, releasedCount := l.end, len(l.segments.released)
+	h.RunDisk(host.QueueLog, l.beginWrite(), func(err error) {
+		l.isWriting = false
+		if l.recordFailure(err); l.failure != nil {
+			return
+		}
+		l.durable = end
+		l.segments.maintain(h, releasedCount, l.recordFailure)
+		onDurable()
+	})
+}
+
+// SyncNow blocks until all records are durable. It must not be called while a Flush is in flight.
+// It returns a failure instead of passing it to OnFailure.
+func (l *Log) SyncNow() error {
+	if l.isWriting {
+		panic(fmt.Sprintf("SyncNow during a write: durable offset %d, end %d", l.durable, l.end))
+	}
+	if l.failure != nil || l.end == l.durable {
+		return l.failure
+	}
+	if l.failure = l.beginWrite()(); l.failure == nil {
+		l.durable = l.end
+	}
+	return l.failure
+}
+
+// beginWrite assigns the pending records their position on disk, and returns the blocking function that writes them.
+func (l *Log) beginWrite() func() error {
+	l.pending, l.inFlight = l.inFlight, l.pending
+	l.pending.reset()
+	data := l.inFlight.padFrame()
+	target, position, fullFile := l.segments.allocate(l.durable, int64(len(data)))
+	header := frameHeader{
+		version:      formatVersion,
+		payloadBytes: uint64(l.inFlight.getPayloadBytes()),
+		sequence:     target.sequence,
+		offset:       l.durable,
+		start:        l.Start(),
+	}
+	file := target.file
+	return func() error {
+		header.previousChecksum = l.lastChecksum
+		l.lastChecksum = header.encode(data)
+		_, err := file.WriteAt(data, position)
+		if fullFile != nil {
+			err = errors.Join(err, fullFile.Close())
+		}
+		if err != nil {
+			return fmt.Errorf("write log at offset %d: %w", header.offset, err)
+		}
+		return nil
+	}
+}
+
+func (l *Log) recordFailure(err error) {
+	if err == nil || l.failure != nil {
+		return
+	}
+	l.failure = err
+	if l.options.OnFailure != nil {
+		l.options.OnFailure(err)
+	}
+}
+
+// Close closes the log's files without writing buffered records. No disk job of the log may be running.
+func (l *Log) Close() error {
+	return l.segments.closeFiles()
+}
