@@ -45,6 +45,7 @@ typedef Member {
 	byte term;
 	byte last_term;
 	byte vote_count;	/* nonzero only in a candidate */
+	bit is_leader;
 	bit has_voted;
 	bit has_vote_of_0;
 	bit has_reported	/* in member 0's present round */
@@ -58,7 +59,7 @@ byte backup_term, backup_last_term;
 
 /* Per term. A set of terms is a bit mask. */
 byte leader_log[MAX_TERM + 1];	/* the terms in the leader's log; 0 if none was elected */
-byte ack_count[MAX_TERM + 1];
+byte ack_count[MAX_TERM + 1];	/* MAJORITY means committed */
 byte terms_acked_by_0;
 
 hidden byte i, j, count;
@@ -67,11 +68,11 @@ hidden Member swapped;
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 #define IS_VOTING(m) (m != 0 || phase == VOTING)
 #define FLOOR(m) (m == 0 -> position_floor : 0)
-#define SORT_KEY(m) (members[m].term << 12 | members[m].last_term << 8 | members[m].vote_count << 3 | \
-	members[m].has_voted << 2 | members[m].has_vote_of_0 << 1 | members[m].has_reported)
+#define SORT_KEY(m) (members[m].term << 12 | members[m].last_term << 8 | members[m].vote_count << 4 | \
+	members[m].is_leader << 3 | members[m].has_voted << 2 | members[m].has_vote_of_0 << 1 | members[m].has_reported)
 
 inline copy_member(target, source) {
-	target.term = source.term; target.last_term = source.last_term;
+	target.term = source.term; target.last_term = source.last_term; target.is_leader = source.is_leader;
 	target.vote_count = source.vote_count; target.has_voted = source.has_voted;
 	target.has_vote_of_0 = source.has_vote_of_0; target.has_reported = source.has_reported
 }
@@ -93,13 +94,25 @@ inline sort_members() {
 
 inline end_candidacy(m) { members[m].vote_count = 0; members[m].has_vote_of_0 = 0 }
 
+inline step_down(m) {
+	if
+	:: members[m].is_leader ->
+		ack_count[members[m].term] = (ack_count[members[m].term] == MAJORITY -> MAJORITY : 0);
+		terms_acked_by_0 = terms_acked_by_0 & ~(1 << members[m].term);
+		members[m].is_leader = 0
+	:: else -> end_candidacy(m)
+	fi
+}
+
 inline raise_term(m, new_term) {
 	if
-	:: new_term > members[m].term -> members[m].term = new_term; members[m].has_voted = 0; end_candidacy(m)
+	:: new_term > members[m].term -> step_down(m); members[m].term = new_term; members[m].has_voted = 0
 	:: else
 	fi;
 	highest_term_ever = MAX(highest_term_ever, members[0].term)
 }
+
+inline increment_term(m) { count = members[m].term + 1; raise_term(m, count) }
 
 inline start_round(next_phase) {
 	for (i : 1 .. MEMBER_COUNT - 1) { members[i].has_reported = 0 }
@@ -107,6 +120,7 @@ inline start_round(next_phase) {
 	phase = next_phase
 }
 
+/* Pre-vote. Member 0's grant may date from before a rollback. */
 inline start_election(m) {
 	count = 0;
 	for (i : 0 .. MEMBER_COUNT - 1) {
@@ -114,8 +128,7 @@ inline start_election(m) {
 	}
 	if
 	:: count >= MAJORITY ->
-		count = members[m].term + 1;
-		raise_term(m, count);
+		increment_term(m);
 		members[m].has_voted = 1; members[m].vote_count = 1; members[m].has_vote_of_0 = (m == 0)
 	:: else
 	fi
@@ -129,7 +142,7 @@ inline grant_vote(voter, candidate) {
 	:: members[candidate].vote_count == MAJORITY ->
 		assert(leader_log[members[candidate].term] == 0);	/* one leader per term */
 		leader_log[members[candidate].term] = leader_log[members[candidate].last_term] | 1 << members[candidate].term;
-		end_candidacy(candidate)
+		end_candidacy(candidate); members[candidate].is_leader = 1
 	:: else
 	fi
 }
@@ -139,14 +152,20 @@ inline accept_append(m, leader_term) {
 	raise_term(m, leader_term);
 	end_candidacy(m);
 	members[m].last_term = leader_term;
-	ack_count[leader_term] = ack_count[leader_term] +
-		(ack_count[leader_term] < MAJORITY && (m != 0 || !(terms_acked_by_0 >> leader_term & 1)));
-	terms_acked_by_0 = terms_acked_by_0 | (m == 0) << leader_term
+	for (i : 0 .. MEMBER_COUNT - 1) {
+		if
+		:: members[i].is_leader && members[i].term == leader_term && ack_count[leader_term] < MAJORITY &&
+		   !(m == 0 && terms_acked_by_0 >> leader_term & 1) ->
+			ack_count[leader_term]++;
+			terms_acked_by_0 = terms_acked_by_0 | (m == 0) << leader_term
+		:: else
+		fi
+	}
 }
 
 inline restart_member_0(disk_term, disk_last_term) {
+	step_down(0);
 	members[0].term = disk_term; members[0].last_term = disk_last_term; members[0].has_voted = 0;
-	end_candidacy(0);
 	fence_term = disk_term; position_floor = 0;
 #ifdef ONE_ROUND
 	start_round(FENCING)
@@ -215,7 +234,7 @@ inline check_leader_completeness() {
 active [MEMBER_COUNT] proctype run_member() {
 	do
 	/* A term can rise at any time, which covers every message and fence that raises one. */
-	:: STEP(members[_pid].term < MAX_TERM, count = members[_pid].term + 1; raise_term(_pid, count))
+	:: STEP(members[_pid].term < MAX_TERM, increment_term(_pid))
 	:: STEP(IS_VOTING(_pid) && members[_pid].term < MAX_TERM && members[_pid].last_term >= FLOOR(_pid), start_election(_pid))
 	:: VOTE(0) :: VOTE(1) :: VOTE(2) :: VOTE(3) :: VOTE(4)
 	:: APPEND(1) :: APPEND(2) :: APPEND(3) :: APPEND(4) :: APPEND(5)

@@ -1,0 +1,81 @@
+# How a controller member rejoins when its disk may be old
+
+## The problem
+
+Raft relies on each member remembering its term, its vote and its log. After a power loss, a member
+cannot distinguish its real disk from last week's snapshot of it. If it has forgotten a vote or an
+acknowledgement, the controller can issue one epoch twice, and every partition's safety goes with it.
+
+Our first rule had one round: ask every other member for its term and last position, take the
+highest of each, and treat that term as already voted in. It has a cost in a group of five. With one
+member down, a second that reboots cannot rejoin, and a third reboot leaves no majority, although
+four machines are healthy. We wanted to proceed with three of the four reports.
+
+## Options
+
+All were searched with `spec/controller.pml`. State counts are in `spec/README.md`.
+
+| Rule | Result | Mutant |
+|---|---|---|
+| One round, 3 of 4 reports | Loses a committed entry | `MUTANT_ONE_ROUND` |
+| One round, all reports, three members | Loses a committed entry | `MUTANT_ONE_ROUND MEMBER_COUNT=3` |
+| Highest term + 1, reporters not fenced | Loses a committed entry (searched with three members) | `MUTANT_NO_FENCE` |
+| Fence at the highest term, without + 1 | Loses a committed entry | `MUTANT_NO_TERM_INCREMENT` |
+| Fence at highest + 1, the library's pre-vote | Two leaders in one term | `MUTANT_LIBRARY_PRE_VOTE` |
+| Fence at highest + 1, strict pre-vote, 2 of 4 reports | Violation | `MUTANT_ONE_REPORT_FEWER` |
+| **Fence at highest + 1, strict pre-vote, 3 of 4 reports** | **No violation** | |
+
+We did not model carrying incarnations in votes. The voter's own incarnation cannot help, since the
+absent candidate has never heard of the newer one. Every message would have to relay the
+incarnations of all members, and a candidate or leader would have to withdraw votes and
+acknowledgements that it had counted, which `go.etcd.io/raft` has no call for. Raising the term
+discards the same state through a path that the library already has.
+
+## The rule
+
+Let K be the group size minus a majority plus one: 2 of 2 other members in a group of three, and 3
+of 4 in a group of five. A member without a valid marker stays out of Raft until it has done this:
+
+1. Read the durable terms of K other members. F is the highest, its own included, plus one.
+2. Ask the others to raise their terms to F. Each makes that durable and then reports its last
+   position. Wait for K replies; the highest position is the floor.
+3. Store term F with a vote for itself, and the floor.
+
+Afterwards it supports no candidate below the floor, itself included. In addition, pre-vote is strict
+on all members at all times. A member raises its durable term to t − 1 before it grants a pre-vote
+for term t, and a pre-candidate counts only grants for exactly the term that it is asking for.
+
+## Why it works
+
+Call the restarted member R. A candidate in term t had a majority at t − 1 or above, and one of that
+majority is among the K reporters. So R voted in no term above F, and step 3 covers F itself
+(`MUTANT_NO_VOTE_BLOCK`). R acknowledged entries only to elected leaders, whose terms a reporter
+knows, so those terms are below F. After step 2, a commit in such a term needs a reporter that stored
+the entry before it was fenced, and the floor covers that entry (`MUTANT_NO_POSITION_FLOOR`).
+
+## Wrong guesses
+
+**"Three reports intersect every majority that R was in."** True, and not enough. It covers
+majorities that were complete when R asked. An absent leader can hold R's forgotten acknowledgement,
+obtain a third one after R has rejoined, and commit. R and the two remaining members then elect a
+leader without the entry. Reading the reporters' state does not prevent this; changing it does.
+
+**"Asking everybody is safe."** It is if a leader's report includes every entry that it has sent.
+A leader that sends in parallel with its own fsync reports a durable position below the entry that
+R acknowledged, then finishes the fsync and commits on two acknowledgements, one of them forgotten.
+We expected this configuration to pass, and ran it only as a baseline. It is why groups of three use
+the fence too.
+
+**"Pre-vote keeps a candidate within one term of the majority."** Not the library's. Granting a
+pre-vote changes no state, so a member whose vote requests are lost gains a term on every attempt
+while the others stay put. No constant added to the highest reported term is then enough. Reading
+v3.7.0 showed a second gap: `stepCandidate` counts a delayed grant from the previous attempt, which
+widens the distance to two terms (`MUTANT_STALE_PRE_VOTE`).
+
+## Costs and limits
+
+Each restart without a marker costs one election, because the fence deposes the leader. That also
+clears the leader's record of how much of the log R has, which a rollback makes too high.
+
+The rule tolerates one old or empty disk at a time. The model rolls back one member, repeatedly; it
+does not cover rollbacks of different members in succession, or changes of the group's membership.
