@@ -84,7 +84,7 @@ type PeerMessage struct {
 	To              uint32                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
 	// to_incarnation is the receiver's highest incarnation that the sender knows.
 	ToIncarnation uint64 `protobuf:"varint,4,opt,name=to_incarnation,json=toIncarnation,proto3" json:"to_incarnation,omitempty"`
-	// round rises with each batch of messages that the sender emits.
+	// round rises with each message that the sender emits.
 	Round uint64 `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`
 	// echoed_round is the highest round that the sender has received from the receiver.
 	EchoedRound   uint64         `protobuf:"varint,6,opt,name=echoed_round,json=echoedRound,proto3" json:"echoed_round,omitempty"`
@@ -102,8 +102,12 @@ type PeerMessage struct {
 	SnapshotReplies  []*SnapshotReply `protobuf:"bytes,16,rep,name=snapshot_replies,json=snapshotReplies,proto3" json:"snapshot_replies,omitempty"`
 	RelayedRequests  []*Relay         `protobuf:"bytes,17,rep,name=relayed_requests,json=relayedRequests,proto3" json:"relayed_requests,omitempty"`
 	RelayedResponses []*Relay         `protobuf:"bytes,18,rep,name=relayed_responses,json=relayedResponses,proto3" json:"relayed_responses,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// is_over_quota makes the receiver refuse growth of the partitions that it shares with the sender.
+	IsOverQuota bool `protobuf:"varint,19,opt,name=is_over_quota,json=isOverQuota,proto3" json:"is_over_quota,omitempty"`
+	// is_stopping is set while the sender shuts down, and so cannot take over a partition.
+	IsStopping    bool `protobuf:"varint,20,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -260,6 +264,20 @@ func (x *PeerMessage) GetRelayedResponses() []*Relay {
 		return x.RelayedResponses
 	}
 	return nil
+}
+
+func (x *PeerMessage) GetIsOverQuota() bool {
+	if x != nil {
+		return x.IsOverQuota
+	}
+	return false
+}
+
+func (x *PeerMessage) GetIsStopping() bool {
+	if x != nil {
+		return x.IsStopping
+	}
+	return false
 }
 
 type Append struct {
@@ -983,7 +1001,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x18internal/wire/peer.proto\x12\fepochkv.wire\"6\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xe1\x06\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa6\a\n" +
 	"\vPeerMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12)\n" +
 	"\x10from_incarnation\x18\x02 \x01(\x04R\x0ffromIncarnation\x12\x0e\n" +
@@ -1003,7 +1021,10 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x0esnapshot_chunk\x18\x0f \x01(\v2\x1b.epochkv.wire.SnapshotChunkR\rsnapshotChunk\x12F\n" +
 	"\x10snapshot_replies\x18\x10 \x03(\v2\x1b.epochkv.wire.SnapshotReplyR\x0fsnapshotReplies\x12>\n" +
 	"\x10relayed_requests\x18\x11 \x03(\v2\x13.epochkv.wire.RelayR\x0frelayedRequests\x12@\n" +
-	"\x11relayed_responses\x18\x12 \x03(\v2\x13.epochkv.wire.RelayR\x10relayedResponses\"\xd0\x02\n" +
+	"\x11relayed_responses\x18\x12 \x03(\v2\x13.epochkv.wire.RelayR\x10relayedResponses\x12\"\n" +
+	"\ris_over_quota\x18\x13 \x01(\bR\visOverQuota\x12\x1f\n" +
+	"\vis_stopping\x18\x14 \x01(\bR\n" +
+	"isStopping\"\xd0\x02\n" +
 	"\x06Append\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +

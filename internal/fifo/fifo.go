@@ -1,0 +1,60 @@
+// Package fifo provides a queue whose items are contiguous in memory.
+package fifo
+
+// minShrinkCapacity is the capacity below which Shrink keeps a buffer.
+const minShrinkCapacity = 1024
+
+// Queue reuses one buffer, so that a steady flow of items allocates nothing. The zero value is empty.
+type Queue[T any] struct {
+	buffer []T
+	head   int
+}
+
+// Len returns the number of items.
+func (q *Queue[T]) Len() int { return len(q.buffer) - q.head }
+
+// Items returns the items, oldest first. The slice is valid until the next Push or Extend.
+func (q *Queue[T]) Items() []T { return q.buffer[q.head:] }
+
+// Push appends item.
+func (q *Queue[T]) Push(item T) { q.Extend(1)[0] = item }
+
+// Extend appends count items with unspecified values, and returns them.
+func (q *Queue[T]) Extend(count int) []T {
+	if len(q.buffer)+count > cap(q.buffer) {
+		q.relocate(q.Len() + count)
+	}
+	length := len(q.buffer)
+	q.buffer = q.buffer[:length+count]
+	return q.buffer[length:]
+}
+
+// relocate moves the items to the start of a buffer with room for twice length.
+func (q *Queue[T]) relocate(length int) {
+	target := q.buffer[:0]
+	if cap(target) < length+length/2 {
+		target = make([]T, 0, 2*length)
+	}
+	q.buffer, q.head = append(target, q.Items()...), 0
+}
+
+// Drop removes the oldest count items.
+func (q *Queue[T]) Drop(count int) {
+	q.head += count
+	if q.head == len(q.buffer) {
+		q.buffer, q.head = q.buffer[:0], 0
+	}
+}
+
+// Truncate keeps the oldest length items.
+func (q *Queue[T]) Truncate(length int) { q.buffer = q.buffer[:q.head+length] }
+
+// Shrink halves a buffer that is mostly unused.
+func (q *Queue[T]) Shrink() {
+	if capacity := cap(q.buffer); capacity > minShrinkCapacity && capacity > 8*q.Len() {
+		q.buffer, q.head = append(make([]T, 0, capacity/2), q.Items()...), 0
+	}
+}
+
+// Clone returns an independent queue with the same items.
+func (q *Queue[T]) Clone() Queue[T] { return Queue[T]{buffer: append([]T(nil), q.Items()...)} }

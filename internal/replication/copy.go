@@ -1,0 +1,242 @@
+// Package replication is the per-partition protocol: log replication, read confirmation, epoch change and
+// recovery. It is a deterministic state machine that knows nothing of keys, sockets, files or clocks.
+package replication
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/fifo"
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/routing"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// Peers connects all copies on a node with other nodes. Messages that it queues leave after the next Flush.
+type Peers interface {
+	// Now returns the monotonic time. It affects only retransmission.
+	Now() time.Duration
+	// IsReachable reports whether round trips to node work.
+	IsReachable(node ids.Node) bool
+	// GetIncarnation returns the incarnation to which messages for node are addressed.
+	GetIncarnation(node ids.Node) ids.Incarnation
+	// GetOutbox returns the next message for node, to which the caller adds items.
+	GetOutbox(node ids.Node) *wire.PeerMessage
+	// AddAppend adds an item with entryBytes of entries to the next message for node. The caller sets all its fields.
+	AddAppend(node ids.Node, entryBytes int) *wire.Append
+	// AddAppendReply adds a zeroed item to the next message for node.
+	AddAppendReply(node ids.Node) *wire.AppendReply
+}
+
+// Listener stores one copy, and serves its clients. Writes become durable in the order of the calls.
+type Listener interface {
+	// WriteEntries logs entries, which recovery passes to Replay.
+	WriteEntries(entries *wire.Append)
+	// WriteState logs the result of GetState.
+	WriteState()
+	// AwaitDurable returns an offset that covers all writes so far.
+	// Unless they are durable already, the listener calls HandleDurable once they are.
+	AwaitDurable() (offset uint64, isDurable bool)
+	// StopServing is called when a serving owner loses its epoch, before its log changes.
+	StopServing()
+}
+
+// Config is shared by the copies on a node.
+type Config struct {
+	Self        ids.Node
+	Incarnation ids.Incarnation
+	Peers       Peers
+	// MaxAppendBytes is the size at which a message or log record takes no further entry.
+	MaxAppendBytes int
+	// LossEntry is the payload of the entry that starts an epoch in which loss is accepted.
+	LossEntry []byte
+	Counters  Counters
+}
+
+// Counters counts protocol events.
+type Counters struct {
+	SealsByCurrentPair, SealsByOwner, SealsByAll, SealsByDeclaration, SealsWithLoss uint64
+	Fetches, Stalls, Truncations, Activations, CatchUps, Rejections                 uint64
+}
+
+// State is the durable state of a copy, apart from its log.
+type State struct {
+	// Promised is the epoch below which the copy refuses messages. It outlives the data.
+	Promised ids.Epoch
+	HasCopy  bool
+	// IsCurrent is false while the copy is recovering: it may lack entries that it once acknowledged.
+	IsCurrent bool
+}
+
+// Copy is one node's part in one partition. After any call but a query, the caller must call Flush.
+type Copy struct {
+	config    *Config
+	listener  Listener
+	partition routing.Partition
+
+	state State
+	// isCurrentDurable is set once state.IsCurrent, and the log that justifies it, are durable.
+	isCurrentDurable bool
+
+	log          Log
+	writtenIndex ids.LogIndex
+	commitIndex  ids.LogIndex
+	// releaseIndex is the index up to which no member or learner needs the log.
+	releaseIndex ids.LogIndex
+	record       wire.Append
+
+	// matchIndex is the index up to which the log is known to equal that of the promised epoch's owner.
+	matchIndex ids.LogIndex
+	nextSync   syncPoint
+	needsSync  bool
+	syncPoints fifo.Queue[syncPoint]
+
+	// owner is nil unless this node leads the promised epoch.
+	owner *owner
+	// begunEpoch is the latest epoch that this incarnation began as its owner.
+	begunEpoch ids.Epoch
+}
+
+// NewCopy returns a copy whose durable log starts after the committed position base.
+func NewCopy(config *Config, listener Listener, partition routing.Partition, state State, base Position) *Copy {
+	return &Copy{
+		config: config, listener: listener, partition: partition, state: state, isCurrentDurable: state.IsCurrent,
+		log: Log{base: base}, writtenIndex: base.Index, commitIndex: base.Index,
+	}
+}
+
+// GetState returns the state to be stored.
+func (c *Copy) GetState() State { return c.state }
+
+// IsCurrent reports whether the copy counts toward commits, reads and seals.
+func (c *Copy) IsCurrent() bool { return c.isCurrentDurable }
+
+// Log returns the log in memory, for reading.
+func (c *Copy) Log() *Log { return &c.log }
+
+// CommitIndex returns the index up to which entries are known to be committed.
+func (c *Copy) CommitIndex() ids.LogIndex { return c.commitIndex }
+
+// Promise refuses all epochs below epoch from now on.
+func (c *Copy) Promise(epoch ids.Epoch) {
+	if epoch <= c.state.Promised {
+		return
+	}
+	c.resign()
+	c.state.Promised, c.matchIndex, c.nextSync = epoch, 0, syncPoint{}
+	c.writeState()
+}
+
+// acceptEpoch promises the epoch of a message, and returns false if that epoch is refused.
+func (c *Copy) acceptEpoch(epoch uint64) bool {
+	c.Promise(ids.Epoch(epoch))
+	return ids.Epoch(epoch) == c.state.Promised
+}
+
+// MarkRecovering withdraws the copy from all quorums until an owner has caught it up.
+// A node calls it at start, before it logs the state, unless its marker proves that the disk is up to date.
+func (c *Copy) MarkRecovering() { c.state.IsCurrent, c.isCurrentDurable = false, false }
+
+// markCurrent records that the log in memory has caught up with an owner.
+func (c *Copy) markCurrent() {
+	if !c.state.IsCurrent {
+		c.state.IsCurrent = true
+		c.config.Counters.CatchUps++
+		c.writeState()
+	}
+}
+
+// Replay applies a record that WriteEntries logged before a restart.
+func (c *Copy) Replay(record *wire.Append) error {
+	if err := validateEntries(record.Entries); err != nil {
+		return err
+	}
+	previous := getPrevious(record)
+	if previous.Index < c.log.base.Index {
+		// The record repeats committed entries for a snapshot that was not completed.
+		previous, record.Entries = skipEntries(previous, record.Entries, c.log.base.Index)
+		if previous.Index < c.log.base.Index {
+			return nil
+		}
+	}
+	last, isMerged := c.mergeEntries(previous, record.Entries)
+	if !isMerged {
+		return fmt.Errorf("entries after %v do not continue the log that ends at %v", previous, c.log.Last())
+	}
+	c.writtenIndex = c.log.LastIndex()
+	c.learnIndexes(record, last)
+	return nil
+}
+
+func getPrevious(message *wire.Append) Position {
+	return Position{ids.Epoch(message.PreviousEpoch), ids.LogIndex(message.PreviousIndex)}
+}
+
+// skipEntries drops the entries up to index from validated entries that follow previous.
+func skipEntries(previous Position, entries []byte, index ids.LogIndex) (Position, []byte) {
+	for previous.Index < index && len(entries) > 0 {
+		epoch, size := decodeEntry(entries)
+		previous, entries = Position{epoch, previous.Index + 1}, entries[size:]
+	}
+	return previous, entries
+}
+
+// learnIndexes takes the commit and release indexes from a message whose entries match the log up to last.
+func (c *Copy) learnIndexes(message *wire.Append, last ids.LogIndex) {
+	c.commitIndex = max(c.commitIndex, min(ids.LogIndex(message.CommitIndex), last))
+	c.releaseIndex = ids.LogIndex(message.ReleaseIndex)
+}
+
+// mergeEntries adds validated entries after previous, truncating only a suffix that conflicts with them,
+// and returns the index of their last. It changes nothing if the log lacks previous or a committed entry conflicts.
+func (c *Copy) mergeEntries(previous Position, entries []byte) (last ids.LogIndex, isMerged bool) {
+	if !c.log.Contains(previous) {
+		return 0, false
+	}
+	after, entries := c.log.skipMatching(previous.Index, entries)
+	if len(entries) > 0 && after < c.commitIndex {
+		return 0, false
+	}
+	c.createCopy()
+	if len(entries) == 0 {
+		return after, true
+	}
+	c.truncateAfter(after)
+	c.log.appendEncoded(entries)
+	return c.log.LastIndex(), true
+}
+
+func (c *Copy) createCopy() {
+	if !c.state.HasCopy {
+		c.state.HasCopy = true
+		c.writeState()
+	}
+}
+
+// truncateAfter prepares for a conflicting entry at index + 1.
+func (c *Copy) truncateAfter(index ids.LogIndex) {
+	if index == c.log.LastIndex() {
+		return
+	}
+	// Replay truncates on conflict only, so the disk must see each entry that caused a truncation.
+	c.WriteEntries()
+	c.log.truncateAfter(index)
+	c.writtenIndex = index
+}
+
+// ReleaseLog frees the entries that are applied, and that no follower needs.
+func (c *Copy) ReleaseLog(appliedIndex ids.LogIndex) {
+	c.log.releaseThrough(min(appliedIndex, c.writtenIndex, c.releaseIndex))
+}
+
+// TrimLog frees the oldest quarter of the applied entries, although a follower may then need a snapshot.
+func (c *Copy) TrimLog(appliedIndex ids.LogIndex) {
+	base := c.log.base.Index
+	c.log.releaseThrough(base + (min(appliedIndex, c.writtenIndex)-base+3)/4)
+}
+
+// ShrinkBuffers returns unused memory.
+func (c *Copy) ShrinkBuffers() {
+	c.log.data.Shrink()
+	c.log.ends.Shrink()
+}

@@ -1,0 +1,118 @@
+package replication
+
+import (
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// syncPoint holds what the copy reports once its writes up to offset are durable.
+type syncPoint struct {
+	offset uint64
+	state  State
+	// acknowledgeTo, if set, is the owner that learns of matchIndex. It can be this node.
+	acknowledgeTo ids.Node
+	matchIndex    ids.LogIndex
+	// sealer, if set, is the new owner that learns of last. It can be this node.
+	sealer ids.Node
+	last   Position
+}
+
+// Flush logs new entries, and queues the messages that are due.
+func (c *Copy) Flush() {
+	c.WriteEntries()
+	if c.needsSync {
+		point := c.nextSync
+		point.state, point.matchIndex, point.last = c.state, c.matchIndex, c.log.Last()
+		c.nextSync, c.needsSync = syncPoint{}, false
+		offset, isDurable := c.listener.AwaitDurable()
+		point.offset = offset
+		c.syncPoints.Push(point)
+		if isDurable {
+			// A seal reply can let an owner append its epoch-start entry, which needs another pass.
+			c.HandleDurable(offset)
+			c.Flush()
+			return
+		}
+	}
+	if c.owner != nil {
+		c.sendToFollowers()
+	}
+}
+
+// HandleDurable reports that all writes up to offset are durable.
+func (c *Copy) HandleDurable(offset uint64) {
+	for c.syncPoints.Len() > 0 && c.syncPoints.Items()[0].offset <= offset {
+		point := c.syncPoints.Items()[0]
+		c.syncPoints.Drop(1)
+		c.isCurrentDurable = point.state.IsCurrent
+		if point.state.Promised != c.state.Promised {
+			continue
+		}
+		if point.acknowledgeTo != 0 {
+			c.acknowledge(point)
+		}
+		if point.sealer != 0 {
+			c.replyToSeal(point)
+		}
+	}
+}
+
+func (c *Copy) acknowledge(point syncPoint) {
+	if point.acknowledgeTo == c.config.Self {
+		c.handleOwnDurability(point.matchIndex)
+		return
+	}
+	reply := c.config.Peers.AddAppendReply(point.acknowledgeTo)
+	reply.Partition, reply.Epoch = uint64(c.partition), uint64(point.state.Promised)
+	reply.Index, reply.IsCurrent = uint64(point.matchIndex), point.state.IsCurrent
+}
+
+func (c *Copy) replyToSeal(point syncPoint) {
+	reply := &wire.SealReply{
+		Partition: uint64(c.partition), Epoch: uint64(point.state.Promised),
+		Last: point.last.Encode(), HasCopy: point.state.HasCopy, IsCurrent: point.state.IsCurrent,
+	}
+	if point.sealer == c.config.Self {
+		c.HandleSealReply(c.config.Self, c.config.Incarnation, reply)
+		return
+	}
+	outbox := c.config.Peers.GetOutbox(point.sealer)
+	outbox.SealReplies = append(outbox.SealReplies, reply)
+}
+
+// requestAcknowledgement tells owner, once the log is durable, that it matches up to index.
+func (c *Copy) requestAcknowledgement(owner ids.Node, index ids.LogIndex) {
+	c.matchIndex = max(c.matchIndex, index)
+	c.nextSync.acknowledgeTo, c.needsSync = owner, true
+}
+
+// writeState logs the state after the entries on which it depends.
+func (c *Copy) writeState() {
+	c.WriteEntries()
+	c.listener.WriteState()
+	c.needsSync = true
+}
+
+// WriteEntries logs the entries that are not logged yet. A caller that logs GetState itself calls it first.
+func (c *Copy) WriteEntries() {
+	for c.writtenIndex < c.log.LastIndex() {
+		entries, last := c.log.getEntries(c.writtenIndex, c.log.LastIndex(), c.config.MaxAppendBytes)
+		c.fillAppend(&c.record, c.writtenIndex, entries)
+		c.listener.WriteEntries(&c.record)
+		c.writtenIndex = last
+	}
+}
+
+// RewriteEntries logs the entries after index again, so that a snapshot at index needs no earlier record.
+// The caller calls WriteEntries first.
+func (c *Copy) RewriteEntries(index ids.LogIndex) {
+	c.writtenIndex = index
+	c.WriteEntries()
+}
+
+// fillAppend sets the fields that messages and log records share.
+func (c *Copy) fillAppend(message *wire.Append, after ids.LogIndex, entries []byte) {
+	message.Partition, message.Entries = uint64(c.partition), entries
+	message.PreviousEpoch, message.PreviousIndex = uint64(c.log.GetPosition(after).Epoch), uint64(after)
+	message.CommitIndex, message.ReleaseIndex = uint64(c.commitIndex), uint64(c.releaseIndex)
+}

@@ -1,0 +1,263 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/routing"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// sealReply is what a new owner knows of one member of the active epoch.
+type sealReply struct {
+	node                           ids.Node
+	hasReplied, hasCopy, isCurrent bool
+	// isServingOwner is set if the reply came from the incarnation that owned the active epoch.
+	isServingOwner bool
+}
+
+// adoption is a new owner's progress through the seal and the fetch.
+type adoption struct {
+	replies []sealReply
+	// best is the highest position in the replies, and source the member that reported it.
+	best   Position
+	source ids.Node
+	// fetchedIndex is the index up to which the log is known to equal that of source.
+	fetchedIndex ids.LogIndex
+}
+
+// GetLatestEpoch returns the latest epoch that the controller had begun at the revision of info.
+func GetLatestEpoch(info *wire.PartitionInfo) ids.Epoch {
+	return ids.Epoch(max(info.GetActive().GetNumber(), info.GetTarget().GetNumber()))
+}
+
+// ListParticipants returns the members, target members and learners in info, possibly with repeats.
+func ListParticipants(info *wire.PartitionInfo) []uint32 {
+	return slices.Concat(info.GetActive().GetMembers(), info.GetTarget().GetMembers(), info.GetLearners())
+}
+
+// MustDelete reports whether info orders this node to delete its copy.
+func (c *Copy) MustDelete(info *wire.PartitionInfo) bool {
+	return c.state.HasCopy && info.IsComplete && c.state.Promised <= ids.Epoch(info.Active.GetNumber()) &&
+		!slices.Contains(ListParticipants(info), uint32(c.config.Self))
+}
+
+// Reconfigure acts on the controller's newest information about the partition.
+func (c *Copy) Reconfigure(info *wire.PartitionInfo) {
+	active, target := info.Active, info.Target
+	c.Promise(ids.Epoch(active.GetNumber()))
+	if o := c.owner; o != nil && o.phase != PhaseServing {
+		if o.phase == PhasePrepared && o.epoch.Number == active.GetNumber() {
+			c.activate()
+		} else if o.epoch.Number < target.GetNumber() {
+			c.resign()
+		}
+	}
+	if ids.Node(target.GetOwner()) == c.config.Self && ids.Incarnation(target.GetOwnerIncarnation()) == c.config.Incarnation &&
+		ids.Epoch(target.Number) > c.begunEpoch && c.acceptEpoch(target.Number) {
+		c.beginEpoch(active, target)
+	}
+	if c.owner != nil {
+		c.setLearners(info.Learners)
+	}
+}
+
+// beginEpoch starts the seal of active on behalf of target, which this node has promised.
+func (c *Copy) beginEpoch(active, target *wire.EpochInfo) {
+	c.begunEpoch = ids.Epoch(target.Number)
+	c.owner = newOwner(c.config.Self, active, target)
+	if active == nil {
+		c.owner.adoption.best = c.log.Last()
+		c.startReplication()
+		return
+	}
+	for _, member := range active.Members {
+		if !slices.Contains(target.LostNodes, member) {
+			c.owner.adoption.replies = append(c.owner.adoption.replies, sealReply{node: ids.Node(member)})
+		}
+	}
+	c.sendSeals()
+}
+
+func (c *Copy) sendSeals() {
+	o := c.owner
+	o.requestedAt = c.config.Peers.Now()
+	for _, reply := range o.adoption.replies {
+		switch {
+		case reply.hasReplied:
+		case reply.node == c.config.Self:
+			c.HandleSeal(reply.node, o.epoch.Number)
+		default:
+			outbox := c.config.Peers.GetOutbox(reply.node)
+			outbox.Seals = append(outbox.Seals, &wire.Seal{Partition: uint64(c.partition), Epoch: o.epoch.Number})
+		}
+	}
+}
+
+// HandleSealReply receives a member's promise and last position.
+func (c *Copy) HandleSealReply(from ids.Node, incarnation ids.Incarnation, message *wire.SealReply) {
+	o := c.getOwner(message.Epoch)
+	if o == nil || o.phase != PhaseSealing {
+		return
+	}
+	a := &o.adoption
+	index := slices.IndexFunc(a.replies, func(reply sealReply) bool { return reply.node == from })
+	if index < 0 || a.replies[index].hasReplied {
+		return
+	}
+	a.replies[index] = sealReply{
+		node: from, hasReplied: true, hasCopy: message.HasCopy, isCurrent: message.IsCurrent,
+		isServingOwner: from == ids.Node(o.previous.Owner) && incarnation == ids.Incarnation(o.previous.OwnerIncarnation),
+	}
+	if last := DecodePosition(message.Last); a.source == 0 || last.IsAfter(a.best) {
+		a.best, a.source = last, from
+	}
+	o.progressCount++
+	if c.completeSeal() {
+		o.phase, a.fetchedIndex = PhaseFetching, c.commitIndex
+		c.continueAdoption()
+	}
+}
+
+// completeSeal reports whether the replies include a log with every committed entry, and counts the rule that applied.
+func (c *Copy) completeSeal() bool {
+	o, counters := c.owner, &c.config.Counters
+	replyCount, copyCount, currentCount, hasServingOwner := 0, 0, 0, false
+	for _, reply := range o.adoption.replies {
+		replyCount += countIf(reply.hasReplied)
+		copyCount += countIf(reply.hasCopy)
+		currentCount += countIf(reply.isCurrent)
+		hasServingOwner = hasServingOwner || reply.isServingOwner
+	}
+	hasAllReplies := replyCount == len(o.adoption.replies)
+	switch {
+	case currentCount >= quorumSize:
+		counters.SealsByCurrentPair++
+	case hasServingOwner:
+		counters.SealsByOwner++
+	case hasAllReplies && copyCount >= quorumSize && replyCount == memberCount:
+		counters.SealsByAll++
+	case hasAllReplies && copyCount >= quorumSize:
+		counters.SealsByDeclaration++
+	case hasAllReplies && o.epoch.AcceptsLoss:
+		counters.SealsWithLoss++
+	default:
+		return false
+	}
+	return true
+}
+
+func countIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+// continueAdoption starts replication if the log contains the best reported entry, and otherwise fetches more.
+func (c *Copy) continueAdoption() {
+	o := c.owner
+	a := &o.adoption
+	switch {
+	case a.best.Index >= c.commitIndex && c.log.Contains(a.best):
+		c.startReplication()
+	case a.best.Index <= a.fetchedIndex:
+		c.stall()
+	default:
+		c.config.Counters.Fetches++
+		o.requestedAt = c.config.Peers.Now()
+		outbox := c.config.Peers.GetOutbox(a.source)
+		outbox.Fetches = append(outbox.Fetches, &wire.Fetch{
+			Partition: uint64(c.partition), Epoch: o.epoch.Number, Last: a.best.Encode(), AfterIndex: uint64(a.fetchedIndex),
+		})
+	}
+}
+
+func (c *Copy) stall() {
+	c.owner.phase = PhaseStalled
+	c.config.Counters.Stalls++
+}
+
+// HandleFetchReply receives part of the log to be adopted.
+func (c *Copy) HandleFetchReply(message *wire.FetchReply) error {
+	if err := validateEntries(message.Entries); err != nil {
+		return err
+	}
+	o := c.getOwner(message.Epoch)
+	if o == nil || o.phase != PhaseFetching {
+		return nil
+	}
+	previous := DecodePosition(message.Previous)
+	if message.IsUnavailable {
+		c.stall()
+	} else if previous.Index >= o.adoption.fetchedIndex {
+		last, isMerged := c.mergeEntries(previous, message.Entries)
+		if !isMerged {
+			c.stall()
+			return nil
+		}
+		o.adoption.fetchedIndex = last
+		o.progressCount++
+		c.continueAdoption()
+	}
+	return nil
+}
+
+// startReplication appends the epoch-start entry after the adopted log.
+func (c *Copy) startReplication() {
+	o := c.owner
+	c.createCopy()
+	c.truncateAfter(o.adoption.best.Index)
+	var payload []byte
+	if o.epoch.AcceptsLoss {
+		payload = c.config.LossEntry
+	}
+	o.phase = PhaseReplicating
+	o.startIndex = c.Propose(payload)
+	o.levelIndex, o.nextLevelIndex = o.startIndex, o.startIndex
+	c.markCurrent()
+}
+
+// checkPrepared asks for activation once the epoch-start entry is durable on a quorum and on every new member.
+func (c *Copy) checkPrepared() {
+	o := c.owner
+	durableCount := 0
+	for _, member := range o.epoch.Members {
+		if o.getCountedIndex(c.config.Self, ids.Node(member)) >= o.startIndex {
+			durableCount++
+		} else if !slices.Contains(o.previous.GetMembers(), member) {
+			return
+		}
+	}
+	if durableCount >= quorumSize {
+		o.phase = PhasePrepared
+		o.progressCount++
+	}
+}
+
+func (c *Copy) activate() {
+	c.owner.phase, c.commitIndex = PhaseServing, c.owner.startIndex
+	c.config.Counters.Activations++
+}
+
+// Fork returns the copy of one child of a partition whose split is active. The protocol runs independently for
+// each hash, so the child continues from whatever state the parent is in. The caller calls EndParent first,
+// logs the states of both children in one record, and drops later messages that name the parent.
+func (c *Copy) Fork(child routing.Partition, listener Listener) *Copy {
+	fork := NewCopy(c.config, listener, child, c.state, Position{})
+	fork.log, fork.writtenIndex, fork.commitIndex, fork.releaseIndex = c.log.clone(), c.writtenIndex, c.commitIndex, c.releaseIndex
+	fork.isCurrentDurable, fork.needsSync, fork.begunEpoch = c.isCurrentDurable, true, c.begunEpoch
+	if c.owner != nil {
+		fork.owner = c.owner.clone()
+		fork.requestAcknowledgement(c.config.Self, c.log.LastIndex())
+	}
+	return fork
+}
+
+// EndParent prepares for Fork. Only the owner that prepared the split keeps its role.
+func (c *Copy) EndParent() {
+	if o := c.owner; o != nil && (o.phase != PhasePrepared || !o.epoch.IsSplit) {
+		c.resign()
+	}
+	c.WriteEntries()
+}

@@ -1,0 +1,259 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+const (
+	// windowAppendCount bounds the unacknowledged entries of one follower, in units of Config.MaxAppendBytes.
+	windowAppendCount = 8
+	// streamTimeout is the time without an acknowledgement after which an owner stops streaming, and probes.
+	streamTimeout = 200 * time.Millisecond
+)
+
+type followerState uint8
+
+const (
+	// stateStreaming sends entries without waiting for replies.
+	stateStreaming followerState = iota
+	// stateProbing sends only empty appends at sentIndex, until one is answered.
+	stateProbing
+	stateNeedsSnapshot
+	// stateReceivingSnapshot waits for the end of a transfer whose position is sentIndex.
+	stateReceivingSnapshot
+)
+
+// follower is an owner's record of one incarnation of a replica or learner.
+type follower struct {
+	node        ids.Node
+	isMember    bool
+	incarnation ids.Incarnation
+	// catchUpIndex was the owner's last index when it first addressed incarnation.
+	catchUpIndex ids.LogIndex
+
+	state      followerState
+	sentIndex  ids.LogIndex
+	matchIndex ids.LogIndex
+	isCurrent  bool
+	// windowIndex is the index after which sent entries count toward the window.
+	windowIndex ids.LogIndex
+	// waitingSince is the time of the last probe, of the last progress, or at which entries became outstanding.
+	waitingSince time.Duration
+	// needsMessage asks for an append even if there is no new entry.
+	needsMessage                      bool
+	sentCommitIndex, sentReleaseIndex ids.LogIndex
+}
+
+func (c *Copy) setLearners(learners []uint32) {
+	o := c.owner
+	o.followers = slices.DeleteFunc(o.followers, func(f follower) bool {
+		return !f.isMember && !slices.Contains(learners, uint32(f.node))
+	})
+	for _, learner := range learners {
+		if !slices.Contains(o.epoch.Members, learner) && o.findFollower(ids.Node(learner)) == nil {
+			o.followers = append(o.followers, follower{node: ids.Node(learner)})
+		}
+	}
+}
+
+// refreshFollower forgets what an earlier incarnation reported, since its disk may have been replaced.
+func (c *Copy) refreshFollower(f *follower) {
+	if incarnation := c.config.Peers.GetIncarnation(f.node); incarnation != f.incarnation {
+		last := c.log.LastIndex()
+		first := max(last-1, c.log.base.Index)
+		*f = follower{
+			node: f.node, isMember: f.isMember, incarnation: incarnation, catchUpIndex: last,
+			sentIndex: first, windowIndex: first, needsMessage: true, waitingSince: c.config.Peers.Now(),
+		}
+	}
+}
+
+func (c *Copy) sendToFollowers() {
+	o := c.owner
+	if o.startIndex == 0 {
+		return
+	}
+	c.releaseIndex = o.durableIndex
+	for index := range o.followers {
+		f := &o.followers[index]
+		c.refreshFollower(f)
+		switch f.state {
+		case stateNeedsSnapshot:
+		case stateReceivingSnapshot:
+			c.releaseIndex = min(c.releaseIndex, f.sentIndex)
+		default:
+			c.releaseIndex = min(c.releaseIndex, f.matchIndex)
+		}
+	}
+	for index := range o.followers {
+		c.sendEntries(&o.followers[index])
+	}
+	o.hashIndex = 0
+	if o.needsConfirmation {
+		c.sendConfirmationRequests()
+	}
+}
+
+func (c *Copy) sendEntries(f *follower) {
+	if f.state > stateProbing || f.incarnation == 0 {
+		return
+	}
+	if base := c.log.base.Index; f.sentIndex < base {
+		c.probe(f, base)
+	}
+	if f.state == stateStreaming {
+		if f.sentIndex == f.matchIndex {
+			f.waitingSince = c.config.Peers.Now()
+		}
+		f.needsMessage = f.needsMessage || c.owner.hashIndex != 0
+		for f.sentIndex < c.log.LastIndex() && c.hasWindow(f) {
+			entries, last := c.log.getEntries(f.sentIndex, c.log.LastIndex(), c.config.MaxAppendBytes)
+			c.sendAppend(f, entries)
+			f.sentIndex = last
+		}
+	}
+	if f.needsMessage {
+		c.sendAppend(f, nil)
+	}
+}
+
+func (c *Copy) hasWindow(f *follower) bool {
+	return c.log.countBytes(f.windowIndex, f.sentIndex) < windowAppendCount*c.config.MaxAppendBytes
+}
+
+func (c *Copy) sendAppend(f *follower, entries []byte) {
+	o := c.owner
+	message := c.config.Peers.AddAppend(f.node, len(entries))
+	c.fillAppend(message, f.sentIndex, entries)
+	message.Epoch, message.CatchUpIndex = o.epoch.Number, uint64(f.catchUpIndex)
+	message.HashIndex, message.StateHash = uint64(o.hashIndex), 0
+	if o.hashIndex != 0 {
+		message.StateHash = o.stateHash
+	}
+	f.needsMessage, f.sentCommitIndex, f.sentReleaseIndex = false, c.commitIndex, c.releaseIndex
+}
+
+// probe asks the follower whether its log matches at index.
+func (c *Copy) probe(f *follower, index ids.LogIndex) {
+	f.state, f.sentIndex, f.matchIndex = stateProbing, index, min(f.matchIndex, index)
+	f.needsMessage, f.waitingSince = true, c.config.Peers.Now()
+}
+
+func (c *Copy) tickFollower(f *follower, now time.Duration) {
+	isReachable := c.config.Peers.IsReachable(f.node)
+	switch {
+	case f.state == stateProbing:
+		if isReachable && now-f.waitingSince >= requestTimeout {
+			c.probe(f, f.sentIndex)
+		}
+	case f.state != stateStreaming || f.incarnation == 0:
+	case f.matchIndex < f.sentIndex:
+		if !isReachable || now-f.waitingSince >= streamTimeout {
+			c.probe(f, f.sentIndex)
+		}
+	case isReachable && (f.sentCommitIndex < c.commitIndex || f.sentReleaseIndex < c.releaseIndex || !f.isCurrent):
+		f.needsMessage = true
+	}
+}
+
+// HandleAppendReply receives an acknowledgement or a rejection from the latest known incarnation of from.
+func (c *Copy) HandleAppendReply(from ids.Node, message *wire.AppendReply) {
+	o := c.getOwner(message.Epoch)
+	if o == nil {
+		return
+	}
+	f, index := o.findFollower(from), ids.LogIndex(message.Index)
+	if f == nil || f.incarnation != c.config.Peers.GetIncarnation(from) || index > c.log.LastIndex() {
+		return
+	}
+	if message.IsRejected {
+		c.handleRejection(f, index, message)
+		return
+	}
+	f.isCurrent = f.isCurrent || message.IsCurrent
+	if index > f.matchIndex {
+		f.matchIndex, f.windowIndex, f.waitingSince = index, index, c.config.Peers.Now()
+		o.progressCount += uint64(countIf(o.phase == PhaseReplicating))
+	}
+	if f.state <= stateProbing && index >= f.sentIndex {
+		f.state, f.sentIndex, f.windowIndex = stateStreaming, index, index
+	}
+	c.advanceOwner()
+}
+
+func (c *Copy) handleRejection(f *follower, index ids.LogIndex, message *wire.AppendReply) {
+	isStale := f.state > stateProbing || f.state == stateProbing && index != f.sentIndex || index < f.matchIndex
+	if isStale {
+		return
+	}
+	c.config.Counters.Rejections++
+	hint, base := ids.LogIndex(message.HintIndex), c.log.base.Index
+	if !f.isMember {
+		// A learner may have deleted its copy on an order that preceded its appointment.
+		f.isCurrent = false
+	}
+	if message.NeedsSnapshot || hint > c.log.LastIndex() || hint < base && index <= base {
+		f.state, f.matchIndex = stateNeedsSnapshot, 0
+		return
+	}
+	f.matchIndex = min(f.matchIndex, hint)
+	c.probe(f, max(hint, base))
+}
+
+// AppendLevelFollowers appends the reachable, current followers that are nearly level with this owner.
+func (c *Copy) AppendLevelFollowers(nodes []uint32) []uint32 {
+	if c.owner == nil {
+		return nodes
+	}
+	for index := range c.owner.followers {
+		f := &c.owner.followers[index]
+		if f.isCurrent && f.matchIndex >= c.owner.levelIndex && c.config.Peers.IsReachable(f.node) {
+			nodes = append(nodes, uint32(f.node))
+		}
+	}
+	return nodes
+}
+
+// FindSnapshotReceiver returns a reachable follower that needs a snapshot, members first, or 0.
+func (c *Copy) FindSnapshotReceiver() (node ids.Node, isMember bool) {
+	if c.owner != nil {
+		for index := range c.owner.followers {
+			if f := &c.owner.followers[index]; f.state == stateNeedsSnapshot && c.config.Peers.IsReachable(f.node) {
+				return f.node, f.isMember
+			}
+		}
+	}
+	return 0, false
+}
+
+// StartSnapshot records that the node from FindSnapshotReceiver is being sent a snapshot at index.
+func (c *Copy) StartSnapshot(node ids.Node, index ids.LogIndex) {
+	f := c.owner.findFollower(node)
+	f.state, f.sentIndex = stateReceivingSnapshot, index
+	c.releaseIndex = min(c.releaseIndex, index)
+}
+
+// IsSendingSnapshot reports whether the transfer to node that started in epoch is still needed.
+func (c *Copy) IsSendingSnapshot(node ids.Node, epoch ids.Epoch) bool {
+	o := c.getOwner(uint64(epoch))
+	if o == nil {
+		return false
+	}
+	f := o.findFollower(node)
+	return f != nil && f.state == stateReceivingSnapshot
+}
+
+// CountSnapshotProgress records that a follower has stored another chunk.
+func (c *Copy) CountSnapshotProgress() { c.owner.progressCount++ }
+
+// EndSnapshot resumes replication after a transfer, whether or not node installed the snapshot.
+func (c *Copy) EndSnapshot(node ids.Node, epoch ids.Epoch) {
+	if c.IsSendingSnapshot(node, epoch) {
+		f := c.owner.findFollower(node)
+		c.probe(f, f.sentIndex)
+	}
+}

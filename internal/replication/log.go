@@ -1,0 +1,180 @@
+package replication
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sort"
+
+	"github.com/epochkv/epochkv/internal/fifo"
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// ErrMalformedEntries reports bytes that are not a sequence of encoded entries.
+var ErrMalformedEntries = errors.New("malformed log entries")
+
+// Position identifies a log entry. Two logs with an entry at one position are equal up to that entry.
+type Position struct {
+	Epoch ids.Epoch
+	Index ids.LogIndex
+}
+
+// DecodePosition converts a wire position. nil is the position before the first entry.
+func DecodePosition(position *wire.Position) Position {
+	return Position{ids.Epoch(position.GetEpoch()), ids.LogIndex(position.GetIndex())}
+}
+
+// Encode converts p to its wire form.
+func (p Position) Encode() *wire.Position {
+	return &wire.Position{Epoch: uint64(p.Epoch), Index: uint64(p.Index)}
+}
+
+// IsAfter orders positions by epoch, then by index.
+func (p Position) IsAfter(other Position) bool {
+	return p.Epoch > other.Epoch || p.Epoch == other.Epoch && p.Index > other.Index
+}
+
+func (p Position) String() string { return fmt.Sprintf("%d@%d", p.Index, p.Epoch) }
+
+// entryHeaderBytes is the size of an encoded entry's epoch (8 bytes) and payload length (4 bytes), both little-endian.
+const entryHeaderBytes = 12
+
+// decodeEntry returns the epoch and encoded size of the first entry of validated data.
+func decodeEntry(data []byte) (epoch ids.Epoch, size int) {
+	return ids.Epoch(binary.LittleEndian.Uint64(data)), entryHeaderBytes + int(binary.LittleEndian.Uint32(data[8:]))
+}
+
+// validateEntries checks that data is a sequence of whole entries.
+func validateEntries(data []byte) error {
+	for len(data) >= entryHeaderBytes {
+		_, size := decodeEntry(data)
+		if size > len(data) {
+			break
+		}
+		data = data[size:]
+	}
+	if len(data) > 0 {
+		return fmt.Errorf("%d trailing bytes: %w", len(data), ErrMalformedEntries)
+	}
+	return nil
+}
+
+// Log is the in-memory suffix of a partition's log. Entries are kept encoded and contiguous,
+// so that a range of them goes to a peer or to the disk without conversion.
+type Log struct {
+	// base is the position before the first entry in memory.
+	base Position
+	data fifo.Queue[byte]
+	// ends holds each entry's end offset. Offsets count from the log's creation, and data starts at baseOffset.
+	ends       fifo.Queue[int]
+	baseOffset int
+}
+
+// Base returns the position before the first entry in memory.
+func (l *Log) Base() Position { return l.base }
+
+// LastIndex returns the index of the last entry.
+func (l *Log) LastIndex() ids.LogIndex { return l.base.Index + ids.LogIndex(l.ends.Len()) }
+
+// Last returns the position of the last entry.
+func (l *Log) Last() Position { return l.GetPosition(l.LastIndex()) }
+
+// Bytes returns the size of the entries in memory.
+func (l *Log) Bytes() int { return l.data.Len() }
+
+// GetPosition returns the position at index, which is between the base and the last entry.
+func (l *Log) GetPosition(index ids.LogIndex) Position {
+	if index == l.base.Index {
+		return l.base
+	}
+	epoch, _ := decodeEntry(l.data.Items()[l.getEnd(index-1):])
+	return Position{epoch, index}
+}
+
+// GetPayload returns the payload at index. It is valid until the log next grows.
+func (l *Log) GetPayload(index ids.LogIndex) []byte {
+	return l.data.Items()[l.getEnd(index-1)+entryHeaderBytes : l.getEnd(index)]
+}
+
+// Contains reports whether position is the base or an entry in memory.
+func (l *Log) Contains(position Position) bool {
+	return position.Index >= l.base.Index && position.Index <= l.LastIndex() && l.GetPosition(position.Index) == position
+}
+
+// getEnd returns the offset in data at which the entry at index ends.
+func (l *Log) getEnd(index ids.LogIndex) int {
+	if index == l.base.Index {
+		return 0
+	}
+	return l.ends.Items()[index-l.base.Index-1] - l.baseOffset
+}
+
+// countBytes returns the size of the entries in memory in (after, last].
+func (l *Log) countBytes(after, last ids.LogIndex) int {
+	return l.getEnd(max(last, l.base.Index)) - l.getEnd(max(after, l.base.Index))
+}
+
+// getEntries returns the encoded entries after `after` and the index of their last, which is at most limit.
+// It stops at the first entry that reaches maxBytes.
+func (l *Log) getEntries(after, limit ids.LogIndex, maxBytes int) ([]byte, ids.LogIndex) {
+	start, last := l.getEnd(after), limit
+	if l.getEnd(limit)-start > maxBytes {
+		last = after + ids.LogIndex(sort.Search(int(limit-after), func(count int) bool {
+			return l.getEnd(after+ids.LogIndex(count))-start >= maxBytes
+		}))
+	}
+	return l.data.Items()[start:l.getEnd(last)], last
+}
+
+func (l *Log) appendEntry(epoch ids.Epoch, payload []byte) {
+	entry := l.data.Extend(entryHeaderBytes + len(payload))
+	binary.LittleEndian.PutUint64(entry, uint64(epoch))
+	binary.LittleEndian.PutUint32(entry[8:], uint32(len(payload)))
+	copy(entry[entryHeaderBytes:], payload)
+	l.ends.Push(l.baseOffset + l.data.Len())
+}
+
+// appendEncoded appends validated entries.
+func (l *Log) appendEncoded(entries []byte) {
+	end := l.baseOffset + l.data.Len()
+	copy(l.data.Extend(len(entries)), entries)
+	for len(entries) > 0 {
+		_, size := decodeEntry(entries)
+		end, entries = end+size, entries[size:]
+		l.ends.Push(end)
+	}
+}
+
+// skipMatching drops from validated entries, which follow index after, those that the log already contains.
+// It returns the others, and the index that they follow.
+func (l *Log) skipMatching(after ids.LogIndex, entries []byte) (ids.LogIndex, []byte) {
+	for len(entries) > 0 {
+		epoch, size := decodeEntry(entries)
+		if !l.Contains(Position{epoch, after + 1}) {
+			break
+		}
+		after, entries = after+1, entries[size:]
+	}
+	return after, entries
+}
+
+func (l *Log) truncateAfter(index ids.LogIndex) {
+	l.data.Truncate(l.getEnd(index))
+	l.ends.Truncate(int(index - l.base.Index))
+}
+
+// releaseThrough drops the entries up to index from memory.
+func (l *Log) releaseThrough(index ids.LogIndex) {
+	if index <= l.base.Index {
+		return
+	}
+	base, size := l.GetPosition(index), l.getEnd(index)
+	l.data.Drop(size)
+	l.ends.Drop(int(index - l.base.Index))
+	l.base, l.baseOffset = base, l.baseOffset+size
+}
+
+func (l *Log) clone() Log {
+	return Log{base: l.base, data: l.data.Clone(), ends: l.ends.Clone(), baseOffset: l.baseOffset}
+}

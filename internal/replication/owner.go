@@ -1,0 +1,223 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+const (
+	memberCount = 3
+	quorumSize  = 2
+	// requestTimeout is the time after which a seal, fetch, confirmation or probe is repeated.
+	requestTimeout = 50 * time.Millisecond
+	// levelInterval is the age of the index that a follower must have reached to count as nearly level.
+	levelInterval = 100 * time.Millisecond
+)
+
+// The phases of an owner, in order.
+const (
+	PhaseNone        = wire.OwnerPhase_OWNER_PHASE_NONE
+	PhaseSealing     = wire.OwnerPhase_OWNER_PHASE_SEALING
+	PhaseFetching    = wire.OwnerPhase_OWNER_PHASE_FETCHING
+	PhaseReplicating = wire.OwnerPhase_OWNER_PHASE_REPLICATING
+	PhasePrepared    = wire.OwnerPhase_OWNER_PHASE_PREPARED
+	PhaseServing     = wire.OwnerPhase_OWNER_PHASE_SERVING
+	PhaseStalled     = wire.OwnerPhase_OWNER_PHASE_STALLED
+)
+
+// owner is the state of the node that leads an epoch.
+type owner struct {
+	phase wire.OwnerPhase
+	// previous is the epoch that was active when epoch began, or nil.
+	epoch, previous *wire.EpochInfo
+	adoption        adoption
+	// requestedAt is the time of the last seal, fetch or confirmation request.
+	requestedAt   time.Duration
+	progressCount uint64
+
+	// startIndex is the index of the epoch-start entry, or 0 before it is appended.
+	startIndex   ids.LogIndex
+	durableIndex ids.LogIndex
+	followers    []follower
+
+	levelIndex, nextLevelIndex ids.LogIndex
+	levelCheckedAt             time.Duration
+
+	// neededRound is the highest round for which a read waits, and confirmedRound the highest that a replica confirmed.
+	neededRound, confirmedRound uint64
+	needsConfirmation           bool
+
+	// hashIndex and stateHash go to the followers in the next Flush, if hashIndex is not 0.
+	hashIndex ids.LogIndex
+	stateHash uint64
+}
+
+func newOwner(self ids.Node, active, target *wire.EpochInfo) *owner {
+	o := &owner{phase: PhaseSealing, epoch: target, previous: active}
+	for _, member := range target.Members {
+		if ids.Node(member) != self && !slices.Contains(target.LostNodes, member) {
+			o.followers = append(o.followers, follower{node: ids.Node(member), isMember: true})
+		}
+	}
+	return o
+}
+
+func (o *owner) clone() *owner {
+	clone := *o
+	clone.followers = slices.Clone(o.followers)
+	for index := range clone.followers {
+		// A follower that is addressed anew learns of the split, and needs no transfer of the parent's.
+		clone.followers[index].incarnation = 0
+	}
+	return &clone
+}
+
+func (o *owner) findFollower(node ids.Node) *follower {
+	for index := range o.followers {
+		if o.followers[index].node == node {
+			return &o.followers[index]
+		}
+	}
+	return nil
+}
+
+// getCountedIndex returns the index up to which member counts toward a quorum.
+func (o *owner) getCountedIndex(self, member ids.Node) ids.LogIndex {
+	if member == self {
+		return o.durableIndex
+	}
+	if f := o.findFollower(member); f != nil && f.isMember && f.isCurrent {
+		return f.matchIndex
+	}
+	return 0
+}
+
+// getOwner returns the owner state if this node leads epoch.
+func (c *Copy) getOwner(epoch uint64) *owner {
+	if c.owner == nil || c.owner.epoch.Number != epoch {
+		return nil
+	}
+	return c.owner
+}
+
+func (c *Copy) resign() {
+	wasServing := c.IsServing()
+	c.owner = nil
+	if wasServing {
+		c.listener.StopServing()
+	}
+}
+
+// IsServing reports whether this node owns the promised epoch, and knows it to be active.
+func (c *Copy) IsServing() bool { return c.owner != nil && c.owner.phase == PhaseServing }
+
+// GetPhase returns this node's progress as the owner of the promised epoch.
+func (c *Copy) GetPhase() (phase wire.OwnerPhase, progressCount uint64) {
+	if c.owner == nil {
+		return PhaseNone, 0
+	}
+	return c.owner.phase, c.owner.progressCount
+}
+
+// HasQuorum reports whether a serving owner can reach a current replica.
+func (c *Copy) HasQuorum() bool {
+	return c.IsServing() && slices.ContainsFunc(c.owner.followers, func(f follower) bool {
+		return f.isMember && f.isCurrent && c.config.Peers.IsReachable(f.node)
+	})
+}
+
+// Propose appends an entry to the log of an owner, and returns its index.
+func (c *Copy) Propose(payload []byte) ids.LogIndex {
+	c.log.appendEntry(c.state.Promised, payload)
+	c.requestAcknowledgement(c.config.Self, c.log.LastIndex())
+	return c.matchIndex
+}
+
+// GetUncommittedBytes returns the size of the entries that are not known to be committed.
+func (c *Copy) GetUncommittedBytes() int { return c.log.countBytes(c.commitIndex, c.log.LastIndex()) }
+
+func (c *Copy) handleOwnDurability(index ids.LogIndex) {
+	if c.owner != nil {
+		c.owner.durableIndex = index
+		c.advanceOwner()
+	}
+}
+
+// advanceOwner acts on a rise in some member's durable index.
+func (c *Copy) advanceOwner() {
+	o := c.owner
+	switch o.phase {
+	case PhaseReplicating:
+		c.checkPrepared()
+	case PhaseServing:
+		var indexes [memberCount]ids.LogIndex
+		for index, member := range o.epoch.Members {
+			indexes[index] = o.getCountedIndex(c.config.Self, ids.Node(member))
+		}
+		median := max(min(indexes[0], indexes[1]), min(max(indexes[0], indexes[1]), indexes[2]))
+		c.commitIndex = max(c.commitIndex, median)
+	default:
+	}
+}
+
+// RequestConfirmation makes a serving owner ask its replicas to confirm its epoch.
+// round is the lowest round that a message sent from now on can have.
+func (c *Copy) RequestConfirmation(round uint64) {
+	c.owner.neededRound, c.owner.needsConfirmation = round, true
+}
+
+// HandleConfirmation receives a replica's answer to the message with round.
+func (c *Copy) HandleConfirmation(from ids.Node, epoch, round uint64) {
+	if o := c.getOwner(epoch); o != nil {
+		if f := o.findFollower(from); f != nil && f.isMember {
+			o.confirmedRound = max(o.confirmedRound, round)
+		}
+	}
+}
+
+// GetConfirmedRound returns the round up to which a serving owner may answer reads.
+func (c *Copy) GetConfirmedRound() uint64 { return c.owner.confirmedRound }
+
+func (c *Copy) sendConfirmationRequests() {
+	o := c.owner
+	o.needsConfirmation, o.requestedAt = false, c.config.Peers.Now()
+	for index := range o.followers {
+		if f := &o.followers[index]; f.isMember {
+			outbox := c.config.Peers.GetOutbox(f.node)
+			outbox.ConfirmRequests = append(outbox.ConfirmRequests, uint64(c.partition), o.epoch.Number)
+		}
+	}
+}
+
+// ShareStateHash makes a serving owner send the hash of its state at index to its followers.
+func (c *Copy) ShareStateHash(index ids.LogIndex, hash uint64) {
+	c.owner.hashIndex, c.owner.stateHash = index, hash
+}
+
+// Tick repeats requests that have timed out.
+func (c *Copy) Tick() {
+	o := c.owner
+	if o == nil {
+		return
+	}
+	now := c.config.Peers.Now()
+	if now-o.requestedAt >= requestTimeout {
+		switch o.phase {
+		case PhaseSealing:
+			c.sendSeals()
+		case PhaseFetching:
+			c.continueAdoption()
+		default:
+			o.needsConfirmation = o.neededRound > o.confirmedRound
+		}
+	}
+	if now-o.levelCheckedAt >= levelInterval && o.startIndex > 0 {
+		o.levelIndex, o.nextLevelIndex, o.levelCheckedAt = o.nextLevelIndex, c.log.LastIndex(), now
+	}
+	for index := range o.followers {
+		c.tickFollower(&o.followers[index], now)
+	}
+}

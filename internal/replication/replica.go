@@ -1,0 +1,113 @@
+package replication
+
+import (
+	"bytes"
+
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// HandleAppend receives entries from an owner. The message must be addressed to this incarnation,
+// because its catch-up index proves nothing about another.
+func (c *Copy) HandleAppend(from ids.Node, message *wire.Append) error {
+	if err := validateEntries(message.Entries); err != nil {
+		return err
+	}
+	if !c.acceptEpoch(message.Epoch) {
+		return nil
+	}
+	oldLast := c.log.Last()
+	last, isMerged := c.mergeEntries(getPrevious(message), message.Entries)
+	if !isMerged {
+		c.rejectAppend(from, message)
+		return nil
+	}
+	if !c.log.Contains(oldLast) {
+		c.config.Counters.Truncations++
+	}
+	c.learnIndexes(message, last)
+	c.requestAcknowledgement(from, last)
+	if c.matchIndex >= ids.LogIndex(message.CatchUpIndex) {
+		c.markCurrent()
+	}
+	return nil
+}
+
+func (c *Copy) rejectAppend(from ids.Node, message *wire.Append) {
+	reply := c.config.Peers.AddAppendReply(from)
+	reply.Partition, reply.Epoch, reply.Index, reply.IsRejected = message.Partition, message.Epoch, message.PreviousIndex, true
+	switch index := ids.LogIndex(message.PreviousIndex); {
+	case index > c.log.LastIndex():
+		reply.HintIndex = uint64(c.log.LastIndex())
+	case index > c.commitIndex, index < c.log.base.Index:
+		reply.HintIndex = uint64(c.commitIndex)
+	default:
+		// A committed entry conflicts, which is possible only after an operator has accepted its loss.
+		reply.NeedsSnapshot = true
+	}
+}
+
+// CanConfirm reports whether this copy lets the owner of epoch answer the reads that arrived before it asked.
+func (c *Copy) CanConfirm(epoch ids.Epoch) bool {
+	return c.state.Promised <= epoch && c.isCurrentDurable
+}
+
+// HandleSeal promises a new owner's epoch, and reports the log's last position once both are durable.
+func (c *Copy) HandleSeal(from ids.Node, epoch uint64) {
+	if c.acceptEpoch(epoch) {
+		c.nextSync.sealer, c.needsSync = from, true
+	}
+}
+
+// HandleFetch sends a new owner part of the log that a seal reply reported.
+func (c *Copy) HandleFetch(from ids.Node, message *wire.Fetch) {
+	if !c.acceptEpoch(message.Epoch) {
+		return
+	}
+	reply := &wire.FetchReply{Partition: message.Partition, Epoch: message.Epoch}
+	last := DecodePosition(message.Last)
+	if reply.IsUnavailable = !c.log.Contains(last); !reply.IsUnavailable {
+		after := min(max(ids.LogIndex(message.AfterIndex), c.log.base.Index), last.Index)
+		entries, _ := c.log.getEntries(after, last.Index, c.config.MaxAppendBytes)
+		reply.Previous, reply.Entries = c.log.GetPosition(after).Encode(), bytes.Clone(entries)
+	}
+	outbox := c.config.Peers.GetOutbox(from)
+	outbox.FetchReplies = append(outbox.FetchReplies, reply)
+}
+
+// AcceptSnapshot reports whether the snapshot that chunk belongs to may replace the log.
+// The caller asks again immediately before InstallSnapshot.
+func (c *Copy) AcceptSnapshot(chunk *wire.SnapshotChunk) bool {
+	position := DecodePosition(chunk.Position)
+	switch {
+	case !c.acceptEpoch(chunk.Epoch):
+		return false
+	case position.Index > c.commitIndex:
+		// A log that contains the position may hold acknowledged entries after it.
+		return !c.log.Contains(position)
+	default:
+		return !c.log.Contains(position) && c.log.Last().Epoch < ids.Epoch(chunk.ResetEpoch)
+	}
+}
+
+// InstallSnapshot replaces the log by a durable snapshot at position.
+func (c *Copy) InstallSnapshot(position Position) {
+	c.resetLog(position)
+	c.state.HasCopy = true
+	c.writeState()
+}
+
+// Delete discards the log and keeps the promise.
+func (c *Copy) Delete() {
+	c.resign()
+	c.resetLog(Position{})
+	c.MarkRecovering()
+	c.state.HasCopy, c.nextSync = false, syncPoint{}
+	c.syncPoints.Drop(c.syncPoints.Len())
+	c.writeState()
+}
+
+func (c *Copy) resetLog(base Position) {
+	c.log = Log{base: base}
+	c.writtenIndex, c.commitIndex, c.releaseIndex, c.matchIndex = base.Index, base.Index, 0, 0
+}
