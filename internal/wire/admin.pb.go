@@ -35,6 +35,7 @@ type AdminRequest struct {
 	AcceptLoss      *AcceptLossRequest      `protobuf:"bytes,7,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	DrainNode       *DrainNodeRequest       `protobuf:"bytes,8,opt,name=drain_node,json=drainNode,proto3" json:"drain_node,omitempty"`
 	RemoveNode      *RemoveNodeRequest      `protobuf:"bytes,9,opt,name=remove_node,json=removeNode,proto3" json:"remove_node,omitempty"`
+	Group           *GroupRequest           `protobuf:"bytes,20,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -132,12 +133,20 @@ func (x *AdminRequest) GetRemoveNode() *RemoveNodeRequest {
 	return nil
 }
 
+func (x *AdminRequest) GetGroup() *GroupRequest {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
 // AdminReply holds the state of whatever the request names, after the request took effect.
 type AdminReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Status        *ClusterStatus         `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
 	Nodes         []*NodeStatus          `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Partitions    []*PartitionStatus     `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	Group         *GroupReply            `protobuf:"bytes,20,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +198,13 @@ func (x *AdminReply) GetNodes() []*NodeStatus {
 func (x *AdminReply) GetPartitions() []*PartitionStatus {
 	if x != nil {
 		return x.Partitions
+	}
+	return nil
+}
+
+func (x *AdminReply) GetGroup() *GroupReply {
+	if x != nil {
+		return x.Group
 	}
 	return nil
 }
@@ -1313,7 +1329,7 @@ var File_internal_wire_admin_proto protoreflect.FileDescriptor
 
 const file_internal_wire_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/admin.proto\x12\fepochkv.wire\"\x87\x05\n" +
+	"\x19internal/wire/admin.proto\x12\fepochkv.wire\x1a\x1dinternal/wire/consensus.proto\"\xb9\x05\n" +
 	"\fAdminRequest\x12=\n" +
 	"\n" +
 	"get_status\x18\x01 \x01(\v2\x1e.epochkv.wire.GetStatusRequestR\tgetStatus\x12=\n" +
@@ -1328,14 +1344,16 @@ const file_internal_wire_admin_proto_rawDesc = "" +
 	"\n" +
 	"drain_node\x18\b \x01(\v2\x1e.epochkv.wire.DrainNodeRequestR\tdrainNode\x12@\n" +
 	"\vremove_node\x18\t \x01(\v2\x1f.epochkv.wire.RemoveNodeRequestR\n" +
-	"removeNode\"\xb0\x01\n" +
+	"removeNode\x120\n" +
+	"\x05group\x18\x14 \x01(\v2\x1a.epochkv.wire.GroupRequestR\x05group\"\xe0\x01\n" +
 	"\n" +
 	"AdminReply\x123\n" +
 	"\x06status\x18\x01 \x01(\v2\x1b.epochkv.wire.ClusterStatusR\x06status\x12.\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x18.epochkv.wire.NodeStatusR\x05nodes\x12=\n" +
 	"\n" +
 	"partitions\x18\x03 \x03(\v2\x1d.epochkv.wire.PartitionStatusR\n" +
-	"partitions\"\x12\n" +
+	"partitions\x12.\n" +
+	"\x05group\x18\x14 \x01(\v2\x18.epochkv.wire.GroupReplyR\x05group\"\x12\n" +
 	"\x10GetStatusRequest\"&\n" +
 	"\x10ListNodesRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"5\n" +
@@ -1472,6 +1490,8 @@ var file_internal_wire_admin_proto_goTypes = []any{
 	(*NodeStatus)(nil),             // 14: epochkv.wire.NodeStatus
 	(*PartitionStatus)(nil),        // 15: epochkv.wire.PartitionStatus
 	(*MemberStatus)(nil),           // 16: epochkv.wire.MemberStatus
+	(*GroupRequest)(nil),           // 17: epochkv.wire.GroupRequest
+	(*GroupReply)(nil),             // 18: epochkv.wire.GroupReply
 }
 var file_internal_wire_admin_proto_depIdxs = []int32{
 	2,  // 0: epochkv.wire.AdminRequest.get_status:type_name -> epochkv.wire.GetStatusRequest
@@ -1483,17 +1503,19 @@ var file_internal_wire_admin_proto_depIdxs = []int32{
 	8,  // 6: epochkv.wire.AdminRequest.accept_loss:type_name -> epochkv.wire.AcceptLossRequest
 	9,  // 7: epochkv.wire.AdminRequest.drain_node:type_name -> epochkv.wire.DrainNodeRequest
 	10, // 8: epochkv.wire.AdminRequest.remove_node:type_name -> epochkv.wire.RemoveNodeRequest
-	11, // 9: epochkv.wire.AdminReply.status:type_name -> epochkv.wire.ClusterStatus
-	14, // 10: epochkv.wire.AdminReply.nodes:type_name -> epochkv.wire.NodeStatus
-	15, // 11: epochkv.wire.AdminReply.partitions:type_name -> epochkv.wire.PartitionStatus
-	12, // 12: epochkv.wire.ClusterStatus.problems:type_name -> epochkv.wire.Problem
-	13, // 13: epochkv.wire.ClusterStatus.recent_changes:type_name -> epochkv.wire.EpochChange
-	16, // 14: epochkv.wire.PartitionStatus.members:type_name -> epochkv.wire.MemberStatus
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	17, // 9: epochkv.wire.AdminRequest.group:type_name -> epochkv.wire.GroupRequest
+	11, // 10: epochkv.wire.AdminReply.status:type_name -> epochkv.wire.ClusterStatus
+	14, // 11: epochkv.wire.AdminReply.nodes:type_name -> epochkv.wire.NodeStatus
+	15, // 12: epochkv.wire.AdminReply.partitions:type_name -> epochkv.wire.PartitionStatus
+	18, // 13: epochkv.wire.AdminReply.group:type_name -> epochkv.wire.GroupReply
+	12, // 14: epochkv.wire.ClusterStatus.problems:type_name -> epochkv.wire.Problem
+	13, // 15: epochkv.wire.ClusterStatus.recent_changes:type_name -> epochkv.wire.EpochChange
+	16, // 16: epochkv.wire.PartitionStatus.members:type_name -> epochkv.wire.MemberStatus
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_admin_proto_init() }
@@ -1501,6 +1523,7 @@ func file_internal_wire_admin_proto_init() {
 	if File_internal_wire_admin_proto != nil {
 		return
 	}
+	file_internal_wire_consensus_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
