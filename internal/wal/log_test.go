@@ -50,7 +50,7 @@ func TestSteadyStateRecyclesSegmentsWithoutGrowingFiles(t *testing.T) {
 func TestReleaseOnIdleLogRemovesSegments(t *testing.T) {
 	m := newModelTest(t, 0)
 	m.requireOpen(false)
-	for range 100 {
+	for range 10 * maxSpareCount {
 		m.commit(70)
 	}
 	m.release(m.durable)

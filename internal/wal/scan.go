@@ -4,8 +4,13 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/epochkv/epochkv/internal/vfs"
 )
+
+// scanWorkerCount is the number of segments that are read at once. Direct reads have no readahead.
+const scanWorkerCount = 16
 
 // segmentScan is the valid prefix of one segment file.
 type segmentScan struct {
@@ -18,48 +23,69 @@ type segmentScan struct {
 	hasLaterFrame bool
 }
 
-// scanSegments reads all segment files, in ascending order of sequence.
+// scanSegments returns the scans of all segment files, in ascending order of sequence.
+// Only reads run concurrently, so the order of the operations that change the disk is deterministic.
 func scanSegments(fs vfs.FS) ([]*segmentScan, error) {
+	sequences, err := syncSegments(fs)
+	if err != nil {
+		return nil, err
+	}
+	scans := make([]*segmentScan, len(sequences))
+	var group errgroup.Group
+	group.SetLimit(scanWorkerCount)
+	for index, sequence := range sequences {
+		group.Go(func() error {
+			name := formatSegmentName(sequence)
+			data, err := readSectors(fs, name)
+			if err == nil {
+				scans[index], err = scanSegment(data, sequence, fs.SectorBytes())
+			}
+			if err != nil {
+				return fmt.Errorf("segment %s: %w", name, err)
+			}
+			return nil
+		})
+	}
+	return scans, group.Wait()
+}
+
+// syncSegments makes the writes of a crashed process durable, and returns the sequences of all segments.
+func syncSegments(fs vfs.FS) (sequences []uint64, err error) {
 	names, err := fs.List()
 	if err != nil {
 		return nil, err
 	}
-	var scans []*segmentScan
 	for _, name := range names {
 		sequence, ok := parseSegmentName(name)
 		if !ok {
 			continue
 		}
-		data, err := readDurableContent(fs, name)
+		file, err := fs.Open(name)
 		if err != nil {
 			return nil, err
 		}
-		scan, err := scanSegment(data, sequence, fs.SectorBytes())
-		if err != nil {
-			return nil, fmt.Errorf("segment %s: %w", name, err)
+		if err := errors.Join(file.Sync(), file.Close()); err != nil {
+			return nil, err
 		}
-		scans = append(scans, scan)
+		sequences = append(sequences, sequence)
 	}
-	return scans, nil
+	return sequences, nil
 }
 
-// readDurableContent returns the whole sectors of a file. It syncs the file, for the writes of a process that crashed,
-// and bypasses the page cache, which after a failed sync shows writes that the disk does not have.
-func readDurableContent(fs vfs.FS, name string) (data []byte, err error) {
+// readSectors returns the whole sectors of a file. It bypasses the page cache,
+// which after a failed sync shows writes that the disk does not have.
+func readSectors(fs vfs.FS, name string) ([]byte, error) {
 	file, err := fs.OpenDirect(name)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	if err := file.Sync(); err != nil {
-		return nil, err
-	}
+	defer file.Close()
 	size, err := file.Size()
 	if err != nil {
 		return nil, err
 	}
 	sectorBytes := fs.SectorBytes()
-	data = vfs.AllocateAligned(int(size)/sectorBytes*sectorBytes, sectorBytes)
+	data := vfs.AllocateAligned(int(size)/sectorBytes*sectorBytes, sectorBytes)
 	_, err = file.ReadAt(data, 0)
 	return data, err
 }

@@ -17,8 +17,9 @@ const (
 	initialSegmentBytes = 1 << 20
 	// zeroFillBytes is the size of one pre-write. A commit can queue behind one in the disk.
 	zeroFillBytes = 1 << 20
-	// maxSpareCount bounds the segments that wait for reuse.
-	maxSpareCount = 4
+	// maxSpareCount bounds the segments that wait for reuse. One round of snapshots can release most of the log.
+	// Only released segments become additional spares, so they never raise the peak disk use.
+	maxSpareCount = 64
 )
 
 // segment is one file of the log.
