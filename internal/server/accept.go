@@ -154,25 +154,22 @@ func (s *Server) receiveFrames(reader *transport.Reader, handle func(payload []b
 
 // handleFrames passes the buffered frames to handle, in one turn. Every error is a refusal.
 func (s *Server) handleFrames(reader *transport.Reader, handle func(payload []byte) error) error {
-	isInTurn := false
-	defer func() {
-		if isInTurn {
-			s.endTurn()
-		}
-	}()
-	for {
-		payload, isComplete, err := reader.Next()
-		if err != nil {
-			return refusal{api.Status_STATUS_TOO_LARGE, err}
-		}
-		if !isComplete {
-			return nil
-		}
-		if isInTurn = isInTurn || s.beginTurn(); !isInTurn || s.isStopped {
+	payload, isComplete, err := reader.Next()
+	isInTurn := isComplete && s.beginTurn()
+	for ; isComplete; payload, isComplete, err = reader.Next() {
+		if !isInTurn || s.isStopped {
 			continue
 		}
 		if err := handle(payload); err != nil {
+			s.endTurn()
 			return refusal{api.Status_STATUS_INVALID, fmt.Errorf("invalid frame of %d bytes: %w", len(payload), err)}
 		}
 	}
+	if isInTurn {
+		s.endTurn()
+	}
+	if err != nil {
+		return refusal{api.Status_STATUS_TOO_LARGE, err}
+	}
+	return nil
 }

@@ -129,8 +129,8 @@ func (s *Server) Call(function func()) bool {
 	if !s.beginTurn() {
 		return false
 	}
-	defer s.endTurn()
 	function()
+	s.endTurn()
 	return true
 }
 

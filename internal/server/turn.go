@@ -30,6 +30,7 @@ func (s *Server) beginTurn() bool {
 }
 
 // endTurn flushes the process, releases the mutex and performs the turn's effects, those on the commit path first.
+// Callers do not defer it: a process that has panicked must send nothing more.
 func (s *Server) endTurn() {
 	if !s.isStopped {
 		s.process.Flush()
