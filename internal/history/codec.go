@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/binary"
+	"errors"
 	"time"
 )
 
@@ -163,4 +164,19 @@ func codeSlice[T any](c *codec, elements *[]T, codeElement func(*T)) {
 	for index := range *elements {
 		codeElement(&(*elements)[index])
 	}
+}
+
+// decodeOperations passes each operation in data to visit.
+func (c *codec) decodeOperations(visit func(Operation)) error {
+	for len(c.data) > 0 {
+		var operation Operation
+		if c.codeOperation(&operation); c.isMalformed {
+			return errors.New("malformed operation")
+		}
+		if err := operation.validate(); err != nil {
+			return err
+		}
+		visit(operation)
+	}
+	return nil
 }

@@ -140,15 +140,9 @@ func readBlocks(reader io.Reader, visit func(Operation)) error {
 		if block.Len() == 0 {
 			return nil
 		}
-		for decoder.data = block.Bytes(); len(decoder.data) > 0; {
-			var operation Operation
-			if decoder.codeOperation(&operation); decoder.isMalformed {
-				return fmt.Errorf("block %d has a malformed operation", blockIndex)
-			}
-			if err := operation.validate(); err != nil {
-				return fmt.Errorf("block %d: %w", blockIndex, err)
-			}
-			visit(operation)
+		decoder.data = block.Bytes()
+		if err := decoder.decodeOperations(visit); err != nil {
+			return fmt.Errorf("block %d: %w", blockIndex, err)
 		}
 	}
 }
