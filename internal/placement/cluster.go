@@ -1,0 +1,233 @@
+// Package placement decides which nodes hold and own each partition. It is pure and deterministic: a Cluster is a
+// model, and each method returns moves after applying them to that model.
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/routing"
+)
+
+// CopyCount is the number of members of a partition.
+const CopyCount = 3
+
+// Node describes a storage node.
+type Node struct {
+	ID            ids.Node
+	Rack, Machine string
+	// IsEligible is set if the node may receive copies and ownership.
+	IsEligible bool
+}
+
+// Partition describes where a partition is, or will be once its current change is done.
+type Partition struct {
+	ID routing.Partition
+	// Members starts with the owner.
+	Members [CopyCount]ids.Node
+	// IsMovable is set if balancing may change the partition.
+	IsMovable bool
+	// Load is the partition's rate of requests.
+	Load float64
+}
+
+// Move is a change of one partition.
+type Move struct {
+	Partition routing.Partition
+	// To replaces the member From. Both are 0 if only the owner changes.
+	From, To ids.Node
+	// Owner is 0 if the owner stays.
+	Owner ids.Node
+}
+
+type node struct {
+	Node
+	// rack and machine number the failure domains.
+	rack, machine int
+	// rank orders nodes with equal copy counts so that neighbors are in different racks.
+	rank       int
+	copyCount  int
+	partitions []*partition
+	ownerCount int
+	load       float64
+}
+
+type partition struct {
+	Partition
+	members [CopyCount]*node
+}
+
+// Cluster is a model of the nodes and their partitions.
+type Cluster struct {
+	nodes         []*node
+	nodesByID     map[ids.Node]*node
+	partitions    []*partition
+	partitionByID map[routing.Partition]*partition
+	// eligible holds the eligible nodes by rising copy count, and eligibleByRack holds them by rack first.
+	eligible, eligibleByRack *btree.BTreeG[*node]
+	// rackCount and machineCount count the failure domains that have an eligible node.
+	rackCount, machineCount int
+}
+
+// NewCluster returns a model. nodes must include every member of partitions.
+func NewCluster(nodes []Node, partitions []Partition) *Cluster {
+	c := &Cluster{
+		nodesByID:     make(map[ids.Node]*node, len(nodes)),
+		partitionByID: make(map[routing.Partition]*partition, len(partitions)),
+		eligible:      newTree(hasFewerCopies),
+		eligibleByRack: newTree(func(a, b *node) bool {
+			return a.rack < b.rack || a.rack == b.rack && hasFewerCopies(a, b)
+		}),
+	}
+	c.addNodes(nodes)
+	for _, description := range partitions {
+		c.addPartition(description)
+	}
+	for _, n := range c.nodes {
+		c.setCopyCount(n, len(n.partitions))
+	}
+	return c
+}
+
+func newTree(less func(a, b *node) bool) *btree.BTreeG[*node] {
+	return btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})
+}
+
+func hasFewerCopies(a, b *node) bool {
+	return a.copyCount < b.copyCount || a.copyCount == b.copyCount && a.rank < b.rank
+}
+
+func (c *Cluster) addNodes(nodes []Node) {
+	racks, machines := map[string]int{}, map[string]int{}
+	eligibleRacks, eligibleMachines := map[int]bool{}, map[int]bool{}
+	rackSizes := make([]int, len(nodes))
+	for index, description := range nodes {
+		n := &node{Node: description, rack: internName(racks, description.Rack), machine: -1 - index}
+		if n.Machine != "" {
+			n.machine = internName(machines, n.Machine)
+		}
+		if n.IsEligible {
+			eligibleRacks[n.rack], eligibleMachines[n.machine] = true, true
+		}
+		n.rank = rackSizes[n.rack]*len(nodes) + n.rack
+		rackSizes[n.rack]++
+		c.nodes = append(c.nodes, n)
+		c.nodesByID[n.ID] = n
+	}
+	c.rackCount, c.machineCount = len(eligibleRacks), len(eligibleMachines)
+}
+
+func internName(numbers map[string]int, name string) int {
+	number, exists := numbers[name]
+	if !exists {
+		number = len(numbers)
+		numbers[name] = number
+	}
+	return number
+}
+
+func (c *Cluster) newPartition(description Partition) *partition {
+	p := &partition{Partition: description}
+	for index, id := range p.Members {
+		p.members[index] = c.nodesByID[id]
+	}
+	return p
+}
+
+// addPartition leaves the members' copy counts to the caller.
+func (c *Cluster) addPartition(description Partition) {
+	p := c.newPartition(description)
+	for _, member := range p.members {
+		member.partitions = append(member.partitions, p)
+	}
+	p.countOwner(1)
+	c.partitions = append(c.partitions, p)
+	c.partitionByID[p.ID] = p
+}
+
+func (c *Cluster) setCopyCount(n *node, copyCount int) {
+	if !n.IsEligible {
+		n.copyCount = copyCount
+		return
+	}
+	c.eligible.Delete(n)
+	c.eligibleByRack.Delete(n)
+	n.copyCount = copyCount
+	c.eligible.Set(n)
+	c.eligibleByRack.Set(n)
+}
+
+func (p *partition) countOwner(sign int) {
+	p.members[0].ownerCount += sign
+	p.members[0].load += float64(sign) * p.Load
+}
+
+func (p *partition) hasMember(n *node) bool { return slices.Contains(p.members[:], n) }
+
+// getOtherMembers returns the members except n, which is one of them.
+func (p *partition) getOtherMembers(n *node) [CopyCount - 1]*node {
+	index := slices.Index(p.members[:], n)
+	return [...]*node{p.members[(index+1)%CopyCount], p.members[(index+2)%CopyCount]}
+}
+
+// handOver makes the member owner the owner of p.
+func (p *partition) handOver(owner *node) Move {
+	p.countOwner(-1)
+	index := slices.Index(p.members[:], owner)
+	p.members[0], p.members[index] = owner, p.members[0]
+	p.countOwner(1)
+	p.IsMovable = false
+	return Move{Partition: p.ID, Owner: owner.ID}
+}
+
+// moveCopy replaces the member from by to. If from was the owner, the eligible member that owns least succeeds it.
+func (c *Cluster) moveCopy(p *partition, from, to *node) Move {
+	index := slices.Index(p.members[:], from)
+	p.countOwner(-1)
+	p.members[index] = to
+	from.partitions = slices.DeleteFunc(from.partitions, func(other *partition) bool { return other == p })
+	to.partitions = append(to.partitions, p)
+	c.setCopyCount(from, from.copyCount-1)
+	c.setCopyCount(to, to.copyCount+1)
+	move := Move{Partition: p.ID, From: from.ID, To: to.ID}
+	owner := p.members[0]
+	if index == 0 {
+		owner = findLeastOwner(p.members)
+		move.Owner = owner.ID
+	}
+	p.countOwner(1)
+	p.handOver(owner)
+	return move
+}
+
+// findLeastOwner returns the eligible member that owns the fewest partitions. members[0] is eligible, and wins a tie.
+func findLeastOwner(members [CopyCount]*node) *node {
+	best := members[0]
+	for _, member := range members[1:] {
+		if member.IsEligible && member.ownerCount < best.ownerCount {
+			best = member
+		}
+	}
+	return best
+}
+
+// listPeers returns the nodes that share a partition with n, n included if it has one.
+func (n *node) listPeers() []*node {
+	peers := make([]*node, 0, CopyCount*len(n.partitions))
+	for _, p := range n.partitions {
+		peers = append(peers, p.members[:]...)
+	}
+	slices.SortFunc(peers, compareRanks)
+	return slices.Compact(peers)
+}
+
+func compareRanks(a, b *node) int { return cmp.Compare(a.rank, b.rank) }
+
+// containsPeer searches the result of listPeers.
+func containsPeer(peers []*node, n *node) bool {
+	_, exists := slices.BinarySearchFunc(peers, n, compareRanks)
+	return exists
+}

@@ -1,0 +1,164 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/routing"
+)
+
+const (
+	// machineConflict outweighs all three pairs of members sharing a rack.
+	machineConflict = 4
+	// candidateCount is the number of least-loaded nodes that a search compares.
+	candidateCount = 16
+	// maxFailedSearches bounds RestoreDiversity where racks and machines cannot both be distinct.
+	maxFailedSearches = 64
+)
+
+// getConflict returns the penalty for n sharing a partition with others: 1 a rack, and machineConflict a machine.
+func getConflict(n *node, others []*node) int {
+	conflict := 0
+	for _, other := range others {
+		if n.rack == other.rack {
+			conflict++
+		}
+		if n.machine == other.machine {
+			conflict += machineConflict
+		}
+	}
+	return conflict
+}
+
+func getTotalConflict(members []*node) int {
+	conflict := 0
+	for index, member := range members {
+		conflict += getConflict(member, members[:index])
+	}
+	return conflict
+}
+
+// getMinConflict returns a lower bound on the total conflict of memberCount eligible nodes.
+func (c *Cluster) getMinConflict(memberCount int) int {
+	countPairs := func(domainCount int) int {
+		if domainCount <= 1 {
+			return memberCount * (memberCount - 1) / 2
+		}
+		return max(memberCount-domainCount, 0)
+	}
+	return countPairs(c.rackCount) + machineConflict*countPairs(c.machineCount)
+}
+
+// findMember returns the best eligible node to join kept, other than excluded, or nil. It minimizes the conflict,
+// then the copy count, then the number of kept members for which being a peer differs from prefersPeers.
+func (c *Cluster) findMember(kept []*node, excluded *node, prefersPeers bool) *node {
+	peers := make([][]*node, len(kept))
+	for index, member := range kept {
+		peers[index] = member.listPeers()
+	}
+	var best *node
+	var bestScore [3]int
+	consider := func(n *node) {
+		if !n.IsEligible || n == excluded || slices.Contains(kept, n) {
+			return
+		}
+		score := [3]int{getConflict(n, kept), n.copyCount, 0}
+		for _, list := range peers {
+			if containsPeer(list, n) != prefersPeers {
+				score[2]++
+			}
+		}
+		if best == nil || slices.Compare(score[:], bestScore[:]) < 0 {
+			best, bestScore = n, score
+		}
+	}
+	minConflict := max(c.getMinConflict(len(kept)+1)-getTotalConflict(kept), 0)
+	scannedCount := 0
+	c.eligible.Scan(func(n *node) bool {
+		consider(n)
+		scannedCount++
+		return best == nil || bestScore[0] > minConflict || scannedCount < candidateCount
+	})
+	if prefersPeers {
+		for _, peer := range slices.Concat(peers...) {
+			consider(peer)
+		}
+	}
+	return best
+}
+
+// Replace moves the copy of a partition off the member from. It returns false if no node can take it.
+func (c *Cluster) Replace(id routing.Partition, from ids.Node) (Move, bool) {
+	p, source := c.partitionByID[id], c.nodesByID[from]
+	kept := p.getOtherMembers(source)
+	destination := c.findMember(kept[:], source, true)
+	if destination == nil {
+		return Move{}, false
+	}
+	return c.moveCopy(p, source, destination), true
+}
+
+// FindReplacement returns the node that should take the place of from among members, or 0. It leaves the model unchanged.
+func (c *Cluster) FindReplacement(members [CopyCount]ids.Node, from ids.Node) ids.Node {
+	source := c.nodesByID[from]
+	kept := c.newPartition(Partition{Members: members}).getOtherMembers(source)
+	if destination := c.findMember(kept[:], source, true); destination != nil {
+		return destination.ID
+	}
+	return 0
+}
+
+// ChooseReplaced returns the first of members whose replacement by to leaves the least conflict.
+func (c *Cluster) ChooseReplaced(members [CopyCount]ids.Node, to ids.Node) ids.Node {
+	p, destination := c.newPartition(Partition{Members: members}), c.nodesByID[to]
+	return slices.MinFunc(p.members[:], func(a, b *node) int {
+		return cmp.Compare(p.getConflictAfter(a, destination), p.getConflictAfter(b, destination))
+	}).ID
+}
+
+// getConflictAfter returns the total conflict of p if to replaced from.
+func (p *partition) getConflictAfter(from, to *node) int {
+	kept := p.getOtherMembers(from)
+	return getTotalConflict(kept[:]) + getConflict(to, kept[:])
+}
+
+// RestoreDiversity returns up to limit moves that separate copies which needlessly share a rack or a machine.
+func (c *Cluster) RestoreDiversity(limit int) []Move {
+	var moves []Move
+	minConflict, failedCount := c.getMinConflict(CopyCount), 0
+	for _, p := range c.partitions {
+		if len(moves) == limit || failedCount == maxFailedSearches {
+			break
+		}
+		if !p.IsMovable || getTotalConflict(p.members[:]) <= minConflict {
+			continue
+		}
+		if from, to := c.findDiverseReplacement(p); to != nil {
+			moves = append(moves, c.moveCopy(p, from, to))
+		} else {
+			failedCount++
+		}
+	}
+	return moves
+}
+
+// findDiverseReplacement returns the replacement that lowers the conflict of p most, from the fullest node, or nils.
+func (c *Cluster) findDiverseReplacement(p *partition) (from, to *node) {
+	bestConflict := getTotalConflict(p.members[:])
+	for _, member := range p.members {
+		kept := p.getOtherMembers(member)
+		if getConflict(member, kept[:]) == 0 {
+			continue
+		}
+		candidate := c.findMember(kept[:], member, true)
+		if candidate == nil {
+			continue
+		}
+		conflict := p.getConflictAfter(member, candidate)
+		if conflict < bestConflict || conflict == bestConflict && from != nil && member.copyCount > from.copyCount {
+			from, to, bestConflict = member, candidate, conflict
+		}
+	}
+	return from, to
+}
