@@ -1,0 +1,160 @@
+package controller
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// Bounds of a bootstrap's parameters.
+const (
+	maxRootCount        = 1 << 16
+	minInitialNodeCount = 3
+)
+
+// redirectError sends the caller to the member at address, or to any other if address is empty.
+type redirectError struct{ address string }
+
+func (e redirectError) Error() string { return e.address }
+
+// notReadyError makes the caller try again.
+type notReadyError struct{ reason string }
+
+func (e notReadyError) Error() string { return e.reason }
+
+// HandleRequest implements host.Process.
+func (m *Member) HandleRequest(connection host.Connection, caller host.Caller, payload []byte) error {
+	request, call := &api.Request{}, &wire.AdminRequest{}
+	if err := request.UnmarshalVT(payload); err != nil {
+		return fmt.Errorf("decode a request of %d bytes: %w", len(payload), err)
+	}
+	response := &api.Response{CallId: request.CallId}
+	status, err := m.decodeAdminCall(caller, request, call)
+	switch {
+	case err != nil:
+		response.Status, response.Message = status, err.Error()
+	case call.Group != nil:
+		m.answerGroupRequest(call.Group, response)
+	case m.machine == nil:
+		response.Status, response.Message = api.Status_STATUS_OVERLOADED, m.newNoClusterError().Error()
+	case !m.view.isLeader:
+		response.Status, response.Message = api.Status_STATUS_REDIRECT, m.getLeaderAddress()
+	default:
+		m.machine.HandleAdmin(connection, request.CallId, call)
+		return nil
+	}
+	response.ClusterId = m.getClusterID()
+	m.host.Reply(connection, mustSucceed(response.MarshalVT()))
+	return nil
+}
+
+// decodeAdminCall checks request, and decodes its value into call. An error comes with the status that refuses it.
+func (m *Member) decodeAdminCall(caller host.Caller, request *api.Request, call *wire.AdminRequest) (api.Status, error) {
+	if request.Operation != api.Operation_OPERATION_ADMIN {
+		return api.Status_STATUS_INVALID, fmt.Errorf("%s is controller %q, which does not serve %v: use a storage node's address",
+			m.config.Address, m.config.Name, request.Operation)
+	}
+	if caller != nil {
+		if err := caller.Authorize(request); err != nil {
+			return api.Status_STATUS_PERMISSION_DENIED, err
+		}
+	}
+	if m.machine != nil && request.ClusterId != 0 && request.ClusterId != m.getClusterID() {
+		return api.Status_STATUS_WRONG_CLUSTER, fmt.Errorf("the request is for cluster %016x, but controller %q belongs to cluster %016x",
+			request.ClusterId, m.config.Name, m.getClusterID())
+	}
+	if err := call.UnmarshalVT(request.Value); err != nil {
+		return api.Status_STATUS_INVALID, fmt.Errorf("decode the administrative call: %w", err)
+	}
+	return api.Status_STATUS_OK, nil
+}
+
+func (m *Member) newNoClusterError() error {
+	return notReadyError{fmt.Sprintf("controller %q waits for %s", m.config.Name, m.describeWait())}
+}
+
+func (m *Member) answerGroupRequest(request *wire.GroupRequest, response *api.Response) {
+	waitingFor, err := m.runGroupOperation(request)
+	if err == nil {
+		reply := &wire.GroupReply{IsComplete: waitingFor == "", WaitingFor: waitingFor, Status: m.GetGroupStatus()}
+		response.Value = mustSucceed((&wire.AdminReply{Group: reply}).MarshalVT())
+		return
+	}
+	response.Status, response.Message = api.Status_STATUS_INVALID, err.Error()
+	if errors.As(err, &redirectError{}) {
+		response.Status = api.Status_STATUS_REDIRECT
+	} else if errors.As(err, &notReadyError{}) {
+		response.Status = api.Status_STATUS_OVERLOADED
+	}
+}
+
+// runGroupOperation takes the next step of request, and returns what it still waits for, or "" if it is complete.
+func (m *Member) runGroupOperation(request *wire.GroupRequest) (waitingFor string, err error) {
+	switch operation := request.Operation; {
+	case operation == wire.GroupOperation_GROUP_OPERATION_DESCRIBE:
+		return "", nil
+	case operation == wire.GroupOperation_GROUP_OPERATION_BOOTSTRAP:
+		return m.bootstrap(request)
+	case m.machine == nil:
+		return "", m.newNoClusterError()
+	case operation == wire.GroupOperation_GROUP_OPERATION_DECLARE_LOST:
+		return m.declareLost(request.Name)
+	case !m.view.isLeader:
+		return "", redirectError{m.getLeaderAddress()}
+	case operation == wire.GroupOperation_GROUP_OPERATION_ADD:
+		return m.addMember(Peer{Name: request.Name, Address: request.Address})
+	case operation == wire.GroupOperation_GROUP_OPERATION_REMOVE:
+		return m.removeMember(request.Name)
+	default:
+		return "", fmt.Errorf("unknown group operation %d", operation)
+	}
+}
+
+// bootstrap creates the cluster on the first of the peers, once all have said that they belong to none.
+// The others then join it as they would after losing their disks, so concurrent calls cannot create two clusters.
+func (m *Member) bootstrap(request *wire.GroupRequest) (waitingFor string, err error) {
+	if request.RootCount == 0 || request.RootCount > maxRootCount {
+		return "", fmt.Errorf("the partition count is %d: expected 1 to %d", request.RootCount, maxRootCount)
+	}
+	if request.InitialNodeCount < minInitialNodeCount {
+		return "", fmt.Errorf("the node count is %d: expected at least %d", request.InitialNodeCount, minInitialNodeCount)
+	}
+	if m.machine == nil {
+		if waitingFor, err := m.createCluster(request); m.machine == nil {
+			return waitingFor, err
+		}
+	}
+	genesis := m.store.state.Membership.Genesis
+	if genesis.RootCount != request.RootCount || genesis.InitialNodeCount != request.InitialNodeCount {
+		return "", fmt.Errorf("controller %q already belongs to cluster %016x, which was created with %d partitions and %d nodes",
+			m.config.Name, genesis.ClusterId, genesis.RootCount, genesis.InitialNodeCount)
+	}
+	if m.getLeaderAddress() == "" {
+		return "the election of a leader", nil
+	}
+	return "", nil
+}
+
+func (m *Member) createCluster(request *wire.GroupRequest) (waitingFor string, err error) {
+	if err := m.discovery.joinFailure; err != nil {
+		return "", fmt.Errorf("a cluster already exists: %w", err)
+	}
+	silent, err := m.checkPeersForBootstrap()
+	if err != nil {
+		return "", err
+	}
+	if len(silent) > 0 {
+		return "an answer from " + formatList(silent), nil
+	}
+	if first := m.config.Peers[0]; first.Name != m.config.Name {
+		return "", redirectError{first.Address}
+	}
+	group := newInitialGroup(m.config.Peers)
+	m.enterCluster(&wire.Genesis{
+		ClusterId: max(m.random.Uint64(), 1), RootCount: request.RootCount, InitialNodeCount: request.InitialNodeCount, Group: group,
+	}, group.Members[0].Id)
+	return "", nil
+}

@@ -1,0 +1,168 @@
+package controller
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// Timeouts count ticks of host.TickInterval, so a member that was paused or starved does not suspect the leader.
+const (
+	heartbeatTicks = 5
+	// leaseTicks is how long after the leader's last message a follower refuses to support another candidate.
+	leaseTicks = 40
+	// electionTicks is how long after the leader's last message the first follower campaigns.
+	electionTicks = 50
+	// staggerTicks separates the campaigns of successive followers, which makes split votes rare.
+	staggerTicks = 4
+	// preVoteRetryTicks is the minimum interval between pre-vote requests, which change no durable state.
+	preVoteRetryTicks = 5
+	// voteTicks is the minimum time that an election gets. It doubles with each failed one, up to maxVoteDoublings times.
+	voteTicks        = 15
+	maxVoteDoublings = 4
+	// quorumCheckTicks is the period in which a leader must hear from a majority. It also bounds a transfer of leadership.
+	quorumCheckTicks = 70
+)
+
+const (
+	// diskStallTimeout is the age of a write at which a leader yields to a follower that has made more entries durable.
+	diskStallTimeout = 500 * time.Millisecond
+	// A snapshot is sent again after snapshotTimeout plus the time that it needs at 5 MB/s.
+	snapshotTimeout        = time.Second
+	snapshotTimeoutPerByte = 200 * time.Nanosecond
+)
+
+// electionTimers replace the library's timers in a follower or candidate. The library draws its timeouts from
+// crypto/rand, which a simulation cannot replay, and has no means to shorten them when the leader's connection is reset.
+type electionTimers struct {
+	// The ticks that remain.
+	lease, campaign int
+	lastLeaderID    uint64
+	// voteTerm is the last term in which the member requested or granted a vote.
+	voteTerm uint64
+	// attemptCount counts such terms since the member last had a leader.
+	attemptCount int
+	// leaderTicks counts the ticks of the member's present leadership.
+	leaderTicks int
+}
+
+func (m *Member) tickRaft() {
+	if m.node.BasicStatus().RaftState == raft.StateLeader {
+		m.tickLeader()
+		return
+	}
+	m.election.leaderTicks = 0
+	m.election.lease--
+	m.election.campaign--
+	if m.election.lease == 0 {
+		assertSuccess(m.node.ForgetLeader())
+	}
+	// A member with pending writes could win the pre-vote and then delay the election.
+	if m.election.campaign <= 0 && m.canCampaign() && m.store.getPendingCount() == 0 {
+		m.election.campaign = preVoteRetryTicks + m.random.IntN(preVoteRetryTicks)
+		assertSuccess(m.node.Campaign())
+	}
+}
+
+func (m *Member) tickLeader() {
+	m.handleLeaderContact(m.getID())
+	m.election.leaderTicks++
+	m.node.Tick()
+	var ownMatch uint64
+	var lostSnapshotIDs []uint64
+	m.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == m.getID() {
+			ownMatch = progress.Match
+		} else if peer := m.peers[id]; progress.State == tracker.StateSnapshot && peer != nil && m.host.Now() >= peer.snapshotDeadline {
+			lostSnapshotIDs = append(lostSnapshotIDs, id)
+		}
+	})
+	for _, id := range lostSnapshotIDs {
+		m.node.ReportSnapshot(id, raft.SnapshotFailure)
+	}
+	if m.store.getOldestWriteAge() >= diskStallTimeout {
+		m.transferLeadership(ownMatch + 1)
+	}
+	m.promoteLearner()
+}
+
+func (m *Member) canCampaign() bool {
+	self := findMemberByID(m.group, m.getID())
+	return self != nil && !self.IsLearner && m.store.state.Floor == nil && !m.isStopping
+}
+
+func (m *Member) handleLeaderContact(leaderID uint64) {
+	m.election.lease, m.election.lastLeaderID, m.election.attemptCount = leaseTicks, leaderID, 0
+	m.scheduleCampaign(electionTicks)
+}
+
+// scheduleCampaign starts the next campaign after delayTicks, plus a stagger for each voter that goes first.
+func (m *Member) scheduleCampaign(delayTicks int) {
+	for _, member := range m.group.Members {
+		if member.Id < m.getID() && member.Id != m.election.lastLeaderID && !member.IsLearner {
+			delayTicks += staggerTicks
+		}
+	}
+	m.election.campaign = delayTicks
+}
+
+// awaitElection postpones the member's own campaign while the election for term is decided.
+func (m *Member) awaitElection(term uint64) {
+	if term > m.election.voteTerm {
+		ticks := voteTicks << min(m.election.attemptCount, maxVoteDoublings)
+		m.election.campaign = max(m.election.campaign, ticks+m.random.IntN(ticks))
+		m.election.voteTerm = term
+		m.election.attemptCount++
+	}
+}
+
+// handleUnreachable reacts to a reset connection. If the leader is alive, the other members refuse the pre-vote.
+func (m *Member) handleUnreachable(id uint64) {
+	m.node.ReportUnreachable(id)
+	if m.node.BasicStatus().Lead == id {
+		assertSuccess(m.node.ForgetLeader())
+		m.scheduleCampaign(1)
+	}
+}
+
+// transferLeadership makes a leader yield to the most advanced active voter, if one has reached minimumIndex.
+func (m *Member) transferLeadership(minimumIndex uint64) {
+	if !m.canPropose() {
+		return
+	}
+	successorID := raft.None
+	m.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id != m.getID() && !progress.IsLearner && m.isActive(id) && progress.Match >= minimumIndex {
+			successorID, minimumIndex = id, progress.Match+1
+		}
+	})
+	if successorID != raft.None {
+		m.logger.Info("transferring the leadership", "successor", findMemberByID(m.group, successorID).GetName(),
+			"oldest_write_age", m.store.getOldestWriteAge())
+		m.node.TransferLeader(successorID)
+	}
+}
+
+func (m *Member) getTerm() uint64 {
+	if m.node == nil {
+		return m.store.state.Term
+	}
+	return m.node.BasicStatus().GetTerm()
+}
+
+// raiseTerm makes the member a follower in term, unless it has reached term. It reports whether the term rose.
+func (m *Member) raiseTerm(term uint64) bool {
+	if term <= m.getTerm() {
+		return false
+	}
+	if m.node == nil {
+		m.store.state.Term, m.store.state.Vote = term, raft.None
+		m.store.saveState()
+	} else {
+		// Raft adopts the term of any message. This type has no other effect on a member without a leader.
+		m.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(term)})
+	}
+	return true
+}

@@ -1,0 +1,31 @@
+package controller
+
+import (
+	"github.com/epochkv/epochkv/internal/control"
+	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// stateMachine is the part of control.Machine that a Member drives. Tests substitute one that records its commands.
+type stateMachine interface {
+	Apply(index uint64, command []byte) error
+	MarshalSnapshot() []byte
+	RestoreSnapshot(index uint64, data []byte) error
+	SetGroup(isLeader bool, leaderAddress string, controllerAddresses []string)
+	TakeProposal() []byte
+	HandleEnvelope(envelope *wire.Envelope)
+	HandleAdmin(connection host.Connection, callID uint64, request *wire.AdminRequest)
+	HandleLinkFailure(address string)
+	Tick()
+	Flush()
+	GetStats() control.Stats
+}
+
+// newControlMachine returns the state machine of the cluster that m belongs to, with nothing applied.
+func newControlMachine(m *Member) stateMachine {
+	genesis := m.store.state.Membership.Genesis
+	identity := control.Identity{ClusterID: genesis.ClusterId, RootCount: genesis.RootCount, InitialNodeCount: int(genesis.InitialNodeCount)}
+	machine := control.New(m.host, identity, m.config.Policy, m.logger)
+	machine.SetMemberName(m.config.Name)
+	return machine
+}

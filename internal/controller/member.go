@@ -1,0 +1,204 @@
+// Package controller runs one member of the controller's Raft group, which replicates a control.Machine.
+// docs/controller.md describes its life cycle and its safety rules.
+package controller
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// shutdownTimeout bounds the wait for a successor and for the disk.
+const shutdownTimeout = time.Second
+
+// Member is a host.Process. It passes through three stages: it belongs to no cluster (machine is nil),
+// it recovers (node is nil), and it takes part in Raft. A start with a valid marker skips the first two.
+type Member struct {
+	config Config
+	host   host.Host
+	logger *slog.Logger
+	random *rand.Rand
+	store  *store
+
+	newMachine func(*Member) stateMachine
+	machine    stateMachine
+	node       *raft.RawNode
+	// applied is the position that machine and group reflect.
+	applied *wire.RaftPosition
+	group   *wire.Group
+	// newestGroup is the latest configuration that any member is known to have applied.
+	newestGroup *wire.Group
+	peers       map[uint64]*peerState
+	view        leaderView
+	election    electionTimers
+	discovery   discovery
+	// recovery is the round in progress, or nil.
+	recovery *probeRound
+	// proposedGroupVersion is the version of the last group change that the member proposed as the leader of this term.
+	proposedGroupVersion uint64
+	// unsavedLossCount counts the declarations of lost members that are not yet durable.
+	unsavedLossCount int
+	// The entries applied since the last snapshot.
+	unsavedEntryCount, unsavedBytes int
+
+	tickCount        uint64
+	stats            Stats
+	shutdownDeadline time.Duration
+	isStopping       bool
+	isStopped        bool
+}
+
+// New reads the data directory and returns a member that is ready for its first Tick. It blocks.
+func New(config Config, h host.Host) (*Member, error) {
+	return newMember(config, h, newControlMachine)
+}
+
+func newMember(config Config, h host.Host, newMachine func(*Member) stateMachine) (*Member, error) {
+	config, err := config.normalize()
+	if err != nil {
+		return nil, err
+	}
+	m := &Member{
+		config: config, host: h, logger: config.Logger, newMachine: newMachine,
+		random: rand.New(rand.NewPCG(config.Nonce, 0)), peers: map[uint64]*peerState{},
+	}
+	var content diskContent
+	if m.store, content, err = openStore(config, h, m.stop); err != nil {
+		return nil, fmt.Errorf("controller %q: %w", config.Name, err)
+	}
+	if m.store.state.Membership != nil {
+		if err := m.resume(content); err != nil {
+			return nil, errors.Join(fmt.Errorf("controller %q: %w", config.Name, err), m.store.log.Close())
+		}
+	}
+	m.startDiscoveryRound()
+	return m, nil
+}
+
+// resume restores the committed state of a data directory that belongs to a cluster.
+func (m *Member) resume(content diskContent) error {
+	if err := m.restoreCommittedState(content.snapshot); err != nil {
+		return err
+	}
+	if isRemoved(m.group, m.getID()) {
+		return m.newRemovedError()
+	}
+	if self := findMemberByID(m.group, m.getID()); self != nil && self.Address != m.config.Address {
+		return fmt.Errorf("its address in cluster %016x is %s, not %s: to change it, remove the member and add it again",
+			m.getClusterID(), self.Address, m.config.Address)
+	}
+	if content.damage != "" {
+		if len(m.config.listOtherAddresses()) == 0 && len(m.group.Members) == 1 {
+			return fmt.Errorf("the data directory is damaged, and no other member has a copy: %s", content.damage)
+		}
+		m.logger.Warn("the data directory is damaged; the other members will repair it", "damage", content.damage)
+	}
+	if err := m.store.recordStart(); err != nil {
+		return err
+	}
+	if m.store.state.IsRecovering {
+		m.startRecovery()
+	} else {
+		m.startRaft()
+	}
+	return nil
+}
+
+func (m *Member) getID() uint64 { return m.store.state.Membership.GetId() }
+
+func (m *Member) getClusterID() uint64 { return m.store.state.Membership.GetGenesis().GetClusterId() }
+
+// HandleMessage implements host.Process.
+func (m *Member) HandleMessage(payload []byte) error {
+	envelope := &wire.Envelope{}
+	if err := envelope.UnmarshalVT(payload); err != nil {
+		return fmt.Errorf("decode a member's message of %d bytes: %w", len(payload), err)
+	}
+	if envelope.Consensus != nil {
+		return m.handleConsensus(envelope)
+	}
+	if m.machine != nil {
+		m.machine.HandleEnvelope(envelope)
+	}
+	return nil
+}
+
+// HandleLinkFailure implements host.Process.
+func (m *Member) HandleLinkFailure(address string) {
+	if m.machine == nil {
+		return
+	}
+	m.machine.HandleLinkFailure(address)
+	member := findMember(m.newestGroup, func(member *wire.GroupMember) bool { return member.Address == address })
+	if member != nil && member.Id != m.getID() && m.node != nil {
+		m.handleUnreachable(member.Id)
+	}
+}
+
+// Tick implements host.Process.
+func (m *Member) Tick() {
+	if m.tickCount%probeIntervalTicks == 0 {
+		m.tickDiscovery()
+		m.tickRecovery()
+	}
+	m.tickCount++
+	if m.node != nil {
+		m.tickRaft()
+	}
+	if m.machine != nil {
+		m.machine.Tick()
+	}
+}
+
+// Flush implements host.Process.
+func (m *Member) Flush() {
+	m.settle()
+	if m.machine != nil && !m.isStopped {
+		m.proposeCommands()
+		m.settle()
+		m.machine.Flush()
+	}
+	m.store.flush()
+	if m.isStopping && (m.canStop() || m.host.Now() >= m.shutdownDeadline) {
+		m.stop(nil)
+	}
+}
+
+// settle handles Raft's output and the completed writes, each of which can cause more of the other.
+func (m *Member) settle() {
+	for hasProgress := true; hasProgress && !m.isStopped; hasProgress = m.store.completeWrites() {
+		m.processReady()
+	}
+}
+
+// Shutdown implements host.Process. A leader first transfers its leadership.
+func (m *Member) Shutdown() {
+	if !m.isStopping {
+		m.isStopping, m.shutdownDeadline = true, m.host.Now()+shutdownTimeout
+		m.transferLeadership(0)
+	}
+}
+
+// canStop reports whether no transfer of leadership is in progress and the member's last messages have left.
+func (m *Member) canStop() bool {
+	return m.store.getPendingCount() == 0 && (m.node == nil || m.node.BasicStatus().LeadTransferee == raft.None)
+}
+
+func (m *Member) stop(err error) {
+	if !m.isStopped {
+		m.isStopped = true
+		m.host.Stop(err)
+	}
+}
+
+func (m *Member) newRemovedError() error {
+	return fmt.Errorf("member %q was removed from cluster %016x: to add it again, run `epochkv controller add` and start it with an empty data directory",
+		m.config.Name, m.getClusterID())
+}

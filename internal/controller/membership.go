@@ -1,0 +1,161 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+const (
+	// maxMemberCount leaves room to add a replacement to a group of five before a member is removed.
+	maxMemberCount = 6
+	minVoterCount  = 2
+	// maxPromotionLag is the number of committed entries that a learner may lack when it becomes a voter.
+	maxPromotionLag = 16
+	// lostSilence is how long a member must have been silent before it can be declared lost.
+	lostSilence = time.Second
+)
+
+const waitingForCommit = "the group change to commit"
+
+func (m *Member) addMember(peer Peer) (waitingFor string, err error) {
+	if err := peer.Validate(); err != nil {
+		return "", err
+	}
+	existing := findMember(m.group, func(member *wire.GroupMember) bool { return member.Name == peer.Name || member.Address == peer.Address })
+	switch learner := findLearner(m.group); {
+	case existing == nil && learner != nil:
+		return "", fmt.Errorf("controller %q is still being added: start it, or remove it, before adding another", learner.Name)
+	case existing == nil && len(m.group.Members) >= maxMemberCount:
+		return "", fmt.Errorf("the group has %d members, which is the limit: remove one first", len(m.group.Members))
+	case existing == nil:
+		group := m.group.CloneVT()
+		group.Members = append(group.Members, &wire.GroupMember{Id: group.NextId, Name: peer.Name, Address: peer.Address, IsLearner: true})
+		group.NextId++
+		m.proposeGroup(raftpb.ConfChangeAddLearnerNode, m.group.NextId, group)
+		return waitingForCommit, nil
+	case existing.Name != peer.Name || existing.Address != peer.Address:
+		return "", fmt.Errorf("the group already has controller %q at %s: remove it first", existing.Name, existing.Address)
+	case m.isLost(existing.Id):
+		return "", fmt.Errorf("controller %q was declared lost: remove it first", existing.Name)
+	case existing.IsLearner:
+		return fmt.Sprintf("controller %q to start at %s with an empty data directory, and to catch up", peer.Name, peer.Address), nil
+	default:
+		return "", nil
+	}
+}
+
+// promoteLearner makes a learner that has caught up a voter. Since it is active, the larger quorum is available.
+func (m *Member) promoteLearner() {
+	learner := findLearner(m.group)
+	if learner == nil || !m.isActive(learner.Id) {
+		return
+	}
+	if matchIndex := m.getMatchIndexes()[learner.Id]; matchIndex > genesisIndex && matchIndex+maxPromotionLag >= m.applied.Index {
+		group := m.group.CloneVT()
+		findLearner(group).IsLearner = false
+		m.proposeGroup(raftpb.ConfChangeAddNode, learner.Id, group)
+	}
+}
+
+func (m *Member) removeMember(name string) (waitingFor string, err error) {
+	member := findMemberByName(m.group, name)
+	if member == nil {
+		return "", nil
+	}
+	group := m.group.CloneVT()
+	group.Members = slices.DeleteFunc(group.Members, func(other *wire.GroupMember) bool { return other.Id == member.Id })
+	if !member.IsLearner {
+		if err := m.checkRemainingVoters(name, listVoters(group)); err != nil {
+			return "", err
+		}
+	}
+	if member.Id == m.getID() {
+		m.transferLeadership(0)
+		return "the transfer of its leadership", nil
+	}
+	m.proposeGroup(raftpb.ConfChangeRemoveNode, member.Id, group)
+	return waitingForCommit, nil
+}
+
+func (m *Member) checkRemainingVoters(removedName string, voters []*wire.GroupMember) error {
+	if len(voters) < minVoterCount {
+		return fmt.Errorf("removing controller %q would leave %d voting members, and the minimum is %d: add a member first",
+			removedName, len(voters), minVoterCount)
+	}
+	var inactive []string
+	for _, voter := range voters {
+		if !m.isActive(voter.Id) {
+			inactive = append(inactive, voter.Name)
+		}
+	}
+	if len(voters)-len(inactive) >= getMajority(len(voters)) {
+		return nil
+	}
+	err := fmt.Errorf("removing controller %q would leave no working majority of the %d other voting members: no answer from %s",
+		removedName, len(voters), formatList(inactive))
+	if m.election.leaderTicks < electionTicks {
+		return notReadyError{err.Error()} // A new leader has not yet heard from every follower.
+	}
+	return err
+}
+
+// proposeGroup proposes the successor of m.group, unless a change is pending. The caller repeats it until it is applied.
+func (m *Member) proposeGroup(changeType raftpb.ConfChangeType, id uint64, group *wire.Group) {
+	if !m.canPropose() || m.proposedGroupVersion > m.group.Version {
+		return
+	}
+	group.Version++
+	m.proposedGroupVersion = group.Version
+	assertSuccess(m.node.ProposeConfChange(&raftpb.ConfChange{Type: changeType.Enum(), NodeId: new(id), Context: mustSucceed(group.MarshalVT())}))
+}
+
+// declareLost makes this member ignore another for good, and waives that member's reply in a recovery.
+func (m *Member) declareLost(name string) (waitingFor string, err error) {
+	member := findMemberByName(m.newestGroup, name)
+	if member == nil {
+		return "", nil
+	}
+	if !m.isLost(member.Id) {
+		if err := m.checkLoss(member); err != nil {
+			return "", err
+		}
+		if m.wasHeardWithin(member.Id, lostSilence) {
+			return fmt.Sprintf("controller %q to be silent for %v", name, lostSilence), nil
+		}
+		m.logger.Warn("a controller member is declared lost", "member", name)
+		m.store.state.LostIds = append(m.store.state.LostIds, member.Id)
+		m.unsavedLossCount++
+		m.store.enqueue(&write{savesState: true, onDurable: func() { m.unsavedLossCount-- }})
+	}
+	if m.unsavedLossCount > 0 {
+		return "the declaration to become durable", nil
+	}
+	return "", nil
+}
+
+func (m *Member) checkLoss(member *wire.GroupMember) error {
+	if member.Id == m.getID() {
+		return fmt.Errorf("controller %q cannot declare itself lost", member.Name)
+	}
+	voters := listVoters(m.newestGroup)
+	survivors := slices.DeleteFunc(slices.Clone(voters), func(voter *wire.GroupMember) bool { return voter.Id == member.Id || m.isLost(voter.Id) })
+	if len(survivors) < getMajority(len(voters)) {
+		return fmt.Errorf("without controller %q only %d of %d voting members remain, which is no majority: "+
+			"start it again, with an empty data directory if need be", member.Name, len(survivors), len(voters))
+	}
+	return nil
+}
+
+// getMatchIndexes returns, on a leader, the last index that is known to be durable on each member.
+func (m *Member) getMatchIndexes() map[uint64]uint64 {
+	indexes := map[uint64]uint64{}
+	m.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) { indexes[id] = progress.Match })
+	return indexes
+}

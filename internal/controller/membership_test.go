@@ -1,0 +1,156 @@
+package controller
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/vfs"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+func newAddRequest(h *testHost) *wire.GroupRequest {
+	return &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_ADD, Name: h.Name, Address: h.Address}
+}
+
+func newRemoveRequest(h *testHost) *wire.GroupRequest {
+	return &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_REMOVE, Name: h.Name}
+}
+
+func newDeclareLostRequest(h *testHost) *wire.GroupRequest {
+	return &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_DECLARE_LOST, Name: h.Name}
+}
+
+func expectRefusal(t *testing.T, h *testHost, request *wire.GroupRequest, reason string) {
+	t.Helper()
+	if response, _ := h.callGroup(request); response.Status != api.Status_STATUS_INVALID || !strings.Contains(response.Message, reason) {
+		t.Errorf("%v: response %v, expected a refusal with %q", request, response, reason)
+	}
+}
+
+func expectError(t *testing.T, err error, reason string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), reason) {
+		t.Errorf("error %v, expected one with %q", err, reason)
+	}
+}
+
+func expectState(t *testing.T, reporter, h *testHost, expected string) {
+	t.Helper()
+	status := reporter.member.GetGroupStatus()
+	for _, member := range status.Members {
+		if member.Name == h.Name && member.State == expected {
+			return
+		}
+	}
+	t.Errorf("status %v, expected %s in state %q", status, h.Name, expected)
+}
+
+func (h *testHost) declareLost(lost *testHost) {
+	h.cluster.t.Helper()
+	h.cluster.waitUntil("the declaration of "+lost.Name+" as lost", func() bool {
+		_, reply := h.callGroup(newDeclareLostRequest(lost))
+		return reply.GetIsComplete()
+	})
+}
+
+func TestAddedMemberCatchesUpAndVotes(t *testing.T) {
+	c := newRunningCluster(t, 1, 3)
+	c.commit(200)
+	leader, added := c.findLeader(), c.addHost(newTestPeer(4))
+	added.start()
+	c.runFor(2 * time.Second)
+	if wait := added.member.GetStats().WaitingFor; !strings.Contains(wait, "epochkv controller add c4 --address c4.test:1") {
+		t.Errorf("before its addition the member waits for %q, expected the command that adds it", wait)
+	}
+	c.completeOperation(newAddRequest(added))
+	c.completeOperation(newRemoveRequest(leader))
+	c.waitUntil("the removed member's exit", func() bool { return leader.member == nil })
+	expectError(t, leader.stopError, "was removed")
+
+	c.listOthers(leader, added)[0].kill()
+	c.waitForConvergence()
+	if count := added.member.GetStats().InstalledSnapshotCount; count != 1 {
+		t.Errorf("the added member installed %d snapshots, expected 1", count)
+	}
+}
+
+func TestGroupGrowsFromOneMemberToThree(t *testing.T) {
+	c := newRunningCluster(t, 1, 1)
+	for number := 2; number <= 3; number++ {
+		added := c.addHost(newTestPeer(number))
+		added.start()
+		c.completeOperation(newAddRequest(added))
+	}
+	c.waitForConvergence()
+	c.hosts[0].kill()
+	c.waitForConvergence()
+}
+
+func TestAbsentLearnerCountsInNoQuorum(t *testing.T) {
+	c := newRunningCluster(t, 1, 3)
+	leader, absent := c.findLeader(), c.addHost(newTestPeer(4))
+	leader.callGroup(newAddRequest(absent))
+	c.listOthers(leader)[0].kill()
+	c.runFor(2 * time.Second)
+	c.commit(3)
+	expectRefusal(t, leader, newAddRequest(c.addHost(newTestPeer(5))), `"c4" is still being added`)
+	c.completeOperation(newRemoveRequest(absent))
+}
+
+func TestUnsafeGroupChangesAreRefused(t *testing.T) {
+	c := newRunningCluster(t, 1, 3)
+	leader := c.findLeader()
+	stopped, running := c.listOthers(leader)[0], c.listOthers(leader)[1]
+	expectRefusal(t, leader, newAddRequest(&testHost{Peer: Peer{Name: "c9", Address: running.Address}}), "already has controller")
+	expectRefusal(t, leader, newAddRequest(&testHost{Peer: Peer{Name: "c9", Address: "nowhere"}}), "expected host:port")
+	expectRefusal(t, leader, newDeclareLostRequest(leader), "cannot declare itself lost")
+	if _, reply := leader.callGroup(newDeclareLostRequest(running)); reply.IsComplete || leader.member.isLost(running.member.getID()) {
+		t.Errorf("a running member was declared lost: %v", reply)
+	}
+
+	stopped.kill()
+	c.runFor(time.Second)
+	expectState(t, leader, stopped, "unreachable")
+	expectRefusal(t, leader, newRemoveRequest(running), "no working majority")
+	c.completeOperation(newRemoveRequest(stopped))
+	expectRefusal(t, leader, newRemoveRequest(running), "the minimum is 2")
+	expectRefusal(t, leader, newDeclareLostRequest(running), "no majority")
+
+	stopped.start()
+	c.waitUntil("the removed member's exit", func() bool { return stopped.member == nil })
+	expectError(t, stopped.stopError, "was removed")
+}
+
+func TestLostMemberIsWaivedIgnoredAndReplaced(t *testing.T) {
+	c := newRunningCluster(t, 1, 3)
+	lost, survivors := c.hosts[0], c.hosts[1:]
+	lost.kill()
+	for _, h := range survivors {
+		h.losePower()
+		h.start()
+	}
+	c.expectNoCommit("both survivors lack a report")
+	if wait := survivors[0].member.GetStats().WaitingFor; !strings.Contains(wait, "a report from c1,") {
+		t.Errorf("the survivor waits for %q, expected a report from c1", wait)
+	}
+	for _, h := range survivors {
+		h.declareLost(lost)
+		h.losePower()
+		h.start()
+	}
+	c.commit(3)
+	expectState(t, c.findLeader(), lost, "lost")
+
+	lost.start()
+	survivors[0].kill()
+	c.expectNoCommit("one of the two running members is declared lost")
+	survivors[0].start()
+
+	lost.restartWithDisk(vfs.NewMemory(c.random))
+	c.completeOperation(newRemoveRequest(lost))
+	c.completeOperation(newAddRequest(lost))
+	survivors[1].kill()
+	c.waitForConvergence()
+}

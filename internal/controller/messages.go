@@ -1,0 +1,182 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// maxPendingWrites bounds the queue of a stalled disk. Beyond it, the other members' messages are dropped.
+const maxPendingWrites = 1024
+
+// peerState is what a member has observed of another.
+type peerState struct {
+	// address is the source of its last message.
+	address      string
+	heardAt      time.Duration
+	isRecovering bool
+	// snapshotDeadline is the time at which an unacknowledged snapshot counts as lost.
+	snapshotDeadline time.Duration
+}
+
+// getAddress returns the address of the member id, or "" if it is unknown.
+func (m *Member) getAddress(id uint64) string {
+	if member := findMemberByID(m.newestGroup, id); member != nil {
+		return member.Address
+	}
+	if peer := m.peers[id]; peer != nil {
+		return peer.address
+	}
+	return ""
+}
+
+// wasHeardWithin reports whether the member id is this one, or sent a message within the last period.
+func (m *Member) wasHeardWithin(id uint64, period time.Duration) bool {
+	peer := m.peers[id]
+	return id == m.getID() || (peer != nil && m.host.Now()-peer.heardAt < period)
+}
+
+// isActive reports whether the member id takes part in Raft. Only a leader hears from every such member.
+func (m *Member) isActive(id uint64) bool {
+	peer := m.peers[id]
+	return m.wasHeardWithin(id, electionTicks*host.TickInterval) && (peer == nil || !peer.isRecovering) && !m.isLost(id)
+}
+
+func (m *Member) isLost(id uint64) bool { return slices.Contains(m.store.state.LostIds, id) }
+
+func (m *Member) send(address string, channel host.Channel, message *wire.ConsensusMessage) {
+	if address == "" || m.isStopped {
+		return
+	}
+	message.From = m.getID()
+	m.host.Send(address, channel, &wire.Envelope{
+		ClusterId: m.getClusterID(), ReplyAddress: m.config.Address, Consensus: mustSucceed(message.MarshalVT()),
+	})
+}
+
+func (m *Member) sendRaft(message *raftpb.Message) {
+	channel := host.ChannelMain
+	switch message.GetType() {
+	case raftpb.MsgSnap:
+		channel = host.ChannelBulk
+		if peer := m.peers[message.GetTo()]; peer != nil {
+			peer.snapshotDeadline = m.host.Now() + snapshotTimeout + time.Duration(len(message.GetSnapshot().GetData()))*snapshotTimeoutPerByte
+		}
+	case raftpb.MsgVote, raftpb.MsgVoteResp:
+		if !message.GetReject() {
+			m.awaitElection(message.GetTerm())
+		}
+	}
+	m.send(m.getAddress(message.GetTo()), channel, &wire.ConsensusMessage{Raft: mustSucceed(proto.Marshal(message))})
+}
+
+func (m *Member) handleConsensus(envelope *wire.Envelope) error {
+	message, address := &wire.ConsensusMessage{}, envelope.ReplyAddress
+	if err := message.UnmarshalVT(envelope.Consensus); err != nil {
+		return fmt.Errorf("decode a controller member's message from %q: %w", address, err)
+	}
+	if reply := message.ProbeReply; reply != nil {
+		m.handleDiscoveryReply(address, reply)
+	}
+	isSameCluster := m.machine != nil && envelope.ClusterId == m.getClusterID()
+	switch {
+	case !isSameCluster:
+		if message.Probe != nil {
+			m.sendProbeReply(address, message.Probe.Round)
+		}
+	case isRemoved(m.newestGroup, message.From):
+		// The reply's group makes the sender exit.
+		if message.ProbeReply == nil {
+			m.sendProbeReply(address, 0)
+		}
+	case message.From != m.getID() && !m.isLost(message.From) && m.store.getPendingCount() < maxPendingWrites:
+		return m.handlePeerMessage(address, message)
+	}
+	return nil
+}
+
+func (m *Member) handlePeerMessage(address string, message *wire.ConsensusMessage) error {
+	peer := m.peers[message.From]
+	if peer == nil {
+		peer = &peerState{}
+		m.peers[message.From] = peer
+	}
+	peer.address, peer.heardAt = address, m.host.Now()
+	switch {
+	case message.Probe != nil:
+		peer.isRecovering = message.Probe.IsRecovering
+		m.handleProbe(address, message.Probe)
+	case message.ProbeReply != nil:
+		m.handleRecoveryReply(message.From, message.ProbeReply)
+	default:
+		peer.isRecovering = false
+		raftMessage, err := decodeRaftMessage(message)
+		if err != nil {
+			return fmt.Errorf("invalid Raft message from %q: %w", address, err)
+		}
+		if m.node != nil && raftMessage.GetTo() == m.getID() {
+			m.handleRaftMessage(raftMessage)
+		}
+	}
+	return nil
+}
+
+func decodeRaftMessage(message *wire.ConsensusMessage) (*raftpb.Message, error) {
+	decoded := &raftpb.Message{}
+	if err := proto.Unmarshal(message.Raft, decoded); err != nil {
+		return nil, err
+	}
+	if decoded.GetFrom() != message.From || decoded.GetTerm() == 0 || raft.IsLocalMsgTarget(message.From) {
+		return nil, fmt.Errorf("member %d sent a message with sender %d and term %d", message.From, decoded.GetFrom(), decoded.GetTerm())
+	}
+	switch decoded.GetType() {
+	case raftpb.MsgSnap:
+		_, err := decodeSnapshot(decoded.GetSnapshot())
+		return decoded, err
+	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgTimeoutNow,
+		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
+		return decoded, nil
+	default:
+		return nil, fmt.Errorf("members do not exchange type %v", decoded.GetType())
+	}
+}
+
+// handleRaftMessage adds to Raft the rules that make it safe with an old or empty disk.
+func (m *Member) handleRaftMessage(message *raftpb.Message) {
+	term := m.getTerm()
+	switch message.GetType() {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if isBelow(&wire.RaftPosition{Term: message.GetLogTerm(), Index: message.GetIndex()}, m.store.state.Floor) {
+			return
+		}
+		// A candidate's term is then at most 1 above the durable terms of a majority, which a recovery reads.
+		m.raiseTerm(message.GetTerm() - 1)
+	case raftpb.MsgPreVoteResp:
+		// The library would count a delayed grant for an earlier term.
+		if !message.GetReject() && message.GetTerm() != term+1 {
+			return
+		}
+	case raftpb.MsgTimeoutNow:
+		if !m.canCampaign() {
+			return
+		}
+	case raftpb.MsgHeartbeat:
+		// A recovery's fence rules this out unless two disks were lost. The library would panic.
+		// A new term makes the leader forget what this member had acknowledged.
+		if lastIndex := m.store.getLastPosition().Index; message.GetTerm() >= term && message.GetCommit() > lastIndex {
+			m.logger.Error("acknowledged entries are missing from the log", "acknowledged_index", message.GetCommit(), "last_index", lastIndex)
+			m.raiseTerm(message.GetTerm() + 1)
+		}
+	}
+	m.step(message)
+	if status := m.node.BasicStatus(); status.Lead == message.GetFrom() && status.GetTerm() == message.GetTerm() {
+		m.handleLeaderContact(status.Lead)
+	}
+}

@@ -1,0 +1,187 @@
+package controller
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// A member without a valid marker can have forgotten votes and acknowledgements. Before it takes part in Raft, it
+//
+//  1. reads the terms of enough members to intersect every majority that it was part of, and picks a higher term;
+//  2. fences as many members with that term, which ends every term in which it can have taken part, and reads their positions;
+//  3. counts as having voted in that term, and supports no candidate below the highest position, its floor.
+//
+// spec/controller.pml checks this rule.
+
+// probeIntervalTicks is the interval at which unanswered probes are repeated.
+const probeIntervalTicks = 5
+
+// probeRound collects the replies to one probe.
+type probeRound struct {
+	probe *wire.Probe
+	// replies is indexed by the sender's Raft ID.
+	replies map[uint64]*wire.ProbeReply
+	// pendingGroups are in some member's log, so an absent member can have applied them.
+	pendingGroups []*wire.Group
+	highestTerm   uint64
+	highest       *wire.RaftPosition
+}
+
+func (m *Member) startRecovery() {
+	m.logger.Info("no valid marker proves that the data directory is current; asking the other members")
+	m.startProbeRound(0)
+}
+
+func (m *Member) startProbeRound(fenceTerm uint64) {
+	m.recovery = &probeRound{
+		probe:   &wire.Probe{Round: m.random.Uint64(), FenceTerm: fenceTerm, IsRecovering: m.node == nil},
+		replies: map[uint64]*wire.ProbeReply{}, pendingGroups: m.listPendingGroups(),
+	}
+}
+
+// tickRecovery repeats the probes. While the member is below its floor it keeps running fenced rounds, because the
+// floor can be an uncommitted position of a member that has since failed, and any such round yields a sufficient floor.
+func (m *Member) tickRecovery() {
+	if m.recovery == nil && m.node != nil && m.store.state.Floor != nil {
+		m.startProbeRound(m.getTerm())
+	}
+	if m.recovery != nil {
+		m.sendProbes()
+		m.advanceRecovery()
+	}
+}
+
+func (m *Member) sendProbes() {
+	addresses := m.config.listOtherAddresses()
+	for _, group := range m.listRelevantGroups() {
+		for _, voter := range listVoters(group) {
+			addresses = append(addresses, voter.Address)
+		}
+	}
+	slices.Sort(addresses)
+	for _, address := range slices.Compact(addresses) {
+		if address != m.config.Address {
+			m.send(address, host.ChannelMain, &wire.ConsensusMessage{Probe: m.recovery.probe})
+		}
+	}
+}
+
+// handleProbe replies once the fence, and everything that the member has appended, is durable.
+func (m *Member) handleProbe(address string, probe *wire.Probe) {
+	if m.raiseTerm(probe.FenceTerm) && m.node != nil {
+		m.scheduleCampaign(1)
+	}
+	m.processReady()
+	m.store.enqueue(&write{onDurable: func() { m.sendProbeReply(address, probe.Round) }})
+}
+
+func (m *Member) sendProbeReply(address string, round uint64) {
+	state := m.store.state
+	reply := &wire.ProbeReply{Round: round, Membership: state.Membership, Group: m.newestGroup, LostIds: state.LostIds}
+	if m.machine == nil {
+		reply.Membership, reply.PendingGroups = &wire.Membership{Name: m.config.Name}, []*wire.Group{newInitialGroup(m.config.Peers)}
+	} else {
+		reply.Term, reply.Last, reply.PendingGroups = m.getTerm(), m.store.getLastPosition(), m.listPendingGroups()
+	}
+	m.send(address, host.ChannelMain, &wire.ConsensusMessage{ProbeReply: reply})
+}
+
+// listPendingGroups returns the configurations that are durable in the log but not applied.
+func (m *Member) listPendingGroups() []*wire.Group {
+	var groups []*wire.Group
+	for _, entry := range m.store.getEntriesAfter(m.applied.Index) {
+		if entry.GetType() == raftpb.EntryConfChange {
+			_, group, err := decodeGroupChange(entry)
+			assertSuccess(err)
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+func (m *Member) handleRecoveryReply(from uint64, reply *wire.ProbeReply) {
+	m.noteAppliedGroup(reply.Group)
+	m.publishView()
+	m.stopIfRemoved()
+	round := m.recovery
+	if round == nil || reply.Round != round.probe.Round || round.replies[from] != nil || m.isStopped {
+		return
+	}
+	round.replies[from] = reply
+	round.pendingGroups = append(round.pendingGroups, reply.PendingGroups...)
+	round.highestTerm = max(round.highestTerm, reply.Term)
+	if isBelow(round.highest, reply.Last) {
+		round.highest = reply.Last
+	}
+	m.advanceRecovery()
+}
+
+// listRelevantGroups returns the configurations under which an entry can have committed last.
+func (m *Member) listRelevantGroups() []*wire.Group {
+	groups := []*wire.Group{m.newestGroup}
+	for _, group := range m.recovery.pendingGroups {
+		if group.Version > m.newestGroup.Version {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+// listAwaitedMembers returns the names of the silent voters of a relevant group in which too few have replied.
+// Enough is a majority of the group that excludes this member, or else every other voter that is not declared lost.
+func (m *Member) listAwaitedMembers() []string {
+	for _, group := range m.listRelevantGroups() {
+		voters, replyCount := listVoters(group), 0
+		var silent []string
+		for _, voter := range voters {
+			if m.recovery.replies[voter.Id] != nil {
+				replyCount++
+			} else if voter.Id != m.getID() && !m.isLost(voter.Id) {
+				silent = append(silent, voter.Name)
+			}
+		}
+		if replyCount < getMajority(len(voters)) && len(silent) > 0 {
+			return silent
+		}
+	}
+	// A disk from the time when the member was alone does not know the members that were added since.
+	if len(m.recovery.replies) == 0 {
+		return m.config.listOtherAddresses()
+	}
+	return nil
+}
+
+func (m *Member) advanceRecovery() {
+	round := m.recovery
+	if len(m.listAwaitedMembers()) > 0 {
+		return
+	}
+	if round.probe.FenceTerm == 0 {
+		m.startProbeRound(max(round.highestTerm, m.getTerm()) + 1)
+		m.tickRecovery()
+		return
+	}
+	state := m.store.state
+	if m.node == nil {
+		state.Term, state.Vote, state.IsRecovering = max(state.Term, round.probe.FenceTerm), m.getID(), false
+		state.Floor = round.highest
+		m.logger.Info("recovered", "term", state.Term, "floor_term", round.highest.GetTerm(), "floor_index", round.highest.GetIndex())
+		// Raft's votes and acknowledgements queue behind this write.
+		m.store.saveState()
+		m.startRaft()
+	} else if isBelow(round.highest, state.Floor) {
+		state.Floor = round.highest
+	}
+	m.recovery = nil
+	m.clearFloorIfReached()
+}
+
+func (m *Member) clearFloorIfReached() {
+	if state := m.store.state; state.Floor != nil && !isBelow(m.store.getLastPosition(), state.Floor) {
+		state.Floor, m.recovery = nil, nil
+	}
+}

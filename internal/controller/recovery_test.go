@@ -1,0 +1,248 @@
+package controller
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/epochkv/epochkv/internal/vfs"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// getRaftType returns the type of the Raft message in message, or MsgHup, which is never sent, if it holds none.
+func getRaftType(message *wire.ConsensusMessage) raftpb.MessageType {
+	if message.Raft == nil {
+		return raftpb.MsgHup
+	}
+	return mustSucceed(decodeRaftMessage(message)).GetType()
+}
+
+// commitOnTwoMembers commits commands that only the leader and witness hold. It returns witness's disk from before.
+func commitOnTwoMembers(c *testCluster) (leader, witness, stale *testHost, oldDisk *vfs.Memory) {
+	leader = c.findLeader()
+	witness, stale = c.listOthers(leader)[0], c.listOthers(leader)[1]
+	oldDisk = witness.disk.Clone()
+	c.isolate(stale)
+	c.commit(3)
+	return leader, witness, stale, oldDisk
+}
+
+func TestMemberThatForgotACommitWaitsForTheOtherCopy(t *testing.T) {
+	for name, damage := range map[string]func(current, old *vfs.Memory) *vfs.Memory{
+		"old disk":   func(_, old *vfs.Memory) *vfs.Memory { return old },
+		"empty disk": func(*vfs.Memory, *vfs.Memory) *vfs.Memory { return vfs.NewMemory(nil) },
+		"damaged log": func(current, _ *vfs.Memory) *vfs.Memory {
+			for _, name := range mustSucceed(current.List()) {
+				for offset := 0; current.FlipBit(name, offset); offset += 64 {
+					continue
+				}
+			}
+			return current.Clone()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newRunningCluster(t, 1, 3)
+			leader, witness, stale, oldDisk := commitOnTwoMembers(c)
+			c.isolate(leader)
+			witness.restartWithDisk(damage(witness.disk, oldDisk))
+			c.expectNoCommit("the only copy of a commit is cut off")
+			expectState(t, stale, witness, "recovering")
+			c.isolate()
+			c.waitForConvergence()
+		})
+	}
+}
+
+func TestRecoveredMemberSupportsNoCandidateBelowItsFloor(t *testing.T) {
+	c := newRunningCluster(t, 1, 3)
+	leader, witness, _, oldDisk := commitOnTwoMembers(c)
+	c.isDropped = func(from, _ *testHost, message *wire.ConsensusMessage) bool {
+		return from == leader && message.Raft != nil
+	}
+	witness.restartWithDisk(oldDisk)
+	c.waitUntil("the end of the recovery", func() bool { return witness.member.node != nil })
+	c.expectNoCommit("both reachable members lack a commit")
+
+	witness.kill()
+	witness.start()
+	c.expectNoCommit("the floor must survive a restart")
+	c.isolate()
+	c.waitForConvergence()
+}
+
+func TestRecoveringMemberDoesNotFollowAStaleLeader(t *testing.T) {
+	c := newRunningCluster(t, 1, 3)
+	staleLeader := c.findLeader()
+	oldDisks := map[*testHost]*vfs.Memory{}
+	for _, h := range c.hosts {
+		oldDisks[h] = h.disk.Clone()
+	}
+	staleLeader.pausedUntil = c.now + 3*time.Second
+	c.isolate(staleLeader)
+	c.commit(3)
+
+	leader := c.findLeader()
+	witness := c.listOthers(staleLeader, leader)[0]
+	c.isolate(leader)
+	witness.restartWithDisk(oldDisks[witness])
+	c.expectNoCommit("the stale leader's only follower has an old disk")
+	c.isolate()
+	c.waitForConvergence()
+}
+
+// The absent leader holds an acknowledgement that its sender has forgotten. Without the fence, one more would commit the entry.
+func TestForgottenAcknowledgementCompletesNoQuorum(t *testing.T) {
+	c := newRunningCluster(t, 1, 5)
+	leader := c.findLeader()
+	forgetful, late := c.listOthers(leader)[0], c.listOthers(leader)[1]
+	oldDisk := forgetful.disk.Clone()
+	c.isolate(c.listOthers(leader, forgetful)...)
+	c.proposeCommand()
+	c.runFor(20 * time.Millisecond)
+
+	c.isDropped = func(from, to *testHost, message *wire.ConsensusMessage) bool {
+		return from == leader || to == leader || message.Raft != nil
+	}
+	forgetful.restartWithDisk(oldDisk)
+	c.waitUntil("the end of the recovery", func() bool { return forgetful.member.node != nil })
+	c.isolate(c.listOthers(leader, late)...)
+	c.expectNoCommit("only two members can hold it")
+	c.isolate(leader, late)
+	c.commit(3)
+	c.isolate()
+	c.waitForConvergence()
+}
+
+func TestGroupOfFiveRecoversWithOneMemberAbsent(t *testing.T) {
+	c := newRunningCluster(t, 1, 5)
+	absent := c.findLeader()
+	for _, h := range c.hosts {
+		h.losePower()
+	}
+	for _, h := range c.listOthers(absent) {
+		h.start()
+	}
+	c.waitForConvergence()
+}
+
+func TestFloorFallsWhenItsOnlyHolderFails(t *testing.T) {
+	c := newRunningCluster(t, 1, 5)
+	holder := c.findLeader()
+	c.isolate(holder)
+	c.proposeCommand()
+	c.runFor(20 * time.Millisecond)
+
+	// Each other member needs the holder's report, and so takes its uncommitted position as the floor.
+	others := c.listOthers(holder)
+	c.isDropped = func(from, to *testHost, message *wire.ConsensusMessage) bool {
+		return message.Raft != nil || (message.ProbeReply != nil && (from == others[0] || (from == others[1] && to == others[0])))
+	}
+	for _, h := range others {
+		h.losePower()
+		h.start()
+	}
+	for _, h := range others {
+		c.waitUntil("a floor on "+h.Name, func() bool { return h.member.store.state.Floor != nil })
+	}
+	holder.losePower()
+	c.isolate()
+	c.waitForConvergence()
+}
+
+func TestAllMembersRestartUnaidedAfterPowerLoss(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := newRunningCluster(t, seed, 1+2*int(seed%3))
+		for range 3 {
+			c.commit(c.random.IntN(60))
+			c.proposeCommand()
+			c.runFor(c.drawDelay(3 * time.Millisecond))
+			for _, h := range c.hosts {
+				h.losePower()
+				h.start()
+			}
+			if elapsed := c.commit(1); elapsed > time.Second {
+				t.Errorf("the first commit took %v, expected at most 1s", elapsed)
+			}
+		}
+		c.waitForConvergence()
+	})
+}
+
+func TestValidMarkerNeedsNoReports(t *testing.T) {
+	c := newRunningCluster(t, 1, 3)
+	for _, h := range c.hosts {
+		h.kill()
+	}
+	c.hosts[1].start()
+	c.hosts[2].start()
+	c.waitForConvergence()
+}
+
+func TestDamagedSnapshotIsRepairedDespiteValidMarker(t *testing.T) {
+	c := newRunningCluster(t, 1, 3)
+	c.commit(100)
+	damaged := c.hosts[1]
+	damaged.kill()
+	if !damaged.disk.FlipBit(snapshotFileName, 40) {
+		t.Fatal("the member has written no snapshot")
+	}
+	damaged.start()
+	if damaged.member.node != nil {
+		t.Error("the member takes part in Raft without a recovery")
+	}
+	c.waitForConvergence()
+}
+
+func TestSoleMemberRefusesADamagedSnapshot(t *testing.T) {
+	c := newRunningCluster(t, 1, 1)
+	c.commit(100)
+	c.hosts[0].kill()
+	c.hosts[0].disk.FlipBit(snapshotFileName, 40)
+	expectError(t, c.hosts[0].tryStart(), "no other member has a copy")
+}
+
+func TestFailedWriteStopsTheMemberAndDeletesItsMarker(t *testing.T) {
+	c := newRunningCluster(t, 1, 3)
+	failing, injected := c.findLeader(), errors.New("injected failure")
+	failing.disk.FailAt(1, injected)
+	c.commit(3)
+	if _, hasMarker := failing.marker.Load(); !errors.Is(failing.stopError, injected) || hasMarker {
+		t.Fatalf("stop error %v and marker %t, expected the injected failure and no marker", failing.stopError, hasMarker)
+	}
+	failing.start()
+	c.waitForConvergence()
+}
+
+func TestLeaderForgetsAcknowledgementsThatAMemberHasLost(t *testing.T) {
+	c := newRunningCluster(t, 1, 3)
+	follower := c.listOthers(c.findLeader())[0]
+	oldDisk, oldMarker := follower.disk.Clone(), follower.marker
+	c.waitForConvergence()
+	// A rollback of the whole machine restores the marker too, so no recovery runs.
+	follower.marker = oldMarker
+	follower.restartWithDisk(oldDisk)
+	c.runFor(time.Second)
+	c.waitForConvergence()
+}
+
+func TestCandidateRequestsNoVoteBeforeItsTermIsDurable(t *testing.T) {
+	c := newRunningCluster(t, 1, 3)
+	c.maxDiskDelay = 50 * time.Millisecond
+	requestCount := 0
+	c.isDropped = func(from, _ *testHost, message *wire.ConsensusMessage) bool {
+		if getRaftType(message) == raftpb.MsgVote {
+			requestCount++
+			durable, _, err := openStore(Config{Name: from.Name, FS: from.disk.Clone(), Marker: &from.marker}, from, nil)
+			if term := from.member.getTerm(); err != nil || durable.state.Term != term {
+				t.Errorf("%s requests a vote in term %d with durable state %v (error %v)", from.Name, term, durable.state, err)
+			}
+		}
+		return false
+	}
+	c.findLeader().kill()
+	if c.commit(1); requestCount == 0 {
+		t.Error("no vote was requested")
+	}
+}

@@ -1,0 +1,103 @@
+package controller
+
+import (
+	"strings"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/control"
+	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// Stats holds a member's metrics. The counts start at 0 with each process.
+type Stats struct {
+	// ClusterID is 0 while the member belongs to no cluster.
+	ClusterID uint64
+	// WaitingFor is empty if the member takes part in Raft.
+	WaitingFor string
+	HasLeader  bool
+	IsLeader   bool
+	Term       uint64
+	// LastIndex is the index of the last durable entry.
+	LastIndex      uint64
+	AppliedIndex   uint64
+	SnapshotIndex  uint64
+	MemberCount    int
+	LogBytes       int64
+	OldestWriteAge time.Duration
+
+	LeaderChangeCount      uint64
+	SavedSnapshotCount     uint64
+	InstalledSnapshotCount uint64
+
+	Control control.Stats
+}
+
+// GetStats returns the member's metrics. It is called like a method of host.Process.
+func (m *Member) GetStats() Stats {
+	stats := m.stats
+	stats.ClusterID, stats.WaitingFor = m.getClusterID(), m.describeWait()
+	if m.machine == nil {
+		return stats
+	}
+	stats.HasLeader, stats.IsLeader, stats.Term = m.getLeaderAddress() != "", m.view.isLeader, m.getTerm()
+	stats.LastIndex, stats.AppliedIndex, stats.SnapshotIndex = m.store.getLastPosition().Index, m.applied.Index, m.store.state.SnapshotIndex
+	stats.MemberCount, stats.LogBytes, stats.OldestWriteAge = len(m.newestGroup.Members), m.store.log.DiskBytes(), m.store.getOldestWriteAge()
+	stats.Control = m.machine.GetStats()
+	return stats
+}
+
+// GetGroupStatus returns the member's view of the group. It is called like a method of host.Process.
+func (m *Member) GetGroupStatus() *wire.GroupStatus {
+	status := &wire.GroupStatus{
+		Name: m.config.Name, ClusterId: m.getClusterID(), Term: m.getTerm(), WaitingFor: m.describeWait(),
+		Leader: findMemberByID(m.newestGroup, m.view.leaderID).GetName(),
+	}
+	var matchIndexes map[uint64]uint64
+	if m.view.isLeader {
+		matchIndexes = m.getMatchIndexes()
+	}
+	for _, member := range m.newestGroup.GetMembers() {
+		status.Members = append(status.Members, &wire.GroupMemberStatus{
+			Name: member.Name, Address: member.Address, State: m.describeState(member), MatchIndex: matchIndexes[member.Id],
+		})
+	}
+	return status
+}
+
+func (m *Member) describeState(member *wire.GroupMember) string {
+	wasHeard := m.wasHeardWithin(member.Id, electionTicks*host.TickInterval)
+	switch {
+	case m.isLost(member.Id):
+		return "lost"
+	case member.Id == m.view.leaderID:
+		return "leader"
+	case !wasHeard && m.view.isLeader:
+		return "unreachable"
+	case !wasHeard:
+		return "unknown"
+	case !m.isActive(member.Id), member.Id == m.getID() && m.node == nil:
+		return "recovering"
+	case member.IsLearner:
+		return "learner"
+	default:
+		return "follower"
+	}
+}
+
+// describeWait says what keeps the member from taking part in Raft, or returns "" if it takes part.
+func (m *Member) describeWait() string {
+	switch {
+	case m.node != nil:
+		return ""
+	case m.machine != nil:
+		return "a report from " + formatList(m.listAwaitedMembers()) +
+			", because it restarted without a valid marker; if a member is gone for good, run `epochkv controller remove ID --lost`"
+	case m.discovery.joinFailure != nil:
+		return "its admission: " + m.discovery.joinFailure.Error()
+	default:
+		return "`epochkv bootstrap`, or for a peer that belongs to a cluster"
+	}
+}
+
+func formatList(items []string) string { return strings.Join(items, ", ") }
