@@ -53,8 +53,10 @@ type testHost struct {
 	member                        *Member
 	pausedUntil, diskStalledUntil time.Duration
 	diskIdleAt                    [host.QueueCount]time.Duration
-	stopError                     error
-	lastResponse                  *api.Response
+	// refusesConnections is set while the machine is up without a process.
+	refusesConnections bool
+	stopError          error
+	lastResponse       *api.Response
 }
 
 // newTestCluster starts memberCount members with empty disks.
@@ -260,15 +262,19 @@ func (h *testHost) enter(call func(*Member)) {
 
 // kill ends the process and resets its connections.
 func (h *testHost) kill() {
-	h.member = nil
+	h.member, h.refusesConnections = nil, true
 	h.disk.Restart()
 	for _, other := range h.cluster.listOthers(h) {
-		other.scheduleCall(h.cluster.now+h.cluster.drawDelay(h.cluster.maxMessageDelay), func(m *Member) { m.HandleLinkFailure(h.Address) })
+		other.reportLinkFailure(h.Address)
 	}
 }
 
+func (h *testHost) reportLinkFailure(address string) {
+	h.scheduleCall(h.cluster.now+h.cluster.drawDelay(h.cluster.maxMessageDelay), func(m *Member) { m.HandleLinkFailure(address) })
+}
+
 func (h *testHost) losePower() {
-	h.member = nil
+	h.member, h.refusesConnections = nil, false
 	h.disk.PowerLoss()
 	h.marker.Delete()
 }
@@ -287,6 +293,10 @@ func (h *testHost) Send(address string, _ host.Channel, message host.Message) {
 	to, consensus := c.findHost(address), &wire.ConsensusMessage{}
 	assertSuccess(consensus.UnmarshalVT(envelope.Consensus))
 	if to == nil || (c.isDropped != nil && c.isDropped(h, to, consensus)) {
+		return
+	}
+	if to.member == nil && to.refusesConnections {
+		h.reportLinkFailure(address)
 		return
 	}
 	payload := mustSucceed(envelope.MarshalVT())

@@ -124,7 +124,9 @@ func (m *Member) HandleMessage(payload []byte) error {
 	if envelope.Consensus != nil {
 		return m.handleConsensus(envelope)
 	}
-	if m.machine != nil {
+	// A member that may have been started on another cluster's data directory must not refuse or redirect its peers' nodes.
+	isClusterConfirmed := m.discovery.isFinished || m.view.isLeader
+	if m.machine != nil && (isClusterConfirmed || envelope.ClusterId == m.getClusterID()) {
 		m.machine.HandleEnvelope(envelope)
 	}
 	return nil
@@ -161,9 +163,9 @@ func (m *Member) Tick() {
 func (m *Member) Flush() {
 	m.settle()
 	if m.machine != nil && !m.isStopped {
+		m.machine.Flush()
 		m.proposeCommands()
 		m.settle()
-		m.machine.Flush()
 	}
 	m.store.flush()
 	if m.isStopping && (m.canStop() || m.host.Now() >= m.shutdownDeadline) {

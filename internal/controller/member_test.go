@@ -94,8 +94,9 @@ func TestForeignDataDirectoryIsRefused(t *testing.T) {
 	expectError(t, h.tryStart(), "is c1.test:1, not elsewhere.test:1")
 
 	h.peers = c.peers
-	h.restartWithDisk(newRunningCluster(t, 2, 3).hosts[0].disk.Clone())
-	c.history = newHistory() // The foreign member has applied its own cluster's entries.
+	foreign := newTestCluster(t, 2, 3)
+	foreign.completeOperation(newBootstrapRequest())
+	h.restartWithDisk(foreign.hosts[0].disk.Clone())
 	c.waitUntil("the foreign member's exit", func() bool { return h.member == nil })
 	expectError(t, h.stopError, "but its peers belong to cluster")
 
