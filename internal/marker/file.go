@@ -19,6 +19,9 @@ const (
 	fileBytes     = int(unsafe.Sizeof(layout{}))
 )
 
+// ErrLocked reports that another process has the marker open.
+var ErrLocked = errors.New("in use by another process")
+
 // layout is the content of the mapped file, in the machine's byte order.
 type layout struct {
 	// identity is a hash of the format version and the boot ID.
@@ -30,6 +33,7 @@ type layout struct {
 
 // File is a Marker in a memory-mapped file.
 type File struct {
+	file    *os.File
 	mapping []byte
 	content *layout
 }
@@ -39,7 +43,7 @@ func GetDefaultDirectory() string {
 	return filepath.Join(defaultParentDirectory, fmt.Sprintf("epochkv-%d", os.Getuid()))
 }
 
-// Open maps the marker of dataDirectory, which must exist and be locked by the caller.
+// Open maps and locks the marker of dataDirectory, which must exist.
 // The marker's file is in directory, or in GetDefaultDirectory if that is empty.
 // A marker written before the machine's last boot holds no value.
 func Open(directory, dataDirectory string) (*File, error) {
@@ -83,15 +87,24 @@ func mapFile(path, bootID string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	if err := resetIfStale(file, sha256.Sum256(fmt.Appendf(nil, "%d %s", formatVersion, bootID))); err != nil {
+	mapping, err := lockAndMap(file, sha256.Sum256(fmt.Appendf(nil, "%d %s", formatVersion, bootID)))
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%q: %w", path, err), file.Close())
+	}
+	return &File{file: file, mapping: mapping, content: (*layout)(unsafe.Pointer(&mapping[0]))}, nil
+}
+
+// lockAndMap takes a lock because the marker of a live process proves nothing: that process can still acknowledge more.
+func lockAndMap(file *os.File, identity [sha256.Size]byte) ([]byte, error) {
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		return nil, ErrLocked
+	} else if err != nil {
 		return nil, err
 	}
-	mapping, err := unix.Mmap(int(file.Fd()), 0, fileBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	if err != nil {
-		return nil, fmt.Errorf("map %q: %w", path, err)
+	if err := resetIfStale(file, identity); err != nil {
+		return nil, err
 	}
-	return &File{mapping: mapping, content: (*layout)(unsafe.Pointer(&mapping[0]))}, nil
+	return unix.Mmap(int(file.Fd()), 0, fileBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }
 
 // resetIfStale empties a marker that does not start with identity. It uses a write, which reports
@@ -132,8 +145,8 @@ func (f *File) Delete() {
 	f.content.activeSlot.Store(0)
 }
 
-// Close unmaps the marker, which keeps its value. No other method may be called afterwards.
+// Close unmaps and unlocks the marker, which keeps its value. No other method may be called afterwards.
 func (f *File) Close() error {
 	f.content = nil
-	return unix.Munmap(f.mapping)
+	return errors.Join(unix.Munmap(f.mapping), f.file.Close())
 }

@@ -1,6 +1,7 @@
 package marker
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,49 +14,56 @@ func requireValue(t *testing.T, marker Marker, expected Value, isExpectedSet boo
 	}
 }
 
-func requireFile(t *testing.T) func(*File, error) *File {
-	return func(marker *File, err error) *File {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { marker.Close() })
-		return marker
+// useFile calls use with the marker that open returns, and closes it.
+func useFile(t *testing.T, open func(string, string) (*File, error), first, second string, use func(*File)) {
+	t.Helper()
+	marker, err := open(first, second)
+	if err != nil {
+		t.Fatal(err)
 	}
+	defer marker.Close()
+	use(marker)
 }
 
-func TestChangesAreVisibleToNextProcessWithoutClose(t *testing.T) {
-	require, directory, dataDirectory := requireFile(t), t.TempDir(), t.TempDir()
-	marker := require(Open(directory, dataDirectory))
-	requireValue(t, marker, Value{}, false)
-	for offset := range uint64(3) {
-		marker.Store(Value{Incarnation: 7, Offset: offset})
-		requireValue(t, require(Open(directory, dataDirectory)), Value{Incarnation: 7, Offset: offset}, true)
-	}
-	requireValue(t, require(Open(directory, t.TempDir())), Value{}, false)
-	marker.Delete()
-	requireValue(t, require(Open(directory, dataDirectory)), Value{}, false)
+func TestValueOutlivesTheProcessUntilDelete(t *testing.T) {
+	directory, dataDirectory, value := t.TempDir(), t.TempDir(), Value{Incarnation: 7, Offset: 9}
+	useFile(t, Open, directory, dataDirectory, func(marker *File) {
+		requireValue(t, marker, Value{}, false)
+		marker.Store(value)
+		if _, err := Open(directory, dataDirectory); !errors.Is(err, ErrLocked) {
+			t.Errorf("second Open: error %v, expected ErrLocked", err)
+		}
+	})
+	useFile(t, Open, directory, t.TempDir(), func(marker *File) { requireValue(t, marker, Value{}, false) })
+	useFile(t, Open, directory, dataDirectory, func(marker *File) {
+		requireValue(t, marker, value, true)
+		marker.Delete()
+	})
+	useFile(t, Open, directory, dataDirectory, func(marker *File) { requireValue(t, marker, Value{}, false) })
 }
 
 func TestStoreLeavesPreviousValueIntactUntilActivation(t *testing.T) {
-	marker := requireFile(t)(Open(t.TempDir(), t.TempDir()))
-	for number := range uint64(3) {
-		marker.Store(Value{Incarnation: number, Offset: number})
-		previousSlot := marker.content.activeSlot.Load()
-		marker.Store(Value{Incarnation: 100, Offset: 100})
-		marker.content.activeSlot.Store(previousSlot)
-		requireValue(t, marker, Value{Incarnation: number, Offset: number}, true)
-	}
+	useFile(t, Open, t.TempDir(), t.TempDir(), func(marker *File) {
+		for number := range uint64(3) {
+			marker.Store(Value{Incarnation: number, Offset: number})
+			previousSlot := marker.content.activeSlot.Load()
+			marker.Store(Value{Incarnation: 100, Offset: 100})
+			marker.content.activeSlot.Store(previousSlot)
+			requireValue(t, marker, Value{Incarnation: number, Offset: number}, true)
+		}
+	})
 }
 
 func TestMarkerOfEarlierBootOrTruncatedFileHoldsNoValue(t *testing.T) {
-	require, path := requireFile(t), filepath.Join(t.TempDir(), "marker")
-	require(mapFile(path, "first boot")).Store(Value{Incarnation: 1})
-	marker := require(mapFile(path, "second boot"))
-	requireValue(t, marker, Value{}, false)
-	marker.Store(Value{Incarnation: 2})
+	path := filepath.Join(t.TempDir(), "marker")
+	requireEmptyThenStore := func(marker *File) {
+		requireValue(t, marker, Value{}, false)
+		marker.Store(Value{Incarnation: 1})
+	}
+	useFile(t, mapFile, path, "first boot", requireEmptyThenStore)
+	useFile(t, mapFile, path, "second boot", requireEmptyThenStore)
 	if err := os.Truncate(path, int64(fileBytes-1)); err != nil {
 		t.Fatal(err)
 	}
-	requireValue(t, require(mapFile(path, "second boot")), Value{}, false)
+	useFile(t, mapFile, path, "second boot", requireEmptyThenStore)
 }
