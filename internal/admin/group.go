@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,38 +28,48 @@ func (c *Client) AddController(ctx context.Context, name, address string, wait W
 	return c.changeGroup(ctx, wait, &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_ADD, Name: name, Address: address})
 }
 
-// RemoveController removes a controller member.
-func (c *Client) RemoveController(ctx context.Context, name string, wait Wait) (*wire.GroupStatus, error) {
-	return c.changeGroup(ctx, wait, &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_REMOVE, Name: name})
-}
+// ErrUnknownController reports a name that is not in the controller's group.
+var ErrUnknownController = errors.New("no such controller member")
 
-// DeclareControllerLost tells every other member that answers to ignore the member name from now on.
-// It needs no leader. It returns the names of the members that did not answer.
-func (c *Client) DeclareControllerLost(ctx context.Context, name string, wait Wait) (unreached []string, err error) {
-	reply, err := c.callWithTimeout(ctx, &wire.AdminRequest{Group: &wire.GroupRequest{}}, wait.CallTimeout)
+// RemoveController removes a controller member. With isLost it first declares the member lost on each survivor,
+// which needs no leader and can let them elect one.
+func (c *Client) RemoveController(ctx context.Context, name string, isLost bool, wait Wait) (*wire.GroupStatus, error) {
+	group, err := c.changeGroup(ctx, wait, &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_LIST})
 	if err != nil {
 		return nil, err
 	}
-	members := reply.GetGroup().GetStatus().GetMembers()
-	index := slices.IndexFunc(members, func(member *wire.GroupMemberStatus) bool { return member.Name == name })
+	index := slices.IndexFunc(group.GetMembers(), func(member *wire.GroupMemberStatus) bool { return member.Name == name })
 	if index < 0 {
-		return nil, nil
+		return nil, fmt.Errorf("%w: %q", ErrUnknownController, name)
 	}
-	if answer, _ := c.callGroupMember(ctx, members[index].Address, &wire.GroupRequest{}); answer.GetStatus().GetName() == name &&
-		answer.Status.ClusterId == reply.Group.Status.ClusterId {
-		return nil, fmt.Errorf("controller %q answers at %s, so it is not lost: stop it first, or remove it without --lost", name, members[index].Address)
+	if isLost {
+		if err := c.declareControllerLost(ctx, group, group.Members[index], wait); err != nil {
+			return nil, err
+		}
 	}
-	request := &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_DECLARE_LOST, Name: name}
-	for _, member := range slices.Delete(members, index, index+1) {
+	return c.changeGroup(ctx, wait, &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_REMOVE, Name: name})
+}
+
+// declareControllerLost skips a survivor that does not answer: it learns of the removal from the leader.
+func (c *Client) declareControllerLost(ctx context.Context, group *wire.GroupStatus, lost *wire.GroupMemberStatus, wait Wait) error {
+	reply, _ := c.callGroupMember(ctx, lost.Address, &wire.GroupRequest{})
+	if status := reply.GetStatus(); status.GetName() == lost.Name && status.GetClusterId() == group.ClusterId && lost.State != "lost" {
+		return fmt.Errorf("controller %q answers at %s, so it is not lost: stop it first, or remove it without --lost", lost.Name, lost.Address)
+	}
+	request := &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_DECLARE_LOST, Name: lost.Name}
+	for _, member := range group.Members {
+		if member == lost {
+			continue
+		}
 		_, err := c.callGroupMember(ctx, member.Address, request)
-		if _, isRefused := errors.AsType[*RefusedError](err); isRefused || ctx.Err() != nil {
-			return nil, fmt.Errorf("controller %q: %w", member.Name, cmp.Or(err, ctx.Err()))
+		if _, isRefused := errors.AsType[*RefusedError](err); isRefused || (err != nil && ctx.Err() != nil) {
+			return fmt.Errorf("controller %q: %w", member.Name, err)
 		}
-		if err != nil {
-			unreached = append(unreached, member.Name)
+		if err != nil && wait.OnProgress != nil {
+			wait.OnProgress(fmt.Sprintf("skipping controller %s: %v", member.Name, err))
 		}
 	}
-	return unreached, nil
+	return nil
 }
 
 // callGroupMember repeats request on the member at address until it is complete or fails.

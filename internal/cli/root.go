@@ -27,6 +27,10 @@ Exit status: 0 success; 1 error, certainly not applied; 2 usage; 3 condition fai
 // listCommands returns the top-level commands.
 func listCommands(g *globals) []*cobra.Command {
 	return []*cobra.Command{
+		newBootstrapCommand(g),
+		newStatusCommand(g),
+		newPartitionCommand(g),
+		newDevCommand(),
 		newVersionCommand(g),
 	}
 }

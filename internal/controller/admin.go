@@ -100,6 +100,8 @@ func (m *Member) runGroupOperation(request *wire.GroupRequest) (waitingFor strin
 		return m.bootstrap(request)
 	case m.machine == nil:
 		return "", m.newNoClusterError()
+	case operation == wire.GroupOperation_GROUP_OPERATION_LIST:
+		return "", nil
 	case operation == wire.GroupOperation_GROUP_OPERATION_DECLARE_LOST:
 		return m.declareLost(request.Name)
 	case !m.view.isLeader:
@@ -113,14 +115,22 @@ func (m *Member) runGroupOperation(request *wire.GroupRequest) (waitingFor strin
 	}
 }
 
+// ValidateBootstrap returns an error unless a cluster can be created with these counts.
+func ValidateBootstrap(partitionCount, nodeCount uint32) error {
+	if partitionCount == 0 || partitionCount > maxRootCount {
+		return fmt.Errorf("the partition count is %d: expected 1 to %d", partitionCount, maxRootCount)
+	}
+	if nodeCount < minInitialNodeCount {
+		return fmt.Errorf("the node count is %d: expected at least %d", nodeCount, minInitialNodeCount)
+	}
+	return nil
+}
+
 // bootstrap creates the cluster on the first of the peers, once all have said that they belong to none.
 // The others then join it as they would after losing their disks, so concurrent calls cannot create two clusters.
 func (m *Member) bootstrap(request *wire.GroupRequest) (waitingFor string, err error) {
-	if request.RootCount == 0 || request.RootCount > maxRootCount {
-		return "", fmt.Errorf("the partition count is %d: expected 1 to %d", request.RootCount, maxRootCount)
-	}
-	if request.InitialNodeCount < minInitialNodeCount {
-		return "", fmt.Errorf("the node count is %d: expected at least %d", request.InitialNodeCount, minInitialNodeCount)
+	if err := ValidateBootstrap(request.RootCount, request.InitialNodeCount); err != nil {
+		return "", err
 	}
 	if m.machine == nil {
 		if waitingFor, err := m.createCluster(request); m.machine == nil {
@@ -134,6 +144,9 @@ func (m *Member) bootstrap(request *wire.GroupRequest) (waitingFor string, err e
 	}
 	if m.getLeaderAddress() == "" {
 		return "the election of a leader", nil
+	}
+	if !m.view.isLeader {
+		return "", redirectError{m.getLeaderAddress()}
 	}
 	return "", nil
 }

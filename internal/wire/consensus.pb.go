@@ -35,6 +35,8 @@ const (
 	GroupOperation_GROUP_OPERATION_REMOVE GroupOperation = 3
 	// DECLARE_LOST makes the receiver alone ignore the member name from now on. It needs no leader.
 	GroupOperation_GROUP_OPERATION_DECLARE_LOST GroupOperation = 4
+	// LIST is like DESCRIBE, but a member that belongs to no cluster makes the caller ask another.
+	GroupOperation_GROUP_OPERATION_LIST GroupOperation = 5
 )
 
 // Enum value maps for GroupOperation.
@@ -45,6 +47,7 @@ var (
 		2: "GROUP_OPERATION_ADD",
 		3: "GROUP_OPERATION_REMOVE",
 		4: "GROUP_OPERATION_DECLARE_LOST",
+		5: "GROUP_OPERATION_LIST",
 	}
 	GroupOperation_value = map[string]int32{
 		"GROUP_OPERATION_DESCRIBE":     0,
@@ -52,6 +55,7 @@ var (
 		"GROUP_OPERATION_ADD":          2,
 		"GROUP_OPERATION_REMOVE":       3,
 		"GROUP_OPERATION_DECLARE_LOST": 4,
+		"GROUP_OPERATION_LIST":         5,
 	}
 )
 
@@ -1356,13 +1360,14 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12\x1f\n" +
 	"\vmatch_index\x18\x04 \x01(\x04R\n" +
-	"matchIndex*\xa4\x01\n" +
+	"matchIndex*\xbe\x01\n" +
 	"\x0eGroupOperation\x12\x1c\n" +
 	"\x18GROUP_OPERATION_DESCRIBE\x10\x00\x12\x1d\n" +
 	"\x19GROUP_OPERATION_BOOTSTRAP\x10\x01\x12\x17\n" +
 	"\x13GROUP_OPERATION_ADD\x10\x02\x12\x1a\n" +
 	"\x16GROUP_OPERATION_REMOVE\x10\x03\x12 \n" +
-	"\x1cGROUP_OPERATION_DECLARE_LOST\x10\x04B*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
+	"\x1cGROUP_OPERATION_DECLARE_LOST\x10\x04\x12\x18\n" +
+	"\x14GROUP_OPERATION_LIST\x10\x05B*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_consensus_proto_rawDescOnce sync.Once
