@@ -18,9 +18,11 @@ import (
 
 const (
 	// attemptTimeout bounds one exchange, so that a paused process does not use up the caller's deadline.
-	attemptTimeout = 2 * time.Second
-	retryDelay     = 20 * time.Millisecond
-	maxRetryDelay  = 250 * time.Millisecond
+	// Call starts with firstAttemptTimeout, and doubles it for an address that has timed out.
+	attemptTimeout      = 4 * time.Second
+	firstAttemptTimeout = 500 * time.Millisecond
+	retryDelay          = 20 * time.Millisecond
+	maxRetryDelay       = 250 * time.Millisecond
 	// maxReplyBytes is above the client frame limit because a reply can list every partition.
 	maxReplyBytes = 64 << 20
 )
@@ -85,7 +87,7 @@ func New(config Config) *Client {
 // Call sends request to the controller's leader, retrying until ctx ends. The error is a *RefusedError, or wraps
 // ctx's error and ErrNoLeader or ErrUnreachable.
 func (c *Client) Call(ctx context.Context, request *wire.AdminRequest) (*wire.AdminReply, error) {
-	search := &leaderSearch{client: c, request: request, failures: map[string]error{}}
+	search := &leaderSearch{client: c, request: request, timeoutCounts: map[string]int{}, failures: map[string]error{}}
 	for delay := retryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		if reply, err := search.tryEachAddress(ctx); reply != nil || err != nil {
 			return reply, err

@@ -64,6 +64,14 @@ func (c *Client) MovePartition(ctx context.Context, partition uint64, node strin
 
 // SplitPartition splits partition, and returns its descendants once they serve.
 func (c *Client) SplitPartition(ctx context.Context, partition uint64, wait Wait) ([]*wire.PartitionStatus, error) {
+	// The controller cannot tell a repeated call from a mistaken one, and accepts both.
+	reply, err := c.callWithTimeout(ctx, newListPartitionsRequest(partition), wait.CallTimeout)
+	if err != nil {
+		return nil, err
+	}
+	if partition != 0 && len(reply.Partitions) > 1 {
+		return nil, fmt.Errorf("partition %d was already split: see `epochkv partition list`", partition)
+	}
 	request := &wire.AdminRequest{SplitPartition: &wire.SplitPartitionRequest{Partition: partition}}
 	return c.changePartition(ctx, partition, request, wait, func(partitions []*wire.PartitionStatus) bool {
 		return len(partitions) > 1

@@ -16,9 +16,10 @@ const maxListedFailures = 6
 
 // leaderSearch is the state of one Call.
 type leaderSearch struct {
-	client      *Client
-	request     *wire.AdminRequest
-	hasFollower bool
+	client        *Client
+	request       *wire.AdminRequest
+	hasFollower   bool
+	timeoutCounts map[string]int
 	// failures holds the last failure of each address that did not answer.
 	failures map[string]error
 }
@@ -32,9 +33,7 @@ func (s *leaderSearch) tryEachAddress(ctx context.Context) (*wire.AdminReply, er
 			break
 		}
 		isTried[address] = true
-		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
-		reply, err := s.client.CallMember(attemptContext, address, s.request)
-		cancel()
+		reply, err := s.tryAddress(ctx, address)
 		if _, isRefused := errors.AsType[*RefusedError](err); isRefused || err == nil {
 			s.client.reorder(true, address)
 			return reply, err
@@ -49,6 +48,17 @@ func (s *leaderSearch) tryEachAddress(ctx context.Context) (*wire.AdminReply, er
 		}
 	}
 	return nil, nil
+}
+
+func (s *leaderSearch) tryAddress(ctx context.Context, address string) (*wire.AdminReply, error) {
+	timeout := firstAttemptTimeout << s.timeoutCounts[address]
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	reply, err := s.client.CallMember(ctx, address, s.request)
+	if ctx.Err() != nil && timeout < attemptTimeout {
+		s.timeoutCounts[address]++
+	}
+	return reply, err
 }
 
 func (s *leaderSearch) describeFailure(contextErr error) error {

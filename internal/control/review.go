@@ -132,14 +132,11 @@ func (m *Machine) findTargetFault(p *partition, report *wire.CopyReport) string 
 		return describeDeparture(owner)
 	case report.GetOwnerPhase() == wire.OwnerPhase_OWNER_PHASE_STALLED:
 		return fmt.Sprintf("%s could not fetch the log", owner.Info.Name)
-	case p.Info.Active == nil:
-		// Nodes that have only just learned of each other report each other as unreachable.
-		return ""
 	case m.isCutFromAll(owner, target.Members):
 		return fmt.Sprintf("%s reached no other member", owner.Info.Name)
 	}
 	for _, id := range target.Members {
-		if member := m.getNode(id); !slices.Contains(p.Info.Active.Members, id) && !m.canAcknowledge(owner, member) {
+		if member := m.getNode(id); !slices.Contains(p.Info.Active.GetMembers(), id) && !m.canAcknowledge(owner, member) {
 			return fmt.Sprintf("the new member %s stopped working", member.Info.Name)
 		}
 	}

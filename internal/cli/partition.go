@@ -1,0 +1,180 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochkv/epochkv/internal/admin"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+type partitionResult struct {
+	Partition uint64 `json:"partition,string"`
+	Epoch     uint64 `json:"epoch,string"`
+	Owner     string `json:"owner"`
+	// Members starts with the owner.
+	Members           []string `json:"members"`
+	CurrentMembers    []string `json:"current_members"`
+	Serving           bool     `json:"serving"`
+	Change            string   `json:"change,omitempty"`
+	FirstHash         string   `json:"first_hash"`
+	LastHash          string   `json:"last_hash"`
+	RecordCount       uint64   `json:"record_count"`
+	LiveBytes         uint64   `json:"live_bytes"`
+	RequestsPerSecond uint64   `json:"requests_per_second"`
+}
+
+func newPartitionCommand(g *globals) *cobra.Command {
+	command := &cobra.Command{Use: "partition", Short: "Inspect, move and split partitions"}
+	command.AddCommand(newPartitionListCommand(g), newPartitionLocateCommand(g), newPartitionMoveCommand(g),
+		newPartitionSplitCommand(g), newPartitionAcceptLossCommand(g))
+	return command
+}
+
+func newPartitionListCommand(g *globals) *cobra.Command {
+	return &cobra.Command{
+		Use:   "list",
+		Short: "List the partitions in hash order",
+		Args:  cobra.NoArgs,
+		RunE: g.withAdminClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
+			ctx, cancel := g.withTimeout(command)
+			defer cancel()
+			partitions, err := client.ListPartitions(ctx)
+			return g.printPartitions(command, partitions, err)
+		}),
+	}
+}
+
+func newPartitionLocateCommand(g *globals) *cobra.Command {
+	return &cobra.Command{
+		Use:   "locate KEY",
+		Short: "Show the partition that holds a key",
+		Args:  cobra.ExactArgs(1),
+		RunE: g.withAdminClient(func(command *cobra.Command, client *admin.Client, arguments []string) error {
+			ctx, cancel := g.withTimeout(command)
+			defer cancel()
+			partition, err := client.LocatePartition(ctx, []byte(arguments[0]))
+			return g.printPartition(command, partition, err)
+		}),
+	}
+}
+
+func newPartitionMoveCommand(g *globals) *cobra.Command {
+	var destination string
+	command := &cobra.Command{
+		Use:   "move ID --to NODE",
+		Short: "Make a node the owner of a partition, and return when it serves",
+		Long: `Make a node the owner of a partition, and return when it serves.
+
+A node without a copy gets one first, in place of a member. Balancing leaves the partition there for 10 minutes.`,
+		Args: cobra.ExactArgs(1),
+		RunE: g.withPartitionID(func(command *cobra.Command, client *admin.Client, id uint64) error {
+			if destination == "" {
+				return newUsageError("--to is missing: expected a node ID")
+			}
+			partition, err := client.MovePartition(command.Context(), id, destination, g.getWait(command))
+			return g.printPartition(command, partition, err)
+		}),
+	}
+	command.Flags().StringVar(&destination, "to", "", "ID of the new owner")
+	return command
+}
+
+func newPartitionSplitCommand(g *globals) *cobra.Command {
+	return &cobra.Command{
+		Use:   "split ID",
+		Short: "Split a partition in two, and return when both serve",
+		Args:  cobra.ExactArgs(1),
+		RunE: g.withPartitionID(func(command *cobra.Command, client *admin.Client, id uint64) error {
+			children, err := client.SplitPartition(command.Context(), id, g.getWait(command))
+			return g.printPartitions(command, children, err)
+		}),
+	}
+}
+
+func newPartitionAcceptLossCommand(g *globals) *cobra.Command {
+	return &cobra.Command{
+		Use:   "accept-loss ID",
+		Short: "Restart a partition that has lost two copies from what remains",
+		Long: `Restart a partition that has lost two copies from what remains. Acknowledged writes may be missing afterwards.
+
+Each member must be up or declared lost. The command is refused if the partition can recover without loss.
+Epochs jump by 2^20 and versions by 2^40, so that no earlier version or fencing token is issued again.`,
+		Args: cobra.ExactArgs(1),
+		RunE: g.withPartitionID(func(command *cobra.Command, client *admin.Client, id uint64) error {
+			partition, err := client.AcceptLoss(command.Context(), id, g.getWait(command))
+			return g.printPartition(command, partition, err)
+		}),
+	}
+}
+
+// withPartitionID adapts run to the RunE of a command whose first argument is a partition ID.
+func (g *globals) withPartitionID(run func(*cobra.Command, *admin.Client, uint64) error) func(*cobra.Command, []string) error {
+	return g.withAdminClient(func(command *cobra.Command, client *admin.Client, arguments []string) error {
+		id, err := strconv.ParseUint(arguments[0], 10, 64)
+		if err != nil {
+			return newUsageError("partition ID %q: expected a number from `epochkv partition list`", arguments[0])
+		}
+		return run(command, client, id)
+	})
+}
+
+// printPartition prints partition, or returns err if it is not nil.
+func (g *globals) printPartition(command *cobra.Command, partition *wire.PartitionStatus, err error) error {
+	if err != nil {
+		return err
+	}
+	result := newPartitionResult(partition)
+	return g.printResult(command, result, func(output io.Writer) { printPartitionTable(output, result) })
+}
+
+// printPartitions prints partitions, or returns err if it is not nil.
+func (g *globals) printPartitions(command *cobra.Command, partitions []*wire.PartitionStatus, err error) error {
+	if err != nil {
+		return err
+	}
+	results := make([]partitionResult, len(partitions))
+	for index, partition := range partitions {
+		results[index] = newPartitionResult(partition)
+	}
+	return g.printResult(command, results, func(output io.Writer) { printPartitionTable(output, results...) })
+}
+
+func newPartitionResult(partition *wire.PartitionStatus) partitionResult {
+	result := partitionResult{
+		Partition: partition.Partition, Epoch: partition.Epoch, Owner: partition.Owner, CurrentMembers: []string{},
+		Serving: partition.IsServing, Change: partition.Change,
+		FirstHash: fmt.Sprintf("%016x", partition.FirstHash), LastHash: fmt.Sprintf("%016x", partition.LastHash),
+		RecordCount: partition.RecordCount, LiveBytes: partition.LiveBytes, RequestsPerSecond: partition.RequestsPerSecond,
+	}
+	for _, member := range partition.Members {
+		result.Members = append(result.Members, member.Name)
+		if member.IsCurrent {
+			result.CurrentMembers = append(result.CurrentMembers, member.Name)
+		}
+	}
+	return result
+}
+
+func printPartitionTable(output io.Writer, results ...partitionResult) {
+	var rows []string
+	for _, result := range results {
+		state := "serving"
+		if !result.Serving {
+			state = "NOT SERVING"
+		} else if len(result.CurrentMembers) < len(result.Members) {
+			state = "degraded"
+		}
+		if result.Change != "" {
+			state += " (" + result.Change + ")"
+		}
+		rows = append(rows, fmt.Sprintf("%d\t%d\t%s\t%s\t%d\t%s\t%d\t%s", result.Partition, result.Epoch, cmp.Or(result.Owner, "-"),
+			strings.Join(result.Members, ","), result.RecordCount, formatMegabytes(result.LiveBytes), result.RequestsPerSecond, state))
+	}
+	printTable(output, "PARTITION\tEPOCH\tOWNER\tMEMBERS\tRECORDS\tSIZE\tREQUESTS/S\tSTATE", rows)
+}
