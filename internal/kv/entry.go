@@ -1,0 +1,106 @@
+package kv
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/kv/codec"
+	"github.com/epochkv/epochkv/internal/kv/records"
+)
+
+// effectKind is the first byte of an effect. A log entry is a sequence of effects, which share one version.
+type effectKind uint8
+
+const (
+	// effectWrite stores or removes a record: an event type (unspecified for a hidden record), then the record.
+	effectWrite effectKind = iota + 1
+	// effectWriteKeepingValue is effectWrite for a record whose value is that of the record it replaces.
+	effectWriteKeepingValue
+	// effectOutcome stores the outcome of the request that caused the entry.
+	effectOutcome
+	// effectEviction drops the outcomes up to a version, which becomes the eviction point.
+	effectEviction
+	// effectJump raises the version offset.
+	effectJump
+)
+
+// maxVersion bounds version jumps, so that versions never overflow.
+const maxVersion = 1 << 62
+
+// effect is the decoded form of an effect. Its slices alias the entry.
+type effect struct {
+	kind   effectKind
+	event  api.EventType
+	record records.Record
+	// data is the encoded record, or the outcome's detail.
+	data    []byte
+	outcome outcome
+	// argument is the version of effectEviction, or the delta of effectJump.
+	argument uint64
+}
+
+// EncodeVersionJump returns an entry that raises the version offset by delta. The entry's own version
+// becomes the outcome eviction point and the start of the watch history.
+func EncodeVersionJump(delta uint64) []byte { return appendArgumentEffect(nil, effectJump, delta) }
+
+func appendArgumentEffect(entry []byte, kind effectKind, argument uint64) []byte {
+	return binary.AppendUvarint(append(entry, byte(kind)), argument)
+}
+
+func appendWriteEffect(entry []byte, kind effectKind, event api.EventType, encoded []byte) []byte {
+	return codec.AppendBytes(append(entry, byte(kind), byte(event)), encoded)
+}
+
+// decodeEntry appends the effects of entry, whose version is version before any jump, to effects.
+func decodeEntry(effects []effect, entry []byte, version ids.Version) ([]effect, error) {
+	hasOutcome := false
+	for reader := codec.NewReader(entry); reader.HasMore(); {
+		effects = append(effects, effect{kind: effectKind(reader.ReadUint8())})
+		decoded := &effects[len(effects)-1]
+		err := decoded.decode(&reader, version)
+		switch {
+		case reader.HasFailed():
+			err = errors.New("truncated")
+		case decoded.kind == effectJump && (len(effects) > 1 || reader.HasMore()):
+			err = errors.New("a version jump must be the only effect")
+		case decoded.kind == effectOutcome && hasOutcome:
+			err = errors.New("second outcome")
+		}
+		if err != nil {
+			return effects, fmt.Errorf("effect %d of kind %d: %w", len(effects)-1, decoded.kind, err)
+		}
+		hasOutcome = hasOutcome || decoded.kind == effectOutcome
+	}
+	return effects, nil
+}
+
+func (e *effect) decode(reader *codec.Reader, version ids.Version) error {
+	switch e.kind {
+	case effectWrite, effectWriteKeepingValue:
+		e.event, e.data = api.EventType(reader.ReadUint8()), reader.ReadBytes()
+		if err := e.record.Decode(e.data); err != nil {
+			return err
+		}
+		if e.record.Version != version {
+			return fmt.Errorf("record %q has version %d, expected %d", e.record.Key.Name, e.record.Version, version)
+		}
+	case effectOutcome:
+		var err error
+		e.outcome, e.data, err = decodeOutcome(reader, version)
+		return err
+	case effectEviction:
+		if e.argument = reader.ReadUvarint(); e.argument >= uint64(version) {
+			return fmt.Errorf("eviction point %d is not below version %d", e.argument, version)
+		}
+	case effectJump:
+		if e.argument = reader.ReadUvarint(); e.argument > maxVersion {
+			return fmt.Errorf("delta %d exceeds %d", e.argument, uint64(maxVersion))
+		}
+	default:
+		return errors.New("unknown kind")
+	}
+	return nil
+}

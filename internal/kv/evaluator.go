@@ -1,0 +1,230 @@
+package kv
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/kv/fifo"
+	"github.com/epochkv/epochkv/internal/kv/records"
+)
+
+// Decision tells the owner what to do with an evaluated request.
+type Decision struct {
+	// Entry, if not nil, must be appended as the next entry, and the response sent once it has committed.
+	// It is valid until the next call on the Evaluator.
+	Entry []byte
+	// WaitIndex applies without an Entry: the response must be sent once the read is confirmed
+	// and WaitIndex has committed. It is 0 if the response depends on no pending entry.
+	WaitIndex ids.LogIndex
+	// IsParked means that the response will come from TakeReady. WATCH, LOCK_WAIT and LIST can be parked.
+	IsParked bool
+}
+
+// Ticket identifies a request to the caller. The Evaluator only returns it.
+type Ticket struct{ Connection, Via, CallID uint64 }
+
+// pendingWrite tells that a pending entry wrote the record in a slot of Evaluator.pending.
+type pendingWrite struct {
+	slot    records.Slot
+	version ids.Version
+}
+
+// Evaluator is the owner's view of a partition: its Store, and the pending entries, which are appended but
+// not yet applied. Together they are the tail.
+type Evaluator struct {
+	store *Store
+	// tailIndex and tailVersion are those of the last entry appended.
+	tailIndex   ids.LogIndex
+	tailVersion ids.Version
+	// pending holds the last pending write or removal of each key.
+	pending       *records.Table
+	pendingWrites fifo.Queue[pendingWrite]
+	// writeCounts holds, for each slot of pending, the number of pendingWrites that name it.
+	writeCounts     []uint32
+	pendingOutcomes outcomeTable
+	// evictionVersion is the version of the last entry that evicts outcomes.
+	evictionVersion ids.Version
+	// due holds slots of the store whose deadlines have passed, and that have yet to be examined.
+	due      []records.Slot
+	parked   parkedSet
+	requests requestSampler
+
+	// The remaining fields are valid during one call.
+	now     time.Duration
+	mayGrow bool
+	// dependency is the highest version on which the response depends.
+	dependency ids.Version
+	entry      []byte
+	encoded    []byte
+	holder     []byte
+	results    resultPool
+}
+
+// NewEvaluator returns the evaluator for an epoch that starts to serve. The store must have applied the whole log,
+// and until Close every entry must come from the evaluator.
+func (s *Store) NewEvaluator(now time.Duration) *Evaluator {
+	if s.evaluator != nil {
+		panic(fmt.Sprintf("store for range %x already has an evaluator", s.hashes))
+	}
+	s.table.ResetDue()
+	s.evaluator = &Evaluator{store: s, tailIndex: s.index, tailVersion: s.version, pending: records.NewScratchTable(), now: now}
+	return s.evaluator
+}
+
+// Close ends the ownership, and forgets the pending entries. It visits each parked request with the version
+// up to which it has missed no event, which is 0 unless it is a WATCH. Call it before the store's Split or Close.
+func (e *Evaluator) Close(visit func(Ticket, ids.Version)) {
+	e.parked.visitAll(e.store.version, visit)
+	e.store.evaluator = nil
+	*e = Evaluator{}
+}
+
+// Evaluate evaluates a request that Validate has accepted and that is in the store's range, and does not retain it.
+// It sets every field of the zeroed response but call_id and epoch. The response is valid until the next call
+// on the Evaluator or its Store. If mayGrow is false, a write that adds bytes gets STATUS_QUOTA_EXCEEDED.
+func (e *Evaluator) Evaluate(request *api.Request, response *api.Response, ticket Ticket, now time.Duration, mayGrow bool) Decision {
+	e.beginCall(now)
+	e.mayGrow = mayGrow
+	if key := getRoutedKey(request); key != nil {
+		e.requests.observe(key)
+	}
+	if request.IsWrite() {
+		e.evaluateWrite(request, response)
+	} else if isParked := e.evaluateRead(request, response, ticket); isParked {
+		return Decision{IsParked: true}
+	}
+	if len(e.entry) > 0 {
+		entry := e.finishEntry()
+		response.CommitVersion = uint64(e.tailVersion)
+		return Decision{Entry: entry}
+	}
+	return Decision{WaitIndex: e.finishRead(response)}
+}
+
+func (e *Evaluator) evaluateRead(request *api.Request, response *api.Response, ticket Ticket) (isParked bool) {
+	switch request.Operation {
+	case api.Operation_OPERATION_GET:
+		e.get(request, response)
+	case api.Operation_OPERATION_TRANSACTION:
+		e.runTransaction(request.Transaction, response)
+	case api.Operation_OPERATION_LIST, api.Operation_OPERATION_WATCH, api.Operation_OPERATION_LOCK_WAIT:
+		return e.answerOrPark(request, response, ticket)
+	case api.Operation_OPERATION_PROBE:
+	default:
+		response.Status = api.Status_STATUS_INVALID
+		response.Message = fmt.Sprintf("operation %v is not addressed to a partition", request.Operation)
+	}
+	return false
+}
+
+func (e *Evaluator) beginCall(now time.Duration) {
+	e.now, e.dependency = now, 0
+	e.entry, e.encoded = resetBuffer(e.entry), resetBuffer(e.encoded)
+	e.results.reset()
+}
+
+// finishEntry makes the effects written so far the next pending entry.
+func (e *Evaluator) finishEntry() []byte {
+	e.tailIndex++
+	e.tailVersion++
+	return e.entry
+}
+
+// finishRead sets commit_version unless it is set, and returns the index that must commit before response is sent.
+func (e *Evaluator) finishRead(response *api.Response) ids.LogIndex {
+	if response.CommitVersion == 0 {
+		response.CommitVersion = uint64(max(e.store.version, e.dependency))
+	}
+	if e.dependency <= e.store.version {
+		return 0
+	}
+	// Only a pending version jump makes the sum too high.
+	return min(e.store.index+ids.LogIndex(e.dependency-e.store.version), e.tailIndex)
+}
+
+// getNextVersion returns the version of the entry under construction.
+func (e *Evaluator) getNextVersion() ids.Version { return e.tailVersion + 1 }
+
+// tailRecord is a key's state at the tail. Its Version is 0 if the key is absent.
+// Its slices are valid until the next write.
+type tailRecord struct {
+	records.Record
+	// slot is the record's slot in the store, or records.NoSlot if the record is pending or absent.
+	slot records.Slot
+}
+
+func (r *tailRecord) exists() bool  { return r.Version != 0 }
+func (r *tailRecord) isLease() bool { return r.TTLMs != 0 }
+
+// lookUp sets found to the state of key at the tail, and makes the response depend on it.
+func (e *Evaluator) lookUp(key records.Key, found *tailRecord) {
+	var encoded []byte
+	if _, encoded = e.pending.Find(key); encoded != nil {
+		found.slot = records.NoSlot
+	} else if found.slot, encoded = e.store.table.Find(key); encoded == nil {
+		found.Record = records.Record{Key: key}
+		return
+	}
+	found.MustDecode(encoded)
+	e.dependency = max(e.dependency, found.Version)
+	if found.IsRemoved {
+		found.Record = records.Record{}
+	}
+	found.Key = key
+}
+
+// isExpired reports whether the deadline of a record has passed. A pending record has no deadline yet.
+func (e *Evaluator) isExpired(record *tailRecord) bool {
+	return e.store.table.GetDeadline(record.slot) <= e.now
+}
+
+// write adds the effect of storing or removing record to the entry, and to the tail.
+func (e *Evaluator) write(record *records.Record, event api.EventType) {
+	e.stage(record)
+	e.entry = appendWriteEffect(e.entry, effectWrite, event, e.encoded)
+}
+
+// writeKeepingValue is write for a record whose value is unchanged, and so is left out of the entry.
+func (e *Evaluator) writeKeepingValue(record *records.Record, event api.EventType) {
+	e.stage(record)
+	e.entry = appendWriteEffect(e.entry, effectWriteKeepingValue, event, e.encoded[:len(e.encoded)-len(record.Value)])
+}
+
+// remove is write for the removal of a hidden record.
+func (e *Evaluator) remove(key records.Key) {
+	e.write(&records.Record{Key: key, IsRemoved: true}, api.EventType_EVENT_TYPE_UNSPECIFIED)
+}
+
+// stage gives record the next version, and stores it in e.encoded and e.pending.
+func (e *Evaluator) stage(record *records.Record) {
+	record.Version = e.getNextVersion()
+	e.encoded = record.Encode(e.encoded[:0])
+	slot, _ := e.pending.Find(record.Key)
+	if slot == records.NoSlot {
+		slot = e.pending.Insert(e.encoded, records.NoDeadline)
+	} else {
+		e.pending.Replace(slot, e.encoded, records.NoDeadline)
+	}
+	for int(slot) >= len(e.writeCounts) {
+		e.writeCounts = append(e.writeCounts, 0)
+	}
+	e.writeCounts[slot]++
+	e.pendingWrites.Push(pendingWrite{slot: slot, version: record.Version})
+}
+
+// dropApplied forgets the pending entry that the store has just applied.
+func (e *Evaluator) dropApplied() {
+	if e.store.index > e.tailIndex {
+		panic(fmt.Sprintf("entry %d was applied, but the evaluator's tail is at %d", e.store.index, e.tailIndex))
+	}
+	for e.pendingWrites.Len() > 0 && e.pendingWrites.At(0).version <= e.store.version {
+		slot := e.pendingWrites.Pop().slot
+		if e.writeCounts[slot]--; e.writeCounts[slot] == 0 {
+			e.pending.Remove(slot)
+		}
+	}
+	e.pendingOutcomes.evict(e.store.version)
+	e.parked.wakeLists(e.store.version)
+}

@@ -1,0 +1,92 @@
+package kv
+
+import (
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/kv/records"
+)
+
+// describeLease copies the token, holder and TTL of lease, which are zero for a plain record, to response.
+func (e *Evaluator) describeLease(lease *records.Record, response *api.Response) {
+	e.holder = append(e.holder[:0], lease.Holder...)
+	response.Token, response.Holder, response.TtlMs = lease.Token, e.holder, lease.TTLMs
+}
+
+// acquire evaluates LEASE_ACQUIRE and LOCK_ENQUEUE.
+func (e *Evaluator) acquire(request *api.Request, current *tailRecord, response *api.Response) api.Status {
+	isEnqueue := request.Operation == api.Operation_OPERATION_LOCK_ENQUEUE
+	isExpired := e.isExpired(current)
+	switch {
+	case current.exists() && !current.isLease():
+		return api.Status_STATUS_CONDITION_FAILED
+	case current.exists() && !isExpired && !isEnqueue:
+		return api.Status_STATUS_LEASE_HELD
+	case !e.mayGrow && (!isExpired || isEnqueue):
+		return api.Status_STATUS_QUOTA_EXCEEDED
+	}
+	isHeld := current.exists()
+	if isExpired {
+		isHeld = e.endLease(current, api.EventType_EVENT_TYPE_EXPIRE)
+	}
+	if isHeld && !isEnqueue {
+		return api.Status_STATUS_LEASE_HELD
+	}
+	lease := records.Record{Key: current.Key, Value: request.Value, Holder: request.Holder, TTLMs: request.TtlMs}
+	if lease.TTLMs == 0 {
+		lease.TTLMs = uint32(api.DefaultTTL.Milliseconds())
+	}
+	if isEnqueue {
+		lease.Ticket = uint64(e.getNextVersion())
+		response.Ticket = lease.Ticket
+	}
+	if isHeld {
+		e.addWaiter(&lease)
+		return api.Status_STATUS_OK
+	}
+	e.grant(&lease)
+	e.describeLease(&lease, response)
+	return api.Status_STATUS_OK
+}
+
+// grant stores lease with a new token.
+func (e *Evaluator) grant(lease *records.Record) {
+	lease.Token = uint64(e.getNextVersion())
+	e.write(lease, api.EventType_EVENT_TYPE_ACQUIRE)
+}
+
+// renew succeeds after the deadline too, as long as no expiry has been appended. It is exempt from the quota.
+func (e *Evaluator) renew(request *api.Request, current *tailRecord, response *api.Response) api.Status {
+	if status := checkWrite(request, current); status != api.Status_STATUS_OK {
+		return status
+	}
+	current.TTLMs = max(current.TTLMs, request.TtlMs)
+	e.describeLease(&current.Record, response)
+	if request.HasValue {
+		current.Value = request.Value
+		e.write(&current.Record, api.EventType_EVENT_TYPE_RENEW)
+	} else {
+		e.writeKeepingValue(&current.Record, api.EventType_EVENT_TYPE_RENEW)
+	}
+	return api.Status_STATUS_OK
+}
+
+func (e *Evaluator) revoke(request *api.Request, current *tailRecord) api.Status {
+	switch {
+	case !current.exists():
+		return api.Status_STATUS_NOT_FOUND
+	case !current.isLease() || request.IfVersion != 0 && request.IfVersion != uint64(current.Version):
+		return api.Status_STATUS_CONDITION_FAILED
+	case request.Token != 0 && request.Token != current.Token:
+		return api.Status_STATUS_LEASE_LOST
+	}
+	e.endLease(current, api.EventType_EVENT_TYPE_RELEASE)
+	return api.Status_STATUS_OK
+}
+
+// endLease removes lease, and reports whether it has granted the key to a waiter.
+// The name in lease.Key must not alias a pending record.
+func (e *Evaluator) endLease(lease *tailRecord, event api.EventType) (isGranted bool) {
+	removal := lease.Record
+	removal.Value, removal.IsRemoved = nil, true
+	e.write(&removal, event)
+	return e.grantToFirstWaiter(lease.Key.Name)
+}

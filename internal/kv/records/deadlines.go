@@ -1,0 +1,77 @@
+package records
+
+import (
+	"math"
+	"time"
+)
+
+// NoDeadline is the deadline of a record that never expires.
+const NoDeadline = time.Duration(math.MaxInt64)
+
+const (
+	slotsPerGroup = 128
+	// maxGroupsPerScan bounds the work of one CollectDue.
+	maxGroupsPerScan = 2048
+)
+
+// deadlineBounds holds lower bounds on the deadlines that CollectDue has yet to report.
+// A renewal moves a deadline later and so changes no bound. Only CollectDue raises them.
+type deadlineBounds struct {
+	groups  []time.Duration
+	overall time.Duration
+}
+
+// GetDeadline returns the deadline of slot, which is NoDeadline if the slot is free.
+func (t *Table) GetDeadline(slot Slot) time.Duration { return t.slots.At(int(slot)).deadline }
+
+func (t *Table) setDeadline(slot Slot, deadline time.Duration) {
+	t.slots.At(int(slot)).deadline = deadline
+	group := int(slot / slotsPerGroup)
+	if group == len(t.bounds.groups) {
+		t.bounds.groups = append(t.bounds.groups, NoDeadline)
+	}
+	t.bounds.groups[group] = min(t.bounds.groups[group], deadline)
+	t.bounds.overall = min(t.bounds.overall, deadline)
+}
+
+// CollectDue appends some of the slots whose deadline is not after now to due, and takes O(1) time if there is none.
+// Repeated calls report each such slot at least once after each write to it, and after each ResetDue.
+func (t *Table) CollectDue(due []Slot, now time.Duration) []Slot {
+	if t.bounds.overall > now {
+		return due
+	}
+	overall, scannedCount := NoDeadline, 0
+	for group, bound := range t.bounds.groups {
+		if bound <= now {
+			if len(due) >= slotsPerGroup || scannedCount == maxGroupsPerScan {
+				return due
+			}
+			due = t.scanGroup(due, group, now)
+			scannedCount++
+		}
+		overall = min(overall, t.bounds.groups[group])
+	}
+	t.bounds.overall = overall
+	return due
+}
+
+func (t *Table) scanGroup(due []Slot, group int, now time.Duration) []Slot {
+	bound := NoDeadline
+	for slot := Slot(group * slotsPerGroup); int(slot) < min((group+1)*slotsPerGroup, t.slots.Len()); slot++ {
+		if deadline := t.GetDeadline(slot); deadline <= now {
+			due = append(due, slot)
+		} else {
+			bound = min(bound, deadline)
+		}
+	}
+	t.bounds.groups[group] = bound
+	return due
+}
+
+// ResetDue makes CollectDue report again the slots that it has already reported.
+func (t *Table) ResetDue() {
+	for group := range t.bounds.groups {
+		t.bounds.groups[group] = math.MinInt64
+	}
+	t.bounds.overall = math.MinInt64
+}

@@ -1,0 +1,158 @@
+package records
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// A cell is a slot number (4 bytes), a length (4 bytes) and an encoded record. A page is an array of 8 to 15
+// cells, and its size is a power of two, which the Go allocator serves without rounding.
+const (
+	cellHeaderBytes  = 8
+	minCellShift     = 6
+	maxCellShift     = 13
+	pageSizeCount    = maxCellShift - minCellShift + 1
+	classesPerSize   = 8
+	maxCellsPerPage  = 2*classesPerSize - 1
+	minPageBytes     = classesPerSize << minCellShift
+	largeClass       = pageSizeCount * classesPerSize // one cell for each page, of any size
+	minSparePages    = 2
+	spareByteDivisor = 128
+)
+
+// location is the address of a cell.
+type location struct {
+	page   uint32
+	offset uint16
+	class  uint8
+}
+
+// getClass returns the size class for a record of recordBytes.
+func getClass(recordBytes int) uint8 {
+	cellBytes := uint32(cellHeaderBytes + recordBytes)
+	shift := max(bits.Len32(cellBytes-1), minCellShift)
+	if shift > maxCellShift {
+		return largeClass
+	}
+	cellCount := min(classesPerSize<<shift/cellBytes, maxCellsPerPage)
+	return uint8((shift-minCellShift)*classesPerSize) + uint8(maxCellsPerPage-cellCount)
+}
+
+func getPageBytes(class uint8) int { return minPageBytes << (class / classesPerSize) }
+
+// getCellBytes returns the cell size of a class below largeClass.
+func getCellBytes(class uint8) int {
+	return int(uint32(getPageBytes(class)) / uint32(maxCellsPerPage-class%classesPerSize))
+}
+
+func getCellSlot(cell []byte) Slot { return Slot(binary.LittleEndian.Uint32(cell)) }
+
+func getCellRecord(cell []byte) []byte {
+	end := cellHeaderBytes + binary.LittleEndian.Uint32(cell[4:])
+	return cell[cellHeaderBytes:end:end]
+}
+
+func writeCell(cell []byte, slot Slot, encoded []byte) {
+	binary.LittleEndian.PutUint32(cell, uint32(slot))
+	binary.LittleEndian.PutUint32(cell[4:], uint32(len(encoded)))
+	copy(cell[cellHeaderBytes:], encoded)
+}
+
+// slabs allocates cells. Each class is dense: freeing a cell moves the class's last cell into the gap,
+// so only the last page of a class has unused cells, whatever the order of frees.
+type slabs struct {
+	// classes holds each class's pages. A page's length covers its cells in use.
+	classes    [][][]byte
+	spares     [pageSizeCount][][]byte
+	totalBytes int
+	// reserveBytes is the size of the spare pages to keep, for each page size, even when no cell is in use.
+	reserveBytes int
+}
+
+// getCell returns the bytes from the start of a cell to the end of its page.
+func (s *slabs) getCell(at location) []byte { return s.classes[at.class][at.page][at.offset:] }
+
+// allocate returns a cell for a record of recordBytes.
+func (s *slabs) allocate(recordBytes int) location {
+	class := getClass(recordBytes)
+	if class == largeClass {
+		return s.adoptLargePage(make([]byte, cellHeaderBytes+recordBytes))
+	}
+	cellBytes := getCellBytes(class)
+	pages := s.getPages(class)
+	last := len(*pages) - 1
+	if last < 0 || cap((*pages)[last])-len((*pages)[last]) < cellBytes {
+		*pages = append(*pages, s.takePage(class))
+		last++
+	}
+	offset := len((*pages)[last])
+	(*pages)[last] = (*pages)[last][:offset+cellBytes]
+	return location{page: uint32(last), offset: uint16(offset), class: class}
+}
+
+func (s *slabs) adoptLargePage(page []byte) location {
+	pages := s.getPages(largeClass)
+	*pages = append(*pages, page)
+	s.totalBytes += cap(page)
+	return location{page: uint32(len(*pages) - 1), class: largeClass}
+}
+
+func (s *slabs) getPages(class uint8) *[][]byte {
+	if missingCount := int(class) + 1 - len(s.classes); missingCount > 0 {
+		s.classes = append(s.classes, make([][][]byte, missingCount)...)
+	}
+	return &s.classes[class]
+}
+
+// free releases the cell at a location, and returns the slot whose cell has moved there.
+// That is the freed cell's own slot if it was the last of its class.
+func (s *slabs) free(at location) Slot {
+	pages := s.classes[at.class]
+	last := len(pages) - 1
+	lastPage := pages[last]
+	if at.class == largeClass {
+		s.totalBytes -= cap(pages[at.page])
+		pages[at.page] = lastPage
+		s.dropLastPage(at.class)
+		return getCellSlot(lastPage)
+	}
+	lastOffset := len(lastPage) - getCellBytes(at.class)
+	copy(s.getCell(at), lastPage[lastOffset:])
+	pages[last] = lastPage[:lastOffset]
+	if lastOffset == 0 {
+		s.dropLastPage(at.class)
+		s.totalBytes -= cap(lastPage)
+		s.recyclePage(at.class, lastPage)
+	}
+	return getCellSlot(lastPage[lastOffset:])
+}
+
+func (s *slabs) dropLastPage(class uint8) {
+	pages := s.classes[class]
+	pages[len(pages)-1] = nil
+	s.classes[class] = pages[:len(pages)-1]
+}
+
+func (s *slabs) getSpares(class uint8) *[][]byte { return &s.spares[class/classesPerSize] }
+
+func (s *slabs) takePage(class uint8) []byte {
+	spares := s.getSpares(class)
+	last := len(*spares) - 1
+	if last < 0 {
+		s.totalBytes += getPageBytes(class)
+		return make([]byte, 0, getPageBytes(class))
+	}
+	page := (*spares)[last]
+	(*spares)[last] = nil
+	*spares = (*spares)[:last]
+	return page
+}
+
+// recyclePage keeps an unused page of class as a spare, unless there are enough of its size.
+func (s *slabs) recyclePage(class uint8, page []byte) {
+	spares := s.getSpares(class)
+	if len(*spares) < minSparePages || len(*spares)*cap(page) < max(s.reserveBytes, s.totalBytes/spareByteDivisor) {
+		*spares = append(*spares, page[:0])
+		s.totalBytes += cap(page)
+	}
+}

@@ -1,0 +1,145 @@
+package records
+
+import (
+	"time"
+	"unsafe"
+
+	"github.com/epochkv/epochkv/internal/kv/fifo"
+)
+
+// Slot identifies a record in its Table from insertion to removal.
+type Slot uint32
+
+// NoSlot is the slot of an absent key.
+const NoSlot Slot = 0
+
+// scratchReserveBytes is the spare memory of each page size in a table from NewScratchTable.
+const scratchReserveBytes = 128 << 10
+
+type slotState struct {
+	location location
+	deadline time.Duration
+}
+
+// Table maps keys to encoded records and their deadlines. Any write can move other records,
+// so bytes from Get are valid only until the next write, and must not be passed to one.
+type Table struct {
+	slabs     slabs
+	slots     fifo.Queue[slotState] // indexed by Slot
+	freeSlots []Slot
+	hashes    hashIndex
+	order     orderedIndex
+	bounds    deadlineBounds
+	count     int
+	isOrdered bool
+}
+
+// NewTable returns an empty table.
+func NewTable() *Table {
+	table := &Table{isOrdered: true}
+	table.slots.Push(slotState{deadline: NoDeadline}) // reserves NoSlot
+	return table
+}
+
+// NewScratchTable returns an empty table for short-lived records. It has no key order, and keeps more spare pages.
+func NewScratchTable() *Table {
+	table := NewTable()
+	table.isOrdered = false
+	table.slabs.reserveBytes = scratchReserveBytes
+	return table
+}
+
+// Len returns the number of records.
+func (t *Table) Len() int { return t.count }
+
+// MemoryBytes returns the size of the table's pages and indexes.
+func (t *Table) MemoryBytes() int {
+	return t.slabs.totalBytes + t.hashes.totalBytes + t.count*orderBytesPerRecord +
+		t.slots.Len()*int(unsafe.Sizeof(slotState{})) + cap(t.freeSlots)*int(unsafe.Sizeof(NoSlot))
+}
+
+// Find returns the slot and the encoded record of key, or NoSlot.
+func (t *Table) Find(key Key) (Slot, []byte) {
+	if t.count == 0 {
+		return NoSlot, nil
+	}
+	hash := key.hash()
+	entries := t.hashes.getSegment(hash).entries
+	mask := uint32(len(entries) - 1)
+	for index := hash & mask; entries[index].slot != NoSlot; index = (index + 1) & mask {
+		if entry := entries[index]; entry.hash == hash {
+			if encoded := t.Get(entry.slot); DecodeKey(encoded).Compare(key) == 0 {
+				return entry.slot, encoded
+			}
+		}
+	}
+	return NoSlot, nil
+}
+
+// Get returns the encoded record in slot.
+func (t *Table) Get(slot Slot) []byte {
+	return getCellRecord(t.slabs.getCell(t.slots.At(int(slot)).location))
+}
+
+// Insert adds a valid encoded record whose key is absent.
+func (t *Table) Insert(encoded []byte, deadline time.Duration) Slot {
+	key := DecodeKey(encoded)
+	slot := t.addCell(t.slabs.allocate(len(encoded)), key, encoded, deadline)
+	if t.isOrdered {
+		t.insertInOrder(key, slot)
+	}
+	return slot
+}
+
+// addCell writes a new record to the cell at a location, and adds it to everything but the ordered index.
+func (t *Table) addCell(at location, key Key, encoded []byte, deadline time.Duration) Slot {
+	slot := Slot(t.slots.Len())
+	if last := len(t.freeSlots) - 1; last >= 0 {
+		slot, t.freeSlots = t.freeSlots[last], t.freeSlots[:last]
+	} else {
+		t.slots.Push(slotState{})
+	}
+	t.slots.At(int(slot)).location = at
+	writeCell(t.slabs.getCell(at), slot, encoded)
+	t.setDeadline(slot, deadline)
+	t.hashes.insert(hashEntry{hash: key.hash(), slot: slot})
+	t.count++
+	return slot
+}
+
+// Replace overwrites the record in slot by a valid encoded record with the same key.
+func (t *Table) Replace(slot Slot, encoded []byte, deadline time.Duration) {
+	state := t.slots.At(int(slot))
+	if !t.fitsCell(state.location, len(encoded)) {
+		t.freeCell(state.location)
+		state.location = t.slabs.allocate(len(encoded))
+	}
+	writeCell(t.slabs.getCell(state.location), slot, encoded)
+	t.setDeadline(slot, deadline)
+}
+
+// fitsCell reports whether the cell at a location has the right size for a record of recordBytes.
+func (t *Table) fitsCell(at location, recordBytes int) bool {
+	if at.class != largeClass {
+		return at.class == getClass(recordBytes)
+	}
+	unusedBytes := len(t.slabs.getCell(at)) - cellHeaderBytes - recordBytes
+	return unusedBytes >= 0 && unusedBytes <= recordBytes/8
+}
+
+func (t *Table) freeCell(at location) { t.slots.At(int(t.slabs.free(at))).location = at }
+
+// Remove deletes the record in slot.
+func (t *Table) Remove(slot Slot) {
+	key := t.getKey(slot)
+	if t.isOrdered {
+		t.removeFromOrder(key)
+	}
+	hash := key.hash()
+	t.hashes.getSegment(hash).remove(hashEntry{hash: hash, slot: slot})
+	state := t.slots.At(int(slot))
+	t.freeCell(state.location)
+	state.deadline = NoDeadline
+	t.freeSlots = append(t.freeSlots, slot)
+	t.count--
+}

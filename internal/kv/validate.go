@@ -1,0 +1,227 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/routing"
+)
+
+// GetRoutingHash returns the hash that determines the partition of a valid request. It returns false for
+// a request that is addressed to a partition as a whole (LIST, prefix WATCH, PROBE, RAISE_VERSION) or to none.
+func GetRoutingHash(request *api.Request) (uint64, bool) {
+	key := getRoutedKey(request)
+	if key == nil {
+		return 0, false
+	}
+	return routing.HashKey(key), true
+}
+
+// getRoutedKey returns the key that determines the request's partition, or nil.
+func getRoutedKey(request *api.Request) []byte {
+	if request.Operation == api.Operation_OPERATION_TRANSACTION {
+		if conditions := request.Transaction.GetConditions(); len(conditions) > 0 {
+			return conditions[0].GetKey()
+		}
+		if operations := request.Transaction.GetOperations(); len(operations) > 0 {
+			return operations[0].GetKey()
+		}
+		return nil
+	}
+	if !needsKey(request) {
+		return nil
+	}
+	return request.Key
+}
+
+func needsKey(request *api.Request) bool {
+	switch request.Operation {
+	case api.Operation_OPERATION_TRANSACTION, api.Operation_OPERATION_LIST, api.Operation_OPERATION_PROBE,
+		api.Operation_OPERATION_ROUTES, api.Operation_OPERATION_ADMIN, api.Operation_OPERATION_RAISE_VERSION:
+		return false
+	case api.Operation_OPERATION_WATCH:
+		return !request.IsPrefix
+	default:
+		return true
+	}
+}
+
+// refusal is the reason for which a request is not valid.
+type refusal struct {
+	status  api.Status
+	message string
+}
+
+func refuseAsInvalid(format string, arguments ...any) *refusal {
+	return &refusal{api.Status_STATUS_INVALID, fmt.Sprintf(format, arguments...)}
+}
+
+// Validate checks the limits and the shape of a request, without any state. It returns STATUS_OK, or
+// STATUS_INVALID or STATUS_TOO_LARGE with the reason. It does not check the request ID or the route.
+func Validate(request *api.Request) (api.Status, string) {
+	if request.Operation == api.Operation_OPERATION_ROUTES || request.Operation == api.Operation_OPERATION_ADMIN {
+		return api.Status_STATUS_OK, ""
+	}
+	if refused := cmp.Or(checkSizes(request), checkShape(request)); refused != nil {
+		return refused.status, refused.message
+	}
+	return api.Status_STATUS_OK, ""
+}
+
+func checkLimit(name string, size int, unit string, limit int) *refusal {
+	if size <= limit {
+		return nil
+	}
+	return refuseAsTooLarge(name, size, unit, limit)
+}
+
+func refuseAsTooLarge(name string, size int, unit string, limit int) *refusal {
+	return &refusal{api.Status_STATUS_TOO_LARGE, fmt.Sprintf("%s has %d %s, the limit is %d", name, size, unit, limit)}
+}
+
+func checkSizes(request *api.Request) *refusal {
+	return cmp.Or(
+		checkLimit("key", len(request.Key), "bytes", api.MaxKeyBytes),
+		checkLimit("value", len(request.Value), "bytes", api.MaxValueBytes),
+		checkLimit("holder", len(request.Holder), "bytes", api.MaxHolderBytes),
+		checkLimit("start_after", len(request.StartAfter), "bytes", api.MaxKeyBytes),
+		checkLimit("idempotency key", len(request.IdempotencyKey), "bytes", api.MaxIdempotencyKeyBytes),
+	)
+}
+
+func checkShape(request *api.Request) *refusal {
+	var refused *refusal
+	switch request.Operation {
+	case api.Operation_OPERATION_GET, api.Operation_OPERATION_LIST, api.Operation_OPERATION_WATCH,
+		api.Operation_OPERATION_RESOLVE, api.Operation_OPERATION_PROBE:
+	case api.Operation_OPERATION_PUT:
+		if request.IfAbsent && (request.IfVersion != 0 || request.Token != 0) {
+			refused = refuseAsInvalid("if_absent excludes if_version (%d) and token (%d)", request.IfVersion, request.Token)
+		}
+	case api.Operation_OPERATION_DELETE, api.Operation_OPERATION_LEASE_REVOKE:
+	case api.Operation_OPERATION_LEASE_ACQUIRE, api.Operation_OPERATION_LOCK_ENQUEUE:
+		refused = cmp.Or(checkTTL(request.TtlMs), checkUnconditional(request))
+	case api.Operation_OPERATION_LEASE_RENEW, api.Operation_OPERATION_LEASE_RELEASE:
+		refused = cmp.Or(checkRequired(request, "token", request.Token), checkTTL(request.TtlMs))
+	case api.Operation_OPERATION_LOCK_REFRESH, api.Operation_OPERATION_LOCK_WAIT, api.Operation_OPERATION_LOCK_CANCEL:
+		refused = cmp.Or(checkRequired(request, "ticket", request.Ticket), checkUnconditional(request))
+	case api.Operation_OPERATION_TRANSACTION:
+		refused = cmp.Or(checkTransaction(request.Transaction), checkUnconditional(request))
+	case api.Operation_OPERATION_RAISE_VERSION:
+		if request.AfterVersion > maxVersion {
+			refused = refuseAsInvalid("after_version is %d, the limit is %d", request.AfterVersion, uint64(maxVersion))
+		}
+	default:
+		return refuseAsInvalid("operation %d is unknown", int32(request.Operation))
+	}
+	if len(request.Key) == 0 && needsKey(request) {
+		return refuseEmptyKey()
+	}
+	return refused
+}
+
+func refuseEmptyKey() *refusal {
+	return refuseAsInvalid("key is empty, expected 1 to %d bytes", api.MaxKeyBytes)
+}
+
+func checkRequired(request *api.Request, name string, value uint64) *refusal {
+	if value == 0 {
+		return refuseAsInvalid("%v needs a %s other than 0", request.Operation, name)
+	}
+	return nil
+}
+
+// checkUnconditional refuses a version condition that the operation would otherwise ignore.
+func checkUnconditional(request *api.Request) *refusal {
+	if request.IfVersion != 0 {
+		return refuseAsInvalid("%v does not accept if_version (%d)", request.Operation, request.IfVersion)
+	}
+	return nil
+}
+
+// checkTTL accepts 0, which means the default TTL or, in a renewal, the current one.
+func checkTTL(ttlMs uint32) *refusal {
+	if ttl := time.Duration(ttlMs) * time.Millisecond; ttl != 0 && (ttl < api.MinTTL || ttl > api.MaxTTL) {
+		return refuseAsInvalid("TTL is %v, expected %v to %v", ttl, api.MinTTL, api.MaxTTL)
+	}
+	return nil
+}
+
+func checkTransaction(transaction *api.Transaction) *refusal {
+	conditions, operations := transaction.GetConditions(), transaction.GetOperations()
+	if len(conditions)+len(operations) == 0 {
+		return refuseAsInvalid("transaction has no conditions and no operations")
+	}
+	if refused := cmp.Or(
+		checkLimit("transaction", len(conditions), "conditions", api.MaxTransactionOperations),
+		checkLimit("transaction", len(operations), "operations", api.MaxTransactionOperations),
+	); refused != nil {
+		return refused
+	}
+	var keys transactionKeys
+	for index, condition := range conditions {
+		if refused := keys.add(condition.GetKey(), nil); refused != nil {
+			return refused
+		}
+		if countTrue(condition.Version != 0, condition.Absent, condition.Token != 0) != 1 {
+			return refuseAsInvalid("condition %d on key %q must set exactly one of version, absent and token", index, condition.Key)
+		}
+	}
+	for index, operation := range operations {
+		if refused := cmp.Or(keys.add(operation.GetKey(), operation.GetValue()), checkOperation(operations, index)); refused != nil {
+			return refused
+		}
+	}
+	return checkLimit("transaction", keys.totalBytes, "bytes", api.MaxTransactionBytes)
+}
+
+func checkOperation(operations []*api.TransactionOperation, index int) *refusal {
+	switch operation := operations[index]; operation.GetOperation() {
+	case api.Operation_OPERATION_GET:
+	case api.Operation_OPERATION_PUT, api.Operation_OPERATION_DELETE:
+		// The release can grant the key to a waiter, whose lease a later write must not replace.
+		earlier := findLastWrite(operations[:index], operation.Key)
+		if earlier.GetOperation() == api.Operation_OPERATION_DELETE && earlier.Token != 0 {
+			return refuseAsInvalid("operation %d writes key %q after the transaction has released its lease", index, operation.Key)
+		}
+	default:
+		return refuseAsInvalid("operation %d is %v, expected GET, PUT or DELETE", index, operation.GetOperation())
+	}
+	return nil
+}
+
+// transactionKeys checks the keys and values of one transaction.
+type transactionKeys struct {
+	first      []byte
+	totalBytes int
+}
+
+func (t *transactionKeys) add(key, value []byte) *refusal {
+	if len(key) == 0 {
+		return refuseEmptyKey()
+	}
+	if refused := checkSizes(&api.Request{Key: key, Value: value}); refused != nil {
+		return refused
+	}
+	if t.first == nil {
+		t.first = key
+	}
+	if !bytes.Equal(routing.GetRoutingKey(key), routing.GetRoutingKey(t.first)) {
+		return refuseAsInvalid("keys %q and %q have different routing keys: give all keys of a transaction "+
+			`the same {tag}, as in "{job7}/lease" and "{job7}/output"`, t.first, key)
+	}
+	t.totalBytes += len(key) + len(value)
+	return nil
+}
+
+func countTrue(values ...bool) (count uint64) {
+	for _, value := range values {
+		if value {
+			count++
+		}
+	}
+	return count
+}
