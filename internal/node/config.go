@@ -1,0 +1,70 @@
+package node
+
+import (
+	"cmp"
+	"log/slog"
+	"runtime"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/marker"
+	"github.com/epochkv/epochkv/internal/vfs"
+)
+
+// Config describes one start of a node.
+type Config struct {
+	Name, Rack, Machine string
+	// Address and HTTPAddress are the addresses at which others reach the node.
+	Address, HTTPAddress string
+	// Controllers holds the address of at least one controller member.
+	Controllers []string
+	FS          vfs.FS
+	Marker      marker.Marker
+	// Nonce is random for each start.
+	Nonce  uint64
+	Logger *slog.Logger
+	// MemoryQuotaBytes and DiskQuotaBytes are the usage above which growth is refused. 0 means no quota.
+	MemoryQuotaBytes, DiskQuotaBytes int64
+	Tuning                           Tuning
+}
+
+// Tuning holds sizes that affect cost but not results. A zero field takes its default.
+type Tuning struct {
+	// SegmentBytes is the largest size of a log segment.
+	SegmentBytes int64
+	// MinLogBytes is the size that the log on disk may reach, however small the data, before snapshots shorten it.
+	MinLogBytes int64
+	// LogMemoryBytes bounds the entries kept in memory for lagging followers.
+	LogMemoryBytes int
+	// HistoryBytes is the watch history that the node's copies share.
+	HistoryBytes int
+	// AppendBytes is the size at which a message takes no further entry of one partition.
+	AppendBytes int
+	// ChunkBytes is the size of a snapshot chunk.
+	ChunkBytes int
+	// LearnerBytesPerSecond limits the snapshots that the node sends to learners.
+	LearnerBytesPerSecond int
+	// MaxPendingCount bounds the requests that wait for a commit, a confirmation or an epoch change.
+	MaxPendingCount int
+	// MaxPendingBytes bounds, each by itself, those requests, the unwritten log, and a partition's uncommitted entries.
+	MaxPendingBytes int
+	// HashInterval is the period at which copies compare their state hashes.
+	HashInterval time.Duration
+	// RecoveryWorkerCount is the number of copies that New loads at once.
+	RecoveryWorkerCount int
+}
+
+func (t Tuning) withDefaults() Tuning {
+	return Tuning{
+		SegmentBytes:          cmp.Or(t.SegmentBytes, 32<<20),
+		MinLogBytes:           cmp.Or(t.MinLogBytes, 256<<20),
+		LogMemoryBytes:        cmp.Or(t.LogMemoryBytes, 128<<20),
+		HistoryBytes:          cmp.Or(t.HistoryBytes, 32<<20),
+		AppendBytes:           cmp.Or(t.AppendBytes, 512<<10),
+		ChunkBytes:            cmp.Or(t.ChunkBytes, 256<<10),
+		LearnerBytesPerSecond: cmp.Or(t.LearnerBytesPerSecond, 64<<20),
+		MaxPendingCount:       cmp.Or(t.MaxPendingCount, 256<<10),
+		MaxPendingBytes:       cmp.Or(t.MaxPendingBytes, 128<<20),
+		HashInterval:          cmp.Or(t.HashInterval, 5*time.Second),
+		RecoveryWorkerCount:   cmp.Or(t.RecoveryWorkerCount, runtime.GOMAXPROCS(0)),
+	}
+}

@@ -1,0 +1,175 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/routing"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+const (
+	reportInterval = time.Second
+	// minReportGap bounds the rate of reports while the node's state changes.
+	minReportGap = time.Millisecond
+	// controllerTimeout is the time without an answer after which the node tries another controller member.
+	controllerTimeout = 250 * time.Millisecond
+	// routeQueryLimit is the number of partitions that one query asks for.
+	routeQueryLimit = 64
+	// routeQueryGap is the time within which the node does not repeat a query.
+	routeQueryGap = 100 * time.Millisecond
+)
+
+// controllerLink tracks the controller's leader, and what the node has told and heard from it.
+type controllerLink struct {
+	addresses []string
+	// leader is the address to which reports go.
+	leader        string
+	knownRevision uint64
+	// challenge is the incarnation that the controller asked this start to supersede.
+	challenge uint64
+
+	sequence        uint64
+	sentAt, heardAt time.Duration
+	// isAwaitingAnswer is set from the first unanswered message, sent at awaitedSince.
+	isAwaitingAnswer bool
+	awaitedSince     time.Duration
+	isReportDue      bool
+	// hasReportedStopping and hasSeenStopping track the request for a handover, and an answer that followed it.
+	hasReportedStopping, hasSeenStopping bool
+
+	// queried holds the hash ranges asked for since queriedAt.
+	queried   map[routing.Partition]bool
+	queriedAt time.Duration
+}
+
+func newControllerLink(addresses []string) controllerLink {
+	return controllerLink{addresses: addresses, leader: addresses[0], isReportDue: true, queried: map[routing.Partition]bool{}}
+}
+
+// isDue reports whether a message must be sent at now, and picks another member if the last one stayed silent.
+func (l *controllerLink) isDue(now time.Duration) bool {
+	if l.isAwaitingAnswer && now-l.awaitedSince >= controllerTimeout {
+		l.tryNextMember()
+		l.isAwaitingAnswer, l.isReportDue = false, true
+	}
+	if elapsed := now - l.sentAt; elapsed < reportInterval && (!l.isReportDue || elapsed < minReportGap) {
+		return false
+	}
+	if !l.isAwaitingAnswer {
+		l.isAwaitingAnswer, l.awaitedSince = true, now
+	}
+	l.sentAt, l.isReportDue = now, false
+	return true
+}
+
+func (l *controllerLink) tryNextMember() {
+	l.leader = l.addresses[(slices.Index(l.addresses, l.leader)+1)%len(l.addresses)]
+}
+
+func (l *controllerLink) handleLinkFailure(address string) {
+	if address == l.leader && !l.isAwaitingAnswer {
+		l.tryNextMember()
+		l.isReportDue = true
+	}
+}
+
+func (l *controllerLink) setAddresses(addresses []string) {
+	if len(addresses) > 0 {
+		l.addresses = addresses
+	}
+}
+
+func (l *controllerLink) handleMapUpdate(update *wire.MapUpdate, now time.Duration) {
+	l.setAddresses(update.ControllerAddresses)
+	if update.IsQueryReply {
+		return
+	}
+	l.isAwaitingAnswer, l.heardAt, l.hasSeenStopping = false, now, l.hasReportedStopping
+	if update.FromRevision <= l.knownRevision {
+		l.knownRevision = max(l.knownRevision, update.Revision)
+	} else {
+		l.isReportDue = true
+	}
+}
+
+func (n *Node) handleLeaderHint(hint *wire.LeaderHint) {
+	l := &n.controller
+	l.setAddresses(hint.ControllerAddresses)
+	if hint.LeaderAddress != "" {
+		l.leader, l.isAwaitingAnswer, l.isReportDue = hint.LeaderAddress, false, true
+	}
+}
+
+func (n *Node) sendToController(envelope *wire.Envelope) {
+	envelope.ClusterId, envelope.ReplyAddress = n.clusterID, n.config.Address
+	n.host.Send(n.controller.leader, host.ChannelMain, envelope)
+}
+
+func (n *Node) sendRegistration(now time.Duration) {
+	if n.controller.isDue(now) {
+		n.sendToController(&wire.Envelope{Register: &wire.Register{
+			Name: n.config.Name, Rack: n.config.Rack, Machine: n.config.Machine,
+			HttpAddress: n.config.HTTPAddress, Nonce: n.config.Nonce, SupersededIncarnation: n.controller.challenge,
+		}})
+	}
+}
+
+func (n *Node) handleBeforeRegistration(envelope *wire.Envelope) {
+	if envelope.LeaderHint != nil {
+		n.handleLeaderHint(envelope.LeaderHint)
+	}
+	reply := envelope.RegisterReply
+	if reply == nil || reply.Nonce != n.config.Nonce {
+		return
+	}
+	switch {
+	case n.clusterID != 0 && envelope.ClusterId != n.clusterID:
+		n.stop(fmt.Errorf("the data directory belongs to cluster %016x, but the controller at %s runs cluster %016x",
+			n.clusterID, n.controller.leader, envelope.ClusterId))
+	case reply.Error != "":
+		n.stop(fmt.Errorf("the controller refused node %q: %s", n.config.Name, reply.Error))
+	case reply.Challenge != 0:
+		l := &n.controller
+		l.challenge, l.isAwaitingAnswer, l.isReportDue = max(l.challenge, reply.Challenge), false, true
+	default:
+		n.completeRegistration(envelope.ClusterId, reply)
+	}
+}
+
+func (n *Node) completeRegistration(clusterID uint64, reply *wire.RegisterReply) {
+	if n.clusterID == 0 {
+		n.clusterID = clusterID
+		n.setLayout(routing.Layout(reply.RootCount))
+	}
+	n.replication.Self, n.replication.Incarnation = ids.Node(reply.Node), ids.Incarnation(reply.Incarnation)
+	isProven := n.storage.isProvenCurrent(reply.PreviousIncarnation)
+	if isProven {
+		n.counters.MarkerRestarts++
+	} else {
+		for _, p := range n.partitionList {
+			p.copy.MarkRecovering()
+		}
+	}
+	n.startStorage()
+	now := n.host.Now()
+	n.housekeepingAt, n.peers.tickedAt = now, now
+	n.controller.isAwaitingAnswer, n.controller.isReportDue, n.controller.heardAt = false, true, now
+	n.logger.Info("registered", "incarnation", reply.Incarnation, "copy_count", len(n.partitionList), "is_marker_valid", isProven)
+}
+
+// queryRoutes asks the controller about the partitions from hash on, unless the node has just done so.
+func (n *Node) queryRoutes(hash uint64) {
+	l := &n.controller
+	if now := n.host.Now(); now-l.queriedAt >= routeQueryGap {
+		clear(l.queried)
+		l.queriedAt = now
+	}
+	if root := n.layout.Locate(hash, 0); !l.queried[root] {
+		l.queried[root] = true
+		n.sendToController(&wire.Envelope{RouteQuery: &wire.RouteQuery{Hash: hash, Limit: routeQueryLimit}})
+	}
+}

@@ -1,0 +1,95 @@
+package node
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/routing"
+)
+
+// holdTimeout bounds the time for which a request waits for the end of an epoch change.
+const holdTimeout = 500 * time.Millisecond
+
+// call is what the node needs to redirect a request.
+type call struct {
+	source    origin
+	callID    uint64
+	partition routing.Partition
+	epoch     ids.Epoch
+	// status is REDIRECT, or IN_DOUBT for a write that was appended.
+	status api.Status
+	// watchedVersion is the version up to which a parked watch has missed nothing.
+	watchedVersion ids.Version
+}
+
+func newCall(source origin, request *api.Request) call {
+	return call{
+		source: source, callID: request.CallId, partition: routing.Partition(request.Partition),
+		epoch: ids.Epoch(request.Epoch), status: api.Status_STATUS_REDIRECT,
+	}
+}
+
+type heldRequest struct {
+	call
+	// payload is nil for a request that was evaluated in an epoch that has ended.
+	payload  []byte
+	deadline time.Duration
+}
+
+// heldSet holds requests during epoch changes, so that each client is redirected once, to the right owner.
+type heldSet struct {
+	// requests is ordered by deadline.
+	requests []heldRequest
+}
+
+// shouldHold reports whether the node expects to learn a better answer for c than it has now.
+func (n *Node) shouldHold(c call) bool {
+	p, _ := n.partitions.Get(c.partition)
+	if p == nil {
+		// Either the node has forked the partition and awaits its children's routes, or the client knows of a child first.
+		_, parent, hasAncestor := n.partitions.FindCovering(c.partition)
+		return hasAncestor && parent.isChanging() || n.partitions.IsSplit(c.partition) && !n.infos.IsSplit(c.partition)
+	}
+	return c.epoch != 0 && ids.Epoch(p.info.GetActive().GetNumber()) <= c.epoch && p.isChanging() &&
+		(p.copy.GetState().HasCopy || p.isDesignatedOwner())
+}
+
+// hold keeps c until the map changes or holdTimeout passes. It returns false if there is no room.
+func (n *Node) hold(c call, payload []byte) bool {
+	if 2*len(n.held.requests) >= n.tuning.MaxPendingCount || 2*n.pendingBytes >= n.tuning.MaxPendingBytes {
+		return false
+	}
+	n.held.requests = append(n.held.requests, heldRequest{c, bytes.Clone(payload), n.host.Now() + holdTimeout})
+	n.pendingBytes += len(payload)
+	n.counters.HeldRequests++
+	return true
+}
+
+// releaseHeld answers the requests whose deadline has passed and, after a map change, those that need not wait longer.
+func (n *Node) releaseHeld(now time.Duration, hasMapChanged bool) {
+	requests := n.held.requests
+	if len(requests) == 0 || !hasMapChanged && requests[0].deadline > now {
+		return
+	}
+	n.held.requests = nil
+	for _, held := range requests {
+		if held.deadline > now && (!hasMapChanged || n.shouldHold(held.call)) {
+			n.held.requests = append(n.held.requests, held)
+			continue
+		}
+		n.pendingBytes -= len(held.payload)
+		if held.payload == nil {
+			n.sendRedirect(held.call)
+			continue
+		}
+		if err := n.decodeRequest(held.payload); err != nil {
+			panic(fmt.Sprintf("held call %d: %v", held.callID, err))
+		}
+		if !n.serveRequest(held.source) {
+			n.redirectRequest(held.call, held.payload)
+		}
+	}
+}

@@ -1,0 +1,224 @@
+// Package node is a storage node: a deterministic host.Process that joins the replication protocol,
+// the key-value state, the write-ahead log and the controller's partition map.
+package node
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/kv"
+	"github.com/epochkv/epochkv/internal/replication"
+	"github.com/epochkv/epochkv/internal/routing"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+const (
+	// lossVersionJump exceeds the number of versions that lost entries can have used.
+	lossVersionJump = 1 << 40
+	// handoverTimeout bounds the wait for new owners in a graceful exit.
+	handoverTimeout = 5 * time.Second
+	// housekeepingInterval is the period of the work that needs no prompt reaction.
+	housekeepingInterval = time.Second
+)
+
+// Node implements host.Process.
+type Node struct {
+	config Config
+	tuning Tuning
+	host   host.Host
+	logger *slog.Logger
+
+	clusterID uint64
+	layout    routing.Layout
+	// replication holds the node's number and incarnation, which are 0 until it has registered.
+	replication replication.Config
+
+	// infos is the part of the partition map that the node knows.
+	infos *routing.Table[*wire.PartitionInfo]
+	// partitions holds the ranges for which the node has a copy or a promise. partitionList has a stable order.
+	partitions    *routing.Table[*partition]
+	partitionList []*partition
+	// dirty holds the partitions that need work in the next Flush.
+	dirty []*partition
+
+	storage    storage
+	peers      peerSet
+	controller controllerLink
+	transfers  transferSet
+	held       heldSet
+
+	// pendingCount and pendingBytes measure the responses and requests that wait in the node.
+	pendingCount, pendingBytes int
+	isOverQuota                bool
+	isStopping, isStopped      bool
+	stopDeadline               time.Duration
+	housekeepingAt             time.Duration
+	counters                   Counters
+
+	// request, response and replyBuffer are reused from one request to the next.
+	request     api.Request
+	response    api.Response
+	replyBuffer []byte
+}
+
+// New recovers the node's copies from its disk. The node registers with the controller once it is ticked.
+func New(config Config, h host.Host) (*Node, error) {
+	if len(config.Controllers) == 0 {
+		return nil, fmt.Errorf("node %q has no controller address", config.Name)
+	}
+	n := &Node{config: config, tuning: config.Tuning.withDefaults(), host: h, logger: config.Logger}
+	n.peers = newPeerSet(n)
+	n.replication = replication.Config{
+		Peers: &n.peers, MaxAppendBytes: n.tuning.AppendBytes, LossEntry: kv.EncodeVersionJump(lossVersionJump),
+	}
+	n.controller = newControllerLink(config.Controllers)
+	if err := n.recoverCopies(); err != nil {
+		n.Close()
+		return nil, err
+	}
+	return n, nil
+}
+
+func (n *Node) isRegistered() bool { return n.replication.Incarnation != 0 }
+
+func (n *Node) setLayout(layout routing.Layout) {
+	n.layout = layout
+	n.infos = routing.NewTable[*wire.PartitionInfo](layout)
+	n.partitions = routing.NewTable[*partition](layout)
+}
+
+// HandleMessage implements host.Process.
+func (n *Node) HandleMessage(payload []byte) error {
+	// Only a peer message is used up within this call, so only it may refer to payload.
+	var envelope wire.Envelope
+	if err := envelope.UnmarshalVTUnsafe(payload); err != nil {
+		return fmt.Errorf("decode envelope of %d bytes: %w", len(payload), err)
+	}
+	if !n.isRegistered() {
+		n.handleBeforeRegistration(envelope.CloneVT())
+		return nil
+	}
+	if envelope.ClusterId != n.clusterID {
+		return fmt.Errorf("message from cluster %016x, expected cluster %016x", envelope.ClusterId, n.clusterID)
+	}
+	switch {
+	case envelope.Peer != nil:
+		return n.handlePeerMessage(envelope.Peer)
+	case envelope.MapUpdate != nil:
+		return n.handleMapUpdate(envelope.MapUpdate.CloneVT())
+	case envelope.LeaderHint != nil:
+		n.handleLeaderHint(envelope.LeaderHint.CloneVT())
+	}
+	return nil
+}
+
+// HandleLinkFailure implements host.Process.
+func (n *Node) HandleLinkFailure(address string) {
+	n.peers.handleLinkFailure(address)
+	n.controller.handleLinkFailure(address)
+}
+
+// Tick implements host.Process.
+func (n *Node) Tick() {
+	if !n.isRegistered() {
+		return
+	}
+	now := n.host.Now()
+	n.peers.tick(now)
+	logBytes := 0
+	for _, p := range n.partitionList {
+		p.tick(now)
+		logBytes += p.copy.Log().Bytes()
+	}
+	if logBytes > n.tuning.LogMemoryBytes {
+		for _, p := range n.partitionList {
+			p.copy.TrimLog(p.store.AppliedIndex())
+		}
+	}
+	if now-n.housekeepingAt >= housekeepingInterval {
+		n.runHousekeeping(now)
+	}
+	n.tickStorage(now)
+	n.tickTransfers(now)
+	n.releaseHeld(now, false)
+	if n.isStopping && n.isHandoverComplete(now) {
+		n.stop(nil)
+	}
+}
+
+func (n *Node) runHousekeeping(now time.Duration) {
+	elapsed := now - n.housekeepingAt
+	n.housekeepingAt = now
+	for _, p := range n.partitionList {
+		p.runHousekeeping(elapsed)
+	}
+}
+
+// Flush implements host.Process.
+func (n *Node) Flush() {
+	if n.isStopped {
+		return
+	}
+	now := n.host.Now()
+	if !n.isRegistered() {
+		n.sendRegistration(now)
+		return
+	}
+	for _, p := range n.dirty {
+		if !p.isRetired {
+			p.flush(now)
+		}
+		p.isDirty = false
+	}
+	n.dirty = n.dirty[:0]
+	n.peers.sendAll()
+	n.storage.log.Flush(n.host, n.storage.onDurable)
+	n.sendReport(now)
+}
+
+// Shutdown implements host.Process. The node exits once others own its partitions, or cannot take them.
+func (n *Node) Shutdown() {
+	if !n.isRegistered() {
+		n.stop(nil)
+	} else if !n.isStopping {
+		n.isStopping, n.stopDeadline = true, n.host.Now()+handoverTimeout
+		n.controller.isReportDue = true
+	}
+}
+
+func (n *Node) isHandoverComplete(now time.Duration) bool {
+	if now >= n.stopDeadline {
+		return true
+	}
+	if !n.controller.hasSeenStopping && now-n.controller.heardAt < 2*reportInterval {
+		return false
+	}
+	for _, p := range n.partitionList {
+		if p.isDesignatedOwner() && p.hasSuccessor() {
+			return false
+		}
+	}
+	return len(n.held.requests) == 0
+}
+
+func (n *Node) stop(err error) {
+	if !n.isStopped {
+		n.isStopped = true
+		n.host.Stop(err)
+	}
+}
+
+// Close frees the node's memory and files, after the host has made its last call and finished its disk jobs.
+func (n *Node) Close() {
+	for _, p := range n.partitionList {
+		p.abortSnapshots()
+		p.store.Close()
+	}
+	n.partitionList = nil
+	if n.storage.log != nil {
+		n.storage.log.Close()
+	}
+}

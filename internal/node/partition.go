@@ -1,0 +1,172 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/kv"
+	"github.com/epochkv/epochkv/internal/replication"
+	"github.com/epochkv/epochkv/internal/routing"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// partition joins a node's copy of one partition with its key-value state and its clients.
+type partition struct {
+	node   *Node
+	id     routing.Partition
+	hashes routing.Range
+	copy   *replication.Copy
+	// store holds the applied entries. It is empty if the node has no copy.
+	store *kv.Store
+	files partitionFiles
+	clock leaseClock
+
+	// info is nil until the controller has described exactly this partition.
+	info *wire.PartitionInfo
+	// hasRestoredPromise is set once the promise covers every epoch begun before this incarnation.
+	// Until then the node takes no part in the partition.
+	hasRestoredPromise bool
+	// serving is nil unless the node serves the partition.
+	serving *service
+
+	// expectedHash is the owner's state hash at expectedHashIndex.
+	expectedHashIndex ids.LogIndex
+	expectedHash      uint64
+	hasHashMismatch   bool
+
+	reported          reportSummary
+	requestCount      uint64
+	requestsPerSecond uint64
+
+	isDirty bool
+	// isRetired is set once a split has replaced the partition.
+	isRetired bool
+}
+
+func (n *Node) newPartition(id routing.Partition) *partition {
+	return &partition{node: n, id: id, hashes: n.layout.Range(id)}
+}
+
+// resetCopy makes p an empty copy with state.
+func (p *partition) resetCopy(state replication.State) {
+	p.store = kv.New(p.hashes)
+	p.copy = replication.NewCopy(&p.node.replication, p, p.id, state, replication.Position{})
+	p.files = partitionFiles{replayOffset: p.node.storage.log.End(), pinnedOffset: unpinned}
+}
+
+func (n *Node) addPartition(p *partition) {
+	n.partitions.Set(p.id, p)
+	n.partitionList = append(n.partitionList, p)
+}
+
+func (p *partition) markDirty() {
+	if !p.isDirty {
+		p.isDirty = true
+		p.node.dirty = append(p.node.dirty, p)
+	}
+}
+
+func (p *partition) flush(now time.Duration) {
+	p.applyCommitted(now)
+	if p.serving != nil {
+		p.serving.advance(now)
+	}
+	p.copy.Flush()
+	p.copy.ReleaseLog(p.store.AppliedIndex())
+	p.checkReport(p.reported.levelCount)
+}
+
+// applyCommitted brings the store up to the commit index, and stops the node if an entry is invalid.
+func (p *partition) applyCommitted(now time.Duration) {
+	if p.store.AppliedIndex() == p.copy.CommitIndex() {
+		return
+	}
+	if err := p.applyEntries(p.clock.read(now)); err != nil {
+		p.node.stop(err)
+	}
+}
+
+func (p *partition) applyEntries(leaseTime time.Duration) error {
+	log := p.copy.Log()
+	for index := p.store.AppliedIndex() + 1; index <= p.copy.CommitIndex(); index++ {
+		if err := p.store.Apply(index, log.GetPayload(index), leaseTime); err != nil {
+			return fmt.Errorf("apply entry %d of partition %d: %w", index, p.id, err)
+		}
+		if index == p.expectedHashIndex {
+			p.compareStateHash()
+		}
+	}
+	return nil
+}
+
+// expectStateHash compares the owner's hash with this copy's, once it has applied index.
+func (p *partition) expectStateHash(index ids.LogIndex, hash uint64) {
+	p.expectedHashIndex, p.expectedHash = index, hash
+	if index == p.store.AppliedIndex() {
+		p.compareStateHash()
+	}
+}
+
+func (p *partition) compareStateHash() {
+	actual := p.store.StateHash()
+	if actual != p.expectedHash && !p.hasHashMismatch {
+		p.node.counters.HashMismatches++
+		p.node.logger.Error("state hash differs from the owner's",
+			"partition", p.id, "index", p.expectedHashIndex, "hash", actual, "expected_hash", p.expectedHash)
+	}
+	p.node.counters.HashComparisons++
+	p.hasHashMismatch, p.expectedHashIndex = actual != p.expectedHash, 0
+}
+
+func (p *partition) tick(now time.Duration) {
+	if p.isInService() {
+		p.clock.extend(now)
+	}
+	if phase, _ := p.copy.GetPhase(); phase != replication.PhaseNone {
+		p.copy.Tick()
+		var followers [4]uint32
+		p.checkReport(len(p.copy.AppendLevelFollowers(followers[:0])))
+		p.markDirty()
+	}
+}
+
+// isInService reports whether holders can renew their leases, as far as this node can tell.
+func (p *partition) isInService() bool {
+	if p.serving != nil {
+		return p.copy.HasQuorum()
+	}
+	active := p.info.GetActive()
+	owner := ids.Node(active.GetOwner())
+	return active != nil && ids.Epoch(active.Number) == p.copy.GetState().Promised && p.node.peers.IsReachable(owner) &&
+		p.node.peers.GetIncarnation(owner) == ids.Incarnation(active.OwnerIncarnation)
+}
+
+func (p *partition) runHousekeeping(elapsed time.Duration) {
+	p.requestsPerSecond, p.requestCount = p.requestCount*uint64(time.Second)/uint64(elapsed), 0
+	p.store.SetHistoryLimit(p.node.tuning.HistoryBytes / len(p.node.partitionList))
+	p.copy.ShrinkBuffers()
+	if p.serving != nil {
+		p.serving.shrinkBuffers()
+	}
+}
+
+// isDesignatedOwner reports whether the node owns the active or the latest begun epoch.
+func (p *partition) isDesignatedOwner() bool {
+	self := uint32(p.node.replication.Self)
+	return p.info.GetActive().GetOwner() == self || p.info.GetTarget().GetOwner() == self
+}
+
+// hasSuccessor reports whether another member could take the partition over.
+func (p *partition) hasSuccessor() bool {
+	return slices.ContainsFunc(p.info.GetActive().GetMembers(), func(member uint32) bool {
+		peer := p.node.peers.find(ids.Node(member))
+		return peer != nil && peer.isReachable && !peer.isStopping
+	})
+}
+
+// isChanging reports whether an epoch change is under way, or is to be expected because the owner is unreachable.
+func (p *partition) isChanging() bool {
+	return p.serving == nil && (p.info.GetTarget() != nil || !p.isInService())
+}

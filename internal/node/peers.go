@@ -1,0 +1,278 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+const (
+	heartbeatInterval = 100 * time.Millisecond
+	// reachabilityTimeout is the time without a completed round trip after which a peer is unreachable.
+	reachabilityTimeout = 500 * time.Millisecond
+	// pauseThreshold is the gap between ticks from which the node blames silence on its own pause.
+	pauseThreshold = 100 * time.Millisecond
+	// maxOutboxBytes is the amount of entries and relayed payloads at which a message is sent before Flush ends.
+	maxOutboxBytes = 4 << 20
+)
+
+// peer is the node's record of another node.
+type peer struct {
+	node        ids.Node
+	info        *wire.NodeInfo
+	incarnation ids.Incarnation
+	// isShared is set if the two nodes take part in a common partition.
+	isShared, isReachable   bool
+	isOverQuota, isStopping bool
+
+	// receivedRound is the highest round received from the peer. echoedRound is the highest that it has echoed.
+	receivedRound, echoedRound uint64
+	echoedAt, sentAt           time.Duration
+
+	outbox      wire.PeerMessage
+	outboxBytes int
+	isQueued    bool
+}
+
+// peerSet batches messages for peers and detects their failures. It implements replication.Peers.
+type peerSet struct {
+	node   *Node
+	byNode map[ids.Node]*peer
+	// shared lists the peers that get heartbeats, and queued those with a message to be sent.
+	shared, queued []*peer
+	// nextRound is the round of the next message.
+	nextRound uint64
+	tickedAt  time.Duration
+	envelope  wire.Envelope
+}
+
+func newPeerSet(n *Node) peerSet {
+	return peerSet{node: n, byNode: map[ids.Node]*peer{}, nextRound: 1}
+}
+
+func (s *peerSet) find(node ids.Node) *peer { return s.byNode[node] }
+
+func (s *peerSet) get(node ids.Node) *peer {
+	p := s.byNode[node]
+	if p == nil {
+		p = &peer{node: node}
+		s.byNode[node] = p
+	}
+	return p
+}
+
+// update applies the controller's information about a peer.
+func (s *peerSet) update(info *wire.NodeInfo) {
+	p := s.get(ids.Node(info.Node))
+	if p.info == nil || info.Revision > p.info.Revision {
+		p.info = info
+		s.observeIncarnation(p, ids.Incarnation(info.Incarnation))
+	}
+}
+
+func (s *peerSet) observeIncarnation(p *peer, incarnation ids.Incarnation) {
+	if incarnation <= p.incarnation {
+		return
+	}
+	// What is queued was meant for the earlier incarnation.
+	clearOutbox(p)
+	p.incarnation, p.receivedRound, p.isOverQuota, p.isStopping = incarnation, 0, false, false
+	if p.isShared {
+		s.startMonitoring(p)
+	}
+}
+
+// startMonitoring assumes that p is reachable, until a heartbeat shows otherwise.
+func (s *peerSet) startMonitoring(p *peer) {
+	p.echoedAt = s.Now()
+	s.setReachable(p, true)
+	s.enqueue(p)
+}
+
+func (s *peerSet) setShared(nodes map[ids.Node]bool) {
+	s.shared = slices.DeleteFunc(s.shared, func(p *peer) bool {
+		p.isShared = nodes[p.node]
+		p.isReachable = p.isReachable && p.isShared
+		return !p.isShared
+	})
+	var added []ids.Node
+	for node := range nodes {
+		if node != s.node.replication.Self && !s.get(node).isShared {
+			added = append(added, node)
+		}
+	}
+	slices.Sort(added)
+	for _, node := range added {
+		p := s.get(node)
+		p.isShared = true
+		s.shared = append(s.shared, p)
+		s.startMonitoring(p)
+	}
+}
+
+func (s *peerSet) setReachable(p *peer, isReachable bool) {
+	if p.isReachable != isReachable {
+		p.isReachable = isReachable
+		s.node.controller.isReportDue = true
+	}
+}
+
+// observe records a message from p's latest incarnation, and reports whether it is newer than all earlier ones.
+func (s *peerSet) observe(p *peer, message *wire.PeerMessage) (isNewest bool) {
+	now := s.Now()
+	if ids.Incarnation(message.ToIncarnation) == s.node.replication.Incarnation && message.EchoedRound > p.echoedRound {
+		p.echoedRound, p.echoedAt = message.EchoedRound, now
+		s.setReachable(p, p.isShared)
+	}
+	if now-p.sentAt >= heartbeatInterval {
+		s.enqueue(p)
+	}
+	if message.Round <= p.receivedRound {
+		return false
+	}
+	p.receivedRound, p.isOverQuota, p.isStopping = message.Round, message.IsOverQuota, message.IsStopping
+	return true
+}
+
+func (s *peerSet) handleLinkFailure(address string) {
+	for _, p := range s.shared {
+		if p.info.GetAddress() == address {
+			// Only the echo of a later message shows that the peer is back.
+			p.echoedRound = s.nextRound - 1
+			s.setReachable(p, false)
+		}
+	}
+}
+
+func (s *peerSet) tick(now time.Duration) {
+	var pause time.Duration
+	if gap := now - s.tickedAt; gap >= pauseThreshold {
+		pause = gap
+	}
+	s.tickedAt = now
+	for _, p := range s.shared {
+		p.echoedAt = min(now, p.echoedAt+pause)
+		if now-p.echoedAt >= reachabilityTimeout {
+			s.setReachable(p, false)
+		}
+		if now-p.sentAt >= heartbeatInterval {
+			s.enqueue(p)
+		}
+	}
+}
+
+func (s *peerSet) listUnreachable() []uint32 {
+	var nodes []uint32
+	for _, p := range s.shared {
+		if !p.isReachable {
+			nodes = append(nodes, uint32(p.node))
+		}
+	}
+	return nodes
+}
+
+// Now implements replication.Peers.
+func (s *peerSet) Now() time.Duration { return s.node.host.Now() }
+
+// IsReachable implements replication.Peers.
+func (s *peerSet) IsReachable(node ids.Node) bool {
+	p := s.byNode[node]
+	return p != nil && p.isReachable
+}
+
+// GetIncarnation implements replication.Peers.
+func (s *peerSet) GetIncarnation(node ids.Node) ids.Incarnation {
+	if p := s.byNode[node]; p != nil {
+		return p.incarnation
+	}
+	return 0
+}
+
+// GetOutbox implements replication.Peers.
+func (s *peerSet) GetOutbox(node ids.Node) *wire.PeerMessage { return s.reserveOutbox(node, 0) }
+
+// AddAppend implements replication.Peers.
+func (s *peerSet) AddAppend(node ids.Node, entryBytes int) *wire.Append {
+	return extendReusing(&s.reserveOutbox(node, entryBytes).Appends)
+}
+
+// AddAppendReply implements replication.Peers.
+func (s *peerSet) AddAppendReply(node ids.Node) *wire.AppendReply {
+	reply := extendReusing(&s.GetOutbox(node).AppendReplies)
+	reply.Reset()
+	return reply
+}
+
+// extendReusing adds an item to *items, reusing the one that an earlier, longer slice held there.
+func extendReusing[T any](items *[]*T) *T {
+	length := len(*items)
+	*items = slices.Grow(*items, 1)[:length+1]
+	if (*items)[length] == nil {
+		(*items)[length] = new(T)
+	}
+	return (*items)[length]
+}
+
+// reserveOutbox returns the next message for node, having made room for byteCount bytes.
+func (s *peerSet) reserveOutbox(node ids.Node, byteCount int) *wire.PeerMessage {
+	p := s.get(node)
+	if p.outboxBytes >= maxOutboxBytes {
+		s.sendOutbox(p)
+	}
+	p.outboxBytes += byteCount
+	s.enqueue(p)
+	return &p.outbox
+}
+
+func (s *peerSet) enqueue(p *peer) {
+	if !p.isQueued {
+		p.isQueued = true
+		s.queued = append(s.queued, p)
+	}
+}
+
+func (s *peerSet) sendAll() {
+	for _, p := range s.queued {
+		s.sendOutbox(p)
+		p.isQueued = false
+	}
+	s.queued = s.queued[:0]
+}
+
+func (s *peerSet) sendOutbox(p *peer) {
+	s.send(p, host.ChannelMain, &p.outbox)
+	p.sentAt = s.Now()
+	clearOutbox(p)
+}
+
+func clearOutbox(p *peer) {
+	o := &p.outbox
+	for _, message := range o.Appends {
+		message.Entries = nil
+	}
+	*o = wire.PeerMessage{
+		Appends: o.Appends[:0], AppendReplies: o.AppendReplies[:0],
+		ConfirmRequests: o.ConfirmRequests[:0], Confirmations: o.Confirmations[:0],
+	}
+	p.outboxBytes = 0
+}
+
+// send addresses message and hands it to the host. It drops a message for a peer that is unknown or removed.
+func (s *peerSet) send(p *peer, channel host.Channel, message *wire.PeerMessage) {
+	if p.info == nil || p.info.IsRemoved {
+		return
+	}
+	n := s.node
+	message.From, message.FromIncarnation = uint32(n.replication.Self), uint64(n.replication.Incarnation)
+	message.To, message.ToIncarnation = uint32(p.node), uint64(p.incarnation)
+	if channel == host.ChannelMain {
+		message.Round, message.EchoedRound = s.nextRound, p.receivedRound
+		message.IsOverQuota, message.IsStopping = n.isOverQuota, n.isStopping
+		s.nextRound++
+	}
+	s.envelope.ClusterId, s.envelope.Peer = n.clusterID, message
+	n.host.Send(p.info.Address, channel, &s.envelope)
+}

@@ -1,0 +1,156 @@
+package node
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/kv"
+	"github.com/epochkv/epochkv/internal/routing"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// origin identifies the connection on which a request arrived.
+type origin struct {
+	connection uint64
+	// via, if set, is the node that holds the connection. Connection numbers are unique only within viaIncarnation.
+	via            ids.Node
+	viaIncarnation ids.Incarnation
+}
+
+// HandleRequest implements host.Process.
+func (n *Node) HandleRequest(connection host.Connection, caller host.Caller, payload []byte) error {
+	if err := n.decodeRequest(payload); err != nil {
+		return err
+	}
+	source, request := origin{connection: uint64(connection)}, &n.request
+	if caller != nil {
+		if err := caller.Authorize(request); err != nil {
+			n.refuse(source, api.Status_STATUS_PERMISSION_DENIED, err.Error())
+			return nil
+		}
+	}
+	switch {
+	case request.Operation == api.Operation_OPERATION_ADMIN:
+		n.sendResponse(source, &api.Response{
+			CallId: request.CallId, ClusterId: n.clusterID, Message: strings.Join(n.controller.addresses, ","),
+		})
+	case !n.isRegistered():
+		n.refuse(source, api.Status_STATUS_OVERLOADED, fmt.Sprintf("node %q has not registered with the controller yet", n.config.Name))
+	case request.ClusterId != n.clusterID && (request.ClusterId != 0 || request.Operation != api.Operation_OPERATION_ROUTES):
+		n.refuse(source, api.Status_STATUS_WRONG_CLUSTER,
+			fmt.Sprintf("request for cluster %016x, but node %q is in cluster %016x", request.ClusterId, n.config.Name, n.clusterID))
+	default:
+		n.routeRequest(source, payload)
+	}
+	return nil
+}
+
+// decodeRequest sets n.request, which refers to payload.
+func (n *Node) decodeRequest(payload []byte) error {
+	n.request = api.Request{}
+	if err := n.request.UnmarshalVTUnsafe(payload); err != nil {
+		return fmt.Errorf("decode request of %d bytes: %w", len(payload), err)
+	}
+	return nil
+}
+
+// routeRequest serves, holds, relays or redirects n.request, whose encoding is payload.
+func (n *Node) routeRequest(source origin, payload []byte) {
+	if n.serveRequest(source) {
+		return
+	}
+	call := newCall(source, &n.request)
+	if !n.shouldHold(call) || !n.hold(call, payload) {
+		n.redirectRequest(call, payload)
+	}
+}
+
+// serveRequest returns false if n.request is not for an epoch that the node serves.
+func (n *Node) serveRequest(source origin) bool {
+	request := &n.request
+	if request.Operation == api.Operation_OPERATION_ROUTES {
+		return false
+	}
+	if status, message := kv.Validate(request); status != api.Status_STATUS_OK {
+		n.refuse(source, status, message)
+		return true
+	}
+	p, _ := n.partitions.Get(routing.Partition(request.Partition))
+	if p == nil || p.serving == nil || p.serving.epoch != ids.Epoch(request.Epoch) {
+		return false
+	}
+	if hash, hasKey := kv.GetRoutingHash(request); hasKey && !p.hashes.Contains(hash) {
+		n.refuse(source, api.Status_STATUS_INVALID, fmt.Sprintf("hash %016x of the key is outside partition %d", hash, p.id))
+	} else if n.isOverloaded(p, request.Operation) {
+		n.refuse(source, api.Status_STATUS_OVERLOADED, "")
+	} else {
+		p.serving.evaluate(source, request)
+	}
+	return true
+}
+
+// isOverloaded reports whether a queue is too long for another request. Renewals may use the last quarter of each.
+func (n *Node) isOverloaded(p *partition, operation api.Operation) bool {
+	maxCount, maxBytes := n.tuning.MaxPendingCount, n.tuning.MaxPendingBytes
+	if operation != api.Operation_OPERATION_LEASE_RENEW && operation != api.Operation_OPERATION_LOCK_REFRESH {
+		maxCount, maxBytes = maxCount-maxCount/4, maxBytes-maxBytes/4
+	}
+	// One partition without a quorum must not fill the queues that all share.
+	const partitionShare = 2
+	return n.pendingCount >= maxCount || n.pendingBytes >= maxBytes || n.storage.log.PendingBytes() >= maxBytes ||
+		p.serving.countPending()*partitionShare >= maxCount || p.copy.GetUncommittedBytes()*partitionShare >= maxBytes
+}
+
+// redirectRequest answers n.request, which the node neither serves nor holds.
+func (n *Node) redirectRequest(c call, payload []byte) {
+	request := &n.request
+	if request.Operation == api.Operation_OPERATION_ROUTES {
+		n.answerRoutes(c.source, request)
+		return
+	}
+	info, _ := n.infos.Get(c.partition)
+	active := info.GetActive()
+	owner := n.peers.find(ids.Node(active.GetOwner()))
+	if request.AllowForwarding && c.source.via == 0 && owner != nil && active.Number == request.Epoch && (owner.isReachable || !owner.isShared) {
+		outbox := n.peers.reserveOutbox(owner.node, len(payload))
+		outbox.RelayedRequests = append(outbox.RelayedRequests, &wire.Relay{Connection: c.source.connection, Payload: bytes.Clone(payload)})
+		n.counters.RelayedRequests++
+		return
+	}
+	n.sendRedirect(c)
+}
+
+// refuse answers n.request, of which nothing was applied.
+func (n *Node) refuse(source origin, status api.Status, message string) {
+	n.response = api.Response{CallId: n.request.CallId, Status: status, Message: message}
+	n.sendResponse(source, &n.response)
+}
+
+func (n *Node) sendResponse(destination origin, response *api.Response) {
+	n.counters.countResponse(response.Status)
+	size := response.SizeVT()
+	n.replyBuffer = slices.Grow(n.replyBuffer[:0], size)[:size]
+	encodeResponse(response, n.replyBuffer)
+	n.sendPayload(destination, n.replyBuffer)
+}
+
+func encodeResponse(response *api.Response, buffer []byte) {
+	if _, err := response.MarshalToSizedBufferVT(buffer); err != nil {
+		panic(fmt.Sprintf("encode response to call %d: %v", response.CallId, err))
+	}
+}
+
+// sendPayload sends an encoded response, which is valid only during the call.
+func (n *Node) sendPayload(destination origin, payload []byte) {
+	if destination.via == 0 {
+		n.host.Reply(host.Connection(destination.connection), payload)
+	} else if n.peers.GetIncarnation(destination.via) == destination.viaIncarnation {
+		outbox := n.peers.reserveOutbox(destination.via, len(payload))
+		outbox.RelayedResponses = append(outbox.RelayedResponses, &wire.Relay{Connection: destination.connection, Payload: bytes.Clone(payload)})
+	}
+}

@@ -1,0 +1,93 @@
+package node
+
+import (
+	"math"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/routing"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// maxRouteCount bounds the routes in one response.
+const maxRouteCount = 1024
+
+// answerRoutes sends the route that covers the request's hash, and those that follow it.
+func (n *Node) answerRoutes(source origin, request *api.Request) {
+	response := n.newRouteResponse(request.CallId, api.Status_STATUS_OK)
+	hash, first := request.RouteHash, routing.Partition(0)
+	for range min(max(request.Limit, 1), maxRouteCount) {
+		id, info, isKnown := n.infos.Find(hash)
+		if !isKnown || id == first {
+			break
+		}
+		if response.Routes = n.appendRoute(response.Routes, info); len(response.Routes) == 0 {
+			break
+		}
+		if first == 0 {
+			first = id
+		}
+		if hash = n.layout.Range(id).Last; hash == math.MaxUint64 {
+			hash = 0
+		} else {
+			hash++
+		}
+	}
+	if len(response.Routes) == 0 {
+		response.Status, response.Message = api.Status_STATUS_OVERLOADED, "the route is not known yet"
+	}
+	if len(response.Routes) == 0 || n.mayBeStale(routing.Partition(request.Partition), request.Epoch) {
+		n.queryRoutes(request.RouteHash)
+	}
+	n.sendResponse(source, response)
+}
+
+// mayBeStale reports whether a client suspects epoch, and the node knows no later one and gets no updates as a member.
+func (n *Node) mayBeStale(id routing.Partition, epoch uint64) bool {
+	info, isKnown := n.infos.Get(id)
+	p, _ := n.partitions.Get(id)
+	return epoch != 0 && isKnown && info.Active.GetNumber() <= epoch && (p == nil || !p.copy.GetState().HasCopy)
+}
+
+// sendRedirect answers c with its status and the newest routes that the node knows for its range.
+func (n *Node) sendRedirect(c call) {
+	response := n.newRouteResponse(c.callID, c.status)
+	response.CommitVersion = uint64(c.watchedVersion)
+	if n.layout.IsValid(c.partition) {
+		infos := n.infos.AppendDescendants(nil, c.partition)
+		for _, info := range infos[:min(len(infos), maxRouteCount)] {
+			response.Routes = n.appendRoute(response.Routes, info)
+		}
+		if len(infos) == 0 || n.mayBeStale(c.partition, uint64(c.epoch)) {
+			n.queryRoutes(n.layout.Range(c.partition).First)
+		}
+	}
+	n.sendResponse(c.source, response)
+}
+
+func (n *Node) newRouteResponse(callID uint64, status api.Status) *api.Response {
+	return &api.Response{CallId: callID, Status: status, ClusterId: n.clusterID, RootCount: uint32(n.layout)}
+}
+
+// appendRoute appends the route of info's active epoch, if it has one.
+func (n *Node) appendRoute(routes []*api.Route, info *wire.PartitionInfo) []*api.Route {
+	active := info.Active
+	if active == nil {
+		return routes
+	}
+	route := &api.Route{Partition: info.Partition, Epoch: active.Number, Members: []*api.Endpoint{n.getEndpoint(active.Owner)}}
+	for _, member := range active.Members {
+		if member != active.Owner {
+			route.Members = append(route.Members, n.getEndpoint(member))
+		}
+	}
+	return append(routes, route)
+}
+
+func (n *Node) getEndpoint(node uint32) *api.Endpoint {
+	if ids.Node(node) == n.replication.Self {
+		return &api.Endpoint{Name: n.config.Name, Address: n.config.Address}
+	}
+	info := n.peers.get(ids.Node(node)).info
+	return &api.Endpoint{Name: info.GetName(), Address: info.GetAddress()}
+}

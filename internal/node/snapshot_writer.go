@@ -1,0 +1,76 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/replication"
+	"github.com/epochkv/epochkv/internal/snapshot"
+)
+
+const snapshotPrefix = "snapshot-"
+
+// snapshotWriter writes a snapshot file on the disk worker, one chunk at a time.
+type snapshotWriter struct {
+	node *Node
+	file snapshotFile
+	// writer and isCommitted belong to the disk worker.
+	writer      *snapshot.Writer
+	isCommitted bool
+	isAborted   bool
+}
+
+func (p *partition) newSnapshotWriter(position replication.Position) *snapshotWriter {
+	n := p.node
+	n.storage.fileCount++
+	name := fmt.Sprintf("%s%d-%d-%d", snapshotPrefix, p.id, n.replication.Incarnation, n.storage.fileCount)
+	return &snapshotWriter{node: n, file: snapshotFile{name: name, position: position}}
+}
+
+// writeChunk stores chunk, and makes the file durable if it is the last. It calls done unless abort is called first.
+func (w *snapshotWriter) writeChunk(chunk []byte, isLast bool, done func(error)) {
+	w.file.byteCount += int64(len(chunk))
+	fs, name := w.node.config.FS, w.file.name
+	w.node.host.RunDisk(host.QueueFiles, func() (err error) {
+		if w.writer == nil {
+			if w.writer, err = snapshot.Create(fs, name); err != nil {
+				return err
+			}
+		}
+		if err = w.writer.WriteChunk(chunk); err != nil || !isLast {
+			return err
+		}
+		err = w.writer.Commit()
+		w.isCommitted = err == nil
+		return err
+	}, func(err error) {
+		if w.isAborted {
+			return
+		}
+		if err != nil {
+			w.node.counters.SnapshotFailures++
+			w.node.logger.Warn("cannot write snapshot", "file", name, "error", err)
+		}
+		done(err)
+	})
+}
+
+// abort removes the file, to which no state record may refer.
+func (w *snapshotWriter) abort() {
+	w.isAborted = true
+	fs, name := w.node.config.FS, w.file.name
+	w.node.host.RunDisk(host.QueueFiles, func() error {
+		switch {
+		case w.isCommitted:
+			return fs.Remove(name)
+		case w.writer != nil:
+			return w.writer.Abort()
+		default:
+			return nil
+		}
+	}, func(err error) {
+		if err != nil {
+			w.node.logger.Warn("cannot remove incomplete snapshot; the next start tries again", "file", name, "error", err)
+		}
+	})
+}

@@ -1,0 +1,67 @@
+package node
+
+import (
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/replication"
+)
+
+// enumCapacity exceeds the highest api.Operation and api.Status.
+const enumCapacity = 32
+
+// Counters counts events since the node started.
+type Counters struct {
+	// Requests counts evaluated requests by api.Operation, and Responses all responses by api.Status.
+	Requests, Responses [enumCapacity]uint64
+
+	HeldRequests, RelayedRequests                                           uint64
+	LogSyncs                                                                uint64
+	SnapshotsSaved, SnapshotsInstalled, SnapshotFailures, SnapshotBytesSent uint64
+	Forks, Deletions                                                        uint64
+	MarkerRestarts, DamagedLogs, DamagedCopies                              uint64
+	HashComparisons, HashMismatches                                         uint64
+}
+
+func (c *Counters) countRequest(operation api.Operation) { c.Requests[operation]++ }
+
+func (c *Counters) countResponse(status api.Status) { c.Responses[status]++ }
+
+// Stats is a view of a node at one moment.
+type Stats struct {
+	Counters
+	Replication replication.Counters
+
+	IsRegistered, IsStopping, IsDiskStalled, IsOverQuota bool
+	// CopyCount includes RecoveringCount and OwnedCount.
+	CopyCount, RecoveringCount, OwnedCount, HashMismatchCount int
+	UnreachablePeerCount, PendingCount, RecordCount           int
+	LiveBytes, MemoryBytes, LogMemoryBytes, DiskBytes         int64
+}
+
+// GetStats is called like a method of host.Process.
+func (n *Node) GetStats() Stats {
+	stats := Stats{
+		Counters: n.counters, Replication: n.replication.Counters,
+		IsRegistered: n.isRegistered(), IsStopping: n.isStopping, IsDiskStalled: n.storage.isStalled, IsOverQuota: n.isOverQuota,
+		UnreachablePeerCount: len(n.peers.listUnreachable()), PendingCount: n.pendingCount + len(n.held.requests),
+		MemoryBytes: n.storage.memoryBytes, DiskBytes: n.storage.diskBytes,
+	}
+	for _, p := range n.partitionList {
+		if !p.copy.GetState().HasCopy {
+			continue
+		}
+		stats.CopyCount++
+		if !p.copy.IsCurrent() {
+			stats.RecoveringCount++
+		}
+		if p.serving != nil {
+			stats.OwnedCount++
+		}
+		if p.hasHashMismatch {
+			stats.HashMismatchCount++
+		}
+		stats.RecordCount += p.store.RecordCount()
+		stats.LiveBytes += p.store.LiveBytes()
+		stats.LogMemoryBytes += int64(p.copy.Log().Bytes())
+	}
+	return stats
+}
