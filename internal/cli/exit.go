@@ -3,6 +3,8 @@ package cli
 import (
 	"errors"
 	"fmt"
+
+	"github.com/epochkv/epochkv/client"
 )
 
 // Exit statuses.
@@ -37,5 +39,14 @@ func getExitStatus(err error) int {
 	if explicit, isExplicit := errors.AsType[exitError](err); isExplicit {
 		return explicit.status
 	}
-	return exitNotApplied
+	switch {
+	case errors.Is(err, client.ErrUnknown):
+		return exitUnknown
+	case errors.Is(err, client.ErrConditionFailed), errors.Is(err, client.ErrLeaseHeld), errors.Is(err, client.ErrLeaseLost):
+		return exitConditionFailed
+	case errors.Is(err, client.ErrNotFound):
+		return exitNotFound
+	default:
+		return exitNotApplied
+	}
 }

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/epochkv/epochkv/client"
 )
 
 const (
@@ -62,6 +64,21 @@ func (g *globals) getConnectionSettings() (connectionSettings, error) {
 		}
 	}
 	return connectionSettings{endpoints: g.endpoints}, nil
+}
+
+// getClientConfig returns the client settings that the global flags select.
+func (g *globals) getClientConfig() (client.Config, error) {
+	settings, err := g.getConnectionSettings()
+	return client.Config{Endpoints: settings.endpoints, TLS: settings.tlsConfig, RequestTimeout: g.timeout, FailFast: true}, err
+}
+
+// newClient returns a client whose operations --timeout limits. The caller closes it.
+func (g *globals) newClient() (*client.Client, error) {
+	config, err := g.getClientConfig()
+	if err != nil {
+		return nil, err
+	}
+	return client.New(config)
 }
 
 // withTimeout returns the context of command, limited by --timeout.

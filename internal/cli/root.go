@@ -27,6 +27,15 @@ Exit status: 0 success; 1 error, certainly not applied; 2 usage; 3 condition fai
 // listCommands returns the top-level commands.
 func listCommands(g *globals) []*cobra.Command {
 	return []*cobra.Command{
+		newGetCommand(g),
+		newPutCommand(g),
+		newDeleteCommand(g),
+		newLeaseCommand(g),
+		newListCommand(g),
+		newWatchCommand(g),
+		newTxnCommand(g),
+		newLockCommand(g),
+		newLockWatchdogCommand(),
 		newBootstrapCommand(g),
 		newStatusCommand(g),
 		newPartitionCommand(g),
@@ -125,4 +134,17 @@ func applyEnvironment(flags *pflag.FlagSet, lookupEnv func(string) (string, bool
 		}
 	})
 	return errors.Join(errs...)
+}
+
+// requireArguments accepts exactly one positional argument for each of names.
+func requireArguments(names ...string) cobra.PositionalArgs {
+	return func(_ *cobra.Command, arguments []string) error {
+		if len(arguments) < len(names) {
+			return fmt.Errorf("missing %s", strings.Join(names[len(arguments):], " and "))
+		}
+		if len(arguments) > len(names) {
+			return fmt.Errorf("unexpected argument %.100q after %s", arguments[len(names)], strings.Join(names, " "))
+		}
+		return nil
+	}
 }

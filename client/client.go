@@ -1,0 +1,130 @@
+// Package client is the Go client of epochkv: keys, leases, locks, elections, transactions, lists and watches.
+//
+// A Client sends each request straight to the owner of its key, and retries it through failovers, moves and splits
+// until it has an answer or its time is up. No write applies twice. A write that fails has certainly not applied,
+// unless its error matches ErrUnknown.
+//
+// Keys are strings of any bytes. Keys with the same {tag} share a partition, and so can share a transaction.
+package client
+
+import (
+	"cmp"
+	"context"
+	cryptorand "crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/session"
+	"github.com/epochkv/epochkv/internal/transport"
+)
+
+// Defaults for Config.
+const (
+	DefaultRequestTimeout     = 15 * time.Second
+	DefaultMaxPendingRequests = 1 << 17
+)
+
+// Config holds the settings of a Client. Only Endpoints is required.
+type Config struct {
+	// Endpoints lists the host:port addresses of any storage nodes. The Client finds the others through them.
+	Endpoints []string
+	// TLS enables TLS if it is not nil.
+	TLS *tls.Config
+	// RequestTimeout limits an operation, retries included, whose context has no deadline.
+	// It does not limit Lock, Campaign or the wait for a watch's events. 0 means DefaultRequestTimeout.
+	RequestTimeout time.Duration
+	// MaxPendingRequests bounds the unfinished operations. Further ones fail with ErrTooManyRequests.
+	// 0 means DefaultMaxPendingRequests.
+	MaxPendingRequests int
+	// SingleConnection keeps one connection, to one of Endpoints, whose node forwards every request to its owner.
+	// It saves connections, and works where only Endpoints is reachable. It is off by default because each request
+	// then takes a second round trip and CPU time on a second node. See journal/client-retries.md.
+	SingleConnection bool
+	// FailFast returns ErrUnavailable at once if no endpoint accepts the first connection. It suits short-lived
+	// commands. It is off by default so that a service can start before its cluster. See journal/client-retries.md.
+	FailFast bool
+}
+
+// Client is a connection to a cluster. It is safe for concurrent use.
+type Client struct {
+	*driver
+	requestTimeout time.Duration
+	maxPending     int
+	// pendingCount counts the unfinished operations. The driver's mutex guards it.
+	pendingCount int
+}
+
+// New returns a Client. It connects on first use, so New fails only for a bad config.
+func New(config Config) (*Client, error) {
+	if err := config.validate(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // It never returns an error.
+	return &Client{
+		driver: newDriver(transport.Dialer{TLS: config.TLS, UserTimeout: stallTimeout}, session.Config{
+			Endpoints:   config.Endpoints,
+			Random:      rand.New(rand.NewChaCha8(seed)),
+			ForwardsAll: config.SingleConnection,
+			FailsFast:   config.FailFast,
+		}),
+		requestTimeout: cmp.Or(config.RequestTimeout, DefaultRequestTimeout),
+		maxPending:     cmp.Or(config.MaxPendingRequests, DefaultMaxPendingRequests),
+	}, nil
+}
+
+func (c Config) validate() error {
+	switch {
+	case len(c.Endpoints) == 0:
+		return errors.New("config.Endpoints is empty")
+	case c.RequestTimeout < 0:
+		return fmt.Errorf("config.RequestTimeout %v is negative", c.RequestTimeout)
+	case c.MaxPendingRequests < 0:
+		return fmt.Errorf("config.MaxPendingRequests %d is negative", c.MaxPendingRequests)
+	}
+	for _, endpoint := range c.Endpoints {
+		if _, _, err := net.SplitHostPort(endpoint); err != nil {
+			return fmt.Errorf("endpoint %q is not host:port", endpoint)
+		}
+	}
+	return nil
+}
+
+// Close ends all operations, lease handles and watches with ErrClosed, and closes the connections.
+// It releases no lease: those expire. It always returns nil.
+func (c *Client) Close() error {
+	c.close()
+	return nil
+}
+
+// getTimeout returns the limit that the session applies to an operation under ctx.
+func (c *Client) getTimeout(ctx context.Context) time.Duration {
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		return 0
+	}
+	return c.requestTimeout
+}
+
+// limitContext adds RequestTimeout to a context that has no deadline.
+func (c *Client) limitContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	if timeout := c.getTimeout(ctx); timeout > 0 {
+		return context.WithTimeout(ctx, timeout)
+	}
+	return ctx, func() {}
+}
+
+// await waits for a signal on done. If ctx ends first, it calls cancel with the mutex held, which must lead to one.
+func (c *Client) await(ctx context.Context, done <-chan struct{}, cancel func(cause error)) {
+	select {
+	case <-done:
+	case <-ctx.Done():
+		c.lock()
+		cancel(getContextError(ctx))
+		c.unlock()
+		<-done
+	}
+}

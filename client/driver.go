@@ -1,0 +1,132 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/session"
+	"github.com/epochkv/epochkv/internal/transport"
+)
+
+// driver runs a session on real connections and the real clock. It has no goroutine of its own: whichever goroutine
+// holds the mutex runs the session, and then does the writes and callbacks that this has queued.
+type driver struct {
+	dialer    transport.Dialer
+	startedAt time.Time
+	// ctx ends when the driver closes.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mutex   sync.Mutex
+	session *session.Session
+	// now is sampled when the mutex is taken.
+	now         time.Duration
+	connections map[string]*connection
+	// timer is the only runtime timer. It is set for timerDeadline, or stopped if that is 0.
+	timer         *time.Timer
+	timerDeadline time.Duration
+	// unflushed lists the connections that have queued frames and no writer.
+	unflushed []*connection
+	// firstFinished and lastFinished delimit the list of calls whose callbacks are due.
+	firstFinished, lastFinished *call
+}
+
+func newDriver(dialer transport.Dialer, config session.Config) *driver {
+	d := &driver{dialer: dialer, startedAt: time.Now(), connections: map[string]*connection{}}
+	d.ctx, d.cancel = context.WithCancel(context.Background())
+	d.session = session.New(sessionHost{d}, config)
+	return d
+}
+
+// sessionHost implements session.Host without exporting its methods from Client.
+type sessionHost struct{ *driver }
+
+func (h sessionHost) Now() time.Duration { return h.now }
+
+func (h sessionHost) Send(address string, request *api.Request) {
+	target := h.connections[address]
+	if target == nil {
+		target = &connection{driver: h.driver, address: address, hasWriter: true}
+		h.connections[address] = target
+		go target.run()
+	}
+	target.queued = transport.AppendMessage(target.queued, request)
+	if !target.hasWriter {
+		target.hasWriter = true
+		h.unflushed = append(h.unflushed, target)
+	}
+}
+
+func (d *driver) readClock() time.Duration { return time.Since(d.startedAt) }
+
+func (d *driver) lock() {
+	d.mutex.Lock()
+	d.now = d.readClock()
+}
+
+// unlock releases the mutex, and then starts the writes and runs the callbacks that were queued under it.
+func (d *driver) unlock() {
+	d.updateTimer()
+	var storage [4]*connection
+	unflushed := append(storage[:0], d.unflushed...)
+	clear(d.unflushed)
+	d.unflushed = d.unflushed[:0]
+	finished, now := d.firstFinished, d.now
+	d.firstFinished, d.lastFinished = nil, nil
+	for _, target := range unflushed {
+		target.takeQueued()
+	}
+	d.mutex.Unlock()
+
+	for _, target := range unflushed {
+		target.flush(now)
+	}
+	for finished != nil {
+		current := finished
+		finished, current.next = current.next, nil
+		current.deliver()
+	}
+}
+
+// addFinished queues the delivery of finished until the mutex is released.
+func (d *driver) addFinished(finished *call) {
+	if d.lastFinished == nil {
+		d.firstFinished = finished
+	} else {
+		d.lastFinished.next = finished
+	}
+	d.lastFinished = finished
+}
+
+// updateTimer leaves a timer that is too early as it is, so a busy client resets it only when it fires.
+func (d *driver) updateTimer() {
+	deadline, exists := d.session.GetNextDeadline()
+	switch {
+	case !exists && d.timerDeadline != 0:
+		d.timer.Stop()
+		d.timerDeadline = 0
+	case exists && (d.timerDeadline == 0 || deadline < d.timerDeadline):
+		d.timerDeadline = max(deadline, 1)
+		if d.timer == nil {
+			d.timer = time.AfterFunc(deadline-d.now, d.handleTimer)
+		} else {
+			d.timer.Reset(deadline - d.now)
+		}
+	}
+}
+
+func (d *driver) handleTimer() {
+	d.lock()
+	defer d.unlock()
+	d.timerDeadline = 0
+	d.session.Tick()
+}
+
+func (d *driver) close() {
+	d.lock()
+	d.session.Close()
+	d.unlock()
+	d.cancel()
+}

@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+)
+
+// Get returns the record of key, which can be a lease, or ErrNotFound. The read is linearizable.
+func (c *Client) Get(ctx context.Context, key string) (Result, error) {
+	return c.Execute(ctx, OpGet(key))
+}
+
+// BatchGet is Batch with OpGet for each of keys. The reads are not one snapshot; a transaction's are.
+func (c *Client) BatchGet(ctx context.Context, keys ...string) []BatchResult {
+	operations := make([]Operation, len(keys))
+	for index, key := range keys {
+		operations[index] = OpGet(key)
+	}
+	return c.Batch(ctx, operations...)
+}
+
+// Put sets the value of key. It fails with ErrLeaseHeld if key is a lease, unless WithToken names it.
+func (c *Client) Put(ctx context.Context, key string, value []byte, options ...Option) (Result, error) {
+	return c.Execute(ctx, OpPut(key, value, options...))
+}
+
+// Delete removes key, or returns ErrNotFound. It fails with ErrLeaseHeld if key is a lease, unless WithToken names it.
+func (c *Client) Delete(ctx context.Context, key string, options ...Option) (Result, error) {
+	return c.Execute(ctx, OpDelete(key, options...))
+}
+
+// Resolve settles the write of an UnknownError. It returns what the write would have returned, or ErrNeverApplied.
+// It returns ErrUnknown again if there is no answer, or if more than api.OutcomeRetention has passed.
+func (c *Client) Resolve(ctx context.Context, write WriteID) (Result, error) {
+	if write.Sequence == 0 {
+		return Result{}, fmt.Errorf("%w: the WriteID is zero; repeat a write that has an idempotency key", ErrInvalid)
+	}
+	response, err := c.Do(ctx, write.NewResolveRequest())
+	return newResult(write.Key, response), err
+}
+
+// AcquireLease creates a lease on key and returns its fencing token, or fails with ErrLeaseHeld.
+// A ttl of 0 means api.DefaultTTL. The caller renews the lease; TryLock returns a handle that does so by itself.
+func (c *Client) AcquireLease(ctx context.Context, key, holder string, ttl time.Duration, value []byte, options ...Option) (Result, error) {
+	return c.Execute(ctx, OpAcquire(key, holder, ttl, value, options...))
+}
+
+// RenewLease restarts the TTL of the lease with token, or fails with ErrLeaseLost. It replaces the value unless value
+// is nil. The caller may rely on the lease for GetLeaseValidity, counted from before the call.
+func (c *Client) RenewLease(ctx context.Context, key string, token uint64, value []byte, options ...Option) (Result, error) {
+	return c.Execute(ctx, OpRenew(key, token, value, options...))
+}
+
+// Renewal holds the arguments of one RenewLease.
+type Renewal struct {
+	Key   string
+	Token uint64
+	Value []byte
+}
+
+// BatchRenew is Batch with OpRenew for each of renewals.
+func (c *Client) BatchRenew(ctx context.Context, renewals ...Renewal) []BatchResult {
+	operations := make([]Operation, len(renewals))
+	for index, renewal := range renewals {
+		operations[index] = OpRenew(renewal.Key, renewal.Token, renewal.Value)
+	}
+	return c.Batch(ctx, operations...)
+}
+
+// ReleaseLease ends the lease with token, or fails with ErrLeaseLost.
+func (c *Client) ReleaseLease(ctx context.Context, key string, token uint64, options ...Option) (Result, error) {
+	return c.Execute(ctx, OpRelease(key, token, options...))
+}
+
+// RevokeLease ends the lease on key without its token. It needs the administrator role. The holder learns of it only
+// at its next renewal, so until then only the fencing token separates it from the next holder.
+func (c *Client) RevokeLease(ctx context.Context, key string, options ...Option) (Result, error) {
+	return c.Execute(ctx, OpRevoke(key, options...))
+}

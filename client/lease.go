@@ -1,0 +1,168 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/session"
+)
+
+// LeaseOptions describes the lease behind a lock. Every field is optional.
+type LeaseOptions struct {
+	// Holder names the holder to others. It grants nothing: the token does. The default is "hostname:pid".
+	Holder string
+	// TTL is the time for which the lease outlives its last renewal. The default is api.DefaultTTL.
+	TTL time.Duration
+	// Value is stored with the lease.
+	Value []byte
+}
+
+// Lease is a held lease. It renews itself every TTL/4 until it is released or lost. It is safe for concurrent use.
+type Lease struct {
+	client *Client
+	core   *session.Lease
+	key    string
+	ctx    context.Context
+}
+
+// GetLeaseValidity returns the time for which a holder may rely on a lease with ttl, counted from the start of its
+// last successful acquisition or renewal. It is ttl less a margin for clock drift.
+func GetLeaseValidity(ttl time.Duration) time.Duration { return session.GetLeaseValidity(ttl) }
+
+// Lock waits for the lease on key, in first-come order, until ctx ends. ctx does not limit the returned Lease.
+func (c *Client) Lock(ctx context.Context, key string, options LeaseOptions) (*Lease, error) {
+	return c.acquire(ctx, key, options, true)
+}
+
+// TryLock acquires the lease on key if it is free or has expired, and otherwise fails with ErrLeaseHeld.
+// ctx does not limit the returned Lease.
+func (c *Client) TryLock(ctx context.Context, key string, options LeaseOptions) (*Lease, error) {
+	ctx, cancel := c.limitContext(ctx)
+	defer cancel()
+	return c.acquire(ctx, key, options, false)
+}
+
+func (c *Client) acquire(ctx context.Context, key string, options LeaseOptions, waits bool) (*Lease, error) {
+	if ctx.Err() != nil {
+		return nil, getContextError(ctx)
+	}
+	if options.Holder == "" {
+		hostname, _ := os.Hostname() // The PID alone is still a usable name.
+		options.Holder = fmt.Sprintf("%s:%d", hostname, os.Getpid())
+	}
+	coreOptions := session.LeaseOptions{
+		Key: []byte(key), Holder: []byte(options.Holder), Value: bytes.Clone(options.Value),
+		TTL: cmp.Or(options.TTL, api.DefaultTTL), Waits: waits,
+	}
+	var lease *Lease
+	var result session.Result
+	done := make(chan struct{})
+	c.lock()
+	acquisition := c.session.Acquire(coreOptions, func(core *session.Lease, last session.Result) {
+		if result = last; core != nil {
+			lease = c.newLease(key, core)
+		}
+		close(done)
+	})
+	c.unlock()
+	c.await(ctx, done, acquisition.Cancel)
+	if response := result.Response; response.GetStatus() == api.Status_STATUS_LEASE_HELD {
+		return nil, fmt.Errorf("%w: key %q, holder %q", ErrLeaseHeld, key, response.Holder)
+	}
+	return lease, result.Err
+}
+
+func (c *Client) newLease(key string, core *session.Lease) *Lease {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	core.OnEnd = cancel
+	lease := &Lease{client: c, core: core, key: key}
+	lease.ctx = leaseContext{ctx, lease}
+	return lease
+}
+
+// leaseContext checks the clock in Err, so that a process that wakes from a pause does not depend on its timers.
+type leaseContext struct {
+	context.Context
+	lease *Lease
+}
+
+func (c leaseContext) Err() error {
+	if c.Context.Err() == nil && c.lease.Err() == nil {
+		return nil
+	}
+	return c.Context.Err()
+}
+
+// Key returns the lease's key.
+func (l *Lease) Key() string { return l.key }
+
+// Token returns the fencing token, which is higher than that of every earlier holder of the key.
+func (l *Lease) Token() uint64 { return l.core.Token() }
+
+// Context returns a context that is cancelled when the lease ends, before anyone else can acquire it unless an
+// administrator revokes it. Its context.Cause is the result of Err.
+func (l *Lease) Context() context.Context { return l.ctx }
+
+// Err returns nil if the lease is valid at this moment, by the clock. Otherwise it returns, for ever,
+// ErrLeaseUnconfirmed (an outage), ErrLeaseLost, ErrLeaseReleased, ErrWrongCluster or ErrClosed.
+func (l *Lease) Err() error {
+	l.client.lock()
+	defer l.client.unlock()
+	return l.core.Err()
+}
+
+// Deadline returns the time at which the lease ends unless a further renewal succeeds.
+func (l *Lease) Deadline() time.Time {
+	l.client.lock()
+	defer l.client.unlock()
+	return l.client.startedAt.Add(l.core.Deadline())
+}
+
+// SetValue replaces the lease's value, and renews it. It returns Err if the lease has ended.
+func (l *Lease) SetValue(ctx context.Context, value []byte) (Result, error) {
+	if ctx.Err() != nil {
+		return Result{}, getContextError(ctx)
+	}
+	return l.run(ctx, func(timeout time.Duration, onDone func(session.Result)) *session.Call {
+		return l.core.SetValue(value, timeout, onDone)
+	})
+}
+
+// Release cancels Context, and then frees the lease for the next holder. If it fails, the lease expires by itself.
+// It returns ErrLeaseLost if the lease had already ended in the cluster.
+func (l *Lease) Release(ctx context.Context) error {
+	_, err := l.run(ctx, l.core.Release)
+	return err
+}
+
+// Put writes key only if this lease is still held, which the owner checks atomically with the write. Otherwise it
+// fails with ErrLeaseLost. key and the lease's key must have the same {tag}.
+func (l *Lease) Put(ctx context.Context, key string, value []byte) (Result, error) {
+	transaction := NewTransaction().IfToken(l.key, l.Token()).Put(key, value)
+	response, err := l.client.Do(ctx, &api.Request{
+		Operation: api.Operation_OPERATION_TRANSACTION, ClusterId: l.core.ClusterID(), Transaction: &transaction.message,
+	})
+	if response.GetStatus() == api.Status_STATUS_CONDITION_FAILED {
+		return Result{}, fmt.Errorf("%w: key %q, token %d", ErrLeaseLost, l.key, l.Token())
+	}
+	return newResult(key, response), err
+}
+
+func (l *Lease) run(ctx context.Context, start func(time.Duration, func(session.Result)) *session.Call) (Result, error) {
+	c := l.client
+	var result session.Result
+	done, timeout := make(chan struct{}), c.getTimeout(ctx)
+	c.lock()
+	started := start(timeout, func(last session.Result) {
+		result = last
+		close(done)
+	})
+	c.unlock()
+	c.await(ctx, done, func(cause error) { c.session.Cancel(started, cause) })
+	return newResult(l.key, result.Response), result.Err
+}

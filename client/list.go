@@ -1,0 +1,153 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/session"
+)
+
+// ListOptions qualifies a list. Every field is optional.
+type ListOptions struct {
+	// StartAfter skips the keys up to and including it.
+	StartAfter string
+	// Limit bounds the number of records. 0 means all.
+	Limit int
+	// KeysOnly leaves out the values.
+	KeysOnly bool
+}
+
+// ListResult is the answer to List.
+type ListResult struct {
+	// Records is in key order.
+	Records []Record
+	// HasMore is true if Limit ended the list. To continue, pass the last key as StartAfter.
+	HasMore bool
+	// Cursor is a position from which a watch of the same prefix misses no change that the list does not show.
+	// It may repeat changes that the list shows: their versions are not above the record's.
+	Cursor Cursor
+}
+
+// List returns the keys that start with prefix. It reads one partition if prefix contains a complete {tag}, and
+// otherwise all. A key that exists throughout appears exactly once, but the result is not a snapshot.
+func (c *Client) List(ctx context.Context, prefix string, options ListOptions) (ListResult, error) {
+	lister := c.NewLister(prefix, options)
+	defer lister.Close()
+	var result ListResult
+	for {
+		page, err := lister.Next(ctx)
+		if errors.Is(err, io.EOF) {
+			result.HasMore, result.Cursor = lister.HasMore(), lister.Cursor()
+			return result, nil
+		} else if err != nil {
+			return ListResult{}, err
+		}
+		result.Records = append(result.Records, page...)
+	}
+}
+
+// Lister returns the records of List in pages, so that a long list needs little memory. It is for one goroutine.
+type Lister struct {
+	client *Client
+	core   *session.Lister
+	ready  signal
+	// remainingCount is the rest of Limit.
+	remainingCount int
+	hasMore        bool
+}
+
+// NewLister starts a list, as List describes it. The caller must call Close.
+func (c *Client) NewLister(prefix string, options ListOptions) *Lister {
+	l := &Lister{client: c, ready: newSignal(), remainingCount: math.MaxInt, hasMore: true}
+	coreOptions := session.ListOptions{Prefix: []byte(prefix), StartAfter: []byte(options.StartAfter), KeysOnly: options.KeysOnly}
+	if options.Limit > 0 {
+		l.remainingCount, coreOptions.PageSize = options.Limit, options.Limit
+	}
+	c.lock()
+	defer c.unlock()
+	l.core = c.session.List(coreOptions, l.ready.raise)
+	return l
+}
+
+// Next returns the next non-empty page, or io.EOF after the last. It can be called again after ctx has ended.
+func (l *Lister) Next(ctx context.Context) ([]Record, error) {
+	if !l.hasMore || l.remainingCount == 0 {
+		return nil, io.EOF
+	}
+	ctx, cancel := l.client.limitContext(ctx)
+	defer cancel()
+	var page []*api.Record
+	err := l.client.waitUntil(ctx, l.ready, l.core.AddObstacle, func() (isReady bool, err error) {
+		var isLast bool
+		page, isLast, err = l.core.Take()
+		l.hasMore = !isLast || len(page) > l.remainingCount
+		return len(page) > 0 || isLast, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(page) == 0 {
+		return nil, io.EOF
+	}
+	page = page[:min(len(page), l.remainingCount)]
+	l.remainingCount -= len(page)
+	return newRecords(page), nil
+}
+
+// HasMore reports whether records may follow those that Next has returned.
+func (l *Lister) HasMore() bool { return l.hasMore }
+
+// Cursor is as in ListResult. It is zero until Next has returned a page or io.EOF.
+func (l *Lister) Cursor() Cursor {
+	l.client.lock()
+	defer l.client.unlock()
+	return l.core.Cursor()
+}
+
+// Close stops the list's requests.
+func (l *Lister) Close() {
+	l.client.lock()
+	defer l.client.unlock()
+	l.core.Cancel(ErrClosed)
+}
+
+// signal wakes one waiting goroutine, or the next that waits.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// waitUntil calls poll with the mutex held, at once and after each signal, until it is ready or fails.
+// If ctx ends first, it returns the context's error as describe extends it.
+func (c *Client) waitUntil(ctx context.Context, ready signal, describe func(error) error, poll func() (bool, error)) error {
+	for {
+		var isReady bool
+		var err error
+		if ctx.Err() != nil {
+			err = getContextError(ctx)
+		}
+		c.lock()
+		if err != nil {
+			err = describe(err)
+		} else {
+			isReady, err = poll()
+		}
+		c.unlock()
+		if isReady || err != nil {
+			return err
+		}
+		select {
+		case <-ready:
+		case <-ctx.Done():
+		}
+	}
+}

@@ -1,0 +1,162 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/session"
+)
+
+// Operation describes one request on one key, for Execute, Start and Batch.
+// The caller must not modify its value until the operation has finished.
+type Operation struct {
+	kind     api.Operation
+	key      string
+	value    []byte
+	hasValue bool
+	holder   string
+	ttl      time.Duration
+	option   Option
+}
+
+// Option qualifies a write.
+type Option struct {
+	hasIfVersion   bool
+	ifAbsent       bool
+	ifVersion      uint64
+	token          uint64
+	idempotencyKey string
+}
+
+// IfVersion makes a put, a delete or a renewal fail with ErrConditionFailed unless the key has that version.
+// No key has version 0, and IfVersion(0) is ErrInvalid.
+func IfVersion(version uint64) Option { return Option{hasIfVersion: true, ifVersion: version} }
+
+// IfAbsent makes a put fail with ErrConditionFailed if the key exists.
+func IfAbsent() Option { return Option{ifAbsent: true} }
+
+// WithToken lets a put or a delete write the key of the lease that has this fencing token.
+func WithToken(token uint64) Option { return Option{token: token} }
+
+// WithIdempotencyKey makes a repetition of the write, from any client and within api.IdempotencyRetention,
+// return the first outcome instead of applying again.
+func WithIdempotencyKey(key string) Option { return Option{idempotencyKey: key} }
+
+// OpGet describes Client.Get.
+func OpGet(key string) Operation { return Operation{kind: api.Operation_OPERATION_GET, key: key} }
+
+// OpPut describes Client.Put.
+func OpPut(key string, value []byte, options ...Option) Operation {
+	return Operation{kind: api.Operation_OPERATION_PUT, key: key, value: value, option: mergeOptions(Option{}, options)}
+}
+
+// OpDelete describes Client.Delete.
+func OpDelete(key string, options ...Option) Operation {
+	return Operation{kind: api.Operation_OPERATION_DELETE, key: key, option: mergeOptions(Option{}, options)}
+}
+
+// OpAcquire describes Client.AcquireLease.
+func OpAcquire(key, holder string, ttl time.Duration, value []byte, options ...Option) Operation {
+	return Operation{
+		kind: api.Operation_OPERATION_LEASE_ACQUIRE, key: key, holder: holder, ttl: ttl, value: value,
+		option: mergeOptions(Option{}, options),
+	}
+}
+
+// OpRenew describes Client.RenewLease.
+func OpRenew(key string, token uint64, value []byte, options ...Option) Operation {
+	return Operation{
+		kind: api.Operation_OPERATION_LEASE_RENEW, key: key, value: value, hasValue: value != nil,
+		option: mergeOptions(WithToken(token), options),
+	}
+}
+
+// OpRelease describes Client.ReleaseLease.
+func OpRelease(key string, token uint64, options ...Option) Operation {
+	return Operation{kind: api.Operation_OPERATION_LEASE_RELEASE, key: key, option: mergeOptions(WithToken(token), options)}
+}
+
+// OpRevoke describes Client.RevokeLease.
+func OpRevoke(key string, options ...Option) Operation {
+	return Operation{kind: api.Operation_OPERATION_LEASE_REVOKE, key: key, option: mergeOptions(Option{}, options)}
+}
+
+func mergeOptions(merged Option, options []Option) Option {
+	for _, option := range options {
+		if option.hasIfVersion {
+			merged.hasIfVersion, merged.ifVersion = true, option.ifVersion
+		}
+		merged.ifAbsent = merged.ifAbsent || option.ifAbsent
+		merged.token = cmp.Or(option.token, merged.token)
+		merged.idempotencyKey = cmp.Or(option.idempotencyKey, merged.idempotencyKey)
+	}
+	return merged
+}
+
+// fill sets the fields of the empty request. It appends the key to request.Key, whose capacity can be reused.
+func (o *Operation) fill(request *api.Request) error {
+	request.Operation, request.Key = o.kind, append(request.Key, o.key...)
+	request.Value, request.HasValue = o.value, o.hasValue
+	if o.holder != "" {
+		request.Holder = []byte(o.holder)
+	}
+	if o.kind == api.Operation_OPERATION_LEASE_ACQUIRE {
+		request.TtlMs = session.GetTTLMilliseconds(cmp.Or(o.ttl, api.DefaultTTL))
+	}
+	return o.option.fill(request)
+}
+
+func (o *Option) fill(request *api.Request) error {
+	if o.hasIfVersion && o.ifVersion == 0 {
+		return fmt.Errorf("%w: no key has version 0; to require an absent key, use the if-absent condition", ErrInvalid)
+	}
+	request.IfVersion, request.IfAbsent, request.Token = o.ifVersion, o.ifAbsent, o.token
+	if o.idempotencyKey != "" {
+		request.IdempotencyKey = []byte(o.idempotencyKey)
+	}
+	return nil
+}
+
+// Record is the state of a key.
+type Record struct {
+	Key   string
+	Value []byte
+	// Version rises with every write of the key, and is never reused. It is 0 for an absent key.
+	Version uint64
+	// Token is the fencing token if the key is a lease, and otherwise 0. Holder and TTL are set with it.
+	Token  uint64
+	Holder string
+	TTL    time.Duration
+}
+
+func newRecord(record *api.Record) Record {
+	return Record{
+		Key:     string(record.GetKey()),
+		Value:   record.GetValue(),
+		Version: record.GetVersion(),
+		Token:   record.GetToken(),
+		Holder:  string(record.GetHolder()),
+		TTL:     time.Duration(record.GetTtlMs()) * time.Millisecond,
+	}
+}
+
+// Result is the answer to an operation. After a read, Record is the key's state. After a write, Version is the
+// version written. With ErrConditionFailed and ErrLeaseHeld, Record describes what stood in the way.
+type Result struct {
+	Record
+	// Epoch is the partition's epoch in which the owner answered.
+	Epoch uint64
+}
+
+func newResult(key string, response *api.Response) Result {
+	return Result{Epoch: response.GetEpoch(), Record: Record{
+		Key:     key,
+		Value:   response.GetValue(),
+		Version: response.GetVersion(),
+		Token:   response.GetToken(),
+		Holder:  string(response.GetHolder()),
+		TTL:     time.Duration(response.GetTtlMs()) * time.Millisecond,
+	}}
+}

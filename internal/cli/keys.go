@@ -1,0 +1,170 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/client"
+)
+
+func newGetCommand(g *globals) *cobra.Command {
+	return &cobra.Command{
+		Use:   "get KEY",
+		Short: "Print the value of a key",
+		Long: `Print the value of a key. The read is linearizable.
+
+The text output is the value's exact bytes. Only a terminal gets a final newline added.`,
+		Example: `  epochkv get config/mode
+  epochkv get config/mode --output json     # with the version`,
+		Args: requireArguments("KEY"),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			result, err := g.execute(command, arguments[0], client.OpGet(arguments[0]))
+			if err != nil {
+				return err
+			}
+			return g.printResult(command, newRecordOutput(result.Record, result.Epoch), func(output io.Writer) {
+				fmt.Fprintf(output, "%s", result.Value)
+				if isTerminal(command.OutOrStdout()) {
+					fmt.Fprintln(output)
+				}
+			})
+		},
+	}
+}
+
+func newPutCommand(g *globals) *cobra.Command {
+	var flags writeFlags
+	command := &cobra.Command{
+		Use:   "put KEY VALUE",
+		Short: "Set the value of a key",
+		Long:  "Set the value of a key, and print its new version. A VALUE of - is read from standard input.",
+		Example: `  epochkv put config/mode fast
+  epochkv put config/mode safe --if-version 12
+  epochkv put jobs/7 - --if-absent < job.json`,
+		Args: requireArguments("KEY", "VALUE"),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			value, err := readValue(command, arguments[1])
+			if err != nil {
+				return err
+			}
+			return g.write(command, arguments[0], client.OpPut(arguments[0], value, flags.getOptions(command)...))
+		},
+	}
+	flags.add(command)
+	command.Flags().BoolVar(&flags.ifAbsent, "if-absent", false, "write only if the key does not exist")
+	command.MarkFlagsMutuallyExclusive("if-version", "if-absent")
+	return command
+}
+
+func newDeleteCommand(g *globals) *cobra.Command {
+	var flags writeFlags
+	command := &cobra.Command{
+		Use:   "delete KEY",
+		Short: "Remove a key",
+		Example: `  epochkv delete config/mode
+  epochkv delete config/mode --if-version 12`,
+		Args: requireArguments("KEY"),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return g.write(command, arguments[0], client.OpDelete(arguments[0], flags.getOptions(command)...))
+		},
+	}
+	flags.add(command)
+	return command
+}
+
+// writeFlags holds the conditions of put and delete.
+type writeFlags struct {
+	ifVersion      uint64
+	ifAbsent       bool
+	token          uint64
+	idempotencyKey string
+}
+
+func (f *writeFlags) add(command *cobra.Command) {
+	command.Flags().Uint64Var(&f.ifVersion, "if-version", 0, "write only if the key has this version")
+	// The name is not "token", because lock sets EPOCHKV_TOKEN for commands that write other keys.
+	command.Flags().Uint64Var(&f.token, "lease-token", 0, "fencing token, needed if the key is a lease")
+	addIdempotencyFlag(command, &f.idempotencyKey)
+}
+
+func addIdempotencyFlag(command *cobra.Command, key *string) {
+	command.Flags().StringVar(key, "idempotency-key", "",
+		fmt.Sprintf("unique name of this write; repeating it within %v returns the first outcome", api.IdempotencyRetention))
+}
+
+func (f *writeFlags) getOptions(command *cobra.Command) []client.Option {
+	options := []client.Option{client.WithToken(f.token), client.WithIdempotencyKey(f.idempotencyKey)}
+	if command.Flags().Changed("if-version") {
+		options = append(options, client.IfVersion(f.ifVersion))
+	}
+	if f.ifAbsent {
+		options = append(options, client.IfAbsent())
+	}
+	return options
+}
+
+// readValue returns argument, or the standard input if argument is "-".
+func readValue(command *cobra.Command, argument string) ([]byte, error) {
+	if argument != "-" {
+		return []byte(argument), nil
+	}
+	return readInput(command, api.MaxValueBytes)
+}
+
+// readInput returns the standard input, and stops reading once it exceeds limit bytes.
+func readInput(command *cobra.Command, limit int64) ([]byte, error) {
+	var data []byte
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		data, err = io.ReadAll(io.LimitReader(command.InOrStdin(), limit+1))
+		done <- err
+	}()
+	select {
+	case <-command.Context().Done():
+		return nil, fmt.Errorf("reading standard input: %w", context.Cause(command.Context()))
+	case err := <-done:
+		if err != nil {
+			return nil, fmt.Errorf("reading standard input: %w", err)
+		}
+	}
+	if int64(len(data)) > limit {
+		return nil, fmt.Errorf("%w: standard input has at least %d bytes, and the limit is %d", client.ErrTooLarge, len(data), limit)
+	}
+	return data, nil
+}
+
+// execute runs operation on key with a new client.
+func (g *globals) execute(command *cobra.Command, key string, operation client.Operation) (client.Result, error) {
+	store, err := g.newClient()
+	if err != nil {
+		return client.Result{}, err
+	}
+	defer store.Close()
+	result, err := store.Execute(command.Context(), operation)
+	switch {
+	case err == nil:
+		return result, nil
+	case result.Token != 0:
+		return result, fmt.Errorf("key %.100q: %w (holder %q, version %d)", key, err, result.Holder, result.Version)
+	case result.Version != 0:
+		return result, fmt.Errorf("key %.100q: %w (its version is %d)", key, err, result.Version)
+	default:
+		return result, fmt.Errorf("key %.100q: %w", key, err)
+	}
+}
+
+// write executes operation and prints the version that it wrote.
+func (g *globals) write(command *cobra.Command, key string, operation client.Operation) error {
+	result, err := g.execute(command, key, operation)
+	if err != nil {
+		return err
+	}
+	return g.printResult(command, writeOutput{result.Version, result.Epoch}, func(output io.Writer) {
+		fmt.Fprintf(output, "version %d\n", result.Version)
+	})
+}

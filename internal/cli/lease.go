@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/client"
+)
+
+func newLeaseCommand(g *globals) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "lease",
+		Short: "Acquire, renew, release and inspect leases",
+		Long: `A lease is a key with a holder, a TTL and a fencing token. It ends when it is released, or one TTL after
+its last renewal. Each holder of a key has a higher token than the one before.
+
+To hold a lease while a program runs, use 'epochkv lock'.`,
+	}
+	command.AddCommand(newLeaseAcquireCommand(g), newLeaseRenewCommand(g), newLeaseReleaseCommand(g),
+		newLeaseGetCommand(g), newLeaseRevokeCommand(g))
+	return command
+}
+
+func newLeaseAcquireCommand(g *globals) *cobra.Command {
+	var holder, value, idempotencyKey string
+	var ttl time.Duration
+	command := &cobra.Command{
+		Use:     "acquire KEY --holder ID",
+		Short:   "Acquire a free lease, and print its token",
+		Example: `  token=$(epochkv lease acquire jobs/7 --holder worker-1 --ttl 30s -o json | jq -r .token)`,
+		Args:    requireArguments("KEY"),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := validateTTL(ttl); err != nil {
+				return err
+			}
+			key := arguments[0]
+			result, err := g.execute(command, key, client.OpAcquire(key, holder, ttl, []byte(value), client.WithIdempotencyKey(idempotencyKey)))
+			if err != nil {
+				return err
+			}
+			result.Holder, result.TTL, result.Value = holder, ttl, []byte(value)
+			return g.printLease(command, result)
+		},
+	}
+	command.Flags().StringVar(&holder, "holder", "", "name of the holder")
+	command.Flags().StringVar(&value, "value", "", "value to store with the lease")
+	addTTLFlag(command, &ttl)
+	addIdempotencyFlag(command, &idempotencyKey)
+	cobra.CheckErr(command.MarkFlagRequired("holder"))
+	return command
+}
+
+func newLeaseRenewCommand(g *globals) *cobra.Command {
+	var token uint64
+	var value string
+	command := &cobra.Command{
+		Use:     "renew KEY --token N",
+		Short:   "Restart the TTL of a lease",
+		Example: `  epochkv lease renew jobs/7 --token 41 --value step-2`,
+		Args:    requireArguments("KEY"),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			var newValue []byte
+			if command.Flags().Changed("value") {
+				newValue = []byte(value)
+			}
+			return g.runLeaseOperation(command, arguments[0], client.OpRenew(arguments[0], token, newValue))
+		},
+	}
+	addTokenFlag(command, &token)
+	command.Flags().StringVar(&value, "value", "", "new value; by default the value is kept")
+	return command
+}
+
+func newLeaseReleaseCommand(g *globals) *cobra.Command {
+	var token uint64
+	command := &cobra.Command{
+		Use:     "release KEY --token N",
+		Short:   "End a lease",
+		Example: `  epochkv lease release jobs/7 --token 41`,
+		Args:    requireArguments("KEY"),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return g.runLeaseOperation(command, arguments[0], client.OpRelease(arguments[0], token))
+		},
+	}
+	addTokenFlag(command, &token)
+	return command
+}
+
+func newLeaseGetCommand(g *globals) *cobra.Command {
+	return &cobra.Command{
+		Use:     "get KEY",
+		Short:   "Print the holder and token of a lease",
+		Example: `  epochkv lease get jobs/7`,
+		Args:    requireArguments("KEY"),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			result, err := g.execute(command, arguments[0], client.OpGet(arguments[0]))
+			if err != nil {
+				return err
+			}
+			if result.Token == 0 {
+				return fmt.Errorf("key %.100q: lease %w: the key holds a plain value", arguments[0], client.ErrNotFound)
+			}
+			return g.printLease(command, result)
+		},
+	}
+}
+
+func newLeaseRevokeCommand(g *globals) *cobra.Command {
+	return &cobra.Command{
+		Use:   "revoke KEY",
+		Short: "End a lease without its token",
+		Long: `End a lease without its token. It needs the administrator role.
+
+The holder learns of it only at its next renewal. Until then, only the fencing token separates it from the next holder.`,
+		Example: `  epochkv lease revoke jobs/7`,
+		Args:    requireArguments("KEY"),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return g.runLeaseOperation(command, arguments[0], client.OpRevoke(arguments[0]))
+		},
+	}
+}
+
+func addTokenFlag(command *cobra.Command, token *uint64) {
+	command.Flags().Uint64Var(token, "token", 0, "fencing token that acquire printed")
+	cobra.CheckErr(command.MarkFlagRequired("token"))
+}
+
+func addTTLFlag(command *cobra.Command, ttl *time.Duration) {
+	command.Flags().DurationVar(ttl, "ttl", api.DefaultTTL, "time for which the lease outlives its last renewal")
+}
+
+func validateTTL(ttl time.Duration) error {
+	if ttl < api.MinTTL || ttl > api.MaxTTL {
+		return newUsageError("--ttl %v: expected %v to %v", ttl, api.MinTTL, api.MaxTTL)
+	}
+	return nil
+}
+
+func (g *globals) runLeaseOperation(command *cobra.Command, key string, operation client.Operation) error {
+	result, err := g.execute(command, key, operation)
+	if err != nil {
+		return err
+	}
+	return g.printLease(command, result)
+}
+
+func (g *globals) printLease(command *cobra.Command, result client.Result) error {
+	return g.printResult(command, newRecordOutput(result.Record, result.Epoch), func(output io.Writer) {
+		if result.Token != 0 {
+			fmt.Fprintf(output, "holder %s\ntoken %d\nttl %v\n", quoteIfNeeded(result.Holder), result.Token, result.TTL)
+		}
+		fmt.Fprintf(output, "version %d\n", result.Version)
+	})
+}

@@ -1,0 +1,194 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/client"
+)
+
+const txnHelp = `Run reads and writes atomically, if all conditions hold. All keys must have the same {tag}.
+
+The statements are the arguments. Without arguments they are read from standard input, where a word can be
+a Go string literal ("a b\n\xff") and a line that starts with # is a comment.
+
+  if-version KEY N    if-absent KEY    if-token KEY N
+  get KEY             put KEY VALUE    delete KEY
+
+The text output is the transaction's version if it wrote, and then a line for each get, as in 'epochkv list'.
+An absent key has version 0. A false condition gives exit status 3.`
+
+// maxTransactionScriptBytes allows for a transaction whose every byte is escaped.
+const maxTransactionScriptBytes = 5 * api.MaxTransactionBytes
+
+// transactionOutput is the JSON form of a transaction's result. Records has one element for each get.
+type transactionOutput struct {
+	writeOutput
+	Records []recordOutput `json:"records"`
+}
+
+// transactionScript is a parsed list of statements.
+type transactionScript struct {
+	transaction *client.Transaction
+	// conditions holds the text of each condition, and operations the verb of each operation.
+	conditions []string
+	operations []string
+}
+
+func newTxnCommand(g *globals) *cobra.Command {
+	var idempotencyKey string
+	command := &cobra.Command{
+		Use:   "txn [STATEMENT...]",
+		Short: "Run reads and writes on keys with one {tag} atomically",
+		Long:  txnHelp,
+		Example: `  epochkv txn if-token '{job-7}/lease' 41 put '{job-7}/state' done
+  epochkv txn <<'END'
+  if-absent {job-8}/state
+  put {job-8}/state "not started"
+  get {job-8}/spec
+  END`,
+		RunE: func(command *cobra.Command, words []string) error {
+			script, err := readTransactionScript(command, words)
+			if err != nil {
+				return err
+			}
+			store, err := g.newClient()
+			if err != nil {
+				return err
+			}
+			defer store.Close()
+			result, err := store.Commit(command.Context(), script.transaction, client.WithIdempotencyKey(idempotencyKey))
+			if errors.Is(err, client.ErrConditionFailed) && result.FailedCondition < len(script.conditions) {
+				return fmt.Errorf("%w: %s", err, script.conditions[result.FailedCondition])
+			} else if err != nil {
+				return err
+			}
+			return g.printTransaction(command, script, result)
+		},
+	}
+	addIdempotencyFlag(command, &idempotencyKey)
+	return command
+}
+
+func (g *globals) printTransaction(command *cobra.Command, script *transactionScript, result client.TransactionResult) error {
+	var reads []client.Record
+	for index, record := range result.Records[:min(len(result.Records), len(script.operations))] {
+		if script.operations[index] == "get" {
+			reads = append(reads, record)
+		}
+	}
+	jsonOutput := transactionOutput{writeOutput{result.Version, result.Epoch}, newRecordOutputs(reads)}
+	return g.printResult(command, jsonOutput, func(output io.Writer) {
+		if len(reads) < len(script.operations) {
+			fmt.Fprintf(output, "version %d\n", result.Version)
+		}
+		for _, record := range reads {
+			fmt.Fprintln(output, formatRecord(record))
+		}
+	})
+}
+
+func readTransactionScript(command *cobra.Command, words []string) (*transactionScript, error) {
+	script := &transactionScript{transaction: client.NewTransaction()}
+	if len(words) > 0 {
+		if err := script.addStatements(words); err != nil {
+			return nil, newUsageError("%w", err)
+		}
+		return script, nil
+	}
+	input, err := readInput(command, maxTransactionScriptBytes)
+	if err != nil {
+		return nil, err
+	}
+	for index, line := range strings.Split(string(input), "\n") {
+		if words, err = splitWords(line); err == nil {
+			err = script.addStatements(words)
+		}
+		if err != nil {
+			return nil, newUsageError("line %d: %w", index+1, err)
+		}
+	}
+	if len(script.conditions)+len(script.operations) == 0 {
+		return nil, newUsageError("the arguments and the standard input have no statement")
+	}
+	return script, nil
+}
+
+// splitWords splits line at white space, and unquotes the words that are string literals.
+func splitWords(line string) (words []string, err error) {
+	if line = strings.TrimSpace(line); strings.HasPrefix(line, "#") {
+		return nil, nil
+	}
+	for line != "" {
+		length := strings.IndexFunc(line+" ", unicode.IsSpace)
+		word := line[:length]
+		if line[0] == '"' {
+			literal, err := strconv.QuotedPrefix(line)
+			if err != nil {
+				return nil, fmt.Errorf("%.40q is not a complete string literal", line)
+			}
+			word, _ = strconv.Unquote(literal) // QuotedPrefix has validated it.
+			length = len(literal)
+		}
+		words, line = append(words, word), strings.TrimSpace(line[length:])
+	}
+	return words, nil
+}
+
+func (s *transactionScript) addStatements(words []string) error {
+	for len(words) > 0 {
+		var wordCount int
+		switch words[0] {
+		case "if-absent", "get", "delete":
+			wordCount = 2
+		case "if-version", "if-token", "put":
+			wordCount = 3
+		default:
+			return fmt.Errorf("unknown statement %.40q: expected if-version, if-absent, if-token, get, put or delete", words[0])
+		}
+		if len(words) < wordCount {
+			return fmt.Errorf("%s has %d arguments, expected %d", words[0], len(words)-1, wordCount-1)
+		}
+		if err := s.addStatement(words[0], words[1], words[wordCount-1]); err != nil {
+			return err
+		}
+		if strings.HasPrefix(words[0], "if-") {
+			s.conditions = append(s.conditions, quoteIfNeeded(strings.Join(words[:wordCount], " ")))
+		} else {
+			s.operations = append(s.operations, words[0])
+		}
+		words = words[wordCount:]
+	}
+	return nil
+}
+
+func (s *transactionScript) addStatement(verb, key, lastWord string) error {
+	switch verb {
+	case "get":
+		s.transaction.Get(key)
+	case "put":
+		s.transaction.Put(key, []byte(lastWord))
+	case "delete":
+		s.transaction.Delete(key)
+	case "if-absent":
+		s.transaction.IfAbsent(key)
+	default:
+		number, err := strconv.ParseUint(lastWord, 10, 64)
+		switch {
+		case err != nil || number == 0:
+			return fmt.Errorf("%s %.100q %.40q: expected a positive number", verb, key, lastWord)
+		case verb == "if-version":
+			s.transaction.IfVersion(key, number)
+		default:
+			s.transaction.IfToken(key, number)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochkv/epochkv/client"
+)
+
+// eventOutput is the JSON form of an event. Only the last event of a batch has a cursor.
+type eventOutput struct {
+	Type string `json:"type"`
+	recordOutput
+	Cursor client.Cursor `json:"cursor,omitzero"`
+}
+
+func newWatchCommand(g *globals) *cobra.Command {
+	var options client.WatchOptions
+	var cursor string
+	var eventLimit uint
+	command := &cobra.Command{
+		Use:   "watch KEY",
+		Short: "Print the changes of a key or a prefix as they happen",
+		Long: `Print the changes of a key or a prefix, one line each, until interrupted. The watch continues through
+failovers, moves and splits with no gap. --timeout limits only its start.
+
+A text line holds the type (put, delete, acquire, renew, release or expire), and then the fields of 'epochkv list'.
+In JSON, the last event of each batch has a cursor, from which a later watch can resume.`,
+		Example: `  epochkv watch leader --skip-renewals
+  cursor=$(epochkv list jobs/ -o json | jq -r .cursor)
+  epochkv watch jobs/ --prefix --cursor "$cursor"`,
+		Args: requireArguments("KEY"),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := options.After.UnmarshalText([]byte(cursor)); err != nil {
+				return newUsageError("--cursor: %w", err)
+			}
+			store, err := g.newClient()
+			if err != nil {
+				return err
+			}
+			defer store.Close()
+			watcher, err := store.Watch(command.Context(), arguments[0], options)
+			if err != nil {
+				return err
+			}
+			defer watcher.Close()
+			err = g.printEvents(command, watcher, eventLimit)
+			if command.Context().Err() != nil && errors.Is(err, command.Context().Err()) {
+				return nil
+			}
+			return err
+		},
+	}
+	command.Flags().BoolVar(&options.Prefix, "prefix", false, "watch every key that starts with KEY")
+	command.Flags().BoolVar(&options.SkipRenewals, "skip-renewals", false, "leave out lease renewals")
+	command.Flags().StringVar(&cursor, "cursor", "", "resume after this cursor of a list or a watch")
+	command.Flags().UintVar(&eventLimit, "count", 0, "exit after this many events; 0 means never")
+	return command
+}
+
+// printEvents returns after eventLimit events, unless that is 0.
+func (g *globals) printEvents(command *cobra.Command, watcher *client.Watcher, eventLimit uint) error {
+	var eventCount uint
+	for {
+		events, err := watcher.Next(command.Context())
+		if err != nil {
+			return err
+		}
+		for index, event := range events {
+			line := eventOutput{
+				Type:         strings.ToLower(strings.TrimPrefix(event.Type.String(), "EVENT_TYPE_")),
+				recordOutput: newRecordOutput(event.Record, 0),
+			}
+			if index == len(events)-1 {
+				line.Cursor = watcher.Cursor()
+			}
+			err := g.printResult(command, line, func(output io.Writer) {
+				fmt.Fprintf(output, "%s\t%s\n", line.Type, formatRecord(event.Record))
+			})
+			if eventCount++; err != nil || eventCount == eventLimit {
+				return err
+			}
+		}
+	}
+}

@@ -1,0 +1,221 @@
+package session
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+)
+
+const (
+	// maxSeenVersionAge leaves a write the rest of api.OutcomeRetention in which to retry.
+	maxSeenVersionAge = 7 * time.Second
+	minBackoff        = 4 * time.Millisecond
+	maxBackoff        = 512 * time.Millisecond
+)
+
+// dispatch sends the next attempt of call, or files the call where it waits for what it lacks.
+func (s *Session) dispatch(call *Call) {
+	s.endAttempt(call, true)
+	if s.isClosed {
+		s.fail(call, ErrClosed)
+		return
+	}
+	if err := s.checkCluster(call.Request.ClusterId); err != nil {
+		s.fail(call, err)
+		return
+	}
+	if barrier := s.findBarrier(call); barrier != nil {
+		call.obstacle = errUnresolvedWrite
+		s.block(call, &barrier.calls)
+		return
+	}
+	route, err := s.findRoute(call)
+	call.route = route
+	switch {
+	case err != nil:
+		s.fail(call, err)
+	case route == nil:
+		s.block(call, &s.lookup.calls)
+		s.startLookup()
+	case call.Request.Operation == api.Operation_OPERATION_ROUTES:
+		s.finish(call, &api.Response{Epoch: route.epoch, RootCount: uint32(s.layout)}, nil)
+	case call.needsSeenVersion() && s.host.Now() >= route.seenVersionExpiry:
+		s.block(call, &route.calls)
+		s.probe(route)
+	default:
+		call.joinSet(&route.calls)
+		s.sendAttempt(call)
+	}
+}
+
+func (c *Call) needsSeenVersion() bool {
+	return c.isWrite && c.attemptCount == 0 && len(c.Request.IdempotencyKey) == 0 &&
+		c.Request.Operation != api.Operation_OPERATION_RESOLVE
+}
+
+func (s *Session) block(call *Call, set *callSet) {
+	call.state = stateBlocked
+	call.joinSet(set)
+	s.setCallTimer(call, noDeadline)
+}
+
+func (s *Session) sleep(call *Call, wakeAt time.Duration) {
+	call.state = stateBackingOff
+	s.setCallTimer(call, wakeAt)
+}
+
+func (s *Session) backOff(call *Call) {
+	delay := min(minBackoff<<min(call.backoffCount, 16), maxBackoff)
+	call.backoffCount++
+	s.sleep(call, s.host.Now()+delay/2+time.Duration(s.config.Random.Int64N(int64(delay/2))))
+}
+
+// probe fetches a seen version for the writes that are blocked on route.
+func (s *Session) probe(route *route) {
+	if route.isProbing {
+		return
+	}
+	route.isProbing = true
+	request := &api.Request{Operation: api.Operation_OPERATION_PROBE, Partition: uint64(route.partition)}
+	// The timeout stops the probes once no write is left to wait for them.
+	s.Do(request, attemptTimeout*4, func(result Result) {
+		route.isProbing = false
+		route.calls.visit(func(call *Call) {
+			switch {
+			case call.state != stateBlocked:
+			case result.Err != nil && result.Response != nil:
+				s.fail(call, result.Err)
+			default:
+				s.dispatch(call)
+			}
+		})
+	})
+}
+
+func (s *Session) sendAttempt(call *Call) {
+	now, request, route := s.host.Now(), call.Request, call.route
+	owner := route.members[0]
+	if owner.isSuspected {
+		s.markStalled(route)
+	}
+	target := s.chooseTarget(route, call.attemptCount)
+	if now < target.redialAt {
+		call.obstacle = target.obstacle
+		s.sleep(call, target.redialAt)
+		return
+	}
+	if call.needsSeenVersion() {
+		request.SeenVersion = route.seenVersion
+	}
+	if call.attemptCount == 0 {
+		call.firstAttemptAt = now
+	}
+	request.ClusterId, request.Partition, request.Epoch = s.clusterID, uint64(route.partition), route.epoch
+	request.IsRetry = call.isWrite && (call.attemptCount > 0 || call.isInDoubt)
+	request.AllowForwarding = target != owner || s.config.ForwardsAll
+	call.attemptCount++
+	call.state, call.target = stateInFlight, target
+	call.dueAt = now + time.Duration(request.WaitMs)*time.Millisecond
+	s.send(target, request)
+	s.attempts[request.CallId] = call
+	s.setCallTimer(call, call.dueAt+silenceThreshold)
+}
+
+func (s *Session) send(target *peer, request *api.Request) {
+	s.lastCallID++
+	request.CallId = s.lastCallID
+	s.host.Send(target.address, request)
+}
+
+// HandleResponse receives a response from the node at address. The Session and its callbacks may keep it.
+func (s *Session) HandleResponse(address string, response *api.Response) {
+	sender := s.peers[address]
+	if sender == nil || response.CallId < s.firstCallID {
+		return
+	}
+	s.markResponsive(sender)
+	call := s.attempts[response.CallId]
+	if call != nil {
+		s.endAttempt(call, response.Status == api.Status_STATUS_IN_DOUBT)
+	}
+	switch {
+	case response.Status == api.Status_STATUS_WRONG_CLUSTER:
+		s.abandonCluster(getStatusError(response.Status, response.Message))
+	case call != nil:
+		s.handleAnswer(call, response)
+	default:
+		s.handleRoutes(sender, response)
+	}
+}
+
+// handleAnswer handles the response to the current attempt of call.
+func (s *Session) handleAnswer(call *Call, response *api.Response) {
+	switch response.Status {
+	case api.Status_STATUS_OK, api.Status_STATUS_NOT_FOUND, api.Status_STATUS_CONDITION_FAILED,
+		api.Status_STATUS_LEASE_HELD, api.Status_STATUS_LEASE_LOST, api.Status_STATUS_NEVER_APPLIED,
+		api.Status_STATUS_HISTORY_LOST:
+		s.handleOutcome(call, response)
+	case api.Status_STATUS_REDIRECT, api.Status_STATUS_IN_DOUBT:
+		s.handleRedirect(call, response)
+	case api.Status_STATUS_OVERLOADED:
+		call.obstacle = describeRefusal(call.target.address, response)
+		s.backOff(call)
+	case api.Status_STATUS_OUTCOME_EXPIRED:
+		s.handleExpiredOutcome(call, response)
+	default:
+		if call.isWrite && call.isInDoubt {
+			// The refusal covers only this attempt.
+			s.fail(call, describeRefusal(call.target.address, response))
+		} else {
+			s.finish(call, response, getStatusError(response.Status, response.Message))
+		}
+	}
+}
+
+func (s *Session) handleOutcome(call *Call, response *api.Response) {
+	route := call.route
+	if !call.isWrite && response.Epoch < route.epoch {
+		call.obstacle = fmt.Errorf("%s answered from epoch %d, expected %d", call.target.address, response.Epoch, route.epoch)
+		s.backOff(call)
+		return
+	}
+	if s.config.ForwardsAll {
+		s.markResponsive(route.members[0])
+	}
+	// A partial WATCH response carries a version from the history, which may be old.
+	if call.Request.Operation != api.Operation_OPERATION_WATCH {
+		route.seenVersion = max(route.seenVersion, response.CommitVersion)
+		route.seenVersionExpiry = s.host.Now() + maxSeenVersionAge
+	}
+	s.finish(call, response, getStatusError(response.Status, response.Message))
+}
+
+func (s *Session) handleRedirect(call *Call, response *api.Response) {
+	request, route := call.Request, call.route
+	if request.Operation == api.Operation_OPERATION_WATCH {
+		request.AfterVersion = max(request.AfterVersion, response.CommitVersion)
+	}
+	call.obstacle = describeRefusal(call.target.address, response)
+	s.backOff(call)
+	if call.backoffCount > 1 {
+		// The owner knows no newer route, but a replica may.
+		s.markStalled(route)
+	}
+	s.learnRoutes(response) // A newer route dispatches the call at once.
+}
+
+func (s *Session) handleExpiredOutcome(call *Call, response *api.Response) {
+	if call.isInDoubt {
+		s.fail(call, errOutcomeExpired)
+		return
+	}
+	if route := call.route; response.CommitVersion > call.Request.SeenVersion {
+		route.seenVersion = max(route.seenVersion, response.CommitVersion)
+	} else {
+		route.seenVersionExpiry = 0
+	}
+	s.assignRequestID(call.Request)
+	call.attemptCount, call.obstacle = 0, errOutcomeExpired
+	s.backOff(call)
+}

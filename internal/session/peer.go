@@ -1,0 +1,263 @@
+package session
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+)
+
+const (
+	// silenceThreshold is the time without any response after which a node that owes one is suspected.
+	silenceThreshold = 150 * time.Millisecond
+	// unreachableThreshold is the time for which an owner is suspected before a replica forwards its requests.
+	unreachableThreshold = time.Second
+	// attemptTimeout is the time after which an attempt counts as lost. It doubles twice.
+	attemptTimeout = 2 * time.Second
+
+	// The intervals at which replicas are asked for a suspected owner's routes, and at which it is dialed.
+	// A reset is strong evidence and is followed by a fast failover. Silence may be only overload.
+	minResetPollInterval   = 10 * time.Millisecond
+	minSilencePollInterval = 125 * time.Millisecond
+	maxPollInterval        = 500 * time.Millisecond
+)
+
+// peer is the state of one node's address.
+type peer struct {
+	address string
+	heardAt time.Duration
+	// isSuspected is true from a link failure or silence, at suspectedAt, until the next response.
+	isSuspected bool
+	suspectedAt time.Duration
+	obstacle    error
+	// isDown is true from a link failure until the next response. Nothing is sent before redialAt.
+	isDown   bool
+	redialAt time.Duration
+	// stalledRoutes lists the routes that name this owner and whose calls may need a newer epoch.
+	stalledRoutes []*route
+	pollTimer     timer
+	pollCount     int
+}
+
+func (s *Session) getPeer(address string) *peer {
+	known := s.peers[address]
+	if known == nil {
+		known = &peer{address: address}
+		known.pollTimer.handler = timerFunc(func() { s.pollRoutes(known) })
+		s.peers[address] = known
+		s.contacts = append(s.contacts, known)
+	}
+	return known
+}
+
+func (s *Session) markResponsive(p *peer) {
+	p.heardAt = s.host.Now()
+	p.isSuspected, p.isDown, p.redialAt, p.obstacle = false, false, 0, nil
+}
+
+func (s *Session) suspect(p *peer, obstacle error) {
+	if !p.isSuspected {
+		p.isSuspected, p.suspectedAt = true, s.host.Now()
+	}
+	p.obstacle = obstacle
+}
+
+func (s *Session) suspectSilent(p *peer) {
+	if !p.isSuspected {
+		s.suspect(p, fmt.Errorf("%s is silent", p.address))
+	}
+}
+
+func (s *Session) isUnreachable(p *peer) bool {
+	return p.isSuspected && s.host.Now()-p.suspectedAt >= unreachableThreshold
+}
+
+// getPollInterval grows with the age of the suspicion, so that a long outage causes little traffic.
+func (s *Session) getPollInterval(p *peer) time.Duration {
+	interval := minSilencePollInterval
+	if p.isDown {
+		interval = minResetPollInterval
+	}
+	if p.isSuspected {
+		interval = max(interval, min((s.host.Now()-p.suspectedAt)/8, maxPollInterval))
+	}
+	return s.addJitter(interval)
+}
+
+// HandleLinkFailure reports that the connection to address has failed, and that no further response comes from it.
+// mayHaveSent is false only if no request has left since the previous failure, as when a dial is refused.
+func (s *Session) HandleLinkFailure(address string, mayHaveSent bool, cause error) {
+	failed := s.peers[address]
+	if failed == nil {
+		return
+	}
+	s.suspect(failed, cause)
+	failed.isDown = true
+	failed.redialAt = s.host.Now() + s.getPollInterval(failed)
+	s.timers.stop(&failed.pollTimer)
+	if len(failed.stalledRoutes) > 0 {
+		s.schedulePoll(failed)
+	}
+	for _, callID := range slices.Sorted(maps.Keys(s.attempts)) {
+		if call := s.attempts[callID]; call.target == failed {
+			s.endAttempt(call, mayHaveSent)
+			call.obstacle = cause
+			s.sleep(call, s.host.Now())
+		}
+	}
+	if s.lookup.callID != 0 && s.lookup.target == failed {
+		s.delayLookup(cause)
+	}
+	if s.config.FailsFast && s.routes == nil && !slices.ContainsFunc(s.contacts, func(p *peer) bool { return !p.isDown }) {
+		s.failLookups(fmt.Errorf("%w: %w", ErrUnavailable, cause))
+	}
+}
+
+// checkSilence handles an attempt that has had no response for at least silenceThreshold.
+func (s *Session) checkSilence(call *Call) {
+	now, owner := s.host.Now(), call.route.members[0]
+	// A node that answers other requests is slow, not gone, and would redirect this one by itself.
+	if now-owner.heardAt >= silenceThreshold {
+		s.suspectSilent(owner)
+		s.markStalled(call.route)
+	}
+	if now-call.target.heardAt >= silenceThreshold && !s.config.ForwardsAll {
+		s.suspectSilent(call.target)
+	}
+	switch {
+	case now-call.dueAt >= attemptTimeout<<min(call.timeoutCount, 2):
+		call.timeoutCount++
+		s.dispatch(call)
+	case s.isUnreachable(call.target) && !s.isUnreachable(s.chooseTarget(call.route, call.attemptCount)):
+		s.dispatch(call)
+	default:
+		s.setCallTimer(call, now+silenceThreshold)
+	}
+}
+
+// chooseTarget returns the node to which an attempt goes. rotation varies the choice between replicas.
+func (s *Session) chooseTarget(route *route, rotation int) *peer {
+	if s.config.ForwardsAll {
+		return s.chooseContact()
+	}
+	if s.isUnreachable(route.members[0]) {
+		if replica := chooseUnsuspected(route.members[1:], rotation); replica != nil {
+			return replica
+		}
+	}
+	return route.members[0]
+}
+
+// chooseUnsuspected returns the first peer that is not suspected, starting at index rotation, or nil.
+func chooseUnsuspected(peers []*peer, rotation int) *peer {
+	for offset := range peers {
+		if candidate := peers[(rotation+offset)%len(peers)]; !candidate.isSuspected {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// chooseContact returns a node to ask for any route, and with ForwardsAll the node that receives everything.
+// It keeps its choice while that node works, to avoid opening connections.
+func (s *Session) chooseContact() *peer {
+	contacts, current := s.contacts, s.contacts[s.contactIndex]
+	if s.config.ForwardsAll {
+		contacts = contacts[:len(s.config.Endpoints)]
+		if !current.isDown && !s.isUnreachable(current) {
+			return current
+		}
+	}
+	if next := chooseUnsuspected(contacts, s.contactIndex); next != nil {
+		if next != current {
+			s.contactIndex = slices.Index(contacts, next)
+		}
+		return next
+	}
+	s.contactIndex = (s.contactIndex + 1) % len(contacts)
+	return contacts[s.contactIndex]
+}
+
+// markStalled makes the owner's poll ask for route until it changes or has no call.
+func (s *Session) markStalled(route *route) {
+	owner := route.members[0]
+	if route.stalledAt == owner {
+		return
+	}
+	route.stalledAt = owner
+	if !slices.Contains(owner.stalledRoutes, route) {
+		owner.stalledRoutes = append(owner.stalledRoutes, route)
+	}
+	if !owner.pollTimer.isSet() {
+		s.schedulePoll(owner)
+	}
+}
+
+// schedulePoll starts polling soon, at a random time, because many clients see the same failure at once.
+func (s *Session) schedulePoll(owner *peer) {
+	s.timers.set(&owner.pollTimer, s.host.Now()+time.Duration(s.config.Random.Int64N(int64(minResetPollInterval))))
+}
+
+// pollRoutes asks other nodes for the stalled routes of owner.
+func (s *Session) pollRoutes(owner *peer) {
+	if s.isUnreachable(owner) && !s.config.ForwardsAll && len(owner.stalledRoutes) > 0 {
+		// Any answer shows that the owner can be addressed directly again.
+		s.queryRoute(owner, owner.stalledRoutes[0])
+	}
+	owner.pollCount++
+	routes := owner.stalledRoutes
+	owner.stalledRoutes = nil
+	for _, route := range routes {
+		if route.stalledAt != owner {
+			continue
+		}
+		if len(route.calls) > 0 {
+			s.queryRoute(s.chooseInformant(route, owner.pollCount), route)
+		}
+		if len(route.calls) > 0 && owner.isSuspected {
+			owner.stalledRoutes = append(owner.stalledRoutes, route)
+		} else {
+			route.stalledAt = nil
+		}
+	}
+	s.timers.stop(&owner.pollTimer)
+	if len(owner.stalledRoutes) > 0 {
+		s.timers.set(&owner.pollTimer, s.host.Now()+s.getPollInterval(owner))
+	}
+}
+
+// chooseInformant returns the node to ask for route: its replicas in turn and, because all of them may have left
+// the cluster, sometimes any node.
+func (s *Session) chooseInformant(route *route, rotation int) *peer {
+	const anyNodePeriod = 5
+	if s.config.ForwardsAll {
+		contact := s.chooseContact()
+		if s.host.Now()-contact.heardAt >= silenceThreshold {
+			s.suspectSilent(contact) // The answer to this query clears the suspicion.
+		}
+		return contact
+	}
+	if rotation%anyNodePeriod == 0 {
+		return s.contacts[s.config.Random.IntN(len(s.contacts))]
+	}
+	if replica := chooseUnsuspected(route.members[1:], rotation); replica != nil {
+		return replica
+	}
+	return s.contacts[s.config.Random.IntN(len(s.contacts))]
+}
+
+func (s *Session) queryRoute(target *peer, route *route) {
+	if s.host.Now() < target.redialAt {
+		return
+	}
+	s.send(target, &api.Request{
+		Operation: api.Operation_OPERATION_ROUTES,
+		ClusterId: s.clusterID,
+		Partition: uint64(route.partition),
+		Epoch:     route.epoch,
+		RouteHash: s.layout.Range(route.partition).First,
+		Limit:     1,
+	})
+}

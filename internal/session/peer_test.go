@@ -1,0 +1,161 @@
+package session
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+)
+
+func TestFailoverIsNoticedSoonAndWithFewQueries(t *testing.T) {
+	for name, test := range map[string]struct {
+		config                  Config
+		isKilled                bool
+		failoverDelay, maxExtra time.Duration
+		maxQueryCount           int
+	}{
+		"killed":           {Config{}, true, 20 * time.Millisecond, 15 * time.Millisecond, 5},
+		"paused":           {Config{}, false, 520 * time.Millisecond, 130 * time.Millisecond, 6},
+		"paused, long":     {Config{}, false, 30 * time.Second, 510 * time.Millisecond, 200},
+		"paused, forwards": {Config{ForwardsAll: true}, false, 520 * time.Millisecond, 1100 * time.Millisecond, 12},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 1, test.config)
+			h.warmUp()
+			h.serve = serveNothing
+			var last *future
+			for index := range 1000 {
+				last = h.start(newPut(fmt.Sprint(index)), 0)
+			}
+			if h.silent["a"], h.dead["a"] = true, test.isKilled; test.isKilled {
+				h.pending = nil
+				h.session.HandleLinkFailure("a", true, errors.New("reset"))
+			}
+			h.advance(test.failoverDelay)
+			h.setRoute(1, 2, "b", "a", "c")
+			h.serveStatuses()
+			failoverAt := h.now
+			expectError(t, h.wait(last).Err, nil)
+			expectAtMost(t, "wait after the failover", h.now-failoverAt, test.maxExtra)
+			expectAtMost(t, "ROUTES count", len(h.getSent(api.Operation_OPERATION_ROUTES)), test.maxQueryCount)
+			h.expectIdle()
+		})
+	}
+}
+
+func TestSlowOwnerGetsNoFurtherRequests(t *testing.T) {
+	h := newHarness(t, 1, Config{})
+	h.warmUp()
+	h.serve = func(sent attempt) *api.Response {
+		h.schedule(1500*time.Millisecond, func() { h.reply(sent, &api.Response{}) })
+		return nil
+	}
+	for index := range 500 {
+		h.start(newPut(fmt.Sprint(index)), 0)
+		if h.advance(10 * time.Millisecond); index < 150 {
+			h.session.markResponsive(h.session.peers["a"]) // The responses to earlier requests arrive.
+		}
+	}
+	h.expectIdle()
+	expectEqual(t, "request count", len(h.sent), 500)
+}
+
+func TestUnreachableOwnerIsReachedThroughReplicaUntilItAnswers(t *testing.T) {
+	h := newHarness(t, 1, Config{})
+	h.warmUp()
+	h.silent["a"] = true
+	startedAt := h.now
+	expectError(t, h.do(newPut("k")).Err, nil)
+	expectAtMost(t, "wait", h.now-startedAt, 1400*time.Millisecond)
+	forwarded := h.getSent(api.Operation_OPERATION_PUT)[1]
+	expectEqual(t, "forwarded as a retry to a replica", forwarded.address != "a" && forwarded.AllowForwarding && forwarded.IsRetry, true)
+
+	startedAt = h.now
+	h.do(newPut("k"))
+	expectAtMost(t, "next request's wait", h.now-startedAt, roundTrip)
+
+	h.silent["a"] = false
+	for range 3 {
+		h.do(newGet("k"))
+		h.advance(time.Second)
+	}
+	gets := h.getSent(api.Operation_OPERATION_GET)
+	expectEqual(t, "target after the cut has healed", gets[len(gets)-1].address, "a")
+	h.expectIdle()
+}
+
+func TestRouteIsFoundAfterAllMembersHaveLeft(t *testing.T) {
+	h := newHarness(t, 1, Config{})
+	h.setRoute(1, 1, "x", "y", "z")
+	h.warmUp()
+	h.silent["x"], h.silent["y"], h.silent["z"] = true, true, true
+	h.setRoute(1, 9, "a", "b", "c")
+	expectError(t, h.do(newGet("k")).Err, nil)
+}
+
+func TestForwardsAllUsesOneNodeAndReplacesIt(t *testing.T) {
+	h := newHarness(t, 8, Config{ForwardsAll: true})
+	for _, partition := range h.layout.Roots() {
+		h.setRoute(partition, 1, "x", "y", "z")
+	}
+	for range 2 {
+		h.do(newGet("k"))
+		h.sent = nil
+		for index := range 50 {
+			expectError(t, h.do(newPut(fmt.Sprint(index))).Err, nil)
+		}
+		for _, sent := range h.sent {
+			expectEqual(t, "target", sent.address, h.sent[0].address)
+			expectEqual(t, "allow_forwarding", sent.AllowForwarding, sent.Operation != api.Operation_OPERATION_ROUTES)
+		}
+		h.silent[h.sent[0].address] = true
+	}
+}
+
+func TestOlderRouteDoesNotReplaceNewer(t *testing.T) {
+	h := newHarness(t, 1, Config{})
+	h.setRoute(1, 5, "a", "b", "c")
+	h.warmUp()
+	old := &api.Route{Partition: 1, Epoch: 4, Members: []*api.Endpoint{{Address: "old"}}}
+	h.session.HandleResponse("b", &api.Response{CallId: 1, Routes: []*api.Route{old}})
+	h.do(newGet("k"))
+	expectEqual(t, "target", h.sent[0].address, "a")
+}
+
+func TestChildrenInheritSeenVersionAndAreRetriedAtOnce(t *testing.T) {
+	h := newHarness(t, 1, Config{})
+	h.warmUp()
+	h.split(1)
+	startedAt := h.now
+	for index := range 20 {
+		h.do(newPut(fmt.Sprint(index)))
+	}
+	expectEqual(t, "time for 20 writes and one redirect", h.now-startedAt, 21*roundTrip)
+}
+
+func TestLookupSkipsFailedEndpoints(t *testing.T) {
+	for _, live := range []string{"a", "b", "c"} {
+		h := newHarness(t, 1, Config{FailsFast: true})
+		h.setRoute(1, 1, live)
+		h.dead["a"], h.silent["b"], h.dead["c"] = true, true, true
+		h.dead[live], h.silent[live] = false, false
+		expectError(t, h.wait(h.start(newGet("k"), time.Second)).Err, nil)
+	}
+}
+
+func TestUnreachableClusterIsNamedInError(t *testing.T) {
+	for failsFast, maxWait := range map[bool]time.Duration{true: 50 * time.Millisecond, false: 10 * time.Second} {
+		h := newHarness(t, 1, Config{FailsFast: failsFast})
+		h.dead = map[string]bool{"a": true, "b": true, "c": true}
+		startedAt := h.now
+		err := h.do(newPut("k")).Err
+		expectError(t, err, ErrUnavailable)
+		expectEqual(t, fmt.Sprintf("mention of the refusal in %q", err), strings.Contains(err.Error(), "connection refused"), true)
+		expectAtMost(t, "wait", h.now-startedAt, maxWait)
+		expectAtMost(t, "dial count", len(h.sent), 50)
+		h.expectIdle()
+	}
+}

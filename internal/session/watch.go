@@ -1,0 +1,109 @@
+package session
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/routing"
+)
+
+// WatchOptions describes a watch.
+type WatchOptions struct {
+	Key          []byte
+	IsPrefix     bool
+	SkipRenewals bool
+	// After is the position after which events are reported. If it is zero, they start when IsStarted turns true.
+	After Cursor
+}
+
+// Watch follows the changes of a key or a prefix. It holds at most one response for each partition,
+// and asks for no more until Take has returned it. Cursor is the position after the events that Take has returned.
+type Watch struct {
+	reader
+	options WatchOptions
+	// ready lists the streams that have a batch, in order of arrival.
+	ready []*stream
+}
+
+// Watch starts a watch. onReady is called whenever IsStarted or Take may have a new result.
+// The caller ends a watch with Cancel.
+func (s *Session) Watch(options WatchOptions, onReady func()) *Watch {
+	target := scope{options.Key, options.IsPrefix}
+	w := &Watch{reader: reader{session: s, scope: target, onReady: onReady, clusterID: options.After.clusterID}, options: options}
+	if w.err = validateRequest(w.newRequest(position{})); w.err == nil {
+		w.discover(w.start)
+	}
+	return w
+}
+
+func (w *Watch) start(layout routing.Layout) {
+	after := w.options.After
+	switch {
+	case after.IsZero():
+		for _, partition := range w.scope.getPartitions(layout) {
+			w.streams = append(w.streams, &stream{position: position{partition: partition}})
+		}
+	case after.covers(w.scope, layout):
+		for _, position := range after.positions {
+			w.streams = append(w.streams, &stream{position: position, hasVersion: true})
+		}
+	default:
+		w.Cancel(fmt.Errorf("%w: the cursor does not belong to a watch of %q with is_prefix %t", ErrInvalid, w.scope.key, w.scope.isPrefix))
+		return
+	}
+	for _, source := range slices.Clone(w.streams) {
+		w.poll(source)
+	}
+	w.onReady()
+}
+
+// IsStarted reports whether every partition has a position, so that every later change will be reported.
+func (w *Watch) IsStarted() bool {
+	return len(w.streams) > 0 && !slices.ContainsFunc(w.streams, func(source *stream) bool { return !source.hasVersion })
+}
+
+// Err returns the error that has ended the watch, or nil.
+func (w *Watch) Err() error { return w.err }
+
+// Take returns one partition's next events, in version order, or none if none have arrived.
+// It returns the error that ended the watch after all events that arrived before it.
+func (w *Watch) Take() ([]*api.Event, error) {
+	if len(w.ready) == 0 {
+		return nil, w.err
+	}
+	source := w.ready[0]
+	batch := source.batch
+	w.ready, source.batch = w.ready[1:], nil
+	source.version = max(source.version, batch.CommitVersion)
+	w.poll(source)
+	return batch.Events, nil
+}
+
+func (w *Watch) newRequest(after position) *api.Request {
+	request := w.scope.newRequest(api.Operation_OPERATION_WATCH, w.clusterID, after.partition)
+	request.IsPrefix, request.SkipRenewals, request.AfterVersion = w.scope.isPrefix, w.options.SkipRenewals, after.version
+	request.WaitMs = uint32(w.session.addJitter(longPollWait).Milliseconds())
+	return request
+}
+
+func (w *Watch) poll(source *stream) {
+	if !source.hasVersion {
+		request := w.scope.newRequest(api.Operation_OPERATION_PROBE, w.clusterID, source.partition)
+		w.call(source, request, func(response *api.Response) {
+			source.version, source.hasVersion = response.CommitVersion, true
+			w.poll(source)
+			w.onReady()
+		}, w.poll)
+		return
+	}
+	w.call(source, w.newRequest(source.position), func(response *api.Response) {
+		if len(response.Events) == 0 {
+			source.version = max(source.version, response.CommitVersion)
+			w.poll(source)
+			return
+		}
+		source.batch, w.ready = response, append(w.ready, source)
+		w.onReady()
+	}, w.poll)
+}
