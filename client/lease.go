@@ -71,10 +71,14 @@ func (c *Client) acquire(ctx context.Context, key string, options LeaseOptions, 
 	})
 	c.unlock()
 	c.await(ctx, done, acquisition.Cancel)
-	if response := result.Response; response.GetStatus() == api.Status_STATUS_LEASE_HELD {
-		return nil, fmt.Errorf("%w: key %q, holder %q", ErrLeaseHeld, key, response.Holder)
+	switch result.Response.GetStatus() {
+	case api.Status_STATUS_LEASE_HELD:
+		return nil, fmt.Errorf("%w: key %q, holder %q", ErrLeaseHeld, key, result.Response.Holder)
+	case api.Status_STATUS_CONDITION_FAILED:
+		return nil, fmt.Errorf("%w: key %q holds a plain value, not a lease", ErrConditionFailed, key)
+	default:
+		return lease, result.Err
 	}
-	return lease, result.Err
 }
 
 func (c *Client) newLease(key string, core *session.Lease) *Lease {

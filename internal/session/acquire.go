@@ -93,8 +93,7 @@ func (a *Acquisition) request() {
 			return
 		}
 		a.clusterID = result.Response.ClusterId
-		if a.ticket = result.Response.Ticket; a.ticket == 0 {
-			a.token = result.Response.Token
+		if a.ticket, a.token = result.Response.Ticket, result.Response.Token; a.token != 0 {
 			a.handleConfirmation(result)
 		} else {
 			a.handleRefresh(result)
@@ -103,13 +102,11 @@ func (a *Acquisition) request() {
 }
 
 func (a *Acquisition) handleRefresh(result Result) {
-	if result.Err == nil {
-		a.refreshAt = result.FirstAttemptAt + a.session.addJitter(a.options.TTL/renewalsPerTTL)
-	} else if !isLeaseGone(result.Err) {
+	if result.Err != nil {
 		a.handleFailure(result)
 		return
 	}
-	// LOCK_WAIT tells a ticket that has been granted from one that has expired.
+	a.refreshAt = result.FirstAttemptAt + a.session.addJitter(a.options.TTL/renewalsPerTTL)
 	a.wait()
 }
 
@@ -121,7 +118,7 @@ func (a *Acquisition) wait() {
 		case result.Err == nil && result.Response.Token != 0:
 			a.token = result.Response.Token
 			a.confirm()
-		case result.Err != nil && !errors.Is(result.Err, ErrLeaseHeld):
+		case result.Err != nil:
 			a.handleFailure(result)
 		case wait < longPollWait || a.session.host.Now() >= a.refreshAt:
 			a.do(&api.Request{Operation: api.Operation_OPERATION_LOCK_REFRESH, Ticket: a.ticket}, a.handleRefresh)

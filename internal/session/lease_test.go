@@ -173,8 +173,8 @@ func TestCancelledAcquisitionGivesBackWhatItGot(t *testing.T) {
 			{enqueue, &api.Response{Ticket: 1}}, {api.Operation_OPERATION_LOCK_WAIT, nil}, {cancel, &api.Response{}},
 		}, context.Canceled},
 		"acquired without a reply": {[]exchange{
-			{enqueue, nil}, {resolve, &api.Response{Token: 7}}, {resolve, &api.Response{Token: 7}},
-			{api.Operation_OPERATION_LEASE_RELEASE, &api.Response{}},
+			{enqueue, nil}, {resolve, &api.Response{Ticket: 7, Token: 7}}, {resolve, &api.Response{Ticket: 7, Token: 7}},
+			{cancel, &api.Response{}},
 		}, context.Canceled},
 		"outage": {[]exchange{{enqueue, nil}}, ErrUnknown},
 	} {

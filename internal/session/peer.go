@@ -239,13 +239,11 @@ func (s *Session) chooseInformant(route *route, rotation int) *peer {
 		}
 		return contact
 	}
-	if rotation%anyNodePeriod == 0 {
+	replica := chooseUnsuspected(route.members[1:], rotation)
+	if replica == nil || rotation%anyNodePeriod == 0 && s.isUnreachable(route.members[0]) {
 		return s.contacts[s.config.Random.IntN(len(s.contacts))]
 	}
-	if replica := chooseUnsuspected(route.members[1:], rotation); replica != nil {
-		return replica
-	}
-	return s.contacts[s.config.Random.IntN(len(s.contacts))]
+	return replica
 }
 
 func (s *Session) queryRoute(target *peer, route *route) {
