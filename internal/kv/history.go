@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// DefaultHistoryBytes is a Store's history budget until SetHistoryBudget is called.
+	// DefaultHistoryBytes is a Store's history budget until SetHistoryLimit is called.
 	DefaultHistoryBytes = 1 << 20
 	// renewalBudgetDivisor gives the renewals' share of the history budget.
 	renewalBudgetDivisor = 4

@@ -101,8 +101,8 @@ func (s *Store) MemoryBytes() int64 {
 	return int64(s.table.MemoryBytes() + s.outcomes.getMemoryBytes() + s.history.changes.totalBytes + s.history.renewals.totalBytes)
 }
 
-// SetHistoryBudget sets the memory for watch history. The next Apply drops any excess.
-func (s *Store) SetHistoryBudget(budgetBytes int) { s.history.budgetBytes = max(budgetBytes, 0) }
+// SetHistoryLimit sets the memory for watch history. The next Apply drops any excess.
+func (s *Store) SetHistoryLimit(budgetBytes int) { s.history.budgetBytes = max(budgetBytes, 0) }
 
 // Close aborts the store's cursors and releases its memory. Only Close may be called afterwards.
 func (s *Store) Close() {
