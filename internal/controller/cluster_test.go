@@ -137,16 +137,20 @@ func (c *testCluster) waitUntil(description string, isDone func() bool) time.Dur
 	c.t.Helper()
 	start := c.now
 	if !c.runUntil(20*time.Second, isDone) {
-		for _, h := range c.hosts {
-			if h.member != nil {
-				c.t.Logf("%s: %v; state %v", h.Name, h.member.GetGroupStatus(), h.member.store.state)
-			} else {
-				c.t.Logf("%s: stopped with %v", h.Name, h.stopError)
-			}
-		}
+		c.logStates()
 		c.t.Fatalf("at %v: timeout while waiting for %s", c.now, description)
 	}
 	return c.now - start
+}
+
+func (c *testCluster) logStates() {
+	for _, h := range c.hosts {
+		if h.member != nil {
+			c.t.Logf("%s: %v; state %v", h.Name, h.member.GetGroupStatus(), h.member.store.state)
+		} else {
+			c.t.Logf("%s: stopped with %v", h.Name, h.stopError)
+		}
+	}
 }
 
 // findLeader returns the running leader with the highest term, or nil.
@@ -185,6 +189,7 @@ func (c *testCluster) completeOperation(request *wire.GroupRequest) {
 			}
 		}
 	}
+	c.logStates()
 	c.t.Fatalf("at %v: %v is not complete: %v", c.now, request, responses)
 }
 

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -80,10 +81,12 @@ func decodeGroupChange(entry *raftpb.Entry) (*raftpb.ConfChange, *wire.Group, er
 	return change, group, nil
 }
 
-// isBelow reports whether position a precedes b in Raft's order of logs. A nil position precedes all others.
-func isBelow(a, b *wire.RaftPosition) bool {
-	return a.GetTerm() < b.GetTerm() || (a.GetTerm() == b.GetTerm() && a.GetIndex() < b.GetIndex())
+// comparePositions is Raft's order of logs. A nil position precedes every entry.
+func comparePositions(a, b *wire.RaftPosition) int {
+	return cmp.Or(cmp.Compare(a.GetTerm(), b.GetTerm()), cmp.Compare(a.GetIndex(), b.GetIndex()))
 }
+
+func isBelow(a, b *wire.RaftPosition) bool { return comparePositions(a, b) < 0 }
 
 // mustSucceed returns value, and panics on an error that only a violated invariant can cause.
 func mustSucceed[T any](value T, err error) T {

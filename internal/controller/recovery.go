@@ -2,6 +2,7 @@ package controller
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -17,8 +18,12 @@ import (
 //
 // spec/controller.pml checks this rule.
 
-// probeIntervalTicks is the interval at which unanswered probes are repeated.
-const probeIntervalTicks = 5
+const (
+	// probeIntervalTicks is the interval at which probes are repeated.
+	probeIntervalTicks = 5
+	// floorRoundDuration is how long a round collects replies once the member takes part in Raft.
+	floorRoundDuration = time.Second
+)
 
 // probeRound collects the replies to one probe.
 type probeRound struct {
@@ -28,7 +33,7 @@ type probeRound struct {
 	// pendingGroups are in some member's log, so an absent member can have applied them.
 	pendingGroups []*wire.Group
 	highestTerm   uint64
-	highest       *wire.RaftPosition
+	startedAt     time.Duration
 }
 
 func (m *Member) startRecovery() {
@@ -39,14 +44,15 @@ func (m *Member) startRecovery() {
 func (m *Member) startProbeRound(fenceTerm uint64) {
 	m.recovery = &probeRound{
 		probe:   &wire.Probe{Round: m.random.Uint64(), FenceTerm: fenceTerm, IsRecovering: m.node == nil},
-		replies: map[uint64]*wire.ProbeReply{}, pendingGroups: m.listPendingGroups(),
+		replies: map[uint64]*wire.ProbeReply{}, pendingGroups: m.listPendingGroups(), startedAt: m.host.Now(),
 	}
 }
 
 // tickRecovery repeats the probes. While the member is below its floor it keeps running fenced rounds, because the
 // floor can be an uncommitted position of a member that has since failed, and any such round yields a sufficient floor.
 func (m *Member) tickRecovery() {
-	if m.recovery == nil && m.node != nil && m.store.state.Floor != nil {
+	isRoundOver := m.recovery == nil || m.host.Now()-m.recovery.startedAt >= floorRoundDuration
+	if isRoundOver && m.node != nil && m.store.state.Floor != nil {
 		m.startProbeRound(m.getTerm())
 	}
 	if m.recovery != nil {
@@ -114,9 +120,6 @@ func (m *Member) handleRecoveryReply(from uint64, reply *wire.ProbeReply) {
 	round.replies[from] = reply
 	round.pendingGroups = append(round.pendingGroups, reply.PendingGroups...)
 	round.highestTerm = max(round.highestTerm, reply.Term)
-	if isBelow(round.highest, reply.Last) {
-		round.highest = reply.Last
-	}
 	m.advanceRecovery()
 }
 
@@ -165,23 +168,42 @@ func (m *Member) advanceRecovery() {
 		m.tickRecovery()
 		return
 	}
-	state := m.store.state
+	state, floor := m.store.state, m.computeFloor()
 	if m.node == nil {
-		state.Term, state.Vote, state.IsRecovering = max(state.Term, round.probe.FenceTerm), m.getID(), false
-		state.Floor = round.highest
-		m.logger.Info("recovered", "term", state.Term, "floor_term", round.highest.GetTerm(), "floor_index", round.highest.GetIndex())
+		state.Term, state.Vote, state.Floor, state.IsRecovering = max(state.Term, round.probe.FenceTerm), m.getID(), floor, false
+		m.logger.Info("recovered", "term", state.Term, "floor_term", floor.GetTerm(), "floor_index", floor.GetIndex())
 		// Raft's votes and acknowledgements queue behind this write.
 		m.store.saveState()
 		m.startRaft()
-	} else if isBelow(round.highest, state.Floor) {
-		state.Floor = round.highest
+		round.probe.IsRecovering = false
+	} else if isBelow(floor, state.Floor) {
+		state.Floor = floor
 	}
-	m.recovery = nil
 	m.clearFloorIfReached()
 }
 
+// computeFloor returns the lowest position that the round proves to cover every commit: in each relevant group, the
+// highest among the least advanced voters that intersect every majority. A higher floor, such as the uncommitted
+// position of a learner, could rule out every candidate.
+func (m *Member) computeFloor() *wire.RaftPosition {
+	floor := &wire.RaftPosition{}
+	for _, group := range m.listRelevantGroups() {
+		voters := listVoters(group)
+		var positions []*wire.RaftPosition
+		for _, voter := range voters {
+			if reply := m.recovery.replies[voter.Id]; reply != nil {
+				positions = append(positions, reply.Last)
+			}
+		}
+		slices.SortFunc(positions, comparePositions)
+		neededCount := min(len(voters)-getMajority(len(voters))+1, len(positions))
+		floor = slices.MaxFunc(append(positions[:neededCount], floor), comparePositions)
+	}
+	return floor
+}
+
 func (m *Member) clearFloorIfReached() {
-	if state := m.store.state; state.Floor != nil && !isBelow(m.store.getLastPosition(), state.Floor) {
+	if state := m.store.state; m.node != nil && !isBelow(m.store.getLastPosition(), state.Floor) {
 		state.Floor, m.recovery = nil, nil
 	}
 }

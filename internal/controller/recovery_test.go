@@ -2,6 +2,7 @@ package controller
 
 import (
 	"errors"
+	"math"
 	"testing"
 	"time"
 
@@ -149,6 +150,32 @@ func TestFloorFallsWhenItsOnlyHolderFails(t *testing.T) {
 	holder.losePower()
 	c.isolate()
 	c.waitForConvergence()
+}
+
+func TestLearnersUncommittedPositionIsNoFloor(t *testing.T) {
+	c := newRunningCluster(t, 1, 3)
+	voters, learner := c.listOthers(), c.addHost(newTestPeer(4))
+	c.findLeader().callGroup(newAddRequest(learner))
+	learner.start()
+	c.runUntil(time.Second, func() bool {
+		for _, h := range voters {
+			h.member.proposedGroupVersion = math.MaxUint64 // Defers the promotion.
+		}
+		return false
+	})
+	for _, h := range voters {
+		h.diskStalledUntil = time.Hour
+	}
+	c.proposeCommand()
+	c.waitUntil("the learner to be ahead", func() bool {
+		return isBelow(c.findLeader().member.store.getLastPosition(), learner.member.store.getLastPosition())
+	})
+	for _, h := range voters {
+		h.losePower()
+		h.start()
+	}
+	voters[0].pausedUntil = c.now + 200*time.Millisecond
+	c.commit(1)
 }
 
 func TestAllMembersRestartUnaidedAfterPowerLoss(t *testing.T) {
