@@ -1,0 +1,30 @@
+package node
+
+import (
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/routing"
+)
+
+// CopyView is the state of one copy at one moment.
+type CopyView struct {
+	Partition routing.Partition
+	Promised  ids.Epoch
+	// IsCurrent is false for a recovering copy, and for every copy until the node has registered.
+	IsCurrent, IsServing    bool
+	AppliedIndex, LastIndex ids.LogIndex
+	// StateHash is the hash of the state at AppliedIndex.
+	StateHash uint64
+}
+
+// AppendCopyViews appends a view of each copy that the node holds. It is called like a method of host.Process.
+func (n *Node) AppendCopyViews(views []CopyView) []CopyView {
+	for _, p := range n.partitionList {
+		if state := p.copy.GetState(); state.HasCopy {
+			views = append(views, CopyView{
+				Partition: p.id, Promised: state.Promised, IsCurrent: n.isRegistered() && p.copy.IsCurrent(), IsServing: p.serving != nil,
+				AppliedIndex: p.store.AppliedIndex(), LastIndex: p.copy.Log().LastIndex(), StateHash: p.store.StateHash(),
+			})
+		}
+	}
+	return views
+}
