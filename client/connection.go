@@ -29,6 +29,8 @@ const (
 type connection struct {
 	driver  *driver
 	address string
+	// cancel closes the connection.
+	cancel context.CancelFunc
 
 	// The driver's mutex guards queued and hasWriter.
 	queued    []byte
@@ -45,19 +47,18 @@ type connection struct {
 }
 
 // run dials, and then reads until the connection fails. It starts as the writer.
-func (c *connection) run() {
+func (c *connection) run(ctx context.Context) {
 	d := c.driver
-	ctx, cancel := context.WithTimeout(d.ctx, dialTimeout)
-	socket, err := d.dialer.Dial(ctx, c.address)
-	cancel()
+	dialCtx, cancelDial := context.WithTimeout(ctx, dialTimeout)
+	socket, err := d.dialer.Dial(dialCtx, c.address)
+	cancelDial()
 	if err == nil {
 		c.setSocket(socket)
-		stop := context.AfterFunc(d.ctx, func() { socket.Close() })
+		context.AfterFunc(ctx, func() { socket.Close() })
 		go c.writeUntilEmpty(0)
 		err = fmt.Errorf("connection to %s: %w", c.address, c.readResponses(socket))
-		stop()
-		socket.Close()
 	}
+	c.cancel()
 	d.lock()
 	defer d.unlock()
 	delete(d.connections, c.address)

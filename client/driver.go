@@ -13,8 +13,9 @@ import (
 // driver runs a session on real connections and the real clock. It has no goroutine of its own: whichever goroutine
 // holds the mutex runs the session, and then does the writes and callbacks that this has queued.
 type driver struct {
-	dialer    transport.Dialer
-	startedAt time.Time
+	dialer             transport.Dialer
+	keepsOneConnection bool
+	startedAt          time.Time
 	// ctx ends when the driver closes.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -34,7 +35,7 @@ type driver struct {
 }
 
 func newDriver(dialer transport.Dialer, config session.Config) *driver {
-	d := &driver{dialer: dialer, startedAt: time.Now(), connections: map[string]*connection{}}
+	d := &driver{dialer: dialer, keepsOneConnection: config.ForwardsAll, startedAt: time.Now(), connections: map[string]*connection{}}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.session = session.New(sessionHost{d}, config)
 	return d
@@ -48,15 +49,26 @@ func (h sessionHost) Now() time.Duration { return h.now }
 func (h sessionHost) Send(address string, request *api.Request) {
 	target := h.connections[address]
 	if target == nil {
-		target = &connection{driver: h.driver, address: address, hasWriter: true}
-		h.connections[address] = target
-		go target.run()
+		target = h.connect(address)
 	}
 	target.queued = transport.AppendMessage(target.queued, request)
 	if !target.hasWriter {
 		target.hasWriter = true
 		h.unflushed = append(h.unflushed, target)
 	}
+}
+
+func (d *driver) connect(address string) *connection {
+	if d.keepsOneConnection {
+		for _, previous := range d.connections {
+			previous.cancel()
+		}
+	}
+	ctx, cancel := context.WithCancel(d.ctx)
+	target := &connection{driver: d, address: address, cancel: cancel, hasWriter: true}
+	d.connections[address] = target
+	go target.run(ctx)
+	return target
 }
 
 func (d *driver) readClock() time.Duration { return time.Since(d.startedAt) }

@@ -154,13 +154,14 @@ func (s *Session) handleAnswer(call *Call, response *api.Response) {
 	switch response.Status {
 	case api.Status_STATUS_OK, api.Status_STATUS_NOT_FOUND, api.Status_STATUS_CONDITION_FAILED,
 		api.Status_STATUS_LEASE_HELD, api.Status_STATUS_LEASE_LOST, api.Status_STATUS_NEVER_APPLIED,
-		api.Status_STATUS_HISTORY_LOST:
+		api.Status_STATUS_QUOTA_EXCEEDED, api.Status_STATUS_HISTORY_LOST:
 		s.handleOutcome(call, response)
 	case api.Status_STATUS_REDIRECT, api.Status_STATUS_IN_DOUBT:
 		s.handleRedirect(call, response)
 	case api.Status_STATUS_OVERLOADED:
 		call.obstacle = describeRefusal(call.target.address, response)
 		s.backOff(call)
+		s.checkProgress(call)
 	case api.Status_STATUS_OUTCOME_EXPIRED:
 		s.handleExpiredOutcome(call, response)
 	default:
@@ -202,6 +203,7 @@ func (s *Session) handleRedirect(call *Call, response *api.Response) {
 		// The owner knows no newer route, but a replica may.
 		s.markStalled(route)
 	}
+	s.checkProgress(call)
 	s.learnRoutes(response) // A newer route dispatches the call at once.
 }
 

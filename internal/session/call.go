@@ -209,6 +209,9 @@ func (s *Session) finish(call *Call, response *api.Response, err error) {
 	if response != nil {
 		response.ClusterId = s.clusterID
 	}
+	if s.config.OnResult != nil {
+		s.config.OnResult(call.Request, result)
+	}
 	call.OnDone(result)
 }
 

@@ -58,7 +58,7 @@ func TestWriteIsUnknownOnlyIfAnAttemptMayApply(t *testing.T) {
 		overloaded = api.Status_STATUS_OVERLOADED
 		redirect   = api.Status_STATUS_REDIRECT
 		expired    = api.Status_STATUS_OUTCOME_EXPIRED
-		quota      = api.Status_STATUS_QUOTA_EXCEEDED
+		denied     = api.Status_STATUS_PERMISSION_DENIED
 	)
 	refusals := slices.Repeat([]api.Status{overloaded, redirect}, 100)
 	for name, test := range map[string]struct {
@@ -67,8 +67,8 @@ func TestWriteIsUnknownOnlyIfAnAttemptMayApply(t *testing.T) {
 	}{
 		"refused until the timeout":  {refusals, ErrUnavailable},
 		"in doubt, then refused":     {append([]api.Status{inDoubt}, refusals...), ErrUnknown},
-		"quota":                      {[]api.Status{redirect, quota}, ErrQuotaExceeded},
-		"in doubt, then quota":       {[]api.Status{inDoubt, quota}, ErrUnknown},
+		"denied":                     {[]api.Status{redirect, denied}, ErrPermissionDenied},
+		"in doubt, then denied":      {[]api.Status{inDoubt, denied}, ErrUnknown},
 		"expired":                    {[]api.Status{redirect, expired}, nil},
 		"in doubt, then expired":     {[]api.Status{inDoubt, expired}, ErrUnknown},
 		"in doubt, then its outcome": {[]api.Status{inDoubt, api.Status_STATUS_CONDITION_FAILED}, ErrConditionFailed},

@@ -41,6 +41,8 @@ type harness struct {
 	routes        *routing.Table[*api.Route]
 	commitVersion uint64
 	silent, dead  map[string]bool
+	// unregistered is a node that refuses everything.
+	unregistered string
 	// serve returns the owner's response, or nil for none.
 	serve func(attempt) *api.Response
 }
@@ -116,6 +118,8 @@ func (h *harness) answer(sent attempt) *api.Response {
 	partition := routing.Partition(sent.Partition)
 	route, _ := h.routes.Get(partition)
 	switch {
+	case sent.address == h.unregistered:
+		return &api.Response{Status: api.Status_STATUS_OVERLOADED}
 	case sent.ClusterId != 0 && sent.ClusterId != h.clusterID:
 		return &api.Response{Status: api.Status_STATUS_WRONG_CLUSTER}
 	case sent.Operation == api.Operation_OPERATION_ROUTES:

@@ -126,6 +126,7 @@ func (s *Session) checkSilence(call *Call) {
 	if now-call.target.heardAt >= silenceThreshold && !s.config.ForwardsAll {
 		s.suspectSilent(call.target)
 	}
+	s.checkProgress(call)
 	switch {
 	case now-call.dueAt >= attemptTimeout<<min(call.timeoutCount, 2):
 		call.timeoutCount++
@@ -134,6 +135,23 @@ func (s *Session) checkSilence(call *Call) {
 		s.dispatch(call)
 	default:
 		s.setCallTimer(call, now+silenceThreshold)
+	}
+}
+
+// checkProgress handles a call that stays unanswered although its target may be responsive: an owner can be cut off
+// from the news that it has been replaced, and a forwarding node from the owner.
+func (s *Session) checkProgress(call *Call) {
+	now, route := s.host.Now(), call.route
+	age := now - call.firstAttemptAt - time.Duration(call.Request.WaitMs)*time.Millisecond
+	if age < unreachableThreshold {
+		return
+	}
+	if now >= route.recheckAt {
+		route.recheckAt = now + maxPollInterval
+		s.markStalled(route)
+	}
+	if s.config.ForwardsAll && age >= 2*unreachableThreshold && now >= s.contactKeptUntil {
+		s.contactIndex, s.contactKeptUntil = (s.contactIndex+1)%len(s.config.Endpoints), now+2*unreachableThreshold
 	}
 }
 

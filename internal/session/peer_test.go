@@ -46,7 +46,7 @@ func TestFailoverIsNoticedSoonAndWithFewQueries(t *testing.T) {
 	}
 }
 
-func TestSlowOwnerGetsNoFurtherRequests(t *testing.T) {
+func TestSlowOwnerGetsNoRetries(t *testing.T) {
 	h := newHarness(t, 1, Config{})
 	h.warmUp()
 	h.serve = func(sent attempt) *api.Response {
@@ -60,7 +60,28 @@ func TestSlowOwnerGetsNoFurtherRequests(t *testing.T) {
 		}
 	}
 	h.expectIdle()
-	expectEqual(t, "request count", len(h.sent), 500)
+	expectEqual(t, "PUT count", len(h.getSent(api.Operation_OPERATION_PUT)), 500)
+	expectAtMost(t, "ROUTES count", len(h.getSent(api.Operation_OPERATION_ROUTES)), 12)
+}
+
+func TestReplacedOwnerThatOnlyRefusesIsLeft(t *testing.T) {
+	h := newHarness(t, 1, Config{})
+	h.warmUp()
+	h.unregistered = "a"
+	h.setRoute(1, 2, "b", "a", "c")
+	expectError(t, h.wait(h.start(newPut("k"), 2*time.Second)).Err, nil)
+}
+
+func TestForwardingNodeThatCannotReachOwnerIsReplaced(t *testing.T) {
+	h := newHarness(t, 1, Config{ForwardsAll: true})
+	h.warmUp()
+	h.serve = func(sent attempt) *api.Response {
+		if sent.address == h.sent[0].address {
+			return &api.Response{Status: api.Status_STATUS_REDIRECT}
+		}
+		return &api.Response{}
+	}
+	expectError(t, h.wait(h.start(newPut("k"), 4*time.Second)).Err, nil)
 }
 
 func TestUnreachableOwnerIsReachedThroughReplicaUntilItAnswers(t *testing.T) {

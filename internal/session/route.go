@@ -26,6 +26,8 @@ type route struct {
 	isProbing         bool
 	// stalledAt is the peer in whose stalledRoutes the route is, or nil.
 	stalledAt *peer
+	// recheckAt is the earliest time at which checkProgress asks for the route again.
+	recheckAt time.Duration
 	calls     callSet
 }
 

@@ -37,6 +37,8 @@ type Config struct {
 	ForwardsAll bool
 	// FailsFast ends calls with ErrUnavailable if the link to every endpoint fails before any of them has answered.
 	FailsFast bool
+	// OnResult, if set, sees the end of every call, the Session's own included, before the call's OnDone.
+	OnResult func(*api.Request, Result)
 }
 
 // Session is one client's view of a cluster.
@@ -72,7 +74,9 @@ type cluster struct {
 	// contacts lists the peers that may be asked for any route: the endpoints, then the members of known routes.
 	contacts     []*peer
 	contactIndex int
-	lookup       lookup
+	// contactKeptUntil is the earliest time at which checkProgress replaces the forwarding node again.
+	contactKeptUntil time.Duration
+	lookup           lookup
 }
 
 // New returns a Session. It sends nothing until the first call.
