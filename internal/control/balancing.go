@@ -32,8 +32,7 @@ func (r *round) smoothLoads(elapsed time.Duration) {
 // balance starts the first kind of improvement that has a move: splits, diversity, copies, owners, and then load.
 func (r *round) balance() {
 	// Nodes that join together get their shares together, so that no copy moves twice.
-	if settledAt := r.leader.joinedAt + r.policy.BalanceDelay; r.now < settledAt {
-		r.schedulePlanning(settledAt)
+	if !r.hasPassed(r.leader.joinedAt + r.policy.BalanceDelay) {
 		return
 	}
 	// The model lacks changes that are only proposed. Applying them schedules another round.
@@ -63,7 +62,10 @@ func (r *round) startMoves(moves []placement.Move, reason string) (hasMoves bool
 	return len(moves) > 0
 }
 
-func (r *round) isStable(n *node) bool { return r.canReceive(n) && r.getStableTime(n) <= r.now }
+// isStable reports whether n has worked for long enough that balancing may give something to it.
+func (r *round) isStable(n *node) bool {
+	return r.canReceive(n) && r.hasPassed(n.disturbedAt+r.policy.BalanceDelay<<n.flapCount)
+}
 
 // isWhole reports whether p is idle and has all its members.
 func (r *round) isWhole(p *partition) bool {

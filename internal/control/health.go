@@ -70,7 +70,7 @@ func (m *Machine) handleReport(address string, report *wire.Report) {
 func (m *Machine) storeReport(n *node, report *wire.Report) {
 	now := m.host.Now()
 	slices.Sort(report.UnreachablePeers)
-	if m.isSilent(n) || n.isLagging || report.IsDiskStalled {
+	if m.isSilent(n) || n.isLagging || m.isStalled(n) || m.isIsolated(n) {
 		n.disturbedAt = now
 	}
 	if n.report != nil && hasRecovered(n.report, report) {
@@ -87,9 +87,6 @@ func (m *Machine) storeReport(n *node, report *wire.Report) {
 	clear(n.copies)
 	for _, copyReport := range report.Copies {
 		n.copies[routing.Partition(copyReport.Partition)] = copyReport
-	}
-	if stableAt := m.getStableTime(n); stableAt > now {
-		m.schedulePlanning(stableAt)
 	}
 }
 
@@ -170,11 +167,6 @@ func (m *Machine) noteFailure(n *node) {
 		n.flapCount = min(n.flapCount+1, maxFlapCount)
 	}
 	n.hasFailed, n.failedAt, n.disturbedAt = true, now, now
-}
-
-// getStableTime returns the time from which balancing may give something to n.
-func (m *Machine) getStableTime(n *node) time.Duration {
-	return n.disturbedAt + m.policy.BalanceDelay<<n.flapCount
 }
 
 // findCopy returns what n last reported about p or, if it has not learned of a split, about an ancestor.

@@ -55,6 +55,14 @@ func (m *Machine) runPlanningRound() {
 	}
 }
 
+// hasPassed reports whether deadline has passed. If not, it schedules a round for that moment.
+func (r *round) hasPassed(deadline time.Duration) bool {
+	if deadline > r.now {
+		r.schedulePlanning(deadline)
+	}
+	return deadline <= r.now
+}
+
 func (r *round) countTransfer(p *partition, learner uint32) {
 	r.sentCounts[p.Info.Active.Owner]++
 	r.receivedCounts[learner]++
@@ -85,7 +93,7 @@ func (m *Machine) proposePlan(p *partition, plan *wire.Plan) {
 
 // isIdle reports whether p serves, and an automatic plan may start.
 func (r *round) isIdle(p *partition) bool {
-	return !p.isProposed && p.Plan == nil && p.Info.Target == nil && p.retryAt <= r.now && r.findServingReport(p) != nil
+	return !p.isProposed && p.Plan == nil && p.Info.Target == nil && r.hasPassed(p.retryAt) && r.findServingReport(p) != nil
 }
 
 // evictMembers starts to replace lost, missing and draining members. It returns false if it finds no such move.
@@ -139,7 +147,7 @@ func (r *round) findEvictedMember(p *partition, delay time.Duration) (*node, str
 			draining = member
 		}
 	}
-	if p.missingMember != 0 && r.now-p.missingAt >= delay {
+	if p.missingMember != 0 && r.hasPassed(p.missingAt+delay) {
 		return r.getNode(p.missingMember), "repair: %s is missing"
 	}
 	return draining, "drain of %s"

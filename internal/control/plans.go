@@ -119,8 +119,6 @@ func (m *Machine) trackMissingMember(p *partition) {
 	}
 	if missing != p.missingMember {
 		p.missingMember, p.missingAt = missing, now
-	}
-	if repairAt := p.missingAt + m.policy.RepairDelay; missing != 0 && repairAt > now {
-		m.schedulePlanning(repairAt)
+		m.schedulePlanning(now)
 	}
 }

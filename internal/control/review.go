@@ -72,7 +72,10 @@ func (m *Machine) review(p *partition) {
 
 func (m *Machine) reviewActive(p *partition) {
 	report := m.findServingReport(p)
-	p.hasServed = p.hasServed || report != nil
+	if report != nil && !p.hasServed {
+		p.hasServed = true
+		m.schedulePlanning(m.host.Now())
+	}
 	if m.failOver(p) {
 		return
 	}

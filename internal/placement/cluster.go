@@ -4,6 +4,7 @@ package placement
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -47,9 +48,10 @@ type node struct {
 	Node
 	// rack and machine number the failure domains.
 	rack, machine int
-	// rank orders nodes with equal copy counts so that neighbors are in different racks.
-	rank       int
-	copyCount  int
+	copyCount     int
+	// rank orders nodes with equal copy counts. It is a hash of the ID and that count, so that the same nodes do not
+	// end up together again and again.
+	rank       uint64
 	partitions []*partition
 	ownerCount int
 	load       float64
@@ -97,13 +99,12 @@ func newTree(less func(a, b *node) bool) *btree.BTreeG[*node] {
 }
 
 func hasFewerCopies(a, b *node) bool {
-	return a.copyCount < b.copyCount || a.copyCount == b.copyCount && a.rank < b.rank
+	return cmp.Or(cmp.Compare(a.copyCount, b.copyCount), cmp.Compare(a.rank, b.rank), compareIDs(a, b)) < 0
 }
 
 func (c *Cluster) addNodes(nodes []Node) {
 	racks, machines := map[string]int{}, map[string]int{}
 	eligibleRacks, eligibleMachines := map[int]bool{}, map[int]bool{}
-	rackSizes := make([]int, len(nodes))
 	for index, description := range nodes {
 		n := &node{Node: description, rack: internName(racks, description.Rack), machine: -1 - index}
 		if n.Machine != "" {
@@ -112,8 +113,6 @@ func (c *Cluster) addNodes(nodes []Node) {
 		if n.IsEligible {
 			eligibleRacks[n.rack], eligibleMachines[n.machine] = true, true
 		}
-		n.rank = rackSizes[n.rack]*len(nodes) + n.rack
-		rackSizes[n.rack]++
 		c.nodes = append(c.nodes, n)
 		c.nodesByID[n.ID] = n
 	}
@@ -149,15 +148,13 @@ func (c *Cluster) addPartition(description Partition) {
 }
 
 func (c *Cluster) setCopyCount(n *node, copyCount int) {
-	if !n.IsEligible {
-		n.copyCount = copyCount
-		return
-	}
 	c.eligible.Delete(n)
 	c.eligibleByRack.Delete(n)
-	n.copyCount = copyCount
-	c.eligible.Set(n)
-	c.eligibleByRack.Set(n)
+	n.copyCount, n.rank = copyCount, rand.NewPCG(uint64(n.ID), uint64(copyCount)).Uint64()
+	if n.IsEligible {
+		c.eligible.Set(n)
+		c.eligibleByRack.Set(n)
+	}
 }
 
 func (p *partition) countOwner(sign int) {
@@ -220,14 +217,14 @@ func (n *node) listPeers() []*node {
 	for _, p := range n.partitions {
 		peers = append(peers, p.members[:]...)
 	}
-	slices.SortFunc(peers, compareRanks)
+	slices.SortFunc(peers, compareIDs)
 	return slices.Compact(peers)
 }
 
-func compareRanks(a, b *node) int { return cmp.Compare(a.rank, b.rank) }
+func compareIDs(a, b *node) int { return cmp.Compare(a.ID, b.ID) }
 
 // containsPeer searches the result of listPeers.
 func containsPeer(peers []*node, n *node) bool {
-	_, exists := slices.BinarySearchFunc(peers, n, compareRanks)
+	_, exists := slices.BinarySearchFunc(peers, n, compareIDs)
 	return exists
 }

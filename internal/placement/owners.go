@@ -19,7 +19,7 @@ func (c *Cluster) BalanceOwners(limit int) []Move {
 		return nil
 	}
 	fairCount := (len(c.partitions) + c.eligible.Len() - 1) / c.eligible.Len()
-	sources := newTree(func(a, b *node) bool { return cmp.Or(cmp.Compare(a.ownerCount, b.ownerCount), compareRanks(a, b)) < 0 })
+	sources := newTree(func(a, b *node) bool { return cmp.Or(cmp.Compare(a.ownerCount, b.ownerCount), compareIDs(a, b)) < 0 })
 	for _, n := range c.nodes {
 		sources.Set(n)
 	}
