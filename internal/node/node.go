@@ -94,11 +94,17 @@ func (n *Node) setLayout(layout routing.Layout) {
 func (n *Node) HandleMessage(payload []byte) error {
 	// Only a peer message is used up within this call, so only it may refer to payload.
 	var envelope wire.Envelope
-	if err := envelope.UnmarshalVTUnsafe(payload); err != nil {
+	err := envelope.UnmarshalVTUnsafe(payload)
+	if err == nil && envelope.Peer == nil {
+		// CloneVT would not do: it shares strings.
+		envelope.Reset()
+		err = envelope.UnmarshalVT(payload)
+	}
+	if err != nil {
 		return fmt.Errorf("decode envelope of %d bytes: %w", len(payload), err)
 	}
 	if !n.isRegistered() {
-		n.handleBeforeRegistration(envelope.CloneVT())
+		n.handleBeforeRegistration(&envelope)
 		return nil
 	}
 	if envelope.ClusterId != n.clusterID {
@@ -108,9 +114,9 @@ func (n *Node) HandleMessage(payload []byte) error {
 	case envelope.Peer != nil:
 		return n.handlePeerMessage(envelope.Peer)
 	case envelope.MapUpdate != nil:
-		return n.handleMapUpdate(envelope.MapUpdate.CloneVT())
+		return n.handleMapUpdate(envelope.MapUpdate)
 	case envelope.LeaderHint != nil:
-		n.handleLeaderHint(envelope.LeaderHint.CloneVT())
+		n.handleLeaderHint(envelope.LeaderHint)
 	}
 	return nil
 }

@@ -137,7 +137,7 @@ func (n *Node) loadCopies(contents *logContents) error {
 
 // load rebuilds the copy from its snapshot and log records. It touches nothing that other partitions share.
 func (p *partition) load(state *wire.CopyState, contents *logContents) error {
-	p.files.snapshot = snapshotFile{name: state.SnapshotName, position: replication.DecodePosition(state.SnapshotPosition)}
+	p.files.snapshot = snapshotFile{name: strings.Clone(state.SnapshotName), position: replication.DecodePosition(state.SnapshotPosition)}
 	p.files.replayOffset = wal.Offset(state.ReplayOffset)
 	if state.SnapshotName != "" {
 		if err := p.loadSnapshot(); err != nil {
