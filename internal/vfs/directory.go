@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	lockName = "LOCK"
+	// LockName is the file that holds a Directory's lock.
+	LockName = "LOCK"
 	// directorySectorBytes is the largest physical sector of common disks. The log's format depends on it.
 	directorySectorBytes = 4096
 )
@@ -32,7 +33,7 @@ func OpenDirectory(path string) (*Directory, error) {
 	if err := createDirectory(filepath.Clean(path)); err != nil {
 		return nil, fmt.Errorf("create data directory %q: %w", path, err)
 	}
-	lock, err := os.OpenFile(filepath.Join(path, lockName), os.O_RDWR|os.O_CREATE, 0o600)
+	lock, err := os.OpenFile(filepath.Join(path, LockName), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, fmt.Errorf("data directory %q: %w", path, err)
 	}
@@ -140,7 +141,7 @@ func (d *Directory) List() ([]string, error) {
 	}
 	var names []string
 	for _, entry := range entries {
-		if !entry.IsDir() && entry.Name() != lockName {
+		if !entry.IsDir() && entry.Name() != LockName {
 			names = append(names, entry.Name())
 		}
 	}

@@ -1,0 +1,176 @@
+// Package daemon assembles a storage node or a controller member from its settings: the data directory, the marker,
+// the listeners, the server and the HTTP handlers.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/marker"
+	"github.com/epochkv/epochkv/internal/server"
+	"github.com/epochkv/epochkv/internal/vfs"
+)
+
+// DefaultShutdownTimeout is the default of Settings.ShutdownTimeout.
+const DefaultShutdownTimeout = 15 * time.Second
+
+// Role is the kind of a server process.
+type Role string
+
+// The roles.
+const (
+	RoleController Role = "controller"
+	RoleNode       Role = "node"
+)
+
+// Settings holds what a node and a controller member have in common.
+type Settings struct {
+	// Name is the process's ID.
+	Name          string
+	DataDirectory string
+	// MarkerDirectory is on tmpfs. If it is empty, marker.GetDefaultDirectory is used.
+	MarkerDirectory string
+	// ListenAddress serves the native protocol.
+	ListenAddress string
+	// AdvertisedAddress is where others reach ListenAddress. The default is the listener's address.
+	AdvertisedAddress string
+	// HTTPListenAddress serves HTTP, and gRPC on a node. If it is empty, neither is served.
+	HTTPListenAddress string
+	// HTTPHosts are further host names by which plaintext HTTP clients may address the process.
+	HTTPHosts []string
+	// DebugListenAddress, if not empty, serves pprof. It must be a loopback address.
+	DebugListenAddress string
+	// IsInsecure permits plaintext listeners on addresses other than loopback.
+	IsInsecure bool
+	// Security is nil for plaintext.
+	Security *server.Security
+	// ShutdownTimeout bounds a graceful exit.
+	ShutdownTimeout time.Duration
+	Logger          *slog.Logger
+}
+
+// Daemon is a running node or controller member.
+type Daemon struct {
+	settings Settings
+	// address and httpAddress are the advertised addresses.
+	address, httpAddress   string
+	listener, httpListener net.Listener
+	directory              *vfs.Directory
+	marker                 *marker.File
+	server                 *server.Server
+	isStopping             atomic.Bool
+	// cleanups run in reverse order when the process has stopped.
+	cleanups []func() error
+}
+
+// assembly holds the steps of a start that depend on the role.
+type assembly struct {
+	role Role
+	// newProcess constructs the process. nonce is random for each start.
+	newProcess func(d *Daemon, nonce uint64, h host.Host) (host.Process, error)
+	// newHandler returns the handler of the HTTP listener. The process is running.
+	newHandler func(d *Daemon) (http.Handler, error)
+}
+
+func start(settings Settings, parts assembly) (*Daemon, error) {
+	if settings.ShutdownTimeout <= 0 {
+		settings.ShutdownTimeout = DefaultShutdownTimeout
+	}
+	settings.Logger = settings.Logger.With(string(parts.role), settings.Name)
+	d := &Daemon{settings: settings}
+	if err := d.open(parts); err != nil {
+		return nil, errors.Join(err, d.release())
+	}
+	settings.Logger.Info("started", "address", d.address, "http_address", d.httpAddress, "data_dir", settings.DataDirectory)
+	return d, nil
+}
+
+func (d *Daemon) open(parts assembly) error {
+	if err := d.settings.validate(); err != nil {
+		return err
+	}
+	// The directory comes first, so that a repeated command is told of the lock and not of the ports.
+	if err := d.openStorage(parts.role); err != nil {
+		return err
+	}
+	if err := d.openListeners(); err != nil {
+		return err
+	}
+	if err := d.serveDebug(); err != nil {
+		return err
+	}
+	var err error
+	d.server, err = server.Start(server.Config{
+		Name:           d.settings.Name,
+		Listener:       d.listener,
+		Logger:         d.settings.Logger,
+		Security:       d.settings.Security,
+		MaxClientCount: getMaxClientCount(),
+	}, func(h host.Host) (host.Process, error) { return parts.newProcess(d, rand.Uint64(), h) })
+	if err != nil {
+		return fmt.Errorf("data directory %q: %w", d.settings.DataDirectory, err)
+	}
+	if d.httpListener == nil {
+		return nil
+	}
+	handler, err := parts.newHandler(d)
+	if err != nil {
+		d.server.Abort(err)
+		return d.server.Wait()
+	}
+	d.serveHTTP(handler)
+	return nil
+}
+
+// Address returns the advertised address of the native protocol.
+func (d *Daemon) Address() string { return d.address }
+
+// HTTPAddress returns the advertised address of HTTP and gRPC, or "" if they are not served.
+func (d *Daemon) HTTPAddress() string { return d.httpAddress }
+
+// Run blocks until the process stops, and releases its resources. The end of ctx starts a graceful exit.
+// Run returns nil unless the process has failed.
+func (d *Daemon) Run(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		d.settings.Logger.Info("shutting down")
+		d.isStopping.Store(true)
+		d.server.Shutdown(d.settings.ShutdownTimeout)
+	case <-d.server.Stopped():
+	}
+	err := d.server.Wait()
+	if errors.Is(err, server.ErrShutdownTimeout) {
+		// No data is at risk: the cluster treats the exit as a crash.
+		d.settings.Logger.Warn("stopping without a complete handover", "error", err)
+		err = nil
+	}
+	if err = errors.Join(err, d.release()); err != nil {
+		return fmt.Errorf("%s stopped: %w", d.settings.Name, err)
+	}
+	d.settings.Logger.Info("stopped")
+	return nil
+}
+
+// Kill stops the process without a handover, as a crash would. Run then returns.
+func (d *Daemon) Kill() { d.server.Abort(nil) }
+
+func (d *Daemon) addCleanup(cleanup func() error) { d.cleanups = append(d.cleanups, cleanup) }
+
+func (d *Daemon) release() error {
+	var errs []error
+	for _, cleanup := range slices.Backward(d.cleanups) {
+		if err := cleanup(); !errors.Is(err, net.ErrClosed) {
+			errs = append(errs, err)
+		}
+	}
+	return errors.Join(errs...)
+}

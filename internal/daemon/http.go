@@ -1,0 +1,122 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/origin"
+)
+
+const (
+	httpHeaderTimeout = 10 * time.Second
+	httpIdleTimeout   = 2 * time.Minute
+	// httpShutdownTimeout bounds the wait for running HTTP requests at exit.
+	httpShutdownTimeout = 2 * time.Second
+	maxHTTPHeaderBytes  = 64 << 10
+)
+
+// newMux returns the routes that every role serves. checkReady runs as a call of the process.
+func (d *Daemon) newMux(checkReady func() error) *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.Handle("GET /healthz", newProbeHandler(func() error { return d.callProcess(func() error { return nil }) }))
+	mux.Handle("GET /readyz", newProbeHandler(func() error { return d.checkReady(checkReady) }))
+	return mux
+}
+
+func (d *Daemon) checkReady(checkProcess func() error) error {
+	if d.isStopping.Load() {
+		return errors.New("shutting down")
+	}
+	return d.callProcess(checkProcess)
+}
+
+// callProcess runs function as a call of the process.
+func (d *Daemon) callProcess(function func() error) (err error) {
+	if !d.server.Call(func() { err = function() }) {
+		return errors.New("stopped")
+	}
+	return err
+}
+
+func newProbeHandler(check func() error) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		if err := check(); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(writer, "ok")
+	}
+}
+
+// serveHTTP serves HTTP/1.1 and HTTP/2 on the HTTP listener, with TLS if it is configured.
+func (d *Daemon) serveHTTP(handler http.Handler) {
+	if d.settings.Security == nil {
+		advertisedHost, _, _ := net.SplitHostPort(d.address)
+		handler = origin.CheckHost(handler, append([]string{advertisedHost}, d.settings.HTTPHosts...))
+	}
+	httpServer := d.newHTTPServer(handler)
+	httpServer.Protocols = &http.Protocols{}
+	httpServer.Protocols.SetHTTP1(true)
+	httpServer.Protocols.SetHTTP2(true)
+	httpServer.Protocols.SetUnencryptedHTTP2(true)
+	if d.settings.Security != nil {
+		httpServer.TLSConfig = d.settings.Security.ServerTLS.Clone()
+	}
+	d.runHTTPServer(httpServer, d.httpListener)
+}
+
+// serveDebug serves pprof if DebugListenAddress is set.
+func (d *Daemon) serveDebug() error {
+	if d.settings.DebugListenAddress == "" {
+		return nil
+	}
+	listener, err := d.listen("--debug-listen", d.settings.DebugListenAddress)
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	d.runHTTPServer(d.newHTTPServer(origin.CheckHost(mux, nil)), listener)
+	return nil
+}
+
+func (d *Daemon) newHTTPServer(handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler:           origin.RefuseCrossOrigin(handler),
+		ReadHeaderTimeout: httpHeaderTimeout,
+		IdleTimeout:       httpIdleTimeout,
+		MaxHeaderBytes:    maxHTTPHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(d.settings.Logger.Handler(), slog.LevelWarn),
+	}
+}
+
+func (d *Daemon) runHTTPServer(httpServer *http.Server, listener net.Listener) {
+	done := make(chan error, 1)
+	go func() {
+		if httpServer.TLSConfig != nil {
+			done <- httpServer.ServeTLS(listener, "", "")
+		} else {
+			done <- httpServer.Serve(listener)
+		}
+	}()
+	d.addCleanup(func() error {
+		ctx, cancel := context.WithTimeout(context.Background(), httpShutdownTimeout)
+		defer cancel()
+		if httpServer.Shutdown(ctx) != nil {
+			httpServer.Close()
+		}
+		if err := <-done; !errors.Is(err, http.ErrServerClosed) {
+			return fmt.Errorf("serving HTTP on %s: %w", listener.Addr(), err)
+		}
+		return nil
+	})
+}

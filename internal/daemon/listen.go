@@ -1,0 +1,117 @@
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"regexp"
+	"syscall"
+)
+
+// reservedFileCount is the number of file descriptors that clients cannot take from the log and the member links.
+const reservedFileCount = 512
+
+// ErrInvalidSettings marks an error that the settings alone cause.
+var ErrInvalidSettings = errors.New("invalid settings")
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+func newSettingsError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %w", ErrInvalidSettings, fmt.Errorf(format, arguments...))
+}
+
+func (s *Settings) validate() error {
+	if !namePattern.MatchString(s.Name) {
+		return newSettingsError("--id %q: expected 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit", s.Name)
+	}
+	if s.DataDirectory == "" {
+		return newSettingsError("--data-dir is empty")
+	}
+	if s.AdvertisedAddress != "" {
+		if err := checkRemoteAddress("--advertise", s.AdvertisedAddress); err != nil {
+			return err
+		}
+	}
+	ip, err := s.checkListenAddress("--listen", s.ListenAddress)
+	if err != nil {
+		return err
+	}
+	if isWildcard(ip) && s.AdvertisedAddress == "" {
+		return newSettingsError("--listen %q names no single interface: set --advertise to the address that others dial", s.ListenAddress)
+	}
+	if s.HTTPListenAddress != "" {
+		if _, err := s.checkListenAddress("--http-listen", s.HTTPListenAddress); err != nil {
+			return err
+		}
+	}
+	if s.DebugListenAddress != "" {
+		if address, err := net.ResolveTCPAddr("tcp", s.DebugListenAddress); err != nil || !address.IP.IsLoopback() {
+			return newSettingsError("--debug-listen %q: expected a loopback address and a port", s.DebugListenAddress)
+		}
+	}
+	return nil
+}
+
+// checkListenAddress refuses a plaintext listener that other machines can reach, unless IsInsecure is set.
+func (s *Settings) checkListenAddress(flag, address string) (net.IP, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, newSettingsError("%s %q: %w", flag, address, err)
+	}
+	if !resolved.IP.IsLoopback() && s.Security == nil && !s.IsInsecure {
+		return nil, newSettingsError("%s %q is not a loopback address: without TLS, anyone who reaches it can read and change all data. "+
+			"Pass --insecure to accept that", flag, address)
+	}
+	return resolved.IP, nil
+}
+
+// checkRemoteAddress requires an address that can be dialed.
+func checkRemoteAddress(flag, address string) error {
+	name, port, err := net.SplitHostPort(address)
+	if err != nil || name == "" || port == "" || port == "0" || net.ParseIP(name).IsUnspecified() {
+		return newSettingsError("%s %q: expected the host:port that others dial", flag, address)
+	}
+	return nil
+}
+
+func isWildcard(ip net.IP) bool { return ip == nil || ip.IsUnspecified() }
+
+func (d *Daemon) openListeners() (err error) {
+	if d.listener, err = d.listen("--listen", d.settings.ListenAddress); err != nil {
+		return err
+	}
+	if d.address = d.settings.AdvertisedAddress; d.address == "" {
+		d.address = d.listener.Addr().String()
+	}
+	if d.settings.HTTPListenAddress == "" {
+		return nil
+	}
+	if d.httpListener, err = d.listen("--http-listen", d.settings.HTTPListenAddress); err != nil {
+		return err
+	}
+	d.httpAddress = d.httpListener.Addr().String()
+	if name, port, _ := net.SplitHostPort(d.httpAddress); isWildcard(net.ParseIP(name)) {
+		name, _, _ = net.SplitHostPort(d.address)
+		d.httpAddress = net.JoinHostPort(name, port)
+	}
+	return nil
+}
+
+func (d *Daemon) listen(flag, address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", flag, err)
+	}
+	d.addCleanup(listener.Close)
+	return listener, nil
+}
+
+// getMaxClientCount returns the number of client connections that the open-file limit permits, or 0 for no limit.
+func getMaxClientCount() int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil || limit.Cur > 1<<30 {
+		return 0
+	}
+	fileCount := int(limit.Cur)
+	return max(fileCount-reservedFileCount, fileCount/2)
+}

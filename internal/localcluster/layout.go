@@ -1,0 +1,165 @@
+package localcluster
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"strconv"
+	"strings"
+)
+
+// The roles of a Process.
+const (
+	RoleController = "controller"
+	RoleNode       = "node"
+)
+
+const (
+	// Random ports come from below the ephemeral range, so that no outgoing connection takes one while its process is down.
+	minRandomPort   = 10000
+	maxRandomPort   = 32000
+	maxPort         = 65535
+	maxNodeCount    = 1000
+	portSearchCount = 100
+)
+
+// Layout is the shape of a cluster. It is fixed when the cluster is created.
+type Layout struct {
+	ControllerCount int `json:"controllers"`
+	NodeCount       int `json:"nodes"`
+	RackCount       int `json:"racks"`
+	PartitionCount  int `json:"partitions"`
+	// BasePort starts a block of ports: the nodes' native ports, their HTTP ports, and the same for the controllers.
+	// 0 selects a free block.
+	BasePort int `json:"base_port"`
+}
+
+// GetDefaultLayout returns a layout of three controller members and three nodes, on free ports.
+func GetDefaultLayout() Layout {
+	return Layout{ControllerCount: 3, NodeCount: 3, RackCount: 3, PartitionCount: 16}
+}
+
+// Validate returns an error that names the first value out of range.
+func (l Layout) Validate() error {
+	switch {
+	case l.ControllerCount != 1 && l.ControllerCount != 3 && l.ControllerCount != 5:
+		return fmt.Errorf("%d controllers: expected 1, 3 or 5", l.ControllerCount)
+	case l.NodeCount < 3 || l.NodeCount > maxNodeCount:
+		return fmt.Errorf("%d nodes: expected 3 to %d, because each partition has three copies", l.NodeCount, maxNodeCount)
+	case l.RackCount < 1:
+		return fmt.Errorf("%d racks: expected at least 1", l.RackCount)
+	case l.PartitionCount < 1:
+		return fmt.Errorf("%d partitions: expected at least 1", l.PartitionCount)
+	case l.BasePort < 0 || l.BasePort > maxPort+1-l.countPorts():
+		return fmt.Errorf("base port %d: the cluster needs %d consecutive ports up to %d", l.BasePort, l.countPorts(), maxPort)
+	}
+	return nil
+}
+
+func (l Layout) countPorts() int { return 2 * (l.NodeCount + l.ControllerCount) }
+
+func (l Layout) getAddress(portOffset int) string {
+	return net.JoinHostPort("127.0.0.1", strconv.Itoa(l.BasePort+portOffset))
+}
+
+// choosePorts checks that the layout's ports are free. If BasePort is 0, it searches for a free block.
+func (l *Layout) choosePorts() error {
+	if l.BasePort != 0 {
+		return l.checkPorts()
+	}
+	for range portSearchCount {
+		l.BasePort = minRandomPort + rand.IntN(maxRandomPort-minRandomPort-l.countPorts())
+		if l.checkPorts() == nil {
+			return nil
+		}
+	}
+	return errors.New("found no block of free ports")
+}
+
+func (l Layout) checkPorts() error {
+	for offset := range l.countPorts() {
+		listener, err := net.Listen("tcp", l.getAddress(offset))
+		if err != nil {
+			return fmt.Errorf("the cluster needs ports %d to %d (is it already running? --base-port selects others for a new cluster): %w",
+				l.BasePort, l.BasePort+l.countPorts()-1, err)
+		}
+		listener.Close()
+	}
+	return nil
+}
+
+// Process describes one process of the cluster, as cluster.json does.
+type Process struct {
+	ID   string `json:"id"`
+	Role string `json:"role"`
+	Rack string `json:"rack"`
+	PID  int    `json:"pid"`
+	// Address is the advertised address of the native protocol.
+	Address       string `json:"address"`
+	HTTPAddress   string `json:"http_address"`
+	DataDirectory string `json:"data_dir"`
+	// Command starts the process.
+	Command []string `json:"command"`
+	LogFile string   `json:"log_file"`
+	// ListenAddress differs from Address only if Config.Advertise is set.
+	ListenAddress string `json:"-"`
+	// Environment holds NAME=value pairs that are added to the parent's.
+	Environment []string `json:"-"`
+}
+
+// listProcesses returns the controller members c1, c2, ... and the nodes n1, n2, ..., without their commands.
+// The members of each role take the racks r1, r2, ... in turn.
+func (l Layout) listProcesses(directory string) []Process {
+	var processes []Process
+	addRole := func(role string, count, portOffset int) {
+		for index := range count {
+			id := role[:1] + strconv.Itoa(index+1)
+			processes = append(processes, Process{
+				ID:            id,
+				Role:          role,
+				Rack:          "r" + strconv.Itoa(index%l.RackCount+1),
+				Address:       l.getAddress(portOffset + index),
+				ListenAddress: l.getAddress(portOffset + index),
+				HTTPAddress:   l.getAddress(portOffset + count + index),
+				DataDirectory: filepath.Join(directory, id),
+				LogFile:       filepath.Join(directory, id+".log"),
+			})
+		}
+	}
+	addRole(RoleController, l.ControllerCount, 2*l.NodeCount)
+	addRole(RoleNode, l.NodeCount, 0)
+	return processes
+}
+
+// buildCommand returns the command line of process, which is one of processes.
+func buildCommand(executable string, process Process, processes []Process) []string {
+	command := []string{executable, process.Role, "--id", process.ID, "--data-dir", process.DataDirectory,
+		"--listen", process.ListenAddress, "--http-listen", process.HTTPAddress}
+	if process.Address != process.ListenAddress {
+		command = append(command, "--advertise", process.Address)
+	}
+	var peers []string
+	for _, peer := range processes {
+		if peer.Role == RoleController {
+			peers = append(peers, peer.ID+"="+peer.Address)
+		}
+	}
+	if process.Role == RoleController {
+		return append(command, "--peers", strings.Join(peers, ","))
+	}
+	// Each node stands for a machine of its own.
+	return append(command, "--rack", process.Rack, "--machine", process.ID,
+		"--controllers", strings.Join(listAddresses(processes, RoleController), ","))
+}
+
+func listAddresses(processes []Process, role string) []string {
+	var addresses []string
+	for _, process := range processes {
+		if process.Role == role {
+			addresses = append(addresses, process.Address)
+		}
+	}
+	return addresses
+}
