@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"syscall"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/routing"
+	"github.com/epochkv/epochkv/internal/session"
+)
+
+// client drives a session.Session, and implements session.Host.
+type client struct {
+	executor
+	endpoint
+	id          uint32
+	session     *session.Session
+	connections map[string]*connection
+	// tickAt is the time of the earliest scheduled Tick, if it is in the future.
+	tickAt time.Duration
+	// lowestEpochs maps a call ID to the epoch that was active when that attempt was sent.
+	lowestEpochs map[uint64]uint64
+	// versions holds the last version that the client saw of each key.
+	versions map[string]uint64
+	// dropsResponse, if set, selects responses that are lost.
+	dropsResponse func(*api.Response) bool
+}
+
+func (s *simulation) addClient() *client {
+	c := &client{
+		executor: executor{simulation: s, clock: newClock(&s.scheduler, s.config.maxDrift)},
+		endpoint: newEndpoint(fmt.Sprintf("client%d", len(s.clients))), id: uint32(len(s.clients)),
+		connections: map[string]*connection{}, lowestEpochs: map[uint64]uint64{}, versions: map[string]uint64{},
+	}
+	c.afterInput = c.scheduleTick
+	c.session = session.New(c, session.Config{
+		Endpoints: listAddresses(listMembers(s.nodes)), Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
+		ForwardsAll: s.drawBool(s.config.forwardingProbability),
+		OnResult:    func(request *api.Request, result session.Result) { s.recorder.recordCall(c, request, result) },
+	})
+	s.clients = append(s.clients, c)
+	return c
+}
+
+func (c *client) scheduleTick() {
+	s := c.simulation
+	deadline, exists := c.session.GetNextDeadline()
+	if at := max(s.now, c.clock.toSimulationTime(deadline)); exists && (c.tickAt == 0 || at < c.tickAt) {
+		c.tickAt = at
+		c.runAfter(at-s.now, func() {
+			if c.tickAt == at {
+				c.tickAt = 0
+				c.session.Tick()
+			}
+		})
+	}
+}
+
+// Send implements session.Host.
+func (c *client) Send(address string, request *api.Request) {
+	if c.connections[address] == nil {
+		c.connections[address] = c.dial(address)
+	}
+	if request.Operation != api.Operation_OPERATION_ROUTES {
+		c.lowestEpochs[request.CallId] = c.simulation.observer.activeEpochs[routing.Partition(request.Partition)]
+	}
+	c.simulation.counters.add("client.sent."+request.Operation.String(), 1)
+	c.connections[address].send(request)
+}
+
+func (c *client) dial(address string) *connection {
+	s := c.simulation
+	s.require(s.machinesByAddress[address] != nil, "%s dials the unknown address %q", c.name, address)
+	return &connection{
+		simulation: s, client: &c.endpoint, machine: s.machinesByAddress[address],
+		onResponse: func(response *api.Response) {
+			c.checkEpoch(address, response)
+			if c.dropsResponse == nil || !c.dropsResponse(response) {
+				c.run(func() { c.session.HandleResponse(address, response) })
+			}
+		},
+		onFailure: func(mayHaveSent bool, cause error) {
+			c.run(func() {
+				delete(c.connections, address)
+				c.session.HandleLinkFailure(address, mayHaveSent, cause)
+			})
+		},
+	}
+}
+
+// checkEpoch checks that no epoch answers an attempt that was sent after the controller had activated a later one.
+func (c *client) checkEpoch(address string, response *api.Response) {
+	s, lowest := c.simulation, c.lowestEpochs[response.CallId]
+	delete(c.lowestEpochs, response.CallId)
+	s.counters.add("client.received."+response.Status.String(), 1)
+	if isAnswer := response.Status <= api.Status_STATUS_NEVER_APPLIED; isAnswer && response.Epoch < lowest {
+		s.fail("%s answered %s in an old epoch: %v, but epoch %d was active when the request was sent", address, c.name, response, lowest)
+	}
+}
+
+// resetConnections fails all of the client's connections. Requests in flight still arrive.
+func (c *client) resetConnections() {
+	for _, m := range c.simulation.nodes {
+		if target := c.connections[m.address]; target != nil {
+			target.fail(true, syscall.ECONNRESET)
+		}
+	}
+}
+
+// pendingCall is the progress of a call that a scenario has started.
+type pendingCall struct {
+	session.Result
+	isDone bool
+}
+
+func (c *client) startCall(request *api.Request, timeout time.Duration) *pendingCall {
+	call := &pendingCall{}
+	c.run(func() {
+		c.session.Do(request, timeout, func(result session.Result) { *call = pendingCall{result, true} })
+	})
+	return call
+}
+
+// call runs the simulation until request has a result.
+func (c *client) call(request *api.Request, timeout time.Duration) session.Result {
+	call := c.startCall(request, timeout)
+	c.simulation.require(c.simulation.runUntil(2*timeout, func() bool { return call.isDone }), "%v outlasted its timeout %v", request, timeout)
+	return call.Result
+}

@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"syscall"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/host"
+)
+
+// connection is a client's TCP connection: ordered, never duplicating, and bound to one process.
+type connection struct {
+	simulation *simulation
+	client     *endpoint
+	machine    *machine
+	// server is nil until the first request arrives.
+	server              *process
+	id                  host.Connection
+	requests, responses stream
+	// After isClosed is set the client receives nothing, but requests in flight still arrive.
+	isClosed   bool
+	onResponse func(*api.Response)
+	onFailure  func(mayHaveSent bool, cause error)
+}
+
+func (c *connection) send(request *api.Request) {
+	payload := encodeMessage(request)
+	c.simulation.sendOnStream(c.client.getLink(&c.machine.endpoint), &c.requests, func() { c.deliverRequest(payload) })
+}
+
+func (c *connection) deliverRequest(payload []byte) {
+	if c.server == nil && c.machine.process != nil && c.id == 0 {
+		c.server = c.machine.process
+		c.server.connections = append(c.server.connections, c)
+		c.id = host.Connection(len(c.server.connections))
+	}
+	switch {
+	case c.server != nil && !c.server.isDead:
+		c.server.receive(payload, func(payload []byte) error { return c.server.program.HandleRequest(c.id, nil, payload) })
+	case c.machine.isPoweredOff:
+	case c.server == nil:
+		// The dial is refused, so no later request of this connection may be accepted either.
+		c.id = 1
+		c.sendToClient(func() { c.fail(false, syscall.ECONNREFUSED) })
+	default:
+		c.sendReset()
+	}
+}
+
+func (c *connection) sendToClient(deliver func()) {
+	c.simulation.sendOnStream(c.machine.getLink(c.client), &c.responses, func() {
+		if !c.isClosed {
+			deliver()
+		}
+	})
+}
+
+func (c *connection) sendResponse(payload []byte) {
+	response := &api.Response{}
+	if err := response.UnmarshalVT(payload); err != nil {
+		c.simulation.fail("%s sent an invalid response: %v", c.machine.name, err)
+	}
+	c.sendToClient(func() { c.onResponse(response) })
+}
+
+func (c *connection) sendReset() {
+	c.sendToClient(func() { c.fail(true, syscall.ECONNRESET) })
+}
+
+func (c *connection) fail(mayHaveSent bool, cause error) {
+	if !c.isClosed {
+		c.isClosed = true
+		c.onFailure(mayHaveSent, cause)
+	}
+}
+
+func encodeMessage(message host.Message) []byte {
+	payload := make([]byte, message.SizeVT())
+	if _, err := message.MarshalToSizedBufferVT(payload); err != nil {
+		panic(err)
+	}
+	return payload
+}

@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"reflect"
+	"strings"
+)
+
+// Counters counts events by name. It shows which rare paths a set of runs reached.
+type Counters map[string]uint64
+
+func (c Counters) add(name string, count uint64) {
+	c[name] += count
+}
+
+// Merge adds other to c.
+func (c Counters) Merge(other Counters) {
+	for name, count := range other {
+		c.add(name, count)
+	}
+}
+
+// addProcess adds the counters of a process that has ended.
+func (c Counters) addProcess(p *process) {
+	if p.node != nil {
+		stats := p.node.GetStats()
+		c.addFields("node.", "", stats.Counters)
+		c.addFields("replication.", "", stats.Replication)
+	} else {
+		c.addFields("controller.", "Count", p.member.GetStats())
+	}
+}
+
+// addFields adds the uint64 fields of a struct whose names end in suffix.
+func (c Counters) addFields(prefix, suffix string, counters any) {
+	for field, value := range reflect.ValueOf(counters).Fields() {
+		if value.Kind() == reflect.Uint64 && strings.HasSuffix(field.Name, suffix) {
+			c.add(prefix+field.Name, value.Uint())
+		}
+	}
+}

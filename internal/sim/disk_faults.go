@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/vfs"
+)
+
+func isInjected(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC)
+}
+
+// crashAtDiskOperation ends the process in its nth disk operation from now.
+func (m *machine) crashAtDiskOperation(n int, cutsPower bool) {
+	m.simulation.log("%s will crash at disk operation %d, power loss: %t", m.name, n, cutsPower)
+	m.crashCutsPower = cutsPower
+	m.disk.FailAt(n, vfs.ErrCrashed)
+}
+
+func (m *machine) failDiskOperation(n int) {
+	m.simulation.log("%s will fail disk operation %d", m.name, n)
+	m.hasDiskFault = true
+	m.disk.FailAt(n, syscall.EIO)
+}
+
+func (m *machine) fillDisk(duration time.Duration) {
+	m.simulation.log("%s has a full disk for %v", m.name, duration)
+	m.hasDiskFault, m.fullUntil = true, m.simulation.now+duration
+}
+
+func (m *machine) stallDisk(duration time.Duration) {
+	m.simulation.log("%s has a stalled disk for %v", m.name, duration)
+	m.stalledUntil = m.simulation.now + duration
+}
+
+func (m *machine) slowDisk(latency, duration time.Duration) {
+	m.simulation.log("%s has a disk latency of %v for %v", m.name, latency, duration)
+	m.slowLatency, m.slowUntil = latency, m.simulation.now+duration
+}
+
+// replaceDisk restarts the machine with disk. The marker survives, as it does when only the volume is swapped.
+func (m *machine) replaceDisk(disk *vfs.Memory, downtime time.Duration) {
+	m.kill(downtime)
+	m.simulation.log("%s gets another disk", m.name)
+	m.disk = disk
+}
+
+// flipBits restarts the machine with bitCount flipped bits, each in a byte that is not 0 if it finds one.
+func (m *machine) flipBits(bitCount int, downtime time.Duration) {
+	s := m.simulation
+	m.kill(downtime)
+	names, _ := m.disk.List()
+	for ; bitCount > 0 && len(names) > 0; bitCount-- {
+		name := pick(s.random, names...)
+		content, _ := m.disk.ReadFile(name)
+		offset := s.random.IntN(len(content) + 1)
+		for attempt := 0; attempt < 20 && (offset == len(content) || content[offset] == 0); attempt++ {
+			offset = s.random.IntN(len(content) + 1)
+		}
+		s.log("%s has a flipped bit in %s at %d", m.name, name, offset)
+		m.disk.FlipBit(name, offset)
+	}
+}

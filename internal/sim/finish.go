@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/session"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// maxOutage is the time for which a failover may delay a request.
+const maxOutage = 10 * time.Second
+
+// heal ends all faults, and restarts every process that is down.
+func (s *simulation) heal() {
+	s.log("all faults end")
+	s.isHealed, s.observer.onStep = true, nil
+	for _, m := range s.machines {
+		m.heal()
+	}
+	for _, c := range s.clients {
+		c.dropsResponse = nil
+		c.resume()
+	}
+}
+
+// finish heals the cluster, demands progress, and checks the history.
+func (s *simulation) finish() {
+	s.heal()
+	s.waitUntil(settleTimeout, "the operator's calls", func() bool { return s.operator.activeCount == 0 })
+	reader := s.addClient()
+	s.requireService(reader)
+	s.stopLoad()
+	s.waitUntilHealthy()
+	s.requireExpiry(reader)
+	s.requireWatchProgress(reader)
+	s.recorder.isFinal = true
+	for tag := range s.config.tagCount {
+		for index := range s.config.keysPerTag {
+			s.requireAnswer(reader, newGetRequest(formatDataKey(tag, index)))
+		}
+	}
+	s.waitUntil(settleTimeout, "all copies to reach one index", s.areCopiesLevel)
+	s.recorder.check()
+	for _, m := range s.machines {
+		m.isRetired = true
+		m.stop(0)
+	}
+	s.runFor(0)
+	s.counters.add("simulated_seconds", uint64(s.now.Seconds()))
+}
+
+// requireAnswer fails unless the owner answers request within maxOutage.
+func (s *simulation) requireAnswer(c *client, request *api.Request) session.Result {
+	result := c.call(request, maxOutage)
+	if result.Response == nil {
+		s.fail("no progress: %s got no answer to %v: %v\n%s", c.name, request, result.Err, s.describeCluster())
+	}
+	return result
+}
+
+// requireService fails unless a key of every tag takes a write within maxOutage from now.
+func (s *simulation) requireService(c *client) {
+	start := s.now
+	for tag := range s.config.tagCount {
+		s.requireAnswer(c, s.newPutRequest(s.drawKey(tag)))
+	}
+	s.require(s.now-start <= maxOutage, "no progress: service took %v to resume, expected at most %v", s.now-start, maxOutage)
+}
+
+func (s *simulation) stopLoad() {
+	s.isLoadStopped = true
+	s.waitUntil(maxOutage, "the workers' last calls", func() bool { return s.activeCallCount == 0 })
+	for _, h := range s.holders {
+		h.release()
+	}
+}
+
+// requireExpiry fails unless every lease ends, now that nothing renews it. Each abandoned ticket can add a TTL.
+func (s *simulation) requireExpiry(c *client) {
+	for _, key := range s.leaseKeys {
+		s.waitUntil(maxOutage+time.Duration(len(s.clients))*s.config.leaseTTL, "the expiry of "+key, func() bool {
+			if errors.Is(s.requireAnswer(c, newGetRequest(key)).Err, session.ErrNotFound) {
+				return true
+			}
+			s.runFor(s.config.leaseTTL / 4)
+			return false
+		})
+	}
+}
+
+// requireWatchProgress fails unless each watcher sees a last write to every key, so that the gap check covers all others.
+func (s *simulation) requireWatchProgress(c *client) {
+	for _, w := range s.watchers {
+		w.client.run(w.takeEvents)
+		for tag := range s.config.tagCount {
+			for index := range s.config.keysPerTag {
+				if key := formatDataKey(tag, index); strings.HasPrefix(key, w.prefix) {
+					s.requireEvent(c, w, key)
+				}
+			}
+		}
+	}
+	for _, w := range s.watchers {
+		w.record()
+	}
+}
+
+func (s *simulation) requireEvent(c *client, w *watcher, key string) {
+	s.waitUntil(maxOutage, "the start of a watch", func() bool { return w.operation.Detail.IsEstablished })
+	startCount := w.startCount
+	version := s.requireAnswer(c, s.newPutRequest(key)).Response.Version
+	isSeen := s.runUntil(maxOutage, func() bool { return w.versions[key] >= version || w.startCount > startCount })
+	s.require(isSeen, "no progress: %s's watch of %q lacks version %d of %q", w.client.name, w.prefix, version, key)
+}
+
+// areCopiesLevel reports whether all members have applied their owner's whole log, and no other node has a copy.
+func (s *simulation) areCopiesLevel() bool {
+	infos, copyCount := s.observer.partitions.List(), 0
+	for _, m := range listMembers(s.nodes) {
+		if m.process != nil {
+			copyCount += len(m.process.checkedViews)
+		}
+	}
+	return copyCount == 3*len(infos) && !slices.ContainsFunc(infos, func(info *wire.PartitionInfo) bool {
+		lastIndex := s.getOwner(info).findCopy(info.Partition).LastIndex
+		return slices.ContainsFunc(s.getMembers(info), func(m *machine) bool {
+			view := m.findCopy(info.Partition)
+			return !view.IsCurrent || view.AppliedIndex != lastIndex
+		})
+	})
+}

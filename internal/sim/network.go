@@ -1,0 +1,183 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochkv/epochkv/internal/host"
+)
+
+// retransmitInterval is the mean time after which a stream retries a blocked link.
+const retransmitInterval = 60 * time.Millisecond
+
+// endpoint is anything with a network interface: a machine, a client or the operator.
+type endpoint struct {
+	name string
+	// links holds the links from this endpoint.
+	links map[*endpoint]*link
+}
+
+func newEndpoint(name string) endpoint {
+	return endpoint{name: name, links: map[*endpoint]*link{}}
+}
+
+func (e *endpoint) getLink(to *endpoint) *link {
+	if e.links[to] == nil {
+		e.links[to] = &link{}
+	}
+	return e.links[to]
+}
+
+// link is one direction between two endpoints.
+type link struct {
+	cutUntil time.Duration
+	// extraDelay applies until delayedUntil.
+	extraDelay, delayedUntil time.Duration
+	// streams carry the messages between members, by host.Channel, unless the network is unreliable.
+	streams [2]stream
+	// refusedAt is the time of the last refused dial.
+	refusedAt time.Duration
+}
+
+// stream delivers in order, like TCP. A cut delays its items and loses none.
+type stream struct {
+	lastArrival time.Duration
+	backlog     []func()
+}
+
+// isActive reports whether a fault that is due to last until the given time is in effect.
+func (s *simulation) isActive(until time.Duration) bool {
+	return s.now < until && !s.isHealed
+}
+
+func (s *simulation) drawLatency(l *link) time.Duration {
+	latency := s.config.latency/2 + s.drawDelay(s.config.latency/2) + time.Microsecond
+	if s.isActive(l.delayedUntil) {
+		latency += l.extraDelay
+	}
+	if !s.isHealed && s.drawBool(s.config.delayProbability) {
+		latency += s.drawDuration(time.Millisecond, s.config.maxDelay)
+	}
+	return latency
+}
+
+// sendOnStream calls deliver after all earlier items of target, once l is not cut.
+func (s *simulation) sendOnStream(l *link, target *stream, deliver func()) {
+	target.lastArrival = max(target.lastArrival, s.now+s.drawLatency(l))
+	s.schedule(target.lastArrival-s.now, func() {
+		if len(target.backlog) == 0 && !s.isActive(l.cutUntil) {
+			deliver()
+		} else if target.backlog = append(target.backlog, deliver); len(target.backlog) == 1 {
+			s.retransmit(l, target)
+		}
+	})
+}
+
+func (s *simulation) retransmit(l *link, target *stream) {
+	s.schedule(s.drawDelay(retransmitInterval), func() {
+		if s.isActive(l.cutUntil) {
+			s.retransmit(l, target)
+			return
+		}
+		backlog := target.backlog
+		target.backlog = nil
+		for _, deliver := range backlog {
+			deliver()
+		}
+	})
+}
+
+// sendDatagram calls deliver any number of times, in any order relative to other datagrams.
+func (s *simulation) sendDatagram(l *link, deliver func()) {
+	if s.isActive(l.cutUntil) || (!s.isHealed && s.drawBool(s.config.lossProbability)) {
+		return
+	}
+	s.schedule(s.drawLatency(l), deliver)
+	if !s.isHealed && s.drawBool(s.config.duplicateProbability) {
+		s.schedule(s.drawLatency(l)+s.drawDuration(time.Microsecond, s.config.maxDelay), deliver)
+	}
+}
+
+// sendMessage carries payload to whichever process runs on the machine to when it arrives.
+func (s *simulation) sendMessage(sender *process, to *machine, channel host.Channel, payload []byte) {
+	l := sender.machine.getLink(&to.endpoint)
+	deliver := func() {
+		if receiver := to.process; receiver != nil {
+			receiver.receive(payload, receiver.program.HandleMessage)
+		} else if !to.isPoweredOff && channel == host.ChannelMain && s.now-l.refusedAt >= host.TickInterval {
+			l.refusedAt = s.now
+			s.reportLinkFailure(sender, to)
+		}
+	}
+	if s.config.usesDatagrams {
+		s.sendDatagram(l, deliver)
+	} else {
+		s.sendOnStream(l, &l.streams[channel], deliver)
+	}
+}
+
+// reportLinkFailure sends a reset from the machine failed to observer.
+func (s *simulation) reportLinkFailure(observer *process, failed *machine) {
+	s.sendDatagram(failed.getLink(&observer.machine.endpoint), func() {
+		observer.run(func() { observer.program.HandleLinkFailure(failed.address) })
+	})
+}
+
+// receive passes a copy of payload to handle, and then erases it, so that a retained reference shows.
+func (p *process) receive(payload []byte, handle func([]byte) error) {
+	p.run(func() {
+		s := p.simulation
+		s.traceHash = xxh3.HashSeed(payload, s.traceHash+uint64(s.now))
+		s.receiveBuffer = append(s.receiveBuffer[:0], payload...)
+		if err := handle(s.receiveBuffer); err != nil {
+			s.fail("%s rejected a message: %v", p.machine.name, err)
+		}
+		clear(s.receiveBuffer)
+	})
+}
+
+// cutLink drops or delays everything from one endpoint to another for duration.
+func (s *simulation) cutLink(from, to *endpoint, duration time.Duration) {
+	s.log("cut %s -> %s for %v", from.name, to.name, duration)
+	from.getLink(to).cutUntil = s.now + duration
+}
+
+// cutLinks cuts both directions between each endpoint of one group and each of the other.
+func (s *simulation) cutLinks(first, second []*endpoint, duration time.Duration) {
+	for _, a := range first {
+		for _, b := range second {
+			s.cutLink(a, b, duration)
+			s.cutLink(b, a, duration)
+		}
+	}
+}
+
+// isolate cuts target off from all machines and clients. A duration of 0 ends its cuts.
+func (s *simulation) isolate(target *endpoint, duration time.Duration) {
+	others := slices.DeleteFunc(s.listEndpoints(), func(other *endpoint) bool { return other == target })
+	s.cutLinks([]*endpoint{target}, others, duration)
+}
+
+func (s *simulation) delayLink(from, to *endpoint, delay, duration time.Duration) {
+	s.log("delay %s -> %s by %v for %v", from.name, to.name, delay, duration)
+	l := from.getLink(to)
+	l.extraDelay, l.delayedUntil = delay, s.now+duration
+}
+
+func (s *simulation) listEndpoints() []*endpoint {
+	endpoints := getEndpoints(s.machines)
+	for _, c := range s.clients {
+		endpoints = append(endpoints, &c.endpoint)
+	}
+	return endpoints
+}
+
+func getEndpoints(machines []*machine) []*endpoint {
+	endpoints := make([]*endpoint, len(machines))
+	for index, m := range machines {
+		endpoints[index] = &m.endpoint
+	}
+	return endpoints
+}

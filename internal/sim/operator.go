@@ -1,0 +1,163 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+const (
+	adminTimeout       = 500 * time.Millisecond
+	adminRetryInterval = 20 * time.Millisecond
+)
+
+// operator makes administrative calls. Its links are never cut.
+type operator struct {
+	endpoint
+	simulation *simulation
+	// activeCount counts the calls that are still being repeated.
+	activeCount int
+}
+
+func newOperator(s *simulation) *operator {
+	return &operator{endpoint: newEndpoint("operator"), simulation: s}
+}
+
+// adminCall is one request, which is repeated until handle accepts a reply.
+type adminCall struct {
+	request *wire.AdminRequest
+	// target, if set, is the only controller member to ask.
+	target *machine
+	// handle gets a reply, or nil for a refusal.
+	handle func(*wire.AdminReply) (isDone bool)
+}
+
+func (o *operator) start(call adminCall) {
+	o.simulation.log("admin: %v", call.request)
+	o.activeCount++
+	o.sendAttempt(call, nil)
+}
+
+// sendAttempt asks the call's target, else suggested, else any member.
+func (o *operator) sendAttempt(call adminCall, suggested *machine) {
+	s := o.simulation
+	c := &connection{simulation: s, client: &o.endpoint, machine: call.target}
+	if c.machine == nil {
+		c.machine = suggested
+	}
+	if c.machine == nil {
+		c.machine = pick(s.random, listMembers(s.controllers)...)
+	}
+	retry := func(next *machine) { s.schedule(adminRetryInterval, func() { o.sendAttempt(call, next) }) }
+	c.onFailure = func(bool, error) { retry(nil) }
+	c.onResponse = func(response *api.Response) {
+		c.isClosed = true
+		if o.handleResponse(call, response) {
+			o.activeCount--
+		} else {
+			retry(s.machinesByAddress[response.Message])
+		}
+	}
+	s.schedule(adminTimeout, func() { c.fail(true, nil) })
+	c.send(&api.Request{Operation: api.Operation_OPERATION_ADMIN, Value: encodeMessage(call.request)})
+}
+
+func (o *operator) handleResponse(call adminCall, response *api.Response) (isDone bool) {
+	switch response.Status {
+	case api.Status_STATUS_OK:
+		reply := &wire.AdminReply{}
+		o.simulation.require(reply.UnmarshalVT(response.Value) == nil, "invalid administrative reply %x", response.Value)
+		return call.handle(reply)
+	case api.Status_STATUS_INVALID:
+		o.simulation.log("admin: %v is refused: %s", call.request, response.Message)
+		return call.handle(nil)
+	default:
+		return false
+	}
+}
+
+// submit repeats request until the controller accepts or refuses it.
+func (o *operator) submit(request *wire.AdminRequest) {
+	o.start(adminCall{request: request, handle: func(*wire.AdminReply) bool { return true }})
+}
+
+// repeatUntil repeats request, also after a refusal, until isDone accepts a reply. It then calls next.
+func (o *operator) repeatUntil(target *machine, request *wire.AdminRequest, isDone func(*wire.AdminReply) bool, next func()) {
+	o.start(adminCall{request: request, target: target, handle: func(reply *wire.AdminReply) bool {
+		if reply == nil || !isDone(reply) {
+			return false
+		}
+		next()
+		return true
+	}})
+}
+
+func (o *operator) changeGroup(target *machine, request *wire.GroupRequest, next func()) {
+	o.repeatUntil(target, &wire.AdminRequest{Group: request}, func(reply *wire.AdminReply) bool { return reply.Group.IsComplete }, next)
+}
+
+func (o *operator) bootstrap() {
+	c := &o.simulation.config
+	o.changeGroup(nil, &wire.GroupRequest{
+		Operation: wire.GroupOperation_GROUP_OPERATION_BOOTSTRAP, RootCount: uint32(c.partitionCount), InitialNodeCount: uint32(c.nodeCount),
+	}, func() {})
+}
+
+func (o *operator) movePartition(id uint64, owner *machine) {
+	o.submit(&wire.AdminRequest{MovePartition: &wire.MovePartitionRequest{Partition: id, Node: owner.name}})
+}
+
+func (o *operator) splitPartition(id uint64) {
+	o.submit(&wire.AdminRequest{SplitPartition: &wire.SplitPartitionRequest{Partition: id}})
+}
+
+// drainNode drains m for duration.
+func (o *operator) drainNode(m *machine, duration time.Duration) {
+	newRequest := func(isDraining bool) *wire.AdminRequest {
+		return &wire.AdminRequest{DrainNode: &wire.DrainNodeRequest{Name: m.name, IsDraining: isDraining}}
+	}
+	o.start(adminCall{request: newRequest(true), handle: func(*wire.AdminReply) bool {
+		o.activeCount++
+		o.simulation.schedule(duration, func() {
+			o.activeCount--
+			o.submit(newRequest(false))
+		})
+		return true
+	}})
+}
+
+// replaceLostNode declares m lost, and adds an empty node. m's process, if it runs, goes on until it finds out.
+func (o *operator) replaceLostNode(m *machine) {
+	m.isRetired = true
+	o.simulation.addMachine(false).start()
+	o.repeatUntil(nil, &wire.AdminRequest{RemoveNode: &wire.RemoveNodeRequest{Name: m.name, IsLost: true}},
+		func(reply *wire.AdminReply) bool { return reply.Nodes[0].IsRemoved }, func() {})
+}
+
+// addController adds an empty member to the controller's group, and then calls next.
+func (o *operator) addController(next func()) {
+	m := o.simulation.addMachine(true)
+	m.start()
+	o.changeGroup(nil, &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_ADD, Name: m.name, Address: m.address}, next)
+}
+
+func (o *operator) removeController(m *machine, next func()) {
+	m.isRetired = true
+	o.changeGroup(nil, &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_REMOVE, Name: m.name}, next)
+}
+
+// replaceLostController destroys m, declares it lost on each survivor, removes it, adds another member, and then calls next.
+func (o *operator) replaceLostController(m *machine, next func()) {
+	m.isRetired = true
+	m.cutPower(indefinitely)
+	survivors := listMembers(o.simulation.controllers)
+	remainingCount := len(survivors)
+	for _, survivor := range survivors {
+		o.changeGroup(survivor, &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_DECLARE_LOST, Name: m.name}, func() {
+			if remainingCount--; remainingCount == 0 {
+				o.removeController(m, func() { o.addController(next) })
+			}
+		})
+	}
+}

@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"testing"
+)
+
+var (
+	firstSeed    = flag.Uint64("seed", 1, "the first seed")
+	seedCount    = flag.Uint64("seeds", 0, "the number of seeds for each scenario; 0 selects a short set")
+	printsTrace  = flag.Bool("events", false, "print the faults, epochs, operations and logs of each run")
+	printsCounts = flag.Bool("counts", false, "print the counts of events and rare paths")
+)
+
+// maxFailureCount ends a scenario's runs early, since one bug can fail most seeds.
+const maxFailureCount = 20
+
+func runSeeds(t *testing.T, scenario Scenario, count uint64) Counters {
+	var trace io.Writer
+	if *printsTrace {
+		trace = os.Stdout
+	}
+	counters, failureCount := Counters{}, 0
+	for seed := *firstSeed; seed < *firstSeed+count && failureCount < maxFailureCount; seed++ {
+		result := Run(scenario, seed, trace)
+		if result.Err != nil {
+			failureCount++
+			t.Errorf("seed %d failed %v\nreplay: go test ./internal/sim -v -run 'TestScenarios/^%s$' -seed %d -seeds 1 -events", seed, result.Err, scenario.Name, seed)
+			continue
+		}
+		counters.Merge(result.Counters)
+		counters.add("passed."+scenario.Name, 1)
+	}
+	return counters
+}
+
+func TestScenarios(t *testing.T) {
+	for _, scenario := range ListScenarios() {
+		t.Run(scenario.Name, func(t *testing.T) {
+			count := *seedCount
+			if count == 0 {
+				count = 3
+			}
+			counters := runSeeds(t, scenario, count)
+			if *printsCounts {
+				for _, name := range slices.Sorted(maps.Keys(counters)) {
+					fmt.Printf("count\t%s\t%d\n", name, counters[name])
+				}
+			}
+		})
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	scenario, seeds := ListScenarios()[0], map[uint64]uint64{}
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount, 20); seed++ {
+		// The trace must not change the run either.
+		first, second := Run(scenario, seed, nil), Run(scenario, seed, io.Discard)
+		if first.TraceHash != second.TraceHash || !maps.Equal(first.Counters, second.Counters) {
+			t.Errorf("seed %d: trace hashes %x and %x, expected equal hashes and counters", seed, first.TraceHash, second.TraceHash)
+		}
+		if other := remember(seeds, first.TraceHash, seed); other != seed {
+			t.Errorf("seeds %d and %d have the same trace hash", other, seed)
+		}
+	}
+}

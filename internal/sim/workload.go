@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/routing"
+	"github.com/epochkv/epochkv/internal/session"
+)
+
+// dataPrefix starts the keys that workers use. Lease keys have their own, so that a worker's write never ends a hold.
+const dataPrefix = "data/"
+
+// load is the state of the workload.
+type load struct {
+	isLoadStopped bool
+	valueCount    int
+	// activeCallCount, failedCallCount and longestWait cover the workers' calls. A failed call has no answer.
+	activeCallCount, failedCallCount int
+	longestWait                      time.Duration
+
+	leaseKeys []string
+	holders   []*holder
+	watchers  []*watcher
+}
+
+func formatTagPrefix(tag int) string { return fmt.Sprintf("%s{%d}/", dataPrefix, tag) }
+
+func formatDataKey(tag, index int) string { return formatTagPrefix(tag) + string(rune('a'+index)) }
+
+func (s *simulation) drawTag() int { return s.random.IntN(s.config.tagCount) }
+
+func (s *simulation) drawKey(tag int) string {
+	return formatDataKey(tag, s.random.IntN(s.config.keysPerTag))
+}
+
+// newValue returns a value that no other write has.
+func (s *simulation) newValue() []byte {
+	s.valueCount++
+	return append(fmt.Appendf(nil, "%d", s.valueCount), bytes.Repeat([]byte{'.'}, pick(s.random, 0, 0, 10, 200))...)
+}
+
+func newGetRequest(key string) *api.Request {
+	return &api.Request{Operation: api.Operation_OPERATION_GET, Key: []byte(key)}
+}
+
+func (s *simulation) newPutRequest(key string) *api.Request {
+	return &api.Request{Operation: api.Operation_OPERATION_PUT, Key: []byte(key), Value: s.newValue()}
+}
+
+// startLoad starts the workers of every client.
+func (s *simulation) startLoad() {
+	for _, c := range s.clients {
+		for range s.config.workerCount {
+			c.runWorker()
+		}
+	}
+}
+
+// runAfterThinking runs action after a random time with the given mean, unless the load has stopped by then.
+func (c *client) runAfterThinking(mean time.Duration, action func()) {
+	c.runAfter(c.simulation.drawDelay(mean), func() {
+		if !c.simulation.isLoadStopped {
+			action()
+		}
+	})
+}
+
+func (c *client) runWorker() {
+	c.runAfterThinking(c.simulation.config.thinkTime, func() { c.startOperation(c.simulation.drawTag(), c.runWorker) })
+}
+
+// startBurst starts count operations on one tag within window, so that a fault in that window finds some in flight.
+func (s *simulation) startBurst(tag, count int, window time.Duration) {
+	for range count {
+		c := pick(s.random, s.clients...)
+		c.runAfterThinking(window/2, func() { c.startOperation(tag, func() {}) })
+	}
+}
+
+// startOperation starts a random operation on the keys of tag, and calls next when it has ended.
+func (c *client) startOperation(tag int, next func()) {
+	s, request := c.simulation, c.drawRequest(tag)
+	start := s.now
+	s.activeCallCount++
+	c.session.Do(request, s.config.callTimeout, func(result session.Result) {
+		s.activeCallCount--
+		s.longestWait = max(s.longestWait, s.now-start)
+		if result.Response == nil {
+			s.failedCallCount++
+		} else if result.Response.Version != 0 {
+			c.versions[string(request.Key)] = result.Response.Version
+		}
+		next()
+	})
+}
+
+func (c *client) drawRequest(tag int) *api.Request {
+	s := c.simulation
+	key := s.drawKey(tag)
+	switch choice := s.random.IntN(20); {
+	case choice < 6:
+		return newGetRequest(key)
+	case choice < 9:
+		return s.newPutRequest(key)
+	case choice < 14:
+		request := s.newPutRequest(key)
+		request.IfVersion = c.versions[key]
+		request.IfAbsent = request.IfVersion == 0
+		return request
+	case choice < 16:
+		return &api.Request{Operation: api.Operation_OPERATION_DELETE, Key: []byte(key), IfVersion: pick(s.random, 0, c.versions[key])}
+	case choice < 19:
+		return &api.Request{Operation: api.Operation_OPERATION_TRANSACTION, Transaction: c.drawTransaction(tag)}
+	default:
+		prefix := []byte(formatTagPrefix(tag))
+		return &api.Request{Operation: api.Operation_OPERATION_LIST, Key: prefix, RouteHash: routing.HashKey(prefix), Limit: uint32(s.drawInt(1, 4))}
+	}
+}
+
+func (c *client) drawTransaction(tag int) *api.Transaction {
+	s, transaction := c.simulation, &api.Transaction{}
+	for range s.drawInt(0, 1) {
+		key := s.drawKey(tag)
+		version := pick(s.random, 0, c.versions[key], c.versions[key])
+		transaction.Conditions = append(transaction.Conditions, &api.Condition{Key: []byte(key), Version: version, Absent: version == 0})
+	}
+	keyCount := s.config.keysPerTag
+	for _, index := range s.random.Perm(keyCount)[:s.drawInt(1, keyCount)] {
+		operation := &api.TransactionOperation{
+			Operation: pick(s.random, api.Operation_OPERATION_GET, api.Operation_OPERATION_PUT, api.Operation_OPERATION_PUT, api.Operation_OPERATION_DELETE),
+			Key:       []byte(formatDataKey(tag, index)),
+		}
+		if operation.Operation == api.Operation_OPERATION_PUT {
+			operation.Value = s.newValue()
+		}
+		transaction.Operations = append(transaction.Operations, operation)
+	}
+	return transaction
+}

@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/history"
+	"github.com/epochkv/epochkv/internal/session"
+)
+
+// watcher follows a prefix, and starts again if its history is lost.
+type watcher struct {
+	client *client
+	prefix string
+	watch  *session.Watch
+	// operation collects the events of watch.
+	operation history.Operation
+	// takesAt is the time before which the watcher reads nothing.
+	takesAt time.Duration
+	// versions holds the version of each key's last event in the present watch.
+	versions   map[string]uint64
+	startCount int
+}
+
+func (c *client) startWatcher(prefix string) *watcher {
+	w := &watcher{client: c, prefix: prefix}
+	c.simulation.watchers = append(c.simulation.watchers, w)
+	c.run(w.start)
+	return w
+}
+
+func (w *watcher) start() {
+	c := w.client
+	w.startCount++
+	w.versions = map[string]uint64{}
+	w.operation = history.Operation{Kind: history.KindWatch, Key: w.prefix, Client: c.id, Detail: &history.Detail{IsPrefix: true}}
+	w.watch = c.session.Watch(session.WatchOptions{Key: []byte(w.prefix), IsPrefix: true}, func() { c.runAfter(0, w.takeEvents) })
+}
+
+// stall makes the watcher stop reading for duration.
+func (w *watcher) stall(duration time.Duration) {
+	w.takesAt = w.client.simulation.now + duration
+	w.client.runAfter(duration, w.takeEvents)
+}
+
+func (w *watcher) takeEvents() {
+	s, detail := w.client.simulation, w.operation.Detail
+	if !detail.IsEstablished && w.watch.IsStarted() {
+		detail.IsEstablished, w.operation.Call = true, s.now
+	}
+	for !s.isActive(w.takesAt) {
+		events, err := w.watch.Take()
+		for _, event := range events {
+			item := history.NewEventItem(event)
+			detail.Items, w.versions[item.Key] = append(detail.Items, item), item.Version
+		}
+		if err != nil {
+			s.require(errors.Is(err, session.ErrHistoryLost), "the watch of %q ended with %v", w.prefix, err)
+			s.counters.add("watch.history_losses", 1)
+			w.record()
+			w.start()
+		}
+		if len(events) == 0 {
+			return
+		}
+	}
+}
+
+func (w *watcher) record() {
+	s := w.client.simulation
+	w.operation.Return = s.now
+	s.recorder.add(w.operation)
+	s.counters.add("watch.events", uint64(len(w.operation.Detail.Items)))
+}
