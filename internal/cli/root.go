@@ -39,6 +39,8 @@ func listCommands(g *globals) []*cobra.Command {
 		newBootstrapCommand(g),
 		newStatusCommand(g),
 		newPartitionCommand(g),
+		newNodeCommand(g),
+		newControllerCommand(g),
 		newDevCommand(),
 		newVersionCommand(g),
 	}

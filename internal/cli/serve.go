@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochkv/epochkv/internal/controller"
+	"github.com/epochkv/epochkv/internal/daemon"
+)
+
+const nodeHelp = `Run a storage node.
+
+The node registers with the controller, which assigns it copies of partitions. SIGINT or SIGTERM hands its partitions
+to other nodes before it exits.`
+
+const controllerHelp = `Run one member of the controller.
+
+A member with an empty data directory waits: for 'epochkv bootstrap', which creates a cluster, or for the other members,
+from which it recovers an existing one.`
+
+// serverFlags holds the flags that node and controller share.
+type serverFlags struct {
+	settings  *daemon.Settings
+	logLevel  slog.Level
+	logFormat string
+}
+
+func newNodeCommand(g *globals) *cobra.Command {
+	var settings daemon.NodeSettings
+	command := &cobra.Command{
+		Use:     "node --id ID --data-dir DIR --controllers ADDRESSES",
+		Short:   "Run a storage node, or administer the nodes",
+		Long:    nodeHelp,
+		Example: "  epochkv node --id n1 --rack r1 --data-dir ./n1 --controllers 127.0.0.1:7406,127.0.0.1:7407,127.0.0.1:7408",
+	}
+	hostname, _ := os.Hostname() // Without one, placement only considers racks.
+	flags := command.Flags()
+	flags.StringSliceVar(&settings.Controllers, "controllers", nil, "addresses of the controller members")
+	flags.StringVar(&settings.Rack, "rack", "", "failure domain; a partition's copies go to distinct racks where possible")
+	flags.StringVar(&settings.Machine, "machine", hostname, "name of the host; a partition's copies avoid sharing one")
+	flags.Var((*byteSize)(&settings.MemoryQuotaBytes), "memory-quota", "memory above which growth is refused, such as 4GiB (default: 60% of the memory)")
+	flags.Var((*byteSize)(&settings.DiskQuotaBytes), "disk-quota", "disk space above which growth is refused (default: 60% of the file system)")
+	addServerFlags(command, &settings.Settings, "127.0.0.1:7400", func() (*daemon.Daemon, error) { return daemon.StartNode(settings) })
+	command.AddCommand(listNodeAdminCommands(g)...)
+	return command
+}
+
+func newControllerCommand(g *globals) *cobra.Command {
+	var settings daemon.ControllerSettings
+	var peers string
+	command := &cobra.Command{
+		Use:     "controller --id ID --data-dir DIR --peers ID=ADDRESS,...",
+		Short:   "Run a controller member, or change the controller's members",
+		Long:    controllerHelp,
+		Example: "  epochkv controller --id c1 --data-dir ./c1 --peers c1=127.0.0.1:7406,c2=127.0.0.1:7407,c3=127.0.0.1:7408",
+	}
+	command.Flags().StringVar(&peers, "peers", "", "every member, this one included, as ID=host:port,... (default: this member alone)")
+	addServerFlags(command, &settings.Settings, "127.0.0.1:7406", func() (_ *daemon.Daemon, err error) {
+		if settings.Peers, err = controller.ParsePeers(peers); err != nil {
+			return nil, newUsageError("--peers: %w", err)
+		}
+		return daemon.StartController(settings)
+	})
+	command.AddCommand(listControllerAdminCommands(g)...)
+	return command
+}
+
+// addServerFlags binds the shared flags to settings, and makes command run the daemon that start returns.
+func addServerFlags(command *cobra.Command, settings *daemon.Settings, defaultAddress string, start func() (*daemon.Daemon, error)) {
+	shared := &serverFlags{settings: settings}
+	flags := command.Flags()
+	flags.StringVar(&settings.Name, "id", "", "name of this process, unique in the cluster")
+	flags.StringVar(&settings.DataDirectory, "data-dir", "", "data directory; it is created if missing")
+	flags.StringVar(&settings.ListenAddress, "listen", defaultAddress, "address for the native protocol")
+	flags.StringVar(&settings.AdvertisedAddress, "advertise", "", "address at which others reach --listen (default: the same)")
+	flags.StringVar(&settings.HTTPListenAddress, "http-listen", "", "address for HTTP, and for gRPC on a node (default: none)")
+	flags.StringSliceVar(&settings.HTTPHosts, "http-hosts", nil,
+		"host names that plaintext HTTP requests may use, beyond IP addresses, localhost and --advertise; * allows all")
+	flags.BoolVar(&settings.IsInsecure, "insecure", false, "allow plaintext listeners on addresses other than loopback")
+	flags.StringVar(&settings.MarkerDirectory, "marker-dir", "", "directory on tmpfs for the restart marker (default: under /dev/shm)")
+	flags.StringVar(&settings.DebugListenAddress, "debug-listen", "", "loopback address for pprof (default: none)")
+	flags.DurationVar(&settings.ShutdownTimeout, "shutdown-timeout", daemon.DefaultShutdownTimeout, "time limit of the handover at exit")
+	flags.TextVar(&shared.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
+	flags.StringVar(&shared.logFormat, "log-format", outputText, "log format: text or json")
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) error { return shared.run(command, start) }
+}
+
+func (f *serverFlags) run(command *cobra.Command, start func() (*daemon.Daemon, error)) error {
+	options := &slog.HandlerOptions{Level: f.logLevel}
+	switch f.logFormat {
+	case outputText:
+		f.settings.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), options))
+	case outputJSON:
+		f.settings.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options))
+	default:
+		return newUsageError("--log-format %q: expected text or json", f.logFormat)
+	}
+	daemon.TuneGarbageCollector(command.Context())
+	running, err := start()
+	if errors.Is(err, daemon.ErrInvalidSettings) {
+		return withExitStatus(exitUsage, err)
+	}
+	if err != nil {
+		return err
+	}
+	return running.Run(command.Context())
+}
+
+// byteSize is a flag that accepts a number of bytes with an optional unit.
+type byteSize int64
+
+func (s *byteSize) String() string { return strconv.FormatInt(int64(*s), 10) }
+
+func (s *byteSize) Type() string { return "size" }
+
+func (s *byteSize) Set(text string) error {
+	digits := strings.TrimRight(text, "KMGTiB")
+	unit := map[string]int64{
+		"": 1, "B": 1, "KB": 1e3, "MB": 1e6, "GB": 1e9, "TB": 1e12, "KiB": 1 << 10, "MiB": 1 << 20, "GiB": 1 << 30, "TiB": 1 << 40,
+	}[text[len(digits):]]
+	count, err := strconv.ParseInt(digits, 10, 64)
+	if err != nil || unit == 0 || count < 0 || count > math.MaxInt64/unit {
+		return fmt.Errorf("%q is not a size such as 500MB or 4GiB", text)
+	}
+	*s = byteSize(count * unit)
+	return nil
+}

@@ -1,0 +1,55 @@
+package daemon
+
+import (
+	"errors"
+	"net/http"
+
+	"github.com/epochkv/epochkv/internal/control"
+	"github.com/epochkv/epochkv/internal/controller"
+	"github.com/epochkv/epochkv/internal/host"
+)
+
+// ControllerSettings holds the settings of a controller member.
+type ControllerSettings struct {
+	Settings
+	// Peers lists the group's members. An entry for Name sets AdvertisedAddress.
+	Peers  []controller.Peer
+	Policy control.Policy
+}
+
+// StartController recovers a controller member and starts to serve. If it succeeds, the caller must call Run.
+func StartController(settings ControllerSettings) (*Daemon, error) {
+	for _, peer := range settings.Peers {
+		if peer.Name != settings.Name {
+			continue
+		}
+		if settings.AdvertisedAddress != "" && settings.AdvertisedAddress != peer.Address {
+			return nil, newSettingsError("--advertise %q differs from %s=%s in --peers", settings.AdvertisedAddress, peer.Name, peer.Address)
+		}
+		settings.AdvertisedAddress = peer.Address
+	}
+	var member *controller.Member
+	return start(settings.Settings, assembly{
+		role: RoleController,
+		newProcess: func(d *Daemon, nonce uint64, h host.Host) (_ host.Process, err error) {
+			member, err = controller.New(controller.Config{
+				Name: settings.Name, Address: d.address, Peers: settings.Peers,
+				FS: d.directory, Marker: d.marker, Nonce: nonce, Logger: d.settings.Logger, Policy: settings.Policy,
+			}, h)
+			return member, err
+		},
+		newHandler: func(d *Daemon) (http.Handler, error) {
+			return d.newMux(func() error { return checkControllerReady(member.GetStats()) }), nil
+		},
+	})
+}
+
+func checkControllerReady(stats controller.Stats) error {
+	switch {
+	case stats.WaitingFor != "":
+		return errors.New("waiting for " + stats.WaitingFor)
+	case !stats.HasLeader:
+		return errors.New("the controller has no leader")
+	}
+	return nil
+}

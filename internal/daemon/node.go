@@ -1,0 +1,90 @@
+package daemon
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/gateway"
+	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/node"
+)
+
+// NodeSettings holds the settings of a storage node.
+type NodeSettings struct {
+	Settings
+	Rack string
+	// Machine identifies the host, so that a partition's copies avoid sharing one.
+	Machine string
+	// Controllers holds the address of at least one controller member.
+	Controllers []string
+	// MemoryQuotaBytes and DiskQuotaBytes are the usage above which growth is refused. 0 selects a part of the capacity.
+	MemoryQuotaBytes, DiskQuotaBytes int64
+	Tuning                           node.Tuning
+}
+
+// StartNode recovers a storage node and starts to serve. If it succeeds, the caller must call Run.
+func StartNode(settings NodeSettings) (*Daemon, error) {
+	if len(settings.Controllers) == 0 {
+		return nil, newSettingsError("--controllers is empty: expected the controller members' host:port")
+	}
+	for _, address := range settings.Controllers {
+		if err := checkRemoteAddress("--controllers", address); err != nil {
+			return nil, err
+		}
+	}
+	var process *node.Node
+	return start(settings.Settings, assembly{
+		role: RoleNode,
+		newProcess: func(d *Daemon, nonce uint64, h host.Host) (_ host.Process, err error) {
+			process, err = node.New(node.Config{
+				Name: settings.Name, Rack: settings.Rack, Machine: settings.Machine,
+				Address: d.address, HTTPAddress: d.httpAddress, Controllers: settings.Controllers,
+				FS: d.directory, Marker: d.marker, Nonce: nonce, Logger: d.settings.Logger,
+				MemoryQuotaBytes: cmp.Or(settings.MemoryQuotaBytes, getDefaultMemoryQuota()),
+				DiskQuotaBytes:   cmp.Or(settings.DiskQuotaBytes, getDefaultDiskQuota(settings.DataDirectory)),
+				Tuning:           settings.Tuning,
+			}, h)
+			return process, err
+		},
+		newHandler: func(d *Daemon) (http.Handler, error) {
+			return d.newGateway(func() error { return checkNodeReady(process.GetStats()) })
+		},
+	})
+}
+
+// checkNodeReady fails until the node's copies are current, so that a rolling restart waits for three copies.
+func checkNodeReady(stats node.Stats) error {
+	switch {
+	case !stats.IsRegistered:
+		return errors.New("not registered with the controller")
+	case stats.RecoveringCount > 0:
+		return fmt.Errorf("%d of %d copies are recovering", stats.RecoveringCount, stats.CopyCount)
+	}
+	return nil
+}
+
+// newGateway returns the node's HTTP handler. Its client learns its routes from the node.
+func (d *Daemon) newGateway(checkReady func() error) (http.Handler, error) {
+	clientConfig := client.Config{Endpoints: []string{d.address}}
+	config := gateway.Config{
+		Fallback:   d.newMux(checkReady),
+		CheckReady: func() error { return d.checkReady(checkReady) },
+		Stopping:   d.server.Stopped(),
+	}
+	if security := d.settings.Security; security != nil {
+		clientConfig.TLS = security.DialTLS
+		config.Authenticate = func(request *http.Request) (host.Caller, error) {
+			identity, err := security.Authenticate(*request.TLS)
+			return identity.Caller, err
+		}
+	}
+	var err error
+	if config.Client, err = client.New(clientConfig); err != nil {
+		return nil, err
+	}
+	d.addCleanup(config.Client.Close)
+	return gateway.New(config), nil
+}

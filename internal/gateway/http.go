@@ -1,0 +1,202 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/descriptorpb"
+
+	"github.com/epochkv/epochkv/api"
+)
+
+const (
+	pathPrefix    = "/v1/"
+	keyPathPrefix = "/v1/kv/"
+	// maxJSONBytes leaves space for the largest transaction in base64.
+	maxJSONBytes = 8 << 20
+)
+
+// route is a method of the Store service. Exactly one of its handlers is set.
+type route struct {
+	unary  grpc.MethodHandler
+	stream grpc.StreamHandler
+	// isRead permits GET, with the fields as query parameters.
+	isRead bool
+}
+
+// newRoutes maps each path to the generated handler of its method.
+func newRoutes() map[string]route {
+	paths := map[string]string{
+		"Get": "get", "Put": "put", "Delete": "delete", "Commit": "txn", "List": "list", "Watch": "watch",
+		"BatchGet": "batch/get", "BatchRenew": "batch/renew",
+		"AcquireLease": "lease/acquire", "RenewLease": "lease/renew", "ReleaseLease": "lease/release", "RevokeLease": "lease/revoke",
+		"Lock": "lock", "GetLeader": "election/leader", "ObserveLeader": "election/observe",
+	}
+	handlers := map[string]route{}
+	for _, method := range api.Store_ServiceDesc.Methods {
+		handlers[method.MethodName] = route{unary: method.Handler}
+	}
+	for _, stream := range api.Store_ServiceDesc.Streams {
+		handlers[stream.StreamName] = route{stream: stream.Handler}
+	}
+	routes := map[string]route{}
+	methods := api.File_api_service_proto.Services().ByName("Store").Methods()
+	for index := range methods.Len() {
+		name := string(methods.Get(index).Name())
+		if paths[name] == "" {
+			panic(fmt.Sprintf("method %s has no HTTP path", name))
+		}
+		target := handlers[name]
+		options := methods.Get(index).Options().(*descriptorpb.MethodOptions)
+		target.isRead = options.GetIdempotencyLevel() == descriptorpb.MethodOptions_NO_SIDE_EFFECTS
+		routes[pathPrefix+paths[name]] = target
+	}
+	return routes
+}
+
+// httpCall is one request under /v1/.
+type httpCall struct {
+	writer  http.ResponseWriter
+	request *http.Request
+	// query holds the parameters that are fields of the call's message.
+	query url.Values
+}
+
+// serveAPI returns an error only if it has written nothing.
+func (g *Gateway) serveAPI(writer http.ResponseWriter, request *http.Request) error {
+	writer.Header().Set("Cache-Control", "no-store")
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return newInvalidError("query: %w", err)
+	}
+	ctx := request.Context()
+	if query.Has("timeout") {
+		timeout, err := time.ParseDuration(query.Get("timeout"))
+		if err != nil || timeout <= 0 {
+			return newInvalidError("timeout %q is not a positive duration such as 2s", query.Get("timeout"))
+		}
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+		query.Del("timeout")
+	}
+	call := &httpCall{writer, request, query}
+	if key, isKeyPath := strings.CutPrefix(request.URL.Path, keyPathPrefix); isKeyPath {
+		return g.serveKey(ctx, call, key)
+	}
+	return g.serveMethod(ctx, call)
+}
+
+func (g *Gateway) serveMethod(ctx context.Context, call *httpCall) error {
+	target, exists := g.routes[call.request.URL.Path]
+	if !exists {
+		// The status is not 404, which would read as an absent key.
+		return newInvalidError("path %.100q is not %sKEY or one of %s",
+			call.request.URL.Path, keyPathPrefix, strings.Join(slices.Sorted(maps.Keys(g.routes)), ", "))
+	}
+	allowedMethods := []string{http.MethodPost}
+	if target.isRead {
+		allowedMethods = append(allowedMethods, http.MethodGet)
+	}
+	if !slices.Contains(allowedMethods, call.request.Method) {
+		return call.refuseMethod(allowedMethods...)
+	}
+	decode := func(message any) error { return call.decodeJSON(message.(proto.Message), target.isRead) }
+	if target.stream != nil {
+		stream := &lineStream{ctx: ctx, writer: call.writer, decode: decode}
+		return stream.finish(target.stream(g.service, stream))
+	}
+	response, err := target.unary(g.service, ctx, decode, nil)
+	if err == nil {
+		writeJSON(call.writer, http.StatusOK, encodeJSON(response.(proto.Message)))
+	}
+	return err
+}
+
+func (c *httpCall) refuseMethod(allowedMethods ...string) error {
+	allowed := strings.Join(allowedMethods, ", ")
+	c.writer.Header().Set("Allow", allowed)
+	result := toFailure(newInvalidError("method %s is not one of %s", c.request.Method, allowed))
+	result.httpStatus = http.StatusMethodNotAllowed
+	return result
+}
+
+// encodeJSON returns message as one line, without its end.
+func encodeJSON(message proto.Message) []byte {
+	encoded, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(message)
+	var line bytes.Buffer
+	if err == nil {
+		err = json.Compact(&line, encoded) // protojson varies its spaces on purpose.
+	}
+	if err != nil {
+		panic(fmt.Sprintf("encoding %T as JSON: %v", message, err))
+	}
+	return line.Bytes()
+}
+
+func encodeFailure(result *failure) []byte {
+	return fmt.Appendf(nil, `{"error":%s}`, encodeJSON(result.message))
+}
+
+func writeJSON(writer http.ResponseWriter, status int, line []byte) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(status)
+	_, _ = writer.Write(append(line, '\n')) // It fails only if the caller has gone.
+}
+
+func writeFailure(writer http.ResponseWriter, err error) {
+	result := toFailure(err)
+	if result.httpStatus == http.StatusTooManyRequests || result.httpStatus == http.StatusServiceUnavailable {
+		writer.Header().Set("Retry-After", "1")
+	}
+	writeJSON(writer, result.httpStatus, encodeFailure(result))
+}
+
+// lineStream presents an HTTP response of JSON lines to a streaming method.
+type lineStream struct {
+	// The embedded stream is nil: the methods use none of its header and trailer calls.
+	grpc.ServerStream
+	ctx        context.Context
+	writer     http.ResponseWriter
+	decode     func(message any) error
+	hasStarted bool
+}
+
+func (s *lineStream) Context() context.Context { return s.ctx }
+
+func (s *lineStream) RecvMsg(message any) error { return s.decode(message) }
+
+func (s *lineStream) SendMsg(message any) error {
+	return s.writeLine(encodeJSON(message.(proto.Message)))
+}
+
+func (s *lineStream) writeLine(line []byte) error {
+	if !s.hasStarted {
+		s.hasStarted = true
+		s.writer.Header().Set("Content-Type", "application/x-ndjson")
+	}
+	if _, err := s.writer.Write(append(line, '\n')); err != nil {
+		return err
+	}
+	return http.NewResponseController(s.writer).Flush()
+}
+
+// finish sends err as the last line if the status has been sent, and otherwise returns it.
+func (s *lineStream) finish(err error) error {
+	if err == nil || !s.hasStarted {
+		return err
+	}
+	_ = s.writeLine(encodeFailure(toFailure(err))) // It fails only if the caller has gone.
+	return nil
+}

@@ -1,0 +1,76 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/client"
+)
+
+func (s *service) Commit(ctx context.Context, request *api.CommitRequest) (*api.CommitResponse, error) {
+	transaction, err := newTransaction(request)
+	if err != nil {
+		return nil, err
+	}
+	forwarded := &api.Request{
+		Operation: api.Operation_OPERATION_TRANSACTION, Transaction: transaction, IdempotencyKey: []byte(request.IdempotencyKey),
+	}
+	if err := authorize(ctx, forwarded); err != nil {
+		return nil, err
+	}
+	response, err := s.client.Do(ctx, forwarded)
+	if err != nil {
+		result := toFailure(err)
+		if errors.Is(err, client.ErrConditionFailed) {
+			result.message.FailedCondition = new(response.GetFailedCondition())
+		}
+		return nil, result
+	}
+	result := &api.CommitResponse{Version: response.Version, Epoch: response.Epoch}
+	for index, record := range response.Records[:min(len(response.Records), len(transaction.Operations))] {
+		result.Results = append(result.Results, newEntry(client.Record{
+			Key: string(transaction.Operations[index].Key), Value: record.Value, Version: record.Version,
+			Token: record.Token, Holder: string(record.Holder), TTL: toDuration(record.TtlMs),
+		}))
+	}
+	return result, nil
+}
+
+// newTransaction translates request. A condition on a lease's token also lets the operations write that lease's key.
+func newTransaction(request *api.CommitRequest) (*api.Transaction, error) {
+	transaction := &api.Transaction{}
+	tokens := map[string]uint64{}
+	for _, condition := range request.Conditions {
+		key, err := getKey(condition)
+		if err != nil {
+			return nil, err
+		}
+		transaction.Conditions = append(transaction.Conditions,
+			&api.Condition{Key: []byte(key), Version: condition.Version, Absent: condition.Absent, Token: condition.Token})
+		tokens[key] = max(tokens[key], condition.Token)
+	}
+	for index, operation := range request.Operations {
+		translated := &api.TransactionOperation{Value: operation.GetPut().GetValue()}
+		var target keyedMessage
+		switch kind := operation.Kind.(type) {
+		case *api.CommitRequest_Operation_Get:
+			translated.Operation, target = api.Operation_OPERATION_GET, kind.Get
+		case *api.CommitRequest_Operation_Put:
+			translated.Operation, target = api.Operation_OPERATION_PUT, kind.Put
+		case *api.CommitRequest_Operation_Delete:
+			translated.Operation, target = api.Operation_OPERATION_DELETE, kind.Delete
+		default:
+			return nil, newInvalidError("operation %d sets none of get, put and delete", index)
+		}
+		key, err := getKey(target)
+		if err != nil {
+			return nil, err
+		}
+		if translated.Key = []byte(key); translated.Operation != api.Operation_OPERATION_GET {
+			translated.Token = tokens[key]
+		}
+		transaction.Operations = append(transaction.Operations, translated)
+	}
+	return transaction, nil
+}

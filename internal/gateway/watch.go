@@ -1,0 +1,82 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/client"
+)
+
+// progressInterval is the silence after which a watch sends its cursor, which also keeps proxies from closing it.
+const progressInterval = 30 * time.Second
+
+func (s *service) Watch(request *api.WatchRequest, stream grpc.ServerStreamingServer[api.WatchResponse]) error {
+	ctx, cancel := s.withShutdown(stream.Context())
+	defer cancel()
+	watcher, err := s.startWatch(ctx, request)
+	if err != nil {
+		return err
+	}
+	defer watcher.Close()
+	var events []client.Event
+	for {
+		response := &api.WatchResponse{Cursor: watcher.Cursor().String()}
+		for _, event := range events {
+			response.Events = append(response.Events, &api.WatchResponse_Change{Type: event.Type, Entry: newEntry(event.Record)})
+		}
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+		if events, err = waitForEvents(ctx, watcher); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *service) startWatch(ctx context.Context, request *api.WatchRequest) (*client.Watcher, error) {
+	key, err := getKey(request)
+	if err != nil {
+		return nil, err
+	}
+	options := client.WatchOptions{Prefix: request.Prefix, SkipRenewals: request.SkipRenewals}
+	if request.Cursor != "" && options.After.UnmarshalText([]byte(request.Cursor)) != nil {
+		return nil, newInvalidError("cursor %.100q is not from a list or a watch", request.Cursor)
+	}
+	if err := authorize(ctx, &api.Request{Operation: api.Operation_OPERATION_WATCH, Key: []byte(key), IsPrefix: request.Prefix}); err != nil {
+		return nil, err
+	}
+	return s.client.Watch(ctx, key, options)
+}
+
+// waitForEvents returns no events, and no error, after progressInterval without a change.
+func waitForEvents(ctx context.Context, watcher *client.Watcher) ([]client.Event, error) {
+	intervalContext, cancel := context.WithTimeout(ctx, progressInterval)
+	defer cancel()
+	events, err := watcher.Next(intervalContext)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return nil, nil
+	}
+	return events, err
+}
+
+func (s *service) ObserveLeader(request *api.GetRequest, stream grpc.ServerStreamingServer[api.Entry]) error {
+	ctx, cancel := s.withShutdown(stream.Context())
+	defer cancel()
+	key, err := authorizeKey(ctx, request, api.Operation_OPERATION_WATCH)
+	if err != nil {
+		return err
+	}
+	for leader, err := range s.client.NewElection(key).Observe(ctx) {
+		if err == nil {
+			err = stream.Send(newEntry(leader))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
