@@ -55,6 +55,12 @@ func (h *testHost) declareLost(lost *testHost) {
 	})
 }
 
+// waitForPromotionProposal waits for the second change of the initial group.
+func (c *testCluster) waitForPromotionProposal() {
+	c.t.Helper()
+	c.waitUntil("the promotion to be proposed", func() bool { return c.findLeader() != nil && c.findLeader().member.proposedGroupVersion == 3 })
+}
+
 func TestAddedMemberCatchesUpAndVotes(t *testing.T) {
 	c := newRunningCluster(t, 1, 3)
 	c.commit(200)
@@ -152,5 +158,34 @@ func TestLostMemberIsWaivedIgnoredAndReplaced(t *testing.T) {
 	c.completeOperation(newRemoveRequest(lost))
 	c.completeOperation(newAddRequest(lost))
 	survivors[1].kill()
+	c.waitForConvergence()
+}
+
+func TestRecoveryAwaitsTheVotersOfAPendingGroup(t *testing.T) {
+	c := newRunningCluster(t, 1, 3)
+	added := c.addHost(newTestPeer(4))
+	c.findLeader().callGroup(newAddRequest(added))
+	added.start()
+	c.waitForPromotionProposal()
+	c.isDropped = func(_, _ *testHost, message *wire.ConsensusMessage) bool { return message.Raft != nil }
+	added.losePower()
+	recovering := c.listOthers(c.findLeader())[0]
+	recovering.restartWithDisk(vfs.NewMemory(c.random))
+	c.runFor(2 * time.Second)
+	if wait := recovering.member.GetStats().WaitingFor; !strings.Contains(wait, "a report from c4,") {
+		t.Errorf("the member waits for %q, expected a report from c4", wait)
+	}
+}
+
+func TestRecoveryDoesNotAwaitARemovedMember(t *testing.T) {
+	c := newRunningCluster(t, 1, 3)
+	removed := c.listOthers(c.findLeader())[0]
+	removed.kill()
+	c.completeOperation(newRemoveRequest(removed))
+	c.runFor(100 * time.Millisecond)
+	for _, h := range c.listOthers(removed) {
+		h.losePower()
+		h.start()
+	}
 	c.waitForConvergence()
 }

@@ -2,7 +2,6 @@ package controller
 
 import (
 	"errors"
-	"math"
 	"testing"
 	"time"
 
@@ -152,17 +151,17 @@ func TestFloorFallsWhenItsOnlyHolderFails(t *testing.T) {
 	c.waitForConvergence()
 }
 
+// The learner's promotion is pending, so its report is needed. But it cannot campaign.
 func TestLearnersUncommittedPositionIsNoFloor(t *testing.T) {
 	c := newRunningCluster(t, 1, 3)
 	voters, learner := c.listOthers(), c.addHost(newTestPeer(4))
 	c.findLeader().callGroup(newAddRequest(learner))
 	learner.start()
-	c.runUntil(time.Second, func() bool {
-		for _, h := range voters {
-			h.member.proposedGroupVersion = math.MaxUint64 // Defers the promotion.
-		}
-		return false
-	})
+	c.waitForPromotionProposal()
+	c.isDropped = func(_, _ *testHost, message *wire.ConsensusMessage) bool {
+		return getRaftType(message) == raftpb.MsgAppResp
+	}
+	c.runFor(20 * time.Millisecond)
 	for _, h := range voters {
 		h.diskStalledUntil = time.Hour
 	}
@@ -174,7 +173,7 @@ func TestLearnersUncommittedPositionIsNoFloor(t *testing.T) {
 		h.losePower()
 		h.start()
 	}
-	voters[0].pausedUntil = c.now + 200*time.Millisecond
+	c.isolate()
 	c.commit(1)
 }
 
@@ -271,5 +270,27 @@ func TestCandidateRequestsNoVoteBeforeItsTermIsDurable(t *testing.T) {
 	c.findLeader().kill()
 	if c.commit(1); requestCount == 0 {
 		t.Error("no vote was requested")
+	}
+}
+
+func TestRecoveredMemberCountsAsHavingVoted(t *testing.T) {
+	c := newRunningCluster(t, 1, 3)
+	h := c.hosts[0]
+	grantCount := 0
+	c.isDropped = func(from, _ *testHost, message *wire.ConsensusMessage) bool {
+		if from == h && getRaftType(message) == raftpb.MsgVoteResp && !mustSucceed(decodeRaftMessage(message)).GetReject() {
+			grantCount++
+		}
+		return message.Raft != nil
+	}
+	h.losePower()
+	h.start()
+	c.waitUntil("the end of the recovery", func() bool { return h.member.node != nil })
+	fenceTerm := h.member.getTerm()
+	for expectedCount, term := range []uint64{fenceTerm, fenceTerm + 1} {
+		assertSuccess(h.receiveRaft(c.hosts[1], &raftpb.Message{Type: raftpb.MsgVote.Enum(), Term: new(term), LogTerm: new(fenceTerm)}))
+		if c.runFor(20 * time.Millisecond); grantCount != expectedCount {
+			t.Errorf("%d grants up to term %d with fence term %d, expected %d", grantCount, term, fenceTerm, expectedCount)
+		}
 	}
 }
