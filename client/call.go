@@ -28,6 +28,19 @@ type call struct {
 // callPool is shared by all Clients, because a process can have thousands that are mostly idle.
 var callPool sync.Pool
 
+// responsePool holds zeroed responses. Only those that takeResult has copied return to it.
+var responsePool = sync.Pool{New: func() any { return &api.Response{} }}
+
+// takeResult converts the end of an Operation on key, and recycles its response.
+func takeResult(key string, end session.Result) (Result, error) {
+	result := newResult(key, end.Response)
+	if end.Response != nil {
+		*end.Response = api.Response{}
+		responsePool.Put(end.Response)
+	}
+	return result, end.Err
+}
+
 func (c *Client) newCall(timeout time.Duration) *call {
 	current, isReused := callPool.Get().(*call)
 	if !isReused {
@@ -70,8 +83,7 @@ func (c *call) deliver() {
 		c.done <- struct{}{}
 		return
 	}
-	result := c.recycle()
-	callback(newResult(key, result.Response), result.Err)
+	callback(takeResult(key, c.recycle()))
 }
 
 // wait returns the result of a started call that has no callback, and recycles it.
@@ -104,8 +116,7 @@ func (c *call) recycle() session.Result {
 
 // Execute runs operation and waits for its result.
 func (c *Client) Execute(ctx context.Context, operation Operation) (Result, error) {
-	result := c.newOperationCall(&operation, c.getTimeout(ctx)).run(ctx)
-	return newResult(operation.key, result.Response), result.Err
+	return takeResult(operation.key, c.newOperationCall(&operation, c.getTimeout(ctx)).run(ctx))
 }
 
 // Start begins operation without blocking, and calls callback once with its result, after RequestTimeout at most.
@@ -113,14 +124,33 @@ func (c *Client) Execute(ctx context.Context, operation Operation) (Result, erro
 // the same time as other callbacks. It may call Start. It must not block, or call a method that waits for an answer.
 // Operations that are unfinished at the same time can apply in any order.
 func (c *Client) Start(operation Operation, callback func(Result, error)) {
-	if callback == nil {
-		panic(fmt.Sprintf("Start: the callback for key %q is nil", operation.key))
+	c.StartAll([]Submission{{operation, callback}})
+}
+
+// Submission holds the arguments of one Start.
+type Submission struct {
+	Operation Operation
+	Callback  func(Result, error)
+}
+
+// StartAll is Start for each of submissions, at a lower cost for each. It does not keep the slice.
+func (c *Client) StartAll(submissions []Submission) {
+	var first *call
+	for index := len(submissions) - 1; index >= 0; index-- {
+		submission := &submissions[index]
+		if submission.Callback == nil {
+			panic(fmt.Sprintf("the callback for key %q is nil", submission.Operation.key))
+		}
+		current := c.newOperationCall(&submission.Operation, c.requestTimeout)
+		current.callback, current.next, first = submission.Callback, first, current
 	}
-	current := c.newOperationCall(&operation, c.requestTimeout)
-	current.callback = callback
 	c.lock()
-	current.start()
-	c.unlock()
+	defer c.unlock()
+	for first != nil {
+		current := first
+		first, current.next = current.next, nil
+		current.start()
+	}
 }
 
 // BatchResult is the end of one operation of a batch.
@@ -146,8 +176,7 @@ func (c *Client) Batch(ctx context.Context, operations ...Operation) []BatchResu
 	c.unlock()
 	results := make([]BatchResult, len(operations))
 	for index, current := range calls {
-		result := current.wait(ctx)
-		results[index] = BatchResult{newResult(operations[index].key, result.Response), result.Err}
+		results[index].Result, results[index].Err = takeResult(operations[index].key, current.wait(ctx))
 	}
 	return results
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync"
 	"syscall"
 	"time"
 
@@ -19,11 +20,14 @@ const (
 	stallTimeout = 10 * time.Second
 	// loneRequestGap is the time since a connection's last write after which a request counts as lone.
 	loneRequestGap = 20 * time.Microsecond
-	// maxRetainedBytes bounds each write buffer that a connection keeps while it has nothing to send.
-	maxRetainedBytes = 64 << 10
 	// maxResponseBatch bounds the responses that are handled in one hold of the mutex.
 	maxResponseBatch = 64
 )
+
+// writeBuffer holds frames. A connection has one only while it has something to send.
+type writeBuffer struct{ data []byte }
+
+var writeBufferPool = sync.Pool{New: func() any { return &writeBuffer{} }}
 
 // connection is one TCP or TLS connection. One goroutine reads it. At most one, the writer, writes at a time.
 type connection struct {
@@ -33,12 +37,12 @@ type connection struct {
 	cancel context.CancelFunc
 
 	// The driver's mutex guards queued and hasWriter.
-	queued    []byte
+	queued    *writeBuffer
 	hasWriter bool
 
 	// The remaining fields belong to the writer.
 	socket      net.Conn
-	writing     []byte
+	writing     *writeBuffer
 	lastWriteAt time.Duration
 	// raw is nil with TLS. writeOnce is its callback, which sets writtenBytes.
 	raw          syscall.RawConn
@@ -55,6 +59,9 @@ func (c *connection) run(ctx context.Context) {
 	if err == nil {
 		c.setSocket(socket)
 		context.AfterFunc(ctx, func() { socket.Close() })
+		d.mutex.Lock()
+		c.takeQueued()
+		d.mutex.Unlock()
 		go c.writeUntilEmpty(0)
 		err = fmt.Errorf("connection to %s: %w", c.address, c.readResponses(socket))
 	}
@@ -70,7 +77,7 @@ func (c *connection) setSocket(socket net.Conn) {
 	if plain, isPlain := socket.(*net.TCPConn); isPlain {
 		c.raw, _ = plain.SyscallConn() // Without it, the writer goroutine does every write.
 		c.writeOnce = func(descriptor uintptr) bool {
-			c.writtenBytes = writeWithoutBlocking(descriptor, c.writing)
+			c.writtenBytes = writeWithoutBlocking(descriptor, c.writing.data)
 			return true
 		}
 	}
@@ -108,7 +115,7 @@ func decodeResponses(reader *transport.Reader, batch []*api.Response) ([]*api.Re
 		if !isComplete {
 			return batch, err
 		}
-		response := &api.Response{}
+		response := responsePool.Get().(*api.Response)
 		if err := response.UnmarshalVT(payload); err != nil {
 			return batch, fmt.Errorf("decoding a response of %d bytes: %w", len(payload), err)
 		}
@@ -120,9 +127,17 @@ func decodeResponses(reader *transport.Reader, batch []*api.Response) ([]*api.Re
 	return batch, nil
 }
 
+// enqueue adds a frame for request. The caller holds the mutex.
+func (c *connection) enqueue(request *api.Request) {
+	if c.queued == nil {
+		c.queued = writeBufferPool.Get().(*writeBuffer)
+	}
+	c.queued.data = transport.AppendMessage(c.queued.data, request)
+}
+
 // takeQueued moves the queued frames to the writer's buffer. The caller holds the mutex.
 func (c *connection) takeQueued() {
-	c.writing, c.queued = c.queued, c.writing[:0]
+	c.writing, c.queued = c.queued, nil
 }
 
 // flush starts writing c.writing without blocking. A lone request is written by the caller, which saves a wake-up.
@@ -132,7 +147,7 @@ func (c *connection) flush(now time.Duration) {
 	if c.raw != nil && now-c.lastWriteAt >= loneRequestGap {
 		// The writer goroutine meets a lasting error again, and reports it.
 		_ = c.raw.Write(c.writeOnce)
-		if c.writtenBytes == len(c.writing) {
+		if c.writtenBytes == len(c.writing.data) {
 			if !c.continueWriting() {
 				return
 			}
@@ -145,11 +160,9 @@ func (c *connection) flush(now time.Duration) {
 // writeUntilEmpty writes c.writing from offset, and then whatever has been queued meanwhile.
 func (c *connection) writeUntilEmpty(offset int) {
 	for {
-		if offset < len(c.writing) {
-			if _, err := c.socket.Write(c.writing[offset:]); err != nil {
-				c.socket.Close() // The reader reports the failure. No other goroutine becomes the writer.
-				return
-			}
+		if _, err := c.socket.Write(c.writing.data[offset:]); err != nil {
+			c.cancel() // The reader reports the failure. No other goroutine becomes the writer.
+			return
 		}
 		if offset = 0; !c.continueWriting() {
 			return
@@ -160,18 +173,11 @@ func (c *connection) writeUntilEmpty(offset int) {
 // continueWriting takes the queued frames after a complete write. If there are none, it gives up the writer's role.
 func (c *connection) continueWriting() bool {
 	c.lastWriteAt = c.driver.readClock()
+	c.writing.data = c.writing.data[:0]
+	writeBufferPool.Put(c.writing)
 	c.driver.mutex.Lock()
 	defer c.driver.mutex.Unlock()
-	if len(c.queued) > 0 {
-		c.takeQueued()
-		return true
-	}
-	if cap(c.writing) > maxRetainedBytes {
-		c.writing = nil
-	}
-	if cap(c.queued) > maxRetainedBytes {
-		c.queued = nil
-	}
-	c.hasWriter = false
-	return false
+	c.takeQueued()
+	c.hasWriter = c.writing != nil
+	return c.hasWriter
 }

@@ -51,7 +51,7 @@ func (h sessionHost) Send(address string, request *api.Request) {
 	if target == nil {
 		target = h.connect(address)
 	}
-	target.queued = transport.AppendMessage(target.queued, request)
+	target.enqueue(request)
 	if !target.hasWriter {
 		target.hasWriter = true
 		h.unflushed = append(h.unflushed, target)

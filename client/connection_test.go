@@ -1,0 +1,208 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/transport"
+)
+
+// echoNode is a one-partition cluster that answers each request with its key and its value.
+type echoNode struct {
+	address string
+	// intercept, if set, sees each request on a key first, and ends the connection if it returns false.
+	intercept func(net.Conn, *api.Request) bool
+}
+
+func startEchoNode(t testing.TB, config Config, intercept func(net.Conn, *api.Request) bool) *Client {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	node := &echoNode{address: listener.Addr().String(), intercept: intercept}
+	config.Endpoints = []string{node.address}
+	store, err := New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The cleanup returns only if Close closes every connection.
+	var group sync.WaitGroup
+	t.Cleanup(func() {
+		store.Close()
+		listener.Close()
+		group.Wait()
+	})
+	group.Go(func() {
+		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
+			group.Go(func() { node.serve(socket) })
+		}
+	})
+	return store
+}
+
+func (n *echoNode) serve(socket net.Conn) {
+	defer socket.Close()
+	reader := transport.NewReader(socket, api.MaxClientFrameBytes)
+	var output []byte
+	var request api.Request
+	var response api.Response
+	for _, err := reader.ReadFrame(); err == nil; err = reader.Fill() {
+		for payload, isComplete, _ := reader.Next(); isComplete; payload, isComplete, _ = reader.Next() {
+			request = api.Request{}
+			if request.UnmarshalVTUnsafe(payload) != nil || len(request.Key) > 0 && n.intercept != nil && !n.intercept(socket, &request) {
+				return
+			}
+			response = api.Response{CallId: request.CallId, Epoch: 1, Holder: request.Key, Value: request.Value}
+			if request.Operation == api.Operation_OPERATION_ROUTES {
+				response.ClusterId, response.RootCount = 1, 1
+				response.Routes = []*api.Route{{Partition: 1, Epoch: 1, Members: []*api.Endpoint{{Address: n.address}}}}
+			}
+			output = transport.AppendMessage(output, &response)
+		}
+		if _, err := socket.Write(output); err != nil {
+			return
+		}
+		output = output[:0]
+	}
+}
+
+func TestConcurrentRequestsGetTheirOwnResponsesThroughResets(t *testing.T) {
+	var requestCount atomic.Int64
+	store := startEchoNode(t, Config{}, func(net.Conn, *api.Request) bool { return requestCount.Add(1)%500 != 0 })
+	var group sync.WaitGroup
+	for worker := range 16 {
+		group.Go(func() {
+			for index := range 150 {
+				key := fmt.Sprintf("%d/%d", worker, index)
+				value := bytes.Repeat([]byte(key), 1<<(index%16))
+				result, err := store.Put(t.Context(), key, value)
+				if err != nil || result.Holder != key || !bytes.Equal(result.Value, value) {
+					t.Errorf("Put(%q): response for %q with %d bytes and error %v, expected %d bytes", key, result.Holder, len(result.Value), err, len(value))
+				}
+			}
+		})
+	}
+	group.Wait()
+}
+
+func TestStartDoesNotBlockOnFullSocket(t *testing.T) {
+	resume := make(chan struct{})
+	store := startEchoNode(t, Config{MaxPendingRequests: 40}, func(_ net.Conn, request *api.Request) bool {
+		if request.Operation == api.Operation_OPERATION_PUT {
+			<-resume
+		}
+		return true
+	})
+	if _, err := store.Get(t.Context(), "k"); err != nil {
+		t.Fatal(err)
+	}
+	errs := make(chan error, 41)
+	for range 41 {
+		store.Start(OpPut("k", make([]byte, api.MaxValueBytes)), func(_ Result, err error) { errs <- err })
+	}
+	err := <-errs
+	close(resume)
+	if !errors.Is(err, ErrTooManyRequests) {
+		t.Fatalf("request 41: error %v, expected %v", err, ErrTooManyRequests)
+	}
+	for range 40 {
+		if err := <-errs; err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestCancellationTellsUnknownFromNotApplied(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	store := startEchoNode(t, Config{}, func(net.Conn, *api.Request) bool {
+		cancel()
+		return false
+	})
+	for _, isUnknown := range []bool{true, false} {
+		if _, err := store.Put(ctx, "k", nil); !errors.Is(err, context.Canceled) || errors.Is(err, ErrUnknown) != isUnknown {
+			t.Errorf("Put: error %v, expected a cancellation with unknown outcome %t", err, isUnknown)
+		}
+	}
+}
+
+func TestErrorQuotesRefusalOfConnection(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var connectionCount atomic.Int64
+	store := startEchoNode(t, Config{}, func(socket net.Conn, _ *api.Request) bool {
+		if connectionCount.Add(1) == 2 {
+			cancel()
+		}
+		_, _ = socket.Write(transport.AppendMessage(nil, &api.Response{Status: api.Status_STATUS_INVALID, Message: "bad frame"}))
+		return false
+	})
+	if _, err := store.Get(ctx, "k"); err == nil || !strings.Contains(err.Error(), "bad frame") {
+		t.Fatalf("Get: error %v, expected the node's message", err)
+	}
+}
+
+func TestIdleClientHasNoTimer(t *testing.T) {
+	store := startEchoNode(t, Config{}, nil)
+	if _, err := store.Put(t.Context(), "k", nil); err != nil {
+		t.Fatal(err)
+	}
+	store.lock()
+	defer store.unlock()
+	if store.timer.Stop() {
+		t.Fatal("the timer is set after the last response")
+	}
+}
+
+func TestNewRefusesBadConfig(t *testing.T) {
+	for _, config := range []Config{{}, {Endpoints: []string{"host"}}, {Endpoints: []string{"host:1"}, RequestTimeout: -time.Second}} {
+		if _, err := New(config); !errors.Is(err, ErrInvalid) {
+			t.Errorf("New(%+v): error %v, expected %v", config, err, ErrInvalid)
+		}
+	}
+}
+
+func BenchmarkLoneRenewal(b *testing.B) {
+	store, value := startEchoNode(b, Config{}, nil), make([]byte, 128)
+	b.ReportAllocs()
+	for b.Loop() {
+		if _, err := store.RenewLease(context.Background(), "jobs/0000001", 7, value); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
+func BenchmarkPipelinedRenewals(b *testing.B) {
+	const maxPendingCount = 2048
+	for _, groupSize := range []int{1, 128} {
+		b.Run(fmt.Sprintf("group=%d", groupSize), func(b *testing.B) {
+			store := startEchoNode(b, Config{}, nil)
+			window := make(chan struct{}, maxPendingCount/groupSize)
+			var finishedCount atomic.Int64
+			group := slices.Repeat([]Submission{{OpRenew("jobs/0000001", 7, make([]byte, 128)), func(_ Result, err error) {
+				if err != nil {
+					b.Error(err)
+				}
+				if finishedCount.Add(1)%int64(groupSize) == 0 {
+					<-window
+				}
+			}}}, groupSize)
+			b.ReportAllocs()
+			for count := 0; count < b.N; count += groupSize {
+				window <- struct{}{}
+				store.StartAll(group)
+			}
+			for range cap(window) {
+				window <- struct{}{}
+			}
+		})
+	}
+}
