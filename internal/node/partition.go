@@ -146,6 +146,11 @@ func (p *partition) isInService() bool {
 func (p *partition) runHousekeeping(elapsed time.Duration) {
 	p.requestsPerSecond, p.requestCount = p.requestCount*uint64(time.Second)/uint64(elapsed), 0
 	p.store.SetHistoryLimit(p.node.tuning.HistoryBytes / len(p.node.partitionList))
+	if p.info != nil && p.copy.MustDelete(p.info) {
+		// A delayed append or snapshot has recreated the copy since the order arrived.
+		p.deleteCopy()
+		p.markDirty()
+	}
 	p.copy.ShrinkBuffers()
 	if p.serving != nil {
 		p.serving.shrinkBuffers()

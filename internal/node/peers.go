@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/host"
@@ -24,6 +25,8 @@ type peer struct {
 	node        ids.Node
 	info        *wire.NodeInfo
 	incarnation ids.Incarnation
+	// address is that of incarnation, from the controller or from the peer itself. It is empty if unknown.
+	address string
 	// isShared is set if the two nodes take part in a common partition.
 	isShared, isReachable   bool
 	isOverQuota, isStopping bool
@@ -69,6 +72,9 @@ func (s *peerSet) update(info *wire.NodeInfo) {
 	p := s.get(ids.Node(info.Node))
 	if p.info == nil || info.Revision > p.info.Revision {
 		p.info = info
+		if p.address == "" || ids.Incarnation(info.Incarnation) >= p.incarnation {
+			p.address = info.Address
+		}
 		s.observeIncarnation(p, ids.Incarnation(info.Incarnation))
 	}
 }
@@ -123,6 +129,9 @@ func (s *peerSet) setReachable(p *peer, isReachable bool) {
 // observe records a message from p's latest incarnation, and reports whether it is newer than all earlier ones.
 func (s *peerSet) observe(p *peer, message *wire.PeerMessage) (isNewest bool) {
 	now := s.Now()
+	if message.FromAddress != "" && message.FromAddress != p.address {
+		p.address = strings.Clone(message.FromAddress)
+	}
 	if ids.Incarnation(message.ToIncarnation) == s.node.replication.Incarnation && message.EchoedRound > p.echoedRound {
 		p.echoedRound, p.echoedAt = message.EchoedRound, now
 		s.setReachable(p, p.isShared)
@@ -139,7 +148,7 @@ func (s *peerSet) observe(p *peer, message *wire.PeerMessage) (isNewest bool) {
 
 func (s *peerSet) handleLinkFailure(address string) {
 	for _, p := range s.shared {
-		if p.info.GetAddress() == address {
+		if p.address == address {
 			// Only the echo of a later message shows that the peer is back.
 			p.echoedRound = s.nextRound - 1
 			s.setReachable(p, false)
@@ -262,7 +271,7 @@ func clearOutbox(p *peer) {
 
 // send addresses message and hands it to the host. It drops a message for a peer that is unknown or removed.
 func (s *peerSet) send(p *peer, channel host.Channel, message *wire.PeerMessage) {
-	if p.info == nil || p.info.IsRemoved {
+	if p.address == "" || p.info.GetIsRemoved() {
 		return
 	}
 	n := s.node
@@ -271,8 +280,11 @@ func (s *peerSet) send(p *peer, channel host.Channel, message *wire.PeerMessage)
 	if channel == host.ChannelMain {
 		message.Round, message.EchoedRound = s.nextRound, p.receivedRound
 		message.IsOverQuota, message.IsStopping = n.isOverQuota, n.isStopping
+		if !p.isShared {
+			message.FromAddress = n.config.Address
+		}
 		s.nextRound++
 	}
 	s.envelope.ClusterId, s.envelope.Peer = n.clusterID, message
-	n.host.Send(p.info.Address, channel, &s.envelope)
+	n.host.Send(p.address, channel, &s.envelope)
 }

@@ -105,7 +105,9 @@ type PeerMessage struct {
 	// is_over_quota makes the receiver refuse growth of the partitions that it shares with the sender.
 	IsOverQuota bool `protobuf:"varint,19,opt,name=is_over_quota,json=isOverQuota,proto3" json:"is_over_quota,omitempty"`
 	// is_stopping is set while the sender shuts down, and so cannot take over a partition.
-	IsStopping    bool `protobuf:"varint,20,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	IsStopping bool `protobuf:"varint,20,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	// from_address is set if the nodes share no partition, because the receiver's map may then lack the sender.
+	FromAddress   string `protobuf:"bytes,21,opt,name=from_address,json=fromAddress,proto3" json:"from_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +280,13 @@ func (x *PeerMessage) GetIsStopping() bool {
 		return x.IsStopping
 	}
 	return false
+}
+
+func (x *PeerMessage) GetFromAddress() string {
+	if x != nil {
+		return x.FromAddress
+	}
+	return ""
 }
 
 type Append struct {
@@ -1001,7 +1010,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x18internal/wire/peer.proto\x12\fepochkv.wire\"6\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa6\a\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc9\a\n" +
 	"\vPeerMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12)\n" +
 	"\x10from_incarnation\x18\x02 \x01(\x04R\x0ffromIncarnation\x12\x0e\n" +
@@ -1024,7 +1033,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x11relayed_responses\x18\x12 \x03(\v2\x13.epochkv.wire.RelayR\x10relayedResponses\x12\"\n" +
 	"\ris_over_quota\x18\x13 \x01(\bR\visOverQuota\x12\x1f\n" +
 	"\vis_stopping\x18\x14 \x01(\bR\n" +
-	"isStopping\"\xd0\x02\n" +
+	"isStopping\x12!\n" +
+	"\ffrom_address\x18\x15 \x01(\tR\vfromAddress\"\xd0\x02\n" +
 	"\x06Append\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
