@@ -2,7 +2,9 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"time"
 
@@ -10,6 +12,9 @@ import (
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/session"
 )
+
+// anyNodeAddress is a DNS name for all nodes. It keeps working when all of a client's other endpoints have been replaced.
+const anyNodeAddress = "nodes:1"
 
 // client drives a session.Session, and implements session.Host.
 type client struct {
@@ -36,7 +41,7 @@ func (s *simulation) addClient() *client {
 	}
 	c.afterInput = c.scheduleTick
 	c.session = session.New(c, session.Config{
-		Endpoints: listAddresses(listMembers(s.nodes)), Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
+		Endpoints: append(listAddresses(listMembers(s.nodes)), anyNodeAddress), Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
 		ForwardsAll: s.drawBool(s.config.forwardingProbability),
 		OnResult:    func(request *api.Request, result session.Result) { s.recorder.recordCall(c, request, result) },
 	})
@@ -67,15 +72,21 @@ func (c *client) Send(address string, request *api.Request) {
 		c.lowestEpochs[request.CallId] = c.simulation.observer.activeEpochs[routing.Partition(request.Partition)]
 	}
 	c.simulation.counters.add("client.sent."+request.Operation.String(), 1)
+	c.simulation.log("%s -> %s: %v", c.name, address, request)
 	c.connections[address].send(request)
 }
 
 func (c *client) dial(address string) *connection {
 	s := c.simulation
-	s.require(s.machinesByAddress[address] != nil, "%s dials the unknown address %q", c.name, address)
+	target := s.machinesByAddress[address]
+	if address == anyNodeAddress {
+		target = pick(s.random, listMembers(s.nodes)...)
+	}
+	s.require(target != nil, "%s dials the unknown address %q", c.name, address)
 	return &connection{
-		simulation: s, client: &c.endpoint, machine: s.machinesByAddress[address],
+		simulation: s, client: &c.endpoint, machine: target,
 		onResponse: func(response *api.Response) {
+			s.log("%s <- %s: %v", c.name, address, response)
 			c.checkEpoch(address, response)
 			if c.dropsResponse == nil || !c.dropsResponse(response) {
 				c.run(func() { c.session.HandleResponse(address, response) })
@@ -102,10 +113,8 @@ func (c *client) checkEpoch(address string, response *api.Response) {
 
 // resetConnections fails all of the client's connections. Requests in flight still arrive.
 func (c *client) resetConnections() {
-	for _, m := range c.simulation.nodes {
-		if target := c.connections[m.address]; target != nil {
-			target.fail(true, syscall.ECONNRESET)
-		}
+	for _, address := range slices.Sorted(maps.Keys(c.connections)) {
+		c.connections[address].fail(true, syscall.ECONNRESET)
 	}
 }
 

@@ -2,10 +2,14 @@ package sim
 
 import (
 	"syscall"
+	"time"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/host"
 )
+
+// silentPeerTimeout is the time after which a connection to a machine without power fails.
+const silentPeerTimeout = 3 * time.Second
 
 // connection is a client's TCP connection: ordered, never duplicating, and bound to one process.
 type connection struct {
@@ -37,6 +41,7 @@ func (c *connection) deliverRequest(payload []byte) {
 	case c.server != nil && !c.server.isDead:
 		c.server.receive(payload, func(payload []byte) error { return c.server.program.HandleRequest(c.id, nil, payload) })
 	case c.machine.isPoweredOff:
+		c.simulation.schedule(silentPeerTimeout, func() { c.fail(true, syscall.ETIMEDOUT) })
 	case c.server == nil:
 		// The dial is refused, so no later request of this connection may be accepted either.
 		c.id = 1

@@ -44,6 +44,11 @@ func (s *simulation) finish() {
 		}
 	}
 	s.waitUntil(settleTimeout, "all copies to reach one index", s.areCopiesLevel)
+	for _, c := range s.clients {
+		// Close ends the remaining calls, which adds them to the history.
+		c.isDead = true
+		c.session.Close()
+	}
 	s.recorder.check()
 	for _, m := range s.machines {
 		m.isRetired = true

@@ -26,8 +26,8 @@ type machine struct {
 	// stopCount identifies the latest stop, whose restart is the one that counts.
 	stopCount    int
 	isPoweredOff bool
-	// isRetired is set for a machine that is being removed from the cluster. It is not restarted.
-	isRetired bool
+	// isLeaving is set from the request to remove a controller member. isRetired is set for a machine that never restarts.
+	isLeaving, isRetired bool
 
 	disk                               *vfs.Memory
 	marker                             marker.Memory
@@ -84,7 +84,7 @@ func (m *machine) start() {
 		s.counters.add("disk.crashes_in_recovery", 1)
 		p.isDead = true
 		m.finishDiskCrash()
-	case m.hasDiskFault && isInjected(err):
+	case m.hasDiskFault && isInjected(err), m.isLeaving:
 		s.log("%s fails to start: %v", m.name, err)
 		m.kill(s.drawDuration(10*time.Millisecond, s.config.maxFaultDuration))
 	default:

@@ -111,7 +111,7 @@ func (s *simulation) sendMessage(sender *process, to *machine, channel host.Chan
 			s.reportLinkFailure(sender, to)
 		}
 	}
-	if s.config.usesDatagrams {
+	if s.config.usesDatagrams && !s.isHealed {
 		s.sendDatagram(l, deliver)
 	} else {
 		s.sendOnStream(l, &l.streams[channel], deliver)

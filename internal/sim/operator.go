@@ -127,9 +127,10 @@ func (o *operator) drainNode(m *machine, duration time.Duration) {
 	}})
 }
 
-// replaceLostNode declares m lost, and adds an empty node. m's process, if it runs, goes on until it finds out.
+// replaceLostNode destroys m, declares it lost, and adds an empty node.
 func (o *operator) replaceLostNode(m *machine) {
 	m.isRetired = true
+	m.cutPower(indefinitely)
 	o.simulation.addMachine(false).start()
 	o.repeatUntil(nil, &wire.AdminRequest{RemoveNode: &wire.RemoveNodeRequest{Name: m.name, IsLost: true}},
 		func(reply *wire.AdminReply) bool { return reply.Nodes[0].IsRemoved }, func() {})
@@ -143,8 +144,11 @@ func (o *operator) addController(next func()) {
 }
 
 func (o *operator) removeController(m *machine, next func()) {
-	m.isRetired = true
-	o.changeGroup(nil, &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_REMOVE, Name: m.name}, next)
+	m.isLeaving = true
+	o.changeGroup(nil, &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_REMOVE, Name: m.name}, func() {
+		m.isRetired = true
+		next()
+	})
 }
 
 // replaceLostController destroys m, declares it lost on each survivor, removes it, adds another member, and then calls next.

@@ -146,7 +146,7 @@ func (p *process) Stop(err error) {
 	}
 	s, m := p.simulation, p.machine
 	s.log("%s stops: %v", m.name, err)
-	if err != nil && !p.mayFail && !m.isRetired {
+	if err != nil && !p.mayFail && !m.isLeaving {
 		s.fail("%s stopped without a fault: %v", m.name, err)
 	}
 	if err != nil {

@@ -226,10 +226,9 @@ func (i *injector) loseMachine(m *machine, _ time.Duration) {
 	if m.isController {
 		i.isChangingGroup = true
 		i.operator.replaceLostController(m, func() { i.isChangingGroup = false })
-		return
+	} else {
+		i.operator.replaceLostNode(m)
 	}
-	m.cutPower(indefinitely)
-	i.operator.replaceLostNode(m)
 }
 
 func (i *injector) listOperations() []fault {
