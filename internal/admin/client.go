@@ -35,6 +35,8 @@ var (
 	ErrUnreachable = errors.New("no controller member answers")
 )
 
+var errNoListener = errors.New("is the cluster running?")
+
 // RefusedError is a definite refusal of a call.
 type RefusedError struct {
 	Status api.Status
@@ -66,12 +68,16 @@ type Config struct {
 	Controllers []string
 	// TLS enables TLS if it is not nil.
 	TLS *tls.Config
+	// FailFast makes Call give up at once if every known address refuses the connection. It suits short-lived
+	// commands, and is off by default so that a caller can wait for a cluster that is starting.
+	FailFast bool
 }
 
 // Client holds no connection between calls. It is safe for concurrent use.
 type Client struct {
-	dialer transport.Dialer
-	mutex  sync.Mutex
+	dialer    transport.Dialer
+	failsFast bool
+	mutex     sync.Mutex
 	// addresses starts with the most promising address.
 	addresses []string
 }
@@ -80,17 +86,21 @@ type Client struct {
 func New(config Config) *Client {
 	return &Client{
 		dialer:    transport.Dialer{TLS: config.TLS},
+		failsFast: config.FailFast,
 		addresses: slices.Concat(config.Controllers, config.Endpoints),
 	}
 }
 
 // Call sends request to the controller's leader, retrying until ctx ends. The error is a *RefusedError, or wraps
-// ctx's error and ErrNoLeader or ErrUnreachable.
+// ErrNoLeader or ErrUnreachable, and ctx's error if ctx ended.
 func (c *Client) Call(ctx context.Context, request *wire.AdminRequest) (*wire.AdminReply, error) {
 	search := &leaderSearch{client: c, request: request, timeoutCounts: map[string]int{}, failures: map[string]error{}}
 	for delay := retryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		if reply, err := search.tryEachAddress(ctx); reply != nil || err != nil {
 			return reply, err
+		}
+		if c.failsFast && !search.hasListener {
+			return nil, search.describeFailure(errNoListener)
 		}
 		if err := sleep(ctx, delay); err != nil {
 			return nil, search.describeFailure(err)

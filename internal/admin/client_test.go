@@ -88,6 +88,14 @@ func TestCallSaysWhyItGaveUp(t *testing.T) {
 	}
 }
 
+func TestFailFastDoesNotWaitForAListener(t *testing.T) {
+	var address string
+	t.Run("reserve a port", func(t *testing.T) { address = startServer(t, nil) })
+	if _, err := New(Config{Endpoints: []string{address}, FailFast: true}).GetStatus(t.Context()); !errors.Is(err, ErrUnreachable) {
+		t.Fatalf("GetStatus: error %v, expected %v", err, ErrUnreachable)
+	}
+}
+
 func TestMovePartitionWaitsUntilTheNewOwnerServes(t *testing.T) {
 	copying := newPartitionResponse(t, &wire.PartitionStatus{Partition: 7, Owner: "n1", IsServing: true, Change: "copying"})
 	client := New(Config{Controllers: []string{startServer(t, copying, copying,

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -16,10 +18,11 @@ const maxListedFailures = 6
 
 // leaderSearch is the state of one Call.
 type leaderSearch struct {
-	client        *Client
-	request       *wire.AdminRequest
-	hasFollower   bool
-	timeoutCounts map[string]int
+	client  *Client
+	request *wire.AdminRequest
+	// hasListener is set once an address has done anything but refuse the connection.
+	hasListener, hasFollower bool
+	timeoutCounts            map[string]int
 	// failures holds the last failure of each address that did not answer.
 	failures map[string]error
 }
@@ -39,6 +42,10 @@ func (s *leaderSearch) tryEachAddress(ctx context.Context) (*wire.AdminReply, er
 			return reply, err
 		}
 		s.client.reorder(false, address)
+		s.hasListener = s.hasListener || !errors.Is(err, syscall.ECONNREFUSED)
+		if operationErr, isOperationErr := errors.AsType[*net.OpError](err); isOperationErr {
+			err = operationErr.Err // The rest repeats the address.
+		}
 		if redirect, isRedirect := errors.AsType[*RedirectError](err); isRedirect {
 			s.hasFollower = s.hasFollower || !redirect.IsFromNode
 			s.client.reorder(true, redirect.Addresses...)
@@ -61,7 +68,7 @@ func (s *leaderSearch) tryAddress(ctx context.Context, address string) (*wire.Ad
 	return reply, err
 }
 
-func (s *leaderSearch) describeFailure(contextErr error) error {
+func (s *leaderSearch) describeFailure(reason error) error {
 	cause := ErrUnreachable
 	if s.hasFollower {
 		cause = ErrNoLeader
@@ -71,5 +78,5 @@ func (s *leaderSearch) describeFailure(contextErr error) error {
 	for _, address := range addresses[:min(len(addresses), maxListedFailures)] {
 		fmt.Fprintf(&details, "; %s: %v", address, s.failures[address])
 	}
-	return fmt.Errorf("%w (%w%s)", cause, contextErr, details.String())
+	return fmt.Errorf("%w (%w%s)", cause, reason, details.String())
 }

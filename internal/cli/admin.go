@@ -17,7 +17,7 @@ func (g *globals) newAdminClient() (*admin.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return admin.New(admin.Config{Endpoints: settings.endpoints, TLS: settings.tlsConfig}), nil
+	return admin.New(admin.Config{Endpoints: settings.endpoints, TLS: settings.tlsConfig, FailFast: true}), nil
 }
 
 // withAdminClient adapts run to cobra.Command.RunE.

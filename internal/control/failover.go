@@ -44,7 +44,7 @@ func (m *Machine) findOwnerFault(p *partition, owner *node) ownerFault {
 	case owner.Info.Incarnation != active.OwnerIncarnation:
 		return ownerFault{"%s restarted", true}
 	case m.isCutFromAll(owner, active.Members):
-		return ownerFault{"%s reached neither replica", m.areReplicasCertain(p, owner)}
+		return ownerFault{"%s was unreachable from both replicas", m.areReplicasCertain(p, owner)}
 	case m.isStalled(owner):
 		return ownerFault{"the disk of %s stalled", false}
 	case m.hasResigned(p, owner):

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/placement"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -150,7 +151,7 @@ func (m *Machine) isCutFromAll(n *node, members []uint32) bool {
 
 // isIsolated reports whether n reaches no other member in most of its partitions.
 func (m *Machine) isIsolated(n *node) bool {
-	if m.isHeard(n) && len(n.report.UnreachablePeers) == 0 {
+	if !m.isSilent(n) && len(n.report.GetUnreachablePeers()) < placement.CopyCount-1 {
 		return false
 	}
 	isolatedCount := countFunc(n.partitions, func(p *partition) bool { return m.isCutFromAll(n, p.getLatestEpoch().Members) })

@@ -136,7 +136,7 @@ func (m *Machine) findTargetFault(p *partition, report *wire.CopyReport) string 
 	case report.GetOwnerPhase() == wire.OwnerPhase_OWNER_PHASE_STALLED:
 		return fmt.Sprintf("%s could not fetch the log", owner.Info.Name)
 	case m.isCutFromAll(owner, target.Members):
-		return fmt.Sprintf("%s reached no other member", owner.Info.Name)
+		return fmt.Sprintf("%s was unreachable from the other members", owner.Info.Name)
 	}
 	for _, id := range target.Members {
 		if member := m.getNode(id); !slices.Contains(p.Info.Active.GetMembers(), id) && !m.canAcknowledge(owner, member) {
