@@ -152,7 +152,7 @@ func (g *globals) execute(command *cobra.Command, key string, operation client.O
 	case result.Token != 0:
 		return result, fmt.Errorf("key %.100q: %w (holder %q, version %d)", key, err, result.Holder, result.Version)
 	case result.Version != 0:
-		return result, fmt.Errorf("key %.100q: %w (its version is %d)", key, err, result.Version)
+		return result, fmt.Errorf("key %.100q: %w (a plain value with version %d)", key, err, result.Version)
 	default:
 		return result, fmt.Errorf("key %.100q: %w", key, err)
 	}

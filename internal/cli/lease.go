@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -37,12 +38,15 @@ func newLeaseAcquireCommand(g *globals) *cobra.Command {
 			if err := validateTTL(ttl); err != nil {
 				return err
 			}
+			if holder == "" {
+				return newUsageError("--holder is empty")
+			}
 			key := arguments[0]
 			result, err := g.execute(command, key, client.OpAcquire(key, holder, ttl, []byte(value), client.WithIdempotencyKey(idempotencyKey)))
 			if err != nil {
 				return err
 			}
-			result.Holder, result.TTL, result.Value = holder, ttl, []byte(value)
+			result.Holder, result.TTL = holder, ttl // The repetition of an idempotent request may lack them.
 			return g.printLease(command, result)
 		},
 	}
@@ -67,7 +71,11 @@ func newLeaseRenewCommand(g *globals) *cobra.Command {
 			if command.Flags().Changed("value") {
 				newValue = []byte(value)
 			}
-			return g.runLeaseOperation(command, arguments[0], client.OpRenew(arguments[0], token, newValue))
+			result, err := g.execute(command, arguments[0], client.OpRenew(arguments[0], token, newValue))
+			if err != nil {
+				return err
+			}
+			return g.printLease(command, result)
 		},
 	}
 	addTokenFlag(command, &token)
@@ -83,7 +91,7 @@ func newLeaseReleaseCommand(g *globals) *cobra.Command {
 		Example: `  epochkv lease release jobs/7 --token 41`,
 		Args:    requireArguments("KEY"),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return g.runLeaseOperation(command, arguments[0], client.OpRelease(arguments[0], token))
+			return g.endLease(command, arguments[0], client.OpRelease(arguments[0], token))
 		},
 	}
 	addTokenFlag(command, &token)
@@ -104,7 +112,9 @@ func newLeaseGetCommand(g *globals) *cobra.Command {
 			if result.Token == 0 {
 				return fmt.Errorf("key %.100q: lease %w: the key holds a plain value", arguments[0], client.ErrNotFound)
 			}
-			return g.printLease(command, result)
+			return g.printResult(command, newRecordOutput(result.Record, result.Epoch), func(output io.Writer) {
+				printLeaseText(output, result)
+			})
 		},
 	}
 }
@@ -119,7 +129,7 @@ The holder learns of it only at its next renewal. Until then, only the fencing t
 		Example: `  epochkv lease revoke jobs/7`,
 		Args:    requireArguments("KEY"),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return g.runLeaseOperation(command, arguments[0], client.OpRevoke(arguments[0]))
+			return g.endLease(command, arguments[0], client.OpRevoke(arguments[0]))
 		},
 	}
 }
@@ -140,19 +150,33 @@ func validateTTL(ttl time.Duration) error {
 	return nil
 }
 
-func (g *globals) runLeaseOperation(command *cobra.Command, key string, operation client.Operation) error {
+// endLease executes a release or a revocation. Its answer does not describe the lease, so a read comes first.
+func (g *globals) endLease(command *cobra.Command, key string, operation client.Operation) error {
+	lease, err := g.execute(command, key, client.OpGet(key))
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return err
+	}
 	result, err := g.execute(command, key, operation)
 	if err != nil {
 		return err
 	}
-	return g.printLease(command, result)
+	lease.Version, lease.Epoch = result.Version, result.Epoch
+	return g.printLease(command, lease)
+}
+
+// leaseOutput is the JSON form of the result of a write to a lease.
+type leaseOutput struct {
+	Holder string `json:"holder"`
+	Token  uint64 `json:"token,string"`
+	TTLMs  int64  `json:"ttl_ms"`
+	writeOutput
 }
 
 func (g *globals) printLease(command *cobra.Command, result client.Result) error {
-	return g.printResult(command, newRecordOutput(result.Record, result.Epoch), func(output io.Writer) {
-		if result.Token != 0 {
-			fmt.Fprintf(output, "holder %s\ntoken %d\nttl %v\n", quoteIfNeeded(result.Holder), result.Token, result.TTL)
-		}
-		fmt.Fprintf(output, "version %d\n", result.Version)
-	})
+	jsonOutput := leaseOutput{result.Holder, result.Token, result.TTL.Milliseconds(), writeOutput{result.Version, result.Epoch}}
+	return g.printResult(command, jsonOutput, func(output io.Writer) { printLeaseText(output, result) })
+}
+
+func printLeaseText(output io.Writer, result client.Result) {
+	fmt.Fprintf(output, "holder %s\ntoken %d\nttl %v\nversion %d\n", quoteIfNeeded(result.Holder), result.Token, result.TTL, result.Version)
 }

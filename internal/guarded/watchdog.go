@@ -60,6 +60,7 @@ func RunWatchdog(input io.Reader) error {
 		return fmt.Errorf("process %d does not lead its process group %d", group, syscall.Getpgrp())
 	}
 	signal.Ignore()
+	go preventSuspension(group)
 	if _, err := os.Stdout.WriteString("\n"); err != nil {
 		return err
 	}
@@ -72,6 +73,16 @@ func RunWatchdog(input io.Reader) error {
 			return fmt.Errorf("reading a deadline: %w", err)
 		}
 		timer.Reset(deadline - readMonotonicClock())
+	}
+}
+
+// preventSuspension undoes each Ctrl-Z. The shell waits for the supervisor, which is outside group and keeps
+// running, so it would never take back the terminal from the stopped command.
+func preventSuspension(group int) {
+	suspensions := make(chan os.Signal, 1)
+	signal.Notify(suspensions, syscall.SIGTSTP)
+	for range suspensions {
+		signalGroup(group, syscall.SIGCONT)
 	}
 }
 

@@ -212,11 +212,7 @@ func (s *Session) handleExpiredOutcome(call *Call, response *api.Response) {
 		s.fail(call, errOutcomeExpired)
 		return
 	}
-	if route := call.route; response.CommitVersion > call.Request.SeenVersion {
-		route.seenVersion = max(route.seenVersion, response.CommitVersion)
-	} else {
-		route.seenVersionExpiry = 0
-	}
+	call.route.seenVersion = response.CommitVersion
 	s.assignRequestID(call.Request)
 	call.attemptCount, call.obstacle = 0, errOutcomeExpired
 	s.backOff(call)
