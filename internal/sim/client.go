@@ -31,6 +31,8 @@ type client struct {
 	versions map[string]uint64
 	// dropsResponse, if set, selects responses that are lost.
 	dropsResponse func(*api.Response) bool
+	// isRefused makes every request get STATUS_OVERLOADED.
+	isRefused bool
 }
 
 func (s *simulation) addClient() *client {
@@ -65,6 +67,11 @@ func (c *client) scheduleTick() {
 
 // Send implements session.Host.
 func (c *client) Send(address string, request *api.Request) {
+	if c.isRefused {
+		refusal := &api.Response{CallId: request.CallId, Status: api.Status_STATUS_OVERLOADED}
+		c.runAfter(c.simulation.config.latency, func() { c.session.HandleResponse(address, refusal) })
+		return
+	}
 	if c.connections[address] == nil {
 		c.connections[address] = c.dial(address)
 	}

@@ -41,7 +41,7 @@ type config struct {
 	forwardingProbability float64
 }
 
-// drawBaseConfig returns a cluster on a reliable, fast network, with the production policy. Its sizes are tiny,
+// drawBaseConfig returns a cluster on a reliable, fast network, whose partitions move only for a reason. Its sizes are tiny,
 // so that a few hundred writes cause snapshots, log truncation and catch-up by snapshot.
 func (s *scheduler) drawBaseConfig() config {
 	r := s.random
@@ -54,6 +54,7 @@ func (s *scheduler) drawBaseConfig() config {
 			HashInterval: pick(r, 50*time.Millisecond, time.Second), RecoveryWorkerCount: 1,
 		},
 		controllerTuning: controller.Tuning{SnapshotEntryCount: pick(r, 2, 8, 2048), SegmentBytes: pick[int64](r, 1024, 8192)},
+		policy:           control.Policy{DisablesBalancing: true},
 		latency:          s.drawDuration(50*time.Microsecond, time.Millisecond),
 		diskLatency:      s.drawDuration(100*time.Microsecond, 2*time.Millisecond),
 		maxDrift:         pick(r, 0, maxClockDrift),

@@ -57,7 +57,12 @@ func (s *simulation) addMachine(isController bool) *machine {
 
 // listMembers returns the machines that are not retired.
 func listMembers(machines []*machine) []*machine {
-	return slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return m.isRetired })
+	return filter(machines, func(m *machine) bool { return !m.isRetired })
+}
+
+// filter returns a new slice of the items for which isKept holds.
+func filter[T any](items []T, isKept func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(items), func(item T) bool { return !isKept(item) })
 }
 
 func listAddresses(machines []*machine) (addresses []string) {

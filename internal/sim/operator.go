@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
@@ -104,12 +106,12 @@ func (o *operator) bootstrap() {
 	}, func() {})
 }
 
-func (o *operator) movePartition(id uint64, owner *machine) {
-	o.submit(&wire.AdminRequest{MovePartition: &wire.MovePartitionRequest{Partition: id, Node: owner.name}})
+func newMoveRequest(id uint64, owner *machine) *wire.AdminRequest {
+	return &wire.AdminRequest{MovePartition: &wire.MovePartitionRequest{Partition: id, Node: owner.name}}
 }
 
-func (o *operator) splitPartition(id uint64) {
-	o.submit(&wire.AdminRequest{SplitPartition: &wire.SplitPartitionRequest{Partition: id}})
+func newSplitRequest(id uint64) *wire.AdminRequest {
+	return &wire.AdminRequest{SplitPartition: &wire.SplitPartitionRequest{Partition: id}}
 }
 
 // drainNode drains m for duration.
@@ -127,11 +129,14 @@ func (o *operator) drainNode(m *machine, duration time.Duration) {
 	}})
 }
 
-// replaceLostNode destroys m, declares it lost, and adds an empty node.
+// replaceLostNode destroys m, declares it lost if it has registered, and adds an empty node.
 func (o *operator) replaceLostNode(m *machine) {
 	m.isRetired = true
 	m.cutPower(indefinitely)
 	o.simulation.addMachine(false).start()
+	if !slices.Contains(slices.Collect(maps.Values(o.simulation.observer.nodes)), m) {
+		return
+	}
 	o.repeatUntil(nil, &wire.AdminRequest{RemoveNode: &wire.RemoveNodeRequest{Name: m.name, IsLost: true}},
 		func(reply *wire.AdminReply) bool { return reply.Nodes[0].IsRemoved }, func() {})
 }

@@ -234,12 +234,12 @@ func (i *injector) loseMachine(m *machine, _ time.Duration) {
 func (i *injector) listOperations() []fault {
 	drawPartition := func() uint64 { return i.locateKey(i.drawKey(i.drawTag())).GetPartition() }
 	move := newFault("move", func(*machine, time.Duration) {
-		i.operator.movePartition(drawPartition(), pick(i.random, listMembers(i.nodes)...))
+		i.operator.submit(newMoveRequest(drawPartition(), pick(i.random, listMembers(i.nodes)...)))
 	})
 	split := fault{"split", func(*machine, time.Duration) bool {
 		isAllowed := i.observer.partitions.Len() < maxPartitionCount
 		if isAllowed {
-			i.operator.splitPartition(drawPartition())
+			i.operator.submit(newSplitRequest(drawPartition()))
 		}
 		return isAllowed
 	}}

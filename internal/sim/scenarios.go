@@ -1,6 +1,15 @@
 package sim
 
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
 // Scenario is a way to set up a cluster and to inject faults. Every run ends with the same healing and checks.
+// A directed scenario also asserts that its fault happened, and that the result is the expected one.
 type Scenario struct {
 	Name string
 	run  func(*simulation)
@@ -10,5 +19,93 @@ type Scenario struct {
 func ListScenarios() []Scenario {
 	return []Scenario{
 		{"random", runRandom},
+		{"owner-pause", runOwnerPause},
+		{"rack-loss", runRackLoss},
+		{"split-move", runSplitMove},
+		{"double-change", runDoubleChange},
+		{"empty-disk", runEmptyDisk},
+		{"old-disk", runOldDisk},
+		{"controller-disk", runControllerDisk},
+		{"power-loss", runPowerLoss},
+		{"bad-disk", runBadDisk},
+		{"stalled-disk", runStalledDisk},
+		{"one-way-cut", runOneWayCut},
+		{"controller-outage", runControllerOutage},
+		{"lost-reply", runLostReply},
+		{"overload", runOverload},
+		{"reconnect-storm", runReconnectStorm},
+		{"isolated-holder", runIsolatedHolder},
+		{"paused-waiter", runPausedWaiter},
+		{"slow-watcher", runSlowWatcher},
+		{"rolling-restart", runRollingRestart},
+	}
+}
+
+// targetKey is the workload's key whose partition a directed scenario disturbs.
+const targetKey = dataPrefix + "{0}/a"
+
+func (s *simulation) getTarget() *wire.PartitionInfo { return s.locateKey(targetKey) }
+
+// getTargetMembers returns the owner of the target partition, and its replicas in random order.
+func (s *simulation) getTargetMembers() (owner, first, second *machine) {
+	members, index := s.getMembers(s.getTarget()), s.drawInt(1, 2)
+	return members[0], members[index], members[3-index]
+}
+
+// findOutsider returns a node that is no member of the target partition.
+func (s *simulation) findOutsider() *machine {
+	members := s.getMembers(s.getTarget())
+	return s.nodes[slices.IndexFunc(s.nodes, func(m *machine) bool { return !slices.Contains(members, m) })]
+}
+
+// waitForNextEpoch runs change, and waits until the target partition has a later active epoch.
+func (s *simulation) waitForNextEpoch(change func()) {
+	epoch := s.getTarget().Active.Number
+	change()
+	s.waitUntil(maxOutage, "a new epoch", func() bool { return s.getTarget().GetActive().GetNumber() > epoch })
+}
+
+// requestChange repeats request until the controller accepts it.
+func (s *simulation) requestChange(request *wire.AdminRequest) {
+	s.operator.repeatUntil(nil, request, func(*wire.AdminReply) bool { return true }, func() {})
+}
+
+func (s *simulation) requestSplit() { s.requestChange(newSplitRequest(s.getTarget().Partition)) }
+
+func (s *simulation) requestMove(owner *machine) {
+	s.requestChange(newMoveRequest(s.getTarget().Partition, owner))
+}
+
+func (s *simulation) splitTarget() {
+	parent := s.getTarget().Partition
+	s.requestSplit()
+	s.waitUntil(maxOutage, "a split", func() bool { return s.getTarget().GetPartition() > parent })
+}
+
+// requireNoFailedCall fails if a worker's call has had no answer, or has waited longer than maxWait.
+func (s *simulation) requireNoFailedCall(maxWait time.Duration) {
+	s.require(s.failedCallCount == 0 && s.longestWait <= maxWait,
+		"%d calls failed and the longest took %v, expected none and at most %v", s.failedCallCount, s.longestWait, maxWait)
+}
+
+// acquireLease runs the simulation until c holds key.
+func (s *simulation) acquireLease(c *client, key string) *holder {
+	h := c.startHolder(key, false, func(*holder) {})
+	s.require(s.runUntil(maxOutage, func() bool { return h.lease != nil }), "%s did not acquire %q", c.name, key)
+	return h
+}
+
+// acquireLeases spreads count leases over the clients.
+func (s *simulation) acquireLeases(count int) {
+	for index := range count {
+		s.acquireLease(s.clients[index%len(s.clients)], fmt.Sprintf("lease/%d", index))
+	}
+}
+
+// requireLeasesHeld waits a whole TTL, in which any missed renewal shows, and fails if a lease has ended.
+func (s *simulation) requireLeasesHeld() {
+	s.runFor(s.config.leaseTTL)
+	for _, h := range s.holders {
+		s.require(h.endCount == 0, "the live holder %s lost its lease at %v: %v", h.client.name, h.endedAt, h.lease.Err())
 	}
 }

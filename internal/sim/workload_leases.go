@@ -95,10 +95,10 @@ func (c *client) runContender(keyCount int) {
 }
 
 // abandonLease acquires key like a holder that dies at once, so that the lease must expire.
-func (c *client) abandonLease(key string) {
+func (c *client) abandonLease(key string) *pendingCall {
 	s := c.simulation
 	s.addLeaseKey(key)
-	c.startCall(&api.Request{
+	return c.startCall(&api.Request{
 		Operation: api.Operation_OPERATION_LEASE_ACQUIRE, Key: []byte(key), Holder: []byte(c.name), Value: s.newValue(),
 		TtlMs: session.GetTTLMilliseconds(s.config.leaseTTL),
 	}, s.config.callTimeout)

@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/epochkv/epochkv/internal/routing"
+)
+
+// maxPlannedWait bounds a request's wait when no process has failed.
+const maxPlannedWait = 100 * time.Millisecond
+
+func runSplitMove(s *simulation) {
+	c := &s.config
+	c.nodeCount, c.rackCount, c.partitionCount, c.tagCount = 4, 4, 1, 16
+	c.nodeTuning.LogMemoryBytes, c.nodeTuning.AppendBytes, c.nodeTuning.LearnerBytesPerSecond = 1<<20, 4096, 64<<20
+	s.startCluster()
+	s.runUnderHeavyLoad(s.splitTarget)
+	s.runUnderHeavyLoad(func() { s.waitForNextEpoch(func() { s.requestMove(s.findOutsider()) }) })
+	s.requireNoFailedCall(maxPlannedWait)
+
+	epochSteps := []step{stepBegin, stepSeal, stepSealReply, stepPrepared, stepActivate}
+	for _, target := range epochSteps {
+		s.interruptChange(target, s.requestSplit)
+	}
+	for _, target := range append(epochSteps, stepLearner, stepSnapshot) {
+		s.interruptChange(target, func() { s.requestMove(s.findOutsider()) })
+	}
+	s.requireNoFailedCall(maxOutage)
+}
+
+// runUnderHeavyLoad adds 10,000 operations a second while change runs.
+func (s *simulation) runUnderHeavyLoad(change func()) {
+	const period = 100 * time.Microsecond
+	isRunning := true
+	var startOperation func()
+	startOperation = func() {
+		if s.startBurst(s.drawTag(), 1, period); isRunning {
+			s.schedule(period, startOperation)
+		}
+	}
+	startOperation()
+	s.runFor(10 * time.Millisecond)
+	change()
+	isRunning = false
+	s.waitUntilSettled()
+}
+
+// waitUntilSettled waits until every requested change has completed or aborted, and the cluster is healthy.
+func (s *simulation) waitUntilSettled() {
+	s.waitUntil(settleTimeout, "the end of all changes", func() bool {
+		info := s.getTarget()
+		return s.operator.activeCount == 0 && info.GetIsComplete() && len(info.Learners) == 0 && s.areCopiesLevel() &&
+			s.areCopiesCurrent() && s.areControllersLevel()
+	})
+}
+
+// interruptChange starts a change, and kills or pauses a participant when the change reaches target.
+func (s *simulation) interruptChange(target step, request func()) {
+	owner, replica, _ := s.getTargetMembers()
+	victim, isReached := pick(s.random, owner, replica, s.findOutsider(), s.findLeader()), false
+	s.observer.onStep = func(reached step, _, _ *machine) { isReached = isReached || reached == target }
+	request()
+	s.require(s.runUntil(settleTimeout, func() bool { return isReached }), "the change never reached step %q", target)
+	s.startBurst(0, 10, s.config.latency)
+	if duration := s.drawDuration(100*time.Millisecond, 3*time.Second); s.drawBool(0.5) {
+		victim.kill(duration)
+	} else {
+		victim.pause(duration, false)
+	}
+	s.waitUntil(maxOutage, victim.name+" to run again", func() bool { return victim.process != nil && !victim.process.isPaused })
+	s.waitUntilSettled()
+}
+
+func runDoubleChange(s *simulation) {
+	s.config.nodeCount, s.config.rackCount, s.config.partitionCount, s.config.tagCount = 4, 4, 1, 8
+	s.startCluster()
+	root := s.getTarget().Partition
+	_, laggard, _ := s.getTargetMembers()
+	s.isolate(&laggard.endpoint, indefinitely)
+	s.splitTarget()
+	s.requireService(s.clients[0])
+	if s.drawBool(0.5) {
+		s.splitTarget()
+	} else {
+		_, first, second := s.getTargetMembers()
+		if first == laggard {
+			first = second
+		}
+		s.waitForNextEpoch(func() { s.requestMove(pick(s.random, first, s.findOutsider())) })
+	}
+	s.requireService(s.clients[0])
+	s.require(laggard.findCopy(root).Partition == routing.Partition(root), "%s learned of the split", laggard.name)
+	s.getOwner(s.getTarget()).cutPower(indefinitely)
+	s.isolate(&laggard.endpoint, 0)
+	s.requireService(s.clients[0])
+	s.requireNoFailedCall(maxOutage)
+}
+
+func runRollingRestart(s *simulation) {
+	s.config.nodeCount, s.config.partitionCount, s.config.thinkTime = s.drawInt(3, 4), 4, 20*time.Millisecond
+	s.config.nodeTuning.LogMemoryBytes = 1 << 20
+	s.startCluster()
+	for _, index := range s.random.Perm(len(s.machines)) {
+		m := s.machines[index]
+		old := m.process
+		m.shutDown()
+		s.waitUntil(maxOutage, "the restart of "+m.name, func() bool { return m.process != nil && m.process != old })
+		s.waitUntilHealthy()
+	}
+	s.requireNoFailedCall(maxPlannedWait)
+}
