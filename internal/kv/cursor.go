@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/kv/chunked"
 	"github.com/epochkv/epochkv/internal/kv/codec"
-	"github.com/epochkv/epochkv/internal/kv/fifo"
 	"github.com/epochkv/epochkv/internal/kv/records"
 )
 
@@ -37,7 +37,7 @@ type Cursor struct {
 	version     ids.Version
 	contentHash uint64
 	// saved holds the items to emit before any other.
-	saved fifo.Queue[[]byte]
+	saved chunked.Queue[[]byte]
 	// outcomePosition is the version up to which outcomes have been emitted or saved.
 	outcomePosition ids.Version
 	// recordPosition is the key below which records have been emitted or saved.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/ids"
-	"github.com/epochkv/epochkv/internal/kv/fifo"
+	"github.com/epochkv/epochkv/internal/kv/chunked"
 	"github.com/epochkv/epochkv/internal/kv/records"
 )
 
@@ -40,7 +40,7 @@ type Evaluator struct {
 	tailVersion ids.Version
 	// pending holds the last pending write or removal of each key.
 	pending       *records.Table
-	pendingWrites fifo.Queue[pendingWrite]
+	pendingWrites chunked.Queue[pendingWrite]
 	// writeCounts holds, for each slot of pending, the number of pendingWrites that name it.
 	writeCounts     []uint32
 	pendingOutcomes outcomeTable

@@ -6,7 +6,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/ids"
-	"github.com/epochkv/epochkv/internal/kv/fifo"
+	"github.com/epochkv/epochkv/internal/kv/chunked"
 	"github.com/epochkv/epochkv/internal/kv/records"
 	"github.com/epochkv/epochkv/internal/routing"
 )
@@ -40,7 +40,7 @@ type historyBlock struct {
 
 // eventLog is a bounded sequence of events. It holds all those with a version above floor.
 type eventLog struct {
-	blocks     fifo.Queue[historyBlock]
+	blocks     chunked.Queue[historyBlock]
 	floor      ids.Version
 	totalBytes int
 	spare      []byte

@@ -12,8 +12,8 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/kv/chunked"
 	"github.com/epochkv/epochkv/internal/kv/codec"
-	"github.com/epochkv/epochkv/internal/kv/fifo"
 )
 
 const (
@@ -100,9 +100,9 @@ type outcomeMark struct {
 
 // outcomeTable holds outcomes in version order. journal/request-outcomes.md explains the layout.
 type outcomeTable struct {
-	outcomes    fifo.Queue[outcome]
-	details     fifo.Queue[outcomeDetail]
-	marks       fifo.Queue[outcomeMark]
+	outcomes    chunked.Queue[outcome]
+	details     chunked.Queue[outcomeDetail]
+	marks       chunked.Queue[outcomeMark]
 	indexed     map[[2]uint64]ids.Version
 	detailBytes int
 	hash        uint64

@@ -9,7 +9,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/ids"
-	"github.com/epochkv/epochkv/internal/kv/fifo"
+	"github.com/epochkv/epochkv/internal/kv/chunked"
 	"github.com/epochkv/epochkv/internal/kv/records"
 )
 
@@ -61,8 +61,8 @@ type parkedSet struct {
 	groups   map[topic][]*parkedRequest
 	shapes   []watchShape // sorted
 	timeouts timeoutHeap
-	lists    fifo.Queue[*parkedRequest]
-	ready    fifo.Queue[*parkedRequest]
+	lists    chunked.Queue[*parkedRequest]
+	ready    chunked.Queue[*parkedRequest]
 	count    int
 	keyBytes int
 }

@@ -4,7 +4,7 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/epochkv/epochkv/internal/kv/fifo"
+	"github.com/epochkv/epochkv/internal/kv/chunked"
 )
 
 // Slot identifies a record in its Table from insertion to removal.
@@ -25,7 +25,7 @@ type slotState struct {
 // so bytes from Get are valid only until the next write, and must not be passed to one.
 type Table struct {
 	slabs     slabs
-	slots     fifo.Queue[slotState] // indexed by Slot
+	slots     chunked.Queue[slotState] // indexed by Slot
 	freeSlots []Slot
 	hashes    hashIndex
 	order     orderedIndex

@@ -1,5 +1,6 @@
-// Package fifo provides a first-in, first-out queue with random access.
-package fifo
+// Package chunked provides a first-in, first-out queue for millions of elements. Unlike package fifo,
+// it never copies them all at once, and keeps no spare capacity in proportion to their number.
+package chunked
 
 import (
 	"slices"

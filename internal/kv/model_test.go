@@ -1,0 +1,269 @@
+package kv
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+)
+
+// modelRecord is a plain record, a lease or a waiter.
+type modelRecord struct {
+	value, holder          string
+	version, token, ticket uint64
+	ttlMs                  uint32
+	// The TTL starts when startVersion is applied.
+	startVersion uint64
+}
+
+func (r *modelRecord) describe(key string) *api.Record {
+	return &api.Record{Key: []byte(key), Value: []byte(r.value), Version: r.version, Token: r.token, Holder: []byte(r.holder), TtlMs: r.ttlMs}
+}
+
+// model is a direct implementation of docs/protocol.md. Its state is the tail's, and its versions equal indexes.
+type model struct {
+	records map[string]modelRecord
+	queues  map[string][]modelRecord
+	events  []*api.Event
+	// version is that of the entry under construction.
+	version uint64
+	// applyTimes[v-1] is the time at which version v was applied.
+	applyTimes []time.Duration
+	now        time.Duration
+}
+
+func newModel() *model {
+	return &model{records: map[string]modelRecord{}, queues: map[string][]modelRecord{}, version: 1}
+}
+
+func (m *model) isExpired(record modelRecord) bool {
+	return record.ttlMs != 0 && record.version <= uint64(len(m.applyTimes)) &&
+		m.applyTimes[record.startVersion-1]+time.Duration(record.ttlMs)*time.Millisecond <= m.now
+}
+
+func (m *model) store(key string, record modelRecord, event api.EventType) {
+	if record.version = m.version; event != api.EventType_EVENT_TYPE_PUT {
+		record.startVersion = m.version
+	}
+	if event == api.EventType_EVENT_TYPE_ACQUIRE {
+		record.token = m.version
+	}
+	m.records[key] = record
+	m.events = append(m.events, &api.Event{Type: event, Record: record.describe(key)})
+}
+
+// remove deletes key. leaseEvent is the event if it is a lease.
+func (m *model) remove(key string, leaseEvent api.EventType) {
+	record := m.records[key]
+	delete(m.records, key)
+	if record.version, record.value = m.version, ""; record.token == 0 {
+		leaseEvent = api.EventType_EVENT_TYPE_DELETE
+	}
+	m.events = append(m.events, &api.Event{Type: leaseEvent, Record: record.describe(key)})
+	for len(m.queues[key]) > 0 {
+		waiter := m.queues[key][0]
+		if m.queues[key] = m.queues[key][1:]; !m.isExpired(waiter) {
+			m.store(key, waiter, api.EventType_EVENT_TYPE_ACQUIRE)
+			return
+		}
+	}
+}
+
+// expireAll reports whether any lease or waiter has expired.
+func (m *model) expireAll() (hasExpired bool) {
+	for _, key := range slices.Sorted(maps.Keys(m.records)) {
+		waiterCount := len(m.queues[key])
+		m.queues[key] = slices.DeleteFunc(m.queues[key], m.isExpired)
+		hasExpired = hasExpired || len(m.queues[key]) < waiterCount
+		if m.isExpired(m.records[key]) {
+			m.remove(key, api.EventType_EVENT_TYPE_EXPIRE)
+			hasExpired = true
+		}
+	}
+	return hasExpired
+}
+
+// describe returns a response with the key's version and lease.
+func (m *model) describe(key string, status api.Status) *api.Response {
+	if status == statusLeaseLost || status == statusNotFound {
+		return &api.Response{Status: status}
+	}
+	record := m.records[key]
+	return &api.Response{Status: status, Version: record.version, Token: record.token, Holder: []byte(record.holder), TtlMs: record.ttlMs}
+}
+
+func (m *model) findWaiter(request *api.Request) int {
+	return slices.IndexFunc(m.queues[string(request.Key)], func(waiter modelRecord) bool { return waiter.ticket == request.Ticket })
+}
+
+func (m *model) execute(request *api.Request) *api.Response {
+	key := string(request.Key)
+	record, exists := m.records[key]
+	switch request.Operation {
+	case opGet:
+		if !exists {
+			return &api.Response{Status: statusNotFound}
+		}
+		response := m.describe(key, statusOK)
+		response.Value = []byte(record.value)
+		return response
+	case opAcquire, opEnqueue:
+		return m.acquire(request)
+	case opRefresh, opCancel, opWait:
+		return m.useTicket(request)
+	case opTransaction:
+		return m.runTransaction(request.Transaction)
+	case opResolve:
+		return &api.Response{Status: statusNeverApplied}
+	case opRevoke:
+		if !exists {
+			return &api.Response{Status: statusNotFound}
+		}
+		if record.token == 0 {
+			return m.describe(key, statusConditionFailed)
+		}
+		return m.write(&api.Request{Operation: opRelease, Key: request.Key, Token: record.token})
+	default:
+		return m.write(request)
+	}
+}
+
+func (m *model) write(request *api.Request) *api.Response {
+	key := string(request.Key)
+	record, exists := m.records[key]
+	switch {
+	case request.Token != 0 && request.Token != record.token:
+		return m.describe(key, statusLeaseLost)
+	case request.IfAbsent && exists, request.IfVersion != 0 && request.IfVersion != record.version:
+		return m.describe(key, statusConditionFailed)
+	case request.Token != record.token:
+		return m.describe(key, statusLeaseHeld)
+	case request.Operation == opPut:
+		record.value = string(request.Value)
+		m.store(key, record, api.EventType_EVENT_TYPE_PUT)
+	case request.Operation == opRenew:
+		if record.ttlMs = max(record.ttlMs, request.TtlMs); request.HasValue {
+			record.value = string(request.Value)
+		}
+		m.store(key, record, api.EventType_EVENT_TYPE_RENEW)
+	case !exists:
+		return m.describe(key, statusNotFound)
+	default:
+		m.remove(key, api.EventType_EVENT_TYPE_RELEASE)
+		return &api.Response{Version: m.version}
+	}
+	return m.describe(key, statusOK)
+}
+
+func (m *model) acquire(request *api.Request) *api.Response {
+	key := string(request.Key)
+	if m.isExpired(m.records[key]) {
+		m.remove(key, api.EventType_EVENT_TYPE_EXPIRE)
+	}
+	lease := modelRecord{
+		value: string(request.Value), holder: string(request.Holder), ttlMs: request.TtlMs, version: m.version, startVersion: m.version,
+	}
+	if request.Operation == opEnqueue {
+		lease.ticket = m.version
+	}
+	switch record, exists := m.records[key]; {
+	case !exists:
+		m.store(key, lease, api.EventType_EVENT_TYPE_ACQUIRE)
+		response := m.describe(key, statusOK)
+		response.Ticket = lease.ticket
+		return response
+	case record.token == 0:
+		return m.describe(key, statusConditionFailed)
+	case request.Operation == opAcquire:
+		return m.describe(key, statusLeaseHeld)
+	}
+	m.queues[key] = append(m.queues[key], lease)
+	return &api.Response{Version: m.version, Ticket: lease.ticket}
+}
+
+func (m *model) useTicket(request *api.Request) *api.Response {
+	key, index := string(request.Key), m.findWaiter(request)
+	isGranted := m.records[key].ticket == request.Ticket
+	switch {
+	case request.Operation == opWait:
+		response := &api.Response{}
+		if isGranted {
+			response = m.describe(key, statusOK)
+		} else if index < 0 {
+			response.Status = statusLeaseLost
+		}
+		response.Ticket = request.Ticket
+		return response
+	case !isGranted && index < 0:
+		return &api.Response{Status: statusLeaseLost}
+	case request.Operation == opRefresh:
+		if !isGranted {
+			m.queues[key][index].version, m.queues[key][index].startVersion = m.version, m.version
+		}
+		return &api.Response{Version: m.version, Ticket: request.Ticket}
+	case isGranted:
+		m.remove(key, api.EventType_EVENT_TYPE_RELEASE)
+	default:
+		m.queues[key] = slices.Delete(m.queues[key], index, index+1)
+	}
+	return &api.Response{Version: m.version}
+}
+
+func (m *model) runTransaction(transaction *api.Transaction) *api.Response {
+	for index, condition := range transaction.Conditions {
+		record, exists := m.records[string(condition.Key)]
+		if condition.Absent == exists || condition.Version != 0 && condition.Version != record.version ||
+			condition.Token != 0 && condition.Token != record.token {
+			response := m.describe(string(condition.Key), statusConditionFailed)
+			response.FailedCondition = uint32(index)
+			return response
+		}
+	}
+	draft := &model{records: maps.Clone(m.records), queues: map[string][]modelRecord{}, version: m.version}
+	response, writtenKeys := &api.Response{}, []string{}
+	for _, operation := range transaction.Operations {
+		key := string(operation.Key)
+		if record := draft.records[key]; operation.Operation == opGet {
+			response.Records = append(response.Records, record.describe(key))
+			continue
+		}
+		result := draft.write(&api.Request{Operation: operation.Operation, Key: operation.Key, Value: operation.Value, Token: operation.Token})
+		if result.Status != statusOK && result.Status != statusNotFound {
+			return m.describe(key, result.Status)
+		}
+		response.Version, response.Records = m.version, append(response.Records, &api.Record{Key: operation.Key, Version: result.Version})
+		writtenKeys = append(slices.DeleteFunc(writtenKeys, func(other string) bool { return other == key }), key)
+	}
+	for _, key := range writtenKeys {
+		if record, exists := draft.records[key]; exists {
+			m.store(key, record, api.EventType_EVENT_TYPE_PUT)
+		} else if _, existed := m.records[key]; existed {
+			m.remove(key, api.EventType_EVENT_TYPE_RELEASE)
+		}
+	}
+	return response
+}
+
+func (m *model) list(request *api.Request) *api.Response {
+	response := &api.Response{}
+	for _, key := range slices.Sorted(maps.Keys(m.records)) {
+		if record := m.records[key]; strings.HasPrefix(key, string(request.Key)) && key > string(request.StartAfter) {
+			if response.HasMore = len(response.Records) == int(request.Limit); response.HasMore {
+				break
+			}
+			response.Records = append(response.Records, record.describe(key))
+		}
+	}
+	return response
+}
+
+// getEvents returns the events that match a watch, up to the version through.
+func (m *model) getEvents(request *api.Request, through uint64) []*api.Event {
+	return slices.DeleteFunc(slices.Clone(m.events), func(event *api.Event) bool {
+		suffix, hasPrefix := strings.CutPrefix(string(event.Record.Key), string(request.Key))
+		return event.Record.Version <= request.AfterVersion || event.Record.Version > through || !hasPrefix ||
+			!request.IsPrefix && suffix != "" || request.SkipRenewals && event.Type == api.EventType_EVENT_TYPE_RENEW
+	})
+}
