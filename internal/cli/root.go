@@ -42,6 +42,9 @@ func listCommands(g *globals) []*cobra.Command {
 		newNodeCommand(g),
 		newControllerCommand(g),
 		newDevCommand(),
+		newDemoCommand(g),
+		newBenchCommand(g),
+		newCheckCommand(g),
 		newVersionCommand(g),
 	}
 }

@@ -1,0 +1,167 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/history"
+)
+
+// ratePerLane is the rate above which a process schedules from a further goroutine.
+const ratePerLane = 50_000
+
+// Config describes one process's part of a run.
+type Config struct {
+	Settings
+	// Shard is the part of the run to generate. The zero value means all of it.
+	Shard  Shard
+	Driver Driver
+	// History, if not nil, receives every operation, each holding interval, and a final read of every key written.
+	// Its times count from the Unix epoch.
+	History *history.Writer
+}
+
+// Generator generates the load of one process. Lease i belongs to worker i mod WorkerCount.
+type Generator struct {
+	config Config
+	clock  clock
+	// validity is the time for which a worker relies on a renewal.
+	ttl, validity         time.Duration
+	leaseData, recordData *dataset
+	leaseKeys             keyTable
+	popularity            zipf
+	// leases covers the whole run. The shard's workers hold localLeaseCount of them.
+	leases              []lease
+	localLeaseCount     int
+	workers, schedulers []Client
+	lanes               []*lane
+	callPool            sync.Pool
+	lossCount           atomic.Int64
+	// untimed counts the failures of the set-up's renewals and of the final read.
+	untimed       tally
+	setupDuration time.Duration
+	// stopKeepAlive returns once the set-up's renewals have ended.
+	stopKeepAlive func()
+}
+
+// Prepare creates the clients, stores the records and acquires the leases, which it keeps alive until Run.
+// If it succeeds, the caller must call Close.
+func Prepare(ctx context.Context, config Config) (*Generator, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	if config.Shard == (Shard{}) {
+		config.Shard = config.GetWholeShard()
+	}
+	g := newGenerator(config)
+	if err := g.setUp(ctx); err != nil {
+		g.Close()
+		return nil, err
+	}
+	g.setupDuration = time.Since(g.clock.origin)
+	return g, nil
+}
+
+func newGenerator(config Config) *Generator {
+	g := &Generator{
+		config: config, clock: newClock(), ttl: config.GetTTL(), validity: client.GetLeaseValidity(config.GetTTL()),
+		leaseData:     newDataset("lease", config.Seed, config.MinValueBytes, config.MaxValueBytes),
+		recordData:    newDataset("record", config.Seed, config.RecordBytes, config.RecordBytes),
+		popularity:    newZipf(config.LeaseCount, config.Skew),
+		leases:        make([]lease, config.LeaseCount),
+		stopKeepAlive: func() {},
+	}
+	g.leaseKeys = g.leaseData.buildKeyTable(config.LeaseCount)
+	workers := config.Shard.Workers
+	roundCount, remainder := config.LeaseCount/config.WorkerCount, config.LeaseCount%config.WorkerCount
+	g.localLeaseCount = roundCount*workers.getLength() + max(0, min(remainder, workers.End)-workers.First)
+	rate := config.Rate * float64(workers.getLength()) / float64(config.WorkerCount)
+	laneCount := min(1+int(rate/ratePerLane), (runtime.GOMAXPROCS(0)+1)/2)
+	for index := range laneCount {
+		g.lanes = append(g.lanes, newLane(g, index, laneCount))
+	}
+	return g
+}
+
+// getLeaseIndex maps the shard's leases, numbered in turn over its workers, to the run's.
+func (g *Generator) getLeaseIndex(localIndex int) int {
+	workers := g.config.Shard.Workers
+	return localIndex/workers.getLength()*g.config.WorkerCount + workers.First + localIndex%workers.getLength()
+}
+
+func (g *Generator) getClient(clientID int) Client {
+	if clientID < g.config.WorkerCount {
+		return g.workers[clientID-g.config.Shard.Workers.First]
+	}
+	return g.schedulers[clientID-g.config.WorkerCount-g.config.Shard.Schedulers.First]
+}
+
+// Run starts the warm-up at startAt, and returns once every operation has ended. It can be called once.
+// If ctx ends, the load ends early, and the measurement covers the time until then.
+func (g *Generator) Run(ctx context.Context, startAt time.Time) (*Measurement, error) {
+	start := time.Duration(startAt.UnixNano())
+	window := window{start: start + g.config.Warmup, end: start + g.config.Warmup + g.config.Duration, interval: g.config.Interval}
+	var group errgroup.Group
+	for _, l := range g.lanes {
+		l.recorder.setWindow(window)
+		group.Go(func() error { return l.run(ctx, start, window.end) })
+	}
+	g.sleepUntil(ctx, start)
+	g.stopKeepAlive()
+	g.sleepUntil(ctx, window.start)
+	cpuAtStart := readProcessCPU()
+	g.sleepUntil(ctx, window.end)
+	cpu, loadEnd := readProcessCPU()-cpuAtStart, min(g.clock.read(), window.end)
+	if err := group.Wait(); err != nil {
+		return nil, fmt.Errorf("schedule the load: %w", err)
+	}
+	if loadEnd <= window.start {
+		return nil, fmt.Errorf("stopped before the warm-up had ended: %w", context.Cause(ctx))
+	}
+	g.endAllHolds(loadEnd)
+	if g.config.History != nil {
+		g.readFinalState(context.WithoutCancel(ctx))
+	}
+	measurement := g.Measure()
+	measurement.StartTime, measurement.Duration, measurement.GeneratorCPU = time.Unix(0, int64(window.start)).UTC(), loadEnd-window.start, cpu
+	return measurement, nil
+}
+
+func (g *Generator) sleepUntil(ctx context.Context, instant time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(instant - g.clock.read()):
+	}
+}
+
+// Measure returns the counts and latencies so far. It may be called during Run.
+func (g *Generator) Measure() *Measurement {
+	total := newMeasurement(g.config.Settings)
+	total.Workers, total.ProcessCount, total.SetupDuration = []Range{g.config.Shard.Workers}, 1, g.setupDuration
+	total.Counts = g.untimed.getCounts()
+	total.LeaseLossCount = g.lossCount.Load()
+	for _, l := range g.lanes {
+		l.recorder.addTo(total)
+	}
+	return total
+}
+
+// Close closes the clients. The leases expire by themselves.
+func (g *Generator) Close() error {
+	g.stopKeepAlive()
+	var errs []error
+	for _, clients := range [][]Client{g.workers, g.schedulers} {
+		for _, c := range clients {
+			errs = append(errs, c.Close())
+		}
+	}
+	return errors.Join(errs...)
+}

@@ -1,0 +1,162 @@
+package workload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/history"
+)
+
+const (
+	// closedLoopWindow and closedLoopBytes bound the operations in progress during the set-up and the final read.
+	closedLoopWindow = 1024
+	closedLoopBytes  = 8 << 20
+)
+
+func (g *Generator) setUp(ctx context.Context) error {
+	var err error
+	if g.workers, err = g.createClients(g.config.Shard.Workers); err != nil {
+		return err
+	}
+	if g.schedulers, err = g.createClients(g.config.Shard.Schedulers); err != nil {
+		return err
+	}
+	if err := g.runClosedLoop(ctx, g.listRecordCalls(history.KindPut)); err != nil {
+		return fmt.Errorf("store the records: %w", err)
+	}
+	g.startKeepAlive(ctx)
+	err = g.runClosedLoop(ctx, g.listLeaseCalls(g.newLeaseWrite))
+	if errors.Is(err, client.ErrLeaseHeld) {
+		return fmt.Errorf("the leases of an earlier run with seed %d are still held: %w", g.config.Seed, err)
+	} else if err != nil {
+		return fmt.Errorf("acquire the leases: %w", err)
+	}
+	return nil
+}
+
+func (g *Generator) createClients(indexes Range) ([]Client, error) {
+	var clients []Client
+	for range indexes.getLength() {
+		created, err := g.config.Driver()
+		if err != nil {
+			return clients, fmt.Errorf("create a client: %w", err)
+		}
+		clients = append(clients, created)
+	}
+	return clients, nil
+}
+
+func (g *Generator) listRecordCalls(kind history.Kind) iter.Seq[*call] {
+	return func(yield func(*call) bool) {
+		for localIndex := range g.config.Shard.Records.getLength() {
+			if !yield(g.newRecordCall(kind, localIndex)) {
+				return
+			}
+		}
+	}
+}
+
+// listLeaseCalls yields the non-nil calls for the shard's leases, worker by worker, so that they travel in batches.
+func (g *Generator) listLeaseCalls(newCall func(index int) *call) iter.Seq[*call] {
+	return func(yield func(*call) bool) {
+		for worker := g.config.Shard.Workers.First; worker < g.config.Shard.Workers.End; worker++ {
+			for index := worker; index < g.config.LeaseCount; index += g.config.WorkerCount {
+				if c := newCall(index); c != nil && !yield(c) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// startKeepAlive renews each lease that has used a quarter of its validity, however long the set-up and the wait for the start take.
+func (g *Generator) startKeepAlive(parent context.Context) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
+	done := make(chan struct{})
+	g.stopKeepAlive = func() {
+		cancel()
+		<-done
+	}
+	go func() {
+		defer close(done)
+		for ctx.Err() == nil {
+			if err := g.runClosedLoop(ctx, g.listLeaseCalls(g.newDueRenewal)); err != nil && ctx.Err() == nil {
+				g.untimed.addFailure(err, nil)
+			}
+			g.sleepUntil(ctx, g.clock.read()+g.validity/16)
+		}
+	}()
+}
+
+func (g *Generator) newDueRenewal(index int) *call {
+	l := &g.leases[index]
+	l.mutex.Lock()
+	isDue := l.token != 0 && l.validUntil-g.clock.read() < g.validity*3/4
+	l.mutex.Unlock()
+	if !isDue {
+		return nil
+	}
+	return g.newLeaseWrite(index)
+}
+
+// readFinalState reads every key that the shard has written.
+func (g *Generator) readFinalState(ctx context.Context) {
+	reads := func(yield func(*call) bool) {
+		newRead := func(index int) *call { return g.newLeaseRead(index, index%g.config.WorkerCount) }
+		for _, calls := range []iter.Seq[*call]{g.listLeaseCalls(newRead), g.listRecordCalls(history.KindGet)} {
+			for c := range calls {
+				if c.isFinal = true; !yield(c) {
+					return
+				}
+			}
+		}
+	}
+	if err := g.runClosedLoop(ctx, reads); err != nil {
+		g.untimed.addFailure(fmt.Errorf("final read: %w", err), nil)
+	}
+}
+
+// closedLoop is the sink of calls that are sent as fast as they are answered. It receives one error or nil for each.
+type closedLoop chan error
+
+func (results closedLoop) handleEnd(c *call, _ time.Duration, err, wrongAnswer error) {
+	if wrongAnswer != nil {
+		c.generator.untimed.addFailure(nil, wrongAnswer)
+	}
+	// A lease may expire between the end of the load and its final read.
+	if err == nil || c.isFinal && errors.Is(err, client.ErrNotFound) {
+		results <- nil
+	} else {
+		results <- fmt.Errorf("%s of %q: %w", c.request.Kind, c.request.Key, err)
+	}
+}
+
+// runClosedLoop sends calls until one fails or ctx ends, and waits for those sent.
+func (g *Generator) runClosedLoop(ctx context.Context, calls iter.Seq[*call]) error {
+	results := make(closedLoop, min(closedLoopWindow, closedLoopBytes/max(g.config.MaxValueBytes, g.config.RecordBytes)))
+	sender := sender{generator: g, sink: results}
+	pendingCount := 0
+	var err error
+	for c := range calls {
+		sender.add(c)
+		if pendingCount++; pendingCount == cap(results) {
+			sender.flush()
+			for ; pendingCount > cap(results)*3/4; pendingCount-- {
+				err = cmp.Or(err, <-results)
+			}
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			break
+		}
+	}
+	sender.flush()
+	for range pendingCount {
+		err = cmp.Or(err, <-results)
+	}
+	return err
+}
