@@ -23,7 +23,7 @@ order. And no message is stored: whatever an owner could have sent stays deliver
 Features are searched in separate configurations, because the cost multiplies. With two epoch
 changes and one restart there are 1.2 million states; allowing a split gives 4.5 million, and a second
 restart then gives 47 million. Restarts are the expensive part: three epoch changes without one take
-only 0.56 million.
+only 0.56 million. Moves with two changes and a restart did not finish: we stopped at 107 million states.
 
 Three reductions went in together, so we have only their combined gain: invariants are evaluated once
 per state and not after every transition, fields that will not be read again are cleared, and the first
