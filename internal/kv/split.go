@@ -22,17 +22,21 @@ func (s *Store) Split(left, right routing.Range) (*Store, *Store) {
 		}
 		return 1
 	}
-	children := [2]*Store{{hashes: left}, {hashes: right}}
+	first, second := &Store{hashes: left}, &Store{hashes: right}
 	tables := s.table.Split(func(encoded []byte) int {
 		childIndex := chooseChild(routing.HashKey(records.DecodeKey(encoded).Name))
-		children[childIndex].totals.include(encoded, 1)
+		if childIndex == 0 {
+			first.totals.include(encoded, 1)
+		}
 		return childIndex
 	})
-	for childIndex, child := range children {
+	second.totals = recordTotals{
+		hash: s.totals.hash - first.totals.hash, bytes: s.totals.bytes - first.totals.bytes, userCount: s.totals.userCount - first.totals.userCount,
+	}
+	for childIndex, child := range [2]*Store{first, second} {
 		child.progress, child.table = s.progress, tables[childIndex]
 		child.history.budgetBytes = s.history.budgetBytes / 2
 	}
-	first, second := children[0], children[1]
 	s.outcomes.split([2]*outcomeTable{&first.outcomes, &second.outcomes}, chooseChild)
 	s.history.changes.split([2]*eventLog{&first.history.changes, &second.history.changes}, chooseChild)
 	s.history.renewals.split([2]*eventLog{&first.history.renewals, &second.history.renewals}, chooseChild)

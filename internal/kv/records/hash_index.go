@@ -38,11 +38,27 @@ func (h *hashIndex) insert(entry hashEntry) {
 		h.directory = []*segment{h.newSegment(minSegmentLength, 0)}
 	}
 	target := h.getSegment(entry.hash)
-	for target.count >= len(target.entries)*3/4 {
+	for target.count >= getCapacity(len(target.entries)) {
 		h.growSegment(target, entry.hash)
 		target = h.getSegment(entry.hash)
 	}
 	target.insert(entry)
+}
+
+// getCapacity returns the number of entries that a segment of length may hold.
+func getCapacity(length int) int { return length * 3 / 4 }
+
+// buildSegment installs the smallest segment that holds entries, for the hashes that share depth bits with hash.
+func (h *hashIndex) buildSegment(entries []hashEntry, depth uint8, hash uint32) {
+	length := minSegmentLength
+	for getCapacity(length) < len(entries) {
+		length *= 2
+	}
+	built := h.newSegment(length, depth)
+	for _, entry := range entries {
+		built.insert(entry)
+	}
+	h.installSegment(built, hash)
 }
 
 func (h *hashIndex) newSegment(length int, depth uint8) *segment {

@@ -1,7 +1,9 @@
 package records
 
+import "time"
+
 // Split consumes the table, and moves each record to the child whose index, 0 or 1, chooseChild returns.
-// It reads the pages sequentially, compares no keys, and gives each emptied page to a child.
+// It reads the pages and both indexes sequentially, neither hashes nor compares keys, and gives each emptied page to a child.
 func (t *Table) Split(chooseChild func(encoded []byte) int) [2]*Table {
 	splitter := tableSplitter{
 		parent:       t,
@@ -14,6 +16,7 @@ func (t *Table) Split(chooseChild func(encoded []byte) int) [2]*Table {
 			splitter.movePage(uint8(class), page)
 		}
 	}
+	splitter.splitHashIndex()
 	for _, leaf := range t.order {
 		for _, slot := range leaf {
 			moved := splitter.destinations[slot]
@@ -39,11 +42,17 @@ type tableSplitter struct {
 
 func (s *tableSplitter) movePage(class uint8, page []byte) {
 	if class == largeClass {
-		s.moveCell(class, page)
+		s.moveCell(class, page, s.parent.GetDeadline(getCellSlot(page)))
 		return
 	}
-	for offset := 0; offset < len(page); offset += getCellBytes(class) {
-		s.moveCell(class, page[offset:])
+	cellBytes := getCellBytes(class)
+	// A separate loop lets the cache misses for the cells and their deadlines overlap.
+	var deadlines [maxCellsPerPage]time.Duration
+	for index := range len(page) / cellBytes {
+		deadlines[index] = s.parent.GetDeadline(getCellSlot(page[index*cellBytes:]))
+	}
+	for index := range len(page) / cellBytes {
+		s.moveCell(class, page[index*cellBytes:], deadlines[index])
 	}
 	receiver := &s.children[0].slabs
 	if other := &s.children[1].slabs; len(*other.getSpares(class)) < len(*receiver.getSpares(class)) {
@@ -52,7 +61,7 @@ func (s *tableSplitter) movePage(class uint8, page []byte) {
 	receiver.recyclePage(class, page)
 }
 
-func (s *tableSplitter) moveCell(class uint8, cell []byte) {
+func (s *tableSplitter) moveCell(class uint8, cell []byte, deadline time.Duration) {
 	parentSlot, encoded := getCellSlot(cell), getCellRecord(cell)
 	childIndex := s.chooseChild(encoded)
 	child := s.children[childIndex]
@@ -62,6 +71,30 @@ func (s *tableSplitter) moveCell(class uint8, cell []byte) {
 	} else {
 		at = child.slabs.allocate(len(encoded))
 	}
-	slot := child.addCell(at, DecodeKey(encoded), encoded, s.parent.GetDeadline(parentSlot))
-	s.destinations[parentSlot] = destination{slot: slot, childIndex: uint8(childIndex)}
+	s.destinations[parentSlot] = destination{slot: child.addCell(at, encoded, deadline), childIndex: uint8(childIndex)}
+}
+
+// splitHashIndex gives each child the parent's directory, with segments sized for the child's share of each.
+func (s *tableSplitter) splitHashIndex() {
+	parent := &s.parent.hashes
+	if parent.directory == nil {
+		return
+	}
+	for _, child := range s.children {
+		child.hashes = hashIndex{directory: make([]*segment, len(parent.directory)), depth: parent.depth}
+	}
+	var shares [2][]hashEntry
+	for index := 0; index < len(parent.directory); {
+		source := parent.directory[index]
+		for _, entry := range source.entries {
+			if moved := s.destinations[entry.slot]; entry.slot != NoSlot {
+				shares[moved.childIndex] = append(shares[moved.childIndex], hashEntry{hash: entry.hash, slot: moved.slot})
+			}
+		}
+		for childIndex, child := range s.children {
+			child.hashes.buildSegment(shares[childIndex], source.depth, uint32(index)<<(32-parent.depth))
+			shares[childIndex] = shares[childIndex][:0]
+		}
+		index += 1 << (parent.depth - source.depth)
+	}
 }

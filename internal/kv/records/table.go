@@ -84,15 +84,16 @@ func (t *Table) Get(slot Slot) []byte {
 // Insert adds a valid encoded record whose key is absent.
 func (t *Table) Insert(encoded []byte, deadline time.Duration) Slot {
 	key := DecodeKey(encoded)
-	slot := t.addCell(t.slabs.allocate(len(encoded)), key, encoded, deadline)
+	slot := t.addCell(t.slabs.allocate(len(encoded)), encoded, deadline)
+	t.hashes.insert(hashEntry{hash: key.hash(), slot: slot})
 	if t.isOrdered {
 		t.insertInOrder(key, slot)
 	}
 	return slot
 }
 
-// addCell writes a new record to the cell at a location, and adds it to everything but the ordered index.
-func (t *Table) addCell(at location, key Key, encoded []byte, deadline time.Duration) Slot {
+// addCell writes a new record to the cell at a location, and gives it a slot. It updates neither index.
+func (t *Table) addCell(at location, encoded []byte, deadline time.Duration) Slot {
 	slot := Slot(t.slots.Len())
 	if last := len(t.freeSlots) - 1; last >= 0 {
 		slot, t.freeSlots = t.freeSlots[last], t.freeSlots[:last]
@@ -102,7 +103,6 @@ func (t *Table) addCell(at location, key Key, encoded []byte, deadline time.Dura
 	t.slots.At(int(slot)).location = at
 	writeCell(t.slabs.getCell(at), slot, encoded)
 	t.setDeadline(slot, deadline)
-	t.hashes.insert(hashEntry{hash: key.hash(), slot: slot})
 	t.count++
 	return slot
 }
