@@ -141,7 +141,9 @@ func (n *Node) Tick() {
 	}
 	if logBytes > n.tuning.LogMemoryBytes {
 		for _, p := range n.partitionList {
-			p.copy.TrimLog(p.store.AppliedIndex())
+			if !p.needsLogForTransfer() {
+				p.copy.TrimLog(p.store.AppliedIndex())
+			}
 		}
 	}
 	if now-n.housekeepingAt >= housekeepingInterval {
