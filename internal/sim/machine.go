@@ -140,7 +140,7 @@ func (m *machine) stop(downtime time.Duration) {
 	m.stopCount++
 	stopCount := m.stopCount
 	if s.isHealed {
-		downtime = 0
+		downtime = min(downtime, host.TickInterval)
 	}
 	s.schedule(downtime, func() {
 		if m.stopCount == stopCount {

@@ -108,7 +108,7 @@ func runBadDisk(s *simulation) {
 		inject(m)
 		s.waitUntil(maxOutage, "the disk fault to hit "+m.name, func() bool { return hasFailure(p) || p.mayFail })
 		s.requireService(s.clients[0])
-		s.runFor(m.fullUntil - s.now)
+		s.runFor(max(0, m.fullUntil-s.now))
 		s.waitUntilHealthy()
 	}
 	s.damageFiles("wal-", func(p *process) uint64 { return p.node.GetStats().DamagedLogs })
