@@ -88,14 +88,14 @@ func (c *call) deliver() {
 
 // wait returns the result of a started call that has no callback, and recycles it.
 func (c *call) wait(ctx context.Context) session.Result {
-	c.client.await(ctx, c.done, func(cause error) { c.client.session.Cancel(&c.core, cause) })
+	c.client.await(ctx, c.done, getRequestError, func(cause error) { c.client.session.Cancel(&c.core, cause) })
 	return c.recycle()
 }
 
 // run starts a call that has no callback, and waits for it.
 func (c *call) run(ctx context.Context) session.Result {
 	if ctx.Err() != nil {
-		c.err = getContextError(ctx)
+		c.err = getRequestError(ctx)
 	}
 	c.client.lock()
 	c.start()
@@ -166,7 +166,7 @@ func (c *Client) Batch(ctx context.Context, operations ...Operation) []BatchResu
 	for index := range operations {
 		calls[index] = c.newOperationCall(&operations[index], c.getTimeout(ctx))
 		if ctx.Err() != nil {
-			calls[index].err = getContextError(ctx)
+			calls[index].err = getRequestError(ctx)
 		}
 	}
 	c.lock()

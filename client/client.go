@@ -118,12 +118,13 @@ func (c *Client) limitContext(ctx context.Context) (context.Context, context.Can
 }
 
 // await waits for a signal on done. If ctx ends first, it calls cancel with the mutex held, which must lead to one.
-func (c *Client) await(ctx context.Context, done <-chan struct{}, cancel func(cause error)) {
+func (c *Client) await(ctx context.Context, done <-chan struct{}, getCause func(context.Context) error, cancel func(cause error)) {
 	select {
 	case <-done:
 	case <-ctx.Done():
+		cause := getCause(ctx)
 		c.lock()
-		cancel(getContextError(ctx))
+		cancel(cause)
 		c.unlock()
 		<-done
 	}

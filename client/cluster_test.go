@@ -178,6 +178,18 @@ func TestCancelledWaiterLeavesQueue(t *testing.T) {
 	expectSuccess(store.TryLock(ctx, "lock", client.LeaseOptions{}))(t)
 }
 
+func TestReleaseOutlivesItsContext(t *testing.T) {
+	t.Parallel()
+	store := epochkvtest.Start(t).Client
+	lease := expectSuccess(store.Lock(t.Context(), "lock", client.LeaseOptions{TTL: time.Hour}))(t)
+	if err := lease.Release(lease.Context()); err != nil {
+		expectError(t, err, client.ErrUnknown)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	expectSuccess(store.Lock(ctx, "lock", client.LeaseOptions{}))(t)
+}
+
 func TestLeaseTellsLossFromOutage(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := epochkvtest.Start(t), t.Context()

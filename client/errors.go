@@ -13,7 +13,7 @@ var (
 	// ErrUnknown reports a write that may have applied, or may still apply. Client.Resolve finds out.
 	// The error also matches its cause, such as context.DeadlineExceeded.
 	ErrUnknown = session.ErrUnknown
-	// ErrUnavailable reports that an operation ran out of time. The text names what it was waiting for.
+	// ErrUnavailable reports that a request had no answer in time. The text names what it was waiting for.
 	ErrUnavailable = session.ErrUnavailable
 	// ErrNotFound reports an absent key.
 	ErrNotFound = session.ErrNotFound
@@ -63,6 +63,12 @@ func getContextError(ctx context.Context) error {
 		// The cause is only quoted, because a sentinel in it would not describe this operation.
 		err = fmt.Errorf("%w: %s", err, cause.Error())
 	}
+	return err
+}
+
+// getRequestError is getContextError for an operation that a working cluster answers at once.
+func getRequestError(ctx context.Context) error {
+	err := getContextError(ctx)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}

@@ -37,7 +37,7 @@ func ExampleClient_Lock() {
 		log.Print(err)
 		return
 	}
-	defer lease.Release(ctx)
+	defer func() { _ = lease.Release(ctx) }() // If it fails, the lease expires.
 	// The owner checks the token, so the write fails if this process was paused past its TTL.
 	if _, err := lease.Put(lease.Context(), "{job-7}/output", []byte("done")); err != nil {
 		log.Print(err)

@@ -48,8 +48,12 @@ func (c *Client) TryLock(ctx context.Context, key string, options LeaseOptions) 
 }
 
 func (c *Client) acquire(ctx context.Context, key string, options LeaseOptions, waits bool) (*Lease, error) {
+	getCause := getRequestError
+	if waits {
+		getCause = getContextError
+	}
 	if ctx.Err() != nil {
-		return nil, getContextError(ctx)
+		return nil, getCause(ctx)
 	}
 	if options.Holder == "" {
 		hostname, _ := os.Hostname() // The PID alone is still a usable name.
@@ -70,7 +74,7 @@ func (c *Client) acquire(ctx context.Context, key string, options LeaseOptions, 
 		close(done)
 	})
 	c.unlock()
-	c.await(ctx, done, acquisition.Cancel)
+	c.await(ctx, done, getCause, acquisition.Cancel)
 	switch result.Response.GetStatus() {
 	case api.Status_STATUS_LEASE_HELD:
 		return nil, fmt.Errorf("%w: key %q, holder %q", ErrLeaseHeld, key, result.Response.Holder)
@@ -130,18 +134,35 @@ func (l *Lease) Deadline() time.Time {
 // SetValue replaces the lease's value, and renews it. It returns Err if the lease has ended.
 func (l *Lease) SetValue(ctx context.Context, value []byte) (Result, error) {
 	if ctx.Err() != nil {
-		return Result{}, getContextError(ctx)
+		return Result{}, getRequestError(ctx)
 	}
-	return l.run(ctx, func(timeout time.Duration, onDone func(session.Result)) *session.Call {
-		return l.core.SetValue(value, timeout, onDone)
+	c := l.client
+	var result session.Result
+	done, timeout := make(chan struct{}), c.getTimeout(ctx)
+	c.lock()
+	renewal := l.core.SetValue(value, timeout, func(last session.Result) {
+		result = last
+		close(done)
 	})
+	c.unlock()
+	c.await(ctx, done, getRequestError, func(cause error) { c.session.Cancel(renewal, cause) })
+	return newResult(l.key, result.Response), result.Err
 }
 
-// Release cancels Context, and then frees the lease for the next holder. If it fails, the lease expires by itself.
-// It returns ErrLeaseLost if the lease had already ended in the cluster.
+// Release cancels Context, and then frees the lease for the next holder. It returns ErrLeaseLost if the lease had
+// already ended in the cluster. If ctx ends first, it returns ErrUnknown, and the release continues for up to
+// RequestTimeout. A lease whose release fails expires by itself.
 func (l *Lease) Release(ctx context.Context) error {
-	_, err := l.run(ctx, l.core.Release)
-	return err
+	c, done := l.client, make(chan error, 1)
+	c.lock()
+	l.core.Release(c.requestTimeout, func(result session.Result) { done <- result.Err })
+	c.unlock()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return &UnknownError{Cause: getRequestError(ctx)}
+	}
 }
 
 // Put writes key only if this lease is still held, which the owner checks atomically with the write. Otherwise it
@@ -155,18 +176,4 @@ func (l *Lease) Put(ctx context.Context, key string, value []byte) (Result, erro
 		return Result{}, fmt.Errorf("%w: key %q, token %d", ErrLeaseLost, l.key, l.Token())
 	}
 	return newResult(key, response), err
-}
-
-func (l *Lease) run(ctx context.Context, start func(time.Duration, func(session.Result)) *session.Call) (Result, error) {
-	c := l.client
-	var result session.Result
-	done, timeout := make(chan struct{}), c.getTimeout(ctx)
-	c.lock()
-	started := start(timeout, func(last session.Result) {
-		result = last
-		close(done)
-	})
-	c.unlock()
-	c.await(ctx, done, func(cause error) { c.session.Cancel(started, cause) })
-	return newResult(l.key, result.Response), result.Err
 }

@@ -80,7 +80,7 @@ func (l *Lister) Next(ctx context.Context) ([]Record, error) {
 	ctx, cancel := l.client.limitContext(ctx)
 	defer cancel()
 	var page []*api.Record
-	err := l.client.waitUntil(ctx, l.ready, l.core.AddObstacle, func() (isReady bool, err error) {
+	err := l.client.waitUntil(ctx, l.ready, getRequestError, l.core.AddObstacle, func() (isReady bool, err error) {
 		var isLast bool
 		page, isLast, err = l.core.Take()
 		l.hasMore = !isLast || len(page) > l.remainingCount
@@ -127,13 +127,15 @@ func (s signal) raise() {
 }
 
 // waitUntil calls poll with the mutex held, at once and after each signal, until it is ready or fails.
-// If ctx ends first, it returns the context's error as describe extends it.
-func (c *Client) waitUntil(ctx context.Context, ready signal, describe func(error) error, poll func() (bool, error)) error {
+// If ctx ends first, it returns the result of getCause as describe extends it.
+func (c *Client) waitUntil(ctx context.Context, ready signal, getCause func(context.Context) error,
+	describe func(error) error, poll func() (bool, error),
+) error {
 	for {
 		var isReady bool
 		var err error
 		if ctx.Err() != nil {
-			err = getContextError(ctx)
+			err = getCause(ctx)
 		}
 		c.lock()
 		if err != nil {

@@ -59,7 +59,7 @@ func (c *Client) Watch(ctx context.Context, key string, options WatchOptions) (*
 		Key: []byte(key), IsPrefix: options.Prefix, SkipRenewals: options.SkipRenewals, After: options.After,
 	}, w.ready.raise)
 	c.unlock()
-	err := c.waitUntil(ctx, w.ready, w.core.AddObstacle, func() (bool, error) {
+	err := c.waitUntil(ctx, w.ready, getRequestError, w.core.AddObstacle, func() (bool, error) {
 		if w.core.IsStarted() {
 			return true, nil
 		}
@@ -76,7 +76,7 @@ func (c *Client) Watch(ctx context.Context, key string, options WatchOptions) (*
 // Every other error, such as ErrHistoryLost, is final.
 func (w *Watcher) Next(ctx context.Context) ([]Event, error) {
 	var messages []*api.Event
-	err := w.client.waitUntil(ctx, w.ready, w.core.AddObstacle, func() (isReady bool, err error) {
+	err := w.client.waitUntil(ctx, w.ready, getContextError, w.core.AddObstacle, func() (isReady bool, err error) {
 		messages, err = w.core.Take()
 		return len(messages) > 0, err
 	})

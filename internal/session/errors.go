@@ -42,7 +42,8 @@ type WriteID struct {
 
 // UnknownError reports a write that may have applied, or may still apply. It matches ErrUnknown.
 type UnknownError struct {
-	// Write is zero for a write with an idempotency key, which is resolved by repeating it.
+	// Write is zero for a write with an idempotency key, which is resolved by repeating it,
+	// and for the cancelled acquisition or release of a Lease, which ends with its TTL.
 	Write WriteID
 	// Cause is the reason for which the attempts stopped.
 	Cause error
