@@ -33,6 +33,8 @@ type Policy struct {
 	SplitBytes uint64
 	// BusyRequestRate is the rate per second below which load causes neither a split nor a handover. Default 50,000.
 	BusyRequestRate float64
+	// MaxSharedPartitions is the size up to which every node is sent the whole map. Default 2,048.
+	MaxSharedPartitions int
 	// DisablesBalancing turns off balancing and automatic splits. Failover, repair and drain go on.
 	DisablesBalancing bool
 }
@@ -51,6 +53,7 @@ func (p Policy) withDefaults() Policy {
 	p.MaxTransfers = cmp.Or(p.MaxTransfers, 512)
 	p.SplitBytes = cmp.Or(p.SplitBytes, 256<<20)
 	p.BusyRequestRate = cmp.Or(p.BusyRequestRate, 50_000)
+	p.MaxSharedPartitions = cmp.Or(p.MaxSharedPartitions, maxSharedPartitions)
 	return p
 }
 

@@ -7,7 +7,7 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// maxSharedPartitions is the size up to which every node is sent the whole map. It also bounds a RouteQuery's answer.
+// maxSharedPartitions is the default of Policy.MaxSharedPartitions. It also bounds a RouteQuery's answer.
 const maxSharedPartitions = 2048
 
 // updateBuilder collects a MapUpdate without repeats.
@@ -90,8 +90,8 @@ func (b *updateBuilder) addReportedChanges(report *wire.Report) {
 	}
 }
 
-func (s *state) isMapShared() bool {
-	return max(int(s.layout), s.partitions.Len()) <= maxSharedPartitions
+func (m *Machine) isMapShared() bool {
+	return max(int(m.layout), m.partitions.Len()) <= m.policy.MaxSharedPartitions
 }
 
 // buildUpdate returns the changes after fromRevision that concern n.
