@@ -4,6 +4,8 @@ import (
 	"errors"
 	"net/http"
 
+	"google.golang.org/grpc"
+
 	"github.com/epochkv/epochkv/internal/control"
 	"github.com/epochkv/epochkv/internal/controller"
 	"github.com/epochkv/epochkv/internal/host"
@@ -38,8 +40,8 @@ func StartController(settings ControllerSettings) (*Daemon, error) {
 			}, h)
 			return member, err
 		},
-		newHandler: func(d *Daemon) (http.Handler, error) {
-			return d.newMux(func() error { return checkControllerReady(member.GetStats()) }), nil
+		newHandlers: func(d *Daemon) (http.Handler, *grpc.Server, error) {
+			return d.newMux(func() error { return checkControllerReady(member.GetStats()) }), nil, nil
 		},
 	})
 }

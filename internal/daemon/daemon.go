@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/marker"
 	"github.com/epochkv/epochkv/internal/server"
@@ -77,8 +79,8 @@ type assembly struct {
 	role Role
 	// newProcess constructs the process. nonce is random for each start.
 	newProcess func(d *Daemon, nonce uint64, h host.Host) (host.Process, error)
-	// newHandler returns the handler of the HTTP listener. The process is running.
-	newHandler func(d *Daemon) (http.Handler, error)
+	// newHandlers returns what the HTTP listener serves. The gRPC server can be nil. The process is running.
+	newHandlers func(d *Daemon) (http.Handler, *grpc.Server, error)
 }
 
 func start(settings Settings, parts assembly) (*Daemon, error) {
@@ -122,12 +124,12 @@ func (d *Daemon) open(parts assembly) error {
 	if d.httpListener == nil {
 		return nil
 	}
-	handler, err := parts.newHandler(d)
+	handler, grpcServer, err := parts.newHandlers(d)
 	if err != nil {
 		d.server.Abort(err)
 		return d.server.Wait()
 	}
-	d.serveHTTP(handler)
+	d.serveHTTP(handler, grpcServer)
 	return nil
 }
 

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -10,13 +11,16 @@ import (
 	"net/http/pprof"
 	"time"
 
+	"google.golang.org/grpc"
+
+	"github.com/epochkv/epochkv/internal/demux"
 	"github.com/epochkv/epochkv/internal/origin"
 )
 
 const (
 	httpHeaderTimeout = 10 * time.Second
 	httpIdleTimeout   = 2 * time.Minute
-	// httpShutdownTimeout bounds the wait for running HTTP requests at exit.
+	// httpShutdownTimeout bounds the wait for running HTTP and gRPC calls at exit.
 	httpShutdownTimeout = 2 * time.Second
 	maxHTTPHeaderBytes  = 64 << 10
 )
@@ -54,21 +58,27 @@ func newProbeHandler(check func() error) http.HandlerFunc {
 	}
 }
 
-// serveHTTP serves HTTP/1.1 and HTTP/2 on the HTTP listener, with TLS if it is configured.
-func (d *Daemon) serveHTTP(handler http.Handler) {
-	if d.settings.Security == nil {
+// serveHTTP serves HTTP/1.1, and gRPC unless grpcServer is nil, on the HTTP listener.
+func (d *Daemon) serveHTTP(handler http.Handler, grpcServer *grpc.Server) {
+	var tlsConfig *tls.Config
+	if d.settings.Security != nil {
+		tlsConfig = d.settings.Security.ServerTLS
+	} else {
 		advertisedHost, _, _ := net.SplitHostPort(d.address)
 		handler = origin.CheckHost(handler, append([]string{advertisedHost}, d.settings.HTTPHosts...))
 	}
-	httpServer := d.newHTTPServer(handler)
-	httpServer.Protocols = &http.Protocols{}
-	httpServer.Protocols.SetHTTP1(true)
-	httpServer.Protocols.SetHTTP2(true)
-	httpServer.Protocols.SetUnencryptedHTTP2(true)
-	if d.settings.Security != nil {
-		httpServer.TLSConfig = d.settings.Security.ServerTLS.Clone()
+	httpListener, grpcListener := demux.Split(d.httpListener, tlsConfig)
+	d.runHTTPServer(handler, httpListener)
+	if grpcServer == nil {
+		grpcListener.Close()
+		return
 	}
-	d.runHTTPServer(httpServer, d.httpListener)
+	go func() { _ = grpcServer.Serve(grpcListener) }() // The listener fails only when it is closed.
+	d.addCleanup(func() error {
+		defer time.AfterFunc(httpShutdownTimeout, grpcServer.Stop).Stop()
+		grpcServer.GracefulStop()
+		return nil
+	})
 }
 
 // serveDebug serves pprof if DebugListenAddress is set.
@@ -85,29 +95,20 @@ func (d *Daemon) serveDebug() error {
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	d.runHTTPServer(d.newHTTPServer(origin.CheckHost(mux, nil)), listener)
+	d.runHTTPServer(origin.CheckHost(mux, nil), listener)
 	return nil
 }
 
-func (d *Daemon) newHTTPServer(handler http.Handler) *http.Server {
-	return &http.Server{
+func (d *Daemon) runHTTPServer(handler http.Handler, listener net.Listener) {
+	httpServer := &http.Server{
 		Handler:           origin.RefuseCrossOrigin(handler),
 		ReadHeaderTimeout: httpHeaderTimeout,
 		IdleTimeout:       httpIdleTimeout,
 		MaxHeaderBytes:    maxHTTPHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(d.settings.Logger.Handler(), slog.LevelWarn),
 	}
-}
-
-func (d *Daemon) runHTTPServer(httpServer *http.Server, listener net.Listener) {
 	done := make(chan error, 1)
-	go func() {
-		if httpServer.TLSConfig != nil {
-			done <- httpServer.ServeTLS(listener, "", "")
-		} else {
-			done <- httpServer.Serve(listener)
-		}
-	}()
+	go func() { done <- httpServer.Serve(listener) }()
 	d.addCleanup(func() error {
 		ctx, cancel := context.WithTimeout(context.Background(), httpShutdownTimeout)
 		defer cancel()

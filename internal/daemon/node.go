@@ -2,9 +2,12 @@ package daemon
 
 import (
 	"cmp"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
+
+	"google.golang.org/grpc"
 
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/gateway"
@@ -49,7 +52,7 @@ func StartNode(settings NodeSettings) (*Daemon, error) {
 			}, h)
 			return process, err
 		},
-		newHandler: func(d *Daemon) (http.Handler, error) {
+		newHandlers: func(d *Daemon) (http.Handler, *grpc.Server, error) {
 			return d.newGateway(func() error { return checkNodeReady(process.GetStats()) })
 		},
 	})
@@ -66,8 +69,8 @@ func checkNodeReady(stats node.Stats) error {
 	return nil
 }
 
-// newGateway returns the node's HTTP handler. Its client learns its routes from the node.
-func (d *Daemon) newGateway(checkReady func() error) (http.Handler, error) {
+// newGateway returns the node's HTTP handler and gRPC server. Its client learns its routes from the node.
+func (d *Daemon) newGateway(checkReady func() error) (http.Handler, *grpc.Server, error) {
 	clientConfig := client.Config{Endpoints: []string{d.address}}
 	config := gateway.Config{
 		Fallback:   d.newMux(checkReady),
@@ -76,15 +79,16 @@ func (d *Daemon) newGateway(checkReady func() error) (http.Handler, error) {
 	}
 	if security := d.settings.Security; security != nil {
 		clientConfig.TLS = security.DialTLS
-		config.Authenticate = func(request *http.Request) (host.Caller, error) {
-			identity, err := security.Authenticate(*request.TLS)
+		config.Authenticate = func(state *tls.ConnectionState) (host.Caller, error) {
+			identity, err := security.Authenticate(*state)
 			return identity.Caller, err
 		}
 	}
 	var err error
 	if config.Client, err = client.New(clientConfig); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	d.addCleanup(config.Client.Close)
-	return gateway.New(config), nil
+	front := gateway.New(config)
+	return front, front.NewGRPCServer(), nil
 }

@@ -2,17 +2,24 @@ package gateway
 
 import (
 	"context"
+	"crypto/tls"
+	"net"
 	"strings"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	health "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/reflection"
 	"google.golang.org/grpc/status"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/host"
 )
 
 const (
@@ -21,34 +28,79 @@ const (
 	// maxDeadlineMargin bounds the part of a call's time that is kept for the answer.
 	maxDeadlineMargin  = 100 * time.Millisecond
 	healthPollInterval = time.Second
+	prefaceTimeout     = 10 * time.Second
+	// minPingInterval lets clients use keepalive pings to find a dead node. gRPC's default would disconnect them.
+	minPingInterval = time.Second
 )
 
-func newGRPCServer(store *service, config Config) *grpc.Server {
+// NewGRPCServer returns a server with the Store, health and reflection services.
+// Its listener must return plaintext connections, or TLS connections whose handshake is complete.
+func (g *Gateway) NewGRPCServer() *grpc.Server {
 	server := grpc.NewServer(
+		grpc.Creds(establishedCredentials{insecure.NewCredentials()}),
 		grpc.MaxRecvMsgSize(api.MaxClientFrameBytes),
-		grpc.UnaryInterceptor(interceptUnary),
-		grpc.StreamInterceptor(interceptStream),
+		grpc.ConnectionTimeout(prefaceTimeout),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
+		grpc.UnaryInterceptor(g.interceptUnary),
+		grpc.StreamInterceptor(g.interceptStream),
 	)
-	api.RegisterStoreServer(server, store)
-	health.RegisterHealthServer(server, &healthService{config: config})
+	api.RegisterStoreServer(server, g.service)
+	health.RegisterHealthServer(server, &healthService{config: g.config})
 	reflection.Register(server)
 	return server
 }
 
+// establishedCredentials reports the TLS state of a connection whose handshake took place before gRPC received it.
+type establishedCredentials struct {
+	credentials.TransportCredentials
+}
+
+func (c establishedCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	if secured, isSecured := connection.(*tls.Conn); isSecured {
+		return connection, credentials.TLSInfo{State: secured.ConnectionState()}, nil
+	}
+	return c.TransportCredentials.ServerHandshake(connection)
+}
+
+func (g *Gateway) withPeerIdentity(ctx context.Context) context.Context {
+	if sender, exists := peer.FromContext(ctx); exists {
+		if info, isSecured := sender.AuthInfo.(credentials.TLSInfo); isSecured {
+			return g.withIdentity(ctx, &info.State)
+		}
+	}
+	return g.withIdentity(ctx, nil)
+}
+
 // interceptUnary ends a call shortly before its deadline, so that the caller learns whether its write can have applied.
-func interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+func (g *Gateway) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	if message, isStoreMessage := request.(host.Message); isStoreMessage {
+		requestBytes := int64(message.SizeVT())
+		if err := g.reserve(requestBytes); err != nil {
+			return nil, toStatusError(ctx, info.FullMethod, err)
+		}
+		defer g.release(requestBytes)
+	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/10, maxDeadlineMargin)))
 		defer cancel()
 	}
-	response, err := handler(ctx, request)
+	response, err := handler(g.withPeerIdentity(ctx), request)
 	return response, toStatusError(ctx, info.FullMethod, err)
 }
 
-func interceptStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	return toStatusError(stream.Context(), info.FullMethod, handler(server, stream))
+func (g *Gateway) interceptStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	ctx := g.withPeerIdentity(stream.Context())
+	return toStatusError(ctx, info.FullMethod, handler(server, identifiedStream{stream, ctx}))
 }
+
+// identifiedStream is a stream whose context has its sender's identity.
+type identifiedStream struct {
+	grpc.ServerStream
+	ctx context.Context
+}
+
+func (s identifiedStream) Context() context.Context { return s.ctx }
 
 // toStatusError translates an error of the Store service. gRPC's own errors, such as a failure to decode, pass unchanged.
 func toStatusError(ctx context.Context, method string, err error) error {

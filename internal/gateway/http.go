@@ -67,20 +67,21 @@ func newRoutes() map[string]route {
 
 // httpCall is one request under /v1/.
 type httpCall struct {
+	gateway *Gateway
 	writer  http.ResponseWriter
 	request *http.Request
 	// query holds the parameters that are fields of the call's message.
-	query url.Values
+	query         url.Values
+	reservedBytes int64
 }
 
 // serveAPI returns an error only if it has written nothing.
-func (g *Gateway) serveAPI(writer http.ResponseWriter, request *http.Request) error {
+func (g *Gateway) serveAPI(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
 	writer.Header().Set("Cache-Control", "no-store")
 	query, err := url.ParseQuery(request.URL.RawQuery)
 	if err != nil {
 		return newInvalidError("query: %w", err)
 	}
-	ctx := request.Context()
 	if query.Has("timeout") {
 		timeout, err := time.ParseDuration(query.Get("timeout"))
 		if err != nil || timeout <= 0 {
@@ -91,7 +92,8 @@ func (g *Gateway) serveAPI(writer http.ResponseWriter, request *http.Request) er
 		defer cancel()
 		query.Del("timeout")
 	}
-	call := &httpCall{writer, request, query}
+	call := &httpCall{gateway: g, writer: writer, request: request, query: query}
+	defer func() { g.release(call.reservedBytes) }()
 	if key, isKeyPath := strings.CutPrefix(request.URL.Path, keyPathPrefix); isKeyPath {
 		return g.serveKey(ctx, call, key)
 	}

@@ -41,6 +41,10 @@ func (c *httpCall) readBody(name string, limit int64) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the body: %w", err)
 	}
+	if err := c.gateway.reserve(int64(len(body))); err != nil {
+		return nil, err
+	}
+	c.reservedBytes = int64(len(body))
 	return body, controller.SetReadDeadline(time.Time{})
 }
 

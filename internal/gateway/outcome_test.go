@@ -3,9 +3,9 @@ package gateway_test
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
-	"net/http"
 	"net/http/httptest"
 	"testing"
 	"time"
@@ -56,16 +56,19 @@ func startFakeCluster(t *testing.T, config gateway.Config) endpoint {
 	}()
 	config.Client, err = client.New(client.Config{Endpoints: []string{listener.Addr().String()}})
 	check(t, err)
-	server := httptest.NewUnstartedServer(gateway.New(config))
-	server.Config.Protocols = &http.Protocols{}
-	server.Config.Protocols.SetHTTP1(true)
-	server.Config.Protocols.SetUnencryptedHTTP2(true)
-	server.Start()
+	front := gateway.New(config)
+	httpServer, grpcServer := httptest.NewServer(front), front.NewGRPCServer()
+	grpcListener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	go func() { _ = grpcServer.Serve(grpcListener) }()
 	t.Cleanup(func() {
 		config.Client.Close()
-		server.Close()
+		grpcServer.Stop()
+		httpServer.Close()
 	})
-	return newEndpoint(t, server.Listener.Addr().String())
+	e := newEndpoint(t, grpcListener.Addr().String())
+	e.url = httpServer.URL
+	return e
 }
 
 func TestUnknownDiffersFromNotApplied(t *testing.T) {
@@ -90,9 +93,9 @@ type denyingCaller struct{}
 func (denyingCaller) Authorize(*api.Request) error { return errors.New("no right") }
 
 func TestEveryMethodIsAuthorized(t *testing.T) {
-	for _, authenticate := range []func(*http.Request) (host.Caller, error){
-		func(*http.Request) (host.Caller, error) { return denyingCaller{}, nil },
-		func(*http.Request) (host.Caller, error) { return nil, errors.New("no right") },
+	for _, authenticate := range []func(*tls.ConnectionState) (host.Caller, error){
+		func(*tls.ConnectionState) (host.Caller, error) { return denyingCaller{}, nil },
+		func(*tls.ConnectionState) (host.Caller, error) { return nil, errors.New("no right") },
 	} {
 		e := startFakeCluster(t, gateway.Config{Authenticate: authenticate})
 		e.expect(403, "no right", "PUT", "/v1/kv/key", "")

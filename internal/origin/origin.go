@@ -30,11 +30,11 @@ func RefuseCrossOrigin(next http.Handler) http.Handler {
 
 // CheckHost refuses a request unless its Host is an IP address, localhost or one of hostNames, where "*" matches every name.
 // A page whose DNS name was rebound to this server counts as same-origin in the browser, but still sends its own name.
-// With TLS the certificate has that effect. Browsers never use plaintext HTTP/2, so such requests, gRPC's included, are exempt.
+// With TLS the certificate has that effect.
 func CheckHost(next http.Handler, hostNames []string) http.Handler {
 	hostNames = append([]string{"localhost"}, hostNames...)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if name := getHostName(request.Host); request.ProtoMajor == 1 && !isAllowed(name, hostNames) {
+		if name := getHostName(request.Host); !isAllowed(name, hostNames) {
 			http.Error(writer, fmt.Sprintf("host name %q is not allowed: start the server with it in --http-hosts", name), http.StatusForbidden)
 			return
 		}

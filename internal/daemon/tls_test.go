@@ -1,0 +1,63 @@
+package daemon
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/server"
+)
+
+func TestGatewayAuthenticatesWithConnectionState(t *testing.T) {
+	certificateSource := httptest.NewTLSServer(nil)
+	certificateSource.Close()
+	d, err := StartNode(NodeSettings{Controllers: []string{certificateSource.Listener.Addr().String()}, Settings: Settings{
+		Name: "n1", DataDirectory: t.TempDir(), MarkerDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
+		ListenAddress: "127.0.0.1:0", HTTPListenAddress: "127.0.0.1:0",
+		Security: &server.Security{
+			ServerTLS: &tls.Config{Certificates: certificateSource.TLS.Certificates},
+			Authenticate: func(state tls.ConnectionState) (server.Identity, error) {
+				return server.Identity{}, errors.New("refused over " + state.NegotiatedProtocol)
+			},
+		},
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		d.Kill()
+		if err := d.Run(context.Background()); err != nil {
+			t.Error(err)
+		}
+	})
+
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: true}}
+	response, err := httpClient.Get("https://" + d.HTTPAddress() + "/v1/kv/key")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if body, _ := io.ReadAll(response.Body); !strings.Contains(string(body), "refused over http/1.1") {
+		t.Errorf("HTTP: status %d, body %q, expected the refusal", response.StatusCode, body)
+	}
+
+	connection, err := grpc.NewClient("passthrough:///"+d.HTTPAddress(),
+		grpc.WithTransportCredentials(credentials.NewTLS(&tls.Config{InsecureSkipVerify: true})))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	if _, err := api.NewStoreClient(connection).Get(t.Context(), &api.GetRequest{Key: "key"}); err == nil || !strings.Contains(err.Error(), "refused over h2") {
+		t.Errorf("gRPC: error %v, expected the refusal", err)
+	}
+}
