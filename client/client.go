@@ -47,6 +47,9 @@ type Config struct {
 	// FailFast returns ErrUnavailable at once if no endpoint accepts the first connection. It suits short-lived
 	// commands. It is off by default so that a service can start before its cluster. See journal/client-retries.md.
 	FailFast bool
+	// Poller, if not nil, reads the Client's connections and runs its callbacks. It is off by default because it
+	// gains nothing for a few Clients. See journal/event-loop.md.
+	Poller *Poller
 }
 
 // Client is a connection to a cluster. It is safe for concurrent use.
@@ -66,7 +69,7 @@ func New(config Config) (*Client, error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never returns an error.
 	return &Client{
-		driver: newDriver(transport.Dialer{TLS: config.TLS, UserTimeout: stallTimeout}, session.Config{
+		driver: newDriver(transport.Dialer{TLS: config.TLS, UserTimeout: stallTimeout}, config.Poller, session.Config{
 			Endpoints:   config.Endpoints,
 			Random:      rand.New(rand.NewChaCha8(seed)),
 			ForwardsAll: config.SingleConnection,

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
-	"sync"
-	"syscall"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
@@ -24,85 +22,77 @@ const (
 	maxResponseBatch = 64
 )
 
-// writeBuffer holds frames. A connection has one only while it has something to send.
-type writeBuffer struct{ data []byte }
-
-var writeBufferPool = sync.Pool{New: func() any { return &writeBuffer{} }}
-
-// connection is one TCP or TLS connection. One goroutine reads it. At most one, the writer, writes at a time.
+// connection is one TCP or TLS connection. A goroutine of its own, or a Poller, reads it.
 type connection struct {
+	output  transport.Outbox
 	driver  *driver
 	address string
 	// cancel closes the connection.
 	cancel context.CancelFunc
-
-	// The driver's mutex guards queued and hasWriter.
-	queued    *writeBuffer
-	hasWriter bool
-
-	// The remaining fields belong to the writer.
-	socket      net.Conn
-	writing     *writeBuffer
-	lastWriteAt time.Duration
-	// raw is nil with TLS. writeOnce is its callback, which sets writtenBytes.
-	raw          syscall.RawConn
-	writeOnce    func(descriptor uintptr) bool
-	writtenBytes int
+	// lastWriteAt is the time, on the driver's clock, at which the last write of a lone request returned.
+	lastWriteAt atomic.Int64
+	// socket is set once the dial has succeeded.
+	socket *transport.Conn
 }
 
-// run dials, and then reads until the connection fails. It starts as the writer.
+// run dials, and then reads until the connection fails, unless a Poller does that.
 func (c *connection) run(ctx context.Context) {
 	d := c.driver
-	dialCtx, cancelDial := context.WithTimeout(ctx, dialTimeout)
+	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
 	socket, err := d.dialer.Dial(dialCtx, c.address)
-	cancelDial()
-	if err == nil {
-		c.setSocket(socket)
-		context.AfterFunc(ctx, func() { socket.Close() })
-		d.mutex.Lock()
-		c.takeQueued()
-		d.mutex.Unlock()
-		go c.writeUntilEmpty(0)
-		err = fmt.Errorf("connection to %s: %w", c.address, c.readResponses(socket))
+	cancel()
+	if err != nil {
+		c.fail(err)
+		return
 	}
+	c.socket = socket
+	context.AfterFunc(ctx, func() { socket.Close() })
+	reader := transport.NewReader(socket, api.MaxClientFrameBytes)
+	if d.poller != nil {
+		if err := d.poller.loops.Add(socket, reader, &c.output, c); err != nil {
+			c.fail(err)
+		}
+		c.output.Attach(socket)
+		return
+	}
+	c.output.Attach(socket)
+	for err == nil {
+		if err = reader.Fill(); err == nil {
+			err = c.handleResponses(reader)
+		}
+	}
+	c.fail(err)
+}
+
+// fail closes the connection, and tells the session why.
+func (c *connection) fail(err error) {
 	c.cancel()
+	if c.socket != nil {
+		if errors.Is(err, io.EOF) {
+			err = errors.New("closed by the node")
+		}
+		err = fmt.Errorf("connection to %s: %w", c.address, err)
+	}
+	d := c.driver
 	d.lock()
 	defer d.unlock()
 	delete(d.connections, c.address)
-	d.session.HandleLinkFailure(c.address, socket != nil, err)
+	d.session.HandleLinkFailure(c.address, c.socket != nil, err)
 }
 
-func (c *connection) setSocket(socket net.Conn) {
-	c.socket = socket
-	if plain, isPlain := socket.(*net.TCPConn); isPlain {
-		c.raw, _ = plain.SyscallConn() // Without it, the writer goroutine does every write.
-		c.writeOnce = func(descriptor uintptr) bool {
-			c.writtenBytes = writeWithoutBlocking(descriptor, c.writing.data)
-			return true
-		}
-	}
-}
-
-// readResponses returns the reason for which the connection has ended.
-func (c *connection) readResponses(socket net.Conn) error {
-	reader := transport.NewReader(socket, api.MaxClientFrameBytes)
-	var batch []*api.Response
+// handleResponses passes all complete responses in reader to the session. It decodes them outside the mutex.
+func (c *connection) handleResponses(reader *transport.Reader) error {
+	var storage [maxResponseBatch]*api.Response
 	for {
-		var err error
-		if batch, err = decodeResponses(reader, batch[:0]); len(batch) > 0 {
+		batch, err := decodeResponses(reader, storage[:0])
+		if len(batch) > 0 {
 			c.driver.lock()
 			for _, response := range batch {
 				c.driver.session.HandleResponse(c.address, response)
 			}
 			c.driver.unlock()
-			clear(batch)
 		}
-		if err == nil && len(batch) < maxResponseBatch {
-			err = reader.Fill()
-		}
-		if errors.Is(err, io.EOF) {
-			return errors.New("closed by the node")
-		} else if err != nil {
+		if err != nil || len(batch) < maxResponseBatch {
 			return err
 		}
 	}
@@ -127,57 +117,13 @@ func decodeResponses(reader *transport.Reader, batch []*api.Response) ([]*api.Re
 	return batch, nil
 }
 
-// enqueue adds a frame for request. The caller holds the mutex.
-func (c *connection) enqueue(request *api.Request) {
-	if c.queued == nil {
-		c.queued = writeBufferPool.Get().(*writeBuffer)
-	}
-	c.queued.data = transport.AppendMessage(c.queued.data, request)
-}
-
-// takeQueued moves the queued frames to the writer's buffer. The caller holds the mutex.
-func (c *connection) takeQueued() {
-	c.writing, c.queued = c.queued, nil
-}
-
-// flush starts writing c.writing without blocking. A lone request is written by the caller, which saves a wake-up.
-// Requests in quick succession go to a goroutine, and form batches while it starts and while it writes.
+// flush starts writing the queued frames without blocking. A lone request is written by the caller, which saves a
+// wake-up. Requests in quick succession go to another goroutine, and form batches until it has written them.
 func (c *connection) flush(now time.Duration) {
-	c.writtenBytes = 0
-	if c.raw != nil && now-c.lastWriteAt >= loneRequestGap {
-		// The writer goroutine meets a lasting error again, and reports it.
-		_ = c.raw.Write(c.writeOnce)
-		if c.writtenBytes == len(c.writing.data) {
-			if !c.continueWriting() {
-				return
-			}
-			c.writtenBytes = 0
-		}
+	if now-time.Duration(c.lastWriteAt.Load()) < loneRequestGap {
+		transport.TransmitLater([]*transport.Outbox{&c.output})
+		return
 	}
-	go c.writeUntilEmpty(c.writtenBytes)
-}
-
-// writeUntilEmpty writes c.writing from offset, and then whatever has been queued meanwhile.
-func (c *connection) writeUntilEmpty(offset int) {
-	for {
-		if _, err := c.socket.Write(c.writing.data[offset:]); err != nil {
-			c.cancel() // The reader reports the failure. No other goroutine becomes the writer.
-			return
-		}
-		if offset = 0; !c.continueWriting() {
-			return
-		}
-	}
-}
-
-// continueWriting takes the queued frames after a complete write. If there are none, it gives up the writer's role.
-func (c *connection) continueWriting() bool {
-	c.lastWriteAt = c.driver.readClock()
-	c.writing.data = c.writing.data[:0]
-	writeBufferPool.Put(c.writing)
-	c.driver.mutex.Lock()
-	defer c.driver.mutex.Unlock()
-	c.takeQueued()
-	c.hasWriter = c.writing != nil
-	return c.hasWriter
+	c.output.Transmit()
+	c.lastWriteAt.Store(int64(c.driver.readClock()))
 }

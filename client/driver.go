@@ -13,7 +13,9 @@ import (
 // driver runs a session on real connections and the real clock. It has no goroutine of its own: whichever goroutine
 // holds the mutex runs the session, and then does the writes and callbacks that this has queued.
 type driver struct {
-	dialer             transport.Dialer
+	dialer transport.Dialer
+	// poller is nil if each connection has a goroutine.
+	poller             *Poller
 	keepsOneConnection bool
 	startedAt          time.Time
 	// ctx ends when the driver closes.
@@ -34,8 +36,8 @@ type driver struct {
 	firstFinished, lastFinished *call
 }
 
-func newDriver(dialer transport.Dialer, config session.Config) *driver {
-	d := &driver{dialer: dialer, keepsOneConnection: config.ForwardsAll, startedAt: time.Now(), connections: map[string]*connection{}}
+func newDriver(dialer transport.Dialer, poller *Poller, config session.Config) *driver {
+	d := &driver{dialer: dialer, poller: poller, keepsOneConnection: config.ForwardsAll, startedAt: time.Now(), connections: map[string]*connection{}}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.session = session.New(sessionHost{d}, config)
 	return d
@@ -51,9 +53,7 @@ func (h sessionHost) Send(address string, request *api.Request) {
 	if target == nil {
 		target = h.connect(address)
 	}
-	target.enqueue(request)
-	if !target.hasWriter {
-		target.hasWriter = true
+	if _, needsTransmit := target.output.AddMessage(request); needsTransmit {
 		h.unflushed = append(h.unflushed, target)
 	}
 }
@@ -65,7 +65,7 @@ func (d *driver) connect(address string) *connection {
 		}
 	}
 	ctx, cancel := context.WithCancel(d.ctx)
-	target := &connection{driver: d, address: address, cancel: cancel, hasWriter: true}
+	target := &connection{driver: d, address: address, cancel: cancel}
 	d.connections[address] = target
 	go target.run(ctx)
 	return target
@@ -87,9 +87,6 @@ func (d *driver) unlock() {
 	d.unflushed = d.unflushed[:0]
 	finished, now := d.firstFinished, d.now
 	d.firstFinished, d.lastFinished = nil, nil
-	for _, target := range unflushed {
-		target.takeQueued()
-	}
 	d.mutex.Unlock()
 
 	for _, target := range unflushed {

@@ -26,14 +26,6 @@ type refusal struct {
 	error
 }
 
-// session is an accepted connection.
-type session struct {
-	connection net.Conn
-	reader     *transport.Reader
-	output     *outbox
-	identity   Identity
-}
-
 func (s *Server) acceptConnections() {
 	for {
 		connection, err := s.config.Listener.Accept()
@@ -49,39 +41,51 @@ func (s *Server) acceptConnections() {
 	}
 }
 
+// serveConnection completes the handshake, and then reads the connection or leaves that to an event loop.
 func (s *Server) serveConnection(socket net.Conn) {
-	defer socket.Close()
-	defer context.AfterFunc(s.closed, func() { socket.Close() })()
-	accepted := &session{connection: socket, output: &outbox{buffers: &s.buffers}}
+	var config *tls.Config
 	if s.config.Security != nil {
-		accepted.connection = tls.Server(socket, s.config.Security.ServerTLS)
+		config = s.config.Security.ServerTLS
 	}
-	accepted.reader = transport.NewReader(accepted.connection, transport.MaxHelloBytes)
-	accepted.output.attach(accepted.connection)
+	connection := transport.NewServerConn(socket, config)
+	defer context.AfterFunc(s.closed, func() { connection.Close() })()
+	accepted := &session{connection: connection, output: transport.Outbox{MaxBytes: maxQueuedBytes}}
+	accepted.output.Attach(connection)
+	reader := transport.NewReader(connection, transport.MaxHelloBytes)
 
-	hello, err := s.shakeHands(accepted)
+	hello, err := s.shakeHands(accepted, reader)
+	if err == nil {
+		err = s.admit(accepted, hello, reader)
+	}
+	reason, isRefusal := errors.AsType[refusal](err)
 	switch {
+	case isRefusal:
+		s.refuse(accepted, reason)
+		_, _ = io.Copy(io.Discard, socket)
 	case err != nil:
-	case hello.MemberName == "":
-		err = s.serveClient(accepted)
+	case s.poller == nil:
+		s.readSession(accepted, reader)
 	default:
-		err = s.serveMember(accepted, hello.MemberName)
+		if err = s.poller.Add(connection, reader, &accepted.output, accepted); err == nil {
+			return
+		}
+		s.config.Logger.Warn("cannot poll a connection", "remote_address", socket.RemoteAddr(), "error", err)
 	}
-	if reason, isRefusal := errors.AsType[refusal](err); isRefusal {
-		s.config.Logger.Warn("connection refused", "remote_address", socket.RemoteAddr(), "error", err)
-		accepted.refuse(reason)
-	}
+	connection.Close()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.removeSessionLocked(accepted)
 }
 
 // shakeHands authenticates a connection and reads its Hello.
-func (s *Server) shakeHands(accepted *session) (*api.Hello, error) {
+func (s *Server) shakeHands(accepted *session, reader *transport.Reader) (*api.Hello, error) {
 	if err := accepted.connection.SetDeadline(time.Now().Add(s.config.HelloTimeout)); err != nil {
 		return nil, err
 	}
 	if err := s.authenticate(accepted); err != nil {
 		return nil, err
 	}
-	payload, err := accepted.reader.ReadFrame()
+	payload, err := reader.ReadFrame()
 	if deadlineErr := accepted.connection.SetDeadline(time.Time{}); deadlineErr != nil {
 		return nil, deadlineErr
 	}
@@ -104,8 +108,8 @@ func (s *Server) shakeHands(accepted *session) (*api.Hello, error) {
 
 // authenticate sets the identity of a connection.
 func (s *Server) authenticate(accepted *session) error {
-	secured, isSecured := accepted.connection.(*tls.Conn)
-	if !isSecured {
+	secured := accepted.connection.GetTLS()
+	if secured == nil {
 		accepted.identity = Identity{IsMember: true}
 		return nil
 	}
@@ -122,54 +126,28 @@ func (s *Server) authenticate(accepted *session) error {
 	return nil
 }
 
-// refuse sends reason as the last frame, and discards input until the remote side closes or lingerTimeout passes.
-func (c *session) refuse(reason refusal) {
-	c.output.enqueueMessage(&api.Response{Status: reason.status, Message: reason.Error()})
-	c.output.finish()
-	_, _ = io.Copy(io.Discard, c.connection)
-}
-
-func (s *Server) serveMember(accepted *session, name string) error {
-	if !accepted.identity.IsMember {
+// admit gives a session its number and its frame limit.
+func (s *Server) admit(accepted *session, hello *api.Hello, reader *transport.Reader) error {
+	accepted.isMember = hello.MemberName != ""
+	if accepted.isMember && !accepted.identity.IsMember {
 		return refusal{api.Status_STATUS_PERMISSION_DENIED,
-			fmt.Errorf("the certificate does not permit messages as member %q", name)}
+			fmt.Errorf("the certificate does not permit messages as member %q", hello.MemberName)}
 	}
-	accepted.reader.SetLimit(host.MaxMemberFrameBytes)
-	defer context.AfterFunc(s.stopped, func() { accepted.connection.Close() })()
-	return s.receiveFrames(accepted.reader, s.process.HandleMessage)
-}
-
-// receiveFrames passes each frame of a connection to handle, with one turn for all the frames of a read.
-// Once the process has stopped, it discards them.
-func (s *Server) receiveFrames(reader *transport.Reader, handle func(payload []byte) error) error {
-	for {
-		if err := s.handleFrames(reader, handle); err != nil {
-			return err
-		}
-		if err := reader.Fill(); err != nil {
-			return err
-		}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isStopped {
+		return net.ErrClosed
 	}
-}
-
-// handleFrames passes the buffered frames to handle, in one turn. Every error is a refusal.
-func (s *Server) handleFrames(reader *transport.Reader, handle func(payload []byte) error) error {
-	payload, isComplete, err := reader.Next()
-	isInTurn := isComplete && s.beginTurn()
-	for ; isComplete; payload, isComplete, err = reader.Next() {
-		if !isInTurn || s.isStopped {
-			continue
-		}
-		if err := handle(payload); err != nil {
-			s.endTurn()
-			return refusal{api.Status_STATUS_INVALID, fmt.Errorf("invalid frame of %d bytes: %w", len(payload), err)}
-		}
+	if accepted.isMember {
+		reader.SetLimit(host.MaxMemberFrameBytes)
+	} else if limit := s.config.MaxClientCount; limit > 0 && s.stats.ClientCount >= limit {
+		return refusal{api.Status_STATUS_OVERLOADED,
+			fmt.Errorf("%s has reached its limit of %d client connections", s.config.Name, limit)}
+	} else {
+		reader.SetLimit(api.MaxClientFrameBytes)
+		s.stats.ClientCount++
 	}
-	if isInTurn {
-		s.endTurn()
-	}
-	if err != nil {
-		return refusal{api.Status_STATUS_TOO_LARGE, err}
-	}
+	s.lastConnection++
+	accepted.id, s.sessions[s.lastConnection] = s.lastConnection, accepted
 	return nil
 }

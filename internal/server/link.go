@@ -30,7 +30,7 @@ type linkKey struct {
 // link is the one-way connection to a member. The server's mutex guards it.
 type link struct {
 	// output belongs to the current connection or dial. It is nil between a failure and the next message.
-	output     *outbox
+	output     *transport.Outbox
 	lastSendAt time.Duration
 	// redialDelay is 0 until a connection has failed.
 	redialDelay time.Duration
@@ -50,7 +50,7 @@ func (s *Server) sendLocked(key linkKey, message host.Message) {
 		s.openLinkLocked(key, target)
 	}
 	target.lastSendAt = s.now
-	isQueued, needsTransmit := target.output.enqueueMessage(message)
+	isQueued, needsTransmit := target.output.AddMessage(message)
 	if !isQueued {
 		s.stats.DroppedMessageCount++
 	} else if needsTransmit {
@@ -60,7 +60,7 @@ func (s *Server) sendLocked(key linkKey, message host.Message) {
 }
 
 func (s *Server) openLinkLocked(key linkKey, target *link) {
-	output, delay := &outbox{buffers: &s.buffers}, target.redialAt-s.now
+	output, delay := &transport.Outbox{MaxBytes: maxQueuedBytes}, target.redialAt-s.now
 	target.output = output
 	s.networkTasks.Add(1)
 	s.deferTaskLocked(func() {
@@ -77,7 +77,7 @@ func (s *Server) openLinkLocked(key linkKey, target *link) {
 
 // runLink connects output to address, and blocks until the connection fails. The remote side sends nothing but a
 // refusal, so a read returns as soon as its process dies.
-func (s *Server) runLink(address string, output *outbox) (lifetime time.Duration, _ error) {
+func (s *Server) runLink(address string, output *transport.Outbox) (lifetime time.Duration, _ error) {
 	dialer := transport.Dialer{MemberName: s.config.Name, UserTimeout: linkUserTimeout}
 	if s.config.Security != nil {
 		dialer.TLS = s.config.Security.DialTLS
@@ -91,7 +91,7 @@ func (s *Server) runLink(address string, output *outbox) (lifetime time.Duration
 	defer connection.Close()
 	defer context.AfterFunc(s.closed, func() { connection.Close() })()
 	connectedAt := time.Now()
-	output.attach(connection)
+	output.Attach(connection)
 
 	payload, err := transport.NewReader(connection, api.MaxClientFrameBytes).ReadFrame()
 	if err == nil {
@@ -130,7 +130,7 @@ func (s *Server) closeIdleLinksLocked() {
 		}
 		delete(s.links, key)
 		if target.output != nil {
-			s.deferTaskLocked(target.output.finish)
+			s.deferTaskLocked(target.output.Finish)
 		}
 	}
 }

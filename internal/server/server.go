@@ -16,11 +16,13 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/transport"
 )
 
 const (
 	// closeTimeout bounds the delivery of queued output after the process has stopped.
-	closeTimeout = time.Second
+	closeTimeout      = time.Second
+	closePollInterval = time.Millisecond
 	// diskTimeout bounds the wait for running disk jobs after the process has stopped.
 	diskTimeout = 10 * time.Second
 )
@@ -57,6 +59,9 @@ type Config struct {
 	MaxClientCount int
 	// HelloTimeout bounds the time from accept to Hello. The default is 5 seconds.
 	HelloTimeout time.Duration
+	// EventLoopCount is the number of event loops that read the accepted connections. It needs transport.CanPoll.
+	// With 0, each connection has a goroutine.
+	EventLoopCount int
 }
 
 // Stats counts a server's connections and what it has dropped.
@@ -77,8 +82,9 @@ type Server struct {
 	markStopped, closeAll context.CancelFunc
 	// networkTasks and diskTasks count the goroutines that Wait waits for.
 	networkTasks, diskTasks sync.WaitGroup
-	buffers                 bufferPool
-	effectPool              sync.Pool
+	// poller is nil if each connection has its own goroutine.
+	poller     *transport.Poller[*session]
+	effectPool sync.Pool
 
 	// mutex guards the process and the fields below.
 	mutex          sync.Mutex
@@ -87,7 +93,7 @@ type Server struct {
 	isStopped      bool
 	stopErr        error
 	effects        *effects
-	clients        map[host.Connection]clientOutput
+	sessions       map[host.Connection]*session
 	lastConnection host.Connection
 	links          map[linkKey]*link
 	disks          [host.QueueCount]diskQueue
@@ -102,7 +108,7 @@ func Start(config Config, newProcess func(host.Host) (host.Process, error)) (*Se
 	s := &Server{
 		config:    config,
 		startTime: time.Now(),
-		clients:   map[host.Connection]clientOutput{},
+		sessions:  map[host.Connection]*session{},
 		links:     map[linkKey]*link{},
 	}
 	s.stopped, s.markStopped = context.WithCancel(context.Background())
@@ -110,6 +116,9 @@ func Start(config Config, newProcess func(host.Host) (host.Process, error)) (*Se
 
 	s.beginTurn()
 	process, err := newProcess((*processHost)(s))
+	if err == nil && config.EventLoopCount > 0 {
+		s.poller, err = transport.NewPoller(transport.PollerConfig{LoopCount: config.EventLoopCount}, s.handleStreams)
+	}
 	if err != nil {
 		s.stopLocked(err)
 	} else {
@@ -139,7 +148,7 @@ func (s *Server) GetStats() Stats {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	stats := s.stats
-	stats.ClientCount, stats.LinkCount = len(s.clients), len(s.links)
+	stats.LinkCount = len(s.links)
 	return stats
 }
 
@@ -168,9 +177,16 @@ func (s *Server) Wait() error {
 	<-s.Stopped()
 	s.config.Listener.Close()
 	s.finishOutputs()
+	deadline := time.Now().Add(closeTimeout)
 	waitWithTimeout(&s.networkTasks, closeTimeout)
+	for s.GetStats().ClientCount > 0 && time.Now().Before(deadline) {
+		time.Sleep(closePollInterval)
+	}
 	s.closeAll()
 	s.networkTasks.Wait()
+	if s.poller != nil {
+		s.poller.Close()
+	}
 	if !waitWithTimeout(&s.diskTasks, diskTimeout) {
 		return errors.Join(s.stopErr, fmt.Errorf("a disk operation has not returned after %v", diskTimeout))
 	}
@@ -179,10 +195,10 @@ func (s *Server) Wait() error {
 
 // finishOutputs ends every outgoing stream after its queued data.
 func (s *Server) finishOutputs() {
-	var outputs []interface{ finish() }
+	var outputs []*transport.Outbox
 	s.mutex.Lock()
-	for _, output := range s.clients {
-		outputs = append(outputs, output)
+	for _, accepted := range s.sessions {
+		outputs = append(outputs, &accepted.output)
 	}
 	for _, link := range s.links {
 		if link.output != nil {
@@ -191,7 +207,7 @@ func (s *Server) finishOutputs() {
 	}
 	s.mutex.Unlock()
 	for _, output := range outputs {
-		output.finish()
+		output.Finish()
 	}
 }
 

@@ -65,12 +65,23 @@ type testServer struct {
 	address string
 }
 
+var eventLoopCount int
+
+// TestMain runs every test with a goroutine per connection, and again with event loops.
+func TestMain(m *testing.M) {
+	if m.Run() == 0 && transport.CanPoll {
+		eventLoopCount = 2
+		m.Run()
+	}
+}
+
 func startServer(t testing.TB, address string, config Config) testServer {
 	t.Helper()
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		t.Fatal(err)
 	}
+	config.EventLoopCount = eventLoopCount
 	config.Name, config.Listener, config.Logger = "n1", listener, slog.New(slog.DiscardHandler)
 	process := &echoProcess{messages: make(chan string, 1000), linkFailures: make(chan string, 1000)}
 	server, err := Start(config, func(h host.Host) (host.Process, error) {
@@ -185,7 +196,7 @@ func TestPipelinedRequestsGetTheirReplies(t *testing.T) {
 func TestOneTurnRepliesToManyClients(t *testing.T) {
 	server := startServer(t, anyPort, Config{})
 	var clients []testClient
-	for range 3*repliesPerGoroutine + 1 {
+	for range 3*32 + 1 {
 		client := dialClient(t, transport.Dialer{}, server.address)
 		client.send(t, &api.Request{})
 		if _, err := client.receive(); err != nil {
@@ -194,7 +205,7 @@ func TestOneTurnRepliesToManyClients(t *testing.T) {
 		clients = append(clients, client)
 	}
 	server.Call(func() {
-		for connection := range server.clients {
+		for connection := range server.sessions {
 			server.host.Reply(connection, nil)
 		}
 	})

@@ -1,32 +1,31 @@
 package server
 
 import (
-	"slices"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/transport"
 )
-
-// repliesPerGoroutine is the number of client connections that one goroutine writes to after a turn.
-const repliesPerGoroutine = 32
 
 // effects holds the work that a turn has requested, which runs after the mutex is released.
 type effects struct {
 	// tasks each run in a goroutine of their own.
-	tasks   []func()
-	links   []*outbox
-	clients []clientOutput
+	tasks          []func()
+	links, clients []*transport.Outbox
 }
 
 // beginTurn takes the mutex and samples the clock. It returns false, without the mutex, if the process has stopped.
 func (s *Server) beginTurn() bool {
-	s.mutex.Lock()
-	if s.isStopped {
+	if s.lockProcess(); s.isStopped {
 		s.mutex.Unlock()
 		return false
 	}
-	s.now = time.Since(s.startTime)
 	return true
+}
+
+func (s *Server) lockProcess() {
+	s.mutex.Lock()
+	s.now = time.Since(s.startTime)
 }
 
 // endTurn flushes the process, releases the mutex and performs the turn's effects, those on the commit path first.
@@ -45,25 +44,15 @@ func (s *Server) endTurn() {
 		go task()
 	}
 	for _, output := range pending.links {
-		output.transmit()
+		output.Transmit()
 	}
-	clients := pending.clients
-	for ; len(clients) > repliesPerGoroutine; clients = clients[repliesPerGoroutine:] {
-		go transmitReplies(slices.Clone(clients[:repliesPerGoroutine]))
-	}
-	transmitReplies(clients)
+	transport.TransmitAll(pending.clients)
 
 	clear(pending.tasks)
 	clear(pending.links)
 	clear(pending.clients)
 	*pending = effects{pending.tasks[:0], pending.links[:0], pending.clients[:0]}
 	s.effectPool.Put(pending)
-}
-
-func transmitReplies(outputs []clientOutput) {
-	for _, output := range outputs {
-		output.transmit()
-	}
 }
 
 func (s *Server) getEffectsLocked() *effects {
@@ -97,9 +86,9 @@ func (h *processHost) Send(address string, channel host.Channel, message host.Me
 }
 
 func (h *processHost) Reply(connection host.Connection, payload []byte) {
-	if output, isOpen := h.clients[connection]; isOpen && output.enqueueReply(payload) {
+	if client := h.sessions[connection]; client != nil && client.output.AddPayload(payload) {
 		pending := (*Server)(h).getEffectsLocked()
-		pending.clients = append(pending.clients, output)
+		pending.clients = append(pending.clients, &client.output)
 	}
 }
 

@@ -24,15 +24,22 @@ type Dialer struct {
 }
 
 // Dial connects to address and sends Hello. ctx bounds only the dial and the TLS handshake.
-func (d Dialer) Dial(ctx context.Context, address string) (net.Conn, error) {
-	dialer := &net.Dialer{Control: newSocketControl(d.UserTimeout)}
-	dial := dialer.DialContext
-	if d.TLS != nil {
-		dial = (&tls.Dialer{NetDialer: dialer, Config: d.TLS}).DialContext
-	}
-	connection, err := dial(ctx, "tcp", address)
+func (d Dialer) Dial(ctx context.Context, address string) (*Conn, error) {
+	plain, err := (&net.Dialer{Control: newSocketControl(d.UserTimeout)}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
+	}
+	config := d.TLS
+	if config != nil && config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(address)
+	}
+	connection := newConn(plain, config, tls.Client)
+	if config != nil {
+		if err := connection.secure.HandshakeContext(ctx); err != nil {
+			connection.Close()
+			return nil, err
+		}
 	}
 	hello := &api.Hello{ProtocolVersion: api.ProtocolVersion, MemberName: d.MemberName}
 	if _, err := connection.Write(AppendMessage(nil, hello)); err != nil {

@@ -51,6 +51,9 @@ func (r *Reader) Fill() error {
 	r.prepareBuffer()
 	count, err := r.source.Read(r.buffer[r.end:])
 	r.end += count
+	if count == 0 && errors.Is(err, errWouldBlock) {
+		return err
+	}
 	if r.end <= len(r.buffer)/4 {
 		r.smallReadCount++
 	} else {
@@ -109,3 +112,6 @@ func (r *Reader) chooseBufferBytes(pendingBytes int) int {
 		return size
 	}
 }
+
+// Discard drops all buffered input.
+func (r *Reader) Discard() { r.start = r.end }

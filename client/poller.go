@@ -1,0 +1,41 @@
+package client
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/transport"
+)
+
+// Poller reads the connections of many Clients with a few event loops, instead of a goroutine for each connection.
+// It is for a process with thousands of Clients, such as a load generator. It needs Linux.
+type Poller struct {
+	loops *transport.Poller[*connection]
+}
+
+// NewPoller starts loopCount event loops. With a positive pollInterval an idle loop checks for input at that
+// interval instead of being woken, which adds up to that delay to each response, and saves the wake-ups.
+func NewPoller(loopCount int, pollInterval time.Duration) (*Poller, error) {
+	if loopCount < 1 {
+		return nil, fmt.Errorf("%w: loopCount %d is not positive", ErrInvalid, loopCount)
+	}
+	loops, err := transport.NewPoller(transport.PollerConfig{LoopCount: loopCount, PollInterval: pollInterval}, handleStreams)
+	if err != nil {
+		return nil, fmt.Errorf("starting event loops: %w", err)
+	}
+	return &Poller{loops}, nil
+}
+
+// Close stops the event loops. The Clients that use the Poller must be closed first.
+func (p *Poller) Close() { p.loops.Close() }
+
+func handleStreams(streams []*transport.Stream[*connection]) {
+	for _, stream := range streams {
+		if err := stream.Value.handleResponses(stream.Reader); err != nil {
+			stream.Err = err
+		}
+		if stream.Err != nil {
+			stream.Value.fail(stream.Err)
+		}
+	}
+}

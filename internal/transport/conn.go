@@ -1,0 +1,207 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// A connection fails if it accepts less than writeChunkBytes within writeTimeout.
+const (
+	writeChunkBytes = 256 << 10
+	writeTimeout    = 10 * time.Second
+)
+
+// errWouldBlock reports that a polled socket has no input. crypto/tls treats it as temporary, and resumes later.
+var errWouldBlock error = syscall.EAGAIN
+
+// Conn is a TCP connection, with or without TLS. It is an ordinary net.Conn until an Outbox takes over its writes,
+// or a Poller its reads.
+type Conn struct {
+	// Conn is socket, or secure on top of it.
+	net.Conn
+	socket socket
+	secure *tls.Conn
+}
+
+// NewServerConn wraps an accepted connection. config is nil for plaintext.
+func NewServerConn(accepted net.Conn, config *tls.Config) *Conn {
+	return newConn(accepted, config, tls.Server)
+}
+
+func newConn(plain net.Conn, config *tls.Config, wrap func(net.Conn, *tls.Config) *tls.Conn) *Conn {
+	c := &Conn{socket: socket{Conn: plain, descriptor: -1}}
+	c.Conn = &c.socket
+	if config != nil {
+		c.secure = wrap(&c.socket, config)
+		c.Conn = c.secure
+	}
+	return c
+}
+
+// GetTLS returns the TLS layer, or nil.
+func (c *Conn) GetTLS() *tls.Conn { return c.secure }
+
+// Close closes the socket. It sends no TLS alert, because frames carry their own length.
+func (c *Conn) Close() error { return c.socket.Close() }
+
+// seal appends the TLS records that carry plaintext to sealed. From its first call on, the TLS layer writes
+// nothing to the socket itself: what it sends in answer to its peer leaves with the next records.
+func (c *Conn) seal(sealed, plaintext []byte) ([]byte, error) {
+	s := &c.socket
+	s.mutex.Lock()
+	s.captured, s.isCapturing = append(sealed, s.captured...), true
+	s.mutex.Unlock()
+	_, err := c.secure.Write(plaintext)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	sealed, s.captured = s.captured, nil
+	return sealed, err
+}
+
+// socket is a TCP socket that the Go runtime polls, until detach hands it to an event loop.
+type socket struct {
+	net.Conn
+
+	// mutex guards the fields below. It is held during non-blocking calls on descriptor, so that no call can hit
+	// another socket that reuses the number.
+	mutex sync.Mutex
+	// descriptor is -1 unless the socket is detached and open.
+	descriptor int
+	isDetached bool
+	// captured collects the TLS layer's output once isCapturing.
+	captured    []byte
+	isCapturing bool
+	// attempt holds the arguments and result of a non-blocking write through the Go runtime.
+	attempt *writeAttempt
+
+	// The remaining fields belong to the event loop. isReadable is cleared by a read that empties the socket,
+	// unless hasHungUp: the end of the stream is announced only once.
+	isReadable, hasHungUp bool
+}
+
+type writeAttempt struct {
+	raw          syscall.RawConn
+	callback     func(descriptor uintptr)
+	data         []byte
+	writtenBytes int
+}
+
+func (s *socket) Read(buffer []byte) (int, error) {
+	if !s.isDetached {
+		return s.Conn.Read(buffer)
+	}
+	if !s.isReadable {
+		return 0, errWouldBlock
+	}
+	count, err := receive(s.descriptor, buffer)
+	s.isReadable = count == len(buffer) || s.hasHungUp
+	return count, err
+}
+
+func (s *socket) Write(data []byte) (int, error) {
+	s.mutex.Lock()
+	isCaptured := s.isCapturing || s.isDetached
+	if isCaptured {
+		s.captured = append(s.captured, data...)
+	}
+	s.mutex.Unlock()
+	if isCaptured {
+		return len(data), nil
+	}
+	return s.Conn.Write(data)
+}
+
+// writeSome returns the number of bytes that the socket accepts at once. A following writeAll finds any error.
+func (s *socket) writeSome(data []byte) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isDetached {
+		return send(s.descriptor, data)
+	}
+	if s.attempt == nil {
+		plain, isSocket := s.Conn.(syscall.Conn)
+		if !isSocket {
+			return 0
+		}
+		raw, err := plain.SyscallConn()
+		if err != nil {
+			return 0
+		}
+		attempt := &writeAttempt{raw: raw}
+		attempt.callback = func(descriptor uintptr) { attempt.writtenBytes = send(int(descriptor), attempt.data) }
+		s.attempt = attempt
+	}
+	s.attempt.data, s.attempt.writtenBytes = data, 0
+	_ = s.attempt.raw.Control(s.attempt.callback)
+	s.attempt.data = nil
+	return s.attempt.writtenBytes
+}
+
+// writeAll blocks until the socket has accepted data.
+func (s *socket) writeAll(data []byte) error {
+	target, err := s.openBlockingWriter()
+	if err != nil {
+		return err
+	}
+	if target != blockingWriter(s.Conn) {
+		defer target.Close()
+	}
+	for chunk := range slices.Chunk(data, writeChunkBytes) {
+		if err := target.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+			return err
+		}
+		if _, err := target.Write(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type blockingWriter interface {
+	Write(data []byte) (int, error)
+	SetWriteDeadline(deadline time.Time) error
+	Close() error
+}
+
+// openBlockingWriter lends a detached socket to the Go runtime, through a second descriptor.
+func (s *socket) openBlockingWriter() (blockingWriter, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isDetached {
+		return s.Conn, nil
+	}
+	duplicate, err := duplicateDescriptor(s.descriptor)
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(duplicate), "socket"), nil
+}
+
+// closeWrite ends the sending direction.
+func (s *socket) closeWrite() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isDetached {
+		return shutDown(s.descriptor, syscall.SHUT_WR)
+	}
+	if plain, isTCP := s.Conn.(*net.TCPConn); isTCP {
+		return plain.CloseWrite()
+	}
+	return errors.ErrUnsupported
+}
+
+// Close makes a detached socket's event loop see the end of the stream, and release the descriptor.
+func (s *socket) Close() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isDetached {
+		return shutDown(s.descriptor, syscall.SHUT_RDWR)
+	}
+	return s.Conn.Close()
+}

@@ -1,0 +1,179 @@
+package transport
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/host"
+)
+
+const (
+	// lingerTimeout bounds the wait for the remote side to close after the last byte was sent.
+	lingerTimeout        = 2 * time.Second
+	maxPooledBufferBytes = 4 << 20
+)
+
+// buffers lends output buffers, so that an idle connection holds none.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func releaseBuffer(buffer *[]byte) {
+	if cap(*buffer) <= maxPooledBufferBytes {
+		*buffer = (*buffer)[:0]
+		buffers.Put(buffer)
+	}
+}
+
+// Outbox is the output queue of one connection. No method blocks: Transmit tries one non-blocking write,
+// and leaves the rest to a goroutine that exists only while output is pending.
+type Outbox struct {
+	// MaxBytes, if positive, is the unsent output at which the outbox is full.
+	MaxBytes int
+
+	mutex sync.Mutex
+	// conn is nil until Attach.
+	conn *Conn
+	// queued is nil if no frame waits for a writer.
+	queued *[]byte
+	// writingBytes is the size of the buffer that the writer holds.
+	writingBytes int
+	// hasWriter is set while one goroutine has the right to write, and for good once the stream has ended.
+	hasWriter bool
+	// isFinished is set once the outbox accepts no further frame.
+	isFinished bool
+
+	// loop is the event loop that reads the connection, if there is one.
+	loop atomic.Pointer[loop]
+}
+
+// Attach gives the outbox its connection, and sends what is queued.
+func (o *Outbox) Attach(conn *Conn) {
+	o.mutex.Lock()
+	o.conn = conn
+	o.mutex.Unlock()
+	o.Transmit()
+}
+
+// AddPayload queues a frame. If needsTransmit, the caller must call Transmit. A full outbox ends its stream,
+// from which the remote side learns that frames are missing.
+func (o *Outbox) AddPayload(payload []byte) (needsTransmit bool) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.isFinished = o.isFinished || o.isFullLocked(); o.isFinished {
+		return false
+	}
+	needsTransmit = o.prepareQueueLocked()
+	*o.queued = AppendPayload(*o.queued, payload)
+	return needsTransmit
+}
+
+// AddMessage queues message unless the outbox is full or finished. If needsTransmit, the caller must call Transmit.
+func (o *Outbox) AddMessage(message host.Message) (isQueued, needsTransmit bool) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.isFinished || o.isFullLocked() {
+		return false, false
+	}
+	needsTransmit = o.prepareQueueLocked()
+	*o.queued = AppendMessage(*o.queued, message)
+	return true, needsTransmit
+}
+
+func (o *Outbox) isFullLocked() bool {
+	return o.MaxBytes > 0 && o.queued != nil && len(*o.queued)+o.writingBytes >= o.MaxBytes
+}
+
+// prepareQueueLocked provides the queue's buffer, and reports whether no goroutine is yet bound to write it.
+func (o *Outbox) prepareQueueLocked() bool {
+	if o.queued != nil {
+		return false
+	}
+	o.queued = buffers.Get().(*[]byte)
+	return !o.hasWriter
+}
+
+// Finish ends the stream after the queued frames.
+func (o *Outbox) Finish() {
+	o.mutex.Lock()
+	o.isFinished = true
+	o.mutex.Unlock()
+	o.Transmit()
+}
+
+// Transmit starts to write the queued frames.
+func (o *Outbox) Transmit() {
+	o.mutex.Lock()
+	if o.hasWriter || o.conn == nil {
+		o.mutex.Unlock()
+		return
+	}
+	buffer, isEnd := o.takeQueue()
+	writtenBytes := 0
+	if buffer != nil {
+		if writtenBytes = o.conn.socket.writeSome(*buffer); writtenBytes == len(*buffer) {
+			writtenBytes = 0
+			buffer, isEnd = o.replaceBuffer(buffer)
+		}
+	}
+	if buffer != nil || isEnd {
+		go o.drain(buffer, writtenBytes, isEnd)
+	}
+}
+
+// takeQueue unlocks the mutex, and hands the writer the queued frames as they go on the wire.
+// Without any, the writer must end the stream if isEnd, and otherwise has lost the right to write.
+func (o *Outbox) takeQueue() (buffer *[]byte, isEnd bool) {
+	buffer, o.queued, o.writingBytes = o.queued, nil, 0
+	if buffer != nil {
+		o.writingBytes = len(*buffer)
+	}
+	o.hasWriter, isEnd = buffer != nil || o.isFinished, buffer == nil && o.isFinished
+	o.mutex.Unlock()
+	if buffer == nil || o.conn.secure == nil {
+		return buffer, isEnd
+	}
+	defer releaseBuffer(buffer)
+	sealed := buffers.Get().(*[]byte)
+	var err error
+	if *sealed, err = o.conn.seal(*sealed, *buffer); err != nil {
+		o.fail()
+		return nil, false
+	}
+	return sealed, false
+}
+
+// replaceBuffer releases a written buffer, and continues as takeQueue.
+func (o *Outbox) replaceBuffer(written *[]byte) (buffer *[]byte, isEnd bool) {
+	releaseBuffer(written)
+	o.mutex.Lock()
+	return o.takeQueue()
+}
+
+// drain writes buffer from offset, and then everything that was queued meanwhile.
+func (o *Outbox) drain(buffer *[]byte, offset int, isEnd bool) {
+	socket := &o.conn.socket
+	for ; buffer != nil; offset = 0 {
+		if offset += socket.writeSome((*buffer)[offset:]); offset < len(*buffer) && socket.writeAll((*buffer)[offset:]) != nil {
+			o.fail()
+			return
+		}
+		buffer, isEnd = o.replaceBuffer(buffer)
+	}
+	if !isEnd {
+		return
+	}
+	// A close with unread input would reset the connection, which can discard the data that was just sent.
+	if socket.closeWrite() != nil {
+		socket.Close()
+		return
+	}
+	time.AfterFunc(lingerTimeout, func() { socket.Close() })
+}
+
+// fail closes the connection. The caller is the writer, and stays it.
+func (o *Outbox) fail() {
+	o.mutex.Lock()
+	o.isFinished, o.queued = true, nil
+	o.mutex.Unlock()
+	o.conn.Close()
+}

@@ -1,0 +1,147 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// CanPoll reports whether NewPoller works on this system.
+const CanPoll = true
+
+// selector is an edge-triggered epoll instance, with an eventfd that interrupts its wait.
+type selector struct {
+	epoll, interrupt int
+	events           [maxBatchCount]unix.EpollEvent
+}
+
+func newSelector() (*selector, error) {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("epoll_create1", err)
+	}
+	s := &selector{epoll: epoll}
+	if s.interrupt, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err == nil {
+		err = s.add(s.interrupt)
+	}
+	if err != nil {
+		s.close()
+		return nil, os.NewSyscallError("eventfd", err)
+	}
+	return s, nil
+}
+
+func (s *selector) add(descriptor int) error {
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(descriptor)}
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(s.epoll, unix.EPOLL_CTL_ADD, descriptor, &event))
+}
+
+// remove is needed before a close because a blocked writer may hold a duplicate of descriptor.
+func (s *selector) remove(descriptor int) {
+	_ = unix.EpollCtl(s.epoll, unix.EPOLL_CTL_DEL, descriptor, nil)
+}
+
+// wait calls visit for up to limit sockets with new input.
+func (s *selector) wait(limit int, mayBlock bool, visit func(descriptor int, hasHungUp bool)) {
+	var count int
+	if mayBlock {
+		count, _ = unix.EpollWait(s.epoll, s.events[:limit], -1)
+	} else if result, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(s.epoll),
+		uintptr(unsafe.Pointer(&s.events[0])), uintptr(limit), 0, 0, 0); errno == 0 {
+		count = int(result)
+	}
+	for _, event := range s.events[:max(count, 0)] {
+		if int(event.Fd) != s.interrupt {
+			visit(int(event.Fd), event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0)
+		}
+	}
+}
+
+// wake interrupts a wait. Each write is a new edge, so the counter is never read.
+func (s *selector) wake() {
+	var increment [8]byte
+	binary.NativeEndian.PutUint64(increment[:], 1)
+	_, _ = unix.Write(s.interrupt, increment[:])
+}
+
+func (s *selector) close() {
+	_ = unix.Close(s.interrupt)
+	_ = unix.Close(s.epoll)
+}
+
+// sleep is precise to tens of microseconds, whereas time.Sleep rounds up to a millisecond in an idle process.
+func sleep(duration time.Duration) {
+	interval := unix.NsecToTimespec(int64(duration))
+	_ = unix.Nanosleep(&interval, nil)
+}
+
+// detach takes the socket from the Go runtime's poller.
+func (s *socket) detach() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	plain, isSocket := s.Conn.(syscall.Conn)
+	if !isSocket {
+		return errors.ErrUnsupported
+	}
+	raw, err := plain.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var duplicateErr error
+	err = raw.Control(func(descriptor uintptr) { s.descriptor, duplicateErr = duplicateDescriptor(int(descriptor)) })
+	if err = errors.Join(err, duplicateErr); err != nil {
+		return err
+	}
+	s.isDetached, s.attempt = true, nil
+	_ = s.Conn.Close()
+	return nil
+}
+
+// release closes a detached socket, and with it any duplicate that a blocked writer holds.
+func (s *socket) release() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_ = shutDown(s.descriptor, unix.SHUT_RDWR)
+	_ = unix.Close(s.descriptor)
+	s.descriptor = -1
+}
+
+func duplicateDescriptor(descriptor int) (int, error) {
+	duplicate, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
+	return duplicate, os.NewSyscallError("fcntl", err)
+}
+
+func shutDown(descriptor, direction int) error {
+	return os.NewSyscallError("shutdown", unix.Shutdown(descriptor, direction))
+}
+
+// receive and send never block, so they bypass the Go scheduler. recvfrom and sendto also bypass the file layer.
+func receive(descriptor int, buffer []byte) (int, error) {
+	count, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(descriptor),
+		uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), unix.MSG_DONTWAIT, 0, 0)
+	switch {
+	case errno == unix.EAGAIN:
+		return 0, errWouldBlock
+	case errno != 0:
+		return 0, os.NewSyscallError("recvfrom", errno)
+	case count == 0:
+		return 0, io.EOF
+	default:
+		return int(count), nil
+	}
+}
+
+func send(descriptor int, data []byte) int {
+	count, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(descriptor),
+		uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(count)
+}
