@@ -47,6 +47,10 @@ func newNodeCommand(g *globals) *cobra.Command {
 	flags.StringVar(&settings.Machine, "machine", hostname, "name of the host; a partition's copies avoid sharing one")
 	flags.Var((*byteSize)(&settings.MemoryQuotaBytes), "memory-quota", "memory above which growth is refused, such as 4GiB (default: 60% of the memory)")
 	flags.Var((*byteSize)(&settings.DiskQuotaBytes), "disk-quota", "disk space above which growth is refused (default: 60% of the file system)")
+	flags.IntVar(&settings.EventLoopCount, "event-loops", daemon.GetDefaultEventLoopCount(),
+		"number of event loops that read connections; 0 gives each connection a goroutine")
+	flags.BoolVar(&settings.UsesReadLeases, "unsafe-read-leases", false,
+		"answer reads without asking a replica; stale reads are possible if a node's clock can stop. Set it on all nodes")
 	addServerFlags(command, &settings.Settings, "127.0.0.1:7400", func() (*daemon.Daemon, error) { return daemon.StartNode(settings) })
 	command.AddCommand(listNodeAdminCommands(g)...)
 	return command
@@ -104,6 +108,7 @@ func (f *serverFlags) run(command *cobra.Command, start func() (*daemon.Daemon, 
 		return newUsageError("--log-format %q: expected text or json", f.logFormat)
 	}
 	daemon.TuneGarbageCollector(command.Context())
+	daemon.ReserveProcessors(f.settings.EventLoopCount)
 	running, err := start()
 	if errors.Is(err, daemon.ErrInvalidSettings) {
 		return withExitStatus(exitUsage, err)

@@ -55,6 +55,8 @@ type Settings struct {
 	IsInsecure bool
 	// Security is nil for plaintext.
 	Security *server.Security
+	// EventLoopCount is as in server.Config.
+	EventLoopCount int
 	// ShutdownTimeout bounds a graceful exit.
 	ShutdownTimeout time.Duration
 	Logger          *slog.Logger
@@ -117,6 +119,7 @@ func (d *Daemon) open(parts assembly) error {
 		Logger:         d.settings.Logger,
 		Security:       d.settings.Security,
 		MaxClientCount: getMaxClientCount(),
+		EventLoopCount: d.settings.EventLoopCount,
 	}, func(h host.Host) (host.Process, error) { return parts.newProcess(d, rand.Uint64(), h) })
 	if err != nil {
 		return fmt.Errorf("data directory %q: %w", d.settings.DataDirectory, err)

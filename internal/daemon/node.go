@@ -25,7 +25,9 @@ type NodeSettings struct {
 	Controllers []string
 	// MemoryQuotaBytes and DiskQuotaBytes are the usage above which growth is refused. 0 selects a part of the capacity.
 	MemoryQuotaBytes, DiskQuotaBytes int64
-	Tuning                           node.Tuning
+	// UsesReadLeases is as in node.Config.
+	UsesReadLeases bool
+	Tuning         node.Tuning
 }
 
 // StartNode recovers a storage node and starts to serve. If it succeeds, the caller must call Run.
@@ -49,6 +51,7 @@ func StartNode(settings NodeSettings) (*Daemon, error) {
 				MemoryQuotaBytes: cmp.Or(settings.MemoryQuotaBytes, getDefaultMemoryQuota()),
 				DiskQuotaBytes:   cmp.Or(settings.DiskQuotaBytes, getDefaultDiskQuota(settings.DataDirectory)),
 				Tuning:           settings.Tuning,
+				UsesReadLeases:   settings.UsesReadLeases,
 			}, h)
 			return process, err
 		},

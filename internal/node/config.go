@@ -24,7 +24,12 @@ type Config struct {
 	Logger *slog.Logger
 	// MemoryQuotaBytes and DiskQuotaBytes are the usage above which growth is refused. 0 means no quota.
 	MemoryQuotaBytes, DiskQuotaBytes int64
-	Tuning                           Tuning
+	// UsesReadLeases lets an owner answer reads for a short time after a replica's confirmation, which saves each read
+	// a round trip. It is off by default: if the owner's monotonic clock stops while it is paused, as in a frozen VM,
+	// it answers with stale data afterwards. It also delays the failover of a killed owner by up to readLeaseDuration.
+	// Turn it on only if read latency matters more, and clocks cannot stop. See journal/read-protocol.md.
+	UsesReadLeases bool
+	Tuning         Tuning
 }
 
 // Tuning holds sizes that affect cost but not results. A zero field takes its default.

@@ -94,6 +94,7 @@ func (n *Node) reconcile(info *wire.PartitionInfo) {
 func (p *partition) restorePromise(info *wire.PartitionInfo) {
 	if !p.hasRestoredPromise {
 		p.copy.Promise(replication.GetLatestEpoch(info))
+		p.grantReadLease()
 		p.hasRestoredPromise = true
 	}
 }

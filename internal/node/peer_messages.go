@@ -103,11 +103,15 @@ func (n *Node) handleConfirmationItems(from ids.Node, message *wire.PeerMessage)
 		if p := n.getPeerPartition(pairs[0]); p != nil && p.copy.CanConfirm(ids.Epoch(pairs[1])) {
 			outbox := n.peers.GetOutbox(from)
 			outbox.Confirmations = append(outbox.Confirmations, pairs[0], pairs[1], message.Round)
+			p.grantReadLease()
 		}
 	}
 	for triples := message.Confirmations; len(triples) >= 3; triples = triples[3:] {
 		if p := n.getPeerPartition(triples[0]); p != nil {
 			p.copy.HandleConfirmation(from, triples[1], triples[2])
+			if message.GrantsReadLeases {
+				p.handleReadLeaseGrant(from, ids.Epoch(triples[1]), triples[2])
+			}
 		}
 	}
 }

@@ -279,7 +279,7 @@ func (s *peerSet) send(p *peer, channel host.Channel, message *wire.PeerMessage)
 	message.To, message.ToIncarnation = uint32(p.node), uint64(p.incarnation)
 	if channel == host.ChannelMain {
 		message.Round, message.EchoedRound = s.nextRound, p.receivedRound
-		message.IsOverQuota, message.IsStopping = n.isOverQuota, n.isStopping
+		message.IsOverQuota, message.IsStopping, message.GrantsReadLeases = n.isOverQuota, n.isStopping, n.config.UsesReadLeases
 		if !p.isShared {
 			message.FromAddress = n.config.Address
 		}

@@ -37,6 +37,7 @@ type service struct {
 	evaluator *kv.Evaluator
 	// confirming holds reads that depend on no uncommitted entry, so that they do not wait for a disk.
 	confirming, committing responseQueue
+	readLease              readLease
 	hashSharedAt           time.Duration
 	// visitReady is queueWoken, bound once.
 	visitReady func(kv.Ticket, *api.Response, ids.LogIndex)
@@ -126,7 +127,11 @@ func (s *service) queueWoken(ticket kv.Ticket, response *api.Response, waitIndex
 func (s *service) queueRead(destination origin, callID uint64, response *api.Response, waitIndex ids.LogIndex) {
 	p := s.partition
 	pending := pendingResponse{destination: destination, callID: callID, round: p.node.peers.nextRound}
-	p.copy.RequestConfirmation(pending.round)
+	if s.hasReadLease() {
+		pending.round = p.copy.GetConfirmedRound()
+	} else {
+		p.copy.RequestConfirmation(pending.round)
+	}
 	if waitIndex > p.store.AppliedIndex() {
 		pending.index = p.copy.Log().LastIndex()
 		s.queueResponse(&s.committing, pending, response)

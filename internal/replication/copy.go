@@ -14,7 +14,7 @@ import (
 
 // Peers connects all copies on a node with other nodes. Messages that it queues leave after the next Flush.
 type Peers interface {
-	// Now returns the monotonic time. It affects only retransmission.
+	// Now returns the monotonic time. It affects only retransmission and WithholdSealReplies.
 	Now() time.Duration
 	// IsReachable reports whether round trips to node work.
 	IsReachable(node ids.Node) bool
@@ -90,6 +90,8 @@ type Copy struct {
 	nextSync   syncPoint
 	needsSync  bool
 	syncPoints fifo.Queue[syncPoint]
+
+	sealsWithheldUntil time.Duration
 
 	// owner is nil unless this node leads the promised epoch.
 	owner *owner

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -54,10 +55,13 @@ func (c *Copy) CanConfirm(epoch ids.Epoch) bool {
 
 // HandleSeal promises a new owner's epoch, and reports the log's last position once both are durable.
 func (c *Copy) HandleSeal(from ids.Node, epoch uint64) {
-	if c.acceptEpoch(epoch) {
+	if c.acceptEpoch(epoch) && c.config.Peers.Now() >= c.sealsWithheldUntil {
 		c.nextSync.sealer, c.needsSync = from, true
 	}
 }
+
+// WithholdSealReplies makes the copy promise, but not answer, seals until deadline. The new owner repeats them.
+func (c *Copy) WithholdSealReplies(deadline time.Duration) { c.sealsWithheldUntil = deadline }
 
 // HandleFetch sends a new owner part of the log that a seal reply reported.
 func (c *Copy) HandleFetch(from ids.Node, message *wire.Fetch) {

@@ -107,9 +107,11 @@ type PeerMessage struct {
 	// is_stopping is set while the sender shuts down, and so cannot take over a partition.
 	IsStopping bool `protobuf:"varint,20,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	// from_address is set if the nodes share no partition, because the receiver's map may then lack the sender.
-	FromAddress   string `protobuf:"bytes,21,opt,name=from_address,json=fromAddress,proto3" json:"from_address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FromAddress string `protobuf:"bytes,21,opt,name=from_address,json=fromAddress,proto3" json:"from_address,omitempty"`
+	// grants_read_leases is set if the sender answers no seal for a fixed time after each confirmation.
+	GrantsReadLeases bool `protobuf:"varint,25,opt,name=grants_read_leases,json=grantsReadLeases,proto3" json:"grants_read_leases,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -287,6 +289,13 @@ func (x *PeerMessage) GetFromAddress() string {
 		return x.FromAddress
 	}
 	return ""
+}
+
+func (x *PeerMessage) GetGrantsReadLeases() bool {
+	if x != nil {
+		return x.GrantsReadLeases
+	}
+	return false
 }
 
 type Append struct {
@@ -1010,7 +1019,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x18internal/wire/peer.proto\x12\fepochkv.wire\"6\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc9\a\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xf7\a\n" +
 	"\vPeerMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12)\n" +
 	"\x10from_incarnation\x18\x02 \x01(\x04R\x0ffromIncarnation\x12\x0e\n" +
@@ -1034,7 +1043,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\ris_over_quota\x18\x13 \x01(\bR\visOverQuota\x12\x1f\n" +
 	"\vis_stopping\x18\x14 \x01(\bR\n" +
 	"isStopping\x12!\n" +
-	"\ffrom_address\x18\x15 \x01(\tR\vfromAddress\"\xd0\x02\n" +
+	"\ffrom_address\x18\x15 \x01(\tR\vfromAddress\x12,\n" +
+	"\x12grants_read_leases\x18\x19 \x01(\bR\x10grantsReadLeases\"\xd0\x02\n" +
 	"\x06Append\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +

@@ -54,6 +54,7 @@ func (m *PeerMessage) CloneVT() *PeerMessage {
 	r.IsOverQuota = m.IsOverQuota
 	r.IsStopping = m.IsStopping
 	r.FromAddress = m.FromAddress
+	r.GrantsReadLeases = m.GrantsReadLeases
 	if rhs := m.Appends; rhs != nil {
 		tmpContainer := make([]*Append, len(rhs))
 		for k, v := range rhs {
@@ -574,6 +575,9 @@ func (this *PeerMessage) EqualVT(that *PeerMessage) bool {
 	if this.FromAddress != that.FromAddress {
 		return false
 	}
+	if this.GrantsReadLeases != that.GrantsReadLeases {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -941,6 +945,18 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GrantsReadLeases {
+		i--
+		if m.GrantsReadLeases {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if len(m.FromAddress) > 0 {
 		i -= len(m.FromAddress)
@@ -1895,6 +1911,9 @@ func (m *PeerMessage) SizeVT() (n int) {
 	l = len(m.FromAddress)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.GrantsReadLeases {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2937,6 +2956,26 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FromAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantsReadLeases", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GrantsReadLeases = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5231,6 +5270,26 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FromAddress = stringValue
 			iNdEx = postIndex
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantsReadLeases", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GrantsReadLeases = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,30 @@
+package daemon
+
+import (
+	"runtime"
+
+	"github.com/epochkv/epochkv/internal/transport"
+)
+
+const (
+	// maxEventLoopCount is the number of loops that keep the one state machine of a node busy with lone requests.
+	maxEventLoopCount = 8
+	// spareProcessorCount is for the log writer, the file writer, timers and the gateway.
+	spareProcessorCount = 3
+)
+
+// GetDefaultEventLoopCount returns one loop for each core that the process may use, or 0 where there are no event loops.
+func GetDefaultEventLoopCount() int {
+	if !transport.CanPoll {
+		return 0
+	}
+	return min(runtime.GOMAXPROCS(0), maxEventLoopCount)
+}
+
+// ReserveProcessors lets other goroutines run while eventLoopCount loops are busy. A busy loop never yields to the Go
+// scheduler, so a finished disk write would otherwise wait 10 ms for a preemption. It changes the whole process.
+func ReserveProcessors(eventLoopCount int) {
+	if count := eventLoopCount + spareProcessorCount; count > runtime.GOMAXPROCS(0) {
+		runtime.GOMAXPROCS(count)
+	}
+}

@@ -1,0 +1,54 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/ids"
+)
+
+const (
+	// readLeaseDuration is the time for which a replica that has confirmed an epoch answers no seal.
+	readLeaseDuration = 400 * time.Millisecond
+	// usableReadLeaseDuration leaves a margin for clocks that run at different rates.
+	usableReadLeaseDuration = readLeaseDuration * 9 / 10
+	readLeaseRenewalPeriod  = readLeaseDuration / 4
+)
+
+// readLease is an owner's right to answer reads without a confirmation. Every seal that lacks the owner's own reply
+// includes both replicas, so one replica's grant is enough.
+type readLease struct {
+	// askedRound was the node's next round at askedAt, so its confirmation grants a lease that started no earlier.
+	askedRound         uint64
+	askedAt, expiresAt time.Duration
+}
+
+// hasReadLease reports whether a read that arrives now needs no confirmation, and renews the lease in time.
+func (s *service) hasReadLease() bool {
+	n := s.partition.node
+	if !n.config.UsesReadLeases {
+		return false
+	}
+	now, lease := n.host.Now(), &s.readLease
+	if lease.askedRound == 0 || now-lease.askedAt >= readLeaseRenewalPeriod {
+		lease.askedRound, lease.askedAt = n.peers.nextRound, now
+		s.partition.copy.RequestConfirmation(lease.askedRound)
+	}
+	return now < lease.expiresAt
+}
+
+// handleReadLeaseGrant receives a confirmation from a node that withholds its seal replies.
+func (p *partition) handleReadLeaseGrant(from ids.Node, epoch ids.Epoch, round uint64) {
+	s := p.serving
+	if s != nil && s.epoch == epoch && s.readLease.askedRound != 0 && round >= s.readLease.askedRound &&
+		p.copy.GetConfirmedRound() >= round && slices.Contains(p.info.Active.Members, uint32(from)) {
+		s.readLease.expiresAt = s.readLease.askedAt + usableReadLeaseDuration
+	}
+}
+
+// grantReadLease covers a confirmation that the node sends now, or that an earlier incarnation may have sent.
+func (p *partition) grantReadLease() {
+	if n := p.node; n.config.UsesReadLeases {
+		p.copy.WithholdSealReplies(n.host.Now() + readLeaseDuration)
+	}
+}
