@@ -11,6 +11,8 @@ import (
 const (
 	// maxBatchCount bounds the connections that an event loop reads before it calls its handler.
 	maxBatchCount = 64
+	// maxEmptyPollCount is the number of intervals without input after which a polling loop waits instead.
+	maxEmptyPollCount = 4
 	// inlineTransmitCount is the number of outboxes that are cheaper to write than to hand to another goroutine.
 	inlineTransmitCount = 8
 	// transmitGroupCount is the number of outboxes without an event loop that one goroutine writes.
@@ -46,7 +48,7 @@ func (s *Stream[T]) Read(buffer []byte) (int, error) {
 // PollerConfig holds the settings of a Poller.
 type PollerConfig struct {
 	LoopCount int
-	// PollInterval, if positive, makes an idle loop sleep that long instead of waiting for input.
+	// PollInterval, if positive, makes a loop with frequent input sleep that long instead of waiting for more.
 	// The kernel then has no thread to wake when input arrives.
 	PollInterval time.Duration
 }
@@ -141,12 +143,12 @@ func (l *loop) wakeLocked() {
 func (l *streamLoop[T]) run() {
 	defer l.selector.close()
 	var outboxes []*Outbox
-	for isIdle := false; ; {
+	for idleCount := 0; ; {
 		l.mutex.Lock()
 		outboxes, l.outboxes = l.outboxes, outboxes[:0]
 		added, isClosed := l.added, l.isClosed
-		isIdle = isIdle && len(outboxes) == 0 && len(added) == 0
-		l.added, l.isSleeping = nil, isIdle && !isClosed && l.pollInterval == 0
+		isIdle := idleCount > 0 && len(outboxes) == 0 && len(added) == 0
+		l.added, l.isSleeping = nil, isIdle && !isClosed && (l.pollInterval == 0 || idleCount > maxEmptyPollCount)
 		isSleeping := l.isSleeping
 		l.mutex.Unlock()
 
@@ -159,7 +161,7 @@ func (l *streamLoop[T]) run() {
 			l.closeStreams()
 			return
 		}
-		if isIdle && l.pollInterval > 0 {
+		if isIdle && !isSleeping {
 			sleep(l.pollInterval)
 		}
 		l.selector.wait(max(maxBatchCount-len(l.batch), 1), isSleeping, l.handleEvent)
@@ -168,7 +170,9 @@ func (l *streamLoop[T]) run() {
 			l.isSleeping = false
 			l.mutex.Unlock()
 		}
-		isIdle = len(l.batch) == 0
+		if idleCount++; len(l.batch) > 0 {
+			idleCount = 0
+		}
 		l.readBatch()
 	}
 }

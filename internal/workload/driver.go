@@ -3,10 +3,22 @@ package workload
 import (
 	"errors"
 	"math"
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/history"
+	"github.com/epochkv/epochkv/internal/transport"
+)
+
+const (
+	// unpolledClientCount is the number of clients in a process that read with goroutines. Further ones share event loops.
+	unpolledClientCount = 4
+	// pollInterval keeps the generator's threads out of epoll_wait under load. On one machine the server's send would
+	// otherwise pay for waking them, which a remote client does not cost it. It adds half as much to the mean latency.
+	pollInterval = 50 * time.Microsecond
 )
 
 // Request is one operation of the load.
@@ -35,7 +47,18 @@ type Driver func() (Client, error)
 // NewDriver returns the Driver for epochkv's public client.
 func NewDriver(config client.Config) Driver {
 	config.MaxPendingRequests = math.MaxInt // The generator has its own bound.
-	return func() (Client, error) {
+	// The event loops end with the process.
+	getPoller := sync.OnceValues(func() (*client.Poller, error) {
+		return client.NewPoller(max(1, runtime.GOMAXPROCS(0)/2), pollInterval)
+	})
+	var clientCount atomic.Int64
+	return func() (_ Client, err error) {
+		config := config
+		if transport.CanPoll && clientCount.Add(1) > unpolledClientCount {
+			if config.Poller, err = getPoller(); err != nil {
+				return nil, err
+			}
+		}
 		created, err := client.New(config)
 		return nativeClient{created}, err
 	}
