@@ -56,8 +56,16 @@ the floor to any later result.
 The randomized test found a second case, at one of 2,000 seeds. The highest position belonged to a learner whose
 promotion was pending; it had to report, but could not campaign, and the group stayed without a leader. The floor
 is now the K-th lowest position among a group's voters, where K reports intersect every majority. Our first
-regression test used an ordinary learner and passed without the fix, because nobody probes such a learner. A
-group of two whose third member is being promoted can still wait in this way, until that member is declared lost.
+regression test used an ordinary learner and passed without the fix, because nobody probes such a learner.
+
+That fix was unsafe, and one of the next 4,000 seeds lost a commit. The library applies a change only once it has
+committed, so the entries right after a promotion can commit on two of the three *previous* voters. Two reports
+from the new group of four need not include either. For the applied group K is therefore a majority (3 of 4),
+which also intersects the majorities of its predecessor; only pending groups use the smaller K.
+
+Two narrow windows remain. If all members lose power within a few milliseconds of a promotion, the promoted member
+can still hold an unreachable floor, and the group waits until it is declared lost. And when three voters shrink
+to two, entries that committed on the removed member have one copy until the other survivor catches up.
 
 **A candidate's own term.** With asynchronous writes the library sends vote requests before the candidate's term
 is durable, and the others' votes alone can elect it. After a crash it could lead the same term again with other

@@ -189,3 +189,29 @@ func TestRecoveryDoesNotAwaitARemovedMember(t *testing.T) {
 	}
 	c.waitForConvergence()
 }
+
+// Entries that follow a promotion can commit together with it, on a majority of the three previous voters.
+func TestFloorCoversCommitsOfThePreviousGroup(t *testing.T) {
+	c := newRunningCluster(t, 1, 3)
+	added := c.addHost(newTestPeer(4))
+	c.findLeader().callGroup(newAddRequest(added))
+	added.start()
+	c.waitForPromotionProposal()
+	leader := c.findLeader()
+	witness, stale := c.listOthers(leader)[0], c.listOthers(leader)[1]
+	c.isDropped = func(_, to *testHost, _ *wire.ConsensusMessage) bool { return to == leader }
+	c.runFor(20 * time.Millisecond)
+	c.isDropped = func(_, to *testHost, _ *wire.ConsensusMessage) bool { return to != witness }
+	c.proposeCommand()
+	c.runFor(20 * time.Millisecond)
+	c.isolate(stale, added)
+	c.commit(1)
+
+	c.isDropped = func(from, _ *testHost, message *wire.ConsensusMessage) bool {
+		return from == leader && message.Raft != nil
+	}
+	witness.restartWithDisk(vfs.NewMemory(c.random))
+	c.expectNoCommit("only the leader, which is cut off, has the last commit")
+	c.isolate()
+	c.waitForConvergence()
+}

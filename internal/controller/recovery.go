@@ -196,8 +196,12 @@ func (m *Member) computeFloor() *wire.RaftPosition {
 			}
 		}
 		slices.SortFunc(positions, comparePositions)
-		neededCount := min(len(voters)-getMajority(len(voters))+1, len(positions))
-		floor = slices.MaxFunc(append(positions[:neededCount], floor), comparePositions)
+		neededCount := len(voters) - getMajority(len(voters)) + 1
+		if group == m.newestGroup {
+			// Entries after a change can have committed under the group before it. A majority intersects that group's majorities too.
+			neededCount = getMajority(len(voters))
+		}
+		floor = slices.MaxFunc(append(positions[:min(neededCount, len(positions))], floor), comparePositions)
 	}
 	return floor
 }
