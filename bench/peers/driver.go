@@ -1,0 +1,106 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/history"
+	"github.com/epochkv/epochkv/internal/workload"
+)
+
+// etcdClient maps a lease to a key whose fencing token is its creation revision. A renewal is a put on the condition
+// of that revision, and a read is linearizable. The keys have no TTL, so etcd does no work for expiry.
+type etcdClient struct {
+	connections []*grpc.ClientConn
+}
+
+// newEtcdDriver gives each client connectionCount connections, to the endpoints in turn.
+func newEtcdDriver(endpoints []string, connectionCount int) workload.Driver {
+	var totalCount atomic.Int64
+	return func() (workload.Client, error) {
+		created := &etcdClient{}
+		for range connectionCount {
+			endpoint := endpoints[int(totalCount.Add(1))%len(endpoints)]
+			// A static window turns off gRPC's bandwidth probes, which would add a ping to each lone request.
+			connection, err := grpc.NewClient("passthrough:///"+endpoint, grpc.WithTransportCredentials(insecure.NewCredentials()),
+				grpc.WithNoProxy(), grpc.WithStaticStreamWindowSize(1<<20), grpc.WithStaticConnWindowSize(16<<20))
+			if err != nil {
+				return nil, errors.Join(err, created.Close())
+			}
+			created.connections = append(created.connections, connection)
+		}
+		return created, nil
+	}
+}
+
+func (c *etcdClient) Start(requests []*workload.Request) {
+	for _, request := range requests {
+		go func() { request.Callback(c.execute(request)) }()
+	}
+}
+
+func (c *etcdClient) execute(request *workload.Request) (client.Result, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), client.DefaultRequestTimeout)
+	defer cancel()
+	store := etcdserverpb.NewKVClient(c.connections[rand.IntN(len(c.connections))])
+	if request.Kind == history.KindGet {
+		return read(ctx, store, request.Key)
+	}
+	return write(ctx, store, request)
+}
+
+func read(ctx context.Context, store etcdserverpb.KVClient, key string) (client.Result, error) {
+	response, err := store.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(key)})
+	if err != nil {
+		return client.Result{}, err
+	}
+	if len(response.Kvs) == 0 {
+		return client.Result{}, client.ErrNotFound
+	}
+	found := response.Kvs[0]
+	return client.Result{Record: client.Record{Value: found.Value, Version: uint64(found.ModRevision), Token: uint64(found.CreateRevision)}}, nil
+}
+
+// write stores a record as it acquires a lease: on the condition that the key is absent.
+func write(ctx context.Context, store etcdserverpb.KVClient, request *workload.Request) (client.Result, error) {
+	key := []byte(request.Key)
+	response, err := store.Txn(ctx, &etcdserverpb.TxnRequest{
+		Compare: []*etcdserverpb.Compare{{
+			Key: key, Target: etcdserverpb.Compare_CREATE, TargetUnion: &etcdserverpb.Compare_CreateRevision{CreateRevision: int64(request.Token)},
+		}},
+		Success: []*etcdserverpb.RequestOp{{
+			Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: key, Value: request.Value}},
+		}},
+	})
+	switch {
+	case status.Code(err) == codes.ResourceExhausted:
+		return client.Result{}, err
+	case err != nil:
+		return client.Result{}, fmt.Errorf("%w: %w", client.ErrUnknown, err)
+	case !response.Succeeded && request.Token == 0:
+		return client.Result{}, client.ErrLeaseHeld
+	case !response.Succeeded:
+		return client.Result{}, client.ErrLeaseLost
+	}
+	version := uint64(response.Header.Revision)
+	return client.Result{Record: client.Record{Version: version, Token: cmp.Or(request.Token, version)}}, nil
+}
+
+func (c *etcdClient) Close() error {
+	var errs []error
+	for _, connection := range c.connections {
+		errs = append(errs, connection.Close())
+	}
+	return errors.Join(errs...)
+}
