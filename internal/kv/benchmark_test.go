@@ -41,6 +41,7 @@ func newFleet(t reporter, storeCount, leaseCount int) *fleet {
 		f.stores = append(f.stores, store)
 	}
 	for lease := range leaseCount {
+		f.now += fleetRenewalPeriod
 		store := f.prepare(opAcquire, lease)
 		f.request.Holder, f.request.TtlMs = []byte("worker-12345"), 3_600_000
 		f.apply(store, f.evaluate(store))

@@ -78,7 +78,11 @@ func (l *eventLog) startBlock(eventBytes int) {
 // trim drops the oldest blocks while the log exceeds budgetBytes.
 func (l *eventLog) trim(budgetBytes int, now time.Duration) {
 	for l.totalBytes > budgetBytes {
-		if now-l.blocks.At(0).lastTime < historyGracePeriod && l.totalBytes <= budgetBytes+historyGraceBytes {
+		gracePeriod := historyGracePeriod
+		if l.spare != nil {
+			gracePeriod *= 2 // so that under a varying load the block is recycled later, not discarded now
+		}
+		if now-l.blocks.At(0).lastTime < gracePeriod && l.totalBytes <= budgetBytes+historyGraceBytes {
 			return
 		}
 		dropped := l.blocks.Pop()
