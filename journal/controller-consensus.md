@@ -81,3 +81,6 @@ We removed or weakened 22 rules, one at a time. The first test suite caught 14. 
 vote block, the pending groups and every rule about entries that follow a snapshot, because they need a crash
 within a few disk operations of a rare event. Directed tests now catch 21. The survivor is the cap on a record's
 commit index, which matters only if a crash keeps part of one batch of entries.
+
+With both floor fixes, 10,000 seeds of random faults during a group change pass. So do 4,000 with a fixed group,
+which the second fix does not affect (`go test ./internal/controller -run MembersAgree -seeds N`).
