@@ -81,9 +81,7 @@ func (c *Client) SplitPartition(ctx context.Context, partition uint64, wait Wait
 // AcceptLoss restarts partition from what its remaining members hold, and returns once it serves.
 func (c *Client) AcceptLoss(ctx context.Context, partition uint64, wait Wait) (*wire.PartitionStatus, error) {
 	request := &wire.AdminRequest{AcceptLoss: &wire.AcceptLossRequest{Partition: partition}}
-	result, err := c.changePartition(ctx, partition, request, wait, func(partitions []*wire.PartitionStatus) bool {
-		return len(partitions) == 1 && partitions[0].IsServing
-	})
+	result, err := c.changePartition(ctx, partition, request, wait, func([]*wire.PartitionStatus) bool { return true })
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +96,7 @@ func (c *Client) changePartition(ctx context.Context, partition uint64, request 
 		isSuccess := hasSucceeded(reply.Partitions)
 		for _, status := range reply.Partitions {
 			switch {
-			case !isSuccess && status.Change != "":
+			case status.Change != "" && (!isSuccess || !status.IsServing):
 				return status.Change, nil
 			case !isSuccess && status.AbortReason != "":
 				return "", fmt.Errorf("the change of partition %d was abandoned: %s", partition, status.AbortReason)

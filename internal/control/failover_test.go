@@ -144,6 +144,20 @@ func TestFailoverWaitsUntilTheSealCanComplete(t *testing.T) {
 	}
 }
 
+func TestSilentMemberIsReliedOnOnlyAFewTimes(t *testing.T) {
+	c := newSinglePartitionCluster(t, 3)
+	p, owner, first, _ := c.getMembers()
+	first.isMute, first.findCopy(p.Info.Partition).IsCurrent = true, false
+	owner.kill()
+	c.run(10 * time.Second)
+	if number := p.getLatestEpoch().Number; number != 1+maxHastyAttempts {
+		t.Fatalf("epoch %d has begun, expected %d", number, 1+maxHastyAttempts)
+	}
+	c.expectNoEpochChange(10 * time.Second)
+	owner.start()
+	c.waitUntilServed(time.Second)
+}
+
 func TestDeclaringANodeLostEndsTheWait(t *testing.T) {
 	c := newSinglePartitionCluster(t, 4)
 	_, owner, first, _ := c.getMembers()

@@ -175,8 +175,8 @@ func (c *modelCluster) run(duration time.Duration) {
 	}
 }
 
-// waitUntil returns the simulated time that it took for condition to hold.
-func (c *modelCluster) waitUntil(timeout time.Duration, description string, condition func() bool) time.Duration {
+// waitUntil fails unless condition holds within timeout. A timeout of 0 permits no timer to expire.
+func (c *modelCluster) waitUntil(timeout time.Duration, description string, condition func() bool) {
 	c.t.Helper()
 	start := c.now
 	for c.settle(); !condition(); c.run(tickInterval) {
@@ -184,21 +184,20 @@ func (c *modelCluster) waitUntil(timeout time.Duration, description string, cond
 			c.t.Fatalf("after %v, expected %s; problems: %v", timeout, description, c.leader.listProblems())
 		}
 	}
-	return c.now - start
 }
 
-func (c *modelCluster) waitUntilHealthy(timeout time.Duration) time.Duration {
+func (c *modelCluster) waitUntilHealthy(timeout time.Duration) {
 	c.t.Helper()
-	return c.waitUntil(timeout, "a healthy cluster", func() bool {
+	c.waitUntil(timeout, "a healthy cluster", func() bool {
 		stats := c.leader.GetStats()
 		return stats.PartitionCount > 0 && c.isAllServed() && stats.ChangingPartitionCount+stats.DegradedPartitionCount == 0 &&
 			stats.ServingPartitionCount == stats.PartitionCount
 	})
 }
 
-func (c *modelCluster) waitUntilServed(timeout time.Duration) time.Duration {
+func (c *modelCluster) waitUntilServed(timeout time.Duration) {
 	c.t.Helper()
-	return c.waitUntil(timeout, "every partition to be served", c.isAllServed)
+	c.waitUntil(timeout, "every partition to be served", c.isAllServed)
 }
 
 func (c *modelCluster) isLinked(a, b *modelNode) bool {

@@ -27,7 +27,7 @@ func (m *Machine) movePartition(p *partition, name string) error {
 	}
 	active := p.Info.Active
 	switch obstacle := m.describeObstacle(destination); {
-	case active.Owner == id && p.Plan == nil:
+	case active.Owner == id && p.Plan.GetOwner() == 0:
 		return nil
 	case m.isAwaited(destination):
 		return errNotYet

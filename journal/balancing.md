@@ -1,0 +1,56 @@
+# Repair, balancing and splits
+
+## Problem
+
+After nodes join or leave, copies and owners should become even with close to the fewest moves, at a bounded rate, and
+then stay put. Every step must survive a change of the controller's leader.
+
+## Choice: plan everything, start what fits
+
+A round builds a model of the cluster as it will be once the changes in progress are done, plans moves on it without
+regard to the limits on transfers, and starts only those that fit. Searching among nodes with a free transfer slot
+instead would send copies to the second-best node whenever the best is busy, and they would have to move again.
+
+A started move is a replicated plan: a learner, the member that it replaces, and the next owner. A new leader continues
+it. Rounds run at most every 200 ms after a commit or a deadline, and otherwise every 5 s.
+
+Each kind of move strictly lowers one quantity and raises none that ranks above it: shared machines and racks, then the
+spread of copies, then the spread of owners. Load balancing exchanges partitions so that the owner counts stay as they are.
+So the rules cannot undo each other.
+
+## Measurements
+
+Growing from 6 to 12 nodes with 64 partitions needs at least 96 moves.
+
+| Run | Copies moved | Result |
+|---|---|---|
+| Model nodes joining one a second; 1, 3 and 6 racks | 96, 96, 96 | 16 copies each |
+| The same, without waiting 5 s after the last join | 100, 96, 100 | 16 copies each |
+| Real processes, 3 racks, 200 MB, under light load | 96, and 1 handover | 16 copies and 5 or 6 owned each, 7 s after the join; longest `Put` 18 ms |
+
+After 6 of 48 real nodes were stopped, exactly 192 copies were rebuilt, and 18 balancing changes followed. The survivors
+ended with 36 or 37 copies and 12 or 13 owned partitions each.
+
+**Chains of handovers.** A node can hand a partition only to one of its replicas. With direct handovers alone, owner
+counts stopped at 9 to 11 on 50 nodes, and at 3 to 5 on 4,000, because no two neighbors differed by two. A breadth-first
+search for a chain brings every tested shape within one. A failed search marks the nodes that it visited as dead ends, so
+all failures of a round together cost one pass.
+
+**When a busy partition is split.** With only a threshold of 50,000 requests/s, three model nodes with 16 partitions at
+200,000 to 400,000 requests/s each split every partition, and gained nothing, since all three nodes were already equally
+busy. A split now also needs the partition to exceed 1.25 times a node's fair share of the load, which is when no
+handover could even out the nodes.
+
+## Wrong guesses
+
+- Deadlines were first scheduled only when a report arrived. A round that ran just before a deadline erased it, and the
+  repair waited for the next idle round. Each round now schedules every deadline that it finds still in the future.
+- The first growth on real processes stopped at 64 moves, with 21 copies on old nodes and 11 on new ones. That looked like
+  a stuck balancer, and was the machine rule: the six new nodes had the same host name and the old ones did not, so no
+  partition could put two copies on new nodes.
+
+## Not done
+
+Copies are balanced by count, not by bytes, and a node over its quota gets nothing but sheds nothing. Load moves only
+ownership, so the children of a busy partition stay on their three nodes until copy balancing moves one. Load balancing
+and automatic splits are tested only with model nodes, and their thresholds are estimates.
