@@ -29,8 +29,8 @@ type Options struct {
 }
 
 const (
-	// DefaultSearchBudget is a count of attempts to place a write with an unknown outcome.
-	DefaultSearchBudget = 500_000_000
+	// DefaultSearchBudget is a count of attempts to place a write with an unknown outcome, without progress in real time.
+	DefaultSearchBudget = 200_000_000
 	// busyOperationCount is the number of operations from which a key is in every sample.
 	busyOperationCount = 1000
 	// operationsPerWorker keeps a small history on the calling goroutine.
@@ -89,7 +89,7 @@ func (c *groupChecker) check() {
 	c.report.KeyCount += len(c.group.keys)
 	c.checkWaits()
 	c.checkEpochs()
-	if len(c.steps) == 0 && len(c.group.keys) == 0 {
+	if len(c.group.keys) == 0 {
 		c.report.LinearizedOperationCount += len(c.group.operations)
 		return
 	}

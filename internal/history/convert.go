@@ -21,7 +21,7 @@ func NewOperation(request *api.Request, response *api.Response) (operation Opera
 	isOK := operation.Outcome == OutcomeOK
 	switch request.Operation {
 	case api.Operation_OPERATION_GET:
-		if isOK {
+		if isOK && !request.KeysOnly {
 			operation.Result.Value = HashValue(response.Value)
 		}
 	case api.Operation_OPERATION_PUT:

@@ -86,7 +86,7 @@ func TestExhaustedBudgetIsNotAPass(t *testing.T) {
 }
 
 func BenchmarkSearches(b *testing.B) {
-	for _, size := range [][2]int{{100, 2}, {256, 8}, {256, 16}, {256, 24}, {50_000, 2}} {
+	for _, size := range [][2]int{{100, 2}, {256, 8}, {256, 16}, {50_000, 2}} {
 		steps, keyCount := buildOnlyGroup(generator{keyCount: 1, concurrency: size[1]}.generate(1, size[0]))
 		name := fmt.Sprintf("steps=%d/concurrency=%d", size[0], getConcurrency(steps))
 		b.Run(name+"/porcupine", func(b *testing.B) {
@@ -103,7 +103,7 @@ func BenchmarkSearches(b *testing.B) {
 }
 
 func BenchmarkCheck(b *testing.B) {
-	for _, count := range []int{50, 1_000_000} {
+	for _, count := range []int{50, 200_000} {
 		operations := generator{keyCount: 1, concurrency: min(count/20, 100), unknownShare: 0.001}.generate(1, count)
 		b.Run(fmt.Sprint(count), func(b *testing.B) {
 			for b.Loop() {

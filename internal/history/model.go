@@ -14,8 +14,6 @@ const (
 	expectNoLease
 	expectOtherVersion
 	expectOtherToken
-	// expectWritable requires that the key is not a lease, or is one with the action's token.
-	expectWritable
 
 	// The changes have the action's version, or an unknown one if that is 0. A value of 0 keeps the value.
 	changeValue
@@ -27,6 +25,8 @@ type action struct {
 	Record
 	keyIndex   int32
 	actionType actionType
+	// isRewrite means that an earlier action of the same transaction has changed the key.
+	isRewrite bool
 }
 
 func (a *action) isChange() bool { return a.actionType >= changeValue }
@@ -71,17 +71,16 @@ func (k *keyState) apply(a *action) bool {
 		return !k.isPresent || k.version != counter{number: a.Version}
 	case expectOtherToken:
 		return !k.isLease || k.token != counter{number: a.Token}
-	case expectWritable:
-		return !k.isLease || a.Token != 0 && k.token.bind(a.Token)
 	default:
 		return k.change(a)
 	}
 }
 
 func (k *keyState) change(a *action) bool {
-	// Equal versions are legal here: a transaction can write a key twice, and a release can grant the lock in the same entry.
+	// An absent key may repeat its version, because a release can grant the lock in the same entry.
 	version := counter{number: k.version.number, isBound: true}
-	if a.Version == 0 && k.isPresent && !k.version.isBound {
+	// A lower bound does not rise, so that repeating an unknown write leads to no new state.
+	if k.isPresent && !a.isRewrite && (a.Version != 0 || !k.version.isBound) {
 		version.number++
 	}
 	if !version.bind(a.Version) {

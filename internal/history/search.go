@@ -47,7 +47,7 @@ type searchResult struct {
 	isExhausted bool
 }
 
-// searchByVersion decides steps, which are sorted by start. It tries at most budget optional writes.
+// searchByVersion decides steps, which are sorted by start. It gives up after budget attempts at optional writes without progress.
 func searchByVersion(steps []*step, keyCount, budget int) searchResult {
 	s := newSearch(steps, keyCount, budget)
 	current := s.admitReads(position{branch: branch{state: make(groupState, keyCount)}})
@@ -55,7 +55,7 @@ func searchByVersion(steps []*step, keyCount, budget int) searchResult {
 	var stack []choice
 	for current.deadline != endOfTime {
 		if current.deadline > furthest.deadline {
-			furthest = current
+			furthest, s.optional.budget = current, budget
 		}
 		if len(s.isDeadEnd) == 0 || !s.isDeadEnd[current.getFingerprint()] {
 			stack = append(stack, choice{position: current, candidates: s.listCandidates(&current)})

@@ -57,7 +57,9 @@ func buildSteps(g *group, clockError time.Duration) []step {
 
 func (b *stepBuilder) add(key string, actionType actionType, record Record) {
 	keyIndex, _ := slices.BinarySearch(b.group.keys, key)
-	b.actions = append(b.actions, action{Record: record, keyIndex: int32(keyIndex), actionType: actionType})
+	isRewrite := actionType >= changeValue &&
+		slices.ContainsFunc(b.actions, func(a action) bool { return a.isChange() && a.keyIndex == int32(keyIndex) })
+	b.actions = append(b.actions, action{Record: record, keyIndex: int32(keyIndex), actionType: actionType, isRewrite: isRewrite})
 }
 
 func (b *stepBuilder) addOperation(o *Operation) {
@@ -102,11 +104,10 @@ func (b *stepBuilder) addWrite(o *Operation) {
 	if o.IfAbsent || o.Kind == KindAcquire || o.Kind == KindEnqueue {
 		b.add(o.Key, expectAbsent, Record{})
 	}
-	switch {
-	case o.Token != 0 || o.Kind == KindRevoke:
+	if o.Kind == KindRevoke {
 		b.add(o.Key, expectLease, Record{Token: o.Token})
-	case o.Kind == KindPut || o.Kind == KindDelete:
-		b.add(o.Key, expectNoLease, Record{})
+	} else {
+		b.addTokenCheck(o.Key, o.Token)
 	}
 	switch {
 	case o.Kind == KindAcquire || o.Kind == KindEnqueue:
@@ -119,6 +120,15 @@ func (b *stepBuilder) addWrite(o *Operation) {
 	}
 }
 
+// addTokenCheck requires a lease with token, or no lease if token is 0.
+func (b *stepBuilder) addTokenCheck(key string, token uint64) {
+	if token == 0 {
+		b.add(key, expectNoLease, Record{})
+	} else {
+		b.add(key, expectLease, Record{Token: token})
+	}
+}
+
 // addRefusal adds what a write's refusal says about its key.
 func (b *stepBuilder) addRefusal(o *Operation) {
 	if o.Result.Version != 0 {
@@ -126,13 +136,10 @@ func (b *stepBuilder) addRefusal(o *Operation) {
 	}
 	switch o.Outcome {
 	case OutcomeNotFound:
-		if o.Kind == KindRevoke {
-			b.add(o.Key, expectNoLease, Record{})
-		} else {
-			b.add(o.Key, expectAbsent, Record{})
-		}
+		b.add(o.Key, expectAbsent, Record{})
 	case OutcomeConditionFailed:
-		if o.IfVersion != 0 {
+		// A revocation fails in this way on any record that is not a lease.
+		if o.IfVersion != 0 && (o.Kind != KindRevoke || o.Result.Token != 0) {
 			b.add(o.Key, expectOtherVersion, Record{Version: o.IfVersion})
 		} else {
 			b.add(o.Key, expectRecord, Record{})
@@ -182,7 +189,7 @@ func (b *stepBuilder) addTransactionItems(o *Operation) {
 			}
 			continue
 		}
-		b.add(item.Key, expectWritable, Record{Token: item.Token})
+		b.addTokenCheck(item.Key, item.Token)
 		if item.Kind == KindDelete {
 			b.add(item.Key, changeToAbsent, Record{Version: o.Result.Version})
 		} else {
