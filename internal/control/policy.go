@@ -36,6 +36,8 @@ type Policy struct {
 	// MaxSharedPartitions is the size up to which every node is sent the whole map. Default 2,048.
 	MaxSharedPartitions int
 	// DisablesBalancing turns off balancing and automatic splits. Failover, repair and drain go on.
+	// It keeps partitions where a scripted test puts them, and is off by default because new nodes then stay empty.
+	// See journal/balancing.md.
 	DisablesBalancing bool
 }
 
