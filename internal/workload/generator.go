@@ -15,8 +15,12 @@ import (
 	"github.com/epochkv/epochkv/internal/history"
 )
 
-// ratePerLane is the rate above which a process schedules from a further goroutine.
-const ratePerLane = 50_000
+// The rates above which a process sends from a further goroutine. A lone request's system call runs in its lane, and
+// takes 10 to 15 µs on loopback. journal/load-generator.md has the measurements.
+const (
+	fleetRatePerLane   = 20_000
+	batchedRatePerLane = 250_000
+)
 
 // Config describes one process's part of a run.
 type Config struct {
@@ -84,6 +88,11 @@ func newGenerator(config Config) *Generator {
 	roundCount, remainder := config.LeaseCount/config.WorkerCount, config.LeaseCount%config.WorkerCount
 	g.localLeaseCount = roundCount*workers.getLength() + max(0, min(remainder, workers.End)-workers.First)
 	rate := config.Rate * float64(workers.getLength()) / float64(config.WorkerCount)
+	ratePerLane := float64(fleetRatePerLane)
+	if config.Profile == ProfileBatched {
+		ratePerLane = batchedRatePerLane
+	}
+	// The other half of the processors receives the answers.
 	laneCount := min(1+int(rate/ratePerLane), (runtime.GOMAXPROCS(0)+1)/2)
 	for index := range laneCount {
 		g.lanes = append(g.lanes, newLane(g, index, laneCount))
