@@ -141,9 +141,7 @@ func (n *Node) Tick() {
 	}
 	if logBytes > n.tuning.LogMemoryBytes {
 		for _, p := range n.partitionList {
-			if !p.needsLogForTransfer() {
-				p.copy.TrimLog(p.store.AppliedIndex())
-			}
+			p.trimLog(n.tuning.LogMemoryBytes / len(n.partitionList))
 		}
 	}
 	if now-n.housekeepingAt >= housekeepingInterval {

@@ -31,7 +31,8 @@ type partition struct {
 	// serving is nil unless the node serves the partition.
 	serving *service
 
-	// expectedHash is the owner's state hash at expectedHashIndex.
+	// expectedHash is the state hash at expectedHashIndex, according to the owner of expectedHashEpoch.
+	expectedHashEpoch ids.Epoch
 	expectedHashIndex ids.LogIndex
 	expectedHash      uint64
 	hasHashMismatch   bool
@@ -94,7 +95,8 @@ func (p *partition) applyEntries(leaseTime time.Duration) error {
 		if err := p.store.Apply(index, log.GetPayload(index), leaseTime); err != nil {
 			return fmt.Errorf("apply entry %d of partition %d: %w", index, p.id, err)
 		}
-		if index == p.expectedHashIndex {
+		// An entry of a later epoch replaces a committed one only if an operator has accepted its loss.
+		if index == p.expectedHashIndex && log.GetPosition(index).Epoch <= p.expectedHashEpoch {
 			p.compareStateHash()
 		}
 	}
@@ -103,7 +105,7 @@ func (p *partition) applyEntries(leaseTime time.Duration) error {
 
 // expectStateHash compares the owner's hash with this copy's, once it has applied index.
 func (p *partition) expectStateHash(index ids.LogIndex, hash uint64) {
-	p.expectedHashIndex, p.expectedHash = index, hash
+	p.expectedHashEpoch, p.expectedHashIndex, p.expectedHash = p.copy.Log().Last().Epoch, index, hash
 	if index == p.store.AppliedIndex() {
 		p.compareStateHash()
 	}
@@ -129,6 +131,17 @@ func (p *partition) tick(now time.Duration) {
 		var followers [4]uint32
 		p.checkReport(len(p.copy.AppendLevelFollowers(followers[:0])))
 		p.markDirty()
+	}
+}
+
+// trimLog shortens a log that exceeds shareBytes. While a snapshot's receiver or a new owner needs the log, it may grow to
+// the size of the data, since trimming it would restart that catch-up or epoch change, for ever if each takes as long.
+func (p *partition) trimLog(shareBytes int) {
+	if p.copy.IsCatchingUpBySnapshot() || p.info.GetTarget() != nil {
+		shareBytes = max(shareBytes, int(p.store.MemoryBytes()))
+	}
+	if p.copy.Log().Bytes() > shareBytes {
+		p.copy.TrimLog(p.store.AppliedIndex())
 	}
 }
 

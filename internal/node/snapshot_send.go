@@ -79,13 +79,6 @@ func (p *partition) startSend(receiver ids.Node, isMember bool) {
 	})
 }
 
-// needsLogForTransfer reports whether a snapshot of p is on its way, and the log that must follow it is still smaller than
-// another snapshot. Trimming that log would restart the transfer, for ever if each one takes as long.
-func (p *partition) needsLogForTransfer() bool {
-	return int64(p.copy.Log().Bytes()) <= p.store.MemoryBytes() &&
-		slices.ContainsFunc(p.node.transfers.sends, func(send *snapshotSend) bool { return send.partition == p })
-}
-
 func (s *snapshotSend) isNeeded() bool {
 	return s.partition.copy.IsSendingSnapshot(s.receiver.node, ids.Epoch(s.chunk.Epoch))
 }
