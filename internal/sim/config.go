@@ -74,7 +74,7 @@ func (s *scheduler) drawSwarmConfig() config {
 	c.policy = control.Policy{
 		RepairDelay: pick(r, 0, 200*time.Millisecond, 2*time.Second), BalanceDelay: pick(r, 0, 200*time.Millisecond),
 		ChangeTimeout: pick(r, 0, 0, 500*time.Millisecond), PlanTimeout: pick(r, 0, 3*time.Second),
-		PinDuration: pick(r, 0, time.Second), DisablesBalancing: s.drawBool(0.3),
+		PinDuration: pick(r, 0, time.Second), MaxSharedPartitions: pick(r, 0, 0, 1), DisablesBalancing: s.drawBool(0.3),
 	}
 	c.latency, c.diskLatency = s.drawDuration(50*time.Microsecond, 5*time.Millisecond), s.drawDuration(100*time.Microsecond, 10*time.Millisecond)
 	c.usesDatagrams = s.drawBool(0.6)

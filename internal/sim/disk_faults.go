@@ -47,6 +47,23 @@ func (m *machine) replaceDisk(disk *vfs.Memory, downtime time.Duration) {
 	m.disk = disk
 }
 
+func (m *machine) takeBackup() {
+	m.backup, m.backupMarker = m.disk.Clone(), m.marker
+}
+
+// restoreBackup restarts the machine with an earlier image of its disk, or with the present one if there is none.
+// A node's marker can go back too, if a later incarnation has registered since: the controller then exposes it.
+func (m *machine) restoreBackup(downtime time.Duration) {
+	if m.backup == nil {
+		m.takeBackup()
+	}
+	m.replaceDisk(m.backup.Clone(), downtime)
+	present, _ := m.marker.Load()
+	if old, _ := m.backupMarker.Load(); !m.isController && old.Incarnation < present.Incarnation {
+		m.marker = m.backupMarker
+	}
+}
+
 // flipBits restarts the machine with bitCount flipped bits, each in a byte that is not 0 if it finds one.
 func (m *machine) flipBits(bitCount int, downtime time.Duration) {
 	s := m.simulation

@@ -37,12 +37,7 @@ func (s *simulation) finish() {
 	s.waitUntilHealthy()
 	s.requireExpiry(reader)
 	s.requireWatchProgress(reader)
-	s.recorder.isFinal = true
-	for tag := range s.config.tagCount {
-		for index := range s.config.keysPerTag {
-			s.requireAnswer(reader, newGetRequest(formatDataKey(tag, index)))
-		}
-	}
+	s.readFinalState(reader)
 	s.waitUntil(settleTimeout, "all copies to reach one index", s.areCopiesLevel)
 	for _, c := range s.clients {
 		// Close ends the remaining calls, which adds them to the history.
@@ -101,11 +96,9 @@ func (s *simulation) requireExpiry(c *client) {
 func (s *simulation) requireWatchProgress(c *client) {
 	for _, w := range s.watchers {
 		w.client.run(w.takeEvents)
-		for tag := range s.config.tagCount {
-			for index := range s.config.keysPerTag {
-				if key := formatDataKey(tag, index); strings.HasPrefix(key, w.prefix) {
-					s.requireEvent(c, w, key)
-				}
+		for _, key := range s.listDataKeys() {
+			if strings.HasPrefix(key, w.prefix) {
+				s.requireEvent(c, w, key)
 			}
 		}
 	}
@@ -120,6 +113,20 @@ func (s *simulation) requireEvent(c *client, w *watcher, key string) {
 	version := s.requireAnswer(c, s.newPutRequest(key)).Response.Version
 	isSeen := s.runUntil(maxOutage, func() bool { return w.versions[key] >= version || w.startCount > startCount })
 	s.require(isSeen, "no progress: %s's watch of %q lacks version %d of %q", w.client.name, w.prefix, version, key)
+}
+
+// readFinalState reads every key, and fails unless a list across all partitions has each one that exists.
+func (s *simulation) readFinalState(c *client) {
+	s.recorder.isFinal = true
+	var listed []*api.Record
+	isListed := false
+	c.listKeys(func(records []*api.Record) { listed, isListed = records, true })
+	s.require(s.runUntil(maxOutage, func() bool { return isListed }), "no progress: the final list did not end")
+	for _, key := range s.listDataKeys() {
+		response := s.requireAnswer(c, newGetRequest(key)).Response
+		hasKey := slices.ContainsFunc(listed, func(record *api.Record) bool { return string(record.Key) == key })
+		s.require(hasKey == (response.Status == api.Status_STATUS_OK), "the final list has %q: %t, but a read returns %v", key, hasKey, response)
+	}
 }
 
 // areCopiesLevel reports whether all members have applied their owner's whole log, and no other node has a copy.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -26,7 +27,7 @@ type machine struct {
 	// stopCount identifies the latest stop, whose restart is the one that counts.
 	stopCount    int
 	isPoweredOff bool
-	// isLeaving is set from the request to remove a controller member. isRetired is set for a machine that never restarts.
+	// isLeaving is set from the request to remove the machine from the cluster. isRetired is set for a machine that never restarts.
 	isLeaving, isRetired bool
 
 	disk                               *vfs.Memory
@@ -37,8 +38,9 @@ type machine struct {
 	hasDiskFault bool
 	// crashCutsPower makes a crash at a disk operation a power loss.
 	crashCutsPower bool
-	// backup is an earlier image of disk, or nil.
-	backup *vfs.Memory
+	// backup is an earlier image of disk, or nil. backupMarker is the marker of that moment.
+	backup       *vfs.Memory
+	backupMarker marker.Memory
 }
 
 func (s *simulation) addMachine(isController bool) *machine {
@@ -70,6 +72,10 @@ func listAddresses(machines []*machine) (addresses []string) {
 		addresses = append(addresses, m.address)
 	}
 	return addresses
+}
+
+func (m *machine) hasRegistered() bool {
+	return slices.Contains(slices.Collect(maps.Values(m.simulation.observer.nodes)), m)
 }
 
 // start starts the machine's process, unless it runs or is retired.

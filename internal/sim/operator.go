@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
@@ -129,16 +127,23 @@ func (o *operator) drainNode(m *machine, duration time.Duration) {
 	}})
 }
 
-// replaceLostNode destroys m, declares it lost if it has registered, and adds an empty node.
-func (o *operator) replaceLostNode(m *machine) {
-	m.isRetired = true
-	m.cutPower(indefinitely)
+// removeNode removes m from the cluster, and then calls next. Its process exits when it finds out.
+func (o *operator) removeNode(m *machine, isLost bool, next func()) {
+	m.isLeaving = true
+	o.repeatUntil(nil, &wire.AdminRequest{RemoveNode: &wire.RemoveNodeRequest{Name: m.name, IsLost: isLost}},
+		func(reply *wire.AdminReply) bool { return reply.Nodes[0].IsRemoved }, func() {
+			m.isRetired = true
+			next()
+		})
+}
+
+// replaceLostNode declares m lost, and adds an empty node. m's process is not restarted.
+func (o *operator) replaceLostNode(m *machine, next func()) {
+	m.isRetired, m.isLeaving = true, true
 	o.simulation.addMachine(false).start()
-	if !slices.Contains(slices.Collect(maps.Values(o.simulation.observer.nodes)), m) {
-		return
+	if m.hasRegistered() {
+		o.removeNode(m, true, next)
 	}
-	o.repeatUntil(nil, &wire.AdminRequest{RemoveNode: &wire.RemoveNodeRequest{Name: m.name, IsLost: true}},
-		func(reply *wire.AdminReply) bool { return reply.Nodes[0].IsRemoved }, func() {})
 }
 
 // addController adds an empty member to the controller's group, and then calls next.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochkv/epochkv/internal/vfs"
+	"github.com/epochkv/epochkv/api"
 )
 
 const (
@@ -44,6 +44,9 @@ func runRandom(s *simulation) {
 			c.runContender(s.drawInt(1, 2))
 		}
 		if s.drawBool(0.2) {
+			c.runLister()
+		}
+		if s.drawBool(0.2) {
 			c.startWatcher(pick(s.random, dataPrefix, formatTagPrefix(s.drawTag())))
 		}
 	}
@@ -55,6 +58,9 @@ func newInjector(s *simulation) *injector {
 	share := pick(s.random, 0.15, 0.3, 0.6)
 	for len(i.faults) == 0 {
 		i.faults = slices.DeleteFunc(slices.Concat(i.listTransientFaults(), i.listLosses(), i.listOperations()), func(fault) bool { return !s.drawBool(share) })
+	}
+	if s.drawBool(0.5) {
+		i.faults = append(i.faults, slices.Repeat([]fault{{"quorum_swap", i.swapQuorum}}, 1+len(i.faults)/2)...)
 	}
 	return i
 }
@@ -68,15 +74,29 @@ func (i *injector) run() {
 			i.schedule(i.drawDelay(i.config.latency), func() { i.injectFault(pick(i.random, from, to)) })
 		}
 	}
-	meanGap := i.drawDuration(50*time.Millisecond, time.Second)
-	for end := i.now + i.drawDuration(2*time.Second, 10*time.Second); i.now < end; i.runFor(i.drawDelay(meanGap)) {
+	meanGap, end := i.drawDuration(50*time.Millisecond, time.Second), i.now+i.drawDuration(2*time.Second, 10*time.Second)
+	if i.drawBool(0.02) {
+		// The client's unknown writes outlive their outcomes.
+		c, duration := pick(i.random, i.clients...), api.OutcomeRetention+2*time.Second
+		i.startBurst(i.drawTag(), 8, i.config.latency)
+		i.schedule(i.config.latency, func() { c.pause(duration, false) })
+		meanGap, end = time.Second, end+duration
+	}
+	for ; i.now < end; i.runFor(i.drawDelay(meanGap)) {
 		i.checkRepairs()
 		target, window := i.drawTarget(), 4*(i.config.latency+i.config.diskLatency)
-		i.startBurst(i.drawTag(), i.drawInt(0, 8), window)
+		i.startBoundedBurst(i.drawTag(), i.drawInt(0, 8), window)
 		i.schedule(i.drawDelay(window/2), func() { i.injectFault(target) })
 		if m := i.drawTarget(); m.backup == nil || i.drawBool(0.2) {
-			m.backup = m.disk.Clone()
+			m.takeBackup()
 		}
+	}
+}
+
+// startBoundedBurst starts no burst if the backlog would keep nodes with a short queue overloaded after the faults end.
+func (i *injector) startBoundedBurst(tag, count int, window time.Duration) {
+	if limit := i.config.nodeTuning.MaxPendingCount; limit == 0 || i.activeCallCount < 8*limit {
+		i.startBurst(tag, count, window)
 	}
 }
 
@@ -92,7 +112,11 @@ func (i *injector) drawTarget() *machine {
 
 func (i *injector) injectFault(m *machine) {
 	chosen := pick(i.random, i.faults...)
-	duration := i.drawDuration(i.config.maxFaultDuration/50, i.config.maxFaultDuration)
+	duration := i.drawDuration(i.config.maxFaultDuration/pick[time.Duration](i.random, 2, 50), i.config.maxFaultDuration)
+	i.inject(chosen, m, duration)
+}
+
+func (i *injector) inject(chosen fault, m *machine, duration time.Duration) {
 	if !i.isHealed && !m.isRetired && chosen.inject(m, duration) {
 		i.counters.add("fault."+chosen.name, 1)
 	}
@@ -184,53 +208,6 @@ func (i *injector) resetMemberLink(m *machine, _ time.Duration) {
 	}
 }
 
-func (i *injector) checkRepairs() {
-	if i.hasUnrepairedLoss[false] && i.areCopiesCurrent() && !slices.ContainsFunc(i.observer.partitions.List(), i.hasRetiredMember) {
-		i.hasUnrepairedLoss[false] = false
-	}
-	if i.hasUnrepairedLoss[true] && !i.isChangingGroup && i.config.controllerCount > 1 && i.areControllersLevel() {
-		i.hasUnrepairedLoss[true] = false
-	}
-}
-
-// newLoss returns a fault that destroys data, and so waits for the repair of the previous one.
-func (i *injector) newLoss(name string, destroy func(*machine, time.Duration)) fault {
-	return fault{name, func(m *machine, duration time.Duration) bool {
-		if i.hasUnrepairedLoss[m.isController] {
-			return false
-		}
-		i.hasUnrepairedLoss[m.isController] = true
-		destroy(m, duration)
-		return true
-	}}
-}
-
-func (i *injector) listLosses() []fault {
-	return []fault{
-		i.newLoss("empty_disk", func(m *machine, d time.Duration) { m.replaceDisk(vfs.NewMemory(i.random), d) }),
-		i.newLoss("old_disk", i.restoreBackup),
-		i.newLoss("flipped_bits", func(m *machine, d time.Duration) { m.flipBits(i.drawInt(1, 3), d) }),
-		i.newLoss("lost_machine", i.loseMachine),
-	}
-}
-
-// restoreBackup restarts m with an earlier image of its disk, or with the present one if there is none.
-func (i *injector) restoreBackup(m *machine, duration time.Duration) {
-	if m.backup == nil {
-		m.backup = m.disk.Clone()
-	}
-	m.replaceDisk(m.backup.Clone(), duration)
-}
-
-func (i *injector) loseMachine(m *machine, _ time.Duration) {
-	if m.isController {
-		i.isChangingGroup = true
-		i.operator.replaceLostController(m, func() { i.isChangingGroup = false })
-	} else {
-		i.operator.replaceLostNode(m)
-	}
-}
-
 func (i *injector) listOperations() []fault {
 	drawPartition := func() uint64 { return i.locateKey(i.drawKey(i.drawTag())).GetPartition() }
 	move := newFault("move", func(*machine, time.Duration) {
@@ -246,8 +223,19 @@ func (i *injector) listOperations() []fault {
 	return []fault{
 		move, move, split, split,
 		newFault("drain", func(_ *machine, d time.Duration) { i.operator.drainNode(pick(i.random, listMembers(i.nodes)...), d) }),
+		{"node_replacement", i.replaceNode},
 		{"controller_replacement", i.replaceController},
 	}
+}
+
+// replaceNode adds a node, and drains and removes m.
+func (i *injector) replaceNode(m *machine, _ time.Duration) bool {
+	if m.isController || !m.hasRegistered() || slices.ContainsFunc(listMembers(i.nodes), func(other *machine) bool { return other.isLeaving }) {
+		return false
+	}
+	i.addMachine(false).start()
+	i.operator.removeNode(m, false, func() {})
+	return true
 }
 
 // replaceController adds a controller member, and then removes the healthy member m.

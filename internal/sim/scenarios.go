@@ -25,6 +25,7 @@ func ListScenarios() []Scenario {
 		{"double-change", runDoubleChange},
 		{"empty-disk", runEmptyDisk},
 		{"old-disk", runOldDisk},
+		{"accepted-loss", runAcceptedLoss},
 		{"controller-disk", runControllerDisk},
 		{"power-loss", runPowerLoss},
 		{"bad-disk", runBadDisk},

@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochkv/epochkv/internal/snapshot"
 	"github.com/epochkv/epochkv/internal/vfs"
+	"github.com/epochkv/epochkv/internal/wire"
 )
 
 func runEmptyDisk(s *simulation) {
@@ -42,6 +43,42 @@ func (s *simulation) runDiskLoss(createDisk func(*machine) *vfs.Memory) {
 	s.isolate(&witness.endpoint, 0)
 	response := s.requireAnswer(c, newGetRequest(key)).Response
 	s.require(response.Version == version, "read %v, expected version %d", response, version)
+}
+
+// runAcceptedLoss destroys two copies, which is beyond the promises. The partition must refuse until an operator
+// accepts the loss, and then keep every promise again, with versions above all earlier ones.
+func runAcceptedLoss(s *simulation) {
+	s.config.partitionCount, s.config.nodeCount = 1, 5
+	s.startCluster()
+	owner, replica, survivor := s.getTargetMembers()
+	s.isolate(&survivor.endpoint, indefinitely)
+	s.runFor(s.drawDuration(time.Millisecond, time.Second))
+	s.stopLoad()
+	c := s.addClient()
+	version := s.requireAnswer(c, s.newPutRequest(targetKey)).Response.Version
+	s.isolate(&survivor.endpoint, 0)
+	for _, m := range []*machine{owner, replica} {
+		s.isolate(&m.endpoint, s.drawDuration(time.Second, 2*time.Second))
+		m.replaceDisk(vfs.NewMemory(s.random), time.Millisecond)
+	}
+	result := c.call(newGetRequest(targetKey), 5*time.Second)
+	s.require(result.Response == nil, "the partition answered %v with one copy", result.Response)
+
+	s.recorder.check()
+	clear(s.observer.stateHashes)
+	s.waitForNextEpoch(func() {
+		s.requestChange(&wire.AdminRequest{AcceptLoss: &wire.AcceptLossRequest{Partition: s.getTarget().Partition}})
+	})
+	// The history starts again, with a write to every key.
+	s.recorder, c = newRecorder(s), s.addClient()
+	for _, key := range s.listDataKeys() {
+		response := s.requireAnswer(c, s.newPutRequest(key)).Response
+		s.require(response.Version > version, "%q got version %d after the loss, expected more than %d", key, response.Version, version)
+	}
+	s.isLoadStopped = false
+	s.startLoad()
+	s.waitUntilHealthy()
+	s.waitForNextEpoch(func() { s.getOwner(s.getTarget()).cutPower(time.Second) })
 }
 
 func runControllerDisk(s *simulation) {

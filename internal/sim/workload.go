@@ -30,6 +30,15 @@ func formatTagPrefix(tag int) string { return fmt.Sprintf("%s{%d}/", dataPrefix,
 
 func formatDataKey(tag, index int) string { return formatTagPrefix(tag) + string(rune('a'+index)) }
 
+func (s *simulation) listDataKeys() (keys []string) {
+	for tag := range s.config.tagCount {
+		for index := range s.config.keysPerTag {
+			keys = append(keys, formatDataKey(tag, index))
+		}
+	}
+	return keys
+}
+
 func (s *simulation) drawTag() int { return s.random.IntN(s.config.tagCount) }
 
 func (s *simulation) drawKey(tag int) string {
@@ -83,6 +92,9 @@ func (s *simulation) startBurst(tag, count int, window time.Duration) {
 // startOperation starts a random operation on the keys of tag, and calls next when it has ended.
 func (c *client) startOperation(tag int, next func()) {
 	s, request := c.simulation, c.drawRequest(tag)
+	if request.IsWrite() && s.drawBool(0.05) {
+		request.IdempotencyKey = fmt.Appendf(nil, "%x", s.random.Uint64())
+	}
 	start := s.now
 	s.activeCallCount++
 	c.session.Do(request, s.config.callTimeout, func(result session.Result) {
