@@ -41,6 +41,8 @@ func listCommands(g *globals) []*cobra.Command {
 		newPartitionCommand(g),
 		newNodeCommand(g),
 		newControllerCommand(g),
+		newBackupCommand(g),
+		newRestoreCommand(g),
 		newDevCommand(),
 		newDemoCommand(g),
 		newBenchCommand(g),

@@ -1,0 +1,111 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/client"
+)
+
+const (
+	pageLength = 10_000
+	// maxReadCount bounds the reads of a partition that loses the history between two pages.
+	maxReadCount = 10
+)
+
+// Create writes the records of store's cluster to path, which it replaces atomically.
+// Each partition appears as it was at one version, committed after the call began.
+func Create(ctx context.Context, store requester, path string) (Summary, error) {
+	w, err := createWriter(path)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer w.discard()
+	w.summary.StartedAt = time.Now().UTC().Truncate(time.Microsecond)
+	w.summary.ClusterID, err = visitPartitions(ctx, store, func(send partitionSender) error { return copyPartition(send, w) })
+	if err != nil {
+		return Summary{}, err
+	}
+	return w.summary, w.commit()
+}
+
+func copyPartition(send partitionSender, w *writer) error {
+	image, err := readPartition(send)
+	for readCount := 1; errors.Is(err, client.ErrHistoryLost) && readCount < maxReadCount; readCount++ {
+		image, err = readPartition(send)
+	}
+	if err != nil {
+		return err
+	}
+	if image.records[markerKey] != nil {
+		return fmt.Errorf("the cluster has the key %q, so a restore into it is incomplete", markerKey)
+	}
+	w.summary.HighestVersion = max(w.summary.HighestVersion, image.version)
+	for _, record := range image.records {
+		if err := w.addRecord(record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// partitionImage is the state, at version, of a partition's keys up to lastKey. It can lack renewals.
+type partitionImage struct {
+	records map[string]*api.Record
+	lastKey []byte
+	version uint64
+}
+
+// readPartition returns the state of a partition at the version of its last page.
+// After each page it brings the earlier pages to that page's version.
+func readPartition(send partitionSender) (*partitionImage, error) {
+	image := &partitionImage{records: map[string]*api.Record{}}
+	for {
+		page, err := send(&api.Request{Operation: api.Operation_OPERATION_LIST, StartAfter: image.lastKey, Limit: pageLength})
+		if err != nil {
+			return nil, err
+		}
+		if err := image.advance(send, page.CommitVersion); err != nil {
+			return nil, err
+		}
+		for _, record := range page.Records {
+			image.records[string(record.Key)], image.lastKey = record, record.Key
+		}
+		if !page.HasMore {
+			return image, nil
+		}
+	}
+}
+
+// advance applies the changes up to version to the image.
+func (p *partitionImage) advance(send partitionSender, version uint64) error {
+	for p.lastKey != nil && p.version < version {
+		changes, err := send(&api.Request{
+			Operation: api.Operation_OPERATION_WATCH, IsPrefix: true, SkipRenewals: true, AfterVersion: p.version, Limit: pageLength,
+		})
+		if err != nil {
+			return err
+		}
+		for _, event := range changes.Events {
+			if event.Record.Version <= version && bytes.Compare(event.Record.Key, p.lastKey) <= 0 {
+				p.applyEvent(event)
+			}
+		}
+		p.version = changes.CommitVersion
+	}
+	p.version = version
+	return nil
+}
+
+func (p *partitionImage) applyEvent(event *api.Event) {
+	switch event.Type {
+	case client.EventDelete, client.EventRelease, client.EventExpire:
+		delete(p.records, string(event.Record.Key))
+	default:
+		p.records[string(event.Record.Key)] = event.Record
+	}
+}

@@ -1,0 +1,202 @@
+// Package backup copies a running cluster's records to a file, and from a file into an empty cluster.
+// docs/backup.md states the guarantees and the format.
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/transport"
+)
+
+var (
+	// ErrDamaged reports a file that is truncated, altered, or not a backup.
+	ErrDamaged = errors.New("not an intact backup")
+	// ErrNewerFormat reports a backup that only a later release can read.
+	ErrNewerFormat = errors.New("backup has a newer format")
+)
+
+// A file is the magic, the format version, a frame for each record, a footer, and the SHA-256 of all that.
+// Later format versions must keep the magic, the version and the checksum at their positions.
+const (
+	formatVersion = 1
+	magic         = "EKVB"
+	headerBytes   = 8
+	footerBytes   = 40
+)
+
+// Summary describes a backup.
+type Summary struct {
+	ClusterID uint64
+	// StartedAt precedes the backup's first read.
+	StartedAt time.Time
+	// HighestVersion is the highest version that any partition had committed when it was read.
+	HighestVersion uint64
+	// RecordCount includes LeaseCount.
+	RecordCount, LeaseCount uint64
+}
+
+func (s Summary) encode() []byte {
+	var footer []byte
+	for _, field := range []uint64{s.ClusterID, uint64(s.StartedAt.UnixMicro()), s.HighestVersion, s.RecordCount, s.LeaseCount} {
+		footer = binary.LittleEndian.AppendUint64(footer, field)
+	}
+	return footer
+}
+
+func decodeSummary(footer []byte) Summary {
+	getField := func(index int) uint64 { return binary.LittleEndian.Uint64(footer[8*index:]) }
+	return Summary{
+		ClusterID: getField(0), StartedAt: time.UnixMicro(int64(getField(1))).UTC(),
+		HighestVersion: getField(2), RecordCount: getField(3), LeaseCount: getField(4),
+	}
+}
+
+// writer builds a backup in a temporary file next to path.
+type writer struct {
+	path     string
+	file     *os.File
+	checksum hash.Hash
+	// output keeps its first error, and returns it from every later call.
+	output  *bufio.Writer
+	summary Summary
+}
+
+func createWriter(path string) (*writer, error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("%q exists and is not a regular file", path)
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp")
+	if err != nil {
+		return nil, err
+	}
+	w := &writer{path: path, file: file, checksum: sha256.New()}
+	w.output = bufio.NewWriterSize(io.MultiWriter(file, w.checksum), 1<<20)
+	_, _ = w.output.Write(binary.LittleEndian.AppendUint32([]byte(magic), formatVersion))
+	return w, nil
+}
+
+func (w *writer) addRecord(record *api.Record) error {
+	w.summary.RecordCount++
+	if record.Token != 0 {
+		w.summary.LeaseCount++
+	}
+	_, err := w.output.Write(transport.AppendMessage(w.output.AvailableBuffer(), record))
+	return err
+}
+
+// commit completes the file, and durably gives it its name.
+func (w *writer) commit() error {
+	_, _ = w.output.Write(w.summary.encode())
+	if err := w.output.Flush(); err != nil {
+		return err
+	}
+	if _, err := w.file.Write(w.checksum.Sum(nil)); err != nil {
+		return err
+	}
+	if err := errors.Join(w.file.Sync(), w.file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(w.file.Name(), w.path); err != nil {
+		return err
+	}
+	directory, err := os.Open(filepath.Dir(w.path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// discard removes the temporary file. After commit there is none.
+func (w *writer) discard() {
+	_ = w.file.Close()
+	_ = os.Remove(w.file.Name())
+}
+
+// File is an open backup that has been verified whole.
+type File struct {
+	Summary
+	file *os.File
+	// footerOffset is the end of the records.
+	footerOffset int64
+	checksum     [sha256.Size]byte
+}
+
+// Open verifies the backup at path. The caller must call Close.
+func Open(path string) (*File, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	f := &File{file: file}
+	if err := f.verify(); err != nil {
+		return nil, errors.Join(fmt.Errorf("%q: %w", path, err), file.Close())
+	}
+	return f, nil
+}
+
+// Close closes the file.
+func (f *File) Close() error { return f.file.Close() }
+
+func (f *File) verify() error {
+	info, err := f.file.Stat()
+	if err != nil {
+		return err
+	}
+	if !info.Mode().IsRegular() {
+		return errors.New("not a regular file; a backup is read more than once, so it cannot come from a pipe")
+	}
+	if f.footerOffset = info.Size() - footerBytes - sha256.Size; f.footerOffset < headerBytes {
+		return fmt.Errorf("%w: it has only %d bytes", ErrDamaged, info.Size())
+	}
+	header, trailer := make([]byte, headerBytes), make([]byte, footerBytes+sha256.Size)
+	_, headerErr := f.file.ReadAt(header, 0)
+	_, trailerErr := f.file.ReadAt(trailer, f.footerOffset)
+	if err := errors.Join(headerErr, trailerErr); err != nil {
+		return err
+	}
+	if !bytes.HasPrefix(header, []byte(magic)) {
+		return fmt.Errorf("%w: it starts with %q, expected %q", ErrDamaged, header[:len(magic)], magic)
+	}
+	checksum := sha256.New()
+	if _, err := io.Copy(checksum, io.NewSectionReader(f.file, 0, f.footerOffset+footerBytes)); err != nil {
+		return err
+	}
+	if copy(f.checksum[:], trailer[footerBytes:]); !bytes.Equal(checksum.Sum(nil), f.checksum[:]) {
+		return fmt.Errorf("%w: its %d bytes do not match its checksum, so it is truncated or altered", ErrDamaged, info.Size())
+	}
+	if version := binary.LittleEndian.Uint32(header[len(magic):]); version > formatVersion {
+		return fmt.Errorf("%w: version %d, but this release reads up to version %d", ErrNewerFormat, version, formatVersion)
+	}
+	f.Summary = decodeSummary(trailer)
+	return f.visitRecords(func(*api.Record) error { return nil })
+}
+
+// visitRecords calls visit with each record, which visit may keep.
+func (f *File) visitRecords(visit func(*api.Record) error) error {
+	frames := transport.NewReader(io.NewSectionReader(f.file, headerBytes, f.footerOffset-headerBytes), api.MaxClientFrameBytes)
+	for index := range f.RecordCount {
+		record := &api.Record{}
+		frame, err := frames.ReadFrame()
+		if err == nil {
+			err = record.UnmarshalVT(frame)
+		}
+		if err != nil {
+			return fmt.Errorf("%w: record %d of %d: %w", ErrDamaged, index+1, f.RecordCount, err)
+		}
+		if err := visit(record); err != nil {
+			return err
+		}
+	}
+	return nil
+}

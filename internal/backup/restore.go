@@ -1,0 +1,121 @@
+package backup
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/client"
+)
+
+const (
+	// markerKey exists while a restore is incomplete. Its value is the backup's checksum.
+	markerKey = "epochkv/restore-in-progress"
+	// versionJump exceeds the number of versions that a partition can have issued after the backup.
+	versionJump = 1 << 40
+
+	maxBatchLength = 8192
+	maxBatchBytes  = 8 << 20
+)
+
+// ErrNotEmpty reports a cluster that holds anything but an incomplete restore of the same backup.
+var ErrNotEmpty = errors.New("the cluster is not empty")
+
+// GetVersionFloor returns a version that the backup's cluster has not reached at the time now. It grows by one each
+// microsecond, so that it also stays ahead of a cluster into which the same backup was restored earlier.
+func (s Summary) GetVersionFloor(now time.Time) uint64 {
+	return s.HighestVersion + versionJump + uint64(max(0, now.Sub(s.StartedAt).Microseconds()))
+}
+
+// Restore writes the backup's records into store's empty cluster, all of whose later versions exceed versionFloor.
+// A lease gets a new token and a full TTL. After an error, a further call continues the restore.
+func (f *File) Restore(ctx context.Context, store *client.Client, versionFloor uint64) error {
+	checksum := hex.EncodeToString(f.checksum[:])
+	isContinued, err := checkTarget(ctx, store, checksum)
+	if err != nil {
+		return err
+	}
+	if err := raiseVersions(ctx, store, versionFloor); err != nil {
+		return err
+	}
+	if !isContinued {
+		if _, err := store.Put(ctx, markerKey, []byte(checksum), client.IfAbsent()); err != nil {
+			return fmt.Errorf("create key %q: %w", markerKey, err)
+		}
+	}
+	if err := f.writeRecords(ctx, store); err != nil {
+		return fmt.Errorf("the restore is incomplete, and continues if repeated: %w", err)
+	}
+	if _, err := store.Delete(ctx, markerKey); err != nil && !errors.Is(err, client.ErrNotFound) {
+		return fmt.Errorf("every record is restored, but key %q may remain: %w", markerKey, err)
+	}
+	return nil
+}
+
+// checkTarget succeeds if the cluster is empty, or holds an incomplete restore of the backup with checksum.
+func checkTarget(ctx context.Context, store *client.Client, checksum string) (isContinued bool, _ error) {
+	marker, err := store.Get(ctx, markerKey)
+	switch {
+	case err == nil && string(marker.Value) == checksum:
+		return true, nil
+	case err == nil:
+		return false, fmt.Errorf("%w: it holds an incomplete restore of another backup, with checksum %.64q", ErrNotEmpty, marker.Value)
+	case !errors.Is(err, client.ErrNotFound):
+		return false, err
+	}
+	list, err := store.List(ctx, "", client.ListOptions{Limit: 1, KeysOnly: true})
+	if err == nil && len(list.Records) > 0 {
+		err = fmt.Errorf("%w: it has the key %.100q; restore into a new cluster", ErrNotEmpty, list.Records[0].Key)
+	}
+	return false, err
+}
+
+func raiseVersions(ctx context.Context, store requester, versionFloor uint64) error {
+	_, err := visitPartitions(ctx, store, func(send partitionSender) error {
+		_, err := send(&api.Request{Operation: api.Operation_OPERATION_RAISE_VERSION, AfterVersion: versionFloor})
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("raise versions above %d: %w", versionFloor, err)
+	}
+	return nil
+}
+
+func (f *File) writeRecords(ctx context.Context, store *client.Client) error {
+	var batch []client.Operation
+	batchBytes := 0
+	err := f.visitRecords(func(record *api.Record) error {
+		batch, batchBytes = append(batch, newCreation(record)), batchBytes+record.SizeVT()
+		if len(batch) < maxBatchLength && batchBytes < maxBatchBytes {
+			return nil
+		}
+		err := writeBatch(ctx, store, batch)
+		batch, batchBytes = batch[:0], 0
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return writeBatch(ctx, store, batch)
+}
+
+// newCreation returns a write of record that applies only if its key is absent.
+func newCreation(record *api.Record) client.Operation {
+	if record.Token != 0 {
+		return client.OpAcquire(string(record.Key), string(record.Holder), time.Duration(record.TtlMs)*time.Millisecond, record.Value)
+	}
+	return client.OpPut(string(record.Key), record.Value, client.IfAbsent())
+}
+
+// writeBatch accepts keys that exist, which an earlier attempt of the restore has written.
+func writeBatch(ctx context.Context, store *client.Client, batch []client.Operation) error {
+	for _, result := range store.Batch(ctx, batch...) {
+		if result.Err != nil && !errors.Is(result.Err, client.ErrConditionFailed) && !errors.Is(result.Err, client.ErrLeaseHeld) {
+			return fmt.Errorf("key %.100q: %w", result.Key, result.Err)
+		}
+	}
+	return nil
+}
