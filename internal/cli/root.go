@@ -13,6 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/epochkv/epochkv/internal/daemon"
 )
 
 const environmentPrefix = "EPOCHKV_"
@@ -39,8 +41,8 @@ func listCommands(g *globals) []*cobra.Command {
 		newBootstrapCommand(g),
 		newStatusCommand(g),
 		newPartitionCommand(g),
-		newNodeCommand(g),
-		newControllerCommand(g),
+		newNodeCommand(g, daemon.StartNode),
+		newControllerCommand(g, daemon.StartController),
 		newBackupCommand(g),
 		newRestoreCommand(g),
 		newDevCommand(),

@@ -32,7 +32,7 @@ type serverFlags struct {
 	logFormat string
 }
 
-func newNodeCommand(g *globals) *cobra.Command {
+func newNodeCommand(g *globals, start func(daemon.NodeSettings) (*daemon.Daemon, error)) *cobra.Command {
 	var settings daemon.NodeSettings
 	command := &cobra.Command{
 		Use:     "node --id ID --data-dir DIR --controllers ADDRESSES",
@@ -51,12 +51,12 @@ func newNodeCommand(g *globals) *cobra.Command {
 		"number of event loops that read connections; 0 gives each connection a goroutine")
 	flags.BoolVar(&settings.UsesReadLeases, "unsafe-read-leases", false,
 		"answer reads without asking a replica; stale reads are possible if a node's clock can stop. Set it on all nodes")
-	addServerFlags(command, &settings.Settings, "127.0.0.1:7400", func() (*daemon.Daemon, error) { return daemon.StartNode(settings) })
+	addServerFlags(command, &settings.Settings, "127.0.0.1:7400", func() (*daemon.Daemon, error) { return start(settings) })
 	command.AddCommand(listNodeAdminCommands(g)...)
 	return command
 }
 
-func newControllerCommand(g *globals) *cobra.Command {
+func newControllerCommand(g *globals, start func(daemon.ControllerSettings) (*daemon.Daemon, error)) *cobra.Command {
 	var settings daemon.ControllerSettings
 	var peers string
 	command := &cobra.Command{
@@ -70,7 +70,7 @@ func newControllerCommand(g *globals) *cobra.Command {
 		if settings.Peers, err = controller.ParsePeers(peers); err != nil {
 			return nil, newUsageError("--peers: %w", err)
 		}
-		return daemon.StartController(settings)
+		return start(settings)
 	})
 	command.AddCommand(listControllerAdminCommands(g)...)
 	return command

@@ -60,6 +60,8 @@ type Settings struct {
 	// ShutdownTimeout bounds a graceful exit.
 	ShutdownTimeout time.Duration
 	Logger          *slog.Logger
+	// WrapFS, if not nil, returns the file system through which the process accesses its data directory. No flag sets it.
+	WrapFS func(vfs.FS) vfs.FS
 }
 
 // Daemon is a running node or controller member.
@@ -68,7 +70,8 @@ type Daemon struct {
 	// address and httpAddress are the advertised addresses.
 	address, httpAddress   string
 	listener, httpListener net.Listener
-	directory              *vfs.Directory
+	directory              vfs.FS
+	process                host.Process
 	marker                 *marker.File
 	server                 *server.Server
 	isStopping             atomic.Bool
@@ -120,7 +123,10 @@ func (d *Daemon) open(parts assembly) error {
 		Security:       d.settings.Security,
 		MaxClientCount: getMaxClientCount(),
 		EventLoopCount: d.settings.EventLoopCount,
-	}, func(h host.Host) (host.Process, error) { return parts.newProcess(d, rand.Uint64(), h) })
+	}, func(h host.Host) (_ host.Process, err error) {
+		d.process, err = parts.newProcess(d, rand.Uint64(), h)
+		return d.process, err
+	})
 	if err != nil {
 		return fmt.Errorf("data directory %q: %w", d.settings.DataDirectory, err)
 	}
@@ -163,6 +169,11 @@ func (d *Daemon) Run(ctx context.Context) error {
 	}
 	d.settings.Logger.Info("stopped")
 	return nil
+}
+
+// Inspect runs visit as a call of the process, which is a *node.Node or a *controller.Member. It fails if the process has stopped.
+func (d *Daemon) Inspect(visit func(host.Process) error) error {
+	return d.callProcess(func() error { return visit(d.process) })
 }
 
 // Kill stops the process without a handover, as a crash would. Run then returns.

@@ -24,11 +24,14 @@ func (d *Daemon) openStorage(role Role) error {
 	if _, err := checkIdentity(path, identity); err != nil {
 		return err
 	}
-	var err error
-	if d.directory, err = vfs.OpenDirectory(path); err != nil {
+	directory, err := vfs.OpenDirectory(path)
+	if err != nil {
 		return err
 	}
-	d.addCleanup(d.directory.Close)
+	d.addCleanup(directory.Close)
+	if d.directory = directory; d.settings.WrapFS != nil {
+		d.directory = d.settings.WrapFS(directory)
+	}
 	isClaimed, err := checkIdentity(path, identity)
 	if err != nil {
 		return err

@@ -25,6 +25,8 @@ type Config struct {
 	Directory string
 	// Executable is the epochkv binary. The default is the running program.
 	Executable string
+	// SpareNodeCount is the number of the layout's last nodes that Start leaves out. Restart adds one to the cluster.
+	SpareNodeCount int
 	// Advertise, if not nil, returns the address at which all others reach process.ListenAddress, such as a proxy's.
 	Advertise func(process Process) (string, error)
 	// Prepare, if not nil, may change the Command and the Environment of a process before its first start.
@@ -74,7 +76,7 @@ func (c *Cluster) start(ctx context.Context) error {
 
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	for _, process := range c.ListProcesses() {
+	for _, process := range c.ListProcesses()[:len(c.processes)-c.config.SpareNodeCount] {
 		if err := c.Restart(process.ID); err != nil {
 			return err
 		}
@@ -94,12 +96,13 @@ func (c *Cluster) start(ctx context.Context) error {
 }
 
 func (c *Cluster) bootstrapAndWait(ctx context.Context) error {
+	nodeCount := c.layout.NodeCount - c.config.SpareNodeCount
 	if !c.hasBeenReady() {
-		if _, err := c.admin.Bootstrap(ctx, uint32(c.layout.PartitionCount), uint32(c.layout.NodeCount), admin.Wait{}); err != nil {
+		if _, err := c.admin.Bootstrap(ctx, uint32(c.layout.PartitionCount), uint32(nodeCount), admin.Wait{}); err != nil {
 			return fmt.Errorf("bootstrap: %w", err)
 		}
 	}
-	return WaitUntilHealthy(ctx, c.admin, c.layout.NodeCount)
+	return WaitUntilHealthy(ctx, c.admin, nodeCount)
 }
 
 // WaitUntilHealthy polls the controller until at least nodeCount nodes are up, every partition serves with three current copies,
