@@ -49,10 +49,7 @@ func (g *Generator) newCall(kind history.Kind, key string, clientID, index int) 
 
 func (g *Generator) newLeaseRead(index, clientID int) *call {
 	c := g.newCall(history.KindGet, g.leaseKeys.getKey(index), clientID, index)
-	l := &g.leases[index]
-	l.mutex.Lock()
-	c.knownVersion = l.version
-	l.mutex.Unlock()
+	c.knownVersion = g.leases[index].version.Load()
 	return c
 }
 
@@ -62,7 +59,7 @@ func (g *Generator) newLeaseWrite(index int) *call {
 	l := &g.leases[index]
 	l.mutex.Lock()
 	l.sentSequence++
-	c.sequence, c.knownVersion, c.request.Token = l.sentSequence, l.version, l.token
+	c.sequence, c.knownVersion, c.request.Token = l.sentSequence, l.version.Load(), l.token
 	l.mutex.Unlock()
 	if c.request.Token == 0 {
 		c.request.Kind, c.request.TTL = history.KindAcquire, g.ttl

@@ -57,7 +57,11 @@ type lane struct {
 	units    Range
 	nextUnit int
 	// readers holds the IDs of the clients that read.
-	readers         Range
+	readers Range
+	// drawn[:drawnCount] holds the leases of the next reads. prefetched keeps the loads that fetch them from being optimized away.
+	drawn           [64]int
+	drawnCount      int
+	prefetched      uint64
 	maxPendingCount int64
 	pendingCount    atomic.Int64
 	sender          sender
@@ -136,7 +140,7 @@ func (l *lane) sendNext(scheduledAt, now, end time.Duration) {
 		l.reads.advance(l.random)
 		if l.reserve(scheduledAt, now, end) {
 			clientID := l.readers.First + l.random.IntN(l.readers.getLength())
-			l.send(g.newLeaseRead(g.popularity.draw(l.random.Uint64()), clientID), scheduledAt)
+			l.send(g.newLeaseRead(l.drawLease(), clientID), scheduledAt)
 		}
 		return
 	}
@@ -153,6 +157,21 @@ func (l *lane) sendNext(scheduledAt, now, end time.Duration) {
 	if l.nextUnit++; l.nextUnit == l.units.End {
 		l.nextUnit = l.units.First
 	}
+}
+
+// drawLease returns the lease of the next read. It draws many at a time, so that their cache misses overlap.
+func (l *lane) drawLease() int {
+	if g := l.generator; l.drawnCount == 0 {
+		for index := range l.drawn {
+			l.drawn[index] = g.popularity.draw(l.random.Uint64())
+		}
+		for _, index := range l.drawn {
+			l.prefetched += g.leases[index].version.Load() + uint64(g.leaseKeys.getKey(index)[0])
+		}
+		l.drawnCount = len(l.drawn)
+	}
+	l.drawnCount--
+	return l.drawn[l.drawnCount]
 }
 
 // reserve counts an operation as pending, or else as an error.

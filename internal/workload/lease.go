@@ -3,6 +3,7 @@ package workload
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/history"
@@ -12,7 +13,8 @@ import (
 type lease struct {
 	mutex sync.Mutex
 	// version is the highest one that any answer has shown, and sequence identifies its value.
-	version  uint64
+	// A read loads version without the mutex when it is sent.
+	version  atomic.Uint64
 	sequence uint32
 
 	// The remaining fields are set only for the leases of this process's workers.
@@ -27,15 +29,16 @@ type lease struct {
 // observe stores an answer, and returns an error if it contradicts an earlier one.
 // knownVersion is the lease's version when the request was sent.
 func (l *lease) observe(version uint64, sequence uint32, knownVersion uint64, isWrite bool) error {
-	switch {
+	switch latest := l.version.Load(); {
 	case version < knownVersion, isWrite && version == knownVersion:
 		return fmt.Errorf("version %d, but version %d was known before the request", version, knownVersion)
-	case (version == l.version) != (sequence == l.sequence):
-		return fmt.Errorf("write %d at version %d, but another answer had write %d at version %d", sequence, version, l.sequence, l.version)
+	case (version == latest) != (sequence == l.sequence):
+		return fmt.Errorf("write %d at version %d, but another answer had write %d at version %d", sequence, version, l.sequence, latest)
 	case l.sentSequence != 0 && sequence > l.sentSequence:
 		return fmt.Errorf("the value of write %d, but only %d were sent", sequence, l.sentSequence)
-	case version > l.version:
-		l.version, l.sequence = version, sequence
+	case version > latest:
+		l.version.Store(version)
+		l.sequence = sequence
 	}
 	return nil
 }

@@ -21,7 +21,7 @@ import (
 const (
 	// ratePerProcess and coresPerProcess size the processes. Each has one network poller and its own collections.
 	ratePerProcess  = 60_000
-	coresPerProcess = 3
+	coresPerProcess = 2
 	// reservedFileCount is the part of the open-file limit that is not for the clients' connections.
 	reservedFileCount = 200
 	// startDelay lets every process learn the start time before it.
