@@ -55,10 +55,15 @@ func check(t *testing.T, err error) {
 
 func startCluster(t *testing.T) *testCluster {
 	t.Helper()
+	return startClusterWithLayout(t, localcluster.GetDefaultLayout())
+}
+
+func startClusterWithLayout(t *testing.T, layout localcluster.Layout) *testCluster {
+	t.Helper()
 	c := &testCluster{t: t, ctx: newContext(t)}
 	var err error
 	c.Cluster, err = localcluster.Start(c.ctx, localcluster.Config{
-		Layout: localcluster.GetDefaultLayout(),
+		Layout: layout,
 		OnExit: func(_ string, err error) {
 			// Status 1 is a refusal that a test may expect. A panic has status 2, and a data race 66.
 			if exit, isExit := errors.AsType[*exec.ExitError](err); isExit && exit.ExitCode() > 1 {

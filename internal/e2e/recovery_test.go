@@ -1,0 +1,162 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/localcluster"
+)
+
+const (
+	leaseKey = "{job}/lease"
+	stateKey = "{job}/state"
+)
+
+// mustRun runs the command line against the cluster, and expects status 0.
+func (c *testCluster) mustRun(arguments ...string) {
+	c.t.Helper()
+	if output, status := runCommand(c.t, "", append(arguments, c.getEndpointsFlag())...); status != 0 {
+		c.t.Fatalf("%q: status %d, output %q", arguments, status, output)
+	}
+}
+
+func (c *testCluster) getEndpointsFlag() string {
+	return "--endpoints=" + strings.Join(c.ListEndpoints(), ",")
+}
+
+// lostState is what clients hold from writes that a recovery does not bring back.
+type lostState struct {
+	lease   *client.Lease
+	version uint64
+	cursor  client.Cursor
+}
+
+func (c *testCluster) createLostState() lostState {
+	c.t.Helper()
+	for range 100 {
+		c.put(stateKey, "lost")
+	}
+	lease, err := c.client.TryLock(c.ctx, leaseKey, client.LeaseOptions{TTL: time.Hour})
+	check(c.t, err)
+	version := c.put(stateKey, "lost")
+	list, err := c.client.List(c.ctx, "{job}", client.ListOptions{})
+	check(c.t, err)
+	return lostState{lease: lease, version: version, cursor: list.Cursor}
+}
+
+// expectFenced checks that the cluster issues only numbers above those of lost, and refuses its token and its cursor.
+func (c *testCluster) expectFenced(lost lostState, expectedWatchError error) {
+	c.t.Helper()
+	acquired, err := c.client.AcquireLease(c.ctx, leaseKey, "successor", time.Hour, nil)
+	if version := c.put(stateKey, "recovered"); err != nil || min(acquired.Token, version) <= lost.version {
+		c.t.Errorf("token %d (error %v) and version %d, expected both above %d", acquired.Token, err, version, lost.version)
+	}
+	if _, err := c.client.RenewLease(c.ctx, leaseKey, lost.lease.Token(), nil); !errors.Is(err, client.ErrLeaseLost) {
+		c.t.Errorf("RenewLease with the old token: error %v, expected %v", err, client.ErrLeaseLost)
+	}
+	watcher, err := c.client.Watch(c.ctx, "{job}", client.WatchOptions{Prefix: true, After: lost.cursor})
+	if err == nil {
+		defer watcher.Close()
+		_, err = watcher.Next(c.ctx)
+	}
+	if !errors.Is(err, expectedWatchError) {
+		c.t.Errorf("watch from the old cursor: error %v, expected %v", err, expectedWatchError)
+	}
+}
+
+func TestBackupUnderLoadRestoresEveryEarlierWrite(t *testing.T) {
+	source := startCluster(t)
+	oldLease, err := source.client.AcquireLease(source.ctx, "held", "worker", time.Hour, []byte("value"))
+	check(t, err)
+	writers := startLoad(source)
+	var acknowledgedCounts [writerCount]int64
+	for index := range acknowledgedCounts {
+		acknowledgedCounts[index] = writers.writeCounts[index].Load()
+	}
+	path := filepath.Join(t.TempDir(), "backup")
+	source.mustRun("backup", path)
+	writers.stopAndVerify()
+	expectFailure(t, 1, "not empty", "", source.getEndpointsFlag(), "restore", path)
+
+	target := startClusterWithLayout(t, localcluster.Layout{ControllerCount: 1, NodeCount: 4, RackCount: 4, PartitionCount: 5})
+	content, err := os.ReadFile(path)
+	check(t, err)
+	check(t, os.WriteFile(path+".truncated", content[:len(content)-1], 0o600))
+	expectFailure(t, 1, "truncated or altered", "", target.getEndpointsFlag(), "restore", path+".truncated")
+	target.mustRun("restore", path)
+
+	for index, acknowledgedCount := range acknowledgedCounts {
+		result, err := target.client.Get(target.ctx, getCounterKey(index))
+		if count, _ := strconv.ParseInt(string(result.Value), 10, 64); err != nil || count < acknowledgedCount {
+			t.Errorf("Get(%q): value %q, error %v, expected at least %d", result.Key, result.Value, err, acknowledgedCount)
+		}
+	}
+	if _, err := target.client.RenewLease(target.ctx, "held", oldLease.Token, nil); !errors.Is(err, client.ErrLeaseLost) {
+		t.Errorf("RenewLease with the old token: error %v, expected %v", err, client.ErrLeaseLost)
+	}
+	if _, err := target.client.TryLock(target.ctx, "held", client.LeaseOptions{}); !errors.Is(err, client.ErrLeaseHeld) {
+		t.Errorf("TryLock within the old holder's TTL: error %v, expected %v", err, client.ErrLeaseHeld)
+	}
+}
+
+func TestRestoredClusterFencesTheOldOne(t *testing.T) {
+	old := startCluster(t)
+	old.put(stateKey, "saved")
+	path := filepath.Join(t.TempDir(), "backup")
+	old.mustRun("backup", path)
+	lost := old.createLostState()
+	watcher, err := old.client.Watch(old.ctx, stateKey, client.WatchOptions{})
+	check(t, err)
+	old.Kill(old.listIDs()...)
+
+	restored := startClusterWithLayout(t, old.Layout()) // It has the same addresses.
+	restored.mustRun("restore", path)
+	restored.expectValue(stateKey, "saved")
+	restored.expectFenced(lost, client.ErrWrongCluster)
+	if _, err := watcher.Next(old.ctx); !errors.Is(err, client.ErrWrongCluster) || !errors.Is(lost.lease.Err(), client.ErrWrongCluster) {
+		t.Errorf("old client: watch error %v and lease error %v, expected %v", err, lost.lease.Err(), client.ErrWrongCluster)
+	}
+
+	restored.Kill("n1")
+	expectFailure(t, 1, "cluster", "", old.getArguments("n1")...)
+	restored.expectValue(stateKey, "recovered")
+}
+
+func TestAcceptedLossFencesTheLostWrites(t *testing.T) {
+	c := startClusterWithLayout(t, localcluster.Layout{ControllerCount: 1, NodeCount: 5, RackCount: 5, PartitionCount: 1})
+	partition, err := c.Admin().LocatePartition(c.ctx, []byte(stateKey))
+	check(t, err)
+	survivor, lostNodes := partition.Owner, []string{}
+	for _, member := range partition.Members {
+		if member.Name != survivor {
+			lostNodes = append(lostNodes, member.Name)
+		}
+	}
+	c.put(stateKey, "kept")
+	c.Kill(survivor)
+	lost := c.createLostState()
+	c.Kill(lostNodes...)
+	c.restart(survivor)
+	for _, name := range lostNodes {
+		waitUntil(t, name+" was declared lost", func() bool {
+			_, status := runCommand(t, "", c.getEndpointsFlag(), "node", "remove", name, "--lost", "--force")
+			return status == 0
+		})
+	}
+	c.mustRun("partition", "accept-loss", fmt.Sprint(partition.Partition))
+
+	c.expectValue(stateKey, "kept")
+	c.expectFenced(lost, client.ErrHistoryLost)
+	if _, err := lost.lease.Put(c.ctx, stateKey, nil); !errors.Is(err, client.ErrLeaseLost) {
+		t.Errorf("Put under the lost lease: error %v, expected %v", err, client.ErrLeaseLost)
+	}
+	expectFailure(t, 1, "was removed from the cluster", "", c.getArguments(lostNodes[0])...)
+	c.expectValue(stateKey, "recovered")
+}
