@@ -115,17 +115,28 @@ func (s *simulation) requireEvent(c *client, w *watcher, key string) {
 	s.require(isSeen, "no progress: %s's watch of %q lacks version %d of %q", w.client.name, w.prefix, version, key)
 }
 
-// readFinalState reads every key, and fails unless a list across all partitions has each one that exists.
+// readFinalState reads every key, and fails unless a list across all partitions agrees with the reads.
 func (s *simulation) readFinalState(c *client) {
 	s.recorder.isFinal = true
-	var listed []*api.Record
-	isListed := false
-	c.listKeys(func(records []*api.Record) { listed, isListed = records, true })
+	readVersions := func() map[string]uint64 {
+		versions := map[string]uint64{}
+		for _, key := range s.listDataKeys() {
+			versions[key] = s.requireAnswer(c, newGetRequest(key)).Response.Version
+		}
+		return versions
+	}
+	before, listed, isListed := readVersions(), map[string]uint64{}, false
+	c.listKeys(func(records []*api.Record) {
+		for _, record := range records {
+			listed[string(record.Key)] = record.Version
+		}
+		isListed = true
+	})
 	s.require(s.runUntil(maxOutage, func() bool { return isListed }), "no progress: the final list did not end")
+	after := readVersions()
 	for _, key := range s.listDataKeys() {
-		response := s.requireAnswer(c, newGetRequest(key)).Response
-		hasKey := slices.ContainsFunc(listed, func(record *api.Record) bool { return string(record.Key) == key })
-		s.require(hasKey == (response.Status == api.Status_STATUS_OK), "the final list has %q: %t, but a read returns %v", key, hasKey, response)
+		// A delayed write with an unknown outcome can still change a key.
+		s.require(before[key] != after[key] || listed[key] == after[key], "the final list has version %d of %q, expected %d", listed[key], key, after[key])
 	}
 }
 

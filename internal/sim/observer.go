@@ -47,12 +47,14 @@ type observer struct {
 	stateHashes map[partitionKey]uint64
 	// registrations maps an incarnation of a node to the nonce for which it was issued.
 	registrations map[[2]uint64]uint64
+	peers         map[*machine]*peerRecord
 	views         []node.CopyView
 }
 
 func newObserver(s *simulation) *observer {
 	return &observer{
 		simulation: s, nodes: map[uint32]*machine{}, activeEpochs: map[routing.Partition]uint64{},
+		peers:     map[*machine]*peerRecord{},
 		revisions: map[partitionKey]*wire.PartitionInfo{}, epochs: map[partitionKey]*wire.EpochInfo{},
 		servers: map[partitionKey]*process{}, stateHashes: map[partitionKey]uint64{}, registrations: map[[2]uint64]uint64{},
 	}
@@ -74,6 +76,7 @@ func (o *observer) observeMessage(from, to *machine, envelope *wire.Envelope) {
 		}
 	}
 	if peer := envelope.Peer; peer != nil {
+		o.checkPeerMessage(from, peer)
 		notify(stepSnapshot, peer.SnapshotChunk != nil)
 		notify(stepSeal, len(peer.Seals) > 0)
 		notify(stepSealReply, len(peer.SealReplies) > 0)
@@ -124,6 +127,7 @@ func (o *observer) observePartition(info *wire.PartitionInfo) (previous *wire.Pa
 		return nil, false
 	}
 	s.require(info.Active.GetNumber() >= previous.GetActive().GetNumber(), "the active epoch fell from %v to %v", previous, info)
+	o.checkNewMembers(previous, info)
 	if info.Target.GetNumber() > previous.GetTarget().GetNumber() {
 		o.beginCount++
 	}
@@ -143,6 +147,7 @@ func (o *observer) checkCopies(p *process) {
 		}
 		if view.IsServing {
 			o.checkServer(p, view.Partition, view.Promised)
+			o.checkCommit(p.machine, view, o.epochs[partitionKey{view.Partition, uint64(view.Promised)}])
 		}
 	}
 	o.views, p.checkedViews = p.checkedViews, o.views

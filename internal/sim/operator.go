@@ -143,6 +143,8 @@ func (o *operator) replaceLostNode(m *machine, next func()) {
 	o.simulation.addMachine(false).start()
 	if m.hasRegistered() {
 		o.removeNode(m, true, next)
+	} else {
+		next()
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 const (
 	maxPartitionCount = 8
+	maxBacklogCount   = 96
 	// leaseClockGrace is the most that one jump of a node's clock may add to a lease's age.
 	leaseClockGrace = 100 * time.Millisecond
 )
@@ -26,9 +27,8 @@ type injector struct {
 	faults []fault
 	// controllerShare is the probability that a fault's target is a controller member.
 	controllerShare float64
-	// hasUnrepairedLoss is indexed by machine.isController.
-	hasUnrepairedLoss map[bool]bool
-	isChangingGroup   bool
+	// losses is indexed by machine.isController.
+	losses map[bool]*lossState
 }
 
 // runRandom runs a random workload on a random cluster, with a random subset of all faults.
@@ -54,10 +54,10 @@ func runRandom(s *simulation) {
 }
 
 func newInjector(s *simulation) *injector {
-	i := &injector{simulation: s, controllerShare: pick(s.random, 0, 0.1, 0.3, 0.7), hasUnrepairedLoss: map[bool]bool{false: true, true: true}}
+	i := &injector{simulation: s, controllerShare: pick(s.random, 0, 0.1, 0.3, 0.7), losses: map[bool]*lossState{false: {}, true: {}}}
 	share := pick(s.random, 0.15, 0.3, 0.6)
 	for len(i.faults) == 0 {
-		i.faults = slices.DeleteFunc(slices.Concat(i.listTransientFaults(), i.listLosses(), i.listOperations()), func(fault) bool { return !s.drawBool(share) })
+		i.faults = slices.DeleteFunc(slices.Concat(i.listTransientFaults(), i.listDiskLosses(), i.listOperations()), func(fault) bool { return !s.drawBool(share) })
 	}
 	if s.drawBool(0.5) {
 		i.faults = append(i.faults, slices.Repeat([]fault{{"quorum_swap", i.swapQuorum}}, 1+len(i.faults)/2)...)
@@ -93,9 +93,9 @@ func (i *injector) run() {
 	}
 }
 
-// startBoundedBurst starts no burst if the backlog would keep nodes with a short queue overloaded after the faults end.
+// startBoundedBurst starts no burst if the backlog would keep nodes with tiny queues and windows overloaded after the faults end.
 func (i *injector) startBoundedBurst(tag, count int, window time.Duration) {
-	if limit := i.config.nodeTuning.MaxPendingCount; limit == 0 || i.activeCallCount < 8*limit {
+	if i.activeCallCount < maxBacklogCount {
 		i.startBurst(tag, count, window)
 	}
 }
@@ -223,6 +223,7 @@ func (i *injector) listOperations() []fault {
 	return []fault{
 		move, move, split, split,
 		newFault("drain", func(_ *machine, d time.Duration) { i.operator.drainNode(pick(i.random, listMembers(i.nodes)...), d) }),
+		i.newLoss("lost_machine", i.loseMachine),
 		{"node_replacement", i.replaceNode},
 		{"controller_replacement", i.replaceController},
 	}
@@ -240,10 +241,11 @@ func (i *injector) replaceNode(m *machine, _ time.Duration) bool {
 
 // replaceController adds a controller member, and then removes the healthy member m.
 func (i *injector) replaceController(m *machine, _ time.Duration) bool {
-	if !m.isController || i.hasUnrepairedLoss[true] {
+	state := i.losses[true]
+	if !m.isController || !state.isRepaired {
 		return false
 	}
-	i.hasUnrepairedLoss[true], i.isChangingGroup = true, true
-	i.operator.addController(func() { i.operator.removeController(m, func() { i.isChangingGroup = false }) })
+	*state = lossState{awaitsOperator: true}
+	i.operator.addController(func() { i.operator.removeController(m, state.endOperation) })
 	return true
 }

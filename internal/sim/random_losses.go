@@ -7,58 +7,71 @@ import (
 	"github.com/epochkv/epochkv/internal/vfs"
 )
 
+// lossState tells whether the nodes, or the controller's members, can afford to lose data.
+type lossState struct {
+	// isRepaired is set once every copy has been seen complete since the last loss. awaitsOperator delays that.
+	isRepaired, awaitsOperator bool
+}
+
+func (l *lossState) endOperation() { l.awaitsOperator = false }
+
 func (i *injector) checkRepairs() {
-	if i.hasUnrepairedLoss[false] && i.areCopiesCurrent() && !slices.ContainsFunc(i.observer.partitions.List(), i.hasRetiredMember) {
-		i.hasUnrepairedLoss[false] = false
+	if state := i.losses[false]; !state.isRepaired && !state.awaitsOperator {
+		state.isRepaired = i.areCopiesCurrent() && !slices.ContainsFunc(i.observer.partitions.List(), i.hasRetiredMember)
 	}
-	if i.hasUnrepairedLoss[true] && !i.isChangingGroup && i.config.controllerCount > 1 && i.areControllersLevel() {
-		i.hasUnrepairedLoss[true] = false
+	if state := i.losses[true]; !state.isRepaired && !state.awaitsOperator {
+		state.isRepaired = i.config.controllerCount > 1 && i.areControllersLevel()
 	}
 }
 
 // newLoss returns a fault that destroys data, and so waits for the repair of the previous one.
 func (i *injector) newLoss(name string, destroy func(*machine, time.Duration)) fault {
 	return fault{name, func(m *machine, duration time.Duration) bool {
-		if i.hasUnrepairedLoss[m.isController] {
+		if !i.losses[m.isController].isRepaired {
 			return false
 		}
-		i.hasUnrepairedLoss[m.isController] = true
+		i.losses[m.isController].isRepaired = false
 		destroy(m, duration)
 		return true
 	}}
 }
 
-func (i *injector) listLosses() []fault {
+func (i *injector) listDiskLosses() []fault {
 	return []fault{
 		i.newLoss("empty_disk", func(m *machine, d time.Duration) { m.replaceDisk(vfs.NewMemory(i.random), d) }),
 		i.newLoss("old_disk", (*machine).restoreBackup),
 		i.newLoss("flipped_bits", func(m *machine, d time.Duration) { m.flipBits(i.drawInt(1, 3), d) }),
-		i.newLoss("lost_machine", i.loseMachine),
 	}
 }
 
 func (i *injector) loseMachine(m *machine, duration time.Duration) {
+	state := i.losses[m.isController]
+	state.awaitsOperator = true
 	switch {
 	case m.isController:
-		i.isChangingGroup = true
-		i.operator.replaceLostController(m, func() { i.isChangingGroup = false })
+		i.operator.replaceLostController(m, state.endOperation)
 	case i.drawBool(0.5) || !m.hasRegistered():
 		m.cutPower(indefinitely)
-		i.operator.replaceLostNode(m, func() {})
+		i.operator.replaceLostNode(m, state.endOperation)
 	default:
-		// The operator is mistaken: the process runs, clients reach it, and it reappears after the declaration.
-		others := getEndpoints(filter(i.machines, func(other *machine) bool { return other != m }))
-		duration += 3 * time.Second
-		i.cutLinks([]*endpoint{&m.endpoint}, others, duration)
-		isRemoved := false
-		i.operator.replaceLostNode(m, func() { isRemoved = true })
-		i.schedule(duration, func() {
-			// The controller refuses to declare a node lost that it hears from.
-			if !isRemoved {
-				m.cutPower(indefinitely)
-			}
-		})
+		i.declareRunningNodeLost(m, 3*time.Second+duration)
 	}
+}
+
+// declareRunningNodeLost is an operator's mistake: clients still reach m, and it rejoins the network after duration.
+func (i *injector) declareRunningNodeLost(m *machine, duration time.Duration) {
+	i.cutLinks([]*endpoint{&m.endpoint}, getEndpoints(i.machines), duration)
+	isRemoved := false
+	i.operator.replaceLostNode(m, func() {
+		isRemoved = true
+		i.losses[false].endOperation()
+	})
+	i.schedule(duration, func() {
+		// The controller refuses to declare a node lost that it hears from.
+		if !isRemoved {
+			m.cutPower(indefinitely)
+		}
+	})
 }
 
 // swapQuorum lets two of three members go on without the third, and then makes the third rely on just one of them,
@@ -81,7 +94,7 @@ func (i *injector) swapQuorum(m *machine, _ time.Duration) bool {
 	i.schedule(firstPhase-time.Microsecond, func() {
 		i.cutFromMembers(witness, members, secondPhase, secondPhase)
 		i.startBoundedBurst(tag, 8, secondPhase)
-		faults := append(i.listLosses()[:3], newFault("power_loss", (*machine).cutPower), newFault("kill", (*machine).kill))
+		faults := slices.Concat(i.listDiskLosses(), []fault{newFault("power_loss", (*machine).cutPower), newFault("kill", (*machine).kill)})
 		i.inject(pick(i.random, faults...), pivot, i.drawDuration(time.Millisecond, 100*time.Millisecond))
 	})
 	return true

@@ -45,6 +45,9 @@ func ListScenarios() []Scenario {
 // targetKey is the workload's key whose partition a directed scenario disturbs.
 const targetKey = dataPrefix + "{0}/a"
 
+// probeKey is in the same partition, but the workload does not use it.
+const probeKey = "probe/{0}"
+
 func (s *simulation) getTarget() *wire.PartitionInfo { return s.locateKey(targetKey) }
 
 // getTargetMembers returns the owner of the target partition, and its replicas in random order.

@@ -9,7 +9,7 @@ import (
 )
 
 func runLostReply(s *simulation) {
-	const key, leaseKey = dataPrefix + "{0}/probe", "lease/{0}"
+	const key, leaseKey = probeKey, "lease/{0}"
 	s.config.leaseTTL = 5 * time.Second
 	s.startCluster()
 	c := s.addClient()

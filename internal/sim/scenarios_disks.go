@@ -20,7 +20,6 @@ func runOldDisk(s *simulation) {
 
 // runDiskLoss puts a write on two members, gives one of them the disk that createDisk made earlier, and cuts off the other.
 func (s *simulation) runDiskLoss(createDisk func(*machine) *vfs.Memory) {
-	const key = "probe"
 	s.config.partitionCount = 1
 	s.startCluster()
 	witness, victim, laggard := s.getTargetMembers()
@@ -29,19 +28,18 @@ func (s *simulation) runDiskLoss(createDisk func(*machine) *vfs.Memory) {
 	}
 	disk, c := createDisk(victim), s.addClient()
 	s.isolate(&laggard.endpoint, indefinitely)
-	version := s.requireAnswer(c, s.newPutRequest(key)).Response.Version
+	version := s.requireAnswer(c, s.newPutRequest(probeKey)).Response.Version
 	s.require(uint64(laggard.findCopy(s.getTarget().Partition).LastIndex) < version, "%s has the write", laggard.name)
 
 	s.isolate(&laggard.endpoint, 0)
 	s.isolate(&witness.endpoint, indefinitely)
 	victim.replaceDisk(disk, 10*time.Millisecond)
-	// The victim's last messages may still carry the write to the laggard, which is allowed to serve it only with a quorum.
-	result := c.call(newGetRequest(key), 5*time.Second)
+	result := c.call(newGetRequest(probeKey), 5*time.Second)
 	s.require(result.Response == nil, "the partition answered %v without %s", result.Response, witness.name)
 	s.require(victim.process.node.GetStats().IsRegistered, "%s has not rejoined", victim.name)
 
 	s.isolate(&witness.endpoint, 0)
-	response := s.requireAnswer(c, newGetRequest(key)).Response
+	response := s.requireAnswer(c, newGetRequest(probeKey)).Response
 	s.require(response.Version == version, "read %v, expected version %d", response, version)
 }
 
@@ -99,7 +97,15 @@ func runControllerDisk(s *simulation) {
 	beginCount := s.observer.beginCount
 	s.runFor(5 * time.Second)
 	s.require(s.findLeader() == leader && s.observer.beginCount == beginCount, "the controller went on without %s", leader.name)
-	s.waitForNextEpoch(leader.process.resume)
+
+	// The leader returns just long enough to report its position. The victim must then support no candidate below it.
+	s.cutLinks([]*endpoint{&leader.endpoint}, []*endpoint{&laggard.endpoint}, indefinitely)
+	leader.process.resume()
+	s.require(s.runUntil(maxOutage, func() bool { return victim.process.member.GetStats().WaitingFor == "" }), "%s did not recover", victim.name)
+	s.waitForNextEpoch(func() {
+		leader.kill(3 * time.Second)
+		s.require(!s.runUntil(2*time.Second, func() bool { return s.findLeader() == laggard }), "%s leads without the new epoch", laggard.name)
+	})
 }
 
 func (m *machine) listFiles(prefix string) []string {

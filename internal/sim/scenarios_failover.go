@@ -20,16 +20,14 @@ func runOwnerPause(s *simulation) {
 	}
 	isHolding := s.runUntil(time.Second, func() bool { return owner.process.node.GetStats().PendingCount >= burstCount/20 })
 	s.require(isHolding, "%s never held %d requests", owner.name, burstCount/20)
-	s.waitForNextEpoch(func() { owner.pause(pauseDuration, s.drawBool(0.5)) })
-	s.requireAnswer(s.clients[0], s.newPutRequest(targetKey))
-
 	// The owner wakes up either to the news of its successor, or cut off from it.
-	if s.drawBool(0.5) {
-		s.cutLinks([]*endpoint{&owner.endpoint}, getEndpoints(pick(s.random, s.controllers, s.machines)), indefinitely)
-	}
-	failingWrite := s.newPutRequest(targetKey)
+	s.cutLinks([]*endpoint{&owner.endpoint}, getEndpoints(pick(s.random, nil, s.controllers, s.machines, s.machines)), indefinitely)
+	s.waitForNextEpoch(func() { owner.pause(pauseDuration, s.drawBool(0.5)) })
+	s.requireAnswer(s.clients[0], s.newPutRequest(probeKey))
+
+	failingWrite := s.newPutRequest(probeKey)
 	failingWrite.IfVersion = 1
-	s.sendStaleRequests(owner, oldInfo, newGetRequest(targetKey), failingWrite, s.newPutRequest(targetKey))
+	s.sendStaleRequests(owner, oldInfo, newGetRequest(probeKey), failingWrite, s.newPutRequest(targetKey))
 	s.require(owner.process.isPaused, "%s resumed before the stale requests were sent", owner.name)
 	s.runFor(pauseDuration + time.Second)
 	s.requireNoFailedCall(maxOutage)

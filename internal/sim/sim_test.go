@@ -1,6 +1,10 @@
+// A simulation has one thread, so the race detector would only slow it tenfold.
+//go:build !race
+
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"io"
@@ -39,26 +43,58 @@ func runSeeds(t *testing.T, scenario Scenario, count uint64) Counters {
 	return counters
 }
 
+// getShortSeedCount keeps the default run within about 30 seconds of processor time.
+func getShortSeedCount(scenario Scenario) uint64 {
+	switch scenario.Name {
+	case "random":
+		return 250
+	case "rack-loss", "overload":
+		return 1
+	default:
+		return 4
+	}
+}
+
+// requireRarePaths fails if the faults have stopped reaching a path that they exist to test.
+func requireRarePaths(t *testing.T, counters Counters) {
+	for _, name := range []string{
+		"replication.SealsByAll", "replication.SealsByOwner", "replication.SealsByDeclaration", "replication.Fetches",
+		"replication.Stalls", "replication.Truncations", "node.SnapshotsInstalled", "node.Forks", "node.Deletions",
+		"node.MarkerRestarts", "node.DamagedLogs", "node.DamagedCopies", "node.RelayedRequests", "controller.InstalledSnapshotCount",
+		"disk.crashes_in_recovery", "client.received.STATUS_IN_DOUBT", "history.resolved_as.ok", "lease.losses", "watch.history_losses",
+	} {
+		if counters[name] == 0 {
+			t.Errorf("counter %s is 0, expected more", name)
+		}
+	}
+}
+
+// printCounters prints the lines that run-seeds.sh adds up.
+func printCounters(counters Counters) {
+	for _, name := range slices.Sorted(maps.Keys(counters)) {
+		fmt.Printf("count\t%s\t%d\n", name, counters[name])
+	}
+}
+
 func TestScenarios(t *testing.T) {
 	for _, scenario := range ListScenarios() {
 		t.Run(scenario.Name, func(t *testing.T) {
-			count := *seedCount
-			if count == 0 {
-				count = 3
+			t.Parallel()
+			counters := runSeeds(t, scenario, cmp.Or(*seedCount, getShortSeedCount(scenario)))
+			if *seedCount == 0 && scenario.Name == "random" {
+				requireRarePaths(t, counters)
 			}
-			counters := runSeeds(t, scenario, count)
 			if *printsCounts {
-				for _, name := range slices.Sorted(maps.Keys(counters)) {
-					fmt.Printf("count\t%s\t%d\n", name, counters[name])
-				}
+				printCounters(counters)
 			}
 		})
 	}
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	scenario, seeds := ListScenarios()[0], map[uint64]uint64{}
-	for seed := *firstSeed; seed < *firstSeed+max(*seedCount, 20); seed++ {
+	for seed := *firstSeed; seed < *firstSeed+cmp.Or(*seedCount, 20); seed++ {
 		// The trace must not change the run either.
 		first, second := Run(scenario, seed, nil), Run(scenario, seed, io.Discard)
 		if first.TraceHash != second.TraceHash || !maps.Equal(first.Counters, second.Counters) {
