@@ -104,7 +104,14 @@ func lockAndMap(file *os.File, identity [sha256.Size]byte) ([]byte, error) {
 	if err := resetIfStale(file, identity); err != nil {
 		return nil, err
 	}
-	return unix.Mmap(int(file.Fd()), 0, fileBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	// A mapping keeps its open file, and so that file's lock, alive. The kernel can free a killed process's mappings
+	// after the process has been reaped, which would make an immediate restart fail. So the mapping has its own open file.
+	mapped, err := os.OpenFile(file.Name(), os.O_RDWR|unix.O_NOFOLLOW, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer mapped.Close()
+	return unix.Mmap(int(mapped.Fd()), 0, fileBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }
 
 // resetIfStale empties a marker that does not start with identity. It uses a write, which reports

@@ -67,3 +67,20 @@ func TestMarkerOfEarlierBootOrTruncatedFileHoldsNoValue(t *testing.T) {
 	}
 	useFile(t, mapFile, path, "second boot", requireEmptyThenStore)
 }
+
+func TestMappingAloneHoldsNoLock(t *testing.T) {
+	directory, dataDirectory := t.TempDir(), t.TempDir()
+	// This is the state of a killed process whose memory the kernel has not freed yet.
+	killed, err := Open(directory, dataDirectory)
+	if err == nil {
+		err = killed.file.Close()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	restarted, err := Open(directory, dataDirectory)
+	if err != nil {
+		t.Fatalf("Open beside a leftover mapping: %v", err)
+	}
+	defer restarted.Close()
+}
