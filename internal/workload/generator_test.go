@@ -75,19 +75,12 @@ func TestBurstsUseTheFirstPartOfEachPeriod(t *testing.T) {
 }
 
 func TestWrongAnswersAreCountedAndFailTheCheck(t *testing.T) {
-	for name, doctor := range map[string]func(record *fakeRecord) (client.Record, error){
-		"stale":     func(r *fakeRecord) (client.Record, error) { return r.previous, nil },
-		"absent":    func(*fakeRecord) (client.Record, error) { return client.Record{}, client.ErrNotFound },
-		"old value": func(r *fakeRecord) (client.Record, error) { r.current.Value = r.previous.Value; return r.current, nil },
-		"new version": func(r *fakeRecord) (client.Record, error) {
-			r.previous = r.current
-			r.previous.Version += 1e6
-			return r.previous, nil
-		},
-		"damaged": func(r *fakeRecord) (client.Record, error) {
-			r.current.Value[20] ^= 1
-			return r.current, nil
-		},
+	for name, doctor := range map[string]func(answer *client.Record, previous client.Record){
+		"stale":       func(answer *client.Record, previous client.Record) { *answer = previous },
+		"absent":      func(answer *client.Record, _ client.Record) { *answer = client.Record{} },
+		"old value":   func(answer *client.Record, previous client.Record) { answer.Value = previous.Value },
+		"new version": func(answer *client.Record, _ client.Record) { answer.Version += 1e6 },
+		"damaged":     func(answer *client.Record, _ client.Record) { answer.Value[20] ^= 1 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -97,8 +90,11 @@ func TestWrongAnswersAreCountedAndFailTheCheck(t *testing.T) {
 					return 0, nil, nil
 				}
 				isDoctored = true
-				answer, err := doctor(record)
-				return 0, &client.Result{Record: answer}, err
+				answer := &client.Result{Record: record.current}
+				if doctor(&answer.Record, record.previous); answer.Version == 0 {
+					return 0, answer, client.ErrNotFound
+				}
+				return 0, answer, nil
 			}
 			if measurement, report := runWithHistory(t, newTestConfig(store), 0); measurement.WrongCount == 0 || report.ViolationCount == 0 {
 				t.Errorf("%d wrong answers and %d violations, expected some of both", measurement.WrongCount, report.ViolationCount)
