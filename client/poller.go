@@ -29,7 +29,7 @@ func NewPoller(loopCount int, pollInterval time.Duration) (*Poller, error) {
 // Close stops the event loops. The Clients that use the Poller must be closed first.
 func (p *Poller) Close() { p.loops.Close() }
 
-func handleStreams(streams []*transport.Stream[*connection]) {
+func handleStreams(streams []*transport.Stream[*connection], _ bool) bool {
 	for _, stream := range streams {
 		if err := stream.Value.handleResponses(stream.Reader); err != nil {
 			stream.Err = err
@@ -38,4 +38,5 @@ func handleStreams(streams []*transport.Stream[*connection]) {
 			stream.Value.fail(stream.Err)
 		}
 	}
+	return true
 }

@@ -75,3 +75,9 @@ type Process interface {
 	// Shutdown starts a graceful exit, which ends with a call to Stop.
 	Shutdown()
 }
+
+// Prefetcher is a Process that handles requests faster if it sees a few dozen of them first.
+type Prefetcher interface {
+	// PrefetchRequests announces the payloads of the next calls of HandleRequest. It changes no behavior.
+	PrefetchRequests(payloads [][]byte)
+}

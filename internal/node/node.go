@@ -58,6 +58,8 @@ type Node struct {
 	housekeepingAt             time.Duration
 	counters                   Counters
 
+	prefetcher kv.Prefetcher
+
 	// request, response and replyBuffer are reused from one request to the next.
 	request     api.Request
 	response    api.Response
@@ -173,6 +175,7 @@ func (n *Node) Flush() {
 		n.sendRegistration(now)
 		return
 	}
+	n.prefetchCommitted()
 	for _, p := range n.dirty {
 		if !p.isRetired {
 			p.flush(now)

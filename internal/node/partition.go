@@ -22,6 +22,8 @@ type partition struct {
 	store *kv.Store
 	files partitionFiles
 	clock leaseClock
+	// prefetchedIndex is the last entry whose record was loaded into the cache.
+	prefetchedIndex ids.LogIndex
 
 	// info is nil until the controller has described exactly this partition.
 	info *wire.PartitionInfo
@@ -81,17 +83,22 @@ func (p *partition) flush(now time.Duration) {
 
 // applyCommitted brings the store up to the commit index, and stops the node if an entry is invalid.
 func (p *partition) applyCommitted(now time.Duration) {
-	if p.store.AppliedIndex() == p.copy.CommitIndex() {
-		return
-	}
-	if err := p.applyEntries(p.clock.read(now)); err != nil {
-		p.node.stop(err)
+	for p.store.AppliedIndex() < p.copy.CommitIndex() {
+		if p.prefetchedIndex <= p.store.AppliedIndex() {
+			p.addPrefetches()
+			p.node.prefetcher.Run()
+		}
+		if err := p.applyEntries(min(p.prefetchedIndex, p.copy.CommitIndex()), p.clock.read(now)); err != nil {
+			p.node.stop(err)
+			return
+		}
 	}
 }
 
-func (p *partition) applyEntries(leaseTime time.Duration) error {
+// applyEntries applies the committed entries up to last.
+func (p *partition) applyEntries(last ids.LogIndex, leaseTime time.Duration) error {
 	log := p.copy.Log()
-	for index := p.store.AppliedIndex() + 1; index <= p.copy.CommitIndex(); index++ {
+	for index := p.store.AppliedIndex() + 1; index <= last; index++ {
 		if err := p.store.Apply(index, log.GetPayload(index), leaseTime); err != nil {
 			return fmt.Errorf("apply entry %d of partition %d: %w", index, p.id, err)
 		}

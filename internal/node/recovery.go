@@ -151,7 +151,7 @@ func (p *partition) load(state *wire.CopyState, contents *logContents) error {
 		if err := p.copy.Replay(record.entries); err != nil {
 			return fmt.Errorf("log record at offset %d: %w: %w", record.offset, err, errDamagedCopy)
 		}
-		if err := p.applyEntries(0); err != nil {
+		if err := p.applyEntries(p.copy.CommitIndex(), 0); err != nil {
 			return err
 		}
 		p.copy.ReleaseLog(p.store.AppliedIndex())

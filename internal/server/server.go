@@ -87,8 +87,11 @@ type Server struct {
 	effectPool sync.Pool
 
 	// mutex guards the process and the fields below.
-	mutex          sync.Mutex
-	process        host.Process
+	mutex   sync.Mutex
+	process host.Process
+	// prefetcher is process, or nil.
+	prefetcher     host.Prefetcher
+	requests       requestBatch
 	now            time.Duration
 	isStopped      bool
 	stopErr        error
@@ -123,6 +126,7 @@ func Start(config Config, newProcess func(host.Host) (host.Process, error)) (*Se
 		s.stopLocked(err)
 	} else {
 		s.process, s.now = process, time.Since(s.startTime)
+		s.prefetcher, _ = process.(host.Prefetcher)
 	}
 	s.endTurn()
 	if err != nil {

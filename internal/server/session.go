@@ -8,8 +8,12 @@ import (
 	"github.com/epochkv/epochkv/internal/transport"
 )
 
-// maxQueuedBytes is the unsent output at which a link drops messages and a client's connection ends.
-const maxQueuedBytes = 64 << 20
+const (
+	// maxQueuedBytes is the unsent output at which a link drops messages and a client's connection ends.
+	maxQueuedBytes = 64 << 20
+	// prefetchCount is the number of requests that a host.Prefetcher sees at once.
+	prefetchCount = 32
+)
 
 // session is an accepted connection.
 type session struct {
@@ -25,55 +29,91 @@ type session struct {
 // readSession reads a connection in its own goroutine, with one turn for all the frames of a read.
 func (s *Server) readSession(accepted *session, reader *transport.Reader) {
 	for err := error(nil); err == nil; err = reader.Fill() {
-		if s.beginTurn() {
-			s.handleFramesLocked(accepted, reader)
-			s.endTurn()
-		} else {
-			reader.Discard()
-		}
+		s.lockProcess()
+		s.collectFramesLocked(accepted, reader)
+		s.handleRequestsLocked()
+		s.endTurn()
 	}
 }
 
 // handleStreams passes the input that an event loop has read from many connections to the process, in one turn.
-func (s *Server) handleStreams(streams []*transport.Stream[*session]) {
-	s.lockProcess()
+func (s *Server) handleStreams(streams []*transport.Stream[*session], mayBlock bool) bool {
+	if mayBlock {
+		s.lockProcess()
+	} else if !s.tryLockProcess() {
+		return false
+	}
 	for _, stream := range streams {
-		s.handleFramesLocked(stream.Value, stream.Reader)
+		s.collectFramesLocked(stream.Value, stream.Reader)
+	}
+	s.handleRequestsLocked()
+	for _, stream := range streams {
 		if stream.Err != nil {
 			s.removeSessionLocked(stream.Value)
 		}
 	}
 	s.endTurn()
+	return true
 }
 
-// handleFramesLocked takes all complete frames from reader. An invalid one ends the session.
-func (s *Server) handleFramesLocked(accepted *session, reader *transport.Reader) {
+// requestBatch holds requests that the process has not seen yet, and their senders.
+type requestBatch struct {
+	payloads [prefetchCount][]byte
+	senders  [prefetchCount]*session
+	count    int
+}
+
+// collectFramesLocked takes all complete frames from reader. The caller then calls handleRequestsLocked.
+func (s *Server) collectFramesLocked(accepted *session, reader *transport.Reader) {
 	for !accepted.isRefused && !s.isStopped {
 		payload, isComplete, err := reader.Next()
-		status := api.Status_STATUS_TOO_LARGE
-		if isComplete {
-			status, err = api.Status_STATUS_INVALID, s.handleFrameLocked(accepted, payload)
-		}
-		if err != nil {
-			accepted.isRefused = true
-			s.deferTaskLocked(func() { s.refuse(accepted, refusal{status, err}) })
-		} else if !isComplete {
+		switch batch := &s.requests; {
+		case err != nil:
+			s.handleRequestsLocked()
+			s.refuseLocked(accepted, refusal{api.Status_STATUS_TOO_LARGE, err})
+		case !isComplete:
 			return
+		case accepted.isMember:
+			s.handleFrameLocked(accepted, payload)
+		default:
+			batch.payloads[batch.count], batch.senders[batch.count] = payload, accepted
+			if batch.count++; batch.count == prefetchCount {
+				s.handleRequestsLocked()
+			}
 		}
 	}
 	reader.Discard()
 }
 
-func (s *Server) handleFrameLocked(accepted *session, payload []byte) (err error) {
-	if accepted.isMember {
+func (s *Server) handleRequestsLocked() {
+	batch := &s.requests
+	if s.prefetcher != nil && batch.count > 1 && !s.isStopped {
+		s.prefetcher.PrefetchRequests(batch.payloads[:batch.count])
+	}
+	for index, payload := range batch.payloads[:batch.count] {
+		s.handleFrameLocked(batch.senders[index], payload)
+	}
+	clear(batch.payloads[:batch.count])
+	batch.count = 0
+}
+
+func (s *Server) handleFrameLocked(accepted *session, payload []byte) {
+	var err error
+	switch {
+	case accepted.isRefused || s.isStopped:
+	case accepted.isMember:
 		err = s.process.HandleMessage(payload)
-	} else {
+	default:
 		err = s.process.HandleRequest(accepted.id, accepted.identity.Caller, payload)
 	}
 	if err != nil {
-		return fmt.Errorf("invalid frame of %d bytes: %w", len(payload), err)
+		s.refuseLocked(accepted, refusal{api.Status_STATUS_INVALID, fmt.Errorf("invalid frame of %d bytes: %w", len(payload), err)})
 	}
-	return nil
+}
+
+func (s *Server) refuseLocked(accepted *session, reason refusal) {
+	accepted.isRefused = true
+	s.deferTaskLocked(func() { s.refuse(accepted, reason) })
 }
 
 // refuse sends reason as the last frame. The connection closes after the remote side has had time to read it.

@@ -7,11 +7,39 @@ import (
 	"github.com/epochkv/epochkv/internal/transport"
 )
 
+// maxRetainedReplyBytes bounds the buffer that a pooled effects keeps.
+const maxRetainedReplyBytes = 4 << 20
+
 // effects holds the work that a turn has requested, which runs after the mutex is released.
 type effects struct {
 	// tasks each run in a goroutine of their own.
 	tasks          []func()
 	links, clients []*transport.Outbox
+	// frames holds the turn's replies. They reach the connections' own memory, which is rarely cached, after the turn.
+	frames  []byte
+	replies []replyRun
+}
+
+// replyRun is a sequence of frames for one client, which ends at an offset in effects.frames.
+type replyRun struct {
+	client *session
+	id     host.Connection
+	end    int
+}
+
+// queueReplies moves the frames to the clients' outboxes.
+func (e *effects) queueReplies() {
+	start := 0
+	for _, run := range e.replies {
+		if run.client.output.AddFrames(e.frames[start:run.end]) {
+			e.clients = append(e.clients, &run.client.output)
+		}
+		start = run.end
+	}
+	clear(e.replies)
+	if e.frames, e.replies = e.frames[:0], e.replies[:0]; cap(e.frames) > maxRetainedReplyBytes {
+		e.frames = nil
+	}
 }
 
 // beginTurn takes the mutex and samples the clock. It returns false, without the mutex, if the process has stopped.
@@ -28,6 +56,14 @@ func (s *Server) lockProcess() {
 	s.now = time.Since(s.startTime)
 }
 
+func (s *Server) tryLockProcess() bool {
+	isLocked := s.mutex.TryLock()
+	if isLocked {
+		s.now = time.Since(s.startTime)
+	}
+	return isLocked
+}
+
 // endTurn flushes the process, releases the mutex and performs the turn's effects, those on the commit path first.
 // Callers do not defer it: a process that has panicked must send nothing more.
 func (s *Server) endTurn() {
@@ -36,6 +72,9 @@ func (s *Server) endTurn() {
 	}
 	pending := s.effects
 	s.effects = nil
+	if pending != nil && s.isStopped {
+		pending.queueReplies() // Wait ends the connections as soon as it has the mutex.
+	}
 	s.mutex.Unlock()
 	if pending == nil {
 		return
@@ -46,12 +85,13 @@ func (s *Server) endTurn() {
 	for _, output := range pending.links {
 		output.Transmit()
 	}
+	pending.queueReplies()
 	transport.TransmitAll(pending.clients)
 
 	clear(pending.tasks)
 	clear(pending.links)
 	clear(pending.clients)
-	*pending = effects{pending.tasks[:0], pending.links[:0], pending.clients[:0]}
+	pending.tasks, pending.links, pending.clients = pending.tasks[:0], pending.links[:0], pending.clients[:0]
 	s.effectPool.Put(pending)
 }
 
@@ -86,10 +126,16 @@ func (h *processHost) Send(address string, channel host.Channel, message host.Me
 }
 
 func (h *processHost) Reply(connection host.Connection, payload []byte) {
-	if client := h.sessions[connection]; client != nil && client.output.AddPayload(payload) {
-		pending := (*Server)(h).getEffectsLocked()
-		pending.clients = append(pending.clients, &client.output)
+	pending := (*Server)(h).getEffectsLocked()
+	if count := len(pending.replies); count == 0 || pending.replies[count-1].id != connection {
+		client := h.sessions[connection]
+		if client == nil {
+			return
+		}
+		pending.replies = append(pending.replies, replyRun{client: client, id: connection})
 	}
+	pending.frames = transport.AppendPayload(pending.frames, payload)
+	pending.replies[len(pending.replies)-1].end = len(pending.frames)
 }
 
 func (h *processHost) RunDisk(queue host.Queue, work func() error, done func(error)) {

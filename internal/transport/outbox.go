@@ -54,16 +54,16 @@ func (o *Outbox) Attach(conn *Conn) {
 	o.Transmit()
 }
 
-// AddPayload queues a frame. If needsTransmit, the caller must call Transmit. A full outbox ends its stream,
+// AddFrames queues whole frames. If needsTransmit, the caller must call Transmit. A full outbox ends its stream,
 // from which the remote side learns that frames are missing.
-func (o *Outbox) AddPayload(payload []byte) (needsTransmit bool) {
+func (o *Outbox) AddFrames(frames []byte) (needsTransmit bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.isFinished = o.isFinished || o.isFullLocked(); o.isFinished {
 		return false
 	}
 	needsTransmit = o.prepareQueueLocked()
-	*o.queued = AppendPayload(*o.queued, payload)
+	*o.queued = append(*o.queued, frames...)
 	return needsTransmit
 }
 

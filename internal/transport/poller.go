@@ -11,6 +11,8 @@ import (
 const (
 	// maxBatchCount bounds the connections that an event loop reads before it calls its handler.
 	maxBatchCount = 64
+	// maxRetryCount is the number of polls without other work after which a loop lets its handler block.
+	maxRetryCount = 200
 	// maxEmptyPollCount is the number of intervals without input after which a polling loop waits instead.
 	maxEmptyPollCount = 4
 	// inlineTransmitCount is the number of outboxes that are cheaper to write than to hand to another goroutine.
@@ -30,6 +32,8 @@ type Stream[T any] struct {
 	conn *Conn
 	// isListed is set while the stream is in its loop's next batch. isDrained is set by a read that found no more input.
 	isListed, isDrained bool
+	// isFilled is set from a read until the handler has taken its input.
+	isFilled bool
 }
 
 // Read collects all available input that fits, since the TLS layer returns one record at a time.
@@ -73,18 +77,23 @@ type loop struct {
 
 type streamLoop[T any] struct {
 	loop
-	handle       func(batch []*Stream[T])
+	handle       Handler[T]
 	pollInterval time.Duration
 	// added holds the streams that the loop has not seen yet. The mutex guards it.
 	added []*Stream[T]
 	// streams is indexed by descriptor.
 	streams []*Stream[T]
 	batch   []*Stream[T]
+	// retryCount counts the times that the handler has declined batch.
+	retryCount int
 }
 
-// NewPoller starts the event loops. Each calls handle with streams whose readers have new input, or whose Err is set.
-// handle must take all complete frames from them, and must not block.
-func NewPoller[T any](config PollerConfig, handle func(batch []*Stream[T])) (*Poller[T], error) {
+// Handler takes all complete frames from the streams of batch, which have new input or an Err. Unless mayBlock, it
+// may instead return false if it would have to wait. The loop then does its other work, and tries again with more.
+type Handler[T any] func(batch []*Stream[T], mayBlock bool) (isHandled bool)
+
+// NewPoller starts the event loops.
+func NewPoller[T any](config PollerConfig, handle Handler[T]) (*Poller[T], error) {
 	p := &Poller[T]{}
 	for range config.LoopCount {
 		selector, err := newSelector()
@@ -189,6 +198,7 @@ func (l *streamLoop[T]) handleEvent(descriptor int, hasHungUp bool) {
 	stream := l.streams[descriptor]
 	socket := &stream.conn.socket
 	socket.isReadable, socket.hasHungUp = true, socket.hasHungUp || hasHungUp
+	stream.isDrained = false
 	if !stream.isListed {
 		stream.isListed = true
 		l.batch = append(l.batch, stream)
@@ -201,17 +211,22 @@ func (l *streamLoop[T]) readBatch() {
 		return
 	}
 	for _, stream := range l.batch {
-		stream.isDrained = false
-		if err := stream.Reader.Fill(); err != nil && !stream.isDrained {
-			stream.Err = err
+		if !stream.isFilled {
+			stream.isFilled, stream.isDrained = true, false
+			if err := stream.Reader.Fill(); err != nil && !stream.isDrained {
+				stream.Err = err
+			}
 		}
 	}
-	l.handle(l.batch)
+	if l.retryCount++; !l.handle(l.batch, l.retryCount > maxRetryCount) {
+		return
+	}
+	l.retryCount = 0
 	l.batch = slices.DeleteFunc(l.batch, func(stream *Stream[T]) bool {
 		if stream.Err != nil {
 			l.remove(stream)
 		}
-		stream.isListed = stream.Err == nil && !stream.isDrained
+		stream.isListed, stream.isFilled = stream.Err == nil && !stream.isDrained, false
 		return !stream.isListed
 	})
 }
@@ -228,7 +243,7 @@ func (l *streamLoop[T]) closeStreams() {
 	for _, stream := range streams {
 		stream.Err = errPollerClosed
 	}
-	l.handle(streams)
+	l.handle(streams, true)
 	for _, stream := range streams {
 		l.remove(stream)
 	}

@@ -150,3 +150,11 @@ func DecodeKey(encoded []byte) Key {
 	}
 	return key
 }
+
+// PeekName returns the key name of bytes that need not be a valid record, or nil.
+func PeekName(encoded []byte) []byte {
+	if len(encoded) < nameOffset {
+		return nil
+	}
+	return encoded[nameOffset:min(len(encoded), nameOffset+int(binary.LittleEndian.Uint16(encoded[1:])))]
+}
