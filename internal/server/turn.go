@@ -7,7 +7,7 @@ import (
 	"github.com/epochkv/epochkv/internal/transport"
 )
 
-// maxRetainedReplyBytes bounds the buffer that a pooled effects keeps.
+// maxRetainedReplyBytes bounds the buffer that a pooled effects keeps, and the frames that an outbox takes unchecked.
 const maxRetainedReplyBytes = 4 << 20
 
 // effects holds the work that a turn has requested, which runs after the mutex is released.
@@ -127,7 +127,7 @@ func (h *processHost) Send(address string, channel host.Channel, message host.Me
 
 func (h *processHost) Reply(connection host.Connection, payload []byte) {
 	pending := (*Server)(h).getEffectsLocked()
-	if count := len(pending.replies); count == 0 || pending.replies[count-1].id != connection {
+	if count := len(pending.replies); count == 0 || pending.replies[count-1].id != connection || len(pending.frames) > maxRetainedReplyBytes {
 		client := h.sessions[connection]
 		if client == nil {
 			return
