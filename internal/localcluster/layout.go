@@ -149,9 +149,7 @@ func buildCommand(executable string, process Process, processes []Process) []str
 	if process.Role == RoleController {
 		return append(command, "--peers", strings.Join(peers, ","))
 	}
-	// Each node stands for a machine of its own.
-	return append(command, "--rack", process.Rack, "--machine", process.ID,
-		"--controllers", strings.Join(listAddresses(processes, RoleController), ","))
+	return append(command, "--rack", process.Rack, "--controllers", strings.Join(listAddresses(processes, RoleController), ","))
 }
 
 func listAddresses(processes []Process, role string) []string {
