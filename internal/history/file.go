@@ -20,16 +20,20 @@ const (
 	formatVersion    = 1
 	blockHeaderBytes = 8
 	targetBlockBytes = 256 << 10
+	maxQueuedBlocks  = 256
 	maxBlockBytes    = 1 << 30
 )
 
 // Writer writes a history file. It is safe for concurrent use.
 type Writer struct {
 	mutex    sync.Mutex
-	file     *os.File
 	codec    codec
 	checksum uint32
-	err      error
+	isClosed bool
+	// blocks go to a goroutine, so that a slow disk does not delay the operations being recorded.
+	blocks chan []byte
+	// result receives the outcome of writing and closing the file.
+	result chan error
 }
 
 // Create creates or truncates the history file at path.
@@ -38,8 +42,19 @@ func Create(path string) (*Writer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create history: %w", err)
 	}
-	w := &Writer{file: file, codec: codec{data: make([]byte, blockHeaderBytes), keyIndexes: map[string]uint64{}}}
-	_, w.err = file.Write(append([]byte(magic), formatVersion))
+	w := &Writer{
+		codec:  codec{data: make([]byte, blockHeaderBytes), keyIndexes: map[string]uint64{}},
+		blocks: make(chan []byte, maxQueuedBlocks), result: make(chan error, 1),
+	}
+	go func() {
+		_, err := file.Write(append([]byte(magic), formatVersion))
+		for block := range w.blocks {
+			if err == nil {
+				_, err = file.Write(block)
+			}
+		}
+		w.result <- errors.Join(err, file.Close())
+	}()
 	return w, nil
 }
 
@@ -60,8 +75,8 @@ func (w *Writer) writeBlock() {
 	w.checksum = crc32.Update(w.checksum, crc32.IEEETable, block[blockHeaderBytes:])
 	binary.BigEndian.PutUint32(block, uint32(len(block)-blockHeaderBytes))
 	binary.BigEndian.PutUint32(block[4:], w.checksum)
-	if w.err == nil {
-		_, w.err = w.file.Write(block)
+	if !w.isClosed {
+		w.blocks <- bytes.Clone(block)
 	}
 	w.codec.data = block[:blockHeaderBytes]
 }
@@ -70,11 +85,16 @@ func (w *Writer) writeBlock() {
 func (w *Writer) Close() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if w.isClosed {
+		return fmt.Errorf("close history: %w", os.ErrClosed)
+	}
 	if len(w.codec.data) > blockHeaderBytes {
 		w.writeBlock()
 	}
 	w.writeBlock()
-	if err := errors.Join(w.err, w.file.Close()); err != nil {
+	w.isClosed = true
+	close(w.blocks)
+	if err := <-w.result; err != nil {
 		return fmt.Errorf("write history: %w", err)
 	}
 	return nil
