@@ -44,6 +44,9 @@ deletes would give 2^k ways to explain the same not-found answers.
 Rising versions, epochs and tokens are one sweep over start and end times. They cover every key even in a sample, and
 give a better message than "no linearization exists".
 
+A recorded run of 22.6 million operations on 600,000 leases (645 MB) was checked in full in 50 s on 8 shared cores, with
+a peak of 5.2 GB. Memory stays near that for longer runs, because the files are read once for each part of the keys.
+
 ## What went wrong
 
 - The comparison with Porcupine found a hole in the shared model. A release and the next grant have the same version,
