@@ -390,8 +390,11 @@ type Request struct {
 	AllowForwarding bool `protobuf:"varint,28,opt,name=allow_forwarding,json=allowForwarding,proto3" json:"allow_forwarding,omitempty"`
 	// idempotency_key replaces the request ID and seen_version. The outcome is kept for a fixed period.
 	IdempotencyKey []byte `protobuf:"bytes,29,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// scope identifies the caller, whose request IDs, idempotency keys and limits are separate from those of others.
+	// With TLS, the node that receives the request sets it from the certificate. Clients leave it 0.
+	Scope         uint64 `protobuf:"fixed64,30,opt,name=scope,proto3" json:"scope,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -625,6 +628,13 @@ func (x *Request) GetIdempotencyKey() []byte {
 		return x.IdempotencyKey
 	}
 	return nil
+}
+
+func (x *Request) GetScope() uint64 {
+	if x != nil {
+		return x.Scope
+	}
+	return 0
 }
 
 type Response struct {
@@ -1268,7 +1278,7 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1f\n" +
 	"\vmember_name\x18\x02 \x01(\tR\n" +
-	"memberName\"\x81\a\n" +
+	"memberName\"\x97\a\n" +
 	"\aRequest\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x15.epochkv.v1.OperationR\toperation\x12\x1d\n" +
@@ -1303,7 +1313,8 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\n" +
 	"route_hash\x18\x1b \x01(\x06R\trouteHash\x12)\n" +
 	"\x10allow_forwarding\x18\x1c \x01(\bR\x0fallowForwarding\x12'\n" +
-	"\x0fidempotency_key\x18\x1d \x01(\fR\x0eidempotencyKey\"\xbb\x04\n" +
+	"\x0fidempotency_key\x18\x1d \x01(\fR\x0eidempotencyKey\x12\x14\n" +
+	"\x05scope\x18\x1e \x01(\x06R\x05scope\"\xbb\x04\n" +
 	"\bResponse\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12*\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x12.epochkv.v1.StatusR\x06status\x12\x14\n" +

@@ -1,0 +1,183 @@
+package security
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// AuthorityKeyFile is the private key in an authority's directory, beside AuthorityFile.
+const AuthorityKeyFile = "ca.key"
+
+// Default validity periods.
+const (
+	DefaultAuthorityValidity = 10 * DefaultValidity
+	DefaultValidity          = 365 * 24 * time.Hour
+)
+
+const (
+	// maxClockSkew is the time before its creation from which a certificate is valid.
+	maxClockSkew         = time.Hour
+	certificateBlockType = "CERTIFICATE"
+)
+
+// Authority signs the certificates of one cluster.
+type Authority struct {
+	pair tls.Certificate
+	// bundle is the content of AuthorityFile. During a rotation, further authorities follow this one.
+	bundle []byte
+}
+
+// CreateAuthority writes a new authority to directory. It overwrites no file.
+func CreateAuthority(directory string, validity time.Duration) (*Authority, error) {
+	certificate, key, err := createCertificate(&x509.Certificate{
+		// A distinct name lets a verifier tell two authorities apart.
+		Subject:  pkix.Name{CommonName: "epochkv CA " + rand.Text()[:8]},
+		KeyUsage: x509.KeyUsageCertSign, IsCA: true, MaxPathLenZero: true,
+	}, validity, nil)
+	if err != nil {
+		return nil, err
+	}
+	if err := createFiles(directory, file{AuthorityKeyFile, key, 0o600}, file{AuthorityFile, certificate, 0o644}); err != nil {
+		return nil, err
+	}
+	return LoadAuthority(directory)
+}
+
+// LoadAuthority reads the directory that CreateAuthority has written.
+func LoadAuthority(directory string) (*Authority, error) {
+	bundle, err := os.ReadFile(filepath.Join(directory, AuthorityFile))
+	if err != nil {
+		return nil, err
+	}
+	key, err := os.ReadFile(filepath.Join(directory, AuthorityKeyFile))
+	if err != nil {
+		return nil, err
+	}
+	pair, err := tls.X509KeyPair(bundle, key)
+	if err == nil {
+		err = checkValidity(pair.Leaf)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("authority in %s: %w", directory, err)
+	}
+	return &Authority{pair: pair, bundle: bundle}, nil
+}
+
+// Issue writes an identity's directory. hosts are the DNS names and IP addresses at which a member is dialed.
+// It overwrites no file.
+func (a *Authority) Issue(directory string, identity Identity, hosts []string, validity time.Duration) error {
+	if err := identity.Validate(); err != nil {
+		return err
+	}
+	template := &x509.Certificate{
+		Subject: pkix.Name{CommonName: identity.Name}, URIs: []*url.URL{identity.encodeURI()},
+		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	if identity.Role == RoleMember {
+		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	}
+	for _, host := range hosts {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	certificate, key, err := createCertificate(template, validity, a)
+	if err != nil {
+		return err
+	}
+	return createFiles(directory, file{KeyFile, key, 0o600}, file{CertificateFile, certificate, 0o644}, file{AuthorityFile, a.bundle, 0o644})
+}
+
+// createCertificate returns a certificate and its new key in PEM. If issuer is nil, the certificate signs itself.
+func createCertificate(template *x509.Certificate, validity time.Duration, issuer *Authority) (certificatePEM, keyPEM []byte, _ error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, nil, err
+	}
+	now := time.Now()
+	template.NotBefore, template.NotAfter, template.BasicConstraintsValid = now.Add(-maxClockSkew), now.Add(validity), true
+	parent, signer := template, crypto.PrivateKey(key)
+	if issuer != nil {
+		parent, signer = issuer.pair.Leaf, issuer.pair.PrivateKey
+	}
+	if template.NotAfter.After(parent.NotAfter) {
+		template.NotAfter = parent.NotAfter
+	}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), signer)
+	if err != nil {
+		return nil, nil, err
+	}
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return nil, nil, err
+	}
+	return pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: certificate}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), nil
+}
+
+// parseCertificates returns the certificates in a PEM file, of which there must be at least one.
+func parseCertificates(content []byte) (certificates []*x509.Certificate, _ error) {
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, err
+		}
+		certificates = append(certificates, certificate)
+	}
+	if len(certificates) == 0 {
+		return nil, errors.New("the file holds no PEM certificate")
+	}
+	return certificates, nil
+}
+
+type file struct {
+	name    string
+	content []byte
+	mode    fs.FileMode
+}
+
+// createFiles writes all of files to directory, or none.
+func createFiles(directory string, files ...file) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	for index, created := range files {
+		err := createFile(filepath.Join(directory, created.name), created)
+		if err == nil {
+			continue
+		}
+		for _, earlier := range files[:index] {
+			err = errors.Join(err, os.Remove(filepath.Join(directory, earlier.name)))
+		}
+		return err
+	}
+	return nil
+}
+
+func createFile(path string, created file) error {
+	output, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, created.mode)
+	if err != nil {
+		return err
+	}
+	_, err = output.Write(created.content)
+	if err = errors.Join(err, output.Sync(), output.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
+}

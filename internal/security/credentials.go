@@ -1,0 +1,200 @@
+package security
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+)
+
+// The files of an identity's directory. A Kubernetes TLS secret has the same names.
+const (
+	AuthorityFile   = "ca.crt"
+	CertificateFile = "tls.crt"
+	KeyFile         = "tls.key"
+)
+
+// reloadInterval is the shortest time between two reads of the files.
+const reloadInterval = time.Second
+
+// Credentials holds the files of an identity's directory, and follows their changes. It is safe for concurrent use.
+type Credentials struct {
+	directory string
+	logger    *slog.Logger
+
+	mutex   sync.Mutex
+	current *material
+	readAt  time.Time
+	// failure is the text of the last reload's error, so that each is logged once.
+	failure string
+}
+
+// material is one consistent version of the files.
+type material struct {
+	content     []byte
+	identity    Identity
+	certificate tls.Certificate
+	authorities *x509.CertPool
+	// roots holds the certificates of authorities.
+	roots []*x509.Certificate
+}
+
+// Load reads an identity's directory. logger reports reloads, and can be nil.
+func Load(directory string, logger *slog.Logger) (*Credentials, error) {
+	if logger == nil {
+		logger = slog.New(slog.DiscardHandler)
+	}
+	current, err := readMaterial(directory, &material{})
+	if err != nil {
+		return nil, err
+	}
+	return &Credentials{directory: directory, logger: logger, current: current, readAt: time.Now()}, nil
+}
+
+// readMaterial returns previous if the files have not changed.
+func readMaterial(directory string, previous *material) (_ *material, err error) {
+	var files [3][]byte
+	for index, name := range []string{AuthorityFile, CertificateFile, KeyFile} {
+		if files[index], err = os.ReadFile(filepath.Join(directory, name)); err != nil {
+			return nil, err
+		}
+	}
+	loaded := &material{content: bytes.Join(files[:], []byte{0}), authorities: x509.NewCertPool()}
+	if bytes.Equal(loaded.content, previous.content) {
+		return previous, nil
+	}
+	if loaded.roots, err = parseCertificates(files[0]); err != nil {
+		return nil, fmt.Errorf("%s: %w", filepath.Join(directory, AuthorityFile), err)
+	}
+	for _, root := range loaded.roots {
+		loaded.authorities.AddCert(root)
+	}
+	if loaded.certificate, err = tls.X509KeyPair(files[1], files[2]); err == nil {
+		loaded.identity, err = ParseIdentity(loaded.certificate.Leaf)
+	}
+	if err == nil {
+		err = checkValidity(loaded.certificate.Leaf)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", filepath.Join(directory, CertificateFile), err)
+	}
+	return loaded, nil
+}
+
+func checkValidity(certificate *x509.Certificate) error {
+	name, now := certificate.Subject.CommonName, time.Now()
+	if now.After(certificate.NotAfter) {
+		return fmt.Errorf("certificate %q expired at %s", name, certificate.NotAfter.Format(time.RFC3339))
+	}
+	if now.Before(certificate.NotBefore) {
+		return fmt.Errorf("certificate %q is not valid before %s", name, certificate.NotBefore.Format(time.RFC3339))
+	}
+	return nil
+}
+
+// getMaterial returns the newest valid version of the files.
+func (c *Credentials) getMaterial() *material {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if time.Since(c.readAt) < reloadInterval {
+		return c.current
+	}
+	c.readAt = time.Now()
+	loaded, err := readMaterial(c.directory, c.current)
+	if err != nil {
+		if err.Error() != c.failure {
+			c.logger.Warn("cannot reload the TLS files; the previous ones stay in use", "error", err)
+		}
+		c.failure = err.Error()
+		return c.current
+	}
+	if loaded != c.current {
+		c.logger.Info("reloaded the TLS files", "expires_at", loaded.certificate.Leaf.NotAfter)
+	}
+	c.current, c.failure = loaded, ""
+	return loaded
+}
+
+// GetIdentity returns the identity in the current certificate.
+func (c *Credentials) GetIdentity() Identity { return c.getMaterial().identity }
+
+// GetCertificate returns the current certificate.
+func (c *Credentials) GetCertificate() *x509.Certificate { return c.getMaterial().certificate.Leaf }
+
+// NewServerConfig returns a configuration that requires a client certificate from the current authorities.
+func (c *Credentials) NewServerConfig() *tls.Config {
+	return &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		current := c.getMaterial()
+		return &tls.Config{
+			MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{current.certificate},
+			ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: current.authorities,
+			SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+		}, nil
+	}}
+}
+
+// NewClientConfig returns a configuration that presents the current certificate, and accepts only a member as server.
+func (c *Credentials) NewClientConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.getMaterial().certificate, nil },
+		// RootCAs cannot change, so verifyServer replaces the standard verification.
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if err := c.verifyServer(state); err != nil {
+				return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+			}
+			return nil
+		},
+	}
+}
+
+func (c *Credentials) verifyServer(state tls.ConnectionState) error {
+	leaf := state.PeerCertificates[0]
+	options := x509.VerifyOptions{DNSName: state.ServerName, Roots: c.getMaterial().authorities, Intermediates: x509.NewCertPool()}
+	for _, intermediate := range state.PeerCertificates[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	if _, err := leaf.Verify(options); err != nil {
+		return err
+	}
+	identity, err := ParseIdentity(leaf)
+	if err == nil && identity.Role != RoleMember {
+		return fmt.Errorf("the server's certificate %q has role %s, expected %s", identity.Name, identity.Role, RoleMember)
+	}
+	return err
+}
+
+// Authenticate returns the caller on a connection that was accepted with NewServerConfig.
+func (c *Credentials) Authenticate(state tls.ConnectionState) (*Caller, error) {
+	if err := c.CheckChains(state.VerifiedChains); err != nil {
+		return nil, err
+	}
+	identity, err := ParseIdentity(state.VerifiedChains[0][0])
+	if err != nil {
+		return nil, err
+	}
+	return NewCaller(identity), nil
+}
+
+// CheckChains returns an error if the certificate that a handshake has verified through chains has since expired,
+// or has lost its authority.
+func (c *Credentials) CheckChains(chains [][]*x509.Certificate) error {
+	if len(chains) == 0 {
+		return errors.New("the connection has no verified certificate")
+	}
+	leaf, roots := chains[0][0], c.getMaterial().roots
+	for _, chain := range chains {
+		if slices.ContainsFunc(roots, chain[len(chain)-1].Equal) {
+			return checkValidity(leaf)
+		}
+	}
+	return fmt.Errorf("the authority of certificate %q is no longer in %s", leaf.Subject.CommonName, AuthorityFile)
+}

@@ -1,0 +1,175 @@
+// Package security implements mutual TLS: identities and their rights, certificates that reload, and a certificate
+// authority. docs/security.md describes the model.
+package security
+
+import (
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+
+	"github.com/epochkv/epochkv/api"
+)
+
+// Role is the kind of an identity.
+type Role string
+
+// The roles.
+const (
+	// RoleMember is a node or a controller member. It has every right, and is the only role that may serve.
+	RoleMember Role = "member"
+	// RoleAdmin may access every key and send administrative calls.
+	RoleAdmin Role = "admin"
+	// RoleMonitor may read the metrics and the status page.
+	RoleMonitor Role = "monitor"
+	// RoleClient may access the keys with its prefixes.
+	RoleClient Role = "client"
+)
+
+// uriScheme marks the subject alternative name that holds the rights, as in "epochkv:client?read=a%2F&write=b%2F".
+const uriScheme = "epochkv"
+
+// Identity is what a certificate says about its holder.
+type Identity struct {
+	// Name is the common name. Certificates with one name share their limits, request IDs and idempotency keys.
+	Name string
+	Role Role
+	// ReadPrefixes and WritePrefixes are a client's rights. Write access includes read access.
+	ReadPrefixes, WritePrefixes []string
+}
+
+// Validate returns an error if no certificate may hold the identity.
+func (i *Identity) Validate() error {
+	hasPrefix := len(i.ReadPrefixes)+len(i.WritePrefixes) > 0
+	switch {
+	case i.Name == "":
+		return errors.New("the name is empty")
+	case !slices.Contains([]Role{RoleMember, RoleAdmin, RoleMonitor, RoleClient}, i.Role):
+		return fmt.Errorf("role %q: expected member, admin, monitor or client", i.Role)
+	case i.Role == RoleClient && !hasPrefix:
+		return errors.New("role client needs a read or write prefix; the empty prefix covers all keys")
+	case i.Role != RoleClient && hasPrefix:
+		return fmt.Errorf("role %s takes no prefix: only a client is limited to prefixes", i.Role)
+	}
+	return nil
+}
+
+func (i *Identity) encodeURI() *url.URL {
+	rights := url.Values{"read": i.ReadPrefixes, "write": i.WritePrefixes}
+	return &url.URL{Scheme: uriScheme, Opaque: string(i.Role), RawQuery: rights.Encode()}
+}
+
+// ParseIdentity returns the identity in certificate. It does not verify the certificate.
+func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
+	identity := Identity{Name: certificate.Subject.CommonName}
+	uris := slices.DeleteFunc(slices.Clone(certificate.URIs), func(uri *url.URL) bool { return uri.Scheme != uriScheme })
+	if len(uris) != 1 {
+		return Identity{}, fmt.Errorf("certificate %q has %d URIs of the form %s:ROLE, expected 1", identity.Name, len(uris), uriScheme)
+	}
+	rights, err := url.ParseQuery(uris[0].RawQuery)
+	if err == nil {
+		identity.Role, identity.ReadPrefixes, identity.WritePrefixes = Role(uris[0].Opaque), rights["read"], rights["write"]
+		err = identity.Validate()
+	}
+	// An unknown parameter may be a later release's restriction.
+	delete(rights, "read")
+	delete(rights, "write")
+	if err == nil && len(rights) > 0 {
+		err = fmt.Errorf("unknown parameters %q", rights.Encode())
+	}
+	if err != nil {
+		return Identity{}, fmt.Errorf("certificate %q: %w", identity.Name, err)
+	}
+	return identity, nil
+}
+
+// Caller is an authenticated Identity. It implements host.Caller.
+type Caller struct {
+	Identity
+	scope uint64
+}
+
+// NewCaller returns the Caller that has the rights of identity.
+func NewCaller(identity Identity) *Caller {
+	digest := sha256.Sum256([]byte(identity.Name))
+	return &Caller{Identity: identity, scope: binary.LittleEndian.Uint64(digest[:]) | 1}
+}
+
+// Authorize returns an error that names the missing right if the caller must not send request. Otherwise it sets the
+// request's scope to the caller's, unless a member forwards it for another caller. It allocates only for an error.
+func (c *Caller) Authorize(request *api.Request) error {
+	if c.Role == RoleMember {
+		return nil
+	}
+	request.Scope = c.scope
+	switch c.Role {
+	case RoleAdmin:
+		return nil
+	case RoleClient:
+		return c.authorizeClient(request)
+	default:
+		return c.refuseOperation(request)
+	}
+}
+
+func (c *Caller) authorizeClient(request *api.Request) error {
+	switch request.Operation {
+	case api.Operation_OPERATION_ROUTES, api.Operation_OPERATION_PROBE:
+		return nil
+	// The key of a LIST or a WATCH can be a prefix. Every key under it then has the granted prefix too.
+	case api.Operation_OPERATION_GET, api.Operation_OPERATION_LIST, api.Operation_OPERATION_WATCH, api.Operation_OPERATION_LOCK_WAIT:
+		return c.checkKey(request.Key, false)
+	case api.Operation_OPERATION_PUT, api.Operation_OPERATION_DELETE,
+		api.Operation_OPERATION_LEASE_ACQUIRE, api.Operation_OPERATION_LEASE_RENEW, api.Operation_OPERATION_LEASE_RELEASE,
+		api.Operation_OPERATION_LOCK_ENQUEUE, api.Operation_OPERATION_LOCK_REFRESH, api.Operation_OPERATION_LOCK_CANCEL:
+		return c.checkKey(request.Key, true)
+	case api.Operation_OPERATION_RESOLVE:
+		// The key can be one that the transaction only read. The scope confines the call to the caller's own writes.
+		return c.checkKey(request.Key, len(c.WritePrefixes) == 0)
+	case api.Operation_OPERATION_TRANSACTION:
+		return c.authorizeTransaction(request.Transaction)
+	default:
+		return c.refuseOperation(request)
+	}
+}
+
+func (c *Caller) authorizeTransaction(transaction *api.Transaction) error {
+	for _, condition := range transaction.GetConditions() {
+		if err := c.checkKey(condition.GetKey(), false); err != nil {
+			return err
+		}
+	}
+	for _, operation := range transaction.GetOperations() {
+		if err := c.checkKey(operation.GetKey(), operation.GetOperation() != api.Operation_OPERATION_GET); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Caller) checkKey(key []byte, isWrite bool) error {
+	switch {
+	case hasAnyPrefix(key, c.WritePrefixes), !isWrite && hasAnyPrefix(key, c.ReadPrefixes):
+		return nil
+	case isWrite:
+		return fmt.Errorf("client %q may not write %.100q: its write prefixes are %q", c.Name, key, c.WritePrefixes)
+	default:
+		return fmt.Errorf("client %q may not read %.100q: its prefixes are %q", c.Name, key, slices.Concat(c.ReadPrefixes, c.WritePrefixes))
+	}
+}
+
+func hasAnyPrefix(key []byte, prefixes []string) bool {
+	for _, prefix := range prefixes {
+		if len(key) >= len(prefix) && string(key[:len(prefix)]) == prefix {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Caller) refuseOperation(request *api.Request) error {
+	return fmt.Errorf("%q has role %s, which does not permit %v: role admin does", c.Name, c.Role, request.Operation)
+}
