@@ -5,6 +5,9 @@ import (
 	"fmt"
 
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/snapshot"
+	"github.com/epochkv/epochkv/internal/wal"
 )
 
 // Exit statuses.
@@ -15,6 +18,8 @@ const (
 	exitConditionFailed = 3
 	exitNotFound        = 4
 	exitUnknown         = 5
+	// exitPermanent tells a service manager not to restart a server.
+	exitPermanent = 6
 )
 
 // errAlreadyReported fails a command without a further message.
@@ -40,6 +45,8 @@ func getExitStatus(err error) int {
 		return explicit.status
 	}
 	switch {
+	case errors.As(err, new(host.PermanentError)), errors.Is(err, wal.ErrNewerFormat), errors.Is(err, snapshot.ErrNewerFormat):
+		return exitPermanent
 	case errors.Is(err, client.ErrUnknown):
 		return exitUnknown
 	case errors.Is(err, client.ErrConditionFailed), errors.Is(err, client.ErrLeaseHeld), errors.Is(err, client.ErrLeaseLost):

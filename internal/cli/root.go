@@ -24,7 +24,7 @@ const rootHelp = `epochkv is a replicated key-value store for leases, locks and 
 Every flag can also be set by a variable: --data-dir is EPOCHKV_DATA_DIR. The flag wins.
 
 Exit status: 0 success; 1 error, certainly not applied; 2 usage; 3 condition failed or lease held;
-4 not found; 5 outcome unknown.`
+4 not found; 5 outcome unknown; 6 a server stopped for a reason that no restart removes.`
 
 // listCommands returns the top-level commands.
 func listCommands(g *globals) []*cobra.Command {
@@ -49,6 +49,8 @@ func listCommands(g *globals) []*cobra.Command {
 		newDemoCommand(g),
 		newBenchCommand(g),
 		newCheckCommand(g),
+		newVerifyCommand(g),
+		newVerifyChildCommand(g),
 		newVersionCommand(g),
 	}
 }

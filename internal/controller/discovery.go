@@ -84,7 +84,7 @@ func (m *Member) finishDiscoveryRound() {
 		}
 		d.joinFailure = err
 	case len(inCluster) >= getMajority(len(m.config.Peers)):
-		m.stop(fmt.Errorf("the data directory of controller %q belongs to cluster %016x, but its peers belong to cluster %016x",
+		m.stop(host.NewPermanentError("the data directory of controller %q belongs to cluster %016x, but its peers belong to cluster %016x",
 			m.config.Name, m.getClusterID(), getReplyClusterID(inCluster[0])))
 	}
 }

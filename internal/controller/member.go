@@ -91,12 +91,12 @@ func (m *Member) resume(content diskContent) error {
 		return m.newRemovedError()
 	}
 	if self := findMemberByID(m.group, m.getID()); self != nil && self.Address != m.config.Address {
-		return fmt.Errorf("its address in cluster %016x is %s, not %s: to change it, remove the member and add it again",
+		return host.NewPermanentError("its address in cluster %016x is %s, not %s: to change it, remove the member and add it again",
 			m.getClusterID(), self.Address, m.config.Address)
 	}
 	if content.damage != "" {
 		if len(m.config.listOtherAddresses()) == 0 && len(m.group.Members) == 1 {
-			return fmt.Errorf("the data directory is damaged, and no other member has a copy: %s", content.damage)
+			return host.NewPermanentError("the data directory is damaged, and no other member has a copy: %s", content.damage)
 		}
 		m.logger.Warn("the data directory is damaged; the other members will repair it", "damage", content.damage)
 	}
@@ -201,6 +201,6 @@ func (m *Member) stop(err error) {
 }
 
 func (m *Member) newRemovedError() error {
-	return fmt.Errorf("member %q was removed from cluster %016x: to add it again, run `epochkv controller add` and start it with an empty data directory",
+	return host.NewPermanentError("member %q was removed from cluster %016x: to add it again, run `epochkv controller add` and start it with an empty data directory",
 		m.config.Name, m.getClusterID())
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/marker"
 	"github.com/epochkv/epochkv/internal/vfs"
 )
@@ -63,12 +64,12 @@ func checkIdentity(path, identity string) (isClaimed bool, _ error) {
 		}
 		if strings.HasPrefix(entry.Name(), identityPrefix+string(RoleNode)+".") ||
 			strings.HasPrefix(entry.Name(), identityPrefix+string(RoleController)+".") {
-			return false, fmt.Errorf("data directory %q belongs to %s, not to %s",
+			return false, host.NewPermanentError("data directory %q belongs to %s, not to %s",
 				path, describeIdentity(entry.Name()), describeIdentity(identity))
 		}
 	}
 	if len(entries) > 0 {
-		return false, fmt.Errorf("data directory %q is not empty and is not epochkv's: it contains %q", path, entries[0].Name())
+		return false, host.NewPermanentError("data directory %q is not empty and is not epochkv's: it contains %q", path, entries[0].Name())
 	}
 	return false, nil
 }

@@ -65,8 +65,8 @@ func startClusterWithLayout(t *testing.T, layout localcluster.Layout) *testClust
 	c.Cluster, err = localcluster.Start(c.ctx, localcluster.Config{
 		Layout: layout,
 		OnExit: func(_ string, err error) {
-			// Status 1 is a refusal that a test may expect. A panic has status 2, and a data race 66.
-			if exit, isExit := errors.AsType[*exec.ExitError](err); isExit && exit.ExitCode() > 1 {
+			// Statuses 1 and 6 are refusals that a test may expect. A panic has status 2, and a data race 66.
+			if exit, isExit := errors.AsType[*exec.ExitError](err); isExit && exit.ExitCode() > 1 && exit.ExitCode() != 6 {
 				t.Error(err)
 			}
 		},

@@ -125,7 +125,7 @@ func TestRestoredClusterFencesTheOldOne(t *testing.T) {
 	}
 
 	restored.Kill("n1")
-	expectFailure(t, 1, "cluster", "", old.getArguments("n1")...)
+	expectFailure(t, 6, "cluster", "", old.getArguments("n1")...)
 	restored.expectValue(stateKey, "recovered")
 }
 
@@ -157,6 +157,6 @@ func TestAcceptedLossFencesTheLostWrites(t *testing.T) {
 	if _, err := lost.lease.Put(c.ctx, stateKey, nil); !errors.Is(err, client.ErrLeaseLost) {
 		t.Errorf("Put under the lost lease: error %v, expected %v", err, client.ErrLeaseLost)
 	}
-	expectFailure(t, 1, "was removed from the cluster", "", c.getArguments(lostNodes[0])...)
+	expectFailure(t, 6, "was removed from the cluster", "", c.getArguments(lostNodes[0])...)
 	c.expectValue(stateKey, "recovered")
 }

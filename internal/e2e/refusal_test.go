@@ -85,7 +85,7 @@ func TestWrongDataDirectoryIsRefused(t *testing.T) {
 		foreignDirectory:                     `contains "notes.txt"`,
 		other.GetProcess("n1").DataDirectory: "cluster",
 	} {
-		expectFailure(t, 1, text, "", c.getArguments("n1", "--data-dir", directory)...)
+		expectFailure(t, 6, text, "", c.getArguments("n1", "--data-dir", directory)...)
 	}
 	if entries, err := os.ReadDir(foreignDirectory); len(entries) != 1 {
 		t.Errorf("the refused directory holds %v (error %v), expected only notes.txt", entries, err)

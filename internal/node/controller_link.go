@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -128,10 +127,10 @@ func (n *Node) handleBeforeRegistration(envelope *wire.Envelope) {
 	}
 	switch {
 	case n.clusterID != 0 && envelope.ClusterId != n.clusterID:
-		n.stop(fmt.Errorf("the data directory belongs to cluster %016x, but the controller at %s runs cluster %016x",
+		n.stop(host.NewPermanentError("the data directory belongs to cluster %016x, but the controller at %s runs cluster %016x",
 			n.clusterID, n.controller.leader, envelope.ClusterId))
 	case reply.Error != "":
-		n.stop(fmt.Errorf("the controller refused node %q: %s", n.config.Name, reply.Error))
+		n.stop(host.NewPermanentError("the controller refused node %q: %s", n.config.Name, reply.Error))
 	case reply.Challenge != 0:
 		l := &n.controller
 		l.challenge, l.isAwaitingAnswer, l.isReportDue = max(l.challenge, reply.Challenge), false, true

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/replication"
 	"github.com/epochkv/epochkv/internal/routing"
@@ -58,9 +59,10 @@ func (n *Node) validateInfo(info *wire.PartitionInfo) error {
 func (n *Node) checkOwnStanding(latest ids.Incarnation, isRemoved bool) bool {
 	switch {
 	case isRemoved:
-		n.stop(fmt.Errorf("node %q was removed from the cluster; start it with a new ID and an empty data directory", n.config.Name))
+		n.stop(host.NewPermanentError("node %q was removed from the cluster; start it with a new ID and an empty data directory", n.config.Name))
 	case latest > n.replication.Incarnation:
-		n.stop(fmt.Errorf("another process has registered as node %q: incarnation %d supersedes %d", n.config.Name, latest, n.replication.Incarnation))
+		n.stop(host.NewPermanentError("another process has registered as node %q: incarnation %d supersedes %d",
+			n.config.Name, latest, n.replication.Incarnation))
 	}
 	return !n.isStopped
 }
