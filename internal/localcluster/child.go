@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -115,6 +116,7 @@ func (c *Cluster) Signal(id string, signal syscall.Signal) error {
 
 // Kill sends SIGKILL to each of the processes that is running, and then waits for their exits.
 func (c *Cluster) Kill(ids ...string) {
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return c.getChild(id) == nil })
 	for _, id := range ids {
 		_ = c.Signal(id, syscall.SIGKILL) // It fails only for a process that has exited.
 	}

@@ -1,0 +1,182 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochkv/epochkv/internal/verify"
+	"github.com/epochkv/epochkv/internal/verify/child"
+	"github.com/epochkv/epochkv/internal/verify/report"
+)
+
+const (
+	allScenarios = "all"
+	// coresPerShortScenario sets the default of --parallel.
+	coresPerShortScenario = 6
+)
+
+const verifyHelp = `Start a cluster of child processes on loopback, inject a scenario's faults under load, and check
+what clients sent and received against every promise. It uses no existing cluster, and needs no privileges.
+
+The exit status is 1 unless violation_count is 0. The figures are measurements, which depend on the machine.`
+
+type verifyFlags struct {
+	verify.Options
+	names         []string
+	listsOnly     bool
+	reportPath    string
+	parallelCount int
+}
+
+// verifyOutput is the JSON output for several scenarios. For one, the output is its result.
+type verifyOutput struct {
+	ViolationCount int              `json:"violation_count"`
+	Scenarios      []*report.Result `json:"scenarios"`
+}
+
+func newVerifyCommand(g *globals) *cobra.Command {
+	var f verifyFlags
+	command := &cobra.Command{
+		Use:     "verify --scenario NAME",
+		Short:   "Run fault scenarios on a cluster of its own, and check every promise",
+		Long:    verifyHelp,
+		Example: "  epochkv verify --scenario owner-pause --report report.html\n  epochkv verify --scenario all --short",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return f.run(g, command) },
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&f.names, "scenario", nil, "names of the scenarios, or all")
+	flags.BoolVar(&f.listsOnly, "list", false, "print the scenarios")
+	flags.Uint64Var(&f.Seed, "seed", 0, "seed of the requests and the faults (default: random)")
+	flags.BoolVar(&f.IsShort, "short", false, "use a smaller cluster, a lower load and fewer rounds")
+	flags.StringVar(&f.reportPath, "report", "", "write an HTML report to this `file`")
+	flags.IntVar(&f.parallelCount, "parallel", 0, "scenarios to run at once (default: 1, or with --short one for each 6 cores)")
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("scenario",
+		cobra.FixedCompletions(append(listScenarioNames(), allScenarios), cobra.ShellCompDirectiveNoFileComp)))
+	return command
+}
+
+// newVerifyChildCommand returns the command under which verify starts its servers.
+func newVerifyChildCommand(g *globals) *cobra.Command {
+	options := &child.Options{}
+	command := &cobra.Command{Use: child.CommandName, Hidden: true}
+	command.PersistentFlags().Var(options, child.OptionsFlag, "settings that the scenario has chosen")
+	command.AddCommand(newNodeCommand(g, options.StartNode), newControllerCommand(g, options.StartController))
+	return command
+}
+
+func listScenarioNames() (names []string) {
+	for _, scenario := range verify.ListScenarios() {
+		names = append(names, scenario.Name)
+	}
+	return names
+}
+
+func (f *verifyFlags) run(g *globals, command *cobra.Command) error {
+	if f.listsOnly {
+		return g.printResult(command, verify.ListScenarios(), func(output io.Writer) {
+			for _, scenario := range verify.ListScenarios() {
+				fmt.Fprintf(output, "%-18s %s\n", scenario.Name, scenario.Summary)
+			}
+		})
+	}
+	scenarios, err := f.selectScenarios()
+	if err != nil {
+		return err
+	}
+	if err := f.applyDefaults(command); err != nil {
+		return err
+	}
+	// An empty report comes first, so that a bad path fails before the run.
+	if err := f.writeReport(nil); err != nil {
+		return err
+	}
+	total := f.runScenarios(g, command, scenarios)
+	var result any = total
+	if len(scenarios) == 1 && len(total.Scenarios) == 1 {
+		result = total.Scenarios[0]
+	}
+	err = errors.Join(f.writeReport(total.Scenarios), g.printResult(command, result, func(io.Writer) {}), command.Context().Err())
+	if total.ViolationCount > 0 {
+		err = errors.Join(fmt.Errorf("violation_count is %d", total.ViolationCount), err)
+	}
+	return err
+}
+
+func (f *verifyFlags) selectScenarios() ([]verify.Scenario, error) {
+	if len(f.names) == 0 {
+		return nil, newUsageError("missing --scenario: --list prints the names")
+	}
+	for _, name := range f.names {
+		if name != allScenarios && !slices.Contains(listScenarioNames(), name) {
+			return nil, newUsageError("--scenario %.100q: expected all, or one of %v", name, listScenarioNames())
+		}
+	}
+	return slices.DeleteFunc(verify.ListScenarios(), func(scenario verify.Scenario) bool {
+		return !slices.Contains(f.names, scenario.Name) && !slices.Contains(f.names, allScenarios)
+	}), nil
+}
+
+func (f *verifyFlags) applyDefaults(command *cobra.Command) error {
+	if !command.Flags().Changed("seed") {
+		f.Seed = uint64(rand.Uint32())
+	}
+	if !command.Flags().Changed("parallel") {
+		if f.parallelCount = 1; f.IsShort {
+			f.parallelCount = max(1, runtime.GOMAXPROCS(0)/coresPerShortScenario)
+		}
+	}
+	if f.parallelCount < 1 {
+		return newUsageError("--parallel %d: expected at least 1", f.parallelCount)
+	}
+	return nil
+}
+
+// runScenarios prints each result as text when it is known. It starts no scenario after an interrupt.
+func (f *verifyFlags) runScenarios(g *globals, command *cobra.Command, scenarios []verify.Scenario) verifyOutput {
+	total := verifyOutput{Scenarios: make([]*report.Result, len(scenarios))}
+	var mutex sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(f.parallelCount)
+	for index, scenario := range scenarios {
+		group.Go(func() error {
+			if err := command.Context().Err(); err != nil {
+				return err
+			}
+			mutex.Lock()
+			command.PrintErrf("running %s with seed %d\n", scenario.Name, f.Seed)
+			mutex.Unlock()
+			result := scenario.Run(command.Context(), f.Options)
+			mutex.Lock()
+			defer mutex.Unlock()
+			total.Scenarios[index], total.ViolationCount = result, total.ViolationCount+result.ViolationCount
+			if g.output == outputText {
+				result.WriteText(command.OutOrStdout())
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // The caller reports the interrupt.
+	total.Scenarios = slices.DeleteFunc(total.Scenarios, func(result *report.Result) bool { return result == nil })
+	return total
+}
+
+func (f *verifyFlags) writeReport(results []*report.Result) error {
+	if f.reportPath == "" {
+		return nil
+	}
+	file, err := os.Create(f.reportPath)
+	if err != nil {
+		return fmt.Errorf("--report: %w", err)
+	}
+	return errors.Join(report.WriteHTML(file, results), file.Close())
+}
