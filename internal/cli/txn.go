@@ -107,7 +107,8 @@ func readTransactionScript(command *cobra.Command, words []string) (*transaction
 	if err != nil {
 		return nil, err
 	}
-	for index, line := range strings.Split(string(input), "\n") {
+	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(strings.TrimPrefix(string(input), "\uFEFF"))
+	for index, line := range strings.Split(text, "\n") {
 		if words, err = splitWords(line); err == nil {
 			err = script.addStatements(words)
 		}
@@ -129,6 +130,10 @@ func splitWords(line string) (words []string, err error) {
 	for line != "" {
 		length := strings.IndexFunc(line+" ", unicode.IsSpace)
 		word := line[:length]
+		if strings.IndexAny(word, "'‘“") == 0 {
+			// As part of the word, a quotation mark that was copied from a shell command would name another key.
+			return nil, fmt.Errorf(`%.40q starts with a quotation mark that does not quote here: use "..."`, word)
+		}
 		if line[0] == '"' {
 			literal, err := strconv.QuotedPrefix(line)
 			if err != nil {
