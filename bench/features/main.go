@@ -1,0 +1,124 @@
+// Features measures lease expiry, watches, lists, and single operations on each interface, against a real cluster.
+// It checks every answer. docs/benchmarking.md has the method.
+//
+//	go run ./bench/features [FLAGS] [idle|interfaces|watch|expiry|list]...
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/localcluster"
+)
+
+// environment is what every benchmark receives.
+type environment struct {
+	executable  string
+	endpoints   []string
+	httpAddress string
+	store       *client.Client
+	// prefix starts every key, and differs between runs.
+	prefix string
+
+	leaseCount, renewalRate        int
+	watcherCount, watchClientCount int
+	listKeyCount                   int
+}
+
+func main() {
+	e := &environment{prefix: fmt.Sprintf("f%x/", time.Now().Unix())}
+	manifestPath := flag.String("cluster", "", "cluster.json of a running `epochkv dev` (default: start a cluster in $TMPDIR)")
+	flag.IntVar(&e.leaseCount, "leases", 150_000, "expiry: leases that expire at once")
+	flag.IntVar(&e.renewalRate, "renewal-rate", 20_000, "expiry: renewals of other leases per second")
+	flag.IntVar(&e.watcherCount, "watchers", 10_000, "watch: watchers of the key")
+	flag.IntVar(&e.watchClientCount, "watch-clients", 5_000, "watch: clients, each with its own connections, that share the watchers")
+	flag.IntVar(&e.listKeyCount, "keys", 10_000_000, "list: keys of the second measurement; the first has a tenth")
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := e.run(ctx, *manifestPath, flag.Args())
+	if stop(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func (e *environment) run(ctx context.Context, manifestPath string, names []string) error {
+	benchmarks := map[string]func(context.Context) error{
+		"idle": e.measureIdleClient, "interfaces": e.measureInterfaces,
+		"watch": e.measureWatchers, "expiry": e.measureExpiry, "list": e.measureList,
+	}
+	allNames := []string{"idle", "interfaces", "watch", "expiry", "list"}
+	if len(names) == 0 {
+		names = allNames
+	}
+	if index := slices.IndexFunc(names, func(name string) bool { return benchmarks[name] == nil }); index >= 0 {
+		return fmt.Errorf("benchmark %q: expected one of %q", names[index], allNames)
+	}
+	if min(e.leaseCount, e.renewalRate, e.watcherCount, e.watchClientCount) < 1 || e.listKeyCount < 20*maxPageLength {
+		return fmt.Errorf("every count must be positive, and -keys at least %d", 20*maxPageLength)
+	}
+
+	directory, err := os.MkdirTemp("", "epochkv-features-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	if err := e.buildExecutable(ctx, directory); err != nil {
+		return err
+	}
+	if manifestPath == "" {
+		cluster, err := localcluster.Start(ctx, localcluster.Config{Layout: localcluster.GetDefaultLayout(), Executable: e.executable})
+		if err != nil {
+			return err
+		}
+		defer cluster.Stop() //nolint:errcheck // It fails only to remove temporary files.
+		manifestPath = filepath.Join(cluster.Directory(), localcluster.ManifestFile)
+	}
+	if err := e.connect(manifestPath); err != nil {
+		return err
+	}
+	defer e.store.Close()
+	for _, name := range names {
+		if err := benchmarks[name](ctx); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+func (e *environment) buildExecutable(ctx context.Context, directory string) error {
+	e.executable = filepath.Join(directory, "epochkv")
+	command := exec.CommandContext(ctx, "go", "build", "-o", e.executable, "github.com/epochkv/epochkv/cmd/epochkv")
+	command.Env, command.Stderr = append(os.Environ(), "CGO_ENABLED=0"), os.Stderr
+	return command.Run()
+}
+
+func (e *environment) connect(manifestPath string) error {
+	var manifest localcluster.Manifest
+	content, err := os.ReadFile(manifestPath)
+	if err == nil {
+		err = json.Unmarshal(content, &manifest)
+	}
+	index := slices.IndexFunc(manifest.Processes, func(process localcluster.Process) bool { return process.Role == localcluster.RoleNode })
+	if index < 0 {
+		return errors.Join(fmt.Errorf("%q lists no node", manifestPath), err)
+	}
+	e.endpoints, e.httpAddress = manifest.Endpoints, manifest.Processes[index].HTTPAddress
+	e.store, err = e.newClient()
+	return err
+}
+
+func (e *environment) newClient() (*client.Client, error) {
+	return client.New(client.Config{Endpoints: e.endpoints})
+}
