@@ -107,6 +107,8 @@ func (m *Member) resume(content diskContent) error {
 		m.startRecovery()
 	} else {
 		m.startRaft()
+		// Two members that have just restarted could otherwise depose a working leader before its next heartbeat.
+		m.scheduleCampaign(2 * heartbeatTicks)
 	}
 	return nil
 }

@@ -195,6 +195,9 @@ func (n *Node) Shutdown() {
 	} else if !n.isStopping {
 		n.isStopping, n.stopDeadline = true, n.host.Now()+handoverTimeout
 		n.controller.isReportDue = true
+		for _, p := range n.partitionList {
+			p.commitIndexAtShutdown = p.copy.CommitIndex()
+		}
 	}
 }
 
@@ -206,7 +209,7 @@ func (n *Node) isHandoverComplete(now time.Duration) bool {
 		return false
 	}
 	for _, p := range n.partitionList {
-		if p.isDesignatedOwner() && p.hasSuccessor() {
+		if p.isDesignatedOwner() && p.hasSuccessor() || p.hasLaggingMember() {
 			return false
 		}
 	}

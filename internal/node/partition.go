@@ -43,6 +43,9 @@ type partition struct {
 	requestCount      uint64
 	requestsPerSecond uint64
 
+	// commitIndexAtShutdown is what the other members should hold before the node exits.
+	commitIndexAtShutdown ids.LogIndex
+
 	isDirty bool
 	// isRetired is set once a split has replaced the partition.
 	isRetired bool
@@ -185,10 +188,19 @@ func (p *partition) isDesignatedOwner() bool {
 
 // hasSuccessor reports whether another member could take the partition over.
 func (p *partition) hasSuccessor() bool {
-	return slices.ContainsFunc(p.info.GetActive().GetMembers(), func(member uint32) bool {
-		peer := p.node.peers.find(ids.Node(member))
-		return peer != nil && peer.isReachable && !peer.isStopping
-	})
+	return slices.ContainsFunc(p.info.GetActive().GetMembers(), p.node.isStayingPeer)
+}
+
+// hasLaggingMember reports whether writes would wait for another member's catch-up if this one exited now.
+func (p *partition) hasLaggingMember() bool {
+	members, self := p.info.GetActive().GetMembers(), uint32(p.node.replication.Self)
+	return p.copy.ReleaseIndex() < p.commitIndexAtShutdown && slices.Contains(members, self) &&
+		!slices.ContainsFunc(members, func(member uint32) bool { return member != self && !p.node.isStayingPeer(member) })
+}
+
+func (n *Node) isStayingPeer(member uint32) bool {
+	peer := n.peers.find(ids.Node(member))
+	return peer != nil && peer.isReachable && !peer.isStopping
 }
 
 // isChanging reports whether an epoch change is under way, or is to be expected because the owner is unreachable.

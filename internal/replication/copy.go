@@ -119,6 +119,9 @@ func (c *Copy) Log() *Log { return &c.log }
 // CommitIndex returns the index up to which entries are known to be committed.
 func (c *Copy) CommitIndex() ids.LogIndex { return c.commitIndex }
 
+// ReleaseIndex returns the index up to which the owner last said that every follower has the log.
+func (c *Copy) ReleaseIndex() ids.LogIndex { return c.releaseIndex }
+
 // Promise refuses all epochs below epoch from now on.
 func (c *Copy) Promise(epoch ids.Epoch) {
 	if epoch <= c.state.Promised {
