@@ -18,6 +18,9 @@ type config struct {
 	controllerTuning                                      controller.Tuning
 	policy                                                control.Policy
 
+	// usesReadLeases makes safety depend on the nodes' clocks, which then neither freeze nor jump.
+	usesReadLeases bool
+
 	// latency and diskLatency are means.
 	latency, diskLatency time.Duration
 	maxDrift             float64
@@ -77,7 +80,7 @@ func (s *scheduler) drawSwarmConfig() config {
 		PinDuration: pick(r, 0, time.Second), MaxSharedPartitions: pick(r, 0, 0, 1), DisablesBalancing: s.drawBool(0.3),
 	}
 	c.latency, c.diskLatency = s.drawDuration(50*time.Microsecond, 5*time.Millisecond), s.drawDuration(100*time.Microsecond, 10*time.Millisecond)
-	c.usesDatagrams = s.drawBool(0.6)
+	c.usesDatagrams, c.usesReadLeases = s.drawBool(0.6), s.drawBool(0.15)
 	c.lossProbability, c.duplicateProbability = pick(r, 0, 0, 0.01, 0.1), pick(r, 0, 0.01, 0.1)
 	c.delayProbability, c.maxDelay = pick(r, 0, 0.002, 0.03), s.drawDuration(10*time.Millisecond, 3*time.Second)
 	c.maxFaultDuration = pick(r, 100*time.Millisecond, time.Second, 3*time.Second, 6*time.Second)

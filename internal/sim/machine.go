@@ -110,6 +110,7 @@ func (p *process) createProgram() (err error) {
 		p.node, err = node.New(node.Config{
 			Name: m.name, Rack: m.rack, Machine: m.name, Address: m.address, Controllers: listAddresses(controllers),
 			FS: m.disk, Marker: &m.marker, Nonce: s.random.Uint64(), Logger: logger, Tuning: s.config.nodeTuning,
+			UsesReadLeases: s.config.usesReadLeases,
 		}, p)
 		p.program = p.node
 		return err

@@ -36,6 +36,8 @@ type observer struct {
 	nodes      map[uint32]*machine
 	// activeEpochs holds the highest epoch that was activated for a partition or any of its descendants.
 	activeEpochs map[routing.Partition]uint64
+	// skipsInvariants turns off the checks of the nodes' messages and copies.
+	skipsInvariants bool
 	// beginCount counts the epochs that were begun.
 	beginCount int
 	// onStep, if set, is called when a machine sends a message that marks a step. It must only schedule events.
@@ -70,13 +72,18 @@ func remember[K comparable, V any](values map[K]V, key K, value V) V {
 }
 
 func (o *observer) observeMessage(from, to *machine, envelope *wire.Envelope) {
+	if o.simulation.trace != nil && envelope.Consensus == nil {
+		o.simulation.log("%s => %s: %.400v", from.name, to.name, envelope)
+	}
 	notify := func(reached step, isReached bool) {
 		if isReached && o.onStep != nil {
 			o.onStep(reached, from, to)
 		}
 	}
 	if peer := envelope.Peer; peer != nil {
-		o.checkPeerMessage(from, peer)
+		if !o.skipsInvariants {
+			o.checkPeerMessage(from, peer)
+		}
 		notify(stepSnapshot, peer.SnapshotChunk != nil)
 		notify(stepSeal, len(peer.Seals) > 0)
 		notify(stepSealReply, len(peer.SealReplies) > 0)
@@ -127,7 +134,10 @@ func (o *observer) observePartition(info *wire.PartitionInfo) (previous *wire.Pa
 		return nil, false
 	}
 	s.require(info.Active.GetNumber() >= previous.GetActive().GetNumber(), "the active epoch fell from %v to %v", previous, info)
-	o.checkNewMembers(previous, info)
+	if !o.skipsInvariants {
+		o.checkNewMembers(previous, info)
+		o.checkActivation(previous, info)
+	}
 	if info.Target.GetNumber() > previous.GetTarget().GetNumber() {
 		o.beginCount++
 	}
@@ -142,6 +152,13 @@ func (o *observer) checkCopies(p *process) {
 		if index < len(p.checkedViews) && view == p.checkedViews[index] {
 			continue
 		}
+		if view.IsServing {
+			remember(o.servers, partitionKey{view.Partition, uint64(view.Promised)}, p)
+		}
+		if o.skipsInvariants {
+			continue
+		}
+		o.noteCurrentCopy(p.machine, view)
 		if hash := remember(o.stateHashes, partitionKey{view.Partition, uint64(view.AppliedIndex)}, view.StateHash); hash != view.StateHash {
 			s.fail("%s has state hash %x at index %d of partition %d, expected %x", p.machine.name, view.StateHash, view.AppliedIndex, view.Partition, hash)
 		}
@@ -150,12 +167,15 @@ func (o *observer) checkCopies(p *process) {
 			o.checkCommit(p.machine, view, o.epochs[partitionKey{view.Partition, uint64(view.Promised)}])
 		}
 	}
+	if !o.skipsInvariants && len(o.views) < len(p.checkedViews) {
+		o.checkDeletions(p)
+	}
 	o.views, p.checkedViews = p.checkedViews, o.views
 }
 
 func (o *observer) checkServer(p *process, id routing.Partition, epoch ids.Epoch) {
 	key := partitionKey{id, uint64(epoch)}
-	if remember(o.servers, key, p) != p || o.nodes[o.epochs[key].GetOwner()] != p.machine || key.number > o.activeEpochs[id] {
+	if o.servers[key] != p || o.nodes[o.epochs[key].GetOwner()] != p.machine || key.number > o.activeEpochs[id] {
 		o.simulation.fail("%s serves epoch %d of partition %d, which is %v, was first served by %s, and has active epoch %d",
 			p.machine.name, epoch, id, o.epochs[key], o.servers[key].machine.name, o.activeEpochs[id])
 	}

@@ -17,6 +17,8 @@ type peerRecord struct {
 	promises map[routing.Partition]promise
 	// acknowledgements holds the highest index that the node acknowledged in an epoch while it was current.
 	acknowledgements map[partitionKey]uint64
+	// currentEpochs holds the highest epoch that the node had promised while its copy was current.
+	currentEpochs map[routing.Partition]uint64
 }
 
 type promise struct {
@@ -34,7 +36,9 @@ func findInLineage[V comparable](values map[partitionKey]V, id routing.Partition
 
 func (o *observer) getPeerRecord(m *machine) *peerRecord {
 	if o.peers[m] == nil {
-		o.peers[m] = &peerRecord{promises: map[routing.Partition]promise{}, acknowledgements: map[partitionKey]uint64{}}
+		o.peers[m] = &peerRecord{
+			promises: map[routing.Partition]promise{}, acknowledgements: map[partitionKey]uint64{}, currentEpochs: map[routing.Partition]uint64{},
+		}
 	}
 	return o.peers[m]
 }

@@ -136,9 +136,9 @@ func (i *injector) listTransientFaults() []fault {
 		newFault("kill", (*machine).kill),
 		newFault("power_loss", (*machine).cutPower),
 		newFault("mass_power_loss", i.cutPowerOfMany),
-		newFault("pause", func(m *machine, d time.Duration) { m.pause(d, i.drawBool(0.5)) }),
+		newFault("pause", func(m *machine, d time.Duration) { m.pause(d, !i.config.usesReadLeases && i.drawBool(0.5)) }),
 		newFault("graceful_restart", func(m *machine, _ time.Duration) { m.shutDown() }),
-		newFault("clock_jump", i.jumpClock),
+		{"clock_jump", i.jumpClock},
 		newFault("crash_at_disk_operation", func(m *machine, _ time.Duration) { m.crashAtDiskOperation(i.drawInt(1, 40), i.drawBool(0.5)) }),
 		newFault("crash_in_recovery", func(m *machine, d time.Duration) {
 			m.kill(d)
@@ -172,13 +172,15 @@ func (i *injector) cutPowerOfMany(_ *machine, duration time.Duration) {
 	}
 }
 
-func (i *injector) jumpClock(m *machine, duration time.Duration) {
-	if m.process != nil {
-		duration = pick(i.random, duration, time.Hour)
-		i.log("%s's clock jumps by %v", m.name, duration)
-		m.process.clock.jump(duration)
-		i.recorder.clockJumpAllowance += min(duration, leaseClockGrace)
+func (i *injector) jumpClock(m *machine, duration time.Duration) bool {
+	if m.process == nil || i.config.usesReadLeases {
+		return false
 	}
+	duration = pick(i.random, duration, time.Hour)
+	i.log("%s's clock jumps by %v", m.name, duration)
+	m.process.clock.jump(duration)
+	i.recorder.clockJumpAllowance += min(duration, leaseClockGrace)
+	return true
 }
 
 func (i *injector) partitionNetwork(_ *machine, duration time.Duration) {

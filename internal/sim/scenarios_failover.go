@@ -14,7 +14,7 @@ func runOwnerPause(s *simulation) {
 	s.startCluster()
 	owner, _, _ := s.getTargetMembers()
 	oldInfo := s.getTarget()
-	s.requireService(s.clients[0])
+	s.requireAnswer(s.clients[0], s.newPutRequest(probeKey))
 	for tag := range s.config.tagCount {
 		s.startBurst(tag, burstCount/s.config.tagCount, s.config.latency)
 	}
@@ -23,7 +23,8 @@ func runOwnerPause(s *simulation) {
 	// The owner wakes up either to the news of its successor, or cut off from it.
 	s.cutLinks([]*endpoint{&owner.endpoint}, getEndpoints(pick(s.random, nil, s.controllers, s.machines, s.machines)), indefinitely)
 	s.waitForNextEpoch(func() { owner.pause(pauseDuration, s.drawBool(0.5)) })
-	s.requireAnswer(s.clients[0], s.newPutRequest(probeKey))
+	// A client with the old route would leave a pending write on the owner, behind which the stale reads would wait.
+	s.requireAnswer(s.addClient(), s.newPutRequest(probeKey))
 
 	failingWrite := s.newPutRequest(probeKey)
 	failingWrite.IfVersion = 1
