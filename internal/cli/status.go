@@ -108,41 +108,17 @@ func newStatusResult(status *wire.ClusterStatus, group *wire.GroupStatus) *statu
 		RecordCount: status.GetRecordCount(), LiveBytes: status.GetLiveBytes(), RequestsPerSecond: status.GetRequestsPerSecond(),
 		Controllers: []controllerHealth{}, Problems: []problemResult{}, RecentChanges: []changeResult{},
 	}
-	if status == nil {
-		result.Problems = append(result.Problems, describeMissingLeader(group))
-	}
-	for _, problem := range status.GetProblems() {
+	for _, problem := range admin.ListProblems(status, group) {
 		result.Problems = append(result.Problems, problemResult{problem.Code, problem.Description, problem.Remedy})
 	}
 	for _, member := range group.GetMembers() {
 		result.Controllers = append(result.Controllers, controllerHealth{member.Name, member.Address, member.State})
-		if member.State == "unreachable" || member.State == "lost" {
-			result.Problems = append(result.Problems, problemResult{
-				"controller_down", fmt.Sprintf("controller %s is %s", member.Name, member.State),
-				fmt.Sprintf("start it, or replace it with `epochkv controller remove %s` and `epochkv controller add`", member.Name),
-			})
-		}
 	}
 	for _, change := range status.GetRecentChanges() {
 		result.RecentChanges = append(result.RecentChanges,
 			changeResult{change.Partition, change.Epoch, change.PreviousOwner, change.Owner, change.Reason, change.AgeMs})
 	}
 	return result
-}
-
-func describeMissingLeader(group *wire.GroupStatus) problemResult {
-	problem := problemResult{
-		Code:        "no_controller_leader",
-		Description: "the controller has no leader: serving partitions go on, but failovers and node restarts wait",
-		Remedy:      "start or reconnect a majority of the controller's members",
-	}
-	if group.GetClusterId() == 0 {
-		problem.Description = "no cluster is known"
-	}
-	if group.GetWaitingFor() != "" {
-		problem.Remedy = fmt.Sprintf("controller %s waits for %s", group.Name, group.WaitingFor)
-	}
-	return problem
 }
 
 func (r *statusResult) printText(output io.Writer) {

@@ -169,6 +169,9 @@ func (m *Machine) applyActivation(p *partition) {
 	}
 	m.recentChanges = append(m.recentChanges[max(len(m.recentChanges)+1-maxRecentChanges, 0):], recentChange{entry, now})
 	m.counters.Activations++
+	if m.leader != nil {
+		m.logger.Info("activated epoch", "partition", entry.Partition, "epoch", entry.Epoch, "owner", entry.Owner, "previous_owner", entry.PreviousOwner)
+	}
 
 	info.Active, info.Target, info.IsComplete = info.Target, nil, false
 	if p.Plan != nil && isPlanFulfilled(p.Plan, info.Active) {

@@ -9,6 +9,7 @@ import (
 	"github.com/epochkv/epochkv/internal/control"
 	"github.com/epochkv/epochkv/internal/controller"
 	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/metrics"
 )
 
 // ControllerSettings holds the settings of a controller member.
@@ -41,7 +42,9 @@ func StartController(settings ControllerSettings) (*Daemon, error) {
 			return member, err
 		},
 		newHandlers: func(d *Daemon) (http.Handler, *grpc.Server, error) {
-			return d.newMux(func() error { return checkControllerReady(member.GetStats()) }), nil, nil
+			mux := d.newMux(func() error { return checkControllerReady(member.GetStats()) })
+			mux.Handle("GET /metrics", metrics.NewControllerHandler(newSampler(d, member.GetStats)))
+			return mux, nil, nil
 		},
 	})
 }

@@ -92,7 +92,7 @@ func start(settings Settings, parts assembly) (*Daemon, error) {
 	if settings.ShutdownTimeout <= 0 {
 		settings.ShutdownTimeout = DefaultShutdownTimeout
 	}
-	settings.Logger = settings.Logger.With(string(parts.role), settings.Name)
+	settings.Logger = limitRepeats(settings.Logger).With(string(parts.role), settings.Name)
 	d := &Daemon{settings: settings}
 	if err := d.open(parts); err != nil {
 		return nil, errors.Join(err, d.release())

@@ -5,7 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"log/slog"
+	"log"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -105,7 +105,7 @@ func (d *Daemon) runHTTPServer(handler http.Handler, listener net.Listener) {
 		ReadHeaderTimeout: httpHeaderTimeout,
 		IdleTimeout:       httpIdleTimeout,
 		MaxHeaderBytes:    maxHTTPHeaderBytes,
-		ErrorLog:          slog.NewLogLogger(d.settings.Logger.Handler(), slog.LevelWarn),
+		ErrorLog:          log.New(messageWriter{d.settings.Logger, "HTTP server error"}, "", 0),
 	}
 	done := make(chan error, 1)
 	go func() { done <- httpServer.Serve(listener) }()

@@ -56,7 +56,10 @@ func StartNode(settings NodeSettings) (*Daemon, error) {
 			return process, err
 		},
 		newHandlers: func(d *Daemon) (http.Handler, *grpc.Server, error) {
-			return d.newGateway(func() error { return checkNodeReady(process.GetStats()) })
+			checkReady := func() error { return checkNodeReady(process.GetStats()) }
+			mux := d.newMux(checkReady)
+			d.addNodeMonitoring(mux, process)
+			return d.newGateway(mux, checkReady)
 		},
 	})
 }
@@ -73,10 +76,10 @@ func checkNodeReady(stats node.Stats) error {
 }
 
 // newGateway returns the node's HTTP handler and gRPC server. Its client learns its routes from the node.
-func (d *Daemon) newGateway(checkReady func() error) (http.Handler, *grpc.Server, error) {
+func (d *Daemon) newGateway(fallback http.Handler, checkReady func() error) (http.Handler, *grpc.Server, error) {
 	clientConfig := client.Config{Endpoints: []string{d.address}}
 	config := gateway.Config{
-		Fallback:   d.newMux(checkReady),
+		Fallback:   fallback,
 		CheckReady: func() error { return d.checkReady(checkReady) },
 		Stopping:   d.server.Stopped(),
 	}

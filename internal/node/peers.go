@@ -30,6 +30,8 @@ type peer struct {
 	// isShared is set if the two nodes take part in a common partition.
 	isShared, isReachable   bool
 	isOverQuota, isStopping bool
+	// hasFailed distinguishes an unreachable peer from one that was not monitored yet.
+	hasFailed bool
 
 	// receivedRound is the highest round received from the peer. echoedRound is the highest that it has echoed.
 	receivedRound, echoedRound uint64
@@ -123,6 +125,10 @@ func (s *peerSet) setReachable(p *peer, isReachable bool) {
 	if p.isReachable != isReachable {
 		p.isReachable = isReachable
 		s.node.controller.isReportDue = true
+		if !isReachable || p.hasFailed {
+			s.node.logger.Info("peer reachability changed", "peer", p.info.GetName(), "is_reachable", isReachable)
+		}
+		p.hasFailed = !isReachable
 	}
 }
 

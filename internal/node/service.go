@@ -19,9 +19,10 @@ type pendingResponse struct {
 	destination origin
 	callID      uint64
 	// index must have committed, and round must have been confirmed. round is 0 for a logged write.
-	index ids.LogIndex
-	round uint64
-	size  int
+	index    ids.LogIndex
+	round    uint64
+	size     int
+	queuedAt time.Duration
 }
 
 // responseQueue holds encoded responses whose indexes and rounds do not fall.
@@ -105,7 +106,7 @@ func (s *service) evaluate(source origin, request *api.Request) {
 	switch {
 	case decision.IsParked:
 	case decision.Entry != nil:
-		s.queueResponse(&s.committing, pendingResponse{source, request.CallId, p.copy.Propose(decision.Entry), 0, 0}, response)
+		s.queueResponse(&s.committing, pendingResponse{destination: source, callID: request.CallId, index: p.copy.Propose(decision.Entry)}, response)
 	default:
 		s.queueRead(source, request.CallId, response, decision.WaitIndex)
 	}
@@ -143,7 +144,7 @@ func (s *service) queueRead(destination origin, callID uint64, response *api.Res
 func (s *service) queueResponse(queue *responseQueue, pending pendingResponse, response *api.Response) {
 	n := s.partition.node
 	response.CallId, response.Epoch = pending.callID, uint64(s.epoch)
-	pending.size = response.SizeVT()
+	pending.size, pending.queuedAt = response.SizeVT(), n.host.Now()
 	if pending.size > api.MaxClientFrameBytes {
 		panic(fmt.Sprintf("response of %d bytes to call %d exceeds the frame limit", pending.size, pending.callID))
 	}
@@ -160,8 +161,8 @@ func (s *service) countPending() int {
 // advance sends the responses that have become safe, and appends the expiries that are due.
 func (s *service) advance(now time.Duration) {
 	p := s.partition
-	s.sendReady(&s.confirming)
-	s.sendReady(&s.committing)
+	s.sendReady(&s.confirming, now)
+	s.sendReady(&s.committing, now)
 	leaseTime := p.clock.read(now)
 	for range maxMaintenanceCount {
 		entry := s.evaluator.NextMaintenanceEntry(leaseTime)
@@ -177,7 +178,7 @@ func (s *service) advance(now time.Duration) {
 	}
 }
 
-func (s *service) sendReady(queue *responseQueue) {
+func (s *service) sendReady(queue *responseQueue, now time.Duration) {
 	p, n := s.partition, s.partition.node
 	appliedIndex, confirmedRound := p.store.AppliedIndex(), p.copy.GetConfirmedRound()
 	payloads, count, size := queue.payloads.Items(), 0, 0
@@ -187,6 +188,11 @@ func (s *service) sendReady(queue *responseQueue) {
 		}
 		n.sendPayload(pending.destination, payloads[size:size+pending.size])
 		count, size = count+1, size+pending.size
+		if pending.round == 0 {
+			n.counters.WriteLatency.add(now - pending.queuedAt)
+		} else {
+			n.counters.ReadLatency.add(now - pending.queuedAt)
+		}
 	}
 	queue.responses.Drop(count)
 	queue.payloads.Drop(size)

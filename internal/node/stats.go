@@ -19,6 +19,9 @@ type Counters struct {
 	Forks, Deletions                                                        uint64
 	MarkerRestarts, DamagedLogs, DamagedCopies                              uint64
 	HashComparisons, HashMismatches                                         uint64
+
+	// ReadLatency and WriteLatency run from a request's evaluation to the release of its response.
+	ReadLatency, WriteLatency, LogWriteLatency Histogram
 }
 
 func (c *Counters) countRequest(operation api.Operation) { c.Requests[operation]++ }
@@ -35,6 +38,8 @@ type Stats struct {
 	CopyCount, RecoveringCount, OwnedCount, HashMismatchCount int
 	UnreachablePeerCount, PendingCount, RecordCount           int
 	LiveBytes, MemoryBytes, LogMemoryBytes, DiskBytes         int64
+	// MemoryQuotaUsage and DiskQuotaUsage are ratios, and 0 without a quota.
+	MemoryQuotaUsage, DiskQuotaUsage float64
 }
 
 // GetStats is called like a method of host.Process.
@@ -44,6 +49,7 @@ func (n *Node) GetStats() Stats {
 		IsRegistered: n.isRegistered(), IsStopping: n.isStopping, IsDiskStalled: n.storage.isStalled, IsOverQuota: n.isOverQuota,
 		UnreachablePeerCount: len(n.peers.listUnreachable()), PendingCount: n.pendingCount + len(n.held.requests),
 		MemoryBytes: n.storage.memoryBytes, DiskBytes: n.storage.diskBytes,
+		MemoryQuotaUsage: n.storage.memoryQuotaUsage, DiskQuotaUsage: n.storage.diskQuotaUsage,
 	}
 	for _, p := range n.partitionList {
 		if !p.copy.GetState().HasCopy {

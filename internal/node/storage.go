@@ -63,8 +63,9 @@ type storage struct {
 	saveFailedAt time.Duration
 	fileCount    uint64
 
-	memoryBytes, diskBytes      int64
-	isStalled, hasPeerOverQuota bool
+	memoryBytes, diskBytes           int64
+	memoryQuotaUsage, diskQuotaUsage float64
+	isStalled, hasPeerOverQuota      bool
 }
 
 // isProvenCurrent reports whether the disk holds all that the node's previous incarnation reported.
@@ -87,6 +88,8 @@ func (n *Node) handleDurable() {
 	durable := s.log.Durable()
 	n.config.Marker.Store(marker.Value{Incarnation: uint64(n.replication.Incarnation), Offset: uint64(durable)})
 	n.counters.LogSyncs++
+	startedAt, _ := s.log.WriteStartedAt()
+	n.counters.LogWriteLatency.add(n.host.Now() - startedAt)
 	for s.waiters.Len() > 0 && s.waiters.Items()[0].offset <= durable {
 		waiter := s.waiters.Items()[0]
 		s.waiters.Items()[0] = durableWaiter{}
@@ -230,7 +233,9 @@ func (n *Node) checkLimits(now time.Duration, liveBytes int64) {
 	isStalled := isWriting && now-startedAt >= diskStallTimeout
 	// The disk quota is compared with the snapshots and the log that the data will come to need, which deletes reduce at once.
 	neededDiskBytes := liveBytes + max(n.tuning.MinLogBytes, liveBytes)
-	isOverQuota := exceedsQuota(liveBytes, n.config.MemoryQuotaBytes) || exceedsQuota(neededDiskBytes, n.config.DiskQuotaBytes)
+	s.memoryQuotaUsage = getQuotaUsage(liveBytes, n.config.MemoryQuotaBytes)
+	s.diskQuotaUsage = getQuotaUsage(neededDiskBytes, n.config.DiskQuotaBytes)
+	isOverQuota := max(s.memoryQuotaUsage, s.diskQuotaUsage) > 1
 	if isStalled != s.isStalled || isOverQuota != n.isOverQuota {
 		s.isStalled, n.isOverQuota, n.controller.isReportDue = isStalled, isOverQuota, true
 		n.logger.Warn("storage condition changed", "is_disk_stalled", isStalled, "is_over_quota", isOverQuota, "live_bytes", liveBytes)
@@ -238,4 +243,9 @@ func (n *Node) checkLimits(now time.Duration, liveBytes int64) {
 	s.hasPeerOverQuota = slices.ContainsFunc(n.peers.shared, func(p *peer) bool { return p.isOverQuota })
 }
 
-func exceedsQuota(usage, quota int64) bool { return quota > 0 && usage > quota }
+func getQuotaUsage(usedBytes, quotaBytes int64) float64 {
+	if quotaBytes <= 0 {
+		return 0
+	}
+	return float64(usedBytes) / float64(quotaBytes)
+}

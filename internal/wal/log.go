@@ -92,7 +92,7 @@ func (l *Log) PendingBytes() int {
 	return int(l.end - l.durable)
 }
 
-// WriteStartedAt returns the time at which the write in flight started, and false if there is none.
+// WriteStartedAt returns the time at which the latest write started, and whether it is still in flight.
 func (l *Log) WriteStartedAt() (time.Duration, bool) {
 	return l.writeStartedAt, l.isWriting
 }

@@ -1,0 +1,40 @@
+package daemon
+
+import (
+	"net/http"
+
+	"github.com/epochkv/epochkv/internal/admin"
+	"github.com/epochkv/epochkv/internal/metrics"
+	"github.com/epochkv/epochkv/internal/node"
+	"github.com/epochkv/epochkv/internal/statuspage"
+)
+
+// newSampler returns the source of /metrics. getStats runs as a call of the process.
+func newSampler[T any](d *Daemon, getStats func() T) func() (metrics.Sample[T], error) {
+	return func() (metrics.Sample[T], error) {
+		sample := metrics.Sample[T]{Server: d.server.GetStats()}
+		err := d.callProcess(func() error {
+			sample.Process = getStats()
+			return nil
+		})
+		return sample, err
+	}
+}
+
+// addNodeMonitoring adds /metrics and the status page to mux.
+func (d *Daemon) addNodeMonitoring(mux *http.ServeMux, process *node.Node) {
+	getSample := newSampler(d, process.GetStats)
+	// The node names the controller's present members, which --controllers may not.
+	adminConfig := admin.Config{Endpoints: []string{d.address}}
+	if d.settings.Security != nil {
+		adminConfig.TLS = d.settings.Security.DialTLS
+	}
+	mux.Handle("GET /metrics", metrics.NewNodeHandler(getSample))
+	mux.Handle("GET /{$}", statuspage.New(statuspage.Config{
+		NodeName: d.settings.Name, Controller: admin.New(adminConfig),
+		GetNodeStats: func() (node.Stats, error) {
+			sample, err := getSample()
+			return sample.Process, err
+		},
+	}))
+}

@@ -1,0 +1,88 @@
+package metrics
+
+import (
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/node"
+)
+
+// NewNodeHandler serves the metrics of a storage node. It calls getSample once for each scrape.
+func NewNodeHandler(getSample func() (Sample[node.Stats], error)) http.Handler {
+	return newHandler(getSample, func(w writer, stats node.Stats) {
+		w.writeRequests(&stats)
+		w.writeCopies(&stats)
+		w.writeStorage(&stats)
+	})
+}
+
+func (w writer) writeRequests(stats *node.Stats) {
+	for value, name := range api.Operation_name {
+		if value != int32(api.Operation_OPERATION_UNSPECIFIED) {
+			w.writeLabeledCounter("requests_total", "Requests that the node evaluated as the owner.",
+				prometheus.Labels{"operation": formatEnum(name)}, stats.Requests[value])
+		}
+	}
+	for value, name := range api.Status_name {
+		w.writeLabeledCounter("responses_total", "Responses, refusals and redirects included.",
+			prometheus.Labels{"status": formatEnum(name)}, stats.Responses[value])
+	}
+	const durationHelp = "Time from a request's evaluation until its response was released."
+	w.writeHistogram("request_duration_seconds", durationHelp, prometheus.Labels{"kind": "read"}, &stats.ReadLatency)
+	w.writeHistogram("request_duration_seconds", durationHelp, prometheus.Labels{"kind": "write"}, &stats.WriteLatency)
+	w.writeGauge("pending_requests", "Requests that wait for a commit, a confirmation or an epoch change.", float64(stats.PendingCount))
+	w.writeCounter("held_requests_total", "Requests that were held during an epoch change.", stats.HeldRequests)
+	w.writeCounter("relayed_requests_total", "Requests that the node relayed to their owner.", stats.RelayedRequests)
+}
+
+func (w writer) writeCopies(stats *node.Stats) {
+	w.writeBoolean("node_registered", "1 once the node has registered with the controller.", stats.IsRegistered)
+	w.writeGauge("copies", "Copies of partitions on the node.", float64(stats.CopyCount))
+	w.writeGauge("recovering_copies", "Copies that count toward no quorum yet.", float64(stats.RecoveringCount))
+	w.writeGauge("owned_partitions", "Partitions that the node serves.", float64(stats.OwnedCount))
+	w.writeGauge("unreachable_peers", "Nodes that share a partition with this one, and do not answer it.", float64(stats.UnreachablePeerCount))
+	w.writeGauge("mismatched_copies", "Copies whose state hash differs from their owner's.", float64(stats.HashMismatchCount))
+	w.writeCounter("hash_comparisons_total", "Comparisons of a copy's state hash with its owner's.", stats.HashComparisons)
+	w.writeCounter("hash_mismatches_total", "Times at which a copy began to differ from its owner.", stats.HashMismatches)
+}
+
+func (w writer) writeStorage(stats *node.Stats) {
+	w.writeGauge("records", "Records in the node's copies.", float64(stats.RecordCount))
+	w.writeGauge("live_bytes", "Size of the records in the node's copies.", float64(stats.LiveBytes))
+	w.writeGauge("memory_bytes", "Memory of the copies, with indexes, request outcomes and watch history.", float64(stats.MemoryBytes))
+	w.writeGauge("log_memory_bytes", "Log entries kept in memory for lagging followers.", float64(stats.LogMemoryBytes))
+	w.writeGauge("disk_bytes", "Size of the write-ahead log and the snapshots.", float64(stats.DiskBytes))
+	w.writeGauge("memory_quota_usage_ratio", "Used part of the memory quota. Above 1, growth is refused.", stats.MemoryQuotaUsage)
+	w.writeGauge("disk_quota_usage_ratio", "Used part of the disk quota. Above 1, growth is refused.", stats.DiskQuotaUsage)
+	w.writeBoolean("over_quota", "1 while the node refuses growth.", stats.IsOverQuota)
+	w.writeBoolean("disk_stalled", "1 while a log write has been running for over 2 s.", stats.IsDiskStalled)
+	w.writeHistogram("log_write_duration_seconds", "Duration of one durable write of the log.", nil, &stats.LogWriteLatency)
+	w.writeCounter("snapshots_saved_total", "Snapshots written to shorten the log.", stats.SnapshotsSaved)
+	w.writeCounter("snapshots_installed_total", "Snapshots received from other nodes.", stats.SnapshotsInstalled)
+	w.writeCounter("snapshot_failures_total", "Snapshots that could not be written.", stats.SnapshotFailures)
+	w.writeCounter("snapshot_sent_bytes_total", "Snapshot data sent to other nodes.", stats.SnapshotBytesSent)
+	w.writeGauge("damaged_at_start", "Logs and copies that the node found damaged when it started.", float64(stats.DamagedLogs+stats.DamagedCopies))
+}
+
+// formatEnum turns OPERATION_LEASE_RENEW into lease_renew.
+func formatEnum(name string) string {
+	_, suffix, _ := strings.Cut(name, "_")
+	return strings.ToLower(suffix)
+}
+
+func (w writer) writeHistogram(name, help string, labels prometheus.Labels, histogram *node.Histogram) {
+	buckets := map[float64]uint64{}
+	var totalCount uint64
+	for index, count := range histogram.Counts {
+		totalCount += count
+		if index < node.BucketCount {
+			buckets[(node.FirstBucketBound << index).Seconds()] = totalCount
+		}
+	}
+	sumSeconds := float64(histogram.SumMicroseconds) * time.Microsecond.Seconds()
+	w <- prometheus.MustNewConstHistogram(describe(name, help, labels), totalCount, sumSeconds, buckets)
+}
