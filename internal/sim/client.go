@@ -36,6 +36,10 @@ type client struct {
 }
 
 func (s *simulation) addClient() *client {
+	return s.addClientWith(append(listAddresses(listMembers(s.nodes)), anyNodeAddress), s.drawBool(s.config.forwardingProbability))
+}
+
+func (s *simulation) addClientWith(endpoints []string, forwardsAll bool) *client {
 	c := &client{
 		executor: executor{simulation: s, clock: newClock(&s.scheduler, s.config.maxDrift)},
 		endpoint: newEndpoint(fmt.Sprintf("client%d", len(s.clients))), id: uint32(len(s.clients)),
@@ -43,9 +47,8 @@ func (s *simulation) addClient() *client {
 	}
 	c.afterInput = c.scheduleTick
 	c.session = session.New(c, session.Config{
-		Endpoints: append(listAddresses(listMembers(s.nodes)), anyNodeAddress), Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
-		ForwardsAll: s.drawBool(s.config.forwardingProbability),
-		OnResult:    func(request *api.Request, result session.Result) { s.recorder.recordCall(c, request, result) },
+		Endpoints: endpoints, ForwardsAll: forwardsAll, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
+		OnResult: func(request *api.Request, result session.Result) { s.recorder.recordCall(c, request, result) },
 	})
 	s.clients = append(s.clients, c)
 	return c

@@ -39,6 +39,8 @@ func ListScenarios() []Scenario {
 		{"paused-waiter", runPausedWaiter},
 		{"slow-watcher", runSlowWatcher},
 		{"rolling-restart", runRollingRestart},
+		{"slow-catch-up", runSlowCatchUp},
+		{"relay-without-copies", runRelayWithoutCopies},
 	}
 }
 
