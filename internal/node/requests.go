@@ -64,6 +64,13 @@ func (n *Node) routeRequest(source origin, payload []byte) {
 	if n.serveRequest(source) {
 		return
 	}
+	if n.request.Scope != 0 && source.via == 0 {
+		// A held or relayed request is decoded again, and must keep the scope that Authorize has set.
+		var err error
+		if payload, err = n.request.MarshalVT(); err != nil {
+			panic(fmt.Sprintf("encode call %d: %v", n.request.CallId, err))
+		}
+	}
 	call := newCall(source, &n.request)
 	if !n.shouldHold(call) || !n.hold(call, payload) {
 		n.redirectRequest(call, payload)
@@ -86,24 +93,30 @@ func (n *Node) serveRequest(source origin) bool {
 	}
 	if hash, hasKey := kv.GetRoutingHash(request); hasKey && !p.hashes.Contains(hash) {
 		n.refuse(source, api.Status_STATUS_INVALID, fmt.Sprintf("hash %016x of the key is outside partition %d", hash, p.id))
-	} else if n.isOverloaded(p, request.Operation) {
-		n.refuse(source, api.Status_STATUS_OVERLOADED, "")
+		return true
+	}
+	payer := n.accounts.get(source, request.Scope)
+	if excess := payer.explainExcess(request, &n.accounts.limits); excess != "" || n.isOverloaded(p, request) {
+		n.refuse(source, api.Status_STATUS_OVERLOADED, excess)
 	} else {
-		p.serving.evaluate(source, request)
+		p.serving.evaluate(source, payer, request)
 	}
 	return true
 }
 
 // isOverloaded reports whether a queue is too long for another request. Renewals may use the last quarter of each.
-func (n *Node) isOverloaded(p *partition, operation api.Operation) bool {
+func (n *Node) isOverloaded(p *partition, request *api.Request) bool {
 	maxCount, maxBytes := n.tuning.MaxPendingCount, n.tuning.MaxPendingBytes
-	if operation != api.Operation_OPERATION_LEASE_RENEW && operation != api.Operation_OPERATION_LOCK_REFRESH {
+	hasPriority := isRenewal(request)
+	if !hasPriority {
 		maxCount, maxBytes = maxCount-maxCount/4, maxBytes-maxBytes/4
 	}
 	// One partition without a quorum must not fill the queues that all share.
 	const partitionShare = 2
+	uncommittedBytes := p.copy.GetUncommittedBytes()
 	return n.pendingCount >= maxCount || n.pendingBytes >= maxBytes || n.storage.log.PendingBytes() >= maxBytes ||
-		p.serving.countPending()*partitionShare >= maxCount || p.copy.GetUncommittedBytes()*partitionShare >= maxBytes
+		p.serving.countPending()*partitionShare >= maxCount || uncommittedBytes*partitionShare >= maxBytes ||
+		p.serving.window.isFull(uncommittedBytes, hasPriority) && request.IsWrite()
 }
 
 // redirectRequest answers n.request, which the node neither serves nor holds.

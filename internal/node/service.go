@@ -11,8 +11,13 @@ import (
 	"github.com/epochkv/epochkv/internal/kv"
 )
 
-// maxMaintenanceCount bounds the expiries that one partition appends in one Flush.
-const maxMaintenanceCount = 256
+const (
+	// maxMaintenanceCount bounds the expiries that one partition appends in one Flush.
+	maxMaintenanceCount = 256
+	// maxWokenBytes bounds one partition's unsent responses to parked requests, so that many watchers of a large value
+	// are answered in turn.
+	maxWokenBytes = 2 << 20
+)
 
 // pendingResponse is a response that was decided when its request arrived, and may not be sent yet.
 type pendingResponse struct {
@@ -23,6 +28,10 @@ type pendingResponse struct {
 	round    uint64
 	size     int
 	queuedAt time.Duration
+	// payer is charged for the response and for entryBytes.
+	payer      *account
+	entryBytes int32
+	isWoken    bool
 }
 
 // responseQueue holds encoded responses whose indexes and rounds do not fall.
@@ -39,7 +48,11 @@ type service struct {
 	// confirming holds reads that depend on no uncommitted entry, so that they do not wait for a disk.
 	confirming, committing responseQueue
 	readLease              readLease
+	window                 writeWindow
 	hashSharedAt           time.Duration
+	wokenBytes             int
+	// maintenanceIndex is the index of the last entry of expiries or evictions.
+	maintenanceIndex ids.LogIndex
 	// visitReady is queueWoken, bound once.
 	visitReady func(kv.Ticket, *api.Response, ids.LogIndex)
 }
@@ -50,7 +63,8 @@ func (p *partition) startServing() {
 	p.clock.extend(now)
 	s := &service{partition: p, epoch: p.copy.GetState().Promised, evaluator: p.store.NewEvaluator(p.clock.read(now)), hashSharedAt: now}
 	s.visitReady = s.queueWoken
-	p.serving = s
+	// An owner compares no hash, so nothing else would clear a mismatch. If it has diverged, its replicas report that.
+	p.serving, p.hasHashMismatch = s, false
 	p.node.logger.Debug("serving", "partition", p.id, "epoch", s.epoch)
 }
 
@@ -74,11 +88,12 @@ func (p *partition) StopServing() {
 			if pending.round == 0 {
 				c.status = api.Status_STATUS_IN_DOUBT
 			}
-			n.pendingCount, n.pendingBytes = n.pendingCount-1, n.pendingBytes-pending.size
+			s.charge(&pending, -1)
 			redirect(c)
 		}
 	}
 	s.evaluator.Close(func(ticket kv.Ticket, version ids.Version) {
+		n.releaseTicket(ticket)
 		redirect(call{source: decodeTicket(ticket), callID: ticket.CallID, status: api.Status_STATUS_REDIRECT, watchedVersion: version})
 	})
 }
@@ -86,8 +101,18 @@ func (p *partition) StopServing() {
 // ticketNodeBits is the number of low bits of a ticket's Via that hold the node. The others hold its incarnation.
 const ticketNodeBits = 24
 
-func encodeTicket(source origin, callID uint64) kv.Ticket {
-	return kv.Ticket{Connection: source.connection, Via: uint64(source.viaIncarnation)<<ticketNodeBits | uint64(source.via), CallID: callID}
+func encodeTicket(source origin, request *api.Request) kv.Ticket {
+	return kv.Ticket{
+		Connection: source.connection, Via: uint64(source.viaIncarnation)<<ticketNodeBits | uint64(source.via),
+		CallID: request.CallId, Scope: request.Scope, Weight: getWaitingWeight(request),
+	}
+}
+
+// releaseTicket ends the charge for a parked request, and returns its account.
+func (n *Node) releaseTicket(ticket kv.Ticket) *account {
+	payer := n.accounts.get(decodeTicket(ticket), ticket.Scope)
+	payer.add(usage{waitingCount: -ticket.Weight})
+	return payer
 }
 
 func decodeTicket(ticket kv.Ticket) origin {
@@ -95,20 +120,23 @@ func decodeTicket(ticket kv.Ticket) origin {
 }
 
 // evaluate decides a request against the log's tail, and queues its response.
-func (s *service) evaluate(source origin, request *api.Request) {
+func (s *service) evaluate(source origin, payer *account, request *api.Request) {
 	p, n := s.partition, s.partition.node
 	n.counters.countRequest(request.Operation)
 	p.requestCount++
 	p.markDirty()
 	response := &n.response
 	*response = api.Response{}
-	decision := s.evaluator.Evaluate(request, response, encodeTicket(source, request.CallId), p.clock.read(n.host.Now()), n.mayGrow(p))
+	ticket, pending := encodeTicket(source, request), pendingResponse{destination: source, callID: request.CallId, payer: payer}
+	decision := s.evaluator.Evaluate(request, response, ticket, p.clock.read(n.host.Now()), n.mayGrow(p))
 	switch {
 	case decision.IsParked:
+		payer.add(usage{waitingCount: ticket.Weight})
 	case decision.Entry != nil:
-		s.queueResponse(&s.committing, pendingResponse{destination: source, callID: request.CallId, index: p.copy.Propose(decision.Entry)}, response)
+		pending.index, pending.entryBytes = p.copy.Propose(decision.Entry), int32(len(decision.Entry))
+		s.queueResponse(&s.committing, pending, response)
 	default:
-		s.queueRead(source, request.CallId, response, decision.WaitIndex)
+		s.queueRead(pending, response, decision.WaitIndex)
 	}
 }
 
@@ -121,13 +149,14 @@ func (n *Node) mayGrow(p *partition) bool {
 }
 
 func (s *service) queueWoken(ticket kv.Ticket, response *api.Response, waitIndex ids.LogIndex) {
-	s.queueRead(decodeTicket(ticket), ticket.CallID, response, waitIndex)
+	payer := s.partition.node.releaseTicket(ticket)
+	s.queueRead(pendingResponse{destination: decodeTicket(ticket), callID: ticket.CallID, payer: payer, isWoken: true}, response, waitIndex)
 }
 
 // queueRead holds an unlogged response until a replica has confirmed the epoch and waitIndex has committed.
-func (s *service) queueRead(destination origin, callID uint64, response *api.Response, waitIndex ids.LogIndex) {
+func (s *service) queueRead(pending pendingResponse, response *api.Response, waitIndex ids.LogIndex) {
 	p := s.partition
-	pending := pendingResponse{destination: destination, callID: callID, round: p.node.peers.nextRound}
+	pending.round = p.node.peers.nextRound
 	if s.hasReadLease() {
 		pending.round = p.copy.GetConfirmedRound()
 	} else {
@@ -150,8 +179,18 @@ func (s *service) queueResponse(queue *responseQueue, pending pendingResponse, r
 	}
 	encodeResponse(response, queue.payloads.Extend(pending.size))
 	queue.responses.Push(pending)
-	n.pendingCount, n.pendingBytes = n.pendingCount+1, n.pendingBytes+pending.size
+	s.charge(&pending, 1)
 	n.counters.countResponse(response.Status)
+}
+
+// charge adds pending to the usage of the node and of its payer if sign is 1, and subtracts it if sign is -1.
+func (s *service) charge(pending *pendingResponse, sign int) {
+	n := s.partition.node
+	n.pendingCount, n.pendingBytes = n.pendingCount+sign, n.pendingBytes+sign*pending.size
+	pending.payer.add(usage{requestCount: sign, byteCount: sign * (pending.size + int(pending.entryBytes))})
+	if pending.isWoken {
+		s.wokenBytes += sign * pending.size
+	}
 }
 
 func (s *service) countPending() int {
@@ -163,15 +202,15 @@ func (s *service) advance(now time.Duration) {
 	p := s.partition
 	s.sendReady(&s.confirming, now)
 	s.sendReady(&s.committing, now)
+	s.adjustWindow(now)
 	leaseTime := p.clock.read(now)
-	for range maxMaintenanceCount {
-		entry := s.evaluator.NextMaintenanceEntry(leaseTime)
-		if entry == nil {
-			break
+	// One maintenance entry at a time lets requests pass between the entries of a mass expiry.
+	if s.maintenanceIndex <= p.store.AppliedIndex() {
+		if entry := s.evaluator.NextMaintenanceEntry(leaseTime); entry != nil {
+			s.maintenanceIndex = p.copy.Propose(entry)
 		}
-		p.copy.Propose(entry)
 	}
-	s.evaluator.TakeReady(leaseTime, s.visitReady)
+	s.evaluator.TakeReady(leaseTime, min(maxWokenBytes-s.wokenBytes, p.node.tuning.MaxPendingBytes/2-p.node.pendingBytes), s.visitReady)
 	if now-s.hashSharedAt >= p.node.tuning.HashInterval {
 		s.hashSharedAt = now
 		p.copy.ShareStateHash(p.store.AppliedIndex(), p.store.StateHash())
@@ -188,6 +227,7 @@ func (s *service) sendReady(queue *responseQueue, now time.Duration) {
 		}
 		n.sendPayload(pending.destination, payloads[size:size+pending.size])
 		count, size = count+1, size+pending.size
+		s.charge(&pending, -1)
 		if pending.round == 0 {
 			n.counters.WriteLatency.add(now - pending.queuedAt)
 		} else {
@@ -196,7 +236,6 @@ func (s *service) sendReady(queue *responseQueue, now time.Duration) {
 	}
 	queue.responses.Drop(count)
 	queue.payloads.Drop(size)
-	n.pendingCount, n.pendingBytes = n.pendingCount-count, n.pendingBytes-size
 }
 
 func (s *service) shrinkBuffers() {

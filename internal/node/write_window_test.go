@@ -1,0 +1,40 @@
+package node
+
+import (
+	"testing"
+	"time"
+)
+
+// offerWrites keeps the window full for duration, on a disk that commits bytesPerSecond, and returns the longest delay of the last second.
+func offerWrites(w *writeWindow, bytesPerSecond int, duration time.Duration) (longest time.Duration) {
+	const offeredBytes = 64 << 20
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += windowInterval {
+		queuedBytes := offeredBytes
+		if w.isFull(queuedBytes, false) {
+			queuedBytes = w.limitBytes
+		}
+		delay := time.Duration(queuedBytes) * time.Second / time.Duration(bytesPerSecond)
+		if elapsed >= duration-time.Second {
+			longest = max(longest, delay)
+		}
+		w.adjust(elapsed, delay, queuedBytes)
+	}
+	return longest
+}
+
+func TestWriteWindowFollowsDiskThroughput(t *testing.T) {
+	var w writeWindow
+	for _, bytesPerSecond := range []int{2 << 20, 100 << 20, 1 << 20} {
+		if delay := offerWrites(&w, bytesPerSecond, 6*time.Second); delay < maxCommitDelay/2 || delay > 2*maxCommitDelay {
+			t.Errorf("at %d bytes a second the longest delay is %v, expected about %v", bytesPerSecond, delay, maxCommitDelay)
+		}
+	}
+}
+
+func TestFullWriteWindowStillTakesRenewals(t *testing.T) {
+	var w writeWindow
+	w.adjust(0, time.Second, 0)
+	if w.isFull(0, false) || !w.isFull(minWindowBytes, false) || w.isFull(minWindowBytes, true) || !w.isFull(2*minWindowBytes, true) {
+		t.Errorf("the window is %+v, expected it to refuse writes from %d bytes and renewals from twice that", w, minWindowBytes)
+	}
+}
