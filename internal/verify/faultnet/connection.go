@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"strings"
 	"sync"
 	"time"
 
@@ -185,7 +186,7 @@ func (c *connection) appendResponse(frames, payload []byte) []byte {
 	for _, route := range response.Routes {
 		for _, member := range route.Members {
 			var err error
-			if member.Address, err = c.network.GetAddress(Link{client, member.Name}); err != nil {
+			if member.Address, err = c.network.GetAddress(Link{client, strings.Clone(member.Name)}); err != nil {
 				c.close()
 				return frames
 			}
