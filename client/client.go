@@ -32,7 +32,7 @@ const (
 type Config struct {
 	// Endpoints lists the host:port addresses of any storage nodes. The Client finds the others through them.
 	Endpoints []string
-	// TLS enables TLS if it is not nil.
+	// TLS enables TLS if it is not nil. LoadTLS returns one.
 	TLS *tls.Config
 	// RequestTimeout limits an operation, retries included, whose context has no deadline.
 	// It does not limit Lock, Campaign or the wait for a watch's events. 0 means DefaultRequestTimeout.

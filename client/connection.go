@@ -67,7 +67,11 @@ func (c *connection) run(ctx context.Context) {
 // fail closes the connection, and tells the session why.
 func (c *connection) fail(err error) {
 	c.cancel()
-	if c.socket != nil {
+	if explained := transport.ExplainAuthenticationFailure(err); explained != nil {
+		err = fmt.Errorf("%w: %w", ErrPermissionDenied, explained)
+	}
+	isDenied := errors.Is(err, ErrPermissionDenied)
+	if c.socket != nil || isDenied {
 		if errors.Is(err, io.EOF) {
 			err = errors.New("closed by the node")
 		}
@@ -77,7 +81,7 @@ func (c *connection) fail(err error) {
 	d.lock()
 	defer d.unlock()
 	delete(d.connections, c.address)
-	d.session.HandleLinkFailure(c.address, c.socket != nil, err)
+	d.session.HandleLinkFailure(c.address, c.socket != nil && !isDenied, err)
 }
 
 // handleResponses passes all complete responses in reader to the session. It decodes them outside the mutex.
@@ -108,6 +112,9 @@ func decodeResponses(reader *transport.Reader, batch []*api.Response) ([]*api.Re
 		response := responsePool.Get().(*api.Response)
 		if err := response.UnmarshalVT(payload); err != nil {
 			return batch, fmt.Errorf("decoding a response of %d bytes: %w", len(payload), err)
+		}
+		if response.CallId == 0 && response.Status == api.Status_STATUS_PERMISSION_DENIED {
+			return batch, fmt.Errorf("%w: %s", ErrPermissionDenied, response.Message)
 		}
 		if response.CallId == 0 {
 			return batch, fmt.Errorf("refused with %v: %s", response.Status, response.Message)

@@ -45,6 +45,9 @@ type RefusedError struct {
 
 func (e *RefusedError) Error() string { return e.Reason }
 
+// authenticationError is a failed handshake with one process. Others may still accept the call.
+type authenticationError struct{ error }
+
 // RedirectError is the answer of a process that is not the controller's leader.
 type RedirectError struct {
 	// Addresses holds the leader's address if a controller member knows it, or the members' if a node answered.
@@ -99,6 +102,9 @@ func (c *Client) Call(ctx context.Context, request *wire.AdminRequest) (*wire.Ad
 		if reply, err := search.tryEachAddress(ctx); reply != nil || err != nil {
 			return reply, err
 		}
+		if search.denial != nil && !search.hasListener {
+			return nil, &RefusedError{Status: api.Status_STATUS_PERMISSION_DENIED, Reason: search.denial.Error()}
+		}
 		if c.failsFast && !search.hasListener {
 			return nil, search.describeFailure(errNoListener)
 		}
@@ -116,6 +122,9 @@ func (c *Client) CallMember(ctx context.Context, address string, request *wire.A
 		return nil, err
 	}
 	response, err := c.exchange(ctx, address, &api.Request{CallId: 1, Operation: api.Operation_OPERATION_ADMIN, Value: value})
+	if explained := transport.ExplainAuthenticationFailure(err); explained != nil {
+		return nil, &authenticationError{explained}
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -20,9 +20,11 @@ const maxListedFailures = 6
 type leaderSearch struct {
 	client  *Client
 	request *wire.AdminRequest
-	// hasListener is set once an address has done anything but refuse the connection.
+	// hasListener is set once an address has done anything but refuse the connection or fail the handshake.
 	hasListener, hasFollower bool
 	timeoutCounts            map[string]int
+	// denial is the last failed handshake.
+	denial error
 	// failures holds the last failure of each address that did not answer.
 	failures map[string]error
 }
@@ -42,7 +44,11 @@ func (s *leaderSearch) tryEachAddress(ctx context.Context) (*wire.AdminReply, er
 			return reply, err
 		}
 		s.client.reorder(false, address)
-		s.hasListener = s.hasListener || !errors.Is(err, syscall.ECONNREFUSED)
+		if _, isDenied := errors.AsType[*authenticationError](err); isDenied {
+			s.denial = fmt.Errorf("permission denied: connection to %s: %w", address, err)
+		} else if !errors.Is(err, syscall.ECONNREFUSED) {
+			s.hasListener = true
+		}
 		if operationErr, isOperationErr := errors.AsType[*net.OpError](err); isOperationErr {
 			err = operationErr.Err // The rest repeats the address.
 		}

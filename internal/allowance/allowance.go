@@ -21,6 +21,9 @@ type Pool struct {
 // Acquire takes amount for identity, or returns an error that names the limit. The empty identity, which a plaintext
 // connection has, is bounded only by MaxTotal. If Acquire succeeds, the caller must call Release with the same arguments.
 func (p *Pool) Acquire(identity string, amount int64) error {
+	if amount == 0 {
+		return nil
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if identity != "" && p.MaxPerIdentity > 0 && p.byIdentity[identity]+amount > p.MaxPerIdentity {

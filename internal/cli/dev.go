@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochkv/epochkv/internal/localcluster"
+	"github.com/epochkv/epochkv/internal/security"
 )
 
 const (
@@ -44,6 +45,7 @@ func newDevCommand() *cobra.Command {
 	flags.IntVar(&config.RackCount, "racks", config.RackCount, "number of racks")
 	flags.IntVar(&config.PartitionCount, "partitions", config.PartitionCount, "initial number of partitions")
 	flags.IntVar(&config.BasePort, "base-port", devBasePort, "first port, which is a node's; 0 selects free ports")
+	flags.BoolVar(&config.UsesTLS, "tls", false, "use mutual TLS, with an authority and an administrator's identity under DIR/tls")
 	flags.StringVar(&config.Directory, "data-dir", "", "directory for data and logs (default: a temporary one, removed at exit)")
 	return command
 }
@@ -71,9 +73,14 @@ func runDev(command *cobra.Command, config localcluster.Config) error {
 
 func printDevCluster(output io.Writer, cluster *localcluster.Cluster) {
 	layout, endpoints := cluster.Layout(), cluster.ListEndpoints()
+	scheme, identityLines := "http", ""
+	if layout.UsesTLS {
+		scheme, identityLines = "https", fmt.Sprintf("  --tls-dir      %s\n  --ca-dir       %s\n",
+			cluster.GetIdentityDirectory(security.RoleAdmin), cluster.GetAuthorityDirectory())
+	}
 	fmt.Fprintf(output, "ready: %d nodes in %d racks, %d controllers, %d initial partitions\n"+
-		"  endpoints      %s\n  HTTP and gRPC  http://%s\n  processes      %s\n",
+		"  endpoints      %s\n  HTTP and gRPC  %s://%s\n  processes      %s\n%s",
 		layout.NodeCount, min(layout.RackCount, layout.NodeCount), layout.ControllerCount, layout.PartitionCount,
-		strings.Join(endpoints[:3], ","), cluster.GetProcess("n1").HTTPAddress,
-		filepath.Join(cluster.Directory(), localcluster.ManifestFile))
+		strings.Join(endpoints[:3], ","), scheme, cluster.GetProcess("n1").HTTPAddress,
+		filepath.Join(cluster.Directory(), localcluster.ManifestFile), identityLines)
 }

@@ -24,6 +24,8 @@ type globals struct {
 	endpoints []string
 	timeout   time.Duration
 	output    string
+	// tlsDirectory is empty for plaintext.
+	tlsDirectory string
 }
 
 // connectionSettings tells a client or an administrative client how to reach the cluster.
@@ -38,6 +40,7 @@ func (g *globals) addFlags(root *cobra.Command) {
 	flags.StringSliceVar(&g.endpoints, "endpoints", []string{"127.0.0.1:7400", "127.0.0.1:7401", "127.0.0.1:7402"},
 		"addresses of any storage nodes; the default is the dev cluster")
 	flags.DurationVar(&g.timeout, "timeout", 15*time.Second, "time limit of a request, retries included")
+	flags.StringVar(&g.tlsDirectory, "tls-dir", "", "identity for mutual TLS: a directory with ca.crt, tls.crt and tls.key (default: plaintext)")
 	flags.StringVarP(&g.output, "output", "o", outputText, "output format: text or json")
 	cobra.CheckErr(root.RegisterFlagCompletionFunc("output",
 		cobra.FixedCompletions([]string{outputText, outputJSON}, cobra.ShellCompDirectiveNoFileComp)))
@@ -63,7 +66,14 @@ func (g *globals) getConnectionSettings() (connectionSettings, error) {
 			return connectionSettings{}, newUsageError("--endpoints %q: expected host:port", endpoint)
 		}
 	}
-	return connectionSettings{endpoints: g.endpoints}, nil
+	if g.tlsDirectory == "" {
+		return connectionSettings{endpoints: g.endpoints}, nil
+	}
+	tlsConfig, err := client.LoadTLS(g.tlsDirectory)
+	if err != nil {
+		return connectionSettings{}, fmt.Errorf("--tls-dir: %w", err)
+	}
+	return connectionSettings{endpoints: g.endpoints, tlsConfig: tlsConfig}, nil
 }
 
 // getClientConfig returns the client settings that the global flags select.

@@ -45,6 +45,7 @@ func listCommands(g *globals) []*cobra.Command {
 		newControllerCommand(g, daemon.StartController),
 		newBackupCommand(g),
 		newRestoreCommand(g),
+		newCertsCommand(g),
 		newDevCommand(),
 		newDemoCommand(g),
 		newBenchCommand(g),

@@ -10,9 +10,11 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/epochkv/epochkv/internal/controller"
 	"github.com/epochkv/epochkv/internal/daemon"
+	"github.com/epochkv/epochkv/internal/server"
 )
 
 const nodeHelp = `Run a storage node.
@@ -47,13 +49,23 @@ func newNodeCommand(g *globals, start func(daemon.NodeSettings) (*daemon.Daemon,
 	flags.StringVar(&settings.Machine, "machine", hostname, "name of the host; a partition's copies avoid sharing one")
 	flags.Var((*byteSize)(&settings.MemoryQuotaBytes), "memory-quota", "memory above which growth is refused, such as 4GiB (default: 60% of the memory)")
 	flags.Var((*byteSize)(&settings.DiskQuotaBytes), "disk-quota", "disk space above which growth is refused (default: 60% of the file system)")
+	addClientLimitFlags(flags, &settings)
 	flags.IntVar(&settings.EventLoopCount, "event-loops", daemon.GetDefaultEventLoopCount(),
 		"number of event loops that read connections; 0 gives each connection a goroutine")
 	flags.BoolVar(&settings.UsesReadLeases, "unsafe-read-leases", false,
 		"answer reads without asking a replica; stale reads are possible if a node's clock can stop. Set it on all nodes")
-	addServerFlags(command, &settings.Settings, "127.0.0.1:7400", func() (*daemon.Daemon, error) { return start(settings) })
+	addServerFlags(command, g, &settings.Settings, "127.0.0.1:7400", func() (*daemon.Daemon, error) { return start(settings) })
 	command.AddCommand(listNodeAdminCommands(g)...)
 	return command
+}
+
+func addClientLimitFlags(flags *pflag.FlagSet, settings *daemon.NodeSettings) {
+	limits := &settings.ClientLimits
+	*limits, settings.MaxUnsentBytes = limits.WithDefaults(), server.DefaultMaxUnsentBytes
+	flags.IntVar(&limits.RequestCount, "max-client-requests", limits.RequestCount, "requests in flight of one identity; a connection may use half")
+	flags.Var((*byteSize)(&limits.Bytes), "max-client-bytes", "size of one identity's writes and responses in flight; a connection may use half")
+	flags.IntVar(&limits.WaitingCount, "max-client-waiting", limits.WaitingCount, "waiting watches and locks of one identity; a connection may use half")
+	flags.Var((*byteSize)(&settings.MaxUnsentBytes), "max-client-unread", "size of the responses that one identity has not read")
 }
 
 func newControllerCommand(g *globals, start func(daemon.ControllerSettings) (*daemon.Daemon, error)) *cobra.Command {
@@ -66,7 +78,7 @@ func newControllerCommand(g *globals, start func(daemon.ControllerSettings) (*da
 		Example: "  epochkv controller --id c1 --data-dir ./c1 --peers c1=127.0.0.1:7406,c2=127.0.0.1:7407,c3=127.0.0.1:7408",
 	}
 	command.Flags().StringVar(&peers, "peers", "", "every member, this one included, as ID=host:port,... (default: this member alone)")
-	addServerFlags(command, &settings.Settings, "127.0.0.1:7406", func() (_ *daemon.Daemon, err error) {
+	addServerFlags(command, g, &settings.Settings, "127.0.0.1:7406", func() (_ *daemon.Daemon, err error) {
 		if settings.Peers, err = controller.ParsePeers(peers); err != nil {
 			return nil, newUsageError("--peers: %w", err)
 		}
@@ -77,7 +89,7 @@ func newControllerCommand(g *globals, start func(daemon.ControllerSettings) (*da
 }
 
 // addServerFlags binds the shared flags to settings, and makes command run the daemon that start returns.
-func addServerFlags(command *cobra.Command, settings *daemon.Settings, defaultAddress string, start func() (*daemon.Daemon, error)) {
+func addServerFlags(command *cobra.Command, g *globals, settings *daemon.Settings, defaultAddress string, start func() (*daemon.Daemon, error)) {
 	shared := &serverFlags{settings: settings}
 	flags := command.Flags()
 	flags.StringVar(&settings.Name, "id", "", "name of this process, unique in the cluster")
@@ -88,16 +100,18 @@ func addServerFlags(command *cobra.Command, settings *daemon.Settings, defaultAd
 	flags.StringSliceVar(&settings.HTTPHosts, "http-hosts", nil,
 		"host names that plaintext HTTP requests may use, beyond IP addresses, localhost and --advertise; * allows all")
 	flags.BoolVar(&settings.IsInsecure, "insecure", false, "allow plaintext listeners on addresses other than loopback")
+	flags.IntVar(&settings.MaxConnectionCount, "max-connections", 0, "client connections on all ports (default: the open-file limit less 512)")
+	flags.IntVar(&settings.MaxClientConnectionCount, "max-client-connections", 0, "connections of one identity (default: 3/4 of --max-connections)")
 	flags.StringVar(&settings.MarkerDirectory, "marker-dir", "", "directory on tmpfs for the restart marker (default: under /dev/shm)")
 	flags.StringVar(&settings.DebugListenAddress, "debug-listen", "", "loopback address for pprof (default: none)")
 	flags.DurationVar(&settings.ShutdownTimeout, "shutdown-timeout", daemon.DefaultShutdownTimeout, "time limit of the handover at exit")
 	flags.TextVar(&shared.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	flags.StringVar(&shared.logFormat, "log-format", outputText, "log format: text or json")
 	command.Args = cobra.NoArgs
-	command.RunE = func(command *cobra.Command, _ []string) error { return shared.run(command, start) }
+	command.RunE = func(command *cobra.Command, _ []string) error { return shared.run(command, g, start) }
 }
 
-func (f *serverFlags) run(command *cobra.Command, start func() (*daemon.Daemon, error)) error {
+func (f *serverFlags) run(command *cobra.Command, g *globals, start func() (*daemon.Daemon, error)) error {
 	options := &slog.HandlerOptions{Level: f.logLevel}
 	switch f.logFormat {
 	case outputText:
@@ -109,6 +123,12 @@ func (f *serverFlags) run(command *cobra.Command, start func() (*daemon.Daemon, 
 	}
 	daemon.TuneGarbageCollector(command.Context())
 	daemon.ReserveProcessors(f.settings.EventLoopCount)
+	if g.tlsDirectory != "" {
+		var err error
+		if f.settings.Security, err = daemon.LoadSecurity(g.tlsDirectory, f.settings.Logger); err != nil {
+			return withExitStatus(exitUsage, err)
+		}
+	}
 	running, err := start()
 	if errors.Is(err, daemon.ErrInvalidSettings) {
 		return withExitStatus(exitUsage, err)

@@ -16,6 +16,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/epochkv/epochkv/internal/allowance"
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/marker"
 	"github.com/epochkv/epochkv/internal/server"
@@ -55,6 +56,11 @@ type Settings struct {
 	IsInsecure bool
 	// Security is nil for plaintext.
 	Security *server.Security
+	// MaxConnectionCount bounds the client connections on all ports, and MaxClientConnectionCount those of one identity.
+	// 0 selects what the open-file limit permits, and three quarters of that.
+	MaxConnectionCount, MaxClientConnectionCount int
+	// MaxUnsentBytes is as in server.Config.
+	MaxUnsentBytes int64
 	// EventLoopCount is as in server.Config.
 	EventLoopCount int
 	// ShutdownTimeout bounds a graceful exit.
@@ -74,6 +80,7 @@ type Daemon struct {
 	process                host.Process
 	marker                 *marker.File
 	server                 *server.Server
+	connections            *allowance.Pool
 	isStopping             atomic.Bool
 	// cleanups run in reverse order when the process has stopped.
 	cleanups []func() error
@@ -93,7 +100,7 @@ func start(settings Settings, parts assembly) (*Daemon, error) {
 		settings.ShutdownTimeout = DefaultShutdownTimeout
 	}
 	settings.Logger = limitRepeats(settings.Logger).With(string(parts.role), settings.Name)
-	d := &Daemon{settings: settings}
+	d := &Daemon{settings: settings, connections: newConnectionPool(settings)}
 	if err := d.open(parts); err != nil {
 		return nil, errors.Join(err, d.release())
 	}
@@ -121,7 +128,8 @@ func (d *Daemon) open(parts assembly) error {
 		Listener:       d.listener,
 		Logger:         d.settings.Logger,
 		Security:       d.settings.Security,
-		MaxClientCount: getMaxClientCount(),
+		Connections:    d.connections,
+		MaxUnsentBytes: d.settings.MaxUnsentBytes,
 		EventLoopCount: d.settings.EventLoopCount,
 	}, func(h host.Host) (_ host.Process, err error) {
 		d.process, err = parts.newProcess(d, rand.Uint64(), h)

@@ -62,12 +62,12 @@ func newProbeHandler(check func() error) http.HandlerFunc {
 func (d *Daemon) serveHTTP(handler http.Handler, grpcServer *grpc.Server) {
 	var tlsConfig *tls.Config
 	if d.settings.Security != nil {
-		tlsConfig = d.settings.Security.ServerTLS
+		tlsConfig, handler = d.settings.Security.ServerTLS, requireMonitor(handler, d.settings.Security)
 	} else {
 		advertisedHost, _, _ := net.SplitHostPort(d.address)
 		handler = origin.CheckHost(handler, append([]string{advertisedHost}, d.settings.HTTPHosts...))
 	}
-	httpListener, grpcListener := demux.Split(d.httpListener, tlsConfig)
+	httpListener, grpcListener := demux.Split(d.httpListener, tlsConfig, d.admitHTTP)
 	d.runHTTPServer(handler, httpListener)
 	if grpcServer == nil {
 		grpcListener.Close()

@@ -1,11 +1,15 @@
 package daemon
 
 import (
+	"cmp"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
 	"regexp"
 	"syscall"
+
+	"github.com/epochkv/epochkv/internal/allowance"
 )
 
 // reservedFileCount is the number of file descriptors that clients cannot take from the log and the member links.
@@ -26,6 +30,9 @@ func (s *Settings) validate() error {
 	}
 	if s.DataDirectory == "" {
 		return newSettingsError("--data-dir is empty")
+	}
+	if s.MaxConnectionCount < 0 || s.MaxClientConnectionCount < 0 {
+		return newSettingsError("--max-connections %d, --max-client-connections %d: neither may be negative", s.MaxConnectionCount, s.MaxClientConnectionCount)
 	}
 	if s.AdvertisedAddress != "" {
 		if err := checkRemoteAddress("--advertise", s.AdvertisedAddress); err != nil {
@@ -60,7 +67,7 @@ func (s *Settings) checkListenAddress(flag, address string) (net.IP, error) {
 	}
 	if !resolved.IP.IsLoopback() && s.Security == nil && !s.IsInsecure {
 		return nil, newSettingsError("%s %q is not a loopback address: without TLS, anyone who reaches it can read and change all data. "+
-			"Pass --insecure to accept that", flag, address)
+			"Pass --tls-dir, or --insecure to accept that", flag, address)
 	}
 	return resolved.IP, nil
 }
@@ -104,6 +111,22 @@ func (d *Daemon) listen(flag, address string) (net.Listener, error) {
 	}
 	d.addCleanup(listener.Close)
 	return listener, nil
+}
+
+func newConnectionPool(settings Settings) *allowance.Pool {
+	maxTotal := cmp.Or(settings.MaxConnectionCount, getMaxClientCount())
+	return &allowance.Pool{
+		Unit: "connections", MaxTotal: int64(maxTotal), MaxPerIdentity: int64(cmp.Or(settings.MaxClientConnectionCount, maxTotal-maxTotal/4)),
+	}
+}
+
+// admitHTTP implements demux.Admit. An identity that is not valid counts too; each of its requests is refused.
+func (d *Daemon) admitHTTP(state *tls.ConnectionState) (release func(), _ error) {
+	var name string
+	if state != nil && len(state.PeerCertificates) > 0 {
+		name = state.PeerCertificates[0].Subject.CommonName
+	}
+	return func() { d.connections.Release(name, 1) }, d.connections.Acquire(name, 1)
 }
 
 // getMaxClientCount returns the number of client connections that the open-file limit permits, or 0 for no limit.

@@ -25,6 +25,7 @@ type NodeSettings struct {
 	Controllers []string
 	// MemoryQuotaBytes and DiskQuotaBytes are the usage above which growth is refused. 0 selects a part of the capacity.
 	MemoryQuotaBytes, DiskQuotaBytes int64
+	ClientLimits                     node.ClientLimits
 	// UsesReadLeases is as in node.Config.
 	UsesReadLeases bool
 	Tuning         node.Tuning
@@ -40,6 +41,9 @@ func StartNode(settings NodeSettings) (*Daemon, error) {
 			return nil, err
 		}
 	}
+	if limits := settings.ClientLimits; limits.RequestCount < 0 || limits.WaitingCount < 0 {
+		return nil, newSettingsError("--max-client-requests %d, --max-client-waiting %d: neither may be negative", limits.RequestCount, limits.WaitingCount)
+	}
 	var process *node.Node
 	return start(settings.Settings, assembly{
 		role: RoleNode,
@@ -51,6 +55,7 @@ func StartNode(settings NodeSettings) (*Daemon, error) {
 				MemoryQuotaBytes: cmp.Or(settings.MemoryQuotaBytes, getDefaultMemoryQuota()),
 				DiskQuotaBytes:   cmp.Or(settings.DiskQuotaBytes, getDefaultDiskQuota(settings.DataDirectory)),
 				Tuning:           settings.Tuning,
+				ClientLimits:     settings.ClientLimits,
 				UsesReadLeases:   settings.UsesReadLeases,
 			}, h)
 			return process, err

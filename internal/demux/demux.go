@@ -5,10 +5,15 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/epochkv/epochkv/internal/transport"
 )
 
 const (
@@ -19,19 +24,55 @@ const (
 	acceptRetryDelay = 100 * time.Millisecond
 )
 
+// Admit counts a connection, whose state is nil for plaintext. It returns a function to call when the connection closes,
+// or an error that refuses it.
+type Admit func(state *tls.ConnectionState) (release func(), err error)
+
+// admittedConn calls release when it closes.
+type admittedConn struct {
+	*net.TCPConn
+	// release is nil until the connection is admitted.
+	release atomic.Pointer[func()]
+}
+
+func (c *admittedConn) Close() error {
+	if release := c.release.Swap(nil); release != nil {
+		(*release)()
+	}
+	return c.TCPConn.Close()
+}
+
 // Split accepts from the TCP listener until it is closed, and passes each connection to one of the returned listeners.
 //
 // A plaintext connection goes to http2 if it starts with HTTP/2's preface. If tlsConfig is not nil, the listeners return
 // a *tls.Conn whose handshake is complete. It goes to http2 only if its client does not offer HTTP/1.1,
 // as gRPC's clients never do and browsers always do.
-func Split(listener net.Listener, tlsConfig *tls.Config) (http1, http2 net.Listener) {
+func Split(listener net.Listener, tlsConfig *tls.Config, admit Admit) (http1, http2 net.Listener) {
 	if tlsConfig != nil {
 		tlsConfig = withProtocols(tlsConfig)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	branches := map[bool]*branch{false: newBranch(ctx, listener.Addr()), true: newBranch(ctx, listener.Addr())}
-	route := func(socket net.Conn) {
-		if connection, isHTTP2, err := detectProtocol(ctx, socket, tlsConfig); err != nil || !branches[isHTTP2].deliver(connection) {
+	route := func(socket *admittedConn) {
+		connection, isHTTP2, err := detectProtocol(ctx, socket, tlsConfig)
+		if transport.IsPlaintextPeer(err) {
+			refuse(socket, http.StatusBadRequest, "this port requires HTTPS with a client certificate")
+			return
+		}
+		if err != nil {
+			transport.CloseAfterReply(socket, nil)
+			return
+		}
+		var state *tls.ConnectionState
+		if secured, isSecured := connection.(*tls.Conn); isSecured {
+			state = new(secured.ConnectionState())
+		}
+		release, err := admit(state)
+		if err != nil {
+			refuse(connection, http.StatusServiceUnavailable, err.Error())
+			return
+		}
+		if socket.release.Store(&release); !branches[isHTTP2].deliver(connection) {
 			socket.Close()
 		}
 	}
@@ -41,7 +82,7 @@ func Split(listener net.Listener, tlsConfig *tls.Config) (http1, http2 net.Liste
 			socket, err := listener.Accept()
 			switch {
 			case err == nil:
-				go route(socket)
+				go route(&admittedConn{TCPConn: socket.(*net.TCPConn)})
 			case errors.Is(err, net.ErrClosed):
 				return
 			default:
@@ -50,6 +91,12 @@ func Split(listener net.Listener, tlsConfig *tls.Config) (http1, http2 net.Liste
 		}
 	}()
 	return branches[false], branches[true]
+}
+
+// refuse answers in HTTP/1.1. A gRPC client sees a connection that has failed before its first call.
+func refuse(connection net.Conn, status int, reason string) {
+	transport.CloseAfterReply(connection, fmt.Appendf(nil, "HTTP/1.1 %d %s\r\nConnection: close\r\nRetry-After: 1\r\nContent-Length: %d\r\n\r\n%s\n",
+		status, http.StatusText(status), len(reason)+1, reason))
 }
 
 // withProtocols returns a copy of config that prefers HTTP/1.1, also in the configurations that it selects for each client.

@@ -9,15 +9,19 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
-	"sync/atomic"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/allowance"
 	"github.com/epochkv/epochkv/internal/host"
 )
 
-// maxBufferedBytes bounds the requests of all unfinished calls together.
-const maxBufferedBytes = 256 << 20
+// Bounds on all unfinished calls together. Each element of a batch counts as a call. One identity may use a quarter.
+const (
+	maxBufferedBytes = 256 << 20
+	maxCallCount     = 64 << 10
+	identityShare    = 4
+)
 
 var errOverloaded = errors.New("overloaded")
 
@@ -38,15 +42,21 @@ type Config struct {
 
 // Gateway is an http.Handler, and creates the gRPC server of the same service.
 type Gateway struct {
-	config        Config
-	service       *service
-	routes        map[string]route
-	bufferedBytes atomic.Int64
+	config               Config
+	service              *service
+	routes               map[string]route
+	bufferedBytes, calls allowance.Pool
 }
 
 // New returns a Gateway. It holds no resources of its own.
 func New(config Config) *Gateway {
-	return &Gateway{config: config, service: &service{client: config.Client, stopping: config.Stopping}, routes: newRoutes()}
+	g := &Gateway{
+		config: config, routes: newRoutes(),
+		bufferedBytes: allowance.Pool{Unit: "bytes of unfinished requests", MaxTotal: maxBufferedBytes, MaxPerIdentity: maxBufferedBytes / identityShare},
+		calls:         allowance.Pool{Unit: "unfinished calls", MaxTotal: maxCallCount, MaxPerIdentity: maxCallCount / identityShare},
+	}
+	g.service = &service{client: config.Client, stopping: config.Stopping, calls: &g.calls}
+	return g
 }
 
 // ServeHTTP dispatches without an http.ServeMux, which would clean the path and so change the key.
@@ -60,21 +70,23 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 }
 
-// reserve counts a request against maxBufferedBytes. If it succeeds, the caller must call release with the same size.
-func (g *Gateway) reserve(requestBytes int64) error {
-	if total := g.bufferedBytes.Add(requestBytes); total > maxBufferedBytes {
-		g.release(requestBytes)
-		return fmt.Errorf("%w: unfinished requests would hold %d bytes, and the limit is %d", errOverloaded, total, maxBufferedBytes)
+// reserve takes amount from pool for the sender of a call. If it succeeds, the caller must call release.
+func reserve(ctx context.Context, pool *allowance.Pool, amount int) (release func(), _ error) {
+	name, _ := ctx.Value(nameKey{}).(string)
+	if err := pool.Acquire(name, int64(amount)); err != nil {
+		return nil, fmt.Errorf("%w: %w", errOverloaded, err)
 	}
-	return nil
+	return func() { pool.Release(name, int64(amount)) }, nil
 }
-
-func (g *Gateway) release(requestBytes int64) { g.bufferedBytes.Add(-requestBytes) }
 
 // authorizer returns an error if the sender of a call must not send request.
 type authorizer func(request *api.Request) error
 
-type authorizerKey struct{}
+type (
+	authorizerKey struct{}
+	// nameKey is for the name in the sender's certificate.
+	nameKey struct{}
+)
 
 // withIdentity returns the context of a call that arrived on a connection with state.
 func (g *Gateway) withIdentity(ctx context.Context, state *tls.ConnectionState) context.Context {
@@ -82,6 +94,9 @@ func (g *Gateway) withIdentity(ctx context.Context, state *tls.ConnectionState) 
 	var err error
 	if g.config.Authenticate != nil {
 		caller, err = g.config.Authenticate(state)
+	}
+	if state != nil && len(state.PeerCertificates) > 0 {
+		ctx = context.WithValue(ctx, nameKey{}, state.PeerCertificates[0].Subject.CommonName)
 	}
 	return context.WithValue(ctx, authorizerKey{}, authorizer(func(request *api.Request) error {
 		if err != nil || caller == nil {
@@ -91,7 +106,7 @@ func (g *Gateway) withIdentity(ctx context.Context, state *tls.ConnectionState) 
 	}))
 }
 
-// authorize is the one check that every call passes before it is forwarded.
+// authorize is the one check that every call passes before it is forwarded. It sets the scope of request.
 func authorize(ctx context.Context, request *api.Request) error {
 	check, exists := ctx.Value(authorizerKey{}).(authorizer)
 	if !exists {

@@ -73,24 +73,35 @@ func (g *Gateway) withPeerIdentity(ctx context.Context) context.Context {
 
 // interceptUnary ends a call shortly before its deadline, so that the caller learns whether its write can have applied.
 func (g *Gateway) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	ctx = g.withPeerIdentity(ctx)
 	if message, isStoreMessage := request.(host.Message); isStoreMessage {
-		requestBytes := int64(message.SizeVT())
-		if err := g.reserve(requestBytes); err != nil {
+		releaseCall, err := reserve(ctx, &g.calls, 1)
+		if err != nil {
 			return nil, toStatusError(ctx, info.FullMethod, err)
 		}
-		defer g.release(requestBytes)
+		defer releaseCall()
+		releaseBytes, err := reserve(ctx, &g.bufferedBytes, message.SizeVT())
+		if err != nil {
+			return nil, toStatusError(ctx, info.FullMethod, err)
+		}
+		defer releaseBytes()
 	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/10, maxDeadlineMargin)))
 		defer cancel()
 	}
-	response, err := handler(g.withPeerIdentity(ctx), request)
+	response, err := handler(ctx, request)
 	return response, toStatusError(ctx, info.FullMethod, err)
 }
 
 func (g *Gateway) interceptStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 	ctx := g.withPeerIdentity(stream.Context())
+	release, err := reserve(ctx, &g.calls, 1)
+	if err != nil {
+		return toStatusError(ctx, info.FullMethod, err)
+	}
+	defer release()
 	return toStatusError(ctx, info.FullMethod, handler(server, identifiedStream{stream, ctx}))
 }
 

@@ -71,8 +71,9 @@ type httpCall struct {
 	writer  http.ResponseWriter
 	request *http.Request
 	// query holds the parameters that are fields of the call's message.
-	query         url.Values
-	reservedBytes int64
+	query url.Values
+	// releaseBody ends the reservation for the body.
+	releaseBody func()
 }
 
 // serveAPI returns an error only if it has written nothing.
@@ -92,8 +93,13 @@ func (g *Gateway) serveAPI(ctx context.Context, writer http.ResponseWriter, requ
 		defer cancel()
 		query.Del("timeout")
 	}
-	call := &httpCall{gateway: g, writer: writer, request: request, query: query}
-	defer func() { g.release(call.reservedBytes) }()
+	release, err := reserve(ctx, &g.calls, 1)
+	if err != nil {
+		return err
+	}
+	defer release()
+	call := &httpCall{gateway: g, writer: writer, request: request.WithContext(ctx), query: query, releaseBody: func() {}}
+	defer func() { call.releaseBody() }()
 	if key, isKeyPath := strings.CutPrefix(request.URL.Path, keyPathPrefix); isKeyPath {
 		return g.serveKey(ctx, call, key)
 	}

@@ -41,10 +41,11 @@ func (c *httpCall) readBody(name string, limit int64) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the body: %w", err)
 	}
-	if err := c.gateway.reserve(int64(len(body))); err != nil {
+	release, err := reserve(c.request.Context(), &c.gateway.bufferedBytes, len(body))
+	if err != nil {
 		return nil, err
 	}
-	c.reservedBytes = int64(len(body))
+	c.releaseBody = release
 	return body, controller.SetReadDeadline(time.Time{})
 }
 

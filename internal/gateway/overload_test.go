@@ -20,12 +20,14 @@ func TestBufferedBytesAreBounded(t *testing.T) {
 		}
 		defer response.Body.Close()
 		if response.StatusCode != expected {
-			t.Fatalf("status %d with %d buffered bytes, expected %d", response.StatusCode, g.bufferedBytes.Load(), expected)
+			t.Fatalf("status %d, expected %d", response.StatusCode, expected)
 		}
 	}
-	g.bufferedBytes.Store(int64(maxBufferedBytes - len(malformedBody) + 1))
+	if err := g.bufferedBytes.Acquire("", int64(maxBufferedBytes-len(malformedBody)+1)); err != nil {
+		t.Fatal(err)
+	}
 	expectStatus(http.StatusTooManyRequests)
-	g.release(1)
+	g.bufferedBytes.Release("", 1)
 	expectStatus(http.StatusBadRequest)
 	expectStatus(http.StatusBadRequest)
 }

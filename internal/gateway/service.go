@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/allowance"
 )
 
 const maxBatchRequestCount = 256
@@ -20,6 +21,7 @@ type service struct {
 	api.UnimplementedStoreServer
 	client   *client.Client
 	stopping <-chan struct{}
+	calls    *allowance.Pool
 }
 
 // keyedMessage is a message that names a key.
@@ -188,18 +190,25 @@ func (s *service) withShutdown(ctx context.Context) (context.Context, func()) {
 }
 
 func (s *service) BatchGet(ctx context.Context, request *api.BatchGetRequest) (*api.BatchResponse, error) {
-	return runBatch(ctx, request.Requests, s.Get)
+	return runBatch(ctx, s.calls, request.Requests, s.Get)
 }
 
 func (s *service) BatchRenew(ctx context.Context, request *api.BatchRenewRequest) (*api.BatchResponse, error) {
-	return runBatch(ctx, request.Requests, s.RenewLease)
+	return runBatch(ctx, s.calls, request.Requests, s.RenewLease)
 }
 
 // runBatch runs call for all requests concurrently.
-func runBatch[Request any](ctx context.Context, requests []Request, call func(context.Context, Request) (*api.Entry, error)) (*api.BatchResponse, error) {
+func runBatch[Request any](ctx context.Context, calls *allowance.Pool, requests []Request,
+	call func(context.Context, Request) (*api.Entry, error),
+) (*api.BatchResponse, error) {
 	if len(requests) > maxBatchRequestCount {
 		return nil, fmt.Errorf("%w: the batch has %d requests, and the limit is %d", client.ErrTooLarge, len(requests), maxBatchRequestCount)
 	}
+	release, err := reserve(ctx, calls, len(requests))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	response := &api.BatchResponse{Results: make([]*api.BatchResponse_Result, len(requests))}
 	var group sync.WaitGroup
 	for index, request := range requests {

@@ -5,5 +5,6 @@ import "github.com/epochkv/epochkv/api"
 // Caller is the authenticated identity of a client. A nil Caller, on a plaintext connection, has every right.
 type Caller interface {
 	// Authorize returns an error that names the missing right if the caller must not send request.
+	// It sets request.Scope, which must then stay with the request.
 	Authorize(request *api.Request) error
 }

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"testing"
@@ -258,7 +259,7 @@ func BenchmarkWake10000(b *testing.B) {
 			f.evaluate(store)
 		}
 		f.renewRandom()
-		f.stores[0].evaluator.TakeReady(f.now, func(Ticket, *api.Response, ids.LogIndex) {})
+		f.stores[0].evaluator.TakeReady(f.now, math.MaxInt, func(Ticket, *api.Response, ids.LogIndex) {})
 	}
 }
 

@@ -23,7 +23,10 @@ type Decision struct {
 }
 
 // Ticket identifies a request to the caller. The Evaluator only returns it.
-type Ticket struct{ Connection, Via, CallID uint64 }
+type Ticket struct {
+	Connection, Via, CallID, Scope uint64
+	Weight                         int
+}
 
 // pendingWrite tells that a pending entry wrote the record in a slot of Evaluator.pending.
 type pendingWrite struct {
@@ -50,6 +53,8 @@ type Evaluator struct {
 	due      []records.Slot
 	parked   parkedSet
 	requests requestSampler
+	// reserveEnd is the size of the store up to which hasReserve holds. It is 0 below the quota.
+	reserveEnd int64
 
 	// The remaining fields are valid during one call.
 	now     time.Duration
@@ -86,7 +91,7 @@ func (e *Evaluator) Close(visit func(Ticket, ids.Version)) {
 // on the Evaluator or its Store. If mayGrow is false, a write that adds bytes gets STATUS_QUOTA_EXCEEDED.
 func (e *Evaluator) Evaluate(request *api.Request, response *api.Response, ticket Ticket, now time.Duration, mayGrow bool) Decision {
 	e.beginCall(now)
-	e.mayGrow = mayGrow
+	e.setMayGrow(mayGrow)
 	if key := getRoutedKey(request); key != nil {
 		e.requests.observe(key)
 	}
@@ -102,6 +107,23 @@ func (e *Evaluator) Evaluate(request *api.Request, response *api.Response, ticke
 	}
 	return Decision{WaitIndex: e.finishRead(response)}
 }
+
+// At the quota, renewals and idempotency keys may still add 1/reserveDivisor of the data, and at least minReserveBytes.
+const (
+	reserveDivisor  = 16
+	minReserveBytes = 1 << 20
+)
+
+func (e *Evaluator) setMayGrow(mayGrow bool) {
+	if e.mayGrow = mayGrow; mayGrow {
+		e.reserveEnd = 0
+	} else if liveBytes := e.store.LiveBytes(); e.reserveEnd == 0 {
+		e.reserveEnd = liveBytes + max(liveBytes/reserveDivisor, minReserveBytes)
+	}
+}
+
+// hasReserve reports whether a renewal may enlarge its value, and a request may store its idempotency key.
+func (e *Evaluator) hasReserve() bool { return e.mayGrow || e.store.LiveBytes() < e.reserveEnd }
 
 func (e *Evaluator) evaluateRead(request *api.Request, response *api.Response, ticket Ticket) (isParked bool) {
 	switch request.Operation {

@@ -53,10 +53,13 @@ func (e *Evaluator) grant(lease *records.Record) {
 	e.write(lease, api.EventType_EVENT_TYPE_ACQUIRE)
 }
 
-// renew succeeds after the deadline too, as long as no expiry has been appended. It is exempt from the quota.
+// renew succeeds after the deadline too, as long as no expiry has been appended. Its value may grow into the reserve.
 func (e *Evaluator) renew(request *api.Request, current *tailRecord, response *api.Response) api.Status {
 	if status := checkWrite(request, current); status != api.Status_STATUS_OK {
 		return status
+	}
+	if request.HasValue && !e.hasReserve() && getGrowth(current, request.Value) > 0 {
+		return api.Status_STATUS_QUOTA_EXCEEDED
 	}
 	current.TTLMs = max(current.TTLMs, request.TtlMs)
 	e.describeLease(&current.Record, response)

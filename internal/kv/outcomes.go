@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"math/bits"
@@ -51,7 +52,18 @@ func hashRequestID(request *api.Request) uint64 {
 	var id [16]byte
 	binary.LittleEndian.PutUint64(id[:], request.ClientId)
 	binary.LittleEndian.PutUint64(id[8:], request.Sequence)
-	return xxh3.Hash(id[:]) &^ outcomeFlagsMask
+	return hashInScope(request.Scope, id[:]) &^ outcomeFlagsMask
+}
+
+// hashInScope hashes a request ID or an idempotency key. Keys with one routing key can belong to different identities,
+// so a client must be unable to choose a name whose hash equals that of another scope's name. With xxh3 it could.
+func hashInScope(scope uint64, name []byte) uint64 {
+	if scope == 0 {
+		return xxh3.Hash(name)
+	}
+	var buffer [8 + api.MaxIdempotencyKeyBytes]byte
+	digest := sha256.Sum256(append(binary.LittleEndian.AppendUint64(buffer[:0], scope), name...))
+	return binary.LittleEndian.Uint64(digest[:])
 }
 
 // getIdentity returns a value that is equal for all attempts of one request.

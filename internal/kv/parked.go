@@ -15,8 +15,8 @@ import (
 
 // Bounds on the parked requests of one partition, and on their keys.
 const (
-	maxParkedCount    = 1 << 16
-	maxParkedKeyBytes = 8 << 20
+	maxParkedCount    = 1 << 18
+	maxParkedKeyBytes = 32 << 20
 )
 
 // topic is what wakes a group of parked requests.

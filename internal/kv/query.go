@@ -73,18 +73,19 @@ func (e *Evaluator) answer(read *query, response *api.Response) (isFinal bool) {
 
 // TakeReady visits the response to each parked request that Apply has woken or whose wait has ended.
 // A response is valid during its visit, and must be sent as for a Decision with that wait index.
-// TakeReady takes O(1) time when there is none.
-func (e *Evaluator) TakeReady(now time.Duration, visit func(Ticket, *api.Response, ids.LogIndex)) {
+// It leaves the rest to a later call once the responses reach maxBytes, and takes O(1) time when there is none.
+func (e *Evaluator) TakeReady(now time.Duration, maxBytes int, visit func(Ticket, *api.Response, ids.LogIndex)) {
 	e.parked.wakeExpired(now, e.store.version)
-	if e.parked.ready.Len() == 0 {
+	if e.parked.ready.Len() == 0 || maxBytes <= 0 {
 		return
 	}
 	response := new(api.Response)
-	for e.parked.ready.Len() > 0 {
+	for e.parked.ready.Len() > 0 && maxBytes > 0 {
 		request := e.parked.takeReady()
 		e.beginCall(now)
 		*response = api.Response{}
 		e.answer(&request.query, response)
+		maxBytes -= response.SizeVT()
 		visit(request.ticket, response, e.finishRead(response))
 	}
 }

@@ -130,7 +130,7 @@ func (e *Evaluator) evaluateWithIdempotencyKey(request *api.Request, response *a
 	key := records.Key{
 		Space:  records.SpaceIdempotency,
 		Name:   routing.GetRoutingKey(getRoutedKey(request)),
-		Number: xxh3.Hash(request.IdempotencyKey),
+		Number: hashInScope(request.Scope, request.IdempotencyKey),
 	}
 	var fingerprint uint64
 	if request.Operation != api.Operation_OPERATION_RESOLVE {
@@ -138,6 +138,10 @@ func (e *Evaluator) evaluateWithIdempotencyKey(request *api.Request, response *a
 	}
 	var stored tailRecord
 	switch e.lookUp(key, &stored); {
+	case !stored.exists() && !e.hasReserve():
+		// A definite refusal would need the record for which there is no room.
+		response.Status = api.Status_STATUS_OVERLOADED
+		response.Message = "the node is at its memory or disk quota, and has no room for another idempotency key"
 	case !stored.exists():
 		e.execute(request, response)
 		e.write(&records.Record{

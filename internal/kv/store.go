@@ -96,6 +96,9 @@ func (s *Store) LiveBytes() int64 { return s.totals.bytes }
 // RecordCount returns the number of keys.
 func (s *Store) RecordCount() int { return s.totals.userCount }
 
+// RecordMemoryBytes returns the part of MemoryBytes that grows with the data: the records and their indexes.
+func (s *Store) RecordMemoryBytes() int64 { return int64(s.table.MemoryBytes()) }
+
 // MemoryBytes returns the memory held by records, indexes, outcomes and history.
 func (s *Store) MemoryBytes() int64 {
 	return int64(s.table.MemoryBytes() + s.outcomes.getMemoryBytes() + s.history.changes.totalBytes + s.history.renewals.totalBytes)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/admin"
+	"github.com/epochkv/epochkv/internal/security"
 )
 
 const pollInterval = 20 * time.Millisecond
@@ -33,8 +34,6 @@ type Config struct {
 	Prepare func(process *Process)
 	// OnExit, if not nil, is called for each exit of a process before Stop. err is nil for exit status 0.
 	OnExit func(id string, err error)
-	// TLS is used for administrative calls if it is not nil.
-	TLS *tls.Config
 }
 
 // Cluster is a running cluster. It is safe for concurrent use. Its methods panic on an unknown process ID.
@@ -45,6 +44,8 @@ type Cluster struct {
 	// markerDirectory is set only for a temporary directory.
 	markerDirectory string
 	admin           *admin.Client
+	// adminTLS is nil for plaintext.
+	adminTLS *tls.Config
 
 	mutex     sync.Mutex
 	processes []Process
@@ -69,10 +70,13 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := c.prepareDirectory(); err != nil {
 		return err
 	}
+	if err := c.prepareTLS(); err != nil {
+		return err
+	}
 	if err := c.prepareProcesses(); err != nil {
 		return err
 	}
-	c.admin = admin.New(admin.Config{Controllers: listAddresses(c.processes, RoleController), TLS: c.config.TLS})
+	c.admin = admin.New(admin.Config{Controllers: listAddresses(c.processes, RoleController), TLS: c.adminTLS})
 
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -147,6 +151,8 @@ func (c *Cluster) prepareProcesses() (err error) {
 		if c.markerDirectory != "" {
 			process.Command = append(process.Command, "--marker-dir", c.markerDirectory)
 		}
+		// The empty value of a plaintext cluster overrides an inherited EPOCHKV_TLS_DIR.
+		process.Command = append(process.Command, "--tls-dir="+c.GetIdentityDirectory(security.RoleMember))
 		if c.config.Prepare != nil {
 			c.config.Prepare(process)
 		}

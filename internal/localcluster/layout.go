@@ -34,6 +34,8 @@ type Layout struct {
 	// BasePort starts a block of ports: the nodes' native ports, their HTTP ports, and the same for the controllers.
 	// 0 selects a free block.
 	BasePort int `json:"base_port"`
+	// UsesTLS enables mutual TLS, with an authority in the cluster's directory.
+	UsesTLS bool `json:"tls,omitempty"`
 }
 
 // GetDefaultLayout returns a layout of three controller members and three nodes, on free ports.

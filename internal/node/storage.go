@@ -199,19 +199,20 @@ func (n *Node) removeSnapshot(name string) {
 // tickStorage measures usage, and keeps the log on disk no longer than the data that it would rebuild.
 func (n *Node) tickStorage(now time.Duration) {
 	s := &n.storage
-	var liveBytes int64
+	var liveBytes, recordMemoryBytes int64
 	var oldest *partition
 	neededOffset := s.log.End()
 	s.memoryBytes, s.diskBytes = 0, s.log.DiskBytes()
 	for _, p := range n.partitionList {
 		liveBytes += p.store.LiveBytes()
+		recordMemoryBytes += p.store.RecordMemoryBytes()
 		s.memoryBytes += p.store.MemoryBytes()
 		s.diskBytes += p.files.snapshot.byteCount
 		if p.files.pinnedOffset < neededOffset {
 			oldest, neededOffset = p, p.files.pinnedOffset
 		}
 	}
-	n.checkLimits(now, liveBytes)
+	n.checkLimits(now, liveBytes, recordMemoryBytes)
 	segmentEnd, hasFullSegment := s.log.OldestSegmentEnd()
 	switch {
 	case !hasFullSegment || s.isReleasing:
@@ -227,13 +228,13 @@ func (n *Node) tickStorage(now time.Duration) {
 	}
 }
 
-func (n *Node) checkLimits(now time.Duration, liveBytes int64) {
+func (n *Node) checkLimits(now time.Duration, liveBytes, recordMemoryBytes int64) {
 	s := &n.storage
 	startedAt, isWriting := s.log.WriteStartedAt()
 	isStalled := isWriting && now-startedAt >= diskStallTimeout
 	// The disk quota is compared with the snapshots and the log that the data will come to need, which deletes reduce at once.
 	neededDiskBytes := liveBytes + max(n.tuning.MinLogBytes, liveBytes)
-	s.memoryQuotaUsage = getQuotaUsage(liveBytes, n.config.MemoryQuotaBytes)
+	s.memoryQuotaUsage = getQuotaUsage(recordMemoryBytes, n.config.MemoryQuotaBytes)
 	s.diskQuotaUsage = getQuotaUsage(neededDiskBytes, n.config.DiskQuotaBytes)
 	isOverQuota := max(s.memoryQuotaUsage, s.diskQuotaUsage) > 1
 	if isStalled != s.isStalled || isOverQuota != n.isOverQuota {

@@ -114,16 +114,29 @@ func (s *Server) authenticate(accepted *session) error {
 		return nil
 	}
 	err := secured.Handshake()
-	if errors.Is(err, io.EOF) {
+	if err != nil {
+		s.refuseHandshake(secured.NetConn(), err)
 		return err
 	}
-	if err == nil {
-		accepted.identity, err = s.config.Security.Authenticate(secured.ConnectionState())
-	}
-	if err != nil {
+	if accepted.identity, err = s.config.Security.Authenticate(secured.ConnectionState()); err != nil {
 		return refusal{api.Status_STATUS_PERMISSION_DENIED, err}
 	}
 	return nil
+}
+
+// refuseHandshake lets the remote side read the TLS alert for err, or a refusal if it speaks plaintext.
+func (s *Server) refuseHandshake(socket net.Conn, err error) {
+	if errors.Is(err, io.EOF) {
+		return // A health check that only connects.
+	}
+	s.config.Logger.Warn("connection refused", "remote_address", socket.RemoteAddr(), "error", err)
+	var reply []byte
+	if transport.IsPlaintextPeer(err) {
+		reply = transport.AppendMessage(nil, &api.Response{
+			Status: api.Status_STATUS_PERMISSION_DENIED, Message: "the server requires TLS with a client certificate: set --tls-dir, or Config.TLS in Go",
+		})
+	}
+	transport.CloseAfterReply(socket, reply)
 }
 
 // admit gives a session its number and its frame limit.
@@ -140,9 +153,8 @@ func (s *Server) admit(accepted *session, hello *api.Hello, reader *transport.Re
 	}
 	if accepted.isMember {
 		reader.SetLimit(host.MaxMemberFrameBytes)
-	} else if limit := s.config.MaxClientCount; limit > 0 && s.stats.ClientCount >= limit {
-		return refusal{api.Status_STATUS_OVERLOADED,
-			fmt.Errorf("%s has reached its limit of %d client connections", s.config.Name, limit)}
+	} else if err := s.config.Connections.Acquire(accepted.identity.Name, accepted.identity.getConnectionCost()); err != nil {
+		return refusal{api.Status_STATUS_OVERLOADED, fmt.Errorf("%s: %w", s.config.Name, err)}
 	} else {
 		reader.SetLimit(api.MaxClientFrameBytes)
 		s.stats.ClientCount++

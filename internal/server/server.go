@@ -6,6 +6,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/allowance"
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/transport"
 )
@@ -32,10 +34,24 @@ var ErrShutdownTimeout = errors.New("graceful shutdown timed out")
 
 // Identity holds the rights of a connection's remote side.
 type Identity struct {
+	// Name is the identity to which limits apply. It is empty on a plaintext connection.
+	Name string
 	// Caller authorizes its requests. A nil Caller has every right.
 	Caller host.Caller
 	// IsMember permits it to send member messages.
 	IsMember bool
+	// MayMonitor permits it to read the metrics and the status page.
+	MayMonitor bool
+	// CheckValidity, if not nil, returns an error once the certificate has expired or has lost its authority.
+	CheckValidity func() error
+}
+
+// getConnectionCost is 0 for an authenticated member, whose gateway must work while clients are at their limit.
+func (i *Identity) getConnectionCost() int64 {
+	if i.IsMember && i.Name != "" {
+		return 0
+	}
+	return 1
 }
 
 // Security enables TLS on all of a server's connections.
@@ -44,6 +60,8 @@ type Security struct {
 	ServerTLS, DialTLS *tls.Config
 	// Authenticate maps a completed handshake to an Identity. An error refuses the connection.
 	Authenticate func(state tls.ConnectionState) (Identity, error)
+	// GetExpiry returns the end of the validity of the server's current certificate.
+	GetExpiry func() time.Time
 }
 
 // Config holds the settings of a Server.
@@ -55,8 +73,10 @@ type Config struct {
 	Logger   *slog.Logger
 	// Security is nil for plaintext, where every connection has every right.
 	Security *Security
-	// MaxClientCount, if positive, bounds the client connections. Members are accepted beyond it.
-	MaxClientCount int
+	// Connections, if not nil, bounds the client connections. Members are accepted beyond it.
+	Connections *allowance.Pool
+	// MaxUnsentBytes bounds the responses that one identity has not read. The default is DefaultMaxUnsentBytes.
+	MaxUnsentBytes int64
 	// HelloTimeout bounds the time from accept to Hello. The default is 5 seconds.
 	HelloTimeout time.Duration
 	// EventLoopCount is the number of event loops that read the accepted connections. It needs transport.CanPoll.
@@ -85,6 +105,7 @@ type Server struct {
 	// poller is nil if each connection has its own goroutine.
 	poller     *transport.Poller[*session]
 	effectPool sync.Pool
+	backlog    *backlog
 
 	// mutex guards the process and the fields below.
 	mutex   sync.Mutex
@@ -108,7 +129,9 @@ func Start(config Config, newProcess func(host.Host) (host.Process, error)) (*Se
 	if config.HelloTimeout == 0 {
 		config.HelloTimeout = defaultHelloTimeout
 	}
+	config.Connections = cmp.Or(config.Connections, &allowance.Pool{})
 	s := &Server{
+		backlog:   newBacklog(cmp.Or(config.MaxUnsentBytes, DefaultMaxUnsentBytes)),
 		config:    config,
 		startTime: time.Now(),
 		sessions:  map[host.Connection]*session{},
@@ -231,8 +254,10 @@ func (s *Server) runTicker() {
 		select {
 		case <-tick.C:
 			s.Call(s.process.Tick)
+			s.backlog.measureAll()
 		case <-sweep.C:
 			s.Call(s.closeIdleLinksLocked)
+			s.networkTasks.Go(s.closeInvalidSessions)
 		case <-s.Stopped():
 			return
 		}

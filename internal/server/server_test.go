@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/allowance"
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/transport"
 )
@@ -250,7 +251,7 @@ func TestBadInputGetsClearRefusal(t *testing.T) {
 }
 
 func TestClientLimitSparesMembers(t *testing.T) {
-	server := startServer(t, anyPort, Config{MaxClientCount: 1})
+	server := startServer(t, anyPort, Config{Connections: &allowance.Pool{MaxTotal: 1}})
 	first := dialClient(t, transport.Dialer{}, server.address)
 	first.send(t, &api.Request{})
 	if _, err := first.receive(); err != nil {

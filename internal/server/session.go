@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/host"
@@ -24,6 +25,8 @@ type session struct {
 	identity   Identity
 	// isRefused makes the server discard further input.
 	isMember, isRefused bool
+	// isBacklogged makes the server refuse requests until the client has read its responses.
+	isBacklogged atomic.Bool
 }
 
 // readSession reads a connection in its own goroutine, with one turn for all the frames of a read.
@@ -103,6 +106,8 @@ func (s *Server) handleFrameLocked(accepted *session, payload []byte) {
 	case accepted.isRefused || s.isStopped:
 	case accepted.isMember:
 		err = s.process.HandleMessage(payload)
+	case accepted.isBacklogged.Load():
+		err = s.refuseBackloggedLocked(accepted, payload)
 	default:
 		err = s.process.HandleRequest(accepted.id, accepted.identity.Caller, payload)
 	}
@@ -128,6 +133,7 @@ func (s *Server) removeSessionLocked(accepted *session) {
 		delete(s.sessions, accepted.id)
 		if !accepted.isMember {
 			s.stats.ClientCount--
+			s.config.Connections.Release(accepted.identity.Name, accepted.identity.getConnectionCost())
 		}
 	}
 }

@@ -28,11 +28,14 @@ type replyRun struct {
 }
 
 // queueReplies moves the frames to the clients' outboxes.
-func (e *effects) queueReplies() {
+func (e *effects) queueReplies(unsent *backlog) {
 	start := 0
 	for _, run := range e.replies {
 		if run.client.output.AddFrames(e.frames[start:run.end]) {
 			e.clients = append(e.clients, &run.client.output)
+		}
+		if run.client.output.GetUnsentBytes() >= minBacklogBytes {
+			unsent.measure(run.client)
 		}
 		start = run.end
 	}
@@ -73,7 +76,7 @@ func (s *Server) endTurn() {
 	pending := s.effects
 	s.effects = nil
 	if pending != nil && s.isStopped {
-		pending.queueReplies() // Wait ends the connections as soon as it has the mutex.
+		pending.queueReplies(s.backlog) // Wait ends the connections as soon as it has the mutex.
 	}
 	s.mutex.Unlock()
 	if pending == nil {
@@ -85,7 +88,7 @@ func (s *Server) endTurn() {
 	for _, output := range pending.links {
 		output.Transmit()
 	}
-	pending.queueReplies()
+	pending.queueReplies(s.backlog)
 	transport.TransmitAll(pending.clients)
 
 	clear(pending.tasks)

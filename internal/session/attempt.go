@@ -1,6 +1,7 @@
 package session
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -84,7 +85,7 @@ func (s *Session) probe(route *route) {
 		route.calls.visit(func(call *Call) {
 			switch {
 			case call.state != stateBlocked:
-			case result.Err != nil && result.Response != nil:
+			case result.Err != nil && result.Response != nil, errors.Is(result.Err, ErrPermissionDenied):
 				s.fail(call, result.Err)
 			default:
 				s.dispatch(call)

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -101,18 +102,47 @@ func (s *Session) HandleLinkFailure(address string, mayHaveSent bool, cause erro
 		s.schedulePoll(failed)
 	}
 	for _, callID := range slices.Sorted(maps.Keys(s.attempts)) {
-		if call := s.attempts[callID]; call.target == failed {
+		if call := s.attempts[callID]; call != nil && call.target == failed {
 			s.endAttempt(call, mayHaveSent)
 			call.obstacle = cause
-			s.sleep(call, s.host.Now())
+			if denial := findDenial(call.route.members); denial != nil && !call.mayHaveUnknownOutcome() {
+				s.fail(call, denial)
+			} else {
+				s.sleep(call, s.host.Now())
+			}
 		}
 	}
 	if s.lookup.callID != 0 && s.lookup.target == failed {
 		s.delayLookup(cause)
 	}
-	if s.config.FailsFast && s.routes == nil && !slices.ContainsFunc(s.contacts, func(p *peer) bool { return !p.isDown }) {
+	if denial := findDenial(s.contacts); denial != nil {
+		s.failLookups(denial)
+	} else if s.config.FailsFast && s.routes == nil && areAllDown(s.contacts) {
 		s.failLookups(fmt.Errorf("%w: %w", ErrUnavailable, cause))
 	}
+}
+
+func areAllDown(peers []*peer) bool {
+	return !slices.ContainsFunc(peers, func(p *peer) bool { return !p.isDown })
+}
+
+// mayHaveUnknownOutcome reports whether giving call up would leave a write unresolved.
+func (c *Call) mayHaveUnknownOutcome() bool {
+	return c.isWrite && c.isInDoubt || c.Request.Operation == api.Operation_OPERATION_RESOLVE
+}
+
+// findDenial returns a failure to authenticate, which retries will not repair, if one of peers has had it and none is up.
+// One node's bad certificate is thus handled like that node's failure.
+func findDenial(peers []*peer) error {
+	if !areAllDown(peers) {
+		return nil
+	}
+	for _, p := range peers {
+		if errors.Is(p.obstacle, ErrPermissionDenied) {
+			return p.obstacle
+		}
+	}
+	return nil
 }
 
 // checkSilence handles an attempt that has had no response for at least silenceThreshold.
@@ -233,6 +263,7 @@ func (s *Session) pollRoutes(owner *peer) {
 		}
 		if len(route.calls) > 0 {
 			s.queryRoute(s.chooseInformant(route, owner.pollCount), route)
+			s.probeReplica(route, owner.pollCount)
 		}
 		if len(route.calls) > 0 && owner.isSuspected {
 			owner.stalledRoutes = append(owner.stalledRoutes, route)
@@ -243,6 +274,18 @@ func (s *Session) pollRoutes(owner *peer) {
 	s.timers.stop(&owner.pollTimer)
 	if len(owner.stalledRoutes) > 0 {
 		s.timers.set(&owner.pollTimer, s.host.Now()+s.getPollInterval(owner))
+	}
+}
+
+// probeReplica asks the suspected replicas of route in turn, because nothing else is sent to them, and so nothing else
+// ends a suspicion. One of them may be the only node that can forward to the owner.
+func (s *Session) probeReplica(route *route, rotation int) {
+	replicas := route.members[1:]
+	if s.config.ForwardsAll || len(replicas) == 0 {
+		return
+	}
+	if replica := replicas[rotation%len(replicas)]; replica.isSuspected {
+		s.queryRoute(replica, route)
 	}
 }
 

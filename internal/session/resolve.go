@@ -73,7 +73,9 @@ func (s *Session) resolveInBackground(request *api.Request, write WriteID) {
 		s.barriers[key].writeCount++
 		barriers = append(barriers, s.barriers[key])
 	}
-	s.Resolve(write, 0, func(Result) {
+	resolution := write.NewResolveRequest()
+	resolution.Scope = request.Scope
+	s.Do(resolution, 0, func(Result) {
 		for index, barrier := range barriers {
 			if barrier.writeCount--; barrier.writeCount == 0 && s.barriers[keys[index]] == barrier {
 				delete(s.barriers, keys[index])

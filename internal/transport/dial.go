@@ -33,6 +33,12 @@ func (d Dialer) Dial(ctx context.Context, address string) (*Conn, error) {
 	if config != nil && config.ServerName == "" {
 		config = config.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(address)
+		if verify := config.VerifyConnection; verify != nil {
+			config.VerifyConnection = func(state tls.ConnectionState) error {
+				state.ServerName = config.ServerName // crypto/tls leaves out an IP address.
+				return verify(state)
+			}
+		}
 	}
 	connection := newConn(plain, config, tls.Client)
 	if config != nil {

@@ -79,8 +79,22 @@ func (o *Outbox) AddMessage(message host.Message) (isQueued, needsTransmit bool)
 	return true, needsTransmit
 }
 
+// GetUnsentBytes returns the size of the frames that the socket has not accepted yet.
+func (o *Outbox) GetUnsentBytes() int {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.getUnsentBytesLocked()
+}
+
+func (o *Outbox) getUnsentBytesLocked() int {
+	if o.queued == nil {
+		return o.writingBytes
+	}
+	return len(*o.queued) + o.writingBytes
+}
+
 func (o *Outbox) isFullLocked() bool {
-	return o.MaxBytes > 0 && o.queued != nil && len(*o.queued)+o.writingBytes >= o.MaxBytes
+	return o.MaxBytes > 0 && o.queued != nil && o.getUnsentBytesLocked() >= o.MaxBytes
 }
 
 // prepareQueueLocked provides the queue's buffer, and reports whether no goroutine is yet bound to write it.
@@ -173,7 +187,7 @@ func (o *Outbox) drain(buffer *[]byte, offset int, isEnd bool) {
 // fail closes the connection. The caller is the writer, and stays it.
 func (o *Outbox) fail() {
 	o.mutex.Lock()
-	o.isFinished, o.queued = true, nil
+	o.isFinished, o.queued, o.writingBytes = true, nil, 0
 	o.mutex.Unlock()
 	o.conn.Close()
 }

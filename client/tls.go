@@ -1,0 +1,18 @@
+package client
+
+import (
+	"crypto/tls"
+
+	"github.com/epochkv/epochkv/internal/security"
+)
+
+// LoadTLS returns a value for Config.TLS from a directory that "epochkv certs issue" has written: ca.crt, tls.crt and
+// tls.key. New connections use the files' current content, so a renewed certificate needs no restart.
+// The value also suits net/http and gRPC.
+func LoadTLS(directory string) (*tls.Config, error) {
+	credentials, err := security.Load(directory, nil)
+	if err != nil {
+		return nil, err
+	}
+	return credentials.NewClientConfig(), nil
+}

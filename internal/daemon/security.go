@@ -1,0 +1,58 @@
+package daemon
+
+import (
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/security"
+	"github.com/epochkv/epochkv/internal/server"
+)
+
+// LoadSecurity returns Settings.Security for the member's identity in directory.
+func LoadSecurity(directory string, logger *slog.Logger) (*server.Security, error) {
+	credentials, err := security.Load(directory, logger)
+	if err != nil {
+		return nil, newSettingsError("--tls-dir: %w", err)
+	}
+	if own := credentials.GetIdentity(); own.Role != security.RoleMember {
+		return nil, newSettingsError("--tls-dir %q: certificate %q has role %s, but a server needs role %s",
+			directory, own.Name, own.Role, security.RoleMember)
+	}
+	authenticate := func(state tls.ConnectionState) (server.Identity, error) {
+		caller, err := credentials.Authenticate(state)
+		if err != nil {
+			return server.Identity{}, err
+		}
+		chains := state.VerifiedChains
+		return server.Identity{
+			Name: caller.Name, Caller: caller,
+			IsMember: caller.Role == security.RoleMember, MayMonitor: caller.Role != security.RoleClient,
+			CheckValidity: func() error { return credentials.CheckChains(chains) },
+		}, nil
+	}
+	return &server.Security{
+		ServerTLS: credentials.NewServerConfig(), DialTLS: credentials.NewClientConfig(), Authenticate: authenticate,
+		GetExpiry: func() time.Time { return credentials.GetCertificate().NotAfter },
+	}, nil
+}
+
+// requireMonitor refuses a client's request for any path but the probes and /v1/, where each call is authorized by itself.
+func requireMonitor(next http.Handler, settings *server.Security) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if path := request.URL.Path; path != "/healthz" && path != "/readyz" && !strings.HasPrefix(path, "/v1/") {
+			identity, err := settings.Authenticate(*request.TLS)
+			if err == nil && !identity.MayMonitor {
+				err = fmt.Errorf("client %q may not read %.100q: role monitor or admin may", identity.Name, path)
+			}
+			if err != nil {
+				http.Error(writer, err.Error(), http.StatusForbidden)
+				return
+			}
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
