@@ -91,10 +91,7 @@ func (m *Machine) listProblems() []*wire.Problem {
 		}
 	}
 	for _, p := range partitions {
-		if member := m.findMismatchedMember(p); member != nil {
-			list.add(p, "hash_mismatch", fmt.Sprintf("the state of %s differs from the owner's", member.Info.Name),
-				"stop the node that differs from both others, set its data directory aside for a bug report, and start it with an empty one")
-		}
+		m.addHashMismatch(list, p)
 	}
 	for _, n := range m.nodes {
 		m.addNodeProblems(list, n)
@@ -124,6 +121,24 @@ func (m *Machine) addOutage(list *problemList, p *partition) {
 		list.add(p, "partition_no_quorum", "not serving: no two members with current copies reach each other",
 			"mend the network between them, or add nodes in place of lost ones; `epochkv node list` shows unreachable peers")
 	}
+}
+
+// addHashMismatch names the copy of p that differs from both others, if there is a mismatch.
+func (m *Machine) addHashMismatch(list *problemList, p *partition) {
+	names := m.listMismatchedMembers(p)
+	if len(names) == 0 {
+		return
+	}
+	owner := m.getNode(p.Info.Active.Owner).Info.Name
+	outlier := names[0]
+	if len(names) > 1 {
+		outlier = owner
+	}
+	remedy := fmt.Sprintf("if this lasts 15 s, stop %s, set its data directory aside for a bug report, and start it with an empty one", outlier)
+	if m.countCurrentMembers(p) < placement.CopyCount {
+		remedy = "get three current copies first: only then can the one that differs be identified"
+	}
+	list.add(p, "hash_mismatch", fmt.Sprintf("the state of %s differs from that of the owner %s", strings.Join(names, " and "), owner), remedy)
 }
 
 // hasLostWrites reports whether fewer than two members of p have a copy, and its owner's process is gone.

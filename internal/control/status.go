@@ -47,7 +47,7 @@ func (m *Machine) GetStats() Stats {
 			stats.DegradedPartitionCount += countIf(m.countCurrentMembers(p) < placement.CopyCount)
 		}
 		stats.ChangingPartitionCount += countIf(p.Plan != nil || p.Info.Target != nil)
-		stats.HashMismatchCount += countIf(m.findMismatchedMember(p) != nil)
+		stats.HashMismatchCount += countIf(len(m.listMismatchedMembers(p)) > 0)
 		report := m.findServingReport(p)
 		stats.LiveBytes += report.GetLiveBytes()
 		stats.RecordCount += report.GetRecordCount()
@@ -109,13 +109,15 @@ func (m *Machine) isCurrent(p *partition, member *node) bool {
 	return m.findCopy(member, p).GetIsCurrent()
 }
 
-func (m *Machine) findMismatchedMember(p *partition) *node {
+// listMismatchedMembers returns the names of the members whose state hash differs from the owner's.
+func (m *Machine) listMismatchedMembers(p *partition) []string {
+	var names []string
 	for _, id := range p.Info.Active.GetMembers() {
 		if member := m.getNode(id); m.isHeard(member) && m.findCopy(member, p).GetHasHashMismatch() {
-			return member
+			names = append(names, member.Info.Name)
 		}
 	}
-	return nil
+	return names
 }
 
 // describeNodeState returns the value of NodeStatus.State.

@@ -13,6 +13,9 @@ import (
 func newSampler[T any](d *Daemon, getStats func() T) func() (metrics.Sample[T], error) {
 	return func() (metrics.Sample[T], error) {
 		sample := metrics.Sample[T]{Server: d.server.GetStats()}
+		if d.settings.Security != nil {
+			sample.CertificateExpiry = d.settings.Security.GetExpiry()
+		}
 		err := d.callProcess(func() error {
 			sample.Process = getStats()
 			return nil
