@@ -98,6 +98,7 @@ func (m *Machine) applyPartitionChange(change *wire.PartitionChange) {
 		m.setPlan(p, change.Plan)
 		p.AbortReason = change.AbortReason
 	}
+	p.KnownVersion = max(p.KnownVersion, change.KnownVersion)
 	switch {
 	case change.Begin != nil:
 		m.applyBegin(p, change)
@@ -153,7 +154,7 @@ func (m *Machine) applyBegin(p *partition, change *wire.PartitionChange) {
 		}
 	}
 	if target.AcceptsLoss {
-		p.Info.ResetEpoch = target.Number
+		p.Info.ResetEpoch, target.KnownVersion = target.Number, p.KnownVersion
 	}
 	p.Info.Target, p.Reason = target, change.Reason
 	p.epochProgress = progress{changedAt: m.host.Now()}

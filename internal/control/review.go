@@ -13,6 +13,9 @@ const (
 	maxHastyAttempts = 3
 	// lossEpochJump separates an epoch that accepts loss from any that the lost copies can have promised.
 	lossEpochJump = 1 << 20
+	// knownVersionStep is the distance at which the controller records a partition's version.
+	// It is far below the jump of an accepted loss, which therefore also passes the versions of a lost earlier jump.
+	knownVersionStep = 1 << 32
 )
 
 // partitionProgress is what the leader knows of a partition beyond the map.
@@ -77,6 +80,10 @@ func (m *Machine) reviewActive(p *partition) {
 		m.schedulePlanning(m.host.Now())
 	}
 	if m.failOver(p) {
+		return
+	}
+	if report.GetCommitVersion() > p.KnownVersion+knownVersionStep {
+		m.proposeChange(p, &wire.PartitionChange{KnownVersion: report.CommitVersion})
 		return
 	}
 	if report != nil {

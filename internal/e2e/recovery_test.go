@@ -27,6 +27,15 @@ func (c *testCluster) mustRun(arguments ...string) {
 	}
 }
 
+// runUntilAccepted repeats a command that the controller refuses until it knows the nodes' state.
+func (c *testCluster) runUntilAccepted(arguments ...string) {
+	c.t.Helper()
+	waitUntil(c.t, fmt.Sprintf("%q succeeded", arguments), func() bool {
+		_, status := runCommand(c.t, "", append(arguments, c.getEndpointsFlag())...)
+		return status == 0
+	})
+}
+
 func (c *testCluster) getEndpointsFlag() string {
 	return "--endpoints=" + strings.Join(c.ListEndpoints(), ",")
 }
@@ -145,12 +154,9 @@ func TestAcceptedLossFencesTheLostWrites(t *testing.T) {
 	c.Kill(lostNodes...)
 	c.restart(survivor)
 	for _, name := range lostNodes {
-		waitUntil(t, name+" was declared lost", func() bool {
-			_, status := runCommand(t, "", c.getEndpointsFlag(), "node", "remove", name, "--lost", "--force")
-			return status == 0
-		})
+		c.runUntilAccepted("node", "remove", name, "--lost", "--force")
 	}
-	c.mustRun("partition", "accept-loss", fmt.Sprint(partition.Partition))
+	c.runUntilAccepted("partition", "accept-loss", fmt.Sprint(partition.Partition))
 
 	c.expectValue(stateKey, "kept")
 	c.expectFenced(lost, client.ErrHistoryLost)
@@ -159,4 +165,23 @@ func TestAcceptedLossFencesTheLostWrites(t *testing.T) {
 	}
 	expectFailure(t, 6, "was removed from the cluster", "", c.getArguments(lostNodes[0])...)
 	c.expectValue(stateKey, "recovered")
+}
+
+func TestLossOfEveryCopyReissuesNoVersionOfARestoredCluster(t *testing.T) {
+	c := startClusterWithLayout(t, localcluster.Layout{ControllerCount: 1, NodeCount: 3, RackCount: 3, PartitionCount: 1})
+	path, nodes := filepath.Join(t.TempDir(), "backup"), []string{"n1", "n2", "n3"}
+	c.mustRun("backup", path)
+	c.mustRun("restore", path, "--above-version", fmt.Sprint(1<<50))
+	lost := c.createLostState()
+	c.mustRun("partition", "split", "1") // This takes reports from the owner, which tell the controller of the new versions.
+	partition, err := c.Admin().LocatePartition(c.ctx, []byte(stateKey))
+	check(t, err)
+
+	c.Kill(nodes...)
+	for _, id := range nodes {
+		check(t, os.RemoveAll(c.GetProcess(id).DataDirectory))
+	}
+	c.restart(nodes...)
+	c.runUntilAccepted("partition", "accept-loss", fmt.Sprint(partition.Partition))
+	c.expectFenced(lost, client.ErrHistoryLost)
 }

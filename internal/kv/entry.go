@@ -23,7 +23,7 @@ const (
 	effectOutcome
 	// effectEviction drops the outcomes up to a version, which becomes the eviction point.
 	effectEviction
-	// effectJump raises the version offset.
+	// effectJump raises the version offset: a delta, and optionally the floor from which it counts.
 	effectJump
 )
 
@@ -42,9 +42,11 @@ type effect struct {
 	argument uint64
 }
 
-// EncodeVersionJump returns an entry that raises the version offset by delta. The entry's own version
-// becomes the outcome eviction point and the start of the watch history.
-func EncodeVersionJump(delta uint64) []byte { return appendArgumentEffect(nil, effectJump, delta) }
+// EncodeVersionJump returns an entry that raises the version to floor if it is lower, and then by delta.
+// The entry's own version becomes the outcome eviction point and the start of the watch history.
+func EncodeVersionJump(floor ids.Version, delta uint64) []byte {
+	return binary.AppendUvarint(appendArgumentEffect(nil, effectJump, delta), uint64(floor))
+}
 
 func appendArgumentEffect(entry []byte, kind effectKind, argument uint64) []byte {
 	return binary.AppendUvarint(append(entry, byte(kind)), argument)
@@ -96,8 +98,12 @@ func (e *effect) decode(reader *codec.Reader, version ids.Version) error {
 			return fmt.Errorf("eviction point %d is not below version %d", e.argument, version)
 		}
 	case effectJump:
-		if e.argument = reader.ReadUvarint(); e.argument > maxVersion {
-			return fmt.Errorf("delta %d exceeds %d", e.argument, uint64(maxVersion))
+		delta, floor := reader.ReadUvarint(), version
+		if reader.HasMore() {
+			floor = max(floor, ids.Version(reader.ReadUvarint()))
+		}
+		if e.argument = delta + uint64(floor-version); delta > maxVersion || floor > 2*maxVersion {
+			return fmt.Errorf("a jump by %d from version %d could overflow", delta, floor)
 		}
 	default:
 		return errors.New("unknown kind")

@@ -117,6 +117,6 @@ func TestRaiseVersionAppliesOnceAndInvalidatesOlderCursors(t *testing.T) {
 	owner.call(&api.Request{Operation: opPut, Key: []byte("key"), Sequence: 99, SeenVersion: seen}, statusOutcomeExpired)
 
 	replica := copyStore(t, owner.store, 0, childRanges[0], false)
-	requireNoError(t, replica.Apply(4, EncodeVersionJump(500), 0))
+	requireNoError(t, replica.Apply(4, EncodeVersionJump(0, 500), 0))
 	requireEqual(t, "commit version after a jump", replica.CommitVersion(), 1503)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/kv"
 	"github.com/epochkv/epochkv/internal/replication"
 	"github.com/epochkv/epochkv/internal/routing"
@@ -74,7 +75,8 @@ func New(config Config, h host.Host) (*Node, error) {
 	n := &Node{config: config, tuning: config.Tuning.withDefaults(), host: h, logger: config.Logger}
 	n.peers = newPeerSet(n)
 	n.replication = replication.Config{
-		Peers: &n.peers, MaxAppendBytes: n.tuning.AppendBytes, LossEntry: kv.EncodeVersionJump(lossVersionJump),
+		Peers: &n.peers, MaxAppendBytes: n.tuning.AppendBytes,
+		EncodeLossEntry: func(known ids.Version) []byte { return kv.EncodeVersionJump(known, lossVersionJump) },
 	}
 	n.controller = newControllerLink(config.Controllers)
 	if err := n.recoverCopies(); err != nil {

@@ -55,7 +55,7 @@ func (p *partition) buildReport() *wire.CopyReport {
 		HasCopy: state.HasCopy, IsCurrent: p.copy.IsCurrent(), Last: p.copy.Log().Last().Encode(),
 		LevelFollowers: p.copy.AppendLevelFollowers(nil),
 		LiveBytes:      uint64(p.store.LiveBytes()), RecordCount: uint64(p.store.RecordCount()),
-		RequestsPerSecond: p.requestsPerSecond, HasHashMismatch: p.hasHashMismatch,
+		RequestsPerSecond: p.requestsPerSecond, HasHashMismatch: p.hasHashMismatch, CommitVersion: uint64(p.store.CommitVersion()),
 	}
 	if report.OwnerPhase, report.ProgressCount = p.copy.GetPhase(); report.OwnerPhase != replication.PhaseNone {
 		report.OwnerEpoch, report.IsSplittable = uint64(state.Promised), p.store.IsSplittable()

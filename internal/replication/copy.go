@@ -48,8 +48,8 @@ type Config struct {
 	Peers       Peers
 	// MaxAppendBytes is the size at which a message or log record takes no further entry.
 	MaxAppendBytes int
-	// LossEntry is the payload of the entry that starts an epoch in which loss is accepted.
-	LossEntry []byte
+	// EncodeLossEntry returns the payload of the entry that starts an epoch in which loss is accepted.
+	EncodeLossEntry func(known ids.Version) []byte
 	Counters  Counters
 }
 

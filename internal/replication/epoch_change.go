@@ -210,7 +210,7 @@ func (c *Copy) startReplication() {
 	c.truncateAfter(o.adoption.best.Index)
 	var payload []byte
 	if o.epoch.AcceptsLoss {
-		payload = c.config.LossEntry
+		payload = c.config.EncodeLossEntry(ids.Version(o.epoch.KnownVersion))
 	}
 	o.phase = PhaseReplicating
 	o.startIndex = c.Propose(payload)

@@ -236,7 +236,9 @@ type PartitionChange struct {
 	// plan replaces the partition's plan.
 	Plan *Plan `protobuf:"bytes,7,opt,name=plan,proto3" json:"plan,omitempty"`
 	// abort_reason removes the partition's plan.
-	AbortReason   string `protobuf:"bytes,8,opt,name=abort_reason,json=abortReason,proto3" json:"abort_reason,omitempty"`
+	AbortReason string `protobuf:"bytes,8,opt,name=abort_reason,json=abortReason,proto3" json:"abort_reason,omitempty"`
+	// known_version replaces that of the PartitionRecord if it is higher.
+	KnownVersion  uint64 `protobuf:"varint,9,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +327,13 @@ func (x *PartitionChange) GetAbortReason() string {
 		return x.AbortReason
 	}
 	return ""
+}
+
+func (x *PartitionChange) GetKnownVersion() uint64 {
+	if x != nil {
+		return x.KnownVersion
+	}
+	return 0
 }
 
 // Plan is an epoch change that begins once the nodes that it needs are level with the owner.
@@ -581,8 +590,10 @@ type PartitionRecord struct {
 	Info  *PartitionInfo         `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
 	Plan  *Plan                  `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
 	// reason says why the latest begun epoch began.
-	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	AbortReason   string `protobuf:"bytes,4,opt,name=abort_reason,json=abortReason,proto3" json:"abort_reason,omitempty"`
+	Reason      string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	AbortReason string `protobuf:"bytes,4,opt,name=abort_reason,json=abortReason,proto3" json:"abort_reason,omitempty"`
+	// known_version is a version that the partition has committed. It follows the latest one in large steps.
+	KnownVersion  uint64 `protobuf:"varint,5,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -645,6 +656,13 @@ func (x *PartitionRecord) GetAbortReason() string {
 	return ""
 }
 
+func (x *PartitionRecord) GetKnownVersion() uint64 {
+	if x != nil {
+		return x.KnownVersion
+	}
+	return 0
+}
+
 var File_internal_wire_command_proto protoreflect.FileDescriptor
 
 const file_internal_wire_command_proto_rawDesc = "" +
@@ -666,7 +684,7 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"isDraining\x12\x1d\n" +
 	"\n" +
 	"is_removed\x18\x04 \x01(\bR\tisRemoved\x12\x17\n" +
-	"\ais_lost\x18\x05 \x01(\bR\x06isLost\"\xa7\x02\n" +
+	"\ais_lost\x18\x05 \x01(\bR\x06isLost\"\xcc\x02\n" +
 	"\x0fPartitionChange\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12-\n" +
@@ -676,7 +694,8 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"\vis_complete\x18\x06 \x01(\bR\n" +
 	"isComplete\x12&\n" +
 	"\x04plan\x18\a \x01(\v2\x12.epochkv.wire.PlanR\x04plan\x12!\n" +
-	"\fabort_reason\x18\b \x01(\tR\vabortReason\"\xa8\x01\n" +
+	"\fabort_reason\x18\b \x01(\tR\vabortReason\x12#\n" +
+	"\rknown_version\x18\t \x01(\x04R\fknownVersion\"\xa8\x01\n" +
 	"\x04Plan\x12\x18\n" +
 	"\alearner\x18\x01 \x01(\rR\alearner\x12\x1a\n" +
 	"\breplaced\x18\x02 \x01(\rR\breplaced\x12\x14\n" +
@@ -700,12 +719,13 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"\x14previous_incarnation\x18\x06 \x01(\x04R\x13previousIncarnation\x12\x1f\n" +
 	"\vis_draining\x18\a \x01(\bR\n" +
 	"isDraining\x12\x17\n" +
-	"\ais_lost\x18\b \x01(\bR\x06isLost\"\xa5\x01\n" +
+	"\ais_lost\x18\b \x01(\bR\x06isLost\"\xca\x01\n" +
 	"\x0fPartitionRecord\x12/\n" +
 	"\x04info\x18\x01 \x01(\v2\x1b.epochkv.wire.PartitionInfoR\x04info\x12&\n" +
 	"\x04plan\x18\x02 \x01(\v2\x12.epochkv.wire.PlanR\x04plan\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12!\n" +
-	"\fabort_reason\x18\x04 \x01(\tR\vabortReasonB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
+	"\fabort_reason\x18\x04 \x01(\tR\vabortReason\x12#\n" +
+	"\rknown_version\x18\x05 \x01(\x04R\fknownVersionB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_command_proto_rawDescOnce sync.Once

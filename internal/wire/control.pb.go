@@ -595,8 +595,9 @@ type CopyReport struct {
 	RecordCount       uint64   `protobuf:"varint,12,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
 	RequestsPerSecond uint64   `protobuf:"varint,13,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
 	// is_splittable is false if one routing key accounts for most of the bytes or requests.
-	IsSplittable    bool `protobuf:"varint,14,opt,name=is_splittable,json=isSplittable,proto3" json:"is_splittable,omitempty"`
-	HasHashMismatch bool `protobuf:"varint,15,opt,name=has_hash_mismatch,json=hasHashMismatch,proto3" json:"has_hash_mismatch,omitempty"`
+	IsSplittable    bool   `protobuf:"varint,14,opt,name=is_splittable,json=isSplittable,proto3" json:"is_splittable,omitempty"`
+	HasHashMismatch bool   `protobuf:"varint,15,opt,name=has_hash_mismatch,json=hasHashMismatch,proto3" json:"has_hash_mismatch,omitempty"`
+	CommitVersion   uint64 `protobuf:"varint,16,opt,name=commit_version,json=commitVersion,proto3" json:"commit_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -734,6 +735,13 @@ func (x *CopyReport) GetHasHashMismatch() bool {
 		return x.HasHashMismatch
 	}
 	return false
+}
+
+func (x *CopyReport) GetCommitVersion() uint64 {
+	if x != nil {
+		return x.CommitVersion
+	}
+	return 0
 }
 
 // RouteQuery asks any controller member for the partition that covers hash and its successors in hash order.
@@ -1071,7 +1079,9 @@ type EpochInfo struct {
 	// is_split makes activation replace the partition by its two children, each with this epoch active.
 	IsSplit bool `protobuf:"varint,6,opt,name=is_split,json=isSplit,proto3" json:"is_split,omitempty"`
 	// accepts_loss completes the seal with the replies of all members that are not lost, whatever they hold.
-	AcceptsLoss   bool `protobuf:"varint,7,opt,name=accepts_loss,json=acceptsLoss,proto3" json:"accepts_loss,omitempty"`
+	AcceptsLoss bool `protobuf:"varint,7,opt,name=accepts_loss,json=acceptsLoss,proto3" json:"accepts_loss,omitempty"`
+	// known_version accompanies accepts_loss. The partition had reached it, although no remaining copy may show that.
+	KnownVersion  uint64 `protobuf:"varint,8,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1155,6 +1165,13 @@ func (x *EpochInfo) GetAcceptsLoss() bool {
 	return false
 }
 
+func (x *EpochInfo) GetKnownVersion() uint64 {
+	if x != nil {
+		return x.KnownVersion
+	}
+	return 0
+}
+
 var File_internal_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_wire_control_proto_rawDesc = "" +
@@ -1210,7 +1227,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
 	"disk_bytes\x18\n" +
 	" \x01(\x04R\tdiskBytes\x12\"\n" +
-	"\ris_over_quota\x18\v \x01(\bR\visOverQuota\"\xcb\x04\n" +
+	"\ris_over_quota\x18\v \x01(\bR\visOverQuota\"\xf2\x04\n" +
 	"\n" +
 	"CopyReport\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12#\n" +
@@ -1232,7 +1249,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\frecord_count\x18\f \x01(\x04R\vrecordCount\x12.\n" +
 	"\x13requests_per_second\x18\r \x01(\x04R\x11requestsPerSecond\x12#\n" +
 	"\ris_splittable\x18\x0e \x01(\bR\fisSplittable\x12*\n" +
-	"\x11has_hash_mismatch\x18\x0f \x01(\bR\x0fhasHashMismatch\"6\n" +
+	"\x11has_hash_mismatch\x18\x0f \x01(\bR\x0fhasHashMismatch\x12%\n" +
+	"\x0ecommit_version\x18\x10 \x01(\x04R\rcommitVersion\"6\n" +
 	"\n" +
 	"RouteQuery\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x14\n" +
@@ -1263,7 +1281,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\vis_complete\x18\x06 \x01(\bR\n" +
 	"isComplete\x12\x1f\n" +
 	"\vreset_epoch\x18\a \x01(\x04R\n" +
-	"resetEpoch\"\xdd\x01\n" +
+	"resetEpoch\"\x82\x02\n" +
 	"\tEpochInfo\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\rR\x05owner\x12+\n" +
@@ -1272,7 +1290,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
 	"lost_nodes\x18\x05 \x03(\rR\tlostNodes\x12\x19\n" +
 	"\bis_split\x18\x06 \x01(\bR\aisSplit\x12!\n" +
-	"\faccepts_loss\x18\a \x01(\bR\vacceptsLoss*\xbe\x01\n" +
+	"\faccepts_loss\x18\a \x01(\bR\vacceptsLoss\x12#\n" +
+	"\rknown_version\x18\b \x01(\x04R\fknownVersion*\xbe\x01\n" +
 	"\n" +
 	"OwnerPhase\x12\x14\n" +
 	"\x10OWNER_PHASE_NONE\x10\x00\x12\x17\n" +

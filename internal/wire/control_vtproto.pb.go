@@ -174,6 +174,7 @@ func (m *CopyReport) CloneVT() *CopyReport {
 	r.RequestsPerSecond = m.RequestsPerSecond
 	r.IsSplittable = m.IsSplittable
 	r.HasHashMismatch = m.HasHashMismatch
+	r.CommitVersion = m.CommitVersion
 	if rhs := m.LevelFollowers; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -305,6 +306,7 @@ func (m *EpochInfo) CloneVT() *EpochInfo {
 	r.OwnerIncarnation = m.OwnerIncarnation
 	r.IsSplit = m.IsSplit
 	r.AcceptsLoss = m.AcceptsLoss
+	r.KnownVersion = m.KnownVersion
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -597,6 +599,9 @@ func (this *CopyReport) EqualVT(that *CopyReport) bool {
 	if this.HasHashMismatch != that.HasHashMismatch {
 		return false
 	}
+	if this.CommitVersion != that.CommitVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -811,6 +816,9 @@ func (this *EpochInfo) EqualVT(that *EpochInfo) bool {
 		return false
 	}
 	if this.AcceptsLoss != that.AcceptsLoss {
+		return false
+	}
+	if this.KnownVersion != that.KnownVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1293,6 +1301,13 @@ func (m *CopyReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommitVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.HasHashMismatch {
 		i--
 		if m.HasHashMismatch {
@@ -1741,6 +1756,11 @@ func (m *EpochInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KnownVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownVersion))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.AcceptsLoss {
 		i--
 		if m.AcceptsLoss {
@@ -2058,6 +2078,9 @@ func (m *CopyReport) SizeVT() (n int) {
 	if m.HasHashMismatch {
 		n += 2
 	}
+	if m.CommitVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2216,6 +2239,9 @@ func (m *EpochInfo) SizeVT() (n int) {
 	}
 	if m.AcceptsLoss {
 		n += 2
+	}
+	if m.KnownVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3838,6 +3864,25 @@ func (m *CopyReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasHashMismatch = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitVersion", wireType)
+			}
+			m.CommitVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4895,6 +4940,25 @@ func (m *EpochInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsLoss = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownVersion", wireType)
+			}
+			m.KnownVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6563,6 +6627,25 @@ func (m *CopyReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasHashMismatch = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitVersion", wireType)
+			}
+			m.CommitVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7632,6 +7715,25 @@ func (m *EpochInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AcceptsLoss = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownVersion", wireType)
+			}
+			m.KnownVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
