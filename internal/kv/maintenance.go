@@ -8,7 +8,7 @@ import (
 )
 
 // expiryBatchBytes is the size at which an entry takes no further expiry.
-const expiryBatchBytes = 16 << 10
+const expiryBatchBytes = 8 << 10
 
 // NextMaintenanceEntry returns an entry of expiries or an outcome eviction, which must be appended as the next entry,
 // or nil. The entry is valid until the next call on the Evaluator. The call takes O(1) time when nothing is due.
