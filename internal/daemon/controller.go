@@ -18,6 +18,7 @@ type ControllerSettings struct {
 	// Peers lists the group's members. An entry for Name sets AdvertisedAddress.
 	Peers  []controller.Peer
 	Policy control.Policy
+	Tuning controller.Tuning
 }
 
 // StartController recovers a controller member and starts to serve. If it succeeds, the caller must call Run.
@@ -37,7 +38,7 @@ func StartController(settings ControllerSettings) (*Daemon, error) {
 		newProcess: func(d *Daemon, nonce uint64, h host.Host) (_ host.Process, err error) {
 			member, err = controller.New(controller.Config{
 				Name: settings.Name, Address: d.address, Peers: settings.Peers,
-				FS: d.directory, Marker: d.marker, Nonce: nonce, Logger: d.settings.Logger, Policy: settings.Policy,
+				FS: d.directory, Marker: d.marker, Nonce: nonce, Logger: d.settings.Logger, Policy: settings.Policy, Tuning: settings.Tuning,
 			}, h)
 			return member, err
 		},
