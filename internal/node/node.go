@@ -50,6 +50,7 @@ type Node struct {
 	controller controllerLink
 	transfers  transferSet
 	held       heldSet
+	accounts   accountSet
 
 	// pendingCount and pendingBytes measure the responses and requests that wait in the node.
 	pendingCount, pendingBytes int
@@ -73,7 +74,7 @@ func New(config Config, h host.Host) (*Node, error) {
 		return nil, fmt.Errorf("node %q has no controller address", config.Name)
 	}
 	n := &Node{config: config, tuning: config.Tuning.withDefaults(), host: h, logger: config.Logger}
-	n.peers = newPeerSet(n)
+	n.peers, n.accounts = newPeerSet(n), newAccountSet(config.ClientLimits)
 	n.replication = replication.Config{
 		Peers: &n.peers, MaxAppendBytes: n.tuning.AppendBytes,
 		EncodeLossEntry: func(known ids.Version) []byte { return kv.EncodeVersionJump(known, lossVersionJump) },
@@ -162,6 +163,7 @@ func (n *Node) Tick() {
 func (n *Node) runHousekeeping(now time.Duration) {
 	elapsed := now - n.housekeepingAt
 	n.housekeepingAt = now
+	n.accounts.removeIdle(now)
 	for _, p := range n.partitionList {
 		p.runHousekeeping(elapsed)
 	}
