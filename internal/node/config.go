@@ -66,7 +66,7 @@ func (t Tuning) withDefaults() Tuning {
 		LogMemoryBytes:        cmp.Or(t.LogMemoryBytes, 128<<20),
 		HistoryBytes:          cmp.Or(t.HistoryBytes, 32<<20),
 		AppendBytes:           cmp.Or(t.AppendBytes, 512<<10),
-		ChunkBytes:            cmp.Or(t.ChunkBytes, 256<<10),
+		ChunkBytes:            cmp.Or(t.ChunkBytes, 128<<10),
 		LearnerBytesPerSecond: cmp.Or(t.LearnerBytesPerSecond, 64<<20),
 		MaxPendingCount:       cmp.Or(t.MaxPendingCount, 256<<10),
 		MaxPendingBytes:       cmp.Or(t.MaxPendingBytes, 128<<20),

@@ -188,6 +188,9 @@ func (n *Node) Flush() {
 	}
 	n.dirty = n.dirty[:0]
 	n.peers.sendAll()
+	if save := n.storage.save; save != nil {
+		save.writeDueChunk(now)
+	}
 	n.storage.log.Flush(n.host, n.storage.onDurable)
 	n.sendReport(now)
 }

@@ -1,6 +1,16 @@
 package node
 
-import "github.com/epochkv/epochkv/internal/kv"
+import (
+	"time"
+
+	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/kv"
+	"github.com/epochkv/epochkv/internal/wal"
+)
+
+// saveBytesPerLogByte paces snapshots, which at full speed would take the node's time from requests in bursts.
+// The log is at least as large as the data when they start, so it grows by at most half before they are done.
+const saveBytesPerLogByte = 2
 
 // snapshotSave is a snapshot on its way to the local disk, after which the copy needs no earlier log record.
 type snapshotSave struct {
@@ -10,6 +20,10 @@ type snapshotSave struct {
 	// files replaces the partition's when the snapshot is durable.
 	files partitionFiles
 	chunk []byte
+	// The next chunk is due when no write is in flight, and either the log has reached dueOffset or dueAt has passed.
+	isWriting bool
+	dueOffset wal.Offset
+	dueAt     time.Duration
 }
 
 func (p *partition) startSave() {
@@ -18,16 +32,21 @@ func (p *partition) startSave() {
 	p.copy.WriteEntries()
 	s.save = &snapshotSave{
 		partition: p, cursor: p.store.NewCursor(), writer: p.newSnapshotWriter(p.copy.Log().GetPosition(index)),
-		files: partitionFiles{replayOffset: s.log.End(), pinnedOffset: unpinned},
+		files: partitionFiles{replayOffset: s.log.End(), pinnedOffset: unpinned}, dueOffset: s.log.End(),
 	}
 	p.copy.RewriteEntries(index)
-	s.save.writeNextChunk()
 }
 
-func (s *snapshotSave) writeNextChunk() {
+// writeDueChunk continues the snapshot, unless its pace forbids that.
+func (s *snapshotSave) writeDueChunk(now time.Duration) {
 	p, n := s.partition, s.partition.node
+	end := n.storage.log.End()
+	if s.isWriting || end < s.dueOffset && now < s.dueAt {
+		return
+	}
 	var isLast bool
-	s.chunk, isLast = s.cursor.Next(s.chunk[:0], n.tuning.ChunkBytes, p.clock.read(n.host.Now()))
+	s.chunk, isLast = s.cursor.Next(s.chunk[:0], n.tuning.ChunkBytes, p.clock.read(now))
+	s.isWriting, s.dueOffset, s.dueAt = true, min(s.dueOffset, end)+wal.Offset(len(s.chunk)/saveBytesPerLogByte), now+host.TickInterval
 	s.writer.writeChunk(s.chunk, isLast, func(err error) {
 		switch {
 		case err != nil:
@@ -36,7 +55,7 @@ func (s *snapshotSave) writeNextChunk() {
 		case isLast:
 			s.complete()
 		default:
-			s.writeNextChunk()
+			s.isWriting = false
 		}
 	})
 }
