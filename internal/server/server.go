@@ -25,6 +25,8 @@ const (
 	// closeTimeout bounds the delivery of queued output after the process has stopped.
 	closeTimeout      = time.Second
 	closePollInterval = time.Millisecond
+	// pollInterval is the sleep of a busy event loop that has run out of input. See journal/event-loop.md.
+	pollInterval = 100 * time.Microsecond
 	// diskTimeout bounds the wait for running disk jobs after the process has stopped.
 	diskTimeout = 10 * time.Second
 )
@@ -143,7 +145,7 @@ func Start(config Config, newProcess func(host.Host) (host.Process, error)) (*Se
 	s.beginTurn()
 	process, err := newProcess((*processHost)(s))
 	if err == nil && config.EventLoopCount > 0 {
-		s.poller, err = transport.NewPoller(transport.PollerConfig{LoopCount: config.EventLoopCount}, s.handleStreams)
+		s.poller, err = transport.NewPoller(transport.PollerConfig{LoopCount: config.EventLoopCount, PollInterval: pollInterval}, s.handleStreams)
 	}
 	if err != nil {
 		s.stopLocked(err)

@@ -13,8 +13,8 @@ const (
 	maxBatchCount = 64
 	// maxRetryCount is the number of polls without other work after which a loop lets its handler block.
 	maxRetryCount = 200
-	// maxEmptyPollCount is the number of intervals without input after which a polling loop waits instead.
-	maxEmptyPollCount = 4
+	// densityWindowCount is the number of poll intervals over which a loop counts its input.
+	densityWindowCount = 128
 	// inlineTransmitCount is the number of outboxes that are cheaper to write than to hand to another goroutine.
 	inlineTransmitCount = 8
 	// transmitGroupCount is the number of outboxes without an event loop that one goroutine writes.
@@ -52,8 +52,8 @@ func (s *Stream[T]) Read(buffer []byte) (int, error) {
 // PollerConfig holds the settings of a Poller.
 type PollerConfig struct {
 	LoopCount int
-	// PollInterval, if positive, makes a loop with frequent input sleep that long instead of waiting for more.
-	// The kernel then has no thread to wake when input arrives.
+	// PollInterval, if positive, makes an idle loop sleep that long instead of waiting for input, as long as it averages
+	// one read in each interval. The kernel then has no thread to wake when input arrives.
 	PollInterval time.Duration
 }
 
@@ -84,6 +84,10 @@ type streamLoop[T any] struct {
 	// streams is indexed by descriptor.
 	streams []*Stream[T]
 	batch   []*Stream[T]
+	// readCount counts the reads since windowStart. isDense tells whether the previous window had enough to poll.
+	readCount   int
+	windowStart time.Time
+	isDense     bool
 	// retryCount counts the times that the handler has declined batch.
 	retryCount int
 }
@@ -101,7 +105,7 @@ func NewPoller[T any](config PollerConfig, handle Handler[T]) (*Poller[T], error
 			p.Close()
 			return nil, err
 		}
-		l := &streamLoop[T]{loop: loop{selector: selector}, handle: handle, pollInterval: config.PollInterval}
+		l := &streamLoop[T]{loop: loop{selector: selector}, handle: handle, pollInterval: config.PollInterval, windowStart: time.Now()}
 		p.loops = append(p.loops, l)
 		p.loopTasks.Go(l.run)
 	}
@@ -152,12 +156,12 @@ func (l *loop) wakeLocked() {
 func (l *streamLoop[T]) run() {
 	defer l.selector.close()
 	var outboxes []*Outbox
-	for idleCount := 0; ; {
+	for isIdle := false; ; {
 		l.mutex.Lock()
 		outboxes, l.outboxes = l.outboxes, outboxes[:0]
 		added, isClosed := l.added, l.isClosed
-		isIdle := idleCount > 0 && len(outboxes) == 0 && len(added) == 0
-		l.added, l.isSleeping = nil, isIdle && !isClosed && (l.pollInterval == 0 || idleCount > maxEmptyPollCount)
+		isIdle = isIdle && len(outboxes) == 0 && len(added) == 0
+		l.added, l.isSleeping = nil, isIdle && !isClosed && !l.isDense
 		isSleeping := l.isSleeping
 		l.mutex.Unlock()
 
@@ -179,10 +183,17 @@ func (l *streamLoop[T]) run() {
 			l.isSleeping = false
 			l.mutex.Unlock()
 		}
-		if idleCount++; len(l.batch) > 0 {
-			idleCount = 0
+		if isIdle = len(l.batch) == 0; isIdle && l.pollInterval > 0 {
+			l.measureDensity()
 		}
 		l.readBatch()
+	}
+}
+
+func (l *streamLoop[T]) measureDensity() {
+	if elapsed := time.Since(l.windowStart); elapsed >= densityWindowCount*l.pollInterval {
+		l.isDense = time.Duration(l.readCount)*l.pollInterval >= elapsed
+		l.readCount, l.windowStart = 0, l.windowStart.Add(elapsed)
 	}
 }
 
@@ -221,7 +232,7 @@ func (l *streamLoop[T]) readBatch() {
 	if l.retryCount++; !l.handle(l.batch, l.retryCount > maxRetryCount) {
 		return
 	}
-	l.retryCount = 0
+	l.retryCount, l.readCount = 0, l.readCount+len(l.batch)
 	l.batch = slices.DeleteFunc(l.batch, func(stream *Stream[T]) bool {
 		if stream.Err != nil {
 			l.remove(stream)

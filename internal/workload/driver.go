@@ -18,7 +18,7 @@ const (
 	unpolledClientCount = 4
 	// pollInterval keeps the generator's threads out of epoll_wait under load. On one machine the server's send would
 	// otherwise pay for waking them, which a remote client does not cost it. It adds half as much to the mean latency.
-	pollInterval = 50 * time.Microsecond
+	pollInterval = 100 * time.Microsecond
 )
 
 // Request is one operation of the load.
