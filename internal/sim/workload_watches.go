@@ -68,7 +68,9 @@ func (w *watcher) takeEvents() {
 
 func (w *watcher) record() {
 	s := w.client.simulation
-	w.operation.Return = s.now
-	s.recorder.add(w.operation)
+	// The watcher can go on changing its own detail.
+	operation, detail := w.operation, *w.operation.Detail
+	operation.Return, operation.Detail = s.now, &detail
+	s.recorder.add(operation)
 	s.counters.add("watch.events", uint64(len(w.operation.Detail.Items)))
 }
