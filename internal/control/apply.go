@@ -181,6 +181,9 @@ func (m *Machine) applyActivation(p *partition) {
 		}
 		m.setPlan(p, nil)
 	}
+	if !slices.Contains(info.Active.Members, p.missingMember) {
+		p.missingMember = 0
+	}
 	p.attempts = attempts{}
 	p.epochProgress = progress{changedAt: now}
 }

@@ -61,6 +61,8 @@ type leaderState struct {
 	waitingCalls []adminCall
 
 	plannedAt, nextPlanningAt time.Duration
+	// hintedAt is the time at which silent nodes were last told of the leader.
+	hintedAt time.Duration
 	// joinedAt is the time at which the last new node registered.
 	joinedAt time.Duration
 	// model is built on demand, and lasts until the end of a Flush.
@@ -96,7 +98,8 @@ func (m *Machine) SetGroup(isLeader bool, leaderAddress string, controllerAddres
 func (m *Machine) startLeading() {
 	now := m.host.Now()
 	m.leader = &leaderState{
-		listeningSince: now, flushedAt: now, plannedAt: now, nextPlanningAt: now, joinedAt: now, proposedNames: map[string]bool{},
+		listeningSince: now, flushedAt: now, plannedAt: now, nextPlanningAt: now, joinedAt: now, hintedAt: now,
+		proposedNames: map[string]bool{},
 	}
 	for _, n := range m.nodes {
 		n.sentRevision, n.disturbedAt = m.revision, now
@@ -166,6 +169,19 @@ func (m *Machine) Tick() {
 		}
 		return !p.isTimed
 	})
+	if now-m.leader.hintedAt >= m.policy.SilenceTimeout {
+		m.leader.hintedAt = now
+		m.hintSilentNodes()
+	}
+}
+
+// hintSilentNodes reaches the nodes that know only controller members which have since been replaced.
+func (m *Machine) hintSilentNodes() {
+	for _, n := range m.nodes {
+		if !n.Info.IsRemoved && m.isSilent(n) {
+			m.sendLeaderHint(n.Info.Address)
+		}
+	}
 }
 
 // Flush sends the map's changes, and makes the decisions that TakeProposal then returns: failover first, then repair

@@ -212,3 +212,29 @@ func TestStatusExplainsProblems(t *testing.T) {
 	}
 	c.expectProblem("partition_degraded", "no other node")
 }
+
+func TestSilentNodeIsToldOfTheLeader(t *testing.T) {
+	c := newSinglePartitionCluster(t, 4)
+	n := c.findNonMember(c.getPartition(1))
+	n.kill()
+	c.run(5 * time.Second)
+	c.outbox, c.now = nil, c.now+c.leader.policy.SilenceTimeout
+	c.leader.Tick()
+	if !slices.ContainsFunc(c.outbox, func(sent sentMessage) bool {
+		return sent.address == n.name && c.decodeEnvelope(sent.payload).LeaderHint != nil
+	}) {
+		t.Fatalf("none of %d messages is a leader hint for %s", len(c.outbox), n.name)
+	}
+}
+
+func TestPlannedOwnerIsAMemberAfterTheMembersChanged(t *testing.T) {
+	c := newSinglePartitionCluster(t, 4)
+	p := c.getPartition(1)
+	const formerMember = 99
+	learner := c.findNonMember(p).id
+	p.Plan = &wire.Plan{Owner: learner, Learner: learner, Replaced: formerMember}
+	defer func() { p.Plan = nil }()
+	if epoch := c.leader.getPlannedEpoch(p); !slices.Contains(epoch.Members, epoch.Owner) {
+		t.Fatalf("planned epoch %v, expected an owner among its members", epoch)
+	}
+}

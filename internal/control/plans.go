@@ -18,7 +18,11 @@ func (m *Machine) getPlannedEpoch(p *partition) *wire.EpochInfo {
 	owner := cmp.Or(plan.Owner, active.Owner)
 	if !slices.Contains(members, owner) {
 		// A failover has made the replaced member the owner.
-		owner = cmp.Or(plan.Learner, active.Owner)
+		owner = plan.Learner
+	}
+	if !slices.Contains(members, owner) {
+		// The members have changed, so that reviewPlan abandons the plan.
+		owner = active.Owner
 	}
 	epoch := newEpoch(m.getNode(owner), members)
 	epoch.IsSplit = plan.IsSplit

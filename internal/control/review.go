@@ -95,7 +95,7 @@ func (m *Machine) reviewActive(p *partition) {
 	if p.Plan != nil && m.reviewPlan(p, report) {
 		return
 	}
-	if report != nil && !p.Info.IsComplete &&
+	if report.GetIsCurrent() && !p.Info.IsComplete &&
 		!slices.ContainsFunc(p.Info.Active.Members, func(id uint32) bool { return !m.isLevel(p, report, m.getNode(id)) }) {
 		m.proposeChange(p, &wire.PartitionChange{IsComplete: true})
 	}
