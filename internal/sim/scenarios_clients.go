@@ -17,20 +17,26 @@ func runLostReply(s *simulation) {
 
 	swap := s.newPutRequest(key)
 	swap.IfVersion = getVersion()
-	s.loseReply(c, swap)
-	s.loseReply(c, &api.Request{Operation: api.Operation_OPERATION_DELETE, Key: []byte(key), IfVersion: getVersion()})
+	s.loseReply(c, swap, 0)
+	s.loseReply(c, &api.Request{Operation: api.Operation_OPERATION_DELETE, Key: []byte(key), IfVersion: getVersion()}, 0)
+
+	// This retry comes after the partition has evicted the outcome.
+	swap = s.newPutRequest(key)
+	swap.IfVersion = getVersion()
+	s.loseReply(c, swap, api.OutcomeRetention+5*time.Second)
+	s.require(s.counters["client.received.STATUS_OUTCOME_EXPIRED"] > 0, "the outcome of %v was never evicted", swap)
 
 	acquisition := c.abandonLease(leaseKey)
 	s.runUntil(maxOutage, func() bool { return acquisition.isDone })
 	token := acquisition.Response.GetToken()
-	s.loseReply(c, &api.Request{Operation: api.Operation_OPERATION_LEASE_RENEW, Key: []byte(leaseKey), Token: token})
+	s.loseReply(c, &api.Request{Operation: api.Operation_OPERATION_LEASE_RENEW, Key: []byte(leaseKey), Token: token}, 0)
 	response := s.requireAnswer(c, newGetRequest(leaseKey)).Response
 	s.require(response.Token == token, "the lease is %v, expected token %d", response, token)
 }
 
 // loseReply drops the reply to the committed request, lets another client write the key,
-// and lets c retry after a failover or a split. The retry must return the first outcome, or unknown.
-func (s *simulation) loseReply(c *client, request *api.Request) {
+// and lets c retry after delay and a failover or a split. The retry must return the first outcome, or unknown.
+func (s *simulation) loseReply(c *client, request *api.Request, delay time.Duration) {
 	var first *api.Response
 	c.dropsResponse = func(response *api.Response) bool {
 		if first == nil && response.Version != 0 {
@@ -38,9 +44,10 @@ func (s *simulation) loseReply(c *client, request *api.Request) {
 		}
 		return first != nil
 	}
-	call := c.startCall(request, s.config.callTimeout)
+	call := c.startCall(request, delay+s.config.callTimeout)
 	s.require(s.runUntil(maxOutage, func() bool { return first != nil }) && first.Status == api.Status_STATUS_OK, "%v got %v", request, first)
 	s.requireAnswer(s.clients[0], s.newPutRequest(string(request.Key)))
+	s.runFor(delay)
 	if s.drawBool(0.5) {
 		s.splitTarget()
 	} else {
