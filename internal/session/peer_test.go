@@ -108,6 +108,24 @@ func TestUnreachableOwnerIsReachedThroughReplicaUntilItAnswers(t *testing.T) {
 	h.expectIdle()
 }
 
+func TestReplicaThatWasSuspectedEarlierForwardsAgain(t *testing.T) {
+	h := newHarness(t, 1, Config{})
+	h.warmUp()
+	h.silent["a"] = true
+	h.serve = func(sent attempt) *api.Response {
+		if sent.address == "c" {
+			return &api.Response{Status: api.Status_STATUS_REDIRECT} // c cannot reach the owner either.
+		}
+		return &api.Response{}
+	}
+	for range 10 {
+		h.session.suspectSilent(h.session.getPeer("b"))
+		startedAt := h.now
+		expectError(t, h.do(newPut("k")).Err, nil)
+		expectAtMost(t, "wait", h.now-startedAt, 3*time.Second)
+	}
+}
+
 func TestRouteIsFoundAfterAllMembersHaveLeft(t *testing.T) {
 	h := newHarness(t, 1, Config{})
 	h.setRoute(1, 1, "x", "y", "z")
