@@ -1,0 +1,11 @@
+package node
+
+import "github.com/epochkv/epochkv/internal/wire"
+
+// ListCopyReports returns what the node would report now about each range for which it has a copy or a promise.
+func (n *Node) ListCopyReports() (reports []*wire.CopyReport) {
+	for _, p := range n.partitionList {
+		reports = append(reports, p.buildReport())
+	}
+	return reports
+}

@@ -1,0 +1,97 @@
+package node_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/routing"
+)
+
+// checker holds every response and every copy to the safety invariants, whatever output a script has recorded.
+type checker struct {
+	t testing.TB
+	// isDisabled is set once a test has broken the assumption that members are honest.
+	isDisabled bool
+	// versions holds the highest version of each key in any response, and values the value of each of those versions.
+	versions map[string]uint64
+	values   map[keyVersion]string
+	// stateHashes is indexed by partition and applied index.
+	stateHashes map[[2]uint64]uint64
+}
+
+type keyVersion struct {
+	key     string
+	version uint64
+}
+
+func newChecker(t testing.TB) *checker {
+	return &checker{t: t, versions: map[string]uint64{}, values: map[keyVersion]string{}, stateHashes: map[[2]uint64]uint64{}}
+}
+
+// fail reports a violation, in the form that the planted command looks for.
+func (c *checker) fail(invariant, format string, arguments ...any) {
+	if !c.isDisabled {
+		c.t.Fatalf("violation: %s: %s", invariant, fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (c *checker) checkCopies(m *machine) {
+	for _, view := range m.node.AppendCopyViews(nil) {
+		key := [2]uint64{uint64(view.Partition), uint64(view.AppliedIndex)}
+		if hash, isKnown := c.stateHashes[key]; isKnown && hash != view.StateHash {
+			c.fail("index reused", "%s has state hash %x at index %d of partition %d, expected %x", m.name, view.StateHash, view.AppliedIndex, view.Partition, hash)
+		}
+		c.stateHashes[key] = view.StateHash
+	}
+}
+
+func (c *checker) checkResponse(answered *call) {
+	request, response := answered.request, answered.response
+	if response.Status > api.Status_STATUS_CONDITION_FAILED {
+		return
+	}
+	if response.Epoch < answered.activeEpoch {
+		c.fail("stale answer", "%s got %v, but epoch %d was active when it was sent", answered.description, response, answered.activeEpoch)
+	}
+	if response.Version < answered.knownVersion && !request.IsWrite() {
+		c.fail("write lost", "%s got %v, expected at least version %d", answered.description, response, answered.knownVersion)
+	}
+	key, value := string(request.Key), string(response.Value)
+	c.versions[key] = max(c.versions[key], response.Version)
+	if response.Status != api.Status_STATUS_OK {
+		return
+	}
+	if request.IsWrite() {
+		value = string(request.Value)
+	}
+	known, isKnown := c.values[keyVersion{key, response.Version}]
+	if isKnown && known != value || request.IsWrite() && response.Version <= answered.knownVersion {
+		c.fail("version reused", "%s got %v, after version %d", answered.description, response, answered.knownVersion)
+	}
+	c.values[keyVersion{key, response.Version}] = value
+}
+
+// checkRecovery ends a script: with all remaining nodes connected, some member of each partition
+// must be able to take it over, and to answer for every key with no write lost.
+func (c *cluster) checkRecovery() {
+	for _, info := range c.partitions.List() {
+		members := c.listMembers(info)
+		if !slices.ContainsFunc(members, func(owner *machine) bool {
+			c.beginEpoch(info, owner, members, false)
+			return c.finishChange(info, c.machines)
+		}) {
+			c.checker.fail("permanently unavailable", "no member can take over %v", info)
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(c.checker.versions)) {
+		_, info, _ := c.partitions.Find(routing.HashKey([]byte(key)))
+		read := c.sendRequest(c.machines[info.Active.Owner-1], &api.Request{Operation: api.Operation_OPERATION_GET, Key: []byte(key)}, "the final read of "+key)
+		c.settle(c.machines, settleDuration)
+		if read.response == nil || read.response.Status > api.Status_STATUS_NOT_FOUND {
+			c.checker.fail("permanently unavailable", "%s got %v", read.description, read.response)
+		}
+	}
+}

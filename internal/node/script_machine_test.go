@@ -1,0 +1,116 @@
+package node_test
+
+import (
+	"bytes"
+	"log/slog"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/marker"
+	"github.com/epochkv/epochkv/internal/node"
+	"github.com/epochkv/epochkv/internal/vfs"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// machine runs one node, whose messages and disk writes wait until a script lets them happen. It implements host.Host.
+type machine struct {
+	cluster *cluster
+	// name is also the address.
+	name        string
+	number      uint32
+	incarnation uint64
+	// node is nil once the machine is destroyed.
+	node     *node.Node
+	disk     *vfs.Memory
+	backup   *vfs.Memory
+	marker   marker.Memory
+	diskJobs []func()
+	// stopCause is the error with which the node has stopped itself.
+	stopCause error
+}
+
+// start replaces the machine's process, whose unsynced writes are lost, and registers the new one.
+func (m *machine) start() {
+	c := m.cluster
+	m.stop()
+	var err error
+	m.node, err = node.New(node.Config{
+		Name: m.name, Address: m.name, Controllers: []string{controllerName}, FS: m.disk, Marker: &m.marker,
+		Logger: slog.New(slog.DiscardHandler), Tuning: node.Tuning{SegmentBytes: 64 << 10},
+	}, m)
+	if err != nil {
+		c.t.Fatalf("start %s: %v", m.name, err)
+	}
+	c.register(m)
+}
+
+func (m *machine) stop() {
+	if m.node != nil {
+		m.node.Close()
+	}
+	m.node, m.diskJobs, m.stopCause = nil, nil, nil
+	m.disk.Restart()
+}
+
+func (m *machine) isRunning() bool { return m.node != nil && m.stopCause == nil }
+
+// run gives the node one input, as a host does.
+func (m *machine) run(input func()) {
+	if m.isRunning() {
+		input()
+	}
+	if m.isRunning() {
+		m.node.Flush()
+		m.cluster.checker.checkCopies(m)
+	}
+}
+
+func (m *machine) receive(payload []byte) {
+	m.run(func() {
+		if err := m.node.HandleMessage(bytes.Clone(payload)); err != nil {
+			m.cluster.checker.fail("rejected message", "%s: %v", m.name, err)
+		}
+	})
+}
+
+// syncDisk completes all disk writes, and reports whether there were any.
+func (m *machine) syncDisk() (hasWritten bool) {
+	for len(m.diskJobs) > 0 && m.isRunning() {
+		job := m.diskJobs[0]
+		m.diskJobs, hasWritten = m.diskJobs[1:], true
+		m.run(job)
+	}
+	return hasWritten
+}
+
+func (m *machine) Now() time.Duration { return m.cluster.now }
+
+func (m *machine) Send(address string, _ host.Channel, message host.Message) {
+	switch envelope := message.(*wire.Envelope); {
+	case envelope.Peer != nil:
+		m.cluster.enqueue(m.name, address, envelope)
+	case envelope.RouteQuery != nil:
+		m.cluster.enqueue(controllerName, m.name, m.cluster.buildMapUpdate(m.cluster.partitions.List(), true))
+	}
+}
+
+func (m *machine) Reply(connection host.Connection, payload []byte) {
+	response := &api.Response{}
+	if err := response.UnmarshalVT(payload); err != nil {
+		m.cluster.checker.fail("invalid response", "%s sent %x: %v", m.name, payload, err)
+	}
+	m.cluster.highVersion = max(m.cluster.highVersion, response.CommitVersion)
+	if connection == scriptConnection {
+		m.cluster.handleResponse(response)
+	}
+}
+
+func (m *machine) RunDisk(_ host.Queue, work func() error, done func(error)) {
+	m.diskJobs = append(m.diskJobs, func() { done(work()) })
+}
+
+func (m *machine) Stop(err error) {
+	m.stopCause = err
+	m.cluster.checker.fail("stopped node", "%s: %v", m.name, err)
+}
