@@ -36,6 +36,8 @@ type peer struct {
 	// isDown is true from a link failure until the next response. Nothing is sent before redialAt.
 	isDown   bool
 	redialAt time.Duration
+	// queryAt is the earliest time of the next route query while the node is suspected.
+	queryAt time.Duration
 	// stalledRoutes lists the routes that name this owner and whose calls may need a newer epoch.
 	stalledRoutes []*route
 	pollTimer     timer
@@ -307,10 +309,14 @@ func (s *Session) chooseInformant(route *route, rotation int) *peer {
 	return replica
 }
 
+// queryRoute sends a suspected node one query at a time, however many routes wait. When every node seems silent,
+// the cause is more likely load, which queries would add to.
 func (s *Session) queryRoute(target *peer, route *route) {
-	if s.host.Now() < target.redialAt {
+	now := s.host.Now()
+	if now < target.redialAt || target.isSuspected && now < target.queryAt {
 		return
 	}
+	target.queryAt = now + minSilencePollInterval
 	s.send(target, &api.Request{
 		Operation: api.Operation_OPERATION_ROUTES,
 		ClusterId: s.clusterID,

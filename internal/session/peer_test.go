@@ -126,6 +126,24 @@ func TestReplicaThatWasSuspectedEarlierForwardsAgain(t *testing.T) {
 	}
 }
 
+func TestSilentClusterGetsFewRouteQueries(t *testing.T) {
+	h := newHarness(t, 256, Config{})
+	for index, partition := range h.layout.Roots() {
+		members := []string{"a", "b", "c", "a", "b"}[index%3:]
+		h.setRoute(partition, 1, members[:3]...)
+	}
+	const keyCount = 1000
+	for index := range keyCount {
+		h.do(newGet(fmt.Sprint(index)))
+	}
+	h.sent, h.silent = nil, map[string]bool{"a": true, "b": true, "c": true}
+	for index := range keyCount {
+		h.start(newGet(fmt.Sprint(index)), time.Minute)
+	}
+	h.advance(time.Second)
+	expectAtMost(t, "route query count", len(h.getSent(api.Operation_OPERATION_ROUTES)), 30)
+}
+
 func TestRouteIsFoundAfterAllMembersHaveLeft(t *testing.T) {
 	h := newHarness(t, 1, Config{})
 	h.setRoute(1, 1, "x", "y", "z")
