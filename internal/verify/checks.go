@@ -52,8 +52,9 @@ func (r *run) compareCopies() error {
 		if len(views) != 3 || views[0].AppliedIndex != views[1].AppliedIndex || views[0].AppliedIndex != views[2].AppliedIndex {
 			return fmt.Errorf("partition %d has the copies %+v, expected three at one index", partition, views)
 		}
-		r.require(views[0].StateHash == views[1].StateHash && views[0].StateHash == views[2].StateHash,
-			"the copies of partition %d have different state hashes: %+v", partition, views)
+		for _, view := range views[1:] {
+			r.require(view.StateHash == views[0].StateHash, "the copies of partition %d have different state hashes: %+v", partition, views)
+		}
 	}
 	return nil
 }

@@ -60,6 +60,7 @@ const (
 // start starts the cluster and the load.
 func (r *run) start(s setup) {
 	r.setup = s
+	options := s.Options
 	ctx, cancel := context.WithTimeout(r.ctx, settleTimeout)
 	defer cancel()
 	var err error
@@ -69,7 +70,7 @@ func (r *run) start(s setup) {
 			return r.network.AddProcess(process.ID, process.ListenAddress)
 		},
 		Prepare: func(process *localcluster.Process) {
-			process.Command = slices.Insert(process.Command, 1, child.CommandName, "--"+child.OptionsFlag+"="+s.Options.String())
+			process.Command = slices.Insert(process.Command, 1, child.CommandName, "--"+child.OptionsFlag+"="+options.String())
 			process.Environment = []string{fmt.Sprintf("GOMAXPROCS=%d", min(runtime.GOMAXPROCS(0), maxCoresPerProcess))}
 		},
 	})

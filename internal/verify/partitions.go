@@ -61,9 +61,9 @@ func (r *run) move(partition *wire.PartitionStatus, owner string) {
 	})
 }
 
-func (r *run) split(partition *wire.PartitionStatus) []*wire.PartitionStatus {
+func (r *run) split(partition *wire.PartitionStatus) {
 	r.addEvent("split partition %d", partition.Partition)
-	return callAdmin(r, func(ctx context.Context) ([]*wire.PartitionStatus, error) {
+	callAdmin(r, func(ctx context.Context) ([]*wire.PartitionStatus, error) {
 		return r.cluster.Admin().SplitPartition(ctx, partition.Partition, admin.Wait{})
 	})
 }
