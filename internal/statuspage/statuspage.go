@@ -19,7 +19,7 @@ const (
 	// cacheDuration is the least time between two queries, so that viewers cannot load the controller.
 	cacheDuration = 2 * time.Second
 	// leaderTimeout bounds the calls that need the leader, and groupTimeout the call that any member answers.
-	leaderTimeout = 2 * time.Second
+	leaderTimeout = 3 * time.Second
 	groupTimeout  = time.Second
 )
 

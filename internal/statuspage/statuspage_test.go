@@ -120,6 +120,6 @@ func TestPageWithoutControllerShowsLastKnownState(t *testing.T) {
 
 		controller.isDown = true
 		time.Sleep(time.Minute)
-		expectPage(t, handler, "/", "health unknown", "no controller member answers", "are 1m3s old", ">n2<")
+		expectPage(t, handler, "/", "health unknown", "no controller member answers", "are 1m4s old", ">n2<")
 	})
 }

@@ -1,0 +1,146 @@
+# Prometheus alert rules. docs/monitoring.md has the scrape configuration, which must use the job name epochkv.
+groups:
+  - name: epochkv
+    rules:
+      - alert: EpochkvPartitionsUnavailable
+        expr: max by (cluster) (epochkv_cluster_partitions - epochkv_cluster_serving_partitions) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Partitions are not serving.
+          runbook: docs/runbooks.md#epochkvpartitionsunavailable
+
+      - alert: EpochkvNoControllerLeader
+        expr: count by (cluster) (up{job="epochkv"}) unless count by (cluster) (epochkv_controller_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The controller has no leader, so no partition can fail over.
+          runbook: docs/runbooks.md#epochkvnocontrollerleader
+
+      - alert: EpochkvStateHashMismatch
+        expr: epochkv_mismatched_copies > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A copy differs from its owner at the same log index.
+          runbook: docs/runbooks.md#epochkvstatehashmismatch
+
+      - alert: EpochkvOverQuota
+        expr: epochkv_over_quota == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A node is over its quota, and its partitions refuse growth.
+          runbook: docs/runbooks.md#epochkvoverquota
+
+      - alert: EpochkvPartitionsDegraded
+        expr: max by (cluster) (epochkv_cluster_degraded_partitions) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Partitions have only two current copies.
+          runbook: docs/runbooks.md#epochkvpartitionsdegraded
+
+      - alert: EpochkvProcessDown
+        expr: up{job="epochkv"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A process cannot be scraped.
+          runbook: docs/runbooks.md#epochkvprocessdown
+
+      - alert: EpochkvNodesMissing
+        expr: max by (cluster) (epochkv_cluster_nodes - epochkv_cluster_up_nodes) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Registered nodes do not report to the controller.
+          runbook: docs/runbooks.md#epochkvnodesmissing
+
+      - alert: EpochkvControllerMemberNotReady
+        expr: epochkv_controller_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A controller member is recovering or knows no leader.
+          runbook: docs/runbooks.md#epochkvcontrollermembernotready
+
+      - alert: EpochkvFrequentFailovers
+        expr: sum by (cluster) (increase(epochkv_controller_failovers_total[5m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Partitions have kept failing over for 15 minutes.
+          runbook: docs/runbooks.md#epochkvfrequentfailovers
+
+      - alert: EpochkvDiskStalled
+        expr: epochkv_disk_stalled == 1 or epochkv_controller_pending_write_age_seconds > 2
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: A disk does not complete writes.
+          runbook: docs/runbooks.md#epochkvdiskstalled
+
+      - alert: EpochkvSlowLogWrites
+        expr: histogram_quantile(0.99, rate(epochkv_log_write_duration_seconds_bucket[5m])) > 0.032
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 of a node's log writes is above 32 ms.
+          runbook: docs/runbooks.md#epochkvslowlogwrites
+
+      - alert: EpochkvSlowRequests
+        expr: histogram_quantile(0.99, rate(epochkv_request_duration_seconds_bucket[5m])) > 0.064
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 of a node's requests is above 64 ms.
+          runbook: docs/runbooks.md#epochkvslowrequests
+
+      - alert: EpochkvOverloaded
+        expr: |
+          rate(epochkv_responses_total{status="overloaded"}[2m])
+          / ignoring (status) sum without (status) (rate(epochkv_responses_total[2m])) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A node refuses over 1% of its requests as overload.
+          runbook: docs/runbooks.md#epochkvoverloaded
+
+      - alert: EpochkvQuotaNearlyFull
+        expr: epochkv_memory_quota_usage_ratio > 0.8 or epochkv_disk_quota_usage_ratio > 0.8
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: A node has used over 80% of a quota.
+          runbook: docs/runbooks.md#epochkvquotanearlyfull
+
+      - alert: EpochkvSnapshotsFailing
+        expr: increase(epochkv_snapshot_failures_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A node cannot write snapshots, so its log keeps growing.
+          runbook: docs/runbooks.md#epochkvsnapshotsfailing
+
+      - alert: EpochkvDataDamaged
+        expr: epochkv_damaged_at_start > 0 and time() - process_start_time_seconds < 3600
+        labels: {severity: warning}
+        annotations:
+          summary: A node found damaged files when it started.
+          runbook: docs/runbooks.md#epochkvdatadamaged
+
+      - alert: EpochkvFileDescriptorsLow
+        expr: process_open_fds{job="epochkv"} / process_max_fds > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A process has used over 80% of its file descriptors.
+          runbook: docs/runbooks.md#epochkvfiledescriptorslow
+
+      - alert: EpochkvCertificateExpiring
+        expr: epochkv_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: A process's certificate expires within 14 days.
+          runbook: docs/runbooks.md#epochkvcertificateexpiring

@@ -1,0 +1,214 @@
+# Run with: promtool test rules deploy/alerts_test.yml
+# Each test has series that must fire at minute 20, and similar or short-lived ones that must not.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'epochkv_cluster_partitions{cluster="bad"}', values: '16x30'}
+      - {series: 'epochkv_cluster_serving_partitions{cluster="bad"}', values: '15x30'}
+      - {series: 'epochkv_cluster_partitions{cluster="good"}', values: '16x30'}
+      - {series: 'epochkv_cluster_serving_partitions{cluster="good"}', values: '16x19 15 16x9'}
+    promql_expr_test:
+      - expr: count without (alertname, alertstate, severity) (ALERTS{alertname="EpochkvPartitionsUnavailable", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{cluster="bad"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - {series: 'up{cluster="bad", job="epochkv"}', values: '1x30'}
+      - {series: 'epochkv_controller_leader{cluster="bad"}', values: '0x30'}
+      - {series: 'up{cluster="down", job="epochkv"}', values: '0x30'}
+      - {series: 'up{cluster="good", job="epochkv"}', values: '1x30'}
+      - {series: 'epochkv_controller_leader{cluster="good"}', values: '1x30'}
+    promql_expr_test:
+      - expr: count without (alertname, alertstate, severity) (ALERTS{alertname="EpochkvNoControllerLeader", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{cluster="bad"}', value: 1}
+          - {labels: '{cluster="down"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - {series: 'epochkv_mismatched_copies{instance="bad"}', values: '0x19 1x10'}
+      - {series: 'epochkv_mismatched_copies{instance="good"}', values: '1x10 0x19'}
+    promql_expr_test:
+      - expr: count without (alertname, alertstate, severity) (ALERTS{alertname="EpochkvStateHashMismatch", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{instance="bad"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - {series: 'epochkv_over_quota{instance="bad"}', values: '1x30'}
+      - {series: 'epochkv_over_quota{instance="good"}', values: '0x30'}
+    promql_expr_test:
+      - expr: count without (alertname, alertstate, severity) (ALERTS{alertname="EpochkvOverQuota", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{instance="bad"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - {series: 'epochkv_cluster_degraded_partitions{cluster="bad"}', values: '2x30'}
+      - {series: 'epochkv_cluster_degraded_partitions{cluster="good"}', values: '0x15 2x14'}
+    promql_expr_test:
+      - expr: count without (alertname, alertstate, severity) (ALERTS{alertname="EpochkvPartitionsDegraded", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{cluster="bad"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - {series: 'up{instance="bad", job="epochkv"}', values: '0x30'}
+      - {series: 'up{instance="good", job="epochkv"}', values: '1x19 0x10'}
+      - {series: 'up{job="other"}', values: '0x30'}
+    promql_expr_test:
+      - expr: count without (alertname, alertstate, severity) (ALERTS{alertname="EpochkvProcessDown", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{instance="bad", job="epochkv"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - {series: 'epochkv_cluster_nodes{cluster="bad"}', values: '16x30'}
+      - {series: 'epochkv_cluster_up_nodes{cluster="bad"}', values: '15x30'}
+      - {series: 'epochkv_cluster_nodes{cluster="good"}', values: '16x30'}
+      - {series: 'epochkv_cluster_up_nodes{cluster="good"}', values: '16x17 15x12'}
+    promql_expr_test:
+      - expr: count without (alertname, alertstate, severity) (ALERTS{alertname="EpochkvNodesMissing", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{cluster="bad"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - {series: 'epochkv_controller_ready{instance="bad"}', values: '0x30'}
+      - {series: 'epochkv_controller_ready{instance="good"}', values: '1x17 0x12'}
+    promql_expr_test:
+      - expr: count without (alertname, alertstate, severity) (ALERTS{alertname="EpochkvControllerMemberNotReady", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{instance="bad"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - {series: 'epochkv_controller_failovers_total{cluster="bad"}', values: '0+1x30'}
+      - {series: 'epochkv_controller_failovers_total{cluster="good"}', values: '0x17 64x12'}
+    promql_expr_test:
+      - expr: count without (alertname, alertstate, severity) (ALERTS{alertname="EpochkvFrequentFailovers", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{cluster="bad"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - {series: 'epochkv_disk_stalled{instance="bad"}', values: '1x30'}
+      - {series: 'epochkv_disk_stalled{instance="good"}', values: '0x30'}
+      - {series: 'epochkv_controller_pending_write_age_seconds{instance="c1"}', values: '0+60x30'}
+      - {series: 'epochkv_controller_pending_write_age_seconds{instance="c2"}', values: '0.1x30'}
+    promql_expr_test:
+      - expr: count without (alertname, alertstate, severity) (ALERTS{alertname="EpochkvDiskStalled", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{instance="bad"}', value: 1}
+          - {labels: '{instance="c1"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - {series: 'epochkv_log_write_duration_seconds_bucket{instance="bad", le="0.032"}', values: '0+90x30'}
+      - {series: 'epochkv_log_write_duration_seconds_bucket{instance="bad", le="0.064"}', values: '0+100x30'}
+      - {series: 'epochkv_log_write_duration_seconds_bucket{instance="bad", le="+Inf"}', values: '0+100x30'}
+      - {series: 'epochkv_log_write_duration_seconds_bucket{instance="good", le="0.032"}', values: '0+100x30'}
+      - {series: 'epochkv_log_write_duration_seconds_bucket{instance="good", le="0.064"}', values: '0+100x30'}
+      - {series: 'epochkv_log_write_duration_seconds_bucket{instance="good", le="+Inf"}', values: '0+100x30'}
+    promql_expr_test:
+      - expr: count without (alertname, alertstate, severity) (ALERTS{alertname="EpochkvSlowLogWrites", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{instance="bad"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - {series: 'epochkv_request_duration_seconds_bucket{instance="bad", le="0.064"}', values: '0+90x30'}
+      - {series: 'epochkv_request_duration_seconds_bucket{instance="bad", le="0.128"}', values: '0+100x30'}
+      - {series: 'epochkv_request_duration_seconds_bucket{instance="bad", le="+Inf"}', values: '0+100x30'}
+      - {series: 'epochkv_request_duration_seconds_bucket{instance="good", le="0.064"}', values: '0+100x30'}
+      - {series: 'epochkv_request_duration_seconds_bucket{instance="good", le="0.128"}', values: '0+100x30'}
+      - {series: 'epochkv_request_duration_seconds_bucket{instance="good", le="+Inf"}', values: '0+100x30'}
+    promql_expr_test:
+      - expr: count without (alertname, alertstate, severity) (ALERTS{alertname="EpochkvSlowRequests", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{instance="bad"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - {series: 'epochkv_responses_total{instance="bad", status="overloaded"}', values: '0+20x30'}
+      - {series: 'epochkv_responses_total{instance="good", status="overloaded"}', values: '0+5x30'}
+      - {series: 'epochkv_responses_total{instance="bad", status="ok"}', values: '0+1000x30'}
+      - {series: 'epochkv_responses_total{instance="good", status="ok"}', values: '0+1000x30'}
+    promql_expr_test:
+      - expr: count without (alertname, alertstate, severity) (ALERTS{alertname="EpochkvOverloaded", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{instance="bad"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - {series: 'epochkv_memory_quota_usage_ratio{instance="bad"}', values: '0.9x30'}
+      - {series: 'epochkv_memory_quota_usage_ratio{instance="good"}', values: '0.7x30'}
+      - {series: 'epochkv_disk_quota_usage_ratio{instance="disk"}', values: '0.9x30'}
+    promql_expr_test:
+      - expr: count without (alertname, alertstate, severity) (ALERTS{alertname="EpochkvQuotaNearlyFull", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{instance="bad"}', value: 1}
+          - {labels: '{instance="disk"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - {series: 'epochkv_snapshot_failures_total{instance="bad"}', values: '0+60x30'}
+      - {series: 'epochkv_snapshot_failures_total{instance="good"}', values: '0x15 1x14'}
+    promql_expr_test:
+      - expr: count without (alertname, alertstate, severity) (ALERTS{alertname="EpochkvSnapshotsFailing", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{instance="bad"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - {series: 'epochkv_damaged_at_start{instance="bad"}', values: '1x30'}
+      - {series: 'epochkv_damaged_at_start{instance="good"}', values: '0x30'}
+      - {series: 'process_start_time_seconds{instance="bad"}', values: '0x30'}
+      - {series: 'process_start_time_seconds{instance="good"}', values: '0x30'}
+      - {series: 'epochkv_damaged_at_start{instance="old"}', values: '1x30'}
+      - {series: 'process_start_time_seconds{instance="old"}', values: '-7200x30'}
+    promql_expr_test:
+      - expr: count without (alertname, alertstate, severity) (ALERTS{alertname="EpochkvDataDamaged", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{instance="bad"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - {series: 'process_open_fds{instance="bad", job="epochkv"}', values: '900x30'}
+      - {series: 'process_open_fds{instance="good", job="epochkv"}', values: '700x30'}
+      - {series: 'process_max_fds{instance="bad", job="epochkv"}', values: '1000x30'}
+      - {series: 'process_max_fds{instance="good", job="epochkv"}', values: '1000x30'}
+    promql_expr_test:
+      - expr: count without (alertname, alertstate, severity) (ALERTS{alertname="EpochkvFileDescriptorsLow", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{instance="bad", job="epochkv"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - {series: 'epochkv_certificate_expiry_timestamp_seconds{instance="bad"}', values: '86400x30'}
+      - {series: 'epochkv_certificate_expiry_timestamp_seconds{instance="good"}', values: '2592000x30'}
+    promql_expr_test:
+      - expr: count without (alertname, alertstate, severity) (ALERTS{alertname="EpochkvCertificateExpiring", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{instance="bad"}', value: 1}

@@ -1,0 +1,85 @@
+# UNTESTED: this manifest has never been applied. docs/deployment.md has the steps.
+apiVersion: v1
+kind: Service
+metadata: {name: controller, namespace: epochkv}
+spec:
+  clusterIP: None
+  # A process becomes ready only after the others have reached it.
+  publishNotReadyAddresses: true
+  selector: {app: epochkv-controller}
+  ports:
+    - {name: native, port: 7406}
+    - {name: https, port: 7409}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: controller, namespace: epochkv}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: epochkv-controller}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {name: controller, namespace: epochkv}
+spec:
+  serviceName: controller
+  replicas: 3
+  podManagementPolicy: Parallel
+  minReadySeconds: 10
+  selector:
+    matchLabels: {app: epochkv-controller}
+  template:
+    metadata:
+      labels: {app: epochkv-controller}
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext: {runAsNonRoot: true, fsGroup: 7400}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {app: epochkv-controller}
+      containers:
+        - name: epochkv
+          image: epochkv
+          args:
+            - controller
+            - --listen=:7406
+            - --http-listen=:7409
+            - --advertise=$(EPOCHKV_ID).controller.epochkv.svc:7406
+            - --peers=controller-0=controller-0.controller.epochkv.svc:7406,controller-1=controller-1.controller.epochkv.svc:7406,controller-2=controller-2.controller.epochkv.svc:7406
+            - --marker-dir=/run/epochkv
+            - --log-format=json
+          env:
+            - name: EPOCHKV_ID
+              valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            - {name: EPOCHKV_TLS_DIR, value: /tls}
+          ports:
+            - {name: native, containerPort: 7406}
+            - {name: https, containerPort: 7409}
+          readinessProbe:
+            exec:
+              command: [curl, -fsS, --cacert, /tls/ca.crt, --cert, /tls/tls.crt, --key, /tls/tls.key, "https://127.0.0.1:7409/readyz"]
+            periodSeconds: 5
+            timeoutSeconds: 3
+          # There is no CPU limit, because throttling delays heartbeats.
+          resources:
+            requests: {cpu: "1", memory: 1Gi}
+            limits: {memory: 1Gi}
+          securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true}
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/epochkv}
+            - {name: marker, mountPath: /run/epochkv}
+            - {name: tls, mountPath: /tls, readOnly: true}
+      volumes:
+        # The marker survives a restart of the container. A new pod starts as after a reboot.
+        - {name: marker, emptyDir: {medium: Memory, sizeLimit: 1Mi}}
+        - {name: tls, secret: {secretName: member-tls, defaultMode: 0440}}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources: {requests: {storage: 1Gi}}
