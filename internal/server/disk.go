@@ -28,7 +28,7 @@ func (s *Server) startDiskJobLocked(queue *diskQueue) {
 	s.deferTaskLocked(func() {
 		defer s.diskTasks.Done()
 		err := job.work()
-		s.Call(func() {
+		s.post(func() {
 			job.done(err)
 			if *queue = slices.Delete(*queue, 0, 1); len(*queue) > 0 {
 				s.startDiskJobLocked(queue)

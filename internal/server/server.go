@@ -107,6 +107,7 @@ type Server struct {
 	// poller is nil if each connection has its own goroutine.
 	poller     *transport.Poller[*session]
 	effectPool sync.Pool
+	posted     postedCalls
 	backlog    *backlog
 
 	// mutex guards the process and the fields below.
@@ -255,7 +256,7 @@ func (s *Server) runTicker() {
 	for {
 		select {
 		case <-tick.C:
-			s.Call(s.process.Tick)
+			s.post(s.process.Tick)
 			s.backlog.measureAll()
 		case <-sweep.C:
 			s.Call(s.closeIdleLinksLocked)

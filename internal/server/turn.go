@@ -54,15 +54,17 @@ func (s *Server) beginTurn() bool {
 	return true
 }
 
+func (s *Server) sampleClockLocked() { s.now = time.Since(s.startTime) }
+
 func (s *Server) lockProcess() {
 	s.mutex.Lock()
-	s.now = time.Since(s.startTime)
+	s.sampleClockLocked()
 }
 
 func (s *Server) tryLockProcess() bool {
 	isLocked := s.mutex.TryLock()
 	if isLocked {
-		s.now = time.Since(s.startTime)
+		s.sampleClockLocked()
 	}
 	return isLocked
 }
@@ -70,6 +72,14 @@ func (s *Server) tryLockProcess() bool {
 // endTurn flushes the process, releases the mutex and performs the turn's effects, those on the commit path first.
 // Callers do not defer it: a process that has panicked must send nothing more.
 func (s *Server) endTurn() {
+	s.finishTurn()
+	for s.posted.isPending.Load() && s.tryLockProcess() {
+		s.finishTurn()
+	}
+}
+
+func (s *Server) finishTurn() {
+	s.runPostedLocked()
 	if !s.isStopped {
 		s.process.Flush()
 	}

@@ -11,8 +11,9 @@ import (
 const (
 	// maxBatchCount bounds the connections that an event loop reads before it calls its handler.
 	maxBatchCount = 64
-	// maxRetryCount is the number of polls without other work after which a loop lets its handler block.
-	maxRetryCount = 200
+	// A loop whose handler has declined a batch spinCount times sleeps for retryInterval before each further try.
+	spinCount     = 32
+	retryInterval = 20 * time.Microsecond
 	// densityWindowCount is the number of poll intervals over which a loop counts its input.
 	densityWindowCount = 128
 	// inlineTransmitCount is the number of outboxes that are cheaper to write than to hand to another goroutine.
@@ -176,6 +177,8 @@ func (l *streamLoop[T]) run() {
 		}
 		if isIdle && !isSleeping {
 			sleep(l.pollInterval)
+		} else if l.retryCount > spinCount && len(outboxes) == 0 {
+			sleep(retryInterval)
 		}
 		l.selector.wait(max(maxBatchCount-len(l.batch), 1), isSleeping, l.handleEvent)
 		if isSleeping {
@@ -229,7 +232,7 @@ func (l *streamLoop[T]) readBatch() {
 			}
 		}
 	}
-	if l.retryCount++; !l.handle(l.batch, l.retryCount > maxRetryCount) {
+	if l.retryCount++; !l.handle(l.batch, false) {
 		return
 	}
 	l.retryCount, l.readCount = 0, l.readCount+len(l.batch)
