@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/routing"
+	"github.com/epochkv/epochkv/internal/wire"
 )
 
 // checker holds every response and every copy to the safety invariants, whatever output a script has recorded.
@@ -85,6 +86,7 @@ func (c *cluster) checkRecovery() {
 		}) {
 			c.checker.fail("permanently unavailable", "no member can take over %v", info)
 		}
+		c.checkMembersAreLevel(info)
 	}
 	for _, key := range slices.Sorted(maps.Keys(c.checker.versions)) {
 		_, info, _ := c.partitions.Find(routing.HashKey([]byte(key)))
@@ -92,6 +94,17 @@ func (c *cluster) checkRecovery() {
 		c.settle(c.machines, settleDuration)
 		if read.response == nil || read.response.Status > api.Status_STATUS_NOT_FOUND {
 			c.checker.fail("permanently unavailable", "%s got %v", read.description, read.response)
+		}
+	}
+}
+
+// checkMembersAreLevel finds a member that cannot follow the active epoch, as after it has committed another entry.
+func (c *cluster) checkMembersAreLevel(info *wire.PartitionInfo) {
+	for _, m := range c.listMembers(info) {
+		if !slices.Contains(c.lostNodes, m.number) && m.node != nil && !slices.ContainsFunc(m.node.ListCopyReports(), func(report *wire.CopyReport) bool {
+			return report.Partition == info.Partition && report.IsCurrent && report.Last.Epoch == info.Active.Number
+		}) {
+			c.checker.fail("diverged copy", "%s has %v after the activation of %v", m.name, m.node.ListCopyReports(), info)
 		}
 	}
 }

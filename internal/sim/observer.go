@@ -42,6 +42,8 @@ type observer struct {
 	beginCount int
 	// onStep, if set, is called when a machine sends a message that marks a step. It must only schedule events.
 	onStep func(reached step, from, to *machine)
+	// onMessage, if set, is called for each message that a machine sends.
+	onMessage func(to *machine, envelope *wire.Envelope)
 
 	revisions   map[partitionKey]*wire.PartitionInfo
 	epochs      map[partitionKey]*wire.EpochInfo
@@ -74,6 +76,9 @@ func remember[K comparable, V any](values map[K]V, key K, value V) V {
 func (o *observer) observeMessage(from, to *machine, envelope *wire.Envelope) {
 	if o.simulation.trace != nil && envelope.Consensus == nil {
 		o.simulation.log("%s => %s: %.400v", from.name, to.name, envelope)
+	}
+	if o.onMessage != nil {
+		o.onMessage(to, envelope)
 	}
 	notify := func(reached step, isReached bool) {
 		if isReached && o.onStep != nil {

@@ -41,6 +41,12 @@ func ListScenarios() []Scenario {
 		{"rolling-restart", runRollingRestart},
 		{"slow-catch-up", runSlowCatchUp},
 		{"relay-without-copies", runRelayWithoutCopies},
+		{"forgotten-seal", runForgottenSeal},
+		{"former-member", runFormerMember},
+		{"low-marker", runLowMarker},
+		{"delayed-appends", runDelayedAppends},
+		{"duplicate-snapshot", runDuplicateSnapshot},
+		{"expired-ticket", runExpiredTicket},
 	}
 }
 

@@ -18,22 +18,30 @@ func runOldDisk(s *simulation) {
 	s.runDiskLoss(func(m *machine) *vfs.Memory { return m.disk.Clone() })
 }
 
-// runDiskLoss puts a write on two members, gives one of them the disk that createDisk made earlier, and cuts off the other.
+// runDiskLoss is runDataLoss with the disk that createDisk made before the write.
 func (s *simulation) runDiskLoss(createDisk func(*machine) *vfs.Memory) {
+	s.runDataLoss(func(victim *machine) func() {
+		disk := createDisk(victim)
+		return func() { victim.replaceDisk(disk, 10*time.Millisecond) }
+	})
+}
+
+// runDataLoss calls prepare, puts a write on two members, makes one of them lose it, and cuts off the other.
+func (s *simulation) runDataLoss(prepare func(victim *machine) (loseData func())) {
 	s.config.partitionCount = 1
 	s.startCluster()
 	witness, victim, laggard := s.getTargetMembers()
 	if s.drawBool(0.5) {
 		witness, victim = victim, witness
 	}
-	disk, c := createDisk(victim), s.addClient()
+	loseData, c := prepare(victim), s.addClient()
 	s.isolate(&laggard.endpoint, indefinitely)
 	version := s.requireAnswer(c, s.newPutRequest(probeKey)).Response.Version
 	s.require(uint64(laggard.findCopy(s.getTarget().Partition).LastIndex) < version, "%s has the write", laggard.name)
 
 	s.isolate(&laggard.endpoint, 0)
 	s.isolate(&witness.endpoint, indefinitely)
-	victim.replaceDisk(disk, 10*time.Millisecond)
+	loseData()
 	result := c.call(newGetRequest(probeKey), 5*time.Second)
 	s.require(result.Response == nil, "the partition answered %v without %s", result.Response, witness.name)
 	s.require(victim.process.node.GetStats().IsRegistered, "%s has not rejoined", victim.name)
