@@ -114,17 +114,16 @@ func TestChangesBetweenPagesAreRestoredWhole(t *testing.T) {
 }
 
 func TestBackupSurvivesEventsBetweenPages(t *testing.T) {
-	for name, disrupt := range map[string]func(*testing.T, *epochkvtest.Cluster) error{
-		"split": func(t *testing.T, cluster *epochkvtest.Cluster) error {
+	for name, disrupt := range map[string]func(*testing.T, *epochkvtest.Cluster){
+		"split": func(t *testing.T, cluster *epochkvtest.Cluster) {
 			_, err := admin.New(admin.Config{Endpoints: cluster.ListEndpoints()}).SplitPartition(t.Context(), 1, admin.Wait{})
-			return err
+			check(t, err)
 		},
-		"failover": func(_ *testing.T, cluster *epochkvtest.Cluster) error {
+		"failover": func(_ *testing.T, cluster *epochkvtest.Cluster) {
 			cluster.KillNode(cluster.GetOwner("{t}a"))
-			return nil
 		},
-		"lost history": func(t *testing.T, cluster *epochkvtest.Cluster) error {
-			return raiseVersions(t.Context(), cluster.Client, 1000)
+		"lost history": func(t *testing.T, cluster *epochkvtest.Cluster) {
+			check(t, raiseVersions(t.Context(), cluster.Client, 1000))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -139,7 +138,8 @@ func TestBackupSurvivesEventsBetweenPages(t *testing.T) {
 				}
 				isDisrupted = true
 				execute(t, cluster.Client, client.OpPut("{t}a", []byte("new")))
-				return disrupt(t, cluster)
+				disrupt(t, cluster)
+				return nil
 			}})
 			expectRestoredContent(t, file, epochkvtest.Start(t).Client, listContent(t, cluster.Client))
 		})

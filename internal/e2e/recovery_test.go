@@ -183,5 +183,9 @@ func TestLossOfEveryCopyReissuesNoVersionOfARestoredCluster(t *testing.T) {
 	}
 	c.restart(nodes...)
 	c.runUntilAccepted("partition", "accept-loss", fmt.Sprint(partition.Partition))
+	// The read also gives the client a version after the jump. Without one, a retried write has an unknown outcome.
+	if _, err := c.client.Get(c.ctx, stateKey); !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("Get(%q): error %v, expected %v", stateKey, err, client.ErrNotFound)
+	}
 	c.expectFenced(lost, client.ErrHistoryLost)
 }

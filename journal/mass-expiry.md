@@ -1,0 +1,27 @@
+# Renewals during a mass expiry
+
+## Problem
+
+`go run ./bench/features expiry` gives 150,000 leases one deadline while another client renews 20,000 times a second. The leases
+were free in 0.42 s, but renewals waited over 200 ms. An owner appended every due expiry in one turn, up to 256 entries for each
+partition, and each renewal then queued behind all of them in the log, on every copy.
+
+## Options
+
+Two runs each, on 32 cores that other programs kept at a load of 18 to 27, so the differences among the last three are uncertain.
+
+| Expiry entries in flight for a partition | Last lease free after | Renewal p99 in that second |
+|---|---|---|
+| All, of 16 KiB | 414, 420 ms | 221, 209 ms |
+| One of 16 KiB | 455, 453 ms | 38, 41 ms |
+| One of 8 KiB | 607, 767 ms | 30, 42 ms |
+| One of 4 KiB | 918, 887 ms | 25, 25 ms |
+
+## Choice
+
+One entry of 8 KiB, between the two goals of 1 s and 20 ms. The next entry is built when the previous one has been applied, so the
+pace follows the disks and the replicas without a timer. An acquisition never waits for this queue: it expires a due lease itself.
+
+In a profile of a node, applying the expiries took five times as long as choosing them, and 40% of that went to the search in the
+ordered index. Every partition of a node still has its entry in flight at the same time, so the delay grows with the copies on a
+node. A limit for the whole node has not been tried.
