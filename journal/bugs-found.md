@@ -17,3 +17,12 @@ None of these gave a wrong answer. Rates are those of the run that first showed 
 | A false report of a state hash mismatch after an accepted loss | `accepted-loss`, 41 of 600 | A copy kept the old owner's hash for an index that the new epoch then rewrote. | Compare only entries of that owner's epoch or earlier. |
 | Writes waited 120 ms in a rolling restart | `rolling-restart`, 1 of 1,100 | A replica exited while the other, just restarted, was current but far behind. | A stopping node waits, for up to 5 s, until the others have what it had committed. |
 | A handover waited 480 ms in a rolling restart | `rolling-restart`, 1 of 3,600 | Two controller members that had just restarted deposed the leader before its next heartbeat, and their candidate then lost. | A restarted member waits two heartbeats before it campaigns. |
+| The controller's leader panicked | `random`, 1 of 100,000 | An operator's move named, as the member to replace, one that a repair had just replaced. The planned owner was then no member. | Forget the missing member at activation, and always plan an owner among the members. |
+| A node never found the controller again | `random`, 1 of 100,000 | All three members that it knew had been replaced while it could not register, and a leader announced itself only when elected. | The leader repeats its announcement to silent nodes. |
+| A former member deleted its copy before three members were current | `random`, 14 of 100,000, by the invariant on deletions | The controller checked that the replicas were current, but not the owner, whose own disk can be the slowest. | Check the owner too. |
+
+## By review
+
+| Bug | Cause | Fix |
+|---|---|---|
+| After an accepted loss, a watcher of one key kept a lost value, and got no `HISTORY_LOST` | A record at or below the cursor counted as unchanged, but a loss can take a record back to such a version. | The state keeps the version of the last jump, and cursors below it get no such shortcut. Test: `TestWatcherOfAnUnchangedKeyLosesHistoryAtAVersionJump`. |

@@ -20,7 +20,7 @@ const snapshotFormat = 1
 type itemKind uint8
 
 const (
-	// itemHeader holds the format, the hash range, the index, the version and the eviction point.
+	// itemHeader holds the format, the hash range, the index, the version, the eviction point and the jump version.
 	itemHeader itemKind = iota + 1
 	// itemOutcome holds a version and an outcome.
 	itemOutcome
@@ -50,7 +50,7 @@ func (s *Store) NewCursor() *Cursor {
 	cursor := &Cursor{store: s, version: s.version, contentHash: s.getContentHash()}
 	header := []byte{byte(itemHeader)}
 	for _, field := range []uint64{
-		snapshotFormat, s.hashes.First, s.hashes.Last, uint64(s.index), uint64(s.version), uint64(s.evictionPoint),
+		snapshotFormat, s.hashes.First, s.hashes.Last, uint64(s.index), uint64(s.version), uint64(s.evictionPoint), uint64(s.jumpVersion),
 	} {
 		header = binary.AppendUvarint(header, field)
 	}

@@ -97,6 +97,7 @@ func (l *Loader) addHeader(reader *codec.Reader) error {
 		index:         ids.LogIndex(reader.ReadUvarint()),
 		version:       ids.Version(reader.ReadUvarint()),
 		evictionPoint: ids.Version(reader.ReadUvarint()),
+		jumpVersion:   ids.Version(reader.ReadUvarint()),
 	}
 	l.hasHeader = true
 	return nil

@@ -124,7 +124,7 @@ func (e *Evaluator) answerList(read *query, response *api.Response) (isFinal boo
 
 func (e *Evaluator) answerWatch(read *query, response *api.Response) (isFinal bool) {
 	after := read.after
-	if !read.isPrefix {
+	if !read.isPrefix && after >= e.store.jumpVersion {
 		after = max(after, e.getUnchangedThrough(read.key, after))
 	}
 	if floor := e.store.history.getFloor(read.skipsRenewals); after < floor || after > e.tailVersion {

@@ -122,3 +122,16 @@ func TestListPageIsBoundedInBytes(t *testing.T) {
 	requireEqual(t, "has_more", page.HasMore, true)
 	requireEqual(t, "key count", len(owner.call(&api.Request{Operation: opList, KeysOnly: true}, statusOK).Records), 5)
 }
+
+// After an accepted loss, a record that looks unchanged can be older than the one that its watcher has seen.
+func TestWatcherOfAnUnchangedKeyLosesHistoryAtAVersionJump(t *testing.T) {
+	owner := newTestOwner(t)
+	watch := &api.Request{Operation: opWatch, Key: []byte("quiet"), AfterVersion: owner.put("quiet", "").Version + 5}
+	raised := owner.call(&api.Request{Operation: api.Operation_OPERATION_RAISE_VERSION, AfterVersion: 1000}, statusOK).Version
+	owner.put("other", "")
+	successor := takeOver(t, copyStore(t, owner.store, 0, allHashes, true), 0)
+	owner.call(watch, statusHistoryLost)
+	successor.call(watch, statusHistoryLost)
+	watch.AfterVersion = raised
+	successor.call(watch, statusOK)
+}

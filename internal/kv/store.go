@@ -38,6 +38,8 @@ type progress struct {
 	version ids.Version
 	// evictionPoint is a version above which no outcome has been evicted.
 	evictionPoint ids.Version
+	// jumpVersion is the version that the last jump reached. A client can have seen lost changes below it.
+	jumpVersion ids.Version
 }
 
 // recordTotals holds sums over a store's records.
@@ -157,7 +159,7 @@ func (s *Store) applyEffect(applied *effect, now time.Duration) {
 		s.evictionPoint = max(s.evictionPoint, point)
 	case effectJump:
 		s.version += ids.Version(applied.argument)
-		s.evictionPoint = s.version
+		s.evictionPoint, s.jumpVersion = s.version, s.version
 		s.history.reset(s.version)
 		if s.evaluator != nil {
 			s.evaluator.parked.wakeWatchers(s.version - ids.Version(applied.argument) - 1)
