@@ -20,6 +20,10 @@ None of these gave a wrong answer. Rates are those of the run that first showed 
 | The controller's leader panicked | `random`, 1 of 100,000 | An operator's move named, as the member to replace, one that a repair had just replaced. The planned owner was then no member. | Forget the missing member at activation, and always plan an owner among the members. |
 | A node never found the controller again | `random`, 1 of 100,000 | All three members that it knew had been replaced while it could not register, and a leader announced itself only when elected. | The leader repeats its announcement to silent nodes. |
 | A former member deleted its copy before three members were current | `random`, 14 of 100,000, by the invariant on deletions | The controller checked that the replicas were current, but not the owner, whose own disk can be the slowest. | Check the owner too. |
+| A bootstrap created two clusters, and neither worked | `random`, 1 of 100,000 | The first member told a peer of the new cluster before that was durable, failed its write, and then created another. | Reveal the cluster only once it is durable. |
+| The controller never elected a leader again | `random`, 1 of 100,000 | The leader lost power while promoting a learner. Its recovery took a floor from that learner, under a configuration that had never committed, and no voter could reach it. | Ignore a pending configuration that lies above the floor of the earlier ones. |
+| Epoch changes superseded each other for ever | `random`, 1 of 100,000, with a change timeout of 500 ms | A new owner that was sending a snapshot reported its progress only once a second. | Report every 250 ms during a change. |
+| A copy that a delayed message created was still never deleted | `random`, 4 of 100,000 | The first fix above read the partition's own record of the map, which a copy created after the last change lacks. | Read the node's map. |
 
 ## By review
 

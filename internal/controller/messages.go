@@ -85,11 +85,15 @@ func (m *Member) handleConsensus(envelope *wire.Envelope) error {
 	if reply := message.ProbeReply; reply != nil {
 		m.handleDiscoveryReply(address, reply)
 	}
-	isSameCluster := m.machine != nil && envelope.ClusterId == m.getClusterID()
 	switch {
-	case !isSameCluster:
+	case m.machine == nil:
 		if message.Probe != nil {
 			m.sendProbeReply(address, message.Probe.Round)
+		}
+	case envelope.ClusterId != m.getClusterID():
+		// The sender may join the cluster in the reply, which this member must therefore be unable to forget.
+		if probe := message.Probe; probe != nil && m.store.getPendingCount() < maxPendingWrites {
+			m.store.enqueue(&write{onDurable: func() { m.sendProbeReply(address, probe.Round) }})
 		}
 	case isRemoved(m.newestGroup, message.From):
 		// The reply's group makes the sender exit.

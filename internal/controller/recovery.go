@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -103,6 +104,7 @@ func (m *Member) listPendingGroups() []*wire.Group {
 		if entry.GetType() == raftpb.EntryConfChange {
 			_, group, err := decodeGroupChange(entry)
 			assertSuccess(err)
+			group.PendingAt = &wire.RaftPosition{Term: entry.GetTerm(), Index: entry.GetIndex()}
 			groups = append(groups, group)
 		}
 	}
@@ -123,7 +125,7 @@ func (m *Member) handleRecoveryReply(from uint64, reply *wire.ProbeReply) {
 	m.advanceRecovery()
 }
 
-// listRelevantGroups returns the configurations under which an entry can have committed last.
+// listRelevantGroups returns the configurations under which an entry can have committed last, by ascending version.
 func (m *Member) listRelevantGroups() []*wire.Group {
 	groups := []*wire.Group{m.newestGroup}
 	for _, group := range m.recovery.pendingGroups {
@@ -131,6 +133,7 @@ func (m *Member) listRelevantGroups() []*wire.Group {
 			groups = append(groups, group)
 		}
 	}
+	slices.SortStableFunc(groups, func(a, b *wire.Group) int { return cmp.Compare(a.Version, b.Version) })
 	return groups
 }
 
@@ -188,6 +191,10 @@ func (m *Member) advanceRecovery() {
 func (m *Member) computeFloor() *wire.RaftPosition {
 	floor := &wire.RaftPosition{}
 	for _, group := range m.listRelevantGroups() {
+		if isBelow(floor, group.PendingAt) {
+			// The earlier groups have not committed this one, so nobody has applied it.
+			continue
+		}
 		voters := listVoters(group)
 		var positions []*wire.RaftPosition
 		for _, voter := range voters {

@@ -140,6 +140,10 @@ func (p *partition) tick(now time.Duration) {
 		p.copy.Tick()
 		var followers [4]uint32
 		p.checkReport(len(p.copy.AppendLevelFollowers(followers[:0])))
+		if link := &p.node.controller; phase < replication.PhasePrepared && now-link.sentAt >= controllerTimeout {
+			// The controller supersedes an epoch change in which it sees no progress.
+			link.isReportDue = true
+		}
 		p.markDirty()
 	}
 }
@@ -169,8 +173,8 @@ func (p *partition) isInService() bool {
 func (p *partition) runHousekeeping(elapsed time.Duration) {
 	p.requestsPerSecond, p.requestCount = p.requestCount*uint64(time.Second)/uint64(elapsed), 0
 	p.store.SetHistoryLimit(p.node.tuning.HistoryBytes / len(p.node.partitionList))
-	if p.info != nil && p.copy.MustDelete(p.info) {
-		// A delayed append or snapshot has recreated the copy since the order arrived.
+	if info, isKnown := p.node.infos.Get(p.id); isKnown && p.copy.MustDelete(info) {
+		// A delayed append or snapshot has created the copy since the order arrived.
 		p.deleteCopy()
 		p.markDirty()
 	}

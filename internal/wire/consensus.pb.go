@@ -145,8 +145,10 @@ type Group struct {
 	// version is 1 at bootstrap and rises by 1 with each change.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// next_id is above every Raft ID ever assigned. An ID is never reused.
-	NextId        uint64         `protobuf:"varint,2,opt,name=next_id,json=nextId,proto3" json:"next_id,omitempty"`
-	Members       []*GroupMember `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	NextId  uint64         `protobuf:"varint,2,opt,name=next_id,json=nextId,proto3" json:"next_id,omitempty"`
+	Members []*GroupMember `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	// pending_at is the position of the entry that holds the group. It is set only in a list of pending groups.
+	PendingAt     *RaftPosition `protobuf:"bytes,4,opt,name=pending_at,json=pendingAt,proto3" json:"pending_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +200,13 @@ func (x *Group) GetNextId() uint64 {
 func (x *Group) GetMembers() []*GroupMember {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *Group) GetPendingAt() *RaftPosition {
+	if x != nil {
+		return x.PendingAt
 	}
 	return nil
 }
@@ -1257,11 +1266,13 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\x1dinternal/wire/consensus.proto\x12\fepochkv.wire\"8\n" +
 	"\fRaftPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"o\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xaa\x01\n" +
 	"\x05Group\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x04R\x06nextId\x123\n" +
-	"\amembers\x18\x03 \x03(\v2\x19.epochkv.wire.GroupMemberR\amembers\"j\n" +
+	"\amembers\x18\x03 \x03(\v2\x19.epochkv.wire.GroupMemberR\amembers\x129\n" +
+	"\n" +
+	"pending_at\x18\x04 \x01(\v2\x1a.epochkv.wire.RaftPositionR\tpendingAt\"j\n" +
 	"\vGroupMember\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1404,29 +1415,30 @@ var file_internal_wire_consensus_proto_goTypes = []any{
 }
 var file_internal_wire_consensus_proto_depIdxs = []int32{
 	3,  // 0: epochkv.wire.Group.members:type_name -> epochkv.wire.GroupMember
-	2,  // 1: epochkv.wire.Genesis.group:type_name -> epochkv.wire.Group
-	4,  // 2: epochkv.wire.Membership.genesis:type_name -> epochkv.wire.Genesis
-	7,  // 3: epochkv.wire.ConsensusMessage.probe:type_name -> epochkv.wire.Probe
-	8,  // 4: epochkv.wire.ConsensusMessage.probe_reply:type_name -> epochkv.wire.ProbeReply
-	5,  // 5: epochkv.wire.ProbeReply.membership:type_name -> epochkv.wire.Membership
-	1,  // 6: epochkv.wire.ProbeReply.last:type_name -> epochkv.wire.RaftPosition
-	2,  // 7: epochkv.wire.ProbeReply.group:type_name -> epochkv.wire.Group
-	2,  // 8: epochkv.wire.ProbeReply.pending_groups:type_name -> epochkv.wire.Group
-	5,  // 9: epochkv.wire.ControllerState.membership:type_name -> epochkv.wire.Membership
-	1,  // 10: epochkv.wire.ControllerState.floor:type_name -> epochkv.wire.RaftPosition
-	9,  // 11: epochkv.wire.ControllerRecord.state:type_name -> epochkv.wire.ControllerState
-	11, // 12: epochkv.wire.ControllerRecord.entry:type_name -> epochkv.wire.ControllerEntry
-	5,  // 13: epochkv.wire.ControllerSnapshot.membership:type_name -> epochkv.wire.Membership
-	1,  // 14: epochkv.wire.ControllerSnapshot.position:type_name -> epochkv.wire.RaftPosition
-	2,  // 15: epochkv.wire.ControllerSnapshot.group:type_name -> epochkv.wire.Group
-	0,  // 16: epochkv.wire.GroupRequest.operation:type_name -> epochkv.wire.GroupOperation
-	15, // 17: epochkv.wire.GroupReply.status:type_name -> epochkv.wire.GroupStatus
-	16, // 18: epochkv.wire.GroupStatus.members:type_name -> epochkv.wire.GroupMemberStatus
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	1,  // 1: epochkv.wire.Group.pending_at:type_name -> epochkv.wire.RaftPosition
+	2,  // 2: epochkv.wire.Genesis.group:type_name -> epochkv.wire.Group
+	4,  // 3: epochkv.wire.Membership.genesis:type_name -> epochkv.wire.Genesis
+	7,  // 4: epochkv.wire.ConsensusMessage.probe:type_name -> epochkv.wire.Probe
+	8,  // 5: epochkv.wire.ConsensusMessage.probe_reply:type_name -> epochkv.wire.ProbeReply
+	5,  // 6: epochkv.wire.ProbeReply.membership:type_name -> epochkv.wire.Membership
+	1,  // 7: epochkv.wire.ProbeReply.last:type_name -> epochkv.wire.RaftPosition
+	2,  // 8: epochkv.wire.ProbeReply.group:type_name -> epochkv.wire.Group
+	2,  // 9: epochkv.wire.ProbeReply.pending_groups:type_name -> epochkv.wire.Group
+	5,  // 10: epochkv.wire.ControllerState.membership:type_name -> epochkv.wire.Membership
+	1,  // 11: epochkv.wire.ControllerState.floor:type_name -> epochkv.wire.RaftPosition
+	9,  // 12: epochkv.wire.ControllerRecord.state:type_name -> epochkv.wire.ControllerState
+	11, // 13: epochkv.wire.ControllerRecord.entry:type_name -> epochkv.wire.ControllerEntry
+	5,  // 14: epochkv.wire.ControllerSnapshot.membership:type_name -> epochkv.wire.Membership
+	1,  // 15: epochkv.wire.ControllerSnapshot.position:type_name -> epochkv.wire.RaftPosition
+	2,  // 16: epochkv.wire.ControllerSnapshot.group:type_name -> epochkv.wire.Group
+	0,  // 17: epochkv.wire.GroupRequest.operation:type_name -> epochkv.wire.GroupOperation
+	15, // 18: epochkv.wire.GroupReply.status:type_name -> epochkv.wire.GroupStatus
+	16, // 19: epochkv.wire.GroupStatus.members:type_name -> epochkv.wire.GroupMemberStatus
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_consensus_proto_init() }
