@@ -13,12 +13,25 @@ import (
 type recorder struct {
 	simulation *simulation
 	operations []history.Operation
-	// unknownWrites holds the writes with an unknown outcome, by client ID and sequence.
-	unknownWrites map[[2]uint64]unknownWrite
+	// unknownWrites holds the writes with an unknown outcome, by the identity that their attempts share.
+	unknownWrites map[writeID]unknownWrite
 	// isFinal marks the reads that are sent after the load has ended.
 	isFinal bool
 	// clockJumpAllowance is the time by which jumps of server clocks can have shortened a lease.
 	clockJumpAllowance time.Duration
+}
+
+// writeID holds either a request ID or an idempotency key.
+type writeID struct {
+	clientID, sequence uint64
+	idempotencyKey     string
+}
+
+func getWriteID(request *api.Request) writeID {
+	if len(request.IdempotencyKey) > 0 {
+		return writeID{idempotencyKey: string(request.IdempotencyKey)}
+	}
+	return writeID{clientID: request.ClientId, sequence: request.Sequence}
 }
 
 type unknownWrite struct {
@@ -27,11 +40,11 @@ type unknownWrite struct {
 }
 
 func newRecorder(s *simulation) *recorder {
-	return &recorder{simulation: s, unknownWrites: map[[2]uint64]unknownWrite{}}
+	return &recorder{simulation: s, unknownWrites: map[writeID]unknownWrite{}}
 }
 
 func (r *recorder) recordCall(c *client, request *api.Request, result session.Result) {
-	if request.Operation == api.Operation_OPERATION_RESOLVE {
+	if _, isRepeated := r.unknownWrites[getWriteID(request)]; isRepeated || request.Operation == api.Operation_OPERATION_RESOLVE {
 		r.recordResolution(request, result)
 		return
 	}
@@ -43,7 +56,7 @@ func (r *recorder) recordCall(c *client, request *api.Request, result session.Re
 	operation.Call = min(c.clock.toSimulationTime(result.FirstAttemptAt), operation.Return)
 	switch {
 	case errors.Is(result.Err, session.ErrUnknown):
-		r.unknownWrites[[2]uint64{request.ClientId, request.Sequence}] = unknownWrite{request.CloneVT(), len(r.operations)}
+		r.unknownWrites[getWriteID(request)] = unknownWrite{request.CloneVT(), len(r.operations)}
 	case result.Response == nil:
 		operation.Outcome, operation.Call = history.OutcomeNotApplied, operation.Return
 	case !operation.Outcome.IsAnswer():
@@ -52,9 +65,9 @@ func (r *recorder) recordCall(c *client, request *api.Request, result session.Re
 	r.add(operation)
 }
 
-// recordResolution replaces an unknown outcome by the one that RESOLVE reports, which the checks then hold it to.
+// recordResolution replaces an unknown outcome by the one that RESOLVE or a repetition reports, which the checks then hold it to.
 func (r *recorder) recordResolution(request *api.Request, result session.Result) {
-	id := [2]uint64{request.ClientId, request.Sequence}
+	id := getWriteID(request)
 	write, isUnknown := r.unknownWrites[id]
 	if !isUnknown || result.Response == nil {
 		return

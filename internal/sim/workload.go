@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"time"
 
@@ -102,11 +103,19 @@ func (c *client) startOperation(tag int, next func()) {
 		s.longestWait = max(s.longestWait, s.now-start)
 		if result.Response == nil {
 			s.failedCallCount++
+			c.repeatIfIdempotent(request, result)
 		} else if result.Response.Version != 0 {
 			c.versions[string(request.Key)] = result.Response.Version
 		}
 		next()
 	})
+}
+
+// repeatIfIdempotent resolves an unknown write with an idempotency key in the documented way.
+func (c *client) repeatIfIdempotent(request *api.Request, result session.Result) {
+	if len(request.IdempotencyKey) > 0 && errors.Is(result.Err, session.ErrUnknown) {
+		c.session.Do(request.CloneVT(), 0, func(session.Result) {})
+	}
 }
 
 func (c *client) drawRequest(tag int) *api.Request {
