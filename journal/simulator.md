@@ -1,0 +1,68 @@
+# The simulator
+
+## Problem
+
+The dangerous bugs of this store need several faults in a row, each within milliseconds of a protocol step. Tests on real processes
+reach a few such sequences a minute and cannot replay them. `docs/simulator.md` describes what we built; `bugs-found.md` lists what it found.
+
+## Decisions
+
+**The boundary is `host.Host` and `vfs.FS`, and nothing is modelled twice.** The simulator runs the real log, snapshots, recovery, Raft and
+client core. A model of the disk at the level of "durable up to offset n" would be faster, but would skip the code that parses a torn log. We
+expected the real log to dominate the cost. With 64-byte sectors and 512-byte segments the profile is flat instead, and a seed costs about
+45 ms for about 7 simulated seconds and 540 operations.
+
+**Raft's randomness needed no special treatment.** We planned to seed `crypto/rand` for each run, which allows one run in a process. The
+controller replaces the library's election timers, so a test that runs each seed twice and compares a hash of all messages passes without that.
+Large runs still use one process for each core, which keeps the garbage collectors apart.
+
+**Payloads are erased after delivery.** The host's contract says that a payload is valid only during the call. Enforcing it found the first bug on the first seed.
+
+**Each seed enables few faults, and draws tiny sizes.** With all faults at once a cluster is mostly down, and a cluster that is down is never wrong.
+
+## Passing seeds proved little
+
+The first version passed 5,999 of 6,000 seeds, so we broke the product on purpose, one line at a time, and counted the failures in up to 600 seeds.
+A run stopped at 20 failures.
+
+| Broken rule | Independent faults | With quorum swaps | With message checks too |
+|---|---|---|---|
+| Commit on the owner's disk alone | 20 of 224 | 20 of 106 | 20 of 20 |
+| Seal with one reply | 20 of 243 | 20 of 172 | not run |
+| Seal counts recovering copies | 6 of 600 | 20 of 450 | not run |
+| Trust the disk without a marker | 6 of 600 | 20 of 450 | not run |
+| Ignore the marker's offset | 0 of 600 | 16 of 600 | not run |
+| Commit counts a recovering copy | 0 | 0 | 20 of 275 |
+| A recovering copy confirms reads | 0 | 0 | 20 of 43 |
+| Resume an epoch after a restart | 0 | 0 | 20 of 46 |
+| Activate without the new member | 0 | 0 | 20 of 52 |
+| Do not restore promises at a start | 0 | 0 | 0 |
+
+Independent faults rarely form the one sequence that most rules exist for: two members go on without the third, one of the two loses its data, and
+the other disappears. A *quorum swap* draws that sequence directly. (The same step also made long faults more frequent, so the second column is not the swap's gain alone.)
+
+Some rules are backed up by others, so that breaking one gives a wrong answer only after yet more faults. For those, the simulator checks the rule on every message.
+Such a check restates the design and cannot show that the design is right; the history check and the Spin models do that.
+Restoring promises stayed uncovered by random runs: the node also promises the active epoch when it reads the map, which leaves a very small window.
+
+Directed scenarios needed the same test. `owner-pause` at first did not notice a missing read confirmation. The resumed owner read the seal before the stale requests,
+or held them behind its uncommitted writes. It now often wakes up cut off, and is asked for a key that has no pending write.
+
+## Failures that were the simulator's
+
+| Symptom | Cause | Change |
+|---|---|---|
+| No progress after healing | The network still reordered, and relays drop out-of-order messages by design | A healed network uses streams |
+| No progress after healing | Hundreds of queued calls, against a queue of 12 requests or a window of one entry | Bursts stop at a backlog of 96. `overload` covers the rest. |
+| A client never recovered | Every node that it knew had been replaced | Clients also get a name that resolves to any node |
+| A read that no write explained | The write was still in flight at the check | Close all clients first |
+| A gap in a watch | A recorded watch shared state with its successor | Record a copy |
+| An undecided history | Unknown writes with idempotency keys were never resolved | The workload repeats them, as users must |
+
+We were tempted to file the endless catch-ups under this heading too, since they needed a log memory limit of a few bytes. They were real: at any limit, a
+transfer that outlasts the retained log restarts for ever.
+
+## What it cannot show
+
+Inputs take no simulated time, so it says nothing about overload of the processor. Outcome eviction takes 20 s and so is almost absent from
+random runs; `lost-reply` forces it. Two live processes with one node ID, quotas and automatic splits are not simulated.
