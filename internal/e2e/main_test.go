@@ -12,6 +12,7 @@ import (
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/cli"
 	"github.com/epochkv/epochkv/internal/localcluster"
+	"github.com/epochkv/epochkv/internal/security"
 )
 
 const (
@@ -60,17 +61,20 @@ func startCluster(t *testing.T) *testCluster {
 
 func startClusterWithLayout(t *testing.T, layout localcluster.Layout) *testCluster {
 	t.Helper()
+	return startClusterWithConfig(t, localcluster.Config{Layout: layout})
+}
+
+func startClusterWithConfig(t *testing.T, config localcluster.Config) *testCluster {
+	t.Helper()
 	c := &testCluster{t: t, ctx: newContext(t)}
+	config.OnExit = func(_ string, err error) {
+		// Statuses 1 and 6 are refusals that a test may expect. A panic has status 2, and a data race 66.
+		if exit, isExit := errors.AsType[*exec.ExitError](err); isExit && exit.ExitCode() > 1 && exit.ExitCode() != 6 {
+			t.Error(err)
+		}
+	}
 	var err error
-	c.Cluster, err = localcluster.Start(c.ctx, localcluster.Config{
-		Layout: layout,
-		OnExit: func(_ string, err error) {
-			// Statuses 1 and 6 are refusals that a test may expect. A panic has status 2, and a data race 66.
-			if exit, isExit := errors.AsType[*exec.ExitError](err); isExit && exit.ExitCode() > 1 && exit.ExitCode() != 6 {
-				t.Error(err)
-			}
-		},
-	})
+	c.Cluster, err = localcluster.Start(c.ctx, config)
 	check(t, err)
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -78,9 +82,12 @@ func startClusterWithLayout(t *testing.T, layout localcluster.Layout) *testClust
 		}
 		check(t, c.Stop())
 	})
-	c.client, err = client.New(client.Config{Endpoints: c.ListEndpoints()})
-	check(t, err)
-	t.Cleanup(func() { c.client.Close() })
+	clientConfig := client.Config{Endpoints: c.ListEndpoints()}
+	if config.UsesTLS {
+		clientConfig.TLS, err = client.LoadTLS(c.GetIdentityDirectory(security.RoleAdmin))
+		check(t, err)
+	}
+	c.client = c.newClient(clientConfig)
 	return c
 }
 

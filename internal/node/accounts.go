@@ -86,6 +86,16 @@ func (a *account) add(change usage) {
 	}
 }
 
+// getWindowFactor returns the multiple of a partition's writeWindow up to which the account's writes are accepted.
+// An identity that occupies little thus still writes while another keeps the window full.
+func (a *account) getWindowFactor() int {
+	const smallIdentityFactor = 8
+	if a.identity != nil && a.identity.byteCount < minWindowBytes {
+		return smallIdentityFactor
+	}
+	return 1
+}
+
 // explainExcess returns the reason to refuse request, or "".
 func (a *account) explainExcess(request *api.Request, limits *ClientLimits) string {
 	if flag := a.findExcess(request, limits, 4); flag != "" {

@@ -96,7 +96,7 @@ func (n *Node) serveRequest(source origin) bool {
 		return true
 	}
 	payer := n.accounts.get(source, request.Scope)
-	if excess := payer.explainExcess(request, &n.accounts.limits); excess != "" || n.isOverloaded(p, request) {
+	if excess := payer.explainExcess(request, &n.accounts.limits); excess != "" || n.isOverloaded(p, payer, request) {
 		n.refuse(source, api.Status_STATUS_OVERLOADED, excess)
 	} else {
 		p.serving.evaluate(source, payer, request)
@@ -105,7 +105,7 @@ func (n *Node) serveRequest(source origin) bool {
 }
 
 // isOverloaded reports whether a queue is too long for another request. Renewals may use the last quarter of each.
-func (n *Node) isOverloaded(p *partition, request *api.Request) bool {
+func (n *Node) isOverloaded(p *partition, payer *account, request *api.Request) bool {
 	maxCount, maxBytes := n.tuning.MaxPendingCount, n.tuning.MaxPendingBytes
 	hasPriority := isRenewal(request)
 	if !hasPriority {
@@ -116,7 +116,7 @@ func (n *Node) isOverloaded(p *partition, request *api.Request) bool {
 	uncommittedBytes := p.copy.GetUncommittedBytes()
 	return n.pendingCount >= maxCount || n.pendingBytes >= maxBytes || n.storage.log.PendingBytes() >= maxBytes ||
 		p.serving.countPending()*partitionShare >= maxCount || uncommittedBytes*partitionShare >= maxBytes ||
-		p.serving.window.isFull(uncommittedBytes, hasPriority) && request.IsWrite()
+		p.serving.window.isFull(uncommittedBytes/payer.getWindowFactor(), hasPriority) && request.IsWrite()
 }
 
 // redirectRequest answers n.request, which the node neither serves nor holds.

@@ -117,8 +117,13 @@ func (c *Caller) Authorize(request *api.Request) error {
 
 func (c *Caller) authorizeClient(request *api.Request) error {
 	switch request.Operation {
-	case api.Operation_OPERATION_ROUTES, api.Operation_OPERATION_PROBE:
+	case api.Operation_OPERATION_ROUTES:
 		return nil
+	case api.Operation_OPERATION_PROBE:
+		if len(request.Key) == 0 && !request.IsPrefix {
+			return nil
+		}
+		return c.checkKey(request.Key, false) // It starts a watch.
 	// The key of a LIST or a WATCH can be a prefix. Every key under it then has the granted prefix too.
 	case api.Operation_OPERATION_GET, api.Operation_OPERATION_LIST, api.Operation_OPERATION_WATCH, api.Operation_OPERATION_LOCK_WAIT:
 		return c.checkKey(request.Key, false)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"syscall"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -126,8 +127,8 @@ func (s *Server) authenticate(accepted *session) error {
 
 // refuseHandshake lets the remote side read the TLS alert for err, or a refusal if it speaks plaintext.
 func (s *Server) refuseHandshake(socket net.Conn, err error) {
-	if errors.Is(err, io.EOF) {
-		return // A health check that only connects.
+	if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
+		return // A health check that only connects, or a client that has exited.
 	}
 	s.config.Logger.Warn("connection refused", "remote_address", socket.RemoteAddr(), "error", err)
 	var reply []byte

@@ -1,0 +1,203 @@
+package security
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"io/fs"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+)
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func expectError(t *testing.T, description string, err error, expectedText string) {
+	t.Helper()
+	if expectedText == "" && err != nil || expectedText != "" && (err == nil || !strings.Contains(err.Error(), expectedText)) {
+		t.Errorf("%s: error %v, expected %q", description, err, expectedText)
+	}
+}
+
+func newAuthority(t *testing.T) *Authority {
+	authority, err := CreateAuthority(t.TempDir(), DefaultAuthorityValidity)
+	check(t, err)
+	return authority
+}
+
+func issue(t *testing.T, authority *Authority, identity Identity, validity time.Duration) *Credentials {
+	directory := t.TempDir()
+	check(t, authority.Issue(directory, identity, []string{"server"}, validity))
+	credentials, err := Load(directory, nil)
+	check(t, err)
+	return credentials
+}
+
+// shakeHands returns the server's state, and the errors of both sides.
+func shakeHands(server, client *Credentials, serverName string) (tls.ConnectionState, error) {
+	serverSocket, clientSocket := net.Pipe()
+	// A pipe has no buffer, so an alert can block its sender until the deadline.
+	_ = serverSocket.SetDeadline(time.Now().Add(time.Millisecond))
+	_ = clientSocket.SetDeadline(time.Now().Add(time.Millisecond))
+	config := client.NewClientConfig()
+	config.ServerName = serverName
+	clientErr := make(chan error)
+	go func() { clientErr <- tls.Client(clientSocket, config).Handshake() }()
+	accepted := tls.Server(serverSocket, server.NewServerConfig())
+	err := errors.Join(accepted.Handshake(), <-clientErr)
+	return accepted.ConnectionState(), err
+}
+
+func TestOnlyAMemberOfTheAuthorityMayServe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authority := newAuthority(t)
+		member, admin := Identity{Name: "n1", Role: RoleMember}, Identity{Name: "alice", Role: RoleAdmin}
+		client := issue(t, authority, admin, time.Hour)
+		for _, test := range []struct {
+			server               *Credentials
+			serverName, expected string
+		}{
+			{issue(t, authority, member, time.Hour), "server", ""},
+			{issue(t, authority, member, time.Hour), "other", "not other"},
+			{issue(t, newAuthority(t), member, time.Hour), "server", "unknown authority"},
+			{client, "server", "incompatible key usage"},
+		} {
+			_, err := shakeHands(test.server, client, test.serverName)
+			expectError(t, "handshake", err, test.expected)
+		}
+
+		// Another tool may give a client's certificate the usage of a server.
+		certificate, _, err := createCertificate(&x509.Certificate{Subject: client.GetCertificate().Subject, URIs: []*url.URL{admin.encodeURI()}}, time.Hour, authority)
+		check(t, err)
+		chain, err := parseCertificates(certificate)
+		check(t, err)
+		expectError(t, "verifyServer", client.verifyServer(tls.ConnectionState{PeerCertificates: chain}), "has role admin, expected member")
+	})
+}
+
+func TestFilesReloadAndEndEstablishedTrust(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		member, admin := Identity{Name: "n1", Role: RoleMember}, Identity{Name: "alice", Role: RoleAdmin}
+		first, second := newAuthority(t), newAuthority(t)
+		server, client := issue(t, first, member, time.Hour), issue(t, first, admin, time.Hour)
+		state, err := shakeHands(server, client, "server")
+		check(t, err)
+		replace := func(target, source *Credentials, names ...string) {
+			for _, name := range names {
+				check(t, os.Rename(filepath.Join(source.directory, name), filepath.Join(target.directory, name)))
+			}
+			time.Sleep(reloadInterval)
+		}
+
+		nextServer := issue(t, second, member, time.Hour)
+		replace(server, nextServer, KeyFile)
+		_, err = shakeHands(server, client, "server")
+		expectError(t, "with a key that does not match yet", err, "")
+
+		replace(server, nextServer, CertificateFile, AuthorityFile)
+		_, err = server.Authenticate(state)
+		expectError(t, "the earlier connection", err, "no longer in ca.crt")
+
+		replace(client, issue(t, second, admin, time.Minute), KeyFile, CertificateFile, AuthorityFile)
+		state, err = shakeHands(server, client, "server")
+		expectError(t, "after both have reloaded", err, "")
+
+		time.Sleep(time.Minute)
+		expectError(t, "the connection after the expiry", server.CheckChains(state.VerifiedChains), "expired at")
+		_, err = Load(client.directory, nil)
+		expectError(t, "Load", err, `"alice" expired at`)
+	})
+}
+
+func TestIssueKeepsRightsAndOverwritesNothing(t *testing.T) {
+	authority := newAuthority(t)
+	identity := Identity{Name: "a", Role: RoleClient, ReadPrefixes: []string{"", "a&write=b c"}, WritePrefixes: []string{"{x}/\xff#"}}
+	credentials := issue(t, authority, identity, time.Hour)
+	if actual := credentials.GetIdentity(); !reflect.DeepEqual(actual, identity) {
+		t.Errorf("identity %q, expected %q", actual, identity)
+	}
+	keyPath := filepath.Join(credentials.directory, KeyFile)
+	if info, err := os.Stat(keyPath); err != nil || info.Mode() != 0o600 {
+		t.Errorf("key file %v, error %v, expected mode 0600", info, err)
+	}
+	check(t, os.Remove(keyPath))
+	if err := authority.Issue(credentials.directory, identity, nil, time.Hour); !errors.Is(err, fs.ErrExist) {
+		t.Errorf("second Issue: error %v, expected %v", err, fs.ErrExist)
+	}
+	if _, err := os.Stat(keyPath); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("key of the failed Issue: error %v, expected %v", err, fs.ErrNotExist)
+	}
+}
+
+func TestAmbiguousRightsAreRefused(t *testing.T) {
+	for uris, expected := range map[string]string{
+		"spiffe://example/a":               "has 0 URIs",
+		"epochkv:admin epochkv:member":     "has 2 URIs",
+		"epochkv:root":                     `role "root"`,
+		"epochkv:admin?read=a":             "takes no prefix",
+		"epochkv:client?read=a&except=a/b": "unknown parameters",
+	} {
+		certificate := &x509.Certificate{}
+		certificate.Subject.CommonName = "a"
+		for text := range strings.FieldsSeq(uris) {
+			uri, err := url.Parse(text)
+			check(t, err)
+			certificate.URIs = append(certificate.URIs, uri)
+		}
+		_, err := ParseIdentity(certificate)
+		expectError(t, uris, err, expected)
+	}
+}
+
+func TestClientRightsCoverEveryOperation(t *testing.T) {
+	caller := NewCaller(Identity{Name: "a", Role: RoleClient, ReadPrefixes: []string{"read/"}, WritePrefixes: []string{"write/"}})
+	const anyKey, readable, writable = "write/k read/k other/k write", "write/k read/k", "write/k"
+	allowedKeys := map[string]string{
+		"ROUTES": anyKey, "PROBE": readable,
+		"GET": readable, "LIST": readable, "WATCH": readable, "LOCK_WAIT": readable, "RESOLVE": readable,
+		"PUT": writable, "DELETE": writable, "LEASE_ACQUIRE": writable, "LEASE_RENEW": writable, "LEASE_RELEASE": writable,
+		"LOCK_ENQUEUE": writable, "LOCK_REFRESH": writable, "LOCK_CANCEL": writable, "TRANSACTION": writable,
+	}
+	for name, operation := range api.Operation_value {
+		var allowed []string
+		for key := range strings.FieldsSeq(anyKey) {
+			request := &api.Request{Operation: api.Operation(operation), Key: []byte(key), Scope: 2, Transaction: &api.Transaction{
+				Conditions: []*api.Condition{{Key: []byte("read/k")}},
+				Operations: []*api.TransactionOperation{{Operation: api.Operation_OPERATION_DELETE, Key: []byte(key)}},
+			}}
+			if caller.Authorize(request) != nil {
+				continue
+			}
+			allowed = append(allowed, key)
+			if count := testing.AllocsPerRun(10, func() { _ = caller.Authorize(request) }); count != 0 || request.Scope != caller.scope {
+				t.Errorf("%s: %v allocations and scope %d, expected 0 and %d", name, count, request.Scope, caller.scope)
+			}
+		}
+		if actual, expected := strings.Join(allowed, " "), allowedKeys[strings.TrimPrefix(name, "OPERATION_")]; actual != expected {
+			t.Errorf("%s is allowed on %q, expected %q", name, actual, expected)
+		}
+	}
+}
+
+func BenchmarkAuthorize(b *testing.B) {
+	caller := NewCaller(Identity{Name: "a", Role: RoleClient, ReadPrefixes: []string{"config/"}, WritePrefixes: []string{"jobs/", "leases/"}})
+	request := &api.Request{Operation: api.Operation_OPERATION_LEASE_RENEW, Key: []byte("leases/worker-17")}
+	for b.Loop() {
+		if err := caller.Authorize(request); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/transport"
+)
+
+// sendUntil sends requests for large responses, and reads none, until condition holds.
+func sendUntil(t *testing.T, server testServer, client testClient, condition func(*session) bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		if _, err := client.Write(transport.AppendMessage(nil, &api.Request{CallId: 1, Limit: 256 << 10})); err != nil {
+			t.Fatal(err)
+		}
+		isMet := false
+		server.Call(func() { isMet = server.sessions[1] != nil && condition(server.sessions[1]) })
+		if isMet {
+			return
+		}
+	}
+	t.Fatalf("the condition does not hold after %v", testTimeout)
+}
+
+func TestUnreadResponsesRefuseRequestsUntilTheyAreRead(t *testing.T) {
+	server := startServer(t, anyPort, Config{MaxUnsentBytes: 64 << 20})
+	slow := dialClient(t, transport.Dialer{}, server.address)
+	sendUntil(t, server, slow, func(accepted *session) bool { return accepted.isBacklogged.Load() })
+	other := dialClient(t, transport.Dialer{}, server.address)
+	other.send(t, &api.Request{})
+	if response, err := other.receive(); err != nil || response.Status != api.Status_STATUS_OK {
+		t.Fatalf("other connection: response %v, error %v, expected STATUS_OK", response, err)
+	}
+	for index, expected := range []api.Status{api.Status_STATUS_OVERLOADED, api.Status_STATUS_OK} {
+		for callID := uint64(2 + index); ; {
+			slow.send(t, &api.Request{CallId: callID})
+			response, err := slow.receive()
+			if err != nil {
+				t.Fatalf("waiting for %v: %v", expected, err)
+			}
+			if response.CallId == callID && response.Status == expected {
+				break
+			}
+		}
+	}
+}
+
+func TestManyConnectionsShareTheLimitOnUnreadResponses(t *testing.T) {
+	const connectionCount, responseBytes = 8, 16 << 20
+	server := startServer(t, anyPort, Config{MaxUnsentBytes: 2 * responseBytes})
+	for range connectionCount {
+		dialClient(t, transport.Dialer{}, server.address).send(t, &api.Request{Limit: responseBytes})
+	}
+	// The timeout is below the one after which a stalled write fails by itself.
+	for deadline := time.Now().Add(8 * time.Second); ; time.Sleep(time.Millisecond) {
+		var acceptedCount, openCount int
+		server.Call(func() { acceptedCount, openCount = int(server.lastConnection), len(server.sessions) })
+		if acceptedCount == connectionCount && openCount <= connectionCount/2 {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("%d of %d connections are open, expected at most half", openCount, acceptedCount)
+		}
+	}
+}
