@@ -36,7 +36,9 @@ type encodedRecord []byte
 
 func (r encodedRecord) SizeVT() int { return len(r) }
 
-func (r encodedRecord) MarshalToSizedBufferVT(buffer []byte) (int, error) { return copy(buffer, r), nil }
+func (r encodedRecord) MarshalToSizedBufferVT(buffer []byte) (int, error) {
+	return copy(buffer, r), nil
+}
 
 // replaceInLog rewrites the log of a stopped node with valid checksums, as a memory error before the write would.
 // It returns false if the log does not contain old.

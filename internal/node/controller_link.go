@@ -16,6 +16,8 @@ const (
 	minReportGap = time.Millisecond
 	// controllerTimeout is the time without an answer after which the node tries another controller member.
 	controllerTimeout = 250 * time.Millisecond
+	// waitLogInterval is the period of the warning that the node has not registered.
+	waitLogInterval = 10 * time.Second
 	// routeQueryLimit is the number of partitions that one query asks for.
 	routeQueryLimit = 64
 	// routeQueryGap is the time within which the node does not repeat a query.
@@ -29,7 +31,8 @@ type controllerLink struct {
 	leader        string
 	knownRevision uint64
 	// challenge is the incarnation that the controller asked this start to supersede.
-	challenge uint64
+	challenge    uint64
+	waitLoggedAt time.Duration
 
 	sequence        uint64
 	sentAt, heardAt time.Duration
@@ -109,6 +112,10 @@ func (n *Node) sendToController(envelope *wire.Envelope) {
 }
 
 func (n *Node) sendRegistration(now time.Duration) {
+	if l := &n.controller; now-l.waitLoggedAt >= waitLogInterval {
+		l.waitLoggedAt = now
+		n.logger.Warn("waiting to register; the controller must be bootstrapped, reachable and have a leader", "controllers", l.addresses)
+	}
 	if n.controller.isDue(now) {
 		n.sendToController(&wire.Envelope{Register: &wire.Register{
 			Name: n.config.Name, Rack: n.config.Rack, Machine: n.config.Machine,
