@@ -20,6 +20,8 @@ type writeWindow struct {
 	// limitBytes is 0 until the first delay.
 	limitBytes int
 	adjustedAt time.Duration
+	// resumedAt is the end of the node's last pause, whose length says nothing about the load.
+	resumedAt time.Duration
 }
 
 // isFull reports whether a write must be refused. Renewals may exceed the limit by as much again.
@@ -48,14 +50,17 @@ func (s *service) adjustWindow(now time.Duration) {
 	if now-s.window.adjustedAt < windowInterval {
 		return
 	}
+	if now-s.window.adjustedAt >= windowInterval+pauseThreshold {
+		s.window.resumedAt = now
+	}
 	if !s.partition.copy.HasQuorum() {
-		// The wait says nothing about the load.
+		// Fewer writes would not shorten the wait.
 		s.window = writeWindow{adjustedAt: now}
 		return
 	}
 	var delay time.Duration
 	if pending := s.committing.responses.Items(); len(pending) > 0 {
-		delay = now - pending[0].queuedAt
+		delay = now - max(pending[0].queuedAt, s.window.resumedAt)
 	}
 	s.window.adjust(now, delay, s.partition.copy.GetUncommittedBytes())
 }
