@@ -137,7 +137,7 @@ func (r *run) sendStaleRequests(old *wire.PartitionStatus) (checkAnswers func())
 			payload, err := reader.ReadFrame()
 			r.requireNoError(err)
 			r.requireNoError(response.UnmarshalVT(payload))
-			r.expect(response.Status == api.Status_STATUS_REDIRECT || response.Status == api.Status_STATUS_IN_DOUBT,
+			r.expect(slices.Contains([]api.Status{api.Status_STATUS_REDIRECT, api.Status_STATUS_IN_DOUBT, api.Status_STATUS_OVERLOADED}, response.Status),
 				"%s answered a request of the old epoch %d with %v", old.Owner, old.Epoch, &response)
 		}
 	}

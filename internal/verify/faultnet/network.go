@@ -86,6 +86,16 @@ func (n *Network) AddProcess(name, listenAddress string) (string, error) {
 
 // GetAddress returns the address at which the client link.From reaches the process link.To.
 func (n *Network) GetAddress(link Link) (string, error) {
+	n.mutex.RLock()
+	address, exists := n.proxyAddresses[link]
+	n.mutex.RUnlock()
+	if exists {
+		return address, nil
+	}
+	return n.addProxy(link)
+}
+
+func (n *Network) addProxy(link Link) (string, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if address, exists := n.proxyAddresses[link]; exists {
