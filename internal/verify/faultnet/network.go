@@ -26,6 +26,9 @@ const (
 // Link is the direction from one name to another.
 type Link struct{ From, To string }
 
+// String returns the two names with an arrow between them.
+func (l Link) String() string { return l.From + "->" + l.To }
+
 // Fault is the state of a link. The zero value is a working link.
 type Fault struct {
 	// IsCut discards every frame. Neither end sees a reset or a close until the cut ends.
