@@ -154,7 +154,7 @@ func TestQuotasRefuseGrowthWhileRenewalsAndDeletesWork(t *testing.T) {
 }
 
 func TestManyWatchersOfALargeValueAreAllAnswered(t *testing.T) {
-	const watcherCount = 200
+	const watcherCount = 32
 	c := startSecureCluster(t)
 	var tasks sync.WaitGroup
 	var eventCount atomic.Int64

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"syscall"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -9,6 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
