@@ -50,6 +50,7 @@ type Node struct {
 	controller controllerLink
 	transfers  transferSet
 	held       heldSet
+	lookups    []lookup
 	accounts   accountSet
 
 	// pendingCount and pendingBytes measure the responses and requests that wait in the node.
@@ -155,6 +156,7 @@ func (n *Node) Tick() {
 	n.tickStorage(now)
 	n.tickTransfers(now)
 	n.releaseHeld(now, false)
+	n.releaseLookups(now)
 	if n.isStopping && n.isHandoverComplete(now) {
 		n.stop(nil)
 	}

@@ -39,6 +39,7 @@ func (n *Node) handleMapUpdate(update *wire.MapUpdate) error {
 	if hasChanged {
 		n.updateSharedPeers()
 		n.releaseHeld(n.host.Now(), true)
+		n.releaseLookups(n.host.Now())
 	}
 	return nil
 }

@@ -2,6 +2,8 @@ package node
 
 import (
 	"math"
+	"slices"
+	"time"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/ids"
@@ -9,14 +11,59 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// maxRouteCount bounds the routes in one response.
-const maxRouteCount = 1024
+const (
+	// maxRouteCount bounds the routes in one response.
+	maxRouteCount = 1024
+	// lookupTimeout is the longest wait for the controller's answer. After 150 ms a client suspects the node.
+	lookupTimeout = 100 * time.Millisecond
+	// maxLookupCount bounds the ROUTES requests that wait for the controller.
+	maxLookupCount = 1024
+)
 
-// answerRoutes sends the route that covers the request's hash, and those that follow it.
+// lookup is a ROUTES request.
+type lookup struct {
+	source       origin
+	callID, hash uint64
+	limit        uint32
+	deadline     time.Duration
+}
+
+// answerRoutes asks the controller first if the node lacks the route. A refusal would send the client to another node,
+// which in a cluster without a shared map lacks it too.
 func (n *Node) answerRoutes(source origin, request *api.Request) {
-	response := n.newRouteResponse(request.CallId, api.Status_STATUS_OK)
-	hash, first := request.RouteHash, routing.Partition(0)
-	for range min(max(request.Limit, 1), maxRouteCount) {
+	l := lookup{source, request.CallId, request.RouteHash, request.Limit, n.host.Now() + lookupTimeout}
+	hasRoute := n.hasRoute(l.hash)
+	if !hasRoute || n.mayBeStale(routing.Partition(request.Partition), request.Epoch) {
+		n.queryRoutes(l.hash)
+	}
+	if hasRoute || len(n.lookups) >= maxLookupCount {
+		n.sendRoutes(l)
+	} else {
+		n.lookups = append(n.lookups, l)
+	}
+}
+
+func (n *Node) hasRoute(hash uint64) bool {
+	_, info, _ := n.infos.Find(hash)
+	return info.GetActive() != nil
+}
+
+// releaseLookups answers the lookups whose route has arrived or whose deadline has passed.
+func (n *Node) releaseLookups(now time.Duration) {
+	n.lookups = slices.DeleteFunc(n.lookups, func(l lookup) bool {
+		isDue := now >= l.deadline || n.hasRoute(l.hash)
+		if isDue {
+			n.sendRoutes(l)
+		}
+		return isDue
+	})
+}
+
+// sendRoutes sends the route that covers the lookup's hash, and those that follow it.
+func (n *Node) sendRoutes(l lookup) {
+	response := n.newRouteResponse(l.callID, api.Status_STATUS_OK)
+	hash, first := l.hash, routing.Partition(0)
+	for range min(max(l.limit, 1), maxRouteCount) {
 		id, info, isKnown := n.infos.Find(hash)
 		if !isKnown || id == first {
 			break
@@ -36,10 +83,7 @@ func (n *Node) answerRoutes(source origin, request *api.Request) {
 	if len(response.Routes) == 0 {
 		response.Status, response.Message = api.Status_STATUS_OVERLOADED, "the route is not known yet"
 	}
-	if len(response.Routes) == 0 || n.mayBeStale(routing.Partition(request.Partition), request.Epoch) {
-		n.queryRoutes(request.RouteHash)
-	}
-	n.sendResponse(source, response)
+	n.sendResponse(l.source, response)
 }
 
 // mayBeStale reports whether a client suspects epoch, and the node knows no later one and gets no updates as a member.

@@ -1,0 +1,36 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+)
+
+// sendLookup restarts D, which then knows no route, and asks it for one.
+func sendLookup(c *cluster) *call {
+	c.runSteps("restart D")
+	return c.sendRequest(c.findMachine("D"), &api.Request{Operation: api.Operation_OPERATION_ROUTES}, "routes")
+}
+
+func TestUnknownRouteIsFetchedBeforeTheAnswer(t *testing.T) {
+	c := newCluster(t)
+	lookup := sendLookup(c)
+	if lookup.response != nil {
+		t.Fatalf("response %v, expected none before the controller's answer", lookup.response)
+	}
+	c.deliverBetween(controllerName, "D")
+	if routes := lookup.response.GetRoutes(); len(routes) != 1 || routes[0].Members[0].Name != "A" {
+		t.Errorf("response %v, expected one route with the owner A", lookup.response)
+	}
+}
+
+func TestUnknownRouteIsRefusedIfTheControllerIsSilent(t *testing.T) {
+	c := newCluster(t)
+	lookup := sendLookup(c)
+	c.inFlight = nil
+	c.settle(c.machines, 120*time.Millisecond)
+	if lookup.response.GetStatus() != api.Status_STATUS_OVERLOADED {
+		t.Errorf("response %v, expected OVERLOADED", lookup.response)
+	}
+}
