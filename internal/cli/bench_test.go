@@ -67,7 +67,7 @@ func TestCheckFailsOnAViolationAndShowsTheHistory(t *testing.T) {
 		t.Fatal(err)
 	}
 	writer.Append(history.Operation{Key: "k", Kind: history.KindPut, Value: 1, Result: history.Record{Version: 1}},
-		history.Operation{Key: "k", Call: time.Second, Return: time.Second, Outcome: history.OutcomeNotFound})
+		history.Operation{Key: "k", Call: time.Second, Return: time.Second, Outcome: history.OutcomeNotFound, IsFinal: true})
 	if err := writer.Close(); err != nil {
 		t.Fatal(err)
 	}
@@ -75,6 +75,19 @@ func TestCheckFailsOnAViolationAndShowsTheHistory(t *testing.T) {
 		t.Errorf("output %q does not mark the read", output)
 	}
 	s.run(0, "", "check", path, "--clock-error", "1s")
+}
+
+func TestCheckFailsWithoutAFinalRead(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "history")
+	writer, err := history.Create(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	writer.Append(history.Operation{Key: "k", Kind: history.KindPut, Value: 1, Result: history.Record{Version: 1}})
+	if err := writer.Close(); err != nil {
+		t.Fatal(err)
+	}
+	(&shell{t: t}).run(1, "", "check", path)
 }
 
 func TestDemoPassesThroughAFailover(t *testing.T) {

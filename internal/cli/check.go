@@ -14,7 +14,7 @@ import (
 const checkHelp = `Merge the histories of one run, and check them against every promise: linearizability, rising versions,
 durability by the final read, no answer from an old epoch, no overlap of lease holders, and watch order.
 
-The exit status is 1 for a violation, and also if a key stays undecided or the history is empty.`
+The exit status is 1 for a violation, and also if a key stays undecided or lacks its final read, or the history is empty.`
 
 type checkOutput struct {
 	ViolationCount    int               `json:"violation_count"`
@@ -60,7 +60,7 @@ func newCheckCommand(g *globals) *cobra.Command {
 				return errors.New("the history has no operations")
 			}
 			err = g.printResult(command, newCheckOutput(&report), func(output io.Writer) { printReport(output, &report) })
-			return errors.Join(err, report.Err())
+			return errors.Join(err, report.Err(), checkFinalRead(&report))
 		},
 	}
 	flags := command.Flags()
@@ -69,6 +69,14 @@ func newCheckCommand(g *globals) *cobra.Command {
 	flags.Float64Var(&options.SampleShare, "sample", 1, "share of the keys to search for a linearization, besides the busy and faulted ones")
 	flags.IntVar(&options.SearchBudget, "search-budget", history.DefaultSearchBudget, "search steps for one key, after which it is undecided")
 	return command
+}
+
+// checkFinalRead fails if durability is unverified for a key, as when the cluster has lost its data and refuses to serve.
+func checkFinalRead(report *history.Report) error {
+	if missingCount := report.WrittenKeyCount - report.FinalReadKeyCount; missingCount > 0 {
+		return fmt.Errorf("%d of %d written keys have no final read", missingCount, report.WrittenKeyCount)
+	}
+	return nil
 }
 
 func newCheckOutput(report *history.Report) checkOutput {
