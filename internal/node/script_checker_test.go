@@ -19,6 +19,8 @@ type checker struct {
 	// versions holds the highest version of each key in any response, and values the value of each of those versions.
 	versions map[string]uint64
 	values   map[keyVersion]string
+	// readThrough holds the highest commit version at which a read has shown each key.
+	readThrough map[string]uint64
 	// stateHashes is indexed by partition and applied index.
 	stateHashes map[[2]uint64]uint64
 }
@@ -29,7 +31,9 @@ type keyVersion struct {
 }
 
 func newChecker(t testing.TB) *checker {
-	return &checker{t: t, versions: map[string]uint64{}, values: map[keyVersion]string{}, stateHashes: map[[2]uint64]uint64{}}
+	return &checker{
+		t: t, versions: map[string]uint64{}, values: map[keyVersion]string{}, readThrough: map[string]uint64{}, stateHashes: map[[2]uint64]uint64{},
+	}
 }
 
 // fail reports a violation, in the form that the planted command looks for.
@@ -61,6 +65,12 @@ func (c *checker) checkResponse(answered *call) {
 		c.fail("write lost", "%s got %v, expected at least version %d", answered.description, response, answered.knownVersion)
 	}
 	key, value := string(request.Key), string(response.Value)
+	if response.Version > c.versions[key] && response.Version <= c.readThrough[key] {
+		c.fail("old write appeared", "%s got %v, which a read at commit version %d did not show", answered.description, response, c.readThrough[key])
+	}
+	if !request.IsWrite() {
+		c.readThrough[key] = max(c.readThrough[key], response.CommitVersion)
+	}
 	c.versions[key] = max(c.versions[key], response.Version)
 	if response.Status != api.Status_STATUS_OK {
 		return

@@ -26,6 +26,11 @@ func (b bug) withScript(script string) bug {
 	return b
 }
 
+func (b bug) withoutSimulator() bug {
+	b.isScriptOnly = true
+	return b
+}
+
 func listBugs() []bug {
 	return slices.Concat(listCommitAndReadBugs(), listEpochChangeBugs(), listRestartBugs(), listMoveAndSplitBugs(), listStateBugs())
 }
@@ -73,7 +78,7 @@ func listEpochChangeBugs() []bug {
 		newScriptedBug("activate-with-one-copy",
 			substitution{"replication", "durableCount >= quorumSize", "durableCount >= 1"}),
 		newScriptedBug("declared-lost-node-counts",
-			substitution{"replication", "!= self && !slices.Contains(target.LostNodes, member)", "!= self"}),
+			substitution{"replication", "!= self && !slices.Contains(target.LostNodes, member)", "!= self"}).withoutSimulator(),
 		newBug("activate-superseded-epoch",
 			insertAfter("control", "type partition struct {", "\nsuperseded *wire.EpochInfo"),
 			insertAfter("control", "target := change.Begin", "\np.superseded = p.Info.Target"),
@@ -108,7 +113,8 @@ func listRestartBugs() []bug {
 		newScriptedBug("catch-up-ignores-incarnation",
 			insertAfter("node", "ToIncarnation) != n.replication.Incarnation", " && len(message.Appends) == 0")),
 		newScriptedBug("catch-up-by-index-only",
-			substitution{"replication", "c.matchIndex >= ids.LogIndex(message.CatchUpIndex)", "c.log.LastIndex() >= ids.LogIndex(message.CatchUpIndex)"}),
+			substitution{"replication", "c.matchIndex >= ids.LogIndex(message.CatchUpIndex)", "c.log.LastIndex() >= ids.LogIndex(message.CatchUpIndex)"},
+		).withoutSimulator(),
 		newScriptedBug("snapshot-discards-suffix",
 			insertAfter("replication", "AcceptSnapshot(chunk *wire.SnapshotChunk) bool {", "\nif c.acceptEpoch(chunk.Epoch) { return true }")),
 		newBug("trust-any-marker",
@@ -155,7 +161,7 @@ func listStateBugs() []bug {
 		newBug("expire-early",
 			insertAfter("kv", "now + time.Duration(record.TTLMs)*time.Millisecond", "*9/10")),
 		newBug("watch-skips-event",
-			insertAfter("kv", "reader.event.version <= after", "+1")),
+			insertAfter("kv", "reader.event.version <= after", " || reader.event.version == after+1 && len(reader.unread) > 0")),
 		newBug("lock-granted-to-expired-waiter",
 			substitution{"kv", "isGranted = !e.isExpired(&waiter)", "isGranted = true"},
 			substitution{"kv", "e.removeWaiter(current.Key.Name, current.Key.Number)", ""}),

@@ -41,6 +41,8 @@ func ListScenarios() []Scenario {
 		{"rolling-restart", runRollingRestart},
 		{"slow-catch-up", runSlowCatchUp},
 		{"relay-without-copies", runRelayWithoutCopies},
+		{"idle-owner", runIdleOwner},
+		{"double-restart", runDoubleRestart},
 		{"forgotten-seal", runForgottenSeal},
 		{"former-member", runFormerMember},
 		{"low-marker", runLowMarker},

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/session"
 	"github.com/epochkv/epochkv/internal/vfs"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -14,6 +15,27 @@ import (
 // cutBetween cuts m off from others in both directions. A duration of 0 ends those cuts.
 func (s *simulation) cutBetween(m *machine, others []*machine, duration time.Duration) {
 	s.cutLinks([]*endpoint{&m.endpoint}, getEndpoints(others), duration)
+}
+
+// requireNoLoss fails at once if read misses write, both having been answered. The history check would too,
+// but a copy that has committed a lost write never catches up, which would end the run first.
+func (s *simulation) requireNoLoss(write, read session.Result) {
+	s.require(read.Response == nil || read.Response.Version >= write.Response.GetVersion(), "the partition answered %v after %v", read.Response, write.Response)
+}
+
+// runIdleOwner replaces an owner that has no request pending, so that no earlier response holds a stale one back.
+func runIdleOwner(s *simulation) {
+	s.config.partitionCount = 1
+	s.startCluster()
+	s.stopLoad()
+	oldInfo := s.getTarget()
+	owner := s.getOwner(oldInfo)
+	s.waitForNextEpoch(func() { s.isolate(&owner.endpoint, indefinitely) })
+	swap := s.newPutRequest(probeKey)
+	swap.IfVersion = s.requireAnswer(s.clients[0], s.newPutRequest(probeKey)).Response.Version
+	s.sendStaleRequests(owner, oldInfo, swap, newGetRequest(probeKey))
+	s.runFor(time.Second)
+	s.require(owner.findCopy(oldInfo.Partition).IsServing, "%s learned of its successor", owner.name)
 }
 
 // runForgottenSeal makes a member forget its promise to an epoch that is prepared but not active, and gives it back to the old owner.
@@ -35,19 +57,21 @@ func runForgottenSeal(s *simulation) {
 	s.isolate(&successor.endpoint, indefinitely)
 	victim.replaceDisk(pick(s.random, disks[victim], vfs.NewMemory(s.random)), time.Millisecond)
 	s.cutBetween(owner, []*machine{victim}, 0)
-	s.runFor(1500 * time.Millisecond)
+	write := s.addClient().call(s.newPutRequest(probeKey), 1500*time.Millisecond)
 	s.require(s.getOwner(s.getTarget()) != successor, "the epoch of %s became active", successor.name)
 
 	// If the owner has made the victim current, the two others now seal without the writes that it has committed since.
 	// Otherwise the partition may have to wait for the owner.
 	s.isolate(&successor.endpoint, 0)
 	s.cutBetween(owner, s.machines, indefinitely)
-	s.runFor(5 * time.Second)
+	s.requireNoLoss(write, s.addClient().call(newGetRequest(probeKey), 5*time.Second))
 }
 
 // runFormerMember gives an owner that has missed several epochs a member of its own epoch that has since deleted its copy.
 func runFormerMember(s *simulation) {
 	s.config.partitionCount, s.config.nodeCount, s.config.rackCount, s.config.policy.RepairDelay = 1, 5, 5, 200*time.Millisecond
+	// A stream would deliver the later epochs' messages to the owner when the cut ends.
+	s.config.usesDatagrams = true
 	s.startCluster()
 	oldInfo := s.getTarget()
 	owner, former, _ := s.getTargetMembers()
@@ -57,7 +81,9 @@ func runFormerMember(s *simulation) {
 	if s.drawBool(0.5) {
 		former.replaceDisk(vfs.NewMemory(s.random), time.Millisecond)
 	}
+	s.runFor(time.Second)
 	s.require(owner.findCopy(oldInfo.Partition).IsServing, "%s learned of its successor", owner.name)
+	s.cutBetween(former, s.controllers, indefinitely)
 	s.cutBetween(owner, []*machine{former}, 0)
 	s.sendStaleRequests(owner, oldInfo, newGetRequest(probeKey))
 	s.runFor(3 * time.Second)
@@ -71,6 +97,19 @@ func runLowMarker(s *simulation) {
 			victim.replaceDisk(vfs.NewMemory(s.random), time.Millisecond)
 			s.runFor(300 * time.Millisecond)
 			victim.replaceDisk(disk, time.Millisecond)
+		}
+	})
+}
+
+// runDoubleRestart starts a member on an old disk, and again as soon as that start has written a valid marker.
+func runDoubleRestart(s *simulation) {
+	s.runDataLoss(func(victim *machine) func() {
+		disk := victim.disk.Clone()
+		return func() {
+			victim.replaceDisk(disk, time.Millisecond)
+			s.require(s.runUntil(maxOutage, func() bool { return victim.process != nil && victim.process.node.GetStats().LogSyncs > 0 }),
+				"%s wrote no marker", victim.name)
+			victim.kill(time.Millisecond)
 		}
 	})
 }
@@ -121,11 +160,12 @@ func runDuplicateSnapshot(s *simulation) {
 	deliver, c := stopRecording(victim), s.addClient()
 
 	s.isolate(&laggard.endpoint, indefinitely)
-	s.requireAnswer(c, s.newPutRequest(probeKey))
+	write := s.requireAnswer(c, s.newPutRequest(probeKey))
 	s.isolate(&owner.endpoint, indefinitely)
 	deliver()
 	s.isolate(&laggard.endpoint, 0)
-	s.requireAnswer(c, newGetRequest(probeKey))
+	s.isolate(&owner.endpoint, indefinitely)
+	s.requireNoLoss(write, s.requireAnswer(c, newGetRequest(probeKey)))
 }
 
 // runExpiredTicket releases a lock whose only waiter has been paused for longer than its TTL.
