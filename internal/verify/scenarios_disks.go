@@ -212,9 +212,9 @@ func (r *run) flipBytes(prefix string, countDamage func(node.Stats) uint64) {
 		if len(content) == 0 || strings.HasSuffix(path, snapshot.TemporarySuffix) {
 			continue
 		}
-		// A single byte of a log segment is likely to be padding.
+		// A single byte of a log segment is likely to be padding, and its end may be unused.
 		const stride = 61
-		start := r.random.IntN(len(content))
+		start := r.random.IntN(len(content)/2 + 1)
 		for offset := start; offset < min(len(content), start+2*4096); offset += stride {
 			content[offset] ^= 1 << r.random.IntN(8)
 		}

@@ -78,7 +78,7 @@ func runOwnerPause(r *run) {
 	for _, wakesCutOff := range chooseForm(r, []bool{true}, []bool{true, false}) {
 		target := r.getTarget()
 		owner := target.Owner
-		r.addCount(fmt.Sprintf("epoch_%d_held_request_count", target.Epoch), r.fillOwner(owner))
+		r.addCount(fmt.Sprintf("epoch_%d_held_request_count", target.Epoch), r.fillOwner(owner, wakesCutOff))
 		pausedAt := r.pause(owner)
 		if !wakesCutOff {
 			r.heal(owner)
@@ -94,13 +94,15 @@ func runOwnerPause(r *run) {
 	}
 }
 
-// fillOwner cuts the links from the other members to owner, and sends a burst. It returns the number of requests that owner holds.
-func (r *run) fillOwner(owner string) (heldCount int) {
+// fillOwner cuts the links from the other members to owner, sends a burst, and returns the number of requests that owner holds.
+// With cutsBothWays only owner has the burst's writes. Otherwise its successor adopts them.
+func (r *run) fillOwner(owner string, cutsBothWays bool) (heldCount int) {
 	const burstCount, minHeldCount = 4000, 2000
 	for _, id := range exclude(append(r.listNodes(), r.listControllers()...), owner) {
 		r.network.SetFault(faultnet.Fault{IsCut: true}, faultnet.Link{From: id, To: owner})
+		r.network.SetFault(faultnet.Fault{IsCut: cutsBothWays}, faultnet.Link{From: owner, To: id})
 	}
-	r.addEvent("cut the members' links to %s, and send %d requests", owner, burstCount)
+	r.addEvent("cut the members' links to %s (both ways: %t), and send %d requests", owner, cutsBothWays, burstCount)
 	for range burstCount {
 		r.load.startRequest(r.random)
 	}
