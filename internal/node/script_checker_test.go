@@ -55,7 +55,7 @@ func (c *checker) checkCopies(m *machine) {
 
 func (c *checker) checkResponse(answered *call) {
 	request, response := answered.request, answered.response
-	if response.Status > api.Status_STATUS_CONDITION_FAILED {
+	if response.Status > api.Status_STATUS_CONDITION_FAILED || request.Operation == api.Operation_OPERATION_ROUTES {
 		return
 	}
 	if response.Epoch < answered.activeEpoch {
