@@ -24,6 +24,15 @@ None of these gave a wrong answer. Rates are those of the run that first showed 
 | The controller never elected a leader again | `random`, 1 of 100,000 | The leader lost power while promoting a learner. Its recovery took a floor from that learner, under a configuration that had never committed, and no voter could reach it. | Ignore a pending configuration that lies above the floor of the earlier ones. |
 | Epoch changes superseded each other for ever | `random`, 1 of 100,000, with a change timeout of 500 ms | A new owner that was sending a snapshot reported its progress only once a second. | Report every 250 ms during a change. |
 | A copy that a delayed message created was still never deleted | `random`, 4 of 100,000 | The first fix above read the partition's own record of the map, which a copy created after the last change lacks. | Read the node's map. |
+| A new client never tried its live endpoints | `random`, 1 of 100,000 | With every endpoint suspected, two functions each advanced the rotation, which then visited only every second one. | Advance once. |
+
+### Open
+
+| Bug | Found by | Cause |
+|---|---|---|
+| The controller elects no leader | `random`, 1 of 100,000 | Every member lost power while a group of two voters promoted a learner. Entries may have committed on the leader and the learner alone, so the floor is the learner's position; but the learner has not applied its promotion and cannot campaign. Nothing is lost. |
+| A deposed leader answers an administrative call from its outdated state | `random`, 2 of 100,000 | A call that seems to be in effect already, or names an unknown node, is answered without a commit. A drain thus survived its cancellation. The simulator's operator now repeats the call. |
+| A draining node is never a repair's destination | The same two seeds | If it is the only candidate, a partition stays at two copies until the drain is cancelled. |
 
 ## By review
 

@@ -101,7 +101,8 @@ func (s *Session) delayLookup(obstacle error) {
 	l.callID, l.obstacle = 0, obstacle
 	s.timers.set(&l.timer, s.host.Now()+s.addJitter(min(minBackoff<<min(l.failureCount, 16), maxBackoff)))
 	l.failureCount++
-	if !s.config.ForwardsAll {
+	// chooseContact moves past a suspected node by itself. Two steps at a time could skip the same nodes for ever.
+	if !s.config.ForwardsAll && !s.contacts[s.contactIndex].isSuspected {
 		s.contactIndex = (s.contactIndex + 1) % len(s.contacts)
 	}
 }
