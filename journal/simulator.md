@@ -57,6 +57,7 @@ or held them behind its uncommitted writes. It now often wakes up cut off, and i
 | A client never recovered | Every node that it knew had been replaced | Clients also get a name that resolves to any node |
 | A read that no write explained | The write was still in flight at the check | Close all clients first |
 | A gap in a watch | A recorded watch shared state with its successor | Record a copy |
+| A drain never ended | A window of one entry, with slow disks, was slower than the load | Such runs get a larger window |
 | An undecided history | Unknown writes with idempotency keys were never resolved | The workload repeats them, as users must |
 
 We were tempted to file the endless catch-ups under this heading too, since they needed a log memory limit of a few bytes. They were real: at any limit, a

@@ -86,6 +86,10 @@ func (s *scheduler) drawSwarmConfig() config {
 	c.maxFaultDuration = pick(r, 100*time.Millisecond, time.Second, 3*time.Second, 6*time.Second)
 	c.clientCount, c.workerCount, c.tagCount, c.keysPerTag = s.drawInt(2, 4), s.drawInt(1, 2), s.drawInt(1, 6), s.drawInt(1, 3)
 	c.thinkTime = s.drawDuration(20*time.Millisecond, 200*time.Millisecond)
+	if c.thinkTime < 10*max(c.latency, c.diskLatency) {
+		// With one entry in flight, a follower could not catch up with this load.
+		c.nodeTuning.AppendBytes = max(c.nodeTuning.AppendBytes, 128)
+	}
 	c.callTimeout = pick(r, 50*time.Millisecond, 500*time.Millisecond, 30*time.Second)
 	c.leaseTTL = s.drawDuration(100*time.Millisecond, 2*time.Second).Truncate(time.Millisecond)
 	c.forwardingProbability = pick(r, 0, 0, 0.5)

@@ -17,7 +17,8 @@ type operator struct {
 	endpoint
 	simulation *simulation
 	// activeCount counts the calls that are still being repeated.
-	activeCount int
+	activeCount  int
+	drainedNodes []*machine
 }
 
 func newOperator(s *simulation) *operator {
@@ -112,16 +113,25 @@ func newSplitRequest(id uint64) *wire.AdminRequest {
 	return &wire.AdminRequest{SplitPartition: &wire.SplitPartitionRequest{Partition: id}}
 }
 
+func newDrainRequest(m *machine, isDraining bool) *wire.AdminRequest {
+	return &wire.AdminRequest{DrainNode: &wire.DrainNodeRequest{Name: m.name, IsDraining: isDraining}}
+}
+
+// cancelDrains repeats the end of every drain, since a deposed leader can have answered it from its outdated state.
+func (o *operator) cancelDrains() {
+	for _, m := range listMembers(o.drainedNodes) {
+		o.submit(newDrainRequest(m, false))
+	}
+}
+
 // drainNode drains m for duration.
 func (o *operator) drainNode(m *machine, duration time.Duration) {
-	newRequest := func(isDraining bool) *wire.AdminRequest {
-		return &wire.AdminRequest{DrainNode: &wire.DrainNodeRequest{Name: m.name, IsDraining: isDraining}}
-	}
-	o.start(adminCall{request: newRequest(true), handle: func(*wire.AdminReply) bool {
+	o.drainedNodes = append(o.drainedNodes, m)
+	o.start(adminCall{request: newDrainRequest(m, true), handle: func(*wire.AdminReply) bool {
 		o.activeCount++
 		o.simulation.schedule(duration, func() {
 			o.activeCount--
-			o.submit(newRequest(false))
+			o.submit(newDrainRequest(m, false))
 		})
 		return true
 	}})

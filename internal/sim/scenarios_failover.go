@@ -38,8 +38,9 @@ func runOwnerPause(s *simulation) {
 // The writes are not in the history, so that any effect of theirs is a violation too.
 func (s *simulation) sendStaleRequests(m *machine, info *wire.PartitionInfo, requests ...*api.Request) {
 	c := &connection{simulation: s, client: &s.operator.endpoint, machine: m, onFailure: func(bool, error) {}}
+	refusals := []api.Status{api.Status_STATUS_REDIRECT, api.Status_STATUS_IN_DOUBT, api.Status_STATUS_OVERLOADED}
 	c.onResponse = func(response *api.Response) {
-		s.require(response.Status == api.Status_STATUS_REDIRECT || response.Status == api.Status_STATUS_IN_DOUBT,
+		s.require(slices.Contains(refusals, response.Status),
 			"%s answered a request of the old epoch %d with %v", m.name, info.Active.Number, response)
 	}
 	for index, request := range requests {
