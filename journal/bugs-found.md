@@ -34,6 +34,16 @@ None of these gave a wrong answer. Rates are those of the run that first showed 
 | A deposed leader answers an administrative call from its outdated state | `random`, 2 of 100,000 | A call that seems to be in effect already, or names an unknown node, is answered without a commit. A drain thus survived its cancellation. The simulator's operator now repeats the call. |
 | A draining node is never a repair's destination | The same two seeds | If it is the only candidate, a partition stays at two copies until the drain is cancelled. |
 
+## By fault runs on real processes
+
+None of these gave a wrong answer. [real-process-faults.md](real-process-faults.md) has the measurements.
+
+| Bug | Found by | Cause | Fix |
+|---|---|---|---|
+| Overload got no refusal, cut the throughput to a sixth, and caused failovers | `overload` | The queues' fixed bounds held many seconds of a slow disk's writes. | A window on uncommitted bytes that follows the commit delay. Test: `TestWriteWindowFollowsDiskThroughput`. |
+| Requests waited over 10 s although one replica could have forwarded them | `one-way-cut` | The client had suspected that replica during an earlier cut. Only a response ends a suspicion, and it hardly ever sent a suspected node anything. | While a route is stalled, query its suspected replicas. Test: `TestReplicaThatWasSuspectedEarlierForwardsAgain`. |
+| Clients flooded slow nodes with route queries | `rack-loss`, while a lock in its proxy delayed all responses | A client sent a query for each waiting route, eight times a second, even to nodes that it thought silent. | One query at a time to a suspected node. Test: `TestSilentClusterGetsFewRouteQueries`. |
+
 ## By review
 
 | Bug | Cause | Fix |
