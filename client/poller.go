@@ -19,7 +19,7 @@ func NewPoller(loopCount int, pollInterval time.Duration) (*Poller, error) {
 	if loopCount < 1 {
 		return nil, fmt.Errorf("%w: loopCount %d is not positive", ErrInvalid, loopCount)
 	}
-	loops, err := transport.NewPoller(transport.PollerConfig{LoopCount: loopCount, PollInterval: pollInterval}, handleStreams)
+	loops, err := transport.NewPoller(transport.PollerConfig{LoopCount: loopCount, PollInterval: pollInterval}, handleBatch)
 	if err != nil {
 		return nil, fmt.Errorf("starting event loops: %w", err)
 	}
@@ -29,8 +29,8 @@ func NewPoller(loopCount int, pollInterval time.Duration) (*Poller, error) {
 // Close stops the event loops. The Clients that use the Poller must be closed first.
 func (p *Poller) Close() { p.loops.Close() }
 
-func handleStreams(streams []*transport.Stream[*connection], _ bool) bool {
-	for _, stream := range streams {
+func handleBatch(batch *transport.Batch[*connection]) {
+	for _, stream := range batch.Streams {
 		if err := stream.Value.handleResponses(stream.Reader); err != nil {
 			stream.Err = err
 		}
@@ -38,5 +38,5 @@ func handleStreams(streams []*transport.Stream[*connection], _ bool) bool {
 			stream.Value.fail(stream.Err)
 		}
 	}
-	return true
+	batch.Release()
 }

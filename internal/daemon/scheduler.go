@@ -9,8 +9,8 @@ import (
 const (
 	// maxEventLoopCount is the number of loops that keep the one state machine of a node busy with lone requests.
 	maxEventLoopCount = 8
-	// spareProcessorCount is for the log writer, the file writer, timers and the gateway.
-	spareProcessorCount = 3
+	// spareProcessorCount is for the members' event loop, a run of turns, the log writer, the file writer and timers.
+	spareProcessorCount = 5
 )
 
 // GetDefaultEventLoopCount returns one loop for each core that the process may use, or 0 where there are no event loops.

@@ -58,23 +58,27 @@ func (s *Server) serveConnection(socket net.Conn) {
 	if err == nil {
 		err = s.admit(accepted, hello, reader)
 	}
+	poller := s.clientPoller
+	if accepted.isMember {
+		poller = s.memberPoller
+	}
 	reason, isRefusal := errors.AsType[refusal](err)
 	switch {
 	case isRefusal:
 		s.refuse(accepted, reason)
 		_, _ = io.Copy(io.Discard, socket)
 	case err != nil:
-	case s.poller == nil:
+	case poller == nil:
 		s.readSession(accepted, reader)
 	default:
-		if err = s.poller.Add(connection, reader, &accepted.output, accepted); err == nil {
+		if err = poller.Add(connection, reader, &accepted.output, accepted); err == nil {
 			return
 		}
 		s.config.Logger.Warn("cannot poll a connection", "remote_address", socket.RemoteAddr(), "error", err)
 	}
 	connection.Close()
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.unlock()
 	s.removeSessionLocked(accepted)
 }
 
@@ -148,7 +152,7 @@ func (s *Server) admit(accepted *session, hello *api.Hello, reader *transport.Re
 			fmt.Errorf("the certificate does not permit messages as member %q", hello.MemberName)}
 	}
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.unlock()
 	if s.isStopped {
 		return net.ErrClosed
 	}

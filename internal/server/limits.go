@@ -89,7 +89,7 @@ func (s *Server) refuseBackloggedLocked(client *session, payload []byte) error {
 func (s *Server) closeInvalidSessions() {
 	s.mutex.Lock()
 	sessions := slices.Collect(maps.Values(s.sessions))
-	s.mutex.Unlock()
+	s.unlock()
 	for _, accepted := range sessions {
 		if accepted.identity.CheckValidity == nil {
 			continue

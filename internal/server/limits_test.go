@@ -35,7 +35,11 @@ func TestUnreadResponsesRefuseRequestsUntilTheyAreRead(t *testing.T) {
 	}
 	for index, expected := range []api.Status{api.Status_STATUS_OVERLOADED, api.Status_STATUS_OK} {
 		for callID := uint64(2 + index); ; {
-			slow.send(t, &api.Request{CallId: callID})
+			request := &api.Request{CallId: callID}
+			if expected == api.Status_STATUS_OVERLOADED {
+				request.Limit = 512 << 10 // Each accepted request adds more to the backlog than the next read takes.
+			}
+			slow.send(t, request)
 			response, err := slow.receive()
 			if err != nil {
 				t.Fatalf("waiting for %v: %v", expected, err)

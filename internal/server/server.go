@@ -1,8 +1,8 @@
 // Package server runs a host.Process on real sockets, clocks and disks.
 //
-// The process runs under one mutex, in turns. The goroutine that has input takes the mutex, samples the clock,
-// hands over its whole batch, calls Flush and releases the mutex. It then performs the system calls that the turn
-// requested, so that no input or output ever blocks the process.
+// The process runs under one mutex, in turns. A goroutine that has input posts it, and takes the mutex if that is free.
+// It then samples the clock, hands over all posted input, calls Flush and releases the mutex. Only then does it perform
+// the system calls that the turn requested, so that no input or output ever blocks the process.
 package server
 
 import (
@@ -81,7 +81,7 @@ type Config struct {
 	MaxUnsentBytes int64
 	// HelloTimeout bounds the time from accept to Hello. The default is 5 seconds.
 	HelloTimeout time.Duration
-	// EventLoopCount is the number of event loops that read the accepted connections. It needs transport.CanPoll.
+	// EventLoopCount is the number of event loops that read the clients' connections. It needs transport.CanPoll.
 	// With 0, each connection has a goroutine.
 	EventLoopCount int
 }
@@ -104,11 +104,11 @@ type Server struct {
 	markStopped, closeAll context.CancelFunc
 	// networkTasks and diskTasks count the goroutines that Wait waits for.
 	networkTasks, diskTasks sync.WaitGroup
-	// poller is nil if each connection has its own goroutine.
-	poller     *transport.Poller[*session]
-	effectPool sync.Pool
-	posted     postedCalls
-	backlog    *backlog
+	// clientPoller and memberPoller are nil if each connection has its own goroutine.
+	clientPoller, memberPoller *transport.Poller[*session]
+	effectPool                 sync.Pool
+	posted                     postedInputs
+	backlog                    *backlog
 
 	// mutex guards the process and the fields below.
 	mutex   sync.Mutex
@@ -146,7 +146,7 @@ func Start(config Config, newProcess func(host.Host) (host.Process, error)) (*Se
 	s.beginTurn()
 	process, err := newProcess((*processHost)(s))
 	if err == nil && config.EventLoopCount > 0 {
-		s.poller, err = transport.NewPoller(transport.PollerConfig{LoopCount: config.EventLoopCount, PollInterval: pollInterval}, s.handleStreams)
+		err = s.startPollers()
 	}
 	if err != nil {
 		s.stopLocked(err)
@@ -163,6 +163,14 @@ func Start(config Config, newProcess func(host.Host) (host.Process, error)) (*Se
 	return s, nil
 }
 
+// startPollers gives members an event loop of their own, in which no client's input or reply comes before theirs.
+func (s *Server) startPollers() (err error) {
+	if s.memberPoller, err = transport.NewPoller(transport.PollerConfig{LoopCount: 1}, s.postMemberBatch); err == nil {
+		s.clientPoller, err = transport.NewPoller(transport.PollerConfig{LoopCount: s.config.EventLoopCount, PollInterval: pollInterval}, s.postClientBatch)
+	}
+	return err
+}
+
 // Call runs function as a call of the process. It returns false, without running it, if the process has stopped.
 func (s *Server) Call(function func()) bool {
 	if !s.beginTurn() {
@@ -176,7 +184,7 @@ func (s *Server) Call(function func()) bool {
 // GetStats returns the server's counters.
 func (s *Server) GetStats() Stats {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.unlock()
 	stats := s.stats
 	stats.LinkCount = len(s.links)
 	return stats
@@ -214,8 +222,10 @@ func (s *Server) Wait() error {
 	}
 	s.closeAll()
 	s.networkTasks.Wait()
-	if s.poller != nil {
-		s.poller.Close()
+	for _, poller := range []*transport.Poller[*session]{s.clientPoller, s.memberPoller} {
+		if poller != nil {
+			poller.Close()
+		}
 	}
 	if !waitWithTimeout(&s.diskTasks, diskTimeout) {
 		return errors.Join(s.stopErr, fmt.Errorf("a disk operation has not returned after %v", diskTimeout))
@@ -235,7 +245,7 @@ func (s *Server) finishOutputs() {
 			outputs = append(outputs, link.output)
 		}
 	}
-	s.mutex.Unlock()
+	s.unlock()
 	for _, output := range outputs {
 		output.Finish()
 	}

@@ -39,24 +39,26 @@ func (s *Server) readSession(accepted *session, reader *transport.Reader) {
 	}
 }
 
-// handleStreams passes the input that an event loop has read from many connections to the process, in one turn.
-func (s *Server) handleStreams(streams []*transport.Stream[*session], mayBlock bool) bool {
-	if mayBlock {
-		s.lockProcess()
-	} else if !s.tryLockProcess() {
-		return false
-	}
-	for _, stream := range streams {
-		s.collectFramesLocked(stream.Value, stream.Reader)
-	}
-	s.handleRequestsLocked()
-	for _, stream := range streams {
-		if stream.Err != nil {
-			s.removeSessionLocked(stream.Value)
+// handleBatchesLocked passes the streams of batches to the process, from streams[nextIndex] of the first, until they
+// exceed maxFrameCount frames. It releases the batches that it has finished, and returns the position that follows.
+func (s *Server) handleBatchesLocked(batches []*transport.Batch[*session], nextIndex, maxFrameCount int) (finishedCount, _ int) {
+	for frameCount := 0; finishedCount < len(batches) && frameCount < maxFrameCount; {
+		streams := batches[finishedCount].Streams
+		frameCount += s.collectFramesLocked(streams[nextIndex].Value, streams[nextIndex].Reader)
+		if nextIndex++; nextIndex == len(streams) {
+			finishedCount, nextIndex = finishedCount+1, 0
 		}
 	}
-	s.endTurn()
-	return true
+	s.handleRequestsLocked()
+	for _, batch := range batches[:finishedCount] {
+		for _, stream := range batch.Streams {
+			if stream.Err != nil {
+				s.removeSessionLocked(stream.Value)
+			}
+		}
+		batch.Release()
+	}
+	return finishedCount, nextIndex
 }
 
 // requestBatch holds requests that the process has not seen yet, and their senders.
@@ -67,15 +69,15 @@ type requestBatch struct {
 }
 
 // collectFramesLocked takes all complete frames from reader. The caller then calls handleRequestsLocked.
-func (s *Server) collectFramesLocked(accepted *session, reader *transport.Reader) {
-	for !accepted.isRefused && !s.isStopped {
+func (s *Server) collectFramesLocked(accepted *session, reader *transport.Reader) (frameCount int) {
+	for ; !accepted.isRefused && !s.isStopped; frameCount++ {
 		payload, isComplete, err := reader.Next()
 		switch batch := &s.requests; {
 		case err != nil:
 			s.handleRequestsLocked()
 			s.refuseLocked(accepted, refusal{api.Status_STATUS_TOO_LARGE, err})
 		case !isComplete:
-			return
+			return frameCount
 		case accepted.isMember:
 			s.handleFrameLocked(accepted, payload)
 		default:
@@ -86,6 +88,7 @@ func (s *Server) collectFramesLocked(accepted *session, reader *transport.Reader
 		}
 	}
 	reader.Discard()
+	return frameCount
 }
 
 func (s *Server) handleRequestsLocked() {

@@ -48,7 +48,7 @@ func (e *effects) queueReplies(unsent *backlog) {
 // beginTurn takes the mutex and samples the clock. It returns false, without the mutex, if the process has stopped.
 func (s *Server) beginTurn() bool {
 	if s.lockProcess(); s.isStopped {
-		s.mutex.Unlock()
+		s.unlock()
 		return false
 	}
 	return true
@@ -73,13 +73,16 @@ func (s *Server) tryLockProcess() bool {
 // Callers do not defer it: a process that has panicked must send nothing more.
 func (s *Server) endTurn() {
 	s.finishTurn()
-	for s.posted.isPending.Load() && s.tryLockProcess() {
+	if s.posted.isPending.Load() && s.tryLockProcess() {
 		s.finishTurn()
+		if s.posted.isPending.Load() {
+			go s.runPosted() // An event loop must return to its own connections.
+		}
 	}
 }
 
 func (s *Server) finishTurn() {
-	s.runPostedLocked()
+	s.handlePostedLocked()
 	if !s.isStopped {
 		s.process.Flush()
 	}

@@ -12,7 +12,7 @@ import (
 
 const (
 	// silenceThreshold is the time without any response after which a node that owes one is suspected.
-	silenceThreshold = 150 * time.Millisecond
+	silenceThreshold = 250 * time.Millisecond
 	// unreachableThreshold is the time for which an owner is suspected before a replica forwards its requests.
 	unreachableThreshold = time.Second
 	// attemptTimeout is the time after which an attempt counts as lost. It doubles twice.

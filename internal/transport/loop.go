@@ -1,0 +1,191 @@
+package transport
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// maxBatchCount bounds the connections that an event loop reads before it calls its handler.
+	maxBatchCount = 64
+	// densityWindowCount is the number of poll intervals over which a loop counts its input.
+	densityWindowCount = 128
+)
+
+// loop is the part of an event loop that does not depend on its streams' values.
+type loop struct {
+	selector *selector
+
+	mutex sync.Mutex
+	// outboxes are to be transmitted by the loop.
+	outboxes             []*Outbox
+	isSleeping, isClosed bool
+	// needsRelease is set while a busy stream has more input or has ended.
+	needsRelease bool
+}
+
+func (l *loop) wakeLocked() {
+	if l.isSleeping {
+		l.isSleeping = false
+		l.selector.wake()
+	}
+}
+
+type streamLoop[T any] struct {
+	loop
+	// added and released are what the loop has not seen yet. The mutex guards them.
+	added    []*Stream[T]
+	released []*Batch[T]
+
+	handle       func(*Batch[T])
+	pollInterval time.Duration
+	// streams is indexed by descriptor, and holds streamCount streams.
+	streams     []*Stream[T]
+	streamCount int
+	// ready holds the streams of the next batch, and waitingCount counts the busy ones that must be read again.
+	ready        []*Stream[T]
+	waitingCount int
+	spareBatches []*Batch[T]
+	// readCount counts the reads since windowStart. isDense tells whether the previous window had enough to poll.
+	readCount   int
+	windowStart time.Time
+	isDense     bool
+}
+
+func (l *streamLoop[T]) run() {
+	defer l.selector.close()
+	var outboxes []*Outbox
+	var released []*Batch[T]
+	for isIdle, isClosing := false, false; ; {
+		l.mutex.Lock()
+		outboxes, l.outboxes = l.outboxes, outboxes[:0]
+		released, l.released = l.released, released[:0]
+		added, isNewlyClosed := l.added, l.isClosed && !isClosing
+		isIdle = isIdle && len(outboxes) == 0 && len(added) == 0 && (len(released) == 0 || l.waitingCount == 0) && !isNewlyClosed
+		l.added, l.isSleeping, l.needsRelease = nil, isIdle && !l.isDense, l.waitingCount > 0
+		mayBlock := l.isSleeping
+		l.mutex.Unlock()
+
+		transmitEach(outboxes)
+		clear(outboxes)
+		for _, batch := range released {
+			l.takeBack(batch)
+		}
+		for _, stream := range added {
+			l.register(stream)
+		}
+		if isNewlyClosed {
+			isClosing = true
+			l.shutDownStreams()
+		}
+		if isClosing && l.streamCount == 0 {
+			return
+		}
+		l.poll(isIdle, mayBlock)
+		if isIdle = len(l.ready) == 0; !isIdle {
+			l.readBatch()
+		} else if l.pollInterval > 0 {
+			l.measureDensity()
+		}
+	}
+}
+
+func (l *streamLoop[T]) poll(isIdle, mayBlock bool) {
+	if isIdle && !mayBlock {
+		sleep(l.pollInterval)
+	}
+	l.selector.wait(max(maxBatchCount-len(l.ready), 1), mayBlock, l.handleEvent)
+	if mayBlock {
+		l.mutex.Lock()
+		l.isSleeping = false
+		l.mutex.Unlock()
+	}
+}
+
+func (l *streamLoop[T]) measureDensity() {
+	if elapsed := time.Since(l.windowStart); elapsed >= densityWindowCount*l.pollInterval {
+		l.isDense = time.Duration(l.readCount)*l.pollInterval >= elapsed
+		l.readCount, l.windowStart = 0, l.windowStart.Add(elapsed)
+	}
+}
+
+func (l *streamLoop[T]) register(stream *Stream[T]) {
+	descriptor := stream.conn.socket.descriptor
+	l.streams = slices.Grow(l.streams, max(descriptor+1-len(l.streams), 0))[:max(descriptor+1, len(l.streams))]
+	l.streams[descriptor] = stream
+	l.streamCount++
+	hasFailed := l.selector.add(descriptor) != nil
+	if hasFailed {
+		_ = stream.conn.Close()
+	}
+	l.handleEvent(descriptor, hasFailed)
+}
+
+func (l *streamLoop[T]) handleEvent(descriptor int, hasHungUp bool) {
+	stream := l.streams[descriptor]
+	socket := &stream.conn.socket
+	socket.isReadable, socket.hasHungUp = true, socket.hasHungUp || hasHungUp
+	switch {
+	case stream.mayHaveInput:
+	case stream.isBusy:
+		l.waitingCount++
+	default:
+		l.ready = append(l.ready, stream)
+	}
+	stream.mayHaveInput = true
+}
+
+// readBatch reads each ready stream once, and hands them to the handler.
+func (l *streamLoop[T]) readBatch() {
+	if len(l.spareBatches) == 0 {
+		l.spareBatches = append(l.spareBatches, &Batch[T]{loop: l})
+	}
+	batch := l.spareBatches[len(l.spareBatches)-1]
+	l.spareBatches = l.spareBatches[:len(l.spareBatches)-1]
+	batch.Streams, l.ready = l.ready, batch.Streams
+	for _, stream := range batch.Streams {
+		stream.isBusy = true
+		if err := stream.Reader.Fill(); stream.mayHaveInput {
+			if err != nil {
+				stream.Err = err
+			}
+			l.waitingCount++
+		}
+	}
+	l.readCount += len(batch.Streams)
+	l.handle(batch)
+}
+
+func (l *streamLoop[T]) takeBack(batch *Batch[T]) {
+	for _, stream := range batch.Streams {
+		if stream.isBusy = false; stream.mayHaveInput {
+			l.waitingCount--
+		}
+		if stream.Err != nil {
+			l.remove(stream)
+		} else if stream.mayHaveInput {
+			l.ready = append(l.ready, stream)
+		}
+	}
+	clear(batch.Streams)
+	batch.Streams = batch.Streams[:0]
+	l.spareBatches = append(l.spareBatches, batch)
+}
+
+func (l *streamLoop[T]) remove(stream *Stream[T]) {
+	socket := &stream.conn.socket
+	l.streams[socket.descriptor] = nil
+	l.streamCount--
+	l.selector.remove(socket.descriptor)
+	socket.release()
+}
+
+// shutDownStreams makes each stream reach the end of its input.
+func (l *streamLoop[T]) shutDownStreams() {
+	for _, stream := range l.streams {
+		if stream != nil {
+			_ = stream.conn.Close()
+		}
+	}
+}
