@@ -16,6 +16,9 @@ const (
 	// closedLoopWindow and closedLoopBytes bound the operations in progress during the set-up and the final read.
 	closedLoopWindow = 1024
 	closedLoopBytes  = 8 << 20
+	// maxFullWindowCount bounds the sum of all shards' windows, because closed loops queue at the slowest node.
+	maxFullWindowCount  = 8
+	minClosedLoopWindow = 4
 )
 
 func (g *Generator) setUp(ctx context.Context) error {
@@ -136,9 +139,15 @@ func (results closedLoop) handleEnd(c *call, _ time.Duration, err, wrongAnswer e
 	}
 }
 
+func getClosedLoopWindow(config *Config) int {
+	window := min(closedLoopWindow, closedLoopBytes/max(config.MaxValueBytes, config.RecordBytes))
+	shardWindow := window * maxFullWindowCount * config.Shard.Workers.getLength() / config.WorkerCount
+	return min(window, max(shardWindow, minClosedLoopWindow))
+}
+
 // runClosedLoop sends calls until one fails or ctx ends, and waits for those sent.
 func (g *Generator) runClosedLoop(ctx context.Context, calls iter.Seq[*call]) error {
-	results := make(closedLoop, min(closedLoopWindow, closedLoopBytes/max(g.config.MaxValueBytes, g.config.RecordBytes)))
+	results := make(closedLoop, getClosedLoopWindow(&g.config))
 	sender := sender{generator: g, sink: results}
 	pendingCount := 0
 	var err error
