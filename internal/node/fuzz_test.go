@@ -115,6 +115,9 @@ func (m *mutator) drawRequest() *api.Request {
 }
 
 func addSeeds(f *testing.F, count uint64) {
+	if testing.Short() {
+		count /= 5
+	}
 	for seed := range count {
 		f.Add(seed, []byte{byte(seed), 0xff})
 	}

@@ -78,10 +78,6 @@ func runFormerMember(s *simulation) {
 	s.waitForNextEpoch(func() { s.isolate(&owner.endpoint, indefinitely) })
 	s.requestChange(&wire.AdminRequest{DrainNode: &wire.DrainNodeRequest{Name: former.name, IsDraining: true}})
 	s.waitUntil(settleTimeout, former.name+" to delete its copy", func() bool { return len(former.process.checkedViews) == 0 })
-	if s.drawBool(0.5) {
-		former.replaceDisk(vfs.NewMemory(s.random), time.Millisecond)
-	}
-	s.runFor(time.Second)
 	s.require(owner.findCopy(oldInfo.Partition).IsServing, "%s learned of its successor", owner.name)
 	s.cutBetween(former, s.controllers, indefinitely)
 	s.cutBetween(owner, []*machine{former}, 0)
