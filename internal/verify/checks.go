@@ -83,8 +83,8 @@ func (r *run) checkHistory() {
 func (r *run) checkWaits() {
 	for _, class := range []struct {
 		traffic
-		prefix string
-	}{{trafficNative, ""}, {trafficGateway, "gateway_"}} {
+		name, prefix string
+	}{{trafficNative, "Go client", ""}, {trafficGateway, "gateway", "gateway_"}} {
 		samples := r.recorder.listSamples(class.traffic, wholeRun)
 		total := summarize(samples)
 		r.addCount(class.prefix+"request_count", total.RequestCount)
@@ -93,8 +93,8 @@ func (r *run) checkWaits() {
 		r.addDuration(class.prefix+"max_wait", total.Longest)
 		bounded := summarize(r.recorder.discountOutages(samples))
 		r.expect(bounded.RequestCount > 0 && bounded.FailedCount+bounded.UnknownCount == 0 && bounded.Longest <= maxOutage,
-			"%srequests outside the outages: %+v, expected an answer to each within %v; the first error was: %v",
-			class.prefix, bounded, maxOutage, r.recorder.getFirstError())
+			"%s requests outside the outages: %+v, expected an answer to each within %v; the first error was: %v",
+			class.name, bounded, maxOutage, r.recorder.getFirstError())
 	}
 	r.addCount("lease_loss_count", int(r.load.leaseLossCount.Load()))
 }
