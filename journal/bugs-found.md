@@ -31,6 +31,7 @@ None of these gave a wrong answer. Rates are those of the run that first showed 
 | Bug | Found by | Cause |
 |---|---|---|
 | The controller elects no leader | `random`, 1 of 100,000 | Every member lost power while a group of two voters promoted a learner. Entries may have committed on the leader and the learner alone, so the floor is the learner's position; but the learner has not applied its promotion and cannot campaign. Nothing is lost. |
+| A client that forwards everything stays with a node whose map is outdated | `random`, 1 of 100,000: seed 1799331889066207 at commit 98584bf | The node answers every request with a redirect to an older epoch, for more than 10 s. Not confirmed: the client's other endpoints are all suspected, so the rotation returns to that node. |
 | A deposed leader answers an administrative call from its outdated state | `random`, 2 of 100,000 | A call that seems to be in effect already, or names an unknown node, is answered without a commit. A drain thus survived its cancellation. The simulator's operator now repeats the call. |
 | A draining node is never a repair's destination | The same two seeds | If it is the only candidate, a partition stays at two copies until the drain is cancelled. |
 

@@ -58,6 +58,7 @@ or held them behind its uncommitted writes. It now often wakes up cut off, and i
 | A read that no write explained | The write was still in flight at the check | Close all clients first |
 | A gap in a watch | A recorded watch shared state with its successor | Record a copy |
 | A drain never ended | A window of one entry, with slow disks, was slower than the load | Such runs get a larger window |
+| A list had a key that was absent before and after | Two delayed writes created and deleted it in between | Leave such keys to the history check |
 | An undecided history | Unknown writes with idempotency keys were never resolved | The workload repeats them, as users must |
 
 We were tempted to file the endless catch-ups under this heading too, since they needed a log memory limit of a few bytes. They were real: at any limit, a

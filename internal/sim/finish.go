@@ -139,8 +139,8 @@ func (s *simulation) readFinalState(c *client) {
 	s.require(s.runUntil(maxOutage, func() bool { return isListed }), "no progress: the final list did not end")
 	after := readVersions()
 	for _, key := range s.listDataKeys() {
-		// A delayed write with an unknown outcome can still change a key.
-		s.require(before[key] != after[key] || listed[key] == after[key], "the final list has version %d of %q, expected %d", listed[key], key, after[key])
+		// A delayed write with an unknown outcome can still change a key. The history check covers listed records that are gone again.
+		s.require(before[key] != after[key] || after[key] == 0 || listed[key] == after[key], "the final list has version %d of %q, expected %d", listed[key], key, after[key])
 	}
 }
 
