@@ -291,8 +291,8 @@ func (s *Session) probeReplica(route *route, rotation int) {
 	}
 }
 
-// chooseInformant returns the node to ask for route: its replicas in turn and, because all of them may have left
-// the cluster, sometimes any node.
+// chooseInformant returns the node to ask for route: at first a connected one, then its replicas in turn and,
+// because all of them may have left the cluster, sometimes any node.
 func (s *Session) chooseInformant(route *route, rotation int) *peer {
 	const anyNodePeriod = 5
 	if s.config.ForwardsAll {
@@ -302,11 +302,27 @@ func (s *Session) chooseInformant(route *route, rotation int) *peer {
 		}
 		return contact
 	}
-	replica := chooseUnsuspected(route.members[1:], rotation)
-	if replica == nil || rotation%anyNodePeriod == 0 && s.isUnreachable(route.members[0]) {
+	replica, isUnreachable := chooseUnsuspected(route.members[1:], rotation), s.isUnreachable(route.members[0])
+	if !isUnreachable && (replica == nil || !replica.isConnected()) {
+		// If each client of a slow owner dialed its replicas, the handshakes would slow those too.
+		if connected := s.chooseConnected(route.members[0], rotation); connected != nil {
+			return connected
+		}
+	}
+	if replica == nil || rotation%anyNodePeriod == 0 && isUnreachable {
 		return s.contacts[s.config.Random.IntN(len(s.contacts))]
 	}
 	return replica
+}
+
+// isConnected reports whether the connection to p has brought a response, and has not failed since.
+func (p *peer) isConnected() bool { return p.heardAt != 0 && !p.isDown }
+
+// chooseConnected returns a connected node other than owner, or nil. It keeps its choice for two rotations, because
+// a node without the shared map has the new route only when it is asked again.
+func (s *Session) chooseConnected(owner *peer, rotation int) *peer {
+	connected := slices.DeleteFunc(slices.Clone(s.contacts), func(p *peer) bool { return p == owner || !p.isConnected() })
+	return chooseUnsuspected(connected, rotation/2)
 }
 
 // queryRoute sends a suspected node one query at a time, however many routes wait. When every node seems silent,

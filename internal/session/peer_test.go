@@ -216,3 +216,21 @@ func TestUnreachableClusterIsNamedInError(t *testing.T) {
 		h.expectIdle()
 	}
 }
+
+func TestSilentOwnerCausesNoFurtherConnection(t *testing.T) {
+	h := newHarness(t, 1, Config{})
+	// The lookup connects the session to one of its endpoints.
+	h.setRoute(1, 1, "d", "b", "c")
+	h.warmUp()
+	contact := h.session.chooseContact().address
+	h.silent["d"] = true
+	pending := h.start(newGet("k"), 0)
+	h.advance(900 * time.Millisecond)
+	queries := h.getSent(api.Operation_OPERATION_ROUTES)
+	expectEqual(t, "has queried", len(queries) > 0, true)
+	for _, query := range queries {
+		expectEqual(t, "queried node", query.address, contact)
+	}
+	h.silent["d"] = false
+	expectError(t, h.wait(pending).Err, nil)
+}
