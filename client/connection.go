@@ -80,6 +80,9 @@ func (c *connection) fail(err error) {
 	d := c.driver
 	d.lock()
 	defer d.unlock()
+	if d.connections[c.address] != c {
+		return // It was closed as unused.
+	}
 	delete(d.connections, c.address)
 	d.session.HandleLinkFailure(c.address, c.socket != nil && !isDenied, err)
 }

@@ -27,6 +27,8 @@ type driver struct {
 	// now is sampled when the mutex is taken.
 	now         time.Duration
 	connections map[string]*connection
+	// hasConnected is set from a dial until the mutex is released.
+	hasConnected bool
 	// timer is the only runtime timer. It is set for timerDeadline, or stopped if that is 0.
 	timer         *time.Timer
 	timerDeadline time.Duration
@@ -66,9 +68,19 @@ func (d *driver) connect(address string) *connection {
 	}
 	ctx, cancel := context.WithCancel(d.ctx)
 	target := &connection{driver: d, address: address, cancel: cancel}
-	d.connections[address] = target
+	d.connections[address], d.hasConnected = target, true
 	go target.run(ctx)
 	return target
+}
+
+// closeUnused follows a dial, so that the connections do not accumulate and an idle client needs no timer.
+func (d *driver) closeUnused() {
+	for _, address := range d.session.TakeUnusedAddresses() {
+		if unused := d.connections[address]; unused != nil {
+			delete(d.connections, address)
+			unused.cancel()
+		}
+	}
 }
 
 func (d *driver) readClock() time.Duration { return time.Since(d.startedAt) }
@@ -80,6 +92,10 @@ func (d *driver) lock() {
 
 // unlock releases the mutex, and then starts the writes and runs the callbacks that were queued under it.
 func (d *driver) unlock() {
+	if d.hasConnected {
+		d.hasConnected = false
+		d.closeUnused()
+	}
 	d.updateTimer()
 	var storage [4]*connection
 	unflushed := append(storage[:0], d.unflushed...)

@@ -77,6 +77,8 @@ type cluster struct {
 	// contactKeptUntil is the earliest time at which checkProgress replaces the forwarding node again.
 	contactKeptUntil time.Duration
 	lookup           lookup
+	// unusedCheckAt is the earliest time at which TakeUnusedAddresses searches again.
+	unusedCheckAt time.Duration
 }
 
 // New returns a Session. It sends nothing until the first call.
