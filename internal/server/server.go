@@ -84,6 +84,8 @@ type Config struct {
 	// EventLoopCount is the number of event loops that read the clients' connections. It needs transport.CanPoll.
 	// With 0, each connection has a goroutine.
 	EventLoopCount int
+	// LinkBatchInterval is the shortest time between two writes to one member. The messages in between share a packet.
+	LinkBatchInterval time.Duration
 }
 
 // Stats counts a server's connections and what it has dropped.

@@ -410,3 +410,18 @@ func TestTLSIdentityDecidesRights(t *testing.T) {
 	dialClient(t, transport.Dialer{TLS: dialTLS, MemberName: "n2"}, server.address).
 		expectRefusal(t, api.Status_STATUS_PERMISSION_DENIED, `member "n2"`)
 }
+
+func TestLinkBatchIntervalDelaysLaterMessages(t *testing.T) {
+	const interval = 200 * time.Millisecond
+	sender, receiver := startServer(t, anyPort, Config{LinkBatchInterval: interval}), startServer(t, anyPort, Config{})
+	startTime := time.Now()
+	sender.send(receiver.address, host.ChannelMain, "first")
+	expectValue(t, receiver.messages, "first")
+	sender.send(receiver.address, host.ChannelMain, "second")
+	sender.send(receiver.address, host.ChannelMain, "third")
+	expectValue(t, receiver.messages, "second")
+	expectValue(t, receiver.messages, "third")
+	if elapsed := time.Since(startTime); elapsed < interval {
+		t.Fatalf("the later messages arrived after %v, expected at least %v", elapsed, interval)
+	}
+}
