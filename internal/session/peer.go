@@ -181,9 +181,23 @@ func (s *Session) checkProgress(call *Call) {
 	if now >= route.recheckAt {
 		route.recheckAt = now + maxPollInterval
 		s.markStalled(route)
+		s.probeEndpoints(route)
 	}
 	if s.config.ForwardsAll && age >= 2*unreachableThreshold && now >= s.contactKeptUntil {
 		s.contactIndex, s.contactKeptUntil = (s.contactIndex+1)%len(s.config.Endpoints), now+2*unreachableThreshold
+	}
+}
+
+// probeEndpoints asks the suspected endpoints of a session with ForwardsAll for route. Nothing else ends their
+// suspicion, so chooseContact would always return to a node that answers but cannot forward.
+func (s *Session) probeEndpoints(route *route) {
+	if !s.config.ForwardsAll {
+		return
+	}
+	for _, endpoint := range s.contacts[:len(s.config.Endpoints)] {
+		if endpoint.isSuspected {
+			s.queryRoute(endpoint, route)
+		}
 	}
 }
 

@@ -234,3 +234,21 @@ func TestSilentOwnerCausesNoFurtherConnection(t *testing.T) {
 	h.silent["d"] = false
 	expectError(t, h.wait(pending).Err, nil)
 }
+
+// Endpoint a stands for a node that was removed without learning of it, b for a dead one.
+func TestForwardsAllLeavesAnOutdatedNodeForASuspectedOne(t *testing.T) {
+	h := newHarness(t, 1, Config{ForwardsAll: true})
+	h.setRoute(1, 1, "x", "y", "z")
+	h.session.contactIndex = 0
+	h.warmUp()
+	h.dead["b"] = true
+	h.session.suspectSilent(h.session.getPeer("b"))
+	h.session.suspectSilent(h.session.getPeer("c"))
+	h.serve = func(sent attempt) *api.Response {
+		if sent.address == "a" {
+			return &api.Response{Status: api.Status_STATUS_REDIRECT}
+		}
+		return &api.Response{}
+	}
+	expectError(t, h.wait(h.start(newPut("k"), 6*time.Second)).Err, nil)
+}
