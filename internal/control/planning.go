@@ -14,6 +14,9 @@ import (
 // massFailureFactor multiplies RepairDelay while more than a third of the nodes are silent.
 const massFailureFactor = 10
 
+// drainReason is the reason of the only kind of eviction that is no repair.
+const drainReason = "drain of %s"
+
 // round is one pass of repair and balancing. It is the only work that visits every partition.
 type round struct {
 	*Machine
@@ -102,17 +105,32 @@ func (r *round) evictMembers() (hasMoves bool) {
 	if len(evictions) == 0 {
 		return false
 	}
-	model := r.buildModel(r.allPartitions, r.canReceive, func(*partition) bool { return false })
+	hasMoves, unplaced := r.startEvictions(evictions, r.canReceive)
+	// A third copy matters more than a drain, which resumes once another node can take the copy.
+	repairs := slices.DeleteFunc(unplaced, func(e eviction) bool { return e.reason == drainReason })
+	if len(repairs) == 0 {
+		return hasMoves
+	}
+	hasRepairs, _ := r.startEvictions(repairs, r.canReceiveRepair)
+	return hasMoves || hasRepairs
+}
+
+// startEvictions moves copies to eligible nodes, and returns the evictions for which none is a candidate.
+func (r *round) startEvictions(evictions []eviction, isEligible func(*node) bool) (hasMoves bool, unplaced []eviction) {
+	model := r.buildModel(r.allPartitions, isEligible, func(*partition) bool { return false })
 	for _, e := range evictions {
 		if !r.canSend(e.partition) {
 			continue
 		}
-		if move, exists := model.Replace(e.partition.getID(), ids.Node(e.member.Info.Node)); exists {
-			r.startMove(move, fmt.Sprintf(e.reason, e.member.Info.Name))
-			hasMoves = true
+		move, exists := model.Replace(e.partition.getID(), ids.Node(e.member.Info.Node))
+		if !exists {
+			unplaced = append(unplaced, e)
+			continue
 		}
+		r.startMove(move, fmt.Sprintf(e.reason, e.member.Info.Name))
+		hasMoves = true
 	}
-	return hasMoves
+	return hasMoves, unplaced
 }
 
 // listEvictions returns the evictions that are due, the partitions at most risk first.
@@ -150,7 +168,7 @@ func (r *round) findEvictedMember(p *partition, delay time.Duration) (*node, str
 	if p.missingMember != 0 && r.hasPassed(p.missingAt+delay) {
 		return r.getNode(p.missingMember), "repair: %s is missing"
 	}
-	return draining, "drain of %s"
+	return draining, drainReason
 }
 
 // hasMassFailure reports whether so many nodes are silent that a network fault is the likelier cause.
@@ -160,8 +178,11 @@ func (m *Machine) hasMassFailure() bool {
 }
 
 // canReceive reports whether n may be given a copy.
-func (m *Machine) canReceive(n *node) bool {
-	return m.describeObstacle(n) == "" && !n.report.IsOverQuota && n.avoidedUntil <= m.host.Now() && !m.isIsolated(n)
+func (m *Machine) canReceive(n *node) bool { return !n.IsDraining && m.canReceiveRepair(n) }
+
+// canReceiveRepair reports whether n may be given a copy that no other node can take.
+func (m *Machine) canReceiveRepair(n *node) bool {
+	return m.describeFault(n) == "" && !n.report.IsOverQuota && n.avoidedUntil <= m.host.Now() && !m.isIsolated(n)
 }
 
 // getModel returns a model for choosing members outside a round.

@@ -297,3 +297,20 @@ func (c *modelCluster) injectFault(random *rand.Rand) {
 	}
 	faults[random.IntN(len(faults))]()
 }
+
+func TestDrainingNodeTakesARepairOnlyAsTheLastCandidate(t *testing.T) {
+	c := newSinglePartitionCluster(t, 5)
+	p, _, first, second := c.getMembers()
+	draining := c.findNonMember(p)
+	isMember := func(n *modelNode) bool { return slices.Contains(p.Info.Active.Members, n.id) }
+	c.mustCall(newDrain(draining, true))
+	first.kill()
+	c.waitUntil(10*time.Minute, "the first repair", func() bool { return !isMember(first) })
+	if isMember(draining) {
+		t.Fatalf("the draining node %s took a copy although another node could", draining.name)
+	}
+	second.kill()
+	c.waitUntil(20*time.Minute, "a repair onto the draining node", func() bool { return isMember(draining) })
+	first.start()
+	c.waitUntil(time.Minute, "the drain to resume", func() bool { return !isMember(draining) })
+}

@@ -52,12 +52,16 @@ func (m *Machine) findPlanFault(p *partition, epoch *wire.EpochInfo) string {
 	if !isPlanFulfilled(plan, epoch) {
 		return "the members changed"
 	}
+	describe := m.describeObstacle
+	if m.isRepair(p) {
+		describe = m.describeFault
+	}
 	for _, id := range [...]uint32{plan.Learner, plan.Owner} {
 		n := m.findNode(id)
 		if n == nil || m.isAwaited(n) {
 			continue
 		}
-		if obstacle := m.describeObstacle(n); obstacle != "" {
+		if obstacle := describe(n); obstacle != "" {
 			return fmt.Sprintf("%s is %s", n.Info.Name, obstacle)
 		}
 	}
@@ -71,15 +75,28 @@ func (m *Machine) findPlanFault(p *partition, epoch *wire.EpochInfo) string {
 	return ""
 }
 
+// isRepair reports whether the plan of p replaces a member that does not work.
+func (m *Machine) isRepair(p *partition) bool {
+	replaced := m.findNode(p.Plan.Replaced)
+	return replaced != nil && !m.canAcknowledge(m.getNode(p.Info.Active.Owner), replaced)
+}
+
 // describeObstacle returns the state that keeps n from taking a copy or ownership, or "".
 func (m *Machine) describeObstacle(n *node) string {
+	fault := m.describeFault(n)
+	if fault == "" && n.IsDraining {
+		return "draining"
+	}
+	return fault
+}
+
+// describeFault returns the state that keeps n from taking even a repair's copy, or "".
+func (m *Machine) describeFault(n *node) string {
 	switch {
 	case !m.isHeard(n) || n.report.IsDiskStalled || n.report.IsStopping:
 		return m.describeNodeState(n)
 	case n.isLagging:
 		return "not receiving the controller's messages"
-	case n.IsDraining:
-		return "draining"
 	default:
 		return ""
 	}

@@ -38,13 +38,23 @@ func (m *Machine) chooseRecoveryMembers(p *partition) []uint32 {
 	}
 	for countFunc(members, isGone) > toleratedCount {
 		index := slices.IndexFunc(members, isGone)
-		replacement := m.getModel().FindReplacement(toPlacementMembers(members[0], members), ids.Node(members[index]))
+		replacement := m.findReplacement(members, members[index])
 		if replacement == 0 {
 			break
 		}
 		members[index] = uint32(replacement)
 	}
 	return members
+}
+
+// findReplacement returns the node that replaces gone among members, or 0. A draining node is the last candidate.
+func (m *Machine) findReplacement(members []uint32, gone uint32) ids.Node {
+	placed := toPlacementMembers(members[0], members)
+	replacement := m.getModel().FindReplacement(placed, ids.Node(gone))
+	if replacement != 0 || !slices.ContainsFunc(m.nodes, func(n *node) bool { return n.IsDraining && m.canReceiveRepair(n) }) {
+		return replacement
+	}
+	return m.buildModel(m.partitions.List(), m.canReceiveRepair, func(*partition) bool { return false }).FindReplacement(placed, ids.Node(gone))
 }
 
 // chooseOwner returns the best of the accepted members of draft that can activate it, or nil.
