@@ -99,6 +99,7 @@ func (m *Machine) buildUpdate(n *node, fromRevision uint64) *wire.MapUpdate {
 	builder := m.newUpdateBuilder(fromRevision)
 	builder.addNodeIfChanged(n)
 	if m.isMapShared() {
+		builder.update.IsMapShared = true
 		builder.addAllChanges()
 	} else {
 		builder.addOwnChanges(n)

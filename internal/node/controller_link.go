@@ -18,10 +18,12 @@ const (
 	controllerTimeout = 250 * time.Millisecond
 	// waitLogInterval is the period of the warning that the node has not registered.
 	waitLogInterval = 10 * time.Second
-	// routeQueryLimit is the number of partitions that one query asks for.
+	// routeQueryLimit is the number of partitions that one query asks for if the first is unknown.
 	routeQueryLimit = 64
 	// routeQueryGap is the time within which the node does not repeat a query.
 	routeQueryGap = 100 * time.Millisecond
+	// maxRouteQueryCount bounds the queries within routeQueryGap, so that clients cannot flood the controller.
+	maxRouteQueryCount = 16
 )
 
 // controllerLink tracks the controller's leader, and what the node has told and heard from it.
@@ -43,6 +45,8 @@ type controllerLink struct {
 	// hasReportedStopping and hasSeenStopping track the request for a handover, and an answer that followed it.
 	hasReportedStopping, hasSeenStopping bool
 
+	// isMapShared is set while the controller sends the node the changes of all partitions.
+	isMapShared bool
 	// queried holds the hash ranges asked for since queriedAt.
 	queried   map[routing.Partition]bool
 	queriedAt time.Duration
@@ -91,6 +95,7 @@ func (l *controllerLink) handleMapUpdate(update *wire.MapUpdate, now time.Durati
 		return
 	}
 	l.isAwaitingAnswer, l.heardAt, l.hasSeenStopping = false, now, l.hasReportedStopping
+	l.isMapShared = update.IsMapShared
 	if update.FromRevision <= l.knownRevision {
 		l.knownRevision = max(l.knownRevision, update.Revision)
 	} else {
@@ -174,8 +179,14 @@ func (n *Node) queryRoutes(hash uint64) {
 		clear(l.queried)
 		l.queriedAt = now
 	}
-	if root := n.layout.Locate(hash, 0); !l.queried[root] {
-		l.queried[root] = true
-		n.sendToController(&wire.Envelope{RouteQuery: &wire.RouteQuery{Hash: hash, Limit: routeQueryLimit}})
+	root := n.layout.Locate(hash, 0)
+	if l.queried[root] || len(l.queried) >= maxRouteQueryCount {
+		return
 	}
+	l.queried[root] = true
+	query := &wire.RouteQuery{Hash: hash, Limit: routeQueryLimit}
+	if n.hasRoute(hash) {
+		query.Limit = 1
+	}
+	n.sendToController(&wire.Envelope{RouteQuery: query})
 }

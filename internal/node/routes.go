@@ -86,11 +86,11 @@ func (n *Node) sendRoutes(l lookup) {
 	n.sendResponse(l.source, response)
 }
 
-// mayBeStale reports whether a client suspects epoch, and the node knows no later one and gets no updates as a member.
+// mayBeStale reports whether a client suspects epoch, and the node knows no later one and is sent no updates.
 func (n *Node) mayBeStale(id routing.Partition, epoch uint64) bool {
 	info, isKnown := n.infos.Get(id)
 	p, _ := n.partitions.Get(id)
-	return epoch != 0 && isKnown && info.Active.GetNumber() <= epoch && (p == nil || !p.copy.GetState().HasCopy)
+	return !n.controller.isMapShared && epoch != 0 && isKnown && info.Active.GetNumber() <= epoch && (p == nil || !p.copy.GetState().HasCopy)
 }
 
 // sendRedirect answers c with its status and the newest routes that the node knows for its range.

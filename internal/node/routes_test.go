@@ -34,3 +34,18 @@ func TestUnknownRouteIsRefusedIfTheControllerIsSilent(t *testing.T) {
 		t.Errorf("response %v, expected OVERLOADED", lookup.response)
 	}
 }
+
+func TestSuspectedRouteIsQueriedOnlyWithoutASharedMap(t *testing.T) {
+	for isMapShared, expectedCount := range map[bool]int{false: 1, true: 0} {
+		c := newCluster(t)
+		m, update := c.findMachine("D"), c.buildMapUpdate(c.partitions.List(), false)
+		update.MapUpdate.IsMapShared = isMapShared
+		m.receive(encodeMessage(t, update))
+		for range 3 {
+			c.sendRequest(m, &api.Request{Operation: api.Operation_OPERATION_ROUTES}, "routes")
+		}
+		if count := c.deliver(func(sent message) bool { return sent.from == controllerName }); count != expectedCount {
+			t.Errorf("isMapShared %v: %d route queries, expected %d", isMapShared, count, expectedCount)
+		}
+	}
+}

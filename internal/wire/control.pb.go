@@ -809,8 +809,10 @@ type MapUpdate struct {
 	// is_query_reply marks an update that does not advance known_revision.
 	IsQueryReply        bool     `protobuf:"varint,5,opt,name=is_query_reply,json=isQueryReply,proto3" json:"is_query_reply,omitempty"`
 	ControllerAddresses []string `protobuf:"bytes,6,rep,name=controller_addresses,json=controllerAddresses,proto3" json:"controller_addresses,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// is_map_shared is set if the node is sent the changes of all partitions, and so need not ask for any.
+	IsMapShared   bool `protobuf:"varint,7,opt,name=is_map_shared,json=isMapShared,proto3" json:"is_map_shared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MapUpdate) Reset() {
@@ -883,6 +885,13 @@ func (x *MapUpdate) GetControllerAddresses() []string {
 		return x.ControllerAddresses
 	}
 	return nil
+}
+
+func (x *MapUpdate) GetIsMapShared() bool {
+	if x != nil {
+		return x.IsMapShared
+	}
+	return false
 }
 
 type NodeInfo struct {
@@ -1254,7 +1263,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
 	"RouteQuery\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x90\x02\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xb4\x02\n" +
 	"\tMapUpdate\x12#\n" +
 	"\rfrom_revision\x18\x01 \x01(\x04R\ffromRevision\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12;\n" +
@@ -1263,7 +1272,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"partitions\x12,\n" +
 	"\x05nodes\x18\x04 \x03(\v2\x16.epochkv.wire.NodeInfoR\x05nodes\x12$\n" +
 	"\x0eis_query_reply\x18\x05 \x01(\bR\fisQueryReply\x121\n" +
-	"\x14controller_addresses\x18\x06 \x03(\tR\x13controllerAddresses\"\xa9\x01\n" +
+	"\x14controller_addresses\x18\x06 \x03(\tR\x13controllerAddresses\x12\"\n" +
+	"\ris_map_shared\x18\a \x01(\bR\visMapShared\"\xa9\x01\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +

@@ -217,6 +217,7 @@ func (m *MapUpdate) CloneVT() *MapUpdate {
 	r.FromRevision = m.FromRevision
 	r.Revision = m.Revision
 	r.IsQueryReply = m.IsQueryReply
+	r.IsMapShared = m.IsMapShared
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]*PartitionInfo, len(rhs))
 		for k, v := range rhs {
@@ -691,6 +692,9 @@ func (this *MapUpdate) EqualVT(that *MapUpdate) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsMapShared != that.IsMapShared {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1500,6 +1504,16 @@ func (m *MapUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsMapShared {
+		i--
+		if m.IsMapShared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.ControllerAddresses) > 0 {
 		for iNdEx := len(m.ControllerAddresses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.ControllerAddresses[iNdEx])
@@ -2133,6 +2147,9 @@ func (m *MapUpdate) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsMapShared {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4172,6 +4189,26 @@ func (m *MapUpdate) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ControllerAddresses = append(m.ControllerAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMapShared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMapShared = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6939,6 +6976,26 @@ func (m *MapUpdate) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ControllerAddresses = append(m.ControllerAddresses, stringValue)
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMapShared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMapShared = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
