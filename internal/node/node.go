@@ -181,7 +181,7 @@ func (n *Node) Flush() {
 		n.sendRegistration(now)
 		return
 	}
-	n.prefetchCommitted()
+	n.prefetchCommitted(now)
 	for _, p := range n.dirty {
 		if !p.isRetired {
 			p.flush(now)

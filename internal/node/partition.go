@@ -5,11 +5,18 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/kv"
 	"github.com/epochkv/epochkv/internal/replication"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// A replica applies its committed entries once there are applyBatchCount, or its log holds applyBatchBytes.
+const (
+	applyBatchCount = 24
+	applyBatchBytes = 256 << 10
 )
 
 // partition joins a node's copy of one partition with its key-value state and its clients.
@@ -24,6 +31,7 @@ type partition struct {
 	clock leaseClock
 	// prefetchedIndex is the last entry whose record was loaded into the cache.
 	prefetchedIndex ids.LogIndex
+	appliedAt       time.Duration
 
 	// info is nil until the controller has described exactly this partition.
 	info *wire.PartitionInfo
@@ -74,8 +82,18 @@ func (p *partition) markDirty() {
 	}
 }
 
+// isApplyDue reports whether committed entries should be applied now. Nobody waits for a replica's, so it collects
+// a batch, whose cache misses overlap.
+func (p *partition) isApplyDue(now time.Duration) bool {
+	backlog := p.copy.CommitIndex() - p.store.AppliedIndex()
+	return backlog > 0 && (p.serving != nil || backlog >= applyBatchCount || now-p.appliedAt >= host.TickInterval ||
+		p.copy.Log().Bytes() >= applyBatchBytes)
+}
+
 func (p *partition) flush(now time.Duration) {
-	p.applyCommitted(now)
+	if p.isApplyDue(now) {
+		p.applyCommitted(now)
+	}
 	if p.serving != nil {
 		p.serving.advance(now)
 	}
@@ -86,6 +104,7 @@ func (p *partition) flush(now time.Duration) {
 
 // applyCommitted brings the store up to the commit index, and stops the node if an entry is invalid.
 func (p *partition) applyCommitted(now time.Duration) {
+	p.appliedAt = now
 	for p.store.AppliedIndex() < p.copy.CommitIndex() {
 		if p.prefetchedIndex <= p.store.AppliedIndex() {
 			p.addPrefetches()
@@ -133,6 +152,9 @@ func (p *partition) compareStateHash() {
 }
 
 func (p *partition) tick(now time.Duration) {
+	if p.isApplyDue(now) {
+		p.markDirty()
+	}
 	if p.isInService() {
 		p.clock.extend(now)
 	}

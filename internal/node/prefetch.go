@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/epochkv/epochkv/internal/routing"
@@ -49,9 +51,9 @@ func peekRequest(payload []byte) (id routing.Partition, key []byte) {
 }
 
 // prefetchCommitted loads the records that the dirty partitions are about to apply entries to.
-func (n *Node) prefetchCommitted() {
+func (n *Node) prefetchCommitted(now time.Duration) {
 	for _, p := range n.dirty {
-		if !p.isRetired {
+		if !p.isRetired && p.isApplyDue(now) {
 			p.addPrefetches()
 		}
 	}
