@@ -76,9 +76,12 @@ func (t *Table) Ascend(first Key) iter.Seq[Slot] {
 	return func(yield func(Slot) bool) {
 		leafIndex, index := t.seek(first)
 		for _, leaf := range t.order[leafIndex:] {
-			for _, slot := range leaf[index:] {
-				if !yield(slot) {
-					return
+			for slots := range slices.Chunk(leaf[index:], scanPrefetchCount) {
+				t.prefetchSlots(slots)
+				for _, slot := range slots {
+					if !yield(slot) {
+						return
+					}
 				}
 			}
 			index = 0

@@ -4,6 +4,8 @@ const (
 	cacheLineBytes = 64
 	// maxPrefetchBytes is the start of a record that is loaded. The hardware prefetcher follows a longer one.
 	maxPrefetchBytes = 640
+	// scanPrefetchCount is the number of records that a scan in key order loads at once.
+	scanPrefetchCount = 16
 )
 
 type prefetchItem struct {
@@ -50,7 +52,22 @@ func (p *Prefetcher) Run() {
 			foundCount++
 		}
 	}
-	items = items[:foundCount]
+	p.sum = sum + loadCells(items[:foundCount])
+	clear(p.items)
+	p.items = p.items[:0]
+}
+
+// prefetchSlots loads the cells of up to scanPrefetchCount slots.
+func (t *Table) prefetchSlots(slots []Slot) {
+	var items [scanPrefetchCount]prefetchItem
+	for index, slot := range slots {
+		items[index] = prefetchItem{table: t, slot: slot}
+	}
+	t.prefetchSum += loadCells(items[:len(slots)])
+}
+
+// loadCells reads the start of each item's cell, and returns a sum of what it has read.
+func loadCells(items []prefetchItem) (sum uint32) {
 	for index := range items {
 		items[index].location = items[index].table.slots.At(int(items[index].slot)).location
 	}
@@ -67,8 +84,7 @@ func (p *Prefetcher) Run() {
 		}
 		sum += uint32(item.cell[size-1])
 	}
-	clear(p.items)
-	p.items, p.sum = p.items[:0], sum
+	return sum
 }
 
 // findFirstSlot returns the first slot with hash, which is almost always that of the key, or NoSlot.

@@ -32,6 +32,8 @@ type Table struct {
 	bounds    deadlineBounds
 	count     int
 	isOrdered bool
+	// prefetchSum keeps the compiler from removing the loads of prefetchSlots.
+	prefetchSum uint32
 }
 
 // NewTable returns an empty table.
