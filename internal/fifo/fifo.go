@@ -8,6 +8,8 @@ const minShrinkCapacity = 1024
 type Queue[T any] struct {
 	buffer []T
 	head   int
+	// peakLength is the highest length since the last Shrink.
+	peakLength int
 }
 
 // Len returns the number of items.
@@ -26,6 +28,7 @@ func (q *Queue[T]) Extend(count int) []T {
 	}
 	length := len(q.buffer)
 	q.buffer = q.buffer[:length+count]
+	q.peakLength = max(q.peakLength, q.Len())
 	return q.buffer[length:]
 }
 
@@ -49,11 +52,12 @@ func (q *Queue[T]) Drop(count int) {
 // Truncate keeps the oldest length items.
 func (q *Queue[T]) Truncate(length int) { q.buffer = q.buffer[:q.head+length] }
 
-// Shrink halves a buffer that is mostly unused.
+// Shrink halves a buffer that has been mostly unused since the last call.
 func (q *Queue[T]) Shrink() {
-	if capacity := cap(q.buffer); capacity > minShrinkCapacity && capacity > 8*q.Len() {
+	if capacity := cap(q.buffer); capacity > minShrinkCapacity && capacity > 8*max(q.peakLength, q.Len()) {
 		q.buffer, q.head = append(make([]T, 0, capacity/2), q.Items()...), 0
 	}
+	q.peakLength = q.Len()
 }
 
 // Clone returns an independent queue with the same items.

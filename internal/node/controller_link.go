@@ -129,25 +129,24 @@ func (n *Node) sendRegistration(now time.Duration) {
 	}
 }
 
-func (n *Node) handleBeforeRegistration(envelope *wire.Envelope) {
-	if envelope.LeaderHint != nil {
-		n.handleLeaderHint(envelope.LeaderHint)
+func (n *Node) handleBeforeRegistration(clusterID uint64, hint *wire.LeaderHint, reply *wire.RegisterReply) {
+	if hint != nil {
+		n.handleLeaderHint(hint)
 	}
-	reply := envelope.RegisterReply
 	if reply == nil || reply.Nonce != n.config.Nonce {
 		return
 	}
 	switch {
-	case n.clusterID != 0 && envelope.ClusterId != n.clusterID:
+	case n.clusterID != 0 && clusterID != n.clusterID:
 		n.stop(host.NewPermanentError("the data directory belongs to cluster %016x, but the controller at %s runs cluster %016x",
-			n.clusterID, n.controller.leader, envelope.ClusterId))
+			n.clusterID, n.controller.leader, clusterID))
 	case reply.Error != "":
 		n.stop(host.NewPermanentError("the controller refused node %q: %s", n.config.Name, reply.Error))
 	case reply.Challenge != 0:
 		l := &n.controller
 		l.challenge, l.isAwaitingAnswer, l.isReportDue = max(l.challenge, reply.Challenge), false, true
 	default:
-		n.completeRegistration(envelope.ClusterId, reply)
+		n.completeRegistration(clusterID, reply)
 	}
 }
 

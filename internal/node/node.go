@@ -63,7 +63,8 @@ type Node struct {
 
 	prefetcher kv.Prefetcher
 
-	// request, response and replyBuffer are reused from one request to the next.
+	// The remaining fields are reused from one message or request to the next.
+	peerMessage wire.PeerMessage
 	request     api.Request
 	response    api.Response
 	replyBuffer []byte
@@ -99,9 +100,10 @@ func (n *Node) setLayout(layout routing.Layout) {
 // HandleMessage implements host.Process.
 func (n *Node) HandleMessage(payload []byte) error {
 	// Only a peer message is used up within this call, so only it may refer to payload.
-	var envelope wire.Envelope
+	n.peerMessage.ResetVT()
+	envelope := wire.Envelope{Peer: &n.peerMessage}
 	err := envelope.UnmarshalVTUnsafe(payload)
-	if err == nil && envelope.Peer == nil {
+	if err == nil && envelope.Peer.From == 0 {
 		// CloneVT would not do: it shares strings.
 		envelope.Reset()
 		err = envelope.UnmarshalVT(payload)
@@ -110,14 +112,14 @@ func (n *Node) HandleMessage(payload []byte) error {
 		return fmt.Errorf("decode envelope of %d bytes: %w", len(payload), err)
 	}
 	if !n.isRegistered() {
-		n.handleBeforeRegistration(&envelope)
+		n.handleBeforeRegistration(envelope.ClusterId, envelope.LeaderHint, envelope.RegisterReply)
 		return nil
 	}
 	if envelope.ClusterId != n.clusterID {
 		return fmt.Errorf("message from cluster %016x, expected cluster %016x", envelope.ClusterId, n.clusterID)
 	}
 	switch {
-	case envelope.Peer != nil:
+	case envelope.Peer.GetFrom() != 0:
 		return n.handlePeerMessage(envelope.Peer)
 	case envelope.MapUpdate != nil:
 		return n.handleMapUpdate(envelope.MapUpdate)

@@ -10,7 +10,7 @@ const (
 	// retainedFraction is the part of the frame limit that a Reader may hold while it waits for a frame.
 	retainedFraction = 32
 	// shrinkAfterReads is the number of consecutive small reads after which a Reader halves its buffer.
-	shrinkAfterReads = 8
+	shrinkAfterReads = 256
 )
 
 // Reader splits a byte stream into frames. Its buffer grows with the bytes that arrive, never with a declared size

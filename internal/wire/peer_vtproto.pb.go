@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	sync "sync"
 	unsafe "unsafe"
 )
 
@@ -43,7 +44,7 @@ func (m *PeerMessage) CloneVT() *PeerMessage {
 	if m == nil {
 		return (*PeerMessage)(nil)
 	}
-	r := new(PeerMessage)
+	r := PeerMessageFromVTPool()
 	r.From = m.From
 	r.FromIncarnation = m.FromIncarnation
 	r.To = m.To
@@ -143,7 +144,7 @@ func (m *Append) CloneVT() *Append {
 	if m == nil {
 		return (*Append)(nil)
 	}
-	r := new(Append)
+	r := AppendFromVTPool()
 	r.Partition = m.Partition
 	r.Epoch = m.Epoch
 	r.PreviousEpoch = m.PreviousEpoch
@@ -173,7 +174,7 @@ func (m *AppendReply) CloneVT() *AppendReply {
 	if m == nil {
 		return (*AppendReply)(nil)
 	}
-	r := new(AppendReply)
+	r := AppendReplyFromVTPool()
 	r.Partition = m.Partition
 	r.Epoch = m.Epoch
 	r.Index = m.Index
@@ -1790,6 +1791,119 @@ func (m *Relay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_PeerMessage = sync.Pool{
+	New: func() interface{} {
+		return &PeerMessage{}
+	},
+}
+
+func (m *PeerMessage) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Appends {
+			mm.ResetVT()
+		}
+		f0 := m.Appends[:0]
+		for _, mm := range m.AppendReplies {
+			mm.ResetVT()
+		}
+		f1 := m.AppendReplies[:0]
+		f2 := m.ConfirmRequests[:0]
+		f3 := m.Confirmations[:0]
+		for _, mm := range m.Seals {
+			mm.Reset()
+		}
+		f4 := m.Seals[:0]
+		for _, mm := range m.SealReplies {
+			mm.Reset()
+		}
+		f5 := m.SealReplies[:0]
+		for _, mm := range m.Fetches {
+			mm.Reset()
+		}
+		f6 := m.Fetches[:0]
+		for _, mm := range m.FetchReplies {
+			mm.Reset()
+		}
+		f7 := m.FetchReplies[:0]
+		for _, mm := range m.SnapshotReplies {
+			mm.Reset()
+		}
+		f8 := m.SnapshotReplies[:0]
+		for _, mm := range m.RelayedRequests {
+			mm.Reset()
+		}
+		f9 := m.RelayedRequests[:0]
+		for _, mm := range m.RelayedResponses {
+			mm.Reset()
+		}
+		f10 := m.RelayedResponses[:0]
+		m.Reset()
+		m.Appends = f0
+		m.AppendReplies = f1
+		m.ConfirmRequests = f2
+		m.Confirmations = f3
+		m.Seals = f4
+		m.SealReplies = f5
+		m.Fetches = f6
+		m.FetchReplies = f7
+		m.SnapshotReplies = f8
+		m.RelayedRequests = f9
+		m.RelayedResponses = f10
+	}
+}
+func (m *PeerMessage) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_PeerMessage.Put(m)
+	}
+}
+func PeerMessageFromVTPool() *PeerMessage {
+	return vtprotoPool_PeerMessage.Get().(*PeerMessage)
+}
+
+var vtprotoPool_Append = sync.Pool{
+	New: func() interface{} {
+		return &Append{}
+	},
+}
+
+func (m *Append) ResetVT() {
+	if m != nil {
+		f0 := m.Entries[:0]
+		m.Reset()
+		m.Entries = f0
+	}
+}
+func (m *Append) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Append.Put(m)
+	}
+}
+func AppendFromVTPool() *Append {
+	return vtprotoPool_Append.Get().(*Append)
+}
+
+var vtprotoPool_AppendReply = sync.Pool{
+	New: func() interface{} {
+		return &AppendReply{}
+	},
+}
+
+func (m *AppendReply) ResetVT() {
+	if m != nil {
+		m.Reset()
+	}
+}
+func (m *AppendReply) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_AppendReply.Put(m)
+	}
+}
+func AppendReplyFromVTPool() *AppendReply {
+	return vtprotoPool_AppendReply.Get().(*AppendReply)
+}
 func (m *Position) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2419,7 +2533,14 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Appends = append(m.Appends, &Append{})
+			if len(m.Appends) == cap(m.Appends) {
+				m.Appends = append(m.Appends, &Append{})
+			} else {
+				m.Appends = m.Appends[:len(m.Appends)+1]
+				if m.Appends[len(m.Appends)-1] == nil {
+					m.Appends[len(m.Appends)-1] = &Append{}
+				}
+			}
 			if err := m.Appends[len(m.Appends)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2453,7 +2574,14 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.AppendReplies = append(m.AppendReplies, &AppendReply{})
+			if len(m.AppendReplies) == cap(m.AppendReplies) {
+				m.AppendReplies = append(m.AppendReplies, &AppendReply{})
+			} else {
+				m.AppendReplies = m.AppendReplies[:len(m.AppendReplies)+1]
+				if m.AppendReplies[len(m.AppendReplies)-1] == nil {
+					m.AppendReplies[len(m.AppendReplies)-1] = &AppendReply{}
+				}
+			}
 			if err := m.AppendReplies[len(m.AppendReplies)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2510,7 +2638,7 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.ConfirmRequests) == 0 {
+				if elementCount != 0 && len(m.ConfirmRequests) == 0 && cap(m.ConfirmRequests) < elementCount {
 					m.ConfirmRequests = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -2586,7 +2714,7 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Confirmations) == 0 {
+				if elementCount != 0 && len(m.Confirmations) == 0 && cap(m.Confirmations) < elementCount {
 					m.Confirmations = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -2639,7 +2767,14 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Seals = append(m.Seals, &Seal{})
+			if len(m.Seals) == cap(m.Seals) {
+				m.Seals = append(m.Seals, &Seal{})
+			} else {
+				m.Seals = m.Seals[:len(m.Seals)+1]
+				if m.Seals[len(m.Seals)-1] == nil {
+					m.Seals[len(m.Seals)-1] = &Seal{}
+				}
+			}
 			if err := m.Seals[len(m.Seals)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2673,7 +2808,14 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SealReplies = append(m.SealReplies, &SealReply{})
+			if len(m.SealReplies) == cap(m.SealReplies) {
+				m.SealReplies = append(m.SealReplies, &SealReply{})
+			} else {
+				m.SealReplies = m.SealReplies[:len(m.SealReplies)+1]
+				if m.SealReplies[len(m.SealReplies)-1] == nil {
+					m.SealReplies[len(m.SealReplies)-1] = &SealReply{}
+				}
+			}
 			if err := m.SealReplies[len(m.SealReplies)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2707,7 +2849,14 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Fetches = append(m.Fetches, &Fetch{})
+			if len(m.Fetches) == cap(m.Fetches) {
+				m.Fetches = append(m.Fetches, &Fetch{})
+			} else {
+				m.Fetches = m.Fetches[:len(m.Fetches)+1]
+				if m.Fetches[len(m.Fetches)-1] == nil {
+					m.Fetches[len(m.Fetches)-1] = &Fetch{}
+				}
+			}
 			if err := m.Fetches[len(m.Fetches)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2741,7 +2890,14 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.FetchReplies = append(m.FetchReplies, &FetchReply{})
+			if len(m.FetchReplies) == cap(m.FetchReplies) {
+				m.FetchReplies = append(m.FetchReplies, &FetchReply{})
+			} else {
+				m.FetchReplies = m.FetchReplies[:len(m.FetchReplies)+1]
+				if m.FetchReplies[len(m.FetchReplies)-1] == nil {
+					m.FetchReplies[len(m.FetchReplies)-1] = &FetchReply{}
+				}
+			}
 			if err := m.FetchReplies[len(m.FetchReplies)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2811,7 +2967,14 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SnapshotReplies = append(m.SnapshotReplies, &SnapshotReply{})
+			if len(m.SnapshotReplies) == cap(m.SnapshotReplies) {
+				m.SnapshotReplies = append(m.SnapshotReplies, &SnapshotReply{})
+			} else {
+				m.SnapshotReplies = m.SnapshotReplies[:len(m.SnapshotReplies)+1]
+				if m.SnapshotReplies[len(m.SnapshotReplies)-1] == nil {
+					m.SnapshotReplies[len(m.SnapshotReplies)-1] = &SnapshotReply{}
+				}
+			}
 			if err := m.SnapshotReplies[len(m.SnapshotReplies)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2845,7 +3008,14 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.RelayedRequests = append(m.RelayedRequests, &Relay{})
+			if len(m.RelayedRequests) == cap(m.RelayedRequests) {
+				m.RelayedRequests = append(m.RelayedRequests, &Relay{})
+			} else {
+				m.RelayedRequests = m.RelayedRequests[:len(m.RelayedRequests)+1]
+				if m.RelayedRequests[len(m.RelayedRequests)-1] == nil {
+					m.RelayedRequests[len(m.RelayedRequests)-1] = &Relay{}
+				}
+			}
 			if err := m.RelayedRequests[len(m.RelayedRequests)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2879,7 +3049,14 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.RelayedResponses = append(m.RelayedResponses, &Relay{})
+			if len(m.RelayedResponses) == cap(m.RelayedResponses) {
+				m.RelayedResponses = append(m.RelayedResponses, &Relay{})
+			} else {
+				m.RelayedResponses = m.RelayedResponses[:len(m.RelayedResponses)+1]
+				if m.RelayedResponses[len(m.RelayedResponses)-1] == nil {
+					m.RelayedResponses[len(m.RelayedResponses)-1] = &Relay{}
+				}
+			}
 			if err := m.RelayedResponses[len(m.RelayedResponses)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4729,7 +4906,14 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Appends = append(m.Appends, &Append{})
+			if len(m.Appends) == cap(m.Appends) {
+				m.Appends = append(m.Appends, &Append{})
+			} else {
+				m.Appends = m.Appends[:len(m.Appends)+1]
+				if m.Appends[len(m.Appends)-1] == nil {
+					m.Appends[len(m.Appends)-1] = &Append{}
+				}
+			}
 			if err := m.Appends[len(m.Appends)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4763,7 +4947,14 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.AppendReplies = append(m.AppendReplies, &AppendReply{})
+			if len(m.AppendReplies) == cap(m.AppendReplies) {
+				m.AppendReplies = append(m.AppendReplies, &AppendReply{})
+			} else {
+				m.AppendReplies = m.AppendReplies[:len(m.AppendReplies)+1]
+				if m.AppendReplies[len(m.AppendReplies)-1] == nil {
+					m.AppendReplies[len(m.AppendReplies)-1] = &AppendReply{}
+				}
+			}
 			if err := m.AppendReplies[len(m.AppendReplies)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4820,7 +5011,7 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.ConfirmRequests) == 0 {
+				if elementCount != 0 && len(m.ConfirmRequests) == 0 && cap(m.ConfirmRequests) < elementCount {
 					m.ConfirmRequests = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -4896,7 +5087,7 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Confirmations) == 0 {
+				if elementCount != 0 && len(m.Confirmations) == 0 && cap(m.Confirmations) < elementCount {
 					m.Confirmations = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -4949,7 +5140,14 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Seals = append(m.Seals, &Seal{})
+			if len(m.Seals) == cap(m.Seals) {
+				m.Seals = append(m.Seals, &Seal{})
+			} else {
+				m.Seals = m.Seals[:len(m.Seals)+1]
+				if m.Seals[len(m.Seals)-1] == nil {
+					m.Seals[len(m.Seals)-1] = &Seal{}
+				}
+			}
 			if err := m.Seals[len(m.Seals)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4983,7 +5181,14 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SealReplies = append(m.SealReplies, &SealReply{})
+			if len(m.SealReplies) == cap(m.SealReplies) {
+				m.SealReplies = append(m.SealReplies, &SealReply{})
+			} else {
+				m.SealReplies = m.SealReplies[:len(m.SealReplies)+1]
+				if m.SealReplies[len(m.SealReplies)-1] == nil {
+					m.SealReplies[len(m.SealReplies)-1] = &SealReply{}
+				}
+			}
 			if err := m.SealReplies[len(m.SealReplies)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5017,7 +5222,14 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Fetches = append(m.Fetches, &Fetch{})
+			if len(m.Fetches) == cap(m.Fetches) {
+				m.Fetches = append(m.Fetches, &Fetch{})
+			} else {
+				m.Fetches = m.Fetches[:len(m.Fetches)+1]
+				if m.Fetches[len(m.Fetches)-1] == nil {
+					m.Fetches[len(m.Fetches)-1] = &Fetch{}
+				}
+			}
 			if err := m.Fetches[len(m.Fetches)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5051,7 +5263,14 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.FetchReplies = append(m.FetchReplies, &FetchReply{})
+			if len(m.FetchReplies) == cap(m.FetchReplies) {
+				m.FetchReplies = append(m.FetchReplies, &FetchReply{})
+			} else {
+				m.FetchReplies = m.FetchReplies[:len(m.FetchReplies)+1]
+				if m.FetchReplies[len(m.FetchReplies)-1] == nil {
+					m.FetchReplies[len(m.FetchReplies)-1] = &FetchReply{}
+				}
+			}
 			if err := m.FetchReplies[len(m.FetchReplies)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5121,7 +5340,14 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SnapshotReplies = append(m.SnapshotReplies, &SnapshotReply{})
+			if len(m.SnapshotReplies) == cap(m.SnapshotReplies) {
+				m.SnapshotReplies = append(m.SnapshotReplies, &SnapshotReply{})
+			} else {
+				m.SnapshotReplies = m.SnapshotReplies[:len(m.SnapshotReplies)+1]
+				if m.SnapshotReplies[len(m.SnapshotReplies)-1] == nil {
+					m.SnapshotReplies[len(m.SnapshotReplies)-1] = &SnapshotReply{}
+				}
+			}
 			if err := m.SnapshotReplies[len(m.SnapshotReplies)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5155,7 +5381,14 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.RelayedRequests = append(m.RelayedRequests, &Relay{})
+			if len(m.RelayedRequests) == cap(m.RelayedRequests) {
+				m.RelayedRequests = append(m.RelayedRequests, &Relay{})
+			} else {
+				m.RelayedRequests = m.RelayedRequests[:len(m.RelayedRequests)+1]
+				if m.RelayedRequests[len(m.RelayedRequests)-1] == nil {
+					m.RelayedRequests[len(m.RelayedRequests)-1] = &Relay{}
+				}
+			}
 			if err := m.RelayedRequests[len(m.RelayedRequests)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5189,7 +5422,14 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.RelayedResponses = append(m.RelayedResponses, &Relay{})
+			if len(m.RelayedResponses) == cap(m.RelayedResponses) {
+				m.RelayedResponses = append(m.RelayedResponses, &Relay{})
+			} else {
+				m.RelayedResponses = m.RelayedResponses[:len(m.RelayedResponses)+1]
+				if m.RelayedResponses[len(m.RelayedResponses)-1] == nil {
+					m.RelayedResponses[len(m.RelayedResponses)-1] = &Relay{}
+				}
+			}
 			if err := m.RelayedResponses[len(m.RelayedResponses)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
