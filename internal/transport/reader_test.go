@@ -100,7 +100,7 @@ func TestDeclaredSizeAllocatesNothing(t *testing.T) {
 func TestBufferShrinksAfterLargeFrame(t *testing.T) {
 	var source bytes.Buffer
 	reader := NewReader(&source, api.MaxClientFrameBytes)
-	for _, size := range append([]int{api.MaxValueBytes}, make([]int, 100)...) {
+	for _, size := range append([]int{api.MaxValueBytes}, make([]int, 10*shrinkAfterReads)...) {
 		source.Write(AppendPayload(nil, make([]byte, size)))
 		if _, err := reader.ReadFrame(); err != nil {
 			t.Fatal(err)

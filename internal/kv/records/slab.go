@@ -3,6 +3,7 @@ package records
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 )
 
 // A cell is a slot number (4 bytes), a length (4 bytes) and an encoded record. A page is an array of 8 to 15
@@ -18,6 +19,9 @@ const (
 	largeClass       = pageSizeCount * classesPerSize // one cell for each page, of any size
 	minSparePages    = 2
 	spareByteDivisor = 128
+	// A class keeps one gap for each pagesPerGap pages, and at most maxGapCount.
+	pagesPerGap = 4
+	maxGapCount = 16
 )
 
 // location is the address of a cell.
@@ -58,11 +62,13 @@ func writeCell(cell []byte, slot Slot, encoded []byte) {
 	copy(cell[cellHeaderBytes:], encoded)
 }
 
-// slabs allocates cells. Each class is dense: freeing a cell moves the class's last cell into the gap,
-// so only the last page of a class has unused cells, whatever the order of frees.
+// slabs allocates cells. A class keeps a few freed cells as gaps for its next allocations. Beyond those it stays
+// dense, whatever the order of frees: freeing a cell moves the class's last cell into it.
 type slabs struct {
 	// classes holds each class's pages. A page's length covers its cells in use.
-	classes    [][][]byte
+	classes [][][]byte
+	// gaps holds each class's freed cells, whose slot is NoSlot.
+	gaps       [][]location
 	spares     [pageSizeCount][][]byte
 	totalBytes int
 	// reserveBytes is the size of the spare pages to keep, for each page size, even when no cell is in use.
@@ -80,6 +86,10 @@ func (s *slabs) allocate(recordBytes int) location {
 	}
 	cellBytes := getCellBytes(class)
 	pages := s.getPages(class)
+	if gaps := s.gaps[class]; len(gaps) > 0 {
+		s.gaps[class] = gaps[:len(gaps)-1]
+		return gaps[len(gaps)-1]
+	}
 	last := len(*pages) - 1
 	if last < 0 || cap((*pages)[last])-len((*pages)[last]) < cellBytes {
 		*pages = append(*pages, s.takePage(class))
@@ -100,31 +110,50 @@ func (s *slabs) adoptLargePage(page []byte) location {
 func (s *slabs) getPages(class uint8) *[][]byte {
 	if missingCount := int(class) + 1 - len(s.classes); missingCount > 0 {
 		s.classes = append(s.classes, make([][][]byte, missingCount)...)
+		s.gaps = append(s.gaps, make([][]location, missingCount)...)
 	}
 	return &s.classes[class]
 }
 
-// free releases the cell at a location, and returns the slot whose cell has moved there.
-// That is the freed cell's own slot if it was the last of its class.
+// free releases the cell at a location, and returns the slot whose cell has moved there, or NoSlot.
 func (s *slabs) free(at location) Slot {
 	pages := s.classes[at.class]
-	last := len(pages) - 1
-	lastPage := pages[last]
 	if at.class == largeClass {
+		lastPage := pages[len(pages)-1]
 		s.totalBytes -= cap(pages[at.page])
 		pages[at.page] = lastPage
 		s.dropLastPage(at.class)
 		return getCellSlot(lastPage)
 	}
-	lastOffset := len(lastPage) - getCellBytes(at.class)
-	copy(s.getCell(at), lastPage[lastOffset:])
-	pages[last] = lastPage[:lastOffset]
-	if lastOffset == 0 {
-		s.dropLastPage(at.class)
-		s.totalBytes -= cap(lastPage)
-		s.recyclePage(at.class, lastPage)
+	cell, gaps := s.getCell(at), &s.gaps[at.class]
+	binary.LittleEndian.PutUint32(cell, uint32(NoSlot))
+	if len(*gaps) < min(len(pages)/pagesPerGap, maxGapCount) {
+		*gaps = append(*gaps, at)
+		return NoSlot
 	}
-	return getCellSlot(lastPage[lastOffset:])
+	for {
+		last, lastCell := s.dropLastCell(at.class)
+		if slot := getCellSlot(lastCell); slot != NoSlot || last == at {
+			copy(cell, lastCell)
+			return slot
+		}
+		index := slices.Index(*gaps, last)
+		*gaps = slices.Delete(*gaps, index, index+1)
+	}
+}
+
+// dropLastCell shortens a class below largeClass. The cell's bytes are valid until the next allocation.
+func (s *slabs) dropLastCell(class uint8) (location, []byte) {
+	pages := s.classes[class]
+	last := len(pages) - 1
+	page := pages[last]
+	offset := len(page) - getCellBytes(class)
+	if pages[last] = page[:offset]; offset == 0 {
+		s.dropLastPage(class)
+		s.totalBytes -= cap(page)
+		s.recyclePage(class, page)
+	}
+	return location{page: uint32(last), offset: uint16(offset), class: class}, page[offset:]
 }
 
 func (s *slabs) dropLastPage(class uint8) {

@@ -52,7 +52,9 @@ func (s *tableSplitter) movePage(class uint8, page []byte) {
 		deadlines[index] = s.parent.GetDeadline(getCellSlot(page[index*cellBytes:]))
 	}
 	for index := range len(page) / cellBytes {
-		s.moveCell(class, page[index*cellBytes:], deadlines[index])
+		if cell := page[index*cellBytes:]; getCellSlot(cell) != NoSlot {
+			s.moveCell(class, cell, deadlines[index])
+		}
 	}
 	receiver := &s.children[0].slabs
 	if other := &s.children[1].slabs; len(*other.getSpares(class)) < len(*receiver.getSpares(class)) {

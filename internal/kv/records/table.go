@@ -129,7 +129,11 @@ func (t *Table) fitsCell(at location, recordBytes int) bool {
 	return unusedBytes >= 0 && unusedBytes <= recordBytes/8
 }
 
-func (t *Table) freeCell(at location) { t.slots.At(int(t.slabs.free(at))).location = at }
+func (t *Table) freeCell(at location) {
+	if moved := t.slabs.free(at); moved != NoSlot {
+		t.slots.At(int(moved)).location = at
+	}
+}
 
 // Remove deletes the record in slot.
 func (t *Table) Remove(slot Slot) {
