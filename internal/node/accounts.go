@@ -114,6 +114,7 @@ type accountSet struct {
 	limits     ClientLimits
 	accounts   map[accountKey]*account
 	identities map[uint64]*usage
+	shared     account
 	// last is the account of lastKey, or nil. It saves the lookups within a pipelined batch.
 	lastKey   accountKey
 	last      *account
@@ -139,6 +140,18 @@ func (s *accountSet) get(source origin, scope uint64) *account {
 	}
 	s.lastKey, s.last = key, found
 	return found
+}
+
+// choosePayer returns the account to charge for request. While the node's queues are far below any limit, small
+// requests that cannot be parked share one account, which saves two cache misses for each lone request.
+func (n *Node) choosePayer(source origin, request *api.Request) *account {
+	const limitDivisor = 32
+	s := &n.accounts
+	isSmall := request.Operation == api.Operation_OPERATION_GET || isRenewal(request)
+	if isSmall && n.pendingCount*limitDivisor < s.limits.RequestCount && int64(n.pendingBytes+s.shared.byteCount)*limitDivisor < s.limits.Bytes {
+		return &s.shared
+	}
+	return s.get(source, request.Scope)
 }
 
 // removeIdle forgets the accounts that occupy nothing, once in accountRetention. An identity is idle only if all its connections are.

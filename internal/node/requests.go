@@ -95,7 +95,7 @@ func (n *Node) serveRequest(source origin) bool {
 		n.refuse(source, api.Status_STATUS_INVALID, fmt.Sprintf("hash %016x of the key is outside partition %d", hash, p.id))
 		return true
 	}
-	payer := n.accounts.get(source, request.Scope)
+	payer := n.choosePayer(source, request)
 	if excess := payer.explainExcess(request, &n.accounts.limits); excess != "" || n.isOverloaded(p, payer, request) {
 		n.refuse(source, api.Status_STATUS_OVERLOADED, excess)
 	} else {
