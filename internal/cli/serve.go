@@ -51,7 +51,7 @@ func newNodeCommand(g *globals, start func(daemon.NodeSettings) (*daemon.Daemon,
 	flags.Var((*byteSize)(&settings.DiskQuotaBytes), "disk-quota", "disk space above which growth is refused (default: 60% of the file system)")
 	addClientLimitFlags(flags, &settings)
 	flags.IntVar(&settings.EventLoopCount, "event-loops", daemon.GetDefaultEventLoopCount(),
-		"number of event loops that read connections; 0 gives each connection a goroutine")
+		"number of event loops that read clients' connections; 0 gives each connection a goroutine")
 	flags.DurationVar(&settings.LinkBatchInterval, "link-batch-interval", 0,
 		"shortest time between two packets to one node; it adds up to that much delay, and helps where packets are expensive")
 	flags.BoolVar(&settings.UsesReadLeases, "unsafe-read-leases", false,

@@ -13,12 +13,13 @@ const (
 	spareProcessorCount = 5
 )
 
-// GetDefaultEventLoopCount returns one loop for each core that the process may use, or 0 where there are no event loops.
+// GetDefaultEventLoopCount returns one loop for each core but one, which is left to the members' loop and the disks.
+// It returns 0 where there are no event loops.
 func GetDefaultEventLoopCount() int {
 	if !transport.CanPoll {
 		return 0
 	}
-	return min(runtime.GOMAXPROCS(0), maxEventLoopCount)
+	return min(max(runtime.GOMAXPROCS(0)-1, 1), maxEventLoopCount)
 }
 
 // ReserveProcessors lets other goroutines run while eventLoopCount loops are busy. A busy loop never yields to the Go
