@@ -79,3 +79,23 @@ clears the leader's record of how much of the log R has, which a rollback makes 
 
 The rule tolerates one old or empty disk at a time. The model rolls back one member, repeatedly; it
 does not cover rollbacks of different members in succession, or changes of the group's membership.
+
+## Changes of the group
+
+The model has a fixed group, so this part rests on argument, tests and the simulator. An independent model review checked it against the rule above.
+
+**The floor is lower than the rule's.** It is the highest position among the least advanced reporters that still intersect every majority.
+Step 2 allows any such set, so the rule's argument holds unchanged.
+
+**A pending configuration above the floor of the earlier ones is ignored.** That floor covers every entry that has committed under the earlier
+configurations, and the fence keeps the old terms from committing more. So a change above it has not committed, no leader has applied it, and no entry
+has committed under it. Configurations are visited by ascending version, so the argument repeats for a chain. The review found it sound, but found
+that the controller's tests passed without it; `TestUncommittedPromotionSetsNoFloor` does not.
+
+**A learner must not be ahead of every voter.** It cannot campaign, so its position would be a floor that no candidate reaches. Two ways to let it
+campaign were rejected on paper. Telling it the commit index fails when no member has durably applied the promotion. Using a configuration as soon as
+it is appended would mix two variants of Raft. Holding proposals during a promotion is safe, but misses a new leader's first entry.
+
+Instead a leader delays its appends to a learner until its own write is durable. A delay cannot affect safety. Afterwards each entry on the learner
+either is on its leader's disk, or came with a commit index that covers the promotion. That leaves the case in which this leader's disk is old too, for
+which `status` names the remedy.

@@ -27,28 +27,38 @@ func (e notReadyError) Error() string { return e.reason }
 
 // HandleRequest implements host.Process.
 func (m *Member) HandleRequest(connection host.Connection, caller host.Caller, payload []byte) error {
-	request, call := &api.Request{}, &wire.AdminRequest{}
+	request := &api.Request{}
 	if err := request.UnmarshalVT(payload); err != nil {
 		return fmt.Errorf("decode a request of %d bytes: %w", len(payload), err)
 	}
-	response := &api.Response{CallId: request.CallId}
-	status, err := m.decodeAdminCall(caller, request, call)
-	switch {
+	call := adminCall{connection: connection, callID: request.CallId, request: &wire.AdminRequest{}}
+	switch status, err := m.decodeAdminCall(caller, request, call.request); {
 	case err != nil:
-		response.Status, response.Message = status, err.Error()
-	case call.Group != nil:
-		m.answerGroupRequest(call.Group, response)
-	case m.machine == nil:
-		response.Status, response.Message = api.Status_STATUS_OVERLOADED, m.newNoClusterError().Error()
-	case !m.view.isLeader:
-		response.Status, response.Message = api.Status_STATUS_REDIRECT, m.getLeaderAddress()
+		m.reply(call, &api.Response{Status: status, Message: err.Error()})
+	case m.view.isLeader && needsLeader(call.request):
+		m.requestConfirmation(call)
 	default:
-		m.machine.HandleAdmin(connection, request.CallId, call)
-		return nil
+		m.executeCall(call)
 	}
-	response.ClusterId = m.getClusterID()
-	m.host.Reply(connection, mustSucceed(response.MarshalVT()))
 	return nil
+}
+
+func (m *Member) executeCall(call adminCall) {
+	switch {
+	case call.request.Group != nil:
+		m.reply(call, m.answerGroupRequest(call.request.Group))
+	case m.machine == nil:
+		m.reply(call, &api.Response{Status: api.Status_STATUS_OVERLOADED, Message: m.newNoClusterError().Error()})
+	case !m.view.isLeader:
+		m.reply(call, &api.Response{Status: api.Status_STATUS_REDIRECT, Message: m.getLeaderAddress()})
+	default:
+		m.machine.HandleAdmin(call.connection, call.callID, call.request)
+	}
+}
+
+func (m *Member) reply(call adminCall, response *api.Response) {
+	response.CallId, response.ClusterId = call.callID, m.getClusterID()
+	m.host.Reply(call.connection, mustSucceed(response.MarshalVT()))
 }
 
 // decodeAdminCall checks request, and decodes its value into call. An error comes with the status that refuses it.
@@ -76,19 +86,19 @@ func (m *Member) newNoClusterError() error {
 	return notReadyError{fmt.Sprintf("controller %q waits for %s", m.config.Name, m.describeWait())}
 }
 
-func (m *Member) answerGroupRequest(request *wire.GroupRequest, response *api.Response) {
+func (m *Member) answerGroupRequest(request *wire.GroupRequest) *api.Response {
 	waitingFor, err := m.runGroupOperation(request)
 	if err == nil {
 		reply := &wire.GroupReply{IsComplete: waitingFor == "", WaitingFor: waitingFor, Status: m.GetGroupStatus()}
-		response.Value = mustSucceed((&wire.AdminReply{Group: reply}).MarshalVT())
-		return
+		return &api.Response{Value: mustSucceed((&wire.AdminReply{Group: reply}).MarshalVT())}
 	}
-	response.Status, response.Message = api.Status_STATUS_INVALID, err.Error()
+	response := &api.Response{Status: api.Status_STATUS_INVALID, Message: err.Error()}
 	if errors.As(err, &redirectError{}) {
 		response.Status = api.Status_STATUS_REDIRECT
 	} else if errors.As(err, &notReadyError{}) {
 		response.Status = api.Status_STATUS_OVERLOADED
 	}
+	return response
 }
 
 // runGroupOperation takes the next step of request, and returns what it still waits for, or "" if it is complete.

@@ -193,16 +193,28 @@ func (c *testCluster) completeOperation(request *wire.GroupRequest) {
 	c.t.Fatalf("at %v: %v is not complete: %v", c.now, request, responses)
 }
 
+func newGroupCall(request *wire.GroupRequest) *api.Request {
+	return &api.Request{Operation: api.Operation_OPERATION_ADMIN, Value: mustSucceed((&wire.AdminRequest{Group: request}).MarshalVT())}
+}
+
 func (h *testHost) callGroup(request *wire.GroupRequest) (*api.Response, *wire.GroupReply) {
-	response := h.call(nil, &api.Request{Operation: api.Operation_OPERATION_ADMIN, Value: mustSucceed((&wire.AdminRequest{Group: request}).MarshalVT())})
-	reply := &wire.AdminReply{}
-	assertSuccess(reply.UnmarshalVT(response.Value))
+	response, reply := h.call(nil, newGroupCall(request)), &wire.AdminReply{}
+	assertSuccess(reply.UnmarshalVT(response.GetValue()))
 	return response, reply.Group
 }
 
-func (h *testHost) call(caller host.Caller, request *api.Request) *api.Response {
-	h.lastResponse = nil
+func (h *testHost) sendRequest(caller host.Caller, request *api.Request) {
 	h.enter(func(m *Member) { assertSuccess(m.HandleRequest(1, caller, mustSucceed(request.MarshalVT()))) })
+}
+
+// call returns nil if no response comes within the time in which a leader without a majority steps down.
+func (h *testHost) call(caller host.Caller, request *api.Request) *api.Response {
+	request.CallId = uint64(h.cluster.now) + 1
+	h.lastResponse = nil
+	h.sendRequest(caller, request)
+	if !h.cluster.runUntil(2*time.Second, func() bool { return h.lastResponse.GetCallId() == request.CallId }) {
+		return nil
+	}
 	return h.lastResponse
 }
 

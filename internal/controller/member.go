@@ -43,6 +43,9 @@ type Member struct {
 	recovery *probeRound
 	// proposedGroupVersion is the version of the last group change that the member proposed as the leader of this term.
 	proposedGroupVersion uint64
+	// unconfirmedCalls wait for a majority to confirm the leadership. callCount numbers them.
+	unconfirmedCalls []adminCall
+	callCount        uint64
 	// unsavedLossCount counts the declarations of lost members that are not yet durable.
 	unsavedLossCount int
 	// The entries applied since the last snapshot.
@@ -165,6 +168,7 @@ func (m *Member) Tick() {
 func (m *Member) Flush() {
 	m.settle()
 	if m.machine != nil && !m.isStopped {
+		m.executeConfirmedCalls()
 		m.machine.Flush()
 		m.proposeCommands()
 		m.settle()

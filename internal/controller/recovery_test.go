@@ -2,6 +2,7 @@ package controller
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -151,29 +152,108 @@ func TestFloorFallsWhenItsOnlyHolderFails(t *testing.T) {
 	c.waitForConvergence()
 }
 
-// The learner's promotion is pending, so its report is needed. But it cannot campaign.
-func TestLearnersUncommittedPositionIsNoFloor(t *testing.T) {
+func newClusterOfTwo(t *testing.T) *testCluster {
 	c := newRunningCluster(t, 1, 3)
-	voters, learner := c.listOthers(), c.addHost(newTestPeer(4))
+	removed := c.listOthers(c.findLeader())[0]
+	removed.kill()
+	c.completeOperation(newRemoveRequest(removed))
+	c.hosts = c.listOthers(removed)
+	return c
+}
+
+// proposePromotion adds a learner, and returns as soon as the leader has proposed its promotion.
+func proposePromotion(c *testCluster) (learner *testHost) {
+	learner = c.addHost(newTestPeer(4))
+	version := c.findLeader().member.group.Version
 	c.findLeader().callGroup(newAddRequest(learner))
 	learner.start()
-	c.waitForPromotionProposal()
+	c.waitUntil("the promotion to be proposed", func() bool { return c.findLeader() != nil && c.findLeader().member.proposedGroupVersion == version+2 })
+	return learner
+}
+
+// stallPromotion adds a learner whose promotion is durable on every member, but does not commit.
+func stallPromotion(c *testCluster) (learner *testHost) {
+	learner = proposePromotion(c)
 	c.isDropped = func(_, _ *testHost, message *wire.ConsensusMessage) bool {
 		return getRaftType(message) == raftpb.MsgAppResp
 	}
 	c.runFor(20 * time.Millisecond)
-	for _, h := range voters {
+	return learner
+}
+
+// leaveEntryOnLearner restarts the voters so that only a learner with a pending promotion holds the last entry.
+func leaveEntryOnLearner(c *testCluster) (learner *testHost) {
+	learner = stallPromotion(c)
+	leader := c.findLeader()
+	oldDisk, followers := leader.disk.Clone(), c.listOthers(leader, learner)
+	for _, h := range followers {
 		h.diskStalledUntil = time.Hour
 	}
 	c.proposeCommand()
 	c.waitUntil("the learner to be ahead", func() bool {
-		return isBelow(c.findLeader().member.store.getLastPosition(), learner.member.store.getLastPosition())
+		return isBelow(followers[0].member.store.getLastPosition(), learner.member.store.getLastPosition())
 	})
-	for _, h := range voters {
+	leader.restartWithDisk(oldDisk)
+	for _, h := range followers {
 		h.losePower()
 		h.start()
 	}
 	c.isolate()
+	return learner
+}
+
+// The learner's promotion is pending, so its report is needed. But it cannot campaign.
+func TestLearnersUncommittedPositionIsNoFloor(t *testing.T) {
+	c := newRunningCluster(t, 1, 3)
+	leaveEntryOnLearner(c)
+	c.commit(1)
+}
+
+// The follower lacks the promotion, which proves to the leader that the learner's later entry has not committed.
+func TestUncommittedPromotionSetsNoFloor(t *testing.T) {
+	c := newClusterOfTwo(t)
+	learner := proposePromotion(c)
+	leader := c.findLeader()
+	follower := c.listOthers(leader, learner)[0]
+	follower.diskStalledUntil = time.Hour
+	c.runFor(20 * time.Millisecond)
+	oldDisk := leader.disk.Clone()
+	c.proposeCommand()
+	c.runFor(20 * time.Millisecond)
+	leader.restartWithDisk(oldDisk)
+	follower.kill()
+	follower.start()
+	c.commit(1)
+}
+
+func TestTwoVotersRestartUnaidedDuringAPromotion(t *testing.T) {
+	c := newClusterOfTwo(t)
+	for _, h := range c.listOthers(stallPromotion(c)) {
+		h.diskStalledUntil = time.Hour
+	}
+	c.proposeCommand()
+	c.runFor(20 * time.Millisecond)
+	for _, h := range c.hosts {
+		h.losePower()
+		h.start()
+	}
+	c.isolate()
+	c.commit(1)
+}
+
+func TestStatusNamesTheLearnerThatBlocksAnElection(t *testing.T) {
+	c := newClusterOfTwo(t)
+	learner := leaveEntryOnLearner(c)
+	c.expectNoCommit("the last entry may have committed, and its only holder cannot campaign")
+	for _, h := range c.hosts {
+		c.waitUntil("the remedy in the status of "+h.Name, func() bool {
+			return strings.Contains(h.member.GetGroupStatus().WaitingFor, "`epochkv controller remove c4 --lost`")
+		})
+	}
+	learner.losePower()
+	for _, h := range c.listOthers(learner) {
+		h.declareLost(learner)
+	}
 	c.commit(1)
 }
 

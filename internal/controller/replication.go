@@ -58,24 +58,38 @@ func (m *Member) processReady() {
 	for m.node != nil && !m.isStopped && m.node.HasReady() {
 		ready := m.node.Ready()
 		m.publishView()
-		var voteRequests []*raftpb.Message
+		m.handleConfirmations(ready.ReadStates)
+		var delayed []*raftpb.Message
 		for _, message := range ready.Messages {
-			switch message.GetType() {
-			case raftpb.MsgStorageAppend:
+			switch {
+			case message.GetType() == raftpb.MsgStorageAppend:
 				m.storeAppend(message, ready.HardState)
-			case raftpb.MsgStorageApply:
+			case message.GetType() == raftpb.MsgStorageApply:
 				m.applyCommitted(message)
-			case raftpb.MsgVote:
-				voteRequests = append(voteRequests, message)
+			case m.mustFollowWrite(message):
+				delayed = append(delayed, message)
 			default:
 				m.deliver(message)
 			}
 		}
-		// The library can elect a candidate by the others' votes alone. If it then crashed before its term
-		// was durable, it could lead the same term twice. So its requests wait for the disk.
-		if len(voteRequests) > 0 {
-			m.store.enqueue(&write{onDurable: func() { m.deliver(voteRequests...) }})
+		if len(delayed) > 0 {
+			m.store.enqueue(&write{onDurable: func() { m.deliver(delayed...) }})
 		}
+	}
+}
+
+// mustFollowWrite reports whether message may be sent only once the member's earlier writes are durable.
+func (m *Member) mustFollowWrite(message *raftpb.Message) bool {
+	switch message.GetType() {
+	case raftpb.MsgVote:
+		// The library can elect a candidate by the others' votes alone. If it then crashed before its term
+		// was durable, it could lead the same term twice.
+		return true
+	case raftpb.MsgApp:
+		// A learner cannot campaign, so after a power loss its position must not be a floor that no voter reaches.
+		return findMemberByID(m.group, message.GetTo()).GetIsLearner()
+	default:
+		return false
 	}
 }
 
@@ -161,7 +175,11 @@ func (m *Member) publishView() {
 		m.stats.LeaderChangeCount++
 		m.logger.Info("the controller has a leader", "leader", findMemberByID(m.newestGroup, view.leaderID).GetName(), "term", view.term)
 	}
+	hasEndedLeadership := !view.isLeader || view.term != m.view.term
 	m.view = view
+	if hasEndedLeadership {
+		m.redirectUnconfirmedCalls()
+	}
 	addresses := make([]string, len(m.newestGroup.Members))
 	for index, member := range m.newestGroup.Members {
 		addresses[index] = member.Address

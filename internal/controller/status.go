@@ -1,8 +1,12 @@
 package controller
 
 import (
+	"cmp"
+	"fmt"
 	"strings"
 	"time"
+
+	"go.etcd.io/raft/v3"
 
 	"github.com/epochkv/epochkv/internal/control"
 	"github.com/epochkv/epochkv/internal/host"
@@ -50,7 +54,7 @@ func (m *Member) GetStats() Stats {
 // GetGroupStatus returns the member's view of the group. It is called like a method of host.Process.
 func (m *Member) GetGroupStatus() *wire.GroupStatus {
 	status := &wire.GroupStatus{
-		Name: m.config.Name, ClusterId: m.getClusterID(), Term: m.getTerm(), WaitingFor: m.describeWait(),
+		Name: m.config.Name, ClusterId: m.getClusterID(), Term: m.getTerm(), WaitingFor: cmp.Or(m.describeWait(), m.describeBlockedElection()),
 		Leader: findMemberByID(m.newestGroup, m.view.leaderID).GetName(),
 	}
 	var matchIndexes map[uint64]uint64
@@ -98,6 +102,34 @@ func (m *Member) describeWait() string {
 	default:
 		return "`epochkv bootstrap`, or for a peer that belongs to a cluster"
 	}
+}
+
+// describeBlockedElection names a member that cannot campaign although no voter may reach its position, or returns "".
+func (m *Member) describeBlockedElection() string {
+	if m.node == nil || m.view.leaderID != raft.None {
+		return ""
+	}
+	for _, member := range m.newestGroup.Members {
+		if m.mayBlockElection(member.Id) {
+			return fmt.Sprintf("a leader, but controller %q may hold the only current log and has not applied its promotion; "+
+				"if this lasts while every member runs, stop it and run `epochkv controller remove %[1]s --lost`, "+
+				"which can lose the latest changes", member.Name)
+		}
+	}
+	return ""
+}
+
+// mayBlockElection reports whether the member id has an unapplied promotion, and is this member or holds this one's floor.
+func (m *Member) mayBlockElection(id uint64) bool {
+	if id == m.getID() {
+		return findMemberByID(m.group, id).GetIsLearner() && len(m.listPendingGroups()) > 0
+	}
+	if m.recovery == nil || m.store.state.Floor == nil {
+		return false
+	}
+	reply := m.recovery.replies[id]
+	isLastAdded := id+1 == m.newestGroup.NextId
+	return isLastAdded && len(reply.GetPendingGroups()) > 0 && !isBelow(reply.Last, m.store.state.Floor)
 }
 
 func formatList(items []string) string { return strings.Join(items, ", ") }
