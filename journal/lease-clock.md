@@ -20,7 +20,7 @@ These were compared by reasoning; only the last was built.
 
 Each copy stamps a renewal when it applies it, which is later than the holder sent it. The stamp is on a clock that advances with
 the monotonic clock for at most 100 ms after the last tick that saw evidence of service: a reachable `current` replica on the
-owner, a reachable owner of the promised epoch on a replica. The clock is three integers, and nothing is replicated.
+owner, and on a replica a reachable owner of the promised epoch that does not list the partition as halted. The clock is three integers, and nothing is replicated.
 
 The bound per tick also covers faults that have nothing to do with failover. A paused process, or a monotonic clock that jumps,
 adds at most 100 ms.
@@ -30,6 +30,12 @@ adds at most 100 ms.
 The first sketch advanced the clock only in the tick. A renewal applied just before a tick would then be stamped with the previous
 tick's value, and be charged for time before it arrived: up to one tick early, and much more after a stall. The clock now advances
 at every reading.
+
+## A mistake that was built
+
+At first a reachable owner was evidence enough. A learner or a recovering replica can reach an owner that has no quorum, so it counted
+that outage, and expired the leases when it took over. Letting only `current` members count would have needed no message, but would
+stop a learner's clock during every move. The owner's list of halted partitions is exact, and is empty in a healthy cluster.
 
 ## What it costs
 

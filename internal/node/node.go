@@ -44,6 +44,8 @@ type Node struct {
 	partitionList []*partition
 	// dirty holds the partitions that need work in the next Flush.
 	dirty []*partition
+	// haltedPartitions are those whose active epoch the node owns but could not serve at the last tick.
+	haltedPartitions []uint64
 
 	storage    storage
 	peers      peerSet
@@ -140,6 +142,7 @@ func (n *Node) Tick() {
 	}
 	now := n.host.Now()
 	n.peers.tick(now)
+	n.haltedPartitions = n.haltedPartitions[:0]
 	logBytes := 0
 	for _, p := range n.partitionList {
 		p.tick(now)

@@ -135,6 +135,8 @@ func (p *partition) compareStateHash() {
 func (p *partition) tick(now time.Duration) {
 	if p.isInService() {
 		p.clock.extend(now)
+	} else if n := p.node; ids.Node(p.info.GetActive().GetOwner()) == n.replication.Self {
+		n.haltedPartitions = append(n.haltedPartitions, uint64(p.id))
 	}
 	if phase, _ := p.copy.GetPhase(); phase != replication.PhaseNone {
 		p.copy.Tick()
@@ -164,6 +166,11 @@ func (p *partition) isInService() bool {
 	if p.serving != nil {
 		return p.copy.HasQuorum()
 	}
+	return p.isOwnerReachable() && !slices.Contains(p.node.peers.find(ids.Node(p.info.Active.Owner)).haltedPartitions, uint64(p.id))
+}
+
+// isOwnerReachable reports whether the node reaches the process that owns the active epoch, and has promised no later one.
+func (p *partition) isOwnerReachable() bool {
 	active := p.info.GetActive()
 	owner := ids.Node(active.GetOwner())
 	return active != nil && ids.Epoch(active.Number) == p.copy.GetState().Promised && p.node.peers.IsReachable(owner) &&
@@ -209,5 +216,5 @@ func (n *Node) isStayingPeer(member uint32) bool {
 
 // isChanging reports whether an epoch change is under way, or is to be expected because the owner is unreachable.
 func (p *partition) isChanging() bool {
-	return p.serving == nil && (p.info.GetTarget() != nil || !p.isInService())
+	return p.serving == nil && (p.info.GetTarget() != nil || !p.isOwnerReachable())
 }

@@ -32,6 +32,8 @@ type peer struct {
 	isOverQuota, isStopping bool
 	// hasFailed distinguishes an unreachable peer from one that was not monitored yet.
 	hasFailed bool
+	// haltedPartitions are those that the peer owns but cannot serve, as of its newest message.
+	haltedPartitions []uint64
 
 	// receivedRound is the highest round received from the peer. echoedRound is the highest that it has echoed.
 	receivedRound, echoedRound uint64
@@ -149,6 +151,7 @@ func (s *peerSet) observe(p *peer, message *wire.PeerMessage) (isNewest bool) {
 		return false
 	}
 	p.receivedRound, p.isOverQuota, p.isStopping = message.Round, message.IsOverQuota, message.IsStopping
+	p.haltedPartitions = message.HaltedPartitions
 	return true
 }
 
@@ -286,6 +289,7 @@ func (s *peerSet) send(p *peer, channel host.Channel, message *wire.PeerMessage)
 	if channel == host.ChannelMain {
 		message.Round, message.EchoedRound = s.nextRound, p.receivedRound
 		message.IsOverQuota, message.IsStopping, message.GrantsReadLeases = n.isOverQuota, n.isStopping, n.config.UsesReadLeases
+		message.HaltedPartitions = n.haltedPartitions
 		if !p.isShared {
 			message.FromAddress = n.config.Address
 		}

@@ -22,3 +22,32 @@ func runRelayWithoutCopies(s *simulation) {
 	s.requireAnswer(s.addClientWith([]string{outsider.address}, true), s.newPutRequest(targetKey))
 	s.require(outsider.process.node.GetStats().RelayedRequests > 0, "%s relayed no request", outsider.name)
 }
+
+// runOwnerWithoutQuorum lets a learner reach the owner through an outage longer than a TTL, and then take over.
+func runOwnerWithoutQuorum(s *simulation) {
+	const key, ttl = "lease/{0}", 6 * time.Second
+	s.config.partitionCount, s.config.nodeCount, s.config.rackCount, s.config.leaseTTL = 1, 4, 4, ttl
+	// A stream would deliver the reports from the outage afterwards, and the controller would abandon the move.
+	s.config.usesDatagrams = true
+	s.startCluster()
+	s.stopLoad()
+	c, learner, partition := s.addClient(), s.findOutsider(), s.getTarget().Partition
+	_, first, second := s.getTargetMembers()
+	acquisition := c.abandonLease(key)
+	s.require(s.runUntil(maxOutage, func() bool { return acquisition.isDone }), "%s did not acquire %q", c.name, key)
+
+	s.requestMove(learner)
+	s.require(s.runUntil(maxOutage, func() bool { return learner.findCopy(partition).LastIndex > 0 }), "%s got no copy", learner.name)
+	first.pause(ttl+time.Second, false)
+	second.pause(ttl+time.Second, false)
+	for _, m := range s.controllers {
+		s.cutLinks([]*endpoint{&m.endpoint}, getEndpoints(s.nodes), ttl+2*time.Second)
+		m.pause(ttl+2*time.Second, false)
+	}
+	s.runFor(ttl)
+	s.require(s.getOwner(s.getTarget()) != learner, "%s took over before the outage", learner.name)
+	s.waitUntil(maxOutage, "the takeover", func() bool { return s.getOwner(s.getTarget()) == learner })
+	s.runFor(100 * time.Millisecond)
+	response := s.requireAnswer(c, newGetRequest(key)).Response
+	s.require(response.Token != 0, "the lease is %v, expected that the outage did not count toward its TTL", response)
+}

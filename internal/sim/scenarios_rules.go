@@ -68,7 +68,18 @@ func runForgottenSeal(s *simulation) {
 }
 
 // runFormerMember gives an owner that has missed several epochs a member of its own epoch that has since deleted its copy.
-func runFormerMember(s *simulation) {
+func runFormerMember(s *simulation) { s.meetFormerMember(func(*machine) {}) }
+
+// runErasedFormerMember is runFormerMember with a member that has also lost its disk, and so its promise.
+func runErasedFormerMember(s *simulation) {
+	s.meetFormerMember(func(former *machine) {
+		former.replaceDisk(vfs.NewMemory(s.random), time.Millisecond)
+		s.runFor(time.Second)
+	})
+}
+
+// meetFormerMember calls afterDeletion between the member's deletion of its copy and its meeting with the stale owner.
+func (s *simulation) meetFormerMember(afterDeletion func(former *machine)) {
 	s.config.partitionCount, s.config.nodeCount, s.config.rackCount, s.config.policy.RepairDelay = 1, 5, 5, 200*time.Millisecond
 	// A stream would deliver the later epochs' messages to the owner when the cut ends.
 	s.config.usesDatagrams = true
@@ -78,6 +89,7 @@ func runFormerMember(s *simulation) {
 	s.waitForNextEpoch(func() { s.isolate(&owner.endpoint, indefinitely) })
 	s.requestChange(&wire.AdminRequest{DrainNode: &wire.DrainNodeRequest{Name: former.name, IsDraining: true}})
 	s.waitUntil(settleTimeout, former.name+" to delete its copy", func() bool { return len(former.process.checkedViews) == 0 })
+	afterDeletion(former)
 	s.require(owner.findCopy(oldInfo.Partition).IsServing, "%s learned of its successor", owner.name)
 	s.cutBetween(former, s.controllers, indefinitely)
 	s.cutBetween(owner, []*machine{former}, 0)

@@ -110,6 +110,8 @@ type PeerMessage struct {
 	FromAddress string `protobuf:"bytes,21,opt,name=from_address,json=fromAddress,proto3" json:"from_address,omitempty"`
 	// grants_read_leases is set if the sender answers no seal for a fixed time after each confirmation.
 	GrantsReadLeases bool `protobuf:"varint,25,opt,name=grants_read_leases,json=grantsReadLeases,proto3" json:"grants_read_leases,omitempty"`
+	// halted_partitions are those whose active epoch the sender owns but cannot serve. They stop the receiver's lease clocks.
+	HaltedPartitions []uint64 `protobuf:"varint,26,rep,packed,name=halted_partitions,json=haltedPartitions,proto3" json:"halted_partitions,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -296,6 +298,13 @@ func (x *PeerMessage) GetGrantsReadLeases() bool {
 		return x.GrantsReadLeases
 	}
 	return false
+}
+
+func (x *PeerMessage) GetHaltedPartitions() []uint64 {
+	if x != nil {
+		return x.HaltedPartitions
+	}
+	return nil
 }
 
 type Append struct {
@@ -1019,7 +1028,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x18internal/wire/peer.proto\x12\fepochkv.wire\"6\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xf7\a\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa4\b\n" +
 	"\vPeerMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12)\n" +
 	"\x10from_incarnation\x18\x02 \x01(\x04R\x0ffromIncarnation\x12\x0e\n" +
@@ -1044,7 +1053,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\vis_stopping\x18\x14 \x01(\bR\n" +
 	"isStopping\x12!\n" +
 	"\ffrom_address\x18\x15 \x01(\tR\vfromAddress\x12,\n" +
-	"\x12grants_read_leases\x18\x19 \x01(\bR\x10grantsReadLeases\"\xd0\x02\n" +
+	"\x12grants_read_leases\x18\x19 \x01(\bR\x10grantsReadLeases\x12+\n" +
+	"\x11halted_partitions\x18\x1a \x03(\x04R\x10haltedPartitions\"\xd0\x02\n" +
 	"\x06Append\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
