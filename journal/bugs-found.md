@@ -25,15 +25,18 @@ None of these gave a wrong answer. Rates are those of the run that first showed 
 | Epoch changes superseded each other for ever | `random`, 1 of 100,000, with a change timeout of 500 ms | A new owner that was sending a snapshot reported its progress only once a second. | Report every 250 ms during a change. |
 | A copy that a delayed message created was still never deleted | `random`, 4 of 100,000 | The first fix above read the partition's own record of the map, which a copy created after the last change lacks. | Read the node's map. |
 | A new client never tried its live endpoints | `random`, 1 of 100,000 | With every endpoint suspected, two functions each advanced the rotation, which then visited only every second one. | Advance once. |
+| A client that forwards everything stayed with a node whose map was outdated | `random`, 1 of 100,000: seed 1799331889066207 at commit 98584bf | The node had been declared lost, and never learned it, because every controller member that it knew had been replaced. The client did rotate, but had suspected all its other endpoints, and sent them nothing that could end a suspicion. | While a call is stalled, query the suspected endpoints. Test: `TestForwardsAllLeavesAnOutdatedNodeForASuspectedOne`. |
+| The controller elected no leader after a power loss of all members | `random`, 1 of 100,000 | Two voters were promoting a learner. The leader sent an entry in parallel with its own write, so only the learner kept it. It may have committed, so it was the floor; but the learner had not applied its promotion and could not campaign. | A leader sends a learner only entries that it has made durable. Test: `TestTwoVotersRestartUnaidedDuringAPromotion`. |
+| A deposed leader answered administrative calls from its outdated state | `random`, 2 of 100,000 | A call that seemed to be in effect already, or named an unknown node, needed no commit. A drain thus survived its cancellation. | Confirm the leadership with Raft's ReadIndex before each call. Test: `TestDeposedLeaderAnswersNoAdministrativeCall`. |
+| The first version of that fix made a member reject a peer's message | `random`, seed 67 of the short set | A leader that had stepped down earlier in the same turn forwarded the ReadIndex request. | Ask Raft for the role, not the last published view. |
+| A partition stayed at two copies until a drain was cancelled | The same 2 of 100,000 | A draining node was never a repair's destination. | It is the last candidate, and the drain resumes later. Test: `TestDrainingNodeTakesARepairOnlyAsTheLastCandidate`. |
 
 ### Open
 
-| Bug | Found by | Cause |
-|---|---|---|
-| The controller elects no leader | `random`, 1 of 100,000 | Every member lost power while a group of two voters promoted a learner. Entries may have committed on the leader and the learner alone, so the floor is the learner's position; but the learner has not applied its promotion and cannot campaign. Nothing is lost. |
-| A client that forwards everything stays with a node whose map is outdated | `random`, 1 of 100,000: seed 1799331889066207 at commit 98584bf | The node answers every request with a redirect to an older epoch, for more than 10 s. Not confirmed: the client's other endpoints are all suspected, so the rotation returns to that node. |
-| A deposed leader answers an administrative call from its outdated state | `random`, 2 of 100,000 | A call that seems to be in effect already, or names an unknown node, is answered without a commit. A drain thus survived its cancellation. The simulator's operator now repeats the call. |
-| A draining node is never a repair's destination | The same two seeds | If it is the only candidate, a partition stays at two copies until the drain is cancelled. |
+| Bug | Cause |
+|---|---|
+| The controller elects no leader if the leader's disk loses durable data during a promotion | The learner then still holds the only current log. `status` names it and the command; see [the old-disk rule](controller-old-disk-rule.md#changes-of-the-group). |
+| A node that was declared lost runs on if all controller members that it knew have been replaced | Nobody sends to a removed node. It commits and answers nothing, but hands out old routes until it is stopped. |
 
 ## By fault runs on real processes
 
@@ -50,3 +53,4 @@ None of these gave a wrong answer. [real-process-faults.md](real-process-faults.
 | Bug | Cause | Fix |
 |---|---|---|
 | After an accepted loss, a watcher of one key kept a lost value, and got no `HISTORY_LOST` | A record at or below the cursor counted as unchanged, but a loss can take a record back to such a version. | The state keeps the version of the last jump, and cursors below it get no such shortcut. Test: `TestWatcherOfAnUnchangedKeyLosesHistoryAtAVersionJump`. |
+| An outage counted toward TTLs on a copy that reached an owner without a quorum, and its takeover then expired leases | The copy took a reachable owner for a serving one. | The owner lists the partitions that it cannot serve in each message to a peer. Test: `owner-without-quorum`. |

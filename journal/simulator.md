@@ -64,6 +64,31 @@ or held them behind its uncommitted writes. It now often wakes up cut off, and i
 We were tempted to file the endless catch-ups under this heading too, since they needed a log memory limit of a few bytes. They were real: at any limit, a
 transfer that outlasts the retained log restarts for ever.
 
+## Independent review of the changed tests
+
+A model that wrote neither the code nor the tests reviewed every committed change to `internal/sim`, `internal/verify` and `internal/history`
+up to commit 9c108b6. It asked whether the old test was wrong, and whether the new one is as strict. It could not see changes made before a file's first commit.
+
+| Change | Was the test wrong? | Verdict |
+|---|---|---|
+| The operator repeats the end of every drain | No. It hid two bugs of the controller. | **Reverted**, and both bugs fixed. |
+| A stale owner may answer `OVERLOADED`, in both harnesses | Yes, for writes: a full window refuses them and applies nothing. | **Too wide.** A refusal precedes the evaluation, so a refused read would test nothing. Now only writes may get it, and in the simulator only behind uncommitted ones. `idle-owner` thus again requires that a failed condition is evaluated and withheld. |
+| `former-member` no longer erases that member's disk in half of its seeds | No | **Restored** as `erased-former-member`. |
+| The final list may differ from reads that changed, or show a key that is absent before and after | Yes: a delayed write may apply at any time. | As strict. The history check takes each listed record as a read, and an omitted key still fails. |
+| A healed network uses streams; a dead machine's connections time out | Yes: production uses TCP, and "healed" still reordered. | As strict. Safety is still checked under reordering. |
+| Bursts stop at a backlog of 96; fast loads get a window of at least 128 bytes | Yes: the load exceeded the drawn capacity, for which 10 s are not promised. | Accepted. `overload` and `owner-pause` keep deep backlogs, and slower loads keep the tiny windows. |
+| Clients get a name that resolves to any node | Yes, for a client whose endpoints have all been replaced. | Accepted. It is laxer for ordinary clients, which could otherwise have had to use the nodes that they learned from routes. |
+| Clients are closed before the check; a watch is recorded as a copy | Yes: the history was incomplete, or aliased. | As strict |
+| Unknown idempotent writes are repeated | Yes: that is their documented use. | Stricter, since the history is then held to the outcome. |
+| The search budget is 200 million without progress, not 500 million in all | Yes: it limited the length of a history. | As strict. An undecided key still fails. |
+| A revocation may fail its condition on a record that is no lease | Yes: that is the store's answer. | The same commit tightened tokens and versions. |
+| A leaving member may exit or fail to start; a restart after healing takes one tick | Yes: removal ends a process. | Accepted |
+| `bad-disk` on real processes flips bytes in a file's first half | Yes: it could miss all data. | Accepted. The simulator flips bits anywhere. |
+| `owner-pause`, `controller-disk` and `lost-reply` gained steps | They missed planted bugs. | Stricter |
+
+One limit was there from the start: `overload` on real processes counts the overload as an outage, so it does not bound a light client's wait during it.
+[guarantees.md](../docs/guarantees.md) says so.
+
 ## What it cannot show
 
 Inputs take no simulated time, so it says nothing about overload of the processor. Outcome eviction takes 20 s and so is almost absent from

@@ -34,10 +34,6 @@ func (s *simulation) finish() {
 	reader := s.addClient()
 	s.requireService(reader)
 	s.stopLoad()
-	if len(s.operator.drainedNodes) > 0 {
-		s.waitUntil(settleTimeout, "a level controller", s.areControllersLevel)
-		s.operator.cancelDrains()
-	}
 	s.waitUntilHealthy()
 	s.requireExpiry(reader)
 	s.requireWatchProgress(reader)

@@ -17,8 +17,7 @@ type operator struct {
 	endpoint
 	simulation *simulation
 	// activeCount counts the calls that are still being repeated.
-	activeCount  int
-	drainedNodes []*machine
+	activeCount int
 }
 
 func newOperator(s *simulation) *operator {
@@ -117,16 +116,8 @@ func newDrainRequest(m *machine, isDraining bool) *wire.AdminRequest {
 	return &wire.AdminRequest{DrainNode: &wire.DrainNodeRequest{Name: m.name, IsDraining: isDraining}}
 }
 
-// cancelDrains repeats the end of every drain, since a deposed leader can have answered it from its outdated state.
-func (o *operator) cancelDrains() {
-	for _, m := range listMembers(o.drainedNodes) {
-		o.submit(newDrainRequest(m, false))
-	}
-}
-
 // drainNode drains m for duration.
 func (o *operator) drainNode(m *machine, duration time.Duration) {
-	o.drainedNodes = append(o.drainedNodes, m)
 	o.start(adminCall{request: newDrainRequest(m, true), handle: func(*wire.AdminReply) bool {
 		o.activeCount++
 		o.simulation.schedule(duration, func() {

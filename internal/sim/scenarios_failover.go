@@ -38,15 +38,19 @@ func runOwnerPause(s *simulation) {
 // The writes are not in the history, so that any effect of theirs is a violation too.
 func (s *simulation) sendStaleRequests(m *machine, info *wire.PartitionInfo, requests ...*api.Request) {
 	c := &connection{simulation: s, client: &s.operator.endpoint, machine: m, onFailure: func(bool, error) {}}
-	refusals := []api.Status{api.Status_STATUS_REDIRECT, api.Status_STATUS_IN_DOUBT, api.Status_STATUS_OVERLOADED}
+	// An overload refusal precedes the evaluation, and so tests nothing. Only a write behind uncommitted ones may get it.
+	view := m.findCopy(info.Partition)
+	mayBeOverloaded := view.LastIndex > view.AppliedIndex
 	c.onResponse = func(response *api.Response) {
-		s.require(slices.Contains(refusals, response.Status),
+		isOverload := response.Status == api.Status_STATUS_OVERLOADED && mayBeOverloaded && requests[response.CallId].IsWrite()
+		s.require(response.Status == api.Status_STATUS_REDIRECT || response.Status == api.Status_STATUS_IN_DOUBT || isOverload,
 			"%s answered a request of the old epoch %d with %v", m.name, info.Active.Number, response)
 	}
 	for index, request := range requests {
 		request.ClusterId, request.Partition, request.Epoch = s.findLeader().process.member.GetStats().ClusterID, info.Partition, info.Active.Number
+		request.CallId = uint64(index)
 		if request.IsWrite() {
-			request.ClientId, request.Sequence, request.SeenVersion = 2, uint64(index)+1, uint64(m.findCopy(info.Partition).AppliedIndex)
+			request.ClientId, request.Sequence, request.SeenVersion = 2, uint64(index)+1, uint64(view.AppliedIndex)
 		}
 		c.send(request)
 	}

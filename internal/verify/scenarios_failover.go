@@ -139,7 +139,9 @@ func (r *run) sendStaleRequests(old *wire.PartitionStatus) (checkAnswers func())
 			payload, err := reader.ReadFrame()
 			r.requireNoError(err)
 			r.requireNoError(response.UnmarshalVT(payload))
-			r.expect(slices.Contains([]api.Status{api.Status_STATUS_REDIRECT, api.Status_STATUS_IN_DOUBT, api.Status_STATUS_OVERLOADED}, response.Status),
+			// The burst can fill the write window, which refuses no read.
+			isOverload := response.Status == api.Status_STATUS_OVERLOADED && requests[response.CallId-1].IsWrite()
+			r.expect(response.Status == api.Status_STATUS_REDIRECT || response.Status == api.Status_STATUS_IN_DOUBT || isOverload,
 				"%s answered a request of the old epoch %d with %v", old.Owner, old.Epoch, &response)
 		}
 	}
