@@ -50,7 +50,7 @@ type Config struct {
 	MaxAppendBytes int
 	// EncodeLossEntry returns the payload of the entry that starts an epoch in which loss is accepted.
 	EncodeLossEntry func(known ids.Version) []byte
-	Counters  Counters
+	Counters        Counters
 }
 
 // Counters counts protocol events.
