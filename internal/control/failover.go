@@ -75,7 +75,7 @@ func (m *Machine) hasResigned(p *partition, owner *node) bool {
 	return m.isHeard(owner) && owner.copies[p.getID()].GetInfoRevision() >= p.Info.Revision && m.findServingReport(p) == nil
 }
 
-// handOverFromStopping begins an epoch at a level replica, and returns true, if the owner is about to exit.
+// handOverFromStopping begins an epoch at an in-sync replica, and returns true, if the owner is about to exit.
 func (m *Machine) handOverFromStopping(p *partition, report *wire.CopyReport) bool {
 	active := p.Info.Active
 	owner := m.getNode(active.Owner)
@@ -83,7 +83,7 @@ func (m *Machine) handOverFromStopping(p *partition, report *wire.CopyReport) bo
 		return false
 	}
 	successor := m.chooseOwner(p, newEpoch(owner, active.Members), owner, func(n *node) bool {
-		return !n.report.IsStopping && m.isLevel(p, report, n)
+		return !n.report.IsStopping && m.isInSync(p, report, n)
 	})
 	if successor == nil {
 		return false

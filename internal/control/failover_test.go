@@ -178,7 +178,7 @@ func TestFailoverPrefersTheAdvancedReplica(t *testing.T) {
 	for _, test := range []struct {
 		lead, expectedEpoch uint64
 		failsFetches        bool
-	}{{lead: levelEntries + 1, expectedEpoch: 2}, {lead: 1, expectedEpoch: 3, failsFetches: true}} {
+	}{{lead: inSyncEntries + 1, expectedEpoch: 2}, {lead: 1, expectedEpoch: 3, failsFetches: true}} {
 		c := newSinglePartitionCluster(t, 3)
 		p, owner, _, _ := c.getMembers()
 		// Among equals, the first in the list of members would win.

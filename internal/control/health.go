@@ -200,8 +200,8 @@ func (m *Machine) findServingReport(p *partition) *wire.CopyReport {
 	return report
 }
 
-// isLevel reports whether n is the serving owner that sent report, or is level with it.
-func (m *Machine) isLevel(p *partition, report *wire.CopyReport, n *node) bool {
+// isInSync reports whether n is the serving owner that sent report, or is in sync with it.
+func (m *Machine) isInSync(p *partition, report *wire.CopyReport, n *node) bool {
 	owner := m.getNode(p.Info.Active.Owner)
-	return n == owner || slices.Contains(report.LevelFollowers, n.Info.Node) && m.canAcknowledge(owner, n) && !m.isAwaited(n)
+	return n == owner || slices.Contains(report.InSyncFollowers, n.Info.Node) && m.canAcknowledge(owner, n) && !m.isAwaited(n)
 }

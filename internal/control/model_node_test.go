@@ -46,9 +46,9 @@ type modelCopy struct {
 	wire.CopyReport
 	info            *wire.PartitionInfo
 	epoch, previous *wire.EpochInfo
-	// begunEpoch is the latest epoch that this incarnation began, and levelAt the time at which a follower is level.
+	// begunEpoch is the latest epoch that this incarnation began, and inSyncAt the time at which a follower is in sync.
 	begunEpoch uint64
-	levelAt    map[uint32]time.Duration
+	inSyncAt   map[uint32]time.Duration
 }
 
 func (n *modelNode) start() {
@@ -82,7 +82,7 @@ func (n *modelNode) restartEmpty() {
 	n.start()
 }
 
-func (c *modelCopy) resign() { c.OwnerPhase, c.OwnerEpoch, c.LevelFollowers = 0, 0, nil }
+func (c *modelCopy) resign() { c.OwnerPhase, c.OwnerEpoch, c.InSyncFollowers = 0, 0, nil }
 
 func (c *modelCopy) promise(epoch uint64) bool {
 	if epoch > c.PromisedEpoch {
@@ -113,7 +113,7 @@ func (n *modelNode) findCopy(partition uint64) *modelCopy {
 				Partition: uint64(id), PromisedEpoch: parent.PromisedEpoch, HasCopy: parent.HasCopy, IsCurrent: parent.IsCurrent,
 				Last: parent.Last, OwnerPhase: parent.OwnerPhase, OwnerEpoch: parent.OwnerEpoch,
 			},
-			epoch: parent.epoch, begunEpoch: parent.begunEpoch, levelAt: map[uint32]time.Duration{},
+			epoch: parent.epoch, begunEpoch: parent.begunEpoch, inSyncAt: map[uint32]time.Duration{},
 		})
 	}
 	return n.findCopy(partition)
@@ -179,7 +179,7 @@ func (n *modelNode) applyInfo(info *wire.PartitionInfo) {
 	}
 	if target.GetOwner() == n.id && target.OwnerIncarnation == n.incarnation && target.Number > c.begunEpoch && c.promise(target.Number) {
 		c.OwnerPhase, c.OwnerEpoch, c.begunEpoch = phaseSealing, target.Number, target.Number
-		c.epoch, c.previous, c.levelAt = target, active, map[uint32]time.Duration{}
+		c.epoch, c.previous, c.inSyncAt = target, active, map[uint32]time.Duration{}
 	}
 }
 
@@ -219,29 +219,29 @@ func (n *modelNode) seal(c *modelCopy) {
 	}
 }
 
-// replicate brings the followers level, which takes transferTime for one that has no copy.
+// replicate brings the followers in sync, which takes transferTime for one that has no copy.
 func (n *modelNode) replicate(c *modelCopy) {
 	now := n.cluster.now
-	c.LevelFollowers = nil
+	c.InSyncFollowers = nil
 	for _, id := range slices.Concat(c.epoch.Members, c.info.GetLearners()) {
 		other := n.reach(c, id)
-		if other == nil || id == n.id || slices.Contains(c.LevelFollowers, id) {
+		if other == nil || id == n.id || slices.Contains(c.InSyncFollowers, id) {
 			continue
 		}
 		if !other.HasCopy && c.previous != nil || !other.HasCopy && c.OwnerPhase == phaseServing {
-			if c.levelAt[id] = cmp.Or(c.levelAt[id], now+transferTime); now < c.levelAt[id] {
+			if c.inSyncAt[id] = cmp.Or(c.inSyncAt[id], now+transferTime); now < c.inSyncAt[id] {
 				continue
 			}
-			delete(c.levelAt, id)
+			delete(c.inSyncAt, id)
 			n.cluster.transferCount++
 		}
 		other.HasCopy, other.IsCurrent, other.Last = true, true, c.Last
-		c.LevelFollowers = append(c.LevelFollowers, id)
+		c.InSyncFollowers = append(c.InSyncFollowers, id)
 	}
 	if c.OwnerPhase != phaseReplicating {
 		return
 	}
-	isDurable := func(id uint32) bool { return id == n.id && !n.isStalled || slices.Contains(c.LevelFollowers, id) }
+	isDurable := func(id uint32) bool { return id == n.id && !n.isStalled || slices.Contains(c.InSyncFollowers, id) }
 	if countFunc(c.epoch.Members, isDurable) >= 2 && !slices.ContainsFunc(c.epoch.Members, func(id uint32) bool {
 		return !isDurable(id) && !slices.Contains(c.previous.GetMembers(), id)
 	}) {
@@ -312,6 +312,6 @@ func hasUrgentChange(previous, report *wire.Report) bool {
 		!slices.Equal(previous.UnreachablePeers, report.UnreachablePeers) ||
 		!slices.EqualFunc(previous.Copies, report.Copies, func(a, b *wire.CopyReport) bool {
 			return a.PromisedEpoch == b.PromisedEpoch && a.IsCurrent == b.IsCurrent && a.OwnerPhase == b.OwnerPhase &&
-				(a.InfoRevision == 0) == (b.InfoRevision == 0) && slices.Equal(a.LevelFollowers, b.LevelFollowers)
+				(a.InfoRevision == 0) == (b.InfoRevision == 0) && slices.Equal(a.InSyncFollowers, b.InSyncFollowers)
 		})
 }

@@ -103,7 +103,7 @@ func (m *Machine) acceptLoss(p *partition) error {
 	}
 	epoch := m.chooseRecoveryEpoch(p, nil, true)
 	if epoch == nil {
-		return fmt.Errorf("partition %d needs two working nodes that reach each other: add nodes, or mend the network", info.Partition)
+		return fmt.Errorf("partition %d needs two working nodes that reach each other: add nodes, or repair the network", info.Partition)
 	}
 	change := &wire.PartitionChange{Begin: epoch, Reason: "an operator accepted the loss of writes"}
 	if p.Plan != nil {

@@ -102,17 +102,17 @@ func (m *Machine) describeFault(n *node) string {
 	}
 }
 
-// isPlanReady reports whether epoch can be activated at once, and leaves no fewer level copies than there are.
+// isPlanReady reports whether epoch can be activated at once, and leaves no fewer in-sync copies than there are.
 func (m *Machine) isPlanReady(p *partition, report *wire.CopyReport, epoch *wire.EpochInfo) bool {
-	isLevel := func(id uint32) bool { return m.isLevel(p, report, m.getNode(id)) }
+	isInSync := func(id uint32) bool { return m.isInSync(p, report, m.getNode(id)) }
 	requiredCount := quorumSize
 	if plan := p.Plan; plan.Learner != 0 {
-		if !isLevel(plan.Learner) {
+		if !isInSync(plan.Learner) {
 			return false
 		}
-		requiredCount = max(requiredCount, countFunc(p.Info.Active.Members, isLevel))
+		requiredCount = max(requiredCount, countFunc(p.Info.Active.Members, isInSync))
 	}
-	return isLevel(epoch.Owner) && countFunc(epoch.Members, isLevel) >= requiredCount &&
+	return isInSync(epoch.Owner) && countFunc(epoch.Members, isInSync) >= requiredCount &&
 		m.canActivate(p, m.getNode(epoch.Owner), epoch)
 }
 

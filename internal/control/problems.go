@@ -119,7 +119,7 @@ func (m *Machine) addOutage(list *problemList, p *partition) {
 			"restore a backup, or continue from what remains with `epochkv partition accept-loss ID`")
 	default:
 		list.add(p, "partition_no_quorum", "not serving: no two members with current copies reach each other",
-			"mend the network between them, or add nodes in place of lost ones; `epochkv node list` shows unreachable peers")
+			"repair the network between them, or add nodes in place of lost ones; `epochkv node list` shows unreachable peers")
 	}
 }
 
@@ -157,7 +157,7 @@ func (m *Machine) addNodeProblems(list *problemList, n *node) {
 			fmt.Sprintf("start or reconnect it; if it is gone for good, run `epochkv node remove %s --lost`", name))
 	case "silent":
 		list.add(nil, "node_silent", fmt.Sprintf("node %s does not report to the controller, but its peers reach it", name),
-			"mend the network between it and the controller's leader")
+			"repair the network between it and the controller's leader")
 	case "stalled":
 		list.add(nil, "disk_stalled", fmt.Sprintf("the disk of node %s does not complete writes", name),
 			fmt.Sprintf("check the disk; run `epochkv node drain %s` if it does not recover", name))

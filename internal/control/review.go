@@ -96,7 +96,7 @@ func (m *Machine) reviewActive(p *partition) {
 		return
 	}
 	if report.GetIsCurrent() && !p.Info.IsComplete &&
-		!slices.ContainsFunc(p.Info.Active.Members, func(id uint32) bool { return !m.isLevel(p, report, m.getNode(id)) }) {
+		!slices.ContainsFunc(p.Info.Active.Members, func(id uint32) bool { return !m.isInSync(p, report, m.getNode(id)) }) {
 		m.proposeChange(p, &wire.PartitionChange{IsComplete: true})
 	}
 }

@@ -100,7 +100,7 @@ func (m *Machine) isCurrent(p *partition, member *node) bool {
 		return false
 	}
 	report := m.findServingReport(p)
-	if report != nil && m.isLevel(p, report, member) {
+	if report != nil && m.isInSync(p, report, member) {
 		return true
 	}
 	if m.isSilent(member) {
@@ -189,7 +189,7 @@ func (m *Machine) newPartitionsReply(partitions ...*partition) *wire.AdminReply 
 		for _, id := range toPlacementMembers(epoch.Owner, epoch.Members) {
 			member := m.getNode(uint32(id))
 			memberStatus := &wire.MemberStatus{Name: member.Info.Name, IsCurrent: m.isCurrent(p, member)}
-			if report != nil && !m.isLevel(p, report, member) {
+			if report != nil && !m.isInSync(p, report, member) {
 				memberStatus.LagEntries = lastIndex - min(lastIndex, m.findCopy(member, p).GetLast().GetIndex())
 			}
 			status.Members = append(status.Members, memberStatus)
@@ -215,6 +215,6 @@ func (m *Machine) describeChange(p *partition) string {
 		return fmt.Sprintf("%s: copying %.1f MB to %s",
 			p.Plan.Reason, float64(m.findServingReport(p).GetLiveBytes())/1e6, m.getNode(p.Plan.Learner).Info.Name)
 	default:
-		return p.Plan.Reason + ": waiting for level copies"
+		return p.Plan.Reason + ": waiting for in-sync copies"
 	}
 }

@@ -11,8 +11,8 @@ import (
 
 const (
 	quorumSize = 2
-	// levelEntries is the distance within which logs count as equally advanced: the new owner fetches it in one round trip.
-	levelEntries = 2000
+	// inSyncEntries is the distance within which logs count as equally advanced: the new owner fetches it in one round trip.
+	inSyncEntries = 2000
 )
 
 // chooseRecoveryEpoch returns an epoch that the reports show can be activated, without its number, or nil.
@@ -75,7 +75,7 @@ func (m *Machine) chooseOwner(p *partition, draft *wire.EpochInfo, failed *node,
 	// Each element of a rank is a disadvantage, and the first is the gravest.
 	getRank := func(n *node) []int {
 		report := m.findCopy(n, p)
-		last, tolerance := report.GetLast(), uint64(levelEntries)
+		last, tolerance := report.GetLast(), uint64(inSyncEntries)
 		if p.hasStalled || draft.AcceptsLoss {
 			tolerance = 0
 		}

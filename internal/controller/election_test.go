@@ -127,11 +127,11 @@ func TestPreVoteBoundsTheCandidatesTerm(t *testing.T) {
 	term := h.member.getTerm()
 
 	assertSuccess(h.receiveRaft(other, &raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), Term: new(term)}))
-	if got := h.member.getTerm(); got != term {
-		t.Errorf("term %d after a delayed pre-vote grant, expected %d", got, term)
+	if actual := h.member.getTerm(); actual != term {
+		t.Errorf("term %d after a delayed pre-vote grant, expected %d", actual, term)
 	}
 	assertSuccess(h.receiveRaft(other, &raftpb.Message{Type: raftpb.MsgPreVote.Enum(), Term: new(term + 10), LogTerm: new(term + 9)}))
-	if got := h.member.getTerm(); got != term+9 {
-		t.Errorf("term %d after a pre-vote for term %d, expected %d", got, term+10, term+9)
+	if actual := h.member.getTerm(); actual != term+9 {
+		t.Errorf("term %d after a pre-vote for term %d, expected %d", actual, term+10, term+9)
 	}
 }

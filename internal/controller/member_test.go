@@ -49,8 +49,8 @@ func TestRepeatedBootstrapKeepsTheCluster(t *testing.T) {
 		c.hosts[0].callGroup(newBootstrapRequest())
 		return c.hosts[0].member.machine != nil
 	})
-	if got := c.hosts[0].member.getClusterID(); got != clusterID {
-		t.Errorf("cluster ID %x after a second bootstrap, expected %x", got, clusterID)
+	if actual := c.hosts[0].member.getClusterID(); actual != clusterID {
+		t.Errorf("cluster ID %x after a second bootstrap, expected %x", actual, clusterID)
 	}
 	c.completeOperation(newBootstrapRequest())
 	request := newBootstrapRequest()
@@ -104,7 +104,7 @@ func TestForeignDataDirectoryIsRefused(t *testing.T) {
 	c.waitForConvergence()
 }
 
-func TestDiskAndMemoryLevelOff(t *testing.T) {
+func TestDiskAndMemoryStayBounded(t *testing.T) {
 	c := newRunningCluster(t, 1, 3)
 	measure := func() (diskBytes, entryCount int) {
 		c.commit(1000)

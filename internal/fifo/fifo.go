@@ -35,7 +35,8 @@ func (q *Queue[T]) relocate(length int) {
 	if cap(target) < length+length/2 {
 		target = make([]T, 0, 2*length)
 	}
-	q.buffer, q.head = append(target, q.Items()...), 0
+	target = append(target, q.Items()...)
+	q.buffer, q.head = target, 0
 }
 
 // Drop removes the oldest count items.

@@ -70,7 +70,7 @@ func TestEachCheckRejectsADoctoredHistory(t *testing.T) {
 	for _, test := range []struct {
 		name     string
 		correct  []Operation
-		doctor   func(o []Operation)
+		corrupt  func(o []Operation)
 		expected Promise
 	}{
 		{"stale read", schedule(newPut(10, 1), newPut(20, 2), newGet(20, 2)), func(o []Operation) { o[2].Result = Record{Version: 1, Value: 10} }, PromiseLinearizability},
@@ -107,7 +107,7 @@ func TestEachCheckRejectsADoctoredHistory(t *testing.T) {
 			if report := Check(test.correct, options); report.Err() != nil {
 				t.Fatalf("correct history: %v", report.Err())
 			}
-			test.doctor(test.correct)
+			test.corrupt(test.correct)
 			report := Check(test.correct, options)
 			if !slices.ContainsFunc(report.Violations, func(v Violation) bool { return v.Promise == test.expected && len(v.History) > 0 }) {
 				t.Errorf("violations are %v, expected one of %s", report.Violations, test.expected)

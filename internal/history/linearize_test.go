@@ -33,8 +33,8 @@ func TestCorrectHistoriesPass(t *testing.T) {
 	}
 }
 
-// doctor changes one operation at random. The history may stay linearizable.
-func doctor(operations []Operation, random *rand.Rand) {
+// corrupt changes one operation at random. The history may stay linearizable.
+func corrupt(operations []Operation, random *rand.Rand) {
 	o, other := &operations[random.IntN(len(operations))], operations[random.IntN(len(operations))]
 	switch {
 	case o.Kind == KindGet && other.Kind == KindGet:
@@ -51,7 +51,7 @@ func TestSearchAgreesWithPorcupine(t *testing.T) {
 	for seed := range uint64(10_000) {
 		g := generator{keyCount: 1, concurrency: 3, unknownShare: 0.25}
 		operations := g.generate(seed, 18)
-		doctor(operations, rand.New(rand.NewPCG(seed, 1)))
+		corrupt(operations, rand.New(rand.NewPCG(seed, 1)))
 		steps, keyCount := buildOnlyGroup(operations)
 		expected := isLinearizableByPorcupine(steps, keyCount)
 		result := searchByVersion(steps, keyCount, DefaultSearchBudget)

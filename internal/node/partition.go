@@ -81,7 +81,7 @@ func (p *partition) flush(now time.Duration) {
 	}
 	p.copy.Flush()
 	p.copy.ReleaseLog(p.store.AppliedIndex())
-	p.checkReport(p.reported.levelCount)
+	p.checkReport(p.reported.inSyncCount)
 }
 
 // applyCommitted brings the store up to the commit index, and stops the node if an entry is invalid.
@@ -141,7 +141,7 @@ func (p *partition) tick(now time.Duration) {
 	if phase, _ := p.copy.GetPhase(); phase != replication.PhaseNone {
 		p.copy.Tick()
 		var followers [4]uint32
-		p.checkReport(len(p.copy.AppendLevelFollowers(followers[:0])))
+		p.checkReport(len(p.copy.AppendInSyncFollowers(followers[:0])))
 		if link := &p.node.controller; phase < replication.PhasePrepared && now-link.sentAt >= controllerTimeout {
 			// The controller supersedes an epoch change in which it sees no progress.
 			link.isReportDue = true

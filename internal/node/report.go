@@ -14,14 +14,14 @@ type reportSummary struct {
 	promised           ids.Epoch
 	hasCopy, isCurrent bool
 	phase              wire.OwnerPhase
-	levelCount         int
+	inSyncCount        int
 }
 
 // checkReport makes a report due if the copy has changed since the last one.
-func (p *partition) checkReport(levelCount int) {
+func (p *partition) checkReport(inSyncCount int) {
 	state := p.copy.GetState()
 	phase, _ := p.copy.GetPhase()
-	summary := reportSummary{state.Promised, state.HasCopy, p.copy.IsCurrent(), phase, levelCount}
+	summary := reportSummary{state.Promised, state.HasCopy, p.copy.IsCurrent(), phase, inSyncCount}
 	if summary != p.reported {
 		p.reported, p.node.controller.isReportDue = summary, true
 	}
@@ -53,8 +53,8 @@ func (p *partition) buildReport() *wire.CopyReport {
 	report := &wire.CopyReport{
 		Partition: uint64(p.id), InfoRevision: p.info.GetRevision(), PromisedEpoch: uint64(state.Promised),
 		HasCopy: state.HasCopy, IsCurrent: p.copy.IsCurrent(), Last: p.copy.Log().Last().Encode(),
-		LevelFollowers: p.copy.AppendLevelFollowers(nil),
-		LiveBytes:      uint64(p.store.LiveBytes()), RecordCount: uint64(p.store.RecordCount()),
+		InSyncFollowers: p.copy.AppendInSyncFollowers(nil),
+		LiveBytes:       uint64(p.store.LiveBytes()), RecordCount: uint64(p.store.RecordCount()),
 		RequestsPerSecond: p.requestsPerSecond, HasHashMismatch: p.hasHashMismatch, CommitVersion: uint64(p.store.CommitVersion()),
 	}
 	if report.OwnerPhase, report.ProgressCount = p.copy.GetPhase(); report.OwnerPhase != replication.PhaseNone {

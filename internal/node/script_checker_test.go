@@ -96,7 +96,7 @@ func (c *cluster) checkRecovery() {
 		}) {
 			c.checker.fail("permanently unavailable", "no member can take over %v", info)
 		}
-		c.checkMembersAreLevel(info)
+		c.checkMembersAreInSync(info)
 	}
 	for _, key := range slices.Sorted(maps.Keys(c.checker.versions)) {
 		_, info, _ := c.partitions.Find(routing.HashKey([]byte(key)))
@@ -108,8 +108,8 @@ func (c *cluster) checkRecovery() {
 	}
 }
 
-// checkMembersAreLevel finds a member that cannot follow the active epoch, as after it has committed another entry.
-func (c *cluster) checkMembersAreLevel(info *wire.PartitionInfo) {
+// checkMembersAreInSync finds a member that cannot follow the active epoch, as after it has committed another entry.
+func (c *cluster) checkMembersAreInSync(info *wire.PartitionInfo) {
 	for _, m := range c.listMembers(info) {
 		if !slices.Contains(c.lostNodes, m.number) && m.node != nil && !slices.ContainsFunc(m.node.ListCopyReports(), func(report *wire.CopyReport) bool {
 			return report.Partition == info.Partition && report.IsCurrent && report.Last.Epoch == info.Active.Number

@@ -214,7 +214,7 @@ func (c *Copy) startReplication() {
 	}
 	o.phase = PhaseReplicating
 	o.startIndex = c.Propose(payload)
-	o.levelIndex, o.nextLevelIndex = o.startIndex, o.startIndex
+	o.inSyncIndex, o.nextInSyncIndex = o.startIndex, o.startIndex
 	c.markCurrent()
 }
 

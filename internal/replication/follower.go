@@ -39,7 +39,7 @@ type follower struct {
 	sentIndex  ids.LogIndex
 	matchIndex ids.LogIndex
 	isCurrent  bool
-	// isCatchingUp is set from the start of a snapshot until the follower is nearly level.
+	// isCatchingUp is set from the start of a snapshot until the follower is nearly in sync.
 	isCatchingUp bool
 	// windowIndex is the index after which sent entries count toward the window.
 	windowIndex ids.LogIndex
@@ -178,7 +178,7 @@ func (c *Copy) HandleAppendReply(from ids.Node, message *wire.AppendReply) {
 	}
 	f.isCurrent = f.isCurrent || message.IsCurrent
 	if index > f.matchIndex {
-		f.isCatchingUp = f.isCatchingUp && index < o.nextLevelIndex
+		f.isCatchingUp = f.isCatchingUp && index < o.nextInSyncIndex
 		f.matchIndex, f.windowIndex, f.waitingSince = index, index, c.config.Peers.Now()
 		o.progressCount += uint64(countIf(o.phase == PhaseReplicating || f.isCatchingUp))
 	}
@@ -207,14 +207,14 @@ func (c *Copy) handleRejection(f *follower, index ids.LogIndex, message *wire.Ap
 	c.probe(f, max(hint, base))
 }
 
-// AppendLevelFollowers appends the reachable, current followers that are nearly level with this owner.
-func (c *Copy) AppendLevelFollowers(nodes []uint32) []uint32 {
+// AppendInSyncFollowers appends the reachable, current followers that are nearly in sync with this owner.
+func (c *Copy) AppendInSyncFollowers(nodes []uint32) []uint32 {
 	if c.owner == nil {
 		return nodes
 	}
 	for index := range c.owner.followers {
 		f := &c.owner.followers[index]
-		if f.isCurrent && f.matchIndex >= c.owner.levelIndex && c.config.Peers.IsReachable(f.node) {
+		if f.isCurrent && f.matchIndex >= c.owner.inSyncIndex && c.config.Peers.IsReachable(f.node) {
 			nodes = append(nodes, uint32(f.node))
 		}
 	}

@@ -13,8 +13,8 @@ const (
 	quorumSize  = 2
 	// requestTimeout is the time after which a seal, fetch, confirmation or probe is repeated.
 	requestTimeout = 50 * time.Millisecond
-	// levelInterval is the age of the index that a follower must have reached to count as nearly level.
-	levelInterval = 100 * time.Millisecond
+	// inSyncInterval is the age of the index that a follower must have reached to count as nearly in sync.
+	inSyncInterval = 100 * time.Millisecond
 )
 
 // The phases of an owner, in order.
@@ -43,8 +43,8 @@ type owner struct {
 	durableIndex ids.LogIndex
 	followers    []follower
 
-	levelIndex, nextLevelIndex ids.LogIndex
-	levelCheckedAt             time.Duration
+	inSyncIndex, nextInSyncIndex ids.LogIndex
+	inSyncCheckedAt              time.Duration
 
 	// neededRound is the highest round for which a read waits, and confirmedRound the highest that a replica confirmed.
 	neededRound, confirmedRound uint64
@@ -214,8 +214,8 @@ func (c *Copy) Tick() {
 			o.needsConfirmation = o.neededRound > o.confirmedRound
 		}
 	}
-	if now-o.levelCheckedAt >= levelInterval && o.startIndex > 0 {
-		o.levelIndex, o.nextLevelIndex, o.levelCheckedAt = o.nextLevelIndex, c.log.LastIndex(), now
+	if now-o.inSyncCheckedAt >= inSyncInterval && o.startIndex > 0 {
+		o.inSyncIndex, o.nextInSyncIndex, o.inSyncCheckedAt = o.nextInSyncIndex, c.log.LastIndex(), now
 	}
 	for index := range o.followers {
 		c.tickFollower(&o.followers[index], now)

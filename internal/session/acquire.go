@@ -11,8 +11,8 @@ import (
 const (
 	// longPollWait is the wait_ms of LOCK_WAIT and WATCH. It bounds the time to notice a silent owner.
 	longPollWait = 2 * time.Second
-	// withdrawalWait bounds the time for which a cancelled Acquisition delays its callback to give back what it got.
-	withdrawalWait = 500 * time.Millisecond
+	// withdrawalTimeout bounds the time for which a cancelled Acquisition delays its callback to give back what it got.
+	withdrawalTimeout = 500 * time.Millisecond
 )
 
 // LeaseOptions describes a lease to acquire.
@@ -50,7 +50,7 @@ func (s *Session) Acquire(options LeaseOptions, onDone func(*Lease, Result)) *Ac
 }
 
 // Cancel ends the Acquisition with cause, unless it has ended. It gives back any ticket or grant, and calls onDone
-// when that is done or after withdrawalWait. The error is an UnknownError if the lease may still be taken.
+// when that is done or after withdrawalTimeout. The error is an UnknownError if the lease may still be taken.
 func (a *Acquisition) Cancel(cause error) {
 	if a.cause == nil && a.onDone != nil {
 		a.cause = cause
@@ -179,7 +179,7 @@ func (a *Acquisition) withdraw(result Result) {
 	a.timer.handler = timerFunc(func() {
 		a.finish(nil, Result{Err: &UnknownError{Cause: fmt.Errorf("%w; the lease may be taken until its TTL ends", cause)}})
 	})
-	s.timers.set(&a.timer, s.host.Now()+withdrawalWait)
+	s.timers.set(&a.timer, s.host.Now()+withdrawalTimeout)
 	handleEnd := func(last Result) {
 		if last.Response != nil {
 			a.finish(nil, Result{Err: cause})

@@ -186,7 +186,7 @@ func TestCancelledAcquisitionGivesBackWhatItGot(t *testing.T) {
 			cancelledAt := h.now
 			waiter.Cancel(context.Canceled)
 			expectError(t, h.waitForAcquisition(waiter).err, test.expected)
-			expectAtMost(t, "wait after Cancel", h.now-cancelledAt, withdrawalWait)
+			expectAtMost(t, "wait after Cancel", h.now-cancelledAt, withdrawalTimeout)
 		})
 	}
 }

@@ -37,7 +37,7 @@ func (s *simulation) startCluster() {
 }
 
 func (s *simulation) waitUntilHealthy() {
-	s.waitUntil(settleTimeout, "a healthy cluster", func() bool { return s.areCopiesCurrent() && s.areControllersLevel() })
+	s.waitUntil(settleTimeout, "a healthy cluster", func() bool { return s.areCopiesCurrent() && s.areControllersInSync() })
 }
 
 // findCopy returns the copy of a partition on m, which is the zero view if m holds none or is down.
@@ -77,8 +77,8 @@ func (s *simulation) isMapComplete() bool {
 	return len(infos) > 0 && nextHash == 0
 }
 
-// areControllersLevel reports whether every controller member takes part in Raft, and has applied all of the leader's log.
-func (s *simulation) areControllersLevel() bool {
+// areControllersInSync reports whether every controller member takes part in Raft, and has applied all of the leader's log.
+func (s *simulation) areControllersInSync() bool {
 	leader := s.findLeader()
 	if leader == nil {
 		return false

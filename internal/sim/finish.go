@@ -38,7 +38,7 @@ func (s *simulation) finish() {
 	s.requireExpiry(reader)
 	s.requireWatchProgress(reader)
 	s.readFinalState(reader)
-	s.waitUntil(settleTimeout, "all copies to reach one index", s.areCopiesLevel)
+	s.waitUntil(settleTimeout, "all copies to reach one index", s.areCopiesInSync)
 	for _, c := range s.clients {
 		// Close ends the remaining calls, which adds them to the history.
 		c.isDead = true
@@ -140,8 +140,8 @@ func (s *simulation) readFinalState(c *client) {
 	}
 }
 
-// areCopiesLevel reports whether all members have applied their owner's whole log, and no other node has a copy.
-func (s *simulation) areCopiesLevel() bool {
+// areCopiesInSync reports whether all members have applied their owner's whole log, and no other node has a copy.
+func (s *simulation) areCopiesInSync() bool {
 	infos, copyCount := s.observer.partitions.List(), 0
 	for _, m := range listMembers(s.nodes) {
 		if m.process != nil {

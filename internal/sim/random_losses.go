@@ -20,7 +20,7 @@ func (i *injector) checkRepairs() {
 		state.isRepaired = i.areCopiesCurrent() && !slices.ContainsFunc(i.observer.partitions.List(), i.hasRetiredMember)
 	}
 	if state := i.losses[true]; !state.isRepaired && !state.awaitsOperator {
-		state.isRepaired = i.config.controllerCount > 1 && i.areControllersLevel()
+		state.isRepaired = i.config.controllerCount > 1 && i.areControllersInSync()
 	}
 }
 
@@ -85,11 +85,11 @@ func (i *injector) swapQuorum(m *machine, _ time.Duration) bool {
 		return false
 	}
 	i.random.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
-	laggard, pivot, witness := members[0], members[1], members[2]
+	lagging, pivot, witness := members[0], members[1], members[2]
 	firstPhase, secondPhase := pick(i.random, 20*time.Millisecond, 300*time.Millisecond, 1200*time.Millisecond), i.drawDuration(time.Second, 3*time.Second)
 
 	pivot.takeBackup()
-	i.cutFromMembers(laggard, members, firstPhase, firstPhase+pick(i.random, 0, secondPhase))
+	i.cutFromMembers(lagging, members, firstPhase, firstPhase+pick(i.random, 0, secondPhase))
 	i.startBoundedBurst(tag, 4, firstPhase)
 	i.schedule(firstPhase-time.Microsecond, func() {
 		i.cutFromMembers(witness, members, secondPhase, secondPhase)

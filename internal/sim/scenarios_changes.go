@@ -49,8 +49,8 @@ func (s *simulation) runUnderHeavyLoad(change func()) {
 func (s *simulation) waitUntilSettled() {
 	s.waitUntil(settleTimeout, "the end of all changes", func() bool {
 		info := s.getTarget()
-		return s.operator.activeCount == 0 && info.GetIsComplete() && len(info.Learners) == 0 && s.areCopiesLevel() &&
-			s.areCopiesCurrent() && s.areControllersLevel()
+		return s.operator.activeCount == 0 && info.GetIsComplete() && len(info.Learners) == 0 && s.areCopiesInSync() &&
+			s.areCopiesCurrent() && s.areControllersInSync()
 	})
 }
 
@@ -75,23 +75,23 @@ func runDoubleChange(s *simulation) {
 	s.config.nodeCount, s.config.rackCount, s.config.partitionCount, s.config.tagCount = 4, 4, 1, 8
 	s.startCluster()
 	root := s.getTarget().Partition
-	_, laggard, _ := s.getTargetMembers()
-	s.isolate(&laggard.endpoint, indefinitely)
+	_, lagging, _ := s.getTargetMembers()
+	s.isolate(&lagging.endpoint, indefinitely)
 	s.splitTarget()
 	s.requireService(s.clients[0])
 	if s.drawBool(0.5) {
 		s.splitTarget()
 	} else {
 		_, first, second := s.getTargetMembers()
-		if first == laggard {
+		if first == lagging {
 			first = second
 		}
 		s.waitForNextEpoch(func() { s.requestMove(pick(s.random, first, s.findOutsider())) })
 	}
 	s.requireService(s.clients[0])
-	s.require(laggard.findCopy(root).Partition == routing.Partition(root), "%s learned of the split", laggard.name)
+	s.require(lagging.findCopy(root).Partition == routing.Partition(root), "%s learned of the split", lagging.name)
 	s.getOwner(s.getTarget()).cutPower(indefinitely)
-	s.isolate(&laggard.endpoint, 0)
+	s.isolate(&lagging.endpoint, 0)
 	s.requireService(s.clients[0])
 	s.requireNoFailedCall(maxOutage)
 }

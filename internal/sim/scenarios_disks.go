@@ -30,16 +30,16 @@ func (s *simulation) runDiskLoss(createDisk func(*machine) *vfs.Memory) {
 func (s *simulation) runDataLoss(prepare func(victim *machine) (loseData func())) {
 	s.config.partitionCount = 1
 	s.startCluster()
-	witness, victim, laggard := s.getTargetMembers()
+	witness, victim, lagging := s.getTargetMembers()
 	if s.drawBool(0.5) {
 		witness, victim = victim, witness
 	}
 	loseData, c := prepare(victim), s.addClient()
-	s.isolate(&laggard.endpoint, indefinitely)
+	s.isolate(&lagging.endpoint, indefinitely)
 	version := s.requireAnswer(c, s.newPutRequest(probeKey)).Response.Version
-	s.require(uint64(laggard.findCopy(s.getTarget().Partition).LastIndex) < version, "%s has the write", laggard.name)
+	s.require(uint64(lagging.findCopy(s.getTarget().Partition).LastIndex) < version, "%s has the write", lagging.name)
 
-	s.isolate(&laggard.endpoint, 0)
+	s.isolate(&lagging.endpoint, 0)
 	s.isolate(&witness.endpoint, indefinitely)
 	loseData()
 	result := c.call(newGetRequest(probeKey), 5*time.Second)
@@ -91,28 +91,28 @@ func runControllerDisk(s *simulation) {
 	s.startCluster()
 	leader := s.findLeader()
 	followers := filter(s.controllers, func(m *machine) bool { return m != leader })
-	victim, laggard := followers[0], followers[1]
+	victim, lagging := followers[0], followers[1]
 	disk := pick(s.random, victim.disk.Clone(), vfs.NewMemory(s.random))
-	laggard.kill(indefinitely)
+	lagging.kill(indefinitely)
 	_, successor, _ := s.getTargetMembers()
 	s.waitForNextEpoch(func() { s.requestMove(successor) })
 
 	// The new epoch is on the leader and the victim only. A leader elected by the two others would issue it again.
 	leader.pause(indefinitely, false)
 	victim.replaceDisk(disk, 0)
-	laggard.start()
+	lagging.start()
 	successor.kill(time.Second)
 	beginCount := s.observer.beginCount
 	s.runFor(5 * time.Second)
 	s.require(s.findLeader() == leader && s.observer.beginCount == beginCount, "the controller went on without %s", leader.name)
 
 	// The leader returns just long enough to report its position. The victim must then support no candidate below it.
-	s.cutLinks([]*endpoint{&leader.endpoint}, []*endpoint{&laggard.endpoint}, indefinitely)
+	s.cutLinks([]*endpoint{&leader.endpoint}, []*endpoint{&lagging.endpoint}, indefinitely)
 	leader.process.resume()
 	s.require(s.runUntil(maxOutage, func() bool { return victim.process.member.GetStats().WaitingFor == "" }), "%s did not recover", victim.name)
 	s.waitForNextEpoch(func() {
 		leader.kill(3 * time.Second)
-		s.require(!s.runUntil(2*time.Second, func() bool { return s.findLeader() == laggard }), "%s leads without the new epoch", laggard.name)
+		s.require(!s.runUntil(2*time.Second, func() bool { return s.findLeader() == lagging }), "%s leads without the new epoch", lagging.name)
 	})
 }
 

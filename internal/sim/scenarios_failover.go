@@ -66,8 +66,8 @@ func runRackLoss(s *simulation) {
 	isInRack := func(rack string) func(*machine) bool { return func(m *machine) bool { return m.rack == rack } }
 	victims, laggards := filter(s.nodes, isInRack("r1")), filter(s.nodes, isInRack("r2"))
 	for _, victim := range victims {
-		for _, laggard := range laggards {
-			s.delayLink(&victim.endpoint, &laggard.endpoint, time.Second, indefinitely)
+		for _, lagging := range laggards {
+			s.delayLink(&victim.endpoint, &lagging.endpoint, time.Second, indefinitely)
 		}
 	}
 	s.runFor(1500 * time.Millisecond)

@@ -160,18 +160,18 @@ func runDelayedAppends(s *simulation) {
 func runDuplicateSnapshot(s *simulation) {
 	s.config.partitionCount = 1
 	s.startCluster()
-	owner, victim, laggard := s.getTargetMembers()
+	owner, victim, lagging := s.getTargetMembers()
 	stopRecording := s.recordMessages(10*s.config.diskLatency, func(message *wire.PeerMessage) bool { return message.SnapshotChunk != nil })
 	victim.replaceDisk(vfs.NewMemory(s.random), time.Millisecond)
 	s.waitUntilHealthy()
 	s.require(victim.process.node.GetStats().SnapshotsInstalled > 0, "%s caught up without a snapshot", victim.name)
 	deliver, c := stopRecording(victim), s.addClient()
 
-	s.isolate(&laggard.endpoint, indefinitely)
+	s.isolate(&lagging.endpoint, indefinitely)
 	write := s.requireAnswer(c, s.newPutRequest(probeKey))
 	s.isolate(&owner.endpoint, indefinitely)
 	deliver()
-	s.isolate(&laggard.endpoint, 0)
+	s.isolate(&lagging.endpoint, 0)
 	s.isolate(&owner.endpoint, indefinitely)
 	s.requireNoLoss(write, s.requireAnswer(c, newGetRequest(probeKey)))
 }

@@ -19,7 +19,7 @@ func (r *run) checkRecovery() {
 	r.network.Heal(faultnet.Everyone)
 	r.waitUntilHealthy()
 	r.load.stop()
-	r.requireWatchersLevel()
+	r.requireWatchersInSync()
 	r.readEveryKey()
 	r.waitForSuccess(settleTimeout, r.compareCopies)
 	r.expect(r.load.lockGrantCount.Load() > 0, "no contender ever got the lock")

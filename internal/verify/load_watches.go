@@ -141,9 +141,9 @@ func (w *watcher) followStream(store api.StoreClient, request *api.WatchRequest)
 	}
 }
 
-// requireWatchersLevel writes each watched key, and waits until every watcher has that write or a later one.
+// requireWatchersInSync writes each watched key, and waits until every watcher has that write or a later one.
 // The history check can then see every gap. A watcher that starts a new watch meanwhile needs a further write.
-func (r *run) requireWatchersLevel() {
+func (r *run) requireWatchersInSync() {
 	for index := range 2 * watchedTagCount {
 		key := r.load.registers[index].key
 		for _, w := range r.load.watchers {

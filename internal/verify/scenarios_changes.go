@@ -125,8 +125,8 @@ func runDoubleChange(r *run) {
 	r.start(s)
 	for _, isSecondSplit := range []bool{true, false} {
 		parent := r.getTarget()
-		_, laggard, replica := r.drawMembers(parent)
-		r.isolate(laggard)
+		_, lagging, replica := r.drawMembers(parent)
+		r.isolate(lagging)
 		r.split(parent)
 		if isSecondSplit {
 			r.split(r.getTarget())
@@ -134,12 +134,12 @@ func runDoubleChange(r *run) {
 			r.move(r.getTarget(), replica)
 		}
 		r.probe.requireSuccess(newPutRequest(probeKey, valueBytes))
-		hasParent := slices.ContainsFunc(r.getChildState(laggard).Copies, func(view node.CopyView) bool {
+		hasParent := slices.ContainsFunc(r.getChildState(lagging).Copies, func(view node.CopyView) bool {
 			return view.Partition == routing.Partition(parent.Partition)
 		})
-		r.require(hasParent, "%s has learned of the split of partition %d", laggard, parent.Partition)
+		r.require(hasParent, "%s has learned of the split of partition %d", lagging, parent.Partition)
 		owner, _ := r.failOwner(func(owner string) time.Duration {
-			defer r.heal(laggard)
+			defer r.heal(lagging)
 			return r.powerOff(owner)
 		})
 		r.waitUntil(maxOutage, "every partition to serve", func() bool {

@@ -205,7 +205,7 @@ func runSlowWatcher(r *run) {
 				r.require(w.getVersion(targetKey) < version, "%s kept reading", w.name)
 			}
 		})
-		r.requireWatchersLevel()
+		r.requireWatchersInSync()
 		for _, w := range r.load.watchers {
 			lossCount := w.countWatches() - 1
 			r.expect((lossCount > 0) == (writtenBytes == overflowBytes), "%s was told of %d losses of history after %d bytes", w.name, lossCount, writtenBytes)

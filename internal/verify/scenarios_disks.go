@@ -46,23 +46,23 @@ func runOldDisk(r *run) { r.runDiskLoss(true) }
 func (r *run) runDiskLoss(isOld bool) {
 	r.start(r.newSetup(1))
 	for _, isVictimOwner := range chooseForm(r, []bool{r.random.IntN(2) == 0}, []bool{false, true}) {
-		_, victim, laggard := r.drawMembers(r.getTarget())
-		witness := exclude(r.listNodes(), victim, laggard)[0]
+		_, victim, lagging := r.drawMembers(r.getTarget())
+		witness := exclude(r.listNodes(), victim, lagging)[0]
 		replaceDisk := r.prepareDisk(victim, isOld)
 		if isVictimOwner {
 			r.move(r.getTarget(), victim)
 		}
-		r.isolate(laggard)
+		r.isolate(lagging)
 		version := r.probe.requireSuccess(newPutRequest(probeKey, valueBytes)).Version
 		cutAt := r.isolate(witness)
 		r.kill(victim)
 		replaceDisk()
 		r.restart(victim)
-		r.heal(laggard)
+		r.heal(lagging)
 
 		operation, _ := r.probe.call(newGetRequest(probeKey), chooseForm(r, 4*time.Second, maxOutage))
 		r.expect(!operation.Outcome.IsAnswer(), "the partition answered without %s: %v", witness, operation)
-		r.require(uint64(r.getChildState(laggard).Copies[0].LastIndex) < version, "%s has the write with version %d", laggard, version)
+		r.require(uint64(r.getChildState(lagging).Copies[0].LastIndex) < version, "%s has the write with version %d", lagging, version)
 		r.require(r.getChildState(victim).Node.IsRegistered, "%s has not rejoined", victim)
 		r.heal(witness)
 		r.recorder.addOutage(cutAt)
@@ -81,18 +81,18 @@ func runControllerDisk(r *run) {
 		replaceDisk := r.prepareDisk(victim, isOld)
 		leader := r.getStatus().LeaderName
 		r.require(leader != victim, "%s became the leader after its restart", victim)
-		laggard := exclude(r.listControllers(), leader, victim)[0]
-		r.kill(laggard)
+		lagging := exclude(r.listControllers(), leader, victim)[0]
+		r.kill(lagging)
 		_, successor, _ := r.drawMembers(r.getTarget())
 		r.move(r.getTarget(), successor)
 
 		r.pause(leader)
 		r.kill(victim)
 		replaceDisk()
-		r.restart(victim, laggard)
+		r.restart(victim, lagging)
 		before, killedAt := r.observer.getCounts(), r.kill(successor)
 		r.sleep(chooseForm(r, 4*time.Second, maxOutage))
-		r.expect(r.observer.getCounts().epochCount == before.epochCount && !r.getChildState(laggard).Controller.HasLeader,
+		r.expect(r.observer.getCounts().epochCount == before.epochCount && !r.getChildState(lagging).Controller.HasLeader,
 			"the controller went on without %s", leader)
 		r.expect(r.getChildState(victim).Controller.WaitingFor != "", "%s takes part in Raft with its replaced disk", victim)
 		r.resume(leader)

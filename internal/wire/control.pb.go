@@ -589,8 +589,8 @@ type CopyReport struct {
 	OwnerEpoch    uint64     `protobuf:"varint,8,opt,name=owner_epoch,json=ownerEpoch,proto3" json:"owner_epoch,omitempty"`
 	// progress_count rises while an owner's epoch change or snapshot transfers advance.
 	ProgressCount uint64 `protobuf:"varint,9,opt,name=progress_count,json=progressCount,proto3" json:"progress_count,omitempty"`
-	// level_followers are the reachable replicas and learners that are current and nearly level with this owner.
-	LevelFollowers    []uint32 `protobuf:"varint,10,rep,packed,name=level_followers,json=levelFollowers,proto3" json:"level_followers,omitempty"`
+	// in_sync_followers are the reachable replicas and learners that are current and nearly in sync with this owner.
+	InSyncFollowers   []uint32 `protobuf:"varint,10,rep,packed,name=in_sync_followers,json=inSyncFollowers,proto3" json:"in_sync_followers,omitempty"`
 	LiveBytes         uint64   `protobuf:"varint,11,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	RecordCount       uint64   `protobuf:"varint,12,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
 	RequestsPerSecond uint64   `protobuf:"varint,13,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
@@ -695,9 +695,9 @@ func (x *CopyReport) GetProgressCount() uint64 {
 	return 0
 }
 
-func (x *CopyReport) GetLevelFollowers() []uint32 {
+func (x *CopyReport) GetInSyncFollowers() []uint32 {
 	if x != nil {
-		return x.LevelFollowers
+		return x.InSyncFollowers
 	}
 	return nil
 }
@@ -1236,7 +1236,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
 	"disk_bytes\x18\n" +
 	" \x01(\x04R\tdiskBytes\x12\"\n" +
-	"\ris_over_quota\x18\v \x01(\bR\visOverQuota\"\xf2\x04\n" +
+	"\ris_over_quota\x18\v \x01(\bR\visOverQuota\"\xf5\x04\n" +
 	"\n" +
 	"CopyReport\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12#\n" +
@@ -1250,9 +1250,9 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"ownerPhase\x12\x1f\n" +
 	"\vowner_epoch\x18\b \x01(\x04R\n" +
 	"ownerEpoch\x12%\n" +
-	"\x0eprogress_count\x18\t \x01(\x04R\rprogressCount\x12'\n" +
-	"\x0flevel_followers\x18\n" +
-	" \x03(\rR\x0elevelFollowers\x12\x1d\n" +
+	"\x0eprogress_count\x18\t \x01(\x04R\rprogressCount\x12*\n" +
+	"\x11in_sync_followers\x18\n" +
+	" \x03(\rR\x0finSyncFollowers\x12\x1d\n" +
 	"\n" +
 	"live_bytes\x18\v \x01(\x04R\tliveBytes\x12!\n" +
 	"\frecord_count\x18\f \x01(\x04R\vrecordCount\x12.\n" +

@@ -175,10 +175,10 @@ func (m *CopyReport) CloneVT() *CopyReport {
 	r.IsSplittable = m.IsSplittable
 	r.HasHashMismatch = m.HasHashMismatch
 	r.CommitVersion = m.CommitVersion
-	if rhs := m.LevelFollowers; rhs != nil {
+	if rhs := m.InSyncFollowers; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
-		r.LevelFollowers = tmpContainer
+		r.InSyncFollowers = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -576,11 +576,11 @@ func (this *CopyReport) EqualVT(that *CopyReport) bool {
 	if this.ProgressCount != that.ProgressCount {
 		return false
 	}
-	if len(this.LevelFollowers) != len(that.LevelFollowers) {
+	if len(this.InSyncFollowers) != len(that.InSyncFollowers) {
 		return false
 	}
-	for i, vx := range this.LevelFollowers {
-		vy := that.LevelFollowers[i]
+	for i, vx := range this.InSyncFollowers {
+		vy := that.InSyncFollowers[i]
 		if vx != vy {
 			return false
 		}
@@ -1347,14 +1347,14 @@ func (m *CopyReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x58
 	}
-	if len(m.LevelFollowers) > 0 {
+	if len(m.InSyncFollowers) > 0 {
 		var pksize2 int
-		for _, num := range m.LevelFollowers {
+		for _, num := range m.InSyncFollowers {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.LevelFollowers {
+		for _, num := range m.InSyncFollowers {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -2070,9 +2070,9 @@ func (m *CopyReport) SizeVT() (n int) {
 	if m.ProgressCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProgressCount))
 	}
-	if len(m.LevelFollowers) > 0 {
+	if len(m.InSyncFollowers) > 0 {
 		l = 0
-		for _, e := range m.LevelFollowers {
+		for _, e := range m.InSyncFollowers {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -3725,7 +3725,7 @@ func (m *CopyReport) UnmarshalVT(dAtA []byte) error {
 						break
 					}
 				}
-				m.LevelFollowers = append(m.LevelFollowers, v)
+				m.InSyncFollowers = append(m.InSyncFollowers, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -3760,8 +3760,8 @@ func (m *CopyReport) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.LevelFollowers) == 0 {
-					m.LevelFollowers = make([]uint32, 0, elementCount)
+				if elementCount != 0 && len(m.InSyncFollowers) == 0 {
+					m.InSyncFollowers = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint32
@@ -3779,10 +3779,10 @@ func (m *CopyReport) UnmarshalVT(dAtA []byte) error {
 							break
 						}
 					}
-					m.LevelFollowers = append(m.LevelFollowers, v)
+					m.InSyncFollowers = append(m.InSyncFollowers, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field LevelFollowers", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field InSyncFollowers", wireType)
 			}
 		case 11:
 			if wireType != 0 {
@@ -6508,7 +6508,7 @@ func (m *CopyReport) UnmarshalVTUnsafe(dAtA []byte) error {
 						break
 					}
 				}
-				m.LevelFollowers = append(m.LevelFollowers, v)
+				m.InSyncFollowers = append(m.InSyncFollowers, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -6543,8 +6543,8 @@ func (m *CopyReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.LevelFollowers) == 0 {
-					m.LevelFollowers = make([]uint32, 0, elementCount)
+				if elementCount != 0 && len(m.InSyncFollowers) == 0 {
+					m.InSyncFollowers = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint32
@@ -6562,10 +6562,10 @@ func (m *CopyReport) UnmarshalVTUnsafe(dAtA []byte) error {
 							break
 						}
 					}
-					m.LevelFollowers = append(m.LevelFollowers, v)
+					m.InSyncFollowers = append(m.InSyncFollowers, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field LevelFollowers", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field InSyncFollowers", wireType)
 			}
 		case 11:
 			if wireType != 0 {

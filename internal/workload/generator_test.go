@@ -75,7 +75,7 @@ func TestBurstsUseTheFirstPartOfEachPeriod(t *testing.T) {
 }
 
 func TestWrongAnswersAreCountedAndFailTheCheck(t *testing.T) {
-	for name, doctor := range map[string]func(answer *client.Record, previous client.Record){
+	for name, corrupt := range map[string]func(answer *client.Record, previous client.Record){
 		"stale":       func(answer *client.Record, previous client.Record) { *answer = previous },
 		"absent":      func(answer *client.Record, _ client.Record) { *answer = client.Record{} },
 		"old value":   func(answer *client.Record, previous client.Record) { answer.Value = previous.Value },
@@ -91,7 +91,7 @@ func TestWrongAnswersAreCountedAndFailTheCheck(t *testing.T) {
 				}
 				isDoctored = true
 				answer := &client.Result{Record: record.current}
-				if doctor(&answer.Record, record.previous); answer.Version == 0 {
+				if corrupt(&answer.Record, record.previous); answer.Version == 0 {
 					return 0, answer, client.ErrNotFound
 				}
 				return 0, answer, nil
