@@ -336,7 +336,7 @@ func (x *PartitionChange) GetKnownVersion() uint64 {
 	return 0
 }
 
-// Plan is an epoch change that begins once the nodes that it needs are level with the owner.
+// Plan is an epoch change that begins once the nodes that it needs are in sync with the owner.
 type Plan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// learner takes the place of the member replaced. Both are 0 if the members stay.
