@@ -17,7 +17,7 @@ func runProcessForNumbers(t *testing.T, arguments ...string) map[string]float64 
 	t.Helper()
 	command := exec.CommandContext(t.Context(), os.Args[0], append(arguments, "--output", "json")...)
 	var log strings.Builder
-	command.Env, command.Stderr = append(os.Environ(), runMainVariable+"=1"), &log
+	command.Stderr = &log
 	output, err := command.Output()
 	var fields map[string]any
 	if err != nil || json.Unmarshal(output, &fields) != nil {

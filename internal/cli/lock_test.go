@@ -31,7 +31,7 @@ func (s *shell) startLock(ttl, script string) *lockProcess {
 	defer writer.Close()
 	s.t.Cleanup(func() { reader.Close() })
 	command := exec.CommandContext(s.t.Context(), os.Args[0], "lock", "k", "--ttl", ttl, "--", "sh", "-c", script)
-	command.Env = append(os.Environ(), runMainVariable+"=1", "EPOCHKV_ENDPOINTS="+s.environment["EPOCHKV_ENDPOINTS"])
+	command.Env = append(os.Environ(), "EPOCHKV_ENDPOINTS="+s.environment["EPOCHKV_ENDPOINTS"])
 	command.Stdout, command.Stderr = writer, os.Stderr
 	if err := errors.Join(command.Start(), reader.SetDeadline(time.Now().Add(30*time.Second))); err != nil {
 		s.t.Fatal(err)

@@ -10,28 +10,14 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/client"
-	"github.com/epochkv/epochkv/internal/cli"
+	"github.com/epochkv/epochkv/internal/cli/clitest"
 	"github.com/epochkv/epochkv/internal/localcluster"
 	"github.com/epochkv/epochkv/internal/security"
 )
 
-const (
-	// childVariable makes the test binary act as the epochkv binary, so that -race also covers the servers.
-	childVariable = "E2E_RUN_EPOCHKV"
-	testTimeout   = 2 * time.Minute
-)
+const testTimeout = 2 * time.Minute
 
-func TestMain(m *testing.M) {
-	if os.Getenv(childVariable) != "" {
-		os.Exit(cli.Main())
-	}
-	for name, value := range map[string]string{childVariable: "1", "GORACE": "halt_on_error=1 atexit_sleep_ms=0"} {
-		if err := os.Setenv(name, value); err != nil {
-			panic(err)
-		}
-	}
-	os.Exit(m.Run())
-}
+func TestMain(m *testing.M) { clitest.Main(m) }
 
 // testCluster is a cluster of child processes, with a client. Its methods fail the test on an error.
 type testCluster struct {

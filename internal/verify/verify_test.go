@@ -10,23 +10,11 @@ import (
 	"testing"
 
 	"github.com/epochkv/epochkv/internal/cli"
+	"github.com/epochkv/epochkv/internal/cli/clitest"
 	"github.com/epochkv/epochkv/internal/verify"
 )
 
-// childVariable makes the test binary act as the epochkv binary, so that -race also covers the servers.
-const childVariable = "VERIFY_RUN_EPOCHKV"
-
-func TestMain(m *testing.M) {
-	if os.Getenv(childVariable) != "" {
-		os.Exit(cli.Main())
-	}
-	for name, value := range map[string]string{childVariable: "1", "GORACE": "halt_on_error=1 atexit_sleep_ms=0"} {
-		if err := os.Setenv(name, value); err != nil {
-			panic(err)
-		}
-	}
-	os.Exit(m.Run())
-}
+func TestMain(m *testing.M) { clitest.Main(m) }
 
 func runVerify(t *testing.T, arguments ...string) (status int, stdout, stderr string) {
 	var output, errorOutput bytes.Buffer

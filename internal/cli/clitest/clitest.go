@@ -1,0 +1,25 @@
+// Package clitest lets a test binary act as epochkv in its child processes, so that -race also covers those.
+package clitest
+
+import (
+	"os"
+	"testing"
+
+	"github.com/epochkv/epochkv/internal/cli"
+)
+
+// childVariable is the environment variable that makes a test binary run the command line instead of its tests.
+const childVariable = "EPOCHKV_TEST_RUN_MAIN"
+
+// Main is the body of a TestMain. Children that inherit the environment run as epochkv, and exit at the first data race.
+func Main(m *testing.M) {
+	if os.Getenv(childVariable) != "" {
+		os.Exit(cli.Main())
+	}
+	for name, value := range map[string]string{childVariable: "1", "GORACE": "halt_on_error=1 atexit_sleep_ms=0"} {
+		if err := os.Setenv(name, value); err != nil {
+			panic(err)
+		}
+	}
+	os.Exit(m.Run())
+}
