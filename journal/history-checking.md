@@ -36,7 +36,7 @@ at once, which is nearly every key of a benchmark; it makes no use of the versio
 check. The search in version order decides the rest, and locates the operation at fault in both cases. Before either,
 all gets with the same result are reduced to the first to end and the last to start, which imply the others.
 
-A test compares the two on 10,000 randomly doctored histories. One run with 150,000 found no difference either.
+A test compares the two on 10,000 randomly corrupted histories. One run with 150,000 found no difference either.
 
 Unknown writes whose values nobody read are interchangeable, so they apply in a fixed order. Without that, k unknown
 deletes would give 2^k ways to explain the same not-found answers.

@@ -74,7 +74,7 @@ func TestHotKeyViolationIsFoundAndLocated(t *testing.T) {
 	operations[index].Result.Value = 1
 	report := Check(operations, Options{})
 	if report.ViolationCount != 1 || !slices.Contains(report.Violations[0].History, operations[index]) {
-		t.Errorf("report %v does not have the doctored %v", report.Err(), operations[index])
+		t.Errorf("report %v does not have the corrupted %v", report.Err(), operations[index])
 	}
 }
 

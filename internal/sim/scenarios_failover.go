@@ -64,9 +64,9 @@ func runRackLoss(s *simulation) {
 	s.startCluster()
 	s.acquireLeases(64)
 	isInRack := func(rack string) func(*machine) bool { return func(m *machine) bool { return m.rack == rack } }
-	victims, laggards := filter(s.nodes, isInRack("r1")), filter(s.nodes, isInRack("r2"))
+	victims, laggingReplicas := filter(s.nodes, isInRack("r1")), filter(s.nodes, isInRack("r2"))
 	for _, victim := range victims {
-		for _, lagging := range laggards {
+		for _, lagging := range laggingReplicas {
 			s.delayLink(&victim.endpoint, &lagging.endpoint, time.Second, indefinitely)
 		}
 	}
