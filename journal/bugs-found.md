@@ -11,7 +11,7 @@ None of these gave a wrong answer. Rates are those of the run that first showed 
 | A node sent messages to garbage addresses | Every seed. The simulator erases each payload after its delivery. | Envelopes were decoded without copying, and `CloneVT` copies bytes but shares strings. | Decode everything but peer messages with copies. |
 | Requests forwarded by a node without copies were never answered | `random`: no progress after healing, in up to 57 of 6,000 seeds | The map holds only nodes that are in a partition, so the owner had no address to answer to. | Messages between nodes that share no partition carry the sender's address. Test: `relay-without-copies`. |
 | A deleted copy came back and stayed for ever | `random`, 1 of 6,000: more than three copies at the end | A delayed message recreated the copy, and the order to delete was checked only when the map changed. | Check it every second too. |
-| A recovering copy never caught up under load | `power-loss`, 25 of 240 | At the log's memory limit the owner trimmed the entries that had to follow the snapshot in flight, so each snapshot needed another. | Keep that log while it is smaller than the data. The first fix ended with the transfer, too early; it now lasts until the follower is level. Test: `slow-catch-up`. |
+| A recovering copy never caught up under load | `power-loss`, 25 of 240 | At the log's memory limit the owner trimmed the entries that had to follow the snapshot in flight, so each snapshot needed another. | Keep that log while it is smaller than the data. The first fix ended with the transfer, too early; it now lasts until the follower is in sync. Test: `slow-catch-up`. |
 | A drain failed again and again with "could not fetch the log" | `random`, 1 of 4,800 | The same trimming took the few entries that the new owner lacked. It also hit partitions whose logs were tiny. | Keep the log during an epoch change, and trim only logs above their share. |
 | A move was abandoned for lack of progress while its learner was catching up | `random`, 1 of 4,800 | Only snapshot chunks counted as progress, not the entries after them. | Count both. |
 | A false report of a state hash mismatch after an accepted loss | `accepted-loss`, 41 of 600 | A copy kept the old owner's hash for an index that the new epoch then rewrote. | Compare only entries of that owner's epoch or earlier. |

@@ -4,7 +4,7 @@ Times are from a 32-core machine with a load average above 100, so they are uppe
 
 ## Timing every request
 
-The plan was to sample, since a Prometheus histogram costs atomic operations and a clock read for each request. But a node is
+The first idea was to sample, since a Prometheus histogram costs atomic operations and a clock read for each request. But a node is
 single-threaded, and its host reads the clock once for a whole batch. A histogram with bounds at powers of two is then a
 division by a constant, a bit count and two additions: 2.6 ns (`go test ./internal/node -bench Histogram`), and 8 bytes for each
 pending response. So every request is counted, and the simulator runs the same code. The price is a resolution of a factor of two,
@@ -28,7 +28,7 @@ The first test with a really diverged copy altered a value in a stopped node's l
 mismatch as designed. Making it the owner showed two faults:
 
 - Only a comparison cleared the mismatch, and an owner makes none. A node that became the owner with the flag set kept it for as long
-  as it served. That happens after every cure of a diverged owner, because both replicas have the flag and one takes over.
+  as it served. That happens after every repair of a diverged owner, because both replicas have the flag and one takes over.
 - `status` named the first member with the flag. If the owner has diverged, that is a healthy replica, and emptying it would copy the
   wrong state to it, and make that state the majority. `status` now names the owner if both replicas differ, and nobody while a copy is
   missing.
