@@ -18,7 +18,7 @@ const (
 	controllerTimeout = 250 * time.Millisecond
 	// waitLogInterval is the period of the warning that the node has not registered.
 	waitLogInterval = 10 * time.Second
-	// routeQueryLimit is the number of partitions that one query asks for if the first is unknown.
+	// routeQueryLimit is the least number of partitions that one query asks for if the first is unknown.
 	routeQueryLimit = 64
 	// routeQueryGap is the time within which the node does not repeat a query.
 	routeQueryGap = 100 * time.Millisecond
@@ -50,6 +50,8 @@ type controllerLink struct {
 	// queried holds the hash ranges asked for since queriedAt.
 	queried   map[routing.Partition]bool
 	queriedAt time.Duration
+	// queryRotation selects the member that is asked. Any member can answer, and the leader is the busiest.
+	queryRotation int
 }
 
 func newControllerLink(addresses []string) controllerLink {
@@ -112,8 +114,12 @@ func (n *Node) handleLeaderHint(hint *wire.LeaderHint) {
 }
 
 func (n *Node) sendToController(envelope *wire.Envelope) {
+	n.sendToMember(n.controller.leader, envelope)
+}
+
+func (n *Node) sendToMember(address string, envelope *wire.Envelope) {
 	envelope.ClusterId, envelope.ReplyAddress = n.clusterID, n.config.Address
-	n.host.Send(n.controller.leader, host.ChannelMain, envelope)
+	n.host.Send(address, host.ChannelMain, envelope)
 }
 
 func (n *Node) sendRegistration(now time.Duration) {
@@ -172,21 +178,21 @@ func (n *Node) completeRegistration(clusterID uint64, reply *wire.RegisterReply)
 	n.logger.Info("registered", "incarnation", reply.Incarnation, "copy_count", len(n.partitionList), "is_marker_valid", isProven)
 }
 
-// queryRoutes asks the controller about the partitions from hash on, unless the node has just done so.
-func (n *Node) queryRoutes(hash uint64) {
+// queryRoutes asks the controller about up to limit partitions from hash on, unless the node has just done so.
+func (n *Node) queryRoutes(hash uint64, limit uint32) {
 	l := &n.controller
 	if now := n.host.Now(); now-l.queriedAt >= routeQueryGap {
 		clear(l.queried)
-		l.queriedAt = now
+		l.queriedAt, l.queryRotation = now, l.queryRotation+1
 	}
 	root := n.layout.Locate(hash, 0)
 	if l.queried[root] || len(l.queried) >= maxRouteQueryCount {
 		return
 	}
 	l.queried[root] = true
-	query := &wire.RouteQuery{Hash: hash, Limit: routeQueryLimit}
+	query := &wire.RouteQuery{Hash: hash, Limit: min(max(limit, routeQueryLimit), maxRouteCount)}
 	if n.hasRoute(hash) {
 		query.Limit = 1
 	}
-	n.sendToController(&wire.Envelope{RouteQuery: query})
+	n.sendToMember(l.addresses[(int(n.replication.Self)+l.queryRotation)%len(l.addresses)], &wire.Envelope{RouteQuery: query})
 }

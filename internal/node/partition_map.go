@@ -138,7 +138,7 @@ func (n *Node) getPeerPartition(partitionID uint64) *partition {
 	if p == nil || !p.hasRestoredPromise {
 		_, info, isKnown := n.infos.FindCovering(id)
 		if !isKnown {
-			n.queryRoutes(n.layout.Range(id).First)
+			n.queryRoutes(n.layout.Range(id).First, 1)
 			return nil
 		}
 		if p == nil {

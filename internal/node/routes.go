@@ -34,7 +34,7 @@ func (n *Node) answerRoutes(source origin, request *api.Request) {
 	l := lookup{source, request.CallId, request.RouteHash, request.Limit, n.host.Now() + lookupTimeout}
 	hasRoute := n.hasRoute(l.hash)
 	if !hasRoute || n.mayBeStale(routing.Partition(request.Partition), request.Epoch) {
-		n.queryRoutes(l.hash)
+		n.queryRoutes(l.hash, l.limit)
 	}
 	if hasRoute || len(n.lookups) >= maxLookupCount {
 		n.sendRoutes(l)
@@ -103,7 +103,7 @@ func (n *Node) sendRedirect(c call) {
 			response.Routes = n.appendRoute(response.Routes, info)
 		}
 		if len(infos) == 0 || n.mayBeStale(c.partition, uint64(c.epoch)) {
-			n.queryRoutes(n.layout.Range(c.partition).First)
+			n.queryRoutes(n.layout.Range(c.partition).First, 1)
 		}
 	}
 	n.sendResponse(c.source, response)

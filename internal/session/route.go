@@ -11,8 +11,12 @@ import (
 // A lookup asks for routesPerCall routes for each waiting call, and at most maxRoutePage.
 const (
 	routesPerCall = 16
-	maxRoutePage  = 256
+	maxRoutePage  = 1024
 )
+
+// triesPerContact is the number of refused lookups after which the next node is asked.
+// A node that lacks a route fetches it meanwhile, whereas the next one would have to start again.
+const triesPerContact = 3
 
 // route is the cached state of one partition.
 type route struct {
@@ -102,7 +106,7 @@ func (s *Session) delayLookup(obstacle error) {
 	s.timers.set(&l.timer, s.host.Now()+s.addJitter(min(minBackoff<<min(l.failureCount, 16), maxBackoff)))
 	l.failureCount++
 	// chooseContact moves past a suspected node by itself. Two steps at a time could skip the same nodes for ever.
-	if !s.config.ForwardsAll && !s.contacts[s.contactIndex].isSuspected {
+	if !s.config.ForwardsAll && !s.contacts[s.contactIndex].isSuspected && l.failureCount%triesPerContact == 0 {
 		s.contactIndex = (s.contactIndex + 1) % len(s.contacts)
 	}
 }
