@@ -148,7 +148,7 @@ func (s *peerSet) observe(p *peer, message *wire.PeerMessage) (isNewest bool) {
 		return false
 	}
 	p.receivedRound, p.isOverQuota, p.isStopping = message.Round, message.IsOverQuota, message.IsStopping
-	p.haltedPartitions = message.HaltedPartitions
+	p.haltedPartitions = append(p.haltedPartitions[:0], message.HaltedPartitions...) // The next message reuses its slices.
 	return true
 }
 

@@ -14,7 +14,7 @@ import (
 const (
 	// maxRouteCount bounds the routes in one response.
 	maxRouteCount = 1024
-	// lookupTimeout is the longest wait for the controller's answer. After 150 ms a client suspects the node.
+	// lookupTimeout is the longest wait for the controller's answer. After 250 ms a client suspects the node.
 	lookupTimeout = 100 * time.Millisecond
 	// maxLookupCount bounds the ROUTES requests that wait for the controller.
 	maxLookupCount = 1024

@@ -1873,6 +1873,7 @@ func (m *PeerMessage) ResetVT() {
 			mm.Reset()
 		}
 		f10 := m.RelayedResponses[:0]
+		f11 := m.HaltedPartitions[:0]
 		m.Reset()
 		m.Appends = f0
 		m.AppendReplies = f1
@@ -1885,6 +1886,7 @@ func (m *PeerMessage) ResetVT() {
 		m.SnapshotReplies = f8
 		m.RelayedRequests = f9
 		m.RelayedResponses = f10
+		m.HaltedPartitions = f11
 	}
 }
 func (m *PeerMessage) ReturnToVTPool() {
@@ -3248,7 +3250,7 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.HaltedPartitions) == 0 {
+				if elementCount != 0 && len(m.HaltedPartitions) == 0 && cap(m.HaltedPartitions) < elementCount {
 					m.HaltedPartitions = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -5701,7 +5703,7 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.HaltedPartitions) == 0 {
+				if elementCount != 0 && len(m.HaltedPartitions) == 0 && cap(m.HaltedPartitions) < elementCount {
 					m.HaltedPartitions = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
