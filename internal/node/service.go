@@ -11,13 +11,9 @@ import (
 	"github.com/epochkv/epochkv/internal/kv"
 )
 
-const (
-	// maxMaintenanceCount bounds the expiries that one partition appends in one Flush.
-	maxMaintenanceCount = 256
-	// maxWokenBytes bounds one partition's unsent responses to parked requests, so that many watchers of a large value
-	// are answered in turn.
-	maxWokenBytes = 2 << 20
-)
+// maxWokenBytes bounds one partition's unsent responses to parked requests, so that many watchers of a large value
+// are answered in turn.
+const maxWokenBytes = 2 << 20
 
 // pendingResponse is a response that was decided when its request arrived, and may not be sent yet.
 type pendingResponse struct {
