@@ -48,6 +48,17 @@ None of these gave a wrong answer. [real-process-faults.md](real-process-faults.
 | Requests waited over 10 s although one replica could have forwarded them | `one-way-cut` | The client had suspected that replica during an earlier cut. Only a response ends a suspicion, and it hardly ever sent a suspected node anything. | While a route is stalled, query its suspected replicas. Test: `TestReplicaThatWasSuspectedEarlierForwardsAgain`. |
 | Clients flooded slow nodes with route queries | `rack-loss`, while a lock in its proxy delayed all responses | A client sent a query for each waiting route, eight times a second, even to nodes that it thought silent. | One query at a time to a suspected node. Test: `TestSilentClusterGetsFewRouteQueries`. |
 
+## By runs on many machines
+
+[scale.md](scale.md) and [power-loss.md](power-loss.md) have the details.
+
+| Bug | Found by | Fix |
+|---|---|---|
+| `check` passed a history without a final read | Power loss, with the log's fsync removed | A written key without one fails the check. |
+| Clients' connections grew until nodes had no descriptors | Rolling restart of 48 nodes under 40,000 clients | Poll a connected node, and close connections to former owners. |
+| Route queries cost the controller its quorum | Loss of a rack under 40,000 clients | No query with a shared map; otherwise one route, at a bounded rate. |
+| A new client never found its routes | 4,050 nodes with 16,384 partitions | Hold the lookup, ask all controller members in turn, and retry at the same node. |
+
 ## By review
 
 | Bug | Cause | Fix |
