@@ -88,7 +88,7 @@ func (f *fleet) renewRandom() {
 	f.now += fleetRenewalPeriod
 	store := f.prepare(opRenew, f.random.IntN(f.leaseCount))
 	f.apply(store, f.evaluate(store))
-	f.apply(store, store.evaluator.NextMaintenanceEntry(f.now))
+	f.apply(store, store.evaluator.NextMaintenanceEntry(f.now, expiryBatchBytes))
 }
 
 func getHeapBytes() float64 {

@@ -167,7 +167,7 @@ func (o *testOwner) commit() { o.applyThrough(o.store, o.getTailIndex()) }
 // appendMaintenance appends every maintenance entry that is due, and returns their number.
 func (o *testOwner) appendMaintenance() (entryCount int) {
 	for ; ; entryCount++ {
-		entry := o.evaluator.NextMaintenanceEntry(o.now)
+		entry := o.evaluator.NextMaintenanceEntry(o.now, expiryBatchBytes)
 		if entry == nil {
 			return entryCount
 		}
@@ -197,3 +197,6 @@ func copyStore(t reporter, source *Store, sourceNow time.Duration, hashes routin
 	requireNoError(t, err)
 	return store
 }
+
+// expiryBatchBytes is the size of the tests' entries of expiries.
+const expiryBatchBytes = 8 << 10

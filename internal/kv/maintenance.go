@@ -7,12 +7,10 @@ import (
 	"github.com/epochkv/epochkv/internal/kv/records"
 )
 
-// expiryBatchBytes is the size at which an entry takes no further expiry.
-const expiryBatchBytes = 8 << 10
-
 // NextMaintenanceEntry returns an entry of expiries or an outcome eviction, which must be appended as the next entry,
-// or nil. The entry is valid until the next call on the Evaluator. The call takes O(1) time when nothing is due.
-func (e *Evaluator) NextMaintenanceEntry(now time.Duration) []byte {
+// or nil. The entry takes no further expiry once it has batchBytes, and is valid until the next call on the Evaluator.
+// The call takes O(1) time when nothing is due.
+func (e *Evaluator) NextMaintenanceEntry(now time.Duration, batchBytes int) []byte {
 	e.beginCall(now)
 	if e.evictionVersion <= e.store.version {
 		if point := e.store.outcomes.chooseEviction(now); point != 0 {
@@ -20,7 +18,7 @@ func (e *Evaluator) NextMaintenanceEntry(now time.Duration) []byte {
 			e.evictionVersion = e.getNextVersion()
 		}
 	}
-	for len(e.entry) < expiryBatchBytes {
+	for len(e.entry) < batchBytes {
 		if len(e.due) == 0 {
 			if e.due = e.store.table.CollectDue(e.due, now); len(e.due) == 0 {
 				break

@@ -62,6 +62,8 @@ type Node struct {
 	stopDeadline               time.Duration
 	housekeepingAt             time.Duration
 	counters                   Counters
+	// maintenanceCount is the number of partitions that have an unapplied entry of expiries or evictions.
+	maintenanceCount int
 
 	prefetcher kv.Prefetcher
 

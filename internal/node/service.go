@@ -11,9 +11,15 @@ import (
 	"github.com/epochkv/epochkv/internal/kv"
 )
 
-// maxWokenBytes bounds one partition's unsent responses to parked requests, so that many watchers of a large value
-// are answered in turn.
-const maxWokenBytes = 2 << 20
+const (
+	// maintenanceBytes is the size that a node's unapplied entries of expiries share, and minMaintenanceBytes the
+	// smallest share. See journal/mass-expiry.md.
+	maintenanceBytes    = 16 << 10
+	minMaintenanceBytes = 512
+	// maxWokenBytes bounds one partition's unsent responses to parked requests, so that many watchers of a large value
+	// are answered in turn.
+	maxWokenBytes = 2 << 20
+)
 
 // pendingResponse is a response that was decided when its request arrived, and may not be sent yet.
 type pendingResponse struct {
@@ -47,7 +53,7 @@ type service struct {
 	window                 writeWindow
 	hashSharedAt           time.Duration
 	wokenBytes             int
-	// maintenanceIndex is the index of the last entry of expiries or evictions.
+	// maintenanceIndex is the index of the unapplied entry of expiries or evictions, or 0.
 	maintenanceIndex ids.LogIndex
 	// visitReady is queueWoken, bound once.
 	visitReady func(kv.Ticket, *api.Response, ids.LogIndex)
@@ -72,6 +78,7 @@ func (p *partition) StopServing() {
 		return
 	}
 	p.serving = nil
+	s.endMaintenance()
 	redirect := func(c call) {
 		c.partition, c.epoch = p.id, s.epoch
 		if !n.hold(c, nil) {
@@ -200,16 +207,33 @@ func (s *service) advance(now time.Duration) {
 	s.sendReady(&s.committing, now)
 	s.adjustWindow(now)
 	leaseTime := p.clock.read(now)
-	// One maintenance entry at a time lets requests pass between the entries of a mass expiry.
-	if s.maintenanceIndex <= p.store.AppliedIndex() {
-		if entry := s.evaluator.NextMaintenanceEntry(leaseTime); entry != nil {
-			s.maintenanceIndex = p.copy.Propose(entry)
-		}
-	}
+	s.proposeMaintenance(leaseTime)
 	s.evaluator.TakeReady(leaseTime, min(maxWokenBytes-s.wokenBytes, p.node.tuning.MaxPendingBytes/2-p.node.pendingBytes), s.visitReady)
 	if now-s.hashSharedAt >= p.node.tuning.HashInterval {
 		s.hashSharedAt = now
 		p.copy.ShareStateHash(p.store.AppliedIndex(), p.store.StateHash())
+	}
+}
+
+// proposeMaintenance keeps one short entry in flight, so that requests pass between the entries of a mass expiry.
+// Partitions share a size and not a queue, so one that cannot commit does not stop the others.
+func (s *service) proposeMaintenance(leaseTime time.Duration) {
+	p, n := s.partition, s.partition.node
+	if s.maintenanceIndex > p.store.AppliedIndex() {
+		return
+	}
+	s.endMaintenance()
+	batchBytes := max(maintenanceBytes/(n.maintenanceCount+1), minMaintenanceBytes)
+	if entry := s.evaluator.NextMaintenanceEntry(leaseTime, batchBytes); entry != nil {
+		s.maintenanceIndex = p.copy.Propose(entry)
+		n.maintenanceCount++
+	}
+}
+
+func (s *service) endMaintenance() {
+	if s.maintenanceIndex != 0 {
+		s.maintenanceIndex = 0
+		s.partition.node.maintenanceCount--
 	}
 }
 
