@@ -19,6 +19,8 @@ const (
 	// maxWokenBytes bounds one partition's unsent responses to parked requests, so that many watchers of a large value
 	// are answered in turn.
 	maxWokenBytes = 2 << 20
+	// maxTurnWokenBytes bounds those that one Flush produces, so that the first are sent while the next are produced.
+	maxTurnWokenBytes = 64 << 10
 )
 
 // pendingResponse is a response that was decided when its request arrived, and may not be sent yet.
@@ -208,7 +210,7 @@ func (s *service) advance(now time.Duration) {
 	s.adjustWindow(now)
 	leaseTime := p.clock.read(now)
 	s.proposeMaintenance(leaseTime)
-	s.evaluator.TakeReady(leaseTime, min(maxWokenBytes-s.wokenBytes, p.node.tuning.MaxPendingBytes/2-p.node.pendingBytes), s.visitReady)
+	s.evaluator.TakeReady(leaseTime, min(maxTurnWokenBytes, maxWokenBytes-s.wokenBytes, p.node.tuning.MaxPendingBytes/2-p.node.pendingBytes), s.visitReady)
 	if now-s.hashSharedAt >= p.node.tuning.HashInterval {
 		s.hashSharedAt = now
 		p.copy.ShareStateHash(p.store.AppliedIndex(), p.store.StateHash())
