@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"strconv"
 	"time"
 
@@ -30,12 +31,14 @@ func (e *environment) measureWatchers(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	seenAt := make([][changeCount]time.Time, e.watcherCount)
 	for index := range seenAt {
+		clear(seenAt[index][:]) // Its page faults would otherwise delay the first change.
 		watcher, err := clients[index%len(clients)].Watch(ctx, key, client.WatchOptions{})
 		if err != nil {
 			return err
 		}
 		group.Go(func() error { return receiveChanges(groupContext, watcher, &seenAt[index]) })
 	}
+	runtime.GC() // The changes then reuse the set-up's memory, which is already mapped.
 	var sentAt [changeCount]time.Time
 	group.Go(func() error {
 		_, err := measure(changeCount, changePeriod, func(change int) error {
@@ -60,6 +63,9 @@ func (e *environment) measureWatchers(ctx context.Context) error {
 
 func receiveChanges(ctx context.Context, watcher *client.Watcher, seenAt *[changeCount]time.Time) error {
 	defer watcher.Close()
+	// Goroutines that wait on one context would contend for the lock of its channel.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	for change := 0; change < changeCount; {
 		events, err := watcher.Next(ctx)
 		if err != nil {
