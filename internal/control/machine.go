@@ -61,6 +61,7 @@ type leaderState struct {
 	waitingCalls []adminCall
 
 	plannedAt, nextPlanningAt time.Duration
+	repairPacer               repairPacer
 	// hintedAt is the time at which silent nodes were last told of the leader.
 	hintedAt time.Duration
 	// joinedAt is the time at which the last new node registered.

@@ -36,6 +36,8 @@ type eviction struct {
 	workingCount int
 }
 
+func (e eviction) isRepair() bool { return e.reason != drainReason }
+
 // schedulePlanning makes a round run no later than at, or than PlanningInterval after the last.
 func (m *Machine) schedulePlanning(at time.Duration) {
 	m.leader.nextPlanningAt = min(m.leader.nextPlanningAt, at)
@@ -102,12 +104,13 @@ func (r *round) isIdle(p *partition) bool {
 // evictMembers starts to replace lost, missing and draining members. It returns false if it finds no such move.
 func (r *round) evictMembers() (hasMoves bool) {
 	evictions := r.listEvictions()
+	r.leader.repairPacer.setBacklog(countFunc(evictions, eviction.isRepair))
 	if len(evictions) == 0 {
 		return false
 	}
 	hasMoves, unplaced := r.startEvictions(evictions, r.canReceive)
 	// A third copy matters more than a drain, which resumes once another node can take the copy.
-	repairs := slices.DeleteFunc(unplaced, func(e eviction) bool { return e.reason == drainReason })
+	repairs := slices.DeleteFunc(unplaced, func(e eviction) bool { return !e.isRepair() })
 	if len(repairs) == 0 {
 		return hasMoves
 	}
@@ -122,12 +125,18 @@ func (r *round) startEvictions(evictions []eviction, isEligible func(*node) bool
 		if !r.canSend(e.partition) {
 			continue
 		}
+		if e.isRepair() && !r.hasPassed(r.leader.repairPacer.readyAt) {
+			return true, unplaced
+		}
 		move, exists := model.Replace(e.partition.getID(), ids.Node(e.member.Info.Node))
 		if !exists {
 			unplaced = append(unplaced, e)
 			continue
 		}
 		r.startMove(move, fmt.Sprintf(e.reason, e.member.Info.Name))
+		if e.isRepair() && e.partition.isProposed {
+			r.leader.repairPacer.countStart(r.now, &r.policy)
+		}
 		hasMoves = true
 	}
 	return hasMoves, unplaced
