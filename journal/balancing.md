@@ -41,6 +41,23 @@ all failures of a round together cost one pass.
 busy. A split now also needs the partition to exceed 1.25 times a node's fair share of the load, which is when no
 handover could even out the nodes.
 
+## The pace of a repair
+
+`epochkv verify --scenario rack-loss --seed 11` loses 192 small copies. They were rebuilt within 2 s, and the p99 in that
+time was six times the steady one. Neither limit applied: the copies are far below a second of `LearnerBytesPerSecond`, and
+2 transfers for each node allow 84 at once. Each costs fsyncs and an epoch change, whatever its size.
+
+A fixed rate would be too slow for a large cluster. The interval between starts is instead a part of `RepairDelay` divided by
+the largest backlog, and at most 100 ms. The pace therefore delays the last start by the same time for any number or size of copies.
+
+| Starts spread over | Steady p99 | Repair p99 | Three copies after |
+|---|---|---|---|
+| No pace | 9 ms | 60 ms | 32 s |
+| Half of the delay, 15 s (a compilation ran during the first minute) | 10.8 ms | 9.1 ms | 46 s |
+| **A quarter, 7.5 s** | 10.5 ms | 9.2 ms | 39 s |
+
+Half gained nothing more, and failed a model test that allows the repair 10 s. The repair of gigabytes was not measured with the pace.
+
 ## Wrong guesses
 
 - Deadlines were first scheduled only when a report arrived. A round that ran just before a deadline erased it, and the

@@ -17,11 +17,24 @@ Two runs each, on 32 cores that other programs kept at a load of 18 to 27, so th
 | One of 8 KiB | 607, 767 ms | 30, 42 ms |
 | One of 4 KiB | 918, 887 ms | 25, 25 ms |
 
-## Choice
+## One entry in flight
 
-One entry of 8 KiB, between the two goals of 1 s and 20 ms. The next entry is built when the previous one has been applied, so the
+The first choice was one entry of 8 KiB, between the two goals of 1 s and 20 ms. The next entry is built when the previous one has been applied, so the
 pace follows the disks and the replicas without a timer. An acquisition never waits for this queue: it expires a due lease itself.
 
 In a profile of a node, applying the expiries took five times as long as choosing them, and 40% of that went to the search in the
-ordered index. Every partition of a node still has its entry in flight at the same time, so the delay grows with the copies on a
-node. A limit for the whole node has not been tried.
+ordered index. Every partition of a node had its entry in flight at the same time, so the delay grew with the copies on a node.
+
+## One size for the node
+
+An entry's size is now the node's budget divided by the number of its partitions with an entry in flight, and at least
+512 bytes. On 24 otherwise idle cores:
+
+| Size | Last lease free after | Renewal p99 in that second |
+|---|---|---|
+| 8 KiB for each partition | 499, 553 ms | 31, 25 ms |
+| 12 KiB for the node (under `perf`) | 833, 809, 787 ms | 10.3, 10.6, 7.7 ms |
+| **16 KiB for the node** | 734, 700, 609, 595, 656 ms | 12.0, 9.5, 10.7, 11.4, 12.6 ms |
+
+A limit on the number of entries was rejected without a trial: partitions that cannot commit would hold it, and stop the
+expiries of the others. The removal from the ordered index is unchanged.

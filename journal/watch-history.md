@@ -31,6 +31,24 @@ On the machine in [record-layout.md](record-layout.md), two runs:
 | A renewal, 10,000 waiting watchers of other keys and prefixes | 3.3 and 2.1 µs |
 | Parking 10,000 watchers of one key, and producing all their responses | 16 and 13 ms |
 
+## 10,000 watchers of one key
+
+`go run ./bench/features watch` on 24 cores showed p50 41 to 43 ms and p99 126 to 224 ms, against a goal of 50 ms.
+Percentiles for each of the 20 changes separated the causes. Most were in the one process that stands for 5,000 clients.
+
+| Change | Where | Effect by itself |
+|---|---|---|
+| A context for each watcher, so that 10,000 `select`s do not share one channel's lock | Benchmark | p50 46 to 31 ms |
+| A turn produces at most 64 KiB of woken responses, and not all 10,000 before the first is sent | Node | First delivery 17 to 12 ms; p50 30 to 25 ms |
+| The table of arrival times is written once beforehand. Its page faults were 90% of the client's CPU time in the first change | Benchmark | First change's p99 87 to 46 ms |
+| One garbage collection after the set-up | Benchmark | First change's p99 125 to 40 ms |
+
+Together: p50 23 to 26 ms, and p99 41, 46, 51, 52 and 52 ms in five runs, so the goal is not met reliably. The largest remaining
+cost on both sides is the socket writes of the responses and of the next polls.
+
+Two changes gained nothing measurable, and were dropped: a `client.Poller` (p99 of a later change 31 to 49 ms with it, 30 to
+42 ms without), and a garbage collection before every change (p99 46, 54 and 48 ms).
+
 ## What failed
 
 With one spare block, trimming by age often freed several blocks at once, discarded them and allocated new ones shortly
