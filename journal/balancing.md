@@ -54,9 +54,10 @@ the largest backlog, and at most 100 ms. The pace therefore delays the last star
 |---|---|---|---|
 | No pace | 9 ms | 60 ms | 32 s |
 | Half of the delay, 15 s (a compilation ran during the first minute) | 10.8 ms | 9.1 ms | 46 s |
-| **A quarter, 7.5 s** | 10.5 ms | 9.2 ms | 39 s |
+| **A quarter, 7.5 s**, three runs | 10.5, 5.4, 10.8 ms | 9.2, 27.1, 13.0 ms | 39 s |
 
-Half gained nothing more, and failed a model test that allows the repair 10 s. The repair of gigabytes was not measured with the pace.
+The second run with a quarter missed the goal of twice the steady p99, for an unknown reason. Half had one run, and failed a model
+test that allows the repair 10 s. The repair of gigabytes was not measured with the pace.
 
 ## Wrong guesses
 
