@@ -38,6 +38,11 @@ None of these gave a wrong answer. Rates are those of the run that first showed 
 | The controller elects no leader if the leader's disk loses durable data during a promotion | The learner then still holds the only current log. `status` names it and the command; see [the old-disk rule](controller-old-disk-rule.md#changes-of-the-group). |
 | A node that was declared lost runs on if all controller members that it knew have been replaced | Nobody sends to a removed node. It commits and answers nothing, but hands out old routes until it is stopped. |
 
+**A learner of a saturated partition never caught up** (seed 1799334115081725 at 04313cd, the one failure in 100,000). The window of
+unacknowledged entries limited the commits, and the learner had the same window. It kept pace, 30 entries behind, for ever, so a node's
+removal never ended. Committed entries now have a larger window. Test: `saturated-move`. A learner whose disk is slower than the
+writes still cannot catch up, because the owner does not slow down for it.
+
 ## By fault runs on real processes
 
 None of these gave a wrong answer. [real-process-faults.md](real-process-faults.md) has the measurements.

@@ -11,6 +11,8 @@ import (
 const (
 	// windowAppendCount bounds the unacknowledged entries of one follower, in units of Config.MaxAppendBytes.
 	windowAppendCount = 8
+	// catchUpEntryCount is the number of committed entries, of any size, that may be unacknowledged.
+	catchUpEntryCount = 4
 	// streamTimeout is the time without an acknowledgement after which an owner stops streaming, and probes.
 	streamTimeout = 200 * time.Millisecond
 )
@@ -123,8 +125,11 @@ func (c *Copy) sendEntries(f *follower) {
 	}
 }
 
+// hasWindow gives committed entries a larger window. The normal one can be what limits the rate of commits,
+// and a follower that is behind would then keep pace, but never catch up.
 func (c *Copy) hasWindow(f *follower) bool {
-	return c.log.countBytes(f.windowIndex, f.sentIndex) < windowAppendCount*c.config.MaxAppendBytes
+	sentBytes, limit := c.log.countBytes(f.windowIndex, f.sentIndex), windowAppendCount*c.config.MaxAppendBytes
+	return sentBytes < limit || f.sentIndex < c.commitIndex && (sentBytes < 2*limit || f.sentIndex < f.windowIndex+catchUpEntryCount)
 }
 
 func (c *Copy) sendAppend(f *follower, entries []byte) {

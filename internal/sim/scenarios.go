@@ -42,6 +42,7 @@ func ListScenarios() []Scenario {
 		{"slow-catch-up", runSlowCatchUp},
 		{"relay-without-copies", runRelayWithoutCopies},
 		{"owner-without-quorum", runOwnerWithoutQuorum},
+		{"saturated-move", runSaturatedMove},
 		{"idle-owner", runIdleOwner},
 		{"double-restart", runDoubleRestart},
 		{"forgotten-seal", runForgottenSeal},

@@ -51,3 +51,18 @@ func runOwnerWithoutQuorum(s *simulation) {
 	response := s.requireAnswer(c, newGetRequest(key)).Response
 	s.require(response.Token != 0, "the lease is %v, expected that the outage did not count toward its TTL", response)
 }
+
+// runSaturatedMove moves a partition whose commits are limited by a window of one entry, so that a learner
+// with the same window would stay as far behind as its snapshot left it.
+func runSaturatedMove(s *simulation) {
+	c := &s.config
+	c.partitionCount, c.nodeCount, c.rackCount, c.thinkTime = 1, 4, 4, 20*time.Millisecond
+	c.latency, c.diskLatency, c.usesDatagrams = 5*time.Millisecond, 10*time.Millisecond, false
+	c.nodeTuning.AppendBytes, c.nodeTuning.ChunkBytes, c.nodeTuning.LogMemoryBytes = 1, 64, 1<<20
+	c.nodeTuning.LearnerBytesPerSecond = 1 << 20
+	s.startCluster()
+	s.runFor(2 * time.Second)
+	learner := s.findOutsider()
+	s.requestMove(learner)
+	s.waitUntil(maxOutage, "the move to "+learner.name, func() bool { return s.getOwner(s.getTarget()) == learner })
+}
