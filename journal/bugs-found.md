@@ -43,6 +43,15 @@ unacknowledged entries limited the commits, and the learner had the same window.
 removal never ended. Committed entries now have a larger window. Test: `saturated-move`. A learner whose disk is slower than the
 writes still cannot catch up, because the owner does not slow down for it.
 
+**A restart after a split could discard an intact copy** (seed 1799335528000000 at bfeb5b4, one in 100,000). Both children replay their
+parent's log records. Replay shortened a record that repeated entries for an unfinished snapshot, in place, so the second child saw
+entries at the wrong indexes and took its copy for damaged. With another member lost, the partition then refused to serve. The
+simulator's report was only "no progress", and a discarded copy without a disk fault should be an invariant of its own. Replay now
+leaves the record alone. Test: `TestReplayLeavesASharedRecordUnchanged`.
+
+**Open:** seed 1799335528076349 at bfeb5b4 ends with one key undecided, because the checker's search exceeds its budget. It has not
+been examined.
+
 ## By fault runs on real processes
 
 None of these gave a wrong answer. [real-process-faults.md](real-process-faults.md) has the measurements.

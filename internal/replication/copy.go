@@ -152,19 +152,20 @@ func (c *Copy) markCurrent() {
 }
 
 // Replay applies a record that WriteEntries logged before a restart.
+// It does not change record, which the other child of a split may replay too.
 func (c *Copy) Replay(record *wire.Append) error {
 	if err := validateEntries(record.Entries); err != nil {
 		return err
 	}
-	previous := getPrevious(record)
+	previous, entries := getPrevious(record), record.Entries
 	if previous.Index < c.log.base.Index {
 		// The record repeats committed entries for a snapshot that was not completed.
-		previous, record.Entries = skipEntries(previous, record.Entries, c.log.base.Index)
+		previous, entries = skipEntries(previous, entries, c.log.base.Index)
 		if previous.Index < c.log.base.Index {
 			return nil
 		}
 	}
-	last, isMerged := c.mergeEntries(previous, record.Entries)
+	last, isMerged := c.mergeEntries(previous, entries)
 	if !isMerged {
 		return fmt.Errorf("entries after %v do not continue the log that ends at %v", previous, c.log.Last())
 	}
