@@ -49,8 +49,8 @@ entries at the wrong indexes and took its copy for damaged. With another member 
 simulator's report was only "no progress", and a discarded copy without a disk fault should be an invariant of its own. Replay now
 leaves the record alone. Test: `TestReplayLeavesASharedRecordUnchanged`.
 
-**Open:** seed 1799335528076349 at bfeb5b4 ends with one key undecided, because the checker's search exceeds its budget. It has not
-been examined.
+**Not a bug in the store:** seed 1799335528076349 at bfeb5b4 leaves one key undecided within the checker's default budget. With 25 times
+the budget, the same history is linearizable. The default is unchanged, so about one seed in 300,000 can fail in this way.
 
 ## By fault runs on real processes
 
