@@ -58,9 +58,9 @@ func (s *Server) serveConnection(socket net.Conn) {
 	if err == nil {
 		err = s.admit(accepted, hello, reader)
 	}
-	poller := s.clientPoller
+	poller, loopIndex := s.clientPoller, s.getLoopIndex(accepted.id)
 	if accepted.isMember {
-		poller = s.memberPoller
+		poller, loopIndex = s.memberPoller, 0
 	}
 	reason, isRefusal := errors.AsType[refusal](err)
 	switch {
@@ -71,7 +71,7 @@ func (s *Server) serveConnection(socket net.Conn) {
 	case poller == nil:
 		s.readSession(accepted, reader)
 	default:
-		if err = poller.Add(connection, reader, &accepted.output, accepted); err == nil {
+		if err = poller.AddTo(loopIndex, connection, reader, &accepted.output, accepted); err == nil {
 			return
 		}
 		s.config.Logger.Warn("cannot poll a connection", "remote_address", socket.RemoteAddr(), "error", err)

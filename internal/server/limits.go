@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/host"
 )
 
 const (
@@ -71,7 +72,7 @@ func setOrDelete[Key comparable](counts map[Key]int64, key Key, count int64) {
 }
 
 // refuseBackloggedLocked answers the request in payload with STATUS_OVERLOADED.
-func (s *Server) refuseBackloggedLocked(client *session, payload []byte) error {
+func (s *Server) refuseBackloggedLocked(client host.Connection, payload []byte) error {
 	var request api.Request
 	if err := request.UnmarshalVTUnsafe(payload); err != nil {
 		return err
@@ -79,7 +80,7 @@ func (s *Server) refuseBackloggedLocked(client *session, payload []byte) error {
 	response := api.Response{CallId: request.CallId, Status: api.Status_STATUS_OVERLOADED, Message: "the client has too many unread responses"}
 	encoded, err := response.MarshalVT()
 	if err == nil {
-		(*processHost)(s).Reply(client.id, encoded)
+		s.replyLocked(client, encoded)
 	}
 	return err
 }

@@ -9,70 +9,112 @@ import (
 	"github.com/epochkv/epochkv/internal/transport"
 )
 
-// maxTurnRequestCount ends a turn's client input. Members' messages then wait for one short turn, however many
-// requests are queued, so that overload does not look like a failure to them.
-const maxTurnRequestCount = 512
+const (
+	// maxTurnRequestCount ends a turn's client input. Members' messages then wait for one short turn, however many
+	// requests are queued, so that overload does not look like a failure to them.
+	maxTurnRequestCount = 512
+	// busyRequestCount is the number of requests in one tick from which the server is busy.
+	busyRequestCount = 200
+)
 
 // inputs is what waits for a turn.
 type inputs struct {
 	calls            []func()
-	members, clients []*transport.Batch[*session]
+	members, clients []*input
 }
 
 // postedInputs collects inputs while the process is busy. A turn has a fixed cost of tens of microseconds, in messages
 // to peers and log records, so the next turn takes them all, and nobody waits for the mutex.
 type postedInputs struct {
 	isPending atomic.Bool
-	mutex     sync.Mutex
-	waiting   inputs
-	// running holds what the process has taken over. Client batches stay there until their streams, from
-	// nextStreamIndex of the first, have had a turn. The server's mutex guards both.
-	running         inputs
-	nextStreamIndex int
+	// isTurnPosted is set while the members' loop has a turn to run.
+	isTurnPosted atomic.Bool
+	mutex        sync.Mutex
+	waiting      inputs
+	// running holds what the process has taken over. A client input stays there until all its frames have had a turn.
+	// requestCount counts those frames since the last tick. The server's mutex guards both.
+	running      inputs
+	requestCount int
 }
 
 // post runs function as a call of the process: now if that is idle, and otherwise in the current or next turn.
 func (s *Server) post(function func()) {
-	s.postInput(func(waiting *inputs) { waiting.calls = append(waiting.calls, function) })
+	s.addInput(func(waiting *inputs) { waiting.calls = append(waiting.calls, function) })
+	s.requestTurn()
 }
 
 func (s *Server) postMemberBatch(batch *transport.Batch[*session]) {
-	s.postInput(func(waiting *inputs) { waiting.members = append(waiting.members, batch) })
+	collected := collectInput(batch)
+	s.addInput(func(waiting *inputs) { waiting.members = append(waiting.members, collected) })
+	s.tryTurn()
 }
 
 func (s *Server) postClientBatch(batch *transport.Batch[*session]) {
-	s.postInput(func(waiting *inputs) { waiting.clients = append(waiting.clients, batch) })
+	collected := collectInput(batch)
+	s.addInput(func(waiting *inputs) { waiting.clients = append(waiting.clients, collected) })
+	s.requestTurn()
 }
 
-func (s *Server) postInput(add func(*inputs)) {
+func (s *Server) addInput(add func(*inputs)) {
 	p := &s.posted
 	p.mutex.Lock()
 	add(&p.waiting)
 	p.isPending.Store(true)
 	p.mutex.Unlock()
-	if s.tryLockProcess() {
-		s.endTurn()
+}
+
+// requestTurn runs a turn in the calling goroutine, which saves a wake-up. A busy server leaves all turns to the
+// members' loop instead, so that the process stays in one core's cache and the clients' loops keep reading.
+func (s *Server) requestTurn() {
+	if s.isBusy.Load() {
+		s.postTurn()
+	} else {
+		s.tryTurn()
 	}
 }
 
-// runPosted runs turns until no input waits, or another goroutine has taken over. Whoever releases the mutex calls it.
-func (s *Server) runPosted() {
-	for s.posted.isPending.Load() && s.tryLockProcess() {
-		s.finishTurn()
+func (s *Server) postTurn() {
+	if s.memberPoller == nil {
+		go s.tryTurn()
+	} else if !s.posted.isTurnPosted.Swap(true) {
+		s.memberPoller.Post(0, (*turnTask)(s))
+	}
+}
+
+// turnTask is a turn on the members' loop.
+type turnTask Server
+
+// Run implements transport.Task.
+func (t *turnTask) Run(due []*transport.Outbox) []*transport.Outbox {
+	t.posted.isTurnPosted.Store(false)
+	(*Server)(t).tryTurn()
+	return due
+}
+
+// tryTurn runs a turn if input waits and the mutex is free. Whoever releases the mutex checks for input again.
+func (s *Server) tryTurn() {
+	if s.posted.isPending.Load() && s.mutex.TryLock() {
+		s.endTurn()
 	}
 }
 
 // unlock releases the mutex outside a turn.
 func (s *Server) unlock() {
 	s.mutex.Unlock()
-	s.runPosted()
+	if s.posted.isPending.Load() {
+		s.postTurn()
+	}
+}
+
+// tickLocked also decides whether the server is busy.
+func (s *Server) tickLocked() {
+	s.isBusy.Store(s.memberPoller != nil && s.posted.requestCount >= busyRequestCount)
+	s.posted.requestCount = 0
+	s.process.Tick()
 }
 
 func (s *Server) handlePostedLocked() {
 	p := &s.posted
-	if !p.isPending.Load() {
-		return
-	}
 	running := &p.running
 	p.mutex.Lock()
 	running.calls, running.members = append(running.calls, p.waiting.calls...), append(running.members, p.waiting.members...)
@@ -83,17 +125,31 @@ func (s *Server) handlePostedLocked() {
 	p.mutex.Unlock()
 
 	s.sampleClockLocked()
-	s.handleBatchesLocked(running.members, 0, math.MaxInt)
+	for _, in := range running.members {
+		s.handleInputLocked(in, math.MaxInt)
+	}
 	for _, function := range running.calls {
 		if !s.isStopped {
 			function()
 		}
 	}
-	var finishedCount int
-	finishedCount, p.nextStreamIndex = s.handleBatchesLocked(running.clients, p.nextStreamIndex, maxTurnRequestCount)
+	finishedCount := s.handleClientInputsLocked(running.clients)
 	clear(running.calls)
 	*running = inputs{running.calls[:0], running.members[:0], slices.Delete(running.clients, 0, finishedCount)}
 	if len(running.clients) > 0 {
 		p.isPending.Store(true)
 	}
+}
+
+func (s *Server) handleClientInputsLocked(clients []*input) (finishedCount int) {
+	remainingCount := maxTurnRequestCount
+	for _, in := range clients {
+		handledCount, isFinished := s.handleInputLocked(in, remainingCount)
+		if remainingCount -= handledCount; !isFinished {
+			break
+		}
+		finishedCount++
+	}
+	s.posted.requestCount += maxTurnRequestCount - remainingCount
+	return finishedCount
 }

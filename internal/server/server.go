@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/allowance"
@@ -106,6 +107,10 @@ type Server struct {
 	markStopped, closeAll context.CancelFunc
 	// networkTasks and diskTasks count the goroutines that Wait waits for.
 	networkTasks, diskTasks sync.WaitGroup
+	// replyTasks counts the replyBatches that have not reached their outboxes.
+	replyTasks sync.WaitGroup
+	// isBusy is set while the members' loop runs all turns.
+	isBusy atomic.Bool
 	// clientPoller and memberPoller are nil if each connection has its own goroutine.
 	clientPoller, memberPoller *transport.Poller[*session]
 	effectPool                 sync.Pool
@@ -117,7 +122,6 @@ type Server struct {
 	process host.Process
 	// prefetcher is process, or nil.
 	prefetcher     host.Prefetcher
-	requests       requestBatch
 	now            time.Duration
 	isStopped      bool
 	stopErr        error
@@ -248,6 +252,7 @@ func (s *Server) finishOutputs() {
 		}
 	}
 	s.unlock()
+	s.replyTasks.Wait()
 	for _, output := range outputs {
 		output.Finish()
 	}
@@ -268,7 +273,7 @@ func (s *Server) runTicker() {
 	for {
 		select {
 		case <-tick.C:
-			s.post(s.process.Tick)
+			s.post(s.tickLocked)
 			s.backlog.measureAll()
 		case <-sweep.C:
 			s.Call(s.closeIdleLinksLocked)

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"fmt"
 	"sync/atomic"
 
 	"github.com/epochkv/epochkv/api"
@@ -9,113 +8,31 @@ import (
 	"github.com/epochkv/epochkv/internal/transport"
 )
 
-const (
-	// maxQueuedBytes is the unsent output at which a link drops messages and a client's connection ends.
-	maxQueuedBytes = 64 << 20
-	// prefetchCount is the number of requests that a host.Prefetcher sees at once.
-	prefetchCount = 32
-)
+// maxQueuedBytes is the unsent output at which a link drops messages and a client's connection ends.
+const maxQueuedBytes = 64 << 20
 
 // session is an accepted connection.
 type session struct {
 	output transport.Outbox
-	// id is 0 until the session is admitted.
+	// id is 0 until the session is admitted. Its remainder by the number of event loops selects a client's loop.
 	id         host.Connection
 	connection *transport.Conn
-	identity   Identity
-	// isRefused makes the server discard further input.
-	isMember, isRefused bool
+	isMember   bool
+	// isRefused makes the server discard further input. Only the holder of the session's input uses it.
+	isRefused bool
 	// isBacklogged makes the server refuse requests until the client has read its responses.
 	isBacklogged atomic.Bool
+	identity     Identity
 }
 
 // readSession reads a connection in its own goroutine, with one turn for all the frames of a read.
 func (s *Server) readSession(accepted *session, reader *transport.Reader) {
 	for err := error(nil); err == nil; err = reader.Fill() {
+		collected := newInput()
+		collected.addFrames(accepted, reader)
 		s.lockProcess()
-		s.collectFramesLocked(accepted, reader)
-		s.handleRequestsLocked()
+		s.handleInputLocked(collected, len(collected.payloads))
 		s.endTurn()
-	}
-}
-
-// handleBatchesLocked passes the streams of batches to the process, from streams[nextIndex] of the first, until they
-// exceed maxFrameCount frames. It releases the batches that it has finished, and returns the position that follows.
-func (s *Server) handleBatchesLocked(batches []*transport.Batch[*session], nextIndex, maxFrameCount int) (finishedCount, _ int) {
-	for frameCount := 0; finishedCount < len(batches) && frameCount < maxFrameCount; {
-		streams := batches[finishedCount].Streams
-		frameCount += s.collectFramesLocked(streams[nextIndex].Value, streams[nextIndex].Reader)
-		if nextIndex++; nextIndex == len(streams) {
-			finishedCount, nextIndex = finishedCount+1, 0
-		}
-	}
-	s.handleRequestsLocked()
-	for _, batch := range batches[:finishedCount] {
-		for _, stream := range batch.Streams {
-			if stream.Err != nil {
-				s.removeSessionLocked(stream.Value)
-			}
-		}
-		batch.Release()
-	}
-	return finishedCount, nextIndex
-}
-
-// requestBatch holds requests that the process has not seen yet, and their senders.
-type requestBatch struct {
-	payloads [prefetchCount][]byte
-	senders  [prefetchCount]*session
-	count    int
-}
-
-// collectFramesLocked takes all complete frames from reader. The caller then calls handleRequestsLocked.
-func (s *Server) collectFramesLocked(accepted *session, reader *transport.Reader) (frameCount int) {
-	for ; !accepted.isRefused && !s.isStopped; frameCount++ {
-		payload, isComplete, err := reader.Next()
-		switch batch := &s.requests; {
-		case err != nil:
-			s.handleRequestsLocked()
-			s.refuseLocked(accepted, refusal{api.Status_STATUS_TOO_LARGE, err})
-		case !isComplete:
-			return frameCount
-		case accepted.isMember:
-			s.handleFrameLocked(accepted, payload)
-		default:
-			batch.payloads[batch.count], batch.senders[batch.count] = payload, accepted
-			if batch.count++; batch.count == prefetchCount {
-				s.handleRequestsLocked()
-			}
-		}
-	}
-	reader.Discard()
-	return frameCount
-}
-
-func (s *Server) handleRequestsLocked() {
-	batch := &s.requests
-	if s.prefetcher != nil && batch.count > 1 && !s.isStopped {
-		s.prefetcher.PrefetchRequests(batch.payloads[:batch.count])
-	}
-	for index, payload := range batch.payloads[:batch.count] {
-		s.handleFrameLocked(batch.senders[index], payload)
-	}
-	clear(batch.payloads[:batch.count])
-	batch.count = 0
-}
-
-func (s *Server) handleFrameLocked(accepted *session, payload []byte) {
-	var err error
-	switch {
-	case accepted.isRefused || s.isStopped:
-	case accepted.isMember:
-		err = s.process.HandleMessage(payload)
-	case accepted.isBacklogged.Load():
-		err = s.refuseBackloggedLocked(accepted, payload)
-	default:
-		err = s.process.HandleRequest(accepted.id, accepted.identity.Caller, payload)
-	}
-	if err != nil {
-		s.refuseLocked(accepted, refusal{api.Status_STATUS_INVALID, fmt.Errorf("invalid frame of %d bytes: %w", len(payload), err)})
 	}
 }
 

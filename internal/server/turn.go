@@ -7,42 +7,13 @@ import (
 	"github.com/epochkv/epochkv/internal/transport"
 )
 
-// maxRetainedReplyBytes bounds the buffer that a pooled effects keeps, and the frames that an outbox takes unchecked.
-const maxRetainedReplyBytes = 4 << 20
-
 // effects holds the work that a turn has requested, which runs after the mutex is released.
 type effects struct {
 	// tasks each run in a goroutine of their own.
 	tasks          []func()
 	links, clients []*transport.Outbox
-	// frames holds the turn's replies. They reach the connections' own memory, which is rarely cached, after the turn.
-	frames  []byte
-	replies []replyRun
-}
-
-// replyRun is a sequence of frames for one client, which ends at an offset in effects.frames.
-type replyRun struct {
-	client *session
-	id     host.Connection
-	end    int
-}
-
-// queueReplies moves the frames to the clients' outboxes.
-func (e *effects) queueReplies(unsent *backlog) {
-	start := 0
-	for _, run := range e.replies {
-		if run.client.output.AddFrames(e.frames[start:run.end]) {
-			e.clients = append(e.clients, &run.client.output)
-		}
-		if run.client.output.GetUnsentBytes() >= minBacklogBytes {
-			unsent.measure(run.client)
-		}
-		start = run.end
-	}
-	clear(e.replies)
-	if e.frames, e.replies = e.frames[:0], e.replies[:0]; cap(e.frames) > maxRetainedReplyBytes {
-		e.frames = nil
-	}
+	// replies is indexed by event loop.
+	replies []*replyBatch
 }
 
 // beginTurn takes the mutex and samples the clock. It returns false, without the mutex, if the process has stopped.
@@ -61,52 +32,37 @@ func (s *Server) lockProcess() {
 	s.sampleClockLocked()
 }
 
-func (s *Server) tryLockProcess() bool {
-	isLocked := s.mutex.TryLock()
-	if isLocked {
-		s.sampleClockLocked()
-	}
-	return isLocked
-}
-
 // endTurn flushes the process, releases the mutex and performs the turn's effects, those on the commit path first.
 // Callers do not defer it: a process that has panicked must send nothing more.
 func (s *Server) endTurn() {
-	s.finishTurn()
-	if s.posted.isPending.Load() && s.tryLockProcess() {
-		s.finishTurn()
-		if s.posted.isPending.Load() {
-			go s.runPosted() // An event loop must return to its own connections.
-		}
-	}
-}
-
-func (s *Server) finishTurn() {
 	s.handlePostedLocked()
 	if !s.isStopped {
 		s.process.Flush()
 	}
 	pending := s.effects
 	s.effects = nil
-	if pending != nil && s.isStopped {
-		pending.queueReplies(s.backlog) // Wait ends the connections as soon as it has the mutex.
-	}
 	s.mutex.Unlock()
-	if pending == nil {
-		return
+	if pending != nil {
+		s.performEffects(pending)
 	}
+	if s.posted.isPending.Load() {
+		s.postTurn()
+	}
+}
+
+func (s *Server) performEffects(pending *effects) {
 	for _, task := range pending.tasks {
 		go task()
 	}
 	for _, output := range pending.links {
 		output.Transmit()
 	}
-	pending.queueReplies(s.backlog)
-	transport.TransmitAll(pending.clients)
+	s.sendReplies(pending)
 
 	clear(pending.tasks)
 	clear(pending.links)
 	clear(pending.clients)
+	clear(pending.replies)
 	pending.tasks, pending.links, pending.clients = pending.tasks[:0], pending.links[:0], pending.clients[:0]
 	s.effectPool.Put(pending)
 }
@@ -115,7 +71,7 @@ func (s *Server) getEffectsLocked() *effects {
 	if s.effects == nil {
 		var isPooled bool
 		if s.effects, isPooled = s.effectPool.Get().(*effects); !isPooled {
-			s.effects = &effects{}
+			s.effects = &effects{replies: make([]*replyBatch, max(s.config.EventLoopCount, 1))}
 		}
 	}
 	return s.effects
@@ -142,16 +98,7 @@ func (h *processHost) Send(address string, channel host.Channel, message host.Me
 }
 
 func (h *processHost) Reply(connection host.Connection, payload []byte) {
-	pending := (*Server)(h).getEffectsLocked()
-	if count := len(pending.replies); count == 0 || pending.replies[count-1].id != connection || len(pending.frames) > maxRetainedReplyBytes {
-		client := h.sessions[connection]
-		if client == nil {
-			return
-		}
-		pending.replies = append(pending.replies, replyRun{client: client, id: connection})
-	}
-	pending.frames = transport.AppendPayload(pending.frames, payload)
-	pending.replies[len(pending.replies)-1].end = len(pending.frames)
+	(*Server)(h).replyLocked(connection, payload)
 }
 
 func (h *processHost) RunDisk(queue host.Queue, work func() error, done func(error)) {

@@ -20,6 +20,7 @@ type loop struct {
 	mutex sync.Mutex
 	// outboxes are to be transmitted by the loop.
 	outboxes             []*Outbox
+	tasks                []Task
 	isSleeping, isClosed bool
 	// needsRelease is set while a busy stream has more input or has ended.
 	needsRelease bool
@@ -56,17 +57,23 @@ type streamLoop[T any] struct {
 func (l *streamLoop[T]) run() {
 	defer l.selector.close()
 	var outboxes []*Outbox
+	var tasks []Task
 	var released []*Batch[T]
 	for isIdle, isClosing := false, false; ; {
 		l.mutex.Lock()
 		outboxes, l.outboxes = l.outboxes, outboxes[:0]
+		tasks, l.tasks = l.tasks, tasks[:0]
 		released, l.released = l.released, released[:0]
 		added, isNewlyClosed := l.added, l.isClosed && !isClosing
-		isIdle = isIdle && len(outboxes) == 0 && len(added) == 0 && (len(released) == 0 || l.waitingCount == 0) && !isNewlyClosed
+		isIdle = isIdle && len(outboxes) == 0 && len(tasks) == 0 && len(added) == 0 && (len(released) == 0 || l.waitingCount == 0) && !isNewlyClosed
 		l.added, l.isSleeping, l.needsRelease = nil, isIdle && !l.isDense, l.waitingCount > 0
 		mayBlock := l.isSleeping
 		l.mutex.Unlock()
 
+		for _, task := range tasks {
+			outboxes = task.Run(outboxes)
+		}
+		clear(tasks)
 		transmitEach(outboxes)
 		clear(outboxes)
 		for _, batch := range released {

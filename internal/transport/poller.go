@@ -89,7 +89,12 @@ func NewPoller[T any](config PollerConfig, handle func(*Batch[T])) (*Poller[T], 
 // Add makes an event loop read conn through reader, which may hold buffered input, and write outbox for TransmitAll.
 // No goroutine may be reading conn. After an error the caller closes it.
 func (p *Poller[T]) Add(conn *Conn, reader *Reader, outbox *Outbox, value T) error {
-	l := p.loops[p.addCount.Add(1)%uint64(len(p.loops))]
+	return p.AddTo(int(p.addCount.Add(1)%uint64(len(p.loops))), conn, reader, outbox, value)
+}
+
+// AddTo is Add with a choice of the event loop.
+func (p *Poller[T]) AddTo(loopIndex int, conn *Conn, reader *Reader, outbox *Outbox, value T) error {
+	l := p.loops[loopIndex]
 	stream := &Stream[T]{Value: value, Reader: reader, conn: conn}
 	reader.source = stream
 	if err := conn.socket.detach(); err != nil {
@@ -105,6 +110,21 @@ func (p *Poller[T]) Add(conn *Conn, reader *Reader, outbox *Outbox, value T) err
 	l.added = append(l.added, stream)
 	l.wakeLocked()
 	return nil
+}
+
+// Task is work for an event loop.
+type Task interface {
+	// Run must not block. It appends the outboxes that the loop is to transmit to due.
+	Run(due []*Outbox) []*Outbox
+}
+
+// Post makes an event loop run task, unless the Poller is closed first.
+func (p *Poller[T]) Post(loopIndex int, task Task) {
+	l := p.loops[loopIndex]
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.tasks = append(l.tasks, task)
+	l.wakeLocked()
 }
 
 // Close ends every stream, and waits for the event loops.

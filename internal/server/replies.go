@@ -1,0 +1,89 @@
+package server
+
+import (
+	"sync"
+
+	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/transport"
+)
+
+const (
+	// maxRetainedReplyBytes bounds the buffer that a pooled replyBatch keeps, and the frames that an outbox takes unchecked.
+	maxRetainedReplyBytes = 4 << 20
+	// inlineReplyCount is the number of connections that are cheaper to write than to hand to their event loop.
+	inlineReplyCount = 4
+)
+
+// replyBatch holds a turn's replies to the clients of one event loop. They reach the connections' own memory,
+// which is rarely cached, after the turn.
+type replyBatch struct {
+	server *Server
+	frames []byte
+	runs   []replyRun
+}
+
+// replyRun is a sequence of frames for one client, which ends at an offset in replyBatch.frames.
+type replyRun struct {
+	client *session
+	id     host.Connection
+	end    int
+}
+
+var replyBatchPool = sync.Pool{New: func() any { return &replyBatch{} }}
+
+func (s *Server) getLoopIndex(connection host.Connection) int {
+	return int(uint32(connection) % uint32(max(s.config.EventLoopCount, 1)))
+}
+
+func (s *Server) replyLocked(connection host.Connection, payload []byte) {
+	slot := &s.getEffectsLocked().replies[s.getLoopIndex(connection)]
+	if *slot == nil {
+		*slot = replyBatchPool.Get().(*replyBatch)
+		(*slot).server = s
+		s.replyTasks.Add(1)
+	}
+	b := *slot
+	if count := len(b.runs); count == 0 || b.runs[count-1].id != connection || len(b.frames) > maxRetainedReplyBytes {
+		client := s.sessions[connection]
+		if client == nil {
+			return
+		}
+		b.runs = append(b.runs, replyRun{client: client, id: connection})
+	}
+	b.frames = transport.AppendPayload(b.frames, payload)
+	b.runs[len(b.runs)-1].end = len(b.frames)
+}
+
+// sendReplies writes a few replies itself, unless it has more turns to run, and otherwise leaves them to their loops.
+func (s *Server) sendReplies(pending *effects) {
+	for loopIndex, b := range pending.replies {
+		switch {
+		case b == nil:
+		case s.clientPoller == nil || len(b.runs) <= inlineReplyCount && !s.isBusy.Load():
+			pending.clients = b.Run(pending.clients)
+		default:
+			s.clientPoller.Post(loopIndex, b)
+		}
+	}
+	transport.TransmitAll(pending.clients)
+}
+
+// Run implements transport.Task. It moves the frames to the clients' outboxes, and releases b.
+func (b *replyBatch) Run(due []*transport.Outbox) []*transport.Outbox {
+	start := 0
+	for _, run := range b.runs {
+		if run.client.output.AddFrames(b.frames[start:run.end]) {
+			due = append(due, &run.client.output)
+		}
+		if run.client.output.GetUnsentBytes() >= minBacklogBytes {
+			b.server.backlog.measure(run.client)
+		}
+		start = run.end
+	}
+	b.server.replyTasks.Done()
+	clear(b.runs)
+	if *b = (replyBatch{frames: b.frames[:0], runs: b.runs[:0]}); cap(b.frames) <= maxRetainedReplyBytes {
+		replyBatchPool.Put(b)
+	}
+	return due
+}
