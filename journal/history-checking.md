@@ -54,6 +54,12 @@ a peak of 5.2 GB. Memory stays near that for longer runs, because the files are 
   acknowledged write of version 3 follow later. Now only an absent key, or a transaction's second write, may repeat one.
 - The search budget was first a total for each key. A correct history of a million operations with 0.1% unknown
   outcomes ran out of it. It now starts again whenever the search advances in real time.
+- One simulated history in about 300,000 (38 steps on three keys, 20 of them unknown) was undecided after 200 million attempts, or 5 s.
+  A refusal showed version 2 without its value, and the search explained it by the wrong unknown write. Only the last read contradicted that, so it
+  first tried every order of the writes to the two other keys. It now drops a state at once if a later step requires a lower version, or another
+  value at the same version. No sequence of changes in the model can satisfy such a step, so no verdict changes. Because this ends a prefix early, a
+  failed search is repeated without it to locate the operation at fault. It gains nothing on generated histories, whose refusals show no version: 7 of
+  900 with 30 to 50% unknown writes need more than 1% of the budget, with or without it.
 
 ## Limits
 

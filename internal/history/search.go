@@ -20,6 +20,8 @@ type search struct {
 	writeDeadlines []time.Duration
 	optional       *optionalWrites
 	isDeadEnd      map[xxh3.Uint128]bool
+	// laterReads and laterWrites are empty in a search that does not look ahead.
+	laterReads, laterWrites lookahead
 }
 
 // position is a prefix of a linearization.
@@ -50,14 +52,27 @@ type searchResult struct {
 // searchByVersion decides steps, which are sorted by start. It gives up after budget attempts at optional writes without progress.
 func searchByVersion(steps []*step, keyCount, budget int) searchResult {
 	s := newSearch(steps, keyCount, budget)
-	current := s.admitReads(position{branch: branch{state: make(groupState, keyCount)}})
-	furthest := current
+	if len(s.optional.writes) == 0 {
+		return s.run()
+	}
+	s.laterReads, s.laterWrites = newLookahead(s.reads, keyCount), newLookahead(s.writes, keyCount)
+	result := s.run()
+	if result.blocked != nil && !result.isExhausted {
+		// The lookahead ends a prefix before it reaches the step at fault.
+		result.blocked = cmp.Or(newSearch(steps, keyCount, budget).run().blocked, result.blocked)
+	}
+	return result
+}
+
+func (s *search) run() searchResult {
+	current := s.admitReads(position{branch: branch{state: make(groupState, len(s.optional.components))}})
+	furthest, budget := current, s.optional.budget
 	var stack []choice
 	for current.deadline != endOfTime {
 		if current.deadline > furthest.deadline {
 			furthest, s.optional.budget = current, budget
 		}
-		if len(s.isDeadEnd) == 0 || !s.isDeadEnd[current.getFingerprint()] {
+		if s.mayComplete(&current) {
 			stack = append(stack, choice{position: current, candidates: s.listCandidates(&current)})
 		}
 		for isFound := false; !isFound; {
@@ -92,6 +107,12 @@ func newSearch(steps []*step, keyCount, budget int) *search {
 		s.writeDeadlines[index] = min(write.end, s.writeDeadlines[index+1])
 	}
 	return s
+}
+
+// mayComplete returns false for a position that is known to be the prefix of no linearization.
+func (s *search) mayComplete(p *position) bool {
+	return !s.laterReads.rulesOut(p.state, p.readCount) && !s.laterWrites.rulesOut(p.state, p.writeCount) &&
+		(len(s.isDeadEnd) == 0 || !s.isDeadEnd[p.getFingerprint()])
 }
 
 func compareVersions(a, b *step) int { return cmp.Compare(a.version, b.version) }
