@@ -100,14 +100,18 @@ func TestDeclaredSizeAllocatesNothing(t *testing.T) {
 func TestBufferShrinksAfterLargeFrame(t *testing.T) {
 	var source bytes.Buffer
 	reader := NewReader(&source, api.MaxClientFrameBytes)
-	for _, size := range append([]int{api.MaxValueBytes}, make([]int, 10*shrinkAfterReads)...) {
-		source.Write(AppendPayload(nil, make([]byte, size)))
-		if _, err := reader.ReadFrame(); err != nil {
-			t.Fatal(err)
+	for _, phase := range []struct{ frameCount, frameBytes, maxBufferBytes int }{
+		{1, api.MaxValueBytes, 5 << 20}, {1, 0, 256 << 10}, {2100, 0, 1 << 10},
+	} {
+		for range phase.frameCount {
+			source.Write(AppendPayload(nil, make([]byte, phase.frameBytes)))
+			if _, err := reader.ReadFrame(); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
-	if len(reader.buffer) != initialBufferBytes {
-		t.Fatalf("buffer of %d bytes, expected %d", len(reader.buffer), initialBufferBytes)
+		if len(reader.buffer) > phase.maxBufferBytes {
+			t.Fatalf("after %+v: buffer of %d bytes", phase, len(reader.buffer))
+		}
 	}
 }
 
