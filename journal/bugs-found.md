@@ -46,11 +46,11 @@ writes still cannot catch up, because the owner does not slow down for it.
 **A restart after a split could discard an intact copy** (seed 1799335528000000 at bfeb5b4, one in 100,000). Both children replay their
 parent's log records. Replay shortened a record that repeated entries for an unfinished snapshot, in place, so the second child saw
 entries at the wrong indexes and took its copy for damaged. With another member lost, the partition then refused to serve. The
-simulator's report was only "no progress", and a discarded copy without a disk fault should be an invariant of its own. Replay now
+simulator's report was only "no progress", so a copy that is discarded without a disk fault is now an invariant of its own. Replay now
 leaves the record alone. Test: `TestReplayLeavesASharedRecordUnchanged`.
 
-**Not a bug in the store:** seed 1799335528076349 at bfeb5b4 leaves one key undecided within the checker's default budget. With 25 times
-the budget, the same history is linearizable. The default is unchanged, so about one seed in 300,000 can fail in this way.
+**Not a bug in the store:** seed 1799335528076349 at bfeb5b4 leaves one key undecided within the checker's default budget. The
+history is linearizable, and the search now [looks ahead](history-checking.md#what-went-wrong). Test: `TestLateReadRevisesAnEarlyChoiceCheaply`.
 
 ## By fault runs on real processes
 

@@ -1,6 +1,6 @@
 # Planted bugs
 
-A passing simulator shows nothing unless it fails when the code is wrong. `go run ./internal/planted` plants 43 bugs, one at a time.
+A passing simulator shows nothing unless it fails when the code is wrong. `go run ./internal/planted` plants 44 bugs, one at a time.
 
 ## Method
 
@@ -59,6 +59,7 @@ skip-new-member-wait            -                                               
 former-member-deletes-early     -                                                deletion (run 7: random, seed 7)
 delete-drops-promise            epochs (run 47: former-member, seed 1)           -                                                stale answer
 delete-ignores-epoch            -                                                deletion (run 116: random, seed 64)              permanently unavailable
+replay-consumes-shared-record   -                                                kept copy (run 7: random, seed 7)
 split-drops-outcomes            linearizability (run 12: random, seed 12)        state hash (run 4: random, seed 4)
 child-restarts-versions         versions (run 37: lost-reply, seed 1)            -                                                version reused
 split-drops-watch-history       watches (run 40: slow-watcher, seed 1)           -

@@ -146,6 +146,8 @@ func listMoveAndSplitBugs() []bug {
 			insertAfter("replication", "func (c *Copy) Delete() {", "\nc.state.Promised = 0")),
 		newScriptedBug("delete-ignores-epoch",
 			substitution{"replication", "&& c.state.Promised <= ids.Epoch(info.Active.GetNumber())", ""}),
+		newBug("replay-consumes-shared-record",
+			insertAfter("replication", "c.learnIndexes(record, last)", "\nrecord.Entries = nil")),
 		newBug("split-drops-outcomes",
 			substitution{"kv", "{&first.outcomes, &second.outcomes}", "{{}, {}}"}),
 		newBug("child-restarts-versions",

@@ -45,6 +45,7 @@ func (m *machine) replaceDisk(disk *vfs.Memory, downtime time.Duration) {
 	m.kill(downtime)
 	m.simulation.log("%s gets another disk", m.name)
 	m.disk = disk
+	m.simulation.observer.forgetStoredCopies(m)
 }
 
 func (m *machine) takeBackup() {
@@ -76,7 +77,12 @@ func (m *machine) flipBits(bitCount int, downtime time.Duration) {
 		for attempt := 0; attempt < 20 && (offset == len(content) || content[offset] == 0); attempt++ {
 			offset = s.random.IntN(len(content) + 1)
 		}
-		s.log("%s has a flipped bit in %s at %d", m.name, name, offset)
-		m.disk.FlipBit(name, offset)
+		m.flipBit(name, offset)
 	}
+}
+
+func (m *machine) flipBit(name string, offset int) {
+	m.simulation.log("%s has a flipped bit in %s at %d", m.name, name, offset)
+	m.disk.FlipBit(name, offset)
+	m.simulation.observer.forgetStoredCopies(m)
 }

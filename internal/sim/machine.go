@@ -90,6 +90,7 @@ func (m *machine) start() {
 	switch {
 	case err == nil && !m.disk.IsCrashed():
 		m.process = p
+		s.observer.checkRecoveredCopies(p)
 		s.schedule(s.drawDuration(time.Microsecond, host.TickInterval), p.onTick)
 	case m.disk.IsCrashed():
 		s.counters.add("disk.crashes_in_recovery", 1)

@@ -25,27 +25,29 @@ func (o *observer) checkActivation(previous, info *wire.PartitionInfo) {
 }
 
 func (o *observer) noteCurrentCopy(m *machine, view node.CopyView) {
-	if epochs := o.getPeerRecord(m).currentEpochs; view.IsCurrent {
-		epochs[view.Partition] = max(epochs[view.Partition], uint64(view.Promised))
+	if record, id := o.getPeerRecord(m), view.Partition; view.IsCurrent {
+		record.currentEpochs[id], record.storedEpochs[id] = max(record.currentEpochs[id], uint64(view.Promised)), uint64(view.Promised)
 	}
+}
+
+// hasViewWithin reports whether o.views has a copy of id or of a descendant.
+func (o *observer) hasViewWithin(id routing.Partition) bool {
+	return slices.ContainsFunc(o.views, func(view node.CopyView) bool { return id.Covers(view.Partition) })
 }
 
 // checkDeletions checks each copy in p.checkedViews that o.views lacks, and that was not forked.
 func (o *observer) checkDeletions(p *process) {
 	for _, deleted := range p.checkedViews {
-		if slices.ContainsFunc(o.views, func(view node.CopyView) bool { return deleted.Partition.Covers(view.Partition) }) {
-			continue
-		}
-		if !o.hasBeenReplaced(p.machine, deleted) {
+		if !o.hasViewWithin(deleted.Partition) && !o.hasBeenReplaced(p.machine, deleted.Partition, uint64(deleted.Promised)) {
 			o.simulation.fail("%s deleted its copy %+v before three other members were current", p.machine.name, deleted)
 		}
 	}
 }
 
-// hasBeenReplaced reports whether an epoch without m, from the one that deleted had promised on, has had three current members.
-func (o *observer) hasBeenReplaced(m *machine, deleted node.CopyView) bool {
+// hasBeenReplaced reports whether an epoch of id or a descendant, from firstEpoch on and without m, has had three current members.
+func (o *observer) hasBeenReplaced(m *machine, id routing.Partition, firstEpoch uint64) bool {
 	for key, epoch := range o.epochs {
-		if deleted.Partition.Covers(key.partition) && key.number >= uint64(deleted.Promised) && !slices.ContainsFunc(epoch.Members, func(member uint32) bool {
+		if id.Covers(key.partition) && key.number >= firstEpoch && !slices.ContainsFunc(epoch.Members, func(member uint32) bool {
 			return o.nodes[member] == m || !o.wasCurrent(o.nodes[member], key.partition, key.number)
 		}) {
 			return true

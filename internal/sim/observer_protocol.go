@@ -19,6 +19,8 @@ type peerRecord struct {
 	acknowledgements map[partitionKey]uint64
 	// currentEpochs holds the highest epoch that the node had promised while its copy was current.
 	currentEpochs map[routing.Partition]uint64
+	// storedEpochs is like currentEpochs, but starts again when a fault destroys data on the node's disk.
+	storedEpochs map[routing.Partition]uint64
 }
 
 type promise struct {
@@ -37,7 +39,8 @@ func findInLineage[V comparable](values map[partitionKey]V, id routing.Partition
 func (o *observer) getPeerRecord(m *machine) *peerRecord {
 	if o.peers[m] == nil {
 		o.peers[m] = &peerRecord{
-			promises: map[routing.Partition]promise{}, acknowledgements: map[partitionKey]uint64{}, currentEpochs: map[routing.Partition]uint64{},
+			promises: map[routing.Partition]promise{}, acknowledgements: map[partitionKey]uint64{},
+			currentEpochs: map[routing.Partition]uint64{}, storedEpochs: map[routing.Partition]uint64{},
 		}
 	}
 	return o.peers[m]

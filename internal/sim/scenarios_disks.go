@@ -173,7 +173,7 @@ func (s *simulation) damageFiles(prefix string, countDamage func(*process) uint6
 	s.waitUntil(time.Minute, "two snapshots", func() bool { return m.process.node.GetStats().SnapshotsSaved >= 2 && len(m.listFiles("snapshot-")) > 1 })
 	m.kill(indefinitely)
 	for _, name := range m.listFiles(prefix) {
-		m.disk.FlipBit(name, s.drawInt(0, 19))
+		m.flipBit(name, s.drawInt(0, 19))
 	}
 	m.start()
 	s.require(countDamage(m.process) > 0, "%s did not notice the damage to its %s files", m.name, prefix)

@@ -53,6 +53,7 @@ func listChecks() []check {
 		{"commit quorum", `no current replica has acknowledged`, false},
 		{"activation", `was activated`, false},
 		{"deletion", `deleted its copy`, false},
+		{"kept copy", `discarded its copy`, false},
 	}
 }
 
