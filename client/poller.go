@@ -26,6 +26,12 @@ func NewPoller(loopCount int, pollInterval time.Duration) (*Poller, error) {
 	return &Poller{loops}, nil
 }
 
+// Run calls step on the Poller's first event loop, between its checks for input, and returns once step reports isDone.
+// step must not block. It is called again after delay at the latest, or after pollInterval if the loop is polling.
+// With one loop, the operations that step starts are sent and answered on one thread, which saves moving their memory
+// between cores. Only one call of Run may be in progress, and it must return before Close is called.
+func (p *Poller) Run(step func() (delay time.Duration, isDone bool)) { p.loops.Run(step) }
+
 // Close stops the event loops. The Clients that use the Poller must be closed first.
 func (p *Poller) Close() { p.loops.Close() }
 

@@ -28,7 +28,7 @@ type etcdClient struct {
 // newEtcdDriver gives each client connectionCount connections, to the endpoints in turn.
 func newEtcdDriver(endpoints []string, connectionCount int) workload.Driver {
 	var totalCount atomic.Int64
-	return func() (workload.Client, error) {
+	return func(*client.Poller) (workload.Client, error) {
 		created := &etcdClient{}
 		for range connectionCount {
 			endpoint := endpoints[int(totalCount.Add(1))%len(endpoints)]

@@ -16,6 +16,8 @@ const (
 // loop is the part of an event loop that does not depend on its streams' values.
 type loop struct {
 	selector *selector
+	// stepper is set while Poller.Run is in progress. It belongs to the event loop.
+	stepper *stepper
 
 	mutex sync.Mutex
 	// outboxes are to be transmitted by the loop.
@@ -60,6 +62,8 @@ func (l *streamLoop[T]) run() {
 	var tasks []Task
 	var released []*Batch[T]
 	for isIdle, isClosing := false, false; ; {
+		timeout := l.runStep()
+		isIdle = isIdle && timeout != 0
 		l.mutex.Lock()
 		outboxes, l.outboxes = l.outboxes, outboxes[:0]
 		tasks, l.tasks = l.tasks, tasks[:0]
@@ -89,7 +93,7 @@ func (l *streamLoop[T]) run() {
 		if isClosing && l.streamCount == 0 {
 			return
 		}
-		l.poll(isIdle, mayBlock)
+		l.poll(isIdle, mayBlock, timeout)
 		if isIdle = len(l.ready) == 0; !isIdle {
 			l.readBatch()
 		} else if l.pollInterval > 0 {
@@ -98,11 +102,13 @@ func (l *streamLoop[T]) run() {
 	}
 }
 
-func (l *streamLoop[T]) poll(isIdle, mayBlock bool) {
+func (l *streamLoop[T]) poll(isIdle, mayBlock bool, timeout time.Duration) {
 	if isIdle && !mayBlock {
 		sleep(l.pollInterval)
+	} else if mayBlock && timeout != noTimeout {
+		l.selector.waitUntilReady(timeout)
 	}
-	l.selector.wait(max(maxBatchCount-len(l.ready), 1), mayBlock, l.handleEvent)
+	l.selector.wait(max(maxBatchCount-len(l.ready), 1), mayBlock && timeout == noTimeout, l.handleEvent)
 	if mayBlock {
 		l.mutex.Lock()
 		l.isSleeping = false

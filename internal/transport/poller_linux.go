@@ -63,6 +63,12 @@ func (s *selector) wait(limit int, mayBlock bool, visit func(descriptor int, has
 	}
 }
 
+// waitUntilReady blocks until wait has an event to report, or for timeout. epoll_wait would round that up to a millisecond.
+func (s *selector) waitUntilReady(timeout time.Duration) {
+	interval := unix.NsecToTimespec(int64(timeout))
+	_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(s.epoll), Events: unix.POLLIN}}, &interval, nil)
+}
+
 // wake interrupts a wait. Each write is a new edge, so the counter is never read.
 func (s *selector) wake() {
 	var increment [8]byte

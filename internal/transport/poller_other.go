@@ -17,6 +17,7 @@ func newSelector() (*selector, error)             { return nil, errors.ErrUnsupp
 func (*selector) add(int) error                   { return errors.ErrUnsupported }
 func (*selector) remove(int)                      {}
 func (*selector) wait(int, bool, func(int, bool)) {}
+func (*selector) waitUntilReady(time.Duration)    {}
 func (*selector) wake()                           {}
 func (*selector) close()                          {}
 func (*socket) detach() error                     { return errors.ErrUnsupported }

@@ -3,22 +3,11 @@ package workload
 import (
 	"errors"
 	"math"
-	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/history"
-	"github.com/epochkv/epochkv/internal/transport"
-)
-
-const (
-	// unpolledClientCount is the number of clients in a process that read with goroutines. Further ones share event loops.
-	unpolledClientCount = 4
-	// pollInterval keeps the generator's threads out of epoll_wait under load. On one machine the server's send would
-	// otherwise pay for waking them, which a remote client does not cost it. It adds half as much to the mean latency.
-	pollInterval = 100 * time.Microsecond
 )
 
 // Request is one operation of the load.
@@ -36,29 +25,20 @@ type Request struct {
 
 // Client is one worker's or scheduler's connection to the store under test.
 type Client interface {
-	// Start begins requests without blocking. It does not keep the slice.
+	// Start begins up to maxBatchLength requests without blocking. It does not keep the slice.
 	Start(requests []*Request)
 	Close() error
 }
 
-// Driver creates a Client.
-type Driver func() (Client, error)
+// Driver creates a Client. poller is the event loop from which the Client's requests start, or nil if there is none.
+type Driver func(poller *client.Poller) (Client, error)
 
 // NewDriver returns the Driver for epochkv's public client.
 func NewDriver(config client.Config) Driver {
 	config.MaxPendingRequests = math.MaxInt // The generator has its own bound.
-	// The event loops end with the process.
-	getPoller := sync.OnceValues(func() (*client.Poller, error) {
-		return client.NewPoller(max(1, runtime.GOMAXPROCS(0)/2), pollInterval)
-	})
-	var clientCount atomic.Int64
-	return func() (_ Client, err error) {
+	return func(poller *client.Poller) (Client, error) {
 		config := config
-		if transport.CanPoll && clientCount.Add(1) > unpolledClientCount {
-			if config.Poller, err = getPoller(); err != nil {
-				return nil, err
-			}
-		}
+		config.Poller = poller
 		created, err := client.New(config)
 		return nativeClient{created}, err
 	}
@@ -66,16 +46,15 @@ func NewDriver(config client.Config) Driver {
 
 type nativeClient struct{ *client.Client }
 
+var submissionPool = sync.Pool{New: func() any { return new([maxBatchLength]client.Submission) }}
+
 func (c nativeClient) Start(requests []*Request) {
-	if len(requests) == 1 {
-		c.Client.Start(requests[0].toOperation(), requests[0].Callback)
-		return
+	submissions := submissionPool.Get().(*[maxBatchLength]client.Submission)
+	defer submissionPool.Put(submissions)
+	for index, request := range requests {
+		submissions[index] = client.Submission{Operation: request.toOperation(), Callback: request.Callback}
 	}
-	submissions := make([]client.Submission, 0, maxBatchLength)
-	for _, request := range requests {
-		submissions = append(submissions, client.Submission{Operation: request.toOperation(), Callback: request.Callback})
-	}
-	c.StartAll(submissions)
+	c.StartAll(submissions[:len(requests)])
 }
 
 func (r *Request) toOperation() client.Operation {

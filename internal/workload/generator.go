@@ -4,12 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/history"
@@ -21,6 +20,10 @@ const (
 	fleetRatePerLane   = 20_000
 	batchedRatePerLane = 250_000
 )
+
+// ProcessorsPerLane is the part of GOMAXPROCS for each sending goroutine. That goroutine keeps its processor while it
+// sleeps in the kernel, so timers and dials need another.
+const ProcessorsPerLane = 2
 
 // Config describes one process's part of a run.
 type Config struct {
@@ -42,9 +45,8 @@ type Generator struct {
 	leaseData, recordData *dataset
 	leaseKeys             keyTable
 	popularity            zipf
-	// leases covers the whole run. The shard's workers hold localLeaseCount of them.
+	// leases covers the whole run.
 	leases              []lease
-	localLeaseCount     int
 	workers, schedulers []Client
 	lanes               []*lane
 	callPool            sync.Pool
@@ -70,6 +72,7 @@ func Prepare(ctx context.Context, config Config) (*Generator, error) {
 		g.Close()
 		return nil, err
 	}
+	runtime.GC() // The set-up's garbage would otherwise be collected under load.
 	g.setupDuration = time.Since(g.clock.origin)
 	return g, nil
 }
@@ -84,26 +87,29 @@ func newGenerator(config Config) *Generator {
 		stopKeepAlive: func() {},
 	}
 	g.leaseKeys = g.leaseData.buildKeyTable(config.LeaseCount)
-	workers := config.Shard.Workers
-	roundCount, remainder := config.LeaseCount/config.WorkerCount, config.LeaseCount%config.WorkerCount
-	g.localLeaseCount = roundCount*workers.getLength() + max(0, min(remainder, workers.End)-workers.First)
-	rate := config.Rate * float64(workers.getLength()) / float64(config.WorkerCount)
+	rate := config.Rate * float64(config.Shard.GetWorkerCount()) / float64(config.WorkerCount)
 	ratePerLane := float64(fleetRatePerLane)
 	if config.Profile == ProfileBatched {
 		ratePerLane = batchedRatePerLane
 	}
-	// The other half of the processors receives the answers.
-	laneCount := min(1+int(rate/ratePerLane), (runtime.GOMAXPROCS(0)+1)/2)
+	laneCount := min(1+int(rate/ratePerLane), max(1, runtime.GOMAXPROCS(0)/ProcessorsPerLane), config.Shard.GetWorkerCount())
 	for index := range laneCount {
-		g.lanes = append(g.lanes, newLane(g, index, laneCount))
+		g.lanes = append(g.lanes, newLane(g, config.Shard.Split(index, laneCount)))
 	}
 	return g
 }
 
-// getLeaseIndex maps the shard's leases, numbered in turn over its workers, to the run's.
-func (g *Generator) getLeaseIndex(localIndex int) int {
-	workers := g.config.Shard.Workers
-	return localIndex/workers.getLength()*g.config.WorkerCount + workers.First + localIndex%workers.getLength()
+// listLeases yields the indexes of the leases of workers, worker by worker.
+func (g *Generator) listLeases(workers Range) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for worker := workers.First; worker < workers.End; worker++ {
+			for index := worker; index < g.config.LeaseCount; index += g.config.WorkerCount {
+				if !yield(index) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (g *Generator) getClient(clientID int) Client {
@@ -118,10 +124,10 @@ func (g *Generator) getClient(clientID int) Client {
 func (g *Generator) Run(ctx context.Context, startAt time.Time) (*Measurement, error) {
 	start := time.Duration(startAt.UnixNano())
 	window := window{start: start + g.config.Warmup, end: start + g.config.Warmup + g.config.Duration, interval: g.config.Interval}
-	var group errgroup.Group
+	var group sync.WaitGroup
 	for _, l := range g.lanes {
 		l.recorder.setWindow(window)
-		group.Go(func() error { return l.run(ctx, start, window.end) })
+		group.Go(func() { l.run(ctx, start, window.end) })
 	}
 	g.sleepUntil(ctx, start)
 	g.stopKeepAlive()
@@ -129,9 +135,7 @@ func (g *Generator) Run(ctx context.Context, startAt time.Time) (*Measurement, e
 	cpuAtStart := readProcessCPU()
 	g.sleepUntil(ctx, window.end)
 	cpu, loadEnd := readProcessCPU()-cpuAtStart, min(g.clock.read(), window.end)
-	if err := group.Wait(); err != nil {
-		return nil, fmt.Errorf("schedule the load: %w", err)
-	}
+	group.Wait()
 	if loadEnd <= window.start {
 		return nil, fmt.Errorf("stopped before the warm-up had ended: %w", context.Cause(ctx))
 	}
@@ -170,6 +174,11 @@ func (g *Generator) Close() error {
 	for _, clients := range [][]Client{g.workers, g.schedulers} {
 		for _, c := range clients {
 			errs = append(errs, c.Close())
+		}
+	}
+	for _, l := range g.lanes {
+		if l.poller != nil {
+			l.poller.Close()
 		}
 	}
 	return errors.Join(errs...)

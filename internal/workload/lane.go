@@ -7,11 +7,16 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
+
+	"github.com/epochkv/epochkv/client"
 )
 
 const (
-	// minSleep makes one wake-up serve several operations at a high rate. It adds half as much to their mean latency.
-	minSleep = 100 * time.Microsecond
+	// pollInterval is the pause between a busy lane's rounds of sending and receiving. It keeps the lane out of epoll_wait,
+	// where on one machine the server's send would pay for waking it. It adds about as much to the mean latency.
+	pollInterval = 100 * time.Microsecond
+	// maxFleetRoundLength bounds the lone requests that a lane sends before it reads answers again.
+	maxFleetRoundLength = 32
 	// maxSleep bounds the time to notice a cancellation.
 	maxSleep = 20 * time.Millisecond
 	// maxPendingPerLane and maxPendingBytesPerLane bound memory under overload. An operation beyond them counts as an error.
@@ -48,14 +53,19 @@ func (s *stream) advance(random *rand.Rand) {
 	}
 }
 
-// lane is one goroutine's share of a process's renewals and reads.
+// lane is one thread's share of a process's clients. It sends their requests and handles their answers, so that the
+// memory of a client, and that of its sockets, stays in the cache of one core.
 type lane struct {
-	generator       *Generator
+	generator *Generator
+	shard     Shard
+	// poller is nil on a system without event loops.
+	poller          *client.Poller
 	random          *rand.Rand
 	renewals, reads stream
-	// units are the lane's local lease indexes, or with PhaseWorker its local worker indexes. Each renewal slot takes the next.
-	units    Range
-	nextUnit int
+	// nextLease is the lease of the next renewal slot. With PhaseWorker it is the first lease of that slot's worker.
+	nextLease int
+	// nextRoundAt is the earliest time at which the lane sends again.
+	nextRoundAt time.Duration
 	// readers holds the IDs of the clients that read.
 	readers Range
 	// drawn[:drawnCount] holds the leases of the next reads. prefetched keeps the loads that fetch them from being optimized away.
@@ -68,33 +78,34 @@ type lane struct {
 	recorder        recorder
 }
 
-func newLane(g *Generator, index, count int) *lane {
+func newLane(g *Generator, shard Shard) *lane {
 	config := &g.config
 	l := &lane{
 		generator:       g,
-		random:          rand.New(rand.NewPCG(config.Seed, uint64(config.Shard.Workers.First)<<32|uint64(index))),
+		shard:           shard,
+		random:          rand.New(rand.NewPCG(config.Seed, uint64(shard.Workers.First))),
+		nextLease:       shard.Workers.First,
 		maxPendingCount: int64(min(maxPendingPerLane, maxPendingBytesPerLane/config.MaxValueBytes)),
 		recorder:        recorder{measurement: newMeasurement(config.Settings)},
 	}
 	l.sender = sender{generator: g, sink: l}
-	unitCount := g.localLeaseCount
-	if config.RenewalPhase == PhaseWorker {
-		unitCount = config.Shard.GetWorkerCount()
+	slotCount := shard.GetWorkerCount()
+	if config.RenewalPhase != PhaseWorker {
+		remainder := config.LeaseCount % config.WorkerCount
+		slotCount = config.LeaseCount/config.WorkerCount*slotCount + max(0, min(remainder, shard.Workers.End)-shard.Workers.First)
 	}
-	l.units = Range{End: unitCount}.split(index, count)
-	l.nextUnit = l.units.First
-	roundsPerSecond := config.Rate * (1 - config.ReadShare) / float64(config.LeaseCount)
-	l.renewals.slotLength = float64(time.Second) / (roundsPerSecond * float64(l.units.getLength()))
+	renewalsPerLease := config.Rate * (1 - config.ReadShare) / float64(config.LeaseCount)
+	l.renewals.slotLength = float64(time.Second) / (renewalsPerLease * float64(slotCount))
 	if config.RenewalPhase == PhaseBurst {
 		l.renewals.burstPeriod, l.renewals.burstShare = float64(config.BurstPeriod), config.BurstShare
 	}
 
 	readerCount := config.WorkerCount
-	if l.readers = config.Shard.Workers; config.SchedulerCount > 0 {
+	if l.readers = shard.Workers; config.SchedulerCount > 0 {
 		readerCount = config.SchedulerCount
-		l.readers = Range{First: config.WorkerCount + config.Shard.Schedulers.First, End: config.WorkerCount + config.Shard.Schedulers.End}
+		l.readers = Range{First: config.WorkerCount + shard.Schedulers.First, End: config.WorkerCount + shard.Schedulers.End}
 	}
-	readRate := config.Rate * config.ReadShare * float64(l.readers.getLength()) / float64(readerCount*count)
+	readRate := config.Rate * config.ReadShare * float64(l.readers.getLength()) / float64(readerCount)
 	l.reads.slotLength = float64(time.Second) / readRate
 	l.renewals.advance(l.random)
 	l.reads.advance(l.random)
@@ -102,34 +113,45 @@ func newLane(g *Generator, index, count int) *lane {
 }
 
 // run sends each operation at its scheduled time from start until end, and then waits for the answers.
-func (l *lane) run(ctx context.Context, start, end time.Duration) error {
-	timer, err := newPreciseTimer()
-	if err != nil {
-		return err
-	}
-	defer timer.close()
-	for ctx.Err() == nil && err == nil && start+l.getNextOffset() < end {
-		now := l.generator.clock.read()
-		if wait := start + l.getNextOffset() - now; wait > 0 {
-			err = timer.sleep(min(max(wait, minSleep), maxSleep))
-			continue
+func (l *lane) run(ctx context.Context, start, end time.Duration) {
+	step := func() (delay time.Duration, isDone bool) {
+		if ctx.Err() != nil || start+l.getNextOffset() >= end {
+			return time.Millisecond, l.pendingCount.Load() == 0
 		}
-		for range maxBatchLength {
-			scheduledAt := start + l.getNextOffset()
-			if scheduledAt > now || scheduledAt >= end {
-				break
-			}
-			// In a fleet, the generator's own delay must not turn separate requests into a batch.
-			if l.sendNext(scheduledAt, now, end); l.generator.config.Profile == ProfileFleet {
-				l.sender.flush()
-			}
+		return l.sendRound(start, end), false
+	}
+	if l.poller != nil {
+		l.poller.Run(step)
+		return
+	}
+	for delay, isDone := step(); !isDone; delay, isDone = step() {
+		time.Sleep(delay)
+	}
+}
+
+// sendRound sends a bounded number of the operations that are due, and returns the time until the next round.
+func (l *lane) sendRound(start, end time.Duration) time.Duration {
+	now := l.generator.clock.read()
+	if delay := max(start+l.getNextOffset(), l.nextRoundAt) - now; delay > 0 {
+		return min(delay, maxSleep)
+	}
+	isFleet, roundLength := l.generator.config.Profile == ProfileFleet, maxBatchLength
+	if isFleet {
+		roundLength = maxFleetRoundLength
+	}
+	defer l.sender.flush()
+	for range roundLength {
+		scheduledAt := start + l.getNextOffset()
+		if scheduledAt > now || scheduledAt >= end {
+			l.nextRoundAt = now + pollInterval
+			break
 		}
-		l.sender.flush()
+		// In a fleet, the generator's own delay must not turn separate requests into a batch.
+		if l.sendNext(scheduledAt, now, end); isFleet {
+			l.sender.flush()
+		}
 	}
-	for l.pendingCount.Load() > 0 {
-		time.Sleep(time.Millisecond)
-	}
-	return err
+	return 0
 }
 
 func (l *lane) getNextOffset() time.Duration { return min(l.renewals.next, l.reads.next) }
@@ -149,13 +171,22 @@ func (l *lane) sendNext(scheduledAt, now, end time.Duration) {
 	if g.config.RenewalPhase == PhaseWorker {
 		stride = g.config.WorkerCount
 	}
-	for index := g.getLeaseIndex(l.nextUnit); index < g.config.LeaseCount; index += stride {
+	for index := l.nextLease; index < g.config.LeaseCount; index += stride {
 		if l.reserve(scheduledAt, now, end) {
 			l.send(g.newLeaseWrite(index), scheduledAt)
 		}
 	}
-	if l.nextUnit++; l.nextUnit == l.units.End {
-		l.nextUnit = l.units.First
+	l.advanceLease()
+}
+
+// advanceLease moves nextLease to the lane's next worker, and after the last one to the first one's next lease.
+func (l *lane) advanceLease() {
+	config, workers := &l.generator.config, l.shard.Workers
+	if l.nextLease%config.WorkerCount == workers.End-1 {
+		l.nextLease += config.WorkerCount - workers.getLength()
+	}
+	if l.nextLease++; l.nextLease >= config.LeaseCount || config.RenewalPhase == PhaseWorker && l.nextLease >= config.WorkerCount {
+		l.nextLease = workers.First
 	}
 }
 

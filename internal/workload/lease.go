@@ -68,8 +68,7 @@ func (g *Generator) endLapsedHold(index int, now time.Duration) {
 
 // endAllHolds ends each of the shard's holds. It counts those that had lapsed when the load ended.
 func (g *Generator) endAllHolds(loadEnd time.Duration) {
-	for localIndex := range g.localLeaseCount {
-		index := g.getLeaseIndex(localIndex)
+	for index := range g.listLeases(g.config.Shard.Workers) {
 		g.leases[index].mutex.Lock()
 		g.endLapsedHold(index, loadEnd)
 		g.endHold(index, g.clock.read())

@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/history"
+	"github.com/epochkv/epochkv/internal/transport"
 )
 
 const (
@@ -22,18 +23,16 @@ const (
 )
 
 func (g *Generator) setUp(ctx context.Context) error {
-	var err error
-	if g.workers, err = g.createClients(g.config.Shard.Workers); err != nil {
-		return err
-	}
-	if g.schedulers, err = g.createClients(g.config.Shard.Schedulers); err != nil {
-		return err
+	for _, l := range g.lanes {
+		if err := g.createClients(l); err != nil {
+			return fmt.Errorf("create the clients: %w", err)
+		}
 	}
 	if err := g.runClosedLoop(ctx, g.listRecordCalls(history.KindPut)); err != nil {
 		return fmt.Errorf("store the records: %w", err)
 	}
 	g.startKeepAlive(ctx)
-	err = g.runClosedLoop(ctx, g.listLeaseCalls(g.newLeaseWrite))
+	err := g.runClosedLoop(ctx, g.listLeaseCalls(g.newLeaseWrite))
 	if errors.Is(err, client.ErrLeaseHeld) {
 		return fmt.Errorf("the leases of an earlier run with seed %d are still held: %w", g.config.Seed, err)
 	} else if err != nil {
@@ -42,16 +41,25 @@ func (g *Generator) setUp(ctx context.Context) error {
 	return nil
 }
 
-func (g *Generator) createClients(indexes Range) ([]Client, error) {
-	var clients []Client
-	for range indexes.getLength() {
-		created, err := g.config.Driver()
-		if err != nil {
-			return clients, fmt.Errorf("create a client: %w", err)
+// createClients starts the event loop of l, and appends the clients that it serves.
+func (g *Generator) createClients(l *lane) (err error) {
+	if transport.CanPoll {
+		if l.poller, err = client.NewPoller(1, pollInterval); err != nil {
+			return err
 		}
-		clients = append(clients, created)
 	}
-	return clients, nil
+	for index := range l.shard.GetClientCount() {
+		created, err := g.config.Driver(l.poller)
+		switch {
+		case err != nil:
+			return err
+		case index < l.shard.GetWorkerCount():
+			g.workers = append(g.workers, created)
+		default:
+			g.schedulers = append(g.schedulers, created)
+		}
+	}
+	return nil
 }
 
 func (g *Generator) listRecordCalls(kind history.Kind) iter.Seq[*call] {
@@ -67,11 +75,9 @@ func (g *Generator) listRecordCalls(kind history.Kind) iter.Seq[*call] {
 // listLeaseCalls yields the non-nil calls for the shard's leases, worker by worker, so that they travel in batches.
 func (g *Generator) listLeaseCalls(newCall func(index int) *call) iter.Seq[*call] {
 	return func(yield func(*call) bool) {
-		for worker := g.config.Shard.Workers.First; worker < g.config.Shard.Workers.End; worker++ {
-			for index := worker; index < g.config.LeaseCount; index += g.config.WorkerCount {
-				if c := newCall(index); c != nil && !yield(c) {
-					return
-				}
+		for index := range g.listLeases(g.config.Shard.Workers) {
+			if c := newCall(index); c != nil && !yield(c) {
+				return
 			}
 		}
 	}

@@ -25,7 +25,7 @@ type fakeRecord struct {
 
 func newFakeStore() *fakeStore { return &fakeStore{records: map[string]*fakeRecord{}} }
 
-func (s *fakeStore) newClient() (Client, error) { return s, nil }
+func (s *fakeStore) newClient(*client.Poller) (Client, error) { return s, nil }
 
 func (s *fakeStore) Close() error { return nil }
 

@@ -77,8 +77,7 @@ func startChild(ctx context.Context, plan Plan, index, count int, arguments []st
 		return nil, err
 	}
 	c := &child{command: exec.Command(executable, arguments...), plan: plan}
-	// With twice its share of the cores, a child's senders never keep its receivers from running.
-	c.command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", 2*max(1, runtime.GOMAXPROCS(0)/count)))
+	c.command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", workload.ProcessorsPerLane*max(1, runtime.GOMAXPROCS(0)/count)))
 	c.command.Stderr = os.Stderr
 	if c.input, err = c.command.StdinPipe(); err != nil {
 		return nil, err

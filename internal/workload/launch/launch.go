@@ -71,6 +71,7 @@ func Run(ctx context.Context, plan Plan, target Target, log io.Writer) (*workloa
 	}
 	var measurement *workload.Measurement
 	if processCount == 1 {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(workload.ProcessorsPerLane * runtime.GOMAXPROCS(0)))
 		measurement, err = runProcess(ctx, plan, target.Driver, chooseStart)
 	} else {
 		measurement, err = runChildren(ctx, plan, processCount, target.ChildArguments, chooseStart)
