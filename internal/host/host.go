@@ -34,6 +34,8 @@ const (
 	QueueLog Queue = iota
 	// QueueFiles writes snapshots and prepares or removes files.
 	QueueFiles
+	// QueueCompute runs work that needs only a processor.
+	QueueCompute
 	// QueueCount is the number of queues.
 	QueueCount
 )

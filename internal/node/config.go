@@ -55,6 +55,8 @@ type Tuning struct {
 	MaxPendingBytes int
 	// HashInterval is the period at which copies compare their state hashes.
 	HashInterval time.Duration
+	// MinWorkerEntryCount is the number of entries in one tick from which replicas apply them outside the turns.
+	MinWorkerEntryCount int
 	// RecoveryWorkerCount is the number of copies that New loads at once.
 	RecoveryWorkerCount int
 }
@@ -71,6 +73,7 @@ func (t Tuning) withDefaults() Tuning {
 		MaxPendingCount:       cmp.Or(t.MaxPendingCount, 256<<10),
 		MaxPendingBytes:       cmp.Or(t.MaxPendingBytes, 128<<20),
 		HashInterval:          cmp.Or(t.HashInterval, 5*time.Second),
+		MinWorkerEntryCount:   cmp.Or(t.MinWorkerEntryCount, 64),
 		RecoveryWorkerCount:   cmp.Or(t.RecoveryWorkerCount, runtime.GOMAXPROCS(0)),
 	}
 }

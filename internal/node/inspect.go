@@ -22,7 +22,7 @@ func (n *Node) AppendCopyViews(views []CopyView) []CopyView {
 		if state := p.copy.GetState(); state.HasCopy {
 			views = append(views, CopyView{
 				Partition: p.id, Promised: state.Promised, IsCurrent: n.isRegistered() && p.copy.IsCurrent(), IsServing: p.serving != nil,
-				AppliedIndex: p.store.AppliedIndex(), LastIndex: p.copy.Log().LastIndex(), StateHash: p.store.StateHash(),
+				AppliedIndex: p.getStore().AppliedIndex(), LastIndex: p.copy.Log().LastIndex(), StateHash: p.getStore().StateHash(),
 			})
 		}
 	}

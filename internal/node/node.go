@@ -65,7 +65,8 @@ type Node struct {
 	// maintenanceCount is the number of partitions that have an unapplied entry of expiries or evictions.
 	maintenanceCount int
 
-	prefetcher kv.Prefetcher
+	applier     applier
+	applyWorker applyWorker
 
 	// The remaining fields are reused from one message or request to the next.
 	peerMessage wire.PeerMessage
@@ -162,6 +163,7 @@ func (n *Node) Tick() {
 	}
 	n.tickStorage(now)
 	n.tickTransfers(now)
+	n.scheduleApplies(now)
 	n.releaseHeld(now, false)
 	n.releaseLookups(now)
 	if n.isStopping && n.isHandoverComplete(now) {
@@ -188,7 +190,7 @@ func (n *Node) Flush() {
 		n.sendRegistration(now)
 		return
 	}
-	n.prefetchCommitted(now)
+	n.prefetchCommitted()
 	for _, p := range n.dirty {
 		if !p.isRetired {
 			p.flush(now)
@@ -243,7 +245,7 @@ func (n *Node) stop(err error) {
 func (n *Node) Close() {
 	for _, p := range n.partitionList {
 		p.abortSnapshots()
-		p.store.Close()
+		p.getStore().Close()
 	}
 	n.partitionList = nil
 	if n.storage.log != nil {

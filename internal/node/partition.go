@@ -1,22 +1,14 @@
 package node
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
-	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/kv"
 	"github.com/epochkv/epochkv/internal/replication"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
-)
-
-// A replica applies its committed entries once there are applyBatchCount, or its log holds applyBatchBytes.
-const (
-	applyBatchCount = 24
-	applyBatchBytes = 256 << 10
 )
 
 // partition joins a node's copy of one partition with its key-value state and its clients.
@@ -25,13 +17,16 @@ type partition struct {
 	id     routing.Partition
 	hashes routing.Range
 	copy   *replication.Copy
-	// store holds the applied entries. It is empty if the node has no copy.
+	// store holds the applied entries. It is empty if the node has no copy, and nil while job holds it:
+	// unless the node serves the partition, use getStore.
 	store *kv.Store
+	job   *applyJob
 	files partitionFiles
 	clock leaseClock
 	// prefetchedIndex is the last entry whose record was loaded into the cache.
 	prefetchedIndex ids.LogIndex
-	appliedAt       time.Duration
+	// needsApply makes the next Flush apply a replica's entries.
+	needsApply bool
 
 	// info is nil until the controller has described exactly this partition.
 	info *wire.PartitionInfo
@@ -82,79 +77,20 @@ func (p *partition) markDirty() {
 	}
 }
 
-// isApplyDue reports whether committed entries should be applied now. Nobody waits for a replica's, so it collects
-// a batch, whose cache misses overlap.
-func (p *partition) isApplyDue(now time.Duration) bool {
-	backlog := p.copy.CommitIndex() - p.store.AppliedIndex()
-	return backlog > 0 && (p.serving != nil || backlog >= applyBatchCount || now-p.appliedAt >= host.TickInterval ||
-		p.copy.Log().Bytes() >= applyBatchBytes)
-}
-
 func (p *partition) flush(now time.Duration) {
-	if p.isApplyDue(now) {
+	if p.isApplyDue() {
 		p.applyCommitted(now)
 	}
+	p.needsApply = false
 	if p.serving != nil {
 		p.serving.advance(now)
 	}
 	p.copy.Flush()
-	p.copy.ReleaseLog(p.store.AppliedIndex())
+	p.copy.ReleaseLog(p.getAppliedIndex())
 	p.checkReport(p.reported.inSyncCount)
 }
 
-// applyCommitted brings the store up to the commit index, and stops the node if an entry is invalid.
-func (p *partition) applyCommitted(now time.Duration) {
-	p.appliedAt = now
-	for p.store.AppliedIndex() < p.copy.CommitIndex() {
-		if p.prefetchedIndex <= p.store.AppliedIndex() {
-			p.addPrefetches()
-			p.node.prefetcher.Run()
-		}
-		if err := p.applyEntries(min(p.prefetchedIndex, p.copy.CommitIndex()), p.clock.read(now)); err != nil {
-			p.node.stop(err)
-			return
-		}
-	}
-}
-
-// applyEntries applies the committed entries up to last.
-func (p *partition) applyEntries(last ids.LogIndex, leaseTime time.Duration) error {
-	log := p.copy.Log()
-	for index := p.store.AppliedIndex() + 1; index <= last; index++ {
-		if err := p.store.Apply(index, log.GetPayload(index), leaseTime); err != nil {
-			return fmt.Errorf("apply entry %d of partition %d: %w", index, p.id, err)
-		}
-		// An entry of a later epoch replaces a committed one only if an operator has accepted its loss.
-		if index == p.expectedHashIndex && log.GetPosition(index).Epoch <= p.expectedHashEpoch {
-			p.compareStateHash()
-		}
-	}
-	return nil
-}
-
-// expectStateHash compares the owner's hash with this copy's, once it has applied index.
-func (p *partition) expectStateHash(index ids.LogIndex, hash uint64) {
-	p.expectedHashEpoch, p.expectedHashIndex, p.expectedHash = p.copy.Log().Last().Epoch, index, hash
-	if index == p.store.AppliedIndex() {
-		p.compareStateHash()
-	}
-}
-
-func (p *partition) compareStateHash() {
-	actual := p.store.StateHash()
-	if actual != p.expectedHash && !p.hasHashMismatch {
-		p.node.counters.HashMismatches++
-		p.node.logger.Error("state hash differs from the owner's",
-			"partition", p.id, "index", p.expectedHashIndex, "hash", actual, "expected_hash", p.expectedHash)
-	}
-	p.node.counters.HashComparisons++
-	p.hasHashMismatch, p.expectedHashIndex = actual != p.expectedHash, 0
-}
-
 func (p *partition) tick(now time.Duration) {
-	if p.isApplyDue(now) {
-		p.markDirty()
-	}
 	if p.isInService() {
 		p.clock.extend(now)
 	} else if n := p.node; ids.Node(p.info.GetActive().GetOwner()) == n.replication.Self {
@@ -176,10 +112,10 @@ func (p *partition) tick(now time.Duration) {
 // the size of the data, since trimming it would restart that catch-up or epoch change, for ever if each takes as long.
 func (p *partition) trimLog(shareBytes int) {
 	if p.copy.IsCatchingUpBySnapshot() || p.info.GetTarget() != nil {
-		shareBytes = max(shareBytes, int(p.store.MemoryBytes()))
+		shareBytes = max(shareBytes, int(p.getStore().MemoryBytes()))
 	}
 	if p.copy.Log().Bytes() > shareBytes {
-		p.copy.TrimLog(p.store.AppliedIndex())
+		p.copy.TrimLog(p.getAppliedIndex())
 	}
 }
 
@@ -201,7 +137,7 @@ func (p *partition) isOwnerReachable() bool {
 
 func (p *partition) runHousekeeping(elapsed time.Duration) {
 	p.requestsPerSecond, p.requestCount = p.requestCount*uint64(time.Second)/uint64(elapsed), 0
-	p.store.SetHistoryLimit(p.node.tuning.HistoryBytes / len(p.node.partitionList))
+	p.getStore().SetHistoryLimit(p.node.tuning.HistoryBytes / len(p.node.partitionList))
 	if info, isKnown := p.node.infos.Get(p.id); isKnown && p.copy.MustDelete(info) {
 		// A delayed append or snapshot has created the copy since the order arrived.
 		p.deleteCopy()

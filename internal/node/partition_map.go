@@ -160,7 +160,7 @@ func (p *partition) fork() {
 
 	childIDs := p.id.Children()
 	children := []*partition{n.newPartition(childIDs[0]), n.newPartition(childIDs[1])}
-	children[0].store, children[1].store = p.store.Split(children[0].hashes, children[1].hashes)
+	children[0].store, children[1].store = p.getStore().Split(children[0].hashes, children[1].hashes)
 	for _, child := range children {
 		child.copy = p.copy.Fork(child.id, child)
 		child.files, child.clock, child.hasRestoredPromise = p.files, p.clock, p.hasRestoredPromise

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"time"
-
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/epochkv/epochkv/internal/routing"
@@ -22,11 +20,11 @@ func (n *Node) PrefetchRequests(payloads [][]byte) {
 	}
 	for _, payload := range payloads {
 		id, key := peekRequest(payload)
-		if p, _ := n.partitions.Get(id); p != nil && key != nil {
-			n.prefetcher.AddKey(p.store, key)
+		if p, _ := n.partitions.Get(id); p != nil && p.serving != nil && key != nil {
+			n.applier.AddKey(p.store, key)
 		}
 	}
-	n.prefetcher.Run()
+	n.applier.Run()
 }
 
 // peekRequest returns the partition and key of an encoded request whose fields are in order, or else a nil key.
@@ -48,24 +46,4 @@ func peekRequest(payload []byte) (id routing.Partition, key []byte) {
 		payload = payload[length:]
 	}
 	return 0, nil
-}
-
-// prefetchCommitted loads the records that the dirty partitions are about to apply entries to.
-func (n *Node) prefetchCommitted(now time.Duration) {
-	for _, p := range n.dirty {
-		if !p.isRetired && p.isApplyDue(now) {
-			p.addPrefetches()
-		}
-	}
-	n.prefetcher.Run()
-}
-
-// addPrefetches schedules the records of the next committed entries, as far as there is room.
-func (p *partition) addPrefetches() {
-	prefetcher, log := &p.node.prefetcher, p.copy.Log()
-	first := max(p.store.AppliedIndex(), p.prefetchedIndex) + 1
-	for index := first; index <= p.copy.CommitIndex() && index < first+maxPrefetchCount && prefetcher.Len() < maxPrefetchCount; index++ {
-		prefetcher.AddEntry(p.store, log.GetPayload(index))
-		p.prefetchedIndex = index
-	}
 }

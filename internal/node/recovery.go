@@ -146,13 +146,14 @@ func (p *partition) load(state *wire.CopyState, contents *logContents) error {
 	}
 	copyState := replication.State{Promised: ids.Epoch(state.PromisedEpoch), HasCopy: true, IsCurrent: state.IsCurrent}
 	p.copy = replication.NewCopy(&p.node.replication, p, p.id, copyState, p.files.snapshot.position)
+	var replayer applier
 	for _, record := range contents.listRecords(p.id, p.files.replayOffset) {
 		p.files.pinnedOffset = min(p.files.pinnedOffset, record.offset)
 		if err := p.copy.Replay(record.entries); err != nil {
 			return fmt.Errorf("log record at offset %d: %w: %w", record.offset, err, errDamagedCopy)
 		}
-		if err := p.applyEntries(p.copy.CommitIndex(), 0); err != nil {
-			return err
+		if err := replayer.applyEntries(p.store, p.copy.Log(), 0, p.copy.CommitIndex(), 0); err != nil {
+			return fmt.Errorf("partition %d: %w", p.id, err)
 		}
 		p.copy.ReleaseLog(p.store.AppliedIndex())
 	}

@@ -54,11 +54,11 @@ func (p *partition) buildReport() *wire.CopyReport {
 		Partition: uint64(p.id), InfoRevision: p.info.GetRevision(), PromisedEpoch: uint64(state.Promised),
 		HasCopy: state.HasCopy, IsCurrent: p.copy.IsCurrent(), Last: p.copy.Log().Last().Encode(),
 		InSyncFollowers: p.copy.AppendInSyncFollowers(nil),
-		LiveBytes:       uint64(p.store.LiveBytes()), RecordCount: uint64(p.store.RecordCount()),
-		RequestsPerSecond: p.requestsPerSecond, HasHashMismatch: p.hasHashMismatch, CommitVersion: uint64(p.store.CommitVersion()),
+		LiveBytes:       uint64(p.getStore().LiveBytes()), RecordCount: uint64(p.getStore().RecordCount()),
+		RequestsPerSecond: p.requestsPerSecond, HasHashMismatch: p.hasHashMismatch, CommitVersion: uint64(p.getStore().CommitVersion()),
 	}
 	if report.OwnerPhase, report.ProgressCount = p.copy.GetPhase(); report.OwnerPhase != replication.PhaseNone {
-		report.OwnerEpoch, report.IsSplittable = uint64(state.Promised), p.store.IsSplittable()
+		report.OwnerEpoch, report.IsSplittable = uint64(state.Promised), p.getStore().IsSplittable()
 	}
 	return report
 }

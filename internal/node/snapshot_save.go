@@ -28,10 +28,10 @@ type snapshotSave struct {
 
 func (p *partition) startSave() {
 	s := &p.node.storage
-	index := p.store.AppliedIndex()
+	index := p.getStore().AppliedIndex()
 	p.copy.WriteEntries()
 	s.save = &snapshotSave{
-		partition: p, cursor: p.store.NewCursor(), writer: p.newSnapshotWriter(p.copy.Log().GetPosition(index)),
+		partition: p, cursor: p.getStore().NewCursor(), writer: p.newSnapshotWriter(p.copy.Log().GetPosition(index)),
 		files: partitionFiles{replayOffset: s.log.End(), pinnedOffset: unpinned}, dueOffset: s.log.End(),
 	}
 	p.copy.RewriteEntries(index)

@@ -67,11 +67,11 @@ func (n *Node) tickTransfers(now time.Duration) {
 }
 
 func (p *partition) startSend(receiver ids.Node, isMember bool) {
-	t, index := &p.node.transfers, p.store.AppliedIndex()
+	t, index := &p.node.transfers, p.getStore().AppliedIndex()
 	p.copy.StartSnapshot(receiver, index)
 	t.sendCount++
 	t.sends = append(t.sends, &snapshotSend{
-		partition: p, receiver: p.node.peers.get(receiver), isMember: isMember, cursor: p.store.NewCursor(),
+		partition: p, receiver: p.node.peers.get(receiver), isMember: isMember, cursor: p.getStore().NewCursor(),
 		chunk: &wire.SnapshotChunk{
 			Partition: uint64(p.id), Epoch: uint64(p.copy.GetState().Promised), TransferId: t.sendCount,
 			Position: p.copy.Log().GetPosition(index).Encode(), ResetEpoch: p.info.GetResetEpoch(),

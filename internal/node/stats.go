@@ -16,7 +16,7 @@ type Counters struct {
 	HeldRequests, RelayedRequests                                           uint64
 	LogSyncs                                                                uint64
 	SnapshotsSaved, SnapshotsInstalled, SnapshotFailures, SnapshotBytesSent uint64
-	Forks, Deletions                                                        uint64
+	Forks, Deletions, WorkerApplies                                         uint64
 	MarkerRestarts, DamagedLogs, DamagedCopies                              uint64
 	HashComparisons, HashMismatches                                         uint64
 
@@ -65,8 +65,8 @@ func (n *Node) GetStats() Stats {
 		if p.hasHashMismatch {
 			stats.HashMismatchCount++
 		}
-		stats.RecordCount += p.store.RecordCount()
-		stats.LiveBytes += p.store.LiveBytes()
+		stats.RecordCount += p.getStore().RecordCount()
+		stats.LiveBytes += p.getStore().LiveBytes()
 		stats.LogMemoryBytes += int64(p.copy.Log().Bytes())
 	}
 	return stats

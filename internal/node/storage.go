@@ -168,7 +168,7 @@ func (p *partition) replaceStore(store *kv.Store, file snapshotFile, resetLog fu
 	if store == nil {
 		store = kv.New(p.hashes)
 	}
-	p.store.Close()
+	p.getStore().Close()
 	p.store, p.expectedHashIndex, p.hasHashMismatch = store, 0, false
 	p.setFiles(partitionFiles{snapshot: file, replayOffset: p.node.storage.log.End(), pinnedOffset: unpinned}, resetLog)
 }
@@ -204,9 +204,9 @@ func (n *Node) tickStorage(now time.Duration) {
 	neededOffset := s.log.End()
 	s.memoryBytes, s.diskBytes = 0, s.log.DiskBytes()
 	for _, p := range n.partitionList {
-		liveBytes += p.store.LiveBytes()
-		recordMemoryBytes += p.store.RecordMemoryBytes()
-		s.memoryBytes += p.store.MemoryBytes()
+		liveBytes += p.getStore().LiveBytes()
+		recordMemoryBytes += p.getStore().RecordMemoryBytes()
+		s.memoryBytes += p.getStore().MemoryBytes()
 		s.diskBytes += p.files.snapshot.byteCount
 		if p.files.pinnedOffset < neededOffset {
 			oldest, neededOffset = p, p.files.pinnedOffset

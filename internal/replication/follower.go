@@ -128,7 +128,7 @@ func (c *Copy) sendEntries(f *follower) {
 // hasWindow gives committed entries a larger window. The normal one can be what limits the rate of commits,
 // and a follower that is behind would then keep pace, but never catch up.
 func (c *Copy) hasWindow(f *follower) bool {
-	sentBytes, limit := c.log.countBytes(f.windowIndex, f.sentIndex), windowAppendCount*c.config.MaxAppendBytes
+	sentBytes, limit := c.log.CountBytes(f.windowIndex, f.sentIndex), windowAppendCount*c.config.MaxAppendBytes
 	return sentBytes < limit || f.sentIndex < c.commitIndex && (sentBytes < 2*limit || f.sentIndex < f.windowIndex+catchUpEntryCount)
 }
 

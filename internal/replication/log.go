@@ -110,8 +110,8 @@ func (l *Log) getEnd(index ids.LogIndex) int {
 	return l.ends.Items()[index-l.base.Index-1] - l.baseOffset
 }
 
-// countBytes returns the size of the entries in memory in (after, last].
-func (l *Log) countBytes(after, last ids.LogIndex) int {
+// CountBytes returns the size of the entries in memory in (after, last].
+func (l *Log) CountBytes(after, last ids.LogIndex) int {
 	return l.getEnd(max(last, l.base.Index)) - l.getEnd(max(after, l.base.Index))
 }
 
@@ -173,6 +173,13 @@ func (l *Log) releaseThrough(index ids.LogIndex) {
 	l.data.Drop(size)
 	l.ends.Drop(int(index - l.base.Index))
 	l.base, l.baseOffset = base, l.baseOffset+size
+}
+
+// CopyRange replaces l by the entries of source in (after, last].
+func (l *Log) CopyRange(source *Log, after, last ids.LogIndex) {
+	l.releaseThrough(l.LastIndex())
+	l.base = source.GetPosition(after)
+	l.appendEncoded(source.data.Items()[source.getEnd(after):source.getEnd(last)])
 }
 
 func (l *Log) clone() Log {

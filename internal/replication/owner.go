@@ -137,7 +137,7 @@ func (c *Copy) Propose(payload []byte) ids.LogIndex {
 }
 
 // GetUncommittedBytes returns the size of the entries that are not known to be committed.
-func (c *Copy) GetUncommittedBytes() int { return c.log.countBytes(c.commitIndex, c.log.LastIndex()) }
+func (c *Copy) GetUncommittedBytes() int { return c.log.CountBytes(c.commitIndex, c.log.LastIndex()) }
 
 func (c *Copy) handleOwnDurability(index ids.LogIndex) {
 	if c.owner != nil {

@@ -54,7 +54,7 @@ func (s *scheduler) drawBaseConfig() config {
 			SegmentBytes: pick[int64](r, 512, 2048, 8192), MinLogBytes: pick[int64](r, 1024, 4096, 16384, 1<<20),
 			LogMemoryBytes: pick(r, 1, 512, 4096, 1<<20), HistoryBytes: pick(r, 1024, 16384, 1<<20),
 			AppendBytes: pick(r, 1, 128, 4096), ChunkBytes: pick(r, 256, 1024, 16384), LearnerBytesPerSecond: pick(r, 64<<10, 64<<20),
-			HashInterval: pick(r, 50*time.Millisecond, time.Second), RecoveryWorkerCount: 1,
+			HashInterval: pick(r, 50*time.Millisecond, time.Second), RecoveryWorkerCount: 1, MinWorkerEntryCount: pick(r, 1, 1, 4, 64),
 		},
 		controllerTuning: controller.Tuning{SnapshotEntryCount: pick(r, 2, 8, 2048), SegmentBytes: pick[int64](r, 1024, 8192)},
 		policy:           control.Policy{DisablesBalancing: true},

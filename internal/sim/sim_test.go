@@ -59,7 +59,7 @@ func getShortSeedCount(scenario Scenario) uint64 {
 func requireRarePaths(t *testing.T, counters Counters) {
 	for _, name := range []string{
 		"replication.SealsByAll", "replication.SealsByOwner", "replication.SealsByDeclaration", "replication.Fetches",
-		"replication.Stalls", "replication.Truncations", "node.SnapshotsInstalled", "node.Forks", "node.Deletions",
+		"replication.Stalls", "replication.Truncations", "node.SnapshotsInstalled", "node.Forks", "node.WorkerApplies", "node.Deletions",
 		"node.MarkerRestarts", "node.DamagedLogs", "node.DamagedCopies", "node.RelayedRequests", "controller.InstalledSnapshotCount",
 		"disk.crashes_in_recovery", "client.received.STATUS_IN_DOUBT", "history.resolved_as.ok", "lease.losses", "watch.history_losses",
 	} {
