@@ -32,3 +32,10 @@ const (
 	// MaxWait bounds wait_ms.
 	MaxWait = 10 * time.Second
 )
+
+const (
+	// MaxRepeatCount bounds repeat_count.
+	MaxRepeatCount = 64
+	// RepeatCallIDStep is what each repetition of a WATCH adds to its call_id.
+	RepeatCallIDStep = 1 << 56
+)

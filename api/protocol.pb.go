@@ -392,7 +392,9 @@ type Request struct {
 	IdempotencyKey []byte `protobuf:"bytes,29,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// scope identifies the caller, whose request IDs, idempotency keys and limits are separate from those of others.
 	// With TLS, the node that receives the request sets it from the certificate. Clients leave it 0.
-	Scope         uint64 `protobuf:"fixed64,30,opt,name=scope,proto3" json:"scope,omitempty"`
+	Scope uint64 `protobuf:"fixed64,30,opt,name=scope,proto3" json:"scope,omitempty"`
+	// repeat_count lets the owner repeat a waiting WATCH that many times. call_id must then be below 2^56.
+	RepeatCount   uint32 `protobuf:"varint,31,opt,name=repeat_count,json=repeatCount,proto3" json:"repeat_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -637,6 +639,13 @@ func (x *Request) GetScope() uint64 {
 	return 0
 }
 
+func (x *Request) GetRepeatCount() uint32 {
+	if x != nil {
+		return x.RepeatCount
+	}
+	return 0
+}
+
 type Response struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	CallId uint64                 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
@@ -665,8 +674,10 @@ type Response struct {
 	Message   string `protobuf:"bytes,17,opt,name=message,proto3" json:"message,omitempty"`
 	// failed_condition is the index of the transaction's first false condition.
 	FailedCondition uint32 `protobuf:"varint,18,opt,name=failed_condition,json=failedCondition,proto3" json:"failed_condition,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// is_repeated tells that the WATCH goes on waiting as call_id + 2^56, with commit_version as its after_version.
+	IsRepeated    bool `protobuf:"varint,19,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -823,6 +834,13 @@ func (x *Response) GetFailedCondition() uint32 {
 		return x.FailedCondition
 	}
 	return 0
+}
+
+func (x *Response) GetIsRepeated() bool {
+	if x != nil {
+		return x.IsRepeated
+	}
+	return false
 }
 
 // Record is a key's state. Its version is 0 if the key is absent.
@@ -1278,7 +1296,7 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1f\n" +
 	"\vmember_name\x18\x02 \x01(\tR\n" +
-	"memberName\"\x97\a\n" +
+	"memberName\"\xba\a\n" +
 	"\aRequest\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x15.epochkv.v1.OperationR\toperation\x12\x1d\n" +
@@ -1314,7 +1332,8 @@ const file_api_protocol_proto_rawDesc = "" +
 	"route_hash\x18\x1b \x01(\x06R\trouteHash\x12)\n" +
 	"\x10allow_forwarding\x18\x1c \x01(\bR\x0fallowForwarding\x12'\n" +
 	"\x0fidempotency_key\x18\x1d \x01(\fR\x0eidempotencyKey\x12\x14\n" +
-	"\x05scope\x18\x1e \x01(\x06R\x05scope\"\xbb\x04\n" +
+	"\x05scope\x18\x1e \x01(\x06R\x05scope\x12!\n" +
+	"\frepeat_count\x18\x1f \x01(\rR\vrepeatCount\"\xdc\x04\n" +
 	"\bResponse\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12*\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x12.epochkv.v1.StatusR\x06status\x12\x14\n" +
@@ -1336,7 +1355,9 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\n" +
 	"root_count\x18\x10 \x01(\rR\trootCount\x12\x18\n" +
 	"\amessage\x18\x11 \x01(\tR\amessage\x12)\n" +
-	"\x10failed_condition\x18\x12 \x01(\rR\x0ffailedCondition\"\x8f\x01\n" +
+	"\x10failed_condition\x18\x12 \x01(\rR\x0ffailedCondition\x12\x1f\n" +
+	"\vis_repeated\x18\x13 \x01(\bR\n" +
+	"isRepeated\"\x8f\x01\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +

@@ -69,6 +69,7 @@ func (m *Request) CloneVT() *Request {
 	r.RouteHash = m.RouteHash
 	r.AllowForwarding = m.AllowForwarding
 	r.Scope = m.Scope
+	r.RepeatCount = m.RepeatCount
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -123,6 +124,7 @@ func (m *Response) CloneVT() *Response {
 	r.RootCount = m.RootCount
 	r.Message = m.Message
 	r.FailedCondition = m.FailedCondition
+	r.IsRepeated = m.IsRepeated
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -460,6 +462,9 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.Scope != that.Scope {
 		return false
 	}
+	if this.RepeatCount != that.RepeatCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -570,6 +575,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if this.FailedCondition != that.FailedCondition {
+		return false
+	}
+	if this.IsRepeated != that.IsRepeated {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -880,6 +888,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RepeatCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepeatCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Scope != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Scope))
@@ -1146,6 +1161,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRepeated {
+		i--
+		if m.IsRepeated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.FailedCondition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedCondition))
@@ -1791,6 +1818,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.Scope != 0 {
 		n += 10
 	}
+	if m.RepeatCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RepeatCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1866,6 +1896,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.FailedCondition != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailedCondition))
+	}
+	if m.IsRepeated {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2792,6 +2825,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Scope = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatCount", wireType)
+			}
+			m.RepeatCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RepeatCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3265,6 +3317,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRepeated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRepeated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5013,6 +5085,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Scope = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatCount", wireType)
+			}
+			m.RepeatCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RepeatCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5484,6 +5575,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRepeated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRepeated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,7 +22,7 @@ type Decision struct {
 	IsParked bool
 }
 
-// Ticket identifies a request to the caller. The Evaluator only returns it.
+// Ticket identifies a request to the caller. The Evaluator only returns it, with the next CallID for each repetition of a WATCH.
 type Ticket struct {
 	Connection, Via, CallID, Scope uint64
 	Weight                         int

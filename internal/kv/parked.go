@@ -28,12 +28,47 @@ type topic struct {
 	skipsRenewals bool
 }
 
+// parkedGroup holds the requests of one topic.
+type parkedGroup struct {
+	topic
+	// waiting holds those that are not ready, and memberCount counts all.
+	waiting     []*parkedRequest
+	memberCount int
+}
+
+// noIndex is the position of a request that a slice does not hold.
+const noIndex = -1
+
 type parkedRequest struct {
 	query
 	ticket   Ticket
 	deadline time.Duration
-	// groupIndex and heapIndex are its positions in parkedSet.groups and parkedSet.timeouts.
+	// group is nil for a LIST.
+	group *parkedGroup
+	// groupIndex and heapIndex are its positions in group.waiting and parkedSet.timeouts, or noIndex.
 	groupIndex, heapIndex int
+}
+
+// hasSameAnswer reports whether two ready requests differ only in their callers.
+func (r *parkedRequest) hasSameAnswer(other *parkedRequest) bool {
+	return r.group != nil && r.group == other.group && r.after == other.after && r.limit == other.limit && r.omitsValues == other.omitsValues
+}
+
+// mayRepeat reports whether a ready request has a repetition left, and has not reached its deadline.
+func (r *parkedRequest) mayRepeat() bool { return r.repeatCount > 0 && r.heapIndex != noIndex }
+
+// repeat turns an answered WATCH into the next poll of its caller, which keeps the deadline.
+func (r *parkedRequest) repeat(after ids.Version) {
+	r.after = after
+	r.repeatCount--
+	r.ticket.CallID += api.RepeatCallIDStep
+	r.wait()
+}
+
+// wait adds the request to those that the next event of its group wakes.
+func (r *parkedRequest) wait() {
+	r.groupIndex = len(r.group.waiting)
+	r.group.waiting = append(r.group.waiting, r)
 }
 
 func (r *parkedRequest) getTopic() topic {
@@ -43,7 +78,7 @@ func (r *parkedRequest) getTopic() topic {
 	return topic{name: string(r.key), isPrefix: r.isPrefix, skipsRenewals: r.skipsRenewals}
 }
 
-// watchShape is a kind of lookup that an event needs, with the number of parked watches that need it.
+// watchShape is a kind of lookup that an event needs, with the number of groups that need it.
 type watchShape struct {
 	// prefixLength is -1 for the watches of a single key.
 	prefixLength  int
@@ -58,7 +93,7 @@ func compareShapes(a, b watchShape) int {
 // parkedSet holds the reads that wait for an entry or a timeout. An event costs one map lookup
 // for each distinct watchShape, however many requests are parked.
 type parkedSet struct {
-	groups   map[topic][]*parkedRequest
+	groups   map[topic]*parkedGroup
 	shapes   []watchShape // sorted
 	timeouts timeoutHeap
 	lists    chunked.Queue[*parkedRequest]
@@ -75,7 +110,7 @@ func (p *parkedSet) hasCapacity(read *query) bool {
 
 // add parks a copy of read. A LIST has no deadline.
 func (p *parkedSet) add(read *query, ticket Ticket, deadline time.Duration) {
-	request := &parkedRequest{query: *read, ticket: ticket, deadline: deadline}
+	request := &parkedRequest{query: *read, ticket: ticket, deadline: deadline, heapIndex: noIndex}
 	request.key, request.startAfter = bytes.Clone(read.key), bytes.Clone(read.startAfter)
 	p.count++
 	p.keyBytes += read.getKeyBytes()
@@ -83,23 +118,47 @@ func (p *parkedSet) add(read *query, ticket Ticket, deadline time.Duration) {
 		p.lists.Push(request)
 		return
 	}
-	if p.groups == nil {
-		p.groups = make(map[topic][]*parkedRequest)
-	}
-	subject := request.getTopic()
-	request.groupIndex = len(p.groups[subject])
-	p.groups[subject] = append(p.groups[subject], request)
-	p.countShape(request, 1)
+	request.group = p.joinGroup(request.getTopic())
+	request.wait()
 	heap.Push(&p.timeouts, request)
 }
 
-func (p *parkedSet) countShape(request *parkedRequest, delta int) {
-	if request.operation != api.Operation_OPERATION_WATCH {
+func (p *parkedSet) joinGroup(subject topic) *parkedGroup {
+	group := p.groups[subject]
+	if group == nil {
+		if p.groups == nil {
+			p.groups = make(map[topic]*parkedGroup)
+		}
+		group = &parkedGroup{topic: subject}
+		p.groups[subject] = group
+		p.countShape(subject, 1)
+	}
+	group.memberCount++
+	return group
+}
+
+// remove forgets a request that has been taken from ready.
+func (p *parkedSet) remove(request *parkedRequest) {
+	p.count--
+	p.keyBytes -= request.getKeyBytes()
+	if request.heapIndex != noIndex {
+		heap.Remove(&p.timeouts, request.heapIndex)
+	}
+	if group := request.group; group != nil {
+		if group.memberCount--; group.memberCount == 0 {
+			delete(p.groups, group.topic)
+			p.countShape(group.topic, -1)
+		}
+	}
+}
+
+func (p *parkedSet) countShape(subject topic, delta int) {
+	if subject.lockTicket != 0 {
 		return
 	}
-	shape := watchShape{prefixLength: -1, skipsRenewals: request.skipsRenewals}
-	if request.isPrefix {
-		shape.prefixLength = len(request.key)
+	shape := watchShape{prefixLength: -1, skipsRenewals: subject.skipsRenewals}
+	if subject.isPrefix {
+		shape.prefixLength = len(subject.name)
 	}
 	index, isFound := slices.BinarySearchFunc(p.shapes, shape, compareShapes)
 	if !isFound {
@@ -119,8 +178,7 @@ func (p *parkedSet) wake(record *records.Record, event api.EventType) {
 	if record.Key.Space != records.SpaceUser {
 		return
 	}
-	// Waking a group can delete its shape, which moves only the shapes already visited.
-	for _, shape := range slices.Backward(p.shapes) {
+	for _, shape := range p.shapes {
 		if shape.prefixLength > len(name) || shape.skipsRenewals && event == api.EventType_EVENT_TYPE_RENEW {
 			continue
 		}
@@ -133,28 +191,29 @@ func (p *parkedSet) wake(record *records.Record, event api.EventType) {
 }
 
 // wakeGroup makes all requests of a group ready. They have missed no event up to quietThrough.
-func (p *parkedSet) wakeGroup(group []*parkedRequest, quietThrough ids.Version) {
-	if len(group) == 0 {
+func (p *parkedSet) wakeGroup(group *parkedGroup, quietThrough ids.Version) {
+	if group == nil {
 		return
 	}
-	delete(p.groups, group[0].getTopic())
-	for _, request := range group {
+	for _, request := range group.waiting {
 		p.makeReady(request, quietThrough)
 	}
+	clear(group.waiting)
+	group.waiting = group.waiting[:0]
 }
 
 // wakeExpired makes ready the requests whose deadline is not after now.
 func (p *parkedSet) wakeExpired(now time.Duration, quietThrough ids.Version) {
 	for len(p.timeouts) > 0 && p.timeouts[0].deadline <= now {
-		request := p.timeouts[0]
-		subject := request.getTopic()
-		group := p.groups[subject]
-		last := len(group) - 1
-		group[last].groupIndex = request.groupIndex
-		group[request.groupIndex], group[last] = group[last], nil
-		if p.groups[subject] = group[:last]; last == 0 {
-			delete(p.groups, subject)
+		request := heap.Pop(&p.timeouts).(*parkedRequest)
+		if request.groupIndex == noIndex {
+			continue
 		}
+		waiting := request.group.waiting
+		last := len(waiting) - 1
+		waiting[last].groupIndex = request.groupIndex
+		waiting[request.groupIndex], waiting[last] = waiting[last], nil
+		request.group.waiting = waiting[:last]
 		p.makeReady(request, quietThrough)
 	}
 }
@@ -171,19 +230,10 @@ func (p *parkedSet) wakeLists(applied ids.Version) {
 	}
 }
 
-// makeReady completes the waking of a request that has been removed from its group.
+// makeReady completes the waking of a request that has been removed from group.waiting.
 func (p *parkedSet) makeReady(request *parkedRequest, quietThrough ids.Version) {
-	request.after = max(request.after, quietThrough)
-	p.countShape(request, -1)
-	heap.Remove(&p.timeouts, request.heapIndex)
+	request.after, request.groupIndex = max(request.after, quietThrough), noIndex
 	p.ready.Push(request)
-}
-
-func (p *parkedSet) takeReady() *parkedRequest {
-	request := p.ready.Pop()
-	p.count--
-	p.keyBytes -= request.getKeyBytes()
-	return request
 }
 
 // visitAll empties the set, and visits each request with its watch cursor, or 0.
@@ -191,7 +241,8 @@ func (p *parkedSet) visitAll(applied ids.Version, visit func(Ticket, ids.Version
 	p.wakeWatchers(applied)
 	p.wakeLists(^ids.Version(0))
 	for p.ready.Len() > 0 {
-		if request := p.takeReady(); request.operation == api.Operation_OPERATION_WATCH {
+		request := p.ready.Pop()
+		if p.remove(request); request.operation == api.Operation_OPERATION_WATCH {
 			visit(request.ticket, request.after)
 		} else {
 			visit(request.ticket, 0)
@@ -219,7 +270,7 @@ func (h *timeoutHeap) Push(element any) {
 func (h *timeoutHeap) Pop() any {
 	last := len(*h) - 1
 	request := (*h)[last]
-	(*h)[last] = nil
+	(*h)[last], request.heapIndex = nil, noIndex
 	*h = (*h)[:last]
 	return request
 }

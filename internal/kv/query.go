@@ -15,6 +15,9 @@ const (
 	defaultPageLength = 1000
 	maxPageLength     = 10_000
 	maxPageBytes      = 1 << 20
+	// maxRepeatedBytes is the largest response after which a WATCH is repeated. It bounds what a watcher that
+	// has stopped reading still receives.
+	maxRepeatedBytes = 4 << 10
 )
 
 // query is a LIST, WATCH or LOCK_WAIT: a read that may have to wait.
@@ -23,9 +26,11 @@ type query struct {
 	key        []byte
 	startAfter []byte
 	// after is the cursor of a WATCH, or the version that must be applied before a LIST is answered.
-	after         ids.Version
-	lockTicket    uint64
-	limit         int
+	after      ids.Version
+	lockTicket uint64
+	limit      int
+	// repeatCount is the number of times that a WATCH may still be repeated.
+	repeatCount   uint32
 	isPrefix      bool
 	omitsValues   bool
 	skipsRenewals bool
@@ -36,6 +41,7 @@ func (e *Evaluator) answerOrPark(request *api.Request, response *api.Response, t
 		operation: request.Operation, key: request.Key, startAfter: request.StartAfter,
 		after: ids.Version(request.AfterVersion), lockTicket: request.Ticket, limit: int(min(request.Limit, maxPageLength)),
 		isPrefix: request.IsPrefix, omitsValues: request.KeysOnly, skipsRenewals: request.SkipRenewals,
+		repeatCount: min(request.RepeatCount, api.MaxRepeatCount),
 	}
 	if read.limit == 0 {
 		read.limit = defaultPageLength
@@ -73,20 +79,33 @@ func (e *Evaluator) answer(read *query, response *api.Response) (isFinal bool) {
 
 // TakeReady visits the response to each parked request that Apply has woken or whose wait has ended.
 // A response is valid during its visit, and must be sent as for a Decision with that wait index.
+// With is_repeated the request stays parked, and otherwise its ticket has ended.
 // It leaves the rest to a later call once the responses reach maxBytes, and takes O(1) time when there is none.
 func (e *Evaluator) TakeReady(now time.Duration, maxBytes int, visit func(Ticket, *api.Response, ids.LogIndex)) {
 	e.parked.wakeExpired(now, e.store.version)
 	if e.parked.ready.Len() == 0 || maxBytes <= 0 {
 		return
 	}
-	response := new(api.Response)
+	var answered parkedRequest // It is a copy of the request for which response was built.
+	var waitIndex ids.LogIndex
+	response, responseBytes := new(api.Response), 0
 	for e.parked.ready.Len() > 0 && maxBytes > 0 {
-		request := e.parked.takeReady()
-		e.beginCall(now)
-		*response = api.Response{}
-		e.answer(&request.query, response)
-		maxBytes -= response.SizeVT()
-		visit(request.ticket, response, e.finishRead(response))
+		request := e.parked.ready.Pop()
+		if !request.hasSameAnswer(&answered) {
+			e.beginCall(now)
+			*response = api.Response{}
+			e.answer(&request.query, response)
+			answered, waitIndex = *request, e.finishRead(response)
+			responseBytes = response.SizeVT()
+		}
+		maxBytes -= responseBytes
+		response.IsRepeated = request.mayRepeat() && len(response.Events) > 0 && !response.HasMore && responseBytes <= maxRepeatedBytes
+		visit(request.ticket, response, waitIndex)
+		if response.IsRepeated {
+			request.repeat(ids.Version(response.CommitVersion))
+		} else {
+			e.parked.remove(request)
+		}
 	}
 }
 

@@ -155,6 +155,9 @@ func (n *Node) mayGrow(p *partition) bool {
 
 func (s *service) queueWoken(ticket kv.Ticket, response *api.Response, waitIndex ids.LogIndex) {
 	payer := s.partition.node.releaseTicket(ticket)
+	if response.IsRepeated {
+		payer.add(usage{waitingCount: ticket.Weight})
+	}
 	s.queueRead(pendingResponse{destination: decodeTicket(ticket), callID: ticket.CallID, payer: payer, isWoken: true}, response, waitIndex)
 }
 

@@ -116,7 +116,7 @@ func (s *Session) sendAttempt(call *Call) {
 	request.IsRetry = call.isWrite && (call.attemptCount > 0 || call.isInDoubt)
 	request.AllowForwarding = target != owner || s.config.ForwardsAll
 	call.attemptCount++
-	call.state, call.target = stateInFlight, target
+	call.state, call.target, call.repetition = stateInFlight, target, repetition{}
 	call.dueAt = now + time.Duration(request.WaitMs)*time.Millisecond
 	s.send(target, request)
 	s.attempts[request.CallId] = call
@@ -132,12 +132,16 @@ func (s *Session) send(target *peer, request *api.Request) {
 // HandleResponse receives a response from the node at address. The Session and its callbacks may keep it.
 func (s *Session) HandleResponse(address string, response *api.Response) {
 	sender := s.peers[address]
-	if sender == nil || response.CallId < s.firstCallID {
+	if sender == nil || response.CallId%api.RepeatCallIDStep < s.firstCallID {
 		return
 	}
 	s.markResponsive(sender)
-	call := s.attempts[response.CallId]
+	call := s.attempts[response.CallId%api.RepeatCallIDStep]
 	if call != nil {
+		if response.CallId != call.getExpectedCallID() {
+			call.repetition.earlyResponses = append(call.repetition.earlyResponses, response)
+			return
+		}
 		s.endAttempt(call, response.Status == api.Status_STATUS_IN_DOUBT)
 	}
 	switch {
@@ -190,7 +194,11 @@ func (s *Session) handleOutcome(call *Call, response *api.Response) {
 		route.seenVersion = max(route.seenVersion, response.CommitVersion)
 		route.seenVersionExpiry = s.host.Now() + maxSeenVersionAge
 	}
-	s.finish(call, response, getStatusError(response.Status, response.Message))
+	if response.IsRepeated && call.OnRepeat != nil && call.Request.RepeatCount > 0 {
+		s.followRepetition(call, response)
+	} else {
+		s.finish(call, response, getStatusError(response.Status, response.Message))
+	}
 }
 
 func (s *Session) handleRedirect(call *Call, response *api.Response) {

@@ -49,6 +49,8 @@ type Call struct {
 	Timeout time.Duration
 	// OnDone is called exactly once.
 	OnDone func(Result)
+	// OnRepeat, if set, receives each response after which the owner has repeated a WATCH. The call then goes on.
+	OnRepeat func(*api.Response)
 
 	progress
 }
@@ -71,8 +73,9 @@ type progress struct {
 	attemptCount   int
 	firstAttemptAt time.Duration
 	// target and dueAt describe the current attempt. dueAt is its send time plus its wait_ms.
-	target *peer
-	dueAt  time.Duration
+	target     *peer
+	dueAt      time.Duration
+	repetition repetition
 	// isInDoubt is true if an attempt other than the current one may have applied, or may still apply.
 	isInDoubt    bool
 	backoffCount int

@@ -20,8 +20,17 @@ type stream struct {
 	startAfter  []byte
 	isExhausted bool
 
-	// batch is the WATCH response that Take has not returned yet.
+	// batch joins the WATCH responses that Take has not returned yet.
 	batch *api.Response
+}
+
+// advance records that all events up to version have arrived. The position waits until Take has returned them.
+func (s *stream) advance(version uint64) {
+	if s.batch != nil {
+		s.batch.CommitVersion = max(s.batch.CommitVersion, version)
+	} else {
+		s.version = max(s.version, version)
+	}
 }
 
 // reader is what a list and a watch share: a stream for each partition of a scope.
@@ -51,12 +60,12 @@ func (r *reader) discover(start func(routing.Layout)) {
 	})
 }
 
-// call sends request for source. It passes a response to handle. After a split it calls restart for both children.
+// call sends request for source. It passes each response to handle. After a split it calls restart for both children.
 func (r *reader) call(source *stream, request *api.Request, handle func(*api.Response), restart func(*stream)) {
 	if r.err != nil {
 		return
 	}
-	source.call = &Call{Request: request, OnDone: func(result Result) {
+	source.call = &Call{Request: request, OnRepeat: handle, OnDone: func(result Result) {
 		source.call = nil
 		switch {
 		case r.err != nil:
@@ -64,7 +73,9 @@ func (r *reader) call(source *stream, request *api.Request, handle func(*api.Res
 			handle(result.Response)
 		case errors.Is(result.Err, ErrPartitionSplit):
 			// A REDIRECT may have advanced the version of a watch.
-			source.version = max(source.version, request.AfterVersion)
+			if source.advance(request.AfterVersion); source.batch != nil {
+				return // The poll after Take finds the split again.
+			}
 			for _, child := range r.split(source) {
 				restart(child)
 			}

@@ -17,8 +17,8 @@ type WatchOptions struct {
 	After Cursor
 }
 
-// Watch follows the changes of a key or a prefix. It holds at most one response for each partition,
-// and asks for no more until Take has returned it. Cursor is the position after the events that Take has returned.
+// Watch follows the changes of a key or a prefix. It holds at most the responses to one poll for each partition,
+// and asks for no more until Take has returned them. Cursor is the position after the events that Take has returned.
 type Watch struct {
 	reader
 	options WatchOptions
@@ -74,8 +74,8 @@ func (w *Watch) Take() ([]*api.Event, error) {
 	}
 	source := w.ready[0]
 	batch := source.batch
-	w.ready, source.batch = w.ready[1:], nil
-	source.version = max(source.version, batch.CommitVersion)
+	w.ready, source.batch = slices.Delete(w.ready, 0, 1), nil
+	source.advance(batch.CommitVersion)
 	w.poll(source)
 	return batch.Events, nil
 }
@@ -84,10 +84,16 @@ func (w *Watch) newRequest(after position) *api.Request {
 	request := w.scope.newRequest(api.Operation_OPERATION_WATCH, w.clusterID, after.partition)
 	request.IsPrefix, request.SkipRenewals, request.AfterVersion = w.scope.isPrefix, w.options.SkipRenewals, after.version
 	request.WaitMs = uint32(w.session.addJitter(longPollWait).Milliseconds())
+	// The count varies so that the watchers of one key do not all poll after the same event.
+	request.RepeatCount = 1 + w.session.config.Random.Uint32N(api.MaxRepeatCount)
 	return request
 }
 
+// poll sends the next request of source, unless one is active or events wait for Take.
 func (w *Watch) poll(source *stream) {
+	if source.call != nil || source.batch != nil {
+		return
+	}
 	if !source.hasVersion {
 		request := w.scope.newRequest(api.Operation_OPERATION_PROBE, w.clusterID, source.partition)
 		request.Key, request.IsPrefix = w.scope.key, w.scope.isPrefix // They let the node refuse a forbidden watch before its start.
@@ -98,13 +104,18 @@ func (w *Watch) poll(source *stream) {
 		}, w.poll)
 		return
 	}
-	w.call(source, w.newRequest(source.position), func(response *api.Response) {
-		if len(response.Events) == 0 {
-			source.version = max(source.version, response.CommitVersion)
-			w.poll(source)
-			return
-		}
+	w.call(source, w.newRequest(source.position), func(response *api.Response) { w.handleEvents(source, response) }, w.poll)
+}
+
+func (w *Watch) handleEvents(source *stream, response *api.Response) {
+	if source.batch == nil && len(response.Events) > 0 {
 		source.batch, w.ready = response, append(w.ready, source)
 		w.onReady()
-	}, w.poll)
+		return
+	}
+	if source.batch != nil {
+		source.batch.Events = append(source.batch.Events, response.Events...)
+	}
+	source.advance(response.CommitVersion)
+	w.poll(source)
 }

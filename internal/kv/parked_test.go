@@ -1,0 +1,62 @@
+package kv
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+)
+
+func newRepeatedWatch(repeatCount uint32) *api.Request {
+	request := newPrefixWatch("", 0)
+	request.RepeatCount = repeatCount
+	return request
+}
+
+func TestWatchIsRepeatedUpToItsLimit(t *testing.T) {
+	for repeatCount, expectedCount := range map[uint32]int{0: 1, 2: 3, 1000: api.MaxRepeatCount + 1} {
+		owner := newTestOwner(t)
+		callID := owner.park(newRepeatedWatch(repeatCount))
+		for index := range expectedCount {
+			version := owner.put("key", "").Version
+			response := owner.takeReady()[callID+uint64(index)*api.RepeatCallIDStep]
+			requireEqual(t, "event count", len(response.GetEvents()), 1)
+			requireEqual(t, "event's version", response.Events[0].Record.Version, version)
+			requireEqual(t, "is_repeated", response.IsRepeated, index < expectedCount-1)
+		}
+		requireEqual(t, "parked count", owner.evaluator.parked.count, 0)
+		requireEqual(t, "group count", len(owner.evaluator.parked.groups), 0)
+	}
+}
+
+func TestRepetitionEndsAtTheDeadlineOrAfterALargeResponse(t *testing.T) {
+	for name, cause := range map[string]func(*testOwner){
+		"deadline":             func(o *testOwner) { o.now = api.MaxWait },
+		"deadline while ready": func(o *testOwner) { o.put("key", ""); o.now = api.MaxWait },
+		"large response":       func(o *testOwner) { o.put("key", strings.Repeat("x", maxRepeatedBytes)) },
+	} {
+		owner := newTestOwner(t)
+		callID := owner.park(newRepeatedWatch(api.MaxRepeatCount))
+		owner.now += time.Second
+		owner.put("key", "")
+		requireEqual(t, name+": first is_repeated", owner.takeReady()[callID].IsRepeated, true)
+		cause(owner)
+		requireEqual(t, name+": second is_repeated", owner.takeReady()[callID+api.RepeatCallIDStep].IsRepeated, false)
+		requireEqual(t, name+": parked count", owner.evaluator.parked.count, 0)
+	}
+}
+
+func TestWatchersOfOneTopicShareOnlyEqualResponses(t *testing.T) {
+	owner := newTestOwner(t)
+	keysOnly, limited := newPrefixWatch("", 0), newPrefixWatch("", 0)
+	keysOnly.KeysOnly, limited.Limit = true, 1
+	keysOnlyID, plainID, limitedID := owner.park(keysOnly), owner.park(newPrefixWatch("", 0)), owner.park(limited)
+	owner.put("first", "value")
+	owner.put("second", "value")
+	responses := owner.takeReady()
+	requireEqual(t, "value with keys_only", string(responses[keysOnlyID].Events[0].Record.Value), "")
+	requireEqual(t, "value", string(responses[plainID].Events[0].Record.Value), "value")
+	requireEqual(t, "event count", len(responses[plainID].Events), 2)
+	requireEqual(t, "event count with limit 1", len(responses[limitedID].Events), 1)
+}
