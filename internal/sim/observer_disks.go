@@ -26,13 +26,14 @@ func (o *observer) checkRecoveredCopies(p *process) {
 
 // checkRecoveredCopy checks that o.views covers the range of id, of which m had a current copy in epoch.
 func (o *observer) checkRecoveredCopy(m *machine, id routing.Partition, epoch uint64) {
+	overlaps := func(other routing.Partition) bool { return other.Covers(id) || id.Covers(other) }
 	switch {
 	case slices.ContainsFunc(o.views, func(view node.CopyView) bool { return view.Partition.Covers(id) }):
 	case o.hasViewWithin(id):
 		for _, child := range id.Children() {
 			o.checkRecoveredCopy(m, child, epoch)
 		}
-	case !o.hasBeenReplaced(m, id, epoch):
+	case !o.hasBeenReplaced(m, overlaps, epoch):
 		o.simulation.fail("%s discarded its copy of partition %d, current in epoch %d, without a disk fault or an order", m.name, id, epoch)
 	}
 }

@@ -38,16 +38,16 @@ func (o *observer) hasViewWithin(id routing.Partition) bool {
 // checkDeletions checks each copy in p.checkedViews that o.views lacks, and that was not forked.
 func (o *observer) checkDeletions(p *process) {
 	for _, deleted := range p.checkedViews {
-		if !o.hasViewWithin(deleted.Partition) && !o.hasBeenReplaced(p.machine, deleted.Partition, uint64(deleted.Promised)) {
+		if !o.hasViewWithin(deleted.Partition) && !o.hasBeenReplaced(p.machine, deleted.Partition.Covers, uint64(deleted.Promised)) {
 			o.simulation.fail("%s deleted its copy %+v before three other members were current", p.machine.name, deleted)
 		}
 	}
 }
 
-// hasBeenReplaced reports whether an epoch of id or a descendant, from firstEpoch on and without m, has had three current members.
-func (o *observer) hasBeenReplaced(m *machine, id routing.Partition, firstEpoch uint64) bool {
+// hasBeenReplaced reports whether an epoch of a selected partition, from firstEpoch on and without m, has had three current members.
+func (o *observer) hasBeenReplaced(m *machine, isSelected func(routing.Partition) bool, firstEpoch uint64) bool {
 	for key, epoch := range o.epochs {
-		if id.Covers(key.partition) && key.number >= firstEpoch && !slices.ContainsFunc(epoch.Members, func(member uint32) bool {
+		if isSelected(key.partition) && key.number >= firstEpoch && !slices.ContainsFunc(epoch.Members, func(member uint32) bool {
 			return o.nodes[member] == m || !o.wasCurrent(o.nodes[member], key.partition, key.number)
 		}) {
 			return true
