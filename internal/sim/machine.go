@@ -107,6 +107,7 @@ func (m *machine) start() {
 func (p *process) createProgram() (err error) {
 	s, m := p.simulation, p.machine
 	controllers, logger := listMembers(s.controllers), s.newLogger(m.name)
+	p.configuredControllers = controllers
 	if !m.isController {
 		p.node, err = node.New(node.Config{
 			Name: m.name, Rack: m.rack, Machine: m.name, Address: m.address, Controllers: listAddresses(controllers),

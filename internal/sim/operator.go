@@ -160,8 +160,21 @@ func (o *operator) removeController(m *machine, next func()) {
 	m.isLeaving = true
 	o.changeGroup(nil, &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_REMOVE, Name: m.name}, func() {
 		m.isRetired = true
+		o.reconfigureStrandedNodes()
 		next()
 	})
+}
+
+// reconfigureStrandedNodes restarts, with the present addresses, each node of which the controller has never heard and
+// whose configuration names no remaining member. Nothing else can connect the two.
+func (o *operator) reconfigureStrandedNodes() {
+	s := o.simulation
+	for _, m := range listMembers(s.nodes) {
+		if m.process != nil && !m.hasRegistered() && len(listMembers(m.process.configuredControllers)) == 0 {
+			s.counters.add("operator.reconfigured_nodes", 1)
+			m.kill(time.Millisecond)
+		}
+	}
 }
 
 // replaceLostController destroys m, declares it lost on each survivor, removes it, adds another member, and then calls next.

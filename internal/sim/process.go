@@ -18,6 +18,8 @@ type process struct {
 	node    *node.Node
 	member  *controller.Member
 
+	// configuredControllers holds the controller members as of the start.
+	configuredControllers []*machine
 	// connections is indexed by host.Connection - 1.
 	connections []*connection
 	diskQueues  [host.QueueCount][]diskJob
