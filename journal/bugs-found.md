@@ -49,6 +49,14 @@ entries at the wrong indexes and took its copy for damaged. With another member 
 simulator's report was only "no progress", so a copy that is discarded without a disk fault is now an invariant of its own. Replay now
 leaves the record alone. Test: `TestReplayLeavesASharedRecordUnchanged`.
 
+**A client that forwards everything never found one child of a split** (seed 1799338172005556, about one in 60,000). It had learned the other child
+from a member, and so dropped the parent's route. Its node held no copy, was sent no map changes, and answered every lookup with the parent. A node
+asks the controller only about a route that a request names, and lookups named none. They now name the useless answer.
+Test: `TestLookupNamesAnOutdatedParentSoThatTheNodeRefreshesIt`.
+
+**Not a bug in the store:** in seed 1799337955004586 all three controller members were replaced before two nodes had ever reached one. Neither side
+had an address of the other. The simulated operator now restarts such a node with the new addresses, as the manual says; a node that has registered gets no such help.
+
 **Not a bug in the store:** seed 1799335528076349 at bfeb5b4 leaves one key undecided within the checker's default budget. The
 history is linearizable, and the search now [looks ahead](history-checking.md#what-went-wrong). Test: `TestLateReadRevisesAnEarlyChoiceCheaply`.
 

@@ -45,6 +45,9 @@ type lookup struct {
 	target       *peer
 	failureCount int
 	obstacle     error
+	// outdatedPartition and outdatedEpoch, if not 0, are those of the last answer, whose partition has since been split.
+	// A node that holds no copy may not be sent that change, and asks the controller only about a route that a request names.
+	outdatedPartition, outdatedEpoch uint64
 }
 
 // findRoute returns the route for call, or nil if the cache lacks it.
@@ -81,11 +84,13 @@ func (s *Session) startLookup() {
 	request := &api.Request{
 		Operation: api.Operation_OPERATION_ROUTES,
 		ClusterId: s.clusterID,
+		Partition: l.outdatedPartition,
+		Epoch:     l.outdatedEpoch,
 		RouteHash: l.calls[s.config.Random.IntN(len(l.calls))].hash,
 		Limit:     uint32(min(routesPerCall*len(l.calls), maxRoutePage)),
 	}
 	s.send(l.target, request)
-	l.callID = request.CallId
+	l.callID, l.outdatedPartition, l.outdatedEpoch = request.CallId, 0, 0
 	s.timers.set(&l.timer, s.host.Now()+s.addJitter(silenceThreshold<<min(l.failureCount/3, 3)))
 }
 
@@ -131,6 +136,9 @@ func (s *Session) handleRoutes(sender *peer, response *api.Response) {
 		l.callID, l.failureCount, l.obstacle = 0, 0, nil
 		s.startLookup()
 	case isCurrent:
+		if routes := response.Routes; len(routes) > 0 {
+			l.outdatedPartition, l.outdatedEpoch = routes[0].Partition, routes[0].Epoch
+		}
 		s.delayLookup(fmt.Errorf("no route: %w", describeRefusal(sender.address, response)))
 	}
 }

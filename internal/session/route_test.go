@@ -1,0 +1,25 @@
+package session
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/routing"
+)
+
+func TestLookupNamesAnOutdatedParentSoThatTheNodeRefreshesIt(t *testing.T) {
+	h := newHarness(t, 1, Config{ForwardsAll: true})
+	h.warmUp()
+	sibling := h.layout.Locate(routing.HashKey([]byte("k")), 1) ^ 1
+	h.session.learnRoutes(&api.Response{
+		ClusterId: h.clusterID, Routes: []*api.Route{{Partition: uint64(sibling), Epoch: 2, Members: []*api.Endpoint{{Address: "a"}}}},
+	})
+	get := h.start(newGet("k"), 10*time.Second)
+	h.runUntil("a lookup that names the parent", func() bool {
+		last := h.sent[len(h.sent)-1]
+		return last.Operation == api.Operation_OPERATION_ROUTES && last.Partition == 1 && last.Epoch == 1
+	})
+	h.split(1)
+	expectError(t, h.wait(get).Err, nil)
+}
