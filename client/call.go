@@ -45,7 +45,7 @@ func (c *Client) newCall(timeout time.Duration) *call {
 	current, isReused := callPool.Get().(*call)
 	if !isReused {
 		current = &call{done: make(chan struct{}, 1)}
-		current.core.OnDone = current.handleEnd
+		current.core.Handler = current
 	}
 	current.client, current.core.Request, current.core.Timeout = c, &current.request, timeout
 	return current
@@ -64,13 +64,14 @@ func (c *call) start() {
 		c.err = fmt.Errorf("%w: the limit is %d", ErrTooManyRequests, client.maxPending)
 	}
 	if c.err != nil {
-		c.handleEnd(session.Result{Err: c.err})
+		c.HandleEnd(session.Result{Err: c.err})
 	} else {
 		client.session.Start(&c.core)
 	}
 }
 
-func (c *call) handleEnd(result session.Result) {
+// HandleEnd implements session.Handler.
+func (c *call) HandleEnd(result session.Result) {
 	c.result = result
 	c.client.pendingCount--
 	c.client.addFinished(c)

@@ -118,16 +118,22 @@ func (s *Session) sendAttempt(call *Call) {
 	call.attemptCount++
 	call.state, call.target, call.repetition = stateInFlight, target, repetition{}
 	call.dueAt = now + time.Duration(request.WaitMs)*time.Millisecond
-	s.send(target, request)
-	s.attempts[request.CallId] = call
-	s.setCallTimer(call, call.dueAt+silenceThreshold)
+	s.lastCallID = s.attempts.findFreeID(s.lastCallID + 1)
+	request.CallId = s.lastCallID
+	s.attempts.add(request.CallId, call)
+	s.host.Send(target.address, request)
+	s.setAttemptTimer(call)
 }
 
+// send sends a request that belongs to no call.
 func (s *Session) send(target *peer, request *api.Request) {
 	s.lastCallID++
 	request.CallId = s.lastCallID
 	s.host.Send(target.address, request)
 }
+
+// FindCall returns the call that a response with callID would go to, or nil. It lets a driver prefetch that call.
+func (s *Session) FindCall(callID uint64) *Call { return s.attempts.find(callID % api.RepeatCallIDStep) }
 
 // HandleResponse receives a response from the node at address. The Session and its callbacks may keep it.
 func (s *Session) HandleResponse(address string, response *api.Response) {
@@ -136,7 +142,7 @@ func (s *Session) HandleResponse(address string, response *api.Response) {
 		return
 	}
 	s.markResponsive(sender)
-	call := s.attempts[response.CallId%api.RepeatCallIDStep]
+	call := s.FindCall(response.CallId)
 	if call != nil {
 		if response.CallId != call.getExpectedCallID() {
 			call.repetition.earlyResponses = append(call.repetition.earlyResponses, response)

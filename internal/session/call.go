@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
@@ -38,17 +37,24 @@ const (
 	stateAbandoned
 )
 
-// Call is one operation with all its attempts. A Call can be started again once OnDone has been called.
+// Handler receives the end of a call.
+type Handler interface{ HandleEnd(Result) }
+
+type handlerFunc func(Result)
+
+func (f handlerFunc) HandleEnd(result Result) { f(result) }
+
+// Call is one operation with all its attempts. A Call can be started again once it has ended.
 type Call struct {
-	// Request belongs to the Session until OnDone. The Session sets the call ID, the epoch and the request ID,
+	// Request belongs to the Session until the call ends. The Session sets the call ID, the epoch and the request ID,
 	// except that RESOLVE keeps its request ID. A non-zero ClusterId restricts the call to that cluster.
 	// A request that has no routing key goes to Partition, failing with ErrPartitionSplit if that has been
 	// split, or to the partition that contains RouteHash if Partition is 0. ROUTES is answered from the cache.
 	Request *api.Request
 	// Timeout ends the call with context.DeadlineExceeded. 0 means no limit.
 	Timeout time.Duration
-	// OnDone is called exactly once.
-	OnDone func(Result)
+	// Handler is called exactly once.
+	Handler Handler
 	// OnRepeat, if set, receives each response after which the owner has repeated a WATCH. The call then goes on.
 	OnRepeat func(*api.Response)
 
@@ -64,10 +70,10 @@ type progress struct {
 	hash     uint64
 	// partition is not 0 if the call addresses exactly that partition.
 	partition routing.Partition
-	// set holds the call at setIndex while the call is active.
-	set      *callSet
-	setIndex int
-	route    *route
+	// set holds the call, between previous and next, while the call is active.
+	set            *callSet
+	previous, next *Call
+	route          *route
 
 	// attemptCount counts the attempts with the current request ID.
 	attemptCount   int
@@ -84,41 +90,9 @@ type progress struct {
 	obstacle error
 }
 
-// callSet is an unordered set of calls. A call is in at most one.
-type callSet []*Call
-
-// visit calls action for each call that is in the set, both now and when its turn comes.
-func (set *callSet) visit(action func(*Call)) {
-	for _, call := range slices.Clone(*set) {
-		if call.set == set {
-			action(call)
-		}
-	}
-}
-
-func (c *Call) joinSet(set *callSet) {
-	if c.set == set {
-		return
-	}
-	c.leaveSet()
-	c.set, c.setIndex = set, len(*set)
-	*set = append(*set, c)
-}
-
-func (c *Call) leaveSet() {
-	if c.set == nil {
-		return
-	}
-	calls, lastIndex := *c.set, len(*c.set)-1
-	calls[c.setIndex] = calls[lastIndex]
-	calls[c.setIndex].setIndex = c.setIndex
-	calls[lastIndex] = nil
-	*c.set, c.set = calls[:lastIndex], nil
-}
-
 // Do starts a new Call with the given fields.
 func (s *Session) Do(request *api.Request, timeout time.Duration, onDone func(Result)) *Call {
-	call := &Call{Request: request, Timeout: timeout, OnDone: onDone}
+	call := &Call{Request: request, Timeout: timeout, Handler: handlerFunc(onDone)}
 	s.Start(call)
 	return call
 }
@@ -215,7 +189,7 @@ func (s *Session) finish(call *Call, response *api.Response, err error) {
 	if s.config.OnResult != nil {
 		s.config.OnResult(call.Request, result)
 	}
-	call.OnDone(result)
+	call.Handler.HandleEnd(result)
 }
 
 // detach removes every reference to call from the Session.
@@ -228,7 +202,10 @@ func (s *Session) detach(call *Call) {
 // endAttempt stops waiting for the current attempt, if there is one. A later response to it is ignored.
 func (s *Session) endAttempt(call *Call, mayApply bool) {
 	if call.state == stateInFlight {
-		delete(s.attempts, call.Request.CallId)
+		s.attempts.remove(call.Request.CallId)
+		if s.attempts.count == 0 {
+			s.timers.stop(&s.attemptsTimer)
+		}
 		call.isInDoubt = call.isInDoubt || mayApply
 		call.state = stateBlocked
 	}
@@ -241,6 +218,27 @@ func (s *Session) setCallTimer(call *Call, wakeAt time.Duration) {
 	} else {
 		s.timers.set(&call.timer, wakeAt)
 	}
+}
+
+// setAttemptTimer makes handleTimer run once the attempt that call has just sent has been silent for silenceThreshold.
+// Most attempts end long before that, so they get a timer of their own only when attemptsTimer fires.
+func (s *Session) setAttemptTimer(call *Call) {
+	wakeAt := call.dueAt + silenceThreshold
+	switch {
+	case call.timer.isSet() || call.Request.WaitMs > 0 || call.deadline < wakeAt:
+		s.setCallTimer(call, wakeAt)
+	case !s.attemptsTimer.isSet():
+		s.timers.set(&s.attemptsTimer, wakeAt)
+	}
+}
+
+// setDeferredTimers sets the timers that setAttemptTimer has left to attemptsTimer.
+func (s *Session) setDeferredTimers() {
+	s.attempts.visit(func(call *Call) {
+		if !call.timer.isSet() {
+			s.setCallTimer(call, call.dueAt+silenceThreshold)
+		}
+	})
 }
 
 func (c *Call) handleTimer() {

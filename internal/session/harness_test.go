@@ -181,7 +181,7 @@ func (h *harness) start(request *api.Request, timeout time.Duration) *future {
 	f := &future{}
 	f.call = h.session.Do(request, timeout, func(result Result) {
 		if f.isDone {
-			h.t.Fatalf("OnDone of %v was called twice", request.Operation)
+			h.t.Fatalf("the handler of %v was called twice", request.Operation)
 		}
 		f.Result, f.isDone = result, true
 	})
@@ -225,9 +225,9 @@ func (h *harness) expectIdle() {
 	h.t.Helper()
 	h.advance(time.Minute)
 	s := h.session
-	if len(s.timers)+len(s.attempts)+len(s.barriers)+len(s.tasks) > 0 {
+	if len(s.timers)+s.attempts.count+len(s.barriers)+len(s.tasks) > 0 {
 		h.t.Fatalf("%d timers, %d attempts, %d barriers and %d tasks remain, expected none",
-			len(s.timers), len(s.attempts), len(s.barriers), len(s.tasks))
+			len(s.timers), s.attempts.count, len(s.barriers), len(s.tasks))
 	}
 }
 

@@ -99,13 +99,13 @@ func (l *Lease) handleTimer() {
 	}
 	s := l.session
 	s.timers.set(&l.timer, l.deadline)
-	l.renewal = &Call{Request: l.newRequest(api.Operation_OPERATION_LEASE_RENEW), OnDone: func(result Result) {
+	l.renewal = &Call{Request: l.newRequest(api.Operation_OPERATION_LEASE_RENEW), Handler: handlerFunc(func(result Result) {
 		l.renewal = nil
 		l.handleRenewal(result)
 		if result.Err != nil && l.err == nil {
 			s.timers.set(&l.timer, min(l.deadline, s.host.Now()+s.addJitter(min(l.ttl/16, maxBackoff))))
 		}
-	}}
+	})}
 	s.Start(l.renewal)
 }
 

@@ -3,7 +3,6 @@ package session
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -103,8 +102,8 @@ func (s *Session) HandleLinkFailure(address string, mayHaveSent bool, cause erro
 	if len(failed.stalledRoutes) > 0 {
 		s.schedulePoll(failed)
 	}
-	for _, callID := range slices.Sorted(maps.Keys(s.attempts)) {
-		if call := s.attempts[callID]; call != nil && call.target == failed {
+	for _, attempt := range s.attempts.list() {
+		if call := s.attempts.find(attempt.callID); call != nil && call.target == failed {
 			s.endAttempt(call, mayHaveSent)
 			call.obstacle = cause
 			if denial := findDenial(call.route.members); denial != nil && !call.mayHaveUnknownOutcome() {

@@ -40,11 +40,11 @@ func (s *Session) pollRoutes(owner *peer) {
 		if route.stalledAt != owner {
 			continue
 		}
-		if len(route.calls) > 0 {
+		if route.calls.count > 0 {
 			s.queryRoute(s.chooseInformant(route, owner.pollCount), route)
 			s.probeReplica(route, owner.pollCount)
 		}
-		if len(route.calls) > 0 && owner.isSuspected {
+		if route.calls.count > 0 && owner.isSuspected {
 			owner.stalledRoutes = append(owner.stalledRoutes, route)
 		} else {
 			route.stalledAt = nil

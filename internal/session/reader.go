@@ -65,7 +65,7 @@ func (r *reader) call(source *stream, request *api.Request, handle func(*api.Res
 	if r.err != nil {
 		return
 	}
-	source.call = &Call{Request: request, OnRepeat: handle, OnDone: func(result Result) {
+	source.call = &Call{Request: request, OnRepeat: handle, Handler: handlerFunc(func(result Result) {
 		source.call = nil
 		switch {
 		case r.err != nil:
@@ -82,7 +82,7 @@ func (r *reader) call(source *stream, request *api.Request, handle func(*api.Res
 		default:
 			r.Cancel(result.Err)
 		}
-	}}
+	})}
 	r.session.Start(source.call)
 }
 

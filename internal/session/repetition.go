@@ -27,7 +27,8 @@ func (s *Session) followRepetition(call *Call, response *api.Response) {
 	}
 	// A retry continues from here.
 	request.RepeatCount, request.AfterVersion = request.RepeatCount-1, response.CommitVersion
-	call.state, s.attempts[request.CallId] = stateInFlight, call
+	call.state = stateInFlight
+	s.attempts.add(request.CallId, call)
 	call.repetition.count++
 	call.OnRepeat(response)
 

@@ -72,7 +72,7 @@ func (s *Session) findRoute(call *Call) (*route, error) {
 // startLookup sends a ROUTES request, unless one is in flight or delayed, or no call needs it.
 func (s *Session) startLookup() {
 	l := &s.lookup
-	if l.timer.isSet() || len(l.calls) == 0 {
+	if l.timer.isSet() || l.calls.count == 0 {
 		return
 	}
 	l.target = s.chooseContact()
@@ -86,8 +86,8 @@ func (s *Session) startLookup() {
 		ClusterId: s.clusterID,
 		Partition: l.outdatedPartition,
 		Epoch:     l.outdatedEpoch,
-		RouteHash: l.calls[s.config.Random.IntN(len(l.calls))].hash,
-		Limit:     uint32(min(routesPerCall*len(l.calls), maxRoutePage)),
+		RouteHash: l.calls.list()[s.config.Random.IntN(l.calls.count)].hash,
+		Limit:     uint32(min(routesPerCall*l.calls.count, maxRoutePage)),
 	}
 	s.send(l.target, request)
 	l.callID, l.outdatedPartition, l.outdatedEpoch = request.CallId, 0, 0
@@ -125,13 +125,13 @@ func (s *Session) handleRoutes(sender *peer, response *api.Response) {
 		s.failLookups(getStatusError(response.Status, response.Message))
 		return
 	}
-	waitingCount := len(l.calls)
+	waitingCount := l.calls.count
 	hasLearned := s.learnRoutes(response)
 	if hasLearned {
 		l.calls.visit(s.dispatch)
 	}
 	switch {
-	case hasLearned && len(l.calls) < waitingCount, isCurrent && (hasLearned || len(l.calls) == 0):
+	case hasLearned && l.calls.count < waitingCount, isCurrent && (hasLearned || l.calls.count == 0):
 		s.timers.stop(&l.timer)
 		l.callID, l.failureCount, l.obstacle = 0, 0, nil
 		s.startLookup()

@@ -37,7 +37,7 @@ type Config struct {
 	ForwardsAll bool
 	// FailsFast ends calls with ErrUnavailable if the link to every endpoint fails before any of them has answered.
 	FailsFast bool
-	// OnResult, if set, sees the end of every call, the Session's own included, before the call's OnDone.
+	// OnResult, if set, sees the end of every call, the Session's own included, before the call's Handler.
 	OnResult func(*api.Request, Result)
 }
 
@@ -50,8 +50,9 @@ type Session struct {
 	clientID     uint64
 	lastSequence uint64
 	lastCallID   uint64
-	// attempts maps a call ID to the call whose current attempt has it.
-	attempts map[uint64]*Call
+	attempts     attemptTable
+	// attemptsTimer is due no later than any attempt whose own timer is not set.
+	attemptsTimer timer
 	// barriers holds the keys that have unresolved writes.
 	barriers map[string]*barrier
 
@@ -91,10 +92,10 @@ func New(host Host, config Config) *Session {
 		host:     host,
 		config:   config,
 		clientID: config.Random.Uint64() | 1,
-		attempts: map[uint64]*Call{},
 		barriers: map[string]*barrier{},
 		tasks:    map[uint64]func(error){},
 	}
+	s.attemptsTimer.handler = timerFunc(s.setDeferredTimers)
 	s.resetCluster()
 	return s
 }
@@ -133,14 +134,14 @@ func (s *Session) Close() {
 
 // abandonCluster forgets all routes, and ends every call and task with cause.
 func (s *Session) abandonCluster(cause error) {
-	calls := slices.Clone(s.lookup.calls)
+	calls := s.lookup.calls.list()
 	if s.routes != nil {
 		for _, route := range s.routes.List() {
-			calls = append(calls, route.calls...)
+			calls = append(calls, route.calls.list()...)
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(s.barriers)) {
-		calls = append(calls, s.barriers[key].calls...)
+		calls = append(calls, s.barriers[key].calls.list()...)
 	}
 	for _, call := range calls {
 		s.detach(call)

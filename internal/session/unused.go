@@ -17,11 +17,9 @@ func (s *Session) TakeUnusedAddresses() (addresses []string) {
 	if s.lookup.callID != 0 {
 		isUsed[s.lookup.target] = true
 	}
-	for _, call := range s.attempts {
-		isUsed[call.target] = true
-	}
+	s.attempts.visit(func(call *Call) { isUsed[call.target] = true })
 	for _, route := range s.routes.List() {
-		if route.seenVersion != 0 || len(route.calls) > 0 {
+		if route.seenVersion != 0 || route.calls.count > 0 {
 			isUsed[route.members[0]] = true
 		}
 	}
