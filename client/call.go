@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -16,30 +17,20 @@ type call struct {
 	core    session.Call
 	request api.Request
 	key     string
+	// holder is the last non-empty Result.Holder. It outlives the operation, since the next one often has the same.
+	holder string
 	// err is set if the operation cannot start.
 	err    error
 	result session.Result
 	// The end of the operation goes to callback if it is set, and otherwise to done.
-	callback func(Result, error)
-	done     chan struct{}
-	next     *call
+	callback     func(Result, error)
+	borrowsValue bool
+	done         chan struct{}
+	next         *call
 }
 
 // callPool is shared by all Clients, because a process can have thousands that are mostly idle.
 var callPool sync.Pool
-
-// responsePool holds zeroed responses. Only those that takeResult has copied return to it.
-var responsePool = sync.Pool{New: func() any { return &api.Response{} }}
-
-// takeResult converts the end of an Operation on key, and recycles its response.
-func takeResult(key string, end session.Result) (Result, error) {
-	result := newResult(key, end.Response)
-	if end.Response != nil {
-		*end.Response = api.Response{}
-		responsePool.Put(end.Response)
-	}
-	return result, end.Err
-}
 
 func (c *Client) newCall(timeout time.Duration) *call {
 	current, isReused := callPool.Get().(*call)
@@ -53,7 +44,7 @@ func (c *Client) newCall(timeout time.Duration) *call {
 
 func (c *Client) newOperationCall(operation *Operation, timeout time.Duration) *call {
 	current := c.newCall(timeout)
-	current.key, current.err = operation.key, operation.fill(&current.request)
+	current.key, current.borrowsValue, current.err = operation.key, operation.borrowsValue, operation.fill(&current.request)
 	return current
 }
 
@@ -79,29 +70,50 @@ func (c *call) HandleEnd(result session.Result) {
 
 // deliver reports the end of the call. The mutex is not held.
 func (c *call) deliver() {
-	callback, key := c.callback, c.key
-	if callback == nil {
+	callback, response := c.callback, c.result.Response
+	switch {
+	case callback == nil:
 		c.done <- struct{}{}
-		return
+	case c.borrowsValue:
+		result, err := c.buildResult(), c.result.Err
+		c.recycle()
+		callback(result, err)
+		recycleResponse(response)
+	default:
+		callback(c.takeResult())
 	}
-	callback(takeResult(key, c.recycle()))
 }
 
-// wait returns the result of a started call that has no callback, and recycles it.
-func (c *call) wait(ctx context.Context) session.Result {
+func (c *call) buildResult() Result {
+	result := newResult(c.key, c.result.Response, c.holder)
+	c.holder = cmp.Or(result.Holder, c.holder)
+	return result
+}
+
+// takeResult converts the end of an Operation, and recycles the call and its response.
+func (c *call) takeResult() (Result, error) {
+	result, end := c.buildResult(), c.recycle()
+	if result.Value != nil {
+		end.Response.Value = nil
+	}
+	recycleResponse(end.Response)
+	return result, end.Err
+}
+
+// wait returns once a started call that has no callback has ended.
+func (c *call) wait(ctx context.Context) {
 	c.client.await(ctx, c.done, getRequestError, func(cause error) { c.client.session.Cancel(&c.core, cause) })
-	return c.recycle()
 }
 
 // run starts a call that has no callback, and waits for it.
-func (c *call) run(ctx context.Context) session.Result {
+func (c *call) run(ctx context.Context) {
 	if ctx.Err() != nil {
 		c.err = getRequestError(ctx)
 	}
 	c.client.lock()
 	c.start()
 	c.client.unlock()
-	return c.wait(ctx)
+	c.wait(ctx)
 }
 
 func (c *call) recycle() session.Result {
@@ -109,7 +121,8 @@ func (c *call) recycle() session.Result {
 	if cap(key) > api.MaxKeyBytes {
 		key = nil
 	}
-	c.request = api.Request{Key: key}
+	c.request = api.Request{}
+	c.request.Key = key
 	c.client, c.key, c.err, c.result, c.callback = nil, "", nil, session.Result{}, nil
 	callPool.Put(c)
 	return result
@@ -117,7 +130,9 @@ func (c *call) recycle() session.Result {
 
 // Execute runs operation and waits for its result.
 func (c *Client) Execute(ctx context.Context, operation Operation) (Result, error) {
-	return takeResult(operation.key, c.newOperationCall(&operation, c.getTimeout(ctx)).run(ctx))
+	current := c.newOperationCall(&operation, c.getTimeout(ctx))
+	current.run(ctx)
+	return current.takeResult()
 }
 
 // Start begins operation without blocking, and calls callback once with its result, after RequestTimeout at most.
@@ -177,7 +192,8 @@ func (c *Client) Batch(ctx context.Context, operations ...Operation) []BatchResu
 	c.unlock()
 	results := make([]BatchResult, len(operations))
 	for index, current := range calls {
-		results[index].Result, results[index].Err = takeResult(operations[index].key, current.wait(ctx))
+		current.wait(ctx)
+		results[index].Result, results[index].Err = current.takeResult()
 	}
 	return results
 }
@@ -194,7 +210,8 @@ func (c *Client) Batch(ctx context.Context, operations ...Operation) []BatchResu
 func (c *Client) Do(ctx context.Context, request *api.Request) (*api.Response, error) {
 	current := c.newCall(c.getTimeout(ctx))
 	current.core.Request = request
-	result := current.run(ctx)
+	current.run(ctx)
+	result := current.recycle()
 	request.Partition = uint64(result.Partition)
 	return result.Response, result.Err
 }

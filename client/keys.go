@@ -37,7 +37,7 @@ func (c *Client) Resolve(ctx context.Context, write WriteID) (Result, error) {
 		return Result{}, fmt.Errorf("%w: the WriteID is zero; repeat a write that has an idempotency key", ErrInvalid)
 	}
 	response, err := c.Do(ctx, write.NewResolveRequest())
-	return newResult(write.Key, response), err
+	return newResult(write.Key, response, ""), err
 }
 
 // AcquireLease creates a lease on key and returns its fencing token, or fails with ErrLeaseHeld.

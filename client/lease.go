@@ -146,7 +146,7 @@ func (l *Lease) SetValue(ctx context.Context, value []byte) (Result, error) {
 	})
 	c.unlock()
 	c.await(ctx, done, getRequestError, func(cause error) { c.session.Cancel(renewal, cause) })
-	return newResult(l.key, result.Response), result.Err
+	return newResult(l.key, result.Response, ""), result.Err
 }
 
 // Release cancels Context, and then frees the lease for the next holder. It returns ErrLeaseLost if the lease had
@@ -175,5 +175,5 @@ func (l *Lease) Put(ctx context.Context, key string, value []byte) (Result, erro
 	if response.GetStatus() == api.Status_STATUS_CONDITION_FAILED {
 		return Result{}, fmt.Errorf("%w: key %q, token %d", ErrLeaseLost, l.key, l.Token())
 	}
-	return newResult(key, response), err
+	return newResult(key, response, ""), err
 }

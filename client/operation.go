@@ -19,6 +19,15 @@ type Operation struct {
 	holder   string
 	ttl      time.Duration
 	option   Option
+	// borrowsValue is set by BorrowValue.
+	borrowsValue bool
+}
+
+// BorrowValue returns the operation with the promise that its callback does not use Result.Value after it returns.
+// The Client then reuses that memory, so that Start and StartAll allocate nothing. Execute and Batch ignore it.
+func (o Operation) BorrowValue() Operation {
+	o.borrowsValue = true
+	return o
 }
 
 // Option qualifies a write.
@@ -148,15 +157,4 @@ type Result struct {
 	Record
 	// Epoch is the partition's epoch in which the owner answered.
 	Epoch uint64
-}
-
-func newResult(key string, response *api.Response) Result {
-	return Result{Epoch: response.GetEpoch(), Record: Record{
-		Key:     key,
-		Value:   response.GetValue(),
-		Version: response.GetVersion(),
-		Token:   response.GetToken(),
-		Holder:  string(response.GetHolder()),
-		TTL:     time.Duration(response.GetTtlMs()) * time.Millisecond,
-	}}
 }

@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"syscall"
 	"time"
 )
 
@@ -22,10 +21,3 @@ func newClock() clock {
 }
 
 func (c *clock) read() time.Duration { return c.originUnix + time.Since(c.origin) }
-
-// readProcessCPU returns the user and system time of this process.
-func readProcessCPU() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}

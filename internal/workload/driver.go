@@ -19,7 +19,8 @@ type Request struct {
 	// Token is set for KindRenew, and TTL for KindAcquire.
 	Token uint64
 	TTL   time.Duration
-	// Callback is called once, within a bounded time, with a result or an error of package client. The request is valid until then.
+	// Callback is called once, within a bounded time, with a result or an error of package client. The request is valid
+	// until then, and the result's value until Callback returns.
 	Callback func(client.Result, error)
 }
 
@@ -60,7 +61,7 @@ func (c nativeClient) Start(requests []*Request) {
 func (r *Request) toOperation() client.Operation {
 	switch r.Kind {
 	case history.KindGet:
-		return client.OpGet(r.Key)
+		return client.OpGet(r.Key).BorrowValue()
 	case history.KindRenew:
 		return client.OpRenew(r.Key, r.Token, r.Value)
 	case history.KindAcquire:

@@ -132,9 +132,10 @@ func (g *Generator) Run(ctx context.Context, startAt time.Time) (*Measurement, e
 	g.sleepUntil(ctx, start)
 	g.stopKeepAlive()
 	g.sleepUntil(ctx, window.start)
-	cpuAtStart := readProcessCPU()
+	costAtStart := readProcessCost()
 	g.sleepUntil(ctx, window.end)
-	cpu, loadEnd := readProcessCPU()-cpuAtStart, min(g.clock.read(), window.end)
+	cost, loadEnd := readProcessCost(), min(g.clock.read(), window.end)
+	cost.addCost(costAtStart, -1)
 	group.Wait()
 	if loadEnd <= window.start {
 		return nil, fmt.Errorf("stopped before the warm-up had ended: %w", context.Cause(ctx))
@@ -144,7 +145,7 @@ func (g *Generator) Run(ctx context.Context, startAt time.Time) (*Measurement, e
 		g.readFinalState(context.WithoutCancel(ctx))
 	}
 	measurement := g.Measure()
-	measurement.StartTime, measurement.Duration, measurement.GeneratorCPU = time.Unix(0, int64(window.start)).UTC(), loadEnd-window.start, cpu
+	measurement.StartTime, measurement.Duration, measurement.GeneratorCost = time.Unix(0, int64(window.start)).UTC(), loadEnd-window.start, cost
 	return measurement, nil
 }
 

@@ -52,7 +52,7 @@ type Measurement struct {
 	StartTime     time.Time     `json:"start_time"`
 	Duration      time.Duration `json:"duration_ns"`
 	SetupDuration time.Duration `json:"setup_ns"`
-	GeneratorCPU  time.Duration `json:"generator_cpu_ns"`
+	GeneratorCost
 	// ServerCPU and ServerRSSBytes are set by a caller that watches the servers. The second is the largest peak of any.
 	ServerCPU      time.Duration `json:"server_cpu_ns"`
 	ServerRSSBytes int64         `json:"server_rss_bytes"`
@@ -108,7 +108,7 @@ func Merge(parts []*Measurement) (*Measurement, error) {
 		total.Workers = append(total.Workers, part.Workers...)
 		total.ProcessCount += part.ProcessCount
 		total.Duration, total.SetupDuration = max(total.Duration, part.Duration), max(total.SetupDuration, part.SetupDuration)
-		total.GeneratorCPU += part.GeneratorCPU
+		total.addCost(part.GeneratorCost, 1)
 		total.ServerCPU += part.ServerCPU
 		total.ServerRSSBytes = max(total.ServerRSSBytes, part.ServerRSSBytes)
 	}

@@ -14,15 +14,18 @@ type Summary struct {
 	Percentiles
 	Counts
 	// The lag is the generator's own part of the latency.
-	LagP50Ms            float64 `json:"lag_p50_ms"`
-	LagP99Ms            float64 `json:"lag_p99_ms"`
-	GeneratorCPUCores   float64 `json:"generator_cpu_cores"`
-	GeneratorCPUUsPerOp float64 `json:"generator_cpu_us_per_op"`
-	ServerCPUCores      float64 `json:"server_cpu_cores,omitempty"`
-	ServerCPUUsPerOp    float64 `json:"server_cpu_us_per_op,omitempty"`
-	ServerRSSBytes      int64   `json:"server_rss_bytes,omitempty"`
-	OperationCount      int64   `json:"operation_count"`
-	ProcessCount        int     `json:"process_count"`
+	LagP50Ms                  float64 `json:"lag_p50_ms"`
+	LagP99Ms                  float64 `json:"lag_p99_ms"`
+	LagP999Ms                 float64 `json:"lag_p999_ms"`
+	GeneratorAllocationsPerOp float64 `json:"generator_allocations_per_op"`
+	GeneratorGCCount          int64   `json:"generator_gc_count"`
+	GeneratorCPUCores         float64 `json:"generator_cpu_cores"`
+	GeneratorCPUUsPerOp       float64 `json:"generator_cpu_us_per_op"`
+	ServerCPUCores            float64 `json:"server_cpu_cores,omitempty"`
+	ServerCPUUsPerOp          float64 `json:"server_cpu_us_per_op,omitempty"`
+	ServerRSSBytes            int64   `json:"server_rss_bytes,omitempty"`
+	OperationCount            int64   `json:"operation_count"`
+	ProcessCount              int     `json:"process_count"`
 	// WorkerCount is below Settings.WorkerCount if the summary covers only some shards.
 	WorkerCount     int        `json:"worker_count"`
 	StartTime       time.Time  `json:"start_time"`
@@ -77,6 +80,7 @@ func (m *Measurement) Summarize() Summary {
 	s := Summary{
 		Percentiles: m.getPercentiles(), Counts: m.Counts, Settings: m.Settings, ProcessCount: m.ProcessCount, StartTime: m.StartTime,
 		LagP50Ms: m.Lag.getPercentileMilliseconds(50), LagP99Ms: m.Lag.getPercentileMilliseconds(99), ServerRSSBytes: m.ServerRSSBytes,
+		LagP999Ms: m.Lag.getPercentileMilliseconds(99.9), GeneratorGCCount: m.GeneratorGCCount,
 		DurationSeconds: divide(m.Duration.Seconds(), 1), SetupSeconds: divide(m.SetupDuration.Seconds(), 1),
 		TTLSeconds: m.Settings.GetTTL().Seconds(), Intervals: make([]Interval, len(m.Intervals)),
 	}
@@ -95,6 +99,7 @@ func (m *Measurement) Summarize() Summary {
 	count, seconds := float64(s.OperationCount), m.Duration.Seconds()
 	s.OpsPerSecond = divide(count, seconds)
 	s.GeneratorCPUCores, s.GeneratorCPUUsPerOp = divide(m.GeneratorCPU.Seconds(), seconds), divide(m.GeneratorCPU.Seconds()*1e6, count)
+	s.GeneratorAllocationsPerOp = divide(float64(m.GeneratorAllocationCount), count)
 	s.ServerCPUCores, s.ServerCPUUsPerOp = divide(m.ServerCPU.Seconds(), seconds), divide(m.ServerCPU.Seconds()*1e6, count)
 	return s
 }
@@ -109,8 +114,9 @@ func (s *Summary) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "reads       p50 %.3f ms, p99 %.3f ms, p99.9 %.3f ms\n", s.ReadP50Ms, s.ReadP99Ms, s.ReadP999Ms)
 	fmt.Fprintf(output, "max wait    %.3f ms\n", s.MaxWaitMs)
 	fmt.Fprintf(output, "failures    %d errors, %d unknown, %d wrong, %d leases lost\n", s.ErrorCount, s.UnknownCount, s.WrongCount, s.LeaseLossCount)
-	fmt.Fprintf(output, "generator   %d processes, %.2f cores, %.2f µs/op, lag p50 %.3f ms, p99 %.3f ms, set-up %.1f s\n",
-		s.ProcessCount, s.GeneratorCPUCores, s.GeneratorCPUUsPerOp, s.LagP50Ms, s.LagP99Ms, s.SetupSeconds)
+	fmt.Fprintf(output, "generator   %d processes, %.2f cores, %.2f µs/op, %.3f allocations/op, %d collections, set-up %.1f s\n",
+		s.ProcessCount, s.GeneratorCPUCores, s.GeneratorCPUUsPerOp, s.GeneratorAllocationsPerOp, s.GeneratorGCCount, s.SetupSeconds)
+	fmt.Fprintf(output, "send lag    p50 %.3f ms, p99 %.3f ms, p99.9 %.3f ms\n", s.LagP50Ms, s.LagP99Ms, s.LagP999Ms)
 	if s.ServerRSSBytes != 0 {
 		fmt.Fprintf(output, "servers     %.2f cores, %.2f µs/op, largest peak RSS %d MiB\n", s.ServerCPUCores, s.ServerCPUUsPerOp, s.ServerRSSBytes>>20)
 	}

@@ -1,0 +1,46 @@
+package client
+
+import (
+	"sync"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+)
+
+// maxReusedValueBytes bounds the value buffer that a pooled response keeps.
+const maxReusedValueBytes = 4096
+
+// responsePool holds responses that are empty, but whose Value and Holder can have capacity, which decoding reuses.
+var responsePool = sync.Pool{New: func() any { return &api.Response{} }}
+
+// recycleResponse returns response, which can be nil, to the pool. Nothing may refer to its Value or Holder.
+func recycleResponse(response *api.Response) {
+	if response == nil {
+		return
+	}
+	value, holder := response.Value[:0], response.Holder[:0]
+	if cap(value) > maxReusedValueBytes {
+		value = nil
+	}
+	*response = api.Response{}
+	response.Value, response.Holder = value, holder
+	responsePool.Put(response)
+}
+
+// newResult converts response, which can be nil. The result shares its Value. It also shares previousHolder if that
+// is equal, which saves an allocation.
+func newResult(key string, response *api.Response, previousHolder string) Result {
+	result := Result{Epoch: response.GetEpoch(), Record: Record{
+		Key:     key,
+		Version: response.GetVersion(),
+		Token:   response.GetToken(),
+		TTL:     time.Duration(response.GetTtlMs()) * time.Millisecond,
+	}}
+	if value := response.GetValue(); len(value) > 0 {
+		result.Value = value[:len(value):len(value)]
+	}
+	if result.Holder = previousHolder; previousHolder != string(response.GetHolder()) {
+		result.Holder = string(response.GetHolder())
+	}
+	return result
+}
