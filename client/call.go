@@ -6,15 +6,18 @@ import (
 	"fmt"
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/prefetch"
 	"github.com/epochkv/epochkv/internal/session"
 )
 
 // call holds the memory of one operation, and is reused for later ones.
 type call struct {
-	client  *Client
+	// core is first, for prefetchCall.
 	core    session.Call
+	client  *Client
 	request api.Request
 	key     string
 	// holder is the last non-empty Result.Holder. It outlives the operation, since the next one often has the same.
@@ -31,6 +34,13 @@ type call struct {
 
 // callPool is shared by all Clients, because a process can have thousands that are mostly idle.
 var callPool sync.Pool
+
+// prefetchCall prefetches the call around core, which can be nil. It has left the cache while the request was in flight.
+func prefetchCall(core *session.Call) {
+	if core != nil {
+		prefetch.Bytes(unsafe.Pointer(core), unsafe.Sizeof(call{}))
+	}
+}
 
 func (c *Client) newCall(timeout time.Duration) *call {
 	current, isReused := callPool.Get().(*call)
@@ -63,7 +73,9 @@ func (c *call) start() {
 
 // HandleEnd implements session.Handler.
 func (c *call) HandleEnd(result session.Result) {
-	c.result = result
+	if c.result = result; c.callback != nil {
+		prefetch.Closure(&c.callback)
+	}
 	c.client.pendingCount--
 	c.client.addFinished(c)
 }

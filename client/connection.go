@@ -95,6 +95,9 @@ func (c *connection) handleResponses(reader *transport.Reader) error {
 		if len(batch) > 0 {
 			c.driver.lock()
 			for _, response := range batch {
+				prefetchCall(c.driver.session.FindCall(response.CallId))
+			}
+			for _, response := range batch {
 				c.driver.session.HandleResponse(c.address, response)
 			}
 			c.driver.unlock()

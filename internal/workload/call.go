@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/history"
+	"github.com/epochkv/epochkv/internal/prefetch"
 )
 
 var errForeignValue = errors.New("a value that no write has")
@@ -83,6 +84,9 @@ func (g *Generator) newRecordCall(kind history.Kind, localIndex int) *call {
 
 func (c *call) handleResult(result client.Result, err error) {
 	g := c.generator
+	if !c.isRecord {
+		prefetch.Object(&g.leases[c.index])
+	}
 	now, outcome := g.clock.read(), GetOutcome(err)
 	if g.config.History != nil {
 		g.config.History.Append(c.buildOperation(&result, outcome, now))
