@@ -119,7 +119,7 @@ func (s *Session) sendAttempt(call *Call) {
 	call.state, call.target, call.repetition = stateInFlight, target, repetition{}
 	call.dueAt = now + time.Duration(request.WaitMs)*time.Millisecond
 	s.lastCallID = s.attempts.findFreeID(s.lastCallID + 1)
-	request.CallId = s.lastCallID
+	request.CallId, target.hasLink = s.lastCallID, true
 	s.attempts.add(request.CallId, call)
 	s.host.Send(target.address, request)
 	s.setAttemptTimer(call)
@@ -128,7 +128,7 @@ func (s *Session) sendAttempt(call *Call) {
 // send sends a request that belongs to no call.
 func (s *Session) send(target *peer, request *api.Request) {
 	s.lastCallID++
-	request.CallId = s.lastCallID
+	request.CallId, target.hasLink = s.lastCallID, true
 	s.host.Send(target.address, request)
 }
 
@@ -137,12 +137,13 @@ func (s *Session) FindCall(callID uint64) *Call { return s.attempts.find(callID 
 
 // HandleResponse receives a response from the node at address. The Session and its callbacks may keep it.
 func (s *Session) HandleResponse(address string, response *api.Response) {
-	sender := s.peers[address]
-	if sender == nil || response.CallId%api.RepeatCallIDStep < s.firstCallID {
+	sender, callID := s.peers[address], response.CallId%api.RepeatCallIDStep
+	if sender == nil || callID < s.firstCallID {
 		return
 	}
 	s.markResponsive(sender)
-	call := s.FindCall(response.CallId)
+	sender.answeredCallID = max(sender.answeredCallID, callID)
+	call := s.attempts.find(callID)
 	if call != nil {
 		if response.CallId != call.getExpectedCallID() {
 			call.repetition.earlyResponses = append(call.repetition.earlyResponses, response)

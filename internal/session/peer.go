@@ -22,12 +22,18 @@ const (
 	minResetPollInterval   = 10 * time.Millisecond
 	minSilencePollInterval = 125 * time.Millisecond
 	maxPollInterval        = 500 * time.Millisecond
+	// maxQueryInterval bounds the time between two queries to a suspected node, and between two checks of a slow route.
+	maxQueryInterval = 2 * time.Second
 )
 
 // peer is the state of one node's address.
 type peer struct {
 	address string
 	heardAt time.Duration
+	// answeredCallID is the highest call ID that the node has answered.
+	answeredCallID uint64
+	// hasLink is true from a request until the connection fails or is closed.
+	hasLink bool
 	// isSuspected is true from a link failure or silence, at suspectedAt, until the next response.
 	isSuspected bool
 	suspectedAt time.Duration
@@ -35,8 +41,8 @@ type peer struct {
 	// isDown is true from a link failure until the next response. Nothing is sent before redialAt.
 	isDown   bool
 	redialAt time.Duration
-	// queryAt is the earliest time of the next route query while the node is suspected.
-	queryAt time.Duration
+	// queriedAt is the time of the last route query. unansweredSince is that of the first since the last response, or 0.
+	queriedAt, unansweredSince time.Duration
 	// stalledRoutes lists the routes that name this owner and whose calls may need a newer epoch.
 	stalledRoutes []*route
 	pollTimer     timer
@@ -55,7 +61,7 @@ func (s *Session) getPeer(address string) *peer {
 }
 
 func (s *Session) markResponsive(p *peer) {
-	p.heardAt = s.host.Now()
+	p.heardAt, p.unansweredSince = s.host.Now(), 0
 	p.isSuspected, p.isDown, p.redialAt, p.obstacle = false, false, 0, nil
 }
 
@@ -96,7 +102,7 @@ func (s *Session) HandleLinkFailure(address string, mayHaveSent bool, cause erro
 		return
 	}
 	s.suspect(failed, cause)
-	failed.isDown = true
+	failed.isDown, failed.hasLink = true, false
 	failed.redialAt = s.host.Now() + s.getPollInterval(failed)
 	s.timers.stop(&failed.pollTimer)
 	if len(failed.stalledRoutes) > 0 {
@@ -158,11 +164,14 @@ func (s *Session) checkSilence(call *Call) {
 		s.suspectSilent(call.target)
 	}
 	s.checkProgress(call)
+	// A repetition on the same connection would only queue behind the attempt, unless a later request has passed it.
+	next := s.chooseTarget(call.route, call.attemptCount)
+	isRepetitionUseful := next != call.target || next.answeredCallID >= call.Request.CallId
 	switch {
-	case now-call.dueAt >= attemptTimeout<<min(call.timeoutCount, 2):
+	case isRepetitionUseful && now-call.dueAt >= attemptTimeout<<min(call.timeoutCount, 2):
 		call.timeoutCount++
 		s.dispatch(call)
-	case s.isUnreachable(call.target) && !s.isUnreachable(s.chooseTarget(call.route, call.attemptCount)):
+	case s.isUnreachable(call.target) && !s.isUnreachable(next):
 		s.dispatch(call)
 	default:
 		s.setCallTimer(call, now+silenceThreshold)
@@ -178,7 +187,7 @@ func (s *Session) checkProgress(call *Call) {
 		return
 	}
 	if now >= route.recheckAt {
-		route.recheckAt = now + maxPollInterval
+		route.recheckAt = now + min(age/2, maxQueryInterval)
 		s.markStalled(route)
 		s.probeEndpoints(route)
 	}
@@ -206,17 +215,24 @@ func (s *Session) chooseTarget(route *route, rotation int) *peer {
 		return s.chooseContact()
 	}
 	if s.isUnreachable(route.members[0]) {
-		if replica := chooseUnsuspected(route.members[1:], rotation); replica != nil {
+		if replica := choosePeer(route.members[1:], rotation, (*peer).isResponsive); replica != nil {
 			return replica
 		}
 	}
 	return route.members[0]
 }
 
-// chooseUnsuspected returns the first peer that is not suspected, starting at index rotation, or nil.
-func chooseUnsuspected(peers []*peer, rotation int) *peer {
+func (p *peer) isUnsuspected() bool { return !p.isSuspected }
+
+// isConnected reports whether the connection to p has brought a response, and has not failed since.
+func (p *peer) isConnected() bool { return p.heardAt != 0 && !p.isDown }
+
+func (p *peer) isResponsive() bool { return p.isConnected() && !p.isSuspected }
+
+// choosePeer returns the first accepted peer, starting at index rotation, or nil.
+func choosePeer(peers []*peer, rotation int, isAccepted func(*peer) bool) *peer {
 	for offset := range peers {
-		if candidate := peers[(rotation+offset)%len(peers)]; !candidate.isSuspected {
+		if candidate := peers[(rotation+offset)%len(peers)]; isAccepted(candidate) {
 			return candidate
 		}
 	}
@@ -233,7 +249,7 @@ func (s *Session) chooseContact() *peer {
 			return current
 		}
 	}
-	if next := chooseUnsuspected(contacts, s.contactIndex); next != nil {
+	if next := choosePeer(contacts, s.contactIndex, (*peer).isUnsuspected); next != nil {
 		if next != current {
 			s.contactIndex = slices.Index(contacts, next)
 		}

@@ -252,3 +252,37 @@ func TestForwardsAllLeavesAnOutdatedNodeForASuspectedOne(t *testing.T) {
 	}
 	expectError(t, h.wait(h.start(newPut("k"), 6*time.Second)).Err, nil)
 }
+
+func TestIsolatedClientSendsLittleMoreThanItsCalls(t *testing.T) {
+	const nodeCount, callCount, outage = 48, 15, 5 * time.Second
+	h := newHarness(t, 512, Config{})
+	for index, partition := range h.layout.Roots() {
+		h.setRoute(partition, 1, fmt.Sprint(index%nodeCount), fmt.Sprint((index+7)%nodeCount), fmt.Sprint((index+20)%nodeCount))
+	}
+	for index := range callCount {
+		h.do(newGet(fmt.Sprint(index)))
+	}
+	h.sent = nil
+	for _, contact := range h.session.contacts {
+		h.silent[contact.address] = true
+	}
+	var calls []*future
+	for index := range callCount {
+		calls = append(calls, h.start(newGet(fmt.Sprint(index)), 0))
+	}
+	h.advance(outage)
+	addresses := map[string]bool{}
+	for _, sent := range h.sent {
+		addresses[sent.address] = true
+	}
+	expectAtMost(t, "count of addressed nodes", len(addresses), callCount+7)
+	expectAtMost(t, "GET count", len(h.getSent(api.Operation_OPERATION_GET)), callCount+5)
+	expectAtMost(t, "ROUTES count", len(h.getSent(api.Operation_OPERATION_ROUTES)), 10*callCount)
+
+	clear(h.silent)
+	healedAt := h.now
+	for _, call := range calls {
+		expectError(t, h.wait(call).Err, nil)
+	}
+	expectAtMost(t, "wait for the lost requests' repetition", h.now-healedAt, 3*time.Second)
+}

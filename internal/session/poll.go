@@ -1,10 +1,19 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+)
+
+const (
+	// queryDialInterval is the mean time between two connections that a session opens only for queries. Two may open at once.
+	queryDialInterval = time.Second
+	// replicaDialDelay is the time for which an owner is suspected before a replica is dialed, to be ready for forwarding.
+	// Most suspicions end earlier.
+	replicaDialDelay = unreachableThreshold - silenceThreshold
 )
 
 // markStalled makes the owner's poll ask for route until it changes or has no call.
@@ -56,20 +65,22 @@ func (s *Session) pollRoutes(owner *peer) {
 	}
 }
 
-// probeReplica asks the suspected replicas of route in turn, because nothing else is sent to them, and so nothing else
-// ends a suspicion. One of them may be the only node that can forward to the owner.
+// probeReplica asks the replicas of route that are not known to respond in turn, because nothing else is sent to them.
+// One of them may be the only node that can forward to the owner.
 func (s *Session) probeReplica(route *route, rotation int) {
-	replicas := route.members[1:]
+	owner, replicas := route.members[0], route.members[1:]
 	if s.config.ForwardsAll || len(replicas) == 0 {
 		return
 	}
-	if replica := replicas[rotation%len(replicas)]; replica.isSuspected {
+	replica := replicas[rotation%len(replicas)]
+	isDialDue := owner.isSuspected && s.host.Now()-owner.suspectedAt >= replicaDialDelay
+	if !replica.isResponsive() && (replica.hasLink || isDialDue) {
 		s.queryRoute(replica, route)
 	}
 }
 
-// chooseInformant returns the node to ask for route: at first a connected one, then its replicas in turn and,
-// because all of them may have left the cluster, sometimes any node.
+// chooseInformant returns the node to ask for route: a replica or another node that responds and,
+// because these may be out of date and all members may have left the cluster, sometimes any node.
 func (s *Session) chooseInformant(route *route, rotation int) *peer {
 	const anyNodePeriod = 5
 	if s.config.ForwardsAll {
@@ -79,37 +90,47 @@ func (s *Session) chooseInformant(route *route, rotation int) *peer {
 		}
 		return contact
 	}
-	replica, isUnreachable := chooseUnsuspected(route.members[1:], rotation), s.isUnreachable(route.members[0])
-	if !isUnreachable && (replica == nil || !replica.isConnected()) {
-		// If each client of a slow owner dialed its replicas, the handshakes would slow those too.
-		if connected := s.chooseConnected(route.members[0], rotation); connected != nil {
-			return connected
-		}
+	owner, replicas := route.members[0], route.members[1:]
+	var informant *peer
+	if rotation%anyNodePeriod != 0 || !s.isUnreachable(owner) {
+		// The other node is kept for two rotations, because without the shared map it has the new route only when it is asked again.
+		informant = cmp.Or(
+			choosePeer(replicas, rotation, (*peer).isResponsive),
+			choosePeer(s.contacts, rotation/2, func(p *peer) bool { return p != owner && p.isResponsive() }),
+			choosePeer(replicas, rotation, (*peer).isUnsuspected))
 	}
-	if replica == nil || rotation%anyNodePeriod == 0 && isUnreachable {
-		return s.contacts[s.config.Random.IntN(len(s.contacts))]
+	if informant == nil {
+		informant = s.contacts[s.config.Random.IntN(len(s.contacts))]
 	}
-	return replica
+	return informant
 }
 
-// isConnected reports whether the connection to p has brought a response, and has not failed since.
-func (p *peer) isConnected() bool { return p.heardAt != 0 && !p.isDown }
-
-// chooseConnected returns a connected node other than owner, or nil. It keeps its choice for two rotations, because
-// a node without the shared map has the new route only when it is asked again.
-func (s *Session) chooseConnected(owner *peer, rotation int) *peer {
-	connected := slices.DeleteFunc(slices.Clone(s.contacts), func(p *peer) bool { return p == owner || !p.isConnected() })
-	return chooseUnsuspected(connected, rotation/2)
-}
-
-// queryRoute sends a suspected node one query at a time, however many routes wait. When every node seems silent,
-// the cause is more likely load, which queries would add to.
-func (s *Session) queryRoute(target *peer, route *route) {
+// admitQuery decides whether target may be asked for a route now. When many nodes seem silent, the likelier cause is load
+// or the client's own network, and queries and dials would add to the load. See journal/scale.md.
+func (s *Session) admitQuery(target *peer, route *route) bool {
 	now := s.host.Now()
-	if now < target.redialAt || target.isSuspected && now < target.queryAt {
+	if target.unansweredSince != 0 && now-target.unansweredSince >= silenceThreshold {
+		s.suspectSilent(target)
+	}
+	interval := min(max(now-target.suspectedAt, 2*minSilencePollInterval)/2, maxQueryInterval)
+	if now < target.redialAt || target.isSuspected && now-target.queriedAt < interval {
+		return false
+	}
+	if !target.hasLink && target != route.members[0] {
+		if now < s.queryDialAt {
+			return false
+		}
+		s.queryDialAt = max(s.queryDialAt, now-queryDialInterval) + queryDialInterval
+	}
+	target.queriedAt, target.unansweredSince = now, cmp.Or(target.unansweredSince, now)
+	return true
+}
+
+// queryRoute asks target for route, unless admitQuery refuses that.
+func (s *Session) queryRoute(target *peer, route *route) {
+	if !s.admitQuery(target, route) {
 		return
 	}
-	target.queryAt = now + minSilencePollInterval
 	s.send(target, &api.Request{
 		Operation: api.Operation_OPERATION_ROUTES,
 		ClusterId: s.clusterID,

@@ -80,6 +80,8 @@ type cluster struct {
 	lookup           lookup
 	// unusedCheckAt is the earliest time at which TakeUnusedAddresses searches again.
 	unusedCheckAt time.Duration
+	// queryDialAt is the earliest time at which a route query may open another connection.
+	queryDialAt time.Duration
 }
 
 // New returns a Session. It sends nothing until the first call.

@@ -25,7 +25,7 @@ func (s *Session) TakeUnusedAddresses() (addresses []string) {
 	}
 	for _, p := range s.contacts {
 		if p.isConnected() && !isUsed[p] && now-p.heardAt >= minUnusedDuration {
-			p.heardAt = 0
+			p.heardAt, p.hasLink = 0, false
 			addresses = append(addresses, p.address)
 		}
 	}
