@@ -2,16 +2,15 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
-
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/epochkv/epochkv/api"
 )
@@ -20,62 +19,83 @@ import (
 type operation string
 
 const (
-	opPut     operation = "Put"
-	opGet     operation = "Get"
-	opCommit  operation = "Commit"
-	opList    operation = "List"
-	opDelete  operation = "Delete"
-	opAcquire operation = "AcquireLease"
-	opRenew   operation = "RenewLease"
-	opRelease operation = "ReleaseLease"
+	opPut        operation = "Put"
+	opGet        operation = "Get"
+	opBatchGet   operation = "BatchGet"
+	opList       operation = "List"
+	opCommit     operation = "Commit"
+	opWatch      operation = "Watch"
+	opDelete     operation = "Delete"
+	opAcquire    operation = "AcquireLease"
+	opRenew      operation = "RenewLease"
+	opBatchRenew operation = "BatchRenew"
+	opGetLeader  operation = "GetLeader"
+	opRelease    operation = "ReleaseLease"
+	opRevoke     operation = "RevokeLease"
+	opLock       operation = "Lock"
 )
 
-// call is one operation on one key. A transaction puts the value, and a list has the key as its prefix.
+// call is one operation on one key. A transaction puts the value, and a batch repeats one request. A list has the key as
+// its prefix, and a watch returns the first event after that list's cursor.
 type call struct {
 	operation operation
 	key       string
 	value     []byte
 	token     uint64
+	cursor    string
 }
+
+// getBatchLength keeps a batch below the 4 MiB that gRPC's clients accept by default.
+func (c call) getBatchLength() int { return min(16, 2*api.MaxValueBytes/len(c.value)) }
 
 // answer is the part of a result that every interface returns. Its tags are those of the command line's JSON.
 type answer struct {
 	Value   []byte `json:"value"`
 	Version uint64 `json:"version,string"`
 	Token   uint64 `json:"token,string"`
+	Cursor  string `json:"cursor"`
 }
 
 type sender func(context.Context, call) (answer, error)
 
-// errValueTooLong reports a value that an interface cannot pass to an operation.
-var errValueTooLong = errors.New("the value is too long for this interface")
+// listCycle returns the operations in an order in which each can succeed.
+func listCycle() []operation {
+	return []operation{
+		opPut, opGet, opBatchGet, opList, opCommit, opWatch, opDelete,
+		opAcquire, opRenew, opBatchRenew, opGetLeader, opRelease, opAcquire, opRevoke, opLock,
+	}
+}
 
-func listOperations() []operation {
-	return []operation{opPut, opGet, opCommit, opList, opDelete, opAcquire, opRenew, opRelease}
+// namedSender is one interface. It returns errors.ErrUnsupported for a call that it cannot express.
+type namedSender struct {
+	name string
+	send sender
+}
+
+// listServices returns the interfaces that need no process for each call.
+func (e *environment) listServices() []namedSender {
+	return []namedSender{{"go", e.sendNative}, {"grpc", e.sendGRPC}, {"http", e.sendHTTP}}
 }
 
 // measureInterfaces prints each operation's median time, for each interface and value size.
 func (e *environment) measureInterfaces(ctx context.Context) error {
-	connection, err := grpc.NewClient(e.httpAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
-	if err != nil {
-		return err
-	}
-	defer connection.Close()
-	senders := map[string]sender{"go": e.sendNative, "grpc": newGRPCSender(connection), "http": e.sendHTTP, "cli": e.runCommand}
-
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
+	var columns []operation
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 1, ' ', tabwriter.AlignRight)
 	fmt.Fprint(table, "p50 ms\tbytes\t")
-	for _, name := range listOperations() {
-		fmt.Fprint(table, strings.TrimSuffix(string(name), "Lease"), "\t")
+	for _, name := range listCycle() {
+		if !slices.Contains(columns, name) {
+			columns = append(columns, name)
+			fmt.Fprint(table, strings.TrimSuffix(string(name), "Lease"), "\t")
+		}
 	}
 	for _, valueBytes := range []int{16, 4 << 10, api.MaxValueBytes} {
-		for _, name := range []string{"go", "grpc", "http", "cli"} {
-			durations, err := measureCycles(ctx, senders[name], fmt.Sprint(e.prefix, name, valueBytes), valueBytes)
+		for _, target := range append(e.listServices(), namedSender{"cli", e.runCommand}) {
+			durations, err := measureCycles(ctx, target.send, fmt.Sprint(e.prefix, target.name, valueBytes), valueBytes)
 			if err != nil {
-				return fmt.Errorf("%s with %d bytes: %w", name, valueBytes, err)
+				return fmt.Errorf("%s with %d bytes: %w", target.name, valueBytes, err)
 			}
-			fmt.Fprintf(table, "\n%s\t%d\t", name, valueBytes)
-			for _, name := range listOperations() {
+			fmt.Fprintf(table, "\n%s\t%d\t", target.name, valueBytes)
+			for _, name := range columns {
 				if len(durations[name]) == 0 {
 					fmt.Fprint(table, "-\t")
 				} else {
@@ -95,12 +115,12 @@ func measureCycles(ctx context.Context, send sender, prefix string, valueBytes i
 	for cycle, startedAt := 0, time.Now(); cycle < minCycleCount || time.Since(startedAt) < minDuration; cycle++ {
 		next := call{key: fmt.Sprintf("{%s/%d}", prefix, cycle), value: bytes.Repeat([]byte{'a' + byte(cycle%26)}, valueBytes)}
 		var previous answer
-		for _, next.operation = range listOperations() {
+		for _, next.operation = range listCycle() {
 			sentAt := time.Now()
 			result, err := send(ctx, next)
 			elapsed := time.Since(sentAt)
-			if errors.Is(err, errValueTooLong) {
-				break
+			if errors.Is(err, errors.ErrUnsupported) {
+				continue
 			} else if err == nil {
 				err = checkAnswer(next, result, previous.Version)
 			}
@@ -108,14 +128,14 @@ func measureCycles(ctx context.Context, send sender, prefix string, valueBytes i
 				return nil, fmt.Errorf("%s of %q: %w", next.operation, next.key, err)
 			}
 			durations[next.operation] = append(durations[next.operation], elapsed)
-			previous, next.token = result, result.Token
+			previous, next.token, next.cursor = result, result.Token, cmp.Or(result.Cursor, next.cursor)
 		}
 	}
 	return durations, nil
 }
 
 func checkAnswer(sent call, result answer, previousVersion uint64) error {
-	switch isRead := sent.operation == opGet || sent.operation == opList; {
+	switch isRead := slices.Contains([]operation{opGet, opBatchGet, opList, opWatch, opGetLeader}, sent.operation); {
 	case isRead && (result.Version != previousVersion || !bytes.Equal(result.Value, sent.value)):
 		return fmt.Errorf("value %.20q at version %d, expected %.20q at %d", result.Value, result.Version, sent.value, previousVersion)
 	case !isRead && result.Version <= previousVersion:

@@ -1,7 +1,7 @@
 // Features measures lease expiry, watches, lists, and single operations on each interface, against a real cluster.
 // It checks every answer. docs/benchmarking.md has the method.
 //
-//	go run ./bench/features [FLAGS] [idle|interfaces|watch|expiry|list]...
+//	go run ./bench/features [FLAGS] [idle|interfaces|throughput|watch|watch-prefix|watch-keys|watch-grpc|expiry|list]...
 package main
 
 import (
@@ -11,6 +11,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"net/http"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -20,22 +21,28 @@ import (
 	"syscall"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/localcluster"
 )
 
 // environment is what every benchmark receives.
 type environment struct {
-	executable  string
-	endpoints   []string
-	httpAddress string
-	store       *client.Client
+	executable string
+	endpoints  []string
+	// httpAddresses has one element for each node. gateway and httpClient call the first.
+	httpAddresses []string
+	store         *client.Client
+	gateway       *grpc.ClientConn
+	httpClient    *http.Client
 	// prefix starts every key, and differs between runs.
 	prefix string
 
 	leaseCount, renewalRate        int
 	watcherCount, watchClientCount int
-	listKeyCount                   int
+	listKeyCount, otherKeyCount    int
 }
 
 func main() {
@@ -46,6 +53,7 @@ func main() {
 	flag.IntVar(&e.watcherCount, "watchers", 10_000, "watch: watchers of the key")
 	flag.IntVar(&e.watchClientCount, "watch-clients", 5_000, "watch: clients, each with its own connections, that share the watchers")
 	flag.IntVar(&e.listKeyCount, "keys", 10_000_000, "list: keys of the second measurement; the first has a tenth")
+	flag.IntVar(&e.otherKeyCount, "other-keys", 0, "keys with 128-byte values to store before the first benchmark")
 	flag.Parse()
 	// This process stands for thousands of clients, which would not all stop for one garbage collection.
 	debug.SetGCPercent(800)
@@ -58,10 +66,11 @@ func main() {
 
 func (e *environment) run(ctx context.Context, manifestPath string, names []string) error {
 	benchmarks := map[string]func(context.Context) error{
-		"idle": e.measureIdleClient, "interfaces": e.measureInterfaces,
-		"watch": e.measureWatchers, "expiry": e.measureExpiry, "list": e.measureList,
+		"idle": e.measureIdleClient, "interfaces": e.measureInterfaces, "throughput": e.measureThroughput,
+		"watch": e.measureKeyWatchers, "watch-prefix": e.measurePrefixWatchers, "watch-keys": e.measureSeparateWatchers,
+		"watch-grpc": e.measureGRPCWatchers, "expiry": e.measureExpiry, "list": e.measureList,
 	}
-	allNames := []string{"idle", "interfaces", "watch", "expiry", "list"}
+	allNames := []string{"idle", "interfaces", "throughput", "watch", "watch-prefix", "watch-keys", "watch-grpc", "expiry", "list"}
 	if len(names) == 0 {
 		names = allNames
 	}
@@ -92,6 +101,10 @@ func (e *environment) run(ctx context.Context, manifestPath string, names []stri
 		return err
 	}
 	defer e.store.Close()
+	defer e.gateway.Close()
+	if err := e.storeOtherKeys(ctx); err != nil {
+		return err
+	}
 	for _, name := range names {
 		if err := benchmarks[name](ctx); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
@@ -113,13 +126,30 @@ func (e *environment) connect(manifestPath string) error {
 	if err == nil {
 		err = json.Unmarshal(content, &manifest)
 	}
-	index := slices.IndexFunc(manifest.Processes, func(process localcluster.Process) bool { return process.Role == localcluster.RoleNode })
-	if index < 0 {
+	for _, process := range manifest.Processes {
+		if process.Role == localcluster.RoleNode {
+			e.httpAddresses = append(e.httpAddresses, process.HTTPAddress)
+		}
+	}
+	if len(e.httpAddresses) == 0 {
 		return errors.Join(fmt.Errorf("%q lists no node", manifestPath), err)
 	}
-	e.endpoints, e.httpAddress = manifest.Endpoints, manifest.Processes[index].HTTPAddress
-	e.store, err = e.newClient()
+	e.endpoints, e.httpClient = manifest.Endpoints, &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: callerCount}}
+	if e.gateway, err = dialGateway(e.httpAddresses[0]); err == nil {
+		e.store, err = e.newClient()
+	}
 	return err
+}
+
+func (e *environment) storeOtherKeys(ctx context.Context) error {
+	value := make([]byte, 128)
+	return e.executeRange(ctx, 0, e.otherKeyCount, func(index int) client.Operation {
+		return client.OpPut(fmt.Sprint(e.prefix, "other/", index), value)
+	})
+}
+
+func dialGateway(address string) (*grpc.ClientConn, error) {
+	return grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
 }
 
 func (e *environment) newClient() (*client.Client, error) {

@@ -17,13 +17,60 @@ const (
 	changePeriod = 250 * time.Millisecond
 )
 
-// measureWatchers times each change of one key from the start of its put to each watcher.
-func (e *environment) measureWatchers(ctx context.Context) error {
-	key := e.prefix + "watched"
-	clients := make([]*client.Client, min(e.watchClientCount, e.watcherCount))
+// watchScenario describes what the watchers follow, and what a change writes.
+type watchScenario struct {
+	name    string
+	connect func(index int) (watchClient, error)
+	getKey  func(watcherIndex int) string
+	// isPrefix makes the result of getKey a prefix.
+	isPrefix bool
+	write    func(ctx context.Context, value []byte) error
+}
+
+func (e *environment) newOneKeyScenario(name string) watchScenario {
+	key := e.prefix + name + "/key"
+	return watchScenario{
+		name: name, connect: e.newNativeWatchClient, getKey: func(int) string { return key },
+		write: func(ctx context.Context, value []byte) error {
+			_, err := e.store.Put(ctx, key, value)
+			return err
+		},
+	}
+}
+
+func (e *environment) measureKeyWatchers(ctx context.Context) error {
+	return e.measureWatchers(ctx, e.newOneKeyScenario("watch"))
+}
+
+// measurePrefixWatchers watches a prefix without a tag, so that each watcher waits in every partition.
+func (e *environment) measurePrefixWatchers(ctx context.Context) error {
+	scenario := e.newOneKeyScenario("watch-prefix")
+	scenario.getKey, scenario.isPrefix = func(int) string { return e.prefix + scenario.name + "/" }, true
+	return e.measureWatchers(ctx, scenario)
+}
+
+func (e *environment) measureGRPCWatchers(ctx context.Context) error {
+	scenario := e.newOneKeyScenario("watch-grpc")
+	scenario.connect = e.newGRPCWatchClient
+	return e.measureWatchers(ctx, scenario)
+}
+
+// measureSeparateWatchers gives each watcher its own key. A change writes all the keys.
+func (e *environment) measureSeparateWatchers(ctx context.Context) error {
+	scenario := watchScenario{name: "watch-keys", connect: e.newNativeWatchClient}
+	scenario.getKey = func(index int) string { return e.prefix + "watch-keys/" + strconv.Itoa(index) }
+	scenario.write = func(ctx context.Context, value []byte) error {
+		return e.executeRange(ctx, 0, e.watcherCount, func(index int) client.Operation { return client.OpPut(scenario.getKey(index), value) })
+	}
+	return e.measureWatchers(ctx, scenario)
+}
+
+// measureWatchers times each change from the start of its write to each watcher.
+func (e *environment) measureWatchers(ctx context.Context, scenario watchScenario) error {
+	clients := make([]watchClient, min(e.watchClientCount, e.watcherCount))
 	for index := range clients {
 		var err error
-		if clients[index], err = e.newClient(); err != nil {
+		if clients[index], err = scenario.connect(index); err != nil {
 			return err
 		}
 		defer clients[index].Close()
@@ -32,19 +79,21 @@ func (e *environment) measureWatchers(ctx context.Context) error {
 	seenAt := make([][changeCount]time.Time, e.watcherCount)
 	for index := range seenAt {
 		clear(seenAt[index][:]) // Its page faults would otherwise delay the first change.
-		watcher, err := clients[index%len(clients)].Watch(ctx, key, client.WatchOptions{})
+		// Goroutines that wait on one context would contend for the lock of its channel.
+		watcherContext, cancel := context.WithCancel(groupContext)
+		defer cancel()
+		source, err := clients[index%len(clients)].startWatch(watcherContext, scenario.getKey(index), scenario.isPrefix)
 		if err != nil {
 			return err
 		}
-		group.Go(func() error { return receiveChanges(groupContext, watcher, &seenAt[index]) })
+		group.Go(func() error { return receiveChanges(source, &seenAt[index]) })
 	}
 	runtime.GC() // The changes then reuse the set-up's memory, which is already mapped.
 	var sentAt [changeCount]time.Time
 	group.Go(func() error {
 		_, err := measure(changeCount, changePeriod, func(change int) error {
 			sentAt[change] = time.Now()
-			_, err := e.store.Put(groupContext, key, []byte(strconv.Itoa(change)))
-			return err
+			return scenario.write(groupContext, []byte(strconv.Itoa(change)))
 		})
 		return err
 	})
@@ -57,17 +106,13 @@ func (e *environment) measureWatchers(ctx context.Context) error {
 			delays = append(delays, moment.Sub(sentAt[change]))
 		}
 	}
-	fmt.Printf("watch, %d watchers in %d clients: %v\n", e.watcherCount, len(clients), delays)
+	fmt.Printf("%s, %d watchers in %d clients: %v\n", scenario.name, e.watcherCount, len(clients), delays)
 	return nil
 }
 
-func receiveChanges(ctx context.Context, watcher *client.Watcher, seenAt *[changeCount]time.Time) error {
-	defer watcher.Close()
-	// Goroutines that wait on one context would contend for the lock of its channel.
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+func receiveChanges(source eventSource, seenAt *[changeCount]time.Time) error {
 	for change := 0; change < changeCount; {
-		events, err := watcher.Next(ctx)
+		events, err := source()
 		if err != nil {
 			return err
 		}
