@@ -154,9 +154,11 @@ func (n *Node) mayGrow(p *partition) bool {
 }
 
 func (s *service) queueWoken(ticket kv.Ticket, response *api.Response, waitIndex ids.LogIndex) {
-	payer := s.partition.node.releaseTicket(ticket)
-	if response.IsRepeated {
-		payer.add(usage{waitingCount: ticket.Weight})
+	n := s.partition.node
+	// A repeated watch keeps its ticket. Its response is small, and not worth the cache misses of finding its account.
+	payer := &n.accounts.shared
+	if !response.IsRepeated {
+		payer = n.releaseTicket(ticket)
 	}
 	s.queueRead(pendingResponse{destination: decodeTicket(ticket), callID: ticket.CallID, payer: payer, isWoken: true}, response, waitIndex)
 }
