@@ -41,8 +41,9 @@ type streamLoop[T any] struct {
 	added    []*Stream[T]
 	released []*Batch[T]
 
-	handle       func(*Batch[T])
-	pollInterval time.Duration
+	handle        func(*Batch[T])
+	pollInterval  time.Duration
+	spreadsBursts bool
 	// streams is indexed by descriptor, and holds streamCount streams.
 	streams     []*Stream[T]
 	streamCount int
@@ -78,7 +79,11 @@ func (l *streamLoop[T]) run() {
 			outboxes = task.Run(outboxes)
 		}
 		clear(tasks)
-		transmitEach(outboxes)
+		if l.spreadsBursts && len(outboxes) >= burstTransmitCount {
+			transmitInGroups(outboxes)
+		} else {
+			transmitEach(outboxes)
+		}
 		clear(outboxes)
 		for _, batch := range released {
 			l.takeBack(batch)
