@@ -195,6 +195,8 @@ func (p *parkedSet) wakeGroup(group *parkedGroup, quietThrough ids.Version) {
 	if group == nil {
 		return
 	}
+	// The responses to one connection then share a write.
+	slices.SortFunc(group.waiting, func(a, b *parkedRequest) int { return cmp.Compare(a.ticket.Connection, b.ticket.Connection) })
 	for _, request := range group.waiting {
 		p.makeReady(request, quietThrough)
 	}
