@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,9 +28,6 @@ const (
 	closePollInterval = time.Millisecond
 	// pollInterval is the sleep of a busy event loop that has run out of input. See journal/event-loop.md.
 	pollInterval = 100 * time.Microsecond
-	// minSpareCoreCount is the number of cores beyond the event loops from which they share in a burst of replies.
-	// See journal/watch-fan-out.md.
-	minSpareCoreCount = 8
 	// diskTimeout bounds the wait for running disk jobs after the process has stopped.
 	diskTimeout = 10 * time.Second
 )
@@ -176,10 +172,7 @@ func Start(config Config, newProcess func(host.Host) (host.Process, error)) (*Se
 // startPollers gives members an event loop of their own, in which no client's input or reply comes before theirs.
 func (s *Server) startPollers() (err error) {
 	if s.memberPoller, err = transport.NewPoller(transport.PollerConfig{LoopCount: 1}, s.postMemberBatch); err == nil {
-		s.clientPoller, err = transport.NewPoller(transport.PollerConfig{
-			LoopCount: s.config.EventLoopCount, PollInterval: pollInterval,
-			SpreadsBursts: runtime.GOMAXPROCS(0)-s.config.EventLoopCount >= minSpareCoreCount,
-		}, s.postClientBatch)
+		s.clientPoller, err = transport.NewPoller(transport.PollerConfig{LoopCount: s.config.EventLoopCount, PollInterval: pollInterval}, s.postClientBatch)
 	}
 	return err
 }

@@ -41,9 +41,8 @@ type streamLoop[T any] struct {
 	added    []*Stream[T]
 	released []*Batch[T]
 
-	handle        func(*Batch[T])
-	pollInterval  time.Duration
-	spreadsBursts bool
+	handle       func(*Batch[T])
+	pollInterval time.Duration
 	// streams is indexed by descriptor, and holds streamCount streams.
 	streams     []*Stream[T]
 	streamCount int
@@ -79,11 +78,7 @@ func (l *streamLoop[T]) run() {
 			outboxes = task.Run(outboxes)
 		}
 		clear(tasks)
-		if l.spreadsBursts && len(outboxes) >= burstTransmitCount {
-			transmitInGroups(outboxes)
-		} else {
-			transmitEach(outboxes)
-		}
+		transmitEach(outboxes)
 		clear(outboxes)
 		for _, batch := range released {
 			l.takeBack(batch)

@@ -59,8 +59,6 @@ type PollerConfig struct {
 	// PollInterval, if positive, makes an idle loop sleep that long instead of waiting for input, as long as it averages
 	// one read in each interval. The kernel then has no thread to wake when input arrives.
 	PollInterval time.Duration
-	// SpreadsBursts makes a loop leave many simultaneous writes to new goroutines. It needs cores that no loop uses.
-	SpreadsBursts bool
 }
 
 // Poller reads many connections with a few event loops, and needs neither a goroutine for each nor a failed read
@@ -81,10 +79,7 @@ func NewPoller[T any](config PollerConfig, handle func(*Batch[T])) (*Poller[T], 
 			p.Close()
 			return nil, err
 		}
-		l := &streamLoop[T]{
-			loop: loop{selector: selector}, handle: handle,
-			pollInterval: config.PollInterval, spreadsBursts: config.SpreadsBursts, windowStart: time.Now(),
-		}
+		l := &streamLoop[T]{loop: loop{selector: selector}, handle: handle, pollInterval: config.PollInterval, windowStart: time.Now()}
 		p.loops = append(p.loops, l)
 		p.loopTasks.Go(l.run)
 	}

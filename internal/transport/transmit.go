@@ -5,22 +5,13 @@ import "slices"
 const (
 	// inlineTransmitCount is the number of outboxes that are cheaper to write than to hand to another goroutine.
 	inlineTransmitCount = 8
-	// transmitGroupCount is the number of outboxes that one new goroutine writes.
+	// transmitGroupCount is the number of outboxes without an event loop that one goroutine writes.
 	transmitGroupCount = 32
-	// burstTransmitCount is the number of outboxes that would occupy an event loop for over a millisecond.
-	burstTransmitCount = 128
 )
 
 func transmitEach(outboxes []*Outbox) {
 	for _, outbox := range outboxes {
 		outbox.Transmit()
-	}
-}
-
-// transmitInGroups leaves outboxes to new goroutines.
-func transmitInGroups(outboxes []*Outbox) {
-	for group := range slices.Chunk(outboxes, transmitGroupCount) {
-		go transmitEach(slices.Clone(group))
 	}
 }
 
@@ -44,7 +35,9 @@ func TransmitLater(outboxes []*Outbox) {
 			}
 		}
 		if target == nil {
-			transmitInGroups(outboxes[:count])
+			for group := range slices.Chunk(outboxes[:count], transmitGroupCount) {
+				go transmitEach(slices.Clone(group))
+			}
 		} else {
 			target.mutex.Lock()
 			target.outboxes = append(target.outboxes, outboxes[:count]...)
