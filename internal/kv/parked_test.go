@@ -1,11 +1,14 @@
 package kv
 
 import (
+	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
 )
 
 func newRepeatedWatch(repeatCount uint32) *api.Request {
@@ -59,4 +62,17 @@ func TestWatchersOfOneTopicShareOnlyEqualResponses(t *testing.T) {
 	requireEqual(t, "value", string(responses[plainID].Events[0].Record.Value), "value")
 	requireEqual(t, "event count", len(responses[plainID].Events), 2)
 	requireEqual(t, "event count with limit 1", len(responses[limitedID].Events), 1)
+}
+
+func TestWatchersOnOneConnectionAreAnsweredTogether(t *testing.T) {
+	owner := newTestOwner(t)
+	for _, connection := range []uint64{1, 2, 1, 2} {
+		owner.evaluator.Evaluate(newPrefixWatch("", 0), new(api.Response), Ticket{Connection: connection}, owner.now, true)
+	}
+	owner.put("key", "")
+	var connections []uint64
+	owner.evaluator.TakeReady(owner.now, math.MaxInt, func(ticket Ticket, _ *api.Response, _ ids.LogIndex) {
+		connections = append(connections, ticket.Connection)
+	})
+	requireEqual(t, "connections", fmt.Sprint(connections), "[1 1 2 2]")
 }
