@@ -14,13 +14,6 @@ import (
 	"github.com/epochkv/epochkv/internal/history"
 )
 
-// The rates above which a process sends from a further goroutine. A lone request's system call runs in its lane, and
-// takes 10 to 15 µs on loopback. journal/load-generator.md has the measurements.
-const (
-	fleetRatePerLane   = 20_000
-	batchedRatePerLane = 250_000
-)
-
 // ProcessorsPerLane is the part of GOMAXPROCS for each sending goroutine. That goroutine keeps its processor while it
 // sleeps in the kernel, so timers and dials need another.
 const ProcessorsPerLane = 2
@@ -87,12 +80,7 @@ func newGenerator(config Config) *Generator {
 		stopKeepAlive: func() {},
 	}
 	g.leaseKeys = g.leaseData.buildKeyTable(config.LeaseCount)
-	rate := config.Rate * float64(config.Shard.GetWorkerCount()) / float64(config.WorkerCount)
-	ratePerLane := float64(fleetRatePerLane)
-	if config.Profile == ProfileBatched {
-		ratePerLane = batchedRatePerLane
-	}
-	laneCount := min(1+int(rate/ratePerLane), max(1, runtime.GOMAXPROCS(0)/ProcessorsPerLane), config.Shard.GetWorkerCount())
+	laneCount := config.ChooseLaneCount(config.Shard, runtime.GOMAXPROCS(0)/ProcessorsPerLane)
 	for index := range laneCount {
 		g.lanes = append(g.lanes, newLane(g, config.Shard.Split(index, laneCount)))
 	}

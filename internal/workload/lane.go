@@ -11,6 +11,13 @@ import (
 	"github.com/epochkv/epochkv/client"
 )
 
+// The rates above which a shard gets a further lane. They keep a lane under half busy, since a lone request takes it
+// about 17 µs on loopback, and a batched one under 2 µs. journal/load-generator.md has the measurements.
+const (
+	fleetRatePerLane   = 25_000
+	batchedRatePerLane = 200_000
+)
+
 const (
 	// pollInterval is the pause between a busy lane's rounds of sending and receiving. It keeps the lane out of epoll_wait,
 	// where on one machine the server's send would pay for waking it. It adds about as much to the mean latency.
@@ -76,6 +83,15 @@ type lane struct {
 	pendingCount    atomic.Int64
 	sender          sender
 	recorder        recorder
+}
+
+// ChooseLaneCount returns the number of threads, from 1 to coreCount, that generate the load of shard.
+func (s *Settings) ChooseLaneCount(shard Shard, coreCount int) int {
+	rate, ratePerLane := s.Rate*float64(shard.GetWorkerCount())/float64(s.WorkerCount), float64(fleetRatePerLane)
+	if s.Profile == ProfileBatched {
+		ratePerLane = batchedRatePerLane
+	}
+	return max(1, min(int(math.Ceil(rate/ratePerLane)), coreCount, shard.GetWorkerCount()))
 }
 
 func newLane(g *Generator, shard Shard) *lane {

@@ -87,7 +87,7 @@ func startChild(ctx context.Context, plan Plan, index, count int, arguments []st
 		return nil, err
 	}
 	c.replies = json.NewDecoder(output)
-	if err := c.command.Start(); err != nil {
+	if err := startOnOwnCores(c.command, index, count); err != nil {
 		return nil, fmt.Errorf("start a generator process: %w", err)
 	}
 	context.AfterFunc(ctx, func() { c.input.Close() })

@@ -19,9 +19,6 @@ import (
 )
 
 const (
-	// ratePerProcess and coresPerProcess size the processes. Each has one network poller and its own collections.
-	ratePerProcess  = 60_000
-	coresPerProcess = 2
 	// reservedFileCount is the part of the open-file limit that is not for the clients' connections.
 	reservedFileCount = 200
 	// startDelay lets every process learn the start time before it.
@@ -108,8 +105,8 @@ func chooseProcessCount(plan *Plan, connectionsPerClient int) (int, error) {
 	needed := (plan.Shard.GetClientCount() + clientsPerProcess - 1) / clientsPerProcess
 	count, workerCount := plan.ProcessCount, plan.Shard.GetWorkerCount()
 	if count == 0 {
-		rate := plan.Settings.Rate * float64(workerCount) / float64(plan.Settings.WorkerCount)
-		count = min(max(needed, min(int(math.Ceil(rate/ratePerProcess)), runtime.GOMAXPROCS(0)/coresPerProcess)), workerCount)
+		// A lane with a process and a core of its own never waits for another lane, and shares no memory with one.
+		count = min(max(needed, plan.Settings.ChooseLaneCount(plan.Shard, runtime.GOMAXPROCS(0))), workerCount)
 		// A few workers carry equal loads only if they divide evenly.
 		for workerCount < 10*count && workerCount%count != 0 {
 			count++
