@@ -7,5 +7,8 @@ import "unsafe"
 // Object prefetches all of *object.
 func Object[T any](object *T) { Bytes(unsafe.Pointer(object), unsafe.Sizeof(*object)) }
 
+// Slice prefetches the bytes of data.
+func Slice(data []byte) { Bytes(unsafe.Pointer(unsafe.SliceData(data)), uintptr(len(data))) }
+
 // Closure prefetches the first of the variables that the non-nil function value *function has captured.
 func Closure[F any](function *F) { Bytes(*(*unsafe.Pointer)(unsafe.Pointer(function)), 1) }
