@@ -126,31 +126,6 @@ func BenchmarkFleet(b *testing.B) {
 	}
 }
 
-func BenchmarkReplicaApply(b *testing.B) {
-	const batchLength = 1000
-	f, replicas := newFleet(b, 16, fleetLeaseCount), map[*Store]*Store{}
-	for _, store := range f.stores {
-		replicas[store] = copyStore(b, store, 0, allHashes, true)
-	}
-	var targets [batchLength]*Store
-	var entries [batchLength][]byte
-	var elapsed time.Duration
-	for b.Loop() {
-		for index := range entries {
-			f.now += fleetRenewalPeriod
-			store := f.prepare(opRenew, f.random.IntN(f.leaseCount))
-			targets[index], entries[index] = replicas[store], append(entries[index][:0], f.evaluate(store)...)
-			f.apply(store, entries[index])
-		}
-		start := time.Now()
-		for index, entry := range entries {
-			f.apply(targets[index], entry)
-		}
-		elapsed += time.Since(start)
-	}
-	b.ReportMetric(float64(elapsed)/float64(b.N*batchLength), "ns/op")
-}
-
 // BenchmarkRetrySearch measures the search for the outcome of a request that was never applied,
 // among the 37,500 outcomes that one of 16 partitions stores in 5 s.
 func BenchmarkRetrySearch(b *testing.B) {
