@@ -32,8 +32,6 @@ type Table struct {
 	bounds    deadlineBounds
 	count     int
 	isOrdered bool
-	// prefetchSum keeps the compiler from removing the loads of prefetchSlots.
-	prefetchSum uint32
 }
 
 // NewTable returns an empty table.
