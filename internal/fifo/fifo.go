@@ -1,6 +1,8 @@
 // Package fifo provides a queue whose items are contiguous in memory.
 package fifo
 
+import "sort"
+
 // minShrinkCapacity is the capacity below which Shrink keeps a buffer.
 const minShrinkCapacity = 1024
 
@@ -18,6 +20,14 @@ func (q *Queue[T]) Len() int { return len(q.buffer) - q.head }
 // Items returns the items, oldest first. The slice is valid until the next Push or Extend.
 func (q *Queue[T]) Items() []T { return q.buffer[q.head:] }
 
+// At returns the item at index, where 0 is the oldest. The pointer is valid until the next Push or Extend.
+func (q *Queue[T]) At(index int) *T { return &q.buffer[q.head+index] }
+
+// Search returns the lowest index whose item satisfies the monotonic predicate, or Len if none does.
+func (q *Queue[T]) Search(predicate func(*T) bool) int {
+	return sort.Search(q.Len(), func(index int) bool { return predicate(q.At(index)) })
+}
+
 // Push appends item.
 func (q *Queue[T]) Push(item T) { q.Extend(1)[0] = item }
 
@@ -34,12 +44,22 @@ func (q *Queue[T]) Extend(count int) []T {
 
 // relocate moves the items to the start of a buffer with room for twice length.
 func (q *Queue[T]) relocate(length int) {
-	target := q.buffer[:0]
-	if cap(target) < length+length/2 {
-		target = make([]T, 0, 2*length)
+	items := q.Items()
+	if cap(q.buffer) < length+length/2 {
+		q.buffer, q.head = append(make([]T, 0, 2*length), items...), 0
+		return
 	}
-	target = append(target, q.Items()...)
-	q.buffer, q.head = target, 0
+	copy(q.buffer, items)
+	clear(q.buffer[max(q.head, len(items)):]) // so that the old copies keep no memory alive
+	q.buffer, q.head = q.buffer[:len(items)], 0
+}
+
+// Pop removes and returns the oldest item. Unlike Drop, it releases the memory that the item refers to.
+func (q *Queue[T]) Pop() T {
+	var item T
+	item, q.buffer[q.head] = q.buffer[q.head], item
+	q.Drop(1)
+	return item
 }
 
 // Drop removes the oldest count items.

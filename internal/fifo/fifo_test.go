@@ -25,6 +25,15 @@ func TestQueueMatchesSlice(t *testing.T) {
 				queue.Drop(count)
 				expected = expected[count:]
 			},
+			"pop": func(t *rapid.T) {
+				if len(expected) == 0 {
+					return
+				}
+				if item := queue.Pop(); item != expected[0] {
+					t.Fatalf("Pop: %d, expected %d", item, expected[0])
+				}
+				expected = expected[1:]
+			},
 			"truncate": func(t *rapid.T) {
 				length := rapid.IntRange(0, len(expected)).Draw(t, "length")
 				queue.Truncate(length)
@@ -39,6 +48,18 @@ func TestQueueMatchesSlice(t *testing.T) {
 			},
 		})
 	})
+}
+
+func TestPoppedItemsLeaveNoCopies(t *testing.T) {
+	var queue Queue[int]
+	for item := 1; item <= 1000; item++ {
+		if queue.Push(item); queue.Len() > 10 {
+			queue.Pop()
+		}
+	}
+	if items := slices.DeleteFunc(slices.Clone(queue.buffer[:cap(queue.buffer)]), func(item int) bool { return item == 0 }); len(items) != 10 {
+		t.Fatalf("the buffer holds %v, expected only the last 10 items", items)
+	}
 }
 
 func TestSteadyFlowDoesNotAllocate(t *testing.T) {

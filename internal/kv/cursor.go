@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/ids"
-	"github.com/epochkv/epochkv/internal/kv/chunked"
 	"github.com/epochkv/epochkv/internal/kv/codec"
 	"github.com/epochkv/epochkv/internal/kv/records"
 )
@@ -30,6 +29,9 @@ const (
 	itemTrailer
 )
 
+// maxItemOverheadBytes bounds the size of an item without its record or its outcome's detail.
+const maxItemOverheadBytes = 1 + 2*binary.MaxVarintLen64 + 16
+
 // Cursor produces a snapshot of a Store as it was when the cursor was created, while the store goes on changing.
 // Before the store drops an item that the cursor has yet to reach, the cursor saves a copy.
 type Cursor struct {
@@ -37,7 +39,7 @@ type Cursor struct {
 	version     ids.Version
 	contentHash uint64
 	// saved holds the items to emit before any other.
-	saved chunked.Queue[[]byte]
+	saved byteQueue
 	// outcomePosition is the version up to which outcomes have been emitted or saved.
 	outcomePosition ids.Version
 	// recordPosition is the key below which records have been emitted or saved.
@@ -54,7 +56,7 @@ func (s *Store) NewCursor() *Cursor {
 	} {
 		header = binary.AppendUvarint(header, field)
 	}
-	cursor.saved.Push(header)
+	cursor.saved.push(append(cursor.saved.reserve(len(header)), header...))
 	s.cursors = append(s.cursors, cursor)
 	return cursor
 }
@@ -78,11 +80,11 @@ func (c *Cursor) Next(buffer []byte, maxBytes int, now time.Duration) (chunk []b
 		panic(fmt.Sprintf("Next on the closed cursor for version %d", c.version))
 	}
 	chunk, maxBytes = buffer[:0], max(maxBytes, 1)
-	for c.saved.Len() > 0 && len(chunk) < maxBytes {
-		chunk = append(chunk, c.saved.Pop()...)
+	for c.saved.items.Len() > 0 && len(chunk) < maxBytes {
+		chunk = append(chunk, c.saved.pop()...)
 	}
 	outcomes := &c.store.outcomes
-	index, end := outcomes.countThrough(c.outcomePosition), outcomes.countThrough(c.version)
+	index, end := outcomes.outcomes.countThrough(c.outcomePosition), outcomes.outcomes.countThrough(c.version)
 	for ; index < end && len(chunk) < maxBytes; index++ {
 		chunk = c.appendOutcome(chunk, index)
 	}
@@ -99,7 +101,7 @@ func (c *Cursor) Next(buffer []byte, maxBytes int, now time.Duration) (chunk []b
 
 func (c *Cursor) appendOutcome(chunk []byte, index int) []byte {
 	outcomes := &c.store.outcomes
-	next := *outcomes.outcomes.At(index)
+	next := *outcomes.outcomes.at(index)
 	c.outcomePosition = next.version
 	return next.encode(binary.AppendUvarint(append(chunk, byte(itemOutcome)), uint64(next.version)), outcomes.getDetail(next))
 }
@@ -139,18 +141,16 @@ func (c *Cursor) saveRecord(slot records.Slot, now time.Duration) {
 	var record records.Record
 	record.MustDecode(encoded)
 	if record.Version <= c.version && record.Key.Compare(c.recordPosition) >= 0 {
-		c.saved.Push(c.appendRecord(make([]byte, 0, 1+2*binary.MaxVarintLen64+len(encoded)), slot, now))
+		c.saved.push(c.appendRecord(c.saved.reserve(maxItemOverheadBytes+len(encoded)), slot, now))
 	}
 }
 
 // saveOutcomes is called before the outcomes up to version are evicted.
 func (c *Cursor) saveOutcomes(version ids.Version) {
 	outcomes := &c.store.outcomes
-	var items []byte
-	index, end := outcomes.countThrough(c.outcomePosition), outcomes.countThrough(min(version, c.version))
+	index, end := outcomes.outcomes.countThrough(c.outcomePosition), outcomes.outcomes.countThrough(min(version, c.version))
 	for ; index < end; index++ {
-		start := len(items)
-		items = c.appendOutcome(items, index)
-		c.saved.Push(items[start:])
+		detail := outcomes.getDetail(*outcomes.outcomes.at(index))
+		c.saved.push(c.appendOutcome(c.saved.reserve(maxItemOverheadBytes+len(detail)), index))
 	}
 }

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/fifo"
 	"github.com/epochkv/epochkv/internal/ids"
-	"github.com/epochkv/epochkv/internal/kv/chunked"
 	"github.com/epochkv/epochkv/internal/kv/records"
 )
 
@@ -43,7 +43,7 @@ type Evaluator struct {
 	tailVersion ids.Version
 	// pending holds the last pending write or removal of each key.
 	pending       *records.Table
-	pendingWrites chunked.Queue[pendingWrite]
+	pendingWrites fifo.Queue[pendingWrite]
 	// writeCounts holds, for each slot of pending, the number of pendingWrites that name it.
 	writeCounts     []uint32
 	pendingOutcomes outcomeTable

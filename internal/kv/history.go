@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/fifo"
 	"github.com/epochkv/epochkv/internal/ids"
-	"github.com/epochkv/epochkv/internal/kv/chunked"
 	"github.com/epochkv/epochkv/internal/kv/records"
 	"github.com/epochkv/epochkv/internal/routing"
 )
@@ -40,7 +40,7 @@ type historyBlock struct {
 
 // eventLog is a bounded sequence of events. It holds all those with a version above floor.
 type eventLog struct {
-	blocks     chunked.Queue[historyBlock]
+	blocks     fifo.Queue[historyBlock]
 	floor      ids.Version
 	totalBytes int
 	spare      []byte

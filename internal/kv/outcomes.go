@@ -12,8 +12,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/fifo"
 	"github.com/epochkv/epochkv/internal/ids"
-	"github.com/epochkv/epochkv/internal/kv/chunked"
 	"github.com/epochkv/epochkv/internal/kv/codec"
 )
 
@@ -21,6 +21,8 @@ const (
 	// Above either limit, a partition evicts outcomes before api.OutcomeRetention has passed.
 	maxOutcomeCount       = 1 << 19
 	maxOutcomeDetailBytes = 32 << 20
+	// maxEvictionCount bounds the work of applying one eviction.
+	maxEvictionCount = 4096
 	// outcomeMarkPeriod is the resolution of outcomes' ages.
 	outcomeMarkPeriod = time.Second
 	// outcomeIndexEntryBytes estimates one entry of a Go map.
@@ -112,9 +114,9 @@ type outcomeMark struct {
 
 // outcomeTable holds outcomes in version order. journal/request-outcomes.md explains the layout.
 type outcomeTable struct {
-	outcomes    chunked.Queue[outcome]
-	details     chunked.Queue[outcomeDetail]
-	marks       chunked.Queue[outcomeMark]
+	outcomes    outcomeQueue
+	details     fifo.Queue[outcomeDetail]
+	marks       fifo.Queue[outcomeMark]
 	indexed     map[[2]uint64]ids.Version
 	detailBytes int
 	hash        uint64
@@ -122,7 +124,7 @@ type outcomeTable struct {
 
 // add stores an outcome whose version is above all others, and copies detail.
 func (t *outcomeTable) add(added outcome, detail []byte) {
-	t.outcomes.Push(added)
+	t.outcomes.push(added)
 	t.hash += added.hash(detail)
 	if added.tag&outcomeHasDetail != 0 {
 		t.details.Push(outcomeDetail{version: added.version, data: bytes.Clone(detail)})
@@ -147,8 +149,8 @@ func (t *outcomeTable) markAge(version ids.Version, now time.Duration) {
 
 // evict drops the outcomes up to version.
 func (t *outcomeTable) evict(version ids.Version) {
-	for t.outcomes.Len() > 0 && t.outcomes.At(0).version <= version {
-		evicted := t.outcomes.Pop()
+	for t.outcomes.length > 0 && t.outcomes.at(0).version <= version {
+		evicted := t.outcomes.pop()
 		var detail []byte
 		if evicted.tag&outcomeHasDetail != 0 {
 			detail = t.details.Pop().data
@@ -167,21 +169,16 @@ func (t *outcomeTable) evict(version ids.Version) {
 	}
 }
 
-// countThrough returns the number of outcomes up to version.
-func (t *outcomeTable) countThrough(version ids.Version) int {
-	return t.outcomes.Search(func(candidate *outcome) bool { return candidate.version > version })
-}
-
 // find returns the outcome with identity if it is indexed, or has a version above after and not above through.
 func (t *outcomeTable) find(identity [2]uint64, after, through ids.Version) (outcome, bool) {
 	if version, isIndexed := t.indexed[identity]; isIndexed {
-		return *t.outcomes.At(t.countThrough(version) - 1), true
+		return *t.outcomes.at(t.outcomes.countThrough(version) - 1), true
 	}
 	if through <= after {
 		return outcome{}, false
 	}
-	for index := t.countThrough(through) - 1; index >= 0; index-- {
-		candidate := t.outcomes.At(index)
+	for index := t.outcomes.countThrough(through) - 1; index >= 0; index-- {
+		candidate := t.outcomes.at(index)
 		if candidate.version <= after {
 			break
 		}
@@ -200,17 +197,17 @@ func (t *outcomeTable) getDetail(stored outcome) []byte {
 	return t.details.At(t.details.Search(func(detail *outcomeDetail) bool { return detail.version >= stored.version })).data
 }
 
-// chooseEviction returns the version of the newest outcome that is due for eviction, or 0.
+// chooseEviction returns the version up to which the next entry should evict outcomes, or 0.
 func (t *outcomeTable) chooseEviction(now time.Duration) ids.Version {
 	switch {
-	case t.outcomes.Len() > maxOutcomeCount:
-		return t.outcomes.At(t.outcomes.Len() - maxOutcomeCount*15/16).version
+	case t.outcomes.length > maxOutcomeCount:
+		return t.outcomes.at(maxEvictionCount - 1).version
 	case t.detailBytes > maxOutcomeDetailBytes:
-		return t.details.At(t.details.Len() / 16).version
+		return min(t.details.At(t.details.Len()/16).version, t.outcomes.at(min(t.outcomes.length, maxEvictionCount)-1).version)
 	}
 	for t.marks.Len() > 0 && now >= t.marks.At(0).endTime+api.OutcomeRetention {
-		if count := t.countThrough(t.marks.At(0).lastVersion); count > 0 {
-			return t.outcomes.At(count - 1).version
+		if count := t.outcomes.countThrough(t.marks.At(0).lastVersion); count > 0 {
+			return t.outcomes.at(min(count, maxEvictionCount) - 1).version
 		}
 		t.marks.Pop() // its outcomes were evicted, or went to the other child of a split
 	}
@@ -219,8 +216,8 @@ func (t *outcomeTable) chooseEviction(now time.Duration) ids.Version {
 
 // split moves each outcome to the child that chooseChild returns for its routing hash.
 func (t *outcomeTable) split(children [2]*outcomeTable, chooseChild func(routingHash uint64) int) {
-	for index := range t.outcomes.Len() {
-		moved := *t.outcomes.At(index)
+	for index := range t.outcomes.length {
+		moved := *t.outcomes.at(index)
 		children[chooseChild(moved.routingHash)].add(moved, t.getDetail(moved))
 	}
 	for index := range t.marks.Len() {
@@ -231,6 +228,6 @@ func (t *outcomeTable) split(children [2]*outcomeTable, chooseChild func(routing
 }
 
 func (t *outcomeTable) getMemoryBytes() int {
-	return t.outcomes.Len()*int(unsafe.Sizeof(outcome{})) + len(t.indexed)*outcomeIndexEntryBytes +
+	return t.outcomes.length*int(unsafe.Sizeof(outcome{})) + len(t.indexed)*outcomeIndexEntryBytes +
 		t.details.Len()*int(unsafe.Sizeof(outcomeDetail{})) + t.detailBytes
 }

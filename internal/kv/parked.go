@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/fifo"
 	"github.com/epochkv/epochkv/internal/ids"
-	"github.com/epochkv/epochkv/internal/kv/chunked"
 	"github.com/epochkv/epochkv/internal/kv/records"
 )
 
@@ -96,8 +96,8 @@ type parkedSet struct {
 	groups   map[topic]*parkedGroup
 	shapes   []watchShape // sorted
 	timeouts timeoutHeap
-	lists    chunked.Queue[*parkedRequest]
-	ready    chunked.Queue[*parkedRequest]
+	lists    fifo.Queue[*parkedRequest]
+	ready    fifo.Queue[*parkedRequest]
 	count    int
 	keyBytes int
 }

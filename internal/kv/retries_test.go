@@ -62,7 +62,7 @@ func TestOutcomeMemoryIsBoundedWithoutTheClock(t *testing.T) {
 		table.add(outcome{version: ids.Version(index + 1)}, nil)
 	}
 	table.evict(table.chooseEviction(0))
-	if count := table.outcomes.Len(); count > maxOutcomeCount || count < maxOutcomeCount/2 {
+	if count := table.outcomes.length; count > maxOutcomeCount || count < maxOutcomeCount/2 {
 		t.Errorf("%d outcomes remain, expected slightly fewer than %d", count, maxOutcomeCount)
 	}
 

@@ -91,9 +91,7 @@ func (n *Node) handleDurable() {
 	startedAt, _ := s.log.WriteStartedAt()
 	n.counters.LogWriteLatency.add(n.host.Now() - startedAt)
 	for s.waiters.Len() > 0 && s.waiters.Items()[0].offset <= durable {
-		waiter := s.waiters.Items()[0]
-		s.waiters.Items()[0] = durableWaiter{}
-		s.waiters.Drop(1)
+		waiter := s.waiters.Pop()
 		if p := waiter.partition; p == nil {
 			waiter.action()
 		} else if !p.isRetired {

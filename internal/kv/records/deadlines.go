@@ -8,11 +8,8 @@ import (
 // NoDeadline is the deadline of a record that never expires.
 const NoDeadline = time.Duration(math.MaxInt64)
 
-const (
-	slotsPerGroup = 128
-	// maxGroupsPerScan bounds the work of one CollectDue.
-	maxGroupsPerScan = 2048
-)
+// maxGroupsPerScan bounds the work of one CollectDue.
+const maxGroupsPerScan = 256
 
 // deadlineBounds holds lower bounds on the deadlines that CollectDue has yet to report.
 // A renewal moves a deadline later and so changes no bound. Only CollectDue raises them.
@@ -22,10 +19,10 @@ type deadlineBounds struct {
 }
 
 // GetDeadline returns the deadline of slot, which is NoDeadline if the slot is free.
-func (t *Table) GetDeadline(slot Slot) time.Duration { return t.slots.At(int(slot)).deadline }
+func (t *Table) GetDeadline(slot Slot) time.Duration { return t.slots.at(slot).deadline }
 
 func (t *Table) setDeadline(slot Slot, deadline time.Duration) {
-	t.slots.At(int(slot)).deadline = deadline
+	t.slots.at(slot).deadline = deadline
 	group := int(slot / slotsPerGroup)
 	if group == len(t.bounds.groups) {
 		t.bounds.groups = append(t.bounds.groups, NoDeadline)
@@ -57,9 +54,10 @@ func (t *Table) CollectDue(due []Slot, now time.Duration) []Slot {
 
 func (t *Table) scanGroup(due []Slot, group int, now time.Duration) []Slot {
 	bound := NoDeadline
-	for slot := Slot(group * slotsPerGroup); int(slot) < min((group+1)*slotsPerGroup, t.slots.Len()); slot++ {
-		if deadline := t.GetDeadline(slot); deadline <= now {
-			due = append(due, slot)
+	states := t.slots.groups[group]
+	for index := range states {
+		if deadline := states[index].deadline; deadline <= now {
+			due = append(due, Slot(group*slotsPerGroup+index))
 		} else {
 			bound = min(bound, deadline)
 		}

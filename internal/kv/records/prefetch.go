@@ -39,7 +39,7 @@ func (p *Prefetcher) Run() {
 	for _, item := range p.items {
 		if item.slot = item.table.hashes.getSegment(item.hash).findFirstSlot(item.hash); item.slot != NoSlot {
 			found = append(found, item)
-			prefetch.Object(item.table.getState(item.slot))
+			prefetch.Object(item.table.slots.at(item.slot))
 		}
 	}
 	loadCells(found)
@@ -52,7 +52,7 @@ func (t *Table) prefetchSlots(slots []Slot) {
 	var items [scanPrefetchCount]prefetchItem
 	for index, slot := range slots {
 		items[index] = prefetchItem{table: t, slot: slot}
-		prefetch.Object(t.getState(slot))
+		prefetch.Object(t.slots.at(slot))
 	}
 	loadCells(items[:len(slots)])
 }
@@ -60,11 +60,11 @@ func (t *Table) prefetchSlots(slots []Slot) {
 // loadCells starts to load the cells of items, whose slots are on their way to the cache.
 func loadCells(items []prefetchItem) {
 	for _, item := range items {
-		at := item.table.getState(item.slot).location
+		at := item.table.slots.at(item.slot).location
 		prefetch.Object(&item.table.slabs.classes[at.class][at.page])
 	}
 	for _, item := range items {
-		at := item.table.getState(item.slot).location
+		at := item.table.slots.at(item.slot).location
 		size := maxPrefetchBytes
 		if at.class != largeClass {
 			size = min(size, getCellBytes(at.class))
@@ -72,8 +72,6 @@ func loadCells(items []prefetchItem) {
 		prefetch.Slice(item.table.slabs.getCell(at)[:size])
 	}
 }
-
-func (t *Table) getState(slot Slot) *slotState { return t.slots.At(int(slot)) }
 
 // findFirstSlot returns the first slot with hash, which is almost always that of the key, or NoSlot.
 func (s *segment) findFirstSlot(hash uint32) Slot {

@@ -9,7 +9,7 @@ func (t *Table) Split(chooseChild func(encoded []byte) int) [2]*Table {
 		parent:       t,
 		children:     [2]*Table{NewTable(), NewTable()},
 		chooseChild:  chooseChild,
-		destinations: make([]destination, t.slots.Len()),
+		destinations: make([]destination, t.slots.end),
 	}
 	for class, pages := range t.slabs.classes {
 		for _, page := range pages {

@@ -1,32 +1,15 @@
 package records
 
-import (
-	"time"
-	"unsafe"
-
-	"github.com/epochkv/epochkv/internal/kv/chunked"
-)
-
-// Slot identifies a record in its Table from insertion to removal.
-type Slot uint32
-
-// NoSlot is the slot of an absent key.
-const NoSlot Slot = 0
+import "time"
 
 // scratchReserveBytes is the spare memory of each page size in a table from NewScratchTable.
 const scratchReserveBytes = 128 << 10
-
-type slotState struct {
-	location location
-	deadline time.Duration
-}
 
 // Table maps keys to encoded records and their deadlines. Any write can move other records,
 // so bytes from Get are valid only until the next write, and must not be passed to one.
 type Table struct {
 	slabs     slabs
-	slots     chunked.Queue[slotState] // indexed by Slot
-	freeSlots []Slot
+	slots     slotTable
 	hashes    hashIndex
 	order     orderedIndex
 	bounds    deadlineBounds
@@ -37,7 +20,7 @@ type Table struct {
 // NewTable returns an empty table.
 func NewTable() *Table {
 	table := &Table{isOrdered: true}
-	table.slots.Push(slotState{deadline: NoDeadline}) // reserves NoSlot
+	table.slots.take() // reserves NoSlot
 	return table
 }
 
@@ -54,8 +37,7 @@ func (t *Table) Len() int { return t.count }
 
 // MemoryBytes returns the size of the table's pages and indexes.
 func (t *Table) MemoryBytes() int {
-	return t.slabs.totalBytes + t.hashes.totalBytes + t.count*orderBytesPerRecord +
-		t.slots.Len()*int(unsafe.Sizeof(slotState{})) + cap(t.freeSlots)*int(unsafe.Sizeof(NoSlot))
+	return t.slabs.totalBytes + t.hashes.totalBytes + t.count*orderBytesPerRecord + t.slots.getMemoryBytes()
 }
 
 // Find returns the slot and the encoded record of key, or NoSlot.
@@ -78,7 +60,7 @@ func (t *Table) Find(key Key) (Slot, []byte) {
 
 // Get returns the encoded record in slot.
 func (t *Table) Get(slot Slot) []byte {
-	return getCellRecord(t.slabs.getCell(t.slots.At(int(slot)).location))
+	return getCellRecord(t.slabs.getCell(t.slots.at(slot).location))
 }
 
 // Insert adds a valid encoded record whose key is absent.
@@ -94,13 +76,8 @@ func (t *Table) Insert(encoded []byte, deadline time.Duration) Slot {
 
 // addCell writes a new record to the cell at a location, and gives it a slot. It updates neither index.
 func (t *Table) addCell(at location, encoded []byte, deadline time.Duration) Slot {
-	slot := Slot(t.slots.Len())
-	if last := len(t.freeSlots) - 1; last >= 0 {
-		slot, t.freeSlots = t.freeSlots[last], t.freeSlots[:last]
-	} else {
-		t.slots.Push(slotState{})
-	}
-	t.slots.At(int(slot)).location = at
+	slot := t.slots.take()
+	t.slots.at(slot).location = at
 	writeCell(t.slabs.getCell(at), slot, encoded)
 	t.setDeadline(slot, deadline)
 	t.count++
@@ -109,7 +86,7 @@ func (t *Table) addCell(at location, encoded []byte, deadline time.Duration) Slo
 
 // Replace overwrites the record in slot by a valid encoded record with the same key.
 func (t *Table) Replace(slot Slot, encoded []byte, deadline time.Duration) {
-	state := t.slots.At(int(slot))
+	state := t.slots.at(slot)
 	if !t.fitsCell(state.location, len(encoded)) {
 		t.freeCell(state.location)
 		state.location = t.slabs.allocate(len(encoded))
@@ -129,7 +106,7 @@ func (t *Table) fitsCell(at location, recordBytes int) bool {
 
 func (t *Table) freeCell(at location) {
 	if moved := t.slabs.free(at); moved != NoSlot {
-		t.slots.At(int(moved)).location = at
+		t.slots.at(moved).location = at
 	}
 }
 
@@ -141,9 +118,7 @@ func (t *Table) Remove(slot Slot) {
 	}
 	hash := key.hash()
 	t.hashes.getSegment(hash).remove(hashEntry{hash: hash, slot: slot})
-	state := t.slots.At(int(slot))
-	t.freeCell(state.location)
-	state.deadline = NoDeadline
-	t.freeSlots = append(t.freeSlots, slot)
+	t.freeCell(t.slots.at(slot).location)
+	t.slots.release(slot)
 	t.count--
 }
