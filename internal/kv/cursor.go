@@ -109,16 +109,16 @@ func (c *Cursor) appendOutcome(chunk []byte, index int) []byte {
 func (c *Cursor) appendRecords(chunk []byte, maxBytes int, now time.Duration) []byte {
 	// skippedRecordCost counts toward maxBytes for each record that is newer than the snapshot.
 	const skippedRecordCost = 64
-	var record records.Record
 	for slot := range c.store.table.Ascend(c.recordPosition) {
-		record.MustDecode(c.store.table.Get(slot))
+		encoded := c.store.table.Get(slot)
 		if len(chunk) >= maxBytes {
-			record.Key.Name = append(c.recordPosition.Name[:0], record.Key.Name...)
-			c.recordPosition = record.Key
+			key := records.DecodeKey(encoded)
+			key.Name = append(c.recordPosition.Name[:0], key.Name...)
+			c.recordPosition = key
 			return chunk
 		}
-		if record.Version <= c.version {
-			chunk = c.appendRecord(chunk, slot, now)
+		if records.GetVersion(encoded) <= c.version {
+			chunk = c.appendRecord(chunk, slot, encoded, now)
 		} else {
 			maxBytes -= skippedRecordCost
 		}
@@ -127,21 +127,18 @@ func (c *Cursor) appendRecords(chunk []byte, maxBytes int, now time.Duration) []
 	return chunk
 }
 
-func (c *Cursor) appendRecord(chunk []byte, slot records.Slot, now time.Duration) []byte {
+func (c *Cursor) appendRecord(chunk []byte, slot records.Slot, encoded []byte, now time.Duration) []byte {
 	var remaining time.Duration
 	if deadline := c.store.table.GetDeadline(slot); deadline != records.NoDeadline {
 		remaining = max(deadline-now, 0)
 	}
-	return codec.AppendBytes(binary.AppendUvarint(append(chunk, byte(itemRecord)), uint64(remaining)), c.store.table.Get(slot))
+	return codec.AppendBytes(binary.AppendUvarint(append(chunk, byte(itemRecord)), uint64(remaining)), encoded)
 }
 
-// saveRecord is called before the record in slot is replaced or removed.
-func (c *Cursor) saveRecord(slot records.Slot, now time.Duration) {
-	encoded := c.store.table.Get(slot)
-	var record records.Record
-	record.MustDecode(encoded)
-	if record.Version <= c.version && record.Key.Compare(c.recordPosition) >= 0 {
-		c.saved.push(c.appendRecord(c.saved.reserve(maxItemOverheadBytes+len(encoded)), slot, now))
+// saveRecord is called before the encoded record in slot is replaced or removed.
+func (c *Cursor) saveRecord(slot records.Slot, encoded []byte, now time.Duration) {
+	if records.GetVersion(encoded) <= c.version && records.DecodeKey(encoded).Compare(c.recordPosition) >= 0 {
+		c.saved.push(c.appendRecord(c.saved.reserve(maxItemOverheadBytes+len(encoded)), slot, encoded, now))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/ids"
@@ -30,7 +31,7 @@ const (
 // maxVersion bounds version jumps, so that versions never overflow.
 const maxVersion = 1 << 62
 
-// effect is the decoded form of an effect. Its slices alias the entry.
+// effect is the decoded form of an effect. Its slices alias the entry. Only the fields of its kind are set.
 type effect struct {
 	kind   effectKind
 	event  api.EventType
@@ -60,8 +61,9 @@ func appendWriteEffect(entry []byte, kind effectKind, event api.EventType, encod
 func decodeEntry(effects []effect, entry []byte, version ids.Version) ([]effect, error) {
 	hasOutcome := false
 	for reader := codec.NewReader(entry); reader.HasMore(); {
-		effects = append(effects, effect{kind: effectKind(reader.ReadUint8())})
+		effects = slices.Grow(effects, 1)[:len(effects)+1]
 		decoded := &effects[len(effects)-1]
+		decoded.kind = effectKind(reader.ReadUint8())
 		err := decoded.decode(&reader, version)
 		switch {
 		case reader.HasFailed():

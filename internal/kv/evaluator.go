@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/fifo"
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/kv/records"
 )
@@ -28,24 +27,14 @@ type Ticket struct {
 	Weight                         int
 }
 
-// pendingWrite tells that a pending entry wrote the record in a slot of Evaluator.pending.
-type pendingWrite struct {
-	slot    records.Slot
-	version ids.Version
-}
-
 // Evaluator is the owner's view of a partition: its Store, and the pending entries, which are appended but
 // not yet applied. Together they are the tail.
 type Evaluator struct {
 	store *Store
 	// tailIndex and tailVersion are those of the last entry appended.
-	tailIndex   ids.LogIndex
-	tailVersion ids.Version
-	// pending holds the last pending write or removal of each key.
-	pending       *records.Table
-	pendingWrites fifo.Queue[pendingWrite]
-	// writeCounts holds, for each slot of pending, the number of pendingWrites that name it.
-	writeCounts     []uint32
+	tailIndex       ids.LogIndex
+	tailVersion     ids.Version
+	pending         pendingWrites
 	pendingOutcomes outcomeTable
 	// evictionVersion is the version of the last entry that evicts outcomes.
 	evictionVersion ids.Version
@@ -62,8 +51,6 @@ type Evaluator struct {
 	// dependency is the highest version on which the response depends.
 	dependency ids.Version
 	entry      []byte
-	encoded    []byte
-	holder     []byte
 	results    resultPool
 }
 
@@ -74,7 +61,7 @@ func (s *Store) NewEvaluator(now time.Duration) *Evaluator {
 		panic(fmt.Sprintf("store for range %x already has an evaluator", s.hashes))
 	}
 	s.table.ResetDue()
-	s.evaluator = &Evaluator{store: s, tailIndex: s.index, tailVersion: s.version, pending: records.NewScratchTable(), now: now}
+	s.evaluator = &Evaluator{store: s, tailIndex: s.index, tailVersion: s.version, now: now}
 	return s.evaluator
 }
 
@@ -143,7 +130,7 @@ func (e *Evaluator) evaluateRead(request *api.Request, response *api.Response, t
 
 func (e *Evaluator) beginCall(now time.Duration) {
 	e.now, e.dependency = now, 0
-	e.entry, e.encoded = resetBuffer(e.entry), resetBuffer(e.encoded)
+	e.entry = resetBuffer(e.entry)
 	e.results.reset()
 }
 
@@ -170,7 +157,7 @@ func (e *Evaluator) finishRead(response *api.Response) ids.LogIndex {
 func (e *Evaluator) getNextVersion() ids.Version { return e.tailVersion + 1 }
 
 // tailRecord is a key's state at the tail. Its Version is 0 if the key is absent.
-// Its slices are valid until the next write.
+// Its slices are valid until the next Apply.
 type tailRecord struct {
 	records.Record
 	// slot is the record's slot in the store, or records.NoSlot if the record is pending or absent.
@@ -182,19 +169,20 @@ func (r *tailRecord) isLease() bool { return r.TTLMs != 0 }
 
 // lookUp sets found to the state of key at the tail, and makes the response depend on it.
 func (e *Evaluator) lookUp(key records.Key, found *tailRecord) {
-	var encoded []byte
-	if _, encoded = e.pending.Find(key); encoded != nil {
+	hash := key.Hash()
+	encoded := e.pending.find(&key, hash)
+	if encoded != nil {
 		found.slot = records.NoSlot
-	} else if found.slot, encoded = e.store.table.Find(key); encoded == nil {
+	} else if found.slot, encoded = e.store.table.FindHashed(&key, hash); encoded == nil {
 		found.Record = records.Record{Key: key}
 		return
 	}
 	found.MustDecode(encoded)
 	e.dependency = max(e.dependency, found.Version)
 	if found.IsRemoved {
-		found.Record = records.Record{}
+		found.Record = records.Record{Key: key}
 	}
-	found.Key = key
+	found.Key.Name = key.Name
 }
 
 // isExpired reports whether the deadline of a record has passed. A pending record has no deadline yet.
@@ -204,14 +192,13 @@ func (e *Evaluator) isExpired(record *tailRecord) bool {
 
 // write adds the effect of storing or removing record to the entry, and to the tail.
 func (e *Evaluator) write(record *records.Record, event api.EventType) {
-	e.stage(record)
-	e.entry = appendWriteEffect(e.entry, effectWrite, event, e.encoded)
+	e.entry = appendWriteEffect(e.entry, effectWrite, event, e.stage(record))
 }
 
 // writeKeepingValue is write for a record whose value is unchanged, and so is left out of the entry.
 func (e *Evaluator) writeKeepingValue(record *records.Record, event api.EventType) {
-	e.stage(record)
-	e.entry = appendWriteEffect(e.entry, effectWriteKeepingValue, event, e.encoded[:len(e.encoded)-len(record.Value)])
+	encoded := e.stage(record)
+	e.entry = appendWriteEffect(e.entry, effectWriteKeepingValue, event, encoded[:len(encoded)-len(record.Value)])
 }
 
 // remove is write for the removal of a hidden record.
@@ -219,21 +206,10 @@ func (e *Evaluator) remove(key records.Key) {
 	e.write(&records.Record{Key: key, IsRemoved: true}, api.EventType_EVENT_TYPE_UNSPECIFIED)
 }
 
-// stage gives record the next version, and stores it in e.encoded and e.pending.
-func (e *Evaluator) stage(record *records.Record) {
+// stage gives record the next version, adds it to the tail, and returns its encoding.
+func (e *Evaluator) stage(record *records.Record) []byte {
 	record.Version = e.getNextVersion()
-	e.encoded = record.Encode(e.encoded[:0])
-	slot, _ := e.pending.Find(record.Key)
-	if slot == records.NoSlot {
-		slot = e.pending.Insert(e.encoded, records.NoDeadline)
-	} else {
-		e.pending.Replace(slot, e.encoded, records.NoDeadline)
-	}
-	for int(slot) >= len(e.writeCounts) {
-		e.writeCounts = append(e.writeCounts, 0)
-	}
-	e.writeCounts[slot]++
-	e.pendingWrites.Push(pendingWrite{slot: slot, version: record.Version})
+	return e.pending.add(record)
 }
 
 // dropApplied forgets the pending entry that the store has just applied.
@@ -241,12 +217,7 @@ func (e *Evaluator) dropApplied() {
 	if e.store.index > e.tailIndex {
 		panic(fmt.Sprintf("entry %d was applied, but the evaluator's tail is at %d", e.store.index, e.tailIndex))
 	}
-	for e.pendingWrites.Len() > 0 && e.pendingWrites.At(0).version <= e.store.version {
-		slot := e.pendingWrites.Pop().slot
-		if e.writeCounts[slot]--; e.writeCounts[slot] == 0 {
-			e.pending.Remove(slot)
-		}
-	}
+	e.pending.dropThrough(e.store.version)
 	e.pendingOutcomes.evict(e.store.version)
 	e.parked.wakeLists(e.store.version)
 }

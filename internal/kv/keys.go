@@ -71,7 +71,7 @@ func (e *Evaluator) describeFailure(name []byte, response *api.Response) {
 		var current tailRecord
 		e.lookUp(records.Key{Name: name}, &current)
 		response.Version = uint64(current.Version)
-		e.describeLease(&current.Record, response)
+		describeLease(&current.Record, response)
 	}
 }
 
@@ -112,7 +112,7 @@ func (e *Evaluator) put(request *api.Request, current *tailRecord, response *api
 	if !e.mayGrow && getGrowth(current, request.Value) > 0 {
 		return api.Status_STATUS_QUOTA_EXCEEDED
 	}
-	e.describeLease(&current.Record, response)
+	describeLease(&current.Record, response)
 	current.Value = request.Value
 	e.write(&current.Record, api.EventType_EVENT_TYPE_PUT)
 	return api.Status_STATUS_OK

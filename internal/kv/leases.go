@@ -6,9 +6,8 @@ import (
 )
 
 // describeLease copies the token, holder and TTL of lease, which are zero for a plain record, to response.
-func (e *Evaluator) describeLease(lease *records.Record, response *api.Response) {
-	e.holder = append(e.holder[:0], lease.Holder...)
-	response.Token, response.Holder, response.TtlMs = lease.Token, e.holder, lease.TTLMs
+func describeLease(lease *records.Record, response *api.Response) {
+	response.Token, response.Holder, response.TtlMs = lease.Token, lease.Holder, lease.TTLMs
 }
 
 // acquire evaluates LEASE_ACQUIRE and LOCK_ENQUEUE.
@@ -43,7 +42,7 @@ func (e *Evaluator) acquire(request *api.Request, current *tailRecord, response 
 		return api.Status_STATUS_OK
 	}
 	e.grant(&lease)
-	e.describeLease(&lease, response)
+	describeLease(&lease, response)
 	return api.Status_STATUS_OK
 }
 
@@ -62,7 +61,7 @@ func (e *Evaluator) renew(request *api.Request, current *tailRecord, response *a
 		return api.Status_STATUS_QUOTA_EXCEEDED
 	}
 	current.TTLMs = max(current.TTLMs, request.TtlMs)
-	e.describeLease(&current.Record, response)
+	describeLease(&current.Record, response)
 	if request.HasValue {
 		current.Value = request.Value
 		e.write(&current.Record, api.EventType_EVENT_TYPE_RENEW)
@@ -86,7 +85,6 @@ func (e *Evaluator) revoke(request *api.Request, current *tailRecord) api.Status
 }
 
 // endLease removes lease, and reports whether it has granted the key to a waiter.
-// The name in lease.Key must not alias a pending record.
 func (e *Evaluator) endLease(lease *tailRecord, event api.EventType) (isGranted bool) {
 	removal := lease.Record
 	removal.Value, removal.IsRemoved = nil, true

@@ -137,7 +137,7 @@ func (e *Evaluator) answerLockWait(query *query, response *api.Response) (isFina
 	var record tailRecord
 	if e.lookUp(records.Key{Name: query.key}, &record); record.Ticket == query.lockTicket {
 		response.Version = uint64(record.Version)
-		e.describeLease(&record.Record, response)
+		describeLease(&record.Record, response)
 		return true
 	}
 	if e.lookUp(getWaiterKey(query.key, query.lockTicket), &record); !record.exists() {

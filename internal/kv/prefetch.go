@@ -10,7 +10,9 @@ import (
 type Prefetcher struct{ records.Prefetcher }
 
 // AddKey schedules the record of a request's key.
-func (p *Prefetcher) AddKey(store *Store, key []byte) { p.Add(store.table, records.Key{Name: key}) }
+func (p *Prefetcher) AddKey(store *Store, key []byte) {
+	p.Add(store.table, (&records.Key{Name: key}).Hash())
+}
 
 // AddEntry schedules the record that entry writes first.
 func (p *Prefetcher) AddEntry(store *Store, entry []byte) {

@@ -303,7 +303,7 @@ func (m *machine) checkCopies() {
 	}
 	m.commit()
 	requireEqual(m.t, "record count", m.store.RecordCount(), len(m.model.records))
-	requireEqual(m.t, "pending record count", m.evaluator.pending.Len(), 0)
+	requireEqual(m.t, "pending record count", m.evaluator.pending.writes.Len(), 0)
 	for _, store := range m.copies {
 		m.applyThrough(store, m.getTailIndex())
 		expected := copyStore(m.t, m.store, m.now, store.hashes, true)

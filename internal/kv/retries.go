@@ -120,7 +120,7 @@ func (e *Evaluator) replayOutcome(request *api.Request, stored outcome, detail [
 	}
 	var current tailRecord
 	if e.lookUp(records.Key{Name: request.Key}, &current); current.Token == response.Token {
-		e.describeLease(&current.Record, response)
+		describeLease(&current.Record, response)
 	}
 }
 
@@ -134,7 +134,7 @@ func (e *Evaluator) evaluateWithIdempotencyKey(request *api.Request, response *a
 	}
 	var fingerprint uint64
 	if request.Operation != api.Operation_OPERATION_RESOLVE {
-		fingerprint = e.getFingerprint(request)
+		fingerprint = getFingerprint(request)
 	}
 	var stored tailRecord
 	switch e.lookUp(key, &stored); {
@@ -156,8 +156,8 @@ func (e *Evaluator) evaluateWithIdempotencyKey(request *api.Request, response *a
 }
 
 // getFingerprint returns a non-zero hash of the fields that determine the effect of a write.
-func (e *Evaluator) getFingerprint(request *api.Request) uint64 {
-	buffer := e.encoded[:0]
+func getFingerprint(request *api.Request) uint64 {
+	var buffer []byte
 	add := func(key, value []byte, numbers ...uint64) {
 		buffer = binary.LittleEndian.AppendUint64(codec.AppendBytes(buffer, key), xxh3.Hash(value))
 		for _, number := range numbers {
@@ -173,7 +173,6 @@ func (e *Evaluator) getFingerprint(request *api.Request) uint64 {
 	for _, operation := range request.Transaction.GetOperations() {
 		add(operation.Key, operation.Value, uint64(operation.Operation), operation.Token)
 	}
-	e.encoded = buffer
 	return xxh3.Hash(buffer) | 1
 }
 

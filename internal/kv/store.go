@@ -53,7 +53,7 @@ type recordTotals struct {
 func (t *recordTotals) include(encoded []byte, sign int) {
 	t.hash += uint64(sign) * xxh3.Hash(encoded)
 	t.bytes += int64(sign * len(encoded))
-	if records.DecodeKey(encoded).Space == records.SpaceUser {
+	if records.GetSpace(encoded) == records.SpaceUser {
 		t.userCount += sign
 	}
 }
@@ -142,9 +142,7 @@ func (s *Store) Apply(index ids.LogIndex, entry []byte, now time.Duration) error
 func (s *Store) applyEffect(applied *effect, now time.Duration) {
 	switch applied.kind {
 	case effectWrite, effectWriteKeepingValue:
-		if s.hashes.Contains(routing.HashKey(applied.record.Key.Name)) {
-			s.applyWrite(applied, now)
-		}
+		s.applyWrite(applied, now)
 	case effectOutcome:
 		if s.hashes.Contains(applied.outcome.routingHash) {
 			s.outcomes.add(applied.outcome, applied.data)
@@ -169,11 +167,14 @@ func (s *Store) applyEffect(applied *effect, now time.Duration) {
 
 func (s *Store) applyWrite(write *effect, now time.Duration) {
 	record, encoded := &write.record, write.data
-	slot, old := s.table.Find(record.Key)
+	slot, old := s.table.FindHashed(&record.Key, record.Key.Hash())
+	if slot == records.NoSlot && !s.hashes.Contains(routing.HashKey(record.Key.Name)) {
+		return
+	}
 	deadline := getDeadline(record, now)
 	if slot != records.NoSlot {
 		for _, cursor := range s.cursors {
-			cursor.saveRecord(slot, now)
+			cursor.saveRecord(slot, old, now)
 		}
 		s.totals.include(old, -1)
 		if write.kind == effectWriteKeepingValue {

@@ -36,7 +36,7 @@ func (e *Evaluator) runTransaction(transaction *api.Transaction, response *api.R
 		e.describeFailure(plan.operations[0].Key, response)
 	default:
 		response.Records = e.results.records.getAll()
-		e.commitPlan(&plan, response.Records)
+		e.commitPlan(&plan)
 	}
 }
 
@@ -111,12 +111,9 @@ func (e *Evaluator) planOperation(plan *transactionPlan, index int) api.Status {
 }
 
 // commitPlan writes the final state of each key.
-func (e *Evaluator) commitPlan(plan *transactionPlan, results []*api.Record) {
+func (e *Evaluator) commitPlan(plan *transactionPlan) {
 	if !plan.hasWrite {
 		return
-	}
-	for _, result := range results { // they can alias pending records, which the writes move
-		result.Value, result.Holder = bytes.Clone(result.Value), bytes.Clone(result.Holder)
 	}
 	for index, operation := range plan.operations {
 		if findLastWrite(plan.operations[index:], operation.Key) != operation {

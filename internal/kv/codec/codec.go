@@ -9,9 +9,11 @@ func AppendBytes(buffer, data []byte) []byte {
 }
 
 // Reader consumes fields from a byte slice. After a truncated or malformed field,
-// every read returns a zero value and HasFailed returns true.
+// every read returns a zero or empty value and HasFailed returns true.
 type Reader struct {
-	data      []byte
+	data []byte
+	// offset is that of the next field. Advancing it is cheaper than slicing data, which needs a write barrier.
+	offset    int
 	hasFailed bool
 }
 
@@ -22,7 +24,9 @@ func NewReader(data []byte) Reader { return Reader{data: data} }
 func (r *Reader) HasFailed() bool { return r.hasFailed }
 
 // HasMore reports whether unread bytes remain.
-func (r *Reader) HasMore() bool { return len(r.data) > 0 }
+func (r *Reader) HasMore() bool { return r.offset < len(r.data) }
+
+func (r *Reader) fail() { r.offset, r.hasFailed = len(r.data), true }
 
 // ReadUint8 consumes one byte.
 func (r *Reader) ReadUint8() uint8 {
@@ -42,28 +46,28 @@ func (r *Reader) ReadUint64() uint64 {
 
 // ReadUvarint consumes a variable-length integer.
 func (r *Reader) ReadUvarint() uint64 {
-	value, length := binary.Uvarint(r.data)
+	value, length := binary.Uvarint(r.data[r.offset:])
 	if length <= 0 {
-		*r = Reader{hasFailed: true}
+		r.fail()
 		return 0
 	}
-	r.data = r.data[length:]
+	r.offset += length
 	return value
 }
 
 // ReadFixed consumes length bytes.
 func (r *Reader) ReadFixed(length uint64) []byte {
-	if length > uint64(len(r.data)) {
-		*r = Reader{hasFailed: true}
+	rest := r.data[r.offset:]
+	if length > uint64(len(rest)) {
+		r.fail()
 		return nil
 	}
-	field := r.data[:length:length]
-	r.data = r.data[length:]
-	return field
+	r.offset += int(length)
+	return rest[:length:length]
 }
 
 // ReadBytes consumes a field that AppendBytes wrote.
 func (r *Reader) ReadBytes() []byte { return r.ReadFixed(r.ReadUvarint()) }
 
 // ReadRest consumes all remaining bytes.
-func (r *Reader) ReadRest() []byte { return r.ReadFixed(uint64(len(r.data))) }
+func (r *Reader) ReadRest() []byte { return r.ReadFixed(uint64(len(r.data) - r.offset)) }

@@ -20,10 +20,9 @@ type prefetchItem struct {
 // before it waits for any, so that the misses overlap.
 type Prefetcher struct{ items []prefetchItem }
 
-// Add schedules key for the next Run, and starts to load its index entry. The table must not change before Run.
-func (p *Prefetcher) Add(table *Table, key Key) {
+// Add schedules a key's Hash for the next Run, and starts to load its index entry. The table must not change before Run.
+func (p *Prefetcher) Add(table *Table, hash uint32) {
 	if table.count > 0 {
-		hash := key.hash()
 		entries := table.hashes.getSegment(hash).entries
 		prefetch.Object(&entries[hash&uint32(len(entries)-1)])
 		p.items = append(p.items, prefetchItem{table: table, hash: hash})

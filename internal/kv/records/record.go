@@ -49,8 +49,8 @@ func (k Key) Compare(other Key) int {
 	return cmp.Compare(k.Number, other.Number)
 }
 
-// hash uses the low bits of the name's hash, because the high bits are equal throughout a partition.
-func (k Key) hash() uint32 {
+// Hash uses the low bits of the name's hash, because the high bits are equal throughout a partition.
+func (k *Key) Hash() uint32 {
 	const goldenRatio = 0x9e3779b97f4a7c15
 	return uint32(xxh3.Hash(k.Name)) ^ uint32((k.Number<<2+uint64(k.Space))*goldenRatio>>32)
 }
@@ -77,7 +77,15 @@ const (
 	flagHasTTL    = 0b0100
 	flagIsRemoved = 0b1000
 	nameOffset    = 3
+	numberBytes   = 8
+	// maxFieldBytes bounds an encoded record without its name, holder and value.
+	maxFieldBytes = nameOffset + numberBytes + 5*binary.MaxVarintLen64
 )
+
+// GetMaxEncodedBytes returns an upper bound on the size of the record's encoding.
+func (r *Record) GetMaxEncodedBytes() int {
+	return maxFieldBytes + len(r.Key.Name) + len(r.Holder) + len(r.Value)
+}
 
 // Encode appends the record's encoding to buffer.
 func (r *Record) Encode(buffer []byte) []byte {
@@ -110,13 +118,13 @@ func (r *Record) Decode(encoded []byte) error {
 	}
 	flags := encoded[0]
 	reader := codec.NewReader(encoded[nameOffset:])
-	*r = Record{IsRemoved: flags&flagIsRemoved != 0}
-	r.Key.Space = Space(flags & spaceMask)
-	r.Key.Name = reader.ReadFixed(uint64(binary.LittleEndian.Uint16(encoded[1:])))
+	r.Key.Space, r.Key.Number, r.IsRemoved = GetSpace(encoded), 0, flags&flagIsRemoved != 0
+	r.Key.Name = reader.ReadFixed(uint64(getNameEnd(encoded) - nameOffset))
 	if r.Key.Space != SpaceUser {
 		r.Key.Number = reader.ReadUint64()
 	}
 	r.Version = ids.Version(reader.ReadUvarint())
+	r.TTLMs, r.Token, r.Ticket, r.Holder = 0, 0, 0, nil
 	if flags&flagHasTTL != 0 {
 		ttlMs := reader.ReadUvarint()
 		if ttlMs == 0 || ttlMs > math.MaxUint32 {
@@ -141,14 +149,36 @@ func (r *Record) MustDecode(encoded []byte) {
 	}
 }
 
+func getNameEnd(encoded []byte) int { return nameOffset + int(binary.LittleEndian.Uint16(encoded[1:])) }
+
+// GetSpace returns the space of a valid encoded record.
+func GetSpace(encoded []byte) Space { return Space(encoded[0] & spaceMask) }
+
+// GetVersion returns the version of a valid encoded record.
+func GetVersion(encoded []byte) ids.Version {
+	offset := getNameEnd(encoded)
+	if GetSpace(encoded) != SpaceUser {
+		offset += numberBytes
+	}
+	version, _ := binary.Uvarint(encoded[offset:])
+	return ids.Version(version)
+}
+
 // DecodeKey returns the key of a valid encoded record.
-func DecodeKey(encoded []byte) Key {
-	end := nameOffset + int(binary.LittleEndian.Uint16(encoded[1:]))
-	key := Key{Space: Space(encoded[0] & spaceMask), Name: encoded[nameOffset:end:end]}
+func DecodeKey(encoded []byte) (key Key) {
+	end := getNameEnd(encoded)
+	key.Space, key.Name = GetSpace(encoded), encoded[nameOffset:end:end]
 	if key.Space != SpaceUser {
 		key.Number = binary.LittleEndian.Uint64(encoded[end:])
 	}
 	return key
+}
+
+// Matches reports whether k is the key of a valid encoded record.
+func (k *Key) Matches(encoded []byte) bool {
+	end := getNameEnd(encoded)
+	return GetSpace(encoded) == k.Space && bytes.Equal(encoded[nameOffset:end], k.Name) &&
+		(k.Space == SpaceUser || binary.LittleEndian.Uint64(encoded[end:]) == k.Number)
 }
 
 // PeekName returns the key name of bytes that need not be a valid record, or nil.
@@ -156,5 +186,5 @@ func PeekName(encoded []byte) []byte {
 	if len(encoded) < nameOffset {
 		return nil
 	}
-	return encoded[nameOffset:min(len(encoded), nameOffset+int(binary.LittleEndian.Uint16(encoded[1:])))]
+	return encoded[nameOffset:min(len(encoded), getNameEnd(encoded))]
 }

@@ -71,8 +71,6 @@ type slabs struct {
 	gaps       [][]location
 	spares     [pageSizeCount][][]byte
 	totalBytes int
-	// reserveBytes is the size of the spare pages to keep, for each page size, even when no cell is in use.
-	reserveBytes int
 }
 
 // getCell returns the bytes from the start of a cell to the end of its page.
@@ -180,7 +178,7 @@ func (s *slabs) takePage(class uint8) []byte {
 // recyclePage keeps an unused page of class as a spare, unless there are enough of its size.
 func (s *slabs) recyclePage(class uint8, page []byte) {
 	spares := s.getSpares(class)
-	if len(*spares) < minSparePages || len(*spares)*cap(page) < max(s.reserveBytes, s.totalBytes/spareByteDivisor) {
+	if len(*spares) < minSparePages || len(*spares)*cap(page) < s.totalBytes/spareByteDivisor {
 		*spares = append(*spares, page[:0])
 		s.totalBytes += cap(page)
 	}

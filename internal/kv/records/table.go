@@ -2,33 +2,21 @@ package records
 
 import "time"
 
-// scratchReserveBytes is the spare memory of each page size in a table from NewScratchTable.
-const scratchReserveBytes = 128 << 10
-
 // Table maps keys to encoded records and their deadlines. Any write can move other records,
 // so bytes from Get are valid only until the next write, and must not be passed to one.
 type Table struct {
-	slabs     slabs
-	slots     slotTable
-	hashes    hashIndex
-	order     orderedIndex
-	bounds    deadlineBounds
-	count     int
-	isOrdered bool
+	slabs  slabs
+	slots  slotTable
+	hashes hashIndex
+	order  orderedIndex
+	bounds deadlineBounds
+	count  int
 }
 
 // NewTable returns an empty table.
 func NewTable() *Table {
-	table := &Table{isOrdered: true}
+	table := &Table{}
 	table.slots.take() // reserves NoSlot
-	return table
-}
-
-// NewScratchTable returns an empty table for short-lived records. It has no key order, and keeps more spare pages.
-func NewScratchTable() *Table {
-	table := NewTable()
-	table.isOrdered = false
-	table.slabs.reserveBytes = scratchReserveBytes
 	return table
 }
 
@@ -41,16 +29,18 @@ func (t *Table) MemoryBytes() int {
 }
 
 // Find returns the slot and the encoded record of key, or NoSlot.
-func (t *Table) Find(key Key) (Slot, []byte) {
+func (t *Table) Find(key Key) (Slot, []byte) { return t.FindHashed(&key, key.Hash()) }
+
+// FindHashed is Find for a caller that has the key's Hash.
+func (t *Table) FindHashed(key *Key, hash uint32) (Slot, []byte) {
 	if t.count == 0 {
 		return NoSlot, nil
 	}
-	hash := key.hash()
 	entries := t.hashes.getSegment(hash).entries
 	mask := uint32(len(entries) - 1)
 	for index := hash & mask; entries[index].slot != NoSlot; index = (index + 1) & mask {
 		if entry := entries[index]; entry.hash == hash {
-			if encoded := t.Get(entry.slot); DecodeKey(encoded).Compare(key) == 0 {
+			if encoded := t.Get(entry.slot); key.Matches(encoded) {
 				return entry.slot, encoded
 			}
 		}
@@ -67,10 +57,8 @@ func (t *Table) Get(slot Slot) []byte {
 func (t *Table) Insert(encoded []byte, deadline time.Duration) Slot {
 	key := DecodeKey(encoded)
 	slot := t.addCell(t.slabs.allocate(len(encoded)), encoded, deadline)
-	t.hashes.insert(hashEntry{hash: key.hash(), slot: slot})
-	if t.isOrdered {
-		t.insertInOrder(key, slot)
-	}
+	t.hashes.insert(hashEntry{hash: key.Hash(), slot: slot})
+	t.insertInOrder(key, slot)
 	return slot
 }
 
@@ -113,10 +101,8 @@ func (t *Table) freeCell(at location) {
 // Remove deletes the record in slot.
 func (t *Table) Remove(slot Slot) {
 	key := t.getKey(slot)
-	if t.isOrdered {
-		t.removeFromOrder(key)
-	}
-	hash := key.hash()
+	t.removeFromOrder(key)
+	hash := key.Hash()
 	t.hashes.getSegment(hash).remove(hashEntry{hash: hash, slot: slot})
 	t.freeCell(t.slots.at(slot).location)
 	t.slots.release(slot)
