@@ -16,14 +16,12 @@ const (
 	outcomePrefetchDistance = 4
 )
 
-type outcomeBlock [outcomeBlockLength]outcome
-
 // outcomeQueue holds outcomes in version order. They are in blocks, because moving a million at once would delay requests.
 type outcomeQueue struct {
-	blocks fifo.Queue[*outcomeBlock]
+	blocks fifo.Queue[[]outcome]
 	// head is the index of the oldest outcome in the first block.
 	head, length int
-	spares       []*outcomeBlock
+	spares       [][]outcome
 }
 
 // at returns the outcome at index, where 0 is the oldest.
@@ -54,7 +52,7 @@ func (q *outcomeQueue) push(added outcome) {
 func (q *outcomeQueue) addBlock() {
 	last := len(q.spares) - 1
 	if last < 0 {
-		q.blocks.Push(new(outcomeBlock))
+		q.blocks.Push(make([]outcome, outcomeBlockLength))
 		return
 	}
 	q.blocks.Push(q.spares[last])

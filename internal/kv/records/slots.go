@@ -18,11 +18,10 @@ type slotState struct {
 	deadline time.Duration
 }
 
-type slotGroup [slotsPerGroup]slotState
-
 // slotTable holds the state of each slot. It grows by groups, so growth never moves a state.
 type slotTable struct {
-	groups []*slotGroup
+	// A group is a slice, because the nil check on a pointer to an array reads the array's start, which is a cache miss.
+	groups [][]slotState
 	// end is the slot above all that have been taken.
 	end  Slot
 	free []Slot
@@ -39,7 +38,7 @@ func (t *slotTable) take() (slot Slot) {
 		return slot
 	}
 	if t.end%slotsPerGroup == 0 {
-		group := new(slotGroup)
+		group := make([]slotState, slotsPerGroup)
 		for index := range group {
 			group[index].deadline = NoDeadline
 		}
