@@ -19,8 +19,9 @@ func (p *Prefetcher) AddEntry(store *Store, entry []byte) {
 	reader := codec.NewReader(entry)
 	if kind := effectKind(reader.ReadUint8()); kind == effectWrite || kind == effectWriteKeepingValue {
 		reader.ReadUint8()
-		if name := records.PeekName(reader.ReadBytes()); name != nil {
-			p.AddKey(store, name)
+		encoded := reader.ReadBytes()
+		if key := (records.Key{Name: records.PeekName(encoded)}); key.Name != nil {
+			p.AddWrite(store.table, key.Hash(), len(encoded))
 		}
 	}
 }

@@ -16,19 +16,23 @@ const maxGroupsPerScan = 256
 type deadlineBounds struct {
 	groups  []time.Duration
 	overall time.Duration
+	// scannedAt is the time of the last scan. No later deadline has been reported.
+	scannedAt time.Duration
 }
 
 // GetDeadline returns the deadline of slot, which is NoDeadline if the slot is free.
 func (t *Table) GetDeadline(slot Slot) time.Duration { return t.slots.at(slot).deadline }
 
 func (t *Table) setDeadline(slot Slot, deadline time.Duration) {
-	t.slots.at(slot).deadline = deadline
-	group := int(slot / slotsPerGroup)
+	state, group := t.slots.at(slot), int(slot/slotsPerGroup)
 	if group == len(t.bounds.groups) {
 		t.bounds.groups = append(t.bounds.groups, NoDeadline)
 	}
-	t.bounds.groups[group] = min(t.bounds.groups[group], deadline)
-	t.bounds.overall = min(t.bounds.overall, deadline)
+	if isCovered := t.bounds.scannedAt < state.deadline && state.deadline <= deadline; !isCovered {
+		t.bounds.groups[group] = min(t.bounds.groups[group], deadline)
+		t.bounds.overall = min(t.bounds.overall, deadline)
+	}
+	state.deadline = deadline
 }
 
 // CollectDue appends some of the slots whose deadline is not after now to due, and takes O(1) time if there is none.
@@ -37,6 +41,7 @@ func (t *Table) CollectDue(due []Slot, now time.Duration) []Slot {
 	if t.bounds.overall > now {
 		return due
 	}
+	t.bounds.scannedAt = max(t.bounds.scannedAt, now)
 	overall, scannedCount := NoDeadline, 0
 	for group, bound := range t.bounds.groups {
 		if bound <= now {

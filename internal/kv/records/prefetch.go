@@ -13,12 +13,17 @@ type prefetchItem struct {
 	table *Table
 	hash  uint32
 	slot  Slot
+	at    location
 }
 
 // Prefetcher loads the records of many keys into the processor's cache, so that Find then meets no cache miss.
 // One Find is a chain of dependent misses. The Prefetcher starts each step of the chain for all keys
 // before it waits for any, so that the misses overlap.
-type Prefetcher struct{ items []prefetchItem }
+type Prefetcher struct {
+	items []prefetchItem
+	// targets holds the cells that the scheduled writes are likely to fill.
+	targets []prefetchItem
+}
 
 // Add schedules a key's Hash for the next Run, and starts to load its index entry. The table must not change before Run.
 func (p *Prefetcher) Add(table *Table, hash uint32) {
@@ -26,6 +31,15 @@ func (p *Prefetcher) Add(table *Table, hash uint32) {
 		entries := table.hashes.getSegment(hash).entries
 		prefetch.Object(&entries[hash&uint32(len(entries)-1)])
 		p.items = append(p.items, prefetchItem{table: table, hash: hash})
+	}
+}
+
+// AddWrite is Add for a key whose record is about to be replaced by one of recordBytes.
+func (p *Prefetcher) AddWrite(table *Table, hash uint32, recordBytes int) {
+	p.Add(table, hash)
+	if at, hasGap := table.slabs.peekGap(getClass(recordBytes)); hasGap {
+		prefetch.Object(table.slabs.getPage(at))
+		p.targets = append(p.targets, prefetchItem{table: table, at: at})
 	}
 }
 
@@ -41,9 +55,12 @@ func (p *Prefetcher) Run() {
 			prefetch.Object(item.table.slots.at(item.slot))
 		}
 	}
+	loadCells(p.targets)
+	loadLocations(found)
 	loadCells(found)
 	clear(p.items)
-	p.items = p.items[:0]
+	clear(p.targets)
+	p.items, p.targets = p.items[:0], p.targets[:0]
 }
 
 // prefetchSlots starts to load the cells of up to scanPrefetchCount slots.
@@ -53,22 +70,27 @@ func (t *Table) prefetchSlots(slots []Slot) {
 		items[index] = prefetchItem{table: t, slot: slot}
 		prefetch.Object(t.slots.at(slot))
 	}
+	loadLocations(items[:len(slots)])
 	loadCells(items[:len(slots)])
 }
 
-// loadCells starts to load the cells of items, whose slots are on their way to the cache.
-func loadCells(items []prefetchItem) {
-	for _, item := range items {
-		at := item.table.slots.at(item.slot).location
-		prefetch.Object(&item.table.slabs.classes[at.class][at.page])
+// loadLocations sets the location of each item's slot, and starts to load its page's slice header.
+func loadLocations(items []prefetchItem) {
+	for index := range items {
+		item := &items[index]
+		item.at = item.table.slots.at(item.slot).location
+		prefetch.Object(item.table.slabs.getPage(item.at))
 	}
-	for _, item := range items {
-		at := item.table.slots.at(item.slot).location
-		size := maxPrefetchBytes
-		if at.class != largeClass {
-			size = min(size, getCellBytes(at.class))
+}
+
+// loadCells starts to load the cell at each item's location.
+func loadCells(items []prefetchItem) {
+	for index := range items {
+		item, size := &items[index], maxPrefetchBytes
+		if item.at.class != largeClass {
+			size = min(size, getCellBytes(item.at.class))
 		}
-		prefetch.Slice(item.table.slabs.getCell(at)[:size])
+		prefetch.Slice(item.table.slabs.getCell(item.at)[:size])
 	}
 }
 

@@ -21,7 +21,7 @@ const (
 	spareByteDivisor = 128
 	// A class keeps one gap for each pagesPerGap pages, and at most maxGapCount.
 	pagesPerGap = 4
-	maxGapCount = 16
+	maxGapCount = 64
 )
 
 // location is the address of a cell.
@@ -73,8 +73,18 @@ type slabs struct {
 	totalBytes int
 }
 
+func (s *slabs) getPage(at location) *[]byte { return &s.classes[at.class][at.page] }
+
+// peekGap returns the freed cell that the next allocation in class will take, if there is one.
+func (s *slabs) peekGap(class uint8) (at location, hasGap bool) {
+	if int(class) >= len(s.gaps) || len(s.gaps[class]) == 0 {
+		return location{}, false
+	}
+	return s.gaps[class][len(s.gaps[class])-1], true
+}
+
 // getCell returns the bytes from the start of a cell to the end of its page.
-func (s *slabs) getCell(at location) []byte { return s.classes[at.class][at.page][at.offset:] }
+func (s *slabs) getCell(at location) []byte { return (*s.getPage(at))[at.offset:] }
 
 // allocate returns a cell for a record of recordBytes.
 func (s *slabs) allocate(recordBytes int) location {
@@ -82,12 +92,11 @@ func (s *slabs) allocate(recordBytes int) location {
 	if class == largeClass {
 		return s.adoptLargePage(make([]byte, cellHeaderBytes+recordBytes))
 	}
-	cellBytes := getCellBytes(class)
-	pages := s.getPages(class)
-	if gaps := s.gaps[class]; len(gaps) > 0 {
-		s.gaps[class] = gaps[:len(gaps)-1]
-		return gaps[len(gaps)-1]
+	if at, hasGap := s.peekGap(class); hasGap {
+		s.gaps[class] = s.gaps[class][:len(s.gaps[class])-1]
+		return at
 	}
+	cellBytes, pages := getCellBytes(class), s.getPages(class)
 	last := len(*pages) - 1
 	if last < 0 || cap((*pages)[last])-len((*pages)[last]) < cellBytes {
 		*pages = append(*pages, s.takePage(class))
