@@ -8,6 +8,7 @@ import (
 	"github.com/epochkv/epochkv/internal/fifo"
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/kv/records"
+	"github.com/epochkv/epochkv/internal/prefetch"
 	"github.com/epochkv/epochkv/internal/routing"
 )
 
@@ -18,9 +19,10 @@ const (
 	renewalBudgetDivisor = 4
 	// Events younger than historyGracePeriod may exceed the budget by historyGraceBytes,
 	// so that a large value or a burst does not defeat a watcher that is between two polls.
-	historyGracePeriod = 250 * time.Millisecond
-	historyGraceBytes  = 8 << 20
-	historyBlockBytes  = 4096
+	historyGracePeriod   = 250 * time.Millisecond
+	historyGraceBytes    = 8 << 20
+	historyBlockBytes    = 4096
+	historyPrefetchBytes = 640
 	// An event is its version (8 bytes), the record's length (4 bytes), its type (1 byte) and the record.
 	eventHeaderBytes = 13
 )
@@ -58,6 +60,15 @@ func (l *eventLog) add(event storedEvent, now time.Duration) {
 	block.data = append(append(block.data, byte(event.kind)), event.encoded...)
 	block.lastVersion, block.lastTime = event.version, now
 	l.totalBytes += cap(block.data)
+	l.prefetchNext(block.data[len(block.data):cap(block.data)])
+}
+
+// prefetchNext loads the memory for the next event, which is the last block's unused bytes or else the spare block.
+func (l *eventLog) prefetchNext(unused []byte) {
+	prefetch.Slice(unused[:min(len(unused), historyPrefetchBytes)])
+	if len(unused) < historyPrefetchBytes && l.spare != nil {
+		prefetch.Slice(l.spare[:historyPrefetchBytes])
+	}
 }
 
 // startBlock adds a block for an event of eventBytes. The first block starts small, and grows by append.
