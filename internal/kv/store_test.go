@@ -125,17 +125,17 @@ func TestOneTagOrHotKeyIsNotSplittable(t *testing.T) {
 
 func TestSteadyGetsAndRenewalsDoNotAllocate(t *testing.T) {
 	fleet := newFleet(t, 1, 500)
-	runRound := func() {
-		for range 1000 {
+	runSecond := func() {
+		for range 5000 {
+			fleet.now += time.Second/5000 - fleetRenewalPeriod
 			fleet.renewRandom()
 			fleet.getRandom()
 		}
 	}
-	for range 100 { // fills the history, which is then recycled
-		runRound()
+	for fleet.now < 2*api.OutcomeRetention { // fills the history and the outcomes, whose blocks are then recycled
+		runSecond()
 	}
-	// Outcomes take a new chunk for each 256 writes until they are evicted.
-	if count := testing.AllocsPerRun(10, runRound); count > 20 {
-		t.Errorf("%v allocations for 1,000 gets and renewals, expected at most 20", count)
+	if count := testing.AllocsPerRun(20, runSecond); count > 0 {
+		t.Errorf("%v allocations for 5,000 gets and renewals, expected 0", count)
 	}
 }

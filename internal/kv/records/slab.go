@@ -9,15 +9,17 @@ import (
 // A cell is a slot number (4 bytes), a length (4 bytes) and an encoded record. A page is an array of 8 to 15
 // cells, and its size is a power of two, which the Go allocator serves without rounding.
 const (
-	cellHeaderBytes  = 8
-	minCellShift     = 6
-	maxCellShift     = 13
-	pageSizeCount    = maxCellShift - minCellShift + 1
-	classesPerSize   = 8
-	maxCellsPerPage  = 2*classesPerSize - 1
-	minPageBytes     = classesPerSize << minCellShift
-	largeClass       = pageSizeCount * classesPerSize // one cell for each page, of any size
+	cellHeaderBytes = 8
+	minCellShift    = 6
+	maxCellShift    = 13
+	pageSizeCount   = maxCellShift - minCellShift + 1
+	classesPerSize  = 8
+	maxCellsPerPage = 2*classesPerSize - 1
+	minPageBytes    = classesPerSize << minCellShift
+	largeClass      = pageSizeCount * classesPerSize // one cell for each page, of any size
+	// A table keeps spare pages of each size: minSparePages, minSpareBytes or 1/spareByteDivisor of its memory, whichever is most.
 	minSparePages    = 2
+	minSpareBytes    = 48 << 10
 	spareByteDivisor = 128
 	// A class keeps one gap for each pagesPerGap pages, and at most maxGapCount.
 	pagesPerGap = 4
@@ -187,7 +189,7 @@ func (s *slabs) takePage(class uint8) []byte {
 // recyclePage keeps an unused page of class as a spare, unless there are enough of its size.
 func (s *slabs) recyclePage(class uint8, page []byte) {
 	spares := s.getSpares(class)
-	if len(*spares) < minSparePages || len(*spares)*cap(page) < s.totalBytes/spareByteDivisor {
+	if len(*spares) < minSparePages || len(*spares)*cap(page) < max(minSpareBytes, s.totalBytes/spareByteDivisor) {
 		*spares = append(*spares, page[:0])
 		s.totalBytes += cap(page)
 	}
