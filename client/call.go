@@ -114,7 +114,10 @@ func (c *call) takeResult() (Result, error) {
 
 // wait returns once a started call that has no callback has ended.
 func (c *call) wait(ctx context.Context) {
-	c.client.await(ctx, c.done, getRequestError, func(cause error) { c.client.session.Cancel(&c.core, cause) })
+	c.client.await(ctx, c.done, getRequestError, func(cause error) {
+		c.client.startSubmitted()
+		c.client.session.Cancel(&c.core, cause)
+	})
 }
 
 // run starts a call that has no callback, and waits for it.
@@ -122,9 +125,7 @@ func (c *call) run(ctx context.Context) {
 	if ctx.Err() != nil {
 		c.err = getRequestError(ctx)
 	}
-	c.client.lock()
-	c.start()
-	c.client.unlock()
+	c.client.submit(c)
 	c.wait(ctx)
 }
 
@@ -174,11 +175,7 @@ func (c *Client) StartAll(submissions []Submission) {
 	}
 	c.lock()
 	defer c.unlock()
-	for first != nil {
-		current := first
-		first, current.next = current.next, nil
-		current.start()
-	}
+	startCalls(first)
 }
 
 // BatchResult is the end of one operation of a batch.

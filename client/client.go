@@ -122,6 +122,10 @@ func (c *Client) limitContext(ctx context.Context) (context.Context, context.Can
 
 // await waits for a signal on done. If ctx ends first, it calls cancel with the mutex held, which must lead to one.
 func (c *Client) await(ctx context.Context, done <-chan struct{}, getCause func(context.Context) error, cancel func(cause error)) {
+	if ctx.Done() == nil {
+		<-done // It costs less than a select.
+		return
+	}
 	select {
 	case <-done:
 	case <-ctx.Done():

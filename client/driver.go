@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
@@ -21,6 +22,11 @@ type driver struct {
 	// ctx ends when the driver closes.
 	ctx    context.Context
 	cancel context.CancelFunc
+
+	// submitted lists the calls that submit has collected, newest first.
+	submitted atomic.Pointer[call]
+	// hasConcurrentCallers is set if the last hold of the mutex that ended any call ended several.
+	hasConcurrentCallers atomic.Bool
 
 	mutex   sync.Mutex
 	session *session.Session
@@ -102,6 +108,9 @@ func (d *driver) unlock() {
 	clear(d.unflushed)
 	d.unflushed = d.unflushed[:0]
 	finished, now := d.firstFinished, d.now
+	if hasSeveral := finished != d.lastFinished; finished != nil && hasSeveral != d.hasConcurrentCallers.Load() {
+		d.hasConcurrentCallers.Store(hasSeveral)
+	}
 	d.firstFinished, d.lastFinished = nil, nil
 	d.mutex.Unlock()
 
