@@ -10,5 +10,8 @@ func Object[T any](object *T) { Bytes(unsafe.Pointer(object), unsafe.Sizeof(*obj
 // Slice prefetches the bytes of data.
 func Slice(data []byte) { Bytes(unsafe.Pointer(unsafe.SliceData(data)), uintptr(len(data))) }
 
+// String prefetches the bytes of text.
+func String(text string) { Bytes(unsafe.Pointer(unsafe.StringData(text)), uintptr(len(text))) }
+
 // Closure prefetches the first of the variables that the non-nil function value *function has captured.
 func Closure[F any](function *F) { Bytes(*(*unsafe.Pointer)(unsafe.Pointer(function)), 1) }

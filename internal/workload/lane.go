@@ -75,10 +75,12 @@ type lane struct {
 	nextRoundAt time.Duration
 	// readers holds the IDs of the clients that read.
 	readers Range
-	// drawn[:drawnCount] holds the leases of the next reads. prefetched keeps the loads that fetch them from being optimized away.
-	drawn           [64]int
-	drawnCount      int
-	prefetched      uint64
+	// draws is a ring. Each entry holds the lease of a coming read, and the random bits for the one after it.
+	draws [8]struct {
+		index int
+		bits  uint64
+	}
+	drawCount       uint
 	maxPendingCount int64
 	pendingCount    atomic.Int64
 	sender          sender
@@ -125,6 +127,9 @@ func newLane(g *Generator, shard Shard) *lane {
 	l.reads.slotLength = float64(time.Second) / readRate
 	l.renewals.advance(l.random)
 	l.reads.advance(l.random)
+	for range 2 * len(l.draws) {
+		l.drawLease() // It fills draws.
+	}
 	return l
 }
 
@@ -193,6 +198,7 @@ func (l *lane) sendNext(scheduledAt, now, end time.Duration) {
 		}
 	}
 	l.advanceLease()
+	g.prefetchLease(l.nextLease)
 }
 
 // advanceLease moves nextLease to the lane's next worker, and after the last one to the first one's next lease.
@@ -206,19 +212,16 @@ func (l *lane) advanceLease() {
 	}
 }
 
-// drawLease returns the lease of the next read. It draws many at a time, so that their cache misses overlap.
+// drawLease returns the lease of the next read. It works ahead, so that the cache misses of the popularity table, and
+// then those of the lease and its key, overlap with other work.
 func (l *lane) drawLease() int {
-	if g := l.generator; l.drawnCount == 0 {
-		for index := range l.drawn {
-			l.drawn[index] = g.popularity.draw(l.random.Uint64())
-		}
-		for _, index := range l.drawn {
-			l.prefetched += g.leases[index].version.Load() + uint64(g.leaseKeys.getKey(index)[0])
-		}
-		l.drawnCount = len(l.drawn)
-	}
-	l.drawnCount--
-	return l.drawn[l.drawnCount]
+	g, slot := l.generator, &l.draws[l.drawCount%uint(len(l.draws))]
+	l.drawCount++
+	index := slot.index
+	slot.index, slot.bits = g.popularity.draw(slot.bits), l.random.Uint64()
+	g.popularity.prefetchDraw(slot.bits)
+	g.prefetchLease(slot.index)
+	return index
 }
 
 // reserve counts an operation as pending, or else as an error.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/history"
+	"github.com/epochkv/epochkv/internal/prefetch"
 )
 
 // lease is what one process knows of a lease. It fits in one cache line.
@@ -41,6 +42,12 @@ func (l *lease) observe(version uint64, sequence uint32, knownVersion uint64, is
 		l.sequence = sequence
 	}
 	return nil
+}
+
+// prefetchLease prefetches what a request on lease index reads.
+func (g *Generator) prefetchLease(index int) {
+	prefetch.Object(&g.leases[index])
+	prefetch.String(g.leaseKeys.getKey(index))
 }
 
 // endHold ends the worker's belief that it holds lease index, if it has one. The caller holds the lease's mutex.

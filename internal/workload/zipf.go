@@ -1,6 +1,10 @@
 package workload
 
-import "math"
+import (
+	"math"
+
+	"github.com/epochkv/epochkv/internal/prefetch"
+)
 
 // zipf draws indexes from an exact Zipf distribution in constant time, by Walker's alias method.
 // rand.Zipf does not serve, because it needs an exponent above 1.
@@ -40,9 +44,14 @@ func newZipf(count int, exponent float64) zipf {
 	return table
 }
 
+func (z zipf) getEntryIndex(bits uint64) int { return int((bits >> 32) * uint64(len(z)) >> 32) }
+
+// prefetchDraw prefetches the entry that draw reads for bits.
+func (z zipf) prefetchDraw(bits uint64) { prefetch.Object(&z[z.getEntryIndex(bits)]) }
+
 // draw maps 64 random bits to an index.
 func (z zipf) draw(bits uint64) int {
-	index := int((bits >> 32) * uint64(len(z)) >> 32)
+	index := z.getEntryIndex(bits)
 	if entry := z[index]; uint32(bits) >= entry.threshold {
 		return int(entry.alias)
 	}
