@@ -118,6 +118,7 @@ func (c *call) wait(ctx context.Context) {
 		c.client.startSubmitted()
 		c.client.session.Cancel(&c.core, cause)
 	})
+	prefetch.Object(c) // Another core has written it.
 }
 
 // run starts a call that has no callback, and waits for it.

@@ -25,8 +25,6 @@ type driver struct {
 
 	// submitted lists the calls that submit has collected, newest first.
 	submitted atomic.Pointer[call]
-	// hasConcurrentCallers is set if the last hold of the mutex that ended any call ended several.
-	hasConcurrentCallers atomic.Bool
 
 	mutex   sync.Mutex
 	session *session.Session
@@ -108,9 +106,6 @@ func (d *driver) unlock() {
 	clear(d.unflushed)
 	d.unflushed = d.unflushed[:0]
 	finished, now := d.firstFinished, d.now
-	if hasSeveral := finished != d.lastFinished; finished != nil && hasSeveral != d.hasConcurrentCallers.Load() {
-		d.hasConcurrentCallers.Store(hasSeveral)
-	}
 	d.firstFinished, d.lastFinished = nil, nil
 	d.mutex.Unlock()
 

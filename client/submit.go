@@ -1,10 +1,6 @@
 package client
 
-import (
-	"runtime"
-
-	"github.com/epochkv/epochkv/internal/prefetch"
-)
+import "github.com/epochkv/epochkv/internal/prefetch"
 
 // submit makes submitted start soon. Of the goroutines that submit at about the same time, only the first takes the
 // mutex, and it starts the calls of all. The session then moves between cores, and writes to each socket, once for the group.
@@ -16,9 +12,6 @@ func (d *driver) submit(submitted *call) {
 	}
 	if previous != nil {
 		return
-	}
-	if d.hasConcurrentCallers.Load() {
-		runtime.Gosched() // The other goroutines that were just answered may be about to submit.
 	}
 	d.lock()
 	defer d.unlock()
