@@ -1,0 +1,195 @@
+package checker
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/audit/trace"
+)
+
+// expirySlack is the time by which a lease or a waiter may outlast its TTL while there is no fault.
+const expirySlack = 1500 * time.Millisecond
+
+// grant is what the trace shows of one fencing token.
+type grant struct {
+	// first is the first operation to return that showed the token as current.
+	first *trace.Operation
+	// claim is the operation that lets the holder rely on the lease for longest.
+	claim *trace.Operation
+	// releaseCall is when the holder gave up its claim.
+	releaseCall trace.Time
+	// end is the first operation to return that showed the token as ended.
+	end *trace.Operation
+}
+
+// getHoldEnd returns the time until which the holder was entitled to the lease.
+func (g *grant) getHoldEnd() trace.Time {
+	if g.claim == nil {
+		return 0
+	}
+	return min(g.claim.Call+g.claim.Result.Validity, g.releaseCall)
+}
+
+func getLeaseKey(operation *trace.Operation) string {
+	if operation.Request.Kind == trace.Delivery || !trace.IsLeaseKey(operation.Request.Key) {
+		return ""
+	}
+	return operation.Request.Key
+}
+
+// getCurrentToken returns the token that operation showed as current, or 0.
+func getCurrentToken(operation *trace.Operation) uint64 {
+	switch outcome := operation.Result.Outcome; {
+	case operation.Request.Kind == trace.Hold:
+		return 0
+	case outcome == trace.OK && operation.Request.Token != 0:
+		return operation.Request.Token
+	case outcome == trace.OK, outcome == trace.LeaseHeld:
+		return operation.Result.Record.Token
+	}
+	return 0
+}
+
+// getEndedToken returns the token that operation ended or showed as ended, or 0.
+func getEndedToken(operation *trace.Operation, tokens maximumIndex) uint64 {
+	switch kind, outcome := operation.Request.Kind, operation.Result.Outcome; {
+	case kind == trace.Hold:
+		return 0
+	case outcome == trace.LeaseLost, outcome == trace.ConditionFailed, kind == trace.Release && outcome == trace.OK:
+		return operation.Request.Token
+	case outcome == trace.NotFound && tokens.findBefore(operation.Call) != nil:
+		return getCurrentToken(tokens.findBefore(operation.Call))
+	}
+	return 0
+}
+
+func selectEarlier(first, second *trace.Operation) *trace.Operation {
+	if first == nil || second.Return < first.Return {
+		return second
+	}
+	return first
+}
+
+func (c *checker) checkLeases() {
+	for _, operations := range groupOperations(c.operations, getLeaseKey) {
+		tokens := newMaximumIndex(operations, getCurrentToken)
+		grants := collectGrants(operations, tokens)
+		c.Counts["lease grants"] += len(grants)
+		c.checkMonotonic("token-order", operations, getCurrentToken)
+		for token, grant := range grants {
+			c.checkHold(token, grant, tokens)
+		}
+		for _, operation := range operations {
+			if grant := grants[getCurrentToken(operation)]; grant != nil && grant.end != nil && grant.end.Return < operation.Call {
+				c.addViolation("ended-lease", "a token is current after its end", grant.end, operation)
+			}
+			if operation.Request.Kind == trace.Hold {
+				c.checkHandle(operation)
+			}
+		}
+		c.checkExpiry(operations)
+		c.checkLockQueue(operations, grants, c.checkHolders(operations))
+	}
+}
+
+func collectGrants(operations []*trace.Operation, tokens maximumIndex) map[uint64]*grant {
+	grants := map[uint64]*grant{}
+	for _, operation := range operations {
+		if token := getCurrentToken(operation); token != 0 {
+			if grants[token] == nil {
+				grants[token] = &grant{releaseCall: math.MaxInt64}
+			}
+			grants[token].first = selectEarlier(grants[token].first, operation)
+		}
+	}
+	for _, operation := range operations {
+		if ended := grants[getEndedToken(operation, tokens)]; ended != nil {
+			ended.end = selectEarlier(ended.end, operation)
+		}
+		named := grants[max(operation.Request.Token, getCurrentToken(operation))]
+		if named == nil {
+			continue
+		}
+		if operation.Request.Kind == trace.Release {
+			named.releaseCall = min(named.releaseCall, operation.Call)
+		}
+		if validity := operation.Result.Validity; validity > 0 && (named.claim == nil || operation.Call+validity > named.claim.Call+named.claim.Result.Validity) {
+			named.claim = operation
+		}
+	}
+	return grants
+}
+
+// checkHold requires that nobody saw a later token, or the end of this one, while its holder could rely on it.
+func (c *checker) checkHold(token uint64, held *grant, tokens maximumIndex) {
+	holdEnd := held.getHoldEnd()
+	if later := tokens.findBefore(holdEnd); later != nil && getCurrentToken(later) > token {
+		c.addViolation("lease-overlap", fmt.Sprintf("token %d was held until %v", token, holdEnd), held.claim, later)
+	}
+	if held.end != nil && held.end.Return < holdEnd {
+		c.addViolation("early-expiry", fmt.Sprintf("token %d was held until %v", token, holdEnd), held.claim, held.end)
+	}
+}
+
+// checkHandle requires that a handle lasts until its deadline and, with the default TTL, through every failover.
+func (c *checker) checkHandle(hold *trace.Operation) {
+	switch {
+	case hold.Result.Outcome != trace.LeaseLost:
+	case hold.Return < hold.Call+hold.Result.Validity:
+		c.addViolation("early-expiry", "a handle ended before its deadline", hold)
+	case hold.IsBounded && hold.Request.TTL >= api.DefaultTTL && !hasOverlap(c.exempt, hold.Return-hold.Request.TTL, hold.Return):
+		c.addViolation("live-holder", "a live holder lost its lease", hold)
+	}
+}
+
+// checkHolders requires one holder for each token, one token for each holder, and no grant to a failed acquisition.
+// A Lock can get several tokens, because it queues again if a grant expires before its first renewal.
+// checkHolders returns the token of each holder.
+func (c *checker) checkHolders(operations []*trace.Operation) map[string]uint64 {
+	holders, tokens := map[uint64]string{}, map[string]uint64{}
+	isLocker := map[string]bool{}
+	for _, operation := range operations {
+		isLocker[operation.Request.Holder] = operation.Request.Kind == trace.Lock
+	}
+	for _, operation := range operations {
+		token, holder := getCurrentToken(operation), operation.Result.Record.Holder
+		if operation.Result.Outcome == trace.OK && operation.Request.Holder != "" {
+			holder = operation.Request.Holder
+		}
+		if token == 0 || holder == "" {
+			continue
+		}
+		if holders[token] != "" && holders[token] != holder || tokens[holder] != 0 && tokens[holder] != token && !isLocker[holder] {
+			c.addViolation("token-identity", fmt.Sprintf("token %d had holder %q, and holder %q had token %d", token, holders[token], holder, tokens[holder]), operation)
+		}
+		holders[token], tokens[holder] = holder, token
+	}
+	for _, operation := range operations {
+		outcome := operation.Result.Outcome
+		if token := tokens[operation.Request.Holder]; operation.Request.Kind == trace.Acquire && token != 0 && outcome != trace.OK && outcome != trace.Unknown {
+			c.addViolation("token-identity", fmt.Sprintf("a failed acquisition was granted token %d", token), operation)
+		}
+	}
+	return tokens
+}
+
+// checkExpiry requires the expiry of a lease that is acquired once and then only read.
+// During faults it allows a failover and a second TTL, which a restarted copy begins.
+func (c *checker) checkExpiry(operations []*trace.Operation) {
+	acquisition := operations[0]
+	if acquisition.Request.Kind != trace.Acquire || acquisition.Result.Outcome != trace.OK ||
+		slices.ContainsFunc(operations[1:], func(operation *trace.Operation) bool { return operation.Request.Kind != trace.Get }) {
+		return
+	}
+	ttl := acquisition.Request.TTL
+	for _, read := range operations[1:] {
+		if read.Result.Outcome == trace.OK && (getLongestGap(c.episodes, acquisition.Return, read.Call) > ttl+expirySlack ||
+			getLongestGap(c.exempt, acquisition.Return, read.Call) > 2*ttl+failoverBound) {
+			c.addViolation("late-expiry", "an abandoned lease still exists", acquisition, read)
+			return
+		}
+	}
+}

@@ -1,0 +1,162 @@
+// Package faults draws random plans of faults that stay within the assumptions of docs/guarantees.md.
+//
+// A plan names machines and actions. audit/README.md defines the actions, and a script of the environment runs them.
+package faults
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	rackCount = 3
+	// quietPeriod separates episodes. It exceeds the bound of promise 5, so that a slow recovery is seen.
+	quietPeriod = 12 * time.Second
+)
+
+// Config describes the machines: controller members c1, c2, ..., nodes n1, n2, ... and recorders r1, r2, ...
+// Node i is in rack i mod 3.
+type Config struct {
+	Seed                                      uint64
+	Duration                                  time.Duration
+	ControllerCount, NodeCount, RecorderCount int
+	// Excluded lists the faults that the environment cannot make.
+	Excluded []string
+}
+
+// Step is one action. The steps of a plan run one after the other, each no earlier than its time.
+type Step struct {
+	Seconds float64 `json:"seconds"`
+	Action  string  `json:"action"`
+	// Machines are those on which the action runs. A cut loses what they send to Peers.
+	Machines []string `json:"machines,omitempty"`
+	Peers    []string `json:"peers,omitempty"`
+	// Arguments follow the action in the fault log or on a command line.
+	Arguments []string `json:"arguments,omitempty"`
+}
+
+// planner builds one episode at a time.
+type planner struct {
+	random                        *rand.Rand
+	excluded                      []string
+	controllers, nodes, recorders []string
+
+	steps            []Step
+	machines, faults []string
+	// used has the resources of which an episode may use only one.
+	used map[resource]bool
+}
+
+// DrawPlan returns the steps of as many episodes as fit into config.Duration.
+func DrawPlan(config Config) ([]Step, error) {
+	if config.ControllerCount < 3 || config.NodeCount < rackCount || config.RecorderCount < 1 {
+		return nil, fmt.Errorf("%d controller members, %d nodes and %d recorders: expected at least 3, 3 and 1", config.ControllerCount, config.NodeCount, config.RecorderCount)
+	}
+	p := &planner{
+		random: rand.New(rand.NewPCG(config.Seed, 0)), excluded: config.Excluded,
+		controllers: nameMachines("c", config.ControllerCount), nodes: nameMachines("n", config.NodeCount), recorders: nameMachines("r", config.RecorderCount),
+	}
+	var plan []Step
+	for start := quietPeriod.Seconds(); ; start = plan[len(plan)-1].Seconds + quietPeriod.Seconds() {
+		episode := p.drawEpisode()
+		if start+episode[len(episode)-1].Seconds > config.Duration.Seconds() {
+			return plan, nil
+		}
+		for _, step := range episode {
+			step.Seconds += start
+			plan = append(plan, step)
+		}
+	}
+}
+
+func nameMachines(prefix string, count int) (names []string) {
+	for index := range count {
+		names = append(names, fmt.Sprintf("%s%d", prefix, index+1))
+	}
+	return names
+}
+
+// drawEpisode returns steps from "begin" to "end", with times from 0.
+func (p *planner) drawEpisode() []Step {
+	p.steps, p.machines, p.faults, p.used = nil, nil, nil, map[resource]bool{}
+	switch draw := p.random.IntN(100); {
+	case draw < 40:
+		p.addFailover(p.pickMachines(p.nodes, 1))
+	case draw < 50:
+		p.addFailover(p.pickRack())
+	case draw < 56:
+		p.addGroupFault(p.pickMachines(p.controllers, len(p.controllers)/2+1), 0, p.drawSeconds(15, 40))
+	case draw < 62:
+		p.addFault(getFault("power-loss"), slices.Concat(p.controllers, p.nodes), 0, p.drawSeconds(0, 3))
+	case draw < 67:
+		p.addFault(getFault("isolation"), p.pickMachines(p.recorders, 1), 0, p.drawSeconds(3, 8))
+	case draw < 77:
+		p.addDiskLossWithoutPeer()
+	default:
+		p.addOverlappingFaults()
+	}
+	slices.SortStableFunc(p.steps, func(first, second Step) int { return cmp.Compare(first.Seconds, second.Seconds) })
+	begin := Step{Action: "begin", Arguments: []string{strings.Join(p.machines, ","), strings.Join(p.faults, ",")}}
+	return slices.Concat([]Step{begin}, p.steps, []Step{{Seconds: p.steps[len(p.steps)-1].Seconds, Action: "end"}})
+}
+
+// addFailover leaves a quorum and a controller majority. Its faults can outlast promise 5's bound, and a repair's delay.
+func (p *planner) addFailover(nodes []string) {
+	duration := p.drawSeconds(1, 18)
+	if p.random.IntN(8) == 0 {
+		duration = p.drawSeconds(32, 40)
+	}
+	if len(nodes) == 1 {
+		p.addRandomFault(nodes, 0, duration, func(fault) bool { return true })
+	} else {
+		p.addGroupFault(nodes, 0, duration)
+	}
+	if p.random.IntN(2) == 0 {
+		start := p.drawSeconds(0, 1)
+		p.addRandomFault(p.pickMachines(p.controllers, 1), start, max(duration-start, 1), func(fault) bool { return true })
+	}
+}
+
+// addDiskLossWithoutPeer lets one node fall behind, then takes a disk from a second while a third is unreachable.
+func (p *planner) addDiskLossWithoutPeer() {
+	machines := p.pickMachines(p.nodes, 3)
+	if p.random.IntN(3) == 0 {
+		machines = p.pickMachines(p.controllers, 3)
+	}
+	p.addFault(getFault("pause"), machines[:1], 0, 3)
+	p.addFault(getFault([]string{"old-disk", "empty-disk"}[p.random.IntN(2)]), machines[1:2], 2, 0.5)
+	p.addFault(getFault("isolation"), machines[2:], 2, p.drawSeconds(4, 10))
+}
+
+func (p *planner) addOverlappingFaults() {
+	for _, machine := range p.pickMachines(slices.Concat(p.controllers, p.nodes), 3+p.random.IntN(4)) {
+		p.addRandomFault([]string{machine}, p.drawSeconds(0, 5), p.drawSeconds(0, 8), func(candidate fault) bool { return !candidate.needsController })
+	}
+}
+
+func (p *planner) addGroupFault(machines []string, start, duration float64) {
+	p.addRandomFault(machines, start, duration, func(candidate fault) bool { return candidate.suitsGroup })
+}
+
+// drawSeconds returns a multiple of a quarter second.
+func (p *planner) drawSeconds(minimum, maximum int) float64 {
+	return float64(minimum) + float64(p.random.IntN(4*(maximum-minimum)+1))/4
+}
+
+func (p *planner) pickMachines(candidates []string, count int) (machines []string) {
+	for _, index := range p.random.Perm(len(candidates))[:min(count, len(candidates))] {
+		machines = append(machines, candidates[index])
+	}
+	return machines
+}
+
+func (p *planner) pickRack() (machines []string) {
+	for index := p.random.IntN(rackCount); index < len(p.nodes); index += rackCount {
+		machines = append(machines, p.nodes[index])
+	}
+	return machines
+}

@@ -1,0 +1,116 @@
+package recorder
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/epochkv/epochkv/audit/access"
+	"github.com/epochkv/epochkv/audit/trace"
+	"github.com/epochkv/epochkv/client"
+)
+
+const defaultTimeout = client.DefaultRequestTimeout
+
+// endpoint is one path to the cluster.
+type endpoint struct {
+	name     string
+	gateway  string
+	executor access.Executor
+	// isReliable is false if the recorder itself disturbs the path.
+	isReliable bool
+}
+
+type endpoints struct {
+	// direct and proxied are Go clients. gateways has gRPC and JSON, and keyPaths has /v1/kv/, for each node.
+	direct, gateways, keyPaths []*endpoint
+	proxied, commandLine       *endpoint
+	proxy                      *access.Proxy
+	closers                    []io.Closer
+}
+
+func openEndpoints(config Config) (*endpoints, error) {
+	e := &endpoints{}
+	var addresses []string
+	for _, node := range config.Nodes {
+		addresses = append(addresses, node.Address)
+	}
+	var err error
+	if e.proxy, err = access.StartProxy(addresses); err != nil {
+		return nil, err
+	}
+	e.closers = append(e.closers, e.proxy)
+	e.commandLine = &endpoint{name: "command", executor: access.Command{Binary: config.Binary, Endpoints: addresses}, isReliable: true}
+	e.direct = make([]*endpoint, 2)
+	var errs [3]error
+	e.direct[0], errs[0] = e.openClient("go-1", client.Config{Endpoints: addresses})
+	e.direct[1], errs[1] = e.openClient("go-2", client.Config{Endpoints: addresses})
+	e.proxied, errs[2] = e.openClient("go-proxied", client.Config{Endpoints: []string{e.proxy.Address()}, SingleConnection: true})
+	err = errors.Join(errs[:]...)
+	for _, node := range config.Nodes {
+		err = errors.Join(err, e.openGateways(node))
+	}
+	if err != nil {
+		e.close()
+		return nil, err
+	}
+	return e, nil
+}
+
+func (e *endpoints) openClient(name string, config client.Config) (*endpoint, error) {
+	opened, err := client.New(config)
+	if err != nil {
+		return nil, err
+	}
+	e.closers = append(e.closers, opened)
+	return &endpoint{name: name, executor: access.GoClient{Client: opened}, isReliable: !config.SingleConnection}, nil
+}
+
+func (e *endpoints) openGateways(node Node) error {
+	// gRPC's default backoff, of up to two minutes, would count as unavailability of the node.
+	connection, err := grpc.NewClient("passthrough:///"+node.HTTPAddress, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: 200 * time.Millisecond, Multiplier: 1, MaxDelay: time.Second}, MinConnectTimeout: 2 * time.Second}))
+	if err != nil {
+		return err
+	}
+	e.closers = append(e.closers, connection)
+	web := access.HTTP{Address: node.HTTPAddress, Client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 8, IdleConnTimeout: 5 * time.Second}}}
+	e.gateways = append(e.gateways,
+		&endpoint{name: "grpc", gateway: node.Machine, executor: access.NewGateway(connection), isReliable: true},
+		&endpoint{name: "http-json", gateway: node.Machine, executor: access.NewGateway(web), isReliable: true})
+	e.keyPaths = append(e.keyPaths, &endpoint{name: "http-kv", gateway: node.Machine, executor: web, isReliable: true})
+	return nil
+}
+
+func (e *endpoints) close() {
+	for _, closer := range e.closers {
+		closer.Close()
+	}
+}
+
+func (e *endpoints) pickDirect() *endpoint { return pickRandom(e.direct) }
+
+func (e *endpoints) pickGateway() *endpoint { return pickRandom(e.gateways) }
+
+func (e *endpoints) getProxied() *endpoint { return e.proxied }
+
+// pickStore returns an endpoint whose executor is an access.Store.
+func (e *endpoints) pickStore() *endpoint {
+	if drawPercent(50) {
+		return e.pickDirect()
+	}
+	return e.pickGateway()
+}
+
+// pickGatewayFor returns an HTTP or gRPC endpoint that can send request.
+func (e *endpoints) pickGatewayFor(request *trace.Request) *endpoint {
+	if request.Kind != trace.Transaction && drawPercent(33) {
+		return pickRandom(e.keyPaths)
+	}
+	return e.pickGateway()
+}

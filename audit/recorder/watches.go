@@ -1,0 +1,135 @@
+package recorder
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/epochkv/epochkv/audit/access"
+	"github.com/epochkv/epochkv/audit/trace"
+)
+
+const (
+	maxWatchDuration = 40 * time.Second
+	maxReaderStall   = 20 * time.Second
+)
+
+// watchSession follows one key or prefix through several streams and endpoints.
+type watchSession struct {
+	*recorder
+	watch  *trace.Watch
+	cursor string
+	// versions has the highest version received for each tag.
+	versions map[string]uint64
+	// writeMarker makes a change that the watch must report. It returns the key and the version, or 0 after a failure.
+	writeMarker func() (string, uint64)
+}
+
+func (r *recorder) startWatchWorkers() {
+	r.startWorkers(1, time.Second, func() {
+		r.followWatch(&trace.Watch{Key: r.registers.prefix, IsPrefix: true}, func() (string, uint64) { return r.putMarker(r.registers.pickGroup().keys[0]) })
+	})
+	r.startWorkers(1, time.Second, func() {
+		r.followWatch(&trace.Watch{Key: r.prefix + trace.LeaseDirectory, IsPrefix: true}, r.acquireMarker)
+	})
+	r.startWorkers(4, time.Second, func() {
+		generation := r.registers.pickGeneration()
+		target := pickRandom(generation.groups)
+		switch rand.N(4) {
+		case 0:
+			r.followWatch(&trace.Watch{Key: target.keys[0]}, func() (string, uint64) { return r.putMarker(target.keys[0]) })
+		case 1:
+			r.followWatch(&trace.Watch{Key: target.prefix, IsPrefix: true, IsFromList: true}, func() (string, uint64) { return r.putMarker(pickRandom(target.keys[:])) })
+		default:
+			r.followWatch(&trace.Watch{Key: generation.prefix, IsPrefix: true, IsFromList: true}, func() (string, uint64) { return r.putMarker(pickRandom(generation.groups).keys[0]) })
+		}
+	})
+}
+
+func (r *recorder) putMarker(key string) (string, uint64) {
+	return key, r.execute(r.pickDirect(), &trace.Request{Kind: trace.Put, Key: key, Value: r.newLabel()}).Record.Version
+}
+
+func (r *recorder) acquireMarker() (string, uint64) {
+	key := r.newLeaseKey()
+	return key, r.execute(r.pickDirect(), &trace.Request{Kind: trace.Acquire, Key: key, Holder: r.newLabel(), TTL: time.Second}).Record.Version
+}
+
+func (r *recorder) followWatch(watch *trace.Watch, writeMarker func() (string, uint64)) {
+	session := &watchSession{recorder: r, watch: watch, versions: map[string]uint64{}, writeMarker: writeMarker}
+	if watch.IsFromList {
+		list := r.execute(r.pickStore(), &trace.Request{Kind: trace.List, Key: watch.Key})
+		if list.Outcome != trace.OK {
+			return
+		}
+		watch.Started, watch.Listed, session.cursor = r.getTime(), list.Records, list.Cursor
+	}
+	watch.Outcome = trace.OK
+	for end := r.getTime() + rand.N(maxWatchDuration); r.getTime() < end && r.sleep(rand.N(time.Second)); {
+		if errors.Is(session.readStream(r.pickStore()), access.ErrHistoryLost) {
+			watch.Outcome = trace.HistoryLost
+			break
+		}
+	}
+	r.writer.Append(trace.Entry{Watch: watch})
+}
+
+// readStream opens a stream at the session's cursor, and reads it up to each of several markers.
+func (s *watchSession) readStream(through *endpoint) error {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	var stream access.Stream
+	err := s.recordDelivery(through, cancel, func() (err error) {
+		var cursor string
+		if stream, cursor, err = through.executor.(access.Store).Watch(ctx, s.watch.Key, s.watch.IsPrefix, s.cursor); err != nil {
+			return err
+		}
+		if s.cursor == "" {
+			s.watch.Started = s.getTime()
+		}
+		s.cursor = cursor
+		return nil
+	})
+	if err == nil && drawPercent(15) {
+		s.sleep(rand.N(maxReaderStall))
+	}
+	for markerCount := 1 + rand.N(30); err == nil && markerCount > 0 && s.sleep(rand.N(200*time.Millisecond)); markerCount-- {
+		key, version := s.writeMarker()
+		err = s.recordDelivery(through, cancel, func() error { return s.readUpTo(stream, trace.GetTag(key), version) })
+	}
+	return err
+}
+
+// recordDelivery records wait, and calls cancel if it takes longer than the default timeout.
+func (s *watchSession) recordDelivery(through *endpoint, cancel func(), wait func() error) error {
+	operation := s.beginOperation(through, &trace.Request{Kind: trace.Delivery, Key: s.watch.Key})
+	defer time.AfterFunc(defaultTimeout, cancel).Stop()
+	err := wait()
+	result := trace.Result{Outcome: trace.OK}
+	if errors.Is(err, access.ErrHistoryLost) {
+		result.Outcome = trace.HistoryLost
+	} else if err != nil {
+		result = trace.Result{Outcome: trace.Refused, Error: err.Error()}
+	}
+	// A stream to a gateway can have failed, unnoticed, in an earlier episode. Only a wait is a violation then.
+	operation.IsBounded = err == nil || through.gateway == "" || s.getTime()-operation.Call >= defaultTimeout
+	s.finishOperation(operation, result)
+	return err
+}
+
+func (s *watchSession) readUpTo(stream access.Stream, tag string, version uint64) error {
+	for s.versions[tag] < version {
+		events, cursor, err := stream()
+		if err != nil {
+			return err
+		}
+		for _, event := range events {
+			event.Received = s.getTime()
+			s.watch.Events = append(s.watch.Events, event)
+			s.versions[trace.GetTag(event.Record.Key)] = event.Record.Version
+		}
+		s.cursor = cursor
+	}
+	return nil
+}
