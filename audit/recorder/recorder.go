@@ -128,7 +128,7 @@ func (r *recorder) execute(through *endpoint, request *trace.Request) trace.Resu
 	return r.executeAttempt(through, request, 0, defaultTimeout).Result
 }
 
-func (r *recorder) executeBatch(through *endpoint, requests []*trace.Request) []trace.Result {
+func (r *recorder) executeBatch(through *endpoint, requests []*trace.Request) {
 	operations := make([]*trace.Operation, len(requests))
 	for index, request := range requests {
 		operations[index] = r.beginOperation(through, request)
@@ -140,7 +140,6 @@ func (r *recorder) executeBatch(through *endpoint, requests []*trace.Request) []
 	for index, operation := range operations {
 		r.finishOperation(operation, results[index])
 	}
-	return results
 }
 
 func pickRandom[Element any](elements []Element) Element { return elements[rand.N(len(elements))] }

@@ -1,0 +1,37 @@
+package trace
+
+import (
+	"bytes"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestTruncatedTraceIsRefused(t *testing.T) {
+	var file bytes.Buffer
+	writer := NewWriter(&file)
+	writer.Append(Entry{Operation: &Operation{ID: 1}})
+	if err := writer.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Read(bytes.NewReader(file.Bytes()[:file.Len()-1])); err == nil {
+		t.Error("Read of a truncated file succeeded, expected an error")
+	}
+}
+
+func TestFaultLogIsRelativeToTheStart(t *testing.T) {
+	episodes, err := ReadEpisodes(strings.NewReader("110 begin n1,c2 pause,kill\n130 end\n"), time.Unix(0, 100))
+	expected := []Episode{{Begin: 10, End: 30, Machines: []string{"n1", "c2"}, Faults: []string{"pause", "kill"}}}
+	if err != nil || !reflect.DeepEqual(episodes, expected) {
+		t.Errorf("ReadEpisodes: %v, error %v, expected %v", episodes, err, expected)
+	}
+}
+
+func TestMalformedFaultLogIsRefused(t *testing.T) {
+	for _, text := range []string{"1 begin n1 pause\n", "1 end\n", "x begin n1 pause\n2 end\n", "1 begin n1 pause\n2 begin n2 kill\n3 end\n"} {
+		if _, err := ReadEpisodes(strings.NewReader(text), time.Time{}); err == nil {
+			t.Errorf("ReadEpisodes(%q) succeeded, expected an error", text)
+		}
+	}
+}
