@@ -69,6 +69,7 @@ type Node struct {
 	applyWorker applyWorker
 
 	// The remaining fields are reused from one message or request to the next.
+	envelope    wire.Envelope
 	peerMessage wire.PeerMessage
 	request     api.Request
 	response    api.Response
@@ -106,7 +107,8 @@ func (n *Node) setLayout(layout routing.Layout) {
 func (n *Node) HandleMessage(payload []byte) error {
 	// Only a peer message is used up within this call, so only it may refer to payload.
 	n.peerMessage.ResetVT()
-	envelope := wire.Envelope{Peer: &n.peerMessage}
+	envelope := &n.envelope
+	*envelope = wire.Envelope{Peer: &n.peerMessage}
 	err := envelope.UnmarshalVTUnsafe(payload)
 	if err == nil && envelope.Peer.From == 0 {
 		// CloneVT would not do: it shares strings.
