@@ -63,6 +63,8 @@ type Settings struct {
 	MaxUnsentBytes int64
 	// EventLoopCount is as in server.Config.
 	EventLoopCount int
+	// PinsEventLoops gives each loop of a busy node a core, if the process may use exactly as many.
+	PinsEventLoops bool
 	// LinkBatchInterval is as in server.Config.
 	LinkBatchInterval time.Duration
 	// ShutdownTimeout bounds a graceful exit.
@@ -132,7 +134,7 @@ func (d *Daemon) open(parts assembly) error {
 		Security:       d.settings.Security,
 		Connections:    d.connections,
 		MaxUnsentBytes: d.settings.MaxUnsentBytes,
-		EventLoopCount: d.settings.EventLoopCount, LinkBatchInterval: d.settings.LinkBatchInterval,
+		EventLoopCount: d.settings.EventLoopCount, Cores: d.settings.chooseCores(), LinkBatchInterval: d.settings.LinkBatchInterval,
 	}, func(h host.Host) (_ host.Process, err error) {
 		d.process, err = parts.newProcess(d, rand.Uint64(), h)
 		return d.process, err

@@ -9,13 +9,9 @@ import (
 	"github.com/epochkv/epochkv/internal/transport"
 )
 
-const (
-	// maxTurnRequestCount ends a turn's client input. Members' messages then wait for one short turn, however many
-	// requests are queued, so that overload does not look like a failure to them.
-	maxTurnRequestCount = 512
-	// busyRequestCount is the number of requests in one tick from which the server is busy.
-	busyRequestCount = 200
-)
+// maxTurnRequestCount ends a turn's client input. Members' messages then wait for one short turn, however many
+// requests are queued, so that overload does not look like a failure to them.
+const maxTurnRequestCount = 512
 
 // inputs is what waits for a turn.
 type inputs struct {
@@ -104,13 +100,6 @@ func (s *Server) unlock() {
 	if s.posted.isPending.Load() {
 		s.postTurn()
 	}
-}
-
-// tickLocked also decides whether the server is busy.
-func (s *Server) tickLocked() {
-	s.isBusy.Store(s.memberPoller != nil && s.posted.requestCount >= busyRequestCount)
-	s.posted.requestCount = 0
-	s.process.Tick()
 }
 
 func (s *Server) handlePostedLocked() {

@@ -85,6 +85,8 @@ type Config struct {
 	// EventLoopCount is the number of event loops that read the clients' connections. It needs transport.CanPoll.
 	// With 0, each connection has a goroutine.
 	EventLoopCount int
+	// Cores is nil, or has a core for each event loop and one for the members' loop, to which a busy server pins them.
+	Cores []int
 	// LinkBatchInterval is the shortest time between two writes to one member. The messages in between share a packet.
 	LinkBatchInterval time.Duration
 }
@@ -123,6 +125,7 @@ type Server struct {
 	// prefetcher is process, or nil.
 	prefetcher     host.Prefetcher
 	now            time.Duration
+	busyUntil      time.Duration
 	isStopped      bool
 	stopErr        error
 	effects        *effects

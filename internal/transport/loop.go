@@ -18,6 +18,7 @@ type loop struct {
 	selector *selector
 	// stepper is set while Poller.Run is in progress. It belongs to the event loop.
 	stepper *stepper
+	pinning pinning
 
 	mutex sync.Mutex
 	// outboxes are to be transmitted by the loop.
@@ -58,10 +59,12 @@ type streamLoop[T any] struct {
 
 func (l *streamLoop[T]) run() {
 	defer l.selector.close()
+	defer l.pinning.moveTo(AnyCore)
 	var outboxes []*Outbox
 	var tasks []Task
 	var released []*Batch[T]
 	for isIdle, isClosing := false, false; ; {
+		l.pinning.yield()
 		timeout := l.runStep()
 		isIdle = isIdle && timeout != 0
 		l.mutex.Lock()

@@ -29,3 +29,11 @@ func receive(int, []byte) (int, error)            { return 0, errors.ErrUnsuppor
 
 // send leaves every write to a goroutine.
 func send(int, []byte) int { return 0 }
+
+// ListCores returns nil, since no event loop can be pinned here.
+func ListCores() []int { return nil }
+
+type pinning struct{}
+
+func (*pinning) moveTo(int) {}
+func (*pinning) yield()     {}
