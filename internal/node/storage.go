@@ -11,6 +11,7 @@ import (
 	"github.com/epochkv/epochkv/internal/kv"
 	"github.com/epochkv/epochkv/internal/marker"
 	"github.com/epochkv/epochkv/internal/replication"
+	"github.com/epochkv/epochkv/internal/vfs"
 	"github.com/epochkv/epochkv/internal/wal"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -187,7 +188,7 @@ func (n *Node) removeSnapshotLater(name string) {
 }
 
 func (n *Node) removeSnapshot(name string) {
-	n.host.RunDisk(host.QueueFiles, func() error { return n.config.FS.Remove(name) }, func(err error) {
+	n.host.RunDisk(host.QueueFiles, func() error { return vfs.RemoveGradually(n.config.FS, name) }, func(err error) {
 		if err != nil {
 			n.logger.Warn("cannot remove snapshot; the next start tries again", "file", name, "error", err)
 		}

@@ -7,19 +7,23 @@ import (
 	"github.com/epochkv/epochkv/internal/vfs"
 )
 
-// maxUnsyncedBytes bounds the data of one sync, because log writes to the same disk queue behind it.
-const maxUnsyncedBytes = 4 << 20
+// Log writes queue behind a snapshot's on the same disk. So a snapshot is written back after each writeBackBytes,
+// and synced after each maxUnsyncedBytes, which bounds what one sync flushes from the disk's own cache.
+const (
+	writeBackBytes   = 96 << 10
+	maxUnsyncedBytes = 4 << 20
+)
 
 // Writer creates a snapshot. After an error, WriteChunk and Commit return that error, and only Abort is useful.
 type Writer struct {
 	fs   vfs.FS
 	name string
 	// file is nil after Commit or Abort.
-	file        vfs.File
-	chain       checksumChain
-	size        int64
-	syncedBytes int64
-	err         error
+	file                          vfs.File
+	chain                         checksumChain
+	size                          int64
+	syncedBytes, writtenBackBytes int64
+	err                           error
 }
 
 // Create starts a snapshot, which replaces any file of that name at Commit.
@@ -63,6 +67,11 @@ func (w *Writer) sync() error {
 	return w.file.Sync()
 }
 
+func (w *Writer) writeBack() error {
+	w.writtenBackBytes = w.size
+	return w.file.WriteBack()
+}
+
 func (w *Writer) closeFile() error {
 	file := w.file
 	w.file = nil
@@ -77,6 +86,9 @@ func (w *Writer) WriteChunk(data []byte) error {
 	header := w.chain.addChunk(uint32(len(data)), data)
 	w.write(header[:])
 	w.write(data)
+	if w.size-w.writtenBackBytes >= writeBackBytes {
+		w.run(w.writeBack)
+	}
 	if w.size-w.syncedBytes >= maxUnsyncedBytes {
 		w.run(w.sync)
 	}

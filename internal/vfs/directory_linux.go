@@ -10,13 +10,26 @@ import (
 const directFlags = unix.O_DIRECT | unix.O_DSYNC
 
 // Sync uses fdatasync, which unlike fsync commits no journal transaction for a changed modification time.
-func (f diskFile) Sync() error {
-	err := unix.Fdatasync(int(f.Fd()))
+func (f diskFile) Sync() error { return f.callRetrying("fdatasync", unix.Fdatasync) }
+
+func (f diskFile) WriteBack() error {
+	return f.callRetrying("sync_file_range", func(descriptor int) error {
+		err := unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+		if errors.Is(err, errors.ErrUnsupported) {
+			return nil
+		}
+		return err
+	})
+}
+
+// callRetrying repeats a system call on the file's descriptor while it is interrupted.
+func (f diskFile) callRetrying(name string, call func(descriptor int) error) error {
+	err := call(int(f.Fd()))
 	for errors.Is(err, unix.EINTR) {
-		err = unix.Fdatasync(int(f.Fd()))
+		err = call(int(f.Fd()))
 	}
 	if err != nil {
-		return &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
+		return &fs.PathError{Op: name, Path: f.Name(), Err: err}
 	}
 	return nil
 }

@@ -4,3 +4,6 @@ package vfs
 
 // directFlags is 0 because only Linux has open flags for writes that are both direct and durable.
 const directFlags = 0
+
+// WriteBack does nothing, because only Linux can write a file back without a sync.
+func (diskFile) WriteBack() error { return nil }

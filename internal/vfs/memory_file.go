@@ -154,6 +154,8 @@ func (f *memoryFile) Truncate(size int64) error {
 	})
 }
 
+func (f *memoryFile) WriteBack() error { return f.run(func() error { return nil }) }
+
 // Sync fails as it does on Linux: the page cache keeps showing writes that will never reach the disk.
 func (f *memoryFile) Sync() error {
 	return f.run(func() error {

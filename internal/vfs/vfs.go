@@ -42,6 +42,9 @@ type File interface {
 	Size() (int64, error)
 	// Truncate shortens the file to size bytes.
 	Truncate(size int64) error
+	// WriteBack passes earlier writes to the disk, so that a later Sync has little to do. It makes nothing durable.
+	// After a failure, the writes may be lost even if a later Sync succeeds.
+	WriteBack() error
 	// Sync makes earlier writes durable. After a failure they may be lost even if a later Sync succeeds.
 	Sync() error
 }
@@ -69,6 +72,23 @@ func AllocateAligned(size, alignment int) []byte {
 	address := uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))
 	start := alignment - int(address%uintptr(alignment))
 	return buffer[start : start+size : start+size]
+}
+
+// removalStepBytes is the space that RemoveGradually frees at once.
+const removalStepBytes = 512 << 10
+
+// RemoveGradually is like FS.Remove, but frees a large file in steps, between which the disk serves other requests.
+// A file system that discards freed blocks would otherwise delay the log's writes. A crash can leave the file truncated.
+func RemoveGradually(directory FS, name string) error {
+	file, err := directory.Open(name)
+	if err != nil {
+		return err
+	}
+	size, err := file.Size()
+	for ; err == nil && size > removalStepBytes; size -= removalStepBytes {
+		err = file.Truncate(size - removalStepBytes)
+	}
+	return errors.Join(err, file.Close(), directory.Remove(name))
 }
 
 // RemoveIfExists is like FS.Remove, but a missing file is no error.

@@ -151,3 +151,22 @@ func TestCrashFailsAllCallsUntilRestart(t *testing.T) {
 		t.Errorf("clone has sectors %q, expected abc", describeSectors(clone, "file"))
 	}
 }
+
+func TestRemoveGraduallyRemovesFilesOfAnySize(t *testing.T) {
+	directory, err := OpenDirectory(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer directory.Close()
+	for _, size := range []int{0, removalStepBytes, 3*removalStepBytes + 1} {
+		file, err := directory.Create("file")
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = file.WriteAt(make([]byte, size), 0)
+		err = errors.Join(err, file.WriteBack(), file.Close(), RemoveGradually(directory, "file"))
+		if names, _ := directory.List(); err != nil || len(names) > 0 {
+			t.Errorf("file of %d bytes: files %q and error %v, expected neither", size, names, err)
+		}
+	}
+}

@@ -16,7 +16,7 @@ const (
 	// initialSegmentBytes is the size of the segment that Open pre-writes. It is small so that a start is quick.
 	initialSegmentBytes = 1 << 20
 	// zeroFillBytes is the size of one pre-write. A commit can queue behind one in the disk.
-	zeroFillBytes = 1 << 20
+	zeroFillBytes = 256 << 10
 	// maxSpareCount bounds the segments that wait for reuse. One round of snapshots can release most of the log.
 	// Only released segments become additional spares, so they never raise the peak disk use.
 	maxSpareCount = 64
@@ -96,7 +96,7 @@ func (s *segmentSet) maintain(h host.Host, releasedCount int, onResult func(erro
 				return s.fs.Rename(name, formatSegmentName(spare.sequence))
 			}, onResult)
 		} else {
-			h.RunDisk(host.QueueFiles, func() error { return s.fs.Remove(name) }, onResult)
+			h.RunDisk(host.QueueFiles, func() error { return vfs.RemoveGradually(s.fs, name) }, onResult)
 		}
 	}
 	s.released = slices.Delete(s.released, 0, releasedCount)
