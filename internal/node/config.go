@@ -39,6 +39,9 @@ type Tuning struct {
 	SegmentBytes int64
 	// MinLogBytes is the size that the log on disk may reach, however small the data, before snapshots shorten it.
 	MinLogBytes int64
+	// MaxExtendedLogBytes bounds a log that grows beyond the data's size to make snapshots rarer. It is MinLogBytes
+	// if only that is set.
+	MaxExtendedLogBytes int64
 	// LogMemoryBytes bounds the entries kept in memory for lagging followers.
 	LogMemoryBytes int
 	// HistoryBytes is the watch history that the node's copies share.
@@ -65,6 +68,7 @@ func (t Tuning) withDefaults() Tuning {
 	return Tuning{
 		SegmentBytes:          cmp.Or(t.SegmentBytes, 32<<20),
 		MinLogBytes:           cmp.Or(t.MinLogBytes, 256<<20),
+		MaxExtendedLogBytes:   cmp.Or(t.MaxExtendedLogBytes, t.MinLogBytes, 1<<30),
 		LogMemoryBytes:        cmp.Or(t.LogMemoryBytes, 128<<20),
 		HistoryBytes:          cmp.Or(t.HistoryBytes, 32<<20),
 		AppendBytes:           cmp.Or(t.AppendBytes, 512<<10),

@@ -21,6 +21,8 @@ const (
 	unpinned = wal.Offset(math.MaxUint64)
 	// diskStallTimeout is the duration of one write from which the disk is reported as stalled.
 	diskStallTimeout = 2 * time.Second
+	// logBytesPerLiveByte is the ratio that the log may reach while it is small and the disk has room.
+	logBytesPerLiveByte = 4
 )
 
 // snapshotFile describes a durable snapshot. The zero value is the empty state before the first entry.
@@ -195,7 +197,7 @@ func (n *Node) removeSnapshot(name string) {
 	})
 }
 
-// tickStorage measures usage, and keeps the log on disk no longer than the data that it would rebuild.
+// tickStorage measures usage, and keeps the log on disk within getLogLimit.
 func (n *Node) tickStorage(now time.Duration) {
 	s := &n.storage
 	var liveBytes, recordMemoryBytes int64
@@ -222,9 +224,18 @@ func (n *Node) tickStorage(now time.Duration) {
 			s.isReleasing = false
 			s.log.Release(neededOffset)
 		})
-	case s.save == nil && s.log.DiskBytes() > max(n.tuning.MinLogBytes, liveBytes) && now-s.saveFailedAt >= housekeepingInterval:
+	case s.save == nil && s.log.DiskBytes() > n.getLogLimit(liveBytes) && now-s.saveFailedAt >= housekeepingInterval:
 		oldest.startSave()
 	}
+}
+
+// getLogLimit returns the size of the log on disk from which snapshots shorten it. See journal/storage-layout.md.
+func (n *Node) getLogLimit(liveBytes int64) int64 {
+	extendedBytes := min(logBytesPerLiveByte*liveBytes, n.tuning.MaxExtendedLogBytes)
+	if quotaBytes := n.config.DiskQuotaBytes; quotaBytes > 0 {
+		extendedBytes = min(extendedBytes, quotaBytes-liveBytes)
+	}
+	return max(n.tuning.MinLogBytes, liveBytes, extendedBytes)
 }
 
 func (n *Node) checkLimits(now time.Duration, liveBytes, recordMemoryBytes int64) {
