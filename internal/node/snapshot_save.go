@@ -33,6 +33,8 @@ func (p *partition) startSave() {
 	s.save = &snapshotSave{
 		partition: p, cursor: p.getStore().NewCursor(), writer: p.newSnapshotWriter(p.copy.Log().GetPosition(index)),
 		files: partitionFiles{replayOffset: s.log.End(), pinnedOffset: unpinned}, dueOffset: s.log.End(),
+		// A chunk exceeds ChunkBytes by its last record.
+		chunk: make([]byte, 0, p.node.tuning.ChunkBytes*9/8),
 	}
 	p.copy.RewriteEntries(index)
 }
