@@ -71,3 +71,14 @@ The memory quota was compared with the encoded size of the records. A quota of 2
 Two writes could grow without bound at the quota: a renewal with a larger value, and any write with an idempotency key, even a failed one.
 Refusing both would break holders whose values vary by a few bytes, and careful deletes. They share a reserve of 1/16 of the partition instead.
 Beyond it an idempotency key gets `OVERLOADED`, not `QUOTA_EXCEEDED`: a definite failure would have to be stored, or a delayed attempt could still apply.
+
+## Connections in their handshake
+
+A connection counted toward `--max-connections` only once it had an identity. Silent ones could take the descriptors of the log and of the
+links between members, for 5 or 10 s at a time. They now share the same total, plus 128 so that a member can connect to a full node.
+
+| At the limit | Verdict, by argument |
+|---|---|
+| Refuse the new connection, or stop accepting | Silent connections then keep members out for the whole timeout. |
+| A small fixed bound on handshakes | A reconnect storm has tens of thousands of legitimate ones at once. |
+| Close the oldest one, once it has had 100 ms | Chosen. Nothing is closed while descriptors remain, and a full node still accepts 1,280 connections a second. |

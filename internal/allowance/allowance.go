@@ -2,6 +2,7 @@
 package allowance
 
 import (
+	"container/list"
 	"fmt"
 	"sync"
 )
@@ -16,6 +17,8 @@ type Pool struct {
 	mutex      sync.Mutex
 	total      int64
 	byIdentity map[string]int64
+	// pending holds a pendingConnection for each call of AddPending, oldest first.
+	pending list.List
 }
 
 // Acquire takes amount for identity, or returns an error that names the limit. The empty identity, which a plaintext

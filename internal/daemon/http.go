@@ -67,7 +67,7 @@ func (d *Daemon) serveHTTP(handler http.Handler, grpcServer *grpc.Server) {
 		advertisedHost, _, _ := net.SplitHostPort(d.address)
 		handler = origin.CheckHost(handler, append([]string{advertisedHost}, d.settings.HTTPHosts...))
 	}
-	httpListener, grpcListener := demux.Split(d.httpListener, tlsConfig, d.admitHTTP)
+	httpListener, grpcListener := demux.Split(d.httpListener, tlsConfig, d.connections.AddPending, d.admitHTTP)
 	d.runHTTPServer(handler, httpListener)
 	if grpcServer == nil {
 		grpcListener.Close()

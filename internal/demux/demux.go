@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -28,6 +29,9 @@ const (
 // or an error that refuses it.
 type Admit func(state *tls.ConnectionState) (release func(), err error)
 
+// AddPending counts a connection until it is admitted or closed, when remove is called. It may block, or close the connection.
+type AddPending func(connection io.Closer) (remove func())
+
 // admittedConn calls release when it closes.
 type admittedConn struct {
 	*net.TCPConn
@@ -47,13 +51,14 @@ func (c *admittedConn) Close() error {
 // A plaintext connection goes to http2 if it starts with HTTP/2's preface. If tlsConfig is not nil, the listeners return
 // a *tls.Conn whose handshake is complete. It goes to http2 only if its client does not offer HTTP/1.1,
 // as gRPC's clients never do and browsers always do.
-func Split(listener net.Listener, tlsConfig *tls.Config, admit Admit) (http1, http2 net.Listener) {
+func Split(listener net.Listener, tlsConfig *tls.Config, addPending AddPending, admit Admit) (http1, http2 net.Listener) {
 	if tlsConfig != nil {
 		tlsConfig = withProtocols(tlsConfig)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	branches := map[bool]*branch{false: newBranch(ctx, listener.Addr()), true: newBranch(ctx, listener.Addr())}
-	route := func(socket *admittedConn) {
+	route := func(socket *admittedConn, removePending func()) {
+		defer removePending()
 		connection, isHTTP2, err := detectProtocol(ctx, socket, tlsConfig)
 		if transport.IsPlaintextPeer(err) {
 			refuse(socket, http.StatusBadRequest, "this port requires HTTPS with a client certificate")
@@ -72,6 +77,7 @@ func Split(listener net.Listener, tlsConfig *tls.Config, admit Admit) (http1, ht
 			refuse(connection, http.StatusServiceUnavailable, err.Error())
 			return
 		}
+		removePending()
 		if socket.release.Store(&release); !branches[isHTTP2].deliver(connection) {
 			socket.Close()
 		}
@@ -82,7 +88,7 @@ func Split(listener net.Listener, tlsConfig *tls.Config, admit Admit) (http1, ht
 			socket, err := listener.Accept()
 			switch {
 			case err == nil:
-				go route(&admittedConn{TCPConn: socket.(*net.TCPConn)})
+				go route(&admittedConn{TCPConn: socket.(*net.TCPConn)}, addPending(socket))
 			case errors.Is(err, net.ErrClosed):
 				return
 			default:

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -12,6 +14,8 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/allowance"
+	"github.com/epochkv/epochkv/internal/localcluster"
 	"github.com/epochkv/epochkv/internal/transport"
 )
 
@@ -172,4 +176,30 @@ func TestManyWatchersOfALargeValueAreAllAnswered(t *testing.T) {
 	if tasks.Wait(); eventCount.Load() != watcherCount {
 		t.Errorf("%d watchers received the value, expected %d", eventCount.Load(), watcherCount)
 	}
+}
+
+func TestSilentConnectionsCountTowardTheLimitOnBothPorts(t *testing.T) {
+	const maxConnectionCount = 16
+	c := startClusterWithFlags(t, localcluster.Config{Layout: localcluster.GetDefaultLayout()},
+		localcluster.RoleNode, fmt.Sprint("--max-connections=", maxConnectionCount))
+	process := c.GetProcess("n1")
+	var first []net.Conn
+	for _, address := range []string{process.Address, process.HTTPAddress} {
+		for index := range maxConnectionCount + allowance.ExtraPendingCount + 1 {
+			connection, err := net.Dial("tcp", address)
+			check(t, err)
+			defer connection.Close()
+			if index == 0 {
+				first = append(first, connection)
+			}
+		}
+	}
+	for _, connection := range first {
+		// The native port's timeout sends a refusal, and that of the HTTP port comes after this deadline.
+		check(t, connection.SetDeadline(time.Now().Add(8*time.Second)))
+		if received, err := io.ReadAll(connection); len(received) > 0 || err != nil {
+			t.Errorf("the oldest connection to %s: received %q, error %v, expected it to be closed", connection.RemoteAddr(), received, err)
+		}
+	}
+	expectText(t, "a new connection", c.fetch("n1", "/healthz"), "ok")
 }

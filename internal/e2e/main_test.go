@@ -50,6 +50,17 @@ func startClusterWithLayout(t *testing.T, layout localcluster.Layout) *testClust
 	return startClusterWithConfig(t, localcluster.Config{Layout: layout})
 }
 
+// startClusterWithFlags gives flags to each process with role.
+func startClusterWithFlags(t *testing.T, config localcluster.Config, role string, flags ...string) *testCluster {
+	t.Helper()
+	config.Prepare = func(process *localcluster.Process) {
+		if process.Role == role {
+			process.Command = append(process.Command, flags...)
+		}
+	}
+	return startClusterWithConfig(t, config)
+}
+
 func startClusterWithConfig(t *testing.T, config localcluster.Config) *testCluster {
 	t.Helper()
 	c := &testCluster{t: t, ctx: newContext(t)}

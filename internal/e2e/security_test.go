@@ -29,13 +29,9 @@ import (
 // startSecureCluster starts a cluster with TLS, whose nodes get nodeFlags. Its client is an administrator.
 func startSecureCluster(t *testing.T, nodeFlags ...string) *testCluster {
 	t.Helper()
-	config := localcluster.Config{Layout: localcluster.GetDefaultLayout(), Prepare: func(process *localcluster.Process) {
-		if process.Role == localcluster.RoleNode {
-			process.Command = append(process.Command, nodeFlags...)
-		}
-	}}
+	config := localcluster.Config{Layout: localcluster.GetDefaultLayout()}
 	config.UsesTLS = true
-	return startClusterWithConfig(t, config)
+	return startClusterWithFlags(t, config, localcluster.RoleNode, nodeFlags...)
 }
 
 // tenant holds one identity's means to reach a cluster on each interface.

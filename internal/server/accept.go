@@ -32,7 +32,8 @@ func (s *Server) acceptConnections() {
 		connection, err := s.config.Listener.Accept()
 		switch {
 		case err == nil:
-			s.networkTasks.Go(func() { s.serveConnection(connection) })
+			removePending := s.config.Connections.AddPending(connection)
+			s.networkTasks.Go(func() { s.serveConnection(connection, removePending) })
 		case errors.Is(err, net.ErrClosed):
 			return
 		default:
@@ -43,7 +44,9 @@ func (s *Server) acceptConnections() {
 }
 
 // serveConnection completes the handshake, and then reads the connection or leaves that to an event loop.
-func (s *Server) serveConnection(socket net.Conn) {
+// It calls removePending once the connection is admitted or closed.
+func (s *Server) serveConnection(socket net.Conn, removePending func()) {
+	defer removePending()
 	var config *tls.Config
 	if s.config.Security != nil {
 		config = s.config.Security.ServerTLS
@@ -57,6 +60,9 @@ func (s *Server) serveConnection(socket net.Conn) {
 	hello, err := s.shakeHands(accepted, reader)
 	if err == nil {
 		err = s.admit(accepted, hello, reader)
+	}
+	if err == nil {
+		removePending()
 	}
 	poller, loopIndex := s.clientPoller, s.getLoopIndex(accepted.id)
 	if accepted.isMember {
