@@ -19,22 +19,28 @@ import (
 	"github.com/epochkv/epochkv/internal/workload"
 )
 
+// maxInFlightCount bounds the calls of one process that etcd has at a time. Further ones wait, which counts as their
+// latency. Without the bound, overload lowers etcd's throughput by a third. journal/etcd-comparison.md has the figures.
+const maxInFlightCount = 8192
+
 // etcdClient maps a lease to a key whose fencing token is its creation revision. A renewal is a put on the condition
 // of that revision, and a read is linearizable. The keys have no TTL, so etcd does no work for expiry.
 type etcdClient struct {
 	connections []*grpc.ClientConn
+	// inFlight is the process's semaphore for maxInFlightCount.
+	inFlight chan struct{}
 }
 
 // newEtcdDriver gives each client connectionCount connections, to the endpoints in turn.
 func newEtcdDriver(endpoints []string, connectionCount int) workload.Driver {
 	var totalCount atomic.Int64
+	inFlight := make(chan struct{}, maxInFlightCount)
 	return func(*client.Poller) (workload.Client, error) {
-		created := &etcdClient{}
+		created := &etcdClient{inFlight: inFlight}
 		for range connectionCount {
 			endpoint := endpoints[int(totalCount.Add(1))%len(endpoints)]
-			// A static window turns off gRPC's bandwidth probes, which would add a ping to each lone request.
 			connection, err := grpc.NewClient("passthrough:///"+endpoint, grpc.WithTransportCredentials(insecure.NewCredentials()),
-				grpc.WithNoProxy(), grpc.WithStaticStreamWindowSize(1<<20), grpc.WithStaticConnWindowSize(16<<20))
+				grpc.WithNoProxy(), grpc.WithStaticStreamWindowSize(streamWindowBytes), grpc.WithStaticConnWindowSize(connectionWindowBytes))
 			if err != nil {
 				return nil, errors.Join(err, created.Close())
 			}
@@ -51,6 +57,8 @@ func (c *etcdClient) Start(requests []*workload.Request) {
 }
 
 func (c *etcdClient) execute(request *workload.Request) (client.Result, error) {
+	c.inFlight <- struct{}{}
+	defer func() { <-c.inFlight }()
 	ctx, cancel := context.WithTimeout(context.Background(), client.DefaultRequestTimeout)
 	defer cancel()
 	store := etcdserverpb.NewKVClient(c.connections[rand.IntN(len(c.connections))])

@@ -7,12 +7,17 @@ import (
 
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/server/v3/embed"
+	"google.golang.org/grpc"
 )
 
 const (
 	etcdQuotaBytes = 8 << 30
 	// etcdGCPercent lets etcd spend memory to save CPU time, which is what the comparison measures.
 	etcdGCPercent = 400
+	// Static windows turn off gRPC's bandwidth probes, which would add a ping to each lone request.
+	streamWindowBytes, connectionWindowBytes = 1 << 20, 16 << 20
+	// streamWorkerCount goroutines serve requests, so that no request has to grow a new goroutine's stack.
+	streamWorkerCount = 2048
 )
 
 // newServerConfig keeps etcd's durability and read guarantees, and turns off what the load does not need.
@@ -25,6 +30,9 @@ func newServerConfig(name, directory, clientAddress, peerAddress, members string
 	config.QuotaBackendBytes, config.LogLevel, config.EnableGRPCGateway = etcdQuotaBytes, "error", false
 	// With its own HTTP listener, etcd serves gRPC without a connection multiplexer.
 	config.ListenClientHttpUrls = []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
+	config.GRPCAdditionalServerOptions = []grpc.ServerOption{
+		grpc.NumStreamWorkers(streamWorkerCount), grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
+	}
 	return config
 }
 
