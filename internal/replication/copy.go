@@ -103,7 +103,7 @@ type Copy struct {
 func NewCopy(config *Config, listener Listener, partition routing.Partition, state State, base Position) *Copy {
 	return &Copy{
 		config: config, listener: listener, partition: partition, state: state, isCurrentDurable: state.IsCurrent,
-		log: Log{base: base}, writtenIndex: base.Index, commitIndex: base.Index,
+		log: newLog(base, config), writtenIndex: base.Index, commitIndex: base.Index,
 	}
 }
 
@@ -243,6 +243,6 @@ func (c *Copy) TrimLog(appliedIndex ids.LogIndex) {
 
 // ShrinkBuffers returns unused memory.
 func (c *Copy) ShrinkBuffers() {
-	c.log.data.Shrink()
+	c.log.data.tail.data.Shrink()
 	c.log.ends.Shrink()
 }

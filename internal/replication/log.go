@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"sort"
 
 	"github.com/epochkv/epochkv/internal/fifo"
@@ -65,10 +66,14 @@ func validateEntries(data []byte) error {
 type Log struct {
 	// base is the position before the first entry in memory.
 	base Position
-	data fifo.Queue[byte]
-	// ends holds each entry's end offset. Offsets count from the log's creation, and data starts at baseOffset.
+	data segments
+	// ends holds each entry's end offset in data, which starts at baseOffset.
 	ends       fifo.Queue[int]
 	baseOffset int
+}
+
+func newLog(base Position, config *Config) Log {
+	return Log{base: base, data: segments{maxBytes: windowAppendCount * config.MaxAppendBytes}}
 }
 
 // Base returns the position before the first entry in memory.
@@ -81,20 +86,21 @@ func (l *Log) LastIndex() ids.LogIndex { return l.base.Index + ids.LogIndex(l.en
 func (l *Log) Last() Position { return l.GetPosition(l.LastIndex()) }
 
 // Bytes returns the size of the entries in memory.
-func (l *Log) Bytes() int { return l.data.Len() }
+func (l *Log) Bytes() int { return l.data.getEnd() - l.baseOffset }
 
 // GetPosition returns the position at index, which is between the base and the last entry.
 func (l *Log) GetPosition(index ids.LogIndex) Position {
 	if index == l.base.Index {
 		return l.base
 	}
-	epoch, _ := decodeEntry(l.data.Items()[l.getEnd(index-1):])
+	epoch, _ := decodeEntry(l.data.getFrom(l.getEnd(index - 1)))
 	return Position{epoch, index}
 }
 
 // GetPayload returns the payload at index. It is valid until the log next grows.
 func (l *Log) GetPayload(index ids.LogIndex) []byte {
-	return l.data.Items()[l.getEnd(index-1)+entryHeaderBytes : l.getEnd(index)]
+	start := l.getEnd(index - 1)
+	return l.data.getFrom(start)[entryHeaderBytes : l.getEnd(index)-start]
 }
 
 // Contains reports whether position is the base or an entry in memory.
@@ -105,9 +111,9 @@ func (l *Log) Contains(position Position) bool {
 // getEnd returns the offset in data at which the entry at index ends.
 func (l *Log) getEnd(index ids.LogIndex) int {
 	if index == l.base.Index {
-		return 0
+		return l.baseOffset
 	}
-	return l.ends.Items()[index-l.base.Index-1] - l.baseOffset
+	return l.ends.Items()[index-l.base.Index-1]
 }
 
 // CountBytes returns the size of the entries in memory in (after, last].
@@ -116,29 +122,30 @@ func (l *Log) CountBytes(after, last ids.LogIndex) int {
 }
 
 // getEntries returns the encoded entries after `after` and the index of their last, which is at most limit.
-// It stops at the first entry that reaches maxBytes.
+// It stops at the first entry that reaches maxBytes, or earlier at the end of a buffer.
 func (l *Log) getEntries(after, limit ids.LogIndex, maxBytes int) ([]byte, ids.LogIndex) {
 	start, last := l.getEnd(after), limit
-	if l.getEnd(limit)-start > maxBytes {
+	data := l.data.getFrom(start)
+	if maxBytes = min(maxBytes, len(data)); l.getEnd(limit)-start > maxBytes {
 		last = after + ids.LogIndex(sort.Search(int(limit-after), func(count int) bool {
 			return l.getEnd(after+ids.LogIndex(count))-start >= maxBytes
 		}))
 	}
-	return l.data.Items()[start:l.getEnd(last)], last
+	return data[:l.getEnd(last)-start], last
 }
 
 func (l *Log) appendEntry(epoch ids.Epoch, payload []byte) {
-	entry := l.data.Extend(entryHeaderBytes + len(payload))
+	entry := l.data.extend(entryHeaderBytes + len(payload))
 	binary.LittleEndian.PutUint64(entry, uint64(epoch))
 	binary.LittleEndian.PutUint32(entry[8:], uint32(len(payload)))
 	copy(entry[entryHeaderBytes:], payload)
-	l.ends.Push(l.baseOffset + l.data.Len())
+	l.ends.Push(l.data.getEnd())
 }
 
 // appendEncoded appends validated entries.
 func (l *Log) appendEncoded(entries []byte) {
-	end := l.baseOffset + l.data.Len()
-	copy(l.data.Extend(len(entries)), entries)
+	end := l.data.getEnd()
+	copy(l.data.extend(len(entries)), entries)
 	for len(entries) > 0 {
 		_, size := decodeEntry(entries)
 		end, entries = end+size, entries[size:]
@@ -160,7 +167,7 @@ func (l *Log) skipMatching(after ids.LogIndex, entries []byte) (ids.LogIndex, []
 }
 
 func (l *Log) truncateAfter(index ids.LogIndex) {
-	l.data.Truncate(l.getEnd(index))
+	l.data.truncate(l.getEnd(index))
 	l.ends.Truncate(int(index - l.base.Index))
 }
 
@@ -169,19 +176,23 @@ func (l *Log) releaseThrough(index ids.LogIndex) {
 	if index <= l.base.Index {
 		return
 	}
-	base, size := l.GetPosition(index), l.getEnd(index)
-	l.data.Drop(size)
+	base, offset := l.GetPosition(index), l.getEnd(index)
+	l.data.release(offset)
 	l.ends.Drop(int(index - l.base.Index))
-	l.base, l.baseOffset = base, l.baseOffset+size
+	l.base, l.baseOffset = base, offset
 }
 
 // CopyRange replaces l by the entries of source in (after, last].
 func (l *Log) CopyRange(source *Log, after, last ids.LogIndex) {
 	l.releaseThrough(l.LastIndex())
 	l.base = source.GetPosition(after)
-	l.appendEncoded(source.data.Items()[source.getEnd(after):source.getEnd(last)])
+	for after < last {
+		var entries []byte
+		entries, after = source.getEntries(after, last, math.MaxInt)
+		l.appendEncoded(entries)
+	}
 }
 
 func (l *Log) clone() Log {
-	return Log{base: l.base, data: l.data.Clone(), ends: l.ends.Clone(), baseOffset: l.baseOffset}
+	return Log{base: l.base, data: l.data.clone(), ends: l.ends.Clone(), baseOffset: l.baseOffset}
 }

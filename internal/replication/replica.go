@@ -112,6 +112,6 @@ func (c *Copy) Delete() {
 }
 
 func (c *Copy) resetLog(base Position) {
-	c.log = Log{base: base}
+	c.log = newLog(base, c.config)
 	c.writtenIndex, c.commitIndex, c.releaseIndex, c.matchIndex = base.Index, base.Index, 0, 0
 }
