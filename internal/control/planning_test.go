@@ -137,6 +137,29 @@ func TestMoveIsAbandonedWhenTheLearnerDies(t *testing.T) {
 	}
 }
 
+func TestMoveSurvivesOnlyAShortAbsenceOfAnotherMember(t *testing.T) {
+	for absence, isExpected := range map[time.Duration]bool{time.Second: true, 5 * time.Second: false} {
+		c := newSinglePartitionCluster(t, 4)
+		p, _, absent, other := c.getMembers()
+		destination := c.findNonMember(p)
+		c.mustCall(newMove(p, destination))
+		if p.Plan.Replaced == absent.id {
+			absent = other
+		}
+		absent.kill()
+		c.run(absence)
+		if p.Info.Active.Number != 1 {
+			t.Errorf("epoch %v became active while %s was missing", p.Info.Active, absent.name)
+		}
+		absent.start()
+		c.waitUntilHealthy(time.Second)
+		c.run(time.Second)
+		if hasMoved := p.Info.Active.Owner == destination.id; hasMoved != isExpected {
+			t.Errorf("absence of %v: %v, expected a move: %t", absence, p.PartitionRecord, isExpected)
+		}
+	}
+}
+
 func TestSplitReplacesTheParent(t *testing.T) {
 	c := newSinglePartitionCluster(t, 3)
 	_, owner, lagging, _ := c.getMembers()

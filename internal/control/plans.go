@@ -40,7 +40,7 @@ func (m *Machine) reviewPlan(p *partition, report *wire.CopyReport) bool {
 		m.logger.Warn("abandoning planned change", "partition", p.Info.Partition, "plan", p.Plan.Reason, "reason", fault)
 		return true
 	}
-	if report == nil || !m.isPlanReady(p, report, epoch) {
+	if report == nil || m.isObstructedByMissingMember(p) || !m.isPlanReady(p, report, epoch) {
 		return false
 	}
 	m.proposeBegin(p, &wire.PartitionChange{Begin: epoch, Reason: p.Plan.Reason})
@@ -65,14 +65,19 @@ func (m *Machine) findPlanFault(p *partition, epoch *wire.EpochInfo) string {
 			return fmt.Sprintf("%s is %s", n.Info.Name, obstacle)
 		}
 	}
-	if missing := m.findNode(p.missingMember); missing != nil && plan.Learner != 0 &&
-		m.canAcknowledge(m.getNode(p.Info.Active.Owner), m.getNode(plan.Replaced)) && missing.Info.Node != plan.Replaced {
-		return fmt.Sprintf("the member %s is missing", missing.Info.Name)
+	// Waiting out a short absence saves the learner's catch-up.
+	if m.isObstructedByMissingMember(p) && m.hasElapsed(p, p.missingAt, m.policy.ChangeTimeout) {
+		return fmt.Sprintf("the member %s is missing", m.getNode(p.missingMember).Info.Name)
 	}
 	if m.hasElapsed(p, p.planProgress.changedAt, m.policy.PlanTimeout) {
 		return fmt.Sprintf("it made no progress for %v", m.policy.PlanTimeout)
 	}
 	return ""
+}
+
+// isObstructedByMissingMember reports whether the plan of p would replace a member that works while another does not.
+func (m *Machine) isObstructedByMissingMember(p *partition) bool {
+	return p.missingMember != 0 && p.Plan.Learner != 0 && p.missingMember != p.Plan.Replaced && !m.isRepair(p)
 }
 
 // isRepair reports whether the plan of p replaces a member that does not work.
