@@ -41,7 +41,7 @@ None of these gave a wrong answer. Rates are those of the run that first showed 
 **A learner of a saturated partition never caught up** (seed 1799334115081725 at 04313cd, the one failure in 100,000). The window of
 unacknowledged entries limited the commits, and the learner had the same window. It kept pace, 30 entries behind, for ever, so a node's
 removal never ended. Committed entries now have a larger window. Test: `saturated-move`. A learner whose disk is slower than the
-writes still cannot catch up, because the owner does not slow down for it.
+writes needed [a limit on the writes](slow-learner.md).
 
 **A restart after a split could discard an intact copy** (seed 1799335528000000 at bfeb5b4, one in 100,000). Both children replay their
 parent's log records. Replay shortened a record that repeated entries for an unfinished snapshot, in place, so the second child saw

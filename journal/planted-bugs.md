@@ -10,7 +10,7 @@ A passing simulator shows nothing unless it fails when the code is wrong. `go ru
 | Patch files | They break when a neighboring line changes. |
 | One fragment for each change, applied with `go build -overlay` | Chosen. A fragment must occur exactly once in its package, so it may move between files. |
 
-Every bug gets the same sequence of runs: 25 seeds of `random`, one seed of each directed scenario but the four that test
+Every bug gets the same sequence of runs: 25 seeds of `random`, one seed of each directed scenario but those that test
 scale or load, and so on. The command does not know which scenario suits which bug.
 
 The invariants on messages end a run long before a client sees anything, which would leave the history checker untested. So after

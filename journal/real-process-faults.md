@@ -41,8 +41,7 @@ grows by an eighth. It does not exist until the first such delay. Renewals may u
 
 The first version counted a pause of the node as delay, and refused writes on waking. The simulator's `owner-pause` showed that.
 
-The window is not fair. A light client's writes are refused as often as the heavy one's, and waited up to 15 s in the short
-form; in the full form 2 of its 63,986 requests timed out after 30 s. No lease was lost.
+That window was not fair: a light client's writes waited up to 15 s. [Writes are now ranked](overload-fairness.md).
 
 ## A wrong guess
 

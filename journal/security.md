@@ -61,7 +61,7 @@ a machine with a load average above 100, so only large differences mean anything
 
 The wrong guess was that fixed limits below the node's queue sizes suffice. The write window shrinks to what the disks commit in
 200 ms, which can be below a tenant's 32 MiB. The flooder then takes each free byte at once, while the other tenant backs off. Now an identity with
-less than 64 KiB in flight may write until the window is exceeded eightfold.
+less than 64 KiB in flight may write until the window is exceeded eightfold. [Ranks](overload-fairness.md) later replaced that rule.
 
 ## Quotas
 

@@ -86,8 +86,7 @@ up to commit 9c108b6. It asked whether the old test was wrong, and whether the n
 | `bad-disk` on real processes flips bytes in a file's first half | Yes: it could miss all data. | Accepted. The simulator flips bits anywhere. |
 | `owner-pause`, `controller-disk` and `lost-reply` gained steps | They missed planted bugs. | Stricter |
 
-One limit was there from the start: `overload` on real processes counts the overload as an outage, so it does not bound a light client's wait during it.
-[guarantees.md](../docs/guarantees.md) says so.
+One limit was there from the start: `overload` on real processes did not bound a light client's wait during the overload. [It now does](overload-fairness.md).
 
 A second such review covered three later changes, and tried each unit test against mutations of the code.
 

@@ -86,15 +86,8 @@ func (a *account) add(change usage) {
 	}
 }
 
-// getWindowFactor returns the multiple of a partition's writeWindow up to which the account's writes are accepted.
-// An identity that occupies little thus still writes while another keeps the window full.
-func (a *account) getWindowFactor() int {
-	const smallIdentityFactor = 8
-	if a.identity != nil && a.identity.byteCount < minWindowBytes {
-		return smallIdentityFactor
-	}
-	return 1
-}
+// getIdentityUsage treats a connection without an identity as one.
+func (a *account) getIdentityUsage() *usage { return cmp.Or(a.identity, &a.usage) }
 
 // explainExcess returns the reason to refuse request, or "".
 func (a *account) explainExcess(request *api.Request, limits *ClientLimits) string {
@@ -142,12 +135,12 @@ func (s *accountSet) get(source origin, scope uint64) *account {
 	return found
 }
 
-// choosePayer returns the account to charge for request. While the node's queues are far below any limit, small
-// requests that cannot be parked share one account, which saves two cache misses for each lone request.
-func (n *Node) choosePayer(source origin, request *api.Request) *account {
+// choosePayer returns the account to charge for request. While the queues of the node and of p are far below any
+// limit, small requests that cannot be parked share one account, which saves two cache misses for each lone request.
+func (n *Node) choosePayer(p *partition, source origin, request *api.Request) *account {
 	const limitDivisor = 32
 	s := &n.accounts
-	isSmall := request.Operation == api.Operation_OPERATION_GET || isRenewal(request)
+	isSmall := request.Operation == api.Operation_OPERATION_GET || isRenewal(request) && !p.serving.isContended()
 	if isSmall && n.pendingCount*limitDivisor < s.limits.RequestCount && int64(n.pendingBytes+s.shared.byteCount)*limitDivisor < s.limits.Bytes {
 		return &s.shared
 	}

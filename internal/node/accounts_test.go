@@ -36,11 +36,6 @@ func TestAccountsBoundConnectionsAndIdentities(t *testing.T) {
 	expect(5, 0, watch, "share of --max-client-waiting")
 	expect(5, 0, get, "")
 
-	set.get(origin{connection: 1}, 7).add(usage{byteCount: minWindowBytes})
-	if large, small := set.get(origin{connection: 3}, 7).getWindowFactor(), set.get(origin{connection: 1}, 9).getWindowFactor(); large >= small {
-		t.Errorf("window factor %d of a large identity, expected less than a small one's %d", large, small)
-	}
-
 	if set.removeIdle(2 * accountRetention); len(set.accounts) != 4 || len(set.identities) != 1 {
 		t.Errorf("%d accounts and %d identities remain, expected 4 and 1", len(set.accounts), len(set.identities))
 	}

@@ -95,28 +95,27 @@ func (n *Node) serveRequest(source origin) bool {
 		n.refuse(source, api.Status_STATUS_INVALID, fmt.Sprintf("hash %016x of the key is outside partition %d", hash, p.id))
 		return true
 	}
-	payer := n.choosePayer(source, request)
-	if excess := payer.explainExcess(request, &n.accounts.limits); excess != "" || n.isOverloaded(p, payer, request) {
+	payer := n.choosePayer(p, source, request)
+	if excess := payer.explainExcess(request, &n.accounts.limits); excess != "" || n.isOverloaded(p, request) {
 		n.refuse(source, api.Status_STATUS_OVERLOADED, excess)
+	} else if rank, refusal := p.serving.admitWrite(payer, request); refusal != "" {
+		n.refuse(source, api.Status_STATUS_OVERLOADED, refusal)
 	} else {
-		p.serving.evaluate(source, payer, request)
+		p.serving.evaluate(source, payer, rank, request)
 	}
 	return true
 }
 
 // isOverloaded reports whether a queue is too long for another request. Renewals may use the last quarter of each.
-func (n *Node) isOverloaded(p *partition, payer *account, request *api.Request) bool {
+func (n *Node) isOverloaded(p *partition, request *api.Request) bool {
 	maxCount, maxBytes := n.tuning.MaxPendingCount, n.tuning.MaxPendingBytes
-	hasPriority := isRenewal(request)
-	if !hasPriority {
+	if !isRenewal(request) {
 		maxCount, maxBytes = maxCount-maxCount/4, maxBytes-maxBytes/4
 	}
 	// One partition without a quorum must not fill the queues that all share.
 	const partitionShare = 2
-	uncommittedBytes := p.copy.GetUncommittedBytes()
 	return n.pendingCount >= maxCount || n.pendingBytes >= maxBytes || n.storage.log.PendingBytes() >= maxBytes ||
-		p.serving.countPending()*partitionShare >= maxCount || uncommittedBytes*partitionShare >= maxBytes ||
-		p.serving.window.isFull(uncommittedBytes/payer.getWindowFactor(), hasPriority) && request.IsWrite()
+		p.serving.countPending()*partitionShare >= maxCount || p.copy.GetUncommittedBytes()*partitionShare >= maxBytes
 }
 
 // redirectRequest answers n.request, which the node neither serves nor holds.

@@ -35,6 +35,7 @@ type pendingResponse struct {
 	// payer is charged for the response and for entryBytes.
 	payer      *account
 	entryBytes int32
+	rank       writeRank
 	isWoken    bool
 }
 
@@ -53,6 +54,7 @@ type service struct {
 	confirming, committing responseQueue
 	readLease              readLease
 	window                 writeWindow
+	throttle               writeThrottle
 	hashSharedAt           time.Duration
 	wokenBytes             int
 	// maintenanceIndex is the index of the unapplied entry of expiries or evictions, or 0.
@@ -125,14 +127,14 @@ func decodeTicket(ticket kv.Ticket) origin {
 }
 
 // evaluate decides a request against the log's tail, and queues its response.
-func (s *service) evaluate(source origin, payer *account, request *api.Request) {
+func (s *service) evaluate(source origin, payer *account, rank writeRank, request *api.Request) {
 	p, n := s.partition, s.partition.node
 	n.counters.countRequest(request.Operation)
 	p.requestCount++
 	p.markDirty()
 	response := &n.response
 	*response = api.Response{}
-	ticket, pending := encodeTicket(source, request), pendingResponse{destination: source, callID: request.CallId, payer: payer}
+	ticket, pending := encodeTicket(source, request), pendingResponse{destination: source, callID: request.CallId, payer: payer, rank: rank}
 	decision := s.evaluator.Evaluate(request, response, ticket, p.clock.read(n.host.Now()), n.mayGrow(p))
 	switch {
 	case decision.IsParked:
@@ -198,6 +200,7 @@ func (s *service) charge(pending *pendingResponse, sign int) {
 	n := s.partition.node
 	n.pendingCount, n.pendingBytes = n.pendingCount+sign, n.pendingBytes+sign*pending.size
 	pending.payer.add(usage{requestCount: sign, byteCount: sign * (pending.size + int(pending.entryBytes))})
+	s.window.admitted.add(pending.rank, sign*int(pending.entryBytes))
 	if pending.isWoken {
 		s.wokenBytes += sign * pending.size
 	}

@@ -118,7 +118,7 @@ func (n *Node) handleSnapshotReply(from ids.Node, reply *wire.SnapshotReply) {
 		t.endSends(func(other *snapshotSend) bool { return other == send })
 	} else if send.isInFlight && !send.chunk.IsLast && reply.ChunkCount == send.chunk.ChunkIndex+1 {
 		send.isInFlight, send.chunk.ChunkIndex = false, reply.ChunkCount
-		send.partition.copy.CountSnapshotProgress()
+		send.partition.copy.CountStoredChunk(from, len(send.chunk.Data))
 		send.sendNextChunk(n.host.Now())
 	}
 }

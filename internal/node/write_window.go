@@ -3,6 +3,8 @@ package node
 import (
 	"math"
 	"time"
+
+	"github.com/epochkv/epochkv/api"
 )
 
 const (
@@ -19,17 +21,31 @@ const (
 type writeWindow struct {
 	// limitBytes is 0 until the first delay.
 	limitBytes int
+	// admitted holds the entries whose responses are pending.
+	admitted   rankedBytes
 	adjustedAt time.Duration
 	// resumedAt is the end of the node's last pause, whose length says nothing about the load.
 	resumedAt time.Duration
 }
 
-// isFull reports whether a write must be refused. Renewals may exceed the limit by as much again.
-func (w *writeWindow) isFull(uncommittedBytes int, isRenewal bool) bool {
-	if isRenewal {
-		uncommittedBytes /= 2
+// isContended reports whether the window is at least half full. Only then are writes ranked.
+func (s *service) isContended() bool {
+	return s.window.limitBytes != 0 && s.partition.copy.GetUncommittedBytes() >= s.window.limitBytes/2
+}
+
+// admitWrite returns the rank of request in the window, or the reason to refuse it. It admits every read.
+func (s *service) admitWrite(payer *account, request *api.Request) (rank writeRank, refusal string) {
+	if s.isContended() && request.IsWrite() {
+		size := request.SizeVT()
+		rank = rankWrite(payer.getIdentityUsage().byteCount+size, payer.byteCount+size, isRenewal(request))
+		if s.window.admitted.countCompeting(rank) >= s.window.limitBytes {
+			return rank, "the partition's disks are behind its writes"
+		}
 	}
-	return w.limitBytes != 0 && uncommittedBytes >= w.limitBytes
+	if s.throttle.roundBytes != 0 && request.IsWrite() && !isRenewal(request) && !s.throttle.admit(payer, request.SizeVT()) {
+		return rank, "the partition limits its writes until a new copy has caught up"
+	}
+	return rank, ""
 }
 
 // adjust shrinks the window by a quarter while delay exceeds maxCommitDelay, and otherwise grows it by an eighth.
@@ -53,9 +69,10 @@ func (s *service) adjustWindow(now time.Duration) {
 	if now-s.window.adjustedAt >= windowInterval+pauseThreshold {
 		s.window.resumedAt = now
 	}
+	s.throttle.advance(s.partition.copy.GetWriteLimit())
 	if !s.partition.copy.HasQuorum() {
 		// Fewer writes would not shorten the wait.
-		s.window = writeWindow{adjustedAt: now}
+		s.window.limitBytes, s.window.adjustedAt = 0, now
 		return
 	}
 	var delay time.Duration

@@ -10,8 +10,8 @@ func offerWrites(w *writeWindow, bytesPerSecond int, duration time.Duration) (lo
 	const offeredBytes = 64 << 20
 	for elapsed := time.Duration(0); elapsed < duration; elapsed += windowInterval {
 		queuedBytes := offeredBytes
-		if w.isFull(queuedBytes, false) {
-			queuedBytes = w.limitBytes
+		if w.limitBytes != 0 {
+			queuedBytes = min(queuedBytes, w.limitBytes)
 		}
 		delay := time.Duration(queuedBytes) * time.Second / time.Duration(bytesPerSecond)
 		if elapsed >= duration-time.Second {
@@ -28,13 +28,5 @@ func TestWriteWindowFollowsDiskThroughput(t *testing.T) {
 		if delay := offerWrites(&w, bytesPerSecond, 6*time.Second); delay < maxCommitDelay/2 || delay > 2*maxCommitDelay {
 			t.Errorf("at %d bytes a second the longest delay is %v, expected about %v", bytesPerSecond, delay, maxCommitDelay)
 		}
-	}
-}
-
-func TestFullWriteWindowStillTakesRenewals(t *testing.T) {
-	var w writeWindow
-	w.adjust(0, time.Second, 0)
-	if w.isFull(0, false) || !w.isFull(minWindowBytes, false) || w.isFull(minWindowBytes, true) || !w.isFull(2*minWindowBytes, true) {
-		t.Errorf("the window is %+v, expected it to refuse writes from %d bytes and renewals from twice that", w, minWindowBytes)
 	}
 }

@@ -41,8 +41,7 @@ type follower struct {
 	sentIndex  ids.LogIndex
 	matchIndex ids.LogIndex
 	isCurrent  bool
-	// isCatchingUp is set from the start of a snapshot until the follower is nearly in sync.
-	isCatchingUp bool
+	catchUp    catchUp
 	// windowIndex is the index after which sent entries count toward the window.
 	windowIndex ids.LogIndex
 	// waitingSince is the time of the last probe, of the last progress, or at which entries became outstanding.
@@ -183,9 +182,8 @@ func (c *Copy) HandleAppendReply(from ids.Node, message *wire.AppendReply) {
 	}
 	f.isCurrent = f.isCurrent || message.IsCurrent
 	if index > f.matchIndex {
-		f.isCatchingUp = f.isCatchingUp && index < o.nextInSyncIndex
+		c.countStoredEntries(f, index)
 		f.matchIndex, f.windowIndex, f.waitingSince = index, index, c.config.Peers.Now()
-		o.progressCount += uint64(countIf(o.phase == PhaseReplicating || f.isCatchingUp))
 	}
 	if f.state <= stateProbing && index >= f.sentIndex {
 		f.state, f.sentIndex, f.windowIndex = stateStreaming, index, index
@@ -241,15 +239,9 @@ func (c *Copy) FindSnapshotReceiver() (node ids.Node, isMember bool) {
 // StartSnapshot records that the node from FindSnapshotReceiver is being sent a snapshot at index.
 func (c *Copy) StartSnapshot(node ids.Node, index ids.LogIndex) {
 	f := c.owner.findFollower(node)
-	f.state, f.sentIndex, f.isCatchingUp = stateReceivingSnapshot, index, true
+	f.state, f.sentIndex = stateReceivingSnapshot, index
+	f.catchUp.snapshotCount, f.catchUp.lowestLag = f.catchUp.snapshotCount+1, 0
 	c.releaseIndex = min(c.releaseIndex, index)
-}
-
-// IsCatchingUpBySnapshot reports whether a reachable follower is receiving a snapshot, or the entries after one.
-func (c *Copy) IsCatchingUpBySnapshot() bool {
-	return c.owner != nil && slices.ContainsFunc(c.owner.followers, func(f follower) bool {
-		return f.isCatchingUp && c.config.Peers.IsReachable(f.node)
-	})
 }
 
 // IsSendingSnapshot reports whether the transfer to node that started in epoch is still needed.
@@ -261,9 +253,6 @@ func (c *Copy) IsSendingSnapshot(node ids.Node, epoch ids.Epoch) bool {
 	f := o.findFollower(node)
 	return f != nil && f.state == stateReceivingSnapshot
 }
-
-// CountSnapshotProgress records that a follower has stored another chunk.
-func (c *Copy) CountSnapshotProgress() { c.owner.progressCount++ }
 
 // EndSnapshot resumes replication after a transfer, whether or not node installed the snapshot.
 func (c *Copy) EndSnapshot(node ids.Node, epoch ids.Epoch) {

@@ -45,6 +45,7 @@ type owner struct {
 
 	inSyncIndex, nextInSyncIndex ids.LogIndex
 	inSyncCheckedAt              time.Duration
+	pace                         pace
 
 	// neededRound is the highest round for which a read waits, and confirmedRound the highest that a replica confirmed.
 	neededRound, confirmedRound uint64
@@ -217,6 +218,7 @@ func (c *Copy) Tick() {
 	if now-o.inSyncCheckedAt >= inSyncInterval && o.startIndex > 0 {
 		o.inSyncIndex, o.nextInSyncIndex, o.inSyncCheckedAt = o.nextInSyncIndex, c.log.LastIndex(), now
 	}
+	c.measurePace(now)
 	for index := range o.followers {
 		c.tickFollower(&o.followers[index], now)
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/node"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -110,6 +111,11 @@ func (s *simulation) findLeader() (leader *machine) {
 func (s *simulation) locateKey(key string) *wire.PartitionInfo {
 	_, info, _ := s.observer.partitions.Find(routing.HashKey([]byte(key)))
 	return info
+}
+
+// addressRequest sets the fields that the client core would, for the active epoch in info.
+func (s *simulation) addressRequest(request *api.Request, info *wire.PartitionInfo) {
+	request.ClusterId, request.Partition, request.Epoch = s.findLeader().process.member.GetStats().ClusterID, info.Partition, info.Active.Number
 }
 
 func (s *simulation) getOwner(info *wire.PartitionInfo) *machine {

@@ -40,6 +40,13 @@ func (m *machine) slowDisk(latency, duration time.Duration) {
 	m.slowLatency, m.slowUntil = latency, m.simulation.now+duration
 }
 
+func (m *machine) getTransferTime(byteCount int) time.Duration {
+	if m.diskBytesPerSecond == 0 || m.simulation.isHealed {
+		return 0
+	}
+	return time.Duration(byteCount) * time.Second / time.Duration(m.diskBytesPerSecond)
+}
+
 // replaceDisk restarts the machine with disk. The marker survives, as it does when only the volume is swapped.
 func (m *machine) replaceDisk(disk *vfs.Memory, downtime time.Duration) {
 	m.kill(downtime)

@@ -34,6 +34,8 @@ type machine struct {
 	marker                             marker.Memory
 	stalledUntil, fullUntil, slowUntil time.Duration
 	slowLatency                        time.Duration
+	// diskBytesPerSecond, if not 0, limits the writes of each disk queue.
+	diskBytesPerSecond int
 	// hasDiskFault is set once a fault can have made a disk operation fail.
 	hasDiskFault bool
 	// crashCutsPower makes a crash at a disk operation a power loss.

@@ -125,14 +125,14 @@ func (p *process) scheduleDiskJob(queue host.Queue) {
 			s.schedule(host.TickInterval, func() { p.scheduleDiskJob(queue) })
 			return
 		}
-		job := p.diskQueues[queue][0]
+		job, writtenBytes := p.diskQueues[queue][0], m.disk.WrittenBytes()
 		err := m.runOnDisk(job.work)
 		if m.disk.IsCrashed() {
 			m.finishDiskCrash()
 			return
 		}
 		p.mayFail = p.mayFail || err != nil && m.hasDiskFault
-		s.schedule(p.drawDiskLatency(), func() {
+		s.schedule(p.drawDiskLatency()+m.getTransferTime(m.disk.WrittenBytes()-writtenBytes), func() {
 			if p.diskQueues[queue] = p.diskQueues[queue][1:]; len(p.diskQueues[queue]) > 0 {
 				p.scheduleDiskJob(queue)
 			}

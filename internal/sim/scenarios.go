@@ -52,6 +52,9 @@ func ListScenarios() []Scenario {
 		{"delayed-appends", runDelayedAppends},
 		{"duplicate-snapshot", runDuplicateSnapshot},
 		{"expired-ticket", runExpiredTicket},
+		{"unfair-flood", runUnfairFlood},
+		{"slow-learner", runSlowLearner},
+		{"too-slow-learner", runTooSlowLearner},
 	}
 }
 

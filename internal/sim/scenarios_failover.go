@@ -47,7 +47,7 @@ func (s *simulation) sendStaleRequests(m *machine, info *wire.PartitionInfo, req
 			"%s answered a request of the old epoch %d with %v", m.name, info.Active.Number, response)
 	}
 	for index, request := range requests {
-		request.ClusterId, request.Partition, request.Epoch = s.findLeader().process.member.GetStats().ClusterID, info.Partition, info.Active.Number
+		s.addressRequest(request, info)
 		request.CallId = uint64(index)
 		if request.IsWrite() {
 			request.ClientId, request.Sequence, request.SeenVersion = 2, uint64(index)+1, uint64(view.AppliedIndex)

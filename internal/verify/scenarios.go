@@ -33,6 +33,7 @@ func ListScenarios() []Scenario {
 		{"controller-outage", "the controller has no majority", runControllerOutage},
 		{"lost-reply", "a committed write's reply is lost, and the retry crosses a failover or a split", runLostReply},
 		{"overload", "twice the sustainable load", runOverload},
+		{"slow-learner", "a partition moves to a node whose disk is slower than the writes", runSlowLearner},
 		{"reconnect-storm", "all clients disconnect for 5 s, and return together", runReconnectStorm},
 		{"isolated-holder", "a holder's renewals are dropped or refused while a contender waits", runIsolatedHolder},
 		{"paused-waiter", "a waiting `epochkv lock` is paused beyond its TTL, and the lock is released", runPausedWaiter},

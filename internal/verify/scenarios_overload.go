@@ -109,7 +109,6 @@ func runOverload(r *run) {
 	})
 	overload.end = r.addEvent("end the overload")
 	writers.Wait()
-	r.recorder.addOutage(overload.start)
 	r.sleep(time.Second)
 	capacityAfter := excess.measureCapacity()
 
@@ -129,4 +128,29 @@ func runOverload(r *run) {
 	r.addDuration("refusal_p99", refusalP99)
 	r.addFigure("peak_node_memory_mb", float64(peakBytes)/1e6)
 	r.addDuration("other_clients_p99", r.recorder.measure(overload).P99)
+}
+
+// runSlowLearner moves a partition to a node whose disk stores less than the partition's writes.
+func runSlowLearner(r *run) {
+	const learnerBytesPerSecond = 8 << 20
+	const writesPerSecond = 3 * learnerBytesPerSecond / 2 / overloadValueBytes
+	s := r.newSetup(1)
+	s.NodeCount, s.RackCount, s.rate = 4, 4, 200
+	r.start(s)
+	excess, learner := &excessLoad{caller: r.newCaller("excess")}, r.findOutsider(r.getTarget())
+	r.setDiskFaults(learner, faultfs.Faults{BytesPerSecond: learnerBytesPerSecond})
+	ctx, stop := context.WithCancel(r.ctx)
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stop()
+	writers.Go(func() { runOpenLoop(ctx, writesPerSecond, func() { writers.Go(excess.write) }) })
+	r.sleep(2 * time.Second)
+
+	move, countBefore := period{start: r.readClock()}, excess.successCount.Load()
+	r.move(r.getTarget(), learner)
+	move.end = r.readClock()
+	r.addDuration("move_time", move.end-move.start)
+	r.addFigure("offered_writes_per_second", writesPerSecond)
+	r.addFigure("writes_per_second_during", float64(excess.successCount.Load()-countBefore)/(move.end-move.start).Seconds())
+	r.addDuration("other_clients_p99", r.recorder.measure(move).P99)
 }

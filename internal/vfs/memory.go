@@ -22,7 +22,8 @@ type Memory struct {
 	// nameChanges leads from durableNames to names.
 	nameChanges []nameChange
 
-	faults faultState
+	faults       faultState
+	writtenBytes int
 }
 
 // nameChange is a creation (from is empty), a removal (to is empty) or a rename.
@@ -56,6 +57,13 @@ func (m *Memory) Clone() *Memory {
 	}
 	clone.durableNames = maps.Clone(clone.names)
 	return clone
+}
+
+// WrittenBytes returns the total size of all writes so far.
+func (m *Memory) WrittenBytes() int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.writtenBytes
 }
 
 func (m *Memory) changeName(change nameChange) {

@@ -131,6 +131,7 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (writtenBytes int, err e
 		}
 		f.inode.write(data, int(offset))
 		writtenBytes = len(data)
+		f.memory.writtenBytes += len(data)
 		return err
 	})
 	return writtenBytes, err

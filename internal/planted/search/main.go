@@ -55,7 +55,7 @@ func main() {
 func listRound() (scenarios []sim.Scenario) {
 	for _, scenario := range sim.ListScenarios() {
 		switch scenario.Name {
-		case "rack-loss", "overload", "reconnect-storm", "controller-outage":
+		case "rack-loss", "overload", "reconnect-storm", "controller-outage", "unfair-flood", "slow-learner", "too-slow-learner":
 		case "random":
 			for range randomRunsPerRound {
 				scenarios = append(scenarios, scenario)

@@ -1,0 +1,127 @@
+package replication
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/ids"
+)
+
+// A follower that takes data more slowly than the owner appends it never catches up. See journal/slow-learner.md.
+const (
+	// paceInterval is the period over which an owner compares the two rates.
+	paceInterval = time.Second
+	// slowIntervalLimit is the number of consecutive intervals in which a follower hardly gains before writes are limited.
+	slowIntervalLimit = 2
+	// maxSlowdown is the ratio of the two rates beyond which the owner does not wait for a follower.
+	maxSlowdown = 4
+	// maxSnapshotCount is the number of snapshots after which a catch-up no longer counts as progress.
+	maxSnapshotCount = 3
+)
+
+// catchUp is an owner's record of a follower that is not nearly in sync.
+type catchUp struct {
+	snapshotCount int
+	// lowestLag is the smallest number of entries that the follower has lacked since its last snapshot began, or 0.
+	lowestLag ids.LogIndex
+	// storedBytes is the size of the chunks and entries that it has acknowledged in the present paceInterval.
+	storedBytes int
+}
+
+// pace is an owner's limit on the rate of writes.
+type pace struct {
+	measuredAt time.Duration
+	// measuredOffset is the log's end at measuredAt.
+	measuredOffset    int
+	slowIntervalCount int
+	// These are in bytes a second. storedRate is a moving average, demandedRate is that of the writes before the limit,
+	// and limit is 0 if there is none.
+	storedRate, demandedRate, limit int
+}
+
+// GetWriteLimit returns the bytes a second that a serving owner should append so that its followers catch up, or 0 for any number.
+func (c *Copy) GetWriteLimit() int { return c.owner.pace.limit }
+
+// IsCatchingUpBySnapshot reports whether a reachable follower is receiving a snapshot, or the entries after one.
+func (c *Copy) IsCatchingUpBySnapshot() bool {
+	return c.owner != nil && slices.ContainsFunc(c.owner.followers, func(f follower) bool {
+		return f.catchUp.snapshotCount > 0 && c.config.Peers.IsReachable(f.node)
+	})
+}
+
+// CountStoredChunk records that node has stored another byteCount bytes of a snapshot.
+func (c *Copy) CountStoredChunk(node ids.Node, byteCount int) {
+	f := c.owner.findFollower(node)
+	f.catchUp.storedBytes += byteCount
+	c.countProgress(f, true)
+}
+
+// countStoredEntries records that f has stored the entries after its matchIndex, up to index.
+func (c *Copy) countStoredEntries(f *follower, index ids.LogIndex) {
+	hasGained := false
+	if index >= c.owner.nextInSyncIndex {
+		f.catchUp = catchUp{}
+	} else if index < c.owner.inSyncIndex {
+		f.catchUp.storedBytes += c.log.CountBytes(f.matchIndex, index)
+		if lag := c.log.LastIndex() - index; f.catchUp.lowestLag == 0 || lag < f.catchUp.lowestLag {
+			f.catchUp.lowestLag, hasGained = lag, !f.isMember || f.catchUp.snapshotCount > 0
+		}
+	}
+	c.countProgress(f, hasGained)
+}
+
+// countProgress tells the controller to keep waiting. It abandons a plan whose follower only keeps pace, or starts over and over.
+func (c *Copy) countProgress(f *follower, hasGained bool) {
+	if c.owner.phase == PhaseReplicating || hasGained && f.catchUp.snapshotCount <= maxSnapshotCount {
+		c.owner.progressCount++
+	}
+}
+
+// mayLimitWrites reports whether f is behind, counts toward no commit, and may stay so at the present rate of writes.
+// A snapshot says little about the speed of the entries after it, so the first one limits nothing.
+// A member needs only a fixed part of the log to become current.
+func (c *Copy) mayLimitWrites(f *follower) bool {
+	if f.matchIndex >= c.owner.inSyncIndex || f.isMember && f.isCurrent || !c.config.Peers.IsReachable(f.node) {
+		return false
+	}
+	return f.catchUp.snapshotCount > 1 || !f.isMember && f.state <= stateProbing
+}
+
+func (c *Copy) measurePace(now time.Duration) {
+	p := &c.owner.pace
+	elapsed, offset := now-p.measuredAt, c.log.data.getEnd()
+	if elapsed < paceInterval {
+		return
+	}
+	toRate := func(byteCount int) int { return int(float64(byteCount) / elapsed.Seconds()) }
+	storedRate := math.MaxInt
+	for index := range c.owner.followers {
+		f := &c.owner.followers[index]
+		if c.mayLimitWrites(f) {
+			storedRate = min(storedRate, toRate(f.catchUp.storedBytes))
+		}
+		f.catchUp.storedBytes = 0
+	}
+	p.adjust(toRate(offset-p.measuredOffset), storedRate)
+	p.measuredAt, p.measuredOffset = now, offset
+}
+
+// adjust limits the writes to half of what the slowest follower stores. storedRate is math.MaxInt if none is behind.
+func (p *pace) adjust(writtenRate, storedRate int) {
+	if storedRate == math.MaxInt {
+		*p = pace{}
+		return
+	}
+	// A slow disk acknowledges a whole window at a time, and nothing in some intervals.
+	p.storedRate = (2*cmp.Or(p.storedRate, storedRate) + storedRate) / 3
+	if p.limit == 0 {
+		p.demandedRate = writtenRate
+	}
+	if hasHeadroom := p.storedRate-p.storedRate/4 >= p.demandedRate; hasHeadroom || p.storedRate < p.demandedRate/maxSlowdown {
+		p.slowIntervalCount, p.limit = 0, 0
+	} else if p.slowIntervalCount++; p.slowIntervalCount >= slowIntervalLimit {
+		p.limit = p.storedRate / 2
+	}
+}
