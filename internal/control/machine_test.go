@@ -150,8 +150,12 @@ func TestFollowerRedirectsAllButRouteQueries(t *testing.T) {
 	}
 }
 
-func TestLargeMapIsSentOnlyInPart(t *testing.T) {
-	c := newUnstartedCluster(t, clusterShape{nodeCount: 300, rackCount: 10, partitionCount: maxSharedPartitions + 1})
+func TestLargeMapIsSentOnlyInPart(t *testing.T) { requirePartialMaps(t, maxSharedPartitions+1) }
+
+func TestMapIsSentOnlyInPartToManyNodes(t *testing.T) { requirePartialMaps(t, 1024) }
+
+func requirePartialMaps(t *testing.T, partitionCount int) {
+	c := newUnstartedCluster(t, clusterShape{nodeCount: 300, rackCount: 10, partitionCount: partitionCount})
 	c.waitUntilHealthy(0)
 	n := c.nodes[0]
 	if count := len(n.knownNodes); count > 16 {

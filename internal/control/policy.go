@@ -34,7 +34,8 @@ type Policy struct {
 	SplitBytes uint64
 	// BusyRequestRate is the rate per second below which load causes neither a split nor a handover. Default 50,000.
 	BusyRequestRate float64
-	// MaxSharedPartitions is the size up to which every node is sent the whole map. Default 2,048.
+	// MaxSharedPartitions is the size up to which every node is sent the whole map, unless there are
+	// many nodes. Default 2,048.
 	MaxSharedPartitions int
 	// DisablesBalancing turns off balancing and automatic splits. Failover, repair and drain go on.
 	// It keeps partitions where a scripted test puts them, and is off by default because new nodes then stay empty.

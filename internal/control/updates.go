@@ -7,8 +7,12 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// maxSharedPartitions is the default of Policy.MaxSharedPartitions. It also bounds a RouteQuery's answer.
-const maxSharedPartitions = 2048
+const (
+	// maxSharedPartitions is the default of Policy.MaxSharedPartitions. It also bounds a RouteQuery's answer.
+	maxSharedPartitions = 2048
+	// maxSharedRoutes bounds nodes times partitions, with which the cost of sending everyone the whole map grows.
+	maxSharedRoutes = 1 << 17
+)
 
 // updateBuilder collects a MapUpdate without repeats.
 type updateBuilder struct {
@@ -91,7 +95,8 @@ func (b *updateBuilder) addReportedChanges(report *wire.Report) {
 }
 
 func (m *Machine) isMapShared() bool {
-	return max(int(m.layout), m.partitions.Len()) <= m.policy.MaxSharedPartitions
+	partitionCount := max(int(m.layout), m.partitions.Len())
+	return partitionCount <= m.policy.MaxSharedPartitions && partitionCount*len(m.nodes) <= maxSharedRoutes
 }
 
 // buildUpdate returns the changes after fromRevision that concern n.
