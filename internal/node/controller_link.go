@@ -12,10 +12,15 @@ import (
 
 const (
 	reportInterval = time.Second
-	// minReportGap bounds the rate of reports while the node's state changes.
-	minReportGap = time.Millisecond
+	// While the node's state changes, reports are minReportGap apart, plus reportGapPerCopy for each copy that they list.
+	minReportGap     = time.Millisecond
+	reportGapPerCopy = 20 * time.Microsecond
+	// unansweredReportGap is the least gap after a report that has no answer yet, so that a busy leader gets fewer.
+	unansweredReportGap = 100 * time.Millisecond
 	// controllerTimeout is the time without an answer after which the node tries another controller member.
-	controllerTimeout = 250 * time.Millisecond
+	// It doubles, up to maxTimeoutDoublings times, whenever that member names the same leader.
+	controllerTimeout   = 250 * time.Millisecond
+	maxTimeoutDoublings = 2
 	// waitLogInterval is the period of the warning that the node has not registered.
 	waitLogInterval = 10 * time.Second
 	// routeQueryLimit is the least number of partitions that one query asks for if the first is unknown.
@@ -42,6 +47,9 @@ type controllerLink struct {
 	isAwaitingAnswer bool
 	awaitedSince     time.Duration
 	isReportDue      bool
+	// silentLeader is the member that caused the last timeout.
+	silentLeader     string
+	timeoutDoublings int
 	// hasReportedStopping and hasSeenStopping track the request for a handover, and an answer that followed it.
 	hasReportedStopping, hasSeenStopping bool
 
@@ -59,12 +67,16 @@ func newControllerLink(addresses []string) controllerLink {
 }
 
 // isDue reports whether a message must be sent at now, and picks another member if the last one stayed silent.
-func (l *controllerLink) isDue(now time.Duration) bool {
-	if l.isAwaitingAnswer && now-l.awaitedSince >= controllerTimeout {
+func (l *controllerLink) isDue(now time.Duration, copyCount int) bool {
+	if l.isAwaitingAnswer && now-l.awaitedSince >= controllerTimeout<<l.timeoutDoublings {
+		l.silentLeader, l.isAwaitingAnswer, l.isReportDue = l.leader, false, true
 		l.tryNextMember()
-		l.isAwaitingAnswer, l.isReportDue = false, true
 	}
-	if elapsed := now - l.sentAt; elapsed < reportInterval && (!l.isReportDue || elapsed < minReportGap) {
+	gap := minReportGap + time.Duration(copyCount)*reportGapPerCopy
+	if l.isAwaitingAnswer {
+		gap = max(gap, unansweredReportGap)
+	}
+	if elapsed := now - l.sentAt; elapsed < reportInterval && (!l.isReportDue || elapsed < gap) {
 		return false
 	}
 	if !l.isAwaitingAnswer {
@@ -96,6 +108,9 @@ func (l *controllerLink) handleMapUpdate(update *wire.MapUpdate, now time.Durati
 	if update.IsQueryReply {
 		return
 	}
+	if l.isAwaitingAnswer && now-l.awaitedSince < controllerTimeout {
+		l.silentLeader, l.timeoutDoublings = "", 0
+	}
 	l.isAwaitingAnswer, l.heardAt, l.hasSeenStopping = false, now, l.hasReportedStopping
 	l.isMapShared = update.IsMapShared
 	if update.FromRevision <= l.knownRevision {
@@ -105,12 +120,17 @@ func (l *controllerLink) handleMapUpdate(update *wire.MapUpdate, now time.Durati
 	}
 }
 
-func (n *Node) handleLeaderHint(hint *wire.LeaderHint) {
-	l := &n.controller
+func (l *controllerLink) handleLeaderHint(hint *wire.LeaderHint) {
 	l.setAddresses(hint.ControllerAddresses)
-	if hint.LeaderAddress != "" {
-		l.leader, l.isAwaitingAnswer, l.isReportDue = hint.LeaderAddress, false, true
+	if hint.LeaderAddress == "" {
+		return
 	}
+	if hint.LeaderAddress == l.silentLeader {
+		l.timeoutDoublings = min(l.timeoutDoublings+1, maxTimeoutDoublings)
+	} else {
+		l.timeoutDoublings = 0
+	}
+	l.leader, l.isAwaitingAnswer, l.isReportDue = hint.LeaderAddress, false, true
 }
 
 func (n *Node) sendToController(envelope *wire.Envelope) {
@@ -127,7 +147,7 @@ func (n *Node) sendRegistration(now time.Duration) {
 		l.waitLoggedAt = now
 		n.logger.Warn("waiting to register; the controller must be bootstrapped, reachable and have a leader", "controllers", l.addresses)
 	}
-	if n.controller.isDue(now) {
+	if n.controller.isDue(now, 0) {
 		n.sendToController(&wire.Envelope{Register: &wire.Register{
 			Name: n.config.Name, Rack: n.config.Rack, Machine: n.config.Machine,
 			HttpAddress: n.config.HTTPAddress, Nonce: n.config.Nonce, SupersededIncarnation: n.controller.challenge,
@@ -137,7 +157,7 @@ func (n *Node) sendRegistration(now time.Duration) {
 
 func (n *Node) handleBeforeRegistration(clusterID uint64, hint *wire.LeaderHint, reply *wire.RegisterReply) {
 	if hint != nil {
-		n.handleLeaderHint(hint)
+		n.controller.handleLeaderHint(hint)
 	}
 	if reply == nil || reply.Nonce != n.config.Nonce {
 		return
@@ -177,21 +197,28 @@ func (n *Node) completeRegistration(clusterID uint64, reply *wire.RegisterReply)
 	n.logger.Info("registered", "incarnation", reply.Incarnation, "copy_count", len(n.partitionList), "is_marker_valid", isProven)
 }
 
-// queryRoutes asks the controller about up to limit partitions from hash on, unless the node has just done so.
-func (n *Node) queryRoutes(hash uint64, limit uint32) {
-	l := &n.controller
-	if now := n.host.Now(); now-l.queriedAt >= routeQueryGap {
+// admitQuery returns the member that node self asks about root, or "" if it has just asked, or has asked too much.
+func (l *controllerLink) admitQuery(root routing.Partition, self ids.Node, now time.Duration) (address string) {
+	if now-l.queriedAt >= routeQueryGap {
 		clear(l.queried)
 		l.queriedAt, l.queryRotation = now, l.queryRotation+1
 	}
-	root := n.layout.Locate(hash, 0)
 	if l.queried[root] || len(l.queried) >= maxRouteQueryCount {
-		return
+		return ""
 	}
 	l.queried[root] = true
+	return l.addresses[(int(self)+l.queryRotation)%len(l.addresses)]
+}
+
+// queryRoutes asks the controller about up to limit partitions from hash on, unless the node has just done so.
+func (n *Node) queryRoutes(hash uint64, limit uint32) {
+	address := n.controller.admitQuery(n.layout.Locate(hash, 0), n.replication.Self, n.host.Now())
+	if address == "" {
+		return
+	}
 	query := &wire.RouteQuery{Hash: hash, Limit: min(max(limit, routeQueryLimit), maxRouteCount)}
 	if n.hasRoute(hash) {
 		query.Limit = 1
 	}
-	n.sendToMember(l.addresses[(int(n.replication.Self)+l.queryRotation)%len(l.addresses)], &wire.Envelope{RouteQuery: query})
+	n.sendToMember(address, &wire.Envelope{RouteQuery: query})
 }

@@ -23,6 +23,10 @@ const (
 	handoverTimeout = 5 * time.Second
 	// housekeepingInterval is the period of the work that needs no prompt reaction.
 	housekeepingInterval = time.Second
+	// A node visits its partitions at every tick, but skips one for each copiesPerTick that it holds.
+	// maxSkippedTickCount keeps the visits well within leaseClockGrace.
+	copiesPerTick       = 256
+	maxSkippedTickCount = 4
 )
 
 // Node implements host.Process.
@@ -61,6 +65,7 @@ type Node struct {
 	isStopping, isStopped      bool
 	stopDeadline               time.Duration
 	housekeepingAt             time.Duration
+	skippedTickCount           int
 	counters                   Counters
 	// maintenanceCount is the number of partitions that have an unapplied entry of expiries or evictions.
 	maintenanceCount int
@@ -131,7 +136,7 @@ func (n *Node) HandleMessage(payload []byte) error {
 	case envelope.MapUpdate != nil:
 		return n.handleMapUpdate(envelope.MapUpdate)
 	case envelope.LeaderHint != nil:
-		n.handleLeaderHint(envelope.LeaderHint)
+		n.controller.handleLeaderHint(envelope.LeaderHint)
 	}
 	return nil
 }
@@ -149,6 +154,19 @@ func (n *Node) Tick() {
 	}
 	now := n.host.Now()
 	n.peers.tick(now)
+	if n.skippedTickCount++; n.skippedTickCount > min(len(n.partitionList)/copiesPerTick, maxSkippedTickCount) {
+		n.skippedTickCount = 0
+		n.tickPartitions(now)
+	}
+	n.releaseHeld(now, false)
+	n.releaseLookups(now)
+	if n.isStopping && n.isHandoverComplete(now) {
+		n.stop(nil)
+	}
+}
+
+// tickPartitions does the periodic work that visits every partition.
+func (n *Node) tickPartitions(now time.Duration) {
 	n.haltedPartitions = n.haltedPartitions[:0]
 	logBytes := 0
 	for _, p := range n.partitionList {
@@ -166,11 +184,6 @@ func (n *Node) Tick() {
 	n.tickStorage(now)
 	n.tickTransfers(now)
 	n.scheduleApplies(now)
-	n.releaseHeld(now, false)
-	n.releaseLookups(now)
-	if n.isStopping && n.isHandoverComplete(now) {
-		n.stop(nil)
-	}
 }
 
 func (n *Node) runHousekeeping(now time.Duration) {

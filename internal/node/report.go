@@ -29,7 +29,7 @@ func (p *partition) checkReport(inSyncCount int) {
 
 func (n *Node) sendReport(now time.Duration) {
 	l := &n.controller
-	if !l.isDue(now) {
+	if !l.isDue(now, len(n.partitionList)) {
 		return
 	}
 	l.sequence++

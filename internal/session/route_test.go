@@ -1,6 +1,7 @@
 package session
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -22,4 +23,14 @@ func TestLookupNamesAnOutdatedParentSoThatTheNodeRefreshesIt(t *testing.T) {
 	})
 	h.split(1)
 	expectError(t, h.wait(get).Err, nil)
+}
+
+func TestLookupStaysWithANodeThatIsFetchingTheRoute(t *testing.T) {
+	h := newHarness(t, 1, Config{})
+	h.unregistered = h.session.chooseContact().address
+	h.setRoute(1, 1, "d")
+	expectError(t, h.do(newGet("k")).Err, nil)
+	for index, lookup := range h.getSent(api.Operation_OPERATION_ROUTES) {
+		expectEqual(t, fmt.Sprintf("lookup %d went to the first node", index), lookup.address == h.unregistered, index < 3)
+	}
 }
