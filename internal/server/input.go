@@ -9,13 +9,8 @@ import (
 	"github.com/epochkv/epochkv/internal/transport"
 )
 
-const (
-	// prefetchCount is the number of requests that a host.Prefetcher sees at once.
-	prefetchCount = 32
-	// An input copies payloads of up to maxCopiedPayloadBytes, until it holds maxCopiedBytes.
-	maxCopiedPayloadBytes = 1 << 10
-	maxCopiedBytes        = 32 << 10
-)
+// prefetchCount is the number of requests that a host.Prefetcher sees at once.
+const prefetchCount = 32
 
 type frameKind uint8
 
@@ -87,7 +82,7 @@ func (in *input) addFrames(accepted *session, reader *transport.Reader) {
 		if !isComplete {
 			return
 		}
-		if start := len(in.copies); len(payload) <= maxCopiedPayloadBytes && start < maxCopiedBytes {
+		if start := len(in.copies); reader.IsBorrowing() {
 			in.copies = append(in.copies, payload...)
 			payload = in.copies[start:len(in.copies):len(in.copies)]
 		}

@@ -9,6 +9,8 @@ import (
 const (
 	// maxBatchCount bounds the connections that an event loop reads before it calls its handler.
 	maxBatchCount = 64
+	// scratchBytes is the size of the buffer that the readers of a batch borrow.
+	scratchBytes = 4 * maxBorrowedBytes
 	// densityWindowCount is the number of poll intervals over which a loop counts its input.
 	densityWindowCount = 128
 )
@@ -51,6 +53,7 @@ type streamLoop[T any] struct {
 	ready        []*Stream[T]
 	waitingCount int
 	spareBatches []*Batch[T]
+	scratch      []byte
 	// readCount counts the reads since windowStart. isDense tells whether the previous window had enough to poll.
 	readCount   int
 	windowStart time.Time
@@ -160,9 +163,14 @@ func (l *streamLoop[T]) readBatch() {
 	batch := l.spareBatches[len(l.spareBatches)-1]
 	l.spareBatches = l.spareBatches[:len(l.spareBatches)-1]
 	batch.Streams, l.ready = l.ready, batch.Streams
+	if l.scratch == nil {
+		l.scratch = make([]byte, scratchBytes)
+	}
+	scratch := l.scratch
 	for _, stream := range batch.Streams {
 		stream.isBusy = true
-		if err := stream.Reader.Fill(); stream.mayHaveInput {
+		var err error
+		if scratch, err = stream.Reader.fillBorrowing(scratch); stream.mayHaveInput {
 			if err != nil {
 				stream.Err = err
 			}
@@ -171,6 +179,9 @@ func (l *streamLoop[T]) readBatch() {
 	}
 	l.readCount += len(batch.Streams)
 	l.handle(batch)
+	for _, stream := range batch.Streams {
+		stream.Reader.endBorrowing()
+	}
 }
 
 func (l *streamLoop[T]) takeBack(batch *Batch[T]) {

@@ -42,7 +42,7 @@ type Batch[T any] struct {
 	loop    *streamLoop[T]
 }
 
-// Release gives the streams back to their event loop. The caller has taken all complete frames from them.
+// Release gives the streams back to their event loop.
 func (b *Batch[T]) Release() {
 	l := b.loop
 	l.mutex.Lock()
@@ -69,8 +69,8 @@ type Poller[T any] struct {
 	loopTasks sync.WaitGroup
 }
 
-// NewPoller starts the event loops. Each passes its batches to handle, which must not block. The batch can be
-// released later, by another goroutine. Meanwhile the loop serves its other connections.
+// NewPoller starts the event loops. Each passes its batches to handle, which must take all complete frames and not block.
+// The batch can be released later, by another goroutine. Meanwhile the loop serves its other connections.
 func NewPoller[T any](config PollerConfig, handle func(*Batch[T])) (*Poller[T], error) {
 	p := &Poller[T]{}
 	for range config.LoopCount {

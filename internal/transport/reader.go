@@ -7,6 +7,7 @@ import (
 
 const (
 	initialBufferBytes = 1024
+	maxBorrowedBytes   = 64 << 10
 	// retainedFraction is the part of the frame limit that a Reader may hold while it waits for a frame.
 	retainedFraction = 32
 	// shrinkAfterReads is the number of consecutive small reads after which a Reader halves its buffer.
@@ -22,6 +23,8 @@ type Reader struct {
 	buffer         []byte
 	start, end     int
 	smallReadCount int
+	// isBorrowing is set while buffer belongs to an event loop.
+	isBorrowing bool
 }
 
 // NewReader returns a Reader that refuses payloads of more than limit bytes.
@@ -49,6 +52,37 @@ func (r *Reader) Next() (payload []byte, isComplete bool, err error) {
 // It returns io.ErrUnexpectedEOF if the stream ends within a frame.
 func (r *Reader) Fill() error {
 	r.prepareBuffer()
+	return r.read()
+}
+
+// fillBorrowing is Fill into scratch, unless the reader has bytes pending or a buffer that its traffic has enlarged.
+// Most connections thus hold no buffer, and all read into cached memory. It returns the unused part of scratch.
+func (r *Reader) fillBorrowing(scratch []byte) (rest []byte, _ error) {
+	if r.start < r.end || len(r.buffer) > initialBufferBytes || len(scratch) < maxBorrowedBytes {
+		return scratch, r.Fill()
+	}
+	r.buffer, r.start, r.end, r.isBorrowing = scratch[:maxBorrowedBytes], 0, 0, true
+	err := r.read()
+	return scratch[r.end:], err
+}
+
+// IsBorrowing reports whether the payloads are valid only until a Poller's handler returns.
+func (r *Reader) IsBorrowing() bool { return r.isBorrowing }
+
+// endBorrowing moves the pending bytes to a buffer of the reader's own.
+func (r *Reader) endBorrowing() {
+	if !r.isBorrowing {
+		return
+	}
+	pending, size := r.buffer[r.start:r.end], 0
+	if len(pending) > 0 {
+		size = max(2*r.end, initialBufferBytes)
+	}
+	r.buffer, r.isBorrowing, r.smallReadCount = make([]byte, size), false, 0
+	r.start, r.end = 0, copy(r.buffer, pending)
+}
+
+func (r *Reader) read() error {
 	count, err := r.source.Read(r.buffer[r.end:])
 	r.end += count
 	if count == 0 && errors.Is(err, errWouldBlock) {
