@@ -110,7 +110,7 @@ func (l *streamLoop[T]) run() {
 
 func (l *streamLoop[T]) poll(isIdle, mayBlock bool, timeout time.Duration) {
 	if isIdle && !mayBlock {
-		sleep(l.pollInterval)
+		sleep(l.pollInterval, l.stepper != nil)
 	} else if mayBlock && timeout != noTimeout {
 		l.selector.waitUntilReady(timeout)
 	}

@@ -82,9 +82,14 @@ func (s *selector) close() {
 }
 
 // sleep is precise to tens of microseconds, whereas time.Sleep rounds up to a millisecond in an idle process.
-func sleep(duration time.Duration) {
+// With keepsProcessor it bypasses the Go scheduler, whose monitor thread would wake every 20 µs to take the processor.
+func sleep(duration time.Duration, keepsProcessor bool) {
 	interval := unix.NsecToTimespec(int64(duration))
-	_ = unix.Nanosleep(&interval, nil)
+	if keepsProcessor {
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&interval)), 0, 0)
+	} else {
+		_ = unix.Nanosleep(&interval, nil)
+	}
 }
 
 // detach takes the socket from the Go runtime's poller.

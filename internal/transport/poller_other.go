@@ -22,7 +22,7 @@ func (*selector) wake()                           {}
 func (*selector) close()                          {}
 func (*socket) detach() error                     { return errors.ErrUnsupported }
 func (*socket) release()                          {}
-func sleep(time.Duration)                         {}
+func sleep(time.Duration, bool)                   {}
 func duplicateDescriptor(int) (int, error)        { return 0, errors.ErrUnsupported }
 func shutDown(int, int) error                     { return errors.ErrUnsupported }
 func receive(int, []byte) (int, error)            { return 0, errors.ErrUnsupported }
