@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-const maxBatchLength = 256
+const maxBatchLength = 512
 
 // sender passes the calls that are due together to each client in one batch. It is for one goroutine.
 type sender struct {

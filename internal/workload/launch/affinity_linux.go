@@ -5,6 +5,8 @@ import (
 	"runtime"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/epochkv/epochkv/internal/transport"
 )
 
 // startOnOwnCores starts command on part index of count of this process's cores, or on all if they are fewer than count.
@@ -14,27 +16,14 @@ func startOnOwnCores(command *exec.Cmd, index, count int) error {
 	go func() {
 		// The child inherits this thread's affinity. The thread stays locked, and so ends with the goroutine.
 		runtime.LockOSThread()
-		var allowed unix.CPUSet
-		if unix.SchedGetaffinity(0, &allowed) == nil && allowed.Count() >= count {
-			part := selectCores(&allowed, index, count)
+		if cores := transport.ListCores(); len(cores) >= count {
+			var part unix.CPUSet
+			for _, core := range cores[len(cores)*index/count : len(cores)*(index+1)/count] {
+				part.Set(core)
+			}
 			_ = unix.SchedSetaffinity(0, &part) // The child also works without it.
 		}
 		result <- command.Start()
 	}()
 	return <-result
-}
-
-// selectCores returns part index of count consecutive, disjoint parts of allowed.
-func selectCores(allowed *unix.CPUSet, index, count int) (part unix.CPUSet) {
-	coreCount := allowed.Count()
-	for core, rank := 0, 0; rank < coreCount; core++ {
-		if !allowed.IsSet(core) {
-			continue
-		}
-		if rank*count/coreCount == index {
-			part.Set(core)
-		}
-		rank++
-	}
-	return part
 }
