@@ -35,7 +35,7 @@ func NewServerConn(accepted net.Conn, config *tls.Config) *Conn {
 }
 
 func newConn(plain net.Conn, config *tls.Config, wrap func(net.Conn, *tls.Config) *tls.Conn) *Conn {
-	c := &Conn{socket: socket{Conn: plain, descriptor: -1}}
+	c := &Conn{socket: socket{Conn: plain, descriptor: -1, isSecure: config != nil}}
 	c.Conn = &c.socket
 	if config != nil {
 		c.secure = wrap(&c.socket, config)
@@ -49,6 +49,24 @@ func (c *Conn) GetTLS() *tls.Conn { return c.secure }
 
 // Close closes the socket. It sends no TLS alert, because frames carry their own length.
 func (c *Conn) Close() error { return c.socket.Close() }
+
+// readAvailable reads a detached connection once. It returns errWouldBlock if there is no input.
+func (c *Conn) readAvailable(buffer []byte) (int, error) {
+	if c.secure == nil {
+		return c.socket.readRaw(buffer)
+	}
+	records := &c.socket.records
+	if records.unreadCount == 0 && !c.socket.isReadable {
+		return 0, errWouldBlock
+	}
+	count, err := c.secure.Read(buffer)
+	if errors.Is(err, errWouldBlock) {
+		records.unreadCount = 0
+	} else if count > 0 && count < len(buffer) {
+		records.unreadCount--
+	}
+	return count, err
+}
 
 // seal appends the TLS records that carry plaintext to sealed. From its first call on, the TLS layer writes
 // nothing to the socket itself: what it sends in answer to its peer leaves with the next records.
@@ -83,6 +101,8 @@ type socket struct {
 	// The remaining fields belong to the event loop. isReadable is cleared by a read that empties the socket,
 	// unless hasHungUp: the end of the stream is announced only once.
 	isReadable, hasHungUp bool
+	isSecure              bool
+	records               recordCounter
 }
 
 type writeAttempt struct {
@@ -93,6 +113,14 @@ type writeAttempt struct {
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
+	count, err := s.readRaw(buffer)
+	if s.isSecure {
+		s.records.add(buffer[:count])
+	}
+	return count, err
+}
+
+func (s *socket) readRaw(buffer []byte) (int, error) {
 	if !s.isDetached {
 		return s.Conn.Read(buffer)
 	}

@@ -27,7 +27,7 @@ type Stream[T any] struct {
 func (s *Stream[T]) Read(buffer []byte) (int, error) {
 	total := 0
 	for total < len(buffer) {
-		count, err := s.conn.Read(buffer[total:])
+		count, err := s.conn.readAvailable(buffer[total:])
 		if total += count; err != nil {
 			s.mayHaveInput = !errors.Is(err, errWouldBlock)
 			return total, err
