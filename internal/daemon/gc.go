@@ -11,24 +11,29 @@ import (
 const (
 	minHeapHeadroomBytes = 48 << 20
 	heapHeadroomPercent  = 15
+	// scanHeadroomFactor makes long collections rarer. Their work is in the memory that holds pointers,
+	// most of which belongs to TLS connections.
+	scanHeadroomFactor = 3
 	// runtimeMinHeapBytes is the runtime's minimum heap at 100 percent. It scales with the percentage.
 	runtimeMinHeapBytes = 4 << 20
 )
 
-// TuneGarbageCollector lets the heap grow by 15 percent, and at least 48 MiB, between two collections, until ctx ends.
+// TuneGarbageCollector lets the heap grow between two collections by 15 percent, by 48 MiB, or by three times its
+// memory with pointers, whichever is most, until ctx ends.
 // Go's default would double a large heap, and collect a small one many times a second.
 // It changes the whole process, and does nothing if GOGC is set.
 func TuneGarbageCollector(ctx context.Context) {
 	if os.Getenv("GOGC") != "" || ctx.Err() != nil {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	metrics.Read(samples)
-	debug.SetGCPercent(chooseGCPercent(samples[0].Value.Uint64() + samples[1].Value.Uint64()))
+	debug.SetGCPercent(chooseGCPercent(samples[0].Value.Uint64()+samples[1].Value.Uint64(), samples[2].Value.Uint64()))
 	// The cleanup of an unreachable object runs after the next collection.
 	runtime.AddCleanup(new(*byte), TuneGarbageCollector, ctx)
 }
 
-func chooseGCPercent(liveBytes uint64) int {
-	return int(max(heapHeadroomPercent, 100*minHeapHeadroomBytes/max(liveBytes, runtimeMinHeapBytes)))
+func chooseGCPercent(liveBytes, scannableBytes uint64) int {
+	headroomBytes := max(minHeapHeadroomBytes, min(scanHeadroomFactor*scannableBytes, liveBytes))
+	return int(max(heapHeadroomPercent, 100*headroomBytes/max(liveBytes, runtimeMinHeapBytes)))
 }

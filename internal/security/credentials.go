@@ -44,6 +44,8 @@ type material struct {
 	authorities *x509.CertPool
 	// roots holds the certificates of authorities.
 	roots []*x509.Certificate
+	// serverConfig is shared by the accepted connections.
+	serverConfig *tls.Config
 }
 
 // Load reads an identity's directory. logger reports reloads, and can be nil.
@@ -84,6 +86,11 @@ func readMaterial(directory string, previous *material) (_ *material, err error)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", filepath.Join(directory, CertificateFile), err)
+	}
+	loaded.serverConfig = &tls.Config{
+		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{loaded.certificate},
+		ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: loaded.authorities,
+		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 	}
 	return loaded, nil
 }
@@ -131,12 +138,7 @@ func (c *Credentials) GetCertificate() *x509.Certificate { return c.getMaterial(
 // NewServerConfig returns a configuration that requires a client certificate from the current authorities.
 func (c *Credentials) NewServerConfig() *tls.Config {
 	return &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-		current := c.getMaterial()
-		return &tls.Config{
-			MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{current.certificate},
-			ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: current.authorities,
-			SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
-		}, nil
+		return c.getMaterial().serverConfig, nil
 	}}
 }
 
