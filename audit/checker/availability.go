@@ -110,6 +110,9 @@ func (c *checker) checkAvailability() {
 			exemptByGateway[operation.Gateway] = exempt
 		}
 		wait := getLongestGap(exempt, operation.Call, operation.Return)
+		if operation.Result.LongestPage != 0 {
+			wait = min(wait, operation.Result.LongestPage)
+		}
 		c.LongestWait = max(c.LongestWait, wait)
 		if wait > failoverBound {
 			c.addViolation("failover-bound", fmt.Sprintf("a call waited for %v", wait), operation)

@@ -3,7 +3,9 @@ package recorder
 import (
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -15,7 +17,11 @@ import (
 	"github.com/epochkv/epochkv/client"
 )
 
-const defaultTimeout = client.DefaultRequestTimeout
+const (
+	defaultTimeout = client.DefaultRequestTimeout
+	// gatewayCallLimit keeps a silent node from blocking all workers, so that they go on testing the other nodes.
+	gatewayCallLimit = 4
+)
 
 // endpoint is one path to the cluster.
 type endpoint struct {
@@ -24,6 +30,8 @@ type endpoint struct {
 	executor access.Executor
 	// isReliable is false if the recorder itself disturbs the path.
 	isReliable bool
+	// callCount counts the unfinished calls through gateway. It is nil without one.
+	callCount *atomic.Int32
 }
 
 type endpoints struct {
@@ -80,10 +88,12 @@ func (e *endpoints) openGateways(node Node) error {
 	}
 	e.closers = append(e.closers, connection)
 	web := access.HTTP{Address: node.HTTPAddress, Client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 8, IdleConnTimeout: 5 * time.Second}}}
-	e.gateways = append(e.gateways,
-		&endpoint{name: "grpc", gateway: node.Machine, executor: access.NewGateway(connection), isReliable: true},
-		&endpoint{name: "http-json", gateway: node.Machine, executor: access.NewGateway(web), isReliable: true})
-	e.keyPaths = append(e.keyPaths, &endpoint{name: "http-kv", gateway: node.Machine, executor: web, isReliable: true})
+	callCount := new(atomic.Int32)
+	newEndpoint := func(name string, executor access.Executor) *endpoint {
+		return &endpoint{name: name, gateway: node.Machine, executor: executor, isReliable: true, callCount: callCount}
+	}
+	e.gateways = append(e.gateways, newEndpoint("grpc", access.NewGateway(connection)), newEndpoint("http-json", access.NewGateway(web)))
+	e.keyPaths = append(e.keyPaths, newEndpoint("http-kv", web))
 	return nil
 }
 
@@ -95,7 +105,17 @@ func (e *endpoints) close() {
 
 func (e *endpoints) pickDirect() *endpoint { return pickRandom(e.direct) }
 
-func (e *endpoints) pickGateway() *endpoint { return pickRandom(e.gateways) }
+func (e *endpoints) pickGateway() *endpoint { return pickBelowLimit(e.gateways) }
+
+// pickBelowLimit returns a random gateway, if possible one with fewer than gatewayCallLimit calls.
+func pickBelowLimit(gateways []*endpoint) *endpoint {
+	for _, index := range rand.Perm(len(gateways)) {
+		if gateways[index].callCount.Load() < gatewayCallLimit {
+			return gateways[index]
+		}
+	}
+	return pickRandom(gateways)
+}
 
 func (e *endpoints) getProxied() *endpoint { return e.proxied }
 
@@ -110,7 +130,7 @@ func (e *endpoints) pickStore() *endpoint {
 // pickGatewayFor returns an HTTP or gRPC endpoint that can send request.
 func (e *endpoints) pickGatewayFor(request *trace.Request) *endpoint {
 	if request.Kind != trace.Transaction && drawPercent(33) {
-		return pickRandom(e.keyPaths)
+		return pickBelowLimit(e.keyPaths)
 	}
 	return e.pickGateway()
 }

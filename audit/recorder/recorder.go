@@ -109,6 +109,10 @@ func (r *recorder) finishOperation(operation *trace.Operation, result trace.Resu
 
 // recordCall records call as request. If id is not 0, the call repeats or resolves the write with that ID.
 func (r *recorder) recordCall(through *endpoint, request *trace.Request, id uint64, timeout time.Duration, call func(context.Context) trace.Result) *trace.Operation {
+	if through.callCount != nil {
+		through.callCount.Add(1)
+		defer through.callCount.Add(-1)
+	}
 	operation := r.beginOperation(through, request)
 	if id != 0 {
 		operation.ID = id

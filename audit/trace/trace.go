@@ -130,8 +130,10 @@ type Result struct {
 	IsPartial bool `json:",omitzero"`
 	// Validity is the time, from the operation's Call, for which the holder may rely on the lease.
 	Validity time.Duration `json:",omitzero"`
-	Error    string        `json:",omitzero"`
-	Cursor   string        `json:"-"`
+	// LongestPage is the duration of the slowest request of a List.
+	LongestPage time.Duration `json:",omitzero"`
+	Error       string        `json:",omitzero"`
+	Cursor      string        `json:"-"`
 }
 
 // Operation is one call of a client.
