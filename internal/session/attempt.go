@@ -149,6 +149,7 @@ func (s *Session) HandleResponse(address string, response *api.Response) {
 			call.repetition.earlyResponses = append(call.repetition.earlyResponses, response)
 			return
 		}
+		s.observeLatency(call)
 		s.endAttempt(call, response.Status == api.Status_STATUS_IN_DOUBT)
 	}
 	switch {

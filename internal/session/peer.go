@@ -24,6 +24,8 @@ const (
 	maxPollInterval        = 500 * time.Millisecond
 	// maxQueryInterval bounds the time between two queries to a suspected node, and between two checks of a slow route.
 	maxQueryInterval = 2 * time.Second
+	// latencyFactor is the least multiple of the mean latency that silence, and the time between two polls, must last.
+	latencyFactor = 3
 )
 
 // peer is the state of one node's address.
@@ -91,7 +93,20 @@ func (s *Session) getPollInterval(p *peer) time.Duration {
 	if p.isSuspected {
 		interval = max(interval, min((s.host.Now()-p.suspectedAt)/8, maxPollInterval))
 	}
-	return s.addJitter(interval)
+	return interval
+}
+
+// observeLatency adds the time for which the current attempt of call was outstanding to the session's mean.
+func (s *Session) observeLatency(call *Call) {
+	const weight = 4
+	if call.Request.WaitMs == 0 {
+		s.meanLatency += (min(s.host.Now()-call.dueAt, maxQueryInterval) - s.meanLatency) / weight
+	}
+}
+
+// stretch lengthens a timeout while answers are slow. Otherwise delay would cause queries, and queries more delay.
+func (s *Session) stretch(timeout time.Duration) time.Duration {
+	return max(timeout, min(latencyFactor*s.meanLatency, maxQueryInterval))
 }
 
 // HandleLinkFailure reports that the connection to address has failed, and that no further response comes from it.
@@ -103,7 +118,7 @@ func (s *Session) HandleLinkFailure(address string, mayHaveSent bool, cause erro
 	}
 	s.suspect(failed, cause)
 	failed.isDown, failed.hasLink = true, false
-	failed.redialAt = s.host.Now() + s.getPollInterval(failed)
+	failed.redialAt = s.host.Now() + s.addJitter(s.getPollInterval(failed))
 	s.timers.stop(&failed.pollTimer)
 	if len(failed.stalledRoutes) > 0 {
 		s.schedulePoll(failed)
@@ -154,13 +169,17 @@ func findDenial(peers []*peer) error {
 
 // checkSilence handles an attempt that has had no response for at least silenceThreshold.
 func (s *Session) checkSilence(call *Call) {
-	now, owner := s.host.Now(), call.route.members[0]
+	now, owner, threshold := s.host.Now(), call.route.members[0], s.stretch(silenceThreshold)
+	if now-call.dueAt < threshold {
+		s.setCallTimer(call, call.dueAt+threshold)
+		return
+	}
 	// A node that answers other requests is slow, not gone, and would redirect this one by itself.
-	if now-owner.heardAt >= silenceThreshold {
+	if now-owner.heardAt >= threshold {
 		s.suspectSilent(owner)
 		s.markStalled(call.route)
 	}
-	if now-call.target.heardAt >= silenceThreshold && !s.config.ForwardsAll {
+	if now-call.target.heardAt >= threshold && !s.config.ForwardsAll {
 		s.suspectSilent(call.target)
 	}
 	s.checkProgress(call)
@@ -174,7 +193,7 @@ func (s *Session) checkSilence(call *Call) {
 	case s.isUnreachable(call.target) && !s.isUnreachable(next):
 		s.dispatch(call)
 	default:
-		s.setCallTimer(call, now+silenceThreshold)
+		s.setCallTimer(call, now+threshold)
 	}
 }
 
@@ -187,7 +206,7 @@ func (s *Session) checkProgress(call *Call) {
 		return
 	}
 	if now >= route.recheckAt {
-		route.recheckAt = now + min(age/2, maxQueryInterval)
+		route.recheckAt = now + s.stretch(min(age/2, maxQueryInterval))
 		s.markStalled(route)
 		s.probeEndpoints(route)
 	}

@@ -286,3 +286,24 @@ func TestIsolatedClientSendsLittleMoreThanItsCalls(t *testing.T) {
 	}
 	expectAtMost(t, "wait for the lost requests' repetition", h.now-healedAt, 3*time.Second)
 }
+
+func TestSlowNetworkCausesFewQueries(t *testing.T) {
+	const nodeCount, callCount, latency = 48, 90, time.Second
+	h := newHarness(t, 512, Config{})
+	for index, partition := range h.layout.Roots() {
+		h.setRoute(partition, 1, fmt.Sprint(index%nodeCount), "b", "c")
+	}
+	for index := range 15 {
+		h.do(newGet(fmt.Sprint(index)))
+	}
+	h.sent, h.serve = nil, func(sent attempt) *api.Response {
+		h.schedule(latency, func() { h.reply(sent, &api.Response{}) })
+		return nil
+	}
+	for index := range callCount {
+		h.start(newGet(fmt.Sprint(index%15)), 0)
+		h.advance(time.Second / 3)
+	}
+	expectAtMost(t, "ROUTES count", len(h.getSent(api.Operation_OPERATION_ROUTES)), callCount/3)
+	h.expectIdle()
+}

@@ -61,7 +61,7 @@ func (s *Session) pollRoutes(owner *peer) {
 	}
 	s.timers.stop(&owner.pollTimer)
 	if len(owner.stalledRoutes) > 0 {
-		s.timers.set(&owner.pollTimer, s.host.Now()+s.getPollInterval(owner))
+		s.timers.set(&owner.pollTimer, s.host.Now()+s.addJitter(s.stretch(s.getPollInterval(owner))))
 	}
 }
 

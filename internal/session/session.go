@@ -80,6 +80,8 @@ type cluster struct {
 	lookup           lookup
 	// unusedCheckAt is the earliest time at which TakeUnusedAddresses searches again.
 	unusedCheckAt time.Duration
+	// meanLatency is a moving average over the answered attempts.
+	meanLatency time.Duration
 	// queryDialAt is the earliest time at which a route query may open another connection.
 	queryDialAt time.Duration
 }
