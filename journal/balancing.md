@@ -70,5 +70,11 @@ test that allows the repair 10 s. The repair of gigabytes was not measured with 
 ## Not done
 
 Copies are balanced by count, not by bytes, and a node over its quota gets nothing but sheds nothing. Load moves only
-ownership, so the children of a busy partition stay on their three nodes until copy balancing moves one. Load balancing
-and automatic splits are tested only with model nodes, and their thresholds are estimates.
+ownership, so the children of a busy partition stay on their three nodes until copy balancing moves one. The thresholds of
+load balancing and automatic splits are estimates, and flags of the controller.
+
+## On real processes
+
+`internal/e2e/balancing_test.go` runs a split by size, splits by load that spread over three nodes, and the separation of two hot keys, with lowered
+thresholds. The first found a bug that model nodes could not have: one flag stood for "a split divides the data and the requests", so a partition with a hot
+key grew without bound. Nodes now report the two facts separately.

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/epochkv/epochkv/internal/control"
 	"github.com/epochkv/epochkv/internal/controller"
 	"github.com/epochkv/epochkv/internal/daemon"
 	"github.com/epochkv/epochkv/internal/server"
@@ -82,6 +83,7 @@ func newControllerCommand(g *globals, start func(daemon.ControllerSettings) (*da
 		Example: "  epochkv controller --id c1 --data-dir ./c1 --peers c1=127.0.0.1:7406,c2=127.0.0.1:7407,c3=127.0.0.1:7408",
 	}
 	command.Flags().StringVar(&peers, "peers", "", "every member, this one included, as ID=host:port,... (default: this member alone)")
+	addPolicyFlags(command.Flags(), &settings.Policy)
 	addServerFlags(command, g, &settings.Settings, "127.0.0.1:7406", func() (_ *daemon.Daemon, err error) {
 		if settings.Peers, err = controller.ParsePeers(peers); err != nil {
 			return nil, newUsageError("--peers: %w", err)
@@ -90,6 +92,15 @@ func newControllerCommand(g *globals, start func(daemon.ControllerSettings) (*da
 	})
 	command.AddCommand(listControllerAdminCommands(g)...)
 	return command
+}
+
+func addPolicyFlags(flags *pflag.FlagSet, policy *control.Policy) {
+	defaults := policy.WithDefaults()
+	policy.SplitBytes = defaults.SplitBytes
+	flags.Var((*byteSize)(&policy.SplitBytes), "split-size", "size above which a partition is split")
+	flags.Float64Var(&policy.BusyRequestRate, "busy-request-rate", defaults.BusyRequestRate,
+		"requests a second below which load neither splits a partition nor moves one from a node")
+	flags.DurationVar(&policy.LoadWindow, "load-window", defaults.LoadWindow, "time over which request rates are smoothed")
 }
 
 // addServerFlags binds the shared flags to settings, and makes command run the daemon that start returns.

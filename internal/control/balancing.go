@@ -87,13 +87,13 @@ func (r *round) splitPartitions() bool {
 			break
 		}
 		report := r.findServingReport(p)
-		if !report.GetIsSplittable() || !r.isWhole(p) || !r.hasRoomToSplit(p) {
+		if report == nil || !r.isWhole(p) || !r.hasRoomToSplit(p) {
 			continue
 		}
 		switch {
-		case report.LiveBytes > r.policy.SplitBytes:
+		case report.LiveBytes > uint64(r.policy.SplitBytes) && (report.IsDataSplittable || report.IsSplittable):
 			r.proposePlan(p, &wire.Plan{IsSplit: true, Reason: "split: too large"})
-		case p.load > maxLoad:
+		case p.load > maxLoad && report.IsSplittable:
 			r.proposePlan(p, &wire.Plan{IsSplit: true, Reason: "split: too busy"})
 		default:
 			continue

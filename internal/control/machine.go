@@ -76,7 +76,7 @@ func New(h host.Host, identity Identity, policy Policy, logger *slog.Logger) *Ma
 		logger = slog.New(slog.DiscardHandler)
 	}
 	return &Machine{
-		host: h, identity: identity, policy: policy.withDefaults(), logger: logger,
+		host: h, identity: identity, policy: policy.WithDefaults(), logger: logger,
 		state: newState(routing.Layout(identity.RootCount)),
 	}
 }

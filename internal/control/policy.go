@@ -31,7 +31,7 @@ type Policy struct {
 	// MaxTransfers bounds the learners in the cluster. Default 512.
 	MaxTransfers int
 	// SplitBytes is the size above which a partition is split. Default 256 MiB.
-	SplitBytes uint64
+	SplitBytes int64
 	// BusyRequestRate is the rate per second below which load causes neither a split nor a handover. Default 50,000.
 	BusyRequestRate float64
 	// MaxSharedPartitions is the size up to which every node is sent the whole map, unless there are
@@ -43,7 +43,8 @@ type Policy struct {
 	DisablesBalancing bool
 }
 
-func (p Policy) withDefaults() Policy {
+// WithDefaults returns the policy in force.
+func (p Policy) WithDefaults() Policy {
 	p.SilenceTimeout = cmp.Or(p.SilenceTimeout, 2*time.Second)
 	p.SettleDelay = cmp.Or(p.SettleDelay, 200*time.Millisecond)
 	p.ChangeTimeout = cmp.Or(p.ChangeTimeout, 2*time.Second)

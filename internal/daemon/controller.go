@@ -23,6 +23,9 @@ type ControllerSettings struct {
 
 // StartController recovers a controller member and starts to serve. If it succeeds, the caller must call Run.
 func StartController(settings ControllerSettings) (*Daemon, error) {
+	if policy := settings.Policy; !(policy.BusyRequestRate >= 0) || policy.LoadWindow < 0 {
+		return nil, newSettingsError("--busy-request-rate %v, --load-window %v: neither may be negative", policy.BusyRequestRate, policy.LoadWindow)
+	}
 	for _, peer := range settings.Peers {
 		if peer.Name != settings.Name {
 			continue

@@ -7,7 +7,7 @@ import (
 	"github.com/epochkv/epochkv/internal/routing"
 )
 
-// splitSampleCount is the number of records, and of requests, on which IsSplittable decides.
+// splitSampleCount is the number of records, and of requests, on which AssessSplit decides.
 const splitSampleCount = 32
 
 // Split closes the store, and returns the stores for two ranges that divide its own.
@@ -44,18 +44,18 @@ func (s *Store) Split(left, right routing.Range) (*Store, *Store) {
 	return first, second
 }
 
-// IsSplittable reports whether a split would divide the load. It is false if, in a sample,
-// one routing key accounts for most of the bytes or, on an owner, of the recent requests.
-func (s *Store) IsSplittable() bool {
+// AssessSplit reports whether a split would divide the data, and whether it would divide the requests too. It would not
+// if, in a sample, one routing key accounts for most of the bytes or, on an owner, of the recent requests.
+func (s *Store) AssessSplit() (dividesData, dividesRequests bool) {
 	samples := make([]loadSample, 0, splitSampleCount)
 	for slot := range s.table.Sample(splitSampleCount) {
 		encoded := s.table.Get(slot)
 		samples = append(samples, loadSample{routing.HashKey(records.DecodeKey(encoded).Name), len(encoded)})
 	}
 	if len(samples) == 0 || hasDominantHash(samples) {
-		return false
+		return false, false
 	}
-	return s.evaluator == nil || !hasDominantHash(s.evaluator.requests.samples)
+	return true, s.evaluator == nil || !hasDominantHash(s.evaluator.requests.samples)
 }
 
 type loadSample struct {

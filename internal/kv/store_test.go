@@ -112,15 +112,15 @@ func TestOneTagOrHotKeyIsNotSplittable(t *testing.T) {
 	for index := range 1000 {
 		owner.put(fmt.Sprint("{tag}", index), "")
 	}
-	requireEqual(t, "one tag is splittable", owner.store.IsSplittable(), false)
+	requireEqual(t, "split of one tag", fmt.Sprint(owner.store.AssessSplit()), "false false")
 	for index := range 3000 {
 		owner.put(fmt.Sprint(index), "")
 	}
-	requireEqual(t, "uniform load is splittable", owner.store.IsSplittable(), true)
+	requireEqual(t, "split under uniform load", fmt.Sprint(owner.store.AssessSplit()), "true true")
 	for range 3000 {
 		owner.get("7", statusOK)
 	}
-	requireEqual(t, "hot key is splittable", owner.store.IsSplittable(), false)
+	requireEqual(t, "split with a hot key", fmt.Sprint(owner.store.AssessSplit()), "true false")
 }
 
 func TestSteadyGetsAndRenewalsDoNotAllocate(t *testing.T) {

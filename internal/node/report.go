@@ -58,7 +58,8 @@ func (p *partition) buildReport() *wire.CopyReport {
 		RequestsPerSecond: p.requestsPerSecond, HasHashMismatch: p.hasHashMismatch, CommitVersion: uint64(p.getStore().CommitVersion()),
 	}
 	if report.OwnerPhase, report.ProgressCount = p.copy.GetPhase(); report.OwnerPhase != replication.PhaseNone {
-		report.OwnerEpoch, report.IsSplittable = uint64(state.Promised), p.getStore().IsSplittable()
+		report.OwnerEpoch = uint64(state.Promised)
+		report.IsDataSplittable, report.IsSplittable = p.getStore().AssessSplit()
 	}
 	return report
 }

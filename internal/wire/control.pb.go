@@ -598,8 +598,10 @@ type CopyReport struct {
 	IsSplittable    bool   `protobuf:"varint,14,opt,name=is_splittable,json=isSplittable,proto3" json:"is_splittable,omitempty"`
 	HasHashMismatch bool   `protobuf:"varint,15,opt,name=has_hash_mismatch,json=hasHashMismatch,proto3" json:"has_hash_mismatch,omitempty"`
 	CommitVersion   uint64 `protobuf:"varint,16,opt,name=commit_version,json=commitVersion,proto3" json:"commit_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// is_data_splittable is false if one routing key accounts for most of the bytes, whatever the requests.
+	IsDataSplittable bool `protobuf:"varint,17,opt,name=is_data_splittable,json=isDataSplittable,proto3" json:"is_data_splittable,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CopyReport) Reset() {
@@ -742,6 +744,13 @@ func (x *CopyReport) GetCommitVersion() uint64 {
 		return x.CommitVersion
 	}
 	return 0
+}
+
+func (x *CopyReport) GetIsDataSplittable() bool {
+	if x != nil {
+		return x.IsDataSplittable
+	}
+	return false
 }
 
 // RouteQuery asks any controller member for the partition that covers hash and its successors in hash order.
@@ -1236,7 +1245,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
 	"disk_bytes\x18\n" +
 	" \x01(\x04R\tdiskBytes\x12\"\n" +
-	"\ris_over_quota\x18\v \x01(\bR\visOverQuota\"\xf5\x04\n" +
+	"\ris_over_quota\x18\v \x01(\bR\visOverQuota\"\xa3\x05\n" +
 	"\n" +
 	"CopyReport\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12#\n" +
@@ -1259,7 +1268,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x13requests_per_second\x18\r \x01(\x04R\x11requestsPerSecond\x12#\n" +
 	"\ris_splittable\x18\x0e \x01(\bR\fisSplittable\x12*\n" +
 	"\x11has_hash_mismatch\x18\x0f \x01(\bR\x0fhasHashMismatch\x12%\n" +
-	"\x0ecommit_version\x18\x10 \x01(\x04R\rcommitVersion\"6\n" +
+	"\x0ecommit_version\x18\x10 \x01(\x04R\rcommitVersion\x12,\n" +
+	"\x12is_data_splittable\x18\x11 \x01(\bR\x10isDataSplittable\"6\n" +
 	"\n" +
 	"RouteQuery\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x14\n" +

@@ -175,6 +175,7 @@ func (m *CopyReport) CloneVT() *CopyReport {
 	r.IsSplittable = m.IsSplittable
 	r.HasHashMismatch = m.HasHashMismatch
 	r.CommitVersion = m.CommitVersion
+	r.IsDataSplittable = m.IsDataSplittable
 	if rhs := m.InSyncFollowers; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -601,6 +602,9 @@ func (this *CopyReport) EqualVT(that *CopyReport) bool {
 		return false
 	}
 	if this.CommitVersion != that.CommitVersion {
+		return false
+	}
+	if this.IsDataSplittable != that.IsDataSplittable {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1304,6 +1308,18 @@ func (m *CopyReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDataSplittable {
+		i--
+		if m.IsDataSplittable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.CommitVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitVersion))
@@ -2094,6 +2110,9 @@ func (m *CopyReport) SizeVT() (n int) {
 	}
 	if m.CommitVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitVersion))
+	}
+	if m.IsDataSplittable {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3900,6 +3919,26 @@ func (m *CopyReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDataSplittable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDataSplittable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6683,6 +6722,26 @@ func (m *CopyReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDataSplittable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDataSplittable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
