@@ -1,6 +1,7 @@
 package server
 
 import (
+	"runtime"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/host"
@@ -58,6 +59,9 @@ func (s *Server) performEffects(pending *effects) {
 		output.Transmit()
 	}
 	s.sendReplies(pending)
+	if len(pending.tasks) > 0 && !s.isBusy.Load() {
+		runtime.Gosched() // This thread starts a disk write sooner than the one that is being woken for it.
+	}
 
 	clear(pending.tasks)
 	clear(pending.links)
