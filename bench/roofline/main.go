@@ -43,10 +43,11 @@ func main() {
 	case *address != "":
 		drive(*address, s)
 	default:
-		fmt.Printf("durable 4 KiB append, p50: %v\n", measureAppend(s.directory))
-		lone := s
-		lone.connectionCount, lone.doesClientSleep = 1, true
-		fmt.Printf("round trip on one connection, mean: %v\n", time.Duration(float64(time.Second)/measureEcho("goroutine", lone).rate))
+		for _, pause := range []time.Duration{0, 5 * time.Millisecond} {
+			appendTime, roundTripTime := measureAppend(s.directory, pause), measureRoundTrip(s.serverCores, pause)
+			fmt.Printf("pause %v, p50: durable 4 KiB append %v, round trip %v, a renewal's floor %v\n",
+				pause, appendTime, roundTripTime, appendTime+2*roundTripTime)
+		}
 		for _, design := range []string{"goroutine", "epoll", "io_uring"} {
 			result := measureEcho(design, s)
 			fmt.Printf("%-9s %8.0f requests/s, %5.2f µs of server CPU each\n", design, result.rate, result.cpuMicroseconds)

@@ -7,9 +7,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"runtime"
-	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -22,22 +20,30 @@ const inFlightCount = 128
 
 type echoResult struct{ rate, cpuMicroseconds float64 }
 
-// measureEcho saturates an echo server from a second process.
-func measureEcho(design string, s settings) echoResult {
-	executable := must(os.Executable())
-	server := exec.Command("taskset", "-c", s.serverCores, executable, "-serve", design)
+// startServer runs an echo server in a second process.
+func startServer(design, cores string) (server *exec.Cmd, address string) {
+	server = exec.Command("taskset", "-c", cores, must(os.Executable()), "-serve", design)
 	server.Stderr = os.Stderr
-	serverOutput := must(server.StdoutPipe())
+	output := must(server.StdoutPipe())
 	check(server.Start())
-	var address string
-	must(fmt.Fscanln(serverOutput, &address))
-	client := exec.Command("taskset", "-c", s.clientCores, executable, "-drive", address,
+	must(fmt.Fscanln(output, &address))
+	return server, address
+}
+
+func stopServer(server *exec.Cmd) {
+	check(server.Process.Kill())
+	_ = server.Wait()
+}
+
+// measureEcho saturates an echo server from a third process.
+func measureEcho(design string, s settings) echoResult {
+	server, address := startServer(design, s.serverCores)
+	client := exec.Command("taskset", "-c", s.clientCores, must(os.Executable()), "-drive", address,
 		"-connections", strconv.Itoa(s.connectionCount), "-duration", s.duration.String(), "-client-sleeps="+strconv.FormatBool(s.doesClientSleep))
 	client.Stderr = os.Stderr
 	var count float64
 	must(fmt.Sscan(string(must(client.Output())), &count))
-	check(server.Process.Kill())
-	_ = server.Wait()
+	stopServer(server)
 	cpu := server.ProcessState.UserTime() + server.ProcessState.SystemTime()
 	return echoResult{count / s.duration.Seconds(), float64(cpu.Microseconds()) / count}
 }
@@ -81,23 +87,4 @@ func drive(address string, s settings) {
 	}
 	time.Sleep(s.duration)
 	fmt.Println(count.Load())
-}
-
-// measureAppend overwrites a prepared file with direct, synchronous writes.
-func measureAppend(directory string) time.Duration {
-	const blockBytes, blockCount = 4096, 2048
-	path := filepath.Join(directory, "roofline-"+strconv.Itoa(os.Getpid()))
-	file := must(os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY|unix.O_DIRECT|unix.O_DSYNC, 0o600))
-	defer os.Remove(path)
-	defer file.Close()
-	data := must(unix.Mmap(-1, 0, blockBytes*blockCount, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE))
-	must(file.WriteAt(data, 0))
-	durations := make([]time.Duration, blockCount)
-	for index := range durations {
-		start := time.Now()
-		must(file.WriteAt(data[:blockBytes], int64(index*blockBytes)))
-		durations[index] = time.Since(start)
-	}
-	slices.Sort(durations)
-	return durations[blockCount/2]
 }
