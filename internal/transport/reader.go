@@ -119,8 +119,9 @@ func (r *Reader) ReadFrame() ([]byte, error) {
 // prepareBuffer moves the pending bytes to the start of a buffer that has free space.
 func (r *Reader) prepareBuffer() {
 	pending := r.buffer[r.start:r.end]
-	if size := r.chooseBufferBytes(len(pending)); size != len(r.buffer) {
-		r.buffer = make([]byte, size)
+	if size := r.chooseBufferBytes(pending); size != len(r.buffer) {
+		defer releaseReadBuffer(r.buffer)
+		r.buffer = takeReadBuffer(size)
 		r.smallReadCount = 0
 	} else if r.start == 0 {
 		return
@@ -128,14 +129,24 @@ func (r *Reader) prepareBuffer() {
 	r.start, r.end = 0, copy(r.buffer, pending)
 }
 
-func (r *Reader) chooseBufferBytes(pendingBytes int) int {
-	size := len(r.buffer)
+// chooseGrownBytes returns the size that follows that of a buffer which pending has filled.
+func (r *Reader) chooseGrownBytes(pending []byte) int {
+	size := len(pending)
+	grownBytes := 4 * size
+	if frameBytes, _ := GetFrameBytes(pending, r.limit); frameBytes <= 8*size { // Next reports the error.
+		grownBytes = max(frameBytes, 2*size)
+	}
+	return max(min(grownBytes, HeaderBytes+r.limit), size+1)
+}
+
+func (r *Reader) chooseBufferBytes(pending []byte) int {
+	size, pendingBytes := len(r.buffer), len(pending)
 	retainedBytes := max(r.limit/retainedFraction, initialBufferBytes)
 	switch {
 	case size == 0:
 		return initialBufferBytes
 	case pendingBytes == size:
-		return max(min(4*size, HeaderBytes+r.limit), size+1)
+		return r.chooseGrownBytes(pending)
 	case pendingBytes == 0 && size > retainedBytes:
 		return retainedBytes
 	case r.end == size && size < retainedBytes:

@@ -97,6 +97,14 @@ func TestDeclaredSizeAllocatesNothing(t *testing.T) {
 	}
 }
 
+func TestBufferEndsAtTheSizeOfALargeFrame(t *testing.T) {
+	frame := AppendPayload(nil, make([]byte, api.MaxValueBytes))
+	reader := NewReader(bytes.NewReader(frame), api.MaxClientFrameBytes)
+	if _, err := reader.ReadFrame(); err != nil || len(reader.buffer) != len(frame) {
+		t.Fatalf("ReadFrame: error %v and a buffer of %d bytes, expected %d", err, len(reader.buffer), len(frame))
+	}
+}
+
 func TestBufferShrinksAfterLargeFrame(t *testing.T) {
 	var source bytes.Buffer
 	reader := NewReader(&source, api.MaxClientFrameBytes)
