@@ -1,9 +1,7 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"net/http"
@@ -13,7 +11,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/descriptorpb"
 
@@ -138,29 +135,6 @@ func (c *httpCall) refuseMethod(allowedMethods ...string) error {
 	result := toFailure(newInvalidError("method %s is not one of %s", c.request.Method, allowed))
 	result.httpStatus = http.StatusMethodNotAllowed
 	return result
-}
-
-// encodeJSON returns message as one line, without its end.
-func encodeJSON(message proto.Message) []byte {
-	encoded, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(message)
-	var line bytes.Buffer
-	if err == nil {
-		err = json.Compact(&line, encoded) // protojson varies its spaces on purpose.
-	}
-	if err != nil {
-		panic(fmt.Sprintf("encoding %T as JSON: %v", message, err))
-	}
-	return line.Bytes()
-}
-
-func encodeFailure(result *failure) []byte {
-	return fmt.Appendf(nil, `{"error":%s}`, encodeJSON(result.message))
-}
-
-func writeJSON(writer http.ResponseWriter, status int, line []byte) {
-	writer.Header().Set("Content-Type", "application/json")
-	writer.WriteHeader(status)
-	_, _ = writer.Write(append(line, '\n')) // It fails only if the caller has gone.
 }
 
 func writeFailure(writer http.ResponseWriter, err error) {
