@@ -31,6 +31,8 @@ const (
 	prefaceTimeout     = 10 * time.Second
 	// minPingInterval lets clients use keepalive pings to find a dead node. gRPC's default would disconnect them.
 	minPingInterval = time.Second
+	// streamWorkerCount is the number of goroutines that keep their grown stacks between calls. Further calls get new ones.
+	streamWorkerCount = 256
 )
 
 // NewGRPCServer returns a server with the Store, health and reflection services.
@@ -39,6 +41,7 @@ func (g *Gateway) NewGRPCServer() *grpc.Server {
 	server := grpc.NewServer(
 		grpc.Creds(establishedCredentials{insecure.NewCredentials()}),
 		grpc.MaxRecvMsgSize(api.MaxClientFrameBytes),
+		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.ConnectionTimeout(prefaceTimeout),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
 		grpc.UnaryInterceptor(g.interceptUnary),
