@@ -27,7 +27,7 @@ The text output is the value's exact bytes. Only a terminal gets a final newline
 				return err
 			}
 			return g.printResult(command, newRecordOutput(result.Record, result.Epoch), func(output io.Writer) {
-				fmt.Fprintf(output, "%s", result.Value)
+				_, _ = output.Write(result.Value) // printResult returns the error.
 				if isTerminal(command.OutOrStdout()) {
 					fmt.Fprintln(output)
 				}

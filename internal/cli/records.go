@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"encoding/base64"
 	"fmt"
 	"io"
 	"os"
@@ -23,18 +22,22 @@ type recordOutput struct {
 	Key string `json:"key"`
 	// KeyBase64 is set if the key is not UTF-8, which a JSON string cannot hold.
 	KeyBase64 []byte `json:"key_base64,omitempty"`
-	Value     string `json:"value"`
-	Version   uint64 `json:"version,string"`
-	Epoch     uint64 `json:"epoch,string,omitempty"`
-	Holder    string `json:"holder,omitempty"`
-	Token     uint64 `json:"token,string,omitempty"`
-	TTLMs     int64  `json:"ttl_ms,omitempty"`
+	// Value is never nil, which JSON would show as null.
+	Value   []byte `json:"value"`
+	Version uint64 `json:"version,string"`
+	Epoch   uint64 `json:"epoch,string,omitempty"`
+	Holder  string `json:"holder,omitempty"`
+	Token   uint64 `json:"token,string,omitempty"`
+	TTLMs   int64  `json:"ttl_ms,omitempty"`
 }
 
 func newRecordOutput(record client.Record, epoch uint64) recordOutput {
 	output := recordOutput{
-		Key: record.Key, Value: base64.StdEncoding.EncodeToString(record.Value), Version: record.Version, Epoch: epoch,
+		Key: record.Key, Value: record.Value, Version: record.Version, Epoch: epoch,
 		Holder: record.Holder, Token: record.Token, TTLMs: record.TTL.Milliseconds(),
+	}
+	if output.Value == nil {
+		output.Value = []byte{}
 	}
 	if !utf8.ValidString(record.Key) {
 		output.KeyBase64 = []byte(record.Key)

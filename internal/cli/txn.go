@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -107,7 +108,7 @@ func readTransactionScript(command *cobra.Command, words []string) (*transaction
 	if err != nil {
 		return nil, err
 	}
-	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(strings.TrimPrefix(string(input), "\uFEFF"))
+	text := strings.ReplaceAll(strings.ReplaceAll(strings.TrimPrefix(string(input), "\uFEFF"), "\r\n", "\n"), "\r", "\n")
 	for index, line := range strings.Split(text, "\n") {
 		if words, err = splitWords(line); err == nil {
 			err = script.addStatements(words)
@@ -128,9 +129,12 @@ func splitWords(line string) (words []string, err error) {
 		return nil, nil
 	}
 	for line != "" {
-		length := strings.IndexFunc(line+" ", unicode.IsSpace)
+		length := strings.IndexFunc(line, unicode.IsSpace)
+		if length < 0 {
+			length = len(line)
+		}
 		word := line[:length]
-		if strings.IndexAny(word, "'‘“") == 0 {
+		if first, _ := utf8.DecodeRuneInString(word); strings.ContainsRune("'‘“", first) {
 			// As part of the word, a quotation mark that was copied from a shell command would name another key.
 			return nil, fmt.Errorf(`%.40q starts with a quotation mark that does not quote here: use "..."`, word)
 		}
