@@ -6,16 +6,14 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/epochkv/epochkv/internal/control"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/marker"
 	"github.com/epochkv/epochkv/internal/vfs"
 )
-
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
 // Peer is a controller member as the operator names it.
 type Peer struct {
@@ -71,8 +69,8 @@ func ParsePeers(list string) ([]Peer, error) {
 
 // Validate returns an error unless p has a valid name and an address of the form host:port.
 func (p Peer) Validate() error {
-	if !namePattern.MatchString(p.Name) {
-		return fmt.Errorf("controller ID %q: expected 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit", p.Name)
+	if !ids.IsValidName(p.Name) {
+		return fmt.Errorf("controller ID %q: expected %s", p.Name, ids.NameRule)
 	}
 	if hostName, port, err := net.SplitHostPort(p.Address); err != nil || hostName == "" || port == "" {
 		return fmt.Errorf("address %q of controller %q: expected host:port", p.Address, p.Name)

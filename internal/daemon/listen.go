@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"regexp"
 	"syscall"
 
 	"github.com/epochkv/epochkv/internal/allowance"
+	"github.com/epochkv/epochkv/internal/ids"
 )
 
 // reservedFileCount is the number of file descriptors that clients cannot take from the log and the member links.
@@ -18,15 +18,13 @@ const reservedFileCount = 512
 // ErrInvalidSettings marks an error that the settings alone cause.
 var ErrInvalidSettings = errors.New("invalid settings")
 
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
-
 func newSettingsError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %w", ErrInvalidSettings, fmt.Errorf(format, arguments...))
 }
 
 func (s *Settings) validate() error {
-	if !namePattern.MatchString(s.Name) {
-		return newSettingsError("--id %q: expected 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit", s.Name)
+	if !ids.IsValidName(s.Name) {
+		return newSettingsError("--id %q: expected %s", s.Name, ids.NameRule)
 	}
 	if s.DataDirectory == "" {
 		return newSettingsError("--data-dir is empty")
