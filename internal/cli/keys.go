@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -117,11 +118,11 @@ func readValue(command *cobra.Command, argument string) ([]byte, error) {
 
 // readInput returns the standard input, and stops reading once it exceeds limit bytes.
 func readInput(command *cobra.Command, limit int64) ([]byte, error) {
-	var data []byte
+	// Only the pages that the input fills are ever mapped, whereas a growing buffer would map and copy each size.
+	data := bytes.NewBuffer(make([]byte, 0, limit+1+bytes.MinRead))
 	done := make(chan error, 1)
 	go func() {
-		var err error
-		data, err = io.ReadAll(io.LimitReader(command.InOrStdin(), limit+1))
+		_, err := data.ReadFrom(io.LimitReader(command.InOrStdin(), limit+1))
 		done <- err
 	}()
 	select {
@@ -132,10 +133,10 @@ func readInput(command *cobra.Command, limit int64) ([]byte, error) {
 			return nil, fmt.Errorf("reading standard input: %w", err)
 		}
 	}
-	if int64(len(data)) > limit {
-		return nil, fmt.Errorf("%w: standard input has at least %d bytes, and the limit is %d", client.ErrTooLarge, len(data), limit)
+	if int64(data.Len()) > limit {
+		return nil, fmt.Errorf("%w: standard input has at least %d bytes, and the limit is %d", client.ErrTooLarge, data.Len(), limit)
 	}
-	return data, nil
+	return data.Bytes(), nil
 }
 
 // execute runs operation on key with a new client.

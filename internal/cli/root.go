@@ -29,13 +29,13 @@ Exit status: 0 success; 1 error, certainly not applied; 2 usage; 3 condition fai
 // listCommands returns the top-level commands.
 func listCommands(g *globals) []*cobra.Command {
 	return []*cobra.Command{
-		newGetCommand(g),
-		newPutCommand(g),
+		withHeapHeadroom(newGetCommand(g)),
+		withHeapHeadroom(newPutCommand(g)),
 		newDeleteCommand(g),
 		newLeaseCommand(g),
-		newListCommand(g),
-		newWatchCommand(g),
-		newTxnCommand(g),
+		withHeapHeadroom(newListCommand(g)),
+		withHeapHeadroom(newWatchCommand(g)),
+		withHeapHeadroom(newTxnCommand(g)),
 		newLockCommand(g),
 		newLockWatchdogCommand(),
 		newBootstrapCommand(g),
@@ -54,6 +54,12 @@ func listCommands(g *globals) []*cobra.Command {
 		newVerifyChildCommand(g),
 		newVersionCommand(g),
 	}
+}
+
+// withHeapHeadroom lets command handle a large value without a garbage collection, whose start takes milliseconds.
+func withHeapHeadroom(command *cobra.Command) *cobra.Command {
+	command.PreRun = func(command *cobra.Command, _ []string) { daemon.TuneGarbageCollector(command.Context()) }
+	return command
 }
 
 // Main runs the process's command line and returns its exit status.
