@@ -2,6 +2,9 @@ package client
 
 import (
 	"context"
+	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/session"
@@ -46,21 +49,48 @@ type WatchOptions struct {
 type Watcher struct {
 	client *Client
 	core   *session.Watch
-	ready  signal
+	// batches holds the next result of Next. The goroutine that receives a response fills it, so that thousands of
+	// woken watchers do not contend for the Client's mutex. isBehind is set if core may hold more.
+	batches  chan *watchBatch
+	isBehind atomic.Bool
+	// returned is the last batch that Next has returned.
+	returned atomic.Pointer[watchBatch]
+
+	// The Client's mutex guards the remaining fields. cursorBeforeBatch precedes the content of batches.
+	isStarted, isFilling bool
+	cursorBeforeBatch    Cursor
 }
+
+// watchBatch is one result of session.Watch.Take, and the cursor that followed it at takenAt.
+type watchBatch struct {
+	events  []*api.Event
+	err     error
+	cursor  Cursor
+	takenAt time.Duration
+}
+
+// maxCursorAge is the time for which a batch's cursor stands for the current one, which only a poll's end advances.
+const maxCursorAge = time.Second
 
 // Watch starts watching key. ctx limits only the start. The caller must call Close.
 func (c *Client) Watch(ctx context.Context, key string, options WatchOptions) (*Watcher, error) {
 	ctx, cancel := c.limitContext(ctx)
 	defer cancel()
-	w := &Watcher{client: c, ready: newSignal()}
+	w, ready := &Watcher{client: c, batches: make(chan *watchBatch, 1)}, newSignal()
 	c.lock()
 	w.core = c.session.Watch(session.WatchOptions{
 		Key: []byte(key), IsPrefix: options.Prefix, SkipRenewals: options.SkipRenewals, After: options.After,
-	}, w.ready.raise)
+	}, func() {
+		if w.isStarted {
+			w.fill()
+		} else {
+			ready.raise()
+		}
+	})
 	c.unlock()
-	err := c.waitUntil(ctx, w.ready, getRequestError, w.core.AddObstacle, func() (bool, error) {
-		if w.core.IsStarted() {
+	err := c.waitUntil(ctx, ready, getRequestError, w.core.AddObstacle, func() (bool, error) {
+		if w.isStarted = w.core.IsStarted(); w.isStarted {
+			w.fill()
 			return true, nil
 		}
 		return false, w.core.Err()
@@ -72,28 +102,65 @@ func (c *Client) Watch(ctx context.Context, key string, options WatchOptions) (*
 	return w, nil
 }
 
+// fill moves the next result from core to batches, if that is empty. The caller holds the Client's mutex.
+func (w *Watcher) fill() {
+	w.isBehind.Store(true)
+	if w.isFilling || len(w.batches) > 0 {
+		return
+	}
+	if w.core.IsReady() {
+		batch := &watchBatch{takenAt: w.client.now}
+		w.cursorBeforeBatch, w.isFilling = w.core.Cursor(), true
+		batch.events, batch.err = w.core.Take() // It can call fill again.
+		batch.cursor, w.isFilling = w.core.Cursor(), false
+		w.isBehind.Store(w.core.IsReady())
+		w.batches <- batch
+	} else {
+		w.isBehind.Store(false)
+	}
+}
+
 // Next waits for events, and returns one or more from one partition. It can be called again after ctx has ended.
 // Every other error, such as ErrHistoryLost, is final.
 func (w *Watcher) Next(ctx context.Context) ([]Event, error) {
-	var messages []*api.Event
-	err := w.client.waitUntil(ctx, w.ready, getContextError, w.core.AddObstacle, func() (isReady bool, err error) {
-		messages, err = w.core.Take()
-		return len(messages) > 0, err
-	})
-	if err != nil {
-		return nil, err
+	if w.isBehind.Load() {
+		w.client.lock()
+		w.fill()
+		w.client.unlock()
 	}
-	events := make([]Event, len(messages))
-	for index, message := range messages {
-		events[index] = Event{Type: message.Type, Record: newRecord(message.Record)}
+	if ctx.Err() == nil {
+		select {
+		case batch := <-w.batches:
+			w.returned.Store(batch)
+			return batch.takeEvents(), batch.err
+		case <-ctx.Done():
+		}
 	}
-	return events, nil
+	cause := getContextError(ctx)
+	w.client.lock()
+	defer w.client.unlock()
+	return nil, w.core.AddObstacle(cause)
+}
+
+func (b *watchBatch) takeEvents() (events []Event) {
+	events = slices.Grow(events, len(b.events))
+	for _, message := range b.events {
+		events = append(events, Event{Type: message.Type, Record: newRecord(message.Record)})
+	}
+	b.events = nil
+	return events
 }
 
 // Cursor returns the position after the events that Next has returned.
 func (w *Watcher) Cursor() Cursor {
+	if batch := w.returned.Load(); batch != nil && w.client.readClock()-batch.takenAt < maxCursorAge {
+		return batch.cursor
+	}
 	w.client.lock()
 	defer w.client.unlock()
+	if len(w.batches) > 0 {
+		return w.cursorBeforeBatch
+	}
 	return w.core.Cursor()
 }
 

@@ -115,7 +115,7 @@ func (r *reader) AddObstacle(cause error) error {
 
 // Cursor returns the position of every stream, or the zero Cursor if one has none yet.
 func (r *reader) Cursor() Cursor {
-	cursor := Cursor{clusterID: r.clusterID, scopeChecksum: r.scope.getChecksum()}
+	cursor := Cursor{clusterID: r.clusterID, scopeChecksum: r.scope.getChecksum(), positions: make([]position, 0, len(r.streams))}
 	for _, source := range r.streams {
 		if !source.hasVersion {
 			return Cursor{}

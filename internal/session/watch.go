@@ -66,6 +66,9 @@ func (w *Watch) IsStarted() bool {
 // Err returns the error that has ended the watch, or nil.
 func (w *Watch) Err() error { return w.err }
 
+// IsReady reports whether Take would return events or an error.
+func (w *Watch) IsReady() bool { return len(w.ready) > 0 || w.err != nil }
+
 // Take returns one partition's next events, in version order, or none if none have arrived.
 // It returns the error that ended the watch after all events that arrived before it.
 func (w *Watch) Take() ([]*api.Event, error) {
