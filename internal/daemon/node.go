@@ -86,7 +86,7 @@ func (d *Daemon) newGateway(fallback http.Handler, checkReady func() error) (htt
 	config := gateway.Config{
 		Fallback:   fallback,
 		CheckReady: func() error { return d.checkReady(checkReady) },
-		Stopping:   d.server.Stopped(),
+		Stopping:   d.server.Context(),
 	}
 	if security := d.settings.Security; security != nil {
 		clientConfig.TLS = security.DialTLS

@@ -3,6 +3,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -34,8 +35,8 @@ type Config struct {
 	Authenticate func(state *tls.ConnectionState) (host.Caller, error)
 	// CheckReady decides the answer of gRPC's health service.
 	CheckReady func() error
-	// Stopping is closed when the node shuts down. It ends watches, observers and waits for locks.
-	Stopping <-chan struct{}
+	// Stopping, if not nil, ends when the node shuts down. It ends watches, observers and waits for locks.
+	Stopping context.Context
 	// Fallback serves the HTTP requests that are not under /v1/.
 	Fallback http.Handler
 }
@@ -50,6 +51,7 @@ type Gateway struct {
 
 // New returns a Gateway. It holds no resources of its own.
 func New(config Config) *Gateway {
+	config.Stopping = cmp.Or(config.Stopping, context.Background())
 	g := &Gateway{
 		config: config, routes: newRoutes(),
 		bufferedBytes: allowance.Pool{Unit: "bytes of unfinished requests", MaxTotal: maxBufferedBytes, MaxPerIdentity: maxBufferedBytes / identityShare},

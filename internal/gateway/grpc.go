@@ -167,7 +167,7 @@ func (h *healthService) Watch(request *health.HealthCheckRequest, stream grpc.Se
 		case <-time.After(healthPollInterval):
 		case <-stream.Context().Done():
 			return status.FromContextError(stream.Context().Err()).Err()
-		case <-h.config.Stopping:
+		case <-h.config.Stopping.Done():
 			return status.Error(codes.Unavailable, "the node is shutting down")
 		}
 	}

@@ -20,7 +20,7 @@ const maxBatchRequestCount = 256
 type service struct {
 	api.UnimplementedStoreServer
 	client   *client.Client
-	stopping <-chan struct{}
+	stopping context.Context
 	calls    *allowance.Pool
 }
 
@@ -179,14 +179,11 @@ func authorizeKey(ctx context.Context, message keyedMessage, operation api.Opera
 // withShutdown returns a context that also ends when the node shuts down.
 func (s *service) withShutdown(ctx context.Context) (context.Context, func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	go func() {
-		select {
-		case <-s.stopping:
-			cancel(errors.New("the node is shutting down"))
-		case <-ctx.Done():
-		}
-	}()
-	return ctx, func() { cancel(nil) }
+	stop := context.AfterFunc(s.stopping, func() { cancel(errors.New("the node is shutting down")) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
 }
 
 func (s *service) BatchGet(ctx context.Context, request *api.BatchGetRequest) (*api.BatchResponse, error) {

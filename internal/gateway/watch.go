@@ -22,19 +22,15 @@ func (s *service) Watch(request *api.WatchRequest, stream grpc.ServerStreamingSe
 		return err
 	}
 	defer watcher.Close()
-	var events []client.Event
-	for {
-		response := &api.WatchResponse{Cursor: watcher.Cursor().String()}
-		for _, event := range events {
-			response.Events = append(response.Events, &api.WatchResponse_Change{Type: event.Type, Entry: newEntry(event.Record)})
-		}
-		if err := stream.Send(response); err != nil {
-			return err
-		}
-		if events, err = waitForEvents(ctx, watcher); err != nil {
-			return err
+	sender := watchSender{watcher: watcher, stream: stream}
+	for err == nil {
+		if time.Since(sender.sentAt) >= progressInterval {
+			err = sender.send(nil)
+		} else {
+			err = sender.forwardEvents(ctx)
 		}
 	}
+	return err
 }
 
 func (s *service) startWatch(ctx context.Context, request *api.WatchRequest) (*client.Watcher, error) {
@@ -52,15 +48,38 @@ func (s *service) startWatch(ctx context.Context, request *api.WatchRequest) (*c
 	return s.client.Watch(ctx, key, options)
 }
 
-// waitForEvents returns no events, and no error, after progressInterval without a change.
-func waitForEvents(ctx context.Context, watcher *client.Watcher) ([]client.Event, error) {
-	intervalContext, cancel := context.WithTimeout(ctx, progressInterval)
-	defer cancel()
-	events, err := watcher.Next(intervalContext)
-	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-		return nil, nil
+// watchSender passes a watcher's events to a stream.
+type watchSender struct {
+	watcher *client.Watcher
+	stream  grpc.ServerStreamingServer[api.WatchResponse]
+	sentAt  time.Time
+}
+
+func (s *watchSender) send(events []client.Event) error {
+	response := &api.WatchResponse{Cursor: s.watcher.Cursor().String()}
+	for _, event := range events {
+		response.Events = append(response.Events, &api.WatchResponse_Change{Type: event.Type, Entry: newEntry(event.Record)})
 	}
-	return events, err
+	s.sentAt = time.Now()
+	return s.stream.Send(response)
+}
+
+// forwardEvents returns nil at the earliest time at which a progress response can be due, so that events need no timer.
+func (s *watchSender) forwardEvents(ctx context.Context) error {
+	intervalContext, cancel := context.WithDeadline(ctx, s.sentAt.Add(progressInterval))
+	defer cancel()
+	for {
+		events, err := s.watcher.Next(intervalContext)
+		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+			return nil
+		}
+		if err == nil {
+			err = s.send(events)
+		}
+		if err != nil {
+			return err
+		}
+	}
 }
 
 func (s *service) ObserveLeader(request *api.GetRequest, stream grpc.ServerStreamingServer[api.Entry]) error {

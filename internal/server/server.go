@@ -218,6 +218,9 @@ func (s *Server) Abort(err error) {
 // Stopped returns a channel that is closed when the process has stopped.
 func (s *Server) Stopped() <-chan struct{} { return s.stopped.Done() }
 
+// Context returns a context that ends when the process has stopped.
+func (s *Server) Context() context.Context { return s.stopped }
+
 // Wait blocks until the process has stopped, delivers its queued output, releases the server's resources,
 // and returns the error with which the process stopped.
 func (s *Server) Wait() error {
