@@ -100,7 +100,7 @@ func (e *environment) sendGRPC(ctx context.Context, c call) (answer, error) {
 
 // sendHTTP uses /v1/kv/ where it can, and JSON otherwise.
 func (e *environment) sendHTTP(ctx context.Context, c call) (answer, error) {
-	keyPath := "kv/" + url.PathEscape(c.key)
+	keyPath := "/v1/kv/" + url.PathEscape(c.key)
 	switch c.operation {
 	case opPut:
 		return e.exchangeHTTP(ctx, http.MethodPut, keyPath, c.value, io.ReadAll)
@@ -116,7 +116,7 @@ func (e *environment) sendHTTP(ctx context.Context, c call) (answer, error) {
 	if c.operation == opWatch {
 		readBody = readSecondLine
 	}
-	result, err := e.exchangeHTTP(ctx, http.MethodPost, path, body, readBody)
+	result, err := e.exchangeHTTP(ctx, http.MethodPost, "/v1/"+path, body, readBody)
 	if err == nil {
 		err = protojson.Unmarshal(result.Value, response)
 	}
@@ -134,7 +134,7 @@ func readSecondLine(body io.Reader) ([]byte, error) {
 
 // exchangeHTTP returns the result of readBody as the value, and the response's ETag as the version.
 func (e *environment) exchangeHTTP(ctx context.Context, method, path string, body []byte, readBody func(io.Reader) ([]byte, error)) (answer, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+e.httpAddresses[0]+"/v1/"+path, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+e.httpAddresses[0]+path, bytes.NewReader(body))
 	if err != nil {
 		return answer{}, err
 	}

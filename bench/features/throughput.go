@@ -4,6 +4,10 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -13,26 +17,57 @@ import (
 // callerCount is the number of concurrent calls in measureThroughput.
 const callerCount = 256
 
-// measureThroughput prints the rate at which one client, or one node's gateway, serves the main job's mix.
+// measureThroughput prints the rate at which one client, or the first node's gateway, serves the main job's mix.
 func (e *environment) measureThroughput(ctx context.Context) error {
-	const duration = 3 * time.Second
 	for _, target := range e.listServices() {
-		var callCount atomic.Int64
-		group, groupContext := errgroup.WithContext(ctx)
-		startedAt := time.Now()
-		for index := range callerCount {
-			group.Go(func() error {
-				count, err := repeatCalls(groupContext, target.send, fmt.Sprint(e.prefix, "throughput/", target.name, index), startedAt.Add(duration))
-				callCount.Add(count)
-				return err
-			})
+		before, err := e.readNodeUsage(ctx)
+		if err != nil {
+			return err
 		}
-		if err := group.Wait(); err != nil {
+		startedAt := time.Now()
+		callCount, err := runCallers(ctx, target.send, e.prefix+"throughput/"+target.name)
+		if err != nil {
 			return fmt.Errorf("%s: %w", target.name, err)
 		}
-		fmt.Printf("throughput, %s, %d callers: %.0f calls/s\n", target.name, callerCount, float64(callCount.Load())/time.Since(startedAt).Seconds())
+		elapsed := time.Since(startedAt)
+		after, err := e.readNodeUsage(ctx)
+		if err != nil {
+			return err
+		}
+		getCost := func(name string) float64 { return (after[name] - before[name]) / callCount }
+		fmt.Printf("throughput, %s: %.0f calls/s; for each, the first node takes %.1f µs and allocates %.0f objects, %.0f bytes\n",
+			target.name, callCount/elapsed.Seconds(), 1e6*getCost("process_cpu_seconds_total"),
+			getCost("go_memstats_mallocs_total"), getCost("go_memstats_alloc_bytes_total"))
 	}
 	return nil
+}
+
+// readNodeUsage returns the first node's metrics that have no labels.
+func (e *environment) readNodeUsage(ctx context.Context) (map[string]float64, error) {
+	page, err := e.exchangeHTTP(ctx, http.MethodGet, "/metrics", nil, io.ReadAll)
+	usage := map[string]float64{}
+	for line := range strings.Lines(string(page.Value)) {
+		name, text, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if value, err := strconv.ParseFloat(text, 64); err == nil {
+			usage[name] = value
+		}
+	}
+	return usage, err
+}
+
+func runCallers(ctx context.Context, send sender, prefix string) (callCount float64, _ error) {
+	var total atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	deadline := time.Now().Add(3 * time.Second)
+	for index := range callerCount {
+		group.Go(func() error {
+			count, err := repeatCalls(ctx, send, prefix+strconv.Itoa(index), deadline)
+			total.Add(count)
+			return err
+		})
+	}
+	err := group.Wait()
+	return float64(total.Load()), err
 }
 
 // repeatCalls puts key and gets it three times, until deadline.
