@@ -106,6 +106,22 @@ func (m *Member) checkRemainingVoters(removedName string, voters []*wire.GroupMe
 	return err
 }
 
+// involvesLeavingVoter reports whether message would count its recipient toward a quorum although the sender's log removes it
+// and leaves two voters. Such a quorum could exclude one of the two, whose report is all that the other's recovery gets.
+// The recipient thus never stores its removal, and learns of it from the reply to its next message after the commit.
+func (m *Member) involvesLeavingVoter(message *raftpb.Message) bool {
+	var groups []*wire.Group
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		groups = listGroups(message.GetEntries())
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		groups = m.listPendingGroups()
+	}
+	return slices.ContainsFunc(groups, func(group *wire.Group) bool {
+		return len(listVoters(group)) == minVoterCount && isRemoved(group, message.GetTo())
+	}) && !findMemberByID(m.group, message.GetTo()).GetIsLearner()
+}
+
 // proposeGroup proposes the successor of m.group, unless a change is pending. The caller repeats it until it is applied.
 func (m *Member) proposeGroup(changeType raftpb.ConfChangeType, id uint64, group *wire.Group) {
 	if !m.canPropose() || m.proposedGroupVersion > m.group.Version {

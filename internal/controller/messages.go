@@ -62,6 +62,9 @@ func (m *Member) send(address string, channel host.Channel, message *wire.Consen
 }
 
 func (m *Member) sendRaft(message *raftpb.Message) {
+	if m.involvesLeavingVoter(message) {
+		return
+	}
 	channel := host.ChannelMain
 	switch message.GetType() {
 	case raftpb.MsgSnap:

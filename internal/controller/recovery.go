@@ -17,7 +17,7 @@ import (
 //  2. fences as many members with that term, which ends every term in which it can have taken part, and reads their positions;
 //  3. counts as having voted in that term, and supports no candidate below the highest position, its floor.
 //
-// spec/controller.pml checks this rule.
+// spec/controller.pml checks this rule, and spec/membership.pml its form during a change of the group.
 
 const (
 	// probeIntervalTicks is the interval at which probes are repeated.
@@ -99,8 +99,13 @@ func (m *Member) sendProbeReply(address string, round uint64) {
 
 // listPendingGroups returns the configurations that are durable in the log but not applied.
 func (m *Member) listPendingGroups() []*wire.Group {
+	return listGroups(m.store.getEntriesAfter(m.applied.Index))
+}
+
+// listGroups returns the configurations that entries set.
+func listGroups(entries []*raftpb.Entry) []*wire.Group {
 	var groups []*wire.Group
-	for _, entry := range m.store.getEntriesAfter(m.applied.Index) {
+	for _, entry := range entries {
 		if entry.GetType() == raftpb.EntryConfChange {
 			_, group, err := decodeGroupChange(entry)
 			assertSuccess(err)
