@@ -13,7 +13,7 @@ const (
 	failoverBound = 10 * time.Second
 	// outageOnset is the time within which the faults of an episode with only controller members have all begun.
 	outageOnset = 3 * time.Second
-	// reconnectDelay is the time that gRPC may need after an episode to reconnect to a node that was part of it.
+	// reconnectDelay is the time that HTTP and gRPC may need after an episode to replace a broken connection.
 	reconnectDelay = 4 * time.Second
 )
 
@@ -86,7 +86,7 @@ func getLongestGap(episodes []trace.Episode, begin, end trace.Time) (longest tra
 // getExemptEpisodes returns the episodes in which promise 5 does not apply to a call through the machine gateway.
 func (c *checker) getExemptEpisodes(gateway string) (episodes []trace.Episode) {
 	for _, episode := range c.episodes {
-		if slices.Contains(episode.Machines, gateway) {
+		if slices.Contains(episode.Machines, gateway) || gateway != "" && slices.Contains(episode.Machines, c.trace.Header.Machine) {
 			episode.End += reconnectDelay
 		} else if !slices.ContainsFunc(c.exempt, func(exempt trace.Episode) bool { return exempt.Begin == episode.Begin }) {
 			continue
@@ -108,6 +108,9 @@ func (c *checker) checkAvailability() {
 		if !isCached {
 			exempt = c.getExemptEpisodes(operation.Gateway)
 			exemptByGateway[operation.Gateway] = exempt
+		}
+		if operation.Gateway != "" && operation.StreamStart != 0 && hasOverlap(exempt, operation.StreamStart, operation.Call) {
+			continue // The stream's connection can have failed, unnoticed, in that episode.
 		}
 		wait := getLongestGap(exempt, operation.Call, operation.Return)
 		if operation.Result.LongestPage != 0 {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
 
 	"github.com/epochkv/epochkv/audit/access"
 	"github.com/epochkv/epochkv/audit/trace"
@@ -21,6 +22,8 @@ const (
 	defaultTimeout = client.DefaultRequestTimeout
 	// gatewayCallLimit keeps a silent node from blocking all workers, so that they go on testing the other nodes.
 	gatewayCallLimit = 4
+	// connectionTimeout limits the life of a broken connection to a gateway. The checker allows for it after an episode.
+	connectionTimeout = 3 * time.Second
 )
 
 // endpoint is one path to the cluster.
@@ -80,14 +83,16 @@ func (e *endpoints) openClient(name string, config client.Config) (*endpoint, er
 }
 
 func (e *endpoints) openGateways(node Node) error {
-	// gRPC's default backoff, of up to two minutes, would count as unavailability of the node.
+	// The backoffs of gRPC and of TCP would count as unavailability of a node that has recovered. The keepalive
+	// parameters send no ping, but set TCP_USER_TIMEOUT.
 	connection, err := grpc.NewClient("passthrough:///"+node.HTTPAddress, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(),
-		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: 200 * time.Millisecond, Multiplier: 1, MaxDelay: time.Second}, MinConnectTimeout: 2 * time.Second}))
+		grpc.WithDefaultCallOptions(grpc.WaitForReady(true)), grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 24 * time.Hour, Timeout: connectionTimeout}),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: 200 * time.Millisecond, Multiplier: 1, MaxDelay: time.Second}, MinConnectTimeout: connectionTimeout}))
 	if err != nil {
 		return err
 	}
 	e.closers = append(e.closers, connection)
-	web := access.HTTP{Address: node.HTTPAddress, Client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 8, IdleConnTimeout: 5 * time.Second}}}
+	web := access.HTTP{Address: node.HTTPAddress, Client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 8, IdleConnTimeout: connectionTimeout}}}
 	callCount := new(atomic.Int32)
 	newEndpoint := func(name string, executor access.Executor) *endpoint {
 		return &endpoint{name: name, gateway: node.Machine, executor: executor, isReliable: true, callCount: callCount}

@@ -18,8 +18,9 @@ const (
 // watchSession follows one key or prefix through several streams and endpoints.
 type watchSession struct {
 	*recorder
-	watch  *trace.Watch
-	cursor string
+	watch       *trace.Watch
+	cursor      string
+	streamStart trace.Time
 	// versions has the highest version received for each tag.
 	versions map[string]uint64
 	// writeMarker makes a change that the watch must report. It returns the key and the version, or 0 after a failure.
@@ -79,6 +80,7 @@ func (r *recorder) followWatch(watch *trace.Watch, writeMarker func() (string, u
 func (s *watchSession) readStream(through *endpoint) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	s.streamStart = s.getTime()
 	var stream access.Stream
 	err := s.recordDelivery(through, cancel, func() (err error) {
 		var cursor string
@@ -112,8 +114,7 @@ func (s *watchSession) recordDelivery(through *endpoint, cancel func(), wait fun
 	} else if err != nil {
 		result = trace.Result{Outcome: trace.Refused, Error: err.Error()}
 	}
-	// A stream to a gateway can have failed, unnoticed, in an earlier episode. Only a wait is a violation then.
-	operation.IsBounded = err == nil || through.gateway == "" || s.getTime()-operation.Call >= defaultTimeout
+	operation.IsBounded, operation.StreamStart = true, s.streamStart
 	s.finishOperation(operation, result)
 	return err
 }

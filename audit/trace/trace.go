@@ -145,6 +145,8 @@ type Operation struct {
 	// Gateway is the machine that the call depends on, if it uses HTTP or gRPC.
 	Gateway      string `json:",omitzero"`
 	Call, Return Time
+	// StreamStart is when the stream of a Delivery was requested.
+	StreamStart Time `json:",omitzero"`
 	// IsBounded means that promise 5 applies: the call had the default timeout, and no faulty proxy.
 	IsBounded bool `json:",omitzero"`
 	Request   Request
