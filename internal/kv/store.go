@@ -61,13 +61,14 @@ func (t *recordTotals) include(encoded []byte, sign int) {
 // Store is one copy's committed state.
 type Store struct {
 	progress
-	hashes    routing.Range
-	table     *records.Table
-	totals    recordTotals
-	outcomes  outcomeTable
-	history   history
-	cursors   []*Cursor
-	evaluator *Evaluator
+	hashes      routing.Range
+	table       *records.Table
+	totals      recordTotals
+	outcomes    outcomeTable
+	history     history
+	cursors     []*Cursor
+	evaluator   *Evaluator
+	isReplaying bool
 	// effects and encoded are buffers for Apply.
 	effects []effect
 	encoded []byte
@@ -109,6 +110,9 @@ func (s *Store) MemoryBytes() int64 {
 // SetHistoryLimit sets the memory for watch history. The next Apply drops any excess.
 func (s *Store) SetHistoryLimit(budgetBytes int) { s.history.budgetBytes = max(budgetBytes, 0) }
 
+// SetReplaying tells whether the entries come from the disk. Their events are old, so the history keeps none beyond its limit.
+func (s *Store) SetReplaying(isReplaying bool) { s.isReplaying = isReplaying }
+
 // Close aborts the store's cursors and releases its memory. Only Close may be called afterwards.
 func (s *Store) Close() {
 	for len(s.cursors) > 0 {
@@ -132,6 +136,9 @@ func (s *Store) Apply(index ids.LogIndex, entry []byte, now time.Duration) error
 		s.applyEffect(&s.effects[effectIndex], now)
 	}
 	clear(s.effects)
+	if s.isReplaying {
+		now = records.NoDeadline
+	}
 	s.history.trim(now)
 	if s.evaluator != nil {
 		s.evaluator.dropApplied()

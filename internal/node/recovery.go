@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/kv"
@@ -20,32 +21,26 @@ import (
 // errDamagedCopy marks damage that costs one copy, which the node then rebuilds from its peers.
 var errDamagedCopy = errors.New("copy is damaged")
 
-type entriesRecord struct {
-	offset  wal.Offset
-	entries *wire.Append
-}
-
-// logContents is a write-ahead log, sorted by partition.
-type logContents struct {
+// manifest is the last state of the node and of its copies in the write-ahead log.
+type manifest struct {
 	// node is nil if the log has no checkpoint, and so describes no copy.
-	node    *wire.NodeState
-	states  *routing.Table[*wire.CopyState]
-	entries map[routing.Partition][]entriesRecord
+	node   *wire.NodeState
+	states *routing.Table[*wire.CopyState]
 }
 
 // recoverCopies opens the log and rebuilds every copy that it describes.
 func (n *Node) recoverCopies() error {
-	log, records, err := wal.Open(n.config.FS, wal.Options{SegmentBytes: n.tuning.SegmentBytes, OnFailure: n.handleLogFailure})
+	recovery, err := wal.Recover(n.config.FS, wal.Options{SegmentBytes: n.tuning.SegmentBytes, OnFailure: n.handleLogFailure}, isStateRecord)
 	if err != nil {
 		return fmt.Errorf("open write-ahead log: %w", err)
 	}
-	s := &n.storage
+	s, log := &n.storage, recovery.Log
 	s.log, s.saveFailedAt = log, -housekeepingInterval
 	if damage := log.Damage(); damage != "" {
 		n.counters.DamagedLogs++
 		n.logger.Warn("write-ahead log is damaged; the node recovers the rest from its peers", "damage", damage)
 	}
-	contents, err := sortRecords(records)
+	contents, err := decodeManifest(recovery.Selected)
 	if err != nil {
 		return err
 	}
@@ -58,76 +53,80 @@ func (n *Node) recoverCopies() error {
 		if value, isValid := n.config.Marker.Load(); isValid && value.Incarnation == state.Incarnation && uint64(log.Durable()) >= value.Offset {
 			s.provenIncarnation = state.Incarnation
 		}
-		if err := n.loadCopies(contents); err != nil {
+		if err := n.loadCopies(contents.states.List(), recovery); err != nil {
 			return err
 		}
 	}
 	return n.findOrphans()
 }
 
-func sortRecords(records []wal.Record) (*logContents, error) {
-	contents := &logContents{entries: map[routing.Partition][]entriesRecord{}}
+// isStateRecord reports whether an encoded wire.LogRecord holds anything but entries.
+func isStateRecord(data []byte) bool {
+	const entriesField = 1
+	number, _, length := protowire.ConsumeField(data)
+	return number != entriesField || length != len(data)
+}
+
+func decodeRecord(encoded wal.Record, record *wire.LogRecord) error {
+	if err := record.UnmarshalVTUnsafe(encoded.Data); err != nil {
+		return fmt.Errorf("decode log record at offset %d: %w", encoded.Offset, err)
+	}
+	return nil
+}
+
+func decodeManifest(records []wal.Record) (*manifest, error) {
+	contents := &manifest{}
 	for _, encoded := range records {
 		var record wire.LogRecord
-		if err := record.UnmarshalVTUnsafe(encoded.Data); err != nil {
-			return nil, fmt.Errorf("decode log record at offset %d: %w", encoded.Offset, err)
+		if err := decodeRecord(encoded, &record); err != nil {
+			return nil, err
 		}
 		if record.Node != nil {
-			contents.node = record.Node.CloneVT()
+			contents.node = record.Node
 			contents.states = routing.NewTable[*wire.CopyState](routing.Layout(record.Node.RootCount))
 		}
 		if contents.node != nil {
 			for _, state := range record.Copies {
-				contents.states.Set(routing.Partition(state.Partition), state.CloneVT())
+				contents.states.Set(routing.Partition(state.Partition), state)
 			}
-		}
-		if record.Entries != nil {
-			id := routing.Partition(record.Entries.Partition)
-			contents.entries[id] = append(contents.entries[id], entriesRecord{encoded.Offset, record.Entries})
 		}
 	}
 	return contents, nil
 }
 
-// listRecords returns the records of id and its ancestors from offset on, in log order.
-func (c *logContents) listRecords(id routing.Partition, offset wal.Offset) []entriesRecord {
-	if id == 0 {
-		return nil
-	}
-	records := c.listRecords(id.Parent(), offset)
-	for _, record := range c.entries[id] {
-		if record.offset >= offset {
-			records = append(records, record)
-		}
-	}
-	return records
+// copyLoader rebuilds a copy from its snapshot and log records. It touches nothing that other partitions share.
+type copyLoader struct {
+	partition *partition
+	state     *wire.CopyState
+	// records holds the copy's part of the segment that is being replayed.
+	records []*entriesRecord
+	applier applier
+	// damage matches errDamagedCopy, and ends the loading.
+	damage error
 }
 
-func (n *Node) loadCopies(contents *logContents) error {
-	states := contents.states.List()
-	failures := make([]error, len(states))
-	var group errgroup.Group
-	group.SetLimit(n.tuning.RecoveryWorkerCount)
-	for index, state := range states {
+func (n *Node) loadCopies(states []*wire.CopyState, recovery *wal.Recovery) error {
+	var loaders []*copyLoader
+	for _, state := range states {
 		p := n.newPartition(routing.Partition(state.Partition))
 		p.resetCopy(replication.State{Promised: ids.Epoch(state.PromisedEpoch)})
 		n.addPartition(p)
 		if state.HasCopy {
-			group.Go(func() error {
-				if failures[index] = p.load(state, contents); !errors.Is(failures[index], errDamagedCopy) {
-					return failures[index]
-				}
-				return nil
-			})
+			loaders = append(loaders, &copyLoader{partition: p, state: state})
 		}
 	}
-	if err := group.Wait(); err != nil {
+	if err := n.runLoaders(loaders, (*copyLoader).loadBase); err != nil {
 		return err
 	}
-	for index, p := range n.partitionList {
-		if failures[index] != nil {
+	if err := n.replayLog(loaders, recovery); err != nil {
+		return err
+	}
+	for _, loader := range loaders {
+		p := loader.partition
+		p.store.SetReplaying(false)
+		if loader.damage != nil {
 			n.counters.DamagedCopies++
-			n.logger.Warn("discarded copy; the node recovers it from its peers", "partition", p.id, "error", failures[index])
+			n.logger.Warn("discarded copy; the node recovers it from its peers", "partition", p.id, "error", loader.damage)
 			p.store.Close()
 			p.resetCopy(replication.State{Promised: p.copy.GetState().Promised})
 		}
@@ -135,8 +134,27 @@ func (n *Node) loadCopies(contents *logContents) error {
 	return nil
 }
 
-// load rebuilds the copy from its snapshot and log records. It touches nothing that other partitions share.
-func (p *partition) load(state *wire.CopyState, contents *logContents) error {
+// runLoaders runs step on all loaders of undamaged copies, several at once.
+func (n *Node) runLoaders(loaders []*copyLoader, step func(*copyLoader) error) error {
+	var group errgroup.Group
+	group.SetLimit(n.tuning.RecoveryWorkerCount)
+	for _, loader := range loaders {
+		if loader.damage == nil {
+			group.Go(func() error {
+				err := step(loader)
+				if errors.Is(err, errDamagedCopy) {
+					loader.damage, err = err, nil
+				}
+				return err
+			})
+		}
+	}
+	return group.Wait()
+}
+
+// loadBase makes the copy that of its snapshot, if it has one.
+func (l *copyLoader) loadBase() error {
+	p, state := l.partition, l.state
 	p.files.snapshot = snapshotFile{name: strings.Clone(state.SnapshotName), position: replication.DecodePosition(state.SnapshotPosition)}
 	p.files.replayOffset = wal.Offset(state.ReplayOffset)
 	if state.SnapshotName != "" {
@@ -146,17 +164,7 @@ func (p *partition) load(state *wire.CopyState, contents *logContents) error {
 	}
 	copyState := replication.State{Promised: ids.Epoch(state.PromisedEpoch), HasCopy: true, IsCurrent: state.IsCurrent}
 	p.copy = replication.NewCopy(&p.node.replication, p, p.id, copyState, p.files.snapshot.position)
-	var replayer applier
-	for _, record := range contents.listRecords(p.id, p.files.replayOffset) {
-		p.files.pinnedOffset = min(p.files.pinnedOffset, record.offset)
-		if err := p.copy.Replay(record.entries); err != nil {
-			return fmt.Errorf("log record at offset %d: %w: %w", record.offset, err, errDamagedCopy)
-		}
-		if err := replayer.applyEntries(p.store, p.copy.Log(), 0, p.copy.CommitIndex(), 0); err != nil {
-			return fmt.Errorf("partition %d: %w", p.id, err)
-		}
-		p.copy.ReleaseLog(p.store.AppliedIndex())
-	}
+	p.store.SetReplaying(true)
 	return nil
 }
 

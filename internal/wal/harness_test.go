@@ -74,10 +74,11 @@ func newModelTest(t *testing.T, seed uint64) *modelTest {
 // openLog recovers the log and checks it against the model. It reports false if an injected fault interrupted the recovery.
 func (m *modelTest) openLog(allowsDamage bool) bool {
 	m.t.Helper()
-	log, records, err := Open(m.disk, m.options)
+	recovery, err := Recover(m.disk, m.options, func([]byte) bool { return true })
 	if m.hasFailed = err != nil; m.hasFailed {
 		return false
 	}
+	log := recovery.Log
 	m.log, m.host = log, &manualHost{}
 	if !allowsDamage && (log.Damage() != "" || log.End() < m.durable || log.Start() > m.released) {
 		m.t.Fatalf("seed %d: recovered [%d, %d) with damage %q, expected at least [%d, %d)",
@@ -86,9 +87,23 @@ func (m *modelTest) openLog(allowsDamage bool) bool {
 	for len(m.appended) > 0 && m.appended[len(m.appended)-1].Offset >= log.End() {
 		m.appended = m.appended[:len(m.appended)-1]
 	}
-	m.checkRecords(records)
+	m.checkRecords(recovery.Selected)
+	m.checkRecords(m.replayRecords(recovery))
 	m.durable, m.released = log.End(), min(m.released, log.End())
 	return true
+}
+
+func (m *modelTest) replayRecords(recovery *Recovery) (replayed []Record) {
+	err := recovery.Replay(0, func(records []Record) error {
+		for _, record := range records {
+			replayed = append(replayed, Record{Offset: record.Offset, Data: bytes.Clone(record.Data)})
+		}
+		return nil
+	})
+	if err != nil {
+		m.t.Fatalf("seed %d: Replay: %v", m.seed, err)
+	}
+	return replayed
 }
 
 func (m *modelTest) checkRecords(records []Record) {

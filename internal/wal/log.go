@@ -39,8 +39,7 @@ type Options struct {
 type Record struct {
 	// Offset is the log's End before the record was appended.
 	Offset Offset
-	// Data shares memory with the other records of its segment. A caller that keeps it should copy it.
-	Data []byte
+	Data   []byte
 }
 
 // Log is a write-ahead log. Its methods are called like those of a host.Process.

@@ -14,42 +14,106 @@ import (
 // The records are durable and contiguous, and start at or below the last offset passed to Release. If a needed
 // segment is damaged or missing, they end before the damage. Whatever follows them is destroyed, so it cannot reappear.
 func Open(fs vfs.FS, options Options) (*Log, []Record, error) {
-	if options.SegmentBytes < 0 {
-		return nil, nil, fmt.Errorf("open log: SegmentBytes is %d, expected 0 or more", options.SegmentBytes)
-	}
-	log, records, err := recoverLog(fs, options)
+	recovery, err := Recover(fs, options, func([]byte) bool { return true })
 	if err != nil {
-		return nil, nil, fmt.Errorf("open log: %w", err)
+		return nil, nil, err
 	}
-	return log, records, nil
+	return recovery.Log, recovery.Selected, nil
 }
 
-func recoverLog(fs vfs.FS, options Options) (*Log, []Record, error) {
-	scans, err := scanSegments(fs)
+// Recovery is an opened log whose records can be read without holding them all in memory.
+type Recovery struct {
+	Log *Log
+	// Selected holds the recovered records that the caller of Recover has selected.
+	Selected []Record
+	chain    []*segmentScan
+	readers  [readerCount]segmentReader
+}
+
+// Recover is Open for a log that may be large. It keeps only the records that isSelected accepts.
+func Recover(fs vfs.FS, options Options, isSelected func(data []byte) bool) (*Recovery, error) {
+	if options.SegmentBytes < 0 {
+		return nil, fmt.Errorf("open log: SegmentBytes is %d, expected 0 or more", options.SegmentBytes)
+	}
+	recovery := &Recovery{Log: newLog(fs, options)}
+	if err := recovery.recoverLog(fs, isSelected); err != nil {
+		return nil, fmt.Errorf("open log: %w", err)
+	}
+	return recovery, nil
+}
+
+// Replay reads the segments with records from offset on again, and calls visit with all the records of each.
+// They are valid during the call. It blocks, and must precede any use of the log's Flush or Release.
+func (r *Recovery) Replay(offset Offset, visit func([]Record) error) error {
+	var sequences []uint64
+	for _, scan := range r.chain {
+		if scan.last.getEnd() > offset {
+			sequences = append(sequences, scan.sequence)
+		}
+	}
+	return visitSegments(r.Log.segments.fs, &r.readers, sequences, func(scan *segmentScan) error {
+		expected := r.chain[slices.IndexFunc(r.chain, func(other *segmentScan) bool { return other.sequence == scan.sequence })]
+		if scan.usedBytes != expected.usedBytes || scan.last.checksum != expected.last.checksum {
+			return fmt.Errorf("log segment %s has %d valid bytes, but had %d when it was first read",
+				formatSegmentName(scan.sequence), scan.usedBytes, expected.usedBytes)
+		}
+		return visit(scan.records)
+	})
+}
+
+func (r *Recovery) recoverLog(fs vfs.FS, isSelected func(data []byte) bool) error {
+	scans, err := scanSegments(fs, &r.readers, isSelected)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
-	chain, damage := selectChain(scans)
-	if err := discardOutsideChain(fs, scans, chain); err != nil {
-		return nil, nil, err
-	}
-	log := newLog(fs, options)
-	log.damage = damage
+	log := r.Log
+	r.chain, log.damage = selectChain(scans)
 	if len(scans) > 0 {
 		log.segments.lastSequence = scans[len(scans)-1].sequence
 	}
-	var recordLists [][]Record
-	for _, scan := range chain {
-		retained := scan.segment // A copy, so that the log does not keep the scan's data alive.
+	var reusable, others []*segmentScan
+	for _, scan := range scans {
+		if scan.isBlank() && scan.fileBytes >= log.segments.getInitialBytes() {
+			reusable = append(reusable, scan)
+		} else {
+			others = append(others, scan)
+		}
+	}
+	if err := discardOutsideChain(fs, others, r.chain); err != nil {
+		return err
+	}
+	for _, scan := range r.chain {
+		retained := scan.segment // A copy, so that the log does not keep the scan's records alive.
 		log.segments.retained = append(log.segments.retained, &retained)
 		log.segments.usedBytes += scan.usedBytes
 		log.end, log.durable, log.lastChecksum = scan.last.getEnd(), scan.last.getEnd(), scan.last.checksum
-		recordLists = append(recordLists, scan.records)
+		r.Selected = append(r.Selected, scan.records...)
 	}
-	current := log.segments.newSegment(min(initialSegmentBytes, log.segments.maxBytes))
-	current.start = log.end
-	log.segments.retained = append(log.segments.retained, current)
-	return log, slices.Concat(recordLists...), log.segments.prepareFile(current, log.segments.createZeroFile)
+	return log.segments.startSegment(log.end, reusable)
+}
+
+func (s *segmentSet) getInitialBytes() int64 { return min(initialSegmentBytes, s.maxBytes) }
+
+// startSegment prepares the current segment, for the records from offset on. It reuses the blank segments, because removing
+// them and filling new ones would delay the start, and then the commits. Their new names invalidate any damaged frame.
+func (s *segmentSet) startSegment(offset Offset, blanks []*segmentScan) error {
+	for _, blank := range blanks {
+		renamed := s.newSegment(blank.fileBytes)
+		if err := s.fs.Rename(formatSegmentName(blank.sequence), formatSegmentName(renamed.sequence)); err != nil {
+			return err
+		}
+		s.released = append(s.released, renamed)
+	}
+	var current *segment
+	createFile := s.createZeroFile
+	if last := len(s.released) - 1; last >= 0 {
+		current, s.released, createFile = s.released[last], s.released[:last], func(*segment) error { return nil }
+	} else {
+		current = s.newSegment(s.getInitialBytes())
+	}
+	current.start = offset
+	s.retained = append(s.retained, current)
+	return s.prepareFile(current, createFile)
 }
 
 func newLog(fs vfs.FS, options Options) *Log {

@@ -95,6 +95,29 @@ func TestMissingSegmentEndsTheRecords(t *testing.T) {
 	}
 }
 
+func TestRecoveryReusesSpareSegments(t *testing.T) {
+	m := newFilledTest(t)
+	m.release(m.durable)
+	m.commit(1)
+	spareCount := len(m.log.segments.spares)
+	m.requireOpen(false)
+	if m.commit(1); spareCount < 3 || len(m.log.segments.spares) < spareCount-1 {
+		t.Errorf("%d spares after the recovery, expected all but one of the %d from before, which should be at least 3", len(m.log.segments.spares), spareCount)
+	}
+}
+
+func TestReplayRefusesASegmentThatHasChanged(t *testing.T) {
+	m := newFilledTest(t)
+	recovery, err := Recover(m.disk, m.options, func([]byte) bool { return false })
+	if err != nil || len(recovery.Selected) > 0 {
+		t.Fatalf("Recover: %v, expected no error and no selected record", err)
+	}
+	m.disk.FlipBit(formatSegmentName(recovery.chain[0].sequence), 0)
+	if err := recovery.Replay(0, func([]Record) error { return nil }); err == nil {
+		t.Error("Replay after a flipped bit succeeded, expected an error")
+	}
+}
+
 func TestOpenRefusesNewerFormatWithoutChangingIt(t *testing.T) {
 	disk := vfs.NewMemory(rand.New(rand.NewPCG(0, 0)))
 	data := make([]byte, disk.SectorBytes())
@@ -126,7 +149,7 @@ func FuzzScanSegment(f *testing.F) {
 		if payloadBytes > 0 && frameHeaderBytes+int(payloadBytes) <= len(data) {
 			frameHeader{version: formatVersion, sequence: 1, payloadBytes: uint64(payloadBytes)}.encode(data)
 		}
-		scan, err := scanSegment(data, 1, sectorBytes)
+		scan, err := scanSegment(data, 1, sectorBytes, nil)
 		if err != nil {
 			return
 		}

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -9,13 +10,13 @@ import (
 	"github.com/epochkv/epochkv/internal/vfs"
 )
 
-// scanWorkerCount is the number of segments that are read at once. Direct reads have no readahead.
-const scanWorkerCount = 16
+// readerCount is the number of segments that are read at once, and so in memory. Direct reads have no readahead.
+const readerCount = 3
 
 // segmentScan is the valid prefix of one segment file.
 type segmentScan struct {
 	segment
-	// first and last are the prefix's first and last frames, if usedBytes is not 0.
+	// first and last are the prefix's first and last frames, without their payloads, if usedBytes is not 0.
 	first, last frame
 	records     []Record
 	// hasLaterFrame is set if an intact frame follows an invalid one.
@@ -23,30 +24,63 @@ type segmentScan struct {
 	hasLaterFrame bool
 }
 
-// scanSegments returns the scans of all segment files, in ascending order of sequence.
-// Only reads run concurrently, so the order of the operations that change the disk is deterministic.
-func scanSegments(fs vfs.FS) ([]*segmentScan, error) {
+// isBlank reports whether the segment has no intact frame.
+func (s *segmentScan) isBlank() bool { return s.usedBytes == 0 && !s.hasLaterFrame }
+
+// segmentReader scans one segment after another in the same memory.
+type segmentReader struct {
+	buffer  []byte
+	records []Record
+}
+
+// scanSegments returns the scans of all segment files, in ascending order of sequence, with the records that
+// isSelected accepts.
+func scanSegments(fs vfs.FS, readers *[readerCount]segmentReader, isSelected func(data []byte) bool) ([]*segmentScan, error) {
 	sequences, err := syncSegments(fs)
 	if err != nil {
 		return nil, err
 	}
+	var scans []*segmentScan
+	err = visitSegments(fs, readers, sequences, func(scan *segmentScan) error {
+		var selected []Record
+		for _, record := range scan.records {
+			if isSelected(record.Data) {
+				selected = append(selected, Record{Offset: record.Offset, Data: bytes.Clone(record.Data)})
+			}
+		}
+		scan.records, scans = selected, append(scans, scan)
+		return nil
+	})
+	return scans, err
+}
+
+// visitSegments calls visit with the scan of each segment in turn, while it reads the next ones. The records are valid
+// during the call. Only reads run concurrently, so the order of the operations that change the disk is deterministic.
+func visitSegments(fs vfs.FS, readers *[readerCount]segmentReader, sequences []uint64, visit func(*segmentScan) error) error {
+	var reads [readerCount]errgroup.Group
 	scans := make([]*segmentScan, len(sequences))
-	var group errgroup.Group
-	group.SetLimit(scanWorkerCount)
-	for index, sequence := range sequences {
-		group.Go(func() error {
-			name := formatSegmentName(sequence)
-			data, err := readSectors(fs, name)
-			if err == nil {
-				scans[index], err = scanSegment(data, sequence, fs.SectorBytes())
-			}
-			if err != nil {
-				return fmt.Errorf("segment %s: %w", name, err)
-			}
-			return nil
-		})
+	startRead := func(index int) {
+		if index < len(sequences) {
+			reads[index%readerCount].Go(func() (err error) {
+				scans[index], err = readers[index%readerCount].scanFile(fs, sequences[index])
+				return err
+			})
+		}
 	}
-	return scans, group.Wait()
+	for index := range reads {
+		startRead(index)
+		defer reads[index].Wait() //nolint:errcheck // A read is outstanding only after another error.
+	}
+	for index, sequence := range sequences {
+		if err := reads[index%readerCount].Wait(); err != nil {
+			return fmt.Errorf("segment %s: %w", formatSegmentName(sequence), err)
+		}
+		if err := visit(scans[index]); err != nil {
+			return err
+		}
+		startRead(index + readerCount)
+	}
+	return nil
 }
 
 // syncSegments makes the writes of a crashed process durable, and returns the sequences of all segments.
@@ -72,10 +106,10 @@ func syncSegments(fs vfs.FS) (sequences []uint64, err error) {
 	return sequences, nil
 }
 
-// readSectors returns the whole sectors of a file. It bypasses the page cache,
+// scanFile scans the whole sectors of a segment. It bypasses the page cache,
 // which after a failed sync shows writes that the disk does not have.
-func readSectors(fs vfs.FS, name string) ([]byte, error) {
-	file, err := fs.OpenDirect(name)
+func (r *segmentReader) scanFile(fs vfs.FS, sequence uint64) (*segmentScan, error) {
+	file, err := fs.OpenDirect(formatSegmentName(sequence))
 	if err != nil {
 		return nil, err
 	}
@@ -85,14 +119,23 @@ func readSectors(fs vfs.FS, name string) ([]byte, error) {
 		return nil, err
 	}
 	sectorBytes := fs.SectorBytes()
-	data := vfs.AllocateAligned(int(size)/sectorBytes*sectorBytes, sectorBytes)
-	_, err = file.ReadAt(data, 0)
-	return data, err
+	length := int(size) / sectorBytes * sectorBytes
+	if length > len(r.buffer) {
+		r.buffer = vfs.AllocateAligned(length, sectorBytes)
+	}
+	if _, err := file.ReadAt(r.buffer[:length], 0); err != nil {
+		return nil, err
+	}
+	scan, err := scanSegment(r.buffer[:length], sequence, sectorBytes, r.records[:0])
+	if err == nil {
+		r.records = scan.records
+	}
+	return scan, err
 }
 
-// scanSegment parses data, whose length is a multiple of sectorBytes.
-func scanSegment(data []byte, sequence uint64, sectorBytes int) (*segmentScan, error) {
-	scan := &segmentScan{segment: segment{sequence: sequence, fileBytes: int64(len(data))}}
+// scanSegment parses data, whose length is a multiple of sectorBytes. It appends the records to an empty buffer.
+func scanSegment(data []byte, sequence uint64, sectorBytes int, buffer []Record) (*segmentScan, error) {
+	scan := &segmentScan{segment: segment{sequence: sequence, fileBytes: int64(len(data))}, records: buffer}
 	for {
 		next, ok := decodeFrame(data[scan.usedBytes:], sequence)
 		if !ok || (scan.usedBytes > 0 && !next.isSuccessorOf(&scan.last)) {
@@ -111,6 +154,7 @@ func scanSegment(data []byte, sequence uint64, sectorBytes int) (*segmentScan, e
 		scan.last, scan.records = next, records
 		scan.usedBytes += int64(roundUp(frameHeaderBytes+len(next.payload), sectorBytes))
 	}
+	scan.first.payload, scan.last.payload = nil, nil
 	for rest := data[scan.usedBytes:]; len(rest) > 0 && !scan.hasLaterFrame; rest = rest[sectorBytes:] {
 		_, scan.hasLaterFrame = decodeFrame(rest, sequence)
 	}
