@@ -17,6 +17,7 @@ import (
 type Loader struct {
 	store             *Store
 	keepsRemainingTTL bool
+	adoptsRange       bool
 	hasHeader         bool
 	hasTrailer        bool
 	// skippedHash is the sum of the hashes of the items outside the store's range.
@@ -30,6 +31,9 @@ type Loader struct {
 func NewLoader(hashes routing.Range, keepsRemainingTTL bool) *Loader {
 	return &Loader{store: New(hashes), keepsRemainingTTL: keepsRemainingTTL}
 }
+
+// NewRecoveryLoader returns a loader for a snapshot from an earlier process. The store gets the snapshot's whole range.
+func NewRecoveryLoader() *Loader { return &Loader{store: New(routing.Range{}), adoptsRange: true} }
 
 // Add loads the next chunk, and does not retain it. After an error, every later call returns that error.
 func (l *Loader) Add(chunk []byte, now time.Duration) error {
@@ -90,6 +94,9 @@ func (l *Loader) addHeader(reader *codec.Reader) error {
 		return fmt.Errorf("format %d is not supported, expected %d", format, snapshotFormat)
 	}
 	hashes := routing.Range{First: reader.ReadUvarint(), Last: reader.ReadUvarint()}
+	if l.adoptsRange {
+		l.store.hashes = hashes
+	}
 	if !hashes.Contains(l.store.hashes.First) || !hashes.Contains(l.store.hashes.Last) {
 		return fmt.Errorf("range %x does not include range %x", hashes, l.store.hashes)
 	}

@@ -79,6 +79,9 @@ func New(hashes routing.Range) *Store {
 	return &Store{hashes: hashes, table: records.NewTable(), history: history{budgetBytes: DefaultHistoryBytes}}
 }
 
+// Range returns the routing hashes of the store's keys.
+func (s *Store) Range() routing.Range { return s.hashes }
+
 // AppliedIndex returns the index of the last entry applied.
 func (s *Store) AppliedIndex() ids.LogIndex { return s.index }
 

@@ -139,3 +139,38 @@ func TestSteadyGetsAndRenewalsDoNotAllocate(t *testing.T) {
 		t.Errorf("%v allocations for 5,000 gets and renewals, expected 0", count)
 	}
 }
+
+func TestRecoveryLoaderAdoptsTheSnapshotsRange(t *testing.T) {
+	chunk, _ := New(childRanges[1]).NewCursor().Next(nil, 1000, 0)
+	loader := NewRecoveryLoader()
+	requireNoError(t, loader.Add(chunk, 0))
+	store, err := loader.Finish()
+	requireNoError(t, err)
+	requireEqual(t, "range", store.Range(), childRanges[1])
+}
+
+func TestReplayKeepsHistoryWithinItsLimit(t *testing.T) {
+	const limitBytes = 64 << 10
+	owner := newTestOwner(t)
+	owner.store.SetHistoryLimit(limitBytes)
+	owner.store.SetReplaying(true)
+	for range 1000 {
+		owner.put("key", strings.Repeat("x", 1000))
+	}
+	if historyBytes := owner.store.history.changes.totalBytes; historyBytes > limitBytes {
+		t.Errorf("the history has %d bytes, expected at most %d", historyBytes, limitBytes)
+	}
+}
+
+func TestOneEvictionTakesABoundedNumberOfOutcomes(t *testing.T) {
+	var table outcomeTable
+	for index := range 3 * maxEvictionCount {
+		table.add(outcome{version: ids.Version(index + 1)}, nil)
+		table.markAge(ids.Version(index+1), 0)
+	}
+	for _, expected := range []ids.Version{maxEvictionCount, 2 * maxEvictionCount, 3 * maxEvictionCount, 0} {
+		point := table.chooseEviction(time.Hour)
+		requireEqual(t, "eviction point", point, expected)
+		table.evict(point)
+	}
+}

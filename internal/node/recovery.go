@@ -10,10 +10,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/epochkv/epochkv/internal/ids"
-	"github.com/epochkv/epochkv/internal/kv"
 	"github.com/epochkv/epochkv/internal/replication"
 	"github.com/epochkv/epochkv/internal/routing"
-	"github.com/epochkv/epochkv/internal/snapshot"
 	"github.com/epochkv/epochkv/internal/wal"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -30,7 +28,13 @@ type manifest struct {
 
 // recoverCopies opens the log and rebuilds every copy that it describes.
 func (n *Node) recoverCopies() error {
+	names, err := n.listSnapshots()
+	if err != nil {
+		return err
+	}
+	waitForSnapshots := n.startPreloading(names)
 	recovery, err := wal.Recover(n.config.FS, wal.Options{SegmentBytes: n.tuning.SegmentBytes, OnFailure: n.handleLogFailure}, isStateRecord)
+	preloaded := waitForSnapshots()
 	if err != nil {
 		return fmt.Errorf("open write-ahead log: %w", err)
 	}
@@ -53,11 +57,14 @@ func (n *Node) recoverCopies() error {
 		if value, isValid := n.config.Marker.Load(); isValid && value.Incarnation == state.Incarnation && uint64(log.Durable()) >= value.Offset {
 			s.provenIncarnation = state.Incarnation
 		}
-		if err := n.loadCopies(contents.states.List(), recovery); err != nil {
+		if err := n.loadCopies(contents.states.List(), recovery, preloaded); err != nil {
 			return err
 		}
 	}
-	return n.findOrphans()
+	s.orphans = slices.DeleteFunc(names, func(name string) bool {
+		return slices.ContainsFunc(n.partitionList, func(p *partition) bool { return p.files.snapshot.name == name })
+	})
+	return nil
 }
 
 // isStateRecord reports whether an encoded wire.LogRecord holds anything but entries.
@@ -98,6 +105,8 @@ func decodeManifest(records []wal.Record) (*manifest, error) {
 type copyLoader struct {
 	partition *partition
 	state     *wire.CopyState
+	// snapshot has no store until it is loaded.
+	snapshot loadedSnapshot
 	// records holds the copy's part of the segment that is being replayed.
 	records []*entriesRecord
 	applier applier
@@ -105,16 +114,21 @@ type copyLoader struct {
 	damage error
 }
 
-func (n *Node) loadCopies(states []*wire.CopyState, recovery *wal.Recovery) error {
+func (n *Node) loadCopies(states []*wire.CopyState, recovery *wal.Recovery, preloaded map[string]loadedSnapshot) error {
 	var loaders []*copyLoader
 	for _, state := range states {
 		p := n.newPartition(routing.Partition(state.Partition))
 		p.resetCopy(replication.State{Promised: ids.Epoch(state.PromisedEpoch)})
 		n.addPartition(p)
 		if state.HasCopy {
-			loaders = append(loaders, &copyLoader{partition: p, state: state})
+			loader := &copyLoader{partition: p, state: state}
+			if loaded := preloaded[state.SnapshotName]; loaded.store != nil && loaded.store.Range() == p.hashes {
+				loader.snapshot = loaded
+			}
+			loaders = append(loaders, loader)
 		}
 	}
+	clear(preloaded)
 	if err := n.runLoaders(loaders, (*copyLoader).loadBase); err != nil {
 		return err
 	}
@@ -158,47 +172,12 @@ func (l *copyLoader) loadBase() error {
 	p.files.snapshot = snapshotFile{name: strings.Clone(state.SnapshotName), position: replication.DecodePosition(state.SnapshotPosition)}
 	p.files.replayOffset = wal.Offset(state.ReplayOffset)
 	if state.SnapshotName != "" {
-		if err := p.loadSnapshot(); err != nil {
+		if err := l.installSnapshot(); err != nil {
 			return fmt.Errorf("snapshot %q: %w", state.SnapshotName, err)
 		}
 	}
 	copyState := replication.State{Promised: ids.Epoch(state.PromisedEpoch), HasCopy: true, IsCurrent: state.IsCurrent}
 	p.copy = replication.NewCopy(&p.node.replication, p, p.id, copyState, p.files.snapshot.position)
 	p.store.SetReplaying(true)
-	return nil
-}
-
-func (p *partition) loadSnapshot() error {
-	file := &p.files.snapshot
-	loader := kv.NewLoader(p.hashes, false)
-	defer loader.Close()
-	err := snapshot.Read(p.node.config.FS, file.name, func(chunk []byte) error {
-		file.byteCount += int64(len(chunk))
-		return loader.Add(chunk, 0)
-	})
-	if errors.Is(err, snapshot.ErrCorrupt) {
-		return fmt.Errorf("%w: %w", err, errDamagedCopy)
-	}
-	if err != nil {
-		return err
-	}
-	store, err := finishLoading(loader, file.position)
-	if err != nil {
-		return err
-	}
-	p.store.Close()
-	p.store = store
-	return nil
-}
-
-func (n *Node) findOrphans() error {
-	names, err := n.config.FS.List()
-	if err != nil {
-		return fmt.Errorf("list data directory: %w", err)
-	}
-	n.storage.orphans = slices.DeleteFunc(names, func(name string) bool {
-		return !strings.HasPrefix(name, snapshotPrefix) ||
-			slices.ContainsFunc(n.partitionList, func(p *partition) bool { return p.files.snapshot.name == name })
-	})
 	return nil
 }

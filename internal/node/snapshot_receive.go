@@ -121,11 +121,17 @@ func (r *snapshotReceipt) install() {
 // finishLoading returns the loaded store, which must be at position.
 func finishLoading(loader *kv.Loader, position replication.Position) (*kv.Store, error) {
 	store, err := loader.Finish()
-	if err == nil && store.AppliedIndex() != position.Index {
-		err = fmt.Errorf("snapshot holds index %d, expected %d", store.AppliedIndex(), position.Index)
-		store.Close()
+	if err != nil {
+		return nil, err
 	}
-	return store, err
+	return store, checkLoadedIndex(store, position)
+}
+
+func checkLoadedIndex(store *kv.Store, position replication.Position) error {
+	if store.AppliedIndex() != position.Index {
+		return fmt.Errorf("snapshot holds index %d, expected %d", store.AppliedIndex(), position.Index)
+	}
+	return nil
 }
 
 func (r *snapshotReceipt) fail(err error) {

@@ -109,3 +109,14 @@ func TestMemoryFollowsLiveBytesWhenSizesShift(t *testing.T) {
 		}
 	}
 }
+
+func TestCollectDueReportsASlotAgainAfterItsRenewal(t *testing.T) {
+	table, encoded := NewTable(), encodeRecord("lease", nil)
+	slot := table.Insert(encoded, 10)
+	for _, deadline := range []time.Duration{20, 30} {
+		table.Replace(slot, encoded, deadline)
+		if due := table.CollectDue(nil, deadline); !slices.Equal(due, []Slot{slot}) {
+			t.Fatalf("CollectDue at %d: slots %v, expected slot %d", deadline, due, slot)
+		}
+	}
+}

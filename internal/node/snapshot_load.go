@@ -1,0 +1,85 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochkv/epochkv/internal/kv"
+	"github.com/epochkv/epochkv/internal/snapshot"
+)
+
+// loadedSnapshot is the content of a snapshot file.
+type loadedSnapshot struct {
+	store     *kv.Store
+	byteCount int64
+}
+
+// listSnapshots returns the names of all snapshot files, incomplete ones included.
+func (n *Node) listSnapshots() ([]string, error) {
+	names, err := n.config.FS.List()
+	if err != nil {
+		return nil, fmt.Errorf("list data directory: %w", err)
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, snapshotPrefix) }), nil
+}
+
+// startPreloading loads the complete snapshots while the caller reads the log, which tells which of them are in use:
+// almost always all. It ignores errors, because a snapshot that is in use is then loaded again.
+func (n *Node) startPreloading(names []string) (wait func() map[string]loadedSnapshot) {
+	results := make([]loadedSnapshot, len(names))
+	var group errgroup.Group
+	workerCount := min(n.tuning.RecoveryWorkerCount, len(names))
+	for worker := range workerCount {
+		group.Go(func() error {
+			for index := worker; index < len(names); index += workerCount {
+				if !strings.HasSuffix(names[index], snapshot.TemporarySuffix) {
+					results[index], _ = n.loadSnapshot(names[index], kv.NewRecoveryLoader())
+				}
+			}
+			return nil
+		})
+	}
+	return func() map[string]loadedSnapshot {
+		_ = group.Wait()
+		byName := map[string]loadedSnapshot{}
+		for index, name := range names {
+			byName[name] = results[index]
+		}
+		return byName
+	}
+}
+
+func (n *Node) loadSnapshot(name string, loader *kv.Loader) (loaded loadedSnapshot, err error) {
+	defer loader.Close()
+	err = snapshot.Read(n.config.FS, name, func(chunk []byte) error {
+		loaded.byteCount += int64(len(chunk))
+		return loader.Add(chunk, 0)
+	})
+	if errors.Is(err, snapshot.ErrCorrupt) {
+		err = fmt.Errorf("%w: %w", err, errDamagedCopy)
+	}
+	if err == nil {
+		loaded.store, err = loader.Finish()
+	}
+	return loaded, err
+}
+
+// installSnapshot gives the copy the store of its snapshot, which it loads unless it is preloaded.
+func (l *copyLoader) installSnapshot() (err error) {
+	p, file := l.partition, &l.partition.files.snapshot
+	if l.snapshot.store == nil {
+		if l.snapshot, err = p.node.loadSnapshot(file.name, kv.NewLoader(p.hashes, false)); err != nil {
+			return err
+		}
+	}
+	if err := checkLoadedIndex(l.snapshot.store, file.position); err != nil {
+		return err
+	}
+	p.store.Close()
+	p.store, file.byteCount = l.snapshot.store, l.snapshot.byteCount
+	return nil
+}
