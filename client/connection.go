@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/session"
 	"github.com/epochkv/epochkv/internal/transport"
 )
 
@@ -121,6 +122,9 @@ func decodeResponses(reader *transport.Reader, batch []*api.Response) ([]*api.Re
 		}
 		if response.CallId == 0 && response.Status == api.Status_STATUS_PERMISSION_DENIED {
 			return batch, fmt.Errorf("%w: %s", ErrPermissionDenied, response.Message)
+		}
+		if response.CallId == 0 && response.Status == api.Status_STATUS_OVERLOADED {
+			return batch, fmt.Errorf("%w: %s", session.ErrConnectionLimit, response.Message)
 		}
 		if response.CallId == 0 {
 			return batch, fmt.Errorf("refused with %v: %s", response.Status, response.Message)

@@ -31,8 +31,6 @@ type driver struct {
 	// now is sampled when the mutex is taken.
 	now         time.Duration
 	connections map[string]*connection
-	// hasConnected is set from a dial until the mutex is released.
-	hasConnected bool
 	// timer is the only runtime timer. It is set for timerDeadline, or stopped if that is 0.
 	timer         *time.Timer
 	timerDeadline time.Duration
@@ -72,12 +70,12 @@ func (d *driver) connect(address string) *connection {
 	}
 	ctx, cancel := context.WithCancel(d.ctx)
 	target := &connection{driver: d, address: address, cancel: cancel}
-	d.connections[address], d.hasConnected = target, true
+	d.connections[address] = target
 	go target.run(ctx)
 	return target
 }
 
-// closeUnused follows a dial, so that the connections do not accumulate and an idle client needs no timer.
+// closeUnused follows a request, so that the connections do not accumulate and an idle client needs no timer.
 func (d *driver) closeUnused() {
 	for _, address := range d.session.TakeUnusedAddresses() {
 		if unused := d.connections[address]; unused != nil {
@@ -96,8 +94,7 @@ func (d *driver) lock() {
 
 // unlock releases the mutex, and then starts the writes and runs the callbacks that were queued under it.
 func (d *driver) unlock() {
-	if d.hasConnected {
-		d.hasConnected = false
+	if len(d.unflushed) > 0 {
 		d.closeUnused()
 	}
 	d.updateTimer()

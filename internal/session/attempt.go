@@ -97,7 +97,7 @@ func (s *Session) probe(route *route) {
 func (s *Session) sendAttempt(call *Call) {
 	now, request, route := s.host.Now(), call.Request, call.route
 	owner := route.members[0]
-	if owner.isSuspected {
+	if owner.ownedRoute = route; owner.isSuspected {
 		s.markStalled(route)
 	}
 	target := s.chooseTarget(route, call.attemptCount)
@@ -133,7 +133,9 @@ func (s *Session) send(target *peer, request *api.Request) {
 }
 
 // FindCall returns the call that a response with callID would go to, or nil. It lets a driver prefetch that call.
-func (s *Session) FindCall(callID uint64) *Call { return s.attempts.find(callID % api.RepeatCallIDStep) }
+func (s *Session) FindCall(callID uint64) *Call {
+	return s.attempts.find(callID % api.RepeatCallIDStep)
+}
 
 // HandleResponse receives a response from the node at address. The Session and its callbacks may keep it.
 func (s *Session) HandleResponse(address string, response *api.Response) {

@@ -28,6 +28,9 @@ var (
 	ErrClosed           = errors.New("closed")
 )
 
+// ErrConnectionLimit is the cause of a link failure in which the node had no room for the connection.
+var ErrConnectionLimit = errors.New("refused with STATUS_OVERLOADED")
+
 var errOutcomeExpired = errors.New("the partition no longer stores the outcome")
 
 // WriteID identifies a write for Resolve.

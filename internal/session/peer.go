@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -36,13 +37,19 @@ type peer struct {
 	answeredCallID uint64
 	// hasLink is true from a request until the connection fails or is closed.
 	hasLink bool
+	// ownedRoute is the route of the last attempt for a partition that the node owned.
+	ownedRoute *route
+	// busyAt is the last time at which TakeUnusedAddresses found that the node owes a response.
+	busyAt        time.Duration
+	idleDoublings int
 	// isSuspected is true from a link failure or silence, at suspectedAt, until the next response.
 	isSuspected bool
 	suspectedAt time.Duration
 	obstacle    error
 	// isDown is true from a link failure until the next response. Nothing is sent before redialAt.
-	isDown   bool
-	redialAt time.Duration
+	// isFull is true if that failure was a refusal at the node's connection limit.
+	isDown, isFull bool
+	redialAt       time.Duration
 	// queriedAt is the time of the last route query. unansweredSince is that of the first since the last response, or 0.
 	queriedAt, unansweredSince time.Duration
 	// stalledRoutes lists the routes that name this owner and whose calls may need a newer epoch.
@@ -64,7 +71,7 @@ func (s *Session) getPeer(address string) *peer {
 
 func (s *Session) markResponsive(p *peer) {
 	p.heardAt, p.unansweredSince = s.host.Now(), 0
-	p.isSuspected, p.isDown, p.redialAt, p.obstacle = false, false, 0, nil
+	p.isSuspected, p.isDown, p.isFull, p.redialAt, p.obstacle = false, false, false, 0, nil
 }
 
 func (s *Session) suspect(p *peer, obstacle error) {
@@ -86,6 +93,9 @@ func (s *Session) isUnreachable(p *peer) bool {
 
 // getPollInterval grows with the age of the suspicion, so that a long outage causes little traffic.
 func (s *Session) getPollInterval(p *peer) time.Duration {
+	if p.isFull {
+		return maxQueryInterval
+	}
 	interval := minSilencePollInterval
 	if p.isDown {
 		interval = minResetPollInterval
@@ -117,7 +127,7 @@ func (s *Session) HandleLinkFailure(address string, mayHaveSent bool, cause erro
 		return
 	}
 	s.suspect(failed, cause)
-	failed.isDown, failed.hasLink = true, false
+	failed.isDown, failed.isFull, failed.hasLink = true, errors.Is(cause, ErrConnectionLimit), false
 	failed.redialAt = s.host.Now() + s.addJitter(s.getPollInterval(failed))
 	s.timers.stop(&failed.pollTimer)
 	if len(failed.stalledRoutes) > 0 {
@@ -233,12 +243,16 @@ func (s *Session) chooseTarget(route *route, rotation int) *peer {
 	if s.config.ForwardsAll {
 		return s.chooseContact()
 	}
-	if s.isUnreachable(route.members[0]) {
-		if replica := choosePeer(route.members[1:], rotation, (*peer).isResponsive); replica != nil {
-			return replica
-		}
+	owner := route.members[0]
+	if !owner.isFull && !s.isUnreachable(owner) {
+		return owner
 	}
-	return route.members[0]
+	forwarder := choosePeer(route.members[1:], rotation, (*peer).isResponsive)
+	if forwarder == nil && owner.isFull {
+		// The owner works, so any node can reach it.
+		forwarder = choosePeer(s.contacts, rotation+int(s.clientID>>33), (*peer).isResponsive)
+	}
+	return cmp.Or(forwarder, owner)
 }
 
 func (p *peer) isUnsuspected() bool { return !p.isSuspected }

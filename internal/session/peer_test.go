@@ -307,3 +307,27 @@ func TestSlowNetworkCausesFewQueries(t *testing.T) {
 	expectAtMost(t, "ROUTES count", len(h.getSent(api.Operation_OPERATION_ROUTES)), callCount/3)
 	h.expectIdle()
 }
+
+func TestOwnerAtItsConnectionLimitIsReachedThroughAnotherNode(t *testing.T) {
+	h := newHarness(t, 1, Config{})
+	h.setRoute(1, 1, "d", "e", "f")
+	h.warmUp()
+	h.silent["d"] = true
+	h.session.HandleLinkFailure("d", true, fmt.Errorf("connection to d: %w", ErrConnectionLimit))
+	for range 15 {
+		startedAt := h.now
+		expectError(t, h.do(newPut("k")).Err, nil)
+		expectEqual(t, "wait", h.now-startedAt, roundTrip)
+		h.advance(100 * time.Millisecond)
+	}
+	for _, sent := range h.sent {
+		expectEqual(t, "addressed node", sent.address, h.session.chooseContact().address)
+	}
+	h.silent["d"] = false
+	for range 3 {
+		h.advance(2 * time.Second)
+		h.do(newGet("k"))
+	}
+	gets := h.getSent(api.Operation_OPERATION_GET)
+	expectEqual(t, "target once the owner has room", gets[len(gets)-1].address, "d")
+}

@@ -73,7 +73,7 @@ func (s *Session) probeReplica(route *route, rotation int) {
 		return
 	}
 	replica := replicas[rotation%len(replicas)]
-	isDialDue := owner.isSuspected && s.host.Now()-owner.suspectedAt >= replicaDialDelay
+	isDialDue := owner.isSuspected && !owner.isFull && s.host.Now()-owner.suspectedAt >= replicaDialDelay
 	if !replica.isResponsive() && (replica.hasLink || isDialDue) {
 		s.queryRoute(replica, route)
 	}

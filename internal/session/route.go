@@ -201,7 +201,7 @@ func (s *Session) storeRoute(update *api.Route, previous *route) bool {
 	}
 	if owner := stored.members[0]; previous != nil && previous.members[0] != owner {
 		// The controller has just chosen this node, so an earlier suspicion of it is probably out of date.
-		owner.isSuspected, owner.isDown, owner.redialAt = false, false, 0
+		owner.isSuspected, owner.isDown, owner.isFull, owner.redialAt = false, false, false, 0
 	}
 	return true
 }

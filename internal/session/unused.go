@@ -2,32 +2,41 @@ package session
 
 import "time"
 
-// minUnusedDuration is the time without a response after which a connection may be closed.
-const minUnusedDuration = 2 * time.Second
+const (
+	// minUnusedDuration is the time without a response after which the connection to a node that is no owner is closed.
+	minUnusedDuration = 2 * time.Second
+	// ownerIdleTimeout is that time for an owner. It doubles, up to maxIdleDoublings times, whenever it has closed the
+	// connection, so that a client with a long period keeps its connections.
+	ownerIdleTimeout = 10 * time.Second
+	maxIdleDoublings = 8
+)
 
-// TakeUnusedAddresses returns the connected nodes that owe no response and own no partition that the session has
-// used. The host closes their connections without reporting a link failure. Otherwise each handover would add one.
+// TakeUnusedAddresses returns the connected nodes that owe no response and have been idle for their timeout. The host
+// closes their connections without reporting a link failure. Otherwise each handover or scan would add connections,
+// and a large fleet would take nodes to their limit.
 func (s *Session) TakeUnusedAddresses() (addresses []string) {
 	now := s.host.Now()
-	if s.routes == nil || s.config.ForwardsAll || now < s.unusedCheckAt {
+	if now < s.unusedCheckAt || s.config.ForwardsAll {
 		return nil
 	}
 	s.unusedCheckAt = now + minUnusedDuration
-	isUsed := map[*peer]bool{}
 	if s.lookup.callID != 0 {
-		isUsed[s.lookup.target] = true
+		s.lookup.target.busyAt = now
 	}
-	s.attempts.visit(func(call *Call) { isUsed[call.target] = true })
-	for _, route := range s.routes.List() {
-		if route.seenVersion != 0 || route.calls.count > 0 {
-			isUsed[route.members[0]] = true
-		}
-	}
+	s.attempts.visit(func(call *Call) { call.target.busyAt = now })
 	for _, p := range s.contacts {
-		if p.isConnected() && !isUsed[p] && now-p.heardAt >= minUnusedDuration {
-			p.heardAt, p.hasLink = 0, false
-			addresses = append(addresses, p.address)
+		timeout, isOwner := minUnusedDuration, p.ownedRoute != nil && p.ownedRoute.members[0] == p
+		if isOwner {
+			timeout = ownerIdleTimeout << p.idleDoublings
 		}
+		if !p.isConnected() || p.busyAt == now || now-max(p.heardAt, p.queriedAt) < timeout {
+			continue
+		}
+		if isOwner {
+			p.idleDoublings = min(p.idleDoublings+1, maxIdleDoublings)
+		}
+		p.heardAt, p.unansweredSince, p.hasLink = 0, 0, false
+		addresses = append(addresses, p.address)
 	}
 	return addresses
 }

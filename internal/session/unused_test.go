@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -14,8 +15,32 @@ func TestOnlyFormerOwnersAndContactsAreUnused(t *testing.T) {
 	h.setRoute(1, 2, "e", "d", "f")
 	h.warmUp()
 	expectEqual(t, "unused addresses at once", len(h.session.TakeUnusedAddresses()), 0)
-	h.advance(time.Minute)
+	h.advance(5 * time.Second)
 	expectEqual(t, "unused addresses", fmt.Sprint(h.session.TakeUnusedAddresses()), fmt.Sprint([]string{contact, "d"}))
-	h.advance(time.Minute)
+	h.advance(4 * time.Second)
 	expectEqual(t, "unused addresses after their closing", len(h.session.TakeUnusedAddresses()), 0)
+}
+
+func TestIdleOwnerIsClosedUntilItsTimeoutCoversTheClientsPeriod(t *testing.T) {
+	h := newHarness(t, 1, Config{})
+	h.setRoute(1, 1, "d", "e", "f")
+	closeCount := 0
+	for range 10 {
+		h.warmUp()
+		h.advance(time.Minute)
+		if slices.Contains(h.session.TakeUnusedAddresses(), "d") {
+			closeCount++
+		}
+	}
+	expectEqual(t, "count of closed connections to the owner", closeCount, 3)
+}
+
+func TestNodeThatOwesAResponseIsNotUnused(t *testing.T) {
+	h := newHarness(t, 1, Config{})
+	h.setRoute(1, 1, "d", "e", "f")
+	h.warmUp()
+	h.silent["d"], h.silent["e"], h.silent["f"] = true, true, true
+	h.start(newGet("k"), 0)
+	h.advance(time.Minute)
+	expectEqual(t, "owner is unused", slices.Contains(h.session.TakeUnusedAddresses(), "d"), false)
 }
