@@ -59,6 +59,31 @@ replica's apply of a random renewal takes 2.8 µs, because no evaluation has loa
 554 MB/s and loaded at 528 MB/s. 150,000 expiries in one store take 0.43 s in all, in entries of 16 KB. A list page of 100
 keys takes 68 µs at 100,000 keys, and 115 µs at a million.
 
+[store-time.md](store-time.md) has the later work on these times.
+
+## A node's memory
+
+At 364,000 operations a second from 10,000 clients, of which 84,000 are renewals (`bench/tails usual records`, two runs):
+
+| Live bytes | Peak RSS | Less 150 MB, over the live bytes |
+|---|---|---|
+| 225 MB | 488 and 502 MB | 1.50 and 1.56 |
+| 1,501 MB | 2,078 and 2,119 MB | 1.28 and 1.31 |
+
+The parts at 225 MB, from the sizes of the structures and the process's metrics:
+
+| Part | Size | For 100,000 more renewals a second |
+|---|---|---|
+| Records, cell rounding and indexes | 261 MB | 0 |
+| Outcomes: 24 bytes for 21 s | 42 MB | 50 MB |
+| Watch history: up to 32 MiB, and 250 to 500 ms of renewals | 32 to 41 MB | 10 to 20 MB |
+| The collector's headroom: 15%, and at least 48 MiB | 55 MB | 10 MB |
+| The binary, and the runtime's metadata | 30 MB | 0 |
+| 10,000 connections | 15 MB | 0 |
+
+That leaves about 50 MB to the logs' tails, buffers and free pages. Outcomes of 16 bytes, with implicit versions, would save a third
+of their size; that was not built.
+
 ## Split
 
 Copying 40 MB took 3.5 ms to touched memory and 33 ms to fresh memory, so a split gives each emptied page to a child. The
