@@ -40,6 +40,7 @@ type ending struct {
 // input holds the frames of one or more reads in consecutive memory, so that a turn touches nothing that belongs to
 // a connection. With thousands of connections, each such access is a cache miss.
 type input struct {
+	pool     *sync.Pool
 	payloads [][]byte
 	senders  []sender
 	copies   []byte
@@ -50,12 +51,22 @@ type input struct {
 	batch *transport.Batch[*session]
 }
 
-var inputPool = sync.Pool{New: func() any { return &input{} }}
+// Members' inputs are few and large, and clients' are many and small.
+var memberInputs, clientInputs sync.Pool
 
-func newInput() *input { return inputPool.Get().(*input) }
+func newInput(source *session) *input {
+	pool := &clientInputs
+	if source.isMember {
+		pool = &memberInputs
+	}
+	if in, isPooled := pool.Get().(*input); isPooled {
+		return in
+	}
+	return &input{pool: pool}
+}
 
 func collectInput(batch *transport.Batch[*session]) *input {
-	in := newInput()
+	in := newInput(batch.Streams[0].Value)
 	in.batch = batch
 	for _, stream := range batch.Streams {
 		if in.addFrames(stream.Value, stream.Reader); stream.Err != nil {
@@ -97,8 +108,8 @@ func (in *input) release() {
 	}
 	clear(in.payloads)
 	clear(in.senders)
-	*in = input{payloads: in.payloads[:0], senders: in.senders[:0], copies: in.copies[:0]}
-	inputPool.Put(in)
+	*in = input{pool: in.pool, payloads: in.payloads[:0], senders: in.senders[:0], copies: in.copies[:0]}
+	in.pool.Put(in)
 }
 
 // handleInputLocked passes up to maxCount frames to the process. After the last one it releases in.

@@ -11,16 +11,34 @@ import (
 const (
 	// lingerTimeout bounds the wait for the remote side to close after the last byte was sent.
 	lingerTimeout        = 2 * time.Second
+	maxSmallBufferBytes  = 16 << 10
 	maxPooledBufferBytes = 4 << 20
 )
 
-// buffers lends output buffers, so that an idle connection holds none.
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
+// smallBuffers and largeBuffers lend output buffers, so that an idle connection holds none. In one pool, each of the
+// thousands that clients need at a peak would grow to the size that a link needs.
+var smallBuffers, largeBuffers = sync.Pool{New: newBuffer}, sync.Pool{New: newBuffer}
 
-func releaseBuffer(buffer *[]byte) {
-	if cap(*buffer) <= maxPooledBufferBytes {
-		*buffer = (*buffer)[:0]
-		buffers.Put(buffer)
+func newBuffer() any { return new([]byte) }
+
+func (o *Outbox) takeBuffer() *[]byte {
+	if o.needsLargeBuffers.Load() {
+		return largeBuffers.Get().(*[]byte)
+	}
+	return smallBuffers.Get().(*[]byte)
+}
+
+func (o *Outbox) releaseBuffer(buffer *[]byte) {
+	*buffer = (*buffer)[:0]
+	if cap(*buffer) > maxSmallBufferBytes {
+		o.needsLargeBuffers.Store(true)
+	}
+	switch {
+	case cap(*buffer) > maxPooledBufferBytes:
+	case o.needsLargeBuffers.Load():
+		largeBuffers.Put(buffer)
+	default:
+		smallBuffers.Put(buffer)
 	}
 }
 
@@ -42,6 +60,7 @@ type Outbox struct {
 	// isFinished is set once the outbox accepts no further frame.
 	isFinished bool
 
+	needsLargeBuffers atomic.Bool
 	// loop is the event loop that reads the connection, if there is one.
 	loop atomic.Pointer[loop]
 }
@@ -102,7 +121,7 @@ func (o *Outbox) prepareQueueLocked() bool {
 	if o.queued != nil {
 		return false
 	}
-	o.queued = buffers.Get().(*[]byte)
+	o.queued = o.takeBuffer()
 	return !o.hasWriter
 }
 
@@ -146,8 +165,8 @@ func (o *Outbox) takeQueue() (buffer *[]byte, isEnd bool) {
 	if buffer == nil || o.conn.secure == nil {
 		return buffer, isEnd
 	}
-	defer releaseBuffer(buffer)
-	sealed := buffers.Get().(*[]byte)
+	defer o.releaseBuffer(buffer)
+	sealed := o.takeBuffer()
 	var err error
 	if *sealed, err = o.conn.seal(*sealed, *buffer); err != nil {
 		o.fail()
@@ -158,7 +177,7 @@ func (o *Outbox) takeQueue() (buffer *[]byte, isEnd bool) {
 
 // replaceBuffer releases a written buffer, and continues as takeQueue.
 func (o *Outbox) replaceBuffer(written *[]byte) (buffer *[]byte, isEnd bool) {
-	releaseBuffer(written)
+	o.releaseBuffer(written)
 	o.mutex.Lock()
 	return o.takeQueue()
 }
