@@ -54,7 +54,21 @@ The last change matters only for small stores: one of 500 leases went from 25 al
 - **One queue.** The chunked queue had two users that need blocks, the outcomes and the slots. Both now keep their own, and
   everything else uses `internal/fifo`. The outcomes recycle all the blocks of an eviction; the queue had kept one.
 - **Bounded calls.** An eviction takes at most 4,096 outcomes, instead of a second's worth. A scan of deadlines takes at most 32,768
-  slots, instead of 262,144. These bounds come from the cost of one item; the longest call was not measured.
+  slots, instead of 262,144.
+
+The thread's CPU time for single calls, with 600,000 leases in four stores and the collector off, in one run on a busy guest:
+
+| Call | Calls | Median | Longest | Over 200 µs |
+|---|---|---|---|---|
+| A new lease, with the growth of the tables | 600,000 | 10 µs | 860 µs | 66 |
+| A renewal | 1,140,058 | 2 µs | 668 µs | 6 |
+| An eviction | 96 | 51 µs | 106 µs | 0 |
+| A scan of deadlines by a new owner | 32 | 183 µs | 288 µs | 4 |
+| A new cursor | 4 | 18 µs | 27 µs | 0 |
+| A cursor's chunk of 128 KiB | 1,927 | 90 µs | 653 µs | 9 |
+| Loading such a chunk | 1,927 | 269 µs | 1,497 µs | 1,923 |
+
+The long renewals do no more work than the others, so the guest is their likely cause. Loading writes to fresh memory.
 
 ## What we had wrong
 
