@@ -4,7 +4,7 @@ package transport
 const AnyCore = -1
 
 // Pin binds an event loop to a core from ListCores. Linux otherwise lets busy loops wait for each other on one core
-// for milliseconds, while other cores are idle. See journal/event-loop.md.
+// for milliseconds, while other cores are idle. See journal/busy-node.md.
 func (p *Poller[T]) Pin(loopIndex, core int) {
 	p.Post(loopIndex, pinTask{&p.loops[loopIndex].pinning, core})
 }
