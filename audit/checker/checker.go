@@ -5,9 +5,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/epochkv/epochkv/audit/trace"
 )
+
+// recoveryTime is how long after an episode a partition may still not serve, and so not count toward a TTL, without
+// being reported for a late expiry.
+const recoveryTime = 5 * time.Second
 
 // Violation is a contradiction between a trace and a rule.
 type Violation struct {
@@ -33,6 +38,8 @@ type checker struct {
 	episodes []trace.Episode
 	// exempt has the episodes in which promise 5 did not apply to any request.
 	exempt []trace.Episode
+	// disturbed has every episode, extended by recoveryTime.
+	disturbed []trace.Episode
 	// operations has one element for each ID, and none for requests under an old epoch.
 	operations []*trace.Operation
 }
@@ -40,6 +47,10 @@ type checker struct {
 // Check returns the violations in recorded, which ran during episodes.
 func Check(recorded *trace.Trace, episodes []trace.Episode) Report {
 	c := &checker{Report: Report{Counts: map[string]int{}}, trace: recorded, episodes: episodes}
+	for _, episode := range episodes {
+		episode.End += recoveryTime
+		c.disturbed = append(c.disturbed, episode)
+	}
 	c.countContents()
 	c.findExemptEpisodes()
 	c.mergeAttempts()

@@ -186,7 +186,7 @@ func (c *checker) checkExpiry(operations []*trace.Operation) {
 	}
 	ttl := acquisition.Request.TTL
 	for _, read := range operations[1:] {
-		if read.Result.Outcome == trace.OK && (getLongestGap(c.episodes, acquisition.Return, read.Call) > ttl+expirySlack ||
+		if read.Result.Outcome == trace.OK && (getLongestGap(c.disturbed, acquisition.Return, read.Call) > ttl+expirySlack ||
 			getLongestGap(c.exempt, acquisition.Return, read.Call) > 2*ttl+failoverBound) {
 			c.addViolation("late-expiry", "an abandoned lease still exists", acquisition, read)
 			return

@@ -29,7 +29,7 @@ func (c *checker) checkLockQueue(operations []*trace.Operation, grants map[uint6
 			}
 		}
 		for _, before := range operations {
-			if current := getCurrentToken(before); current != 0 && current < token && getLongestGap(c.episodes, waiter.Return, before.Call) > waiter.Request.TTL+expirySlack {
+			if current := getCurrentToken(before); current != 0 && current < token && getLongestGap(c.disturbed, waiter.Return, before.Call) > waiter.Request.TTL+expirySlack {
 				c.addViolation("expired-waiter", fmt.Sprintf("token %d was granted after the waiter's TTL", token), waiter, before)
 				break
 			}
