@@ -20,3 +20,12 @@ func (r *Request) IsWrite() bool {
 		return false
 	}
 }
+
+// MaxRenewalValueBytes is the largest value with which a renewal has priority under overload.
+const MaxRenewalValueBytes = 4 << 10
+
+// IsRenewal reports whether the request keeps a lease or a ticket alive, and so has priority under overload.
+func (r *Request) IsRenewal() bool {
+	return r.Operation == Operation_OPERATION_LEASE_RENEW && len(r.Value) <= MaxRenewalValueBytes ||
+		r.Operation == Operation_OPERATION_LOCK_REFRESH
+}

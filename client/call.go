@@ -49,11 +49,13 @@ func (c *Client) newCall(timeout time.Duration) *call {
 		current.core.Handler = current
 	}
 	current.client, current.core.Request, current.core.Timeout = c, &current.request, timeout
+	current.core.IsSheddable = false
 	return current
 }
 
 func (c *Client) newOperationCall(operation *Operation, timeout time.Duration) *call {
 	current := c.newCall(timeout)
+	current.core.IsSheddable = true
 	current.key, current.borrowsValue, current.err = operation.key, operation.borrowsValue, operation.fill(&current.request)
 	return current
 }
@@ -61,7 +63,8 @@ func (c *Client) newOperationCall(operation *Operation, timeout time.Duration) *
 // start passes the call to the session. The caller holds the mutex.
 func (c *call) start() {
 	client := c.client
-	if client.pendingCount++; client.pendingCount > client.maxPending {
+	client.pendingCount++
+	if excessCount := client.pendingCount - client.maxPending; excessCount > 0 && (excessCount > client.maxPending/4 || !c.core.Request.IsRenewal()) {
 		c.err = fmt.Errorf("%w: the limit is %d", ErrTooManyRequests, client.maxPending)
 	}
 	if c.err != nil {

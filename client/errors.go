@@ -46,8 +46,9 @@ var (
 	ErrPartitionSplit = session.ErrPartitionSplit
 	// ErrClosed reports that the Client, or a Watcher, has been closed.
 	ErrClosed = session.ErrClosed
-	// ErrTooManyRequests reports that Config.MaxPendingRequests operations are unfinished.
-	ErrTooManyRequests = errors.New("too many pending requests")
+	// ErrTooManyRequests reports that Config.MaxPendingRequests operations are unfinished, or that the key's partition
+	// is overloaded and the operation has not been sent.
+	ErrTooManyRequests = session.ErrTooManyRequests
 )
 
 // UnknownError is the type of the errors that match ErrUnknown. Its Write field is the argument of Client.Resolve.

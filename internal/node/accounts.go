@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// maxRenewalValueBytes is the largest value with which a renewal has priority under overload.
-	maxRenewalValueBytes = 4 << 10
 	// waitingUnitBytes is the key length for which a waiting request counts once more.
 	waitingUnitBytes = 128
 	// accountRetention spares a connection that is busy only now and then an allocation for each request.
@@ -41,7 +39,7 @@ type usage struct {
 // findExcess returns the flag of a limit that leaves no room for request, or "". eighths is the part of limits that applies.
 func (u *usage) findExcess(request *api.Request, limits *ClientLimits, eighths int) string {
 	queueEighths := eighths
-	if !isRenewal(request) {
+	if !request.IsRenewal() {
 		queueEighths -= eighths / 4
 	}
 	switch {
@@ -53,12 +51,6 @@ func (u *usage) findExcess(request *api.Request, limits *ClientLimits, eighths i
 		return "--max-client-waiting"
 	}
 	return ""
-}
-
-// isRenewal reports whether request keeps a lease or a ticket alive, and so may use the last quarter of each queue.
-func isRenewal(request *api.Request) bool {
-	return request.Operation == api.Operation_OPERATION_LEASE_RENEW && len(request.Value) <= maxRenewalValueBytes ||
-		request.Operation == api.Operation_OPERATION_LOCK_REFRESH
 }
 
 func getWaitingWeight(request *api.Request) int {
@@ -140,7 +132,7 @@ func (s *accountSet) get(source origin, scope uint64) *account {
 func (n *Node) choosePayer(p *partition, source origin, request *api.Request) *account {
 	const limitDivisor = 32
 	s := &n.accounts
-	isSmall := request.Operation == api.Operation_OPERATION_GET || isRenewal(request) && !p.serving.isContended()
+	isSmall := request.Operation == api.Operation_OPERATION_GET || request.IsRenewal() && !p.serving.isContended()
 	if isSmall && n.pendingCount*limitDivisor < s.limits.RequestCount && int64(n.pendingBytes+s.shared.byteCount)*limitDivisor < s.limits.Bytes {
 		return &s.shared
 	}

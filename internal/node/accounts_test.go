@@ -11,7 +11,7 @@ func TestAccountsBoundConnectionsAndIdentities(t *testing.T) {
 	set := newAccountSet(ClientLimits{RequestCount: 16, Bytes: 1600, WaitingCount: 16})
 	get, watch := &api.Request{Operation: api.Operation_OPERATION_GET}, &api.Request{Operation: api.Operation_OPERATION_WATCH, WaitMs: 1}
 	renew := &api.Request{Operation: api.Operation_OPERATION_LEASE_RENEW}
-	largeRenew := &api.Request{Operation: api.Operation_OPERATION_LEASE_RENEW, Value: make([]byte, maxRenewalValueBytes+1)}
+	largeRenew := &api.Request{Operation: api.Operation_OPERATION_LEASE_RENEW, Value: make([]byte, api.MaxRenewalValueBytes+1)}
 	expect := func(connection, scope uint64, request *api.Request, expected string) {
 		t.Helper()
 		actual := set.get(origin{connection: connection}, scope).explainExcess(request, &set.limits)

@@ -109,7 +109,7 @@ func (n *Node) serveRequest(source origin) bool {
 // isOverloaded reports whether a queue is too long for another request. Renewals may use the last quarter of each.
 func (n *Node) isOverloaded(p *partition, request *api.Request) bool {
 	maxCount, maxBytes := n.tuning.MaxPendingCount, n.tuning.MaxPendingBytes
-	if !isRenewal(request) {
+	if !request.IsRenewal() {
 		maxCount, maxBytes = maxCount-maxCount/4, maxBytes-maxBytes/4
 	}
 	// One partition without a quorum must not fill the queues that all share.

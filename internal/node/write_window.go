@@ -37,12 +37,12 @@ func (s *service) isContended() bool {
 func (s *service) admitWrite(payer *account, request *api.Request) (rank writeRank, refusal string) {
 	if s.isContended() && request.IsWrite() {
 		size := request.SizeVT()
-		rank = rankWrite(payer.getIdentityUsage().byteCount+size, payer.byteCount+size, isRenewal(request))
+		rank = rankWrite(payer.getIdentityUsage().byteCount+size, payer.byteCount+size, request.IsRenewal())
 		if s.window.admitted.countCompeting(rank) >= s.window.limitBytes {
 			return rank, "the partition's disks are behind its writes"
 		}
 	}
-	if s.throttle.roundBytes != 0 && request.IsWrite() && !isRenewal(request) && !s.throttle.admit(payer, request.SizeVT()) {
+	if s.throttle.roundBytes != 0 && request.IsWrite() && !request.IsRenewal() && !s.throttle.admit(payer, request.SizeVT()) {
 		return rank, "the partition limits its writes until a new copy has caught up"
 	}
 	return rank, ""

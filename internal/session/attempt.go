@@ -41,6 +41,8 @@ func (s *Session) dispatch(call *Call) {
 		s.startLookup()
 	case call.Request.Operation == api.Operation_OPERATION_ROUTES:
 		s.finish(call, &api.Response{Epoch: route.epoch, RootCount: uint32(s.layout)}, nil)
+	case route.throttle != nil && !call.isAdmitted:
+		route.throttle.hold(call)
 	case call.needsSeenVersion() && s.host.Now() >= route.seenVersionExpiry:
 		s.block(call, &route.calls)
 		s.probe(route)
@@ -115,7 +117,7 @@ func (s *Session) sendAttempt(call *Call) {
 	request.ClusterId, request.Partition, request.Epoch = s.clusterID, uint64(route.partition), route.epoch
 	request.IsRetry = call.isWrite && (call.attemptCount > 0 || call.isInDoubt)
 	request.AllowForwarding = target != owner || s.config.ForwardsAll
-	call.attemptCount++
+	call.attemptCount, call.isAdmitted = call.attemptCount+1, true
 	call.state, call.target, call.repetition = stateInFlight, target, repetition{}
 	call.dueAt = now + time.Duration(request.WaitMs)*time.Millisecond
 	s.lastCallID = s.attempts.findFreeID(s.lastCallID + 1)

@@ -29,7 +29,7 @@ type callState uint8
 
 const (
 	stateIdle callState = iota
-	// stateBlocked waits for a route, a seen version or the resolution of an earlier write.
+	// stateBlocked waits for a route, a seen version, a throttle or the resolution of an earlier write.
 	stateBlocked
 	stateBackingOff
 	stateInFlight
@@ -53,6 +53,8 @@ type Call struct {
 	Request *api.Request
 	// Timeout ends the call with context.DeadlineExceeded. 0 means no limit.
 	Timeout time.Duration
+	// IsSheddable lets the Session hold the call back while its partition is overloaded, and end it with ErrTooManyRequests.
+	IsSheddable bool
 	// Handler is called exactly once.
 	Handler Handler
 	// OnRepeat, if set, receives each response after which the owner has repeated a WATCH. The call then goes on.
@@ -62,12 +64,14 @@ type Call struct {
 }
 
 type progress struct {
-	session  *Session
-	state    callState
-	isWrite  bool
-	timer    timer
-	deadline time.Duration
-	hash     uint64
+	session *Session
+	state   callState
+	isWrite bool
+	// isAdmitted is set once no throttle may hold the call.
+	isAdmitted bool
+	timer      timer
+	deadline   time.Duration
+	hash       uint64
 	// partition is not 0 if the call addresses exactly that partition.
 	partition routing.Partition
 	// set holds the call, between previous and next, while the call is active.
@@ -103,7 +107,7 @@ func (s *Session) Start(call *Call) {
 	if call.state != stateIdle {
 		panic(fmt.Sprintf("Start: the call of %v on %q is in state %d", request.Operation, request.Key, call.state))
 	}
-	call.progress = progress{session: s, state: stateBlocked, isWrite: request.IsWrite(), deadline: noDeadline}
+	call.progress = progress{session: s, state: stateBlocked, isWrite: request.IsWrite(), isAdmitted: !call.IsSheddable, deadline: noDeadline}
 	call.timer.handler = call
 	if call.Timeout > 0 {
 		call.deadline = s.host.Now() + min(call.Timeout, noDeadline/2)

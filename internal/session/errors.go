@@ -25,13 +25,17 @@ var (
 	ErrHistoryLost      = errors.New("watch history lost")
 	ErrWrongCluster     = errors.New("wrong cluster")
 	ErrPartitionSplit   = errors.New("partition split")
+	ErrTooManyRequests  = errors.New("too many pending requests")
 	ErrClosed           = errors.New("closed")
 )
 
 // ErrConnectionLimit is the cause of a link failure in which the node had no room for the connection.
 var ErrConnectionLimit = errors.New("refused with STATUS_OVERLOADED")
 
-var errOutcomeExpired = errors.New("the partition no longer stores the outcome")
+var (
+	errOutcomeExpired = errors.New("the partition no longer stores the outcome")
+	errOverloaded     = errors.New("the partition is overloaded")
+)
 
 // WriteID identifies a write for Resolve.
 type WriteID struct {

@@ -111,6 +111,7 @@ func (s *Session) observeLatency(call *Call) {
 	const weight = 4
 	if call.Request.WaitMs == 0 {
 		s.meanLatency += (min(s.host.Now()-call.dueAt, maxQueryInterval) - s.meanLatency) / weight
+		s.measureLoad(call.route, s.host.Now()-call.dueAt)
 	}
 }
 

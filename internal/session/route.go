@@ -33,6 +33,8 @@ type route struct {
 	// recheckAt is the earliest time at which checkProgress asks for the route again.
 	recheckAt time.Duration
 	calls     callSet
+	// throttle is nil unless the partition is overloaded.
+	throttle *throttle
 }
 
 // lookup fetches the routes that the cache lacks, with one request for all waiting calls.
@@ -174,6 +176,7 @@ func (s *Session) learnRoutes(response *api.Response) (hasLearned bool) {
 		}
 	}
 	for _, route := range replaced {
+		route.throttle.stop()
 		route.calls.visit(s.dispatch)
 	}
 	return hasLearned

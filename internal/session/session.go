@@ -141,6 +141,7 @@ func (s *Session) abandonCluster(cause error) {
 	calls := s.lookup.calls.list()
 	if s.routes != nil {
 		for _, route := range s.routes.List() {
+			route.throttle.stop()
 			calls = append(calls, route.calls.list()...)
 		}
 	}

@@ -27,6 +27,7 @@ const (
 	// maxSleep bounds the time to notice a cancellation.
 	maxSleep = 20 * time.Millisecond
 	// maxPendingPerLane and maxPendingBytesPerLane bound memory under overload. An operation beyond them counts as an error.
+	// Only renewals may use the last quarter.
 	maxPendingPerLane      = 500_000
 	maxPendingBytesPerLane = 512 << 20
 	// maxOverrun is the time after the end of the load from which a lane that is behind sends nothing more.
@@ -181,7 +182,7 @@ func (l *lane) sendNext(scheduledAt, now, end time.Duration) {
 	g := l.generator
 	if l.reads.next <= l.renewals.next {
 		l.reads.advance(l.random)
-		if l.reserve(scheduledAt, now, end) {
+		if l.reserve(scheduledAt, now, end, l.maxPendingCount*3/4) {
 			clientID := l.readers.First + l.random.IntN(l.readers.getLength())
 			l.send(g.newLeaseRead(l.drawLease(), clientID), scheduledAt)
 		}
@@ -193,7 +194,7 @@ func (l *lane) sendNext(scheduledAt, now, end time.Duration) {
 		stride = g.config.WorkerCount
 	}
 	for index := l.nextLease; index < g.config.LeaseCount; index += stride {
-		if l.reserve(scheduledAt, now, end) {
+		if l.reserve(scheduledAt, now, end, l.maxPendingCount) {
 			l.send(g.newLeaseWrite(index), scheduledAt)
 		}
 	}
@@ -225,12 +226,12 @@ func (l *lane) drawLease() int {
 }
 
 // reserve counts an operation as pending, or else as an error.
-func (l *lane) reserve(scheduledAt, now, end time.Duration) bool {
+func (l *lane) reserve(scheduledAt, now, end time.Duration, maxPendingCount int64) bool {
 	if now > end+maxOverrun {
 		l.recorder.addUnsent(scheduledAt, errTooLate)
 		return false
 	}
-	if l.pendingCount.Add(1) > l.maxPendingCount {
+	if l.pendingCount.Add(1) > maxPendingCount {
 		l.pendingCount.Add(-1)
 		l.recorder.addUnsent(scheduledAt, errTooManyPending)
 		return false
