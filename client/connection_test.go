@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -135,6 +136,70 @@ func TestCancellationTellsUnknownFromNotApplied(t *testing.T) {
 	}
 }
 
+func TestRenewalsMayExceedMaxPendingRequestsByAQuarter(t *testing.T) {
+	resume := make(chan struct{})
+	defer close(resume)
+	store := startEchoNode(t, Config{MaxPendingRequests: 8}, func(net.Conn, *api.Request) bool { <-resume; return true })
+	for _, step := range []struct {
+		operation            Operation
+		expectedRefusalCount int64
+	}{{OpGet("k"), 2}, {OpRenew("k", 1, nil), 8}} {
+		var refusalCount atomic.Int64
+		for range 10 {
+			store.Start(step.operation, func(Result, error) { refusalCount.Add(1) })
+		}
+		if count := refusalCount.Load(); count != step.expectedRefusalCount {
+			t.Errorf("%v: %d of 10 refused, expected %d", step.operation.kind, count, step.expectedRefusalCount)
+		}
+	}
+}
+
+func TestOnlyBorrowedValuesAreReused(t *testing.T) {
+	store := startEchoNode(t, Config{}, nil)
+	var kept [][]byte
+	for index := range 200 {
+		value, done := []byte{byte(index)}, make(chan struct{})
+		operation := OpPut("k", value)
+		if index%2 == 1 {
+			operation = operation.BorrowValue()
+		}
+		store.Start(operation, func(result Result, err error) {
+			defer close(done)
+			if err != nil || !bytes.Equal(result.Value, value) {
+				t.Errorf("value %v and error %v, expected %v", result.Value, err, value)
+			} else if index%2 == 0 {
+				kept = append(kept, result.Value)
+			}
+		})
+		<-done
+	}
+	for index, value := range kept {
+		if value[0] != byte(2*index) {
+			t.Fatalf("the value of operation %d has become %v", 2*index, value)
+		}
+	}
+	if result, err := store.Get(t.Context(), "k"); err != nil || result.Value != nil {
+		t.Errorf("empty value %#v and error %v, expected nil for both", result.Value, err)
+	}
+}
+
+func TestCallsThatAreCancelledWhileSubmittedEnd(t *testing.T) {
+	store := startEchoNode(t, Config{}, nil)
+	var group sync.WaitGroup
+	for range 32 {
+		group.Go(func() {
+			for range 200 {
+				ctx, cancel := context.WithCancel(t.Context())
+				go cancel()
+				if result, err := store.Get(ctx, "k"); !errors.Is(err, context.Canceled) && result.Holder != "k" {
+					t.Errorf("Get: response for %q and error %v, expected the key or a cancellation", result.Holder, err)
+				}
+			}
+		})
+	}
+	group.Wait()
+}
+
 func TestErrorQuotesRefusalOfConnection(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var connectionCount atomic.Int64
@@ -203,6 +268,24 @@ func BenchmarkPipelinedRenewals(b *testing.B) {
 			for range cap(window) {
 				window <- struct{}{}
 			}
+		})
+	}
+}
+
+// BenchmarkConcurrentGets times the blocking API. The echo node shares the process.
+func BenchmarkConcurrentGets(b *testing.B) {
+	for _, goroutineCount := range []int{16, 256, 4096} {
+		b.Run(fmt.Sprintf("goroutines=%d", goroutineCount), func(b *testing.B) {
+			store := startEchoNode(b, Config{}, nil)
+			b.ReportAllocs()
+			b.SetParallelism(max(1, goroutineCount/runtime.GOMAXPROCS(0)))
+			b.RunParallel(func(pb *testing.PB) {
+				for pb.Next() {
+					if _, err := store.Get(context.Background(), "jobs/0000001"); err != nil {
+						b.Error(err)
+					}
+				}
+			})
 		})
 	}
 }

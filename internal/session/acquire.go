@@ -66,7 +66,7 @@ func GetTTLMilliseconds(ttl time.Duration) uint32 {
 // do starts the next call. It withdraws, instead of calling handle, if the Acquisition has been cancelled.
 func (a *Acquisition) do(request *api.Request, handle func(Result)) {
 	request.Key, request.ClusterId = a.options.Key, a.clusterID
-	a.call = &Call{Request: request, Handler: handlerFunc(func(result Result) {
+	a.call = &Call{Request: request, Handler: HandlerFunc(func(result Result) {
 		if a.cause != nil {
 			a.withdraw(result)
 		} else {

@@ -40,9 +40,11 @@ const (
 // Handler receives the end of a call.
 type Handler interface{ HandleEnd(Result) }
 
-type handlerFunc func(Result)
+// HandlerFunc is a function as a Handler.
+type HandlerFunc func(Result)
 
-func (f handlerFunc) HandleEnd(result Result) { f(result) }
+// HandleEnd implements Handler.
+func (f HandlerFunc) HandleEnd(result Result) { f(result) }
 
 // Call is one operation with all its attempts. A Call can be started again once it has ended.
 type Call struct {
@@ -96,7 +98,7 @@ type progress struct {
 
 // Do starts a new Call with the given fields.
 func (s *Session) Do(request *api.Request, timeout time.Duration, onDone func(Result)) *Call {
-	call := &Call{Request: request, Timeout: timeout, Handler: handlerFunc(onDone)}
+	call := &Call{Request: request, Timeout: timeout, Handler: HandlerFunc(onDone)}
 	s.Start(call)
 	return call
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"testing"
 	"time"
 
@@ -96,8 +97,8 @@ func (h *harness) Send(address string, request *api.Request) {
 }
 
 func (h *harness) schedule(delay time.Duration, deliver func()) {
-	h.pending = append(h.pending, delivery{h.now + delay, deliver})
-	slices.SortStableFunc(h.pending, func(a, b delivery) int { return int(a.dueAt - b.dueAt) })
+	index := sort.Search(len(h.pending), func(index int) bool { return h.pending[index].dueAt > h.now+delay })
+	h.pending = slices.Insert(h.pending, index, delivery{h.now + delay, deliver})
 }
 
 func (h *harness) reply(sent attempt, response *api.Response) {

@@ -99,7 +99,7 @@ func (l *Lease) handleTimer() {
 	}
 	s := l.session
 	s.timers.set(&l.timer, l.deadline)
-	l.renewal = &Call{Request: l.newRequest(api.Operation_OPERATION_LEASE_RENEW), Handler: handlerFunc(func(result Result) {
+	l.renewal = &Call{Request: l.newRequest(api.Operation_OPERATION_LEASE_RENEW), Handler: HandlerFunc(func(result Result) {
 		l.renewal = nil
 		l.handleRenewal(result)
 		if result.Err != nil && l.err == nil {

@@ -65,7 +65,7 @@ func (r *reader) call(source *stream, request *api.Request, handle func(*api.Res
 	if r.err != nil {
 		return
 	}
-	source.call = &Call{Request: request, OnRepeat: handle, Handler: handlerFunc(func(result Result) {
+	source.call = &Call{Request: request, OnRepeat: handle, Handler: HandlerFunc(func(result Result) {
 		source.call = nil
 		switch {
 		case r.err != nil:

@@ -59,44 +59,42 @@ func (t *throttle) hold(call *Call) {
 
 func (t *throttle) handleTimer() {
 	s := t.session
-	if t.renewals.count+t.others.count == 0 && (!t.isSlow || t.route.calls.count == 0) {
-		t.stop()
-		return
-	}
 	s.timers.set(&t.timer, s.host.Now()+throttleInterval)
 	t.window *= 1 - float64(throttleInterval)/float64(overloadLatency)
-	for _, queue := range []*callSet{&t.renewals, &t.others} {
+	for _, queue := range t.listQueues() {
 		for queue.first != nil && t.route.calls.count < int(t.window)+minWindow {
 			queue.first.isAdmitted = true
 			s.dispatch(queue.first)
 		}
 	}
-	t.shed()
+	if t.renewals.count+t.others.count == 0 && (!t.isSlow || t.route.calls.count == 0) {
+		t.stop()
+	} else {
+		t.shed()
+	}
 }
 
-// shed refuses the oldest held calls, renewals last, if the backlog is both old and growing. A burst, or the backlog
-// of a failover, is large but shrinks, and so only waits.
+// shed refuses the calls that have been held for overloadLatency, once the backlog has grown since the first of them was.
+// A burst, or the backlog of a failover, is large but shrinks, and so only waits.
 func (t *throttle) shed() {
-	if !t.isOverdue(&t.renewals) && !t.isOverdue(&t.others) {
+	switch {
+	case !t.isOverdue(&t.renewals) && !t.isOverdue(&t.others):
 		t.maxBacklog = 0
-		return
-	}
-	if t.maxBacklog == 0 {
+	case t.maxBacklog == 0:
 		t.maxBacklog = t.getBacklog()*5/4 + backlogMargin
-	}
-	// The count is fixed first, because the handler of a refused call may start another.
-	excessCount := t.getBacklog() - t.maxBacklog
-	if excessCount <= 0 {
-		return
-	}
-	err := fmt.Errorf("%w: partition %d answers fewer requests than it is sent", ErrTooManyRequests, t.route.partition)
-	for ; excessCount > 0 && t.others.first != nil; excessCount-- {
-		t.session.fail(t.others.first, err)
-	}
-	for ; excessCount > 0 && t.isOverdue(&t.renewals); excessCount-- {
-		t.session.fail(t.renewals.first, err)
+	case t.getBacklog() > t.maxBacklog:
+		t.maxBacklog = 0
+		err := fmt.Errorf("%w: partition %d answers fewer requests than it is sent", ErrTooManyRequests, t.route.partition)
+		for _, queue := range t.listQueues() {
+			for t.isOverdue(queue) {
+				t.session.fail(queue.first, err)
+			}
+		}
 	}
 }
+
+// listQueues returns the held calls in the order of their priority.
+func (t *throttle) listQueues() [2]*callSet { return [2]*callSet{&t.renewals, &t.others} }
 
 func (t *throttle) getBacklog() int { return t.route.calls.count + t.renewals.count + t.others.count }
 
@@ -111,7 +109,7 @@ func (t *throttle) stop() {
 	}
 	t.session.timers.stop(&t.timer)
 	t.route.throttle = nil
-	for _, queue := range []*callSet{&t.renewals, &t.others} {
+	for _, queue := range t.listQueues() {
 		for queue.first != nil {
 			queue.first.joinSet(&t.route.calls)
 		}

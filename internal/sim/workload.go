@@ -98,7 +98,7 @@ func (c *client) startOperation(tag int, next func()) {
 	}
 	start := s.now
 	s.activeCallCount++
-	c.session.Do(request, s.config.callTimeout, func(result session.Result) {
+	c.session.Start(&session.Call{Request: request, Timeout: s.config.callTimeout, IsSheddable: true, Handler: session.HandlerFunc(func(result session.Result) {
 		s.activeCallCount--
 		s.longestWait = max(s.longestWait, s.now-start)
 		if result.Response == nil {
@@ -108,7 +108,7 @@ func (c *client) startOperation(tag int, next func()) {
 			c.versions[string(request.Key)] = result.Response.Version
 		}
 		next()
-	})
+	})})
 }
 
 // repeatIfIdempotent resolves an unknown write with an idempotency key in the documented way.

@@ -141,3 +141,14 @@ func TestPinBindsAndFreesLoop(t *testing.T) {
 		}
 	}
 }
+
+func TestRunCallsItsStepWithoutInput(t *testing.T) {
+	poller := startCollector(t)
+	for range 2 {
+		stepCount := 0
+		poller.Run(func() (time.Duration, bool) {
+			stepCount++
+			return time.Duration(stepCount%2) * time.Millisecond, stepCount == 10
+		})
+	}
+}

@@ -65,6 +65,23 @@ func TestEveryPhaseOffersItsRateAndPassesTheCheck(t *testing.T) {
 	}
 }
 
+func TestLanesRenewEachLeaseOncePerRound(t *testing.T) {
+	config := newTestConfig(nil)
+	g := &Generator{config: config, leases: make([]lease, config.LeaseCount), popularity: newZipf(config.LeaseCount, 0)}
+	g.leaseKeys = newDataset("lease", 1, 8, 8).buildKeyTable(config.LeaseCount)
+	var renewed []int
+	for index := range 3 {
+		l := newLane(g, config.GetWholeShard().Split(index, 3))
+		for isFirst := true; isFirst || l.nextLease != l.shard.Workers.First; isFirst = false {
+			renewed = append(renewed, l.nextLease)
+			l.advanceLease()
+		}
+	}
+	if slices.Sort(renewed); !slices.Equal(renewed, slices.Sorted(g.listLeases(config.GetWholeShard().Workers))) || len(renewed) != config.LeaseCount {
+		t.Errorf("renewed %v, expected each of %d leases once", renewed, config.LeaseCount)
+	}
+}
+
 func TestBurstsUseTheFirstPartOfEachPeriod(t *testing.T) {
 	s, random := stream{slotLength: 10, burstPeriod: 1000, burstShare: 0.2}, rand.New(rand.NewPCG(1, 1))
 	for slot := range 300 {
