@@ -49,11 +49,8 @@ type streamLoop[T any] struct {
 	// streams is indexed by descriptor, and holds streamCount streams.
 	streams     []*Stream[T]
 	streamCount int
-	// A round reads once each stream that had input at its start, so that no stream is read twice while another waits.
-	// round[roundIndex:] is the rest of the current one, and ready collects the next.
-	round, ready []*Stream[T]
-	roundIndex   int
-	// waitingCount counts the busy streams that must be read again.
+	// ready holds the streams of the next batch, and waitingCount counts the busy ones that must be read again.
+	ready        []*Stream[T]
 	waitingCount int
 	spareBatches []*Batch[T]
 	scratch      []byte
@@ -102,12 +99,8 @@ func (l *streamLoop[T]) run() {
 		if isClosing && l.streamCount == 0 {
 			return
 		}
-		if l.roundIndex == len(l.round) {
-			l.poll(isIdle, mayBlock, timeout)
-			clear(l.round)
-			l.round, l.ready, l.roundIndex = l.ready, l.round[:0], 0
-		}
-		if isIdle = len(l.round) == 0; !isIdle {
+		l.poll(isIdle, mayBlock, timeout)
+		if isIdle = len(l.ready) == 0; !isIdle {
 			l.readBatch()
 		} else if l.pollInterval > 0 {
 			l.measureDensity()
@@ -121,10 +114,7 @@ func (l *streamLoop[T]) poll(isIdle, mayBlock bool, timeout time.Duration) {
 	} else if mayBlock && timeout != noTimeout {
 		l.selector.waitUntilReady(timeout)
 	}
-	hasMore := l.selector.wait(mayBlock && timeout == noTimeout, l.handleEvent)
-	for count := maxBatchCount; hasMore && count < l.streamCount; count += maxBatchCount {
-		hasMore = l.selector.wait(false, l.handleEvent)
-	}
+	l.selector.wait(max(maxBatchCount-len(l.ready), 1), mayBlock && timeout == noTimeout, l.handleEvent)
 	if mayBlock {
 		l.mutex.Lock()
 		l.isSleeping = false
@@ -165,15 +155,14 @@ func (l *streamLoop[T]) handleEvent(descriptor int, hasHungUp bool) {
 	stream.mayHaveInput = true
 }
 
-// readBatch reads the next streams of the round, and hands them to the handler.
+// readBatch reads each ready stream once, and hands them to the handler.
 func (l *streamLoop[T]) readBatch() {
 	if len(l.spareBatches) == 0 {
 		l.spareBatches = append(l.spareBatches, &Batch[T]{loop: l})
 	}
 	batch := l.spareBatches[len(l.spareBatches)-1]
 	l.spareBatches = l.spareBatches[:len(l.spareBatches)-1]
-	batch.Streams = append(batch.Streams, l.round[l.roundIndex:min(l.roundIndex+maxBatchCount, len(l.round))]...)
-	l.roundIndex += len(batch.Streams)
+	batch.Streams, l.ready = l.ready, batch.Streams
 	if l.scratch == nil {
 		l.scratch = make([]byte, scratchBytes)
 	}

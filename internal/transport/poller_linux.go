@@ -47,13 +47,13 @@ func (s *selector) remove(descriptor int) {
 	_ = unix.EpollCtl(s.epoll, unix.EPOLL_CTL_DEL, descriptor, nil)
 }
 
-// wait calls visit for up to maxBatchCount sockets with new input, and reports whether there may be more.
-func (s *selector) wait(mayBlock bool, visit func(descriptor int, hasHungUp bool)) (hasMore bool) {
+// wait calls visit for up to limit sockets with new input.
+func (s *selector) wait(limit int, mayBlock bool, visit func(descriptor int, hasHungUp bool)) {
 	var count int
 	if mayBlock {
-		count, _ = unix.EpollWait(s.epoll, s.events[:], -1)
+		count, _ = unix.EpollWait(s.epoll, s.events[:limit], -1)
 	} else if result, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(s.epoll),
-		uintptr(unsafe.Pointer(&s.events[0])), maxBatchCount, 0, 0, 0); errno == 0 {
+		uintptr(unsafe.Pointer(&s.events[0])), uintptr(limit), 0, 0, 0); errno == 0 {
 		count = int(result)
 	}
 	for _, event := range s.events[:max(count, 0)] {
@@ -61,7 +61,6 @@ func (s *selector) wait(mayBlock bool, visit func(descriptor int, hasHungUp bool
 			visit(int(event.Fd), event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0)
 		}
 	}
-	return count == maxBatchCount
 }
 
 // waitUntilReady blocks until wait has an event to report, or for timeout. epoll_wait would round that up to a millisecond.

@@ -16,7 +16,7 @@ type selector struct{}
 func newSelector() (*selector, error)             { return nil, errors.ErrUnsupported }
 func (*selector) add(int) error                   { return errors.ErrUnsupported }
 func (*selector) remove(int)                      {}
-func (*selector) wait(bool, func(int, bool)) bool { return false }
+func (*selector) wait(int, bool, func(int, bool)) {}
 func (*selector) waitUntilReady(time.Duration)    {}
 func (*selector) wake()                           {}
 func (*selector) close()                          {}
