@@ -95,14 +95,27 @@ func (p *Plan) chooseStart() (time.Time, error) {
 	return p.StartAt, nil
 }
 
+// countNeededProcesses returns the least number of processes whose connections stay within fileLimit.
+func countNeededProcesses(plan *Plan, connectionsPerClient, fileLimit int) int {
+	// A worker that only renews connects to its leases' members, and to a node that it asks for routes.
+	const connectionsPerLease = 4
+	connectionsPerWorker := connectionsPerClient
+	if settings := &plan.Settings; settings.SchedulerCount > 0 && settings.RecordCount == 0 {
+		connectionsPerWorker = min(connectionsPerClient, connectionsPerLease*(settings.LeaseCount/settings.WorkerCount+1))
+	}
+	workerCount := plan.Shard.GetWorkerCount()
+	total := workerCount*connectionsPerWorker + (plan.Shard.GetClientCount()-workerCount)*connectionsPerClient
+	// A process can get one worker and one scheduler more than the mean.
+	perProcess := max(connectionsPerClient, fileLimit-reservedFileCount-connectionsPerWorker-connectionsPerClient)
+	return (total + perProcess - 1) / perProcess
+}
+
 func chooseProcessCount(plan *Plan, connectionsPerClient int) (int, error) {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return 0, fmt.Errorf("read the open-file limit: %w", err)
 	}
-	// A process can get one worker and one scheduler more than the mean.
-	clientsPerProcess := max(1, (int(min(limit.Cur, math.MaxInt32))-reservedFileCount)/connectionsPerClient-2)
-	needed := (plan.Shard.GetClientCount() + clientsPerProcess - 1) / clientsPerProcess
+	needed := countNeededProcesses(plan, connectionsPerClient, int(min(limit.Cur, math.MaxInt32)))
 	count, workerCount := plan.ProcessCount, plan.Shard.GetWorkerCount()
 	if count == 0 {
 		// A lane with a process and a core of its own never waits for another lane, and shares no memory with one.
