@@ -47,6 +47,9 @@ also shared the cache and the memory bus, which makes all figures higher than a 
 | Prefetch the memory for the next watch event | 537-660 | 730-916 | 840-1,014 | 1,120-1,382 | 187-212 | 0.4 B |
 | Keep enough spare pages | 573-636 | 810-876 | 935-975 | 1,183-1,340 | 178-207 | 0.4 B |
 
+Run one after the other, the first commit (two runs) and the last (one run) took: a read 566-609 and 503 ns, an evaluation 891-956 and
+697, the owner's apply 1,155-1,238 and 835, a replica's 1,378-1,430 and 1,116, and a cursor's record 283-319 and 151.
+
 The last change matters only for small stores: one of 500 leases went from 25 allocations in 5,000 renewals to none.
 
 - **Pending writes** were records in a second table. They are now a queue in log order with a chained index, from which an
