@@ -81,6 +81,12 @@ None of these gave a wrong answer. [real-process-faults.md](real-process-faults.
 | Route queries cost the controller its quorum | Loss of a rack under 40,000 clients | No query with a shared map; otherwise one route, at a bounded rate. |
 | A new client never found its routes | 4,050 nodes with 16,384 partitions | Hold the lookup, ask all controller members in turn, and retry at the same node. |
 
+## By model checking
+
+| Bug | Cause | Fix |
+|---|---|---|
+| The controller lost a committed entry if a member lost its disk while three voters became two | The leaving member counted toward commits after its removal | [It takes no part from the proposal on](controller-old-disk-rule.md#changes-of-the-group). Tests: `internal/controller/removal_test.go`. |
+
 ## By review
 
 | Bug | Cause | Fix |

@@ -78,11 +78,24 @@ Each restart without a marker costs one election, because the fence deposes the 
 clears the leader's record of how much of the log R has, which a rollback makes too high.
 
 The rule tolerates one old or empty disk at a time. The model rolls back one member, repeatedly; it
-does not cover rollbacks of different members in succession, or changes of the group's membership.
+does not cover rollbacks of different members in succession.
 
 ## Changes of the group
 
-The model has a fixed group, so this part rests on argument, tests and the simulator. An independent model review checked it against the rule above.
+This part first rested on argument, tests, the simulator and an independent model review. `spec/membership.pml` then confirmed it, but for one case.
+
+**A removal that leaves two voters could lose a committed entry.** A change takes effect when it is applied, so the leader and the leaving member could
+commit the removal and a later command together, under the old group. If the leader then lost its disk, the third member reported the new group and
+lacked the command. Recovery asks a majority of the newest group, which intersects the majorities of the group before; but of two voters it can ask
+only one. The same gap allowed two leaders in one term. `TestCommandAfterARemovalSurvivesTheLeadersDisk` reproduced the loss in the code.
+
+| Fix | Verdict |
+|---|---|
+| Also wait for the removed member's report | Rejected on paper: it has exited. |
+| Propose nothing while a change is pending | Rejected on paper: a later leader that has not applied the change commits its entries under the old group. |
+| Never send the leaving member its removal | Two leaders in one term (`MUTANT_ASKS_LEAVING_MEMBER`) |
+| Do not ask for its vote once the removal is in the log | Loses a committed entry (`MUTANT_REPLICATES_TO_LEAVING_MEMBER`) |
+| **Both** | **No violation.** The two remaining voters are needed one entry earlier. Larger groups are unchanged. |
 
 **The floor is lower than the rule's.** It is the highest position among the least advanced reporters that still intersect every majority.
 Step 2 allows any such set, so the rule's argument holds unchanged.

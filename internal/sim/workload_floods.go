@@ -31,10 +31,12 @@ func (s *simulation) newFlood(connectionCount int) *flood {
 }
 
 func (f *flood) handleResponse(response *api.Response) {
-	if response.Status == api.Status_STATUS_OK {
+	switch response.Status {
+	case api.Status_STATUS_OK:
 		f.latest = response
-	} else if response.Status == api.Status_STATUS_OVERLOADED {
+	case api.Status_STATUS_OVERLOADED:
 		f.refusalCount++
+	default:
 	}
 }
 
