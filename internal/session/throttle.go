@@ -16,6 +16,17 @@ const (
 	minWindow = 8
 	// backlogMargin is the number of calls by which a backlog may grow, besides a quarter of its size.
 	backlogMargin = 64
+	// maxShedKeyCount bounds the memory of throttle.shedKeys.
+	maxShedKeyCount = 1 << 16
+)
+
+// The priorities of held calls, highest first.
+const (
+	// priorityLateRenewal renews a lease whose previous renewal was refused, and which is therefore closer to its deadline.
+	priorityLateRenewal = iota
+	priorityRenewal
+	priorityOther
+	priorityCount
 )
 
 // throttle keeps the backlog of an overloaded partition in the client, where renewals can pass other calls and a call
@@ -29,8 +40,10 @@ type throttle struct {
 	window float64
 	// isSlow tells whether the last answer took more than overloadLatency.
 	isSlow bool
-	// renewals and others hold the calls that have not been sent, oldest first. Their dueAt is the time of their arrival.
-	renewals, others callSet
+	// queues holds the calls that have not been sent, by priority and oldest first. Their dueAt is their time of arrival.
+	queues [priorityCount]callSet
+	// shedKeys holds the routing hashes of the keys whose last renewal was refused.
+	shedKeys map[uint64]struct{}
 	// maxBacklog bounds the route's calls, held or in progress. It is 0 while no call has been held for overloadLatency.
 	maxBacklog int
 }
@@ -41,7 +54,7 @@ func (s *Session) measureLoad(route *route, latency time.Duration) {
 	if t := route.throttle; t != nil {
 		t.window, t.isSlow = t.window+1, isSlow
 	} else if isSlow && route.calls.count > minWindow {
-		t = &throttle{session: s, route: route, window: float64(route.calls.count), isSlow: true}
+		t = &throttle{session: s, route: route, window: float64(route.calls.count), isSlow: true, shedKeys: map[uint64]struct{}{}}
 		route.throttle, t.timer.handler = t, t
 		s.timers.set(&t.timer, s.host.Now()+throttleInterval)
 	}
@@ -49,57 +62,69 @@ func (s *Session) measureLoad(route *route, latency time.Duration) {
 
 // hold delays call, which has not been sent, until the throttle admits or refuses it.
 func (t *throttle) hold(call *Call) {
-	queue := &t.others
+	priority := priorityOther
 	if call.Request.IsRenewal() {
-		queue = &t.renewals
+		priority = priorityRenewal
+		if _, isLate := t.shedKeys[call.hash]; isLate {
+			priority = priorityLateRenewal
+			delete(t.shedKeys, call.hash)
+		}
 	}
 	call.dueAt, call.obstacle = t.session.host.Now(), errOverloaded
-	t.session.block(call, queue)
+	t.session.block(call, &t.queues[priority])
 }
 
 func (t *throttle) handleTimer() {
 	s := t.session
 	s.timers.set(&t.timer, s.host.Now()+throttleInterval)
 	t.window *= 1 - float64(throttleInterval)/float64(overloadLatency)
-	for _, queue := range t.listQueues() {
-		for queue.first != nil && t.route.calls.count < int(t.window)+minWindow {
-			queue.first.isAdmitted = true
-			s.dispatch(queue.first)
-		}
+	for call := t.findHeld(0); call != nil && t.route.calls.count < int(t.window)+minWindow; call = t.findHeld(0) {
+		call.isAdmitted = true
+		s.dispatch(call)
 	}
-	if t.renewals.count+t.others.count == 0 && (!t.isSlow || t.route.calls.count == 0) {
+	if t.findHeld(0) == nil && (!t.isSlow || t.route.calls.count == 0) {
 		t.stop()
 	} else {
 		t.shed()
 	}
 }
 
+// findHeld returns the first call, by priority and age, that has been held for at least minWait, or nil.
+func (t *throttle) findHeld(minWait time.Duration) *Call {
+	for _, queue := range t.queues {
+		if queue.first != nil && t.session.host.Now()-queue.first.dueAt >= minWait {
+			return queue.first
+		}
+	}
+	return nil
+}
+
 // shed refuses the calls that have been held for overloadLatency, once the backlog has grown since the first of them was.
 // A burst, or the backlog of a failover, is large but shrinks, and so only waits.
 func (t *throttle) shed() {
+	backlog := t.route.calls.count
+	for _, queue := range t.queues {
+		backlog += queue.count
+	}
 	switch {
-	case !t.isOverdue(&t.renewals) && !t.isOverdue(&t.others):
+	case t.findHeld(overloadLatency) == nil:
 		t.maxBacklog = 0
 	case t.maxBacklog == 0:
-		t.maxBacklog = t.getBacklog()*5/4 + backlogMargin
-	case t.getBacklog() > t.maxBacklog:
+		t.maxBacklog = backlog*5/4 + backlogMargin
+	case backlog > t.maxBacklog:
 		t.maxBacklog = 0
-		err := fmt.Errorf("%w: partition %d answers fewer requests than it is sent", ErrTooManyRequests, t.route.partition)
-		for _, queue := range t.listQueues() {
-			for t.isOverdue(queue) {
-				t.session.fail(queue.first, err)
-			}
-		}
+		t.refuseOverdue()
 	}
 }
 
-// listQueues returns the held calls in the order of their priority.
-func (t *throttle) listQueues() [2]*callSet { return [2]*callSet{&t.renewals, &t.others} }
-
-func (t *throttle) getBacklog() int { return t.route.calls.count + t.renewals.count + t.others.count }
-
-func (t *throttle) isOverdue(queue *callSet) bool {
-	return queue.first != nil && t.session.host.Now()-queue.first.dueAt >= overloadLatency
+func (t *throttle) refuseOverdue() {
+	err := fmt.Errorf("%w: partition %d answers fewer requests than it is sent", ErrTooManyRequests, t.route.partition)
+	for call := t.findHeld(overloadLatency); call != nil; call = t.findHeld(overloadLatency) {
+		if call.Request.IsRenewal() && len(t.shedKeys) < maxShedKeyCount {
+			t.shedKeys[call.hash] = struct{}{}
+		}
+		t.session.fail(call, err)
+	}
 }
 
 // stop ends the throttle, which can be nil, and moves its calls to those of the route. The caller dispatches or ends them.
@@ -109,9 +134,7 @@ func (t *throttle) stop() {
 	}
 	t.session.timers.stop(&t.timer)
 	t.route.throttle = nil
-	for _, queue := range t.listQueues() {
-		for queue.first != nil {
-			queue.first.joinSet(&t.route.calls)
-		}
+	for call := t.findHeld(0); call != nil; call = t.findHeld(0) {
+		call.joinSet(&t.route.calls)
 	}
 }

@@ -2,6 +2,7 @@ package session
 
 import (
 	"errors"
+	"strconv"
 	"testing"
 	"time"
 
@@ -92,6 +93,29 @@ func TestOverloadByRenewalsAloneKeepsTheThroughput(t *testing.T) {
 	renewals := h.outcomes[api.Operation_OPERATION_LEASE_RENEW]
 	expectAtMost(t, "capacity left unused", 10_000-renewals.successCount, 0)
 	expectAtMost(t, "longest renewal", renewals.longestWait, 2*time.Second)
+}
+
+func TestNoLeaseHasTwoRenewalsInARowRefused(t *testing.T) {
+	const leaseCount, rate = 3000, 1500
+	h := newOverloadHarness(t)
+	wasRefused, refusalCount := make([]bool, leaseCount), 0
+	for index := range 10 * leaseCount {
+		lease := index % leaseCount
+		request := &api.Request{Operation: api.Operation_OPERATION_LEASE_RENEW, Key: []byte(strconv.Itoa(lease)), Token: 1}
+		h.session.Start(&Call{Request: request, IsSheddable: true, Handler: HandlerFunc(func(result Result) {
+			isRefused := result.Err != nil
+			if isRefused && wasRefused[lease] {
+				t.Fatalf("lease %d: a second renewal in a row was refused", lease)
+			}
+			if wasRefused[lease] = isRefused; isRefused {
+				refusalCount++
+			}
+		})})
+		h.advance(time.Second / rate)
+	}
+	if refusalCount < leaseCount {
+		t.Fatalf("%d refusals, expected an overload with at least %d", refusalCount, leaseCount)
+	}
 }
 
 func TestShrinkingBacklogIsNotShed(t *testing.T) {
