@@ -3,6 +3,9 @@
 The generator shares a machine with the servers, and its own delay counts as their latency. All figures here are from a
 32-core EPYC guest that other work kept at a load average of 15 to 45, so they are pessimistic and vary by a third.
 
+The first three sections describe the first design, in which one goroutine sent and others received. [Each lane now does both](client-cost.md),
+and sleeps in its event loop instead of on a timerfd.
+
 ## Pacing
 
 | Sleep of 100 µs in an idle process | Median | p99 |

@@ -1,0 +1,60 @@
+# Overload of the servers' CPUs
+
+## The problem
+
+A node refuses requests when its own queues are full, which happens with slow disks. When it lacks CPU time they stay short, because
+it reads a connection again only after handling the last read. The backlog is then in the socket and in the client's outbox, where
+the node cannot see it and nothing can pass anything. `batched` at 1 million operations a second on two cores gave waits of 30 s and
+601 lost leases, with no refusal.
+
+## The choice
+
+The client keeps that backlog, for each partition (`internal/session/throttle.go`).
+
+| Rule | Reason |
+|---|---|
+| Nothing changes until an answer takes over 500 ms, with more than 8 calls on that partition | A stall without answers is a failover, whose backlog must be resent whole. A slow disk's window aims for 200 ms, and must not set this off |
+| Calls in progress are limited to the answers of the last 500 ms | By Little's law they then take 500 ms, whatever the capacity |
+| One limit for each partition, not each connection | A partition without a quorum would otherwise block the others on its node |
+| Renewals go first | A lost lease costs more than a refused read |
+| Held calls are refused only if the backlog grows by a quarter, plus 64, while one has waited 500 ms | One large `Batch`, or a fixed number of goroutines, makes a long queue that is no overload |
+| Then all that have waited 500 ms are refused | Refusing the newest instead would leave a wait that grows with the load |
+| A lease whose renewal was refused goes first next time | See below |
+
+Lease handles, locks, lists, watches and `Do` are never held. The gateway uses `Do`, and its tenants are ranked by the node.
+
+## Measurements
+
+Single runs on a 32-core EPYC guest whose speed varied by a factor of two between them. `batched` ran with all three nodes on one
+core, which answered 200,000 to 500,000 operations a second. The TTLs are short so that a loss shows within the run.
+
+| Load | Client | Answered | Renewal p99 | Longest wait | Leases lost |
+|---|---|---|---|---|---|
+| `batched`, 600,000/s for 20 s, 300,000 leases, TTL 10 s | Before | 494,000/s | 6.4 s, bounded by the generator's own limit | 10 s, the timeout | 280 |
+| | After | 518,000/s | 1.6 s | 2.0 s | 0 |
+| `batched`, 900,000/s for 10 s, 100,000 leases, TTL 5 s | Before | 484,000/s | 6.0 s | Over 8.9 s | 167,265 |
+| | First version | 463,000/s | 2.7 s | | 0 |
+| `batched`, 900,000/s for 22 to 25 s, 300,000 leases, TTL 10 s, while the guest was slow | Without the last rule | 237,000/s | 2.0 s | 3.0 s | 54,342 |
+| | After | 216,000/s | 2.0 s | 3.0 s | 5,851 |
+
+No run changed an epoch. In the last two the renewals alone, 207,000 a second, exceeded the capacity, so nearly every read was refused.
+Refusals come in waves and renewals in a cycle, so the same leases were refused each time until the last rule was added. Afterwards
+200,000/s were served without a refusal from the sixth second on, while the run's 300,000 leases expired.
+
+## What it does not solve
+
+A worker with 30 leases never has 8 calls on one partition, so it is never throttled. If the workers' renewals alone exceed the
+capacity, their backlog stays in the sockets. `fleet` at 620,000/s, on one core for each node, is at that edge: of five runs with
+the throttle, one held 547,000/s with a renewal p99 of 1.6 s, and four had waits of 4 to 5 s, with 0 to 6,928 of 300,000 leases lost.
+With three nodes on one core, 260,000/s fell to under 10,000 answers in time a second, and every lease was lost.
+
+Neither of these changed that:
+
+| Attempt | Result |
+|---|---|
+| "Read each connection once in a round", reverted. A connection with new input when its batch is released is read before those that epoll has yet to report | The nodes got half as many reads, and the same 13,000 renewals a second each. Reads were never the cost |
+| Delay repetitions and forwarding by three times the mean latency, without a cap (not kept) | Relayed requests fell from 15,800 to 125 in a sample, with the same collapse |
+
+A refusal in the event loop would not help either: 45% of the node's time was in the system calls, which a refusal needs too. A
+minimum of one call for each partition would bound these workers, but would also throttle every light client of a slow disk to one write at a
+time. Lease handles have one renewal in progress each, so only an open loop builds this backlog.
