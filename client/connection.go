@@ -99,7 +99,10 @@ func (c *connection) handleResponses(reader *transport.Reader) error {
 				prefetchCall(c.driver.session.FindCall(response.CallId))
 			}
 			for _, response := range batch {
-				c.driver.session.HandleResponse(c.address, response)
+				isRepeated := response.IsRepeated
+				if c.driver.session.HandleResponse(c.address, response); isRepeated {
+					recycleResponse(response)
+				}
 			}
 			c.driver.unlock()
 		}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -11,7 +12,8 @@ import (
 )
 
 // Cursor is an opaque position in the history of one key or prefix. It stays valid across failovers, moves and
-// splits. It has MarshalText and UnmarshalText, so it can be stored and used by another Client.
+// splits while the owner stores that history, which on a new copy starts with its snapshot.
+// It has MarshalText and UnmarshalText, so it can be stored and used by another Client.
 type Cursor = session.Cursor
 
 // EventType tells what changed a key.
@@ -51,32 +53,38 @@ type Watcher struct {
 	core   *session.Watch
 	// batches holds the next result of Next. The goroutine that receives a response fills it, so that thousands of
 	// woken watchers do not contend for the Client's mutex. isBehind is set if core may hold more.
-	batches  chan *watchBatch
+	batches  chan watchBatch
 	isBehind atomic.Bool
-	// returned is the last batch that Next has returned.
-	returned atomic.Pointer[watchBatch]
+	// returned is the position of the last batch that Next has returned.
+	returnedMutex sync.Mutex
+	returned      watchPosition
 
 	// The Client's mutex guards the remaining fields. cursorBeforeBatch precedes the content of batches.
 	isStarted, isFilling bool
 	cursorBeforeBatch    Cursor
 }
 
-// watchBatch is one result of session.Watch.Take, and the cursor that followed it at takenAt.
+// watchBatch is one result of session.Watch.Take.
 type watchBatch struct {
-	events  []*api.Event
-	err     error
-	cursor  Cursor
-	takenAt time.Duration
+	events []*api.Event
+	err    error
+	after  watchPosition
 }
 
-// maxCursorAge is the time for which a batch's cursor stands for the current one, which only a poll's end advances.
+// watchPosition is a cursor, and the time on the Client's clock until which it stands for the current one.
+type watchPosition struct {
+	cursor    Cursor
+	expiresAt time.Duration
+}
+
+// maxCursorAge is below the time between two polls, which alone advance the cursor of a watch without events.
 const maxCursorAge = time.Second
 
 // Watch starts watching key. ctx limits only the start. The caller must call Close.
 func (c *Client) Watch(ctx context.Context, key string, options WatchOptions) (*Watcher, error) {
 	ctx, cancel := c.limitContext(ctx)
 	defer cancel()
-	w, ready := &Watcher{client: c, batches: make(chan *watchBatch, 1)}, newSignal()
+	w, ready := &Watcher{client: c, batches: make(chan watchBatch, 1)}, newSignal()
 	c.lock()
 	w.core = c.session.Watch(session.WatchOptions{
 		Key: []byte(key), IsPrefix: options.Prefix, SkipRenewals: options.SkipRenewals, After: options.After,
@@ -109,10 +117,10 @@ func (w *Watcher) fill() {
 		return
 	}
 	if w.core.IsReady() {
-		batch := &watchBatch{takenAt: w.client.now}
+		var batch watchBatch
 		w.cursorBeforeBatch, w.isFilling = w.core.Cursor(), true
 		batch.events, batch.err = w.core.Take() // It can call fill again.
-		batch.cursor, w.isFilling = w.core.Cursor(), false
+		batch.after, w.isFilling = watchPosition{w.core.Cursor(), w.client.now + maxCursorAge}, false
 		w.isBehind.Store(w.core.IsReady())
 		w.batches <- batch
 	} else {
@@ -131,8 +139,10 @@ func (w *Watcher) Next(ctx context.Context) ([]Event, error) {
 	if ctx.Err() == nil {
 		select {
 		case batch := <-w.batches:
-			w.returned.Store(batch)
-			return batch.takeEvents(), batch.err
+			w.returnedMutex.Lock()
+			w.returned = batch.after
+			w.returnedMutex.Unlock()
+			return newEvents(batch.events), batch.err
 		case <-ctx.Done():
 		}
 	}
@@ -142,19 +152,21 @@ func (w *Watcher) Next(ctx context.Context) ([]Event, error) {
 	return nil, w.core.AddObstacle(cause)
 }
 
-func (b *watchBatch) takeEvents() (events []Event) {
-	events = slices.Grow(events, len(b.events))
-	for _, message := range b.events {
+func newEvents(messages []*api.Event) (events []Event) {
+	events = slices.Grow(events, len(messages))
+	for _, message := range messages {
 		events = append(events, Event{Type: message.Type, Record: newRecord(message.Record)})
 	}
-	b.events = nil
 	return events
 }
 
 // Cursor returns the position after the events that Next has returned.
 func (w *Watcher) Cursor() Cursor {
-	if batch := w.returned.Load(); batch != nil && w.client.readClock()-batch.takenAt < maxCursorAge {
-		return batch.cursor
+	w.returnedMutex.Lock()
+	returned := w.returned
+	w.returnedMutex.Unlock()
+	if w.client.readClock() < returned.expiresAt {
+		return returned.cursor
 	}
 	w.client.lock()
 	defer w.client.unlock()

@@ -139,7 +139,8 @@ func (s *Session) FindCall(callID uint64) *Call {
 	return s.attempts.find(callID % api.RepeatCallIDStep)
 }
 
-// HandleResponse receives a response from the node at address. The Session and its callbacks may keep it.
+// HandleResponse receives a response from the node at address. The Session and its callbacks may keep it,
+// unless it has is_repeated: of those they keep only the events.
 func (s *Session) HandleResponse(address string, response *api.Response) {
 	sender, callID := s.peers[address], response.CallId%api.RepeatCallIDStep
 	if sender == nil || callID < s.firstCallID {
@@ -150,8 +151,11 @@ func (s *Session) HandleResponse(address string, response *api.Response) {
 	call := s.attempts.find(callID)
 	if call != nil {
 		if response.CallId != call.getExpectedCallID() {
-			call.repetition.earlyResponses = append(call.repetition.earlyResponses, response)
+			call.repetition.earlyResponses = append(call.repetition.earlyResponses, response.CloneVT())
 			return
+		}
+		if response.IsRepeated && call.OnRepeat == nil {
+			response = response.CloneVT()
 		}
 		s.observeLatency(call)
 		s.endAttempt(call, response.Status == api.Status_STATUS_IN_DOUBT)

@@ -20,16 +20,15 @@ type stream struct {
 	startAfter  []byte
 	isExhausted bool
 
-	// batch joins the WATCH responses that Take has not returned yet.
-	batch *api.Response
+	// events holds those that have arrived, up to arrivedVersion, and that Take has not returned yet.
+	events         []*api.Event
+	arrivedVersion uint64
 }
 
 // advance records that all events up to version have arrived. The position waits until Take has returned them.
 func (s *stream) advance(version uint64) {
-	if s.batch != nil {
-		s.batch.CommitVersion = max(s.batch.CommitVersion, version)
-	} else {
-		s.version = max(s.version, version)
+	if s.arrivedVersion = max(s.arrivedVersion, version); len(s.events) == 0 {
+		s.version = max(s.version, s.arrivedVersion)
 	}
 }
 
@@ -73,7 +72,7 @@ func (r *reader) call(source *stream, request *api.Request, handle func(*api.Res
 			handle(result.Response)
 		case errors.Is(result.Err, ErrPartitionSplit):
 			// A REDIRECT may have advanced the version of a watch.
-			if source.advance(request.AfterVersion); source.batch != nil {
+			if source.advance(request.AfterVersion); len(source.events) > 0 {
 				return // The poll after Take finds the split again.
 			}
 			for _, child := range r.split(source) {

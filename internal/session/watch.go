@@ -22,7 +22,7 @@ type WatchOptions struct {
 type Watch struct {
 	reader
 	options WatchOptions
-	// ready lists the streams that have a batch, in order of arrival.
+	// ready lists the streams that have events, in order of arrival.
 	ready []*stream
 }
 
@@ -76,11 +76,11 @@ func (w *Watch) Take() ([]*api.Event, error) {
 		return nil, w.err
 	}
 	source := w.ready[0]
-	batch := source.batch
-	w.ready, source.batch = slices.Delete(w.ready, 0, 1), nil
-	source.advance(batch.CommitVersion)
+	events := source.events
+	w.ready, source.events = slices.Delete(w.ready, 0, 1), nil
+	source.advance(source.arrivedVersion)
 	w.poll(source)
-	return batch.Events, nil
+	return events, nil
 }
 
 func (w *Watch) newRequest(after position) *api.Request {
@@ -94,7 +94,7 @@ func (w *Watch) newRequest(after position) *api.Request {
 
 // poll sends the next request of source, unless one is active or events wait for Take.
 func (w *Watch) poll(source *stream) {
-	if source.call != nil || source.batch != nil {
+	if source.call != nil || len(source.events) > 0 {
 		return
 	}
 	if !source.hasVersion {
@@ -111,14 +111,13 @@ func (w *Watch) poll(source *stream) {
 }
 
 func (w *Watch) handleEvents(source *stream, response *api.Response) {
-	if source.batch == nil && len(response.Events) > 0 {
-		source.batch, w.ready = response, append(w.ready, source)
-		w.onReady()
-		return
-	}
-	if source.batch != nil {
-		source.batch.Events = append(source.batch.Events, response.Events...)
-	}
+	becomesReady := len(source.events) == 0 && len(response.Events) > 0
+	source.events = append(source.events, response.Events...)
 	source.advance(response.CommitVersion)
-	w.poll(source)
+	if becomesReady {
+		w.ready = append(w.ready, source)
+		w.onReady()
+	} else {
+		w.poll(source)
+	}
 }
