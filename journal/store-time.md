@@ -86,6 +86,9 @@ The long renewals do no more work than the others, so the guest is their likely 
 A read still takes several times its roofline, and so does an apply. The prefetches are about 30% of an apply. The rest is spread
 over decoding, two state hashes, the history and the outcome, none above 15%.
 
+At 364,000 operations a second a node still collects every 9 to 24 s, with 8 to 17 ms of concurrent marking. Each of five runs of 36 s
+also had a longest wait of 83 to 125 ms. The collector's pauses, at most 6 ms in the one traced run, do not explain it, and its cause is unknown.
+
 | Not built | Expected effect |
 |---|---|
 | A cell's address in the index entry | Two fewer misses for a read, and an index update for each moved cell |
