@@ -39,20 +39,20 @@ core, which answered 200,000 to 500,000 operations a second. The TTLs are short 
 
 No run changed an epoch. In the last two the renewals alone, 207,000 a second, exceeded the capacity, so nearly every read was refused.
 Refusals come in waves and renewals in a cycle, so the same leases were refused each time until the last rule was added. Afterwards
-200,000/s were served without a refusal from the sixth second on, while the run's 300,000 leases expired.
+200,000/s were served without a refusal after eight seconds, in which the run's 300,000 leases expired.
 
 ## What it does not solve
 
 A worker with 30 leases never has 8 calls on one partition, so it is never throttled. If the workers' renewals alone exceed the
 capacity, their backlog stays in the sockets. `fleet` at 620,000/s, on one core for each node, is at that edge: of five runs with
 the throttle, one held 547,000/s with a renewal p99 of 1.6 s, and four had waits of 4 to 5 s, with 0 to 6,928 of 300,000 leases lost.
-With three nodes on one core, 260,000/s fell to under 10,000 answers in time a second, and every lease was lost.
+With three nodes on one core, 260,000/s fell to under 10,000 answers in time a second, and nearly every lease was lost.
 
 Neither of these changed that:
 
 | Attempt | Result |
 |---|---|
-| "Read each connection once in a round", reverted. A connection with new input when its batch is released is read before those that epoll has yet to report | The nodes got half as many reads, and the same 13,000 renewals a second each. Reads were never the cost |
+| "Read each connection once in a round", reverted. A connection with new input when its batch is released is read before those that epoll has yet to report | The nodes got half as many reads, and as many renewals. Reads were never the cost |
 | Delay repetitions and forwarding by three times the mean latency, without a cap (not kept) | Relayed requests fell from 15,800 to 125 in a sample, with the same collapse |
 
 A refusal in the event loop would not help either: 45% of the node's time was in the system calls, which a refusal needs too. A
