@@ -92,5 +92,6 @@ Four clients on four threads reach 1.6 to 1.8 million operations a second, not 3
 An operation then costs 2.4 µs: a fifth in `sendto`, mostly to wake the server, and the rest spread over a hundred functions. The
 largest is the wait for prefetched memory, at 11%, since 2,000 calls in flight with 1 KB each exceed a core's cache.
 
-A second thread for each client would move every call between cores again. We did not build it, because the servers saturated at
-the same 1.8 million with `--workers 12`.
+A lone client with 200,000 leases reached 881,000 and 901,000 a second in the last runs. With a second thread for its answers it reached
+333,000 and 439,000, because every call then moves between cores again. The servers saturated at the same 1.8 million with
+`--workers 12`, so we went no further.

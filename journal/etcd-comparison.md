@@ -25,6 +25,11 @@ Single runs of 3 or 4 s with 60,000 leases, three members on four cores each, on
 The last row is now the set-up. A call that waits for the bound still counts that wait as latency, and the bound is never reached
 at a rate that etcd serves within 10 ms. Stream workers are there because growing each request's new stack took 7% of etcd's CPU time.
 
+With all 600,000 leases, one run of 8 s answered 88,400 of 110,000 offered. On `fleet`, with 10,100 clients and 100,000 leases, the
+larger p99 was 9.8 ms at 14,000 a second and 48 ms at 22,000.
+
+The search also stopped at its first shortfall, so one disturbed run gave a ratio of 39. It now needs two in a row.
+
 ## Left as it is
 
 - Renewals are not combined into transactions. That would be batching in the driver, which epochkv's driver does not do either.
