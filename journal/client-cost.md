@@ -43,8 +43,9 @@ The third column is one client on one thread, offered more than it can send, in 
 | Keep a generator lane's processor while it sleeps | The runtime's monitor no longer polls on the lane's core | | `fleet`: 17.5 to 15.6 µs/op |
 | Send up to 512 batched requests in one round | | 1.39, 1.39 | Within the noise |
 
-A run still shows 0.01 to 0.06 allocations for each operation. With TLS it shows 1.7, because `crypto/tls` allocates 24 bytes in
-each read. That caused no collection either, and encryption took 1.7 µs of 23, so we left it.
+A run still shows 0.01 to 0.06 allocations for each operation. With TLS it shows 0.8, because `crypto/tls` allocates 24 bytes in
+each read of the socket. Only a record layer of our own would avoid that, and it caused no collection. With TLS at 400,000/s on 15 cores,
+all changes together took the generator from 30.5 to 22.0 µs/op, and its lag p99 from 10.5 to 1.1 ms. Encryption is about 1.7 µs of that.
 
 One lane for each process has a price. A process checks a read against the versions that it has seen itself, and it now sees a
 fifteenth of the renewals where it saw a seventh. `check` on a recorded history is unaffected.
