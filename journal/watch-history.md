@@ -46,6 +46,8 @@ Percentiles for each of the 20 changes separated the causes. Most were in the on
 Together: p50 23 to 26 ms, and p99 41, 46, 51, 52 and 52 ms in five runs, so the goal is not met reliably. The largest remaining
 cost on both sides is the socket writes of the responses and of the next polls.
 
+[watch-fan-out.md](watch-fan-out.md) continues from there.
+
 Two changes gained nothing measurable, and were dropped: a `client.Poller` (p99 of a later change 31 to 49 ms with it, 30 to
 42 ms without), and a garbage collection before every change (p99 46, 54 and 48 ms).
 
