@@ -41,7 +41,7 @@ The runs shared four cores with other jobs, at a load average of up to 130. Each
 
 | Guess | Correction |
 |---|---|
-| One `Lock` gets one token | It queues again if its grant expires before its first renewal. |
+| One `Lock` gets one token | It queues again if its grant expires before its first renewal. It must then last a TTL, and return its last token. |
 | A list is one request | Lists of several pages took up to 14.5 s. The bound applies to each page. |
 | A failed gRPC call is the node's failure | The recorder's own handshake had timed out. Calls now wait for the connection. |
 | A TTL counts from the end of an episode | Partitions served 4 and 6 s later. The tight bound on expiry starts 5 s after an episode. |

@@ -83,10 +83,22 @@ func getLongestGap(episodes []trace.Episode, begin, end trace.Time) (longest tra
 	return max(longest, end-begin)
 }
 
+// mayBreakConnection reports whether episode can break the recorder's connection to the machine gateway, if that is not empty.
+func (c *checker) mayBreakConnection(episode trace.Episode, gateway string) bool {
+	return gateway != "" && (slices.Contains(episode.Machines, gateway) || slices.Contains(episode.Machines, c.trace.Header.Machine))
+}
+
+// mayHaveBrokenStream reports whether the connection of a delivery's stream can have failed, unnoticed, in one of episodes.
+func (c *checker) mayHaveBrokenStream(delivery *trace.Operation, episodes []trace.Episode) bool {
+	return delivery.StreamStart != 0 && slices.ContainsFunc(episodes, func(episode trace.Episode) bool {
+		return c.mayBreakConnection(episode, delivery.Gateway) && episode.Begin <= delivery.Call && episode.End >= delivery.StreamStart
+	})
+}
+
 // getExemptEpisodes returns the episodes in which promise 5 does not apply to a call through the machine gateway.
 func (c *checker) getExemptEpisodes(gateway string) (episodes []trace.Episode) {
 	for _, episode := range c.episodes {
-		if slices.Contains(episode.Machines, gateway) || gateway != "" && slices.Contains(episode.Machines, c.trace.Header.Machine) {
+		if c.mayBreakConnection(episode, gateway) {
 			episode.End += reconnectDelay
 		} else if !slices.ContainsFunc(c.exempt, func(exempt trace.Episode) bool { return exempt.Begin == episode.Begin }) {
 			continue
@@ -109,8 +121,8 @@ func (c *checker) checkAvailability() {
 			exempt = c.getExemptEpisodes(operation.Gateway)
 			exemptByGateway[operation.Gateway] = exempt
 		}
-		if operation.Gateway != "" && operation.StreamStart != 0 && hasOverlap(exempt, operation.StreamStart, operation.Call) {
-			continue // The stream's connection can have failed, unnoticed, in that episode.
+		if c.mayHaveBrokenStream(operation, exempt) {
+			continue
 		}
 		wait := getLongestGap(exempt, operation.Call, operation.Return)
 		if operation.Result.LongestPage != 0 {

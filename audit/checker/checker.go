@@ -10,8 +10,7 @@ import (
 	"github.com/epochkv/epochkv/audit/trace"
 )
 
-// recoveryTime is how long after an episode a partition may still not serve, and so not count toward a TTL, without
-// being reported for a late expiry.
+// recoveryTime is the time after an episode in which a partition may not serve yet. The tight bounds on expiry leave it out.
 const recoveryTime = 5 * time.Second
 
 // Violation is a contradiction between a trace and a rule.

@@ -249,3 +249,34 @@ func TestFailoverBoundAppliesOnlyWithAQuorum(t *testing.T) {
 		}
 	}
 }
+
+func TestStreamIsExemptOnlyAfterAFaultOnItsConnection(t *testing.T) {
+	for _, test := range []struct {
+		machines   []string
+		isViolated bool
+	}{{[]string{"n5"}, false}, {[]string{"r1"}, false}, {[]string{"n1", "n2"}, true}} {
+		f := newFixture()
+		delivery := f.add("delivery", 100, trace.Request{Kind: trace.Delivery}, trace.Result{Outcome: trace.OK})
+		delivery.StreamStart, delivery.Return, delivery.Gateway = getSeconds(60), getSeconds(114), "n5"
+		f.episodes = []trace.Episode{{Begin: getSeconds(70), End: getSeconds(80), Machines: test.machines}}
+		if isViolated := slices.Contains(f.getViolatedRules(), "failover-bound"); isViolated != test.isViolated {
+			t.Errorf("a delivery of 14 s, after faults on %v: violation %t, expected %t", test.machines, isViolated, test.isViolated)
+		}
+	}
+}
+
+func TestLockHasAnotherTokenOnlyFromAnExpiredGrant(t *testing.T) {
+	for _, test := range []struct {
+		lockSeconds, readSeconds float64
+		readToken                uint64
+		isViolated               bool
+	}{{3, 50, 60, false}, {0.5, 50, 60, true}, {3, 60, 62, true}} {
+		f := newFixture()
+		f.add("slow lock", 50, trace.Request{Kind: trace.Lock, Key: leaseKey, Holder: "h6", TTL: 2 * time.Second}, newLease("h6", 61)).
+			Return = getSeconds(50 + test.lockSeconds)
+		f.add("read", test.readSeconds, newGet(leaseKey), newLease("h6", test.readToken))
+		if isViolated := slices.Contains(f.getViolatedRules(), "token-identity"); isViolated != test.isViolated {
+			t.Errorf("%+v, for a Lock that returns token 61: violation %t", test, isViolated)
+		}
+	}
+}

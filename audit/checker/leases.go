@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/audit/trace"
+	"github.com/epochkv/epochkv/client"
 )
 
 // expirySlack is the time by which a lease or a waiter may outlast its TTL while there is no fault.
@@ -146,13 +147,14 @@ func (c *checker) checkHandle(hold *trace.Operation) {
 }
 
 // checkHolders requires one holder for each token, one token for each holder, and no grant to a failed acquisition.
-// A Lock can get several tokens, because it queues again if a grant expires before its first renewal.
-// checkHolders returns the token of each holder.
+// It returns the token of each holder.
 func (c *checker) checkHolders(operations []*trace.Operation) map[string]uint64 {
 	holders, tokens := map[uint64]string{}, map[string]uint64{}
-	isLocker := map[string]bool{}
+	locks := map[string]*trace.Operation{}
 	for _, operation := range operations {
-		isLocker[operation.Request.Holder] = operation.Request.Kind == trace.Lock
+		if operation.Request.Kind == trace.Lock {
+			locks[operation.Request.Holder] = operation
+		}
 	}
 	for _, operation := range operations {
 		token, holder := getCurrentToken(operation), operation.Result.Record.Holder
@@ -162,7 +164,8 @@ func (c *checker) checkHolders(operations []*trace.Operation) map[string]uint64 
 		if token == 0 || holder == "" {
 			continue
 		}
-		if holders[token] != "" && holders[token] != holder || tokens[holder] != 0 && tokens[holder] != token && !isLocker[holder] {
+		hasSecondToken := tokens[holder] != 0 && tokens[holder] != token && !mayHaveQueuedAgain(locks[holder], max(tokens[holder], token))
+		if holders[token] != "" && holders[token] != holder || hasSecondToken {
 			c.addViolation("token-identity", fmt.Sprintf("token %d had holder %q, and holder %q had token %d", token, holders[token], holder, tokens[holder]), operation)
 		}
 		holders[token], tokens[holder] = holder, token
@@ -174,6 +177,13 @@ func (c *checker) checkHolders(operations []*trace.Operation) map[string]uint64 
 		}
 	}
 	return tokens
+}
+
+// mayHaveQueuedAgain reports whether lock, which can be nil, explains that its holder had another token before laterToken.
+// A Lock queues again if a grant expires before its first renewal. It then lasts a TTL, and returns its last token.
+func mayHaveQueuedAgain(lock *trace.Operation, laterToken uint64) bool {
+	return lock != nil && (lock.Result.Outcome != trace.OK ||
+		laterToken <= lock.Result.Record.Token && lock.Return-lock.Call >= client.GetLeaseValidity(lock.Request.TTL))
 }
 
 // checkExpiry requires the expiry of a lease that is acquired once and then only read.
