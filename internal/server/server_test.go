@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http/httptest"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -266,6 +267,12 @@ func TestLinkBatchIntervalDelaysLaterMessages(t *testing.T) {
 	startTime := time.Now()
 	sender.send(receiver.address, host.ChannelMain, "first")
 	expectValue(t, receiver.messages, "first")
+	// The goroutine that has dialed would also write what is queued before its first write has returned.
+	for isWriting := true; isWriting; runtime.Gosched() {
+		sender.Call(func() {
+			isWriting = sender.links[linkKey{receiver.address, host.ChannelMain}].output.GetUnsentBytes() > 0
+		})
+	}
 	sender.send(receiver.address, host.ChannelMain, "second")
 	sender.send(receiver.address, host.ChannelMain, "third")
 	expectValue(t, receiver.messages, "second")
