@@ -41,6 +41,8 @@ type contact struct {
 	report  *wire.Report
 	copies  map[routing.Partition]*wire.CopyReport
 	heardAt time.Duration
+	// hasHashMismatch is set if one of copies has.
+	hasHashMismatch bool
 	// hasLinkFailed is set from a failure of the connection to the node until its next report.
 	hasLinkFailed bool
 	// recovery starts at each report in which a peer or the disk works again.
@@ -63,7 +65,7 @@ func (m *Machine) handleReport(address string, report *wire.Report) {
 		return
 	}
 	m.counters.Reports++
-	m.storeReport(n, report.CloneVT())
+	m.storeReport(n, report)
 	m.markDirty(n.partitions...)
 	m.sendUpdate(n, m.buildUpdate(n, min(report.KnownRevision, m.revision)))
 }
@@ -86,7 +88,9 @@ func (m *Machine) storeReport(n *node, report *wire.Report) {
 		n.copies = make(map[routing.Partition]*wire.CopyReport, len(report.Copies))
 	}
 	clear(n.copies)
+	n.hasHashMismatch = false
 	for _, copyReport := range report.Copies {
+		n.hasHashMismatch = n.hasHashMismatch || copyReport.HasHashMismatch
 		n.copies[routing.Partition(copyReport.Partition)] = copyReport
 	}
 }

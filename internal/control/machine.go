@@ -16,6 +16,9 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
+// partitionsPerPlanningInterval keeps planning, which visits every partition, to a bounded share of the leader's time.
+const partitionsPerPlanningInterval = 8192
+
 // Identity is fixed when a cluster is bootstrapped.
 type Identity struct {
 	ClusterID uint64
@@ -126,7 +129,7 @@ func (m *Machine) stopLeading() {
 	}
 }
 
-// HandleEnvelope receives a node's Register, Report or RouteQuery. It retains no part of envelope.
+// HandleEnvelope receives a node's Register, Report or RouteQuery. It keeps a Report, which the caller must not reuse.
 func (m *Machine) HandleEnvelope(envelope *wire.Envelope) {
 	address := envelope.ReplyAddress
 	isOwnCluster := envelope.ClusterId == m.identity.ClusterID
@@ -205,7 +208,8 @@ func (m *Machine) Flush() {
 		m.review(p)
 	}
 	l.dirty = l.dirty[:0]
-	if now >= max(l.nextPlanningAt, l.plannedAt+m.policy.PlanningInterval) {
+	interval := m.policy.PlanningInterval * time.Duration(1+m.partitions.Len()/partitionsPerPlanningInterval)
+	if now >= max(l.nextPlanningAt, l.plannedAt+interval) {
 		m.runPlanningRound()
 	}
 	l.model = nil

@@ -70,7 +70,7 @@ func (m *Machine) checkPlannable(p *partition) error {
 		return errNotYet
 	case p.Plan.GetIsRequested():
 		return fmt.Errorf("partition %d is busy with another change (%s)", p.Info.Partition, m.describeChange(p))
-	case p.Info.Target == nil && m.isServing(p):
+	case p.Info.Target == nil && m.assessHealth(p).isServing:
 		return nil
 	case m.isSettling(p):
 		return errNotYet
@@ -94,7 +94,7 @@ func (m *Machine) acceptLoss(p *partition) error {
 		return fmt.Errorf("partition %d has never served, so it has lost nothing", info.Partition)
 	case p.isProposed || slices.ContainsFunc(info.Active.Members, func(id uint32) bool { return m.isAwaited(m.getNode(id)) }):
 		return errNotYet
-	case m.isServing(p) || m.canAnyMemberSeal(p):
+	case m.assessHealth(p).isServing || m.canAnyMemberSeal(p):
 		return fmt.Errorf("partition %d has lost no acknowledged write, and needs no accept-loss: see `epochkv status`", info.Partition)
 	}
 	if absent := m.listAbsentMembers(p); len(absent) > 0 {

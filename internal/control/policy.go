@@ -20,7 +20,8 @@ type Policy struct {
 	RepairDelay time.Duration
 	// BalanceDelay is the time for which a node must work before balancing gives it anything. Default 5 s.
 	BalanceDelay time.Duration
-	// PlanningInterval is the shortest time between two rounds of repair and balancing. Default 200 ms.
+	// PlanningInterval is the shortest time between two rounds of repair and balancing. It grows with
+	// the number of partitions. Default 200 ms.
 	PlanningInterval time.Duration
 	// PinDuration is the time for which balancing leaves a partition where an operator moved it. Default 10 minutes.
 	PinDuration time.Duration

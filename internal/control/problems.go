@@ -74,24 +74,23 @@ func describePartitions(ids []string) string {
 	}
 }
 
-func (m *Machine) listProblems() []*wire.Problem {
+func (m *Machine) listProblems(unhealthy []partitionHealth) []*wire.Problem {
 	list := &problemList{entryByText: map[[2]string]*problemEntry{}, countsByCode: map[string]int{}}
-	partitions := m.partitions.List()
-	if len(partitions) == 0 {
+	if m.partitions.Len() == 0 {
 		list.add(nil, "not_placed",
 			fmt.Sprintf("%d of the %d nodes that the first placement needs have registered", m.countStayingNodes(nil), m.getRequiredNodeCount()),
 			"start the others with `epochkv node`")
 	}
 	var degraded []*partition
-	for _, p := range partitions {
-		if !m.isServing(p) {
-			m.addOutage(list, p)
-		} else if m.countCurrentMembers(p) < placement.CopyCount {
-			degraded = append(degraded, p)
+	for _, health := range unhealthy {
+		if !health.isServing {
+			m.addOutage(list, health.partition)
+		} else if health.isDegraded() {
+			degraded = append(degraded, health.partition)
 		}
 	}
-	for _, p := range partitions {
-		m.addHashMismatch(list, p)
+	for _, health := range unhealthy {
+		m.addHashMismatch(list, health.partition)
 	}
 	for _, n := range m.nodes {
 		m.addNodeProblems(list, n)
@@ -135,7 +134,7 @@ func (m *Machine) addHashMismatch(list *problemList, p *partition) {
 		outlier = owner
 	}
 	remedy := fmt.Sprintf("if this lasts 15 s, stop %s, set its data directory aside for a bug report, and start it with an empty one", outlier)
-	if m.countCurrentMembers(p) < placement.CopyCount {
+	if m.assessHealth(p).currentCount < placement.CopyCount {
 		remedy = "get three current copies first: only then can the one that differs be identified"
 	}
 	list.add(p, "hash_mismatch", fmt.Sprintf("the state of %s differs from that of the owner %s", strings.Join(names, " and "), owner), remedy)

@@ -33,31 +33,39 @@ type Stats struct {
 
 // GetStats visits every partition on the leader.
 func (m *Machine) GetStats() Stats {
-	stats := Stats{
+	stats, _ := m.surveyPartitions()
+	return stats
+}
+
+// surveyPartitions also returns the partitions that have a problem.
+func (m *Machine) surveyPartitions() (stats Stats, unhealthy []partitionHealth) {
+	stats = Stats{
 		Counters: m.counters, IsLeader: m.leader != nil, Revision: m.revision,
 		NodeCount: len(m.nodes) - m.removedCount, PartitionCount: m.partitions.Len(),
 	}
 	if m.leader == nil {
-		return stats
+		return stats, nil
 	}
 	stats.UpNodeCount = countFunc(m.nodes, m.isHeard)
+	mayMismatch := slices.ContainsFunc(m.nodes, func(n *node) bool { return n.hasHashMismatch })
 	for _, p := range m.partitions.List() {
-		if m.isServing(p) {
-			stats.ServingPartitionCount++
-			stats.DegradedPartitionCount += countIf(m.countCurrentMembers(p) < placement.CopyCount)
+		health, hasMismatch := m.assessHealth(p), mayMismatch && len(m.listMismatchedMembers(p)) > 0
+		if !health.isServing || health.isDegraded() || hasMismatch {
+			unhealthy = append(unhealthy, health)
 		}
+		stats.ServingPartitionCount += countIf(health.isServing)
+		stats.DegradedPartitionCount += countIf(health.isDegraded())
 		stats.ChangingPartitionCount += countIf(p.Plan != nil || p.Info.Target != nil)
-		stats.HashMismatchCount += countIf(len(m.listMismatchedMembers(p)) > 0)
-		report := m.findServingReport(p)
-		stats.LiveBytes += report.GetLiveBytes()
-		stats.RecordCount += report.GetRecordCount()
-		stats.RequestsPerSecond += report.GetRequestsPerSecond()
+		stats.HashMismatchCount += countIf(hasMismatch)
+		stats.LiveBytes += health.report.GetLiveBytes()
+		stats.RecordCount += health.report.GetRecordCount()
+		stats.RequestsPerSecond += health.report.GetRequestsPerSecond()
 	}
-	return stats
+	return stats, unhealthy
 }
 
 func (m *Machine) getClusterStatus() *wire.ClusterStatus {
-	stats := m.GetStats()
+	stats, unhealthy := m.surveyPartitions()
 	status := &wire.ClusterStatus{
 		ClusterId: m.identity.ClusterID, Revision: m.revision,
 		IsHealthy:  stats.PartitionCount > 0 && stats.ServingPartitionCount == stats.PartitionCount && stats.DegradedPartitionCount == 0,
@@ -66,7 +74,7 @@ func (m *Machine) getClusterStatus() *wire.ClusterStatus {
 		PartitionCount: uint32(stats.PartitionCount), ServingPartitionCount: uint32(stats.ServingPartitionCount),
 		DegradedPartitionCount: uint32(stats.DegradedPartitionCount), ChangingPartitionCount: uint32(stats.ChangingPartitionCount),
 		LiveBytes: stats.LiveBytes, RecordCount: stats.RecordCount, RequestsPerSecond: stats.RequestsPerSecond,
-		Problems: m.listProblems(),
+		Problems: m.listProblems(unhealthy),
 	}
 	for _, change := range slices.Backward(m.recentChanges) {
 		change.AgeMs = uint64((m.host.Now() - change.appliedAt).Milliseconds())
@@ -75,23 +83,35 @@ func (m *Machine) getClusterStatus() *wire.ClusterStatus {
 	return status
 }
 
-// isServing reports whether the owner of p serves and has a current replica. An owner that only the controller
-// cannot reach is taken to serve.
-func (m *Machine) isServing(p *partition) bool {
-	active := p.Info.Active
-	if active == nil || !m.isOwnerRegistered(active) {
-		return false
-	}
-	isUnheardOwner := m.isSilent(m.getNode(active.Owner)) && p.Info.Target == nil && (p.hasServed || p.Info.IsComplete)
-	return (isUnheardOwner || m.findServingReport(p) != nil) && m.countCurrentMembers(p) >= quorumSize
+// partitionHealth is what the reports show of a partition.
+type partitionHealth struct {
+	*partition
+	// report is that of the serving owner, or nil.
+	report       *wire.CopyReport
+	currentCount int
+	// isServing is set if the owner serves and has a current replica. An owner that only the controller cannot reach is
+	// taken to serve.
+	isServing bool
 }
 
-func (m *Machine) countCurrentMembers(p *partition) int {
-	return countFunc(p.Info.Active.Members, func(id uint32) bool { return m.isCurrent(p, m.getNode(id)) })
+func (h *partitionHealth) isDegraded() bool {
+	return h.isServing && h.currentCount < placement.CopyCount
+}
+
+func (m *Machine) assessHealth(p *partition) partitionHealth {
+	health, active := partitionHealth{partition: p, report: m.findServingReport(p)}, p.Info.Active
+	if active == nil {
+		return health
+	}
+	health.currentCount = countFunc(active.Members, func(id uint32) bool { return m.isCurrent(p, health.report, m.getNode(id)) })
+	isUnheardOwner := m.isSilent(m.getNode(active.Owner)) && p.Info.Target == nil && (p.hasServed || p.Info.IsComplete)
+	health.isServing = m.isOwnerRegistered(active) && (isUnheardOwner || health.report != nil) && health.currentCount >= quorumSize
+	return health
 }
 
 // isCurrent reports whether member holds a current copy of p that counts toward the owner's quorum.
-func (m *Machine) isCurrent(p *partition, member *node) bool {
+// report is that of the serving owner, or nil.
+func (m *Machine) isCurrent(p *partition, report *wire.CopyReport, member *node) bool {
 	if p.Info.Active == nil {
 		return false
 	}
@@ -99,7 +119,6 @@ func (m *Machine) isCurrent(p *partition, member *node) bool {
 	if !m.canAcknowledge(owner, member) {
 		return false
 	}
-	report := m.findServingReport(p)
 	if report != nil && m.isInSync(p, report, member) {
 		return true
 	}
@@ -179,7 +198,7 @@ func (m *Machine) newPartitionsReply(partitions ...*partition) *wire.AdminReply 
 		hashes, report := m.layout.Range(p.getID()), m.findServingReport(p)
 		status := &wire.PartitionStatus{
 			Partition: p.Info.Partition, Epoch: p.Info.Active.GetNumber(), FirstHash: hashes.First, LastHash: hashes.Last,
-			IsServing: m.isServing(p), Change: m.describeChange(p), AbortReason: p.AbortReason,
+			IsServing: m.assessHealth(p).isServing, Change: m.describeChange(p), AbortReason: p.AbortReason,
 			LiveBytes: report.GetLiveBytes(), RecordCount: report.GetRecordCount(), RequestsPerSecond: report.GetRequestsPerSecond(),
 		}
 		if p.Info.Active != nil {
@@ -188,7 +207,7 @@ func (m *Machine) newPartitionsReply(partitions ...*partition) *wire.AdminReply 
 		epoch, lastIndex := p.getServingEpoch(), report.GetLast().GetIndex()
 		for _, id := range toPlacementMembers(epoch.Owner, epoch.Members) {
 			member := m.getNode(uint32(id))
-			memberStatus := &wire.MemberStatus{Name: member.Info.Name, IsCurrent: m.isCurrent(p, member)}
+			memberStatus := &wire.MemberStatus{Name: member.Info.Name, IsCurrent: m.isCurrent(p, report, member)}
 			if report != nil && !m.isInSync(p, report, member) {
 				memberStatus.LagEntries = lastIndex - min(lastIndex, m.findCopy(member, p).GetLast().GetIndex())
 			}
