@@ -14,7 +14,10 @@ import (
 )
 
 const (
-	dialTimeout = 3 * time.Second
+	// dialTimeout bounds a dial, and slowDialTimeout one that follows a timeout. Under overload, repeating every slow
+	// handshake would keep all of them slow.
+	dialTimeout     = 3 * time.Second
+	slowDialTimeout = 10 * time.Second
 	// stallTimeout fails a connection whose peer accepts no data for that long.
 	stallTimeout = 10 * time.Second
 	// loneRequestGap is the time since a connection's last write after which a request counts as lone.
@@ -39,8 +42,14 @@ type connection struct {
 // run dials, and then reads until the connection fails, unless a Poller does that.
 func (c *connection) run(ctx context.Context) {
 	d := c.driver
-	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
+	timeout := dialTimeout
+	if d.hasDialTimedOut.Load() {
+		timeout = slowDialTimeout
+	}
+	dialCtx, cancel := context.WithTimeout(ctx, timeout)
 	socket, err := d.dialer.Dial(dialCtx, c.address)
+	deadline, _ := dialCtx.Deadline()
+	d.hasDialTimedOut.Store(!time.Now().Before(deadline))
 	cancel()
 	if err != nil {
 		c.fail(err)

@@ -22,6 +22,8 @@ type driver struct {
 	// ctx ends when the driver closes.
 	ctx    context.Context
 	cancel context.CancelFunc
+	// hasDialTimedOut describes the dial that ended last.
+	hasDialTimedOut atomic.Bool
 
 	// submitted lists the calls that submit has collected, newest first.
 	submitted atomic.Pointer[call]

@@ -2,15 +2,21 @@ package daemon
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
 	"syscall"
+	"time"
 
 	"github.com/epochkv/epochkv/internal/allowance"
 	"github.com/epochkv/epochkv/internal/ids"
 )
+
+// keepAlive finds the connections that clients have abandoned in a network outage within seconds of its end, before
+// their replacements take the server to its limit. A worker that renews every 5 s is never probed.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 6 * time.Second, Interval: time.Second, Count: 120}
 
 // reservedFileCount is the number of file descriptors that clients cannot take from the log and the member links.
 const reservedFileCount = 512
@@ -103,7 +109,7 @@ func (d *Daemon) openListeners() (err error) {
 }
 
 func (d *Daemon) listen(flag, address string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
+	listener, err := (&net.ListenConfig{KeepAliveConfig: keepAlive}).Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", flag, err)
 	}
