@@ -26,7 +26,7 @@ const (
 	ChannelBulk
 )
 
-// Queue selects a disk worker. The jobs of one queue run in order, one at a time.
+// Queue selects a worker. The jobs of one queue run in order, one at a time.
 type Queue uint8
 
 const (
