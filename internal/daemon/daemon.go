@@ -63,7 +63,9 @@ type Settings struct {
 	MaxUnsentBytes int64
 	// EventLoopCount is as in server.Config.
 	EventLoopCount int
-	// PinsEventLoops gives each loop of a busy node a core, if the process may use exactly as many.
+	// PinsEventLoops gives each loop of a busy node a core, if the process may use exactly as many. Where the
+	// machine's other cores are busy, that halves p99 near the peak rate. It is off by default because a pinned loop
+	// waits for any thread with a higher priority, which triples p99.9. See journal/busy-node.md.
 	PinsEventLoops bool
 	// LinkBatchInterval is as in server.Config.
 	LinkBatchInterval time.Duration
