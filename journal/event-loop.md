@@ -78,11 +78,4 @@ At 520,000/s the servers keep up, on 8.5 of 12 cores, with a p99 of about 50 ms.
 In both, the limit is the one state machine of the busiest node, not the cores. About 40% of its time applies entries and reads
 snapshots, and most of that is for partitions that it does not own.
 
-Not built yet, in the order of expected gain:
-
-1. Several state machines in a node, each with its own partitions. They must share the log and the peers' messages, or `fleet` pays for
-   more system calls than it saves.
-2. Replicas' applies and snapshots on a worker, outside the mutex: up to 30% of the time under it.
-3. Decoding and validation in the event loops: about 15%.
-
-One `Client` is limited by its own mutex to about 400,000 operations a second, so `batched` also needs work there to pass 1.5 million.
+[busy-node.md](busy-node.md) and [client-cost.md](client-cost.md) record what came next.
