@@ -54,22 +54,60 @@ func (s *Server) replyLocked(connection host.Connection, payload []byte) {
 	b.runs[len(b.runs)-1].end = len(b.frames)
 }
 
-// sendReplies writes a few replies itself, unless it has more turns to run, and otherwise leaves them to their loops.
-func (s *Server) sendReplies(pending *effects) {
+// replyQueue holds the batches for one event loop in the order of their turns, whose effects can overlap.
+type replyQueue struct {
+	mutex   sync.Mutex
+	waiting []*replyBatch
+	// runMutex guards running, and makes one Run follow another.
+	runMutex sync.Mutex
+	running  []*replyBatch
+}
+
+// Run implements transport.Task. It moves all waiting replies to their outboxes.
+func (q *replyQueue) Run(due []*transport.Outbox) []*transport.Outbox {
+	q.runMutex.Lock()
+	defer q.runMutex.Unlock()
+	q.mutex.Lock()
+	q.running, q.waiting = q.waiting, q.running[:0]
+	q.mutex.Unlock()
+	for _, b := range q.running {
+		due = b.moveToOutboxes(due)
+	}
+	clear(q.running)
+	return due
+}
+
+// queueRepliesLocked hands the turn's batches to their queues.
+func (s *Server) queueRepliesLocked(pending *effects) {
 	for loopIndex, b := range pending.replies {
-		switch {
-		case b == nil:
-		case s.clientPoller == nil || len(b.runs) <= inlineReplyCount && !s.isBusy.Load():
-			pending.clients = b.Run(pending.clients)
-		default:
-			s.clientPoller.Post(loopIndex, b)
+		if b != nil {
+			q := &s.replyQueues[loopIndex]
+			pending.repliedLoops = append(pending.repliedLoops, repliedLoop{loopIndex, len(b.runs)})
+			q.mutex.Lock()
+			q.waiting = append(q.waiting, b)
+			q.mutex.Unlock()
 		}
 	}
+}
+
+// repliedLoop is an event loop whose queue a turn has extended.
+type repliedLoop struct{ index, runCount int }
+
+// sendReplies writes a few replies itself, unless it has more turns to run, and otherwise leaves them to their loops.
+func (s *Server) sendReplies(pending *effects) {
+	for _, loop := range pending.repliedLoops {
+		if q := &s.replyQueues[loop.index]; s.clientPoller == nil || loop.runCount <= inlineReplyCount && !s.isBusy.Load() {
+			pending.clients = q.Run(pending.clients)
+		} else {
+			s.clientPoller.Post(loop.index, q)
+		}
+	}
+	pending.repliedLoops = pending.repliedLoops[:0]
 	transport.TransmitAll(pending.clients)
 }
 
-// Run implements transport.Task. It moves the frames to the clients' outboxes, and releases b.
-func (b *replyBatch) Run(due []*transport.Outbox) []*transport.Outbox {
+// moveToOutboxes appends the outboxes that need a transmission to due, and releases b.
+func (b *replyBatch) moveToOutboxes(due []*transport.Outbox) []*transport.Outbox {
 	start := 0
 	for _, run := range b.runs {
 		if run.client.output.AddFrames(b.frames[start:run.end]) {

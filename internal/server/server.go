@@ -111,6 +111,8 @@ type Server struct {
 	networkTasks, diskTasks sync.WaitGroup
 	// replyTasks counts the replyBatches that have not reached their outboxes.
 	replyTasks sync.WaitGroup
+	// replyQueues is indexed by event loop.
+	replyQueues []replyQueue
 	// isBusy is set while the members' loop runs all turns.
 	isBusy atomic.Bool
 	// clientPoller and memberPoller are nil if each connection has its own goroutine.
@@ -143,11 +145,12 @@ func Start(config Config, newProcess func(host.Host) (host.Process, error)) (*Se
 	}
 	config.Connections = cmp.Or(config.Connections, &allowance.Pool{})
 	s := &Server{
-		backlog:   newBacklog(cmp.Or(config.MaxUnsentBytes, DefaultMaxUnsentBytes)),
-		config:    config,
-		startTime: time.Now(),
-		sessions:  map[host.Connection]*session{},
-		links:     map[linkKey]*link{},
+		backlog:     newBacklog(cmp.Or(config.MaxUnsentBytes, DefaultMaxUnsentBytes)),
+		config:      config,
+		replyQueues: make([]replyQueue, max(config.EventLoopCount, 1)),
+		startTime:   time.Now(),
+		sessions:    map[host.Connection]*session{},
+		links:       map[linkKey]*link{},
 	}
 	s.stopped, s.markStopped = context.WithCancel(context.Background())
 	s.closed, s.closeAll = context.WithCancel(context.Background())

@@ -14,7 +14,8 @@ type effects struct {
 	tasks          []func()
 	links, clients []*transport.Outbox
 	// replies is indexed by event loop.
-	replies []*replyBatch
+	replies      []*replyBatch
+	repliedLoops []repliedLoop
 }
 
 // beginTurn takes the mutex and samples the clock. It returns false, without the mutex, if the process has stopped.
@@ -41,7 +42,9 @@ func (s *Server) endTurn() {
 		s.process.Flush()
 	}
 	pending := s.effects
-	s.effects = nil
+	if s.effects = nil; pending != nil {
+		s.queueRepliesLocked(pending)
+	}
 	s.mutex.Unlock()
 	if pending != nil {
 		s.performEffects(pending)
