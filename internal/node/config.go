@@ -58,6 +58,8 @@ type Tuning struct {
 	MaxPendingBytes int
 	// HashInterval is the period at which copies compare their state hashes.
 	HashInterval time.Duration
+	// ActivationTimeout is that of replication.Config.
+	ActivationTimeout time.Duration
 	// MinWorkerEntryCount is the number of entries in one tick from which replicas apply them outside the turns.
 	MinWorkerEntryCount int
 	// RecoveryWorkerCount is the number of copies that New loads at once.
@@ -77,6 +79,7 @@ func (t Tuning) withDefaults() Tuning {
 		MaxPendingCount:       cmp.Or(t.MaxPendingCount, 256<<10),
 		MaxPendingBytes:       cmp.Or(t.MaxPendingBytes, 128<<20),
 		HashInterval:          cmp.Or(t.HashInterval, 5*time.Second),
+		ActivationTimeout:     cmp.Or(t.ActivationTimeout, 250*time.Millisecond),
 		MinWorkerEntryCount:   cmp.Or(t.MinWorkerEntryCount, 64),
 		RecoveryWorkerCount:   cmp.Or(t.RecoveryWorkerCount, runtime.GOMAXPROCS(0)),
 	}

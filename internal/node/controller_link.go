@@ -23,10 +23,6 @@ const (
 	maxTimeoutDoublings = 2
 	// routeQueryLimit is the least number of partitions that one query asks for if the first is unknown.
 	routeQueryLimit = 64
-	// routeQueryGap is the time within which the node does not repeat a query.
-	routeQueryGap = 100 * time.Millisecond
-	// maxRouteQueryCount bounds the queries within routeQueryGap, so that clients cannot flood the controller.
-	maxRouteQueryCount = 16
 )
 
 // controllerLink tracks the controller's leader, and what the node has told and heard from it.
@@ -53,15 +49,11 @@ type controllerLink struct {
 
 	// isMapShared is set while the controller sends the node the changes of all partitions.
 	isMapShared bool
-	// queried holds the hash ranges asked for since queriedAt.
-	queried   map[routing.Partition]bool
-	queriedAt time.Duration
-	// queryRotation selects the member that is asked. Any member can answer, and the leader is the busiest.
-	queryRotation int
+	queries     queryLimiter
 }
 
 func newControllerLink(addresses []string) controllerLink {
-	return controllerLink{addresses: addresses, leader: addresses[0], isReportDue: true, queried: map[routing.Partition]bool{}}
+	return controllerLink{addresses: addresses, leader: addresses[0], isReportDue: true}
 }
 
 // isDue reports whether a message must be sent at now, and picks another member if the last one stayed silent.
@@ -82,6 +74,11 @@ func (l *controllerLink) isDue(now time.Duration, copyCount int) bool {
 	}
 	l.sentAt, l.isReportDue = now, false
 	return true
+}
+
+// isSilent reports whether the answer to a report is overdue.
+func (l *controllerLink) isSilent(now time.Duration) bool {
+	return now-l.heardAt >= reportInterval+controllerTimeout
 }
 
 func (l *controllerLink) tryNextMember() {
@@ -141,16 +138,12 @@ func (n *Node) sendToMember(address string, envelope *wire.Envelope) {
 }
 
 // admitQuery returns the member that node self asks about root, or "" if it has just asked, or has asked too much.
+// The members take turns: any can answer, and the leader is the busiest.
 func (l *controllerLink) admitQuery(root routing.Partition, self ids.Node, now time.Duration) (address string) {
-	if now-l.queriedAt >= routeQueryGap {
-		clear(l.queried)
-		l.queriedAt, l.queryRotation = now, l.queryRotation+1
-	}
-	if l.queried[root] || len(l.queried) >= maxRouteQueryCount {
+	if !l.queries.admit(root, now) {
 		return ""
 	}
-	l.queried[root] = true
-	return l.addresses[(int(self)+l.queryRotation)%len(l.addresses)]
+	return l.addresses[(int(self)+l.queries.intervalCount)%len(l.addresses)]
 }
 
 // queryRoutes asks the controller about up to limit partitions from hash on, unless the node has just done so.

@@ -53,7 +53,11 @@ func (n *Node) shouldHold(c call) bool {
 		_, parent, hasAncestor := n.partitions.FindCovering(c.partition)
 		return hasAncestor && parent.isChanging() || n.partitions.IsSplit(c.partition) && !n.infos.IsSplit(c.partition)
 	}
-	return c.epoch != 0 && ids.Epoch(p.info.GetActive().GetNumber()) <= c.epoch && p.isChanging() &&
+	if p.info != nil && !n.isParticipant(p.info) {
+		// A former member keeps its copy until the controller orders the deletion, but no longer monitors the owner.
+		return false
+	}
+	return c.epoch != 0 && ids.Epoch(n.getRoutedEpoch(p.info).GetNumber()) <= c.epoch && p.isChanging() &&
 		(p.copy.GetState().HasCopy || p.isDesignatedOwner())
 }
 

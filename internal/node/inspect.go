@@ -10,7 +10,9 @@ type CopyView struct {
 	Partition routing.Partition
 	Promised  ids.Epoch
 	// IsCurrent is false for a recovering copy, and for every copy until the node has registered.
-	IsCurrent, IsServing    bool
+	IsCurrent, IsServing bool
+	// IsProvisional is set while the node serves an epoch that it does not know to be active.
+	IsProvisional           bool
 	AppliedIndex, LastIndex ids.LogIndex
 	// StateHash is the hash of the state at AppliedIndex.
 	StateHash uint64
@@ -22,7 +24,8 @@ func (n *Node) AppendCopyViews(views []CopyView) []CopyView {
 		if state := p.copy.GetState(); state.HasCopy {
 			views = append(views, CopyView{
 				Partition: p.id, Promised: state.Promised, IsCurrent: n.isRegistered() && p.copy.IsCurrent(), IsServing: p.serving != nil,
-				AppliedIndex: p.getStore().AppliedIndex(), LastIndex: p.copy.Log().LastIndex(), StateHash: p.getStore().StateHash(),
+				IsProvisional: p.copy.IsServingProvisionally(),
+				AppliedIndex:  p.getStore().AppliedIndex(), LastIndex: p.copy.Log().LastIndex(), StateHash: p.getStore().StateHash(),
 			})
 		}
 	}

@@ -43,6 +43,13 @@ type Node struct {
 
 	// infos is the part of the partition map that the node knows.
 	infos *routing.Table[*wire.PartitionInfo]
+	// provisionalEpochs holds the targets in infos whose owners are known to serve provisionally.
+	provisionalEpochs map[routing.Partition]uint64
+	peerQueries       queryLimiter
+	// lastChanges holds the infos from the last update that had any news.
+	lastChanges []*wire.PartitionInfo
+	// ownInfo is the node's entry in the controller's registry, or nil before it has arrived.
+	ownInfo *wire.NodeInfo
 	// partitions holds the ranges for which the node has a copy or a promise. partitionList has a stable order.
 	partitions    *routing.Table[*partition]
 	partitionList []*partition
@@ -89,7 +96,7 @@ func New(config Config, h host.Host) (*Node, error) {
 	n := &Node{config: config, tuning: config.Tuning.withDefaults(), host: h, logger: config.Logger}
 	n.peers, n.accounts = newPeerSet(n), newAccountSet(config.ClientLimits)
 	n.replication = replication.Config{
-		Peers: &n.peers, MaxAppendBytes: n.tuning.AppendBytes,
+		Peers: &n.peers, MaxAppendBytes: n.tuning.AppendBytes, ActivationTimeout: n.tuning.ActivationTimeout,
 		EncodeLossEntry: func(known ids.Version) []byte { return kv.EncodeVersionJump(known, lossVersionJump) },
 	}
 	n.controller = newControllerLink(config.Controllers)
@@ -106,6 +113,7 @@ func (n *Node) setLayout(layout routing.Layout) {
 	n.layout = layout
 	n.infos = routing.NewTable[*wire.PartitionInfo](layout)
 	n.partitions = routing.NewTable[*partition](layout)
+	n.provisionalEpochs = map[routing.Partition]uint64{}
 }
 
 // HandleMessage implements host.Process.
@@ -137,6 +145,10 @@ func (n *Node) HandleMessage(payload []byte) error {
 		return n.handleMapUpdate(envelope.MapUpdate)
 	case envelope.LeaderHint != nil:
 		n.controller.handleLeaderHint(envelope.LeaderHint)
+	case envelope.PeerRouteQuery != nil && envelope.ReplyAddress != "":
+		n.answerPeerQuery(envelope.ReplyAddress, envelope.PeerRouteQuery)
+	case len(envelope.PeerRoute.GetPartitions()) > 0:
+		return n.handlePeerRoute(envelope.PeerRoute)
 	}
 	return nil
 }
@@ -190,6 +202,7 @@ func (n *Node) runHousekeeping(now time.Duration) {
 	elapsed := now - n.housekeepingAt
 	n.housekeepingAt = now
 	n.accounts.removeIdle(now)
+	n.offerLastChanges(now)
 	for _, p := range n.partitionList {
 		p.runHousekeeping(elapsed)
 	}

@@ -91,9 +91,13 @@ func (p *partition) flush(now time.Duration) {
 }
 
 func (p *partition) tick(now time.Duration) {
+	if p.serving == nil && p.copy.IsServing() {
+		p.startServing()
+		p.node.releaseHeld(now, true)
+	}
 	if p.isInService() {
 		p.clock.extend(now)
-	} else if n := p.node; ids.Node(p.info.GetActive().GetOwner()) == n.replication.Self {
+	} else if n := p.node; ids.Node(n.getRoutedEpoch(p.info).GetOwner()) == n.replication.Self {
 		n.haltedPartitions = append(n.haltedPartitions, uint64(p.id))
 	}
 	if phase, _ := p.copy.GetPhase(); phase != replication.PhaseNone {
@@ -124,15 +128,16 @@ func (p *partition) isInService() bool {
 	if p.serving != nil {
 		return p.copy.HasQuorum()
 	}
-	return p.isOwnerReachable() && !slices.Contains(p.node.peers.find(ids.Node(p.info.Active.Owner)).haltedPartitions, uint64(p.id))
+	owner := ids.Node(p.node.getRoutedEpoch(p.info).GetOwner())
+	return p.isOwnerReachable() && !slices.Contains(p.node.peers.find(owner).haltedPartitions, uint64(p.id))
 }
 
-// isOwnerReachable reports whether the node reaches the process that owns the active epoch, and has promised no later one.
+// isOwnerReachable reports whether the node reaches the process that owns the routed epoch, and has promised no later one.
 func (p *partition) isOwnerReachable() bool {
-	active := p.info.GetActive()
-	owner := ids.Node(active.GetOwner())
-	return active != nil && ids.Epoch(active.Number) == p.copy.GetState().Promised && p.node.peers.IsReachable(owner) &&
-		p.node.peers.GetIncarnation(owner) == ids.Incarnation(active.OwnerIncarnation)
+	routed := p.node.getRoutedEpoch(p.info)
+	owner := ids.Node(routed.GetOwner())
+	return routed != nil && ids.Epoch(routed.Number) == p.copy.GetState().Promised && p.node.peers.IsReachable(owner) &&
+		p.node.peers.GetIncarnation(owner) == ids.Incarnation(routed.OwnerIncarnation)
 }
 
 func (p *partition) runHousekeeping(elapsed time.Duration) {
@@ -174,5 +179,5 @@ func (n *Node) isStayingPeer(member uint32) bool {
 
 // isChanging reports whether an epoch change is under way, or is to be expected because the owner is unreachable.
 func (p *partition) isChanging() bool {
-	return p.serving == nil && (p.info.GetTarget() != nil || !p.isOwnerReachable())
+	return p.serving == nil && (p.info.GetTarget() != nil && !p.node.isTargetServing(p.info) || !p.isOwnerReachable())
 }

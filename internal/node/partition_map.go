@@ -24,19 +24,21 @@ func (n *Node) handleMapUpdate(update *wire.MapUpdate) error {
 	for _, info := range update.Nodes {
 		if ids.Node(info.Node) != n.replication.Self {
 			n.peers.update(info)
-		} else if !n.checkOwnRegistration(ids.Incarnation(info.Incarnation), info.IsRemoved) {
+		} else if n.ownInfo = info; !n.checkOwnRegistration(ids.Incarnation(info.Incarnation), info.IsRemoved) {
 			return nil
 		}
 	}
-	hasChanged := false
+	var changes []*wire.PartitionInfo
 	for _, info := range update.Partitions {
 		id := routing.Partition(info.Partition)
 		if known, _ := n.infos.Get(id); known.GetRevision() < info.Revision && n.infos.Set(id, info) {
-			hasChanged = true
+			changes = append(changes, info)
 			n.reconcile(info)
 		}
 	}
-	if hasChanged {
+	if len(changes) > 0 {
+		n.lastChanges = changes
+		n.dropEndedProvisionalEpochs()
 		n.updateSharedPeers()
 		n.releaseHeld(n.host.Now(), true)
 		n.releaseLookups(n.host.Now())
@@ -68,12 +70,16 @@ func (n *Node) checkOwnRegistration(latest ids.Incarnation, isRemoved bool) bool
 	return !n.isStopped
 }
 
+func (n *Node) isParticipant(info *wire.PartitionInfo) bool {
+	return slices.Contains(replication.ListParticipants(info), uint32(n.replication.Self))
+}
+
 // reconcile applies new information to the node's copy, which it creates if the node takes part in the partition.
 func (n *Node) reconcile(info *wire.PartitionInfo) {
 	id := routing.Partition(info.Partition)
 	p := n.findPartition(id)
 	if p == nil {
-		if !slices.Contains(replication.ListParticipants(info), uint32(n.replication.Self)) {
+		if !n.isParticipant(info) {
 			return
 		}
 		if p = n.createPartition(id); p == nil {
@@ -182,8 +188,8 @@ func (p *partition) deleteCopy() {
 func (n *Node) updateSharedPeers() {
 	shared := map[ids.Node]bool{}
 	for _, p := range n.partitionList {
-		if participants := replication.ListParticipants(p.info); slices.Contains(participants, uint32(n.replication.Self)) {
-			for _, participant := range participants {
+		if n.isParticipant(p.info) {
+			for _, participant := range replication.ListParticipants(p.info) {
 				shared[ids.Node(participant)] = true
 			}
 		}

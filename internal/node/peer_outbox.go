@@ -82,7 +82,7 @@ func clearOutbox(p *peer) {
 
 // send addresses message and hands it to the host. It drops a message for a peer that is unknown or removed.
 func (s *peerSet) send(p *peer, channel host.Channel, message *wire.PeerMessage) {
-	if p.address == "" || p.info.GetIsRemoved() {
+	if !p.isAddressable() {
 		return
 	}
 	n := s.node

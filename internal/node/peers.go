@@ -41,6 +41,11 @@ type peer struct {
 	isQueued    bool
 }
 
+func (p *peer) isAddressable() bool { return p.address != "" && !p.info.GetIsRemoved() }
+
+// mayBeReachable is false only for a peer that is monitored, and does not answer.
+func (p *peer) mayBeReachable() bool { return p.isReachable || !p.isShared }
+
 // peerSet batches messages for peers and detects their failures. It implements replication.Peers.
 type peerSet struct {
 	node   *Node

@@ -16,7 +16,7 @@ const (
 )
 
 // readLease is an owner's right to answer reads without a confirmation. Every seal that lacks the owner's own reply
-// includes both replicas, so one replica's grant is enough.
+// includes both replicas, so one replica's grant is enough. That does not hold for an epoch that is served provisionally.
 type readLease struct {
 	// askedRound was the node's next round at askedAt, so its confirmation grants a lease that started no earlier.
 	askedRound         uint64
@@ -41,7 +41,7 @@ func (s *service) hasReadLease() bool {
 func (p *partition) handleReadLeaseGrant(from ids.Node, epoch ids.Epoch, round uint64) {
 	s := p.serving
 	if s != nil && s.epoch == epoch && s.readLease.askedRound != 0 && round >= s.readLease.askedRound &&
-		p.copy.GetConfirmedRound() >= round && slices.Contains(p.info.Active.Members, uint32(from)) {
+		!p.copy.IsServingProvisionally() && p.copy.GetConfirmedRound() >= round && slices.Contains(p.info.Active.Members, uint32(from)) {
 		s.readLease.expiresAt = s.readLease.askedAt + usableReadLeaseDuration
 	}
 }

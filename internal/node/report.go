@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/ids"
@@ -41,7 +40,7 @@ func (n *Node) sendReport(now time.Duration) {
 		MemoryBytes: uint64(n.storage.memoryBytes), DiskBytes: uint64(n.storage.diskBytes),
 	}
 	for _, p := range n.partitionList {
-		if p.copy.GetState().HasCopy || slices.Contains(replication.ListParticipants(p.info), report.Node) {
+		if p.copy.GetState().HasCopy || n.isParticipant(p.info) {
 			report.Copies = append(report.Copies, p.buildReport())
 		}
 	}

@@ -126,9 +126,9 @@ func (n *Node) redirectRequest(c call, payload []byte) {
 		return
 	}
 	info, _ := n.infos.Get(c.partition)
-	active := info.GetActive()
-	owner := n.peers.find(ids.Node(active.GetOwner()))
-	if request.AllowForwarding && c.source.via == 0 && owner != nil && active.Number == request.Epoch && (owner.isReachable || !owner.isShared) {
+	routed := n.getRoutedEpoch(info)
+	owner := n.peers.find(ids.Node(routed.GetOwner()))
+	if request.AllowForwarding && c.source.via == 0 && owner != nil && routed.Number == request.Epoch && owner.mayBeReachable() {
 		outbox := n.peers.reserveOutbox(owner.node, len(payload))
 		outbox.RelayedRequests = append(outbox.RelayedRequests, &wire.Relay{Connection: c.source.connection, Payload: bytes.Clone(payload)})
 		n.counters.RelayedRequests++

@@ -36,6 +36,7 @@ func (n *Node) answerRoutes(source origin, request *api.Request) {
 	if !hasRoute || n.mayBeStale(routing.Partition(request.Partition), request.Epoch) {
 		n.queryRoutes(l.hash, l.limit)
 	}
+	n.queryPeers(routing.Partition(request.Partition), request.Epoch)
 	if hasRoute || len(n.lookups) >= maxLookupCount {
 		n.sendRoutes(l)
 	} else {
@@ -105,6 +106,7 @@ func (n *Node) sendRedirect(c call) {
 		if len(infos) == 0 || n.mayBeStale(c.partition, uint64(c.epoch)) {
 			n.queryRoutes(n.layout.Range(c.partition).First, 1)
 		}
+		n.queryPeers(c.partition, uint64(c.epoch))
 	}
 	n.sendResponse(c.source, response)
 }
@@ -113,15 +115,15 @@ func (n *Node) newRouteResponse(callID uint64, status api.Status) *api.Response 
 	return &api.Response{CallId: callID, Status: status, ClusterId: n.clusterID, RootCount: uint32(n.layout)}
 }
 
-// appendRoute appends the route of info's active epoch, if it has one.
+// appendRoute appends the route of info's routed epoch, if it has one.
 func (n *Node) appendRoute(routes []*api.Route, info *wire.PartitionInfo) []*api.Route {
-	active := info.Active
-	if active == nil {
+	routed := n.getRoutedEpoch(info)
+	if routed == nil {
 		return routes
 	}
-	route := &api.Route{Partition: info.Partition, Epoch: active.Number, Members: []*api.Endpoint{n.getEndpoint(active.Owner)}}
-	for _, member := range active.Members {
-		if member != active.Owner {
+	route := &api.Route{Partition: info.Partition, Epoch: routed.Number, Members: []*api.Endpoint{n.getEndpoint(routed.Owner)}}
+	for _, member := range routed.Members {
+		if member != routed.Owner {
 			route.Members = append(route.Members, n.getEndpoint(member))
 		}
 	}

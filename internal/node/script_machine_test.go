@@ -37,7 +37,7 @@ func (m *machine) start() {
 	var err error
 	m.node, err = node.New(node.Config{
 		Name: m.name, Address: m.name, Controllers: []string{controllerName}, FS: m.disk, Marker: &m.marker,
-		Logger: slog.New(slog.DiscardHandler), Tuning: node.Tuning{SegmentBytes: 64 << 10},
+		Logger: slog.New(slog.DiscardHandler), Tuning: node.Tuning{SegmentBytes: 64 << 10, ActivationTimeout: activationTimeout},
 	}, m)
 	if err != nil {
 		c.t.Fatalf("start %s: %v", m.name, err)

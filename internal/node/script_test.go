@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/datadriven"
 
@@ -15,6 +16,9 @@ import (
 	"github.com/epochkv/epochkv/internal/vfs"
 	"github.com/epochkv/epochkv/internal/wire"
 )
+
+// activationTimeout is so long that an owner serves provisionally only after the step time-out-activation.
+const activationTimeout = time.Minute
 
 var ignoresOutput = flag.Bool("ignore-output", false, "check only the invariants, not the scripts' recorded output")
 
@@ -128,6 +132,8 @@ func (s step) runNetworkStep() (isKnown bool) {
 		}
 	case "settle":
 		c.settle(s.machines, settleDuration)
+	case "time-out-activation":
+		c.now += activationTimeout
 	case "mark":
 		c.marks[s.options["name"]] = len(c.sent)
 	case "duplicate":

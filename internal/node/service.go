@@ -72,6 +72,11 @@ func (p *partition) startServing() {
 	// An owner compares no hash, so nothing else would clear a mismatch. If it has diverged, its replicas report that.
 	p.serving, p.hasHashMismatch = s, false
 	p.node.logger.Debug("serving", "partition", p.id, "epoch", s.epoch)
+	if n := p.node; p.copy.IsServingProvisionally() {
+		n.provisionalEpochs[p.id] = uint64(s.epoch)
+		n.counters.ProvisionalEpochs++
+		n.logger.Warn("serving provisionally, because the controller has not activated the epoch", "partition", p.id, "epoch", s.epoch)
+	}
 }
 
 // StopServing implements replication.Listener. No response that was decided in the epoch is sent afterwards.
@@ -149,7 +154,7 @@ func (s *service) evaluate(source origin, payer *account, rank writeRank, reques
 
 // mayGrow reports whether every member of p is within its quotas.
 func (n *Node) mayGrow(p *partition) bool {
-	return !n.isOverQuota && (!n.storage.hasPeerOverQuota || !slices.ContainsFunc(p.info.Active.Members, func(member uint32) bool {
+	return !n.isOverQuota && (!n.storage.hasPeerOverQuota || !slices.ContainsFunc(n.getRoutedEpoch(p.info).GetMembers(), func(member uint32) bool {
 		peer := n.peers.find(ids.Node(member))
 		return peer != nil && peer.isOverQuota
 	}))

@@ -16,7 +16,7 @@ type Counters struct {
 	HeldRequests, RelayedRequests                                           uint64
 	LogSyncs                                                                uint64
 	SnapshotsSaved, SnapshotsInstalled, SnapshotFailures, SnapshotBytesSent uint64
-	Forks, Deletions, WorkerApplies                                         uint64
+	Forks, Deletions, WorkerApplies, ProvisionalEpochs                      uint64
 	MarkerRestarts, DamagedLogs, DamagedCopies                              uint64
 	HashComparisons, HashMismatches                                         uint64
 

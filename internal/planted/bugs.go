@@ -32,19 +32,19 @@ func (b bug) withoutSimulator() bug {
 }
 
 func listBugs() []bug {
-	return slices.Concat(listCommitAndReadBugs(), listEpochChangeBugs(), listRestartBugs(), listMoveAndSplitBugs(), listStateBugs())
+	return slices.Concat(listCommitAndReadBugs(), listEpochChangeBugs(), listProvisionalBugs(), listRestartBugs(), listMoveAndSplitBugs(), listStateBugs())
 }
 
 func listCommitAndReadBugs() []bug {
 	return []bug{
 		newBug("acknowledge-on-one-copy",
-			insertAfter("replication", "max(c.commitIndex, median", ", o.durableIndex")).withScript("paused-owner"),
+			insertAfter("replication", "max(c.commitIndex, getQuorumValue(o, c.getCountedIndex)", ", o.durableIndex")).withScript("paused-owner"),
 		newBug("skip-fsync",
 			insertAfter("wal", "openDurable(name string) (vfs.File, error) {", "\nif true { return s.fs.Open(name) }")),
 		newBug("acknowledge-before-fsync",
 			insertAfter("node", "AwaitDurable() (offset uint64, isDurable bool) {", "\nif true { return 0, true }")),
 		newBug("commit-counts-recovering",
-			substitution{"replication", "f != nil && f.isMember && f.isCurrent", "f != nil && f.isMember"}),
+			substitution{"replication", "f != nil && f.isCurrent", "f != nil"}),
 		newBug("read-counts-recovering",
 			substitution{"replication", "<= epoch && c.isCurrentDurable", "<= epoch"}),
 		newBug("skip-read-confirmation",
@@ -91,6 +91,19 @@ func listEpochChangeBugs() []bug {
 					m.proposeChange(p, &wire.PartitionChange{ActivatedEpoch: p.superseded.Number})
 					return
 				}`)),
+	}
+}
+
+func listProvisionalBugs() []bug {
+	return []bug{
+		newScriptedBug("provisional-skips-previous-owner",
+			substitution{"replication", ", getValue(ids.Node(o.previous.Owner))", ""}),
+		newScriptedBug("provisional-skips-previous-quorum",
+			substitution{"replication", ", getMedian(o.previous.Members, getValue)", ""}),
+		newScriptedBug("provisional-skips-own-quorum",
+			substitution{"replication", "min(value, getMedian(", "min(getMedian("}),
+		newBug("provisional-read-needs-one-replica",
+			insertAfter("replication", "getQuorumValue(o, c.getCountedRound)", ", round")).withScript("provisional-skips-previous-owner"),
 	}
 }
 

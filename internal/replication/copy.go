@@ -48,6 +48,8 @@ type Config struct {
 	Peers       Peers
 	// MaxAppendBytes is the size at which a message or log record takes no further entry.
 	MaxAppendBytes int
+	// ActivationTimeout is the time for which a prepared owner waits for the controller before it serves provisionally.
+	ActivationTimeout time.Duration
 	// EncodeLossEntry returns the payload of the entry that starts an epoch in which loss is accepted.
 	EncodeLossEntry func(known ids.Version) []byte
 	Counters        Counters

@@ -223,20 +223,21 @@ func (c *Copy) checkPrepared() {
 	o := c.owner
 	durableCount := 0
 	for _, member := range o.epoch.Members {
-		if o.getCountedIndex(c.config.Self, ids.Node(member)) >= o.startIndex {
+		if c.getCountedIndex(ids.Node(member)) >= o.startIndex {
 			durableCount++
 		} else if !slices.Contains(o.previous.GetMembers(), member) {
 			return
 		}
 	}
 	if durableCount >= quorumSize {
-		o.phase = PhasePrepared
+		o.phase, o.provisional.preparedAt = PhasePrepared, c.config.Peers.Now()
 		o.progressCount++
 	}
 }
 
 func (c *Copy) activate() {
-	c.owner.phase, c.commitIndex = PhaseServing, c.owner.startIndex
+	c.owner.phase, c.commitIndex = PhaseServing, max(c.commitIndex, c.owner.startIndex)
+	c.endProvisionalService()
 	c.config.Counters.Activations++
 }
 
@@ -259,6 +260,9 @@ func (c *Copy) Fork(child routing.Partition, listener Listener) *Copy {
 func (c *Copy) EndParent() {
 	if o := c.owner; o != nil && (o.phase != PhasePrepared || !o.epoch.IsSplit) {
 		c.resign()
+	} else if c.IsServing() {
+		c.listener.StopServing()
+		o.inheritedIndex = c.log.LastIndex()
 	}
 	c.WriteEntries()
 }

@@ -31,9 +31,10 @@ const (
 
 // follower is an owner's record of one incarnation of a replica or learner.
 type follower struct {
-	node        ids.Node
-	isMember    bool
-	incarnation ids.Incarnation
+	node ids.Node
+	// isLeaving is set, until the activation, for a member of the previous epoch that is none of this one.
+	isMember, isLeaving bool
+	incarnation         ids.Incarnation
 	// catchUpIndex was the owner's last index when it first addressed incarnation.
 	catchUpIndex ids.LogIndex
 
@@ -42,6 +43,8 @@ type follower struct {
 	matchIndex ids.LogIndex
 	isCurrent  bool
 	catchUp    catchUp
+	// confirmedRound is a round that it has confirmed. It is the highest one unless a quorum has confirmed that.
+	confirmedRound uint64
 	// windowIndex is the index after which sent entries count toward the window.
 	windowIndex ids.LogIndex
 	// waitingSince is the time of the last probe, of the last progress, or at which entries became outstanding.
@@ -54,7 +57,7 @@ type follower struct {
 func (c *Copy) setLearners(learners []uint32) {
 	o := c.owner
 	o.followers = slices.DeleteFunc(o.followers, func(f follower) bool {
-		return !f.isMember && !slices.Contains(learners, uint32(f.node))
+		return !f.isMember && !f.isLeaving && !slices.Contains(learners, uint32(f.node))
 	})
 	for _, learner := range learners {
 		if !slices.Contains(o.epoch.Members, learner) && o.findFollower(ids.Node(learner)) == nil {
@@ -69,7 +72,7 @@ func (c *Copy) refreshFollower(f *follower) {
 		last := c.log.LastIndex()
 		first := max(last-1, c.log.base.Index)
 		*f = follower{
-			node: f.node, isMember: f.isMember, incarnation: incarnation, catchUpIndex: last,
+			node: f.node, isMember: f.isMember, isLeaving: f.isLeaving, incarnation: incarnation, catchUpIndex: last,
 			sentIndex: first, windowIndex: first, needsMessage: true, waitingSince: c.config.Peers.Now(),
 		}
 	}
@@ -102,7 +105,7 @@ func (c *Copy) sendToFollowers() {
 }
 
 func (c *Copy) sendEntries(f *follower) {
-	if f.state > stateProbing || f.incarnation == 0 {
+	if f.state > stateProbing || f.incarnation == 0 || f.isLeaving && !c.owner.provisional.isAllowed {
 		return
 	}
 	if base := c.log.base.Index; f.sentIndex < base {

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -37,17 +39,20 @@ type owner struct {
 	// requestedAt is the time of the last seal, fetch or confirmation request.
 	requestedAt   time.Duration
 	progressCount uint64
+	provisional   provisionalService
 
 	// startIndex is the index of the epoch-start entry, or 0 before it is appended.
-	startIndex   ids.LogIndex
-	durableIndex ids.LogIndex
-	followers    []follower
+	startIndex ids.LogIndex
+	// inheritedIndex ends the entries that the owner appended while it served the parent. A child serves once they have committed.
+	inheritedIndex ids.LogIndex
+	durableIndex   ids.LogIndex
+	followers      []follower
 
 	inSyncIndex, nextInSyncIndex ids.LogIndex
 	inSyncCheckedAt              time.Duration
 	pace                         pace
 
-	// neededRound is the highest round for which a read waits, and confirmedRound the highest that a replica confirmed.
+	// neededRound is the highest round for which a read waits, and confirmedRound the highest that a quorum confirmed.
 	neededRound, confirmedRound uint64
 	needsConfirmation           bool
 
@@ -63,6 +68,7 @@ func newOwner(self ids.Node, active, target *wire.EpochInfo) *owner {
 			o.followers = append(o.followers, follower{node: ids.Node(member), isMember: true})
 		}
 	}
+	o.addLeavingMembers()
 	return o
 }
 
@@ -85,15 +91,49 @@ func (o *owner) findFollower(node ids.Node) *follower {
 	return nil
 }
 
-// getCountedIndex returns the index up to which member counts toward a quorum.
-func (o *owner) getCountedIndex(self, member ids.Node) ids.LogIndex {
-	if member == self {
-		return o.durableIndex
+// findCountedFollower returns nil unless node is a follower that can be part of a quorum.
+func (o *owner) findCountedFollower(node ids.Node) *follower {
+	if f := o.findFollower(node); f != nil && (f.isMember || f.isLeaving) {
+		return f
 	}
-	if f := o.findFollower(member); f != nil && f.isMember && f.isCurrent {
+	return nil
+}
+
+// getCountedIndex returns the index up to which member counts toward a quorum.
+func (c *Copy) getCountedIndex(member ids.Node) ids.LogIndex {
+	if member == c.config.Self {
+		return c.owner.durableIndex
+	}
+	if f := c.owner.findCountedFollower(member); f != nil && f.isCurrent {
 		return f.matchIndex
 	}
 	return 0
+}
+
+// getCountedRound returns the round up to which member has confirmed the epoch.
+func (c *Copy) getCountedRound(member ids.Node) uint64 {
+	if member == c.config.Self {
+		return math.MaxUint64
+	}
+	if f := c.owner.findCountedFollower(member); f != nil {
+		return f.confirmedRound
+	}
+	return 0
+}
+
+// getQuorumValue returns the highest value that some node in each possible seal has reached. Until o knows that its epoch
+// is active, a later one may seal the previous epoch instead, with two members or with its owner alone.
+func getQuorumValue[T cmp.Ordered](o *owner, getValue func(ids.Node) T) T {
+	value := getMedian(o.epoch.Members, getValue)
+	if o.phase != PhaseServing {
+		value = min(value, getMedian(o.previous.Members, getValue), getValue(ids.Node(o.previous.Owner)))
+	}
+	return value
+}
+
+func getMedian[T cmp.Ordered](members []uint32, getValue func(ids.Node) T) T {
+	a, b, c := getValue(ids.Node(members[0])), getValue(ids.Node(members[1])), getValue(ids.Node(members[2]))
+	return max(min(a, b), min(max(a, b), c))
 }
 
 // getOwner returns the owner state if this node leads epoch.
@@ -112,8 +152,11 @@ func (c *Copy) resign() {
 	}
 }
 
-// IsServing reports whether this node owns the promised epoch, and knows it to be active.
-func (c *Copy) IsServing() bool { return c.owner != nil && c.owner.phase == PhaseServing }
+// IsServing reports whether this node owns the promised epoch, and knows it to be active or serves it provisionally.
+func (c *Copy) IsServing() bool {
+	o := c.owner
+	return o != nil && (o.phase == PhaseServing || o.provisional.hasCommitted) && c.commitIndex >= o.inheritedIndex
+}
 
 // GetPhase returns this node's progress as the owner of the promised epoch.
 func (c *Copy) GetPhase() (phase wire.OwnerPhase, progressCount uint64) {
@@ -153,13 +196,10 @@ func (c *Copy) advanceOwner() {
 	switch o.phase {
 	case PhaseReplicating:
 		c.checkPrepared()
+	case PhasePrepared:
+		c.commitProvisionally()
 	case PhaseServing:
-		var indexes [memberCount]ids.LogIndex
-		for index, member := range o.epoch.Members {
-			indexes[index] = o.getCountedIndex(c.config.Self, ids.Node(member))
-		}
-		median := max(min(indexes[0], indexes[1]), min(max(indexes[0], indexes[1]), indexes[2]))
-		c.commitIndex = max(c.commitIndex, median)
+		c.commitIndex = max(c.commitIndex, getQuorumValue(o, c.getCountedIndex))
 	default:
 	}
 }
@@ -172,9 +212,10 @@ func (c *Copy) RequestConfirmation(round uint64) {
 
 // HandleConfirmation receives a replica's answer to the message with round.
 func (c *Copy) HandleConfirmation(from ids.Node, epoch, round uint64) {
-	if o := c.getOwner(epoch); o != nil {
-		if f := o.findFollower(from); f != nil && f.isMember {
-			o.confirmedRound = max(o.confirmedRound, round)
+	if o := c.getOwner(epoch); o != nil && c.IsServing() {
+		if f := o.findCountedFollower(from); f != nil && round > o.confirmedRound {
+			f.confirmedRound = max(f.confirmedRound, round)
+			o.confirmedRound = max(o.confirmedRound, getQuorumValue(o, c.getCountedRound))
 		}
 	}
 }
@@ -186,7 +227,7 @@ func (c *Copy) sendConfirmationRequests() {
 	o := c.owner
 	o.needsConfirmation, o.requestedAt = false, c.config.Peers.Now()
 	for index := range o.followers {
-		if f := &o.followers[index]; f.isMember {
+		if f := &o.followers[index]; f.isMember || f.isLeaving {
 			outbox := c.config.Peers.GetOutbox(f.node)
 			outbox.ConfirmRequests = append(outbox.ConfirmRequests, uint64(c.partition), o.epoch.Number)
 		}
@@ -218,6 +259,7 @@ func (c *Copy) Tick() {
 	if now-o.inSyncCheckedAt >= inSyncInterval && o.startIndex > 0 {
 		o.inSyncIndex, o.nextInSyncIndex, o.inSyncCheckedAt = o.nextInSyncIndex, c.log.LastIndex(), now
 	}
+	c.checkActivationTimeout(now)
 	c.measurePace(now)
 	for index := range o.followers {
 		c.tickFollower(&o.followers[index], now)

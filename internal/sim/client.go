@@ -79,7 +79,8 @@ func (c *client) Send(address string, request *api.Request) {
 		c.connections[address] = c.dial(address)
 	}
 	if request.Operation != api.Operation_OPERATION_ROUTES {
-		c.lowestEpochs[request.CallId] = c.simulation.observer.activeEpochs[routing.Partition(request.Partition)]
+		o, id := c.simulation.observer, routing.Partition(request.Partition)
+		c.lowestEpochs[request.CallId] = max(o.activeEpochs[id], o.servedEpochs[id])
 	}
 	c.simulation.counters.add("client.sent."+request.Operation.String(), 1)
 	c.simulation.log("%s -> %s: %v", c.name, address, request)

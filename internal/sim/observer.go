@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/node"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -35,7 +34,8 @@ type observer struct {
 	partitions *routing.Table[*wire.PartitionInfo]
 	nodes      map[uint32]*machine
 	// activeEpochs holds the highest epoch that was activated for a partition or any of its descendants.
-	activeEpochs map[routing.Partition]uint64
+	// servedEpochs holds the highest that was served, provisionally or not.
+	activeEpochs, servedEpochs map[routing.Partition]uint64
 	// skipsInvariants turns off the checks of the nodes' messages and copies.
 	skipsInvariants bool
 	// beginCount counts the epochs that were begun.
@@ -45,10 +45,11 @@ type observer struct {
 	// onMessage, if set, is called for each message that a machine sends.
 	onMessage func(to *machine, envelope *wire.Envelope)
 
-	revisions   map[partitionKey]*wire.PartitionInfo
-	epochs      map[partitionKey]*wire.EpochInfo
-	servers     map[partitionKey]*process
-	stateHashes map[partitionKey]uint64
+	revisions map[partitionKey]*wire.PartitionInfo
+	// predecessors holds the epoch that was active when each of epochs began.
+	epochs, predecessors map[partitionKey]*wire.EpochInfo
+	servers              map[partitionKey]*process
+	stateHashes          map[partitionKey]uint64
 	// registrations maps an incarnation of a node to the nonce for which it was issued.
 	registrations map[[2]uint64]uint64
 	peers         map[*machine]*peerRecord
@@ -58,7 +59,7 @@ type observer struct {
 func newObserver(s *simulation) *observer {
 	return &observer{
 		simulation: s, nodes: map[uint32]*machine{}, activeEpochs: map[routing.Partition]uint64{},
-		peers:     map[*machine]*peerRecord{},
+		peers: map[*machine]*peerRecord{}, servedEpochs: map[routing.Partition]uint64{}, predecessors: map[partitionKey]*wire.EpochInfo{},
 		revisions: map[partitionKey]*wire.PartitionInfo{}, epochs: map[partitionKey]*wire.EpochInfo{},
 		servers: map[partitionKey]*process{}, stateHashes: map[partitionKey]uint64{}, registrations: map[[2]uint64]uint64{},
 	}
@@ -71,6 +72,13 @@ func loadOrStore[K comparable, V any](values map[K]V, key K, value V) V {
 	}
 	values[key] = value
 	return value
+}
+
+// raiseInLineage raises the values of id and of its ancestors to epoch.
+func raiseInLineage(epochs map[routing.Partition]uint64, id routing.Partition, epoch uint64) {
+	for ; id > 0; id = id.Parent() {
+		epochs[id] = max(epochs[id], epoch)
+	}
 }
 
 func (o *observer) observeMessage(from, to *machine, envelope *wire.Envelope) {
@@ -131,9 +139,10 @@ func (o *observer) observePartition(info *wire.PartitionInfo) (previous *wire.Pa
 			s.require(known.EqualVT(epoch), "an epoch of partition %d was issued twice: %v and %v", id, known, epoch)
 		}
 	}
-	for ancestor := id; ancestor > 0; ancestor = ancestor.Parent() {
-		o.activeEpochs[ancestor] = max(o.activeEpochs[ancestor], info.Active.GetNumber())
+	if info.Target != nil {
+		o.predecessors[partitionKey{id, info.Target.Number}] = info.Active
 	}
+	raiseInLineage(o.activeEpochs, id, info.Active.GetNumber())
 	_, previous, _ = o.partitions.FindCovering(id)
 	if info.Revision <= previous.GetRevision() || !o.partitions.Set(id, info) {
 		return nil, false
@@ -149,7 +158,7 @@ func (o *observer) observePartition(info *wire.PartitionInfo) (previous *wire.Pa
 	return previous, true
 }
 
-// checkCopies checks that copies at one index have one state, and that only the active epoch's owner ever serves it.
+// checkCopies checks that copies at one index have one state, and that only an epoch's owner ever serves it.
 func (o *observer) checkCopies(p *process) {
 	s := o.simulation
 	o.views = p.node.AppendCopyViews(o.views[:0])
@@ -159,6 +168,7 @@ func (o *observer) checkCopies(p *process) {
 		}
 		if view.IsServing {
 			loadOrStore(o.servers, partitionKey{view.Partition, uint64(view.Promised)}, p)
+			raiseInLineage(o.servedEpochs, view.Partition, uint64(view.Promised))
 		}
 		if o.skipsInvariants {
 			continue
@@ -168,8 +178,12 @@ func (o *observer) checkCopies(p *process) {
 			s.fail("%s has state hash %x at index %d of partition %d, expected %x", p.machine.name, view.StateHash, view.AppliedIndex, view.Partition, hash)
 		}
 		if view.IsServing {
-			o.checkServer(p, view.Partition, view.Promised)
-			o.checkCommit(p.machine, view, o.epochs[partitionKey{view.Partition, uint64(view.Promised)}])
+			epoch := findInLineage(o.epochs, view.Partition, uint64(view.Promised))
+			o.checkServer(p, view, epoch)
+			o.checkCommit(p.machine, view, epoch)
+			if view.IsProvisional {
+				o.checkProvisionalCommit(p.machine, view, epoch)
+			}
 		}
 	}
 	if !o.skipsInvariants && len(o.views) < len(p.checkedViews) {
@@ -178,10 +192,11 @@ func (o *observer) checkCopies(p *process) {
 	o.views, p.checkedViews = p.checkedViews, o.views
 }
 
-func (o *observer) checkServer(p *process, id routing.Partition, epoch ids.Epoch) {
-	key := partitionKey{id, uint64(epoch)}
-	if o.servers[key] != p || o.nodes[o.epochs[key].GetOwner()] != p.machine || key.number > o.activeEpochs[id] {
+func (o *observer) checkServer(p *process, view node.CopyView, epoch *wire.EpochInfo) {
+	id := view.Partition
+	key := partitionKey{id, uint64(view.Promised)}
+	if o.servers[key] != p || o.nodes[epoch.GetOwner()] != p.machine || key.number > o.activeEpochs[id] && !view.IsProvisional {
 		o.simulation.fail("%s serves epoch %d of partition %d, which is %v, was first served by %s, and has active epoch %d",
-			p.machine.name, epoch, id, o.epochs[key], o.servers[key].machine.name, o.activeEpochs[id])
+			p.machine.name, key.number, id, epoch, o.servers[key].machine.name, o.activeEpochs[id])
 	}
 }

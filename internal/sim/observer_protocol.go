@@ -119,6 +119,17 @@ func (o *observer) checkCommit(owner *machine, view node.CopyView, epoch *wire.E
 	}
 }
 
+// checkProvisionalCommit checks that all that owner has applied is on some node in each seal of the preceding active epoch.
+func (o *observer) checkProvisionalCommit(owner *machine, view node.CopyView, epoch *wire.EpochInfo) {
+	hasEntries := func(member uint32) bool {
+		return member == epoch.Owner || o.getAcknowledgedIndex(member, view.Partition, epoch.Number) >= uint64(view.AppliedIndex)
+	}
+	previous := findInLineage(o.predecessors, view.Partition, epoch.Number)
+	if len(filter(previous.GetMembers(), hasEntries)) < 2 || !hasEntries(previous.Owner) {
+		o.simulation.fail("%s has committed %+v, which a seal of %v can miss", owner.name, view, previous)
+	}
+}
+
 // checkNewMembers checks that each member that an activation adds has acknowledged the epoch.
 func (o *observer) checkNewMembers(previous, info *wire.PartitionInfo) {
 	for _, member := range info.Active.GetMembers() {

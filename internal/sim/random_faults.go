@@ -27,6 +27,8 @@ type injector struct {
 	faults []fault
 	// controllerShare is the probability that a fault's target is a controller member.
 	controllerShare float64
+	// outageDuration, if not 0, is the time for which the controller pauses at the next seal.
+	outageDuration time.Duration
 	// losses is indexed by machine.isController.
 	losses map[bool]*lossState
 }
@@ -68,6 +70,10 @@ func newInjector(s *simulation) *injector {
 func (i *injector) run() {
 	stepProbability, remainingStepFaults := pick(i.random, 0, 0.02, 0.2), 20
 	i.observer.onStep = func(reached step, from, to *machine) {
+		if duration := i.outageDuration; duration > 0 && reached == stepSeal {
+			i.outageDuration = 0
+			i.schedule(0, func() { i.inject(newFault("controller_outage", i.pauseControllers), from, duration) })
+		}
 		if remainingStepFaults > 0 && i.drawBool(stepProbability) {
 			remainingStepFaults--
 			i.counters.add("fault_at_step."+string(reached), 1)
@@ -172,6 +178,12 @@ func (i *injector) cutPowerOfMany(_ *machine, duration time.Duration) {
 	}
 }
 
+func (i *injector) pauseControllers(_ *machine, duration time.Duration) {
+	for _, m := range listMembers(i.controllers) {
+		m.pause(duration, false)
+	}
+}
+
 func (i *injector) jumpClock(m *machine, duration time.Duration) bool {
 	if m.process == nil || i.config.usesReadLeases {
 		return false
@@ -224,6 +236,10 @@ func (i *injector) listOperations() []fault {
 	}}
 	return []fault{
 		move, move, split, split,
+		{"outage_in_change", func(m *machine, d time.Duration) bool {
+			i.outageDuration = d
+			return pick(i.random, move, move, split).inject(m, d)
+		}},
 		newFault("drain", func(_ *machine, d time.Duration) { i.operator.drainNode(pick(i.random, listMembers(i.nodes)...), d) }),
 		i.newLoss("lost_machine", i.loseMachine),
 		{"node_replacement", i.replaceNode},

@@ -44,6 +44,8 @@ func ListScenarios() []Scenario {
 		{"owner-without-quorum", runOwnerWithoutQuorum},
 		{"saturated-move", runSaturatedMove},
 		{"staggered-outage", runStaggeredOutage},
+		{"outage-in-change", runOutageInChange},
+		{"superseded-provisional-owner", runSupersededProvisionalOwner},
 		{"idle-owner", runIdleOwner},
 		{"double-restart", runDoubleRestart},
 		{"forgotten-seal", runForgottenSeal},
@@ -95,6 +97,12 @@ func (s *simulation) requestSplit() { s.requestChange(newSplitRequest(s.getTarge
 
 func (s *simulation) requestMove(owner *machine) {
 	s.requestChange(newMoveRequest(s.getTarget().Partition, owner))
+}
+
+// requestRandomChange requests a split, a handover or a move of the target partition.
+func (s *simulation) requestRandomChange() {
+	_, replica, _ := s.getTargetMembers()
+	pick(s.random, s.requestSplit, func() { s.requestMove(replica) }, func() { s.requestMove(s.findOutsider()) })()
 }
 
 func (s *simulation) splitTarget() {

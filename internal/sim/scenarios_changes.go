@@ -57,10 +57,8 @@ func (s *simulation) waitUntilSettled() {
 // interruptChange starts a change, and kills or pauses a participant when the change reaches target.
 func (s *simulation) interruptChange(target step, request func()) {
 	owner, replica, _ := s.getTargetMembers()
-	victim, isReached := pick(s.random, owner, replica, s.findOutsider(), s.findLeader()), false
-	s.observer.onStep = func(reached step, _, _ *machine) { isReached = isReached || reached == target }
-	request()
-	s.require(s.runUntil(settleTimeout, func() bool { return isReached }), "the change never reached step %q", target)
+	victim := pick(s.random, owner, replica, s.findOutsider(), s.findLeader())
+	s.runUntilStep(target, request)
 	s.startBurst(0, 10, s.config.latency)
 	if duration := s.drawDuration(100*time.Millisecond, 3*time.Second); s.drawBool(0.5) {
 		victim.kill(duration)

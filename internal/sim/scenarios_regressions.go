@@ -77,9 +77,8 @@ func runStaggeredOutage(s *simulation) {
 	s.observer.onStep = func(reached step, _, _ *machine) { isSealed = isSealed || reached == stepSeal }
 	first.kill(indefinitely)
 	s.runFor(300 * time.Millisecond)
-	_, replica, _ := s.getTargetMembers()
 	epoch := s.getTarget().Active.Number
-	pick(s.random, s.requestSplit, func() { s.requestMove(replica) }, func() { s.requestMove(s.findOutsider()) })()
+	s.requestRandomChange()
 	s.runUntil(time.Second, func() bool { return isSealed })
 	s.require(s.operator.activeCount == 0, "the controller has not accepted the change")
 	pick(s.random, filter(s.controllers, func(m *machine) bool { return m != first })...).kill(3 * time.Second)

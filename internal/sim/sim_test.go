@@ -60,7 +60,8 @@ func requireRarePaths(t *testing.T, counters Counters) {
 	for _, name := range []string{
 		"replication.SealsByAll", "replication.SealsByOwner", "replication.SealsByDeclaration", "replication.Fetches",
 		"replication.Stalls", "replication.Truncations", "node.SnapshotsInstalled", "node.Forks", "node.WorkerApplies", "node.Deletions",
-		"node.MarkerRestarts", "node.DamagedLogs", "node.DamagedCopies", "node.RelayedRequests", "controller.InstalledSnapshotCount",
+		"node.MarkerRestarts", "node.DamagedLogs", "node.DamagedCopies", "node.RelayedRequests", "node.ProvisionalEpochs",
+		"controller.InstalledSnapshotCount",
 		"disk.crashes_in_recovery", "client.received.STATUS_IN_DOUBT", "history.resolved_as.ok", "lease.losses", "watch.history_losses",
 	} {
 		if counters[name] == 0 {

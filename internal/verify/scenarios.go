@@ -31,6 +31,7 @@ func ListScenarios() []Scenario {
 		{"stalled-disk", "the owner's fsync blocks for twice a lease's TTL", runStalledDisk},
 		{"one-way-cut", "one-way, partial and flapping cuts around one member", runOneWayCut},
 		{"controller-outage", "the controller has no majority", runControllerOutage},
+		{"outage-in-change", "the nodes lose the controller in the middle of a handover, a move or a split", runOutageInChange},
 		{"lost-reply", "a committed write's reply is lost, and the retry crosses a failover or a split", runLostReply},
 		{"overload", "twice the sustainable load", runOverload},
 		{"slow-learner", "a partition moves to a node whose disk is slower than the writes", runSlowLearner},

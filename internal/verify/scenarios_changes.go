@@ -10,6 +10,7 @@ import (
 	"github.com/epochkv/epochkv/internal/localcluster"
 	"github.com/epochkv/epochkv/internal/node"
 	"github.com/epochkv/epochkv/internal/routing"
+	"github.com/epochkv/epochkv/internal/verify/faultnet"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -98,25 +99,62 @@ func (r *run) interruptChange(fault interruption) {
 	if fault.isPause {
 		inject, undo = r.pause, r.resume
 	}
-	request := &wire.AdminRequest{MovePartition: &wire.MovePartitionRequest{Partition: partition.Partition, Node: learner}}
+	request := newMoveRequest(partition, learner)
 	if fault.isSplit {
-		request = &wire.AdminRequest{SplitPartition: &wire.SplitPartitionRequest{Partition: partition.Partition}}
+		request = newSplitRequest(partition)
 	}
-	reached := make(chan struct{})
-	r.observer.runAtStep(fault.step, func() {
-		defer close(reached)
-		inject(victim)
-	})
 	r.addEvent("request %v, and fail the %s at step %q", request, fault.victim, fault.step)
+	r.injectAtStep(request, fault.step, func() { inject(victim) })
+	r.sleep(time.Duration(100+r.random.IntN(1400)) * time.Millisecond)
+	undo(victim)
+	r.waitUntilHealthy()
+}
+
+func newMoveRequest(partition *wire.PartitionStatus, owner string) *wire.AdminRequest {
+	return &wire.AdminRequest{MovePartition: &wire.MovePartitionRequest{Partition: partition.Partition, Node: owner}}
+}
+
+func newSplitRequest(partition *wire.PartitionStatus) *wire.AdminRequest {
+	return &wire.AdminRequest{SplitPartition: &wire.SplitPartitionRequest{Partition: partition.Partition}}
+}
+
+// injectAtStep sends request, and requires that its change reaches target, where inject runs.
+func (r *run) injectAtStep(request *wire.AdminRequest, target step, inject func()) {
+	reached := make(chan struct{})
+	r.observer.runAtStep(target, func() {
+		defer close(reached)
+		inject()
+	})
 	callAdmin(r, func(ctx context.Context) (*wire.AdminReply, error) { return r.cluster.Admin().Call(ctx, request) })
 	select {
 	case <-reached:
 	case <-time.After(requestTimeout):
-		r.require(false, "%v never reached step %q", request, fault.step)
+		r.require(false, "%v never reached step %q", request, target)
 	}
-	r.sleep(time.Duration(100+r.random.IntN(1400)) * time.Millisecond)
-	undo(victim)
-	r.waitUntilHealthy()
+}
+
+// runOutageInChange isolates every controller member at the seal of a planned change.
+func runOutageInChange(r *run) {
+	s := r.newSetup(1)
+	s.NodeCount, s.RackCount = 4, 4
+	r.start(s)
+	controllers, nodes := r.listControllers(), r.listNodes()
+	for index := range chooseForm(r, 3, 9) {
+		partition := r.getTarget()
+		_, replica, _ := r.drawMembers(partition)
+		request := []*wire.AdminRequest{
+			newMoveRequest(partition, replica), newMoveRequest(partition, r.findOutsider(partition)), newSplitRequest(partition),
+		}[index%3]
+		r.addEvent("request %v, and cut the controller off at the seal", request)
+		r.injectAtStep(request, stepSeal, func() { r.network.Isolate(controllers...) })
+		r.sleep(chooseForm(r, time.Second, maxOutage+2*time.Second))
+		r.probe.requireSuccess(newPutRequest(probeKey, valueBytes))
+		r.require(slices.ContainsFunc(nodes, func(id string) bool {
+			return slices.ContainsFunc(r.getChildState(id).Copies, func(view node.CopyView) bool { return view.IsProvisional })
+		}), "no node serves provisionally after %v", request)
+		r.network.Heal(faultnet.Everyone)
+		r.waitUntilHealthy()
+	}
 }
 
 func runDoubleChange(r *run) {

@@ -30,7 +30,7 @@ const (
 	OwnerPhase_OWNER_PHASE_SEALING     OwnerPhase = 1
 	OwnerPhase_OWNER_PHASE_FETCHING    OwnerPhase = 2
 	OwnerPhase_OWNER_PHASE_REPLICATING OwnerPhase = 3
-	// PREPARED asks the controller to activate owner_epoch.
+	// PREPARED asks the controller to activate owner_epoch. The owner may serve provisionally meanwhile.
 	OwnerPhase_OWNER_PHASE_PREPARED OwnerPhase = 4
 	OwnerPhase_OWNER_PHASE_SERVING  OwnerPhase = 5
 	// STALLED: the node cannot fetch the log that it must adopt. A more advanced member must become the owner.
@@ -100,10 +100,12 @@ type Envelope struct {
 	LeaderHint    *LeaderHint    `protobuf:"bytes,8,opt,name=leader_hint,json=leaderHint,proto3" json:"leader_hint,omitempty"`
 	// consensus is a message between controller members.
 	Consensus []byte `protobuf:"bytes,9,opt,name=consensus,proto3" json:"consensus,omitempty"`
-	// reply_address is the sender's address, in messages to the controller.
-	ReplyAddress  string `protobuf:"bytes,10,opt,name=reply_address,json=replyAddress,proto3" json:"reply_address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// reply_address is the sender's address, in messages to the controller and with peer_route_query.
+	ReplyAddress   string          `protobuf:"bytes,10,opt,name=reply_address,json=replyAddress,proto3" json:"reply_address,omitempty"`
+	PeerRouteQuery *PeerRouteQuery `protobuf:"bytes,11,opt,name=peer_route_query,json=peerRouteQuery,proto3" json:"peer_route_query,omitempty"`
+	PeerRoute      *PeerRoute      `protobuf:"bytes,12,opt,name=peer_route,json=peerRoute,proto3" json:"peer_route,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -204,6 +206,20 @@ func (x *Envelope) GetReplyAddress() string {
 		return x.ReplyAddress
 	}
 	return ""
+}
+
+func (x *Envelope) GetPeerRouteQuery() *PeerRouteQuery {
+	if x != nil {
+		return x.PeerRouteQuery
+	}
+	return nil
+}
+
+func (x *Envelope) GetPeerRoute() *PeerRoute {
+	if x != nil {
+		return x.PeerRoute
+	}
+	return nil
 }
 
 // Register asks for a new incarnation. It is repeated until answered, and is idempotent on nonce.
@@ -807,6 +823,122 @@ func (x *RouteQuery) GetLimit() uint32 {
 	return 0
 }
 
+// PeerRouteQuery asks a node for a PeerRoute, if it knows that partition has an epoch above known_epoch or was split.
+type PeerRouteQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     uint64                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	KnownEpoch    uint64                 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerRouteQuery) Reset() {
+	*x = PeerRouteQuery{}
+	mi := &file_internal_wire_control_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerRouteQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerRouteQuery) ProtoMessage() {}
+
+func (x *PeerRouteQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerRouteQuery.ProtoReflect.Descriptor instead.
+func (*PeerRouteQuery) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PeerRouteQuery) GetPartition() uint64 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *PeerRouteQuery) GetKnownEpoch() uint64 {
+	if x != nil {
+		return x.KnownEpoch
+	}
+	return 0
+}
+
+// PeerRoute passes on what the controller has told a node about one partition and its participants.
+type PeerRoute struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// partitions holds that partition, or all its known descendants: a node that learned only one would lack the others' route.
+	Partitions []*PartitionInfo `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	Nodes      []*NodeInfo      `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// is_target_serving is set if the owner of the first partition's target serves provisionally.
+	IsTargetServing bool `protobuf:"varint,3,opt,name=is_target_serving,json=isTargetServing,proto3" json:"is_target_serving,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *PeerRoute) Reset() {
+	*x = PeerRoute{}
+	mi := &file_internal_wire_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerRoute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerRoute) ProtoMessage() {}
+
+func (x *PeerRoute) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerRoute.ProtoReflect.Descriptor instead.
+func (*PeerRoute) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PeerRoute) GetPartitions() []*PartitionInfo {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+func (x *PeerRoute) GetNodes() []*NodeInfo {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *PeerRoute) GetIsTargetServing() bool {
+	if x != nil {
+		return x.IsTargetServing
+	}
+	return false
+}
+
 // MapUpdate holds the changes in (from_revision, revision] that concern the receiver, and every node that they name.
 type MapUpdate struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -826,7 +958,7 @@ type MapUpdate struct {
 
 func (x *MapUpdate) Reset() {
 	*x = MapUpdate{}
-	mi := &file_internal_wire_control_proto_msgTypes[7]
+	mi := &file_internal_wire_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +970,7 @@ func (x *MapUpdate) String() string {
 func (*MapUpdate) ProtoMessage() {}
 
 func (x *MapUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[7]
+	mi := &file_internal_wire_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +983,7 @@ func (x *MapUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapUpdate.ProtoReflect.Descriptor instead.
 func (*MapUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MapUpdate) GetFromRevision() uint64 {
@@ -918,7 +1050,7 @@ type NodeInfo struct {
 
 func (x *NodeInfo) Reset() {
 	*x = NodeInfo{}
-	mi := &file_internal_wire_control_proto_msgTypes[8]
+	mi := &file_internal_wire_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1062,7 @@ func (x *NodeInfo) String() string {
 func (*NodeInfo) ProtoMessage() {}
 
 func (x *NodeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[8]
+	mi := &file_internal_wire_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1075,7 @@ func (x *NodeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInfo.ProtoReflect.Descriptor instead.
 func (*NodeInfo) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeInfo) GetNode() uint32 {
@@ -1008,7 +1140,7 @@ type PartitionInfo struct {
 
 func (x *PartitionInfo) Reset() {
 	*x = PartitionInfo{}
-	mi := &file_internal_wire_control_proto_msgTypes[9]
+	mi := &file_internal_wire_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1152,7 @@ func (x *PartitionInfo) String() string {
 func (*PartitionInfo) ProtoMessage() {}
 
 func (x *PartitionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[9]
+	mi := &file_internal_wire_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1165,7 @@ func (x *PartitionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionInfo.ProtoReflect.Descriptor instead.
 func (*PartitionInfo) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PartitionInfo) GetPartition() uint64 {
@@ -1106,7 +1238,7 @@ type EpochInfo struct {
 
 func (x *EpochInfo) Reset() {
 	*x = EpochInfo{}
-	mi := &file_internal_wire_control_proto_msgTypes[10]
+	mi := &file_internal_wire_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1250,7 @@ func (x *EpochInfo) String() string {
 func (*EpochInfo) ProtoMessage() {}
 
 func (x *EpochInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[10]
+	mi := &file_internal_wire_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1263,7 @@ func (x *EpochInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochInfo.ProtoReflect.Descriptor instead.
 func (*EpochInfo) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EpochInfo) GetNumber() uint64 {
@@ -1194,7 +1326,7 @@ var File_internal_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/control.proto\x12\fepochkv.wire\x1a\x18internal/wire/peer.proto\"\xef\x03\n" +
+	"\x1binternal/wire/control.proto\x12\fepochkv.wire\x1a\x18internal/wire/peer.proto\"\xef\x04\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +
@@ -1210,7 +1342,10 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"leaderHint\x12\x1c\n" +
 	"\tconsensus\x18\t \x01(\fR\tconsensus\x12#\n" +
 	"\rreply_address\x18\n" +
-	" \x01(\tR\freplyAddress\"\xbc\x01\n" +
+	" \x01(\tR\freplyAddress\x12F\n" +
+	"\x10peer_route_query\x18\v \x01(\v2\x1c.epochkv.wire.PeerRouteQueryR\x0epeerRouteQuery\x126\n" +
+	"\n" +
+	"peer_route\x18\f \x01(\v2\x17.epochkv.wire.PeerRouteR\tpeerRoute\"\xbc\x01\n" +
 	"\bRegister\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x14\n" +
@@ -1273,7 +1408,17 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
 	"RouteQuery\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xb4\x02\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"O\n" +
+	"\x0ePeerRouteQuery\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x1f\n" +
+	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
+	"knownEpoch\"\xa2\x01\n" +
+	"\tPeerRoute\x12;\n" +
+	"\n" +
+	"partitions\x18\x01 \x03(\v2\x1b.epochkv.wire.PartitionInfoR\n" +
+	"partitions\x12,\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x16.epochkv.wire.NodeInfoR\x05nodes\x12*\n" +
+	"\x11is_target_serving\x18\x03 \x01(\bR\x0fisTargetServing\"\xb4\x02\n" +
 	"\tMapUpdate\x12#\n" +
 	"\rfrom_revision\x18\x01 \x01(\x04R\ffromRevision\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12;\n" +
@@ -1335,43 +1480,49 @@ func file_internal_wire_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_control_proto_goTypes = []any{
-	(OwnerPhase)(0),       // 0: epochkv.wire.OwnerPhase
-	(*Envelope)(nil),      // 1: epochkv.wire.Envelope
-	(*Register)(nil),      // 2: epochkv.wire.Register
-	(*RegisterReply)(nil), // 3: epochkv.wire.RegisterReply
-	(*LeaderHint)(nil),    // 4: epochkv.wire.LeaderHint
-	(*Report)(nil),        // 5: epochkv.wire.Report
-	(*CopyReport)(nil),    // 6: epochkv.wire.CopyReport
-	(*RouteQuery)(nil),    // 7: epochkv.wire.RouteQuery
-	(*MapUpdate)(nil),     // 8: epochkv.wire.MapUpdate
-	(*NodeInfo)(nil),      // 9: epochkv.wire.NodeInfo
-	(*PartitionInfo)(nil), // 10: epochkv.wire.PartitionInfo
-	(*EpochInfo)(nil),     // 11: epochkv.wire.EpochInfo
-	(*PeerMessage)(nil),   // 12: epochkv.wire.PeerMessage
-	(*Position)(nil),      // 13: epochkv.wire.Position
+	(OwnerPhase)(0),        // 0: epochkv.wire.OwnerPhase
+	(*Envelope)(nil),       // 1: epochkv.wire.Envelope
+	(*Register)(nil),       // 2: epochkv.wire.Register
+	(*RegisterReply)(nil),  // 3: epochkv.wire.RegisterReply
+	(*LeaderHint)(nil),     // 4: epochkv.wire.LeaderHint
+	(*Report)(nil),         // 5: epochkv.wire.Report
+	(*CopyReport)(nil),     // 6: epochkv.wire.CopyReport
+	(*RouteQuery)(nil),     // 7: epochkv.wire.RouteQuery
+	(*PeerRouteQuery)(nil), // 8: epochkv.wire.PeerRouteQuery
+	(*PeerRoute)(nil),      // 9: epochkv.wire.PeerRoute
+	(*MapUpdate)(nil),      // 10: epochkv.wire.MapUpdate
+	(*NodeInfo)(nil),       // 11: epochkv.wire.NodeInfo
+	(*PartitionInfo)(nil),  // 12: epochkv.wire.PartitionInfo
+	(*EpochInfo)(nil),      // 13: epochkv.wire.EpochInfo
+	(*PeerMessage)(nil),    // 14: epochkv.wire.PeerMessage
+	(*Position)(nil),       // 15: epochkv.wire.Position
 }
 var file_internal_wire_control_proto_depIdxs = []int32{
-	12, // 0: epochkv.wire.Envelope.peer:type_name -> epochkv.wire.PeerMessage
+	14, // 0: epochkv.wire.Envelope.peer:type_name -> epochkv.wire.PeerMessage
 	2,  // 1: epochkv.wire.Envelope.register:type_name -> epochkv.wire.Register
 	5,  // 2: epochkv.wire.Envelope.report:type_name -> epochkv.wire.Report
 	7,  // 3: epochkv.wire.Envelope.route_query:type_name -> epochkv.wire.RouteQuery
 	3,  // 4: epochkv.wire.Envelope.register_reply:type_name -> epochkv.wire.RegisterReply
-	8,  // 5: epochkv.wire.Envelope.map_update:type_name -> epochkv.wire.MapUpdate
+	10, // 5: epochkv.wire.Envelope.map_update:type_name -> epochkv.wire.MapUpdate
 	4,  // 6: epochkv.wire.Envelope.leader_hint:type_name -> epochkv.wire.LeaderHint
-	6,  // 7: epochkv.wire.Report.copies:type_name -> epochkv.wire.CopyReport
-	13, // 8: epochkv.wire.CopyReport.last:type_name -> epochkv.wire.Position
-	0,  // 9: epochkv.wire.CopyReport.owner_phase:type_name -> epochkv.wire.OwnerPhase
-	10, // 10: epochkv.wire.MapUpdate.partitions:type_name -> epochkv.wire.PartitionInfo
-	9,  // 11: epochkv.wire.MapUpdate.nodes:type_name -> epochkv.wire.NodeInfo
-	11, // 12: epochkv.wire.PartitionInfo.active:type_name -> epochkv.wire.EpochInfo
-	11, // 13: epochkv.wire.PartitionInfo.target:type_name -> epochkv.wire.EpochInfo
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	8,  // 7: epochkv.wire.Envelope.peer_route_query:type_name -> epochkv.wire.PeerRouteQuery
+	9,  // 8: epochkv.wire.Envelope.peer_route:type_name -> epochkv.wire.PeerRoute
+	6,  // 9: epochkv.wire.Report.copies:type_name -> epochkv.wire.CopyReport
+	15, // 10: epochkv.wire.CopyReport.last:type_name -> epochkv.wire.Position
+	0,  // 11: epochkv.wire.CopyReport.owner_phase:type_name -> epochkv.wire.OwnerPhase
+	12, // 12: epochkv.wire.PeerRoute.partitions:type_name -> epochkv.wire.PartitionInfo
+	11, // 13: epochkv.wire.PeerRoute.nodes:type_name -> epochkv.wire.NodeInfo
+	12, // 14: epochkv.wire.MapUpdate.partitions:type_name -> epochkv.wire.PartitionInfo
+	11, // 15: epochkv.wire.MapUpdate.nodes:type_name -> epochkv.wire.NodeInfo
+	13, // 16: epochkv.wire.PartitionInfo.active:type_name -> epochkv.wire.EpochInfo
+	13, // 17: epochkv.wire.PartitionInfo.target:type_name -> epochkv.wire.EpochInfo
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }
@@ -1386,7 +1537,7 @@ func file_internal_wire_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_control_proto_rawDesc), len(file_internal_wire_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -50,7 +50,7 @@ func listChecks() []check {
 		{"ownership", `serves epoch|leads epoch`, false},
 		{"kept promise", `but promised epoch`, false},
 		{"confirmation", `with a recovering copy`, false},
-		{"commit quorum", `no current replica has acknowledged`, false},
+		{"commit quorum", `no current replica has acknowledged|which a seal of`, false},
 		{"activation", `was activated`, false},
 		{"deletion", `deleted its copy`, false},
 		{"kept copy", `discarded its copy`, false},

@@ -1,0 +1,118 @@
+package node
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/replication"
+	"github.com/epochkv/epochkv/internal/routing"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// Nodes pass routes to each other, so that an epoch change reaches the clients although the controller has stopped during it.
+
+// getRoutedEpoch returns the epoch to which clients are sent: the target if its owner serves provisionally, and
+// otherwise the active one, or nil.
+func (n *Node) getRoutedEpoch(info *wire.PartitionInfo) *wire.EpochInfo {
+	if n.isTargetServing(info) {
+		return info.Target
+	}
+	return info.GetActive()
+}
+
+func (n *Node) isTargetServing(info *wire.PartitionInfo) bool {
+	return info.GetTarget() != nil && n.provisionalEpochs[routing.Partition(info.Partition)] == info.Target.Number
+}
+
+// dropEndedProvisionalEpochs forgets those that the controller has activated or superseded.
+func (n *Node) dropEndedProvisionalEpochs() {
+	maps.DeleteFunc(n.provisionalEpochs, func(id routing.Partition, _ uint64) bool {
+		info, _ := n.infos.Get(id)
+		return !n.isTargetServing(info)
+	})
+}
+
+func listDistinctParticipants(infos ...*wire.PartitionInfo) (participants []uint32) {
+	for _, info := range infos {
+		participants = append(participants, replication.ListParticipants(info)...)
+	}
+	slices.Sort(participants)
+	return slices.Compact(participants)
+}
+
+// queryPeers asks the participants of partition id for its route, if the node has none that is newer than epoch.
+// Any other node needs new connections for that, and so leaves it to a controller that answers.
+func (n *Node) queryPeers(id routing.Partition, epoch uint64) {
+	now := n.host.Now()
+	knownID, info, isKnown := n.infos.FindCovering(id)
+	if !isKnown || epoch == 0 || n.getRoutedEpoch(info).GetNumber() > epoch ||
+		!n.controller.isSilent(now) && !n.isParticipant(info) || !n.peerQueries.admit(knownID, now) {
+		return
+	}
+	for _, participant := range listDistinctParticipants(info) {
+		if p := n.peers.find(ids.Node(participant)); p != nil && p.isAddressable() && p.mayBeReachable() {
+			n.sendPeerQuery(p.address, info)
+		}
+	}
+}
+
+func (n *Node) sendPeerQuery(address string, known *wire.PartitionInfo) {
+	query := &wire.PeerRouteQuery{Partition: known.Partition, KnownEpoch: n.getRoutedEpoch(known).GetNumber()}
+	n.sendToMember(address, &wire.Envelope{PeerRouteQuery: query})
+}
+
+// offerLastChanges tells their participants of the changes that a silent controller may have sent to this node alone.
+func (n *Node) offerLastChanges(now time.Duration) {
+	if n.controller.isSilent(now) {
+		for _, info := range n.lastChanges {
+			n.queryPeers(routing.Partition(info.Partition), info.Active.GetNumber())
+		}
+	}
+}
+
+// answerPeerQuery sends the newer routes that the node has, or asks in turn if query shows that the sender has one.
+func (n *Node) answerPeerQuery(address string, query *wire.PeerRouteQuery) {
+	if _, known, isKnown := n.infos.FindCovering(routing.Partition(query.Partition)); isKnown &&
+		(known.Partition != query.Partition || n.getRoutedEpoch(known).GetNumber() < query.KnownEpoch) {
+		n.sendPeerQuery(address, known)
+	}
+	infos := n.infos.AppendDescendants(nil, routing.Partition(query.Partition))
+	if len(infos) == 0 || infos[0].Partition == query.Partition && n.getRoutedEpoch(infos[0]).GetNumber() <= query.KnownEpoch {
+		return
+	}
+	route := &wire.PeerRoute{Partitions: infos, IsTargetServing: n.isTargetServing(infos[0])}
+	for _, participant := range listDistinctParticipants(infos...) {
+		if known := n.getNodeInfo(participant); known != nil {
+			route.Nodes = append(route.Nodes, known)
+		}
+	}
+	n.sendToMember(address, &wire.Envelope{PeerRoute: route})
+}
+
+// getNodeInfo returns the controller's last information about node, or nil.
+func (n *Node) getNodeInfo(node uint32) *wire.NodeInfo {
+	if ids.Node(node) == n.replication.Self {
+		return n.ownInfo
+	}
+	return n.peers.get(ids.Node(node)).info
+}
+
+// handlePeerRoute treats route like a delayed answer that the controller sent at its lowest revision.
+func (n *Node) handlePeerRoute(route *wire.PeerRoute) error {
+	info := route.Partitions[0]
+	update := &wire.MapUpdate{IsQueryReply: true, Revision: info.Revision, Partitions: route.Partitions, Nodes: route.Nodes}
+	for _, other := range route.Partitions {
+		update.Revision = min(update.Revision, other.Revision)
+	}
+	if err := n.handleMapUpdate(update); err != nil {
+		return err
+	}
+	id := routing.Partition(info.Partition)
+	if known, _ := n.infos.Get(id); route.IsTargetServing && info.Target != nil && known.GetTarget().GetNumber() == info.Target.Number {
+		n.provisionalEpochs[id] = info.Target.Number
+		n.releaseHeld(n.host.Now(), true)
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"slices"
+	"time"
+)
+
+// maxInterruptedWait bounds a request's wait when only the controller fails, during a planned change.
+const maxInterruptedWait = 3 * time.Second
+
+// runUntilStep calls request, and runs the simulation until a machine has sent a message of target.
+func (s *simulation) runUntilStep(target step, request func()) {
+	isReached := false
+	s.observer.onStep = func(reached step, _, _ *machine) { isReached = isReached || reached == target }
+	request()
+	s.require(s.runUntil(settleTimeout, func() bool { return isReached }), "the change never reached step %q", target)
+}
+
+// runOutageInChange stops the controller at one step of a planned change. Its last messages reach only some nodes.
+func runOutageInChange(s *simulation) {
+	const outage = 15 * time.Second
+	c := &s.config
+	c.partitionCount, c.nodeCount, c.rackCount, c.leaseTTL = 1, 5, 5, 8*time.Second
+	c.usesReadLeases, c.forwardingProbability = s.drawBool(0.2), 0.5
+	c.policy.MaxSharedPartitions = pick(s.random, 0, 1)
+	s.startCluster()
+	s.acquireLeases(3)
+	request := s.requestRandomChange
+	if _, replica, _ := s.getTargetMembers(); s.drawBool(0.25) {
+		request = func() { replica.cutPower(indefinitely) } // The change is a repair.
+	}
+	s.runUntilStep(pick(s.random, stepBegin, stepSeal, stepPrepared, stepActivate, stepActivate), request)
+	s.longestWait = 0
+	uninformed := filter(s.nodes, func(*machine) bool { return s.drawBool(0.5) })
+	s.cutLinks(getEndpoints(s.controllers), getEndpoints(uninformed), outage)
+	for _, m := range s.controllers {
+		m.kill(outage)
+	}
+	s.runFor(outage)
+	s.requireLeasesHeld()
+	s.requireNoFailedCall(maxInterruptedWait)
+}
+
+// runSupersededProvisionalOwner lets an owner serve provisionally, with some nodes and clients, while the controller replaces it.
+func runSupersededProvisionalOwner(s *simulation) {
+	const duration, readInterval = 6 * time.Second, 200 * time.Millisecond
+	c := &s.config
+	c.partitionCount, c.nodeCount, c.rackCount, c.thinkTime = 1, 4, 4, 20*time.Millisecond
+	c.usesDatagrams, c.usesReadLeases = true, s.drawBool(0.2)
+	s.startCluster()
+	_, replica, _ := s.getTargetMembers()
+	s.runUntilStep(stepSeal, pick(s.random, s.requestRandomChange, func() { s.operator.drainNode(replica, 2*duration) }))
+	owner := s.observer.nodes[s.getTarget().Target.Owner]
+	s.cutLinks(getEndpoints(s.controllers), []*endpoint{&owner.endpoint}, duration)
+	s.runFor(1500 * time.Millisecond)
+	s.require(owner.process.node.GetStats().ProvisionalEpochs == 1, "%s has not served provisionally", owner.name)
+	others := filter(s.nodes, func(m *machine) bool { return m != owner && s.drawBool(0.6) })
+	remaining := filter(s.nodes, func(m *machine) bool { return !slices.Contains(others, m) })
+	s.cutLinks(getEndpoints(slices.Concat(others, s.controllers)), append(getEndpoints(remaining), &s.clients[0].endpoint), duration)
+	for range duration / readInterval {
+		// The client's workers wait for writes.
+		s.clients[0].startCall(newGetRequest(probeKey), readInterval)
+		s.runFor(readInterval)
+	}
+	s.requireService(s.clients[0])
+}
