@@ -105,7 +105,7 @@ func (s *Session) sendAttempt(call *Call) {
 	if owner.ownedRoute = route; owner.isSuspected {
 		s.markStalled(route)
 	}
-	target := s.chooseTarget(route, call.attemptCount)
+	target := s.chooseTarget(call)
 	if now < target.redialAt {
 		call.obstacle = target.obstacle
 		s.sleep(call, target.redialAt)
@@ -160,7 +160,10 @@ func (s *Session) HandleResponse(address string, response *api.Response) {
 		if response.IsRepeated && call.OnRepeat == nil {
 			response = response.CloneVT()
 		}
-		s.observeLatency(call)
+		// A node holds a redirect while it expects a new route, so that delay is no sign of load.
+		if response.Status != api.Status_STATUS_REDIRECT && response.Status != api.Status_STATUS_IN_DOUBT {
+			s.observeLatency(call)
+		}
 		s.endAttempt(call, response.Status == api.Status_STATUS_IN_DOUBT)
 	}
 	switch {
@@ -208,6 +211,7 @@ func (s *Session) handleOutcome(call *Call, response *api.Response) {
 	if s.config.ForwardsAll {
 		s.markResponsive(route.members[0])
 	}
+	route.recordOutcome(call, response)
 	// A partial WATCH response carries a version from the history, which may be old.
 	if call.Request.Operation != api.Operation_OPERATION_WATCH {
 		route.seenVersion = max(route.seenVersion, response.CommitVersion)

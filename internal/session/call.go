@@ -91,7 +91,6 @@ type progress struct {
 	// isInDoubt is true if an attempt other than the current one may have applied, or may still apply.
 	isInDoubt    bool
 	backoffCount int
-	timeoutCount int
 	// obstacle is the latest reason for a delay.
 	obstacle error
 }

@@ -15,8 +15,6 @@ const (
 	silenceThreshold = 250 * time.Millisecond
 	// unreachableThreshold is the time for which an owner is suspected before a replica forwards its requests.
 	unreachableThreshold = time.Second
-	// attemptTimeout is the time after which an attempt counts as lost. It doubles up to twice.
-	attemptTimeout = 2 * time.Second
 
 	// The intervals at which replicas are asked for a suspected owner's routes, and at which it is dialed.
 	// A reset is strong evidence and is followed by a fast failover. Silence may be only overload.
@@ -219,19 +217,9 @@ func (s *Session) checkSilence(call *Call) {
 		s.suspectSilent(call.target)
 	}
 	s.checkProgress(call)
-	// A repetition on the same connection would only queue behind the attempt, unless a later request has passed it.
-	next := s.chooseTarget(call.route, call.attemptCount)
-	isRepetitionUseful := next != call.target || next.answeredCallID >= call.Request.CallId
-	switch {
-	case isRepetitionUseful && now-call.dueAt >= attemptTimeout<<min(call.timeoutCount, 2):
-		// A silence explains the loss. Only without one can the target be slow, and a longer timeout spare it work.
-		if call.target.suspectedAt < call.dueAt-threshold {
-			call.timeoutCount++
-		}
+	if s.shouldResend(call) {
 		s.dispatch(call)
-	case s.isUnreachable(call.target) && !s.isUnreachable(next):
-		s.dispatch(call)
-	default:
+	} else {
 		s.setCallTimer(call, now+threshold)
 	}
 }
@@ -240,7 +228,7 @@ func (s *Session) checkSilence(call *Call) {
 // from the news that it has been replaced, and a forwarding node from the owner.
 func (s *Session) checkProgress(call *Call) {
 	now, route := s.host.Now(), call.route
-	age := now - call.firstAttemptAt - time.Duration(call.Request.WaitMs)*time.Millisecond
+	age := call.getAge(now)
 	if age < unreachableThreshold {
 		return
 	}
@@ -267,19 +255,26 @@ func (s *Session) probeEndpoints(route *route) {
 	}
 }
 
-// chooseTarget returns the node to which an attempt goes. rotation varies the choice between replicas.
-func (s *Session) chooseTarget(route *route, rotation int) *peer {
+// chooseTarget returns the node to which the next attempt of call goes.
+func (s *Session) chooseTarget(call *Call) *peer {
 	if s.config.ForwardsAll {
 		return s.chooseContact()
 	}
-	owner := route.members[0]
+	route := call.route
+	owner, replicas := route.members[0], route.members[1:]
 	if !owner.isFull && (!s.isUnreachable(owner) || s.isReconnecting()) {
 		return owner
 	}
-	forwarder := choosePeer(route.members[1:], rotation, (*peer).isResponsive)
+	// A replica that responds may be cut off from the owner. Prefer the last one that has delivered an outcome,
+	// unless call has tried a replica since.
+	rotation := slices.Index(replicas, call.target) + 1
+	if rotation == 0 || route.answeredCallID > call.Request.CallId {
+		rotation = max(slices.Index(replicas, route.responder), 0)
+	}
+	forwarder := choosePeer(replicas, rotation, (*peer).isResponsive)
 	if forwarder == nil && owner.isFull {
 		// The owner works, so any node can reach it.
-		forwarder = choosePeer(s.contacts, rotation+int(s.clientID>>33), (*peer).isResponsive)
+		forwarder = choosePeer(s.contacts, call.attemptCount+int(s.clientID>>33), (*peer).isResponsive)
 	}
 	return cmp.Or(forwarder, owner)
 }

@@ -28,6 +28,11 @@ type route struct {
 	seenVersion       uint64
 	seenVersionExpiry time.Duration
 	isProbing         bool
+	// answeredCallID is the highest call ID that has had an outcome, which responder has delivered.
+	answeredCallID uint64
+	responder      *peer
+	// committedCallID is the highest call ID whose write has committed.
+	committedCallID uint64
 	// stalledAt is the peer in whose stalledRoutes the route is, or nil.
 	stalledAt *peer
 	// recheckAt is the earliest time at which checkProgress asks for the route again.

@@ -1,0 +1,114 @@
+package session
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+)
+
+// commitWrite returns the response to a write that has just been logged.
+func (h *harness) commitWrite(attempt) *api.Response {
+	h.commitVersion++
+	return &api.Response{Version: h.commitVersion}
+}
+
+// newForwardingHarness returns a session that cannot reach the owner a, and has heard from the replicas b and c.
+func newForwardingHarness(t *testing.T) *harness {
+	h := newHarness(t, 1, Config{})
+	h.warmUp()
+	h.silent["a"] = true
+	h.session.suspectSilent(h.session.getPeer("a"))
+	h.advance(unreachableThreshold)
+	h.session.markResponsive(h.session.getPeer("b"))
+	h.session.markResponsive(h.session.getPeer("c"))
+	return h
+}
+
+func TestAttemptIsResentOnceALaterWriteHasCommitted(t *testing.T) {
+	h := newHarness(t, 1, Config{})
+	h.warmUp()
+	h.serve = serveNothing
+	lost, startedAt := h.start(newPut("k"), 0), h.now
+	h.advance(100 * time.Millisecond)
+	h.serve = h.commitWrite
+	h.do(newPut("other"))
+	expectError(t, h.wait(lost).Err, nil)
+	expectAtMost(t, "wait", h.now-startedAt, silenceThreshold+roundTrip)
+}
+
+func TestReadsAndRepeatedWritesThatPassSlowWritesCauseNoResend(t *testing.T) {
+	const writeCount = 200
+	h := newHarness(t, 1, Config{})
+	h.warmUp()
+	h.serve = func(sent attempt) *api.Response {
+		if sent.Operation != api.Operation_OPERATION_PUT {
+			return &api.Response{Version: 1}
+		}
+		h.schedule(1500*time.Millisecond, func() { h.reply(sent, h.commitWrite(sent)) })
+		return nil
+	}
+	for index := range writeCount {
+		h.start(newPut(fmt.Sprint(index)), 0)
+		h.start(newGet("k"), 0)
+		h.start(&api.Request{Operation: api.Operation_OPERATION_DELETE, Key: []byte("k"), IdempotencyKey: []byte("applied")}, 0)
+		h.advance(20 * time.Millisecond)
+	}
+	h.expectIdle()
+	expectEqual(t, "PUT count", len(h.getSent(api.Operation_OPERATION_PUT)), writeCount)
+}
+
+func TestReplicaThatLosesForwardedRequestsDelaysOnlyOneCall(t *testing.T) {
+	h := newForwardingHarness(t)
+	h.serve = func(sent attempt) *api.Response {
+		if sent.address == "b" {
+			return nil
+		}
+		return &api.Response{}
+	}
+	startedAt := h.now
+	for range 10 {
+		h.session.markResponsive(h.session.getPeer("b")) // It serves another partition.
+		expectError(t, h.do(newGet("k")).Err, nil)
+	}
+	expectAtMost(t, "time for 10 reads", h.now-startedAt, 800*time.Millisecond)
+}
+
+func TestForwardedReadMovesToTheOwnerOnceThatHasAnswered(t *testing.T) {
+	h := newForwardingHarness(t)
+	h.serve = serveNothing
+	lost, startedAt := h.start(newGet("k"), 0), h.now
+	h.advance(roundTrip)
+	h.serveStatuses()
+	delete(h.silent, "a")
+	h.advance(200 * time.Millisecond)
+	h.do(newGet("k"))
+	expectError(t, h.wait(lost).Err, nil)
+	expectAtMost(t, "wait", h.now-startedAt, silenceThreshold+roundTrip)
+}
+
+func TestTimeoutGrowsUntilSlowForwardingSucceeds(t *testing.T) {
+	h := newForwardingHarness(t)
+	h.serve = func(sent attempt) *api.Response {
+		h.schedule(1400*time.Millisecond, func() { h.reply(sent, &api.Response{}) })
+		return nil
+	}
+	expectError(t, h.do(newGet("k")).Err, nil)
+	expectAtMost(t, "GET count", len(h.getSent(api.Operation_OPERATION_GET)), 6)
+}
+
+func TestHeldRedirectsStartNoThrottle(t *testing.T) {
+	h := newHarness(t, 1, Config{})
+	h.warmUp()
+	h.serve = func(sent attempt) *api.Response {
+		h.schedule(overloadLatency, func() { h.reply(sent, &api.Response{Status: api.Status_STATUS_REDIRECT}) })
+		return nil
+	}
+	for range 2 * minWindow {
+		h.start(newGet("k"), 0)
+	}
+	h.advance(overloadLatency + 100*time.Millisecond)
+	h.session.Start(&Call{Request: newPut("k"), IsSheddable: true, Handler: HandlerFunc(func(Result) {})})
+	expectEqual(t, "PUT count", len(h.getSent(api.Operation_OPERATION_PUT)), 1)
+}
