@@ -66,36 +66,4 @@ member running until a majority has applied its removal. The models check only s
 
 ## A controller outage in the middle of a planned change
 
-If the controller loses its majority between the seal and the activation of a move, handover or split, that partition serves nobody until it returns. This
-cannot be avoided within the protocol. The nodes cannot tell which of these the controller committed last:
-
-1. only the begin of the new epoch;
-2. its activation too, of which some node may have heard;
-3. the begin of a later epoch, whose owner may be sealing.
-
-| Remedy | Why it is unsafe |
-|---|---|
-| The old owner resumes after a timeout | In case 2 the new owner may serve. If the members take back their promises, two owners commit. |
-| The new owner serves once it is prepared | In case 3 the later seal reads the *active* epoch's members. Let A own ABC, and let D prepare BCD and commit a write on B and D. The replies of A and C complete that seal, and so does A's alone. The write is lost. |
-| The same, only if the members stay | A's reply alone still completes the seal, and lacks a write on B and C. |
-| The same, only if the owner stays too, as in a split | We found no lost write. But in case 2 some members have forked and drop the parent's messages, and no client has a route with the new epoch. It needs a new protocol state, and it helps no move. |
-| All participants agree to abort | They would have to revoke a report from which the controller may already have activated. That is a second consensus on epochs. |
-
-The general solution is Vertical Paxos I, in which a new owner serves without an activation and each seal reads every epoch begun since the last complete one.
-That gives up the seal by the owner alone, and lets an abandoned move block a failover. We kept the gap. It lasts from the seal to the activation, in which requests
-waited for at most 18 ms in moves and 55 ms in splits ([fault-testing.md](../docs/fault-testing.md#figures)); the learner's transfer comes before it. The partition's
-lease clocks stop meanwhile, so nothing expires, although holders reach their own deadlines.
-
-### Narrowing it
-
-The [independent audit](independent-audit.md) hit this gap. It killed three of five members within 170 ms, the leader last. 96 ms after the first reset, the leader began two
-handovers to balance owners. One was never activated, and its partition refused requests for the 30 s of the outage. The failures did not cause the handovers: an
-operator's move had just taken a partition from one node, and the next planning round evened that out. But the leader had seen two resets and ignored them.
-
-It now [postpones planned changes](../docs/controller.md#planned-changes-during-failures) for 2 s after an election or a voter's failure. That only delays a proposal, so it touches no safety rule.
-The simulator's `staggered-outage` fails without it. We rejected two alternatives:
-
-- No planned change with a bare majority. A group of three with one member down would never repair or drain.
-- A new delay for every failure. A member in a restart loop would block repairs, so a member's failure counts only after it has worked for 10 s.
-
-The gap remains for a change that began before the leader noticed the first failure, for a last member that fails more than 2 s after the previous one, and for the handovers of a stopping node.
+The review also found that such an outage stopped the partition. [provisional-service.md](provisional-service.md) has the fix.
