@@ -54,15 +54,21 @@ pass `--marker-dir`, as the systemd units do.
 | A snapshot's configuration includes its receiver | `restore` | Holds. Snapshots for followers are taken on demand. |
 | `ForgetLeader` needs `ReadOnlySafe` | `Node.ForgetLeader` | Holds |
 | An ID is used only once | `doc.go` | A removed ID never returns. A member with an empty disk keeps its ID on purpose; see [controller-old-disk-rule.md](controller-old-disk-rule.md). |
-| A running majority elects a leader | [A liveness bug](https://github.com/etcd-io/etcd/pull/12435) of changes that take effect when applied | **Does not hold** if the leader fails while it announces the commit of a group change |
+| A running majority elects a leader | [A liveness bug](https://github.com/etcd-io/etcd/pull/12435) of changes that take effect when applied | **Did not hold** if the leader failed while it announced the commit of a group change. Changed. |
 
 `unannounced_change_test.go` reproduces two forms of the last. A promoted member that missed the commit cannot campaign, and refuses its vote if
-its log is the longest. A removed member that alone learned of the commit exits, while the others still need its vote. Neither loses data, and
-[the docs](../docs/controller.md#changing-the-group) now give the tested remedy.
+its log is the longest. A removed member that alone learned of the commit exits, while the others still need its vote. Neither loses data.
 
 We tried delaying the reply that tells a member of its removal until the commit index is durable. That changed nothing, because the member learns it from
-the library's own append. Two other fixes are untried: send a learner nothing beyond its promotion before that has committed, and keep a removed
-member running until a majority has applied its removal. The models check only safety, so they could not show that either is sufficient.
+the library's own append.
+
+The fix is that every message between members carries the highest position that its sender knows to be committed. A member without a leader that has
+that entry, and an unapplied group change, takes the position as its commit index. The library has no call for that, and a forged heartbeat would
+name a leader. So the member creates a new `RawNode` from its durable state, which is what a crash with a valid marker does. A removed member takes no further part in Raft,
+but repeats the position until a majority echoes it, for at most 1 s. Both tests now commit while the leader is down.
+
+`spec/membership.pml` already lets a member campaign under any committed group in its log, so it covers the safety of this. It checks no liveness.
+If the removed member is cut off for that second too, the others still need the old leader; that is two failed members of four.
 
 ## A controller outage in the middle of a planned change
 

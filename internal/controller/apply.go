@@ -84,13 +84,6 @@ func (m *Member) noteAppliedGroup(group *wire.Group) {
 	}
 }
 
-// stopIfRemoved ends the process of a member that is no longer in the group.
-func (m *Member) stopIfRemoved() {
-	if isRemoved(m.newestGroup, m.getID()) {
-		m.stop(m.newRemovedError())
-	}
-}
-
 func (m *Member) takeSnapshot() *wire.ControllerSnapshot {
 	return &wire.ControllerSnapshot{Position: m.applied, Group: m.group, Machine: m.machine.MarshalSnapshot()}
 }

@@ -59,6 +59,7 @@ func (m *Member) tickRaft() {
 	if m.election.lease == 0 {
 		assertSuccess(m.node.ForgetLeader())
 	}
+	m.adoptAnnouncedCommit()
 	// A member with pending writes could win the pre-vote and then delay the election.
 	if m.election.campaign <= 0 && m.canCampaign() && m.store.getPendingCount() == 0 {
 		m.election.campaign = preVoteRetryTicks + m.random.IntN(preVoteRetryTicks)

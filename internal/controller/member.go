@@ -39,6 +39,9 @@ type Member struct {
 	view        leaderView
 	election    electionTimers
 	discovery   discovery
+	// announcedCommit is the highest commit of which another member has told this one.
+	// removalCommit is the highest that it knew when it learned of its removal, or nil before that.
+	announcedCommit, removalCommit *wire.RaftPosition
 	// recovery is the round in progress, or nil.
 	recovery *probeRound
 	// proposedGroupVersion is the version of the last group change that the member proposed as the leader of this term.
@@ -155,6 +158,7 @@ func (m *Member) Tick() {
 	if m.tickCount%probeIntervalTicks == 0 {
 		m.tickDiscovery()
 		m.tickRecovery()
+		m.announceRemoval()
 	}
 	m.tickCount++
 	if m.node != nil {
@@ -175,8 +179,17 @@ func (m *Member) Flush() {
 		m.processUntilIdle()
 	}
 	m.store.flush()
-	if m.isStopping && (m.canStop() || m.host.Now() >= m.shutdownDeadline) {
+	if m.isStopping {
+		m.stopIfDue()
+	}
+}
+
+func (m *Member) stopIfDue() {
+	switch isOverdue := m.host.Now() >= m.shutdownDeadline; {
+	case m.removalCommit == nil && (isOverdue || m.canStop()):
 		m.stop(nil)
+	case m.removalCommit != nil && (isOverdue || m.isRemovalAnnounced()):
+		m.stop(m.newRemovedError())
 	}
 }
 

@@ -22,6 +22,7 @@ type peerState struct {
 	address      string
 	heardAt      time.Duration
 	isRecovering bool
+	knownCommit  *wire.RaftPosition
 	// snapshotDeadline is the time at which an unacknowledged snapshot counts as lost.
 	snapshotDeadline time.Duration
 	// stableAt is the time from which a failure of the member postpones planned changes.
@@ -57,7 +58,7 @@ func (m *Member) send(address string, channel host.Channel, message *wire.Consen
 	if address == "" || m.isStopped {
 		return
 	}
-	message.From = m.getID()
+	message.From, message.Committed = m.getID(), m.getKnownCommit()
 	m.host.Send(address, channel, &wire.Envelope{
 		ClusterId: m.getClusterID(), ReplyAddress: m.config.Address, Consensus: mustSucceed(message.MarshalVT()),
 	})
@@ -117,7 +118,8 @@ func (m *Member) handlePeerMessage(address string, message *wire.ConsensusMessag
 		peer = &peerState{}
 		m.peers[message.From] = peer
 	}
-	peer.address, peer.heardAt = address, m.host.Now()
+	peer.address, peer.heardAt, peer.knownCommit = address, m.host.Now(), message.Committed
+	m.announcedCommit = getHigherPosition(m.announcedCommit, message.Committed)
 	switch {
 	case message.Probe != nil:
 		peer.isRecovering = message.Probe.IsRecovering
@@ -130,7 +132,7 @@ func (m *Member) handlePeerMessage(address string, message *wire.ConsensusMessag
 		if err != nil {
 			return fmt.Errorf("invalid Raft message from %q: %w", address, err)
 		}
-		if m.node != nil && raftMessage.GetTo() == m.getID() {
+		if m.node != nil && m.removalCommit == nil && raftMessage.GetTo() == m.getID() {
 			m.handleRaftMessage(raftMessage)
 		}
 	}

@@ -168,7 +168,7 @@ func (m *Member) listAwaitedMembers() []string {
 
 func (m *Member) advanceRecovery() {
 	round := m.recovery
-	if len(m.listAwaitedMembers()) > 0 {
+	if m.removalCommit != nil || len(m.listAwaitedMembers()) > 0 {
 		return
 	}
 	if round.probe.FenceTerm == 0 {

@@ -11,7 +11,6 @@ import (
 )
 
 // In these tests the leader fails after it has committed a group change, but before every member knows that.
-// They follow the remedies in docs/controller.md.
 
 // runWithEachDisk runs test with a leader that returns with its own disk, and with one that returns with an empty disk.
 func runWithEachDisk(t *testing.T, test func(c *testCluster, losesDisk bool)) {
@@ -19,14 +18,16 @@ func runWithEachDisk(t *testing.T, test func(c *testCluster, losesDisk bool)) {
 	t.Run("empty disk", func(t *testing.T) { test(newRunningCluster(t, 1, 3), true) })
 }
 
+// rebootLeader requires that the other members commit while leader is down.
 func rebootLeader(c *testCluster, leader *testHost, losesDisk bool) {
 	leader.losePower()
 	c.isolate()
-	c.expectNoCommit("the running members disagree on the group")
+	c.commit(1)
 	if losesDisk {
 		leader.disk = vfs.NewMemory(c.random)
 	}
 	leader.start()
+	c.waitForConvergence()
 }
 
 func TestGroupRecoversFromARemovalThatOnlyTheRemovedMemberApplied(t *testing.T) {
@@ -42,10 +43,6 @@ func TestGroupRecoversFromARemovalThatOnlyTheRemovedMemberApplied(t *testing.T) 
 		c.waitUntil("the removed member to exit", func() bool { return removed.member == nil })
 
 		rebootLeader(c, leader, losesDisk)
-		for _, h := range c.listOthers(removed) {
-			h.declareLost(removed)
-		}
-		c.commit(1)
 	})
 }
 
@@ -72,12 +69,5 @@ func TestGroupRecoversFromAPromotionThatOnlyTheNewMemberMissed(t *testing.T) {
 		})
 
 		rebootLeader(c, leader, losesDisk)
-		if losesDisk {
-			learner.kill()
-			for _, h := range c.listOthers(learner) {
-				h.declareLost(learner)
-			}
-		}
-		c.commit(1)
 	})
 }

@@ -415,9 +415,11 @@ type ConsensusMessage struct {
 	// from is the sender's Raft ID, or 0 if it belongs to no cluster.
 	From uint64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	// raft is an encoded raftpb.Message.
-	Raft          []byte      `protobuf:"bytes,2,opt,name=raft,proto3" json:"raft,omitempty"`
-	Probe         *Probe      `protobuf:"bytes,3,opt,name=probe,proto3" json:"probe,omitempty"`
-	ProbeReply    *ProbeReply `protobuf:"bytes,4,opt,name=probe_reply,json=probeReply,proto3" json:"probe_reply,omitempty"`
+	Raft       []byte      `protobuf:"bytes,2,opt,name=raft,proto3" json:"raft,omitempty"`
+	Probe      *Probe      `protobuf:"bytes,3,opt,name=probe,proto3" json:"probe,omitempty"`
+	ProbeReply *ProbeReply `protobuf:"bytes,4,opt,name=probe_reply,json=probeReply,proto3" json:"probe_reply,omitempty"`
+	// committed is the highest position that the sender knows to be committed.
+	Committed     *RaftPosition `protobuf:"bytes,5,opt,name=committed,proto3" json:"committed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -476,6 +478,13 @@ func (x *ConsensusMessage) GetProbe() *Probe {
 func (x *ConsensusMessage) GetProbeReply() *ProbeReply {
 	if x != nil {
 		return x.ProbeReply
+	}
+	return nil
+}
+
+func (x *ConsensusMessage) GetCommitted() *RaftPosition {
+	if x != nil {
+		return x.Committed
 	}
 	return nil
 }
@@ -1290,13 +1299,14 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"Membership\x12/\n" +
 	"\agenesis\x18\x01 \x01(\v2\x15.epochkv.wire.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"\xa0\x01\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"\xda\x01\n" +
 	"\x10ConsensusMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12)\n" +
 	"\x05probe\x18\x03 \x01(\v2\x13.epochkv.wire.ProbeR\x05probe\x129\n" +
 	"\vprobe_reply\x18\x04 \x01(\v2\x18.epochkv.wire.ProbeReplyR\n" +
-	"probeReply\"a\n" +
+	"probeReply\x128\n" +
+	"\tcommitted\x18\x05 \x01(\v2\x1a.epochkv.wire.RaftPositionR\tcommitted\"a\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x1d\n" +
 	"\n" +
@@ -1420,25 +1430,26 @@ var file_internal_wire_consensus_proto_depIdxs = []int32{
 	4,  // 3: epochkv.wire.Membership.genesis:type_name -> epochkv.wire.Genesis
 	7,  // 4: epochkv.wire.ConsensusMessage.probe:type_name -> epochkv.wire.Probe
 	8,  // 5: epochkv.wire.ConsensusMessage.probe_reply:type_name -> epochkv.wire.ProbeReply
-	5,  // 6: epochkv.wire.ProbeReply.membership:type_name -> epochkv.wire.Membership
-	1,  // 7: epochkv.wire.ProbeReply.last:type_name -> epochkv.wire.RaftPosition
-	2,  // 8: epochkv.wire.ProbeReply.group:type_name -> epochkv.wire.Group
-	2,  // 9: epochkv.wire.ProbeReply.pending_groups:type_name -> epochkv.wire.Group
-	5,  // 10: epochkv.wire.ControllerState.membership:type_name -> epochkv.wire.Membership
-	1,  // 11: epochkv.wire.ControllerState.floor:type_name -> epochkv.wire.RaftPosition
-	9,  // 12: epochkv.wire.ControllerRecord.state:type_name -> epochkv.wire.ControllerState
-	11, // 13: epochkv.wire.ControllerRecord.entry:type_name -> epochkv.wire.ControllerEntry
-	5,  // 14: epochkv.wire.ControllerSnapshot.membership:type_name -> epochkv.wire.Membership
-	1,  // 15: epochkv.wire.ControllerSnapshot.position:type_name -> epochkv.wire.RaftPosition
-	2,  // 16: epochkv.wire.ControllerSnapshot.group:type_name -> epochkv.wire.Group
-	0,  // 17: epochkv.wire.GroupRequest.operation:type_name -> epochkv.wire.GroupOperation
-	15, // 18: epochkv.wire.GroupReply.status:type_name -> epochkv.wire.GroupStatus
-	16, // 19: epochkv.wire.GroupStatus.members:type_name -> epochkv.wire.GroupMemberStatus
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	1,  // 6: epochkv.wire.ConsensusMessage.committed:type_name -> epochkv.wire.RaftPosition
+	5,  // 7: epochkv.wire.ProbeReply.membership:type_name -> epochkv.wire.Membership
+	1,  // 8: epochkv.wire.ProbeReply.last:type_name -> epochkv.wire.RaftPosition
+	2,  // 9: epochkv.wire.ProbeReply.group:type_name -> epochkv.wire.Group
+	2,  // 10: epochkv.wire.ProbeReply.pending_groups:type_name -> epochkv.wire.Group
+	5,  // 11: epochkv.wire.ControllerState.membership:type_name -> epochkv.wire.Membership
+	1,  // 12: epochkv.wire.ControllerState.floor:type_name -> epochkv.wire.RaftPosition
+	9,  // 13: epochkv.wire.ControllerRecord.state:type_name -> epochkv.wire.ControllerState
+	11, // 14: epochkv.wire.ControllerRecord.entry:type_name -> epochkv.wire.ControllerEntry
+	5,  // 15: epochkv.wire.ControllerSnapshot.membership:type_name -> epochkv.wire.Membership
+	1,  // 16: epochkv.wire.ControllerSnapshot.position:type_name -> epochkv.wire.RaftPosition
+	2,  // 17: epochkv.wire.ControllerSnapshot.group:type_name -> epochkv.wire.Group
+	0,  // 18: epochkv.wire.GroupRequest.operation:type_name -> epochkv.wire.GroupOperation
+	15, // 19: epochkv.wire.GroupReply.status:type_name -> epochkv.wire.GroupStatus
+	16, // 20: epochkv.wire.GroupStatus.members:type_name -> epochkv.wire.GroupMemberStatus
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_consensus_proto_init() }
