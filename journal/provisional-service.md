@@ -69,7 +69,13 @@ The quorum rule passed its first 6,000 random seeds. Every failure of the new sc
 An owner that served a split's parent first resigned at the fork, because a child must not evaluate conditions before its inherited entries are applied.
 That cost a failover. It now keeps its role, and holds requests until those entries have committed.
 
+## What a review found
+
+The lease clock ran whenever the owner reached one replica. A provisional owner without the previous owner therefore committed no renewal, but counted that time,
+and expired the leases when the quorum returned. `HasQuorum` now uses the commit rule, and `provisional-without-quorum` fails without that. 18,000 random seeds had not shown it.
+
 ## What remains
 
-A failover needs the controller, and so does a change whose previous owner fails or exits before the controller returns.
+A failover needs the controller, and so does a change whose previous owner fails or exits before the controller returns, or whose
+successor the controller had already begun.
 The postponement stays, since a partition that serves provisionally depends on two nodes instead of one.

@@ -166,11 +166,12 @@ func (c *Copy) GetPhase() (phase wire.OwnerPhase, progressCount uint64) {
 	return c.owner.phase, c.owner.progressCount
 }
 
-// HasQuorum reports whether a serving owner can reach a current replica.
+// HasQuorum reports whether a serving owner can reach enough current replicas to commit.
 func (c *Copy) HasQuorum() bool {
-	return c.IsServing() && slices.ContainsFunc(c.owner.followers, func(f follower) bool {
-		return f.isMember && f.isCurrent && c.config.Peers.IsReachable(f.node)
-	})
+	return c.IsServing() && getQuorumValue(c.owner, func(member ids.Node) int {
+		f := c.owner.findCountedFollower(member)
+		return countIf(member == c.config.Self || f != nil && f.isCurrent && c.config.Peers.IsReachable(member))
+	}) > 0
 }
 
 // Propose appends an entry to the log of an owner, and returns its index.

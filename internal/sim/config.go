@@ -93,5 +93,6 @@ func (s *scheduler) drawSwarmConfig() config {
 	c.callTimeout = pick(r, 50*time.Millisecond, 500*time.Millisecond, 30*time.Second)
 	c.leaseTTL = s.drawDuration(100*time.Millisecond, 2*time.Second).Truncate(time.Millisecond)
 	c.forwardingProbability = pick(r, 0, 0, 0.5)
+	c.nodeTuning.ActivationTimeout = pick(r, 0, 0, time.Nanosecond)
 	return c
 }

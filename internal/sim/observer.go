@@ -50,6 +50,7 @@ type observer struct {
 	epochs, predecessors map[partitionKey]*wire.EpochInfo
 	servers              map[partitionKey]*process
 	stateHashes          map[partitionKey]uint64
+	isActivated          map[partitionKey]bool
 	// registrations maps an incarnation of a node to the nonce for which it was issued.
 	registrations map[[2]uint64]uint64
 	peers         map[*machine]*peerRecord
@@ -60,7 +61,7 @@ func newObserver(s *simulation) *observer {
 	return &observer{
 		simulation: s, nodes: map[uint32]*machine{}, activeEpochs: map[routing.Partition]uint64{},
 		peers: map[*machine]*peerRecord{}, servedEpochs: map[routing.Partition]uint64{}, predecessors: map[partitionKey]*wire.EpochInfo{},
-		revisions: map[partitionKey]*wire.PartitionInfo{}, epochs: map[partitionKey]*wire.EpochInfo{},
+		revisions: map[partitionKey]*wire.PartitionInfo{}, epochs: map[partitionKey]*wire.EpochInfo{}, isActivated: map[partitionKey]bool{},
 		servers: map[partitionKey]*process{}, stateHashes: map[partitionKey]uint64{}, registrations: map[[2]uint64]uint64{},
 	}
 }
@@ -142,6 +143,7 @@ func (o *observer) observePartition(info *wire.PartitionInfo) (previous *wire.Pa
 	if info.Target != nil {
 		o.predecessors[partitionKey{id, info.Target.Number}] = info.Active
 	}
+	o.isActivated[partitionKey{id, info.Active.GetNumber()}] = true
 	raiseInLineage(o.activeEpochs, id, info.Active.GetNumber())
 	_, previous, _ = o.partitions.FindCovering(id)
 	if info.Revision <= previous.GetRevision() || !o.partitions.Set(id, info) {
@@ -195,7 +197,7 @@ func (o *observer) checkCopies(p *process) {
 func (o *observer) checkServer(p *process, view node.CopyView, epoch *wire.EpochInfo) {
 	id := view.Partition
 	key := partitionKey{id, uint64(view.Promised)}
-	if o.servers[key] != p || o.nodes[epoch.GetOwner()] != p.machine || key.number > o.activeEpochs[id] && !view.IsProvisional {
+	if o.servers[key] != p || o.nodes[epoch.GetOwner()] != p.machine || !o.isActivated[key] && !view.IsProvisional {
 		o.simulation.fail("%s serves epoch %d of partition %d, which is %v, was first served by %s, and has active epoch %d",
 			p.machine.name, key.number, id, epoch, o.servers[key].machine.name, o.activeEpochs[id])
 	}

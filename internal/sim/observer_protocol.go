@@ -125,7 +125,7 @@ func (o *observer) checkProvisionalCommit(owner *machine, view node.CopyView, ep
 		return member == epoch.Owner || o.getAcknowledgedIndex(member, view.Partition, epoch.Number) >= uint64(view.AppliedIndex)
 	}
 	previous := findInLineage(o.predecessors, view.Partition, epoch.Number)
-	if len(filter(previous.GetMembers(), hasEntries)) < 2 || !hasEntries(previous.Owner) {
+	if epoch.AcceptsLoss || len(filter(previous.GetMembers(), hasEntries)) < 2 || !hasEntries(previous.Owner) {
 		o.simulation.fail("%s has committed %+v, which a seal of %v can miss", owner.name, view, previous)
 	}
 }

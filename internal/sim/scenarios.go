@@ -46,6 +46,7 @@ func ListScenarios() []Scenario {
 		{"staggered-outage", runStaggeredOutage},
 		{"outage-in-change", runOutageInChange},
 		{"superseded-provisional-owner", runSupersededProvisionalOwner},
+		{"provisional-without-quorum", runProvisionalWithoutQuorum},
 		{"idle-owner", runIdleOwner},
 		{"double-restart", runDoubleRestart},
 		{"forgotten-seal", runForgottenSeal},

@@ -64,3 +64,24 @@ func runSupersededProvisionalOwner(s *simulation) {
 	}
 	s.requireService(s.clients[0])
 }
+
+// runProvisionalWithoutQuorum pauses the previous owner for longer than a TTL, while its successor serves provisionally.
+// No renewal can commit meanwhile, so that time must not count against a lease.
+func runProvisionalWithoutQuorum(s *simulation) {
+	const outage, key = 15 * time.Second, "lease"
+	s.config.partitionCount, s.config.leaseTTL = 1, 8*time.Second
+	s.startCluster()
+	h := s.acquireLease(s.addClient(), key)
+	owner, replica, _ := s.getTargetMembers()
+	s.runUntilStep(stepSeal, func() { s.requestMove(replica) })
+	for _, m := range s.controllers {
+		m.kill(2 * outage)
+	}
+	s.runFor(time.Second)
+	// The holder can neither renew nor release, so only an expiry removes its record.
+	s.cutLinks([]*endpoint{&h.client.endpoint}, getEndpoints(s.nodes), 2*outage)
+	owner.pause(outage, false)
+	s.runFor(outage)
+	err := s.requireAnswer(s.clients[0], newGetRequest(key)).Err
+	s.require(err == nil, "%q expired while the partition could commit no renewal: %v", key, err)
+}
