@@ -44,7 +44,7 @@ func listCommitAndReadBugs() []bug {
 		newBug("acknowledge-before-fsync",
 			insertAfter("node", "AwaitDurable() (offset uint64, isDurable bool) {", "\nif true { return 0, true }")),
 		newBug("commit-counts-recovering",
-			substitution{"replication", "f != nil && f.isCurrent", "f != nil"}),
+			substitution{"replication", "f != nil && f.isCurrent {", "f != nil {"}),
 		newBug("read-counts-recovering",
 			substitution{"replication", "<= epoch && c.isCurrentDurable", "<= epoch"}),
 		newBug("skip-read-confirmation",
