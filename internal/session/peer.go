@@ -42,10 +42,10 @@ type peer struct {
 	// busyAt is the last time at which TakeUnusedAddresses found that the node owes a response.
 	busyAt        time.Duration
 	idleDoublings int
-	// isSuspected is true from a link failure or silence, at suspectedAt, until the next response.
-	isSuspected bool
-	suspectedAt time.Duration
-	obstacle    error
+	// isSuspected is true from a link failure or silence, at suspectedAt, until the next response, at recoveredAt.
+	isSuspected              bool
+	suspectedAt, recoveredAt time.Duration
+	obstacle                 error
 	// isDown is true from a link failure until the next response. Nothing is sent before redialAt.
 	// isFull is true if that failure was a refusal at the node's connection limit.
 	isDown, isFull bool
@@ -75,6 +75,9 @@ func (s *Session) getPeer(address string) *peer {
 
 func (s *Session) markResponsive(p *peer) {
 	s.trackReconnection(p)
+	if p.isSuspected {
+		p.recoveredAt = s.host.Now()
+	}
 	p.heardAt, p.unansweredSince, p.closedAt = s.host.Now(), 0, 0
 	p.isSuspected, p.isDown, p.isFull, p.redialAt, p.obstacle = false, false, false, 0, nil
 }
@@ -205,7 +208,8 @@ func findDenial(peers []*peer) error {
 func (s *Session) checkSilence(call *Call) {
 	now, owner, threshold := s.host.Now(), call.route.members[0], s.scalePeerTimeout(call.target, silenceThreshold)
 	if now-call.dueAt < threshold {
-		s.setCallTimer(call, call.dueAt+threshold)
+		// A few fast answers lower threshold again.
+		s.setCallTimer(call, min(call.dueAt+threshold, now+silenceThreshold))
 		return
 	}
 	// A node that answers other requests is slow, not gone, and would redirect this one by itself.
@@ -217,10 +221,10 @@ func (s *Session) checkSilence(call *Call) {
 		s.suspectSilent(call.target)
 	}
 	s.checkProgress(call)
-	if s.shouldResend(call) {
+	if s.shouldResend(call, threshold) {
 		s.dispatch(call)
 	} else {
-		s.setCallTimer(call, now+threshold)
+		s.setCallTimer(call, now+silenceThreshold)
 	}
 }
 

@@ -30,30 +30,35 @@ func (r *route) recordOutcome(call *Call, response *api.Response) {
 	}
 }
 
-// isOvertaken reports whether the outcome of a later attempt shows that an attempt to next would be answered before
-// the current one. An owner answers a write after all earlier requests that are not parked, however slow it is.
-// A read can pass them, and so shows only that its own path works.
-func (c *Call) isOvertaken(next *peer) bool {
-	route, callID := c.route, c.Request.CallId
-	hasFasterPath := route.answeredCallID > callID && next == route.responder && next != c.target
-	return c.Request.WaitMs == 0 && (route.committedCallID > callID || hasFasterPath)
+// shouldResend reports whether to replace the current attempt of call, which has had no response for threshold.
+func (s *Session) shouldResend(call *Call, threshold time.Duration) bool {
+	next, callID := s.chooseTarget(call), call.Request.CallId
+	switch {
+	case call.route.committedCallID > callID && call.Request.WaitMs == 0:
+		// However slow an owner is, it answers a write after all earlier requests that are not parked.
+		return true
+	case s.isUnreachable(call.target) && !s.isUnreachable(next):
+		return true
+	case next == call.target && next.answeredCallID < callID:
+		// No later request has passed the attempt, so a repetition would only queue behind it.
+		return false
+	default:
+		return s.host.Now()-call.dueAt >= s.getAttemptTimeout(call, threshold)
+	}
 }
 
-// shouldResend reports whether to replace the current attempt of call, which has outlasted the threshold of silence.
-func (s *Session) shouldResend(call *Call) bool {
-	now, next := s.host.Now(), s.chooseTarget(call)
-	if call.isOvertaken(next) || s.isUnreachable(call.target) && !s.isUnreachable(next) {
-		return true
-	}
-	// A repetition on the same connection would only queue behind the attempt, unless a later request has passed it.
-	if next == call.target && next.answeredCallID < call.Request.CallId {
-		return false
-	}
-	timeout := attemptTimeout
-	if call.Request.AllowForwarding && !s.config.ForwardsAll {
+// getAttemptTimeout returns the time after which the current attempt of call counts as lost.
+func (s *Session) getAttemptTimeout(call *Call, threshold time.Duration) time.Duration {
+	now, target, timeout := s.host.Now(), call.target, attemptTimeout
+	hasRecovered := !target.isSuspected && target.recoveredAt > call.dueAt && target.answeredCallID > call.Request.CallId
+	switch {
+	case call.Request.AllowForwarding && !s.config.ForwardsAll:
 		timeout = forwardedAttemptTimeout
+	case hasRecovered && now-target.recoveredAt >= threshold/2:
+		// The node has had time for its backlog. A flapping link works now, and may not after attemptTimeout.
+		timeout = threshold
 	}
-	return now-call.dueAt >= max(timeout, min(call.getAge(now)/timeoutAgeDivisor, maxAttemptTimeout))
+	return max(timeout, min(call.getAge(now)/timeoutAgeDivisor, maxAttemptTimeout))
 }
 
 // getAge returns the time since the answer to the first attempt was due.

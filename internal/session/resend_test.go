@@ -75,17 +75,43 @@ func TestReplicaThatLosesForwardedRequestsDelaysOnlyOneCall(t *testing.T) {
 	expectAtMost(t, "time for 10 reads", h.now-startedAt, 800*time.Millisecond)
 }
 
-func TestForwardedReadMovesToTheOwnerOnceThatHasAnswered(t *testing.T) {
-	h := newForwardingHarness(t)
-	h.serve = serveNothing
-	lost, startedAt := h.start(newGet("k"), 0), h.now
-	h.advance(roundTrip)
+// Each cut is too short for forwarding, and a repetition after attemptTimeout would always meet the next one.
+func TestReadsPassAFlappingLinkWhileItWorks(t *testing.T) {
+	h := newHarness(t, 1, Config{})
+	h.warmUp()
+	var longestWait time.Duration
+	for index := range 400 {
+		h.silent["a"] = index/20%2 == 0
+		startedAt := h.now
+		h.session.Do(newGet("k"), 0, func(Result) { longestWait = max(longestWait, h.now-startedAt) })
+		h.advance(attemptTimeout / 40)
+	}
+	h.expectIdle()
+	expectAtMost(t, "longest wait", longestWait, 1500*time.Millisecond)
+}
+
+func TestThrottleWhoseCallsAreLostRecovers(t *testing.T) {
+	const delay = 900 * time.Millisecond
+	h := newHarness(t, 1, Config{})
+	h.warmUp()
+	// A cut delays two answers, which start a throttle and lengthen the timeouts, and loses all other requests.
+	h.serve = func(sent attempt) *api.Response {
+		if sent.CallId <= h.sent[1].CallId {
+			h.schedule(delay, func() { h.reply(sent, &api.Response{}) })
+		}
+		return nil
+	}
+	var lost *future
+	for range 100 {
+		lost = h.start(newGet("k"), 0)
+	}
+	h.advance(delay + roundTrip)
 	h.serveStatuses()
-	delete(h.silent, "a")
-	h.advance(200 * time.Millisecond)
-	h.do(newGet("k"))
-	expectError(t, h.wait(lost).Err, nil)
-	expectAtMost(t, "wait", h.now-startedAt, silenceThreshold+roundTrip)
+	for range 20 {
+		h.session.Start(&Call{Request: newGet("k"), IsSheddable: true, Handler: HandlerFunc(func(Result) {})})
+		h.advance(50 * time.Millisecond)
+	}
+	expectEqual(t, "lost call has succeeded", lost.isDone && lost.Err == nil, true)
 }
 
 func TestTimeoutGrowsUntilSlowForwardingSucceeds(t *testing.T) {

@@ -14,6 +14,9 @@ const (
 	throttleInterval = 20 * time.Millisecond
 	// minWindow is the number of calls that a route can always have in progress.
 	minWindow = 8
+	// maxAdmissionGap is the time after which one call is sent although the window is full. The calls in the window may
+	// have been lost, which only the answer to a later call shows.
+	maxAdmissionGap = silenceThreshold
 	// backlogMargin is the number of calls by which a backlog may grow, besides a quarter of its size.
 	backlogMargin = 64
 	// maxShedKeyCount bounds the memory of throttle.shedKeys.
@@ -40,6 +43,8 @@ type throttle struct {
 	window float64
 	// isSlow tells whether the last answer took more than overloadLatency.
 	isSlow bool
+	// admittedAt is the time at which a held call was last sent.
+	admittedAt time.Duration
 	// queues holds the calls that have not been sent, by priority and oldest first. Their dueAt is their time of arrival.
 	queues [priorityCount]callSet
 	// shedKeys holds the routing hashes of the keys whose last renewal was refused.
@@ -78,8 +83,8 @@ func (t *throttle) handleTimer() {
 	s := t.session
 	s.timers.set(&t.timer, s.host.Now()+throttleInterval)
 	t.window *= 1 - float64(throttleInterval)/float64(overloadLatency)
-	for call := t.findHeld(0); call != nil && t.route.calls.count < int(t.window)+minWindow; call = t.findHeld(0) {
-		call.isAdmitted = true
+	for call := t.findHeld(0); call != nil && t.canAdmit(); call = t.findHeld(0) {
+		call.isAdmitted, t.admittedAt = true, s.host.Now()
 		s.dispatch(call)
 	}
 	if t.findHeld(0) == nil && (!t.isSlow || t.route.calls.count == 0) {
@@ -87,6 +92,10 @@ func (t *throttle) handleTimer() {
 	} else {
 		t.shed()
 	}
+}
+
+func (t *throttle) canAdmit() bool {
+	return t.route.calls.count < int(t.window)+minWindow || t.session.host.Now()-t.admittedAt >= maxAdmissionGap
 }
 
 // findHeld returns the first call, by priority and age, that has been held for at least minWait, or nil.

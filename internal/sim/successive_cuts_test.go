@@ -53,37 +53,60 @@ func (s *simulation) discardDelayedMessages() {
 	}
 }
 
-// runSuccessiveCuts follows the full form of `epochkv verify --scenario one-way-cut`: each cut lasts until a probe
-// has been served, and the next follows at once. A call that is not resent in time thus meets one cut after another.
+// runOpenLoop starts an operation every 10 ms on average, without waiting for the previous one.
+func (c *client) runOpenLoop() {
+	c.startOperation(c.simulation.drawTag(), func() {})
+	c.runAfterThinking(10*time.Millisecond, c.runOpenLoop)
+}
+
+// runOpenReadLoop is runOpenLoop for a client that never sees one of its writes commit.
+func (c *client) runOpenReadLoop() {
+	s, startedAt := c.simulation, c.simulation.now
+	c.session.Do(newGetRequest(probeKey), 0, func(session.Result) { s.longestWait = max(s.longestWait, s.now-startedAt) })
+	c.runAfterThinking(30*time.Millisecond, c.runOpenReadLoop)
+}
+
+// runCut cuts and heals a subset of one member's links flapCount times, and then cuts it until probe has been served.
+func (s *simulation) runCut(probe *client, subset int, isOwner bool, flapCount int) {
+	victim, first, second := s.getTargetMembers()
+	if !isOwner {
+		victim, first = first, victim
+	}
+	groups := [][]*endpoint{{&first.endpoint}, {&second.endpoint}, getEndpoints(s.controllers), s.listEndpoints()[len(s.machines):]}
+	for range flapCount {
+		duration := time.Duration(s.drawInt(100, 999)) * time.Millisecond
+		s.cutSubset(&victim.endpoint, groups, subset, duration)
+		s.runFor(duration)
+		s.discardDelayedMessages()
+		s.runFor(duration)
+	}
+	s.cutSubset(&victim.endpoint, groups, subset, indefinitely)
+	s.runFor(time.Second)
+	s.requireAnswer(probe, s.newPutRequest(probeKey))
+	s.requireAnswer(probe, newGetRequest(probeKey))
+	s.cutSubset(&victim.endpoint, groups, subset, 0)
+	s.discardDelayedMessages()
+	s.waitUntilHealthy()
+}
+
+// runSuccessiveCuts follows the full form of `epochkv verify --scenario one-way-cut`. A call that is not resent while
+// its path works meets one cut after another.
 func runSuccessiveCuts(s *simulation) {
-	const cutCount, maxWait = 60, 3 * time.Second
+	const maxWait = 5 * time.Second
 	c := &s.config
 	c.partitionCount, c.clientCount, c.tagCount = 1, 0, 64
 	c.nodeTuning.AppendBytes, c.nodeTuning.LogMemoryBytes, c.nodeTuning.MinLogBytes = 1<<16, 1<<20, 1<<20
 	s.startCluster()
-	probe, caller := s.addLossyClient(), s.addLossyClient()
-	var runOpenLoop func()
-	runOpenLoop = func() {
-		caller.startOperation(s.drawTag(), func() {})
-		caller.runAfterThinking(10*time.Millisecond, runOpenLoop)
+	probe, caller, reader := s.addLossyClient(), s.addLossyClient(), s.addLossyClient()
+	caller.run(caller.runOpenLoop)
+	reader.run(reader.runOpenReadLoop)
+	for range 8 {
+		subset := s.drawInt(1, 255)
+		s.runCut(probe, subset, true, 0)
+		s.runCut(probe, subset, false, 0)
+		s.runCut(probe, s.drawInt(1, 255), true, 8)
 	}
-	caller.run(runOpenLoop)
-	subsets := s.random.Perm(255)
-	for index := range cutCount {
-		victim, first, second := s.getTargetMembers()
-		if index%2 == 1 {
-			victim, first = first, victim
-		}
-		groups := [][]*endpoint{{&first.endpoint}, {&second.endpoint}, getEndpoints(s.controllers), {&probe.endpoint, &caller.endpoint}}
-		subset := subsets[index/2] + 1
-		s.cutSubset(&victim.endpoint, groups, subset, indefinitely)
-		s.runFor(time.Second)
-		s.requireAnswer(probe, s.newPutRequest(probeKey))
-		s.requireAnswer(probe, newGetRequest(probeKey))
-		s.cutSubset(&victim.endpoint, groups, subset, 0)
-		s.discardDelayedMessages()
-		s.waitUntilHealthy()
-	}
+	s.stopLoad()
 	s.requireNoFailedCall(maxWait)
 }
 
