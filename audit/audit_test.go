@@ -16,22 +16,30 @@ import (
 // timingRules depend on the speed of the machine, and so are not part of a unit test.
 var timingRules = []string{"failover-bound", "failed-request", "late-expiry", "expired-waiter", "live-holder"}
 
-func TestRecordedTraceIsAcceptedUntilItIsAltered(t *testing.T) {
-	c := startCluster(t)
-	config := recorder.Config{Machine: "r1", Binary: c.Binary, Controllers: c.controllers, WorkerCount: 6, Interval: 10 * time.Millisecond}
+// recordDuring returns the trace of a recorder that runs until action returns.
+func (c *cluster) recordDuring(t *testing.T, action func()) *trace.Trace {
+	config := recorder.Config{Machine: "r1", Binary: c.Binary, WorkerCount: 6, Interval: 10 * time.Millisecond, IsOperator: true}
 	for _, node := range c.nodes {
 		config.Nodes = append(config.Nodes, recorder.Node{Machine: node.ID, Address: node.Address, HTTPAddress: node.HTTPAddress})
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-	defer cancel()
+	for _, member := range c.controllers {
+		config.Controllers = append(config.Controllers, member.Address)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
 	var file bytes.Buffer
-	if err := recorder.Record(ctx, config, &file); err != nil {
-		t.Fatal(err)
-	}
+	result := make(chan error, 1)
+	go func() { result <- recorder.Record(ctx, config, &file) }()
+	action()
+	cancel()
+	requireSuccess(t, <-result)
 	recorded, err := trace.Read(&file)
-	if err != nil {
-		t.Fatal(err)
-	}
+	requireSuccess(t, err)
+	return recorded
+}
+
+func TestRecordedTraceIsAcceptedUntilItIsAltered(t *testing.T) {
+	c := startCluster(t)
+	recorded := c.recordDuring(t, func() { time.Sleep(3 * time.Second) })
 	for _, violation := range checker.Check(recorded, nil).Violations {
 		if !slices.Contains(timingRules, violation.Rule) {
 			t.Errorf("%s: %s", violation.Rule, violation.Detail)
@@ -48,6 +56,22 @@ func TestRecordedTraceIsAcceptedUntilItIsAltered(t *testing.T) {
 	finalList.Result.Records[0].Value = "altered"
 	if !slices.ContainsFunc(checker.Check(recorded, nil).Violations, func(violation checker.Violation) bool { return violation.Rule == "linearizable" }) {
 		t.Error("a trace with an altered value is linearizable, expected a violation")
+	}
+}
+
+func TestCheckerLocatesEachKeyInThePartitionThatTheClusterNames(t *testing.T) {
+	c := startCluster(t)
+	var partitions []trace.Partition
+	requireSuccess(t, c.Run(t.Context(), &partitions, "partition", "list"))
+	for index := range 8 {
+		key, _ := getCounterKeys(index)
+		var located trace.Partition
+		requireSuccess(t, c.Run(t.Context(), &located, "partition", "locate", key))
+		for _, partition := range partitions {
+			if partition.MayContain(key) != (partition.ID == located.ID) {
+				t.Errorf("MayContain(%q) of %+v is %t, expected true only for partition %s", key, partition, partition.MayContain(key), located.ID)
+			}
+		}
 	}
 }
 

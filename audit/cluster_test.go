@@ -6,6 +6,8 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
@@ -26,6 +28,7 @@ import (
 type process struct {
 	ID, Role, Address string
 	HTTPAddress       string `json:"http_address"`
+	DataDirectory     string `json:"data_dir"`
 	PID               int
 	Command           []string
 }
@@ -35,7 +38,7 @@ type cluster struct {
 	access.Command
 	directory   string
 	nodes       map[string]process
-	controllers []string
+	controllers []process
 }
 
 // TestMain builds epochkv, unless the variable EPOCHKV names a binary.
@@ -58,6 +61,13 @@ func requireSuccess(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+func requireError(t *testing.T, subject string, err, expected error) {
+	t.Helper()
+	if !errors.Is(err, expected) {
+		t.Fatalf("%s: error %v, expected %v", subject, err, expected)
 	}
 }
 
@@ -95,11 +105,17 @@ func startProcess(t *testing.T, command *exec.Cmd) {
 
 // startCluster runs "epochkv dev" with flags until the test ends.
 func startCluster(t *testing.T, flags ...string) *cluster {
+	return startCustomCluster(t, os.Getenv("EPOCHKV"), nil, flags...)
+}
+
+// startCustomCluster is startCluster with binary, and with variables added to the environment of its servers.
+func startCustomCluster(t *testing.T, binary string, variables []string, flags ...string) *cluster {
 	if testing.Short() {
 		t.Skip("runs a cluster")
 	}
-	c := &cluster{Command: access.Command{Binary: os.Getenv("EPOCHKV")}, directory: t.TempDir(), nodes: map[string]process{}}
+	c := &cluster{Command: access.Command{Binary: binary}, directory: t.TempDir(), nodes: map[string]process{}}
 	command := exec.Command(c.Binary, append([]string{"dev", "--base-port=0", "--partitions=4", "--data-dir", c.directory}, flags...)...)
+	command.Env = append(os.Environ(), variables...)
 	output, err := command.StdoutPipe()
 	requireSuccess(t, err)
 	startProcess(t, command)
@@ -116,7 +132,7 @@ func startCluster(t *testing.T, flags ...string) *cluster {
 		if server.Role == "node" {
 			c.nodes[server.ID], c.Endpoints = server, append(c.Endpoints, server.Address)
 		} else {
-			c.controllers = append(c.controllers, server.Address)
+			c.controllers = append(c.controllers, server)
 		}
 	}
 	return c
@@ -130,6 +146,40 @@ func (c *cluster) signalNodes(t *testing.T, signal syscall.Signal, ids ...string
 		}
 		requireSuccess(t, syscall.Kill(node.PID, signal))
 	}
+}
+
+func (c *cluster) waitUntilHealthy(t *testing.T) {
+	waitUntilSuccess(t, func() error {
+		var status struct{ Healthy bool }
+		if err := c.Run(t.Context(), &status, "status"); err != nil || status.Healthy {
+			return err
+		}
+		return errors.New("the cluster is not healthy")
+	})
+}
+
+// stopServer sends SIGTERM to server, and returns once it has exited.
+func stopServer(t *testing.T, server process) {
+	requireSuccess(t, syscall.Kill(server.PID, syscall.SIGTERM))
+	waitUntilSuccess(t, func() error {
+		if descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/fd/*", server.PID)); len(descriptors) > 0 {
+			return fmt.Errorf("server %s has not exited", server.ID)
+		}
+		return nil
+	})
+}
+
+// fetchStatus returns the HTTP status of a GET of url with header, whose Host replaces that of url.
+func fetchStatus(t *testing.T, config *tls.Config, url string, header http.Header) (int, error) {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
+	requireSuccess(t, err)
+	maps.Copy(request.Header, header)
+	request.Host = header.Get("Host")
+	response, err := (&http.Transport{TLSClientConfig: config, DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return 0, err
+	}
+	return response.StatusCode, response.Body.Close()
 }
 
 func (c *cluster) openClient(t *testing.T, config *tls.Config) *client.Client {
@@ -149,11 +199,11 @@ func (c *cluster) issueIdentity(t *testing.T, flags ...string) (string, *tls.Con
 }
 
 // openInterfaces returns the Go client, gRPC and HTTP of a cluster that uses TLS, by name.
-func (c *cluster) openInterfaces(t *testing.T, config *tls.Config) map[string]access.Executor {
+func (c *cluster) openInterfaces(t *testing.T, config *tls.Config) map[string]access.Store {
 	address := c.nodes["n1"].HTTPAddress
 	connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(credentials.NewTLS(config)), grpc.WithNoProxy())
 	requireSuccess(t, err)
 	context.AfterFunc(t.Context(), func() { connection.Close() })
 	web := access.HTTP{Address: address, Client: &http.Client{Transport: &http.Transport{DialContext: (&tls.Dialer{Config: config}).DialContext, DisableKeepAlives: true}}}
-	return map[string]access.Executor{"go": access.GoClient{Client: c.openClient(t, config)}, "grpc": access.NewGateway(connection), "http": access.NewGateway(web)}
+	return map[string]access.Store{"go": access.GoClient{Client: c.openClient(t, config)}, "grpc": access.NewGateway(connection), "http": access.NewGateway(web)}
 }

@@ -1,7 +1,11 @@
 package main
 
 import (
+	"crypto/tls"
 	"fmt"
+	"net/http"
+	"os"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -52,6 +56,85 @@ func TestWriteAppliesAtEachSizeLimitAndNotAbove(t *testing.T) {
 					t.Errorf("%s of size %d through %s: error %q and applied=%t, expected a limit of %d", test.subject, size, name, write.Error, hasApplied, test.limit)
 				}
 			}
+		}
+	}
+}
+
+func TestTransactionAbove4MiBAndInvalidTTLApplyNothing(t *testing.T) {
+	ctx, store := t.Context(), startCluster(t).openClient(t, nil)
+	value := make([]byte, 1000<<10)
+	writes, reads := client.NewTransaction().Put("{t}/marker", nil), client.NewTransaction().Put("{t}/marker", nil)
+	for index := range 5 {
+		key := fmt.Sprintf("{t}/%d", index)
+		_, err := store.Put(ctx, key, value)
+		requireSuccess(t, err)
+		writes.Put(key, value)
+		reads.Get(key)
+	}
+	for subject, transaction := range map[string]*client.Transaction{"writes of 5,000 KiB": writes, "reads of 5,000 KiB": reads} {
+		_, err := store.Commit(ctx, transaction)
+		requireError(t, subject, err, client.ErrTooLarge)
+	}
+	const week = 7 * 24 * time.Hour
+	for limit, invalid := range map[time.Duration]time.Duration{100 * time.Millisecond: 99 * time.Millisecond, week: week + time.Millisecond} {
+		_, err := store.AcquireLease(ctx, limit.String(), "holder", limit, nil)
+		requireSuccess(t, err)
+		_, err = store.AcquireLease(ctx, "{t}/marker", "holder", invalid, nil)
+		requireError(t, "TTL of "+invalid.String(), err, client.ErrInvalid)
+	}
+	_, err := store.Get(ctx, "{t}/marker")
+	requireError(t, "read after the refusals", err, client.ErrNotFound)
+}
+
+func TestQuotaRefusesOnlyGrowth(t *testing.T) {
+	for _, quota := range []string{"EPOCHKV_MEMORY_QUOTA=4MiB", "EPOCHKV_DISK_QUOTA=260MiB"} {
+		t.Run(quota, func(t *testing.T) {
+			ctx, store := t.Context(), startCustomCluster(t, os.Getenv("EPOCHKV"), []string{quota}, "--partitions=1").openClient(t, nil)
+			lease, err := store.AcquireLease(ctx, "lease", "holder", time.Hour, nil)
+			requireSuccess(t, err)
+			var keys []string
+			value := make([]byte, 256<<10)
+			for err == nil && len(keys) < 256 {
+				keys = append(keys, strconv.Itoa(len(keys)))
+				_, err = store.Put(ctx, keys[len(keys)-1], value)
+			}
+			requireError(t, "last put", err, client.ErrQuotaExceeded)
+			t.Logf("put %d of 256 KiB was refused", len(keys))
+			stored, refused := keys[:len(keys)-1], keys[len(keys)-1]
+			_, err = store.Get(ctx, refused)
+			requireError(t, "read of the refused key", err, client.ErrNotFound)
+
+			operations := []client.Operation{client.OpRenew("lease", lease.Token, nil), client.OpRelease("lease", lease.Token)}
+			for _, key := range stored {
+				operations = append(operations, client.OpGet(key), client.OpDelete(key))
+			}
+			for index, operation := range append(operations, client.OpPut(refused, value)) {
+				_, err := store.Execute(ctx, operation)
+				requireError(t, fmt.Sprintf("operation %d of %d after the refusal", index+1, len(operations)+1), err, nil)
+			}
+		})
+	}
+}
+
+func TestTenantAtItsConnectionLimitLeavesRoomForAnother(t *testing.T) {
+	const limit = 8
+	c := startCustomCluster(t, os.Getenv("EPOCHKV"), []string{fmt.Sprint("EPOCHKV_MAX_CLIENT_CONNECTIONS=", limit)}, "--tls")
+	_, heavy := c.issueIdentity(t, "--role=client", "--read=", "--name=heavy")
+	_, light := c.issueIdentity(t, "--role=client", "--read=", "--name=light")
+	url := "https://" + c.nodes["n1"].HTTPAddress + "/v1/"
+	for index := range limit {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url+"watch?key=key", nil)
+		requireSuccess(t, err)
+		response, err := (&http.Transport{TLSClientConfig: heavy}).RoundTrip(request)
+		requireSuccess(t, err)
+		defer response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			t.Fatalf("connection %d: status %d, expected 200", index+1, response.StatusCode)
+		}
+	}
+	for config, expected := range map[*tls.Config]int{heavy: http.StatusServiceUnavailable, light: http.StatusNotFound} {
+		if status, err := fetchStatus(t, config, url+"kv/key", nil); status != expected {
+			t.Errorf("a further connection: status %d, error %v, expected %d", status, err, expected)
 		}
 	}
 }

@@ -44,6 +44,7 @@ func newPlanCommand() *cobra.Command {
 	flags.IntVar(&config.NodeCount, "nodes", 6, "number of storage nodes")
 	flags.IntVar(&config.RecorderCount, "recorders", 1, "number of recorder machines")
 	flags.StringSliceVar(&config.Excluded, "exclude", nil, "faults that the environment cannot make")
+	flags.BoolVar(&config.HasOnlyControllerOutages, "only-controller-outages", false, "draw no other kind of episode")
 	command.RunE = func(*cobra.Command, []string) error {
 		plan, err := faults.DrawPlan(config)
 		for _, step := range plan {
@@ -65,7 +66,7 @@ func newRecordCommand() *cobra.Command {
 	flags.StringVar(&config.Binary, "epochkv", "epochkv", "path of the epochkv binary")
 	flags.IntVar(&config.WorkerCount, "workers", 18, "number of workers that use the registers")
 	flags.DurationVar(&config.Interval, "interval", 30*time.Millisecond, "mean delay between the requests of a worker")
-	flags.BoolVar(&config.IsOperator, "operator", false, "also move and split partitions; set it on one recorder")
+	flags.BoolVar(&config.IsOperator, "operator", false, "also move and split partitions, and in a burst after each SIGUSR1; set it on one recorder")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		for _, node := range nodes {
 			fields := strings.Split(node, "=")
@@ -77,6 +78,9 @@ func newRecordCommand() *cobra.Command {
 		if len(config.Nodes) == 0 || len(config.Controllers) == 0 || config.Interval <= 0 {
 			return errors.New("--nodes and --controllers are required, and --interval must be positive")
 		}
+		burstSignals := make(chan os.Signal, 1)
+		signal.Notify(burstSignals, syscall.SIGUSR1)
+		config.BurstSignals = burstSignals
 		file, err := os.Create(arguments[0])
 		if err != nil {
 			return err
@@ -129,6 +133,6 @@ func printReport(report checker.Report, exampleCount int) {
 	for _, name := range slices.Sorted(maps.Keys(report.Counts)) {
 		fmt.Printf("%9d %s\n", report.Counts[name], name)
 	}
-	fmt.Printf("%d operations, %d episodes, %v exempt from promise 5, longest wait %v, %d violations\n", report.Counts["operations"],
-		report.Counts["episodes"], report.ExemptDuration.Round(time.Second), report.LongestWait.Round(time.Millisecond), len(report.Violations))
+	fmt.Printf("%d operations, %d episodes, longest wait %v, %d violations\n",
+		report.Counts["operations"], report.Counts["episodes"], report.LongestWait.Round(time.Millisecond), len(report.Violations))
 }

@@ -63,6 +63,19 @@ func checkFencing(ctx context.Context, store *client.Client, lostToken uint64) e
 	return nil
 }
 
+// readFirstEvents returns the error of a watch of all keys from cursor, or nil once it has an event.
+func readFirstEvents(ctx context.Context, store *client.Client, cursor client.Cursor) error {
+	ctx, cancel := context.WithTimeout(ctx, client.DefaultRequestTimeout)
+	defer cancel()
+	watcher, err := store.Watch(ctx, "", client.WatchOptions{Prefix: true, After: cursor})
+	if err != nil {
+		return err
+	}
+	defer watcher.Close()
+	_, err = watcher.Next(ctx)
+	return err
+}
+
 // backUpUnderLoad saves file during writes and a split. It returns the counts that were acknowledged before and after.
 func backUpUnderLoad(t *testing.T, c *cluster, file string) (before, after []int64) {
 	store := c.openClient(t, nil)
@@ -108,6 +121,8 @@ func TestRestoreHasEveryEarlierWriteAndReusesNoToken(t *testing.T) {
 	before, after := backUpUnderLoad(t, source, file)
 	lost, err := sourceStore.AcquireLease(ctx, fencedKey, "old", time.Hour, nil)
 	requireSuccess(t, err)
+	list, err := sourceStore.List(ctx, "", client.ListOptions{})
+	requireSuccess(t, err)
 
 	content, err := os.ReadFile(file)
 	requireSuccess(t, err)
@@ -120,12 +135,51 @@ func TestRestoreHasEveryEarlierWriteAndReusesNoToken(t *testing.T) {
 	if held, err := store.AcquireLease(ctx, "saved", "new", time.Hour, nil); !errors.Is(err, client.ErrLeaseHeld) || held.Holder != "old" || held.Token <= saved.Token {
 		t.Errorf("restored lease %+v, error %v, expected the old holder with a token above %d", held, err, saved.Token)
 	}
+	requireError(t, "watch from a cursor of the old cluster", readFirstEvents(ctx, store, list.Cursor), client.ErrWrongCluster)
 
 	if checkCounters(ctx, store, after) == nil {
 		t.Error("negative control: checkCounters accepts a cluster that lacks the writes after the backup")
 	}
 	if checkFencing(ctx, startCluster(t).openClient(t, nil), lost.Token) == nil {
 		t.Error("negative control: checkFencing accepts a new cluster without a restore")
+	}
+}
+
+func TestInterruptedRestoreBlocksOthersAndCanBeRepeated(t *testing.T) {
+	const keyCount = 50000
+	ctx, file := t.Context(), filepath.Join(t.TempDir(), "backup")
+	source, target := startCluster(t), startCluster(t)
+	requireSuccess(t, source.Run(ctx, nil, "backup", file+".other"))
+	var puts []client.Operation
+	for index := range keyCount {
+		puts = append(puts, client.OpPut(strconv.Itoa(index), []byte(strconv.Itoa(index))))
+	}
+	sourceStore, store := source.openClient(t, nil), target.openClient(t, nil)
+	for batch := range slices.Chunk(puts, 1000) {
+		for _, result := range sourceStore.Batch(ctx, batch...) {
+			requireSuccess(t, result.Err)
+		}
+	}
+	requireSuccess(t, source.Run(ctx, nil, "backup", file))
+
+	restore := exec.Command(target.Binary, "restore", file, "--endpoints", target.Endpoints[0])
+	startProcess(t, restore)
+	listContext, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for hasBegun := false; !hasBegun; {
+		list, err := store.List(listContext, "", client.ListOptions{Limit: 1})
+		requireSuccess(t, err)
+		hasBegun = list.HasMore
+	}
+	requireSuccess(t, restore.Process.Kill())
+	target.requireRefusal(t, "epochkv/restore-in-progress", "backup", file+".partial")
+	target.requireRefusal(t, "restore of another backup", "restore", file+".other")
+
+	requireSuccess(t, target.Run(ctx, nil, "restore", file))
+	list, err := store.List(ctx, "", client.ListOptions{})
+	requireSuccess(t, err)
+	if len(list.Records) != keyCount || slices.ContainsFunc(list.Records, func(record client.Record) bool { return string(record.Value) != record.Key }) {
+		t.Errorf("%d records, expected %d whose values equal their keys", len(list.Records), keyCount)
 	}
 }
 
@@ -164,14 +218,5 @@ func TestAcceptedLossKeepsTheSurvivingCopyAndReusesNoToken(t *testing.T) {
 
 	waitUntilSuccess(t, func() error { return c.Run(ctx, nil, "partition", "accept-loss", partition.ID) })
 	requireSuccess(t, errors.Join(checkCounters(ctx, store, []int64{1}), checkFencing(ctx, store, lost.Token)))
-	watchContext, cancel := context.WithTimeout(ctx, client.DefaultRequestTimeout)
-	defer cancel()
-	watcher, err := store.Watch(watchContext, "", client.WatchOptions{Prefix: true, After: list.Cursor})
-	if err == nil {
-		defer watcher.Close()
-		_, err = watcher.Next(watchContext)
-	}
-	if !errors.Is(err, client.ErrHistoryLost) {
-		t.Errorf("watch from a cursor before the loss: error %v, expected ErrHistoryLost", err)
-	}
+	requireError(t, "watch from a cursor before the loss", readFirstEvents(ctx, store, list.Cursor), client.ErrHistoryLost)
 }

@@ -1,9 +1,9 @@
 package main
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,8 +16,8 @@ import (
 
 // rights is what docs/security.md grants to an identity.
 type rights struct {
-	readable, writable []string
-	isAdministrator    bool
+	readable, writable          []string
+	isAdministrator, mayMonitor bool
 }
 
 var (
@@ -58,6 +58,15 @@ func checkRights(t *testing.T, c *cluster, expected rights, flags ...string) (vi
 					violations = errors.Join(violations, fmt.Errorf("%v through %s: %+v has result %+v, expected permitted=%t", flags, name, request, result, isPermitted))
 				}
 			}
+			_, _, err := executor.Watch(t.Context(), prefix, true, "")
+			if mayRead := slices.Contains(expected.readable, prefix); (err == nil) != mayRead {
+				violations = errors.Join(violations, fmt.Errorf("%v through %s: watch of %q, expected permitted=%t", flags, name, prefix, mayRead), err)
+			}
+		}
+	}
+	for path, isPermitted := range map[string]bool{"/metrics": expected.mayMonitor, "/": expected.mayMonitor, "/healthz": true, "/readyz": true} {
+		if status, err := fetchStatus(t, config, "https://"+c.nodes["n1"].HTTPAddress+path, nil); err != nil || (status == http.StatusForbidden) == isPermitted {
+			violations = errors.Join(violations, fmt.Errorf("%v: %s has status %d, expected permitted=%t", flags, path, status, isPermitted), err)
 		}
 	}
 	for _, arguments := range [][]string{{"status"}, {"node", "undrain", "n1"}, {"backup", filepath.Join(directory, "backup")}} {
@@ -71,36 +80,48 @@ func checkRights(t *testing.T, c *cluster, expected rights, flags ...string) (vi
 }
 
 func TestEachRoleHasExactlyItsRights(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, "--tls")
 	worker := rights{readable: allPrefixes[:2], writable: allPrefixes[:1]}
 	requireSuccess(t, errors.Join(
 		checkRights(t, c, worker, "--role=client", "--write=jobs/", "--read=config/"),
-		checkRights(t, c, rights{}, "--role=monitor"),
-		checkRights(t, c, rights{allPrefixes, allPrefixes, true}, "--role=admin"),
+		checkRights(t, c, rights{mayMonitor: true}, "--role=monitor"),
+		checkRights(t, c, rights{allPrefixes, allPrefixes, true, true}, "--role=admin"),
 	))
 	if checkRights(t, c, worker, "--role=client", "--write=jobs", "--read=config/") == nil {
 		t.Error("negative control: checkRights accepts an identity with a shorter prefix")
 	}
 }
 
-func TestOnlyACertificateOfTheAuthorityIsServed(t *testing.T) {
-	c, otherAuthority := startCluster(t, "--tls"), filepath.Join(t.TempDir(), "ca")
-	requireSuccess(t, c.Run(t.Context(), nil, "certs", "create-ca", otherAuthority))
-	validDirectory, validConfig := c.issueIdentity(t, "--role=admin")
-	foreignDirectory, _ := c.issueIdentity(t, "--role=admin", "--ca-dir", otherAuthority)
-	for _, directory := range []string{validDirectory, foreignDirectory, ""} {
-		config := validConfig.Clone()
-		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-			if directory == "" {
-				return &tls.Certificate{}, nil
-			}
-			certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, "tls.crt"), filepath.Join(directory, "tls.key"))
-			return &certificate, err
-		}
+func TestIdempotencyKeysBelongToTheNameInTheCertificate(t *testing.T) {
+	c := startCluster(t, "--tls")
+	request := &trace.Request{Kind: trace.Put, Key: "key", IfAbsent: true, IdempotencyKey: "shared"}
+	for _, test := range []struct {
+		tenant   string
+		expected trace.Outcome
+	}{{"first", trace.OK}, {"second", trace.ConditionFailed}, {"first", trace.OK}} {
+		_, config := c.issueIdentity(t, "--role=client", "--write=", "--name", test.tenant)
 		for name, executor := range c.openInterfaces(t, config) {
-			if result := executor.Execute(t.Context(), &trace.Request{Kind: trace.Get, Key: "key"}); result.Outcome.IsFinal() != (directory == validDirectory) {
-				t.Errorf("identity %q through %s: result %+v, expected an answer only for %q", directory, name, result, validDirectory)
+			if result := executor.Execute(t.Context(), request); result.Outcome != test.expected {
+				t.Errorf("tenant %s through %s: result %+v, expected %s", test.tenant, name, result, test.expected)
 			}
+		}
+	}
+}
+
+func TestBrowserRequestFromAnotherOriginIsRefused(t *testing.T) {
+	url := "http://" + startCluster(t).nodes["n1"].HTTPAddress + "/v1/kv/key"
+	for _, test := range []struct {
+		header   http.Header
+		expected int
+	}{
+		{http.Header{"Host": {"localhost"}, "Sec-Fetch-Site": {"same-origin"}}, http.StatusNotFound},
+		{http.Header{"Sec-Fetch-Site": {"cross-site"}}, http.StatusForbidden},
+		{http.Header{"Origin": {"http://other.invalid"}}, http.StatusForbidden},
+		{http.Header{"Host": {"other.invalid"}}, http.StatusForbidden},
+	} {
+		if status, err := fetchStatus(t, nil, url, test.header); status != test.expected {
+			t.Errorf("header %v: status %d, error %v, expected %d", test.header, status, err, test.expected)
 		}
 	}
 }

@@ -3,7 +3,9 @@ package checker
 import (
 	"strings"
 
+	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/audit/trace"
+	"github.com/epochkv/epochkv/client"
 )
 
 // mergeAttempts makes one operation of all calls with an ID. It lasts from the first call to the first answer, and
@@ -31,6 +33,11 @@ func (c *checker) mergeAttempts() {
 			c.Counts["repetition after an answer"]++
 			if !isSameOutcome(merged.Result, attempt.Result) {
 				c.addViolation("first-outcome", "a repetition has another outcome", merged, attempt)
+			}
+		case attempt.IsResolution && attempt.Return-attempt.Call < trace.ResolutionTimeout:
+			c.Counts["expired outcomes"]++
+			if attempt.Return < merged.Call+client.GetLeaseValidity(api.OutcomeRetention) {
+				c.addViolation("outcome-retention", "a stored outcome expired early", merged, attempt)
 			}
 		}
 	}

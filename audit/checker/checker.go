@@ -27,16 +27,14 @@ type Report struct {
 	Counts map[string]int
 	// LongestWait is the longest time for which a request waited while promise 5 applied.
 	LongestWait trace.Time
-	// ExemptDuration is the total time in which promise 5 did not apply.
-	ExemptDuration trace.Time
 }
 
 type checker struct {
 	Report
 	trace    *trace.Trace
 	episodes []trace.Episode
-	// exempt has the episodes in which promise 5 did not apply to any request.
-	exempt []trace.Episode
+	// exemptions has one element for each episode.
+	exemptions []exemption
 	// disturbed has every episode, extended by recoveryTime.
 	disturbed []trace.Episode
 	// operations has one element for each ID, and none for requests under an old epoch.
@@ -51,7 +49,7 @@ func Check(recorded *trace.Trace, episodes []trace.Episode) Report {
 		c.disturbed = append(c.disturbed, episode)
 	}
 	c.countContents()
-	c.findExemptEpisodes()
+	c.findExemptions()
 	c.mergeAttempts()
 	c.settleObservedWrites()
 
@@ -92,7 +90,7 @@ func (c *checker) countContents() {
 	for _, episode := range c.episodes {
 		c.Counts["episodes"]++
 		for _, fault := range episode.Faults {
-			c.Counts["fault "+fault]++
+			c.Counts["fault "+fault.Name]++
 		}
 	}
 }

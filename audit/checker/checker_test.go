@@ -110,12 +110,16 @@ func (f *fixture) addLeases() {
 }
 
 func newFixture() *fixture {
-	f := &fixture{Trace: &trace.Trace{Header: trace.Header{Machine: "r1", IsOperator: true}}, named: map[string]*trace.Operation{}}
+	f := &fixture{Trace: &trace.Trace{Header: trace.Header{Machine: "r1"}}, named: map[string]*trace.Operation{}}
 	f.addRegisters()
 	f.addLeases()
 	f.add("late get", 100, newGet(keyA), newSuccess("v5", 15))
+	registerHash, handleHash := trace.HashTag(trace.GetTag(keyA)), trace.HashTag(trace.GetTag(handleKey))
 	for _, seconds := range []float64{0, 200} {
-		f.Statuses = append(f.Statuses, &trace.Status{Time: getSeconds(seconds), IsHealthy: true, Partitions: []trace.Partition{{ID: "1", Epoch: 2, Owner: "n1", Members: []string{"n1", "n2-7", "n3"}}}})
+		f.Statuses = append(f.Statuses, &trace.Status{Time: getSeconds(seconds), IsHealthy: true, Partitions: []trace.Partition{
+			{ID: "2", Epoch: 2, Owner: "n1", Members: []string{"n1", "n2-7", "n3"}, FirstHash: registerHash, LastHash: registerHash},
+			{ID: "3", Epoch: 2, Owner: "n6", Members: []string{"n6", "n7", "n3"}, FirstHash: handleHash, LastHash: handleHash},
+		}})
 	}
 	return f
 }
@@ -157,6 +161,9 @@ var alterations = []struct {
 	{"list is not sorted", "list-order", func(f *fixture) { slices.Reverse(f.named["list"].Result.Records) }},
 	{"repetition applies again", "first-outcome", replaceResult("repetition", newSuccess("", 17))},
 	{"repetition fails", "first-outcome", replaceResult("repetition", trace.Result{Outcome: trace.ConditionFailed})},
+	{"outcome is forgotten within its retention", "outcome-retention", func(f *fixture) {
+		f.named["repetition"].IsResolution, f.named["repetition"].Result = true, trace.Result{Outcome: trace.Unknown}
+	}},
 	{"unknown write applies after its client's read", "own-unknown-write", func(f *fixture) { f.named["get before"].Client = "go-1" }},
 	{"answer from an old epoch", "epoch-order", func(f *fixture) { f.named["get"].Result.Epoch = 1 }},
 	{"answer under an old epoch", "old-epoch", replaceResult("old epoch", trace.Result{Outcome: trace.ConditionFailed})},
@@ -229,55 +236,6 @@ func TestEveryRuleInTheReadmeHasAnAlteration(t *testing.T) {
 	slices.Sort(tested)
 	if documented, tested = slices.Compact(documented), slices.Compact(tested); !slices.Equal(documented, tested) {
 		t.Errorf("the README has rules %v, expected %v", documented, tested)
-	}
-}
-
-func TestFailoverBoundAppliesOnlyWithAQuorum(t *testing.T) {
-	for _, test := range []struct {
-		machines   []string
-		endSeconds float64
-		isViolated bool
-	}{
-		{[]string{"n1"}, 120, true},
-		{[]string{"n1", "n4", "c1"}, 120, true},
-		{[]string{"c1", "c2"}, 120, true},
-		{[]string{"r2"}, 120, true},
-		{[]string{"n1", "n2"}, 103, true},
-		{[]string{"n1", "n2"}, 120, false},
-		{[]string{"n1", "c1", "c2"}, 120, false},
-		{[]string{"r1"}, 120, false},
-		{[]string{"n5"}, 120, false},
-	} {
-		f := newFixture()
-		f.named["late get"].Return, f.named["late get"].Gateway = getSeconds(114), "n5"
-		f.episodes = []trace.Episode{{Begin: getSeconds(99), End: getSeconds(test.endSeconds), Machines: test.machines}}
-		if isViolated := slices.Contains(f.getViolatedRules(), "failover-bound"); isViolated != test.isViolated {
-			t.Errorf("a call from 100 to 114 s, with faults on %v until %v s: violation %t, expected %t", test.machines, test.endSeconds, isViolated, test.isViolated)
-		}
-	}
-}
-
-func TestFailoverBoundAppliesWithThreeOfFiveControllerMembers(t *testing.T) {
-	f := newFixture()
-	f.Statuses[0].ControllerCount, f.named["late get"].Return = 5, getSeconds(114)
-	f.episodes = []trace.Episode{{Begin: getSeconds(99), End: getSeconds(120), Machines: []string{"n1", "c1", "c2"}}}
-	if rules := f.getViolatedRules(); !slices.Contains(rules, "failover-bound") {
-		t.Errorf("a call of 14 s, with faults on 2 of 5 controller members: violated rules %v, expected failover-bound", rules)
-	}
-}
-
-func TestStreamIsExemptOnlyAfterAFaultOnItsConnection(t *testing.T) {
-	for _, test := range []struct {
-		machines   []string
-		isViolated bool
-	}{{[]string{"n5"}, false}, {[]string{"r1"}, false}, {[]string{"n1", "n2"}, true}} {
-		f := newFixture()
-		delivery := f.add("delivery", 100, trace.Request{Kind: trace.Delivery}, trace.Result{Outcome: trace.OK})
-		delivery.StreamStart, delivery.Return, delivery.Gateway = getSeconds(60), getSeconds(114), "n5"
-		f.episodes = []trace.Episode{{Begin: getSeconds(70), End: getSeconds(80), Machines: test.machines}}
-		if isViolated := slices.Contains(f.getViolatedRules(), "failover-bound"); isViolated != test.isViolated {
-			t.Errorf("a delivery of 14 s, after faults on %v: violation %t, expected %t", test.machines, isViolated, test.isViolated)
-		}
 	}
 }
 

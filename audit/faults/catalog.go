@@ -3,6 +3,8 @@ package faults
 import (
 	"slices"
 	"strconv"
+
+	"github.com/epochkv/epochkv/audit/trace"
 )
 
 // resource is something that only one fault of an episode may use.
@@ -68,7 +70,7 @@ func (p *planner) addRandomFault(machines []string, start, duration float64, isS
 }
 
 func (p *planner) addFault(added fault, machines []string, start, duration float64) {
-	p.machines, p.faults = append(p.machines, machines...), append(p.faults, added.name)
+	p.faults = append(p.faults, trace.Fault{Name: added.name, Machines: machines}.String())
 	p.used[getResource(added, machines[0])] = true
 	if added.resource == disk {
 		// The disk is lost only if the cluster was healthy before any fault of this episode.

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -26,6 +25,8 @@ type Config struct {
 	ControllerCount, NodeCount, RecorderCount int
 	// Excluded lists the faults that the environment cannot make.
 	Excluded []string
+	// HasOnlyControllerOutages leaves out every other kind of episode.
+	HasOnlyControllerOutages bool
 }
 
 // Step is one action. The steps of a plan run one after the other, each no earlier than its time.
@@ -45,8 +46,8 @@ type planner struct {
 	excluded                      []string
 	controllers, nodes, recorders []string
 
-	steps            []Step
-	machines, faults []string
+	steps  []Step
+	faults []string
 	// used has the resources of which an episode may use only one.
 	used map[resource]bool
 }
@@ -62,7 +63,7 @@ func DrawPlan(config Config) ([]Step, error) {
 	}
 	var plan []Step
 	for start := quietPeriod.Seconds(); ; start = plan[len(plan)-1].Seconds + quietPeriod.Seconds() {
-		episode := p.drawEpisode()
+		episode := p.drawEpisode(config.HasOnlyControllerOutages || p.random.IntN(7) == 0)
 		if start+episode[len(episode)-1].Seconds > config.Duration.Seconds() {
 			return plan, nil
 		}
@@ -81,27 +82,50 @@ func nameMachines(prefix string, count int) (names []string) {
 }
 
 // drawEpisode returns steps from "begin" to "end", with times from 0.
-func (p *planner) drawEpisode() []Step {
-	p.steps, p.machines, p.faults, p.used = nil, nil, nil, map[resource]bool{}
+func (p *planner) drawEpisode(isControllerOutage bool) []Step {
+	p.steps, p.faults, p.used = nil, nil, map[resource]bool{}
 	switch draw := p.random.IntN(100); {
-	case draw < 40:
+	case isControllerOutage:
+		p.addControllerOutage()
+	case draw < 42:
 		p.addFailover(p.pickMachines(p.nodes, 1))
-	case draw < 50:
+	case draw < 53:
 		p.addFailover(p.getRackNodes(p.random.IntN(rackCount)))
-	case draw < 56:
-		p.addGroupFault(p.pickMachines(p.controllers, len(p.controllers)/2+1), 0, p.drawSeconds(15, 40))
-	case draw < 62:
+	case draw < 59:
 		p.addFault(getFault("power-loss"), slices.Concat(p.controllers, p.nodes), 0, p.drawSeconds(0, 3))
-	case draw < 67:
+	case draw < 64:
 		p.addFault(getFault("isolation"), p.pickMachines(p.recorders, 1), 0, p.drawSeconds(3, 8))
-	case draw < 77:
+	case draw < 75:
 		p.addDiskLossWithoutPeer()
 	default:
 		p.addOverlappingFaults()
 	}
+	if isControllerOutage || p.random.IntN(5) == 0 {
+		p.addBurst()
+	}
 	slices.SortStableFunc(p.steps, func(first, second Step) int { return cmp.Compare(first.Seconds, second.Seconds) })
-	begin := Step{Action: "begin", Arguments: []string{strings.Join(p.machines, ","), strings.Join(p.faults, ",")}}
+	begin := Step{Action: "begin", Arguments: p.faults}
 	return slices.Concat([]Step{begin}, p.steps, []Step{{Seconds: p.steps[len(p.steps)-1].Seconds, Action: "end"}})
+}
+
+// addBurst delays the episode's faults, so that the first begins during a burst of handovers, moves and splits.
+func (p *planner) addBurst() {
+	delay := p.drawSeconds(1, 2)
+	for index, step := range p.steps {
+		if step.Action != "permit-disk-loss" {
+			p.steps[index].Seconds += delay
+		}
+	}
+	p.steps = append(p.steps, Step{Action: "start-burst"})
+}
+
+// addControllerOutage takes a majority of the controller members at once. In some outages a node fails too.
+func (p *planner) addControllerOutage() {
+	duration := []float64{15, 25, 25, 60}[p.random.IntN(4)]
+	p.addGroupFault(p.pickMachines(p.controllers, len(p.controllers)/2+1), 0, duration)
+	if p.random.IntN(3) == 0 {
+		p.addRandomFault(p.pickMachines(p.nodes, 1), duration-p.drawSeconds(1, 15), p.drawSeconds(1, 18), func(candidate fault) bool { return !candidate.needsController })
+	}
 }
 
 // addFailover leaves a quorum and a controller majority. Its faults can outlast promise 5's bound, and a repair's delay.

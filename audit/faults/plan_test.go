@@ -17,9 +17,10 @@ func TestPlanHasEveryFaultAndLosesOneDiskAtATime(t *testing.T) {
 	for _, step := range plan {
 		switch {
 		case step.Action == "begin":
-			machines, permitted = strings.Split(step.Arguments[0], ","), nil
-			for name := range strings.SplitSeq(step.Arguments[1], ",") {
-				drawn[name] = true
+			machines, permitted = nil, nil
+			for _, argument := range step.Arguments {
+				name, targets, _ := strings.Cut(argument, ":")
+				drawn[name], machines = true, append(machines, strings.Split(targets, ",")...)
 			}
 		case step.Action == "permit-disk-loss":
 			if len(step.Machines) != 1 || slices.ContainsFunc(permitted, func(machine string) bool { return machine[0] == step.Machines[0][0] }) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,8 @@ type Config struct {
 	Interval    time.Duration
 	// IsOperator makes this recorder move and split partitions. Set it on one recorder of a cluster.
 	IsOperator bool
+	// BurstSignals makes an operator start a burst of handovers, moves and splits for each value received.
+	BurstSignals <-chan os.Signal
 }
 
 type recorder struct {
@@ -57,7 +60,7 @@ func Record(ctx context.Context, config Config, output io.Writer) error {
 	r := &recorder{config: config, writer: trace.NewWriter(output), start: time.Now(), running: ctx, endpoints: endpoints}
 	r.prefix = fmt.Sprintf("audit-%s-%x", config.Machine, rand.Uint32())
 	r.registers = newKeyspace(r.prefix + "/registers/")
-	r.writer.Append(trace.Entry{Header: &trace.Header{Machine: config.Machine, Start: r.start, IsOperator: config.IsOperator}})
+	r.writer.Append(trace.Entry{Header: &trace.Header{Machine: config.Machine, Start: r.start}})
 
 	r.startRegisterWorkers()
 	r.startWatchWorkers()
@@ -136,7 +139,7 @@ func (r *recorder) executeBatch(through *endpoint, requests []*trace.Request) {
 	operations := make([]*trace.Operation, len(requests))
 	for index, request := range requests {
 		operations[index] = r.beginOperation(through, request)
-		operations[index].IsBounded = through.isReliable
+		operations[index].BatchID, operations[index].IsBounded = operations[0].ID, through.isReliable
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), defaultTimeout)
 	defer cancel()

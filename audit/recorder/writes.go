@@ -5,13 +5,15 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/audit/access"
 	"github.com/epochkv/epochkv/audit/trace"
 	"github.com/epochkv/epochkv/client"
 )
 
-// repetitionLimit keeps the repetitions of a write well within the 10 minutes for which an idempotency key is kept.
-const repetitionLimit = 5 * time.Minute
+// repetitionLimit is the age of a write at its last repetition. A fault can delay a request by a minute, and an
+// idempotency key is kept for 10.
+const repetitionLimit = 8 * time.Minute
 
 // executeWrite sends a write, at random with an idempotency key, and at random with a timeout that is too short for
 // an answer. It settles most unknown outcomes, and returns the last result.
@@ -35,11 +37,29 @@ func (r *recorder) executeWrite(through *endpoint, request *trace.Request) trace
 	if unknown == nil || drawPercent(20) {
 		return operation.Result
 	}
-	// Resolve may fail after the retention of outcomes, so its timeout is not the one that promise 5 applies to.
+	if drawPercent(50) {
+		r.runAt(operation.Call+api.OutcomeRetention*3/4+rand.N(api.OutcomeRetention/2), func() { r.resolve(operation, unknown) })
+	}
+	return r.resolve(operation, unknown)
+}
+
+// resolve may fail after the retention of outcomes, so its timeout is not the one that promise 5 applies to.
+func (r *recorder) resolve(write *trace.Operation, unknown *client.UnknownError) trace.Result {
 	resolver := r.pickDirect()
-	return r.recordCall(resolver, request, operation.ID, defaultTimeout/2, func(ctx context.Context) trace.Result {
-		return resolver.executor.(access.GoClient).Resolve(ctx, request, unknown)
-	}).Result
+	operation := r.beginOperation(resolver, &write.Request)
+	operation.ID, operation.IsResolution = write.ID, true
+	ctx, cancel := context.WithTimeout(context.Background(), trace.ResolutionTimeout)
+	defer cancel()
+	return r.finishOperation(operation, resolver.executor.(access.GoClient).Resolve(ctx, &write.Request, unknown)).Result
+}
+
+// runAt calls run in a new goroutine at the time start, unless the workload has ended by then.
+func (r *recorder) runAt(start trace.Time, run func()) {
+	r.workers.Go(func() {
+		if r.sleep(start - r.getTime()) {
+			run()
+		}
+	})
 }
 
 // executeIdempotent repeats a write through other endpoints until it has an answer, and at random once more later.
@@ -50,12 +70,9 @@ func (r *recorder) executeIdempotent(through *endpoint, request *trace.Request, 
 	for !operation.Result.Outcome.IsFinal() && r.getTime() < deadline && r.sleep(20*time.Millisecond) {
 		operation = r.executeAttempt(r.pickStore(), request, operation.ID, defaultTimeout)
 	}
-	if drawPercent(20) {
-		r.workers.Go(func() {
-			if r.sleep(rand.N(time.Minute)) {
-				r.executeAttempt(r.pickStore(), request, operation.ID, defaultTimeout)
-			}
-		})
+	if drawPercent(20) && r.getTime() < deadline {
+		start := min(deadline, r.getTime()+pickRandom([]time.Duration{rand.N(time.Minute), rand.N(time.Minute), repetitionLimit}))
+		r.runAt(start, func() { r.executeAttempt(r.pickStore(), request, operation.ID, defaultTimeout) })
 	}
 	return operation.Result
 }

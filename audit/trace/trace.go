@@ -2,8 +2,11 @@
 package trace
 
 import (
+	"fmt"
 	"strings"
 	"time"
+
+	"github.com/zeebo/xxh3"
 )
 
 // Time is the monotonic time since the recorder's start. Times of different traces are not comparable.
@@ -138,10 +141,15 @@ type Result struct {
 	Cursor      string        `json:"-"`
 }
 
+// ResolutionTimeout is the timeout of each Resolve. An earlier Unknown means that the outcome has expired.
+const ResolutionTimeout = 7500 * time.Millisecond
+
 // Operation is one call of a client.
 type Operation struct {
 	// ID is shared by a write, its repetitions under an idempotency key, and the calls that resolve it.
 	ID uint64
+	// BatchID is shared by the operations of a batch, which return together. It is 0 for a single call.
+	BatchID uint64 `json:",omitzero"`
 	// Client names the interface and, for the Go client, the instance.
 	Client string
 	// Gateway is the machine that the call depends on, if it uses HTTP or gRPC.
@@ -151,8 +159,10 @@ type Operation struct {
 	StreamStart Time `json:",omitzero"`
 	// IsBounded means that promise 5 applies: the call had the default timeout, and no faulty proxy.
 	IsBounded bool `json:",omitzero"`
-	Request   Request
-	Result    Result
+	// IsResolution means that the call is a Resolve with a timeout of ResolutionTimeout.
+	IsResolution bool `json:",omitzero"`
+	Request      Request
+	Result       Result
 }
 
 // Event is one change that a watcher received. Type is the name in the API without its prefix, such as PUT.
@@ -186,6 +196,16 @@ type Partition struct {
 	Epoch   uint64   `json:"epoch,string"`
 	Owner   string   `json:"owner"`
 	Members []string `json:"members"`
+	// FirstHash and LastHash have 16 hexadecimal digits.
+	FirstHash string `json:"first_hash"`
+	LastHash  string `json:"last_hash"`
+}
+
+// MayContain reports whether the partition has the {tag} of key, or key is a prefix without a tag.
+func (p Partition) MayContain(key string) bool {
+	tag := GetTag(key)
+	hash := HashTag(tag)
+	return tag == "" || p.FirstHash <= hash && hash <= p.LastHash
 }
 
 // Status is the controller's view at one time.
@@ -203,8 +223,6 @@ type Header struct {
 	Machine string
 	// Start is the wall-clock time of Time 0. It serves only to align the trace with a fault log.
 	Start time.Time
-	// IsOperator means that the trace has every move and split that was requested.
-	IsOperator bool
 }
 
 // Trace is everything that one recorder saw. Operations are in the order of their completion.
@@ -228,3 +246,6 @@ func GetTag(key string) string {
 	tag, _, _ := strings.Cut(rest, "}")
 	return tag
 }
+
+// HashTag returns the hash that selects the partition of tag, in the form of Partition.FirstHash.
+func HashTag(tag string) string { return fmt.Sprintf("%016x", xxh3.HashString(tag)) }
