@@ -100,3 +100,12 @@ A second such review covered three later changes, and tried each unit test again
 
 Inputs take no simulated time, so it says nothing about overload of the processor. Outcome eviction takes 20 s and so is almost absent from
 random runs; `lost-reply` forces it. Two live processes with one node ID, quotas and automatic splits are not simulated.
+
+## Directed scenarios on many seeds
+
+The tests run four seeds of each directed scenario. With hundreds, two could not always set up their fault. Neither was a bug in the store.
+
+| Scenario | Failures | Cause | Change |
+|---|---|---|---|
+| `double-change` | 15 of 2,000, such as seed 21 | The move was requested before the controller missed the isolated member. It would have replaced a working one, and was rightly abandoned. | That request waits until the member has been isolated for 1 s. |
+| `owner-pause` | Seed 149 of 150 | The seed drew a window of one entry and slow disks: 160 commits/s. The burst's 1,056 writes outlasted the pause. | Such slow seeds get a larger window. |

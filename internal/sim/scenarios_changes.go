@@ -75,6 +75,7 @@ func runDoubleChange(s *simulation) {
 	root := s.getTarget().Partition
 	_, lagging, _ := s.getTargetMembers()
 	s.isolate(&lagging.endpoint, indefinitely)
+	isolatedAt := s.now
 	s.splitTarget()
 	s.requireService(s.clients[0])
 	if s.drawBool(0.5) {
@@ -84,7 +85,12 @@ func runDoubleChange(s *simulation) {
 		if first == lagging {
 			first = second
 		}
-		s.waitForNextEpoch(func() { s.requestMove(pick(s.random, first, s.findOutsider())) })
+		destination := pick(s.random, first, s.findOutsider())
+		if destination != first {
+			// Until the controller misses the lagging member, a move replaces the owner, and is then abandoned.
+			s.runFor(max(0, isolatedAt+time.Second-s.now))
+		}
+		s.waitForNextEpoch(func() { s.requestMove(destination) })
 	}
 	s.requireService(s.clients[0])
 	s.require(lagging.findCopy(root).Partition == routing.Partition(root), "%s learned of the split", lagging.name)

@@ -10,7 +10,12 @@ import (
 
 func runOwnerPause(s *simulation) {
 	const burstCount, pauseDuration = 2000, 8 * time.Second
-	s.config.partitionCount, s.config.tagCount = 1, 50
+	c := &s.config
+	c.partitionCount, c.tagCount = 1, 50
+	if burstCount*(c.latency+c.diskLatency) > pauseDuration/2 {
+		// With one entry in flight, the successor could not commit the burst within the pause.
+		c.nodeTuning.AppendBytes = max(c.nodeTuning.AppendBytes, 4096)
+	}
 	s.startCluster()
 	owner, _, _ := s.getTargetMembers()
 	oldInfo := s.getTarget()
