@@ -67,7 +67,9 @@ that entry, and an unapplied group change, takes the position as its commit inde
 name a leader. So the member creates a new `RawNode` from its durable state, which is what a crash with a valid marker does. A removed member takes no further part in Raft,
 but repeats the position until a majority echoes it, for at most 1 s. Both tests now commit while the leader is down.
 
-`spec/membership.pml` already lets a member campaign under any committed group in its log, so it covers the safety of this. It checks no liveness.
+`spec/membership.pml` already lets a member campaign under any committed group in its log, but it checks no liveness. One case rests on argument alone.
+A member can adopt a commit without the term that made it, and the library then acknowledges that index to a stale leader. That leader still commits nothing:
+any majority includes a voter of the later term, which would have refused its vote if it had the stale entry.
 If the removed member is cut off for that second too, the others still need the old leader; that is two failed members of four.
 
 ## A controller outage in the middle of a planned change
