@@ -1,7 +1,11 @@
 // Package fifo provides a queue whose items are contiguous in memory.
 package fifo
 
-import "sort"
+import (
+	"sort"
+
+	"github.com/epochkv/epochkv/internal/prefetch"
+)
 
 // minShrinkCapacity is the capacity below which Shrink keeps a buffer.
 const minShrinkCapacity = 1024
@@ -40,6 +44,11 @@ func (q *Queue[T]) Extend(count int) []T {
 	q.buffer = q.buffer[:length+count]
 	q.peakLength = max(q.peakLength, q.Len())
 	return q.buffer[length:]
+}
+
+// PrefetchNext loads the memory for the next count items into the processor's cache, as far as the buffer has room.
+func (q *Queue[T]) PrefetchNext(count int) {
+	prefetch.Slice(q.buffer[len(q.buffer):min(len(q.buffer)+count, cap(q.buffer))])
 }
 
 // relocate moves the items to the start of a buffer with room for twice length.

@@ -3,15 +3,20 @@ package kv
 import (
 	"github.com/epochkv/epochkv/internal/kv/codec"
 	"github.com/epochkv/epochkv/internal/kv/records"
+	"github.com/epochkv/epochkv/internal/prefetch"
 )
 
 // Prefetcher warms the processor's cache for a batch of requests or entries, which may concern different stores.
 // It changes no result. No store may change between an Add method and Run.
 type Prefetcher struct{ records.Prefetcher }
 
-// AddKey schedules the record of a request's key.
+// AddKey schedules the record of a request's key, and starts to load its bucket of pending writes.
 func (p *Prefetcher) AddKey(store *Store, key []byte) {
-	p.Add(store.table, (&records.Key{Name: key}).Hash())
+	hash := (&records.Key{Name: key}).Hash()
+	p.Add(store.table, hash)
+	if e := store.evaluator; e != nil && e.pending.writes.Len() > 0 {
+		prefetch.Object(e.pending.getBucket(hash))
+	}
 }
 
 // AddEntry schedules the record that entry writes first.

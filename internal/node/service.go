@@ -21,6 +21,9 @@ const (
 	maxWokenBytes = 2 << 20
 	// maxTurnWokenBytes bounds those that one Flush produces, so that the first are sent while the next are produced.
 	maxTurnWokenBytes = 64 << 10
+	// A responseQueue is prefetched this far beyond its end, because a store to uncached memory delays the next request.
+	responsePrefetchCount = 4
+	responsePrefetchBytes = 384
 )
 
 // pendingResponse is a response that was decided when its request arrived, and may not be sent yet.
@@ -196,6 +199,8 @@ func (s *service) queueResponse(queue *responseQueue, pending pendingResponse, r
 	}
 	encodeResponse(response, queue.payloads.Extend(pending.size))
 	queue.responses.Push(pending)
+	queue.payloads.PrefetchNext(responsePrefetchBytes)
+	queue.responses.PrefetchNext(responsePrefetchCount)
 	s.charge(&pending, 1)
 	n.counters.countResponse(response.Status)
 }

@@ -7,8 +7,11 @@ import "unsafe"
 // Object prefetches all of *object.
 func Object[T any](object *T) { Bytes(unsafe.Pointer(object), unsafe.Sizeof(*object)) }
 
-// Slice prefetches the bytes of data.
-func Slice(data []byte) { Bytes(unsafe.Pointer(unsafe.SliceData(data)), uintptr(len(data))) }
+// Slice prefetches the elements of items.
+func Slice[T any](items []T) {
+	start := unsafe.SliceData(items)
+	Bytes(unsafe.Pointer(start), uintptr(len(items))*unsafe.Sizeof(*start))
+}
 
 // String prefetches the bytes of text.
 func String(text string) { Bytes(unsafe.Pointer(unsafe.StringData(text)), uintptr(len(text))) }

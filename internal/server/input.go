@@ -7,12 +7,15 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/freelist"
 	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/prefetch"
 	"github.com/epochkv/epochkv/internal/transport"
 )
 
 const (
 	// prefetchCount is the number of requests that a host.Prefetcher sees at once.
 	prefetchCount = 32
+	// maxPrefetchBytes is the start of a request that is prefetched. The hardware prefetcher follows a longer one.
+	maxPrefetchBytes = 640
 	// frameOverheadBytes is an input's memory for one frame, apart from its payload.
 	frameOverheadBytes = int(unsafe.Sizeof(sender{}) + unsafe.Sizeof([]byte{}))
 )
@@ -103,12 +106,23 @@ func (in *input) release() {
 	spareInputs.Put(in, cap(in.copies)+cap(in.senders)*frameOverheadBytes)
 }
 
+// prefetchFrames loads the frames from nextIndex to end, which another core has written, and the slice elements of the next group.
+func (in *input) prefetchFrames(end int) {
+	nextEnd := min(end+prefetchCount, len(in.payloads))
+	prefetch.Slice(in.payloads[in.nextIndex:nextEnd])
+	for _, payload := range in.payloads[in.nextIndex:end] {
+		prefetch.Slice(payload[:min(len(payload), maxPrefetchBytes)])
+	}
+	prefetch.Slice(in.senders[in.nextIndex:nextEnd])
+}
+
 // handleInputLocked passes up to maxCount frames to the process. After the last one it releases in.
 func (s *Server) handleInputLocked(in *input, maxCount int) (handledCount int, isFinished bool) {
 	handledCount = min(maxCount, len(in.payloads)-in.nextIndex)
 	for end := in.nextIndex + handledCount; in.nextIndex < end; {
 		groupEnd := min(in.nextIndex+prefetchCount, end)
 		if s.prefetcher != nil && groupEnd > in.nextIndex+1 && in.senders[in.nextIndex].kind != frameMessage && !s.isStopped {
+			in.prefetchFrames(groupEnd)
 			s.prefetcher.PrefetchRequests(in.payloads[in.nextIndex:groupEnd])
 		}
 		for ; in.nextIndex < groupEnd; in.nextIndex++ {
