@@ -1,13 +1,16 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
 	"os"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -27,6 +30,9 @@ const controllerHelp = `Run one member of the controller.
 
 A member with an empty data directory waits: for 'epochkv bootstrap', which creates a cluster, or for the other members,
 from which it recovers an existing one.`
+
+// logFlushTimeout bounds the wait for queued log lines at exit.
+const logFlushTimeout = 2 * time.Second
 
 // serverFlags holds the flags that node and controller share.
 type serverFlags struct {
@@ -128,15 +134,27 @@ func addServerFlags(command *cobra.Command, g *globals, settings *daemon.Setting
 
 func (f *serverFlags) run(command *cobra.Command, g *globals, start func() (*daemon.Daemon, error)) error {
 	options := &slog.HandlerOptions{Level: f.logLevel}
+	var newHandler func(io.Writer) slog.Handler
 	switch f.logFormat {
 	case outputText:
-		f.settings.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), options))
+		newHandler = func(output io.Writer) slog.Handler { return slog.NewTextHandler(output, options) }
 	case outputJSON:
-		f.settings.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options))
+		newHandler = func(output io.Writer) slog.Handler { return slog.NewJSONHandler(output, options) }
 	default:
 		return newUsageError("--log-format %q: expected text or json", f.logFormat)
 	}
-	daemon.TuneGarbageCollector(command.Context())
+	logger, queue := daemon.NewQueuedLogger(command.ErrOrStderr(), newHandler)
+	f.settings.Logger = logger
+	err := f.runDaemon(command.Context(), g, start)
+	if isFlushed := queue.Flush(logFlushTimeout); !isFlushed && err != nil {
+		// Printing err to the blocked output would prevent the exit.
+		return withExitStatus(getExitStatus(err), errAlreadyReported)
+	}
+	return err
+}
+
+func (f *serverFlags) runDaemon(ctx context.Context, g *globals, start func() (*daemon.Daemon, error)) error {
+	daemon.TuneGarbageCollector(ctx)
 	daemon.ReserveProcessors(f.settings.EventLoopCount)
 	if g.tlsDirectory != "" {
 		var err error
@@ -151,7 +169,7 @@ func (f *serverFlags) run(command *cobra.Command, g *globals, start func() (*dae
 	if err != nil {
 		return err
 	}
-	return running.Run(command.Context())
+	return running.Run(ctx)
 }
 
 // byteSize is a flag that accepts a number of bytes with an optional unit.
