@@ -2,6 +2,7 @@ package server
 
 import (
 	"sync"
+	"unsafe"
 
 	"github.com/epochkv/epochkv/internal/freelist"
 	"github.com/epochkv/epochkv/internal/host"
@@ -126,6 +127,6 @@ func (b *replyBatch) moveToOutboxes(due []*transport.Outbox) []*transport.Outbox
 	b.server.replyTasks.Done()
 	clear(b.runs)
 	*b = replyBatch{frames: b.frames[:0], runs: b.runs[:0]}
-	spareReplyBatches.Put(b, cap(b.frames))
+	spareReplyBatches.Put(b, cap(b.frames)+cap(b.runs)*int(unsafe.Sizeof(replyRun{})))
 	return due
 }
