@@ -3,9 +3,7 @@ package daemon
 import (
 	"cmp"
 	"crypto/tls"
-	"maps"
 	"net"
-	"sync"
 	"syscall"
 	"time"
 
@@ -16,6 +14,7 @@ import (
 const reservedFileCount = 512
 
 // certificateCheckInterval bounds the time for which an HTTP or gRPC connection outlives its certificate.
+// A client presents its renewed certificate only in a new handshake, and a watch is authorized only at its start.
 const certificateCheckInterval = time.Second
 
 func newConnectionPool(settings Settings) *allowance.Pool {
@@ -35,33 +34,6 @@ func getMaxClientCount() int {
 	return max(fileCount-reservedFileCount, fileCount/2)
 }
 
-// certificateChecks holds the server.Identity.CheckValidity of each HTTP and gRPC connection that has one.
-type certificateChecks struct {
-	mutex        sync.Mutex
-	byConnection map[net.Conn]func() error
-}
-
-func (c *certificateChecks) add(connection net.Conn, check func() error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.byConnection == nil {
-		c.byConnection = map[net.Conn]func() error{}
-	}
-	c.byConnection[connection] = check
-}
-
-func (c *certificateChecks) remove(connection net.Conn) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	delete(c.byConnection, connection)
-}
-
-func (c *certificateChecks) clone() map[net.Conn]func() error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return maps.Clone(c.byConnection)
-}
-
 // admitHTTP implements demux.Admit. An identity that is not valid counts too; each of its requests is refused.
 func (d *Daemon) admitHTTP(connection net.Conn, state *tls.ConnectionState) (release func(), _ error) {
 	var name string
@@ -72,30 +44,11 @@ func (d *Daemon) admitHTTP(connection net.Conn, state *tls.ConnectionState) (rel
 		return nil, err
 	}
 	if state != nil {
-		if identity, _ := d.settings.Security.Authenticate(*state); identity.CheckValidity != nil {
-			d.certificateChecks.add(connection, identity.CheckValidity)
-		}
+		identity, _ := d.settings.Security.Authenticate(*state)
+		d.httpValidity.Add(connection, identity)
 	}
 	return func() {
-		d.certificateChecks.remove(connection)
+		d.httpValidity.Remove(connection)
 		d.connections.Release(name, 1)
 	}, nil
-}
-
-// closeInvalidConnections closes each HTTP or gRPC connection whose certificate has become invalid, until the process
-// stops. A client presents its renewed certificate only in a new handshake, and a watch is authorized only at its start.
-func (d *Daemon) closeInvalidConnections() {
-	for {
-		select {
-		case <-time.After(certificateCheckInterval):
-		case <-d.server.Stopped():
-			return
-		}
-		for connection, check := range d.certificateChecks.clone() {
-			if err := check(); err != nil {
-				d.settings.Logger.Warn("connection closed", "remote_address", connection.RemoteAddr(), "error", err)
-				connection.Close()
-			}
-		}
-	}
 }

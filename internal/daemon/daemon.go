@@ -84,7 +84,7 @@ type Daemon struct {
 	marker                 *marker.File
 	server                 *server.Server
 	connections            *allowance.Pool
-	certificateChecks      certificateChecks
+	httpValidity           server.ValidityChecker
 	isStopping             atomic.Bool
 	// cleanups run in reverse order when the process has stopped.
 	cleanups []func() error

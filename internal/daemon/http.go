@@ -63,7 +63,7 @@ func (d *Daemon) serveHTTP(handler http.Handler, grpcServer *grpc.Server) {
 	var tlsConfig *tls.Config
 	if d.settings.Security != nil {
 		tlsConfig, handler = d.settings.Security.ServerTLS, requireMonitor(handler, d.settings.Security)
-		go d.closeInvalidConnections()
+		go d.httpValidity.Run(d.server.Context(), certificateCheckInterval, d.settings.Logger)
 	} else {
 		advertisedHost, _, _ := net.SplitHostPort(d.address)
 		handler = origin.CheckHost(handler, append([]string{advertisedHost}, d.settings.HTTPHosts...))

@@ -172,5 +172,6 @@ func (s *Server) admit(accepted *session, hello *api.Hello, reader *transport.Re
 	}
 	s.lastConnection++
 	accepted.id, s.sessions[s.lastConnection] = s.lastConnection, accepted
+	s.validity.Add(accepted.connection, accepted.identity)
 	return nil
 }

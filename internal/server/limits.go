@@ -1,8 +1,6 @@
 package server
 
 import (
-	"maps"
-	"slices"
 	"sync"
 
 	"github.com/epochkv/epochkv/api"
@@ -83,21 +81,4 @@ func (s *Server) refuseBackloggedLocked(client host.Connection, payload []byte) 
 		s.replyLocked(client, encoded)
 	}
 	return err
-}
-
-// closeInvalidSessions closes the connections whose certificates have become invalid since their handshakes.
-// It sends no refusal, because the remote side may have a renewed certificate for its next connection.
-func (s *Server) closeInvalidSessions() {
-	s.mutex.Lock()
-	sessions := slices.Collect(maps.Values(s.sessions))
-	s.unlock()
-	for _, accepted := range sessions {
-		if accepted.identity.CheckValidity == nil {
-			continue
-		}
-		if err := accepted.identity.CheckValidity(); err != nil {
-			s.config.Logger.Warn("connection closed", "remote_address", accepted.connection.RemoteAddr(), "error", err)
-			accepted.connection.Close()
-		}
-	}
 }

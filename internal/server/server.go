@@ -30,6 +30,8 @@ const (
 	pollInterval = 100 * time.Microsecond
 	// diskTimeout bounds the wait for running disk jobs after the process has stopped.
 	diskTimeout = 10 * time.Second
+	// defaultValidityCheckInterval is long, because a check visits thousands of connections.
+	defaultValidityCheckInterval = 15 * time.Second
 )
 
 // ErrShutdownTimeout reports a process that did not call Stop in time after Shutdown.
@@ -82,6 +84,8 @@ type Config struct {
 	MaxUnsentBytes int64
 	// HelloTimeout bounds the time from accept to Hello. The default is 5 seconds.
 	HelloTimeout time.Duration
+	// ValidityCheckInterval bounds the time for which a connection outlives its certificate. The default is 15 seconds.
+	ValidityCheckInterval time.Duration
 	// EventLoopCount is the number of event loops that read the clients' connections. It needs transport.CanPoll.
 	// With 0, each connection has a goroutine.
 	EventLoopCount int
@@ -120,6 +124,7 @@ type Server struct {
 	effectPool                 sync.Pool
 	posted                     postedInputs
 	backlog                    *backlog
+	validity                   ValidityChecker
 
 	// mutex guards the process and the fields below.
 	mutex   sync.Mutex
@@ -172,6 +177,9 @@ func Start(config Config, newProcess func(host.Host) (host.Process, error)) (*Se
 	}
 	s.networkTasks.Go(s.acceptConnections)
 	s.networkTasks.Go(s.runTicker)
+	s.networkTasks.Go(func() {
+		s.validity.Run(s.stopped, cmp.Or(config.ValidityCheckInterval, defaultValidityCheckInterval), config.Logger)
+	})
 	return s, nil
 }
 
@@ -288,7 +296,6 @@ func (s *Server) runTicker() {
 			s.backlog.measureAll()
 		case <-sweep.C:
 			s.Call(s.closeIdleLinksLocked)
-			s.networkTasks.Go(s.closeInvalidSessions)
 		case <-s.Stopped():
 			return
 		}

@@ -51,6 +51,7 @@ func (s *Server) refuse(accepted *session, reason refusal) {
 func (s *Server) removeSessionLocked(accepted *session) {
 	if _, exists := s.sessions[accepted.id]; exists {
 		delete(s.sessions, accepted.id)
+		s.validity.Remove(accepted.connection)
 		if !accepted.isMember {
 			s.stats.ClientCount--
 			s.config.Connections.Release(accepted.identity.Name, accepted.identity.getConnectionCost())
