@@ -127,10 +127,94 @@ single-threaded processes that only forward, append and answer. That takes 0.47 
 calls, the rest is wake-ups of 20 to 60 µs each: one for the log's goroutine in each node, and those of the client's reader and caller. Writing the log on the
 event loop would save the first, but a stalled disk would then stop reads and heartbeats.
 
+## Prefetches and a profile-guided build
+
+The runs in this section and the next had 24 cores, so the generator had 12, and the other 8 ran builds and tests. The host was busy too: a dependent load
+within 4 MiB nearly always took 160 to 250 ns, so the L3 cache held almost nothing. Steal time is the sum over the guest's cores, set-up included.
+
+On `batched` the members' loop is about 90% busy. Single runs could not rank small changes, so a build switched between variants every 100 ms, and timed
+the turns' work under the mutex. Mean ns for each request at 900,000/s, two runs for each table:
+
+| Variant, by itself | Turn | |
+|---|---|---|
+| None | 2,425, 2,356 | |
+| Prefetch a group's frames, which another core has written | 2,358, 2,312 | Kept |
+| Prefetch a key's bucket of pending writes | 2,348, 2,306 | Kept |
+| Prefetch beyond the end of a response queue | 2,323, 2,236 | Kept |
+| Move the apply worker's prefetcher to its own cache line | 2,402, 2,338 | Not kept |
+| Prefetch groups of 64 requests instead of 32 | 2,443, 2,301 | Not kept |
+
+| Variant | Turn |
+|---|---|
+| None | 2,298, 2,391 |
+| The three that were kept | 2,139, 2,244 |
+| And one further prefetch: of the reply batch, the log's end, the pending records, the ready responses or the slots' group | 2,142 to 2,187, 2,255 to 2,308 |
+| And all five, with the worker's cache line | 2,057, 2,165 |
+
+The last row's 4% would take six changes, none of which shows by itself, so we left them. Whole programs, alternating; each cell lists the rounds in order:
+
+| `bench/run --rates N -- ...` | Before | With the prefetches | And `default.pgo` | Steal time, s |
+|---|---|---|---|---|
+| 2,000,000, `--profile batched --workers 12 --processes 12`, 5 s: million ops/s | 1.41, 1.43, 1.40, 1.71 | 1.61, 1.59, 1.64, 1.55 | 1.73, 1.76, 1.91, 1.45 | 0 to 11; last round 2, 12, 21 |
+| 1,100,000, `--profile batched`, 20 s: million ops/s | 1.01, 1.07, 0.96 | 1.05, 1.09, 1.04 | 1.06, 1.10, 1.07 | 8 to 33 |
+| 1,020,000, `--profile batched`, 20 s: million ops/s | 0.94, 0.93, 0.99 | | 1.02, 1.01, 1.01 | 9 to 41 |
+| The same: renewal p99, ms | 1,932, 2,353, 972 | | 124, 270, 474 | |
+| 560,000, `--profile fleet`, 15 s: thousand ops/s | 543, 536, 551 | 547, 537, 548 | 548, 560, 558 | 11 to 35 |
+| The same: renewal p99, ms | 2,002, 1,447, 935 | 1,413, 1,951, 952 | 2,019, 1,487, 523 | |
+
+The generator was saturated or nearly so in all these runs, and most counted failed operations, which include those that it could not send. They compare
+capacity, and do not show the rate within 10 ms. All but the runs at 1,020,000 used an earlier profile of the same two loads.
+
+Not kept, three alternating runs each at 900,000/s:
+
+- **Locking a generator's lane to its thread** answered 770,000, 807,000 and 868,000 a second, against 795,000, 871,000 and 892,000.
+- **Huge pages for the generator's heap** took 3.52, 3.54 and 3.23 cores, against 3.78, 3.51 and 3.31.
+- **Huge pages for the nodes' heaps too** gave a renewal p99 of 37, 19 and 10 ms, against 52, 62 and 148. That contradicts the earlier trial above, and needs
+  another on an idle host. The trial advised 700 MiB of a fresh heap and freed it, which depends on the runtime's internals.
+
+`bench/features interfaces` took twice as long on this host as on an idle one. In three runs at the same time as `d9b893f`, the median ratio to that commit's cells was 1.02 each time.
+
+## Two tails
+
+**Uniform reads** had a renewal p99 of 33 ms in one run of `bench/tails`, against 8 ms for the usual case. The skew is not the cause. At 385,000/s for 12 s:
+
+| Renewal p99, ms | `--skew 0` | Zipf 0.99 |
+|---|---|---|
+| Alternating, steal time under 1 s | 9.7, 8.1, 9.0, at 22.5 to 22.9 µs/op | 13.8, 8.1, 10.1, at 22.8 to 23.3 µs/op |
+| Steal time of 1 to 57 s | 60, 35, and 51 in 36 s | 89 |
+| Under `perf record -e cpu-clock -F 300`, steal time under 1 s | 144, 27, 15 | |
+
+The slowest 1% of such a run is 120 ms of its requests, so a few stalls decide the p99. In each run under `perf`, a core took no timer sample for 30 to 110 ms
+on 4 to 7 occasions, at unrelated instructions of the kernel, a node or the generator. So the host had stopped that virtual CPU; in a later run it did so for 157 ms.
+These gaps coincide with 5 of the 7 episodes in which a request waited over 90 ms. In the other two, kernel workers ran on the nodes' cores;
+one of those began with slow renewals only, as the 33 ms run had, which points to the disk. A node's garbage collection, usually once or twice in a run, adds waits of 30 to 55 ms.
+The original run has no trace, so its own stall is not identified.
+
+**A burst** puts 88,800 renewals and 59,200 reads into 200 ms. At a capacity of C, the last request waits 148,000 / C less 200 ms:
+
+| C, ops/s | Wait |
+|---|---|
+| 705,000, which the limit of 10 ms needs | 10 ms |
+| 680,000, the highest rate seen with 23% renewals instead of 60% | 18 ms |
+| 385,000, derived from the p99 of `bench/tails` | 184 ms |
+| 305,000, measured within the bursts of one run on the busy host, whose p99 was 522 ms | 285 ms |
+
+Within those bursts the generator's cores were 100% busy, and the servers' 82%. A node spent 1.5 cores in `sendto` and `recvfrom`, and 0.7 in turns, their sends included. The servers' own
+capacity for this mix is therefore unknown, and needs a generator on another machine.
+
+| Burst, 12 s | Renewal p99, ms | The generator's lag p99, ms | Steal time, s |
+|---|---|---|---|
+| Before the changes above | 263, 419, 519, 522, 557, 719 | 156, 304, 296, 228, 417, 690 | 0, 2, 2, 5, 9, 5 |
+| Before, alternating with the next row | 516, 507, 536 | 283, 257, 250 | 51, 23, 61 |
+| With them | 466, 455, 496 | 257, 229, 285 | 32, 10, 57 |
+
+The servers' avoidable part is garbage: 49 MB/s in a node, so a collection in each burst, which takes up to 0.3 of its four cores. Over half is input and output
+buffers, and a quarter is the watch history, which keeps one spare block. Retaining a burst's buffers would raise every node's memory for a gain of about a tenth at most.
+
 ## What stands in the way
 
 - **`fleet`** keeps up at 680,000/s, the highest rate tried, which is 69% of the echo server's 980,000. 60% of the busy time is the kernel's, and 5 to 9% is pure
   acknowledgements that `recvfrom` sends when two requests arrive before a response. The turns are 24%, and the replicas' applies and the disk 9%.
 - **`batched`** saturates one state machine at 1.0 to 1.7 million/s, depending on the host's other tenants, with 7 cores idle. Its profile is flat: no
   function has 5%, and the largest are cache misses. Four clients on four threads saturate at the same rate.
-- **Bursts** of renewals offer 750,000/s for 200 ms, and queue.
+- **Bursts** of renewals offer 740,000/s for 200 ms, and [queue](#two-tails).

@@ -44,3 +44,9 @@ pointer-free data and allocated 4 GB of garbage (one run each):
 
 A directory records its role and ID in the name of an empty file, such as `epochkv.node.n1`. A name is created atomically
 and has no content to damage, so it needs no checksum, no rename and no repair.
+
+## A blocked log
+
+A process logs within its turns, so a full pipe on standard error stopped its state machine. A plain asynchronous writer would lose the
+lines before a panic or a kill, which are the useful ones. So a line that finds the queue idle waits up to 1 ms for the writing
+goroutine, and later lines do not wait until the queue has drained.
