@@ -152,6 +152,8 @@ func (s *Session) HandleResponse(address string, response *api.Response) {
 	s.markResponsive(sender)
 	sender.answeredCallID = max(sender.answeredCallID, callID)
 	call := s.attempts.find(callID)
+	// A node holds a redirect while it expects a new route, so that delay is no sign of load.
+	isRedirect := response.Status == api.Status_STATUS_REDIRECT || response.Status == api.Status_STATUS_IN_DOUBT
 	if call != nil {
 		if response.CallId != call.getExpectedCallID() {
 			call.repetition.earlyResponses = append(call.repetition.earlyResponses, response.CloneVT())
@@ -160,11 +162,12 @@ func (s *Session) HandleResponse(address string, response *api.Response) {
 		if response.IsRepeated && call.OnRepeat == nil {
 			response = response.CloneVT()
 		}
-		// A node holds a redirect while it expects a new route, so that delay is no sign of load.
-		if response.Status != api.Status_STATUS_REDIRECT && response.Status != api.Status_STATUS_IN_DOUBT {
+		if !isRedirect {
 			s.observeLatency(call)
 		}
 		s.endAttempt(call, response.Status == api.Status_STATUS_IN_DOUBT)
+	} else if !isRedirect {
+		s.observeLateAnswer(callID)
 	}
 	switch {
 	case response.Status == api.Status_STATUS_WRONG_CLUSTER:

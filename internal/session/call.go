@@ -91,6 +91,8 @@ type progress struct {
 	// isInDoubt is true if an attempt other than the current one may have applied, or may still apply.
 	isInDoubt    bool
 	backoffCount int
+	// history is nil until the first resend.
+	history *resendHistory
 	// obstacle is the latest reason for a delay.
 	obstacle error
 }
@@ -202,6 +204,7 @@ func (s *Session) detach(call *Call) {
 	s.endAttempt(call, true)
 	s.timers.stop(&call.timer)
 	call.leaveSet()
+	s.forgetReplacedAttempts(call)
 }
 
 // endAttempt stops waiting for the current attempt, if there is one. A later response to it is ignored.

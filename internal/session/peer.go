@@ -222,7 +222,7 @@ func (s *Session) checkSilence(call *Call) {
 	}
 	s.checkProgress(call)
 	if s.shouldResend(call, threshold) {
-		s.dispatch(call)
+		s.resend(call)
 	} else {
 		s.setCallTimer(call, now+silenceThreshold)
 	}

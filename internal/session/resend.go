@@ -10,13 +10,57 @@ import (
 const (
 	// attemptTimeout is the time after which an attempt counts as lost.
 	attemptTimeout = 2 * time.Second
-	// forwardedAttemptTimeout replaces it for an attempt that bypasses the link to the owner, because a forwarding
+	// forwardedAttemptTimeout replaces it for an attempt that bypasses a failed link to the owner, because a forwarding
 	// node does not report a loss. It exceeds the 500 ms for which that node may hold the request.
 	forwardedAttemptTimeout = 750 * time.Millisecond
-	// Both grow to the call's age divided by timeoutAgeDivisor, up to maxAttemptTimeout, so that a slow path can answer.
+	// Both grow to the call's age divided by timeoutAgeDivisor, up to maxAttemptTimeout, so that a long outage causes little traffic.
 	timeoutAgeDivisor = 4
 	maxAttemptTimeout = 8 * time.Second
+	// maxReplacedCount bounds the replaced attempts that are remembered for one call.
+	maxReplacedCount = 16
 )
+
+// resendHistory is the state of a call whose attempts have been replaced without an answer.
+type resendHistory struct {
+	// callIDs holds the call's keys in Session.replaced, oldest first.
+	callIDs []uint64
+	// lateLatency is the longest time after which a replaced attempt has been answered.
+	lateLatency time.Duration
+}
+
+type replacedAttempt struct {
+	history *resendHistory
+	dueAt   time.Duration
+}
+
+// resend replaces the current attempt of call, and remembers it for observeLateAnswer.
+func (s *Session) resend(call *Call) {
+	if call.history == nil {
+		call.history = &resendHistory{}
+	}
+	history, callID := call.history, call.Request.CallId
+	if len(history.callIDs) == maxReplacedCount {
+		delete(s.replaced, history.callIDs[0])
+		history.callIDs = history.callIDs[1:]
+	}
+	history.callIDs, s.replaced[callID] = append(history.callIDs, callID), replacedAttempt{history, call.dueAt}
+	s.dispatch(call)
+}
+
+// observeLateAnswer takes the answer to no current attempt. It may show that a replaced attempt was slow, and not lost.
+func (s *Session) observeLateAnswer(callID uint64) {
+	if attempt, exists := s.replaced[callID]; exists {
+		attempt.history.lateLatency = max(attempt.history.lateLatency, s.host.Now()-attempt.dueAt)
+	}
+}
+
+func (s *Session) forgetReplacedAttempts(call *Call) {
+	if call.history != nil {
+		for _, callID := range call.history.callIDs {
+			delete(s.replaced, callID)
+		}
+	}
+}
 
 // recordOutcome notes that response, which comes from the owner, has answered the current attempt of call.
 func (r *route) recordOutcome(call *Call, response *api.Response) {
@@ -52,13 +96,16 @@ func (s *Session) getAttemptTimeout(call *Call, threshold time.Duration) time.Du
 	now, target, timeout := s.host.Now(), call.target, attemptTimeout
 	hasRecovered := !target.isSuspected && target.recoveredAt > call.dueAt && target.answeredCallID > call.Request.CallId
 	switch {
-	case call.Request.AllowForwarding && !s.config.ForwardsAll:
+	case call.Request.AllowForwarding && !s.config.ForwardsAll && !call.route.members[0].isFull:
 		timeout = forwardedAttemptTimeout
 	case hasRecovered && now-target.recoveredAt >= threshold/2:
 		// The node has had time for its backlog. A flapping link works now, and may not after attemptTimeout.
 		timeout = threshold
 	}
-	return max(timeout, min(call.getAge(now)/timeoutAgeDivisor, maxAttemptTimeout))
+	if call.history != nil {
+		timeout = max(timeout, peerLatencyFactor*call.history.lateLatency)
+	}
+	return min(max(timeout, call.getAge(now)/timeoutAgeDivisor), maxAttemptTimeout)
 }
 
 // getAge returns the time since the answer to the first attempt was due.

@@ -114,14 +114,39 @@ func TestThrottleWhoseCallsAreLostRecovers(t *testing.T) {
 	expectEqual(t, "lost call has succeeded", lost.isDone && lost.Err == nil, true)
 }
 
-func TestTimeoutGrowsUntilSlowForwardingSucceeds(t *testing.T) {
-	h := newForwardingHarness(t)
-	h.serve = func(sent attempt) *api.Response {
-		h.schedule(1400*time.Millisecond, func() { h.reply(sent, &api.Response{}) })
-		return nil
+func TestLateAnswerEndsTheResendsOnASlowPath(t *testing.T) {
+	for _, path := range []string{"direct", "forwarded", "connection limit"} {
+		for _, latency := range []time.Duration{900 * time.Millisecond, 1900 * time.Millisecond, 2600 * time.Millisecond, 3900 * time.Millisecond} {
+			t.Run(fmt.Sprint(path, " ", latency), func(t *testing.T) {
+				h, timeout := newForwardingHarness(t), attemptTimeout
+				switch path {
+				case "direct":
+					delete(h.silent, "a")
+					h.session.markResponsive(h.session.getPeer("a"))
+				case "forwarded":
+					timeout = forwardedAttemptTimeout
+				default:
+					h.session.HandleLinkFailure("a", true, ErrConnectionLimit)
+				}
+				h.serve = func(sent attempt) *api.Response {
+					if sent.Operation != api.Operation_OPERATION_PUT {
+						return &api.Response{}
+					}
+					h.schedule(latency, func() { h.reply(sent, &api.Response{}) })
+					return nil
+				}
+				write, startedAt := h.start(newPut("other"), time.Minute), h.now
+				for !write.isDone {
+					h.start(newGet("k"), 0)
+					h.advance(50 * time.Millisecond)
+				}
+				expectError(t, write.Err, nil)
+				expectAtMost(t, "wait", h.now-startedAt, 2*latency)
+				expectAtMost(t, "PUT count", len(h.getSent(api.Operation_OPERATION_PUT)), 1+int(latency/timeout))
+				h.expectIdle()
+			})
+		}
 	}
-	expectError(t, h.do(newGet("k")).Err, nil)
-	expectAtMost(t, "GET count", len(h.getSent(api.Operation_OPERATION_GET)), 6)
 }
 
 func TestHeldRedirectsStartNoThrottle(t *testing.T) {

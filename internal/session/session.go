@@ -53,6 +53,8 @@ type Session struct {
 	attempts     attemptTable
 	// attemptsTimer is due no later than any attempt whose own timer is not set.
 	attemptsTimer timer
+	// replaced holds, by call ID, the attempts of active calls that were resent without an answer.
+	replaced map[uint64]replacedAttempt
 	// barriers holds the keys that have unresolved writes.
 	barriers map[string]*barrier
 
@@ -98,6 +100,7 @@ func New(host Host, config Config) *Session {
 		host:     host,
 		config:   config,
 		clientID: config.Random.Uint64() | 1,
+		replaced: map[uint64]replacedAttempt{},
 		barriers: map[string]*barrier{},
 		tasks:    map[uint64]func(error){},
 	}
