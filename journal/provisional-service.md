@@ -64,7 +64,7 @@ The quorum rule passed its first 6,000 random seeds. Every failure of the new sc
 | Only the new owner knows that it serves | A node that has nothing newer to tell a client asks the partition's participants. They pass on the controller's own record, so a real activation spreads too. |
 | A former member held each forwarded request for 500 ms, because it kept its copy but no longer monitored the owner | Only participants hold requests. |
 | Only a node without a copy had heard of a split's activation. Its clients named children that no member knew (2 of 1,000 seeds). | A query that shows a newer route is answered by a query. While the controller is silent, nodes offer its last changes to their participants. A client's word is not evidence: it could force a fork. |
-| A node learned one child, dropped the parent, and had no route for the other (2 of 2,000 seeds) | Siblings travel in one message. |
+| A node learned one child, dropped the parent, and had no route for the other (2 of 2,000 seeds) | Siblings travel in one message. A review found the same in the controller's answers to queries (`split-known-to-outsider`, 19 of 30 seeds). |
 
 An owner that served a split's parent first resigned at the fork, because a child must not evaluate conditions before its inherited entries are applied.
 That cost a failover. It now keeps its role, and holds requests until those entries have committed.

@@ -63,3 +63,12 @@ Six [planted bugs](planted-bugs.md), each against the short form of one scenario
 | `forget-request-outcomes` | `lost-reply` | Caught: the retry of a committed write failed its condition |
 | `expire-early` | `isolated-holder` | Caught: the contender acquired 340 ms before the holder was told |
 | `seal-with-one-reply` | `empty-disk` | Missed. The controller begins no failover whose seal it expects to fail, so the node's rule is probably never reached. |
+
+## Two outages without a gap
+
+The full `empty-disk` lost seven leases with seed 283828864. Its two deliberate outages of 10 s were 0.3 s apart, with a handover in that gap, so together they
+outlasted the TTL of 20 s. Earlier runs had passed only if every holder renewed within that gap, which nothing promises: a node holds a request for 500 ms.
+The scenario now leaves 1 s between them, and still requires that no lease is lost.
+
+In the same run, at a load average above 100 with a fifth of the processor time stolen by the host, `grow` timed out after 97 failovers of stalled processes,
+and `split-move` had 240 of 3.5 million requests fail. Neither had a wrong answer.

@@ -107,5 +107,8 @@ The tests run four seeds of each directed scenario. With hundreds, two could not
 
 | Scenario | Failures | Cause | Change |
 |---|---|---|---|
-| `double-change` | 15 of 2,000, such as seed 21 | The move was requested before the controller missed the isolated member. It would have replaced a working one, and was rightly abandoned. | That request waits until the member has been isolated for 1 s. |
-| `owner-pause` | Seed 149 of 150 | The seed drew a window of one entry and slow disks: 160 commits/s. The burst's 1,056 writes outlasted the pause. | Such slow seeds get a larger window. |
+| `double-change` | 15 of 2,000, such as seed 21 | The move was requested before the controller missed the isolated member. It would have replaced a working one, and was rightly abandoned. | An abandoned move is requested again, within the same 10 s. |
+| `owner-pause` | Seed 149 of 150 | The seed drew a window of one entry and slow disks: 160 commits/s. The burst's 1,056 writes outlasted the pause. | Such slow seeds pause for 16 s. |
+
+Our first changes, a delay before every such move and a larger window, were looser: a review showed that they removed the hardest cases.
+Seed 149 had passed at 5d39168, where the scenario's own write happened to queue earlier in the burst. Its longest wait was 8.7 s then, and is 8.6 s.

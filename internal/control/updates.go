@@ -176,6 +176,14 @@ func (m *Machine) answerRouteQuery(address string, query *wire.RouteQuery) {
 			break
 		}
 		builder.addPartition(p)
+		if m.layout.Depth(id) > 0 {
+			// A node that learns of one child drops the parent's route, and passes that on to its peers.
+			for _, childID := range id.Parent().Children() {
+				if child, exists := m.partitions.Get(childID); exists {
+					builder.addPartition(child)
+				}
+			}
+		}
 		last := m.layout.Range(id).Last
 		if last == math.MaxUint64 {
 			break

@@ -37,8 +37,8 @@ func (m *Member) adoptAnnouncedCommit() {
 	}
 }
 
-// stopIfRemoved makes a removed member leave Raft, and exit once the others know of that commit, or after shutdownTimeout.
-func (m *Member) stopIfRemoved() {
+// shutDownIfRemoved makes a removed member leave Raft, and exit once the others know of that commit, or after shutdownTimeout.
+func (m *Member) shutDownIfRemoved() {
 	if m.removalCommit == nil && isRemoved(m.newestGroup, m.getID()) {
 		m.removalCommit = m.getKnownCommit().CloneVT()
 		m.Shutdown()

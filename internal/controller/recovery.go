@@ -119,7 +119,7 @@ func listGroups(entries []*raftpb.Entry) []*wire.Group {
 func (m *Member) handleRecoveryReply(from uint64, reply *wire.ProbeReply) {
 	m.noteAppliedGroup(reply.Group)
 	m.publishView()
-	m.stopIfRemoved()
+	m.shutDownIfRemoved()
 	round := m.recovery
 	if round == nil || reply.Round != round.probe.Round || round.replies[from] != nil || m.isStopped {
 		return

@@ -143,7 +143,7 @@ func (m *Member) applyCommitted(message *raftpb.Message) {
 	m.deliver(message.GetResponses()...)
 	m.publishView()
 	m.saveSnapshotIfDue()
-	m.stopIfRemoved()
+	m.shutDownIfRemoved()
 }
 
 // deliver passes Raft's messages to the member itself or to the network.

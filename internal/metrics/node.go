@@ -44,6 +44,7 @@ func (w writer) writeCopies(stats *node.Stats) {
 	w.writeGauge("copies", "Copies of partitions on the node.", float64(stats.CopyCount))
 	w.writeGauge("recovering_copies", "Copies that count toward no quorum yet.", float64(stats.RecoveringCount))
 	w.writeGauge("owned_partitions", "Partitions that the node serves.", float64(stats.OwnedCount))
+	w.writeGauge("provisional_partitions", "Partitions that the node serves without their activation by the controller.", float64(stats.ProvisionalCount))
 	w.writeGauge("unreachable_peers", "Nodes that share a partition with this one, and do not answer it.", float64(stats.UnreachablePeerCount))
 	w.writeGauge("mismatched_copies", "Copies whose state hash differs from their owner's.", float64(stats.HashMismatchCount))
 	w.writeCounter("hash_comparisons_total", "Comparisons of a copy's state hash with its owner's.", stats.HashComparisons)

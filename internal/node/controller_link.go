@@ -129,10 +129,10 @@ func (l *controllerLink) handleLeaderHint(hint *wire.LeaderHint) {
 }
 
 func (n *Node) sendToController(envelope *wire.Envelope) {
-	n.sendToMember(n.controller.leader, envelope)
+	n.sendEnvelope(n.controller.leader, envelope)
 }
 
-func (n *Node) sendToMember(address string, envelope *wire.Envelope) {
+func (n *Node) sendEnvelope(address string, envelope *wire.Envelope) {
 	envelope.ClusterId, envelope.ReplyAddress = n.clusterID, n.config.Address
 	n.host.Send(address, host.ChannelMain, envelope)
 }
@@ -156,5 +156,5 @@ func (n *Node) queryRoutes(hash uint64, limit uint32) {
 	if n.hasRoute(hash) {
 		query.Limit = 1
 	}
-	n.sendToMember(address, &wire.Envelope{RouteQuery: query})
+	n.sendEnvelope(address, &wire.Envelope{RouteQuery: query})
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -12,27 +11,6 @@ import (
 )
 
 // Nodes pass routes to each other, so that an epoch change reaches the clients although the controller has stopped during it.
-
-// getRoutedEpoch returns the epoch to which clients are sent: the target if its owner serves provisionally, and
-// otherwise the active one, or nil.
-func (n *Node) getRoutedEpoch(info *wire.PartitionInfo) *wire.EpochInfo {
-	if n.isTargetServing(info) {
-		return info.Target
-	}
-	return info.GetActive()
-}
-
-func (n *Node) isTargetServing(info *wire.PartitionInfo) bool {
-	return info.GetTarget() != nil && n.provisionalEpochs[routing.Partition(info.Partition)] == info.Target.Number
-}
-
-// dropEndedProvisionalEpochs forgets those that the controller has activated or superseded.
-func (n *Node) dropEndedProvisionalEpochs() {
-	maps.DeleteFunc(n.provisionalEpochs, func(id routing.Partition, _ uint64) bool {
-		info, _ := n.infos.Get(id)
-		return !n.isTargetServing(info)
-	})
-}
 
 func listDistinctParticipants(infos ...*wire.PartitionInfo) (participants []uint32) {
 	for _, info := range infos {
@@ -60,16 +38,19 @@ func (n *Node) queryPeers(id routing.Partition, epoch uint64) {
 
 func (n *Node) sendPeerQuery(address string, known *wire.PartitionInfo) {
 	query := &wire.PeerRouteQuery{Partition: known.Partition, KnownEpoch: n.getRoutedEpoch(known).GetNumber()}
-	n.sendToMember(address, &wire.Envelope{PeerRouteQuery: query})
+	n.sendEnvelope(address, &wire.Envelope{PeerRouteQuery: query})
 }
 
 // offerLastChanges tells their participants of the changes that a silent controller may have sent to this node alone.
 func (n *Node) offerLastChanges(now time.Duration) {
-	if n.controller.isSilent(now) {
-		for _, info := range n.lastChanges {
-			n.queryPeers(routing.Partition(info.Partition), info.Active.GetNumber())
-		}
+	if !n.controller.isSilent(now) {
+		return
 	}
+	count := min(len(n.lastChanges), maxRouteQueryCount)
+	for _, info := range n.lastChanges[:count] {
+		n.queryPeers(routing.Partition(info.Partition), info.Active.GetNumber())
+	}
+	n.lastChanges = slices.Concat(n.lastChanges[count:], n.lastChanges[:count])
 }
 
 // answerPeerQuery sends the newer routes that the node has, or asks in turn if query shows that the sender has one.
@@ -88,7 +69,7 @@ func (n *Node) answerPeerQuery(address string, query *wire.PeerRouteQuery) {
 			route.Nodes = append(route.Nodes, known)
 		}
 	}
-	n.sendToMember(address, &wire.Envelope{PeerRoute: route})
+	n.sendEnvelope(address, &wire.Envelope{PeerRoute: route})
 }
 
 // getNodeInfo returns the controller's last information about node, or nil.

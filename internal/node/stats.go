@@ -36,8 +36,10 @@ type Stats struct {
 	IsRegistered, IsStopping, IsDiskStalled, IsOverQuota bool
 	// CopyCount includes RecoveringCount and OwnedCount.
 	CopyCount, RecoveringCount, OwnedCount, HashMismatchCount int
-	UnreachablePeerCount, PendingCount, RecordCount           int
-	LiveBytes, MemoryBytes, LogMemoryBytes, DiskBytes         int64
+	// ProvisionalCount counts the owned partitions that are served provisionally.
+	ProvisionalCount                                  int
+	UnreachablePeerCount, PendingCount, RecordCount   int
+	LiveBytes, MemoryBytes, LogMemoryBytes, DiskBytes int64
 	// MemoryQuotaUsage and DiskQuotaUsage are ratios, and 0 without a quota.
 	MemoryQuotaUsage, DiskQuotaUsage float64
 }
@@ -61,6 +63,9 @@ func (n *Node) GetStats() Stats {
 		}
 		if p.serving != nil {
 			stats.OwnedCount++
+		}
+		if p.copy.IsServingProvisionally() {
+			stats.ProvisionalCount++
 		}
 		if p.hasHashMismatch {
 			stats.HashMismatchCount++

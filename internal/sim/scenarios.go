@@ -47,6 +47,7 @@ func ListScenarios() []Scenario {
 		{"outage-in-change", runOutageInChange},
 		{"superseded-provisional-owner", runSupersededProvisionalOwner},
 		{"provisional-without-quorum", runProvisionalWithoutQuorum},
+		{"split-known-to-outsider", runSplitKnownToOutsider},
 		{"idle-owner", runIdleOwner},
 		{"double-restart", runDoubleRestart},
 		{"forgotten-seal", runForgottenSeal},

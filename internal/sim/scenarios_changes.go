@@ -75,7 +75,6 @@ func runDoubleChange(s *simulation) {
 	root := s.getTarget().Partition
 	_, lagging, _ := s.getTargetMembers()
 	s.isolate(&lagging.endpoint, indefinitely)
-	isolatedAt := s.now
 	s.splitTarget()
 	s.requireService(s.clients[0])
 	if s.drawBool(0.5) {
@@ -86,11 +85,16 @@ func runDoubleChange(s *simulation) {
 			first = second
 		}
 		destination := pick(s.random, first, s.findOutsider())
-		if destination != first {
-			// Until the controller misses the lagging member, a move replaces the owner, and is then abandoned.
-			s.runFor(max(0, isolatedAt+time.Second-s.now))
-		}
-		s.waitForNextEpoch(func() { s.requestMove(destination) })
+		requestedAt := s.now
+		s.waitForNextEpoch(func() {
+			epoch := s.getTarget().Active.Number
+			s.requestMove(destination)
+			// A move that is planned before the controller detects the isolation replaces a working member, and is abandoned after 2 s.
+			if !s.runUntil(3*time.Second, func() bool { return s.getTarget().Active.Number > epoch }) && destination != first {
+				s.requestMove(destination)
+			}
+		})
+		s.require(s.now-requestedAt <= maxOutage, "the move took %v, expected at most %v", s.now-requestedAt, maxOutage)
 	}
 	s.requireService(s.clients[0])
 	s.require(lagging.findCopy(root).Partition == routing.Partition(root), "%s learned of the split", lagging.name)

@@ -9,13 +9,13 @@ import (
 )
 
 func runOwnerPause(s *simulation) {
-	const burstCount, pauseDuration = 2000, 8 * time.Second
-	c := &s.config
-	c.partitionCount, c.tagCount = 1, 50
-	if burstCount*(c.latency+c.diskLatency) > pauseDuration/2 {
+	const burstCount = 2000
+	pauseDuration := 8 * time.Second
+	if c := s.config; c.nodeTuning.AppendBytes == 1 && burstCount*(c.latency+c.diskLatency) > pauseDuration/2 {
 		// With one entry in flight, the successor could not commit the burst within the pause.
-		c.nodeTuning.AppendBytes = max(c.nodeTuning.AppendBytes, 4096)
+		pauseDuration *= 2
 	}
+	s.config.partitionCount, s.config.tagCount = 1, 50
 	s.startCluster()
 	owner, _, _ := s.getTargetMembers()
 	oldInfo := s.getTarget()

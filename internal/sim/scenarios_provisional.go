@@ -16,6 +16,12 @@ func (s *simulation) runUntilStep(target step, request func()) {
 	s.require(s.runUntil(settleTimeout, func() bool { return isReached }), "the change never reached step %q", target)
 }
 
+func (s *simulation) killControllers(duration time.Duration) {
+	for _, m := range s.controllers {
+		m.kill(duration)
+	}
+}
+
 // runOutageInChange stops the controller at one step of a planned change. Its last messages reach only some nodes.
 func runOutageInChange(s *simulation) {
 	const outage = 15 * time.Second
@@ -33,9 +39,7 @@ func runOutageInChange(s *simulation) {
 	s.longestWait = 0
 	uninformed := filter(s.nodes, func(*machine) bool { return s.drawBool(0.5) })
 	s.cutLinks(getEndpoints(s.controllers), getEndpoints(uninformed), outage)
-	for _, m := range s.controllers {
-		m.kill(outage)
-	}
+	s.killControllers(outage)
 	s.runFor(outage)
 	s.requireLeasesHeld()
 	s.requireNoFailedCall(maxInterruptedWait)
@@ -74,9 +78,7 @@ func runProvisionalWithoutQuorum(s *simulation) {
 	h := s.acquireLease(s.addClient(), key)
 	owner, replica, _ := s.getTargetMembers()
 	s.runUntilStep(stepSeal, func() { s.requestMove(replica) })
-	for _, m := range s.controllers {
-		m.kill(2 * outage)
-	}
+	s.killControllers(2 * outage)
 	s.runFor(time.Second)
 	// The holder can neither renew nor release, so only an expiry removes its record.
 	s.cutLinks([]*endpoint{&h.client.endpoint}, getEndpoints(s.nodes), 2*outage)
@@ -84,4 +86,27 @@ func runProvisionalWithoutQuorum(s *simulation) {
 	s.runFor(outage)
 	err := s.requireAnswer(s.clients[0], newGetRequest(key)).Err
 	s.require(err == nil, "%q expired while the partition could commit no renewal: %v", key, err)
+}
+
+// runSplitKnownToOutsider lets only a node without a copy learn of a split's activation, by a query, before the controller stops.
+func runSplitKnownToOutsider(s *simulation) {
+	const outage = 20 * time.Second
+	c := &s.config
+	c.partitionCount, c.nodeCount, c.rackCount, c.tagCount, c.policy.MaxSharedPartitions = s.drawInt(2, 4), 8, 8, 16, 1
+	s.startCluster()
+	members, forwarded := s.getMembers(s.getTarget()), s.addClientWith([]string{s.findOutsider().address}, true)
+	s.requireAnswer(forwarded, newGetRequest(probeKey))
+	s.runUntilStep(stepPrepared, s.requestSplit)
+	for _, from := range s.controllers {
+		for _, to := range members {
+			s.cutLink(&from.endpoint, &to.endpoint, outage)
+		}
+	}
+	for range 5 {
+		forwarded.startCall(newGetRequest(probeKey), time.Second)
+		s.runFor(100 * time.Millisecond)
+	}
+	s.killControllers(outage)
+	s.runFor(outage + 3*time.Second)
+	s.requireNoFailedCall(maxOutage)
 }

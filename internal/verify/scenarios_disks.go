@@ -69,6 +69,7 @@ func (r *run) runDiskLoss(isOld bool) {
 		response := r.probe.requireSuccess(newGetRequest(probeKey))
 		r.expect(response.Version == version, "read version %d after the return of %s, expected %d", response.Version, witness, version)
 		r.waitUntilHealthy()
+		r.sleep(time.Second) // Two outages outlast a TTL, so holders must renew in between.
 	}
 }
 

@@ -51,11 +51,12 @@ func main() {
 	}
 }
 
-// listRound returns the scenarios that the sequence repeats. It omits those that test only scale or load, which are slow.
+// listRound returns the scenarios that the sequence repeats. It omits those that test only scale, load or availability, which are slow.
 func listRound() (scenarios []sim.Scenario) {
 	for _, scenario := range sim.ListScenarios() {
 		switch scenario.Name {
-		case "rack-loss", "overload", "reconnect-storm", "controller-outage", "unfair-flood", "slow-learner", "too-slow-learner":
+		case "rack-loss", "overload", "reconnect-storm", "controller-outage", "unfair-flood", "slow-learner", "too-slow-learner",
+			"outage-in-change", "provisional-without-quorum", "split-known-to-outsider":
 		case "random":
 			for range randomRunsPerRound {
 				scenarios = append(scenarios, scenario)
