@@ -24,7 +24,8 @@ const (
 type resendHistory struct {
 	// callIDs holds the call's keys in Session.replaced, oldest first.
 	callIDs []uint64
-	// lateLatency is the longest time after which a replaced attempt has been answered.
+	// lateLatency is the longest time after which a replaced attempt has been answered, since the last resend.
+	// The delay may have come from a cut, so it must not lengthen the timeouts of all further attempts.
 	lateLatency time.Duration
 }
 
@@ -44,6 +45,7 @@ func (s *Session) resend(call *Call) {
 		history.callIDs = history.callIDs[1:]
 	}
 	history.callIDs, s.replaced[callID] = append(history.callIDs, callID), replacedAttempt{history, call.dueAt}
+	history.lateLatency = 0
 	s.dispatch(call)
 }
 

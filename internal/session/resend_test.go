@@ -149,6 +149,21 @@ func TestLateAnswerEndsTheResendsOnASlowPath(t *testing.T) {
 	}
 }
 
+func TestLateAnswerLengthensOnlyOneTimeout(t *testing.T) {
+	const latency = 1200 * time.Millisecond
+	h := newForwardingHarness(t)
+	h.serve = serveNothing
+	read := h.start(newGet("k"), 0)
+	h.advance(latency)
+	h.reply(h.sent[0], &api.Response{})
+	h.runUntil("the third attempt", func() bool { return len(h.getSent(api.Operation_OPERATION_GET)) == 3 })
+	sentAt := h.now
+	h.advance(roundTrip)
+	h.serveStatuses()
+	expectError(t, h.wait(read).Err, nil)
+	expectAtMost(t, "wait after the third attempt", h.now-sentAt, 1300*time.Millisecond)
+}
+
 func TestHeldRedirectsStartNoThrottle(t *testing.T) {
 	h := newHarness(t, 1, Config{})
 	h.warmUp()
