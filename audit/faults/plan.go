@@ -147,8 +147,8 @@ func (p *planner) addFailover(nodes []string) {
 }
 
 // addDiskLossWithoutPeer lets one node fall behind, then takes a disk from a second while a third is unreachable.
-// They are in distinct racks, as the members of a partition are. The first is more often killed than paused, because a
-// paused node finds the writes in its socket.
+// They are in distinct racks, as the members of a partition are. The first is killed, because a paused node would find
+// the writes in its socket.
 func (p *planner) addDiskLossWithoutPeer() {
 	var machines []string
 	for _, rack := range p.random.Perm(rackCount) {
@@ -157,7 +157,7 @@ func (p *planner) addDiskLossWithoutPeer() {
 	if p.random.IntN(3) == 0 {
 		machines = p.pickMachines(p.controllers, 3)
 	}
-	p.addFault(getFault([]string{"kill", "kill", "pause"}[p.random.IntN(3)]), machines[:1], 0, 3)
+	p.addFault(getFault("kill"), machines[:1], 0, 3)
 	p.addFault(getFault([]string{"old-disk", "empty-disk"}[p.random.IntN(2)]), machines[1:2], 2, 0.5)
 	p.addFault(getFault("isolation"), machines[2:], 2, p.drawSeconds(4, 10))
 }

@@ -70,7 +70,7 @@ func (r *recorder) executeIdempotent(through *endpoint, request *trace.Request, 
 	for !operation.Result.Outcome.IsFinal() && r.getTime() < deadline && r.sleep(20*time.Millisecond) {
 		operation = r.executeAttempt(r.pickStore(), request, operation.ID, defaultTimeout)
 	}
-	if drawPercent(20) && r.getTime() < deadline {
+	if drawPercent(30) && r.getTime() < deadline {
 		start := min(deadline, r.getTime()+pickRandom([]time.Duration{rand.N(time.Minute), rand.N(time.Minute), repetitionLimit}))
 		r.runAt(start, func() { r.executeAttempt(r.pickStore(), request, operation.ID, defaultTimeout) })
 	}
