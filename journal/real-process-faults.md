@@ -71,4 +71,6 @@ outlasted the TTL of 20 s. Earlier runs had passed only if every holder renewed 
 The scenario now leaves 1 s between them, and still requires that no lease is lost.
 
 In the same run, at a load average above 100 with a fifth of the processor time stolen by the host, `grow` timed out after 97 failovers of stalled processes,
-and `split-move` had 240 of 3.5 million requests fail. Neither had a wrong answer.
+and `split-move` had 240 of 3.5 million requests fail. Neither had a wrong answer. The first of those errors was a context's deadline of 30 s, although no
+recorded wait exceeded 4.2 s. We did not reproduce that. The text is that of a context which has expired before the call, and the recorder read its clock only after
+`context.WithTimeout`, which locks the run's context. So we infer that the generator itself had queued there. It now reads the clock first.

@@ -177,4 +177,4 @@ Half of an idle node's CPU time is the Go runtime's monitor thread, which polls 
   chunk of 128 KiB in flight, so a copy of 41 MB needs 320 round trips. Several chunks in flight should help. Whether pacing slowed the replies is not known.
 - The scaling curve was not measured again with pacing, nor full size on 8-core machines with shared threads.
 - Loading 20 GB once failed on one generator: a put was refused for 15 s, because a node's disk was behind.
-- Servers write their log within a turn, so a blocked standard error would stall them. That was not observed.
+- Servers wrote their log within a turn, so a blocked standard error would have stalled them. That was not observed, and the log is now queued.

@@ -125,7 +125,7 @@ func (s *Server) failLinkLocked(key linkKey, target *link, lifetime time.Duratio
 		target.redialDelay = 0
 	}
 	if target.redialDelay == 0 {
-		s.deferTaskLocked(func() { s.config.Logger.Info("link failed", "address", key.address, "error", err) })
+		s.config.Logger.Info("link failed", "address", key.address, "error", err)
 	}
 	s.stats.LinkFailureCount++
 	target.output = nil

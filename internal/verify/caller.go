@@ -62,9 +62,9 @@ func (r *run) newCaller(name string) *caller {
 
 // call sends request, and returns what it has recorded. The response is nil if there was no answer.
 func (c *caller) call(request *api.Request, timeout time.Duration) (history.Operation, *api.Response) {
+	callAt := c.run.readClock() // WithTimeout waits for a mutex that all calls share, and that time counts toward timeout.
 	ctx, cancel := context.WithTimeout(c.run.ctx, timeout)
 	defer cancel()
-	callAt := c.run.readClock()
 	response, err := c.send(ctx, request)
 	returnAt := c.run.readClock()
 	operation, _ := history.NewOperation(request, response)
