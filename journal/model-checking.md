@@ -20,9 +20,9 @@ processes with one node ID. We wanted a result of the form "no execution within 
 A log is a bit mask over the entries that can exist, so it fits in one byte and log order is integer
 order. And no message is stored: whatever an owner could have sent stays deliverable for ever.
 
-Features are searched in separate configurations, because the cost multiplies. With two epoch
-changes and one restart there are 1.2 million states; allowing a split gives 4.5 million, and a second
-restart then gives 47 million. Restarts are the expensive part: three epoch changes without one take
+Features are searched in separate configurations, because the cost multiplies. Before provisional service, two epoch
+changes and one restart had 1.2 million states; allowing a split gave 4.5 million, and a second
+restart then gave 47 million. Restarts are the expensive part: three epoch changes without one took
 only 0.56 million. Moves with two changes and a restart did not finish: we stopped at 107 million states.
 
 Three reductions went in together, so we have only their combined gain: invariants are evaluated once
@@ -57,8 +57,38 @@ split's owner has stopped, a later epoch has begun, and a member forks with a co
 **Adoption in pieces and catch-up by index** gave no violation. A new owner must not clear its log
 before it fetches, since it may be one of the two holders of a commit (`MUTANT_ADOPT_REPLACES_LOG`).
 
+## Adding provisional service
+
+[Provisional service](provisional-service.md) replaced the rule that only an active epoch serves. It is part of every
+configuration, because it changes what each invariant means: an epoch now becomes old when a later one serves, which can be
+before any activation. The owner learns of its activation in a separate step, and the search found no violation.
+
+| Configuration | States before | States after |
+|---|---|---|
+| Three changes, one restart | 41 million | 107 million |
+| A split, two changes, two restarts | 47 million | 122 million |
+| Moves, two changes | 4.2 million | 18.3 million |
+| The same, if the first change drops only one of two interchangeable replicas | | 13.8 million |
+
+**A read now needs several confirmations**, which arrive at different times, so a check of one state could miss a stale read.
+The invariant therefore counts recovering copies too. The set of nodes that could confirm then only shrinks once an epoch is old.
+
+**An old rule gained a second purpose.** Let A own the partition, and let A2 start under its ID. A provisional commit can now use A2
+as the previous owner, while A alone completes a later seal. Only the sealer's knowledge of A2, as of its Begin, prevents that.
+No mutant isolates this execution, because removing that rule fails without provisional service too.
+
+**Skipping the previous owner in reads has no counterexample on three nodes.** A later epoch needs two of the same three to serve,
+and then no two confirm the old one. With a fourth node, the previous owner and the newcomer serve without either replica.
+
+Mutants usually violate an invariant about logs before any client could notice. So we ran the new ones again with only the
+assertions on commits and reads, and read the traces. One then passed: waiving the previous owner when it was declared lost. No later
+seal asks a lost node either, so only our invariant was too strong. We dropped that mutant; the code waives nothing.
+
 ## What went wrong
 
+- **A declaration of loss that took effect too early.** Our first model let a running seal use it. A damaged member replied, was
+  repaired by a later epoch, and its stale reply then completed the seal without the third member. The code fixes the lost nodes at
+  Begin, which excludes that, and now so does the model.
 - **A counterexample that could not happen.** The first controller model counted acknowledgements for
   a leader that had already restarted. That is harmless when the search passes, but a mutant
   then "fails" for a false reason. We noticed only by reading the trace, and now count at live leaders only.

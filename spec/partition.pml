@@ -1,5 +1,5 @@
 /*
- * One partition: epoch changes, membership changes, reads, restarts, old disks and a split.
+ * One partition: epoch changes, provisional service, moves, reads, restarts, old disks and a split.
  *
  * Epoch 0 is active at the start, with owner 0 and members 0, 1 and 2. Each epoch has at most
  * two entries: its epoch-start entry and one write. A log is the bit mask of its entries, so
@@ -8,7 +8,7 @@
  * There are no channels. Any request that an owner could have sent can be handled at any later
  * time, any number of times, or never. README.md explains the abstractions.
  *
- * Optional features: MOVES, SPLIT, LATE_PROMISES, CLONED_NODE=<node ID>.
+ * Optional features: MOVES, SPLIT, LATE_PROMISES, LOST_NODE, CLONED_NODE=<node ID>.
  */
 
 #ifndef MAX_EPOCH
@@ -34,14 +34,14 @@
 #define IS_OWNERS_CLONE(p, e) (p != epochs[e].owner && NODE_BIT(p) == NODE_BIT(epochs[e].owner))
 #endif
 #define IS_IGNORED(p, e) (p == CLONED_NODE && copies[epochs[e].owner].has_seen_clone || IS_OWNERS_CLONE(p, e))
-#define IS_SYMMETRIC_BEGIN(p) false
+#define IS_SYMMETRIC_BEGIN(p, members) false
 #else
 #define NODE_BIT(p) (1 << p)
 #define IS_RUNNING(p) true
 #define IS_REGISTERED(p) true
 #define IS_IGNORED(p, e) false
-/* Nodes 1 and 2 are interchangeable, so the first change need not try both as its owner. */
-#define IS_SYMMETRIC_BEGIN(p) (p == 2 && latest_epoch == 0)
+/* Nodes 1 and 2 are interchangeable, so the first change need not try both as its owner, or drop both. */
+#define IS_SYMMETRIC_BEGIN(p, members) (latest_epoch == 0 && (p == 2 || ((members) & NODE_BIT(1)) == 0))
 #endif
 
 #define NONE 255
@@ -53,6 +53,11 @@
 #define HAS_TWO_BITS(mask) (((mask) & ((mask) - 1)) != 0)
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 #define IS_MEMBER(p, e) ((epochs[e].members & NODE_BIT(p)) != 0)
+#define IS_RECEIVER(p, e) ((epochs[e].receivers & NODE_BIT(p)) != 0)
+/* An owner knows the nodes that were declared lost as of its Begin, and never addresses them. */
+#define LOST_NODES(e) (e > last_epoch_before_loss -> lost_node : 0)
+/* An epoch is old once a later one is active or has served. Both commit an epoch-start entry. */
+#define IS_OLD(e) (committed >= START_ENTRY(e + 1))
 
 /* The phases of an epoch's owner. */
 #define STOPPED 0
@@ -60,7 +65,8 @@
 #define SEALING 2
 #define ADOPTING 3
 #define REPLICATING 4
-#define SERVING 5
+#define PROVISIONAL 5
+#define SERVING 6	/* the owner has learned of the activation */
 
 typedef Copy {
 	byte log;	/* durable; 0 means that there is no copy */
@@ -72,12 +78,15 @@ typedef Copy {
 
 typedef Epoch {
 	byte owner, members, phase;
+	byte owner_node;	/* a set of one node; unlike owner, it outlives a restart */
+	byte receivers;	/* the members of this epoch and of the sealed one */
 	byte sealed_epoch;	/* the epoch that was active at Begin */
 	byte replied, replied_current, replied_with_copy;	/* sets of nodes */
 	byte best_log, best_source;
 	byte log;	/* the owner's log in memory, kept afterwards for appends in flight */
 	byte has_start, has_write;	/* sets of nodes whose acknowledgements were counted */
 	byte catch_up_log[PROCESS_COUNT];	/* 0 until the owner addresses the present incarnation */
+	bit has_activation_notice;	/* in flight to the owner */
 	bit has_delete_order
 }
 
@@ -88,20 +97,27 @@ Epoch epochs[MAX_EPOCH + 1];
 byte active_epoch, latest_epoch;
 bit is_activation_requested, is_latest_a_split, has_clone_started;
 byte split_epoch = NONE;
+byte lost_node;	/* a set of at most one node */
+byte last_epoch_before_loss;
 
 /* The fault budget, and what clients have been told. */
 byte restart_count, damaged_process = NONE;
 byte committed = START_ENTRY(0);
+bit has_parent_commit;	/* set only under WITNESS_CHILD_ADOPTS_PARENT_WRITE */
 
-hidden byte i, j, count, missing;
+hidden byte i, j, count, missing, confirmers;
 
 inline clear_seal(e) {
 	epochs[e].replied = 0; epochs[e].replied_current = 0; epochs[e].replied_with_copy = 0
 }
 
 inline stop_owner(e) {
-	epochs[e].phase = STOPPED; epochs[e].sealed_epoch = 0; clear_seal(e);
+	epochs[e].phase = STOPPED; epochs[e].sealed_epoch = 0; epochs[e].has_activation_notice = 0; clear_seal(e);
 	epochs[e].best_log = 0; epochs[e].best_source = 0; epochs[e].has_start = 0; epochs[e].has_write = 0
+}
+
+inline flush_owner_log(p, e) {
+	copies[p].log = (epochs[e].phase >= REPLICATING && copies[p].log < epochs[e].log -> epochs[e].log : copies[p].log)
 }
 
 /* An owner that promises a later epoch makes its log durable and stops. */
@@ -111,8 +127,13 @@ inline raise_promise(p, e) {
 		epochs[i].catch_up_log[p] = (i < e -> 0 : epochs[i].catch_up_log[p]);
 		if
 		:: i < e && epochs[i].owner == p && epochs[i].phase != STOPPED ->
-			copies[p].log = (epochs[i].phase >= REPLICATING && copies[p].log < epochs[i].log -> epochs[i].log : copies[p].log);
-#ifndef MUTANT_OWNER_IGNORES_OWN_PROMISE
+			flush_owner_log(p, i);
+#if defined(MUTANT_PROVISIONAL_AFTER_OWN_PROMISE)
+			if
+			:: epochs[i].phase != PROVISIONAL -> stop_owner(i)
+			:: else
+			fi
+#elif !defined(MUTANT_OWNER_IGNORES_OWN_PROMISE)
 			stop_owner(i)
 #endif
 		:: else
@@ -120,8 +141,83 @@ inline raise_promise(p, e) {
 	}
 }
 
+/* ---- Quorums. The joint quorum intersects every seal of epoch e and of its sealed epoch. ---- */
+
+#define SEALED(e) epochs[epochs[e].sealed_epoch]
+#define HAS_NEW_QUORUM(nodes, e) HAS_TWO_BITS((nodes) & epochs[e].members)
+#define HAS_OLD_QUORUM(nodes, e) HAS_TWO_BITS((nodes) & SEALED(e).members)
+#define HAS_OLD_OWNER(nodes, e) CONTAINS(nodes, SEALED(e).owner_node)
+#define HAS_JOINT_QUORUM(nodes, e) (HAS_NEW_QUORUM(nodes, e) && HAS_OLD_QUORUM(nodes, e) && HAS_OLD_OWNER(nodes, e))
+
+#if defined(MUTANT_COMMIT_SKIPS_NEW_QUORUM)
+#define HAS_JOINT_COMMIT(nodes, e) (HAS_OLD_QUORUM(nodes, e) && HAS_OLD_OWNER(nodes, e))
+#elif defined(MUTANT_COMMIT_SKIPS_OLD_QUORUM)
+#define HAS_JOINT_COMMIT(nodes, e) (HAS_NEW_QUORUM(nodes, e) && HAS_OLD_OWNER(nodes, e))
+#elif defined(MUTANT_COMMIT_SKIPS_OLD_OWNER)
+#define HAS_JOINT_COMMIT(nodes, e) (HAS_NEW_QUORUM(nodes, e) && HAS_OLD_QUORUM(nodes, e))
+#else
+#define HAS_JOINT_COMMIT(nodes, e) HAS_JOINT_QUORUM(nodes, e)
+#endif
+
+#if defined(MUTANT_READ_SKIPS_NEW_QUORUM)
+#define HAS_JOINT_CONFIRMATION(nodes, e) (HAS_OLD_QUORUM(nodes, e) && HAS_OLD_OWNER(nodes, e))
+#elif defined(MUTANT_READ_SKIPS_OLD_QUORUM)
+#define HAS_JOINT_CONFIRMATION(nodes, e) (HAS_NEW_QUORUM(nodes, e) && HAS_OLD_OWNER(nodes, e))
+#elif defined(MUTANT_READ_SKIPS_OLD_OWNER)
+#define HAS_JOINT_CONFIRMATION(nodes, e) (HAS_NEW_QUORUM(nodes, e) && HAS_OLD_QUORUM(nodes, e))
+#else
+#define HAS_JOINT_CONFIRMATION(nodes, e) HAS_JOINT_QUORUM(nodes, e)
+#endif
+
+#ifdef MUTANT_COUNTS_DEPARTING_MEMBER
+#define HAS_ORDINARY_COMMIT(nodes, e) HAS_TWO_BITS(nodes)
+#else
+#define HAS_ORDINARY_COMMIT(nodes, e) HAS_NEW_QUORUM(nodes, e)
+#endif
+
+/* entries is a prefix of the log of e's owner that includes its epoch-start entry. */
+inline commit_entries(e, entries) {
+	assert(CONTAINS(entries, committed & (START_ENTRY(e) - 1)));	/* no acknowledged write is lost */
+	assert(!IS_OLD(e) || CONTAINS(committed, entries));	/* an old epoch commits nothing new */
+	committed = committed | entries
+}
+
+inline record_provisional_commit(e) {
+#if defined(WITNESS_OLD_OWNER_DEPARTS)
+	assert(!(e > active_epoch && !CONTAINS(epochs[e].members, SEALED(e).owner_node)))
+#elif defined(WITNESS_TWO_PROVISIONAL_EPOCHS)
+	assert(!(e == 2 && active_epoch == 0 && CONTAINS(committed, WRITE_ENTRY(1))))
+#elif defined(WITNESS_CHILD_ADOPTS_PARENT_WRITE)
+	has_parent_commit = has_parent_commit || e == latest_epoch && is_latest_a_split
+#elif defined(WITNESS_PROVISIONAL_CHILD)
+	assert(!(e == split_epoch && copies[epochs[e].owner].has_forked))
+#else
+	skip
+#endif
+}
+
+inline commit_write_if_durable(e) {
+	if
+	:: epochs[e].phase == SERVING && HAS_ORDINARY_COMMIT(epochs[e].has_write, e) -> commit_entries(e, epochs[e].log)
+	:: epochs[e].phase == PROVISIONAL && HAS_JOINT_COMMIT(epochs[e].has_write, e) ->
+		record_provisional_commit(e);
+		commit_entries(e, epochs[e].log)
+	:: else
+	fi;
+	epochs[e].has_write = (CONTAINS(committed, WRITE_ENTRY(e)) -> 0 : epochs[e].has_write)	/* no longer read */
+}
+
+inline learn_activation(e) {
+	epochs[e].phase = SERVING; epochs[e].sealed_epoch = 0; epochs[e].has_activation_notice = 0;
+#ifndef MOVES
+	epochs[e].has_start = 0;
+#endif
+	commit_write_if_durable(e)
+}
+
 /* ---- Split. The model follows one child; its sibling can only cause an earlier fork. ---- */
 
+/* The split's own epoch names the parent until its owner forks, so any copy may accept its messages. */
 #define NAMES_CHILD(e) (split_epoch != NONE && e > split_epoch)
 #define IS_DROPPED(p, e) (copies[p].has_forked && e < split_epoch)
 
@@ -150,6 +246,8 @@ inline begin_epoch(p, new_members, is_split) {
 	latest_epoch++;
 	is_activation_requested = 0; is_latest_a_split = is_split;
 	epochs[latest_epoch].owner = p; epochs[latest_epoch].members = new_members;
+	epochs[latest_epoch].owner_node = NODE_BIT(p);
+	epochs[latest_epoch].receivers = (new_members | epochs[active_epoch].members) & ~lost_node;
 	epochs[latest_epoch].sealed_epoch = active_epoch; epochs[latest_epoch].phase = BEGUN;
 #ifndef MUTANT_BEGIN_OMITS_INCARNATIONS
 	copies[p].has_seen_clone = has_clone_started
@@ -195,7 +293,7 @@ inline answer_seal(p, e) {
 	epochs[e].best_log = MAX(epochs[e].best_log, copies[p].log);
 	if
 	:: HAS_CURRENT_QUORUM(e) || IS_SERVING_INCARNATION(p, epochs[e].sealed_epoch) ||
-	   epochs[e].replied == epochs[epochs[e].sealed_epoch].members && HAS_TWO_BITS(epochs[e].replied_with_copy) ->
+	   CONTAINS(epochs[e].replied | LOST_NODES(e), SEALED(e).members) && HAS_TWO_BITS(epochs[e].replied_with_copy) ->
 		epochs[e].phase = ADOPTING; clear_seal(e)
 	:: else
 	fi
@@ -225,25 +323,31 @@ inline adopt_piece(p, e) {
 #if defined(MUTANT_ACTIVATE_WITH_ONE_COPY)
 #define IS_REPLICATED(e) (epochs[e].has_start != 0)
 #elif defined(MUTANT_SKIP_NEW_MEMBER_WAIT)
-#define IS_REPLICATED(e) HAS_TWO_BITS(epochs[e].has_start)
+#define IS_REPLICATED(e) HAS_NEW_QUORUM(epochs[e].has_start, e)
 #else
-#define IS_REPLICATED(e) (HAS_TWO_BITS(epochs[e].has_start) && \
-	CONTAINS(epochs[e].has_start, epochs[e].members & ~epochs[epochs[e].sealed_epoch].members))
+#define IS_REPLICATED(e) (HAS_NEW_QUORUM(epochs[e].has_start, e) && \
+	CONTAINS(epochs[e].has_start, epochs[e].members & ~SEALED(e).members))
+#endif
+
+#ifdef MUTANT_SERVES_BEFORE_JOINT_START
+#define CAN_SERVE_PROVISIONALLY(e) IS_REPLICATED(e)
+#else
+#define CAN_SERVE_PROVISIONALLY(e) (IS_REPLICATED(e) && HAS_JOINT_QUORUM(epochs[e].has_start, e))
 #endif
 
 inline activate_epoch(e) {
-	assert(CONTAINS(START_LOG(e), committed));	/* no acknowledged write is lost */
-	committed = START_LOG(e);
-	active_epoch = e; is_activation_requested = 0;
-	split_epoch = (is_latest_a_split -> e : split_epoch); is_latest_a_split = 0;
-	epochs[e].sealed_epoch = 0;
-	epochs[e].phase = (epochs[e].phase == REPLICATING -> SERVING : epochs[e].phase);
-#ifndef MOVES
-	epochs[e].has_start = 0
+	assert(CONTAINS(epochs[e].log, committed));
+	commit_entries(e, START_LOG(e));
+#if defined(WITNESS_SUPERSEDED_COMMIT_ADOPTED)
+	assert(!(e == 2 && active_epoch == 0 && CONTAINS(committed, WRITE_ENTRY(1)) && epochs[1].owner_node != epochs[2].owner_node));
+#elif defined(WITNESS_CHILD_ADOPTS_PARENT_WRITE)
+	assert(!(has_parent_commit && split_epoch == 1));
 #endif
+	active_epoch = e; is_activation_requested = 0; epochs[e].has_activation_notice = (epochs[e].phase != STOPPED);
+	split_epoch = (is_latest_a_split -> e : split_epoch); is_latest_a_split = 0
 }
 
-/* ---- Replication. The owner's own disk is one of the three receivers. ---- */
+/* ---- Replication. The owner's own disk is one of the receivers. ---- */
 
 #ifdef MUTANT_CATCH_UP_IGNORES_INCARNATION
 #define CATCH_UP_LOG(p, e) START_LOG(e)
@@ -256,24 +360,24 @@ inline count_acknowledgement(p, e) {
 	epochs[e].has_start = epochs[e].has_start | CONTAINS(copies[p].log, START_ENTRY(e)) * NODE_BIT(p);
 	epochs[e].has_write = epochs[e].has_write | CONTAINS(copies[p].log, WRITE_ENTRY(e)) * NODE_BIT(p);
 	is_activation_requested = is_activation_requested || e == latest_epoch && e != active_epoch && IS_REPLICATED(e);
-#ifdef MOVES
-	epochs[e].has_delete_order = epochs[e].has_delete_order || e == active_epoch && epochs[e].has_start == epochs[e].members;
-#else
-	epochs[e].has_start = (epochs[e].phase == SERVING -> 0 : epochs[e].has_start);	/* no longer read */
-#endif
 	if
-	:: HAS_TWO_BITS(epochs[e].has_write) ->
-		assert(e == active_epoch || CONTAINS(committed, epochs[e].log));	/* an old epoch commits nothing new */
-		committed = committed | epochs[e].log
+	:: epochs[e].phase == REPLICATING && CAN_SERVE_PROVISIONALLY(e) ->
+		commit_entries(e, START_LOG(e)); epochs[e].phase = PROVISIONAL
 	:: else
-	fi
+	fi;
+#ifdef MOVES
+	epochs[e].has_delete_order = epochs[e].has_delete_order || e == active_epoch && CONTAINS(epochs[e].has_start, epochs[e].members);
+	epochs[e].has_start = (epochs[e].phase >= PROVISIONAL -> epochs[e].has_start & epochs[e].members : epochs[e].has_start);
+#else
+	epochs[e].has_start = (epochs[e].phase >= PROVISIONAL -> 0 : epochs[e].has_start);	/* no longer read */
+#endif
+	commit_write_if_durable(e)
 }
 
 inline accept_append(p, e) {
 	fork_copy_if(p, NAMES_CHILD(e));
 	raise_promise(p, e);
 	append_next_entry(p, epochs[e].log);
-	fork_copy_if(p, e == split_epoch && CONTAINS(copies[p].log, WRITE_ENTRY(e)));
 	if
 	:: CATCH_UP_LOG(p, e) != 0 && CONTAINS(copies[p].log, CATCH_UP_LOG(p, e)) ->
 		copies[p].is_current = 1;
@@ -330,6 +434,11 @@ inline restart_with_old_disk(p, old_log) {
 	restart_process(p, false)
 }
 
+/* The node keeps running, but no other disk is damaged from now on. */
+inline declare_lost(p) {
+	lost_node = NODE_BIT(p); last_epoch_before_loss = latest_epoch
+}
+
 inline start_clone(old_log) {
 	has_clone_started = 1; damaged_process = 3;
 	copies[3].log = old_log;
@@ -348,10 +457,28 @@ inline start_clone(old_log) {
 #define CAN_CONFIRM(p, e) (CAN_RECEIVE(p, e) && copies[p].is_current && !IS_IGNORED(p, e))
 #endif
 
+/*
+ * No joint quorum would confirm a read that arrives now at the provisional owner of an old epoch.
+ * Confirmations arrive at different times, so a recovering copy counts: it can become current.
+ */
+inline check_provisional_reads() {
+	for (j : 1 .. MAX_EPOCH) {
+		confirmers = 0;
+		for (i : 0 .. PROCESS_COUNT - 1) {
+			confirmers = confirmers | (epochs[j].phase == PROVISIONAL && CAN_RECEIVE(i, j) && !IS_IGNORED(i, j)) * NODE_BIT(i)
+		}
+		assert(!(IS_OLD(j) && HAS_JOINT_CONFIRMATION(confirmers, j)))
+	}
+}
+
 inline check_invariants() {
+	check_provisional_reads();
 	count = 0;
 	for (i : 0 .. PROCESS_COUNT - 1) {
 		count = count + (IS_ACTIVE_MEMBER(i) && (CONTAINS(copies[i].log, committed) || i == damaged_process));
+		/* The active epoch's owner alone would give a seal every committed entry. */
+		assert(!(IS_REGISTERED(i) && IS_SERVING_INCARNATION(i, active_epoch)) ||
+			CONTAINS((epochs[active_epoch].phase == STOPPED -> copies[i].log : epochs[active_epoch].log), committed));
 		/* Any two current members would give a seal every committed entry. */
 		for (j : i + 1 .. PROCESS_COUNT - 1) {
 			assert(!(IS_ACTIVE_MEMBER(i) && IS_ACTIVE_MEMBER(j) && copies[i].is_current && copies[j].is_current) ||
@@ -359,7 +486,7 @@ inline check_invariants() {
 		}
 		/* No replica would confirm a read that arrives now at the owner of an old epoch. */
 		for (j : 0 .. MAX_EPOCH) {
-			assert(!(j < active_epoch && epochs[j].phase == SERVING && IS_MEMBER(i, j) &&
+			assert(!(IS_OLD(j) && epochs[j].phase == SERVING && IS_MEMBER(i, j) &&
 				NODE_BIT(i) != NODE_BIT(epochs[j].owner) && CAN_CONFIRM(i, j)))
 		}
 	}
@@ -382,22 +509,30 @@ inline check_invariants() {
 #define FOR_EPOCHS(steps) steps(0) steps(1) steps(2) steps(3)
 #endif
 
-#define CAN_BEGIN(new_members) (latest_epoch < MAX_EPOCH && IS_REGISTERED(p) && !IS_SYMMETRIC_BEGIN(p) && \
-	((new_members) & NODE_BIT(p)))
+#define CAN_BEGIN(new_members) (latest_epoch < MAX_EPOCH && IS_REGISTERED(p) && !IS_SYMMETRIC_BEGIN(p, new_members) && \
+	((new_members) & ~lost_node & NODE_BIT(p)))
+
+#ifdef MUTANT_LATER_ACTIVATION_COUNTS_AS_OWN
+#define WAS_ACTIVATED(e) (e <= active_epoch)
+#else
+#define WAS_ACTIVATED(e) epochs[e].has_activation_notice
+#endif
 
 #define OWNER_STEPS(e) \
 	STEP(IS_OWNER(p, e, BEGUN) && CAN_RECEIVE(p, e), start_seal(p, e)) \
 	STEP(IS_OWNER(p, e, ADOPTING), adopt_piece(p, e)) \
-	STEP(IS_OWNER(p, e, SERVING) && epochs[e].log == START_LOG(e), \
-		fork_copy_if(p, e == split_epoch); epochs[e].log = epochs[e].log | WRITE_ENTRY(e))
+	STEP((IS_OWNER(p, e, REPLICATING) || IS_OWNER(p, e, PROVISIONAL)) && WAS_ACTIVATED(e) && CAN_RECEIVE(p, e), \
+		fork_copy_if(p, e == split_epoch); learn_activation(e)) \
+	STEP(epochs[e].owner == p && epochs[e].phase >= PROVISIONAL && epochs[e].log == START_LOG(e), \
+		epochs[e].log = epochs[e].log | WRITE_ENTRY(e))
 
 #define MEMBER_STEPS(e) \
-	STEP(epochs[e].phase == SEALING && IS_MEMBER(p, epochs[e].sealed_epoch) && CAN_RECEIVE(p, e) && !IS_IGNORED(p, e), \
-		answer_seal(p, e)) \
-	STEP(epochs[e].phase >= REPLICATING && IS_MEMBER(p, e) && IS_RUNNING(p) && !IS_IGNORED(p, e) && \
+	STEP(epochs[e].phase == SEALING && IS_MEMBER(p, epochs[e].sealed_epoch) && IS_RECEIVER(p, e) && \
+		CAN_RECEIVE(p, e) && !IS_IGNORED(p, e), answer_seal(p, e)) \
+	STEP(epochs[e].phase >= REPLICATING && IS_RECEIVER(p, e) && IS_RUNNING(p) && !IS_IGNORED(p, e) && \
 		!copies[p].is_current && epochs[e].catch_up_log[p] == 0, \
 		record_incarnation(p, e); epochs[e].catch_up_log[p] = epochs[e].log) \
-	STEP(epochs[e].log != 0 && IS_MEMBER(p, e) && CAN_RECEIVE(p, e), accept_append(p, e))
+	STEP(epochs[e].log != 0 && IS_RECEIVER(p, e) && CAN_RECEIVE(p, e), accept_append(p, e))
 
 #ifdef MUTANT_DELETE_IGNORES_PROMISE
 #define DELETE_STEPS(e) STEP(epochs[e].has_delete_order && !IS_MEMBER(p, e), delete_copy(p, e))
@@ -409,10 +544,11 @@ inline check_invariants() {
 
 /* An old disk holds any log that has ever existed, which includes all of its own past. */
 #define CAN_RESTART (restart_count < MAX_RESTARTS && IS_REGISTERED(p))
+#define CAN_LOSE_COPY (lost_node == 0 && (damaged_process == NONE || damaged_process == p))
 #ifdef CLONED_NODE
 #define DAMAGE_DISK(old_log) STEP(p == 3 && !has_clone_started, start_clone(old_log))
 #else
-#define DAMAGE_DISK(old_log) STEP(CAN_RESTART && (damaged_process == NONE || damaged_process == p), restart_with_old_disk(p, old_log))
+#define DAMAGE_DISK(old_log) STEP(CAN_RESTART && CAN_LOSE_COPY, restart_with_old_disk(p, old_log))
 #endif
 #define OLD_DISK_STEPS(e) DAMAGE_DISK(START_LOG(e)) DAMAGE_DISK(epochs[e].log)
 
@@ -435,6 +571,9 @@ proctype run_node(byte p) {
 	STEP(split_epoch == NONE && CAN_BEGIN(epochs[active_epoch].members), begin_epoch(p, epochs[active_epoch].members, true))
 	STEP(split_epoch != NONE, fork_copy_if(p, true))
 #endif
+#ifdef LOST_NODE
+	STEP(CAN_LOSE_COPY, declare_lost(p))
+#endif
 #ifdef LATE_PROMISES
 	/* A promise restored from a later controller state, or a seal whose reply is lost. */
 	STEP(IS_RUNNING(p), fork_copy_if(p, split_epoch != NONE); raise_promise(p, latest_epoch))
@@ -444,7 +583,8 @@ proctype run_node(byte p) {
 
 init {
 	d_step {
-		epochs[0].members = 7; epochs[0].phase = SERVING; epochs[0].log = START_ENTRY(0);
+		epochs[0].members = 7; epochs[0].receivers = 7; epochs[0].owner_node = 1;
+		epochs[0].phase = SERVING; epochs[0].log = START_ENTRY(0);
 		for (i : 0 .. 2) { copies[i].log = START_ENTRY(0); copies[i].is_current = 1 }
 		skip
 	}
