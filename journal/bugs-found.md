@@ -99,13 +99,11 @@ None of these gave a wrong answer. [real-process-faults.md](real-process-faults.
 Two of 100,000 seeds (1799377088042903 and 1799377088049078) stalled after clients had learned to back off in an outage of their own network. Most nodes
 that the client knew had been replaced, which looks like such an outage. It dialed one random node every 4 s, and missed its one working endpoint for
 10 s. It now dials each in turn, and 100 ms after a refusal. 5,000 seeds had passed. If the departed nodes are silent, each still costs 4 s.
+The client cannot tell that from an outage of its own network, after which faster dials, or a preference for the endpoints, would add to the reconnect storm.
 
-## A wait of 10.5 s through successive cuts
+## A wait of 11 s on a flapping link
 
-The full form of `one-way-cut` (seed 497531491) had one wait of 10.5 s; the short form in CI has too few cuts. Its proxy discards frames and keeps the connection,
-and one cut follows another. In traces of 40 further runs, the slowest calls had lost several attempts, and the attempt timeout had doubled from 2 s to 4 s. A third loss makes it 8 s.
-The failed run itself has no trace. The timeout now doubles only if the node was not silent in between. Test: `TestSuccessiveCutsDoNotLengthenTheAttemptTimeout`.
-
-**That did not fix it.** The same seed then waited 11.0 s, and three others 6.0, 9.3 and 9.6 s, with the four runs sharing six cores. The longest wait was 3.8 s at
-e277c77, before the client's changes for [the reconnect storm](scale.md#the-reconnect-storm), so those are the suspects: timeouts that grow with the latency, and no
-repetition until a later request is answered. Untried: tracing that seed's slowest call, and resending at once when a silent node answers a later request.
+The full form of `one-way-cut` (seed 497531491, and about half of all runs) had waits above 10 s; the short form in CI has too few cuts. A lost attempt was resent
+every 2 s whatever the state of the link, and could meet a cut five times in a row. The client now resends when later answers show the loss.
+A first fix, made without a trace of a failing run, blamed the doubling of the timeout and changed nothing. [client-retries.md](client-retries.md#lost-attempts) has
+the evidence. Tests: `TestSuccessiveCutsDelayNoCallForLong` and `internal/session/resend_test.go`.

@@ -55,13 +55,67 @@ node sees no reset, so it waits out the 150 ms of silence. A read's median was a
 ## Replies to superseded attempts are ignored
 
 A late success would be safe to use. A late failure is not: a first attempt's failed condition is not logged, so the retry can
-still succeed. Keeping old attempts would help only when an answer takes longer than the 2 s attempt timeout, which doubles
-anyway. So a call has one live attempt, and one flag that says whether any earlier one may apply. That flag alone separates
-"not applied" from "unknown".
+still succeed. So a call has one live attempt, and one flag that says whether any earlier one may apply. That flag alone separates
+"not applied" from "unknown". A late answer only lengthens the timeout, so a path that is slower than the timeout costs up to twice its latency.
 
 An unknown write is resolved at once, in the background, rather than before the next operation on its key. The lazy way needs
 an unbounded table of keys that may never be used again, and would often ask after the outcome's 20 seconds are over. The price
 is one logged entry for each write that times out.
+
+## Lost attempts
+
+The full form of `one-way-cut` exceeded 10 s in 11 of 24 runs. Its proxy discards frames and keeps the connection. TCP alone does not do that,
+but a forwarding node does. The 24 runs logged the attempts of every slow call, beside the cuts. All their longest waits came from the flapping at the end:
+
+    0 s to n2 | 2.0 n2 | 4.0 n2 | 6.0 n2 | 8.0 n2 | 10.1 n2 | 11.3 through n1 | 11.3 OK
+
+No cut lasted the 1.25 s after which a call is forwarded. Between the cuts the owner answered hundreds of later calls, while this one waited out its 2 s,
+and each resend met a cut half of the time. Among thousands of lost attempts, some lose five times in a row. Outside the flapping, waits of up to 6 s began
+with an attempt through a replica that could not reach the owner. Every new call tried that replica first, and the redirects that it held for 500 ms counted as latency.
+
+`TestSuccessiveCutsDelayNoCallForLong` reproduces both in the simulator, in about a second. The table is from its flapping alone, with a switch for each change.
+It gives the longest wait in seconds, as the median and the maximum of 100 seeds.
+
+| Change, by itself | 100 mixed calls a second | One write at a time | 33 reads a second |
+|---|---|---|---|
+| None | 8.8 / 12.5 | 3.2 / 6.8 | 8.7 / 12.8 |
+| Resend once a later write has committed | 1.5 / 7.4 | 3.3 / 6.3 | 8.5 / 12.3 |
+| Resend 125 ms after a silent node has recovered | 2.3 / 5.4 | 2.3 / 7.8 | 2.3 / 4.7 |
+| 750 ms for a forwarded attempt | 9.1 / 12.8 | 2.0 / 6.3 | 9.2 / 12.7 |
+| Prefer the replica that last delivered an answer | 8.5 / 11.8 | 3.2 / 6.0 | 8.5 / 11.8 |
+| A redirect is no latency sample | 9.0 / 13.0 | 3.2 / 6.7 | 8.8 / 13.0 |
+| The timeout grows with the call's age, and does not double | 8.8 / 13.7 | 3.2 / 7.3 | 8.8 / 13.7 |
+| A full throttle admits one call in 250 ms, and calls are checked that often | 8.7 / 13.0 | 3.2 / 7.4 | 8.5 / 13.0 |
+| All | 1.8 / 2.7 | 2.0 / 2.8 | 2.0 / 3.5 |
+
+Three of the changes matter for lasting cuts in succession. There the first column's median of 60 seeds fell from 3.4 s to 2.1 s with the 750 ms, to 2.3 s with
+the preferred replica, and to 2.8 s without the redirects' samples. The throttle's change is for a rare case: two answers that a cut had delayed started a throttle,
+whose window held only lost calls, so that nothing was sent that could show the loss. That seed went from 8.9 s to 1.8 s.
+
+On real processes, with two runs on each virtual machine of 2 cores:
+
+| | Runs above 10 s | Longest wait, Go client | Gateway |
+|---|---|---|---|
+| Before | 11 of 24 | 6.1 to 11.3 s | 3.7 to 5.8 s |
+| After | 0 of 23 | 2.0 to 2.6 s | 3.0 to 4.6 s |
+
+### What went wrong
+
+- The suspects had been the changes for the reconnect storm, and a doubling timeout. Neither appears in the trace above.
+- The first fix came from traces of the first minutes, which have no flapping. It passed 24 full runs with at most 2.3 s, because the scenario's clients all write.
+  A simulated client that only reads still waited 13.6 s.
+- A timeout that grows only with the age let a path with latency L answer after 4 L. A late answer now sets it to 2 L. At first that held for the rest of the call,
+  and one answer that a cut had delayed led to a wait of 15 s in 1 of 3,200 seeds. It now holds for one attempt.
+- Forwarded attempts whose timeout starts at 250 ms and doubles had a longer tail than a constant 750 ms. Resending once a later read has succeeded through another
+  node gained nothing beside the other changes.
+
+### Costs and limits
+
+Loss and slowness look alike until an answer comes. A forwarded call with a latency of 1.9 s now takes 3 attempts and 3.5 s, instead of one attempt. So does, roughly,
+a direct write if the owner is silent between the answers to sparse reads. Both end once the session has measured the latency.
+`reconnect-storm` took 0.5 to 2.0 s to reconnect before and 0.5 to 1.2 s after, in 12 pairs of runs on 8 cores, and `overload` kept its throughput. The storm on many machines was not repeated.
+
+Of 4,800 seeds of the test, five exceed its 5 s, with 6.8 s at most. In one other, 112 calls failed early, probably refused by the throttle.
 
 ## Lists over many partitions
 
