@@ -107,3 +107,13 @@ The full form of `one-way-cut` (seed 497531491, and about half of all runs) had 
 every 2 s whatever the state of the link, and could meet a cut five times in a row. The client now resends when later answers show the loss.
 A first fix, made without a trace of a failing run, blamed the doubling of the timeout and changed nothing. [client-retries.md](client-retries.md#lost-attempts) has
 the evidence. Tests: `TestSuccessiveCutsDelayNoCallForLong` and `internal/session/resend_test.go`.
+
+## A leader that could not do its job
+
+The [audit](independent-audit.md) of abe0b8b found two cases in which a healthy majority of the controller began no failover until a cut healed. Both were older than that commit.
+Our own scenarios had missed them: `one-way-cut` treats the controller as one end of a link, and the random scenario demands service only after all faults end.
+
+| Case | Options | Chosen |
+|---|---|---|
+| The leader reaches its followers, but not the nodes | Transfer the leadership when many nodes are silent; that misses a cut from only two nodes, and would change the leader at each rack loss. Or let followers relay. | Relaying, after the three timeouts (1.75 s) that a busy leader already gets. Test: `unreachable-leader`. |
+| The leader's majority includes a member whose disk has stalled, which still answers heartbeats | Let that member withhold them; a group whose disks are all slow would then have no leader. Or hand over when nothing commits. | The handover. Any working majority includes a follower that the leader reaches, and that one has the uncommitted entries. Test: `leader-without-commits`. |

@@ -74,3 +74,8 @@ In the same run, at a load average above 100 with a fifth of the processor time 
 and `split-move` had 240 of 3.5 million requests fail. Neither had a wrong answer. The first of those errors was a context's deadline of 30 s, although no
 recorded wait exceeded 4.2 s. We did not reproduce that. The text is that of a context which has expired before the call, and the recorder read its clock only after
 `context.WithTimeout`, which locks the run's context. So we infer that the generator itself had queued there. It now reads the clock first.
+
+## A node that seemed to use 1.7 GB
+
+The full `overload` failed its bound of 1 GiB when it ran after `split-move` in one process (seed 1487562739). The children reported `ru_maxrss`, which on Linux
+includes the parent's peak at the exec: a child with a `VmHWM` of 13 MB reported 935 MB under a parent of that size. They now report `VmHWM`.

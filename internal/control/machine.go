@@ -34,9 +34,9 @@ type Machine struct {
 	policy   Policy
 	logger   *slog.Logger
 
-	memberName          string
-	leaderAddress       string
-	controllerAddresses []string
+	memberName, memberAddress string
+	leaderAddress             string
+	controllerAddresses       []string
 
 	state
 	recentChanges []recentChange
@@ -62,6 +62,8 @@ type leaderState struct {
 	isEveryNodeOutdated bool
 
 	waitingCalls []adminCall
+	// relayAddresses maps the address of a node to that of the follower through which it reports.
+	relayAddresses map[string]string
 
 	plannedAt, nextPlanningAt time.Duration
 	repairPacer               repairPacer
@@ -86,8 +88,8 @@ func New(h host.Host, identity Identity, policy Policy, logger *slog.Logger) *Ma
 	}
 }
 
-// SetMemberName sets the name under which status reports this member as the leader.
-func (m *Machine) SetMemberName(name string) { m.memberName = name }
+// SetMember sets the name under which status reports this member as the leader, and the address at which others reach it.
+func (m *Machine) SetMember(name, address string) { m.memberName, m.memberAddress = name, address }
 
 // SetGroup tells the machine its role. isLeader turns true only once an entry of the leader's own term is applied,
 // and turns false between two terms.
@@ -113,7 +115,7 @@ func (m *Machine) startLeading() {
 	now := m.host.Now()
 	m.leader = &leaderState{
 		listeningSince: now, flushedAt: now, plannedAt: now, nextPlanningAt: now, joinedAt: now, hintedAt: now,
-		proposedNames: map[string]bool{},
+		proposedNames: map[string]bool{}, relayAddresses: map[string]string{},
 	}
 	for _, n := range m.nodes {
 		n.sentRevision, n.disturbedAt = m.revision, now
@@ -144,6 +146,8 @@ func (m *Machine) HandleEnvelope(envelope *wire.Envelope) {
 	address := envelope.ReplyAddress
 	isOwnCluster := envelope.ClusterId == m.identity.ClusterID
 	switch {
+	case envelope.Relayed != nil && isOwnCluster:
+		m.relayToNode(envelope.Relayed)
 	case address == "":
 	case envelope.Register != nil && !isOwnCluster && envelope.ClusterId != 0:
 		m.refuseForeignNode(envelope)
@@ -151,17 +155,14 @@ func (m *Machine) HandleEnvelope(envelope *wire.Envelope) {
 	case envelope.RouteQuery != nil:
 		m.answerRouteQuery(address, envelope.RouteQuery)
 	case m.leader == nil:
-		m.sendLeaderHint(address)
+		m.relayToLeader(envelope)
 	case envelope.Register != nil:
+		m.trackRelay(envelope)
 		m.handleRegister(address, envelope.Register)
 	case envelope.Report != nil:
+		m.trackRelay(envelope)
 		m.handleReport(address, envelope.Report)
 	}
-}
-
-func (m *Machine) send(address string, envelope *wire.Envelope) {
-	envelope.ClusterId = m.identity.ClusterID
-	m.host.Send(address, host.ChannelMain, envelope)
 }
 
 func (m *Machine) sendLeaderHint(address string) {

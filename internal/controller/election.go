@@ -24,6 +24,9 @@ const (
 	maxVoteDoublings = 4
 	// quorumCheckTicks is the period in which a leader must hear from a majority. It also bounds a transfer of leadership.
 	quorumCheckTicks = 70
+	// commitStallTicks is the time without a commit after which a leader yields to a follower that has uncommitted entries.
+	// Members with stalled disks answer heartbeats, and that follower may reach others that the leader does not.
+	commitStallTicks = 150
 )
 
 const (
@@ -46,6 +49,9 @@ type electionTimers struct {
 	attemptCount int
 	// leaderTicks counts the ticks of the member's present leadership.
 	leaderTicks int
+	// stalledTicks counts those in which entries above stalledCommitIndex have waited for their commit.
+	stalledTicks       int
+	stalledCommitIndex uint64
 }
 
 func (m *Member) tickRaft() {
@@ -53,7 +59,7 @@ func (m *Member) tickRaft() {
 		m.tickLeader()
 		return
 	}
-	m.election.leaderTicks = 0
+	m.election.leaderTicks, m.election.stalledTicks = 0, 0
 	m.election.lease--
 	m.election.campaign--
 	if m.election.lease == 0 {
@@ -86,8 +92,18 @@ func (m *Member) tickLeader() {
 	if m.store.getOldestWriteAge() >= diskStallTimeout {
 		m.transferLeadership(ownMatch + 1)
 	}
+	m.detectCommitStall()
 	m.detectSilentMembers()
 	m.promoteLearner()
+}
+
+func (m *Member) detectCommitStall() {
+	e, commitIndex := &m.election, m.node.BasicStatus().GetCommit()
+	if commitIndex != e.stalledCommitIndex || commitIndex >= m.store.getLastPosition().Index {
+		e.stalledCommitIndex, e.stalledTicks = commitIndex, 0
+	} else if e.stalledTicks++; e.stalledTicks >= commitStallTicks {
+		m.transferLeadership(commitIndex + 1)
+	}
 }
 
 func (m *Member) canCampaign() bool {
@@ -131,7 +147,7 @@ func (m *Member) handleUnreachable(id uint64) {
 
 // transferLeadership makes a leader yield to the most advanced active voter, if one has reached minimumIndex.
 func (m *Member) transferLeadership(minimumIndex uint64) {
-	if !m.canPropose() {
+	if m.node == nil || !m.isLeadingWithoutTransfer() {
 		return
 	}
 	successorID := raft.None

@@ -29,6 +29,6 @@ func newControlMachine(m *Member) stateMachine {
 	genesis := m.store.state.Membership.Genesis
 	identity := control.Identity{ClusterID: genesis.ClusterId, RootCount: genesis.RootCount, InitialNodeCount: int(genesis.InitialNodeCount)}
 	machine := control.New(m.host, identity, m.config.Policy, m.logger)
-	machine.SetMemberName(m.config.Name)
+	machine.SetMember(m.config.Name, m.config.Address)
 	return machine
 }

@@ -204,11 +204,12 @@ func (m *Member) getLeaderAddress() string {
 
 // canPropose reports whether Raft would append a proposal now, in the term that the machine knows.
 func (m *Member) canPropose() bool {
-	if !m.view.isLeader {
-		return false
-	}
+	return m.view.isLeader && m.getTerm() == m.view.term && m.isLeadingWithoutTransfer()
+}
+
+func (m *Member) isLeadingWithoutTransfer() bool {
 	status := m.node.BasicStatus()
-	return status.RaftState == raft.StateLeader && status.GetTerm() == m.view.term && status.LeadTransferee == raft.None
+	return status.RaftState == raft.StateLeader && status.LeadTransferee == raft.None
 }
 
 func (m *Member) proposeCommands() {

@@ -7,7 +7,7 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// A sealed partition serves nobody until a majority commits its activation. Failures of members tend to come together,
+// A sealed partition serves only provisionally until a majority commits its activation. Failures of members tend to come together,
 // so after an election or a member's failure the leader briefly begins no planned change.
 
 const (

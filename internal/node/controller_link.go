@@ -21,6 +21,8 @@ const (
 	// It doubles, up to maxTimeoutDoublings times, whenever that member names the same leader.
 	controllerTimeout   = 250 * time.Millisecond
 	maxTimeoutDoublings = 2
+	// relayDuration is the time for which the node then reports through that member, before it tries the leader again.
+	relayDuration = time.Minute
 	// routeQueryLimit is the least number of partitions that one query asks for if the first is unknown.
 	routeQueryLimit = 64
 )
@@ -44,6 +46,8 @@ type controllerLink struct {
 	// silentLeader is the member that caused the last timeout.
 	silentLeader     string
 	timeoutDoublings int
+	// relayedUntil is the end of the time in which leader is a follower that relays the messages.
+	relayedUntil time.Duration
 	// hasReportedStopping and hasSeenStopping track the request for a handover, and an answer that followed it.
 	hasReportedStopping, hasSeenStopping bool
 
@@ -83,6 +87,7 @@ func (l *controllerLink) isSilent(now time.Duration) bool {
 
 func (l *controllerLink) tryNextMember() {
 	l.leader = l.addresses[(slices.Index(l.addresses, l.leader)+1)%len(l.addresses)]
+	l.relayedUntil = 0
 }
 
 func (l *controllerLink) handleLinkFailure(address string) {
@@ -115,20 +120,29 @@ func (l *controllerLink) handleMapUpdate(update *wire.MapUpdate, now time.Durati
 	}
 }
 
-func (l *controllerLink) handleLeaderHint(hint *wire.LeaderHint) {
+func (l *controllerLink) handleLeaderHint(hint *wire.LeaderHint, now time.Duration) {
 	l.setAddresses(hint.ControllerAddresses)
 	if hint.LeaderAddress == "" {
 		return
 	}
-	if hint.LeaderAddress == l.silentLeader {
-		l.timeoutDoublings = min(l.timeoutDoublings+1, maxTimeoutDoublings)
-	} else {
+	l.isAwaitingAnswer, l.isReportDue = false, true
+	switch {
+	case hint.LeaderAddress != l.silentLeader:
 		l.timeoutDoublings = 0
+	case l.timeoutDoublings < maxTimeoutDoublings:
+		l.timeoutDoublings++
+	case now >= l.relayedUntil:
+		if l.leader == hint.LeaderAddress {
+			l.tryNextMember()
+		}
+		l.relayedUntil = now + relayDuration
+		return
 	}
-	l.leader, l.isAwaitingAnswer, l.isReportDue = hint.LeaderAddress, false, true
+	l.leader, l.relayedUntil = hint.LeaderAddress, 0
 }
 
 func (n *Node) sendToController(envelope *wire.Envelope) {
+	envelope.AsksForRelay = n.host.Now() < n.controller.relayedUntil
 	n.sendEnvelope(n.controller.leader, envelope)
 }
 

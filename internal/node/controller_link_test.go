@@ -27,7 +27,7 @@ func countReports(copyCount int, isChanging bool, answerDelay time.Duration) (co
 		case link.leader == "c1":
 			count, answerTimes = count+1, append(answerTimes, now+answerDelay)
 		default:
-			link.handleLeaderHint(&wire.LeaderHint{LeaderAddress: "c1"})
+			link.handleLeaderHint(&wire.LeaderHint{LeaderAddress: "c1"}, now)
 		}
 	}
 	return count

@@ -27,7 +27,7 @@ func (n *Node) sendRegistration(now time.Duration) {
 
 func (n *Node) handleBeforeRegistration(clusterID uint64, hint *wire.LeaderHint, reply *wire.RegisterReply) {
 	if hint != nil {
-		n.controller.handleLeaderHint(hint)
+		n.controller.handleLeaderHint(hint, n.host.Now())
 	}
 	if reply == nil || reply.Nonce != n.config.Nonce {
 		return

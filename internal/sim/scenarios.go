@@ -48,6 +48,8 @@ func ListScenarios() []Scenario {
 		{"superseded-provisional-owner", runSupersededProvisionalOwner},
 		{"provisional-without-quorum", runProvisionalWithoutQuorum},
 		{"split-known-to-outsider", runSplitKnownToOutsider},
+		{"unreachable-leader", runUnreachableLeader},
+		{"leader-without-commits", runLeaderWithoutCommits},
 		{"idle-owner", runIdleOwner},
 		{"double-restart", runDoubleRestart},
 		{"forgotten-seal", runForgottenSeal},

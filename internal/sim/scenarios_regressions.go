@@ -86,3 +86,41 @@ func runStaggeredOutage(s *simulation) {
 	s.runFor(time.Second)
 	s.requireNoFailedCall(maxPlannedWait)
 }
+
+// runUnreachableLeader needs a failover and a registration from nodes that reach only the controller's followers.
+func runUnreachableLeader(s *simulation) {
+	s.config.controllerCount, s.config.usesDatagrams = pick(s.random, 3, 5), s.drawBool(0.5)
+	s.startCluster()
+	leader := s.findLeader()
+	for _, m := range s.nodes {
+		directions := s.drawInt(1, 3)
+		if directions&1 != 0 {
+			s.cutLink(&leader.endpoint, &m.endpoint, indefinitely)
+		}
+		if directions&2 != 0 {
+			s.cutLink(&m.endpoint, &leader.endpoint, indefinitely)
+		}
+	}
+	s.runFor(s.drawDuration(time.Millisecond, 5*time.Second))
+	owner, _, _ := s.getTargetMembers()
+	s.waitForNextEpoch(func() { owner.kill(maxOutage) })
+	s.waitUntil(2*maxOutage, "the return of "+owner.name, func() bool { return owner.process != nil && owner.process.node.GetStats().IsRegistered })
+	s.require(s.findLeader() == leader, "%s is no longer the leader", leader.name)
+	s.requireNoFailedCall(maxOutage)
+}
+
+// runLeaderWithoutCommits leaves the leader of five members two followers, of which one has a stalled disk.
+func runLeaderWithoutCommits(s *simulation) {
+	s.config.controllerCount = 5
+	s.startCluster()
+	s.waitUntil(maxOutage, "all members to catch up", s.areControllersInSync)
+	leader := s.findLeader()
+	followers := filter(s.controllers, func(m *machine) bool { return m != leader })
+	s.random.Shuffle(len(followers), func(a, b int) { followers[a], followers[b] = followers[b], followers[a] })
+	s.cutLinks([]*endpoint{&leader.endpoint}, getEndpoints(followers[:2]), indefinitely)
+	followers[2].stallDisk(2 * maxOutage)
+	owner, _, _ := s.getTargetMembers()
+	s.waitForNextEpoch(func() { owner.kill(indefinitely) })
+	s.requireService(s.clients[0])
+	s.requireNoFailedCall(maxOutage)
+}

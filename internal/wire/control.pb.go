@@ -104,8 +104,13 @@ type Envelope struct {
 	ReplyAddress   string          `protobuf:"bytes,10,opt,name=reply_address,json=replyAddress,proto3" json:"reply_address,omitempty"`
 	PeerRouteQuery *PeerRouteQuery `protobuf:"bytes,11,opt,name=peer_route_query,json=peerRouteQuery,proto3" json:"peer_route_query,omitempty"`
 	PeerRoute      *PeerRoute      `protobuf:"bytes,12,opt,name=peer_route,json=peerRoute,proto3" json:"peer_route,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// asks_for_relay makes a follower pass register or report to the leader, which the node cannot reach.
+	AsksForRelay bool `protobuf:"varint,13,opt,name=asks_for_relay,json=asksForRelay,proto3" json:"asks_for_relay,omitempty"`
+	// relay_address is that follower's address. The leader sends its messages for the node there, as relayed.
+	RelayAddress  string           `protobuf:"bytes,14,opt,name=relay_address,json=relayAddress,proto3" json:"relay_address,omitempty"`
+	Relayed       *RelayedEnvelope `protobuf:"bytes,15,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -222,6 +227,80 @@ func (x *Envelope) GetPeerRoute() *PeerRoute {
 	return nil
 }
 
+func (x *Envelope) GetAsksForRelay() bool {
+	if x != nil {
+		return x.AsksForRelay
+	}
+	return false
+}
+
+func (x *Envelope) GetRelayAddress() string {
+	if x != nil {
+		return x.RelayAddress
+	}
+	return ""
+}
+
+func (x *Envelope) GetRelayed() *RelayedEnvelope {
+	if x != nil {
+		return x.Relayed
+	}
+	return nil
+}
+
+// RelayedEnvelope is an encoded Envelope that a follower sends on to the node at address.
+type RelayedEnvelope struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Payload       []byte                 `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayedEnvelope) Reset() {
+	*x = RelayedEnvelope{}
+	mi := &file_internal_wire_control_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedEnvelope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedEnvelope) ProtoMessage() {}
+
+func (x *RelayedEnvelope) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedEnvelope.ProtoReflect.Descriptor instead.
+func (*RelayedEnvelope) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RelayedEnvelope) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *RelayedEnvelope) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
 // Register asks for a new incarnation. It is repeated until answered, and is idempotent on nonce.
 type Register struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -240,7 +319,7 @@ type Register struct {
 
 func (x *Register) Reset() {
 	*x = Register{}
-	mi := &file_internal_wire_control_proto_msgTypes[1]
+	mi := &file_internal_wire_control_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -252,7 +331,7 @@ func (x *Register) String() string {
 func (*Register) ProtoMessage() {}
 
 func (x *Register) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[1]
+	mi := &file_internal_wire_control_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -265,7 +344,7 @@ func (x *Register) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Register.ProtoReflect.Descriptor instead.
 func (*Register) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Register) GetName() string {
@@ -330,7 +409,7 @@ type RegisterReply struct {
 
 func (x *RegisterReply) Reset() {
 	*x = RegisterReply{}
-	mi := &file_internal_wire_control_proto_msgTypes[2]
+	mi := &file_internal_wire_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +421,7 @@ func (x *RegisterReply) String() string {
 func (*RegisterReply) ProtoMessage() {}
 
 func (x *RegisterReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[2]
+	mi := &file_internal_wire_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +434,7 @@ func (x *RegisterReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterReply.ProtoReflect.Descriptor instead.
 func (*RegisterReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RegisterReply) GetNonce() uint64 {
@@ -419,7 +498,7 @@ type LeaderHint struct {
 
 func (x *LeaderHint) Reset() {
 	*x = LeaderHint{}
-	mi := &file_internal_wire_control_proto_msgTypes[3]
+	mi := &file_internal_wire_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +510,7 @@ func (x *LeaderHint) String() string {
 func (*LeaderHint) ProtoMessage() {}
 
 func (x *LeaderHint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[3]
+	mi := &file_internal_wire_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +523,7 @@ func (x *LeaderHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHint.ProtoReflect.Descriptor instead.
 func (*LeaderHint) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LeaderHint) GetLeaderAddress() string {
@@ -485,7 +564,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_wire_control_proto_msgTypes[4]
+	mi := &file_internal_wire_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +576,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[4]
+	mi := &file_internal_wire_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +589,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Report) GetNode() uint32 {
@@ -622,7 +701,7 @@ type CopyReport struct {
 
 func (x *CopyReport) Reset() {
 	*x = CopyReport{}
-	mi := &file_internal_wire_control_proto_msgTypes[5]
+	mi := &file_internal_wire_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +713,7 @@ func (x *CopyReport) String() string {
 func (*CopyReport) ProtoMessage() {}
 
 func (x *CopyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[5]
+	mi := &file_internal_wire_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +726,7 @@ func (x *CopyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReport.ProtoReflect.Descriptor instead.
 func (*CopyReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CopyReport) GetPartition() uint64 {
@@ -781,7 +860,7 @@ type RouteQuery struct {
 
 func (x *RouteQuery) Reset() {
 	*x = RouteQuery{}
-	mi := &file_internal_wire_control_proto_msgTypes[6]
+	mi := &file_internal_wire_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +872,7 @@ func (x *RouteQuery) String() string {
 func (*RouteQuery) ProtoMessage() {}
 
 func (x *RouteQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[6]
+	mi := &file_internal_wire_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +885,7 @@ func (x *RouteQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteQuery.ProtoReflect.Descriptor instead.
 func (*RouteQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RouteQuery) GetHash() uint64 {
@@ -834,7 +913,7 @@ type PeerRouteQuery struct {
 
 func (x *PeerRouteQuery) Reset() {
 	*x = PeerRouteQuery{}
-	mi := &file_internal_wire_control_proto_msgTypes[7]
+	mi := &file_internal_wire_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +925,7 @@ func (x *PeerRouteQuery) String() string {
 func (*PeerRouteQuery) ProtoMessage() {}
 
 func (x *PeerRouteQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[7]
+	mi := &file_internal_wire_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +938,7 @@ func (x *PeerRouteQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRouteQuery.ProtoReflect.Descriptor instead.
 func (*PeerRouteQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PeerRouteQuery) GetPartition() uint64 {
@@ -890,7 +969,7 @@ type PeerRoute struct {
 
 func (x *PeerRoute) Reset() {
 	*x = PeerRoute{}
-	mi := &file_internal_wire_control_proto_msgTypes[8]
+	mi := &file_internal_wire_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +981,7 @@ func (x *PeerRoute) String() string {
 func (*PeerRoute) ProtoMessage() {}
 
 func (x *PeerRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[8]
+	mi := &file_internal_wire_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +994,7 @@ func (x *PeerRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRoute.ProtoReflect.Descriptor instead.
 func (*PeerRoute) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerRoute) GetPartitions() []*PartitionInfo {
@@ -958,7 +1037,7 @@ type MapUpdate struct {
 
 func (x *MapUpdate) Reset() {
 	*x = MapUpdate{}
-	mi := &file_internal_wire_control_proto_msgTypes[9]
+	mi := &file_internal_wire_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1049,7 @@ func (x *MapUpdate) String() string {
 func (*MapUpdate) ProtoMessage() {}
 
 func (x *MapUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[9]
+	mi := &file_internal_wire_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1062,7 @@ func (x *MapUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapUpdate.ProtoReflect.Descriptor instead.
 func (*MapUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MapUpdate) GetFromRevision() uint64 {
@@ -1050,7 +1129,7 @@ type NodeInfo struct {
 
 func (x *NodeInfo) Reset() {
 	*x = NodeInfo{}
-	mi := &file_internal_wire_control_proto_msgTypes[10]
+	mi := &file_internal_wire_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1141,7 @@ func (x *NodeInfo) String() string {
 func (*NodeInfo) ProtoMessage() {}
 
 func (x *NodeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[10]
+	mi := &file_internal_wire_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1154,7 @@ func (x *NodeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInfo.ProtoReflect.Descriptor instead.
 func (*NodeInfo) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeInfo) GetNode() uint32 {
@@ -1140,7 +1219,7 @@ type PartitionInfo struct {
 
 func (x *PartitionInfo) Reset() {
 	*x = PartitionInfo{}
-	mi := &file_internal_wire_control_proto_msgTypes[11]
+	mi := &file_internal_wire_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1231,7 @@ func (x *PartitionInfo) String() string {
 func (*PartitionInfo) ProtoMessage() {}
 
 func (x *PartitionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[11]
+	mi := &file_internal_wire_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1244,7 @@ func (x *PartitionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionInfo.ProtoReflect.Descriptor instead.
 func (*PartitionInfo) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PartitionInfo) GetPartition() uint64 {
@@ -1238,7 +1317,7 @@ type EpochInfo struct {
 
 func (x *EpochInfo) Reset() {
 	*x = EpochInfo{}
-	mi := &file_internal_wire_control_proto_msgTypes[12]
+	mi := &file_internal_wire_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1329,7 @@ func (x *EpochInfo) String() string {
 func (*EpochInfo) ProtoMessage() {}
 
 func (x *EpochInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[12]
+	mi := &file_internal_wire_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1342,7 @@ func (x *EpochInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochInfo.ProtoReflect.Descriptor instead.
 func (*EpochInfo) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EpochInfo) GetNumber() uint64 {
@@ -1326,7 +1405,7 @@ var File_internal_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/control.proto\x12\fepochkv.wire\x1a\x18internal/wire/peer.proto\"\xef\x04\n" +
+	"\x1binternal/wire/control.proto\x12\fepochkv.wire\x1a\x18internal/wire/peer.proto\"\xf3\x05\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +
@@ -1345,7 +1424,13 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	" \x01(\tR\freplyAddress\x12F\n" +
 	"\x10peer_route_query\x18\v \x01(\v2\x1c.epochkv.wire.PeerRouteQueryR\x0epeerRouteQuery\x126\n" +
 	"\n" +
-	"peer_route\x18\f \x01(\v2\x17.epochkv.wire.PeerRouteR\tpeerRoute\"\xbc\x01\n" +
+	"peer_route\x18\f \x01(\v2\x17.epochkv.wire.PeerRouteR\tpeerRoute\x12$\n" +
+	"\x0easks_for_relay\x18\r \x01(\bR\fasksForRelay\x12#\n" +
+	"\rrelay_address\x18\x0e \x01(\tR\frelayAddress\x127\n" +
+	"\arelayed\x18\x0f \x01(\v2\x1d.epochkv.wire.RelayedEnvelopeR\arelayed\"E\n" +
+	"\x0fRelayedEnvelope\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\"\xbc\x01\n" +
 	"\bRegister\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x14\n" +
@@ -1480,49 +1565,51 @@ func file_internal_wire_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_wire_control_proto_goTypes = []any{
-	(OwnerPhase)(0),        // 0: epochkv.wire.OwnerPhase
-	(*Envelope)(nil),       // 1: epochkv.wire.Envelope
-	(*Register)(nil),       // 2: epochkv.wire.Register
-	(*RegisterReply)(nil),  // 3: epochkv.wire.RegisterReply
-	(*LeaderHint)(nil),     // 4: epochkv.wire.LeaderHint
-	(*Report)(nil),         // 5: epochkv.wire.Report
-	(*CopyReport)(nil),     // 6: epochkv.wire.CopyReport
-	(*RouteQuery)(nil),     // 7: epochkv.wire.RouteQuery
-	(*PeerRouteQuery)(nil), // 8: epochkv.wire.PeerRouteQuery
-	(*PeerRoute)(nil),      // 9: epochkv.wire.PeerRoute
-	(*MapUpdate)(nil),      // 10: epochkv.wire.MapUpdate
-	(*NodeInfo)(nil),       // 11: epochkv.wire.NodeInfo
-	(*PartitionInfo)(nil),  // 12: epochkv.wire.PartitionInfo
-	(*EpochInfo)(nil),      // 13: epochkv.wire.EpochInfo
-	(*PeerMessage)(nil),    // 14: epochkv.wire.PeerMessage
-	(*Position)(nil),       // 15: epochkv.wire.Position
+	(OwnerPhase)(0),         // 0: epochkv.wire.OwnerPhase
+	(*Envelope)(nil),        // 1: epochkv.wire.Envelope
+	(*RelayedEnvelope)(nil), // 2: epochkv.wire.RelayedEnvelope
+	(*Register)(nil),        // 3: epochkv.wire.Register
+	(*RegisterReply)(nil),   // 4: epochkv.wire.RegisterReply
+	(*LeaderHint)(nil),      // 5: epochkv.wire.LeaderHint
+	(*Report)(nil),          // 6: epochkv.wire.Report
+	(*CopyReport)(nil),      // 7: epochkv.wire.CopyReport
+	(*RouteQuery)(nil),      // 8: epochkv.wire.RouteQuery
+	(*PeerRouteQuery)(nil),  // 9: epochkv.wire.PeerRouteQuery
+	(*PeerRoute)(nil),       // 10: epochkv.wire.PeerRoute
+	(*MapUpdate)(nil),       // 11: epochkv.wire.MapUpdate
+	(*NodeInfo)(nil),        // 12: epochkv.wire.NodeInfo
+	(*PartitionInfo)(nil),   // 13: epochkv.wire.PartitionInfo
+	(*EpochInfo)(nil),       // 14: epochkv.wire.EpochInfo
+	(*PeerMessage)(nil),     // 15: epochkv.wire.PeerMessage
+	(*Position)(nil),        // 16: epochkv.wire.Position
 }
 var file_internal_wire_control_proto_depIdxs = []int32{
-	14, // 0: epochkv.wire.Envelope.peer:type_name -> epochkv.wire.PeerMessage
-	2,  // 1: epochkv.wire.Envelope.register:type_name -> epochkv.wire.Register
-	5,  // 2: epochkv.wire.Envelope.report:type_name -> epochkv.wire.Report
-	7,  // 3: epochkv.wire.Envelope.route_query:type_name -> epochkv.wire.RouteQuery
-	3,  // 4: epochkv.wire.Envelope.register_reply:type_name -> epochkv.wire.RegisterReply
-	10, // 5: epochkv.wire.Envelope.map_update:type_name -> epochkv.wire.MapUpdate
-	4,  // 6: epochkv.wire.Envelope.leader_hint:type_name -> epochkv.wire.LeaderHint
-	8,  // 7: epochkv.wire.Envelope.peer_route_query:type_name -> epochkv.wire.PeerRouteQuery
-	9,  // 8: epochkv.wire.Envelope.peer_route:type_name -> epochkv.wire.PeerRoute
-	6,  // 9: epochkv.wire.Report.copies:type_name -> epochkv.wire.CopyReport
-	15, // 10: epochkv.wire.CopyReport.last:type_name -> epochkv.wire.Position
-	0,  // 11: epochkv.wire.CopyReport.owner_phase:type_name -> epochkv.wire.OwnerPhase
-	12, // 12: epochkv.wire.PeerRoute.partitions:type_name -> epochkv.wire.PartitionInfo
-	11, // 13: epochkv.wire.PeerRoute.nodes:type_name -> epochkv.wire.NodeInfo
-	12, // 14: epochkv.wire.MapUpdate.partitions:type_name -> epochkv.wire.PartitionInfo
-	11, // 15: epochkv.wire.MapUpdate.nodes:type_name -> epochkv.wire.NodeInfo
-	13, // 16: epochkv.wire.PartitionInfo.active:type_name -> epochkv.wire.EpochInfo
-	13, // 17: epochkv.wire.PartitionInfo.target:type_name -> epochkv.wire.EpochInfo
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	15, // 0: epochkv.wire.Envelope.peer:type_name -> epochkv.wire.PeerMessage
+	3,  // 1: epochkv.wire.Envelope.register:type_name -> epochkv.wire.Register
+	6,  // 2: epochkv.wire.Envelope.report:type_name -> epochkv.wire.Report
+	8,  // 3: epochkv.wire.Envelope.route_query:type_name -> epochkv.wire.RouteQuery
+	4,  // 4: epochkv.wire.Envelope.register_reply:type_name -> epochkv.wire.RegisterReply
+	11, // 5: epochkv.wire.Envelope.map_update:type_name -> epochkv.wire.MapUpdate
+	5,  // 6: epochkv.wire.Envelope.leader_hint:type_name -> epochkv.wire.LeaderHint
+	9,  // 7: epochkv.wire.Envelope.peer_route_query:type_name -> epochkv.wire.PeerRouteQuery
+	10, // 8: epochkv.wire.Envelope.peer_route:type_name -> epochkv.wire.PeerRoute
+	2,  // 9: epochkv.wire.Envelope.relayed:type_name -> epochkv.wire.RelayedEnvelope
+	7,  // 10: epochkv.wire.Report.copies:type_name -> epochkv.wire.CopyReport
+	16, // 11: epochkv.wire.CopyReport.last:type_name -> epochkv.wire.Position
+	0,  // 12: epochkv.wire.CopyReport.owner_phase:type_name -> epochkv.wire.OwnerPhase
+	13, // 13: epochkv.wire.PeerRoute.partitions:type_name -> epochkv.wire.PartitionInfo
+	12, // 14: epochkv.wire.PeerRoute.nodes:type_name -> epochkv.wire.NodeInfo
+	13, // 15: epochkv.wire.MapUpdate.partitions:type_name -> epochkv.wire.PartitionInfo
+	12, // 16: epochkv.wire.MapUpdate.nodes:type_name -> epochkv.wire.NodeInfo
+	14, // 17: epochkv.wire.PartitionInfo.active:type_name -> epochkv.wire.EpochInfo
+	14, // 18: epochkv.wire.PartitionInfo.target:type_name -> epochkv.wire.EpochInfo
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }
@@ -1537,7 +1624,7 @@ func file_internal_wire_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_control_proto_rawDesc), len(file_internal_wire_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,6 +12,8 @@ import (
 	"runtime"
 	"syscall"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/epochkv/epochkv/internal/control"
 	"github.com/epochkv/epochkv/internal/controller"
 	"github.com/epochkv/epochkv/internal/daemon"
@@ -110,13 +112,24 @@ func (s *service) listen(path string) error {
 	return err
 }
 
-func (s *service) GetState(_ struct{}, state *State) error {
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		return err
+// readPeakMemory returns the peak RSS in bytes. On Linux, getrusage would include that of the parent before the exec.
+func readPeakMemory() (int64, error) {
+	if runtime.GOOS == "darwin" {
+		var usage syscall.Rusage
+		err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+		return usage.Maxrss, err
 	}
-	if state.PeakMemoryBytes = usage.Maxrss; runtime.GOOS != "darwin" {
-		state.PeakMemoryBytes <<= 10
+	process, err := procfs.Self()
+	if err != nil {
+		return 0, err
+	}
+	status, err := process.NewStatus()
+	return int64(status.VmHWM), err
+}
+
+func (s *service) GetState(_ struct{}, state *State) (err error) {
+	if state.PeakMemoryBytes, err = readPeakMemory(); err != nil {
+		return err
 	}
 	state.DiskFaultCount = s.disk.GetHitCount()
 	return s.daemon.Inspect(func(process host.Process) error {
