@@ -117,3 +117,7 @@ Our own scenarios had missed them: `one-way-cut` treats the controller as one en
 |---|---|---|
 | The leader reaches its followers, but not the nodes | Transfer the leadership when many nodes are silent; that misses a cut from only two nodes, and would change the leader at each rack loss. Or let followers relay. | Relaying, after the three timeouts (1.75 s) that a busy leader already gets. Test: `unreachable-leader`. |
 | The leader's majority includes a member whose disk has stalled, which still answers heartbeats | Let that member withhold them; a group whose disks are all slow would then have no leader. Or hand over when nothing commits. | The handover. Any working majority includes a follower that the leader reaches, and that one has the uncommitted entries. Test: `leader-without-commits`. |
+
+A third scenario, `faulty-minority`, draws any cuts around a minority, and failed 68 of 5,000 seeds with the first version of the relaying. A node counted timeouts
+for the last silent member, so a second silent one reset the count, and the leader's own hints ended the relaying. The count now belongs to the leader,
+and a map change that it pushes is no answer. 8,000 seeds pass.

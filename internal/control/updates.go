@@ -160,6 +160,7 @@ func (m *Machine) pushUpdates() {
 			continue
 		}
 		if update := m.buildUpdate(n, n.sentRevision); len(update.Nodes) > 0 {
+			update.IsUnsolicited = true
 			m.sendUpdate(n, update)
 		}
 	}

@@ -18,10 +18,10 @@ const (
 	// unansweredReportGap is the least gap after a report that has no answer yet, so that a busy leader gets fewer.
 	unansweredReportGap = 100 * time.Millisecond
 	// controllerTimeout is the time without an answer after which the node tries another controller member.
-	// It doubles, up to maxTimeoutDoublings times, whenever that member names the same leader.
+	// The leader's doubles, up to maxTimeoutDoublings times. After one more timeout the node asks the others to relay.
 	controllerTimeout   = 250 * time.Millisecond
 	maxTimeoutDoublings = 2
-	// relayDuration is the time for which the node then reports through that member, before it tries the leader again.
+	// relayDuration is the time after which it addresses the leader directly again.
 	relayDuration = time.Minute
 	// routeQueryLimit is the least number of partitions that one query asks for if the first is unknown.
 	routeQueryLimit = 64
@@ -30,24 +30,22 @@ const (
 // controllerLink tracks the controller's leader, and what the node has told and heard from it.
 type controllerLink struct {
 	addresses []string
-	// leader is the address to which reports go.
-	leader        string
-	knownRevision uint64
+	// leader is the address in the last hint, and target the one to which reports go.
+	leader, target string
+	knownRevision  uint64
 	// challenge is the incarnation that the controller asked this start to supersede.
 	challenge    uint64
 	waitLoggedAt time.Duration
 
 	sequence        uint64
 	sentAt, heardAt time.Duration
-	// isAwaitingAnswer is set from the first unanswered message, sent at awaitedSince.
-	isAwaitingAnswer bool
-	awaitedSince     time.Duration
-	isReportDue      bool
-	// silentLeader is the member that caused the last timeout.
-	silentLeader     string
-	timeoutDoublings int
-	// relayedUntil is the end of the time in which leader is a follower that relays the messages.
-	relayedUntil time.Duration
+	// isAwaitingAnswer is set from the first unanswered message, sent at awaitedSince, until an answer or timeoutAt.
+	isAwaitingAnswer        bool
+	awaitedSince, timeoutAt time.Duration
+	isReportDue             bool
+	// leaderTimeoutCount counts the leader's consecutive timeouts, of which the last was at leaderTimeoutAt.
+	leaderTimeoutCount int
+	leaderTimeoutAt    time.Duration
 	// hasReportedStopping and hasSeenStopping track the request for a handover, and an answer that followed it.
 	hasReportedStopping, hasSeenStopping bool
 
@@ -57,13 +55,19 @@ type controllerLink struct {
 }
 
 func newControllerLink(addresses []string) controllerLink {
-	return controllerLink{addresses: addresses, leader: addresses[0], isReportDue: true}
+	return controllerLink{addresses: addresses, leader: addresses[0], target: addresses[0], isReportDue: true}
 }
 
 // isDue reports whether a message must be sent at now, and picks another member if the last one stayed silent.
 func (l *controllerLink) isDue(now time.Duration, copyCount int) bool {
-	if l.isAwaitingAnswer && now-l.awaitedSince >= controllerTimeout<<l.timeoutDoublings {
-		l.silentLeader, l.isAwaitingAnswer, l.isReportDue = l.leader, false, true
+	if l.needsRelay() && now-l.leaderTimeoutAt >= relayDuration {
+		l.leaderTimeoutCount = 0
+	}
+	if l.isAwaitingAnswer && now >= l.timeoutAt {
+		if l.target == l.leader {
+			l.leaderTimeoutCount, l.leaderTimeoutAt = l.leaderTimeoutCount+1, now
+		}
+		l.isAwaitingAnswer, l.isReportDue = false, true
 		l.tryNextMember()
 	}
 	gap := minReportGap + time.Duration(copyCount)*reportGapPerCopy
@@ -74,7 +78,10 @@ func (l *controllerLink) isDue(now time.Duration, copyCount int) bool {
 		return false
 	}
 	if !l.isAwaitingAnswer {
-		l.isAwaitingAnswer, l.awaitedSince = true, now
+		l.isAwaitingAnswer, l.awaitedSince, l.timeoutAt = true, now, now+controllerTimeout
+		if l.target == l.leader || l.needsRelay() {
+			l.timeoutAt = now + controllerTimeout<<min(l.leaderTimeoutCount, maxTimeoutDoublings)
+		}
 	}
 	l.sentAt, l.isReportDue = now, false
 	return true
@@ -86,12 +93,13 @@ func (l *controllerLink) isSilent(now time.Duration) bool {
 }
 
 func (l *controllerLink) tryNextMember() {
-	l.leader = l.addresses[(slices.Index(l.addresses, l.leader)+1)%len(l.addresses)]
-	l.relayedUntil = 0
+	l.target = l.addresses[(slices.Index(l.addresses, l.target)+1)%len(l.addresses)]
 }
 
+func (l *controllerLink) needsRelay() bool { return l.leaderTimeoutCount > maxTimeoutDoublings }
+
 func (l *controllerLink) handleLinkFailure(address string) {
-	if address == l.leader && !l.isAwaitingAnswer {
+	if address == l.target && !l.isAwaitingAnswer {
 		l.tryNextMember()
 		l.isReportDue = true
 	}
@@ -108,10 +116,13 @@ func (l *controllerLink) handleMapUpdate(update *wire.MapUpdate, now time.Durati
 	if update.IsQueryReply {
 		return
 	}
-	if l.isAwaitingAnswer && now-l.awaitedSince < controllerTimeout {
-		l.silentLeader, l.timeoutDoublings = "", 0
+	if !update.IsUnsolicited {
+		if l.isAwaitingAnswer && l.target == l.leader && now-l.awaitedSince < controllerTimeout {
+			l.leaderTimeoutCount = 0
+		}
+		l.isAwaitingAnswer = false
 	}
-	l.isAwaitingAnswer, l.heardAt, l.hasSeenStopping = false, now, l.hasReportedStopping
+	l.heardAt, l.hasSeenStopping = now, l.hasReportedStopping
 	l.isMapShared = update.IsMapShared
 	if update.FromRevision <= l.knownRevision {
 		l.knownRevision = max(l.knownRevision, update.Revision)
@@ -120,30 +131,23 @@ func (l *controllerLink) handleMapUpdate(update *wire.MapUpdate, now time.Durati
 	}
 }
 
-func (l *controllerLink) handleLeaderHint(hint *wire.LeaderHint, now time.Duration) {
+func (l *controllerLink) handleLeaderHint(hint *wire.LeaderHint) {
 	l.setAddresses(hint.ControllerAddresses)
-	if hint.LeaderAddress == "" {
-		return
-	}
-	l.isAwaitingAnswer, l.isReportDue = false, true
 	switch {
-	case hint.LeaderAddress != l.silentLeader:
-		l.timeoutDoublings = 0
-	case l.timeoutDoublings < maxTimeoutDoublings:
-		l.timeoutDoublings++
-	case now >= l.relayedUntil:
-		if l.leader == hint.LeaderAddress {
-			l.tryNextMember()
-		}
-		l.relayedUntil = now + relayDuration
+	case hint.LeaderAddress == "":
+		l.timeoutAt = min(l.timeoutAt, l.awaitedSince+controllerTimeout)
+		return
+	case hint.LeaderAddress != l.leader:
+		l.leader, l.leaderTimeoutCount = hint.LeaderAddress, 0
+	case l.needsRelay():
 		return
 	}
-	l.leader, l.relayedUntil = hint.LeaderAddress, 0
+	l.target, l.isAwaitingAnswer, l.isReportDue = l.leader, false, true
 }
 
 func (n *Node) sendToController(envelope *wire.Envelope) {
-	envelope.AsksForRelay = n.host.Now() < n.controller.relayedUntil
-	n.sendEnvelope(n.controller.leader, envelope)
+	envelope.AsksForRelay = n.controller.needsRelay()
+	n.sendEnvelope(n.controller.target, envelope)
 }
 
 func (n *Node) sendEnvelope(address string, envelope *wire.Envelope) {

@@ -12,7 +12,7 @@ import (
 var testControllers = []string{"c1", "c2", "c3"}
 
 // countReports runs a node for 10 s, and returns the number of reports that reach the leader c1, which answers each
-// after answerDelay. The other members name c1 at once.
+// after answerDelay. The other members name c1 at once, or relay if they are asked to.
 func countReports(copyCount int, isChanging bool, answerDelay time.Duration) (count int) {
 	link := newControllerLink(testControllers)
 	var answerTimes []time.Duration
@@ -24,10 +24,10 @@ func countReports(copyCount int, isChanging bool, answerDelay time.Duration) (co
 		link.isReportDue = link.isReportDue || isChanging
 		switch {
 		case !link.isDue(now, copyCount):
-		case link.leader == "c1":
+		case link.target == "c1" || link.needsRelay():
 			count, answerTimes = count+1, append(answerTimes, now+answerDelay)
 		default:
-			link.handleLeaderHint(&wire.LeaderHint{LeaderAddress: "c1"}, now)
+			link.handleLeaderHint(&wire.LeaderHint{LeaderAddress: "c1"})
 		}
 	}
 	return count

@@ -144,7 +144,7 @@ func (n *Node) HandleMessage(payload []byte) error {
 	case envelope.MapUpdate != nil:
 		return n.handleMapUpdate(envelope.MapUpdate)
 	case envelope.LeaderHint != nil:
-		n.controller.handleLeaderHint(envelope.LeaderHint, n.host.Now())
+		n.controller.handleLeaderHint(envelope.LeaderHint)
 	case envelope.PeerRouteQuery != nil && envelope.ReplyAddress != "":
 		n.answerPeerQuery(envelope.ReplyAddress, envelope.PeerRouteQuery)
 	case len(envelope.PeerRoute.GetPartitions()) > 0:

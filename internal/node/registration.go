@@ -27,7 +27,7 @@ func (n *Node) sendRegistration(now time.Duration) {
 
 func (n *Node) handleBeforeRegistration(clusterID uint64, hint *wire.LeaderHint, reply *wire.RegisterReply) {
 	if hint != nil {
-		n.controller.handleLeaderHint(hint, n.host.Now())
+		n.controller.handleLeaderHint(hint)
 	}
 	if reply == nil || reply.Nonce != n.config.Nonce {
 		return
@@ -35,7 +35,7 @@ func (n *Node) handleBeforeRegistration(clusterID uint64, hint *wire.LeaderHint,
 	switch {
 	case n.clusterID != 0 && clusterID != n.clusterID:
 		n.stop(host.NewPermanentError("the data directory belongs to cluster %016x, but the controller at %s runs cluster %016x",
-			n.clusterID, n.controller.leader, clusterID))
+			n.clusterID, n.controller.target, clusterID))
 	case reply.Error != "":
 		n.stop(host.NewPermanentError("the controller refused node %q: %s", n.config.Name, reply.Error))
 	case reply.Challenge != 0:

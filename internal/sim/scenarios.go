@@ -50,6 +50,7 @@ func ListScenarios() []Scenario {
 		{"split-known-to-outsider", runSplitKnownToOutsider},
 		{"unreachable-leader", runUnreachableLeader},
 		{"leader-without-commits", runLeaderWithoutCommits},
+		{"faulty-minority", runFaultyMinority},
 		{"idle-owner", runIdleOwner},
 		{"double-restart", runDoubleRestart},
 		{"forgotten-seal", runForgottenSeal},

@@ -124,3 +124,23 @@ func runLeaderWithoutCommits(s *simulation) {
 	s.requireService(s.clients[0])
 	s.requireNoFailedCall(maxOutage)
 }
+
+// runFaultyMinority gives a minority of the controller, with the leader, random cuts and stalled disks, and then needs a failover.
+func runFaultyMinority(s *simulation) {
+	s.config.controllerCount, s.config.usesDatagrams = pick(s.random, 3, 5, 5), s.drawBool(0.5)
+	s.startCluster()
+	s.waitUntil(maxOutage, "all members to catch up", s.areControllersInSync)
+	leader := s.findLeader()
+	minority := []*machine{leader, pick(s.random, filter(s.controllers, func(m *machine) bool { return m != leader })...)}
+	for _, m := range minority[:len(s.controllers)/2] {
+		(&injector{simulation: s}).cutRandomLinks(m, indefinitely)
+		if s.drawBool(0.3) {
+			m.stallDisk(3 * maxOutage)
+		}
+	}
+	s.runFor(s.drawDuration(time.Millisecond, 5*time.Second))
+	owner, _, _ := s.getTargetMembers()
+	s.waitForNextEpoch(func() { owner.cutPower(indefinitely) })
+	s.requireService(s.clients[0])
+	s.requireNoFailedCall(maxOutage)
+}

@@ -1030,7 +1030,9 @@ type MapUpdate struct {
 	IsQueryReply        bool     `protobuf:"varint,5,opt,name=is_query_reply,json=isQueryReply,proto3" json:"is_query_reply,omitempty"`
 	ControllerAddresses []string `protobuf:"bytes,6,rep,name=controller_addresses,json=controllerAddresses,proto3" json:"controller_addresses,omitempty"`
 	// is_map_shared is set if the node is sent the changes of all partitions, and so need not ask for any.
-	IsMapShared   bool `protobuf:"varint,7,opt,name=is_map_shared,json=isMapShared,proto3" json:"is_map_shared,omitempty"`
+	IsMapShared bool `protobuf:"varint,7,opt,name=is_map_shared,json=isMapShared,proto3" json:"is_map_shared,omitempty"`
+	// is_unsolicited marks an update that answers no message, and so does not show that the node reaches the leader.
+	IsUnsolicited bool `protobuf:"varint,8,opt,name=is_unsolicited,json=isUnsolicited,proto3" json:"is_unsolicited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1110,6 +1112,13 @@ func (x *MapUpdate) GetControllerAddresses() []string {
 func (x *MapUpdate) GetIsMapShared() bool {
 	if x != nil {
 		return x.IsMapShared
+	}
+	return false
+}
+
+func (x *MapUpdate) GetIsUnsolicited() bool {
+	if x != nil {
+		return x.IsUnsolicited
 	}
 	return false
 }
@@ -1503,7 +1512,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"partitions\x18\x01 \x03(\v2\x1b.epochkv.wire.PartitionInfoR\n" +
 	"partitions\x12,\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x16.epochkv.wire.NodeInfoR\x05nodes\x12*\n" +
-	"\x11is_target_serving\x18\x03 \x01(\bR\x0fisTargetServing\"\xb4\x02\n" +
+	"\x11is_target_serving\x18\x03 \x01(\bR\x0fisTargetServing\"\xdb\x02\n" +
 	"\tMapUpdate\x12#\n" +
 	"\rfrom_revision\x18\x01 \x01(\x04R\ffromRevision\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12;\n" +
@@ -1513,7 +1522,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2\x16.epochkv.wire.NodeInfoR\x05nodes\x12$\n" +
 	"\x0eis_query_reply\x18\x05 \x01(\bR\fisQueryReply\x121\n" +
 	"\x14controller_addresses\x18\x06 \x03(\tR\x13controllerAddresses\x12\"\n" +
-	"\ris_map_shared\x18\a \x01(\bR\visMapShared\"\xa9\x01\n" +
+	"\ris_map_shared\x18\a \x01(\bR\visMapShared\x12%\n" +
+	"\x0eis_unsolicited\x18\b \x01(\bR\risUnsolicited\"\xa9\x01\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +

@@ -295,6 +295,7 @@ func (m *MapUpdate) CloneVT() *MapUpdate {
 	r.Revision = m.Revision
 	r.IsQueryReply = m.IsQueryReply
 	r.IsMapShared = m.IsMapShared
+	r.IsUnsolicited = m.IsUnsolicited
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]*PartitionInfo, len(rhs))
 		for k, v := range rhs {
@@ -886,6 +887,9 @@ func (this *MapUpdate) EqualVT(that *MapUpdate) bool {
 		}
 	}
 	if this.IsMapShared != that.IsMapShared {
+		return false
+	}
+	if this.IsUnsolicited != that.IsUnsolicited {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1912,6 +1916,16 @@ func (m *MapUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUnsolicited {
+		i--
+		if m.IsUnsolicited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.IsMapShared {
 		i--
 		if m.IsMapShared {
@@ -2638,6 +2652,9 @@ func (m *MapUpdate) SizeVT() (n int) {
 		}
 	}
 	if m.IsMapShared {
+		n += 2
+	}
+	if m.IsUnsolicited {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5223,6 +5240,26 @@ func (m *MapUpdate) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsMapShared = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnsolicited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnsolicited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8540,6 +8577,26 @@ func (m *MapUpdate) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsMapShared = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnsolicited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnsolicited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
