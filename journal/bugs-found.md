@@ -121,3 +121,7 @@ Our own scenarios had missed them: `one-way-cut` treats the controller as one en
 A third scenario, `faulty-minority`, draws any cuts around a minority, and failed 68 of 5,000 seeds with the first version of the relaying. A node counted timeouts
 for the last silent member, so a second silent one reset the count, and the leader's own hints ended the relaying. The count now belongs to the leader,
 and a map change that it pushes is no answer. 8,000 seeds pass.
+
+The first handover rule, after 1.5 s without a commit, made slow disks worse. With three of five members at 2 s an fsync, each successor yielded before its first commit, and only 2 of 40 seeds
+failed over within 10 s, against 39 without the rule. A review found that. A leader now yields only if it misses a voter, and has 6 s for its first commit.
+Only answers to heartbeats count: across a one-way cut, pre-votes made a voter look active (9 of 8,000 seeds).

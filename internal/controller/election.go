@@ -6,6 +6,9 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/wire"
 )
 
 // Timeouts count ticks of host.TickInterval, so a member that was paused or starved does not suspect the leader.
@@ -27,6 +30,8 @@ const (
 	// commitStallTicks is the time without a commit after which a leader yields to a follower that has uncommitted entries.
 	// Members with stalled disks answer heartbeats, and that follower may reach others that the leader does not.
 	commitStallTicks = 150
+	// firstCommitStallTicks replaces it until the leader's first commit, so that slow disks do not make every successor yield.
+	firstCommitStallTicks = 600
 )
 
 const (
@@ -89,7 +94,7 @@ func (m *Member) tickLeader() {
 	for _, id := range lostSnapshotIDs {
 		m.node.ReportSnapshot(id, raft.SnapshotFailure)
 	}
-	if m.store.getOldestWriteAge() >= diskStallTimeout {
+	if m.view.isLeader && m.store.getOldestWriteAge() >= diskStallTimeout {
 		m.transferLeadership(ownMatch + 1)
 	}
 	m.detectCommitStall()
@@ -99,11 +104,24 @@ func (m *Member) tickLeader() {
 
 func (m *Member) detectCommitStall() {
 	e, commitIndex := &m.election, m.node.BasicStatus().GetCommit()
+	limit := commitStallTicks
+	if !m.view.isLeader {
+		limit = firstCommitStallTicks
+	}
 	if commitIndex != e.stalledCommitIndex || commitIndex >= m.store.getLastPosition().Index {
 		e.stalledCommitIndex, e.stalledTicks = commitIndex, 0
-	} else if e.stalledTicks++; e.stalledTicks >= commitStallTicks {
+	} else if e.stalledTicks++; e.stalledTicks >= limit && m.hasUnreachedVoter() {
 		m.transferLeadership(commitIndex + 1)
 	}
+}
+
+// hasUnreachedVoter reports whether a voter answers no heartbeat. Otherwise no successor could do better than this leader.
+func (m *Member) hasUnreachedVoter() bool {
+	return findMember(m.group, func(member *wire.GroupMember) bool {
+		peer := m.peers[member.Id]
+		return !member.IsLearner && member.Id != m.getID() &&
+			(peer == nil || m.host.Now()-peer.heartbeatAnsweredAt >= electionTicks*host.TickInterval)
+	}) != nil
 }
 
 func (m *Member) canCampaign() bool {

@@ -23,6 +23,8 @@ type peerState struct {
 	heardAt      time.Duration
 	isRecovering bool
 	knownCommit  *wire.RaftPosition
+	// heartbeatAnsweredAt shows, unlike heardAt, that both directions work.
+	heartbeatAnsweredAt time.Duration
 	// snapshotDeadline is the time at which an unacknowledged snapshot counts as lost.
 	snapshotDeadline time.Duration
 	// stableAt is the time from which a failure of the member postpones planned changes.
@@ -131,6 +133,9 @@ func (m *Member) handlePeerMessage(address string, message *wire.ConsensusMessag
 		raftMessage, err := decodeRaftMessage(message)
 		if err != nil {
 			return fmt.Errorf("invalid Raft message from %q: %w", address, err)
+		}
+		if raftMessage.GetType() == raftpb.MsgHeartbeatResp {
+			peer.heartbeatAnsweredAt = peer.heardAt
 		}
 		if m.node != nil && m.removalCommit == nil && raftMessage.GetTo() == m.getID() {
 			m.handleRaftMessage(raftMessage)

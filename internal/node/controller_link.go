@@ -61,7 +61,7 @@ func newControllerLink(addresses []string) controllerLink {
 // isDue reports whether a message must be sent at now, and picks another member if the last one stayed silent.
 func (l *controllerLink) isDue(now time.Duration, copyCount int) bool {
 	if l.needsRelay() && now-l.leaderTimeoutAt >= relayDuration {
-		l.leaderTimeoutCount = 0
+		l.leaderTimeoutCount, l.isReportDue = maxTimeoutDoublings, true
 	}
 	if l.isAwaitingAnswer && now >= l.timeoutAt {
 		if l.target == l.leader {

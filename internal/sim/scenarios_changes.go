@@ -75,6 +75,7 @@ func runDoubleChange(s *simulation) {
 	root := s.getTarget().Partition
 	_, lagging, _ := s.getTargetMembers()
 	s.isolate(&lagging.endpoint, indefinitely)
+	detectedAt := s.now + 600*time.Millisecond
 	s.splitTarget()
 	s.requireService(s.clients[0])
 	if s.drawBool(0.5) {
@@ -90,7 +91,7 @@ func runDoubleChange(s *simulation) {
 			epoch := s.getTarget().Active.Number
 			s.requestMove(destination)
 			// A move that is planned before the controller detects the isolation replaces a working member, and is abandoned after 2 s.
-			if !s.runUntil(3*time.Second, func() bool { return s.getTarget().Active.Number > epoch }) && destination != first {
+			if !s.runUntil(3*time.Second, func() bool { return s.getTarget().Active.Number > epoch }) && destination != first && requestedAt < detectedAt {
 				s.requestMove(destination)
 			}
 		})
