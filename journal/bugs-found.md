@@ -125,3 +125,9 @@ and a map change that it pushes is no answer. 8,000 seeds pass.
 The first handover rule, after 1.5 s without a commit, made slow disks worse. With three of five members at 2 s an fsync, each successor yielded before its first commit, and only 2 of 40 seeds
 failed over within 10 s, against 39 without the rule. A review found that. A leader now yields only if it misses a voter, and has 6 s for its first commit.
 Only answers to heartbeats count: across a one-way cut, pre-votes made a voter look active (9 of 8,000 seeds).
+
+## A drain that blocked the first placement
+
+In seed 1799389063044548, one of 100,000, a timed-out attempt of `drain` arrived after the `undrain`, before the last node had registered. Drained nodes did not count toward
+`bootstrap --nodes`, so no partition was ever placed. They now count, and get no copy. Test: `drain-before-placement`. Administrative calls have no request ID, so a late
+attempt can still undo a later command.

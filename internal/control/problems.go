@@ -76,9 +76,9 @@ func describePartitions(ids []string) string {
 
 func (m *Machine) listProblems(unhealthy []partitionHealth) []*wire.Problem {
 	list := &problemList{entryByText: map[[2]string]*problemEntry{}, countsByCode: map[string]int{}}
-	if m.partitions.Len() == 0 {
+	if requiredCount := m.getRequiredNodeCount(); m.partitions.Len() == 0 {
 		list.add(nil, "not_placed",
-			fmt.Sprintf("%d of the %d nodes that the first placement needs have registered", m.countStayingNodes(nil), m.getRequiredNodeCount()),
+			fmt.Sprintf("%d of the %d nodes that the first placement needs have registered", requiredCount-m.countMissingNodes(), requiredCount),
 			"start the others with `epochkv node`")
 	}
 	var degraded []*partition

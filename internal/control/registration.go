@@ -105,9 +105,7 @@ func (m *Machine) startIncarnation(n *node, registration *wire.Registration) {
 
 // placeFirstTime proposes the first epoch of every root partition, in one command, once enough nodes have registered.
 func (m *Machine) placeFirstTime() {
-	requiredCount := m.getRequiredNodeCount()
-	if m.partitions.Len() > 0 || m.leader.isPlacementProposed || len(m.nodes) < requiredCount ||
-		m.countStayingNodes(nil) < requiredCount {
+	if m.partitions.Len() > 0 || m.leader.isPlacementProposed || m.countMissingNodes() > 0 {
 		return
 	}
 	m.leader.isPlacementProposed = true
@@ -125,4 +123,9 @@ func (m *Machine) placeFirstTime() {
 
 func (m *Machine) getRequiredNodeCount() int {
 	return max(m.identity.InitialNodeCount, placement.CopyCount)
+}
+
+// countMissingNodes returns the number of nodes for which the first placement waits. A drained node has registered, but gets no copy.
+func (m *Machine) countMissingNodes() int {
+	return max(0, m.getRequiredNodeCount()-len(m.nodes)+m.removedCount, placement.CopyCount-m.countStayingNodes(nil))
 }

@@ -51,6 +51,7 @@ func ListScenarios() []Scenario {
 		{"unreachable-leader", runUnreachableLeader},
 		{"leader-without-commits", runLeaderWithoutCommits},
 		{"faulty-minority", runFaultyMinority},
+		{"drain-before-placement", runDrainBeforePlacement},
 		{"idle-owner", runIdleOwner},
 		{"double-restart", runDoubleRestart},
 		{"forgotten-seal", runForgottenSeal},

@@ -144,3 +144,17 @@ func runFaultyMinority(s *simulation) {
 	s.requireService(s.clients[0])
 	s.requireNoFailedCall(maxOutage)
 }
+
+// runDrainBeforePlacement drains a node while the first placement waits for the last one.
+func runDrainBeforePlacement(s *simulation) {
+	s.config.nodeCount = 5
+	s.launchCluster()
+	drained, last := s.nodes[0], s.nodes[4]
+	s.isolate(&last.endpoint, indefinitely)
+	s.requestChange(newDrainRequest(drained, true))
+	s.waitUntil(maxOutage, "the drain", func() bool { return s.operator.activeCount == 0 })
+	s.isolate(&last.endpoint, 0)
+	s.waitUntil(maxOutage, "the first placement", func() bool { return len(s.observer.servers) >= s.config.partitionCount })
+	s.require(drained.process.node.GetStats().CopyCount == 0, "the drained node %s has a copy", drained.name)
+	s.startLoad()
+}

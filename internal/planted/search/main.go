@@ -56,7 +56,8 @@ func listRound() (scenarios []sim.Scenario) {
 	for _, scenario := range sim.ListScenarios() {
 		switch scenario.Name {
 		case "rack-loss", "overload", "reconnect-storm", "controller-outage", "unfair-flood", "slow-learner", "too-slow-learner",
-			"outage-in-change", "provisional-without-quorum", "split-known-to-outsider", "unreachable-leader", "leader-without-commits", "faulty-minority":
+			"outage-in-change", "provisional-without-quorum", "split-known-to-outsider", "unreachable-leader", "leader-without-commits", "faulty-minority",
+			"drain-before-placement":
 		case "random":
 			for range randomRunsPerRound {
 				scenarios = append(scenarios, scenario)
