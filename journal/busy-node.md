@@ -211,6 +211,37 @@ capacity for this mix is therefore unknown, and needs a generator on another mac
 The servers' avoidable part is garbage: 49 MB/s in a node, so a collection in each burst, which takes up to 0.3 of its four cores. Over half is input and output
 buffers, and a quarter is the watch history, which keeps one spare block. Retaining a burst's buffers would raise every node's memory for a gain of about a tenth at most.
 
+## The last two series
+
+Before the prefetches and the profile-guided build (c0a9659, and b0af6db for \*):
+
+| `bench/run --rates N -- --profile P` | ops/s | Run | Renewal p99, ms | Read p99, ms | Renewal p99.9, ms | Peak RSS, MiB |
+|---|---|---|---|---|---|---|
+| `fleet` | 520,000 | 60 s | 7.0, 8.7, 38.5 | 5.3, 7.2, 30.1 | 24, 23, 83 | 457 to 486 |
+| `fleet` | 560,000 | 60 s | 6.7, 7.9, 10.4 | 5.1, 6.4, 8.2 | 20, 22, 64 | 469 |
+| `fleet`\* | 600,000 | 60 s | 38.8, 18.6, 14.3 | 32.9, 14.1, 10.5 | 67, 63, 33 | 507 |
+| `batched`\* | 1,020,000 | 60 s | 8.7, 7.8, 8.5 | 7.5, 6.6, 7.3 | 14, 11, 13 | 374 |
+| `batched` | 1,100,000 | 60 s | 11.1, 10.5, 13.5 | 8.4, 9.4, 11.6 | 52, 40, 23 | 397 |
+
+Alternating runs of 25 s on a separate guest then gave each change's share, as renewal p50 / p99 in ms:
+
+| | 5d39168 | With the prefetches | And the profile |
+|---|---|---|---|
+| `batched`, 1,100,000 | 3.9 / 142, 3.2 / 69, 3.6 / 18 | 3.1 / 9.7, 2.9 / 13, 3.0 / 28 | 2.7 / 41, 2.2 / 6.0, 2.6 / 18 |
+| `fleet`, 580,000 | 6.0 / 159, 4.0 / 12, 4.3 / 13 | 3.7 / 12, 4.0 / 11, 4.6 / 26 | 5.1 / 17, 3.5 / 9.8, 3.9 / 9.7 |
+
+Two series of 60 s followed, with the same request path. During the first we ran fault tests and 100,000 seeds on another guest, and the measured guest waited 758, 128 and 570 s
+for the host's cores in the three rounds. We repeated it with that other guest idle, and it waited 51, 20 and 20 s. Renewal p99 in ms:
+
+| | abe0b8b, busy host | 5bd2ba2 |
+|---|---|---|
+| `fleet`, 520,000 | 678, 33, 1,592; 26,461 and 800,722 operations failed in rounds 1 and 3 | 9.5, 7.1, 8.5 |
+| `fleet`, 560,000 | 370, 12, 624; 8,587 and 63,870 failed | 12.0, 9.0, 8.3 |
+| `batched`, 1,100,000 | 1,575, 6.8, 697 | 7.6, 9.7, 6.9 |
+| `batched`, 1,200,000 | 10.7, 738, 23 | Not run |
+
+In the three worst `batched` runs the generator's own lag was over 90% of the p99. So the margin at 520,000/s is small: twelve cores carry it only if they are really available.
+
 ## What stands in the way
 
 - **`fleet`** keeps up at 680,000/s, the highest rate tried, which is 69% of the echo server's 980,000. 60% of the busy time is the kernel's, and 5 to 9% is pure
