@@ -108,10 +108,13 @@ func TestQuotaRefusesOnlyGrowth(t *testing.T) {
 			for _, key := range stored {
 				operations = append(operations, client.OpGet(key), client.OpDelete(key))
 			}
-			for index, operation := range append(operations, client.OpPut(refused, value)) {
+			for index, operation := range operations {
 				_, err := store.Execute(ctx, operation)
-				requireError(t, fmt.Sprintf("operation %d of %d after the refusal", index+1, len(operations)+1), err, nil)
+				requireError(t, fmt.Sprintf("operation %d of %d after the refusal", index+1, len(operations)), err, nil)
 			}
+			time.Sleep(time.Second) // The documented time in which the replicas report their room.
+			_, err = store.Put(ctx, refused, value)
+			requireError(t, "put after the deletes", err, nil)
 		})
 	}
 }
