@@ -242,6 +242,13 @@ for the host's cores in the three rounds. We repeated it with that other guest i
 
 In the three worst `batched` runs the generator's own lag was over 90% of the p99. So the margin at 520,000/s is small: twelve cores carry it only if they are really available.
 
+One idle client at 5bd2ba2, on the development guest, p50 in ms. Back to back it misses twice the floor, and takes 1.3 to 1.6 times as long as bare processes.
+
+| | Renewal | Floor | Bare renewal |
+|---|---|---|---|
+| Back to back | 0.82, 0.84, 0.77 | 0.26, 0.31, 0.37 | 0.58, 0.52, 0.59 |
+| 5 ms apart | 1.72, 1.63, 1.81 | 1.44, 1.34, 1.44 | 1.33, 1.25, 1.55 |
+
 ## What stands in the way
 
 - **`fleet`** keeps up at 680,000/s, the highest rate tried, which is 69% of the echo server's 980,000. 60% of the busy time is the kernel's, and 5 to 9% is pure
