@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"os"
 	"slices"
 	"sync"
@@ -45,7 +46,8 @@ type Cluster struct {
 	markerDirectory string
 	admin           *admin.Client
 	// adminTLS is nil for plaintext.
-	adminTLS *tls.Config
+	adminTLS         *tls.Config
+	portReservations []net.PacketConn
 
 	mutex     sync.Mutex
 	processes []Process
@@ -168,6 +170,7 @@ func (c *Cluster) Stop() error {
 	ids := slices.Collect(maps.Keys(c.children))
 	c.mutex.Unlock()
 	c.Kill(ids...)
+	c.releasePorts()
 	return c.removeTemporaryFiles()
 }
 

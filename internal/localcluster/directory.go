@@ -37,7 +37,7 @@ func (c *Cluster) prepareDirectory() (err error) {
 	layoutPath := filepath.Join(c.directory, layoutFile)
 	content, err := os.ReadFile(layoutPath)
 	if errors.Is(err, fs.ErrNotExist) {
-		if err := c.layout.choosePorts(); err != nil {
+		if err := c.choosePorts(); err != nil {
 			return err
 		}
 		if err := os.MkdirAll(c.directory, 0o700); err != nil {

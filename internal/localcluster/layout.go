@@ -1,9 +1,7 @@
 package localcluster
 
 import (
-	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"strconv"
@@ -17,12 +15,8 @@ const (
 )
 
 const (
-	// Random ports come from below the ephemeral range, so that no outgoing connection takes one while its process is down.
-	minRandomPort   = 10000
-	maxRandomPort   = 32000
-	maxPort         = 65535
-	maxNodeCount    = 1000
-	portSearchCount = 100
+	maxPort      = 65535
+	maxNodeCount = 1000
 )
 
 // Layout is the shape of a cluster. It is fixed when the cluster is created.
@@ -64,32 +58,6 @@ func (l Layout) countPorts() int { return 2 * (l.NodeCount + l.ControllerCount) 
 
 func (l Layout) getAddress(portOffset int) string {
 	return net.JoinHostPort("127.0.0.1", strconv.Itoa(l.BasePort+portOffset))
-}
-
-// choosePorts checks that the layout's ports are free. If BasePort is 0, it searches for a free block.
-func (l *Layout) choosePorts() error {
-	if l.BasePort != 0 {
-		return l.checkPorts()
-	}
-	for range portSearchCount {
-		l.BasePort = minRandomPort + rand.IntN(maxRandomPort-minRandomPort-l.countPorts())
-		if l.checkPorts() == nil {
-			return nil
-		}
-	}
-	return errors.New("found no block of free ports")
-}
-
-func (l Layout) checkPorts() error {
-	for offset := range l.countPorts() {
-		listener, err := net.Listen("tcp", l.getAddress(offset))
-		if err != nil {
-			return fmt.Errorf("the cluster needs ports %d to %d (is it already running? --base-port selects others for a new cluster): %w",
-				l.BasePort, l.BasePort+l.countPorts()-1, err)
-		}
-		listener.Close()
-	}
-	return nil
 }
 
 // Process describes one process of the cluster, as cluster.json does.
