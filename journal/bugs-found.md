@@ -129,5 +129,16 @@ Only answers to heartbeats count: across a one-way cut, pre-votes made a voter l
 ## A drain that blocked the first placement
 
 In seed 1799389063044548, one of 100,000, a timed-out attempt of `drain` arrived after the `undrain`, before the last node had registered. Drained nodes did not count toward
-`bootstrap --nodes`, so no partition was ever placed. They now count, and get no copy. Test: `drain-before-placement`. Administrative calls have no request ID, so a late
-attempt can still undo a later command.
+`bootstrap --nodes`, so no partition was ever placed. They now count, and get no copy. Test: `drain-before-placement`.
+
+That left the kind of fault: each administrative call is idempotent alone, but a late attempt of one undid a later, opposite one. A late move also took a partition back.
+
+| Option | Result |
+|---|---|
+| Request IDs in the replicated state | Needs a new snapshot format, and a retention time |
+| A deadline in each request | Needs clocks that agree |
+| The order in which the leader accepts connections | Wrong if the handshake's last packet is the one delayed, or the leader changes and returns |
+| A condition on the subject's revision | A drain changes no revision, and the group's members have none |
+| A fencing token from the leader: its term, and a count of the subject's changes in memory | Chosen. It stores nothing, and costs a second round trip. |
+
+A single count would let the polls of `node remove` starve a distant operator, so there are 256, by the subject's hash. Test: `late-admin-attempt`.

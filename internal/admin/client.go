@@ -114,9 +114,20 @@ func (c *Client) Call(ctx context.Context, request *wire.AdminRequest) (*wire.Ad
 	}
 }
 
-// CallMember sends request once to the process at address. Its error is a *RefusedError, a *RedirectError, or
+// CallMember has the process at address execute request once. Its error is a *RefusedError, a *RedirectError, or
 // a failure after which the call may have taken effect.
 func (c *Client) CallMember(ctx context.Context, address string, request *wire.AdminRequest) (*wire.AdminReply, error) {
+	request = request.CloneVT()
+	request.IsFenced = true
+	for {
+		reply, err := c.sendRequest(ctx, address, request)
+		if request.FencingToken = reply.GetFencingToken(); request.FencingToken == 0 {
+			return reply, err
+		}
+	}
+}
+
+func (c *Client) sendRequest(ctx context.Context, address string, request *wire.AdminRequest) (*wire.AdminReply, error) {
 	value, err := request.MarshalVT()
 	if err != nil {
 		return nil, err

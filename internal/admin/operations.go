@@ -68,7 +68,7 @@ func classifyFailure(err error, isAccepted bool) error {
 
 // MovePartition makes node the owner of partition, and returns once it serves.
 func (c *Client) MovePartition(ctx context.Context, partition uint64, node string, wait Wait) (*wire.PartitionStatus, error) {
-	request := &wire.AdminRequest{MovePartition: &wire.MovePartitionRequest{Partition: partition, Node: node}}
+	request := wire.NewMoveRequest(partition, node)
 	result, err := c.changePartition(ctx, partition, request, wait, func(partitions []*wire.PartitionStatus) bool {
 		return len(partitions) == 1 && partitions[0].Owner == node
 	})
@@ -88,7 +88,7 @@ func (c *Client) SplitPartition(ctx context.Context, partition uint64, wait Wait
 	if partition != 0 && len(reply.Partitions) > 1 {
 		return nil, fmt.Errorf("partition %d was already split: see `epochkv partition list`", partition)
 	}
-	request := &wire.AdminRequest{SplitPartition: &wire.SplitPartitionRequest{Partition: partition}}
+	request := wire.NewSplitRequest(partition)
 	return c.changePartition(ctx, partition, request, wait, func(partitions []*wire.PartitionStatus) bool {
 		return len(partitions) > 1
 	})
@@ -130,14 +130,14 @@ func (c *Client) changePartition(ctx context.Context, partition uint64, request 
 
 // DrainNode moves every copy off node, and returns once it holds none.
 func (c *Client) DrainNode(ctx context.Context, node string, wait Wait) (*wire.NodeStatus, error) {
-	request := &wire.AdminRequest{DrainNode: &wire.DrainNodeRequest{Name: node, IsDraining: true}}
+	request := wire.NewDrainRequest(node, true)
 	return c.changeNode(ctx, request, &wire.AdminRequest{ListNodes: &wire.ListNodesRequest{Name: node}}, wait,
 		func(status *wire.NodeStatus) bool { return status.CopyCount == 0 })
 }
 
 // UndrainNode lets node receive copies again.
 func (c *Client) UndrainNode(ctx context.Context, node string) (*wire.NodeStatus, error) {
-	reply, err := c.Call(ctx, &wire.AdminRequest{DrainNode: &wire.DrainNodeRequest{Name: node}})
+	reply, err := c.Call(ctx, wire.NewDrainRequest(node, false))
 	if err != nil {
 		return nil, classifyFailure(err, false)
 	}

@@ -61,6 +61,10 @@ func (m *Member) reply(call adminCall, response *api.Response) {
 	m.host.Reply(call.connection, mustSucceed(response.MarshalVT()))
 }
 
+func newAdminResponse(reply *wire.AdminReply) *api.Response {
+	return &api.Response{Value: mustSucceed(reply.MarshalVT())}
+}
+
 // decodeAdminCall checks request, and decodes its value into call. An error comes with the status that refuses it.
 func (m *Member) decodeAdminCall(caller host.Caller, request *api.Request, call *wire.AdminRequest) (api.Status, error) {
 	if request.Operation != api.Operation_OPERATION_ADMIN {
@@ -90,7 +94,7 @@ func (m *Member) answerGroupRequest(request *wire.GroupRequest) *api.Response {
 	waitingFor, err := m.runGroupOperation(request)
 	if err == nil {
 		reply := &wire.GroupReply{IsComplete: waitingFor == "", WaitingFor: waitingFor, Status: m.GetGroupStatus()}
-		return &api.Response{Value: mustSucceed((&wire.AdminReply{Group: reply}).MarshalVT())}
+		return newAdminResponse(&wire.AdminReply{Group: reply})
 	}
 	response := &api.Response{Status: api.Status_STATUS_INVALID, Message: err.Error()}
 	if errors.As(err, &redirectError{}) {

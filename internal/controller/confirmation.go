@@ -62,11 +62,15 @@ func (m *Member) handleConfirmations(states []raft.ReadState) {
 
 func (m *Member) executeConfirmedCalls() {
 	m.unconfirmedCalls = slices.DeleteFunc(m.unconfirmedCalls, func(call adminCall) bool {
-		isReady := call.readIndex != 0 && call.readIndex <= m.applied.Index
-		if isReady {
+		if call.readIndex == 0 || call.readIndex > m.applied.Index {
+			return false
+		}
+		if token := m.changeFence.admit(call.request, m.view.term); token != 0 {
+			m.reply(call, newAdminResponse(&wire.AdminReply{FencingToken: token}))
+		} else {
 			m.executeCall(call)
 		}
-		return isReady
+		return true
 	})
 }
 

@@ -49,6 +49,7 @@ type Member struct {
 	// unconfirmedCalls wait for a majority to confirm the leadership. callCount numbers them.
 	unconfirmedCalls []adminCall
 	callCount        uint64
+	changeFence      changeFence
 	// unsavedLossCount counts the declarations of lost members that are not yet durable.
 	unsavedLossCount int
 	// The entries applied since the last snapshot.

@@ -18,6 +18,8 @@ type operator struct {
 	simulation *simulation
 	// activeCount counts the calls that are still being repeated.
 	activeCount int
+	// onAttempt, if not nil, observes each request that is sent.
+	onAttempt func(*wire.AdminRequest)
 }
 
 func newOperator(s *simulation) *operator {
@@ -36,6 +38,8 @@ type adminCall struct {
 func (o *operator) start(call adminCall) {
 	o.simulation.log("admin: %v", call.request)
 	o.activeCount++
+	call.request = call.request.CloneVT()
+	call.request.IsFenced = true
 	o.sendAttempt(call, nil)
 }
 
@@ -53,21 +57,31 @@ func (o *operator) sendAttempt(call adminCall, suggested *machine) {
 	c.onFailure = func(bool, error) { retry(nil) }
 	c.onResponse = func(response *api.Response) {
 		c.isClosed = true
-		if o.handleResponse(call, response) {
+		reply := &wire.AdminReply{}
+		s.require(reply.UnmarshalVT(response.Value) == nil, "invalid administrative reply %x", response.Value)
+		switch call.request.FencingToken = reply.FencingToken; {
+		case reply.FencingToken != 0:
+			o.sendAttempt(call, c.machine)
+		case o.handleResponse(call, response, reply):
 			o.activeCount--
-		} else {
+		default:
 			retry(s.machinesByAddress[response.Message])
 		}
 	}
 	s.schedule(adminTimeout, func() { c.fail(true, nil) })
-	c.send(&api.Request{Operation: api.Operation_OPERATION_ADMIN, Value: encodeMessage(call.request)})
+	if o.onAttempt != nil {
+		o.onAttempt(call.request)
+	}
+	c.send(newAdminRequest(call.request))
 }
 
-func (o *operator) handleResponse(call adminCall, response *api.Response) (isDone bool) {
+func newAdminRequest(call *wire.AdminRequest) *api.Request {
+	return &api.Request{Operation: api.Operation_OPERATION_ADMIN, Value: encodeMessage(call)}
+}
+
+func (o *operator) handleResponse(call adminCall, response *api.Response, reply *wire.AdminReply) (isDone bool) {
 	switch response.Status {
 	case api.Status_STATUS_OK:
-		reply := &wire.AdminReply{}
-		o.simulation.require(reply.UnmarshalVT(response.Value) == nil, "invalid administrative reply %x", response.Value)
 		return call.handle(reply)
 	case api.Status_STATUS_INVALID:
 		o.simulation.log("admin: %v is refused: %s", call.request, response.Message)
@@ -104,25 +118,13 @@ func (o *operator) bootstrap() {
 	}, func() {})
 }
 
-func newMoveRequest(id uint64, owner *machine) *wire.AdminRequest {
-	return &wire.AdminRequest{MovePartition: &wire.MovePartitionRequest{Partition: id, Node: owner.name}}
-}
-
-func newSplitRequest(id uint64) *wire.AdminRequest {
-	return &wire.AdminRequest{SplitPartition: &wire.SplitPartitionRequest{Partition: id}}
-}
-
-func newDrainRequest(m *machine, isDraining bool) *wire.AdminRequest {
-	return &wire.AdminRequest{DrainNode: &wire.DrainNodeRequest{Name: m.name, IsDraining: isDraining}}
-}
-
 // drainNode drains m for duration.
 func (o *operator) drainNode(m *machine, duration time.Duration) {
-	o.start(adminCall{request: newDrainRequest(m, true), handle: func(*wire.AdminReply) bool {
+	o.start(adminCall{request: wire.NewDrainRequest(m.name, true), handle: func(*wire.AdminReply) bool {
 		o.activeCount++
 		o.simulation.schedule(duration, func() {
 			o.activeCount--
-			o.submit(newDrainRequest(m, false))
+			o.submit(wire.NewDrainRequest(m.name, false))
 		})
 		return true
 	}})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/wire"
 )
 
 const (
@@ -225,12 +226,12 @@ func (i *injector) resetMemberLink(m *machine, _ time.Duration) {
 func (i *injector) listOperations() []fault {
 	drawPartition := func() uint64 { return i.locateKey(i.drawKey(i.drawTag())).GetPartition() }
 	move := newFault("move", func(*machine, time.Duration) {
-		i.operator.submit(newMoveRequest(drawPartition(), pick(i.random, listMembers(i.nodes)...)))
+		i.operator.submit(wire.NewMoveRequest(drawPartition(), pick(i.random, listMembers(i.nodes)...).name))
 	})
 	split := fault{"split", func(*machine, time.Duration) bool {
 		isAllowed := i.observer.partitions.Len() < maxPartitionCount
 		if isAllowed {
-			i.operator.submit(newSplitRequest(drawPartition()))
+			i.operator.submit(wire.NewSplitRequest(drawPartition()))
 		}
 		return isAllowed
 	}}

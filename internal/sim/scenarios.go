@@ -52,6 +52,7 @@ func ListScenarios() []Scenario {
 		{"leader-without-commits", runLeaderWithoutCommits},
 		{"faulty-minority", runFaultyMinority},
 		{"drain-before-placement", runDrainBeforePlacement},
+		{"late-admin-attempt", runLateAdminAttempt},
 		{"idle-owner", runIdleOwner},
 		{"double-restart", runDoubleRestart},
 		{"forgotten-seal", runForgottenSeal},
@@ -99,10 +100,10 @@ func (s *simulation) requestChange(request *wire.AdminRequest) {
 	s.operator.repeatUntil(nil, request, func(*wire.AdminReply) bool { return true }, func() {})
 }
 
-func (s *simulation) requestSplit() { s.requestChange(newSplitRequest(s.getTarget().Partition)) }
+func (s *simulation) requestSplit() { s.requestChange(wire.NewSplitRequest(s.getTarget().Partition)) }
 
 func (s *simulation) requestMove(owner *machine) {
-	s.requestChange(newMoveRequest(s.getTarget().Partition, owner))
+	s.requestChange(wire.NewMoveRequest(s.getTarget().Partition, owner.name))
 }
 
 // requestRandomChange requests a split, a handover or a move of the target partition.

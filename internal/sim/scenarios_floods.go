@@ -1,6 +1,10 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"github.com/epochkv/epochkv/internal/wire"
+)
 
 // slowDiskBytesPerSecond is the throughput of the disks that limit these scenarios.
 const slowDiskBytesPerSecond = 256 << 10
@@ -49,7 +53,7 @@ func (s *simulation) startSlowMove(writeRate, learnerRate int) (*flood, *machine
 	learner.diskBytesPerSecond = learnerRate
 	f.startPuts(4<<10, 128, writeRate)
 	s.runFor(2 * time.Second)
-	s.operator.submit(newMoveRequest(s.getTarget().Partition, learner))
+	s.operator.submit(wire.NewMoveRequest(s.getTarget().Partition, learner.name))
 	s.waitUntil(maxOutage, "the learner", func() bool { return len(s.getTarget().Learners) > 0 })
 	return f, learner
 }

@@ -1,6 +1,10 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"github.com/epochkv/epochkv/internal/wire"
+)
 
 // runSlowCatchUp makes a snapshot transfer take longer than the owner's memory limit lets it keep the log.
 func runSlowCatchUp(s *simulation) {
@@ -151,10 +155,43 @@ func runDrainBeforePlacement(s *simulation) {
 	s.launchCluster()
 	drained, last := s.nodes[0], s.nodes[4]
 	s.isolate(&last.endpoint, indefinitely)
-	s.requestChange(newDrainRequest(drained, true))
+	s.requestChange(wire.NewDrainRequest(drained.name, true))
 	s.waitUntil(maxOutage, "the drain", func() bool { return s.operator.activeCount == 0 })
 	s.isolate(&last.endpoint, 0)
 	s.waitUntil(maxOutage, "the first placement", func() bool { return len(s.observer.servers) >= s.config.partitionCount })
 	s.require(drained.process.node.GetStats().CopyCount == 0, "the drained node %s has a copy", drained.name)
 	s.startLoad()
+}
+
+// runLateAdminAttempt delivers every attempt of a drain and of a move again, after later commands have reversed both.
+func runLateAdminAttempt(s *simulation) {
+	s.config.nodeCount, s.config.rackCount, s.config.partitionCount, s.config.policy.PinDuration = 4, 4, 1, indefinitely
+	s.startCluster()
+	owner, replica, _ := s.getTargetMembers()
+	outsider := s.findOutsider()
+	apply := func(destination *machine, isDraining bool) {
+		s.requestMove(destination)
+		s.requestChange(wire.NewDrainRequest(outsider.name, isDraining))
+		s.waitUntil(maxOutage, "the changes", func() bool { return s.operator.activeCount == 0 && s.getOwner(s.getTarget()) == destination })
+	}
+	var attempts []*wire.AdminRequest
+	s.operator.onAttempt = func(request *wire.AdminRequest) { attempts = append(attempts, request.CloneVT()) }
+	apply(replica, true)
+	s.operator.onAttempt = nil
+	apply(owner, false)
+	if s.drawBool(0.5) {
+		s.killControllers(time.Millisecond)
+	}
+	s.waitUntilHealthy()
+	for _, request := range attempts {
+		for _, m := range s.controllers {
+			(&connection{simulation: s, client: &s.operator.endpoint, machine: m, isClosed: true}).send(newAdminRequest(request))
+		}
+	}
+	s.runFor(time.Second)
+	s.require(s.getOwner(s.getTarget()) == owner, "a late attempt has moved the partition from %s", owner.name)
+	s.operator.repeatUntil(nil, &wire.AdminRequest{ListNodes: &wire.ListNodesRequest{Name: outsider.name}}, func(reply *wire.AdminReply) bool {
+		s.require(!reply.Nodes[0].IsDraining, "a late attempt has drained %s", outsider.name)
+		return true
+	}, func() {})
 }

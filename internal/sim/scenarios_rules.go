@@ -87,7 +87,7 @@ func (s *simulation) meetFormerMember(afterDeletion func(former *machine)) {
 	oldInfo := s.getTarget()
 	owner, former, _ := s.getTargetMembers()
 	s.waitForNextEpoch(func() { s.isolate(&owner.endpoint, indefinitely) })
-	s.requestChange(&wire.AdminRequest{DrainNode: &wire.DrainNodeRequest{Name: former.name, IsDraining: true}})
+	s.requestChange(wire.NewDrainRequest(former.name, true))
 	s.waitUntil(settleTimeout, former.name+" to delete its copy", func() bool { return len(former.process.checkedViews) == 0 })
 	afterDeletion(former)
 	s.require(owner.findCopy(oldInfo.Partition).IsServing, "%s learned of its successor", owner.name)

@@ -99,23 +99,15 @@ func (r *run) interruptChange(fault interruption) {
 	if fault.isPause {
 		inject, undo = r.pause, r.resume
 	}
-	request := newMoveRequest(partition, learner)
+	request := wire.NewMoveRequest(partition.Partition, learner)
 	if fault.isSplit {
-		request = newSplitRequest(partition)
+		request = wire.NewSplitRequest(partition.Partition)
 	}
 	r.addEvent("request %v, and fail the %s at step %q", request, fault.victim, fault.step)
 	r.injectAtStep(request, fault.step, func() { inject(victim) })
 	r.sleep(time.Duration(100+r.random.IntN(1400)) * time.Millisecond)
 	undo(victim)
 	r.waitUntilHealthy()
-}
-
-func newMoveRequest(partition *wire.PartitionStatus, owner string) *wire.AdminRequest {
-	return &wire.AdminRequest{MovePartition: &wire.MovePartitionRequest{Partition: partition.Partition, Node: owner}}
-}
-
-func newSplitRequest(partition *wire.PartitionStatus) *wire.AdminRequest {
-	return &wire.AdminRequest{SplitPartition: &wire.SplitPartitionRequest{Partition: partition.Partition}}
 }
 
 // injectAtStep sends request, and requires that its change reaches target, where inject runs.
@@ -143,7 +135,7 @@ func runOutageInChange(r *run) {
 		partition := r.getTarget()
 		_, replica, _ := r.drawMembers(partition)
 		request := []*wire.AdminRequest{
-			newMoveRequest(partition, replica), newMoveRequest(partition, r.findOutsider(partition)), newSplitRequest(partition),
+			wire.NewMoveRequest(partition.Partition, replica), wire.NewMoveRequest(partition.Partition, r.findOutsider(partition)), wire.NewSplitRequest(partition.Partition),
 		}[index%3]
 		r.addEvent("request %v, and cut the controller off at the seal", request)
 		r.injectAtStep(request, stepSeal, func() { r.network.Isolate(controllers...) })

@@ -23,7 +23,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// AdminRequest has exactly one field set. Every call is idempotent. A long operation returns once it has started.
+// AdminRequest has exactly one message field set. Every call is idempotent. A long operation returns once it has started.
 type AdminRequest struct {
 	state           protoimpl.MessageState  `protogen:"open.v1"`
 	GetStatus       *GetStatusRequest       `protobuf:"bytes,1,opt,name=get_status,json=getStatus,proto3" json:"get_status,omitempty"`
@@ -36,8 +36,12 @@ type AdminRequest struct {
 	DrainNode       *DrainNodeRequest       `protobuf:"bytes,8,opt,name=drain_node,json=drainNode,proto3" json:"drain_node,omitempty"`
 	RemoveNode      *RemoveNodeRequest      `protobuf:"bytes,9,opt,name=remove_node,json=removeNode,proto3" json:"remove_node,omitempty"`
 	Group           *GroupRequest           `protobuf:"bytes,20,opt,name=group,proto3" json:"group,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A change with is_fenced is executed only if fencing_token is the leader's current token for the node, partition or
+	// member that it names. Each execution replaces that token, so a delayed attempt cannot undo a later change.
+	IsFenced      bool   `protobuf:"varint,21,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
+	FencingToken  uint64 `protobuf:"fixed64,22,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdminRequest) Reset() {
@@ -140,13 +144,29 @@ func (x *AdminRequest) GetGroup() *GroupRequest {
 	return nil
 }
 
+func (x *AdminRequest) GetIsFenced() bool {
+	if x != nil {
+		return x.IsFenced
+	}
+	return false
+}
+
+func (x *AdminRequest) GetFencingToken() uint64 {
+	if x != nil {
+		return x.FencingToken
+	}
+	return 0
+}
+
 // AdminReply holds the state of whatever the request names, after the request took effect.
 type AdminReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Status        *ClusterStatus         `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
-	Nodes         []*NodeStatus          `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Partitions    []*PartitionStatus     `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	Group         *GroupReply            `protobuf:"bytes,20,opt,name=group,proto3" json:"group,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Status     *ClusterStatus         `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	Nodes      []*NodeStatus          `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Partitions []*PartitionStatus     `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	Group      *GroupReply            `protobuf:"bytes,20,opt,name=group,proto3" json:"group,omitempty"`
+	// fencing_token, if not 0, is the only field: the request was not executed, and must be repeated with this token.
+	FencingToken  uint64 `protobuf:"fixed64,22,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +227,13 @@ func (x *AdminReply) GetGroup() *GroupReply {
 		return x.Group
 	}
 	return nil
+}
+
+func (x *AdminReply) GetFencingToken() uint64 {
+	if x != nil {
+		return x.FencingToken
+	}
+	return 0
 }
 
 type GetStatusRequest struct {
@@ -1329,7 +1356,7 @@ var File_internal_wire_admin_proto protoreflect.FileDescriptor
 
 const file_internal_wire_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/admin.proto\x12\fepochkv.wire\x1a\x1dinternal/wire/consensus.proto\"\xb9\x05\n" +
+	"\x19internal/wire/admin.proto\x12\fepochkv.wire\x1a\x1dinternal/wire/consensus.proto\"\xfb\x05\n" +
 	"\fAdminRequest\x12=\n" +
 	"\n" +
 	"get_status\x18\x01 \x01(\v2\x1e.epochkv.wire.GetStatusRequestR\tgetStatus\x12=\n" +
@@ -1345,7 +1372,9 @@ const file_internal_wire_admin_proto_rawDesc = "" +
 	"drain_node\x18\b \x01(\v2\x1e.epochkv.wire.DrainNodeRequestR\tdrainNode\x12@\n" +
 	"\vremove_node\x18\t \x01(\v2\x1f.epochkv.wire.RemoveNodeRequestR\n" +
 	"removeNode\x120\n" +
-	"\x05group\x18\x14 \x01(\v2\x1a.epochkv.wire.GroupRequestR\x05group\"\xe0\x01\n" +
+	"\x05group\x18\x14 \x01(\v2\x1a.epochkv.wire.GroupRequestR\x05group\x12\x1b\n" +
+	"\tis_fenced\x18\x15 \x01(\bR\bisFenced\x12#\n" +
+	"\rfencing_token\x18\x16 \x01(\x06R\ffencingToken\"\x85\x02\n" +
 	"\n" +
 	"AdminReply\x123\n" +
 	"\x06status\x18\x01 \x01(\v2\x1b.epochkv.wire.ClusterStatusR\x06status\x12.\n" +
@@ -1353,7 +1382,8 @@ const file_internal_wire_admin_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x03 \x03(\v2\x1d.epochkv.wire.PartitionStatusR\n" +
 	"partitions\x12.\n" +
-	"\x05group\x18\x14 \x01(\v2\x18.epochkv.wire.GroupReplyR\x05group\"\x12\n" +
+	"\x05group\x18\x14 \x01(\v2\x18.epochkv.wire.GroupReplyR\x05group\x12#\n" +
+	"\rfencing_token\x18\x16 \x01(\x06R\ffencingToken\"\x12\n" +
 	"\x10GetStatusRequest\"&\n" +
 	"\x10ListNodesRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"5\n" +
