@@ -141,6 +141,9 @@ func (s *Server) refuseHandshake(socket net.Conn, err error) {
 		return // A health check that only connects, or a client that has exited.
 	}
 	s.config.Logger.Warn("connection refused", "remote_address", socket.RemoteAddr(), "error", err)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return // No alert was sent.
+	}
 	var reply []byte
 	if transport.IsPlaintextPeer(err) {
 		reply = transport.AppendMessage(nil, &api.Response{

@@ -6,12 +6,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"log/slog"
 	"net"
 	"net/http/httptest"
 	"runtime"
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
@@ -259,6 +261,19 @@ func TestTLSIdentityDecidesRights(t *testing.T) {
 	}
 	dialClient(t, transport.Dialer{TLS: dialTLS, MemberName: "n2"}, server.address).
 		expectRefusal(t, api.Status_STATUS_PERMISSION_DENIED, `member "n2"`)
+}
+
+func TestSilentTLSConnectionIsClosedAtTheHelloTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		security := &Security{ServerTLS: &tls.Config{}}
+		server := &Server{closed: t.Context(), config: Config{HelloTimeout: defaultHelloTimeout, Security: security, Logger: slog.New(slog.DiscardHandler)}}
+		socket, _ := net.Pipe()
+		startTime := time.Now()
+		server.serveConnection(socket, func() {})
+		if elapsed := time.Since(startTime); elapsed != defaultHelloTimeout {
+			t.Errorf("the connection was closed after %v, expected %v", elapsed, defaultHelloTimeout)
+		}
+	})
 }
 
 func TestLinkBatchIntervalDelaysLaterMessages(t *testing.T) {
