@@ -142,3 +142,10 @@ That left the kind of fault: each administrative call is idempotent alone, but a
 | A fencing token from the leader: its term, and a count of the subject's changes in memory | Chosen. It stores nothing, and costs a second round trip. |
 
 A single count would let the polls of `node remove` starve a distant operator, so there are 256, by the subject's hash. Test: `late-admin-attempt`.
+
+## An old token from the Kubernetes lock
+
+`kubernetes.Lock` took a change of the record's `LeaderTransitions` as the start of a term. Deleting the key, the usual way to force an election, restarts that count.
+The code allowed for a candidate that recreates the key, but not for one that takes over from the recreator. With client-go's elector, the audit saw the tokens 2, 5, 9 and 5,
+so resources would have refused the real leader. A term now also ends when the candidate reads or writes a record without its name.
+Test: `TestEachTermHasAHigherTokenAlthoughTransitionsRepeat`.

@@ -33,6 +33,9 @@ type Lock struct {
 	// term is the holder's LeaderTransitions, and token the version of its first successful write in that term.
 	term  int
 	token uint64
+	// isTermOpen is false once the key may have had another holder, or none. LeaderTransitions cannot show that,
+	// because a deletion of the key restarts it.
+	isTermOpen bool
 }
 
 var _ resourcelock.Interface = (*Lock)(nil)
@@ -56,7 +59,7 @@ func (l *Lock) Get(ctx context.Context) (*resourcelock.LeaderElectionRecord, []b
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.version = result.Version
+	l.version, l.isTermOpen = result.Version, l.isTermOpen && record.HolderIdentity == l.identity
 	// The elector detects a renewal by a change of these bytes. RenewTime has only whole seconds, so add the version.
 	return &record, fmt.Appendf(result.Value, "\n%d", result.Version), nil
 }
@@ -64,7 +67,7 @@ func (l *Lock) Get(ctx context.Context) (*resourcelock.LeaderElectionRecord, []b
 // Create writes the first record. It fails if the key exists.
 func (l *Lock) Create(ctx context.Context, record resourcelock.LeaderElectionRecord) error {
 	l.mutex.Lock()
-	l.token = 0 // A deletion of the key restarts LeaderTransitions.
+	l.isTermOpen = false
 	l.mutex.Unlock()
 	err := l.write(ctx, record, client.IfAbsent())
 	if errors.Is(err, client.ErrConditionFailed) {
@@ -99,10 +102,11 @@ func (l *Lock) write(ctx context.Context, record resourcelock.LeaderElectionReco
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.version = result.Version
-	if record.HolderIdentity == l.identity && (l.token == 0 || record.LeaderTransitions != l.term) {
+	isHolder := record.HolderIdentity == l.identity
+	if isHolder && (!l.isTermOpen || record.LeaderTransitions != l.term) {
 		l.term, l.token = record.LeaderTransitions, result.Version
 	}
+	l.version, l.isTermOpen = result.Version, isHolder
 	return nil
 }
 

@@ -119,3 +119,32 @@ func TestErrorsAreThoseOfTheAPIServer(t *testing.T) {
 		t.Errorf("Update after a stale Get: error %v, expected Conflict", err)
 	}
 }
+
+// LeaderTransitions stays 0 here. With an elector it repeats after a deletion of the key.
+func TestEachTermHasAHigherTokenAlthoughTransitionsRepeat(t *testing.T) {
+	store, ctx := epochkvtest.Start(t).Client, t.Context()
+	first, second := kubernetes.NewLock(store, key, "a"), kubernetes.NewLock(store, key, "b")
+	var lastToken uint64
+	acquire := func(lock *kubernetes.Lock) {
+		t.Helper()
+		write := lock.Update
+		if _, _, err := lock.Get(ctx); apierrors.IsNotFound(err) {
+			write = lock.Create
+		}
+		if err := write(ctx, resourcelock.LeaderElectionRecord{HolderIdentity: lock.Identity()}); err != nil || lock.GetToken() <= lastToken {
+			t.Fatalf("acquisition by %s: error %v and token %d, expected one above %d", lock.Identity(), err, lock.GetToken(), lastToken)
+		}
+		lastToken = lock.GetToken()
+	}
+	acquire(first)
+	acquire(second)
+	acquire(first)
+	if _, err := store.Delete(ctx, key); err != nil {
+		t.Fatal(err)
+	}
+	acquire(first)
+	if err := first.Update(ctx, resourcelock.LeaderElectionRecord{}); err != nil {
+		t.Fatal(err)
+	}
+	acquire(first)
+}
