@@ -139,9 +139,11 @@ That left the kind of fault: each administrative call is idempotent alone, but a
 | A deadline in each request | Needs clocks that agree |
 | The order in which the leader accepts connections | Wrong if the handshake's last packet is the one delayed, or the leader changes and returns |
 | A condition on the subject's revision | A drain changes no revision, and the group's members have none |
-| A fencing token from the leader: its term, and a count of the subject's changes in memory | Chosen. It stores nothing, and costs a second round trip. |
+| A single-use token: the leader's term, and a count of the subject's changes in memory | Built, as `3097814`. The polls of a waiting `node remove` used it up every 100 ms, so `node remove --lost` from 60 ms away timed out after 15 s. |
+| Rising tokens that a command keeps, and the highest admitted one for each subject | Chosen. It stores nothing, and costs a command one more round trip. |
 
-A single count would let the polls of `node remove` starve a distant operator, so there are 256, by the subject's hash. Test: `late-admin-attempt`.
+A review found that starvation, and a second path: a call that waited inside the leader could run after a later one. Changes of one subject now wait in order.
+Tests: `late-admin-attempt`, `TestPollsDoNotInvalidateALaterToken` and `TestChangeWaitsForAnEarlierOneOfItsSubject`.
 
 ## An old token from the Kubernetes lock
 

@@ -95,8 +95,9 @@ func New(config Config) *Client {
 }
 
 // Call sends request to the controller's leader, retrying until ctx ends. The error is a *RefusedError, or wraps
-// ErrNoLeader or ErrUnreachable, and ctx's error if ctx ended.
+// ErrNoLeader or ErrUnreachable, and ctx's error if ctx ended. It keeps the leader's fencing token in request, for later polls.
 func (c *Client) Call(ctx context.Context, request *wire.AdminRequest) (*wire.AdminReply, error) {
+	request.IsFenced = true
 	search := &leaderSearch{client: c, request: request, timeoutCounts: map[string]int{}, failures: map[string]error{}}
 	for delay := retryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		if reply, err := search.tryEachAddress(ctx); reply != nil || err != nil {
@@ -114,20 +115,9 @@ func (c *Client) Call(ctx context.Context, request *wire.AdminRequest) (*wire.Ad
 	}
 }
 
-// CallMember has the process at address execute request once. Its error is a *RefusedError, a *RedirectError, or
+// CallMember sends request once to the process at address. Its error is a *RefusedError, a *RedirectError, or
 // a failure after which the call may have taken effect.
 func (c *Client) CallMember(ctx context.Context, address string, request *wire.AdminRequest) (*wire.AdminReply, error) {
-	request = request.CloneVT()
-	request.IsFenced = true
-	for {
-		reply, err := c.sendRequest(ctx, address, request)
-		if request.FencingToken = reply.GetFencingToken(); request.FencingToken == 0 {
-			return reply, err
-		}
-	}
-}
-
-func (c *Client) sendRequest(ctx context.Context, address string, request *wire.AdminRequest) (*wire.AdminReply, error) {
 	value, err := request.MarshalVT()
 	if err != nil {
 		return nil, err

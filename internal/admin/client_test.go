@@ -122,3 +122,12 @@ func TestAbandonedOperationsFail(t *testing.T) {
 		}
 	}
 }
+
+func TestCallRepeatsAChangeWithTheLeadersToken(t *testing.T) {
+	client := New(Config{Controllers: []string{startServer(t, newResponse(t, &wire.AdminReply{FencingToken: 9}),
+		newPartitionResponse(t, &wire.PartitionStatus{Partition: 7}))}})
+	request := wire.NewSplitRequest(7)
+	if reply, err := client.Call(t.Context(), request); len(reply.GetPartitions()) != 1 || !request.IsFenced || request.FencingToken != 9 {
+		t.Errorf("Call: %v and error %v after %v, expected a partition after token 9", reply, err, request)
+	}
+}

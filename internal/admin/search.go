@@ -39,6 +39,10 @@ func (s *leaderSearch) tryEachAddress(ctx context.Context) (*wire.AdminReply, er
 		}
 		isTried[address] = true
 		reply, err := s.tryAddress(ctx, address)
+		for reply.GetFencingToken() != 0 {
+			s.request.FencingToken, s.hasListener = reply.FencingToken, true
+			reply, err = s.tryAddress(ctx, address)
+		}
 		if _, isRefused := errors.AsType[*RefusedError](err); isRefused || err == nil {
 			s.client.reorder(true, address)
 			return reply, err

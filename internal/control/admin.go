@@ -24,11 +24,12 @@ type adminCall struct {
 	connection host.Connection
 	callID     uint64
 	request    *wire.AdminRequest
+	subject    string
 }
 
 // HandleAdmin answers an administrative call through the host, now or after a commit.
 func (m *Machine) HandleAdmin(connection host.Connection, callID uint64, request *wire.AdminRequest) {
-	call := adminCall{connection, callID, request}
+	call := adminCall{connection, callID, request, request.GetSubject()}
 	switch {
 	case m.leader == nil:
 		m.redirectCall(call)
@@ -36,7 +37,7 @@ func (m *Machine) HandleAdmin(connection host.Connection, callID uint64, request
 		m.reply(call, &api.Response{
 			Status: api.Status_STATUS_OVERLOADED, Message: fmt.Sprintf("%d administrative calls are waiting", maxWaitingCalls),
 		})
-	case !m.tryCall(call):
+	case !m.tryCall(call, m.leader.waitingCalls):
 		// Decoding a copy also detaches the strings from the caller's buffer.
 		call.request = &wire.AdminRequest{}
 		if err := call.request.UnmarshalVT(encode(request)); err != nil {
@@ -47,11 +48,21 @@ func (m *Machine) HandleAdmin(connection host.Connection, callID uint64, request
 }
 
 func (m *Machine) retryWaitingCalls() {
-	m.leader.waitingCalls = slices.DeleteFunc(m.leader.waitingCalls, m.tryCall)
+	var remaining []adminCall
+	for _, call := range m.leader.waitingCalls {
+		if !m.tryCall(call, remaining) {
+			remaining = append(remaining, call)
+		}
+	}
+	m.leader.waitingCalls = remaining
 }
 
-// tryCall returns false if call must wait, and otherwise answers it.
-func (m *Machine) tryCall(call adminCall) bool {
+// tryCall returns false if call must wait, and otherwise answers it. A change waits for the earlier ones of its subject,
+// which could otherwise undo it.
+func (m *Machine) tryCall(call adminCall, earlier []adminCall) bool {
+	if call.subject != "" && slices.ContainsFunc(earlier, func(other adminCall) bool { return other.subject == call.subject }) {
+		return false
+	}
 	reply, err := m.executeCall(call.request)
 	switch {
 	case errors.Is(err, errNotYet):

@@ -76,8 +76,19 @@ func TestBadMessagesAreRefused(t *testing.T) {
 		}
 	}
 	c.expectRefusal(&wire.AdminRequest{}, "no call")
-	c.expectRefusal(newSplit(77), "partition 77 does not exist")
+	c.expectRefusal(wire.NewSplitRequest(77), "partition 77 does not exist")
 	c.expectRefusal(newDrain(&modelNode{name: "n9"}, true), `"n9" is not registered`)
+}
+
+func TestChangeWaitsForAnEarlierOneOfItsSubject(t *testing.T) {
+	c := newSinglePartitionCluster(t, 4)
+	c.responses = nil
+	c.leader.HandleAdmin(1, 1, newDrain(c.nodes[0], true))
+	c.leader.HandleAdmin(1, 2, newDrain(c.nodes[0], false))
+	c.waitUntil(5*time.Second, "both responses", func() bool { return len(c.responses) == 2 })
+	if c.leader.getNode(c.nodes[0].id).IsDraining {
+		t.Errorf("%s is draining after a drain and its cancellation", c.nodes[0].name)
+	}
 }
 
 func TestNewerFormatIsRefused(t *testing.T) {
@@ -143,7 +154,7 @@ func TestFollowerRedirectsAllButRouteQueries(t *testing.T) {
 		t.Errorf("answer %v, expected partitions 6 and 7 with their three nodes", update)
 	}
 	c.holdsProposals = true
-	c.leader.HandleAdmin(1, 1, newSplit(4))
+	c.leader.HandleAdmin(1, 1, wire.NewSplitRequest(4))
 	c.changeLeader()
 	if len(c.responses) != 1 || c.responses[0].Status != api.Status_STATUS_REDIRECT {
 		t.Errorf("responses %v to a call that waited on the old leader, expected a redirect", c.responses)

@@ -318,11 +318,7 @@ func (c *modelCluster) expectProblem(code, remedy string) {
 }
 
 func newMove(p *partition, n *modelNode) *wire.AdminRequest {
-	return &wire.AdminRequest{MovePartition: &wire.MovePartitionRequest{Partition: p.Info.Partition, Node: n.name}}
-}
-
-func newSplit(id uint64) *wire.AdminRequest {
-	return &wire.AdminRequest{SplitPartition: &wire.SplitPartitionRequest{Partition: id}}
+	return wire.NewMoveRequest(p.Info.Partition, n.name)
 }
 
 func newAcceptLoss(p *partition) *wire.AdminRequest {
@@ -330,7 +326,7 @@ func newAcceptLoss(p *partition) *wire.AdminRequest {
 }
 
 func newDrain(n *modelNode, isDraining bool) *wire.AdminRequest {
-	return &wire.AdminRequest{DrainNode: &wire.DrainNodeRequest{Name: n.name, IsDraining: isDraining}}
+	return wire.NewDrainRequest(n.name, isDraining)
 }
 
 func newRemoval(n *modelNode, isLost, isForced bool) *wire.AdminRequest {

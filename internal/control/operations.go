@@ -135,8 +135,6 @@ func (m *Machine) setDraining(n *node, isDraining bool) error {
 	switch {
 	case n.Info.IsRemoved:
 		return fmt.Errorf("node %q was removed", n.Info.Name)
-	case n.isProposed:
-		return errNotYet
 	case n.IsDraining == isDraining:
 		return nil
 	case isDraining:

@@ -102,7 +102,7 @@ func TestMoveReplacesOneMemberAndStays(t *testing.T) {
 	p, _, _, _ := c.getMembers()
 	destination := c.findNonMember(p)
 	c.mustCall(newMove(p, destination))
-	c.expectRefusal(newSplit(p.Info.Partition), "busy with another change")
+	c.expectRefusal(wire.NewSplitRequest(p.Info.Partition), "busy with another change")
 	c.changeLeader()
 	p = c.getPartition(p.Info.Partition)
 	c.waitUntilHealthy(time.Second)
@@ -164,10 +164,10 @@ func TestSplitReplacesTheParent(t *testing.T) {
 	c := newSinglePartitionCluster(t, 3)
 	_, owner, lagging, _ := c.getMembers()
 	lagging.isPaused = true
-	c.mustCall(newSplit(1))
-	c.mustCall(newSplit(2))
+	c.mustCall(wire.NewSplitRequest(1))
+	c.mustCall(wire.NewSplitRequest(2))
 	c.run(time.Second)
-	reply := c.mustCall(newSplit(1))
+	reply := c.mustCall(wire.NewSplitRequest(1))
 	if len(reply.Partitions) != 3 || reply.Partitions[0].Partition != 4 || reply.Partitions[2].Epoch != 2 || c.getPartition(3).Info.Active.IsSplit {
 		t.Fatalf("partitions %v, expected 4, 5 and 3, the last in epoch 2", reply.Partitions)
 	}
@@ -316,7 +316,7 @@ func (c *modelCluster) injectFault(random *rand.Rand) {
 		func() { clear(c.cuts) },
 		func() { c.holdsProposals = random.IntN(3) == 0 },
 		func() { c.leader.HandleAdmin(1, 1, newMove(p, n)) },
-		func() { c.leader.HandleAdmin(1, 1, newSplit(p.Info.Partition)) },
+		func() { c.leader.HandleAdmin(1, 1, wire.NewSplitRequest(p.Info.Partition)) },
 	}
 	faults[random.IntN(len(faults))]()
 }

@@ -1,35 +1,39 @@
 package controller
 
 import (
-	"cmp"
-
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// changeFence counts a leader's administrative changes by the hash of their subject. A collision costs a caller one round trip.
-type changeFence [256]uint32
+// tokenTermShift is the position of the leader's term in a fencing token. The lower bits count the tokens of that term.
+const tokenTermShift = 32
 
-// admit returns 0 if the leader of term may execute request, and otherwise the fencing token that request lacks.
-func (f *changeFence) admit(request *wire.AdminRequest, term uint64) (requiredToken uint64) {
-	subject, isChange := hashChangeSubject(request)
-	if !isChange {
+// changeFence orders the administrative changes of each subject by their fencing tokens.
+type changeFence struct {
+	lastIssued uint64
+	// lastAdmitted is indexed by the hash of the subject. A collision only makes a caller take another token.
+	lastAdmitted [1024]uint64
+}
+
+// admit returns 0 if the leader of term may execute request, and otherwise a token with which to repeat it.
+func (f *changeFence) admit(request *wire.AdminRequest, term uint64) (newToken uint64) {
+	subject, token := request.GetSubject(), request.FencingToken
+	if subject == "" {
 		return 0
 	}
-	changeCount := &f[subject%uint64(len(f))]
-	if token := term<<32 | uint64(*changeCount); request.IsFenced && request.FencingToken != token {
-		return token
+	if !request.IsFenced {
+		token = f.issueToken(term)
 	}
-	*changeCount++
+	admitted := &f.lastAdmitted[xxh3.HashString(subject)%uint64(len(f.lastAdmitted))]
+	if token < max(*admitted, term<<tokenTermShift) || token > f.lastIssued {
+		return f.issueToken(term)
+	}
+	*admitted = token
 	return 0
 }
 
-// hashChangeSubject identifies the node, partition or member that request asks the leader to change.
-func hashChangeSubject(request *wire.AdminRequest) (hash uint64, isChange bool) {
-	if name := cmp.Or(request.DrainNode.GetName(), request.RemoveNode.GetName(), request.Group.GetName()); name != "" {
-		return xxh3.HashString(name), needsLeader(request)
-	}
-	partition := cmp.Or(request.MovePartition.GetPartition(), request.SplitPartition.GetPartition(), request.AcceptLoss.GetPartition())
-	return partition, partition != 0
+func (f *changeFence) issueToken(term uint64) uint64 {
+	f.lastIssued = max(f.lastIssued, term<<tokenTermShift) + 1
+	return f.lastIssued
 }

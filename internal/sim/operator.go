@@ -59,8 +59,9 @@ func (o *operator) sendAttempt(call adminCall, suggested *machine) {
 		c.isClosed = true
 		reply := &wire.AdminReply{}
 		s.require(reply.UnmarshalVT(response.Value) == nil, "invalid administrative reply %x", response.Value)
-		switch call.request.FencingToken = reply.FencingToken; {
+		switch {
 		case reply.FencingToken != 0:
+			call.request.FencingToken = reply.FencingToken
 			o.sendAttempt(call, c.machine)
 		case o.handleResponse(call, response, reply):
 			o.activeCount--

@@ -36,8 +36,8 @@ type AdminRequest struct {
 	DrainNode       *DrainNodeRequest       `protobuf:"bytes,8,opt,name=drain_node,json=drainNode,proto3" json:"drain_node,omitempty"`
 	RemoveNode      *RemoveNodeRequest      `protobuf:"bytes,9,opt,name=remove_node,json=removeNode,proto3" json:"remove_node,omitempty"`
 	Group           *GroupRequest           `protobuf:"bytes,20,opt,name=group,proto3" json:"group,omitempty"`
-	// A change with is_fenced is executed only if fencing_token is the leader's current token for the node, partition or
-	// member that it names. Each execution replaces that token, so a delayed attempt cannot undo a later change.
+	// A change with is_fenced is executed only if this leader has issued fencing_token, and has executed no change of the
+	// same node, partition or member under a higher one. So a delayed attempt cannot undo a later change.
 	IsFenced      bool   `protobuf:"varint,21,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
 	FencingToken  uint64 `protobuf:"fixed64,22,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -1,5 +1,10 @@
 package wire
 
+import (
+	"cmp"
+	"fmt"
+)
+
 // NewMoveRequest returns the call that makes the node named owner the owner of partition.
 func NewMoveRequest(partition uint64, owner string) *AdminRequest {
 	return &AdminRequest{MovePartition: &MovePartitionRequest{Partition: partition, Node: owner}}
@@ -13,4 +18,20 @@ func NewSplitRequest(partition uint64) *AdminRequest {
 // NewDrainRequest returns the call that starts or ends the drain of node.
 func NewDrainRequest(node string, isDraining bool) *AdminRequest {
 	return &AdminRequest{DrainNode: &DrainNodeRequest{Name: node, IsDraining: isDraining}}
+}
+
+// GetSubject names the node, partition or controller member that r changes. It is empty for any other call.
+func (r *AdminRequest) GetSubject() string {
+	node := cmp.Or(r.DrainNode.GetName(), r.RemoveNode.GetName())
+	partition := cmp.Or(r.MovePartition.GetPartition(), r.SplitPartition.GetPartition(), r.AcceptLoss.GetPartition())
+	switch {
+	case node != "":
+		return "node " + node
+	case partition != 0:
+		return fmt.Sprint("partition ", partition)
+	case r.Group.GetName() != "":
+		return "controller " + r.Group.Name
+	default:
+		return ""
+	}
 }
