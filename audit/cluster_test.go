@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -21,6 +22,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"github.com/epochkv/epochkv/audit/access"
+	"github.com/epochkv/epochkv/audit/trace"
 	"github.com/epochkv/epochkv/client"
 )
 
@@ -39,6 +41,8 @@ type cluster struct {
 	directory   string
 	nodes       map[string]process
 	controllers []process
+	// administrator is the directory of an administrator's identity, or empty without TLS.
+	administrator string
 }
 
 // TestMain builds epochkv, unless the variable EPOCHKV names a binary.
@@ -135,6 +139,9 @@ func startCustomCluster(t *testing.T, binary string, variables []string, flags .
 			c.controllers = append(c.controllers, server)
 		}
 	}
+	if slices.Contains(flags, "--tls") {
+		c.administrator = filepath.Join(c.directory, "tls", "admin")
+	}
 	return c
 }
 
@@ -151,7 +158,7 @@ func (c *cluster) signalNodes(t *testing.T, signal syscall.Signal, ids ...string
 func (c *cluster) waitUntilHealthy(t *testing.T) {
 	waitUntilSuccess(t, func() error {
 		var status struct{ Healthy bool }
-		if err := c.Run(t.Context(), &status, "status"); err != nil || status.Healthy {
+		if err := c.Run(t.Context(), &status, "status", "--tls-dir", c.administrator); err != nil || status.Healthy {
 			return err
 		}
 		return errors.New("the cluster is not healthy")
@@ -160,7 +167,12 @@ func (c *cluster) waitUntilHealthy(t *testing.T) {
 
 // stopServer sends SIGTERM to server, and returns once it has exited.
 func stopServer(t *testing.T, server process) {
-	requireSuccess(t, syscall.Kill(server.PID, syscall.SIGTERM))
+	killServer(t, server, syscall.SIGTERM)
+}
+
+// killServer is stopServer with signal.
+func killServer(t *testing.T, server process, signal syscall.Signal) {
+	requireSuccess(t, syscall.Kill(server.PID, signal))
 	waitUntilSuccess(t, func() error {
 		if descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/fd/*", server.PID)); len(descriptors) > 0 {
 			return fmt.Errorf("server %s has not exited", server.ID)
@@ -183,7 +195,12 @@ func fetchStatus(t *testing.T, config *tls.Config, url string, header http.Heade
 }
 
 func (c *cluster) openClient(t *testing.T, config *tls.Config) *client.Client {
-	store, err := client.New(client.Config{Endpoints: c.Endpoints, TLS: config})
+	return c.openCustomClient(t, client.Config{TLS: config})
+}
+
+func (c *cluster) openCustomClient(t *testing.T, config client.Config) *client.Client {
+	config.Endpoints = c.Endpoints
+	store, err := client.New(config)
 	requireSuccess(t, err)
 	t.Cleanup(func() { store.Close() })
 	return store
@@ -206,4 +223,10 @@ func (c *cluster) openInterfaces(t *testing.T, config *tls.Config) map[string]ac
 	context.AfterFunc(t.Context(), func() { connection.Close() })
 	web := access.HTTP{Address: address, Client: &http.Client{Transport: &http.Transport{DialContext: (&tls.Dialer{Config: config}).DialContext, DisableKeepAlives: true}}}
 	return map[string]access.Store{"go": access.GoClient{Client: c.openClient(t, config)}, "grpc": access.NewGateway(connection), "http": access.NewGateway(web)}
+}
+
+// locateKey returns the partition of key, and its members other than the owner.
+func (c *cluster) locateKey(t *testing.T, key string) (partition trace.Partition, replicas []string) {
+	requireSuccess(t, c.Run(t.Context(), &partition, "partition", "locate", key, "--tls-dir", c.administrator))
+	return partition, slices.DeleteFunc(slices.Clone(partition.Members), func(id string) bool { return id == partition.Owner })
 }

@@ -9,14 +9,17 @@ import (
 	"time"
 )
 
-func (c *cluster) requireExitStatus(t *testing.T, expected int, arguments ...string) {
+// requireExitStatus returns the output of the command with arguments.
+func (c *cluster) requireExitStatus(t *testing.T, expected int, arguments ...string) string {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	command := exec.CommandContext(ctx, c.Binary, append([]string{"--endpoints", strings.Join(c.Endpoints, ",")}, arguments...)...)
-	if output, err := command.CombinedOutput(); command.ProcessState.ExitCode() != expected {
+	output, err := command.CombinedOutput()
+	if command.ProcessState.ExitCode() != expected {
 		t.Errorf("%v: output %q, error %v, expected exit status %d", arguments, output, err, expected)
 	}
+	return string(output)
 }
 
 func TestClientCommandsHaveTheirExitStatuses(t *testing.T) {
@@ -55,4 +58,26 @@ func TestMisconfiguredNodeHasItsExitStatus(t *testing.T) {
 	c.requireExitStatus(t, 6, "node", "--id=n4", "--listen", c.nodes["n4"].Address, "--data-dir", c.nodes["n4"].DataDirectory, "--controllers", other.controllers[0].Address)
 	waitUntilSuccess(t, func() error { return c.Run(t.Context(), nil, "node", "remove", "n4", "--lost") })
 	c.requireExitStatus(t, 6, getArguments()...)
+}
+
+func TestMisconfiguredControllerHasItsExitStatus(t *testing.T) {
+	t.Parallel()
+	c, other := startCluster(t), startCluster(t)
+	member := c.controllers[2]
+	requireExit := func(status int, reason string, flags ...string) {
+		t.Helper()
+		if output := c.requireExitStatus(t, status, slices.Concat(member.Command[1:], flags)...); !strings.Contains(output, reason) {
+			t.Errorf("%v: output %q, expected %q", flags, output, reason)
+		}
+	}
+	requireExit(1, "in use")
+	stopServer(t, member)
+	stopServer(t, other.nodes["n1"])
+	requireExit(2, "ca.crt", "--tls-dir", t.TempDir())
+	requireExit(6, "belongs to controller", "--id=c4", "--peers=c4="+member.Address)
+	requireExit(6, "belongs to node", "--data-dir", other.nodes["n1"].DataDirectory)
+	requireExit(6, "its address in cluster", "--listen", member.HTTPAddress, "--http-listen=", "--peers=c3="+member.HTTPAddress)
+	requireExit(6, "but its peers belong to cluster", "--peers=c1="+other.controllers[0].Address+",c2="+other.controllers[1].Address+",c3="+member.Address)
+	waitUntilSuccess(t, func() error { return c.Run(t.Context(), nil, "controller", "remove", "c3", "--lost") })
+	requireExit(6, "was removed from cluster")
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/audit/trace"
 	"github.com/epochkv/epochkv/client"
 )
@@ -138,6 +139,27 @@ func TestTenantAtItsConnectionLimitLeavesRoomForAnother(t *testing.T) {
 	for config, expected := range map[*tls.Config]int{heavy: http.StatusServiceUnavailable, light: http.StatusNotFound} {
 		if status, err := fetchStatus(t, config, url+"kv/key", nil); status != expected {
 			t.Errorf("a further connection: status %d, error %v, expected %d", status, err, expected)
+		}
+	}
+}
+
+func TestTenantAtItsWaitingLimitLeavesRoomForAnother(t *testing.T) {
+	t.Parallel()
+	c := startCustomCluster(t, os.Getenv("EPOCHKV"), []string{"EPOCHKV_MAX_CLIENT_WAITING=8"}, "--tls", "--partitions=1")
+	partition, _ := c.locateKey(t, "key")
+	for _, test := range []struct {
+		tenant             string
+		keyBytes, expected int
+	}{{"heavy", 1, 4}, {"heavy", 128, 2}, {"heavy", 1, 0}, {"light", 1, 4}} {
+		_, config := c.issueIdentity(t, "--role=client", "--read=", "--name", test.tenant)
+		connection := c.dialPartition(t, partition.Owner, config)
+		version := connection.requireStatus(api.Status_STATUS_OK, &api.Request{Operation: api.Operation_OPERATION_PROBE}).CommitVersion
+		watch := &api.Request{Operation: api.Operation_OPERATION_WATCH, Key: make([]byte, test.keyBytes), AfterVersion: version, WaitMs: uint32(api.MaxWait.Milliseconds())}
+		for range test.expected {
+			connection.sendRequest(watch)
+		}
+		if refusal := connection.requireStatus(api.Status_STATUS_OVERLOADED, watch); refusal.CallId != connection.route.CallId || !strings.Contains(refusal.Message, "max-client-waiting") {
+			t.Errorf("%+v: response {%v}, expected a refusal of call %d that names the limit", test, refusal, connection.route.CallId)
 		}
 	}
 }

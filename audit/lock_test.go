@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"os"
@@ -101,4 +102,37 @@ func TestRevocationEndsOnlyTheProcessGroupOfTheCommand(t *testing.T) {
 	command.requireLeaseLostStatus(t)
 	t.Logf("lock of the detached command: %v", detached.Wait())
 	detached.waitUntilWriting(t) // Negative control: isWriting detects a process that outlives its lease.
+}
+
+func TestLockForwardsSignalsAndEndsTheGroupWithItsCommand(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	// A child of the command reports the signals, and leaves a process that would keep the output open.
+	const child = `for name in INT TERM HUP QUIT USR1; do trap "echo $name" $name; done
+		trap 'echo USR2; (sleep 30; echo survived) & exit 9' USR2
+		echo ready; while :; do sleep 0.05; done`
+	command := exec.CommandContext(ctx, c.Binary, "lock", "key", "--endpoints", c.Endpoints[0], "--",
+		"sh", "-c", `ulimit -c 0; trap : INT TERM HUP QUIT USR1 USR2; sh -c "$0"`, child)
+	output, err := command.StdoutPipe()
+	requireSuccess(t, err)
+	startProcess(t, command)
+	lines := bufio.NewScanner(output)
+	requireLine := func(expected string) {
+		if lines.Scan(); lines.Text() != expected {
+			t.Fatalf("line %q, expected %q", lines.Text(), expected)
+		}
+	}
+	requireLine("ready")
+	names := []string{"INT", "TERM", "HUP", "QUIT", "USR1", "USR2"}
+	for index, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGUSR1, syscall.SIGUSR2} {
+		requireSuccess(t, command.Process.Signal(signal))
+		requireLine(names[index])
+	}
+	requireLine("")
+	if err := command.Wait(); command.ProcessState.ExitCode() != 9 {
+		t.Errorf("lock: %v, expected exit status 9", err)
+	}
+	c.requireExitStatus(t, 4, "lease", "get", "key")
 }

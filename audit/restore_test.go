@@ -15,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochkv/epochkv/audit/trace"
 	"github.com/epochkv/epochkv/client"
 )
 
@@ -76,8 +75,8 @@ func readFirstEvents(ctx context.Context, store *client.Client, cursor client.Cu
 	return err
 }
 
-// backUpUnderLoad saves file during writes and a split. It returns the counts that were acknowledged before and after.
-func backUpUnderLoad(t *testing.T, c *cluster, file string) (before, after []int64) {
+// backUpUnderLoad saves file during writes and disturb. It returns the counts that were acknowledged before and after.
+func backUpUnderLoad(t *testing.T, c *cluster, file string, disturb func() error) (before, after []int64) {
 	store := c.openClient(t, nil)
 	var workers sync.WaitGroup
 	defer workers.Wait()
@@ -104,7 +103,7 @@ func backUpUnderLoad(t *testing.T, c *cluster, file string) (before, after []int
 	}
 	before = waitForWrites()
 	workers.Go(func() {
-		if err := c.Run(t.Context(), nil, "partition", "split", "4"); err != nil {
+		if err := disturb(); err != nil {
 			t.Error(err)
 		}
 	})
@@ -118,7 +117,7 @@ func TestRestoreHasEveryEarlierWriteAndReusesNoToken(t *testing.T) {
 	sourceStore, store := source.openClient(t, nil), target.openClient(t, nil)
 	saved, err := sourceStore.AcquireLease(ctx, "saved", "old", time.Hour, nil)
 	requireSuccess(t, err)
-	before, after := backUpUnderLoad(t, source, file)
+	before, after := backUpUnderLoad(t, source, file, func() error { return source.Run(ctx, nil, "partition", "split", "4") })
 	lost, err := sourceStore.AcquireLease(ctx, fencedKey, "old", time.Hour, nil)
 	requireSuccess(t, err)
 	list, err := sourceStore.List(ctx, "", client.ListOptions{})
@@ -142,6 +141,25 @@ func TestRestoreHasEveryEarlierWriteAndReusesNoToken(t *testing.T) {
 	}
 	if checkFencing(ctx, startCluster(t).openClient(t, nil), lost.Token) == nil {
 		t.Error("negative control: checkFencing accepts a new cluster without a restore")
+	}
+}
+
+func TestBackupDuringAFailoverIsRestoredAboveAVersion(t *testing.T) {
+	t.Parallel()
+	const aboveVersion = 1 << 60
+	ctx, file := t.Context(), filepath.Join(t.TempDir(), "backup")
+	source, target := startCluster(t), startCluster(t, "--partitions=2")
+	key, _ := getCounterKeys(0)
+	partition, _ := source.locateKey(t, key)
+	before, _ := backUpUnderLoad(t, source, file, func() error { return syscall.Kill(source.nodes[partition.Owner].PID, syscall.SIGSTOP) })
+	source.signalNodes(t, syscall.SIGKILL, partition.Owner)
+
+	requireSuccess(t, target.Run(ctx, nil, "restore", file, "--above-version", strconv.Itoa(aboveVersion)))
+	store := target.openClient(t, nil)
+	list, err := store.List(ctx, "", client.ListOptions{})
+	requireSuccess(t, errors.Join(err, checkCounters(ctx, store, before), checkFencing(ctx, store, aboveVersion)))
+	if slices.ContainsFunc(list.Records, func(record client.Record) bool { return record.Version <= aboveVersion }) {
+		t.Errorf("records %+v, expected versions above %d", list.Records, aboveVersion)
 	}
 }
 
@@ -189,10 +207,8 @@ func TestAcceptedLossKeepsTheSurvivingCopyAndReusesNoToken(t *testing.T) {
 	first, second := getCounterKeys(0)
 	_, err := store.Commit(ctx, client.NewTransaction().Put(first, []byte("1")).Put(second, []byte("1")))
 	requireSuccess(t, err)
-	var partition trace.Partition
-	requireSuccess(t, c.Run(ctx, &partition, "partition", "locate", fencedKey))
+	partition, replicas := c.locateKey(t, fencedKey)
 	c.requireRefusal(t, "needs no accept-loss", "partition", "accept-loss", partition.ID)
-	replicas := slices.DeleteFunc(partition.Members, func(id string) bool { return id == partition.Owner })
 	survivor, lostNodes := replicas[0], []string{partition.Owner, replicas[1]}
 
 	// A write that commits while the other replica is paused proves that the survivor has the counter.

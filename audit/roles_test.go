@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/audit/trace"
 	"github.com/epochkv/epochkv/client"
 )
@@ -106,6 +107,54 @@ func TestIdempotencyKeysBelongToTheNameInTheCertificate(t *testing.T) {
 				t.Errorf("tenant %s through %s: result %+v, expected %s", test.tenant, name, result, test.expected)
 			}
 		}
+	}
+}
+
+func TestRequestIDsBelongToTheNameInTheCertificate(t *testing.T) {
+	t.Parallel()
+	c, key := startCluster(t, "--tls", "--partitions=1"), []byte("key")
+	partition, replicas := c.locateKey(t, "key")
+	dialTenant := func(tenant, node string) *nativeConnection {
+		_, config := c.issueIdentity(t, "--role=client", "--write=", "--name", tenant)
+		return c.dialPartition(t, node, config)
+	}
+	for index, nodes := range [][2]string{{partition.Owner, replicas[0]}, {replicas[0], partition.Owner}} {
+		first, renewed, second := dialTenant("first", nodes[0]), dialTenant("first", nodes[1]), dialTenant("second", nodes[0])
+		seenVersion := first.requireStatus(api.Status_STATUS_OK, &api.Request{Operation: api.Operation_OPERATION_PROBE}).CommitVersion
+		buildRequest := func(operation api.Operation, sequence uint64) *api.Request {
+			// Both tenants send one Scope, which the node must ignore.
+			return &api.Request{Operation: operation, Key: key, ClientId: uint64(index + 1), Sequence: sequence, SeenVersion: seenVersion, IsRetry: true, Scope: 1}
+		}
+		written := first.requireStatus(api.Status_STATUS_OK, buildRequest(api.Operation_OPERATION_PUT, 1))
+		second.requireStatus(api.Status_STATUS_NEVER_APPLIED, buildRequest(api.Operation_OPERATION_RESOLVE, 1))
+		if resolved := renewed.requireStatus(api.Status_STATUS_OK, buildRequest(api.Operation_OPERATION_RESOLVE, 1)); resolved.Version != written.Version {
+			t.Errorf("RESOLVE through %s: version %d, expected %d", nodes[1], resolved.Version, written.Version)
+		}
+		second.requireStatus(api.Status_STATUS_NEVER_APPLIED, buildRequest(api.Operation_OPERATION_RESOLVE, 2))
+		first.requireStatus(api.Status_STATUS_OK, buildRequest(api.Operation_OPERATION_PUT, 2))
+		second.requireStatus(api.Status_STATUS_NEVER_APPLIED, buildRequest(api.Operation_OPERATION_PUT, 2))
+	}
+}
+
+func TestResolveAndRaiseVersionNeedTheirRights(t *testing.T) {
+	t.Parallel()
+	const denied = api.Status_STATUS_PERMISSION_DENIED
+	c := startCluster(t, "--tls", "--partitions=1")
+	for flags, expected := range map[string]struct{ resolve, raiseVersion api.Status }{
+		"--role=admin":                               {api.Status_STATUS_NEVER_APPLIED, api.Status_STATUS_OK},
+		"--role=client --write=":                     {api.Status_STATUS_NEVER_APPLIED, denied},
+		"--role=client --write=jobs/ --read=config/": {api.Status_STATUS_NEVER_APPLIED, denied},
+		"--role=client --write=jobs/":                {denied, denied},
+		"--role=client --read=":                      {denied, denied},
+	} {
+		t.Run(flags, func(t *testing.T) {
+			_, config := c.issueIdentity(t, strings.Fields(flags)...)
+			for node := range c.nodes {
+				connection := c.dialPartition(t, node, config)
+				connection.requireStatus(expected.resolve, &api.Request{Operation: api.Operation_OPERATION_RESOLVE, Key: []byte("config/key"), IdempotencyKey: []byte("unused")})
+				connection.requireStatus(expected.raiseVersion, &api.Request{Operation: api.Operation_OPERATION_RAISE_VERSION, AfterVersion: 1})
+			}
+		})
 	}
 }
 
