@@ -143,6 +143,7 @@ That left the kind of fault: each administrative call is idempotent alone, but a
 | Rising tokens that a command keeps, and the highest admitted one for each subject | Chosen. It stores nothing, and costs a command one more round trip. |
 
 A review found that starvation, and a second path: a call that waited inside the leader could run after a later one. Changes of one subject now wait in order.
+A third was `controller remove --lost`, which needs no leader and so has no token. It now names the member's ID, which is never reused.
 Tests: `late-admin-attempt`, `TestPollsDoNotInvalidateALaterToken` and `TestChangeWaitsForAnEarlierOneOfItsSubject`.
 
 ## An old token from the Kubernetes lock

@@ -56,7 +56,7 @@ func (c *Client) declareControllerLost(ctx context.Context, group *wire.GroupSta
 	if status := reply.GetStatus(); status.GetName() == lost.Name && status.GetClusterId() == group.ClusterId && lost.State != "lost" {
 		return fmt.Errorf("controller %q answers at %s, so it is not lost: stop it first, or remove it without --lost", lost.Name, lost.Address)
 	}
-	request := &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_DECLARE_LOST, Name: lost.Name}
+	request := &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_DECLARE_LOST, Name: lost.Name, MemberId: lost.Id}
 	for _, member := range group.Members {
 		if member == lost {
 			continue

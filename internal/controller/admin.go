@@ -117,7 +117,7 @@ func (m *Member) runGroupOperation(request *wire.GroupRequest) (waitingFor strin
 	case operation == wire.GroupOperation_GROUP_OPERATION_LIST:
 		return "", nil
 	case operation == wire.GroupOperation_GROUP_OPERATION_DECLARE_LOST:
-		return m.declareLost(request.Name)
+		return m.declareLost(request.Name, request.MemberId)
 	case !m.view.isLeader:
 		return "", redirectError{m.getLeaderAddress()}
 	case operation == wire.GroupOperation_GROUP_OPERATION_ADD:

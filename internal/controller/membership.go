@@ -133,10 +133,13 @@ func (m *Member) proposeGroup(changeType raftpb.ConfChangeType, id uint64, group
 }
 
 // declareLost makes this member ignore another for good, and waives that member's reply in a recovery.
-func (m *Member) declareLost(name string) (waitingFor string, err error) {
+func (m *Member) declareLost(name string, id uint64) (waitingFor string, err error) {
 	member := findMemberByName(m.newestGroup, name)
 	if member == nil {
 		return "", nil
+	}
+	if id != 0 && id < member.Id {
+		return "", fmt.Errorf("controller %q has been replaced since the request was made: its ID is %d, not %d", name, member.Id, id)
 	}
 	if !m.isLost(member.Id) {
 		if err := m.checkLoss(member); err != nil {

@@ -129,6 +129,20 @@ func TestUnsafeGroupChangesAreRefused(t *testing.T) {
 	expectError(t, stopped.stopError, "was removed")
 }
 
+func TestLateDeclarationSparesALaterMemberOfThatName(t *testing.T) {
+	c := newRunningCluster(t, 1, 3)
+	leader, absent := c.findLeader(), c.addHost(newTestPeer(4))
+	leader.callGroup(newAddRequest(absent))
+	c.runFor(2 * time.Second)
+	declaration := newDeclareLostRequest(absent)
+	declaration.MemberId = leader.member.GetGroupStatus().Members[3].Id
+	c.completeOperation(declaration)
+	c.completeOperation(newRemoveRequest(absent))
+	leader.callGroup(newAddRequest(absent))
+	c.runFor(2 * time.Second)
+	expectRefusal(t, leader, declaration, "has been replaced")
+}
+
 func TestLostMemberIsWaivedIgnoredAndReplaced(t *testing.T) {
 	c := newRunningCluster(t, 1, 3)
 	lost, survivors := c.hosts[0], c.hosts[1:]

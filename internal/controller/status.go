@@ -63,7 +63,7 @@ func (m *Member) GetGroupStatus() *wire.GroupStatus {
 	}
 	for _, member := range m.newestGroup.GetMembers() {
 		status.Members = append(status.Members, &wire.GroupMemberStatus{
-			Name: member.Name, Address: member.Address, State: m.describeState(member), MatchIndex: matchIndexes[member.Id],
+			Id: member.Id, Name: member.Name, Address: member.Address, State: m.describeState(member), MatchIndex: matchIndexes[member.Id],
 		})
 	}
 	return status

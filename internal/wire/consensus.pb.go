@@ -978,8 +978,10 @@ type GroupRequest struct {
 	Address          string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	RootCount        uint32                 `protobuf:"varint,4,opt,name=root_count,json=rootCount,proto3" json:"root_count,omitempty"`
 	InitialNodeCount uint32                 `protobuf:"varint,5,opt,name=initial_node_count,json=initialNodeCount,proto3" json:"initial_node_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// member_id, if not 0, keeps a delayed DECLARE_LOST from applying to a later member with the same name.
+	MemberId      uint64 `protobuf:"varint,6,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupRequest) Reset() {
@@ -1043,6 +1045,13 @@ func (x *GroupRequest) GetRootCount() uint32 {
 func (x *GroupRequest) GetInitialNodeCount() uint32 {
 	if x != nil {
 		return x.InitialNodeCount
+	}
+	return 0
+}
+
+func (x *GroupRequest) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
 	}
 	return 0
 }
@@ -1206,6 +1215,7 @@ type GroupMemberStatus struct {
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	// match_index is the last index that the leader knows to be durable on the member.
 	MatchIndex    uint64 `protobuf:"varint,4,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
+	Id            uint64 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1264,6 +1274,13 @@ func (x *GroupMemberStatus) GetState() string {
 func (x *GroupMemberStatus) GetMatchIndex() uint64 {
 	if x != nil {
 		return x.MatchIndex
+	}
+	return 0
+}
+
+func (x *GroupMemberStatus) GetId() uint64 {
+	if x != nil {
+		return x.Id
 	}
 	return 0
 }
@@ -1352,14 +1369,15 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"membership\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.epochkv.wire.RaftPositionR\bposition\x12)\n" +
 	"\x05group\x18\x03 \x01(\v2\x13.epochkv.wire.GroupR\x05group\x12\x18\n" +
-	"\amachine\x18\x04 \x01(\fR\amachine\"\xc5\x01\n" +
+	"\amachine\x18\x04 \x01(\fR\amachine\"\xe2\x01\n" +
 	"\fGroupRequest\x12:\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x1c.epochkv.wire.GroupOperationR\toperation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"root_count\x18\x04 \x01(\rR\trootCount\x12,\n" +
-	"\x12initial_node_count\x18\x05 \x01(\rR\x10initialNodeCount\"\x81\x01\n" +
+	"\x12initial_node_count\x18\x05 \x01(\rR\x10initialNodeCount\x12\x1b\n" +
+	"\tmember_id\x18\x06 \x01(\x04R\bmemberId\"\x81\x01\n" +
 	"\n" +
 	"GroupReply\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
@@ -1375,13 +1393,14 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x129\n" +
 	"\amembers\x18\x05 \x03(\v2\x1f.epochkv.wire.GroupMemberStatusR\amembers\x12\x1f\n" +
 	"\vwaiting_for\x18\x06 \x01(\tR\n" +
-	"waitingFor\"x\n" +
+	"waitingFor\"\x88\x01\n" +
 	"\x11GroupMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12\x1f\n" +
 	"\vmatch_index\x18\x04 \x01(\x04R\n" +
-	"matchIndex*\xbe\x01\n" +
+	"matchIndex\x12\x0e\n" +
+	"\x02id\x18\x05 \x01(\x04R\x02id*\xbe\x01\n" +
 	"\x0eGroupOperation\x12\x1c\n" +
 	"\x18GROUP_OPERATION_DESCRIBE\x10\x00\x12\x1d\n" +
 	"\x19GROUP_OPERATION_BOOTSTRAP\x10\x01\x12\x17\n" +
