@@ -12,10 +12,10 @@ send_write() {
 		case ${response: -3} in
 		200) echo "${response%???}" && return ;;
 		000 | 429 | 503 | 504) sleep 0.05 ;;
-		*) break ;;
+		*) echo "$1 failed: $response" >&2 && return 1 ;;
 		esac
 	done
-	echo "$1 failed: $response" >&2
+	echo "the outcome of $1 is unknown: $response" >&2
 	return 1
 }
 

@@ -24,7 +24,7 @@ PROGRESS_KEY = "{python}/progress"
 STEP_COUNT = 20
 ATTEMPT_COUNT = 10
 ATTEMPT_TIMEOUT_SECONDS = 3.0
-# The other codes are definite answers, which a repetition would only return again.
+# Other errors are raised. One without the trailer epochkv-reason leaves the outcome unknown.
 RETRYABLE_CODES = {
     grpc.StatusCode.UNAVAILABLE,
     grpc.StatusCode.ABORTED,
@@ -40,7 +40,10 @@ class Store:
         self._stub = next(self._stubs)
 
     def send_write(self, method: str, request: Message) -> Message:
-        """Applies request at most once: all attempts have the same idempotency key."""
+        """Applies request at most once: all attempts have the same idempotency key.
+
+        An error in RETRYABLE_CODES leaves the outcome unknown, because an earlier attempt may have applied.
+        """
         request.idempotency_key = str(uuid.uuid4())
         for _ in range(ATTEMPT_COUNT - 1):
             try:
