@@ -47,7 +47,8 @@ func (c *Client) AcquireLease(ctx context.Context, key, holder string, ttl time.
 }
 
 // RenewLease restarts the TTL of the lease with token, or fails with ErrLeaseLost. It replaces the value unless value
-// is nil. The caller may rely on the lease for GetLeaseValidity, counted from before the call.
+// is nil. The caller may rely on the lease for GetLeaseValidity, counted from before the call, or from before the first
+// call with its idempotency key.
 func (c *Client) RenewLease(ctx context.Context, key string, token uint64, value []byte, options ...Option) (Result, error) {
 	return c.Execute(ctx, OpRenew(key, token, value, options...))
 }

@@ -124,7 +124,7 @@ func (l *Lease) Err() error {
 	return l.core.Err()
 }
 
-// Deadline returns the time at which the lease ends unless a further renewal succeeds.
+// Deadline returns the time at which the lease ends unless a further renewal succeeds, or at which the handle has ended.
 func (l *Lease) Deadline() time.Time {
 	l.client.lock()
 	defer l.client.unlock()

@@ -50,7 +50,7 @@ func (l *Lease) Token() uint64 { return l.token }
 // ClusterID returns the ID of the cluster that holds the lease.
 func (l *Lease) ClusterID() uint64 { return l.clusterID }
 
-// Deadline returns the time at which the lease ends unless a renewal succeeds.
+// Deadline returns the time at which the lease ends unless a renewal succeeds, or at which the handle has ended.
 func (l *Lease) Deadline() time.Duration { return l.deadline }
 
 // Err returns nil if the lease is valid now, by the clock. Otherwise it returns the same error for ever:
@@ -135,7 +135,7 @@ func (l *Lease) extend(confirmedAt time.Duration) {
 }
 
 func (l *Lease) end(cause error) {
-	l.err = cause
+	l.err, l.deadline = cause, min(l.deadline, l.session.host.Now())
 	l.session.timers.stop(&l.timer)
 	delete(l.session.tasks, l.taskID)
 	if l.OnEnd != nil {

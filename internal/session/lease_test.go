@@ -82,6 +82,14 @@ func TestLeaseRenewsEveryQuarterOfItsTTL(t *testing.T) {
 	expectEqual(t, "PROBE count", len(h.getSent(api.Operation_OPERATION_PROBE)), 1)
 }
 
+func TestEndedLeaseHasNoFutureDeadline(t *testing.T) {
+	h, holder := newHolder(t)
+	h.serve = func(attempt) *api.Response { return &api.Response{Status: api.Status_STATUS_LEASE_LOST} }
+	h.advance(testTTL / 2)
+	expectError(t, holder.lease.Err(), ErrLeaseLost)
+	expectEqual(t, "deadline", holder.lease.Deadline(), holder.endedAt)
+}
+
 func TestLeaseDeadlineCountsFromFirstAttempt(t *testing.T) {
 	h, holder := newHolder(t)
 	h.serve = serveNothing
