@@ -10,9 +10,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -20,12 +22,17 @@ import (
 	"github.com/epochkv/epochkv/internal/admin"
 	"github.com/epochkv/epochkv/internal/daemon"
 	"github.com/epochkv/epochkv/internal/localcluster"
+	"github.com/epochkv/epochkv/internal/marker"
+	"github.com/epochkv/epochkv/internal/vfs"
 )
 
 const (
 	anyLoopbackPort = "127.0.0.1:0"
 	// operationTimeout bounds the start and each administrative call.
 	operationTimeout = time.Minute
+	// releaseTimeout bounds a restart's wait for the node's directory and ports, which it tries every restartDelay.
+	releaseTimeout = 10 * time.Second
+	restartDelay   = 5 * time.Millisecond
 )
 
 // Options changes the shape of a cluster. A zero field takes its default.
@@ -155,7 +162,17 @@ func (c *Cluster) startNode(name, address, httpAddress string) {
 	c.t.Helper()
 	settings := daemon.NodeSettings{Settings: c.newSettings(name), Rack: name, Machine: name, Controllers: []string{c.controllerAddress}}
 	settings.ListenAddress, settings.HTTPListenAddress = address, httpAddress
-	c.nodes[name] = c.run(daemon.StartNode(settings))
+	started, err := daemon.StartNode(settings)
+	// A child of the test's process shares a killed node's locks and listeners between its fork and its exec.
+	for deadline := time.Now().Add(releaseTimeout); isInUse(err) && time.Now().Before(deadline); {
+		time.Sleep(restartDelay)
+		started, err = daemon.StartNode(settings)
+	}
+	c.nodes[name] = c.run(started, err)
+}
+
+func isInUse(err error) bool {
+	return errors.Is(err, vfs.ErrLocked) || errors.Is(err, marker.ErrLocked) || errors.Is(err, syscall.EADDRINUSE)
 }
 
 func (c *Cluster) newSettings(name string) daemon.Settings {

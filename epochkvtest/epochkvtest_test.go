@@ -1,6 +1,8 @@
 package epochkvtest_test
 
 import (
+	"os/exec"
+	"sync"
 	"testing"
 
 	"github.com/epochkv/epochkv/epochkvtest"
@@ -17,5 +19,24 @@ func TestValueSurvivesKillAndRestartOfItsOwner(t *testing.T) {
 		if result, err := cluster.NewClient().Get(t.Context(), "key"); err != nil || string(result.Value) != "value" {
 			t.Fatalf(`Get("key"): value %q, error %v, expected "value"`, result.Value, err)
 		}
+	}
+}
+
+func TestNodeRestartsWhileTheTestStartsSubprocesses(t *testing.T) {
+	cluster := epochkvtest.Start(t)
+	var group sync.WaitGroup
+	t.Cleanup(group.Wait)
+	for range 8 {
+		group.Go(func() {
+			for exec.CommandContext(t.Context(), "true").Run() == nil {
+				continue
+			}
+		})
+	}
+	for range 50 {
+		cluster.RestartNode("n1")
+	}
+	if _, err := cluster.Client.Put(t.Context(), "key", nil); err != nil {
+		t.Fatal(err)
 	}
 }
