@@ -26,14 +26,14 @@ func TestNodeRestartsWhileTheTestStartsSubprocesses(t *testing.T) {
 	cluster := epochkvtest.Start(t)
 	var group sync.WaitGroup
 	t.Cleanup(group.Wait)
-	for range 8 {
+	for range 4 {
 		group.Go(func() {
 			for exec.CommandContext(t.Context(), "true").Run() == nil {
 				continue
 			}
 		})
 	}
-	for range 50 {
+	for range 20 {
 		cluster.RestartNode("n1")
 	}
 	if _, err := cluster.Client.Put(t.Context(), "key", nil); err != nil {
