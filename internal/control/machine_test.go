@@ -91,6 +91,20 @@ func TestChangeWaitsForAnEarlierOneOfItsSubject(t *testing.T) {
 	}
 }
 
+func TestProposedDrainIsNotRefusedAfterAnotherNodeFails(t *testing.T) {
+	c := newSinglePartitionCluster(t, 4)
+	_, _, drained, failed := c.getMembers()
+	c.responses, c.holdsProposals = nil, true
+	c.leader.HandleAdmin(1, 1, newDrain(drained, true))
+	failed.kill()
+	c.run(100 * time.Millisecond)
+	c.holdsProposals = false
+	c.run(time.Second)
+	if refusal, isDraining := c.responses[0].Message, c.leader.getNode(drained.id).IsDraining; refusal != "" || !isDraining {
+		t.Errorf("refusal %q and IsDraining %t, expected a drain without a refusal", refusal, isDraining)
+	}
+}
+
 func TestNewerFormatIsRefused(t *testing.T) {
 	machine := New(&modelCluster{}, Identity{RootCount: 1}, Policy{}, nil)
 	for _, err := range []error{

@@ -135,6 +135,8 @@ func (m *Machine) setDraining(n *node, isDraining bool) error {
 	switch {
 	case n.Info.IsRemoved:
 		return fmt.Errorf("node %q was removed", n.Info.Name)
+	case n.isProposed:
+		return errNotYet
 	case n.IsDraining == isDraining:
 		return nil
 	case isDraining:
@@ -162,6 +164,8 @@ func (m *Machine) removeNode(n *node, request *wire.RemoveNodeRequest) error {
 	switch {
 	case n.Info.IsRemoved:
 		return nil
+	case n.isProposed:
+		return errNotYet
 	case request.IsLost:
 		if err := m.checkLosable(n, request.IsForced); err != nil {
 			return err
@@ -209,14 +213,12 @@ func (m *Machine) isReportedUnreachable(n *node) bool {
 	return hasWitness
 }
 
+// proposeNodeChange sets n.isProposed. Calls on n wait while it is set, because a refusal would not stop the commit.
 func (m *Machine) proposeNodeChange(n *node, change *wire.NodeChange) error {
-	if !n.isProposed {
-		n.isProposed = true
-		change.Node, change.Incarnation = n.Info.Node, n.Info.Incarnation
-		command := m.getCommand()
-		command.NodeChanges = append(command.NodeChanges, change)
-		m.logger.Info("changing node", "node", n.Info.Name,
-			"draining", change.IsDraining, "removed", change.IsRemoved, "lost", change.IsLost)
-	}
+	n.isProposed = true
+	change.Node, change.Incarnation = n.Info.Node, n.Info.Incarnation
+	command := m.getCommand()
+	command.NodeChanges = append(command.NodeChanges, change)
+	m.logger.Info("changing node", "node", n.Info.Name, "draining", change.IsDraining, "removed", change.IsRemoved, "lost", change.IsLost)
 	return errNotYet
 }
