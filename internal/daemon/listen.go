@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/transport"
 )
 
 // keepAlive finds the connections that clients have abandoned in a network outage within seconds of its end, before
@@ -102,7 +103,9 @@ func (d *Daemon) openListeners() (err error) {
 }
 
 func (d *Daemon) listen(flag, address string) (net.Listener, error) {
-	listener, err := (&net.ListenConfig{KeepAliveConfig: keepAlive}).Listen(context.Background(), "tcp", address)
+	config := net.ListenConfig{KeepAliveConfig: keepAlive, Control: transport.LimitSegmentSize}
+	config.SetMultipathTCP(false) // Older kernels refuse TCP_MAXSEG on an MPTCP socket.
+	listener, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", flag, err)
 	}

@@ -35,12 +35,24 @@ func newSocketControl(userTimeout time.Duration) func(network, address string, s
 		return nil
 	}
 	return func(_, _ string, socket syscall.RawConn) error {
-		var optionErr error
-		err := socket.Control(func(descriptor uintptr) {
-			optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(userTimeout.Milliseconds()))
-		})
-		return errors.Join(err, optionErr)
+		return setTCPOption(socket, unix.TCP_USER_TIMEOUT, int(userTimeout.Milliseconds()))
 	}
+}
+
+// LimitSegmentSize is a net.ListenConfig.Control function. It limits the segments of both directions to those of an MTU of 9,000.
+// With larger ones, the window of a reader that has stalled can reopen by less than a segment, and the sender then waits
+// for its backed-off persist timer. See journal/independent-audit.md.
+func LimitSegmentSize(_, _ string, socket syscall.RawConn) error {
+	const maxSegmentBytes = 8960
+	return setTCPOption(socket, unix.TCP_MAXSEG, maxSegmentBytes)
+}
+
+func setTCPOption(socket syscall.RawConn, option, value int) error {
+	var optionErr error
+	err := socket.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value)
+	})
+	return errors.Join(err, optionErr)
 }
 
 // measurePath returns the zero pathState if the socket is closed, or is not TCP.

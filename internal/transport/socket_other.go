@@ -13,6 +13,9 @@ func newSocketControl(time.Duration) func(network, address string, socket syscal
 	return nil
 }
 
+// LimitSegmentSize does nothing, because the delay that it prevents is known only on Linux.
+func LimitSegmentSize(_, _ string, _ syscall.RawConn) error { return nil }
+
 // measurePath finds no queue, because only Linux has TCP_INFO.
 func (*socket) measurePath() pathState { return pathState{} }
 
