@@ -18,9 +18,12 @@ const (
 // watchSession follows one key or prefix through several streams and endpoints.
 type watchSession struct {
 	*recorder
-	watch       *trace.Watch
-	cursor      string
-	streamStart trace.Time
+	watch  *trace.Watch
+	cursor string
+	// streamStart and readerStall describe the current stream, and responseTimes the current delivery.
+	streamStart   trace.Time
+	readerStall   time.Duration
+	responseTimes []trace.Time
 	// versions has the highest version received for each tag.
 	versions map[string]uint64
 	// writeMarker makes a change that the watch must report. It returns the key and the version, or 0 after a failure.
@@ -80,7 +83,7 @@ func (r *recorder) followWatch(watch *trace.Watch, writeMarker func() (string, u
 func (s *watchSession) readStream(through *endpoint) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	s.streamStart = s.getTime()
+	s.streamStart, s.readerStall = s.getTime(), 0
 	var stream access.Stream
 	err := s.recordDelivery(through, cancel, func() (err error) {
 		var cursor string
@@ -94,7 +97,8 @@ func (s *watchSession) readStream(through *endpoint) error {
 		return nil
 	})
 	if err == nil && drawPercent(15) {
-		s.sleep(rand.N(maxReaderStall))
+		s.readerStall = rand.N(maxReaderStall)
+		s.sleep(s.readerStall)
 	}
 	for markerCount := 1 + rand.N(30); err == nil && markerCount > 0 && s.sleep(rand.N(200*time.Millisecond)); markerCount-- {
 		key, version := s.writeMarker()
@@ -107,6 +111,7 @@ func (s *watchSession) readStream(through *endpoint) error {
 func (s *watchSession) recordDelivery(through *endpoint, cancel func(), wait func() error) error {
 	operation := s.beginOperation(through, &trace.Request{Kind: trace.Delivery, Key: s.watch.Key})
 	defer time.AfterFunc(defaultTimeout, cancel).Stop()
+	s.responseTimes = nil
 	err := wait()
 	result := trace.Result{Outcome: trace.OK}
 	if errors.Is(err, access.ErrHistoryLost) {
@@ -115,6 +120,7 @@ func (s *watchSession) recordDelivery(through *endpoint, cancel func(), wait fun
 		result = trace.Result{Outcome: trace.Refused, Error: err.Error()}
 	}
 	operation.IsBounded, operation.StreamStart = true, s.streamStart
+	operation.ReaderStall, operation.ResponseTimes = s.readerStall, s.responseTimes
 	s.finishOperation(operation, result)
 	return err
 }
@@ -125,6 +131,7 @@ func (s *watchSession) readUpTo(stream access.Stream, tag string, version uint64
 		if err != nil {
 			return err
 		}
+		s.responseTimes = append(s.responseTimes, s.getTime())
 		for _, event := range events {
 			event.Received = s.getTime()
 			s.watch.Events = append(s.watch.Events, event)

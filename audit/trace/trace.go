@@ -157,6 +157,10 @@ type Operation struct {
 	Call, Return Time
 	// StreamStart is when the stream of a Delivery was requested.
 	StreamStart Time `json:",omitzero"`
+	// ReaderStall is the time for which the recorder did not read that stream, on purpose, after opening it.
+	ReaderStall time.Duration `json:",omitzero"`
+	// ResponseTimes has the time at which a Delivery read each response. It distinguishes a silent stream from a backlog.
+	ResponseTimes []Time `json:",omitzero"`
 	// IsBounded means that promise 5 applies: the call had the default timeout, and no faulty proxy.
 	IsBounded bool `json:",omitzero"`
 	// IsResolution means that the call is a Resolve with a timeout of ResolutionTimeout.
