@@ -133,6 +133,9 @@ func printReport(report checker.Report, exampleCount int) {
 	for _, name := range slices.Sorted(maps.Keys(report.Counts)) {
 		fmt.Printf("%9d %s\n", report.Counts[name], name)
 	}
+	if call, err := json.Marshal(report.LongestCall); err == nil {
+		fmt.Printf("call with the longest wait: %s\n", call)
+	}
 	fmt.Printf("%d operations, %d episodes, longest wait %v, %d violations\n",
 		report.Counts["operations"], report.Counts["episodes"], report.LongestWait.Round(time.Millisecond), len(report.Violations))
 }

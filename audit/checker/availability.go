@@ -10,15 +10,11 @@ import (
 
 const failoverBound = 10 * time.Second
 
-func hasOverlap(episodes []trace.Episode, begin, end trace.Time) bool {
-	return slices.ContainsFunc(episodes, func(episode trace.Episode) bool { return episode.Begin <= end && episode.End >= begin })
-}
-
-// getLongestGap returns the longest part of the period from begin to end that overlaps none of the sorted episodes.
-func getLongestGap(episodes []trace.Episode, begin, end trace.Time) (longest trace.Time) {
-	for _, episode := range episodes {
-		if episode.Begin < end && episode.End > begin {
-			longest, begin = max(longest, episode.Begin-begin), episode.End
+// getLongestGap returns the longest time from begin to end that overlaps none of periods, which are sorted by Begin.
+func getLongestGap(periods []trace.Period, begin, end trace.Time) (longest trace.Time) {
+	for _, period := range periods {
+		if period.Overlaps(begin, end) {
+			longest, begin = max(longest, period.Begin-begin), period.End
 		}
 	}
 	return max(longest, end-begin)
@@ -42,8 +38,8 @@ func (c *checker) checkAvailability() {
 
 // checkWait checks a call that returns once the partitions of all keys have answered.
 func (c *checker) checkWait(operation *trace.Operation, keys []string) {
-	exempt := c.getExemptEpisodes(operation.Call, operation.Return, operation.Gateway, keys...)
-	if hasOverlap(c.episodes, operation.Call, operation.Return) {
+	exempt := c.getExemptions(operation.Call, operation.Return, operation.Gateway, keys...)
+	if slices.ContainsFunc(c.episodes, func(episode trace.Episode) bool { return episode.Overlaps(operation.Call, operation.Return) }) {
 		c.Counts["bounded calls in episodes"]++
 	}
 	mayBeBroken := c.mayHaveBrokenStream(operation)
@@ -57,7 +53,9 @@ func (c *checker) checkWait(operation *trace.Operation, keys []string) {
 	if operation.Result.LongestPage != 0 {
 		wait = min(wait, operation.Result.LongestPage)
 	}
-	c.LongestWait = max(c.LongestWait, wait)
+	if wait > c.LongestWait {
+		c.LongestWait, c.LongestCall = wait, operation
+	}
 	if wait > failoverBound {
 		c.addViolation("failover-bound", fmt.Sprintf("a call waited for %v", wait), operation)
 	} else if !operation.Result.Outcome.IsFinal() && len(exempt) == 0 {

@@ -10,7 +10,7 @@ import (
 	"github.com/epochkv/epochkv/audit/trace"
 )
 
-// recoveryTime is the time after an episode in which a partition may not serve yet. The tight bounds on expiry leave it out.
+// recoveryTime is the time after a fault in which a server may still be starting or catching up. The tight bounds on expiry leave it out.
 const recoveryTime = 5 * time.Second
 
 // Violation is a contradiction between a trace and a rule.
@@ -27,16 +27,18 @@ type Report struct {
 	Counts map[string]int
 	// LongestWait is the longest time for which a request waited while promise 5 applied.
 	LongestWait trace.Time
+	// LongestCall is that request.
+	LongestCall *trace.Operation
 }
 
 type checker struct {
 	Report
-	trace    *trace.Trace
-	episodes []trace.Episode
-	// exemptions has one element for each episode.
-	exemptions []exemption
+	trace             *trace.Trace
+	episodes          []trace.Episode
+	keyExemptions     []keyExemption
+	gatewayExemptions []gatewayExemption
 	// disturbed has every episode, extended by recoveryTime.
-	disturbed []trace.Episode
+	disturbed []trace.Period
 	// operations has one element for each ID, and none for requests under an old epoch.
 	operations []*trace.Operation
 }
@@ -46,7 +48,7 @@ func Check(recorded *trace.Trace, episodes []trace.Episode) Report {
 	c := &checker{Report: Report{Counts: map[string]int{}}, trace: recorded, episodes: episodes}
 	for _, episode := range episodes {
 		episode.End += recoveryTime
-		c.disturbed = append(c.disturbed, episode)
+		c.disturbed = append(c.disturbed, episode.Period)
 	}
 	c.countContents()
 	c.findExemptions()

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -10,7 +11,9 @@ import (
 
 const (
 	minControllerCount = 3
-	// reconnectDelay is the time that HTTP and gRPC may need after an episode to replace a broken connection.
+	// copyQuorum is the number of a partition's three copies that must work, and so the number whose failure stops it.
+	copyQuorum = 2
+	// reconnectDelay is the time that HTTP and gRPC may need after a fault to replace a broken connection.
 	reconnectDelay = 4 * time.Second
 )
 
@@ -22,24 +25,64 @@ var (
 	toleratedByGateway    = []string{"clock-step", "slow-disk", "stalled-disk"}
 )
 
-// exemption describes the calls to which promise 5 does not apply during one episode.
-type exemption struct {
-	trace.Episode
-	isRecorderIsolated bool
-	// partitions can lack a quorum, or need a controller that has no majority.
-	partitions []trace.Partition
-	// gateways are the machines whose HTTP and gRPC connections can break.
+var (
+	// After one of dataLossFaults, a server is in no quorum until it has caught up from its peers.
+	dataLossFaults = []string{"power-loss", "full-disk", "failed-disk", "old-disk", "empty-disk", "damaged-disk", "lost-machine"}
+	// After one of restartFaults, a node needs the controller to start.
+	restartFaults = append([]string{"kill", "restart"}, dataLossFaults...)
+)
+
+// keyExemption is a period in which promise 5 does not apply to the keys of partition.
+type keyExemption struct {
+	trace.Period
+	partition trace.Partition
+}
+
+// gatewayExemption is a period in which HTTP and gRPC connections can break.
+type gatewayExemption struct {
+	trace.Period
+	// gateways is nil if that applies to all of them.
 	gateways []string
 }
 
-// getFailedMachines returns the machines with prefix that have a fault in episode other than the tolerated ones.
-func getFailedMachines(episode trace.Episode, prefix string, tolerated []string) (machines []string) {
-	for _, fault := range episode.Faults {
-		if !slices.Contains(tolerated, fault.Name) {
-			machines = append(machines, fault.Machines...)
+// selectFaults returns the faults other than the tolerated ones, with one element for each machine that isSelected accepts.
+func selectFaults(faults []trace.Fault, tolerated []string, isSelected func(machine string) bool) (selected []trace.Fault) {
+	for _, fault := range faults {
+		for _, machine := range fault.Machines {
+			if isSelected(machine) && !slices.Contains(tolerated, fault.Name) {
+				selected = append(selected, trace.Fault{Period: fault.Period, Name: fault.Name, Machines: []string{machine}})
+			}
 		}
 	}
-	return slices.DeleteFunc(machines, func(machine string) bool { return !strings.HasPrefix(machine, prefix) })
+	return selected
+}
+
+func isController(machine string) bool { return strings.HasPrefix(machine, "c") }
+
+func isNode(machine string) bool { return strings.HasPrefix(machine, "n") }
+
+// runsNode reports whether one of the nodes with ids runs on machine. A replacement has the ID MACHINE-SUFFIX.
+func runsNode(machine string, ids ...string) bool {
+	return slices.ContainsFunc(ids, func(id string) bool { return id == machine || strings.HasPrefix(id, machine+"-") })
+}
+
+// findQuorumLosses returns the periods in which at least failureCount members of one group have failed. faults has one
+// element for each such member, in the order of their onsets. A data loss lasts as long as the faults that it overlaps,
+// or that follow it within recoveryTime, because they can keep the member from catching up.
+func findQuorumLosses(faults []trace.Fault, failureCount int) (losses []trace.Period) {
+	var ends []trace.Time
+	for _, fault := range faults {
+		for _, other := range faults {
+			if slices.Contains(dataLossFaults, fault.Name) && other.Begin <= fault.End+recoveryTime {
+				fault.End = max(fault.End, other.End)
+			}
+		}
+		ends = append(slices.DeleteFunc(ends, func(end trace.Time) bool { return end < fault.Begin }), fault.End)
+		if slices.Sort(ends); len(ends) >= failureCount {
+			losses = append(losses, trace.Period{Begin: fault.Begin, End: ends[len(ends)-failureCount]})
+		}
+	}
+	return losses
 }
 
 // findExemptions uses the fault log and the partitions' members and epochs, never the cluster's own view of its health.
@@ -49,17 +92,71 @@ func (c *checker) findExemptions() {
 		controllerCount = max(controllerCount, status.ControllerCount)
 	}
 	for _, episode := range c.episodes {
-		hasMajority := 2*len(getFailedMachines(episode, "c", toleratedByController)) < controllerCount
-		added := exemption{
-			Episode:            episode,
-			isRecorderIsolated: slices.Contains(getFailedMachines(episode, "r", nil), c.trace.Header.Machine),
-			partitions:         c.findExemptPartitions(episode, hasMajority),
-			gateways:           getFailedMachines(episode, "n", toleratedByGateway),
+		earlierCount, faults := len(c.keyExemptions), slices.Clone(episode.Faults)
+		for _, outage := range findQuorumLosses(selectFaults(faults, toleratedByController, isController), (controllerCount+1)/2) {
+			extendNodeRestarts(faults, outage)
+			c.exemptFailovers(faults, outage)
 		}
-		c.exemptions = append(c.exemptions, added)
-		if added.isRecorderIsolated || len(added.partitions) > 0 {
+		c.exemptQuorumLosses(faults, episode.Period)
+		c.exemptConnections(faults)
+		if len(c.keyExemptions) > earlierCount {
 			c.Counts["episodes with exempt partitions"]++
 		}
+	}
+}
+
+// extendNodeRestarts makes the fault of each node that starts during an outage of the controller last until its end.
+func extendNodeRestarts(faults []trace.Fault, outage trace.Period) {
+	for index, fault := range faults {
+		if slices.Contains(restartFaults, fault.Name) && outage.Overlaps(fault.End, fault.End+recoveryTime) {
+			faults[index].End = outage.End
+		}
+	}
+}
+
+// exemptFailovers exempts the partitions that need the controller during its outage, from the fault that makes them need it.
+func (c *checker) exemptFailovers(faults []trace.Fault, outage trace.Period) {
+	for _, fault := range selectFaults(faults, toleratedByCopy, isNode) {
+		if !outage.Overlaps(fault.Begin, fault.End) {
+			continue
+		}
+		for _, status := range c.selectStatuses(outage.Begin, outage.End) {
+			for _, partition := range status.Partitions {
+				if runsNode(fault.Machines[0], partition.Owner) || c.hasEpochChange(partition, outage) {
+					c.exemptKeys(partition, trace.Period{Begin: max(fault.Begin, outage.Begin), End: outage.End})
+				}
+			}
+		}
+	}
+}
+
+func (c *checker) exemptQuorumLosses(faults []trace.Fault, episode trace.Period) {
+	for _, status := range c.selectStatuses(episode.Begin, episode.End) {
+		for _, partition := range status.Partitions {
+			isMember := func(machine string) bool { return runsNode(machine, partition.Members...) }
+			for _, loss := range findQuorumLosses(selectFaults(faults, toleratedByCopy, isMember), copyQuorum) {
+				c.exemptKeys(partition, loss)
+			}
+		}
+	}
+}
+
+// exemptConnections exempts the calls through each failed gateway, and all calls while the recorder is isolated.
+func (c *checker) exemptConnections(faults []trace.Fault) {
+	for _, fault := range selectFaults(faults, toleratedByGateway, func(machine string) bool { return isNode(machine) || machine == c.trace.Header.Machine }) {
+		added := gatewayExemption{Period: trace.Period{Begin: fault.Begin, End: fault.End + reconnectDelay}}
+		if isNode(fault.Machines[0]) {
+			added.gateways = fault.Machines
+		} else {
+			c.exemptKeys(trace.Partition{LastHash: "ffffffffffffffff"}, fault.Period)
+		}
+		c.gatewayExemptions = append(c.gatewayExemptions, added)
+	}
+}
+
+func (c *checker) exemptKeys(partition trace.Partition, period trace.Period) {
+	if !slices.ContainsFunc(c.keyExemptions, func(other keyExemption) bool { return other.Period == period && other.partition.ID == partition.ID }) {
+		c.keyExemptions = append(c.keyExemptions, keyExemption{period, partition})
 	}
 }
 
@@ -75,68 +172,38 @@ func (c *checker) selectStatuses(begin, end trace.Time) []*trace.Status {
 	return statuses
 }
 
-func (c *checker) findExemptPartitions(episode trace.Episode, hasControllerMajority bool) (exempt []trace.Partition) {
-	failedNodes := getFailedMachines(episode, "n", toleratedByCopy)
-	if len(failedNodes) == 0 {
-		return nil
-	}
-	isExempt := map[string]bool{}
-	for _, status := range c.selectStatuses(episode.Begin, episode.End) {
-		for _, partition := range status.Partitions {
-			if !isExempt[partition.ID] && (countNodesOn(failedNodes, partition.Members...) > 1 ||
-				!hasControllerMajority && (countNodesOn(failedNodes, partition.Owner) > 0 || c.hasEpochChange(partition, episode))) {
-				exempt, isExempt[partition.ID] = append(exempt, partition), true
-			}
-		}
-	}
-	return exempt
-}
-
-// countNodesOn returns how many of the nodes with ids run on machines.
-func countNodesOn(machines []string, ids ...string) (count int) {
-	for _, id := range ids {
-		// A node that replaces another on its machine has the ID MACHINE-SUFFIX.
-		if machine, _, _ := strings.Cut(id, "-"); slices.Contains(machines, machine) {
-			count++
-		}
-	}
-	return count
-}
-
-// hasEpochChange reports whether partition has another epoch, or is split, during episode or the recovery from it.
-func (c *checker) hasEpochChange(partition trace.Partition, episode trace.Episode) bool {
-	return slices.ContainsFunc(c.selectStatuses(episode.Begin, episode.End+recoveryTime), func(status *trace.Status) bool {
+// hasEpochChange reports whether partition has another epoch, or is split, during outage or the recovery from it.
+func (c *checker) hasEpochChange(partition trace.Partition, outage trace.Period) bool {
+	return slices.ContainsFunc(c.selectStatuses(outage.Begin, outage.End+recoveryTime), func(status *trace.Status) bool {
 		return !slices.ContainsFunc(status.Partitions, func(other trace.Partition) bool { return other.ID == partition.ID && other.Epoch == partition.Epoch })
 	})
 }
 
-func (e *exemption) coversKey(key string) bool {
-	return e.isRecorderIsolated || slices.ContainsFunc(e.partitions, func(partition trace.Partition) bool { return partition.MayContain(key) })
-}
-
-// coversGateway reports whether the connection to the machine gateway, if that is not empty, can break.
-func (e *exemption) coversGateway(gateway string) bool {
-	return gateway != "" && (e.isRecorderIsolated || slices.Contains(e.gateways, gateway))
-}
-
-// getExemptEpisodes returns the episodes between begin and end in which promise 5 does not apply to a call that needs
-// the machine gateway, if that is not empty, and the partitions of all keys.
-func (c *checker) getExemptEpisodes(begin, end trace.Time, gateway string, keys ...string) (episodes []trace.Episode) {
-	for _, exemption := range c.exemptions {
-		episode, isGatewayCovered := exemption.Episode, exemption.coversGateway(gateway)
-		if isGatewayCovered {
-			episode.End += reconnectDelay
-		}
-		if episode.Begin <= end && episode.End >= begin && (isGatewayCovered || slices.ContainsFunc(keys, exemption.coversKey)) {
-			episodes = append(episodes, episode)
+// getGatewayExemptions returns the periods between begin and end in which a connection to gateway can break.
+// A call without a gateway has none.
+func (c *checker) getGatewayExemptions(begin, end trace.Time, gateway string) (periods []trace.Period) {
+	for _, exemption := range c.gatewayExemptions {
+		if gateway != "" && exemption.Overlaps(begin, end) && (exemption.gateways == nil || slices.Contains(exemption.gateways, gateway)) {
+			periods = append(periods, exemption.Period)
 		}
 	}
-	return episodes
+	return periods
+}
+
+// getExemptions returns the periods between begin and end in which promise 5 does not apply to a call that needs
+// the machine gateway, if that is not empty, and the partitions of all keys. They are sorted by Begin.
+func (c *checker) getExemptions(begin, end trace.Time, gateway string, keys ...string) []trace.Period {
+	periods := c.getGatewayExemptions(begin, end, gateway)
+	for index := range c.keyExemptions {
+		if exemption := &c.keyExemptions[index]; exemption.Overlaps(begin, end) && slices.ContainsFunc(keys, exemption.partition.MayContain) {
+			periods = append(periods, exemption.Period)
+		}
+	}
+	slices.SortFunc(periods, func(first, second trace.Period) int { return cmp.Compare(first.Begin, second.Begin) })
+	return periods
 }
 
 // mayHaveBrokenStream reports whether the connection of a delivery's stream can have failed unnoticed.
 func (c *checker) mayHaveBrokenStream(delivery *trace.Operation) bool {
-	return delivery.StreamStart != 0 && slices.ContainsFunc(c.exemptions, func(exemption exemption) bool {
-		return exemption.coversGateway(delivery.Gateway) && exemption.Begin <= delivery.Call && exemption.End+reconnectDelay >= delivery.StreamStart
-	})
+	return delivery.StreamStart != 0 && len(c.getGatewayExemptions(delivery.StreamStart, delivery.Call, delivery.Gateway)) > 0
 }

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,10 +11,17 @@ import (
 	"github.com/epochkv/epochkv/audit/trace"
 )
 
-// isViolatedDuring reports whether the fixture violates rule, with faults, as in a fault log, from begin to end seconds.
-func (f *fixture) isViolatedDuring(t *testing.T, rule, faults string, begin, end float64) bool {
+// isViolatedDuring reports whether the fixture violates rule during an episode from begin to end seconds. Each of faults
+// has the form of the fault log, and lasts for the whole episode unless it has the suffix @ONSET-RECOVERY, in seconds.
+func (f *fixture) isViolatedDuring(t *testing.T, rule, faults string, begin, end int) bool {
 	var err error
-	log := fmt.Sprintf("%d begin %s\n%d end\n", getSeconds(begin), faults, getSeconds(end))
+	lines := []string{fmt.Sprintf("%d000000000 begin", begin)}
+	for field := range strings.FieldsSeq(faults) {
+		fault, period, _ := strings.Cut(field, "@")
+		onset, recovery, _ := strings.Cut(cmp.Or(period, fmt.Sprintf("%d-%d", begin, end)), "-")
+		lines = append(lines, onset+"000000000 onset "+fault, recovery+"000000000 recovery "+fault)
+	}
+	log := strings.Join(append(lines, fmt.Sprintf("%d000000000 end", end)), "\n")
 	if f.episodes, err = trace.ReadEpisodes(strings.NewReader(log), time.Unix(0, 0)); err != nil {
 		t.Fatal(err)
 	}
@@ -53,12 +61,41 @@ func TestFailoverBoundAppliesToEachPartitionWithAQuorum(t *testing.T) {
 		{"isolation:r2", "", true},
 		{"kill:n5", "", false},
 		{"stalled-disk:n5", "", true},
+
+		// An exemption begins with the last fault that it needs.
+		{"kill:n1 kill:n2@109-120", "", false},
+		{"kill:n1 kill:n2@111-120", "", true},
+		{"pause:c1,c2 slow-disk:n1@109-120", "prefix", false},
+		{"pause:c1,c2 slow-disk:n1@115-120", "prefix", true},
+		{"kill:n1,c1 kill:c2@111-120", "", true},
+		{"kill:n5@111-120", "", true},
+		{"isolation:r1@111-120", "", true},
+
+		// It ends when a quorum is back.
+		{"kill:n1 kill:n2@99-105", "", false},
+		{"kill:n1 kill:n2@99-103", "", true},
+		{"kill:n1 kill:n2@99-101 kill:n3@99-105", "", false},
+		{"pause:n1@99-104 pause:n2@105-120", "", true},
+		{"kill:n1 kill:c1,c2@99-103", "", true},
+		{"kill:n1 power-loss:c1,c2@99-103", "", true},
+		{"kill:n5@90-99", "", true},
+		{"kill:n5@90-101", "", false},
+
+		// A failover, a start and a catch-up wait for the servers that they need.
+		{"kill:c1,c2 pause:n1@99-101", "", false},
+		{"pause:n1@90-98 kill:c1,c2@99-120", "", true},
+		{"kill:c1,c2 kill:n5@91-92", "", false},
+		{"kill:c1,c2 pause:n5@91-92", "", true},
+		{"isolation:n1 old-disk:n2@91-92", "", false},
+		{"old-disk:n2@90-95 isolation:n1@99-120", "", false},
+		{"old-disk:n2@90-93 isolation:n1@99-120", "", true},
+		{"kill:n1,c1 power-loss:c2@91-92", "", false},
 	} {
 		f := newFixture()
 		call := f.named["late get"]
 		call.Return, call.Gateway = getSeconds(114), "n5"
 		variants[test.variant](f, call)
-		if isViolated := f.isViolatedDuring(t, "failover-bound", test.faults, 99, 120); isViolated != test.isViolated {
+		if isViolated := f.isViolatedDuring(t, "failover-bound", test.faults, 90, 120); isViolated != test.isViolated {
 			t.Errorf("%+v, for a call from 100 to 114 s through n5 to the owner n1 with replicas n2 and n3: violation %t", test, isViolated)
 		}
 	}

@@ -142,7 +142,7 @@ func (c *checker) checkHandle(hold *trace.Operation) {
 	case hold.Result.Outcome != trace.LeaseLost:
 	case hold.Return < hold.Call+hold.Result.Validity:
 		c.addViolation("early-expiry", "a handle ended before its deadline", hold)
-	case hold.IsBounded && hold.Request.TTL >= api.DefaultTTL && len(c.getExemptEpisodes(hold.Return-hold.Request.TTL, hold.Return, "", hold.Request.Key)) == 0:
+	case hold.IsBounded && hold.Request.TTL >= api.DefaultTTL && len(c.getExemptions(hold.Return-hold.Request.TTL, hold.Return, "", hold.Request.Key)) == 0:
 		c.addViolation("live-holder", "a live holder lost its lease", hold)
 	}
 }
@@ -197,7 +197,7 @@ func (c *checker) checkExpiry(operations []*trace.Operation) {
 	}
 	ttl := acquisition.Request.TTL
 	for _, read := range operations[1:] {
-		exempt := c.getExemptEpisodes(acquisition.Return, read.Call, "", read.Request.Key)
+		exempt := c.getExemptions(acquisition.Return, read.Call, "", read.Request.Key)
 		if read.Result.Outcome == trace.OK && (getLongestGap(c.disturbed, acquisition.Return, read.Call) > ttl+expirySlack ||
 			getLongestGap(exempt, acquisition.Return, read.Call) > 2*ttl+failoverBound) {
 			c.addViolation("late-expiry", "an abandoned lease still exists", acquisition, read)

@@ -70,7 +70,6 @@ func (p *planner) addRandomFault(machines []string, start, duration float64, isS
 }
 
 func (p *planner) addFault(added fault, machines []string, start, duration float64) {
-	p.faults = append(p.faults, trace.Fault{Name: added.name, Machines: machines}.String())
 	p.used[getResource(added, machines[0])] = true
 	if added.resource == disk {
 		// The disk is lost only if the cluster was healthy before any fault of this episode.
@@ -89,11 +88,14 @@ func (p *planner) addFault(added fault, machines []string, start, duration float
 	if added.name == "flapping" {
 		count, duration = flapCount, duration/(2*flapCount-1)
 	}
+	logged := []string{trace.Fault{Name: added.name, Machines: machines}.String()}
+	p.steps = append(p.steps, Step{Seconds: start, Action: "onset", Arguments: logged})
 	for index := range count {
 		onset.Seconds = start + 2*float64(index)*duration
 		recovery.Seconds = onset.Seconds + duration
 		p.steps = append(p.steps, onset, recovery)
 	}
+	p.steps = append(p.steps, Step{Seconds: recovery.Seconds, Action: "recovery", Arguments: logged})
 }
 
 // drawSides returns the senders and the receivers of the packets that a cut of machines loses.

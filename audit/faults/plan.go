@@ -46,8 +46,7 @@ type planner struct {
 	excluded                      []string
 	controllers, nodes, recorders []string
 
-	steps  []Step
-	faults []string
+	steps []Step
 	// used has the resources of which an episode may use only one.
 	used map[resource]bool
 }
@@ -83,7 +82,7 @@ func nameMachines(prefix string, count int) (names []string) {
 
 // drawEpisode returns steps from "begin" to "end", with times from 0.
 func (p *planner) drawEpisode(isControllerOutage bool) []Step {
-	p.steps, p.faults, p.used = nil, nil, map[resource]bool{}
+	p.steps, p.used = nil, map[resource]bool{}
 	switch draw := p.random.IntN(100); {
 	case isControllerOutage:
 		p.addControllerOutage()
@@ -104,8 +103,7 @@ func (p *planner) drawEpisode(isControllerOutage bool) []Step {
 		p.addBurst()
 	}
 	slices.SortStableFunc(p.steps, func(first, second Step) int { return cmp.Compare(first.Seconds, second.Seconds) })
-	begin := Step{Action: "begin", Arguments: p.faults}
-	return slices.Concat([]Step{begin}, p.steps, []Step{{Seconds: p.steps[len(p.steps)-1].Seconds, Action: "end"}})
+	return slices.Concat([]Step{{Action: "begin"}}, p.steps, []Step{{Seconds: p.steps[len(p.steps)-1].Seconds, Action: "end"}})
 }
 
 // addBurst delays the episode's faults, so that the first begins during a burst of handovers, moves and splits.

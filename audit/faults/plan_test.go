@@ -15,13 +15,16 @@ func TestPlanHasEveryFaultAndLosesOneDiskAtATime(t *testing.T) {
 	var machines, permitted []string
 	drawn := map[string]bool{}
 	for _, step := range plan {
+		name, targets, _ := strings.Cut(strings.Join(step.Arguments, " "), ":")
 		switch {
 		case step.Action == "begin":
 			machines, permitted = nil, nil
-			for _, argument := range step.Arguments {
-				name, targets, _ := strings.Cut(argument, ":")
-				drawn[name], machines = true, append(machines, strings.Split(targets, ",")...)
-			}
+		case step.Action == "onset":
+			drawn[name], machines = true, append(machines, strings.Split(targets, ",")...)
+		case step.Action == "recovery":
+			machines = slices.DeleteFunc(machines, func(machine string) bool { return slices.Contains(strings.Split(targets, ","), machine) })
+		case step.Action == "end" && len(machines) > 0, (step.Peers != nil || step.Action == "heal") && len(machines) == 0:
+			t.Fatalf("step %v while the fault log has faults on machines %v", step, machines)
 		case step.Action == "permit-disk-loss":
 			if len(step.Machines) != 1 || slices.ContainsFunc(permitted, func(machine string) bool { return machine[0] == step.Machines[0][0] }) {
 				t.Fatalf("step %v loses a second disk after %v", step, permitted)
@@ -32,7 +35,7 @@ func TestPlanHasEveryFaultAndLosesOneDiskAtATime(t *testing.T) {
 				t.Fatalf("step %v has no permit: %v", step, permitted)
 			}
 		case step.Peers == nil && slices.ContainsFunc(step.Machines, func(machine string) bool { return !slices.Contains(machines, machine) }):
-			t.Fatalf("step %v is outside its episode's machines %v", step, machines)
+			t.Fatalf("step %v is outside the fault log's machines %v", step, machines)
 		}
 	}
 	if len(drawn) != len(catalog) {

@@ -21,15 +21,20 @@ func TestTruncatedTraceIsRefused(t *testing.T) {
 }
 
 func TestFaultLogIsRelativeToTheStart(t *testing.T) {
-	episodes, err := ReadEpisodes(strings.NewReader("110 begin pause:n1,n4 kill:c2\n130 end\n"), time.Unix(0, 100))
-	expected := []Episode{{Begin: 10, End: 30, Faults: []Fault{{"pause", []string{"n1", "n4"}}, {"kill", []string{"c2"}}}}}
+	episodes, err := ReadEpisodes(strings.NewReader("110 begin\n111 onset pause:n1,n4\n112 onset kill:c2\n120 recovery kill:c2\n129 recovery pause:n1,n4\n130 end\n"), time.Unix(0, 100))
+	expected := []Episode{{Period{10, 30}, []Fault{{Period{11, 29}, "pause", []string{"n1", "n4"}}, {Period{12, 20}, "kill", []string{"c2"}}}}}
 	if err != nil || !reflect.DeepEqual(episodes, expected) {
 		t.Errorf("ReadEpisodes: %v, error %v, expected %v", episodes, err, expected)
 	}
 }
 
 func TestMalformedFaultLogIsRefused(t *testing.T) {
-	for _, text := range []string{"1 begin pause:n1\n", "1 end\n", "x begin pause:n1\n2 end\n", "1 begin pause\n2 end\n", "1 begin pause:n1\n2 begin kill:n2\n3 end\n"} {
+	const onset, recovery = "2 onset pause:n1\n", "3 recovery pause:n1\n"
+	texts := []string{"1 begin\n", "1 end\n", "x begin\n2 end\n", onset + recovery}
+	for _, lines := range []string{onset, recovery, onset + onset + recovery, onset + recovery + recovery, "2 begin\n", "2 onset pause\n3 recovery pause:\n"} {
+		texts = append(texts, "1 begin\n"+lines+"4 end\n")
+	}
+	for _, text := range texts {
 		if _, err := ReadEpisodes(strings.NewReader(text), time.Time{}); err == nil {
 			t.Errorf("ReadEpisodes(%q) succeeded, expected an error", text)
 		}
