@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/epochkvtest"
 )
 
 // buildWriteAndRead returns a put of key, whose callback starts a read. The read's verdict goes to results.
@@ -92,10 +94,37 @@ func TestDetachedLeaseIsNeitherReleasedNorRenewed(t *testing.T) {
 	requireSuccess(t, err)
 	lease.Detach()
 	requireError(t, "cause after Detach", context.Cause(lease.Context()), client.ErrClosed)
+	if remaining := time.Until(lease.Deadline()); remaining > 0 {
+		t.Errorf("Deadline after Detach is %v in the future", remaining)
+	}
 	_, err = store.RenewLease(ctx, "lease", lease.Token(), nil)
 	requireSuccess(t, err)
 	waitUntilSuccess(t, func() error {
 		_, err := store.AcquireLease(ctx, "lease", "next", 0, nil)
 		return err
 	})
+}
+
+func TestEmbeddedClusterKeepsItsDataThroughKills(t *testing.T) {
+	t.Parallel()
+	ctx, embedded := t.Context(), epochkvtest.StartWithOptions(t, epochkvtest.Options{NodeCount: 4, PartitionCount: 1})
+	written, err := embedded.Client.Put(ctx, "key", []byte("value"))
+	requireSuccess(t, err)
+	requireLaterEpoch := func(store *client.Client) {
+		t.Helper()
+		read, err := store.Get(ctx, "key")
+		if err != nil || read.Version != written.Version || read.Epoch <= written.Epoch {
+			t.Fatalf("result %+v, error %v, expected version %d in an epoch above %d", read, err, written.Version, written.Epoch)
+		}
+		written = read
+	}
+	embedded.KillNode(embedded.GetOwner("key"))
+	requireLaterEpoch(embedded.Client)
+	for _, node := range embedded.ListNodes() {
+		embedded.RestartNode(node)
+	}
+	requireLaterEpoch(embedded.NewClient())
+	if status, err := fetchStatus(t, nil, "http://"+embedded.GetHTTPAddress("n4")+"/v1/kv/key", nil); status != http.StatusOK {
+		t.Errorf("HTTP status %d, error %v, expected 200", status, err)
+	}
 }
