@@ -53,8 +53,8 @@ func TestOnlyACertificateOfTheAuthorityIsServed(t *testing.T) {
 	}
 }
 
+// It is not parallel, because the start of the other clusters could use up the certificate's validity.
 func TestExpiredCertificateIsServedAgainAfterItsRenewal(t *testing.T) {
-	t.Parallel()
 	const validity = 8 * time.Second
 	c := startCluster(t, "--tls")
 	directory, config := c.issueIdentity(t, "--role=admin", "--valid-for", validity.String())
