@@ -73,7 +73,8 @@ func (p *planner) addFault(added fault, machines []string, start, duration float
 	p.used[getResource(added, machines[0])] = true
 	if added.resource == disk {
 		// The disk is lost only if the cluster was healthy before any fault of this episode.
-		p.steps = slices.Insert(p.steps, 0, Step{Action: "permit-disk-loss", Machines: machines})
+		permit := Step{Action: "permit-disk-loss", Machines: machines}
+		p.steps = slices.Concat(addLogSteps("image-pause", machines, Step{Action: "prepare-image", Machines: machines}), []Step{permit}, p.steps)
 	}
 	onset, recovery := Step{Action: added.onset, Machines: machines}, Step{Action: added.recovery, Machines: machines}
 	if added.resource == network {
@@ -88,14 +89,21 @@ func (p *planner) addFault(added fault, machines []string, start, duration float
 	if added.name == "flapping" {
 		count, duration = flapCount, duration/(2*flapCount-1)
 	}
-	logged := []string{trace.Fault{Name: added.name, Machines: machines}.String()}
-	p.steps = append(p.steps, Step{Seconds: start, Action: "onset", Arguments: logged})
+	var steps []Step
 	for index := range count {
 		onset.Seconds = start + 2*float64(index)*duration
 		recovery.Seconds = onset.Seconds + duration
-		p.steps = append(p.steps, onset, recovery)
+		steps = append(steps, onset, recovery)
 	}
-	p.steps = append(p.steps, Step{Seconds: recovery.Seconds, Action: "recovery", Arguments: logged})
+	p.steps = append(p.steps, addLogSteps(added.name, machines, steps...)...)
+}
+
+// addLogSteps returns the steps of the fault name, between the two that write it to the fault log.
+func addLogSteps(name string, machines []string, steps ...Step) []Step {
+	logged := []string{trace.Fault{Name: name, Machines: machines}.String()}
+	onset := Step{Seconds: steps[0].Seconds, Action: "onset", Arguments: logged}
+	recovery := Step{Seconds: steps[len(steps)-1].Seconds, Action: "recovery", Arguments: logged}
+	return slices.Concat([]Step{onset}, steps, []Step{recovery})
 }
 
 // drawSides returns the senders and the receivers of the packets that a cut of machines loses.

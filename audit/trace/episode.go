@@ -35,7 +35,7 @@ func (f Fault) String() string { return f.Name + ":" + strings.Join(f.Machines, 
 // Episode is a period with faults. No fault is in force outside an episode.
 type Episode struct {
 	Period
-	// Faults are in the order of their onsets. A machine has at most one.
+	// Faults are in the order of their onsets. A machine has at most one at a time.
 	Faults []Fault
 }
 
