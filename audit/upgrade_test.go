@@ -43,9 +43,9 @@ func TestRollingUpgradeAndDowngradeFailNoRequest(t *testing.T) {
 		for _, binary := range slices.Compact([]string{current, previous}) {
 			for index := range servers {
 				time.Sleep(500 * time.Millisecond) // Each combination of versions serves requests.
-				fmt.Fprintf(&faultLog, "%d begin restart:%s\n", time.Now().UnixNano(), servers[index].ID)
+				fmt.Fprintf(&faultLog, "%[1]d begin\n%[1]d onset restart:%[2]s\n", time.Now().UnixNano(), servers[index].ID)
 				c.restartServer(t, &servers[index], binary)
-				fmt.Fprintf(&faultLog, "%d end\n", time.Now().UnixNano())
+				fmt.Fprintf(&faultLog, "%[1]d recovery restart:%[2]s\n%[1]d end\n", time.Now().UnixNano(), servers[index].ID)
 			}
 		}
 	})
