@@ -74,7 +74,7 @@ func (p *planner) addFault(added fault, machines []string, start, duration float
 	if added.resource == disk {
 		// The disk is lost only if the cluster was healthy before any fault of this episode.
 		permit := Step{Action: "permit-disk-loss", Machines: machines}
-		p.steps = slices.Concat(addLogSteps("image-pause", machines, Step{Action: "prepare-image", Machines: machines}), []Step{permit}, p.steps)
+		p.preparations = slices.Concat(addLogSteps("image-pause", machines, Step{Action: "prepare-image", Machines: machines}), []Step{permit}, p.preparations)
 	}
 	onset, recovery := Step{Action: added.onset, Machines: machines}, Step{Action: added.recovery, Machines: machines}
 	if added.resource == network {

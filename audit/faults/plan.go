@@ -46,7 +46,8 @@ type planner struct {
 	excluded                      []string
 	controllers, nodes, recorders []string
 
-	steps []Step
+	// preparations run before any of steps, and before a burst.
+	preparations, steps []Step
 	// used has the resources of which an episode may use only one.
 	used map[resource]bool
 }
@@ -82,7 +83,7 @@ func nameMachines(prefix string, count int) (names []string) {
 
 // drawEpisode returns steps from "begin" to "end", with times from 0.
 func (p *planner) drawEpisode(isControllerOutage bool) []Step {
-	p.steps, p.used = nil, map[resource]bool{}
+	p.preparations, p.steps, p.used = nil, nil, map[resource]bool{}
 	switch draw := p.random.IntN(100); {
 	case isControllerOutage:
 		p.addControllerOutage()
@@ -103,16 +104,14 @@ func (p *planner) drawEpisode(isControllerOutage bool) []Step {
 		p.addBurst()
 	}
 	slices.SortStableFunc(p.steps, func(first, second Step) int { return cmp.Compare(first.Seconds, second.Seconds) })
-	return slices.Concat([]Step{{Action: "begin"}}, p.steps, []Step{{Seconds: p.steps[len(p.steps)-1].Seconds, Action: "end"}})
+	return slices.Concat([]Step{{Action: "begin"}}, p.preparations, p.steps, []Step{{Seconds: p.steps[len(p.steps)-1].Seconds, Action: "end"}})
 }
 
 // addBurst delays the episode's faults, so that the first begins during a burst of handovers, moves and splits.
 func (p *planner) addBurst() {
 	delay := p.drawSeconds(1, 2)
-	for index, step := range p.steps {
-		if step.Action != "permit-disk-loss" {
-			p.steps[index].Seconds += delay
-		}
+	for index := range p.steps {
+		p.steps[index].Seconds += delay
 	}
 	p.steps = append(p.steps, Step{Action: "start-burst"})
 }

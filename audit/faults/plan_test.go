@@ -14,7 +14,7 @@ func TestPlanHasEveryFaultAndLosesOneDiskAtATime(t *testing.T) {
 	}
 	var machines, permitted []string
 	drawn := map[string]bool{}
-	for _, step := range plan {
+	for index, step := range plan {
 		name, targets, _ := strings.Cut(strings.Join(step.Arguments, " "), ":")
 		switch {
 		case step.Action == "begin":
@@ -28,6 +28,9 @@ func TestPlanHasEveryFaultAndLosesOneDiskAtATime(t *testing.T) {
 		case step.Action == "permit-disk-loss":
 			if len(step.Machines) != 1 || slices.ContainsFunc(permitted, func(machine string) bool { return machine[0] == step.Machines[0][0] }) {
 				t.Fatalf("step %v loses a second disk after %v", step, permitted)
+			}
+			if plan[index-2].Action != "prepare-image" || len(machines) > 0 {
+				t.Fatalf("step %v follows %v, with faults on %v; expected an image and no fault", step, plan[index-2], machines)
 			}
 			permitted = append(permitted, step.Machines[0])
 		case strings.HasPrefix(step.Action, "boot-") || step.Action == "replace":
