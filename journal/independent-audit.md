@@ -9,7 +9,7 @@ would be in both. [The audit](../audit/README.md) was written from the documenta
 |---|---|---|
 | Clocks of several recorders | Each has its own keys and one monotonic clock. A proxy in the process isolates a single holder. | Shared keys with intervals widened by the skew, which hides short violations. Not built. |
 | Cost of the search | At most 4 workers on a tag, new tags every 5,000 requests, and an unknown write takes its version from the first read that shows its value. No search has timed out. | Long-lived keys, on which unknown writes pile up. Not built. |
-| When the 10 s apply | For each partition, from the fault log and its members | The controller's health, which would let it excuse itself. Whole episodes, of which half were exempt, two real outages among them. |
+| When the 10 s apply | For each partition, from its members and each fault's onset and recovery | The controller's health, which would let it excuse itself. Whole episodes, of which half were exempt, two real outages among them. Whole episodes for each partition, which hid a wait of 14 s. |
 | Meeting an epoch change of a few milliseconds | 12 workers request changes for 5 s around the fault. On `5d39168` that stopped a partition in 5 of 5 outages of the controller. | One change every 4 s, which did so in 1 of 5 |
 | Power loss on one machine | ext4 on a loop device, shut down without flushing | SIGKILL, which keeps the page cache |
 
@@ -65,10 +65,51 @@ A run of `0e12087` was abandoned unchecked after 9 minutes, for the last fix. Th
 | One of 100,000 simulator seeds on `cc30813` placed no partition. A node that was drained before the first placement did not count as registered. | Fixed |
 | A watch cursor from before a move to a node without a copy gets `HISTORY_LOST`, if the partition had a write in between. | Documented |
 | Deletes do not always make room under a quota at once: a put can be refused just after them. It succeeded within 22 ms in 40 trials. | The documentation and its test were changed to "within a second"; the system is unchanged. |
-| On `5bd2ba2`, two single deliveries of a watch over HTTP took 7.5 and 14.2 s. The second ended before the slow disk that exempted its episode began. | Open. An untested guess is TCP backoff after the recorder has stopped reading on purpose. Exemptions should begin with their fault, which needs its time in the fault log. |
+| On `5bd2ba2`, two single deliveries of a watch over HTTP took 7.5 and 14.2 s. The second ended before the slow disk that exempted its episode began. | [Fixed](#stalled-readers-and-large-segments). Exemptions now begin and end with their faults. |
 
 With a random choice between `5d39168` and the new code at each process start, 31 outages of the controller with faults on nodes gave no violation in 743,000 operations.
 One idempotency key was repeated up to its limit, across a split: it gave the first outcome after 597 s, and was a new write after 605 s.
+
+## Stalled readers and large segments
+
+The recorder stops reading 15% of its streams for up to 20 s. When it reads again, its receive window can reopen to less than one segment,
+if segments are tens of kilobytes long. The sender then waits for its persist timer, which has doubled throughout the stall. `ss -ti` on a node showed
+`rto:240 backoff:6 mss:49664 snd_wnd:33792`, with 1.9 MB unsent and nothing unacknowledged. Five and six doublings give about 7 and 14 s.
+Those match the two waits on `5bd2ba2`, whose network had an MTU of 60,000; the state of their sockets was not recorded.
+
+The reproduction joins two network namespaces by TUN devices, and needs no fault. Each reader stalls for up to 20 s.
+
+| Sender | MTU | Sender's option | Readers that then got no byte for 2 s | Longest silence |
+|---|---|---|---|---|
+| A bare TCP program | 60,000 | | 43 of 1,800 | 14.7 s |
+| | 9,000 | | 0 of 1,800 | 0.7 s |
+| | 60,000 | `TCP_RTO_MAX_MS` 1,000 | 0 of 1,800 | 1.1 s |
+| | 60,000 | `TCP_MAXSEG` 8,960 | 0 of 1,800 | 0.6 s |
+| A node's watches over HTTP | 60,000 | | 106 of 400 | 15.8 s |
+| | 60,000 | `TCP_MAXSEG` 8,960 | 0 of 800 | At most 0.3 s |
+
+Every listener now sets `TCP_MAXSEG`. The other option needs a recent kernel, and makes TCP give up sooner during a cut.
+Loopback and veth devices did not show the delay at any MTU, so `run-local` cannot find it. A first control in Python showed
+long waits with every setting, probably for lack of CPU time.
+
+## Checks that ran once
+
+A second pass over the unchecked promises, again from the documentation alone, found three faults in the product, all fixed. `kubernetes.Lock` returned an
+earlier term's token after its key had been deleted. `epochkvtest`'s `RestartNode` failed while the test process started subprocesses. A silent TLS connection was closed
+after 7 s, not 5. Four statements in the docs were corrected or added. `certs issue --valid-for 1s` can fail because the certificate has already expired; that stays.
+These checks depend on time or load, so each ran once, against `epochkv dev` on 8 shared cores and tmpfs:
+
+| Check | Result |
+|---|---|
+| 24 backups of 300,048 keys under transactions, each with a kill, pause, SIGTERM, move or split after its start | All complete, with whole transactions |
+| A killed node among 8, with 32 partitions | Healthy after 30.9 s, or 1.2 s with `--lost`; even again 6.7 s after its return, on distinct racks |
+| `--split-size 4MiB`; `--busy-request-rate 1000` | Splits by size and by load, and none for a single tag |
+| 5,000 TLS clients with locks, and all three nodes killed for 1 s | No lease lost; none of 84,336 puts failed, and the longest took 8.3 s |
+| Puts of 1 MiB from 32 connections for 12 s | 13,981 of 14,859 refused; another tenant's longest renewal 0.46 s; a peak of 336 MiB; the same epoch |
+| `--max-client-requests 64`, with both replicas paused | 24 puts for a connection, 48 for the tenant, and 16 further renewals; no refused put applied |
+| A node's certificate expires; clients' certificates expire | None of 1,512 puts failed, and it rejoined 0.5 s after a renewal; their connections ended within 14.5 s |
+| `Close` during 150,000 calls of `Start` | One callback each; no failed put had applied unless it matched `ErrUnknown` |
+| Four Kubernetes electors on `epochkvtest`, and 14 kills of the owner | 173 terms with rising tokens, and no overlap |
 
 ## Wrong guesses in the checker
 
@@ -82,6 +123,7 @@ The first runs shared four cores with other jobs, at a load average of up to 130
 | A TTL counts from the end of an episode | Partitions served 4 and 6 s later. The tight bound on expiry starts 5 s after an episode. |
 | A server has exited 1 s after a failed write | It drains its HTTP calls for 2 s or more. The script left it down, and the next episode took a second copy. The script now waits. |
 | 3 s between episodes suffice | A second node failed while the first was still starting, and waits passed 10 s. Plans keep 12 s. |
+| Copying a disk image is no fault | The script pauses the server for it, once for 11 s at a load average of 250. The fault log now has that pause. |
 
 On separate machines, an HTTP or gRPC call to a node that had lost power got no reset, and waited for its whole timeout. That counted as waits of up to 8.9 s.
 The recorder now uses TCP keepalive.
