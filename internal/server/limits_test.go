@@ -8,26 +8,27 @@ import (
 	"github.com/epochkv/epochkv/internal/transport"
 )
 
-// sendUntil sends requests for large responses, and reads none, until condition holds.
-func sendUntil(t *testing.T, server testServer, client testClient, condition func(*session) bool) {
+// createBacklog requests 24 MiB of responses on the server's first connection, reads none, and waits until that is noticed.
+// The count is fixed, so that twice those bytes stay below the limit at which the connection is closed.
+func createBacklog(t *testing.T, server testServer, client testClient) {
 	t.Helper()
+	for range 96 {
+		client.send(t, &api.Request{CallId: 1, Limit: 256 << 10})
+	}
 	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		if _, err := client.Write(transport.AppendMessage(nil, &api.Request{CallId: 1, Limit: 256 << 10})); err != nil {
-			t.Fatal(err)
-		}
-		isMet := false
-		server.Call(func() { isMet = server.sessions[1] != nil && condition(server.sessions[1]) })
-		if isMet {
+		isBacklogged := false
+		server.Call(func() { isBacklogged = server.sessions[1] != nil && server.sessions[1].isBacklogged.Load() })
+		if isBacklogged {
 			return
 		}
 	}
-	t.Fatalf("the condition does not hold after %v", testTimeout)
+	t.Fatalf("the connection is not backlogged after %v", testTimeout)
 }
 
 func TestUnreadResponsesRefuseRequestsUntilTheyAreRead(t *testing.T) {
 	server := startServer(t, anyPort, Config{MaxUnsentBytes: 64 << 20})
 	slow := dialClient(t, transport.Dialer{}, server.address)
-	sendUntil(t, server, slow, func(accepted *session) bool { return accepted.isBacklogged.Load() })
+	createBacklog(t, server, slow)
 	other := dialClient(t, transport.Dialer{}, server.address)
 	other.send(t, &api.Request{})
 	if response, err := other.receive(); err != nil || response.Status != api.Status_STATUS_OK {
