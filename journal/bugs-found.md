@@ -152,3 +152,14 @@ Tests: `late-admin-attempt`, `TestPollsDoNotInvalidateALaterToken` and `TestChan
 The code allowed for a candidate that recreates the key, but not for one that takes over from the recreator. With client-go's elector, the audit saw the tokens 2, 5, 9 and 5,
 so resources would have refused the real leader. A term now also ends when the candidate reads or writes a record without its name.
 Test: `TestEachTermHasAHigherTokenAlthoughTransitionsRepeat`.
+
+## Two failures under the race detector
+
+Both followed the limit on TCP segments, which was the first suspect.
+
+`TestUnreadResponsesRefuseRequestsUntilTheyAreRead` sent requests until the server noticed their backlog: 55 to 187 on a busy machine. It then doubled each one's response, so more than 128
+could pass 64 MiB, where the server rightly closes the connection. Three of 171 runs failed, with 161 to 172 requests. With a fixed 96, none of 379 did.
+
+In `TestFloodDoesNotCostAnotherTenantItsLeases` the owner was silent for just over 500 ms and was failed over. The flood names a fixed epoch, so it then reached no limit.
+Ten copies at once stalled there with and without the segment limit. We infer a lack of processor time, and CI now runs that package alone; the test is unchanged.
+Without the race detector, floods of 1 MiB reads on up to 64 connections changed no epoch in 3 s, but delayed another tenant's write by up to 1.5 s.
