@@ -2,6 +2,8 @@ package transport
 
 import (
 	"math/bits"
+	"runtime"
+	"slices"
 	"sync"
 )
 
@@ -9,6 +11,9 @@ const (
 	minBufferBytes = 512
 	// maxPooledBytes is the size above which a buffer is neither rounded up nor reused.
 	maxPooledBytes = 16 << 20
+	// maxCopyBytes bounds one copy, which cannot be preempted. A garbage collection waits for it, and each goroutine
+	// that allocates can wait for the collection.
+	maxCopyBytes = 1 << 20
 )
 
 // bufferPools lend buffers, so that an idle connection holds none. Those at index N have a capacity of 2^N bytes or more.
@@ -33,7 +38,12 @@ func growBuffer(buffer *[]byte, byteCount int) *[]byte {
 		return buffer
 	}
 	grown := takeBuffer(len(*buffer) + max(byteCount, len(*buffer)))
-	*grown = append(*grown, *buffer...)
+	for piece := range slices.Chunk(*buffer, maxCopyBytes) {
+		if len(*grown) > 0 {
+			runtime.Gosched()
+		}
+		*grown = append(*grown, piece...)
+	}
 	releaseBuffer(buffer)
 	return grown
 }
