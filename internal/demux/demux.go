@@ -23,6 +23,8 @@ const (
 	// detectionTimeout bounds the wait for the first bytes or the TLS handshake.
 	detectionTimeout = 10 * time.Second
 	acceptRetryDelay = 100 * time.Millisecond
+	// refusalTimeout bounds the wait for the request on a refused connection.
+	refusalTimeout = 2 * time.Second
 )
 
 // Admit counts a connection, whose state is nil for plaintext. It returns a function to call when the connection closes,
@@ -74,6 +76,7 @@ func Split(listener net.Listener, tlsConfig *tls.Config, addPending AddPending, 
 		}
 		release, err := admit(socket, state)
 		if err != nil {
+			waitForRequest(connection)
 			refuse(connection, http.StatusServiceUnavailable, err.Error())
 			return
 		}
@@ -97,6 +100,13 @@ func Split(listener net.Listener, tlsConfig *tls.Config, addPending AddPending, 
 		}
 	}()
 	return branches[false], branches[true]
+}
+
+// waitForRequest consumes one byte, because an HTTP client can discard a response that precedes its request.
+func waitForRequest(connection net.Conn) {
+	if connection.SetReadDeadline(time.Now().Add(refusalTimeout)) == nil {
+		_, _ = connection.Read(make([]byte, 1)) // The refusal follows an error too.
+	}
 }
 
 // refuse answers in HTTP/1.1. A gRPC client sees a connection that has failed before its first call.

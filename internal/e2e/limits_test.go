@@ -1,14 +1,11 @@
 package e2e
 
 import (
-	"bufio"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -86,23 +83,6 @@ func (f *flood) hasSeen(text string) (isSeen bool) {
 	return isSeen
 }
 
-// getHealthStatus returns the status of GET /healthz. An http.Transport would discard a refusal that precedes its request.
-func (u tenant) getHealthStatus(node string) string {
-	t := u.cluster.t
-	connection, err := tls.Dial("tcp", u.cluster.GetProcess(node).HTTPAddress, u.tlsConfig)
-	check(t, err)
-	defer connection.Close()
-	check(t, connection.SetDeadline(time.Now().Add(testTimeout)))
-	_, err = fmt.Fprintf(connection, "GET /healthz HTTP/1.1\r\nHost: %s\r\n\r\n", connection.RemoteAddr())
-	check(t, err)
-	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
-	check(t, err)
-	defer response.Body.Close()
-	_, err = io.ReadAll(response.Body)
-	check(t, err)
-	return response.Status
-}
-
 func TestFloodDoesNotCostAnotherTenantItsLeases(t *testing.T) {
 	const ttl = 4 * time.Second
 	c := startSecureCluster(t, "--max-client-connections=8", "--max-client-requests=256", "--max-client-bytes=4MiB", "--max-client-waiting=1000")
@@ -143,7 +123,7 @@ func TestFloodDoesNotCostAnotherTenantItsLeases(t *testing.T) {
 		load.run(ctx, flooder, owner, true)
 		return load.hasSeen(`identity "flooder" has reached its limit of 8 connections`)
 	})
-	expectText(t, "the flooder over HTTP", flooder.getHealthStatus(c.getOwner("{t}")), "503 Service Unavailable")
+	expectText(t, "the flooder over HTTP", flooder.callHTTP(c.getOwner("{t}"), "GET", "/healthz", ""), "503 Service Unavailable")
 
 	for end := time.Now().Add(2 * ttl); time.Now().Before(end); {
 		expectText(t, "the other tenant over HTTP", other.callHTTP(c.getOwner("{t}"), "PUT", "/v1/kv/other/{t}key", ""), "200 OK")
