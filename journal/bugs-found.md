@@ -153,13 +153,18 @@ The code allowed for a candidate that recreates the key, but not for one that ta
 so resources would have refused the real leader. A term now also ends when the candidate reads or writes a record without its name.
 Test: `TestEachTermHasAHigherTokenAlthoughTransitionsRepeat`.
 
-## Two failures under the race detector
+## Three failures of the tests of limits
 
-Both followed the limit on TCP segments, which was the first suspect.
+They followed the limit on TCP segments, which was the first suspect, and caused none of them.
 
 `TestUnreadResponsesRefuseRequestsUntilTheyAreRead` sent requests until the server noticed their backlog: 55 to 187 on a busy machine. It then doubled each one's response, so more than 128
 could pass 64 MiB, where the server rightly closes the connection. Three of 171 runs failed, with 161 to 172 requests. With a fixed 96, none of 379 did.
 
-In `TestFloodDoesNotCostAnotherTenantItsLeases` the owner was silent for just over 500 ms and was failed over. The flood names a fixed epoch, so it then reached no limit.
-Ten copies at once stalled there with and without the segment limit. We infer a lack of processor time, and CI now runs that package alone; the test is unchanged.
-Without the race detector, floods of 1 MiB reads on up to 64 connections changed no epoch in 3 s, but delayed another tenant's write by up to 1.5 s.
+Under the race detector, the owner in `TestFloodDoesNotCostAnotherTenantItsLeases` was silent for over 500 ms and was failed over. We blamed a lack of processor time, and made CI
+run the package alone. A review doubted that, and the test then stalled on an idle machine too. Faster growth of the reply buffer, the second guess, changed nothing.
+An execution trace showed the cause: another goroutine copied a client's unread responses to a larger buffer, in one `memmove` that cannot be preempted. The collector could not
+finish marking, and the node's turn waited in a mark assist. The copy now yields after each MiB. The longest turn fell from 963 ms in 4 runs to 146 ms in 12.
+Before that change and without the race detector, it was 112 ms, and floods of 1 MiB reads on 64 connections delayed another tenant's write by up to 1.5 s; we did not repeat those.
+
+On two cores, the same test got a failed connection instead of a 503. The server sent its refusal right after the TLS handshake, and Go's client discards a response that precedes
+its request. We first made the test read the raw connection, which a review rejected as weaker. The server now waits up to 2 s for a byte. Test: `TestRefusalDoesNotPrecedeTheRequest`.

@@ -249,6 +249,21 @@ One idle client at 5bd2ba2, on the development guest, p50 in ms. Back to back it
 | Back to back | 0.82, 0.84, 0.77 | 0.26, 0.31, 0.37 | 0.58, 0.52, 0.59 |
 | 5 ms apart | 1.72, 1.63, 1.81 | 1.44, 1.34, 1.44 | 1.33, 1.25, 1.55 |
 
+## After the limit on TCP segments
+
+Alternating runs with and without [that limit](independent-audit.md) used the same processor time: 18.2 against 18.0 and 18.3 µs for an operation of `fleet`, and 4.7 to 4.9 µs for one of `batched`.
+These are all later runs of 60 s, as renewal p99 in ms, with the seconds for which the guest waited for the host's cores. The first column counts those for a whole round.
+
+| | 5c56ee5, separate guest | The same, `fleet` alone | 5c56ee5, development guest | d6dd523, development guest |
+|---|---|---|---|---|
+| `fleet`, 520,000 | 5,362 (647), 778 (170), 7.2 (3) | 234 (294), 8.2 (40), 10.5 (47) | 61 (158), 40 (55), 48 (126) | 40 (76), 52 (32), 41 (79) |
+| `batched`, 1,100,000 | 1,261, 5.7, 6.7 | | 1,199 (33), 117 (29), 344 (31) | 161 (7), 770 (11), 957 (7) |
+| Baseline, 80,000, 15 s | 771 (269), 39 (117), 16 (1) | | 49 (23), 55 (8), 61 (17) | |
+
+In the first two `fleet` runs, 892,003 and 19,577 operations failed. On the development guest the baseline too is four times slower than on a quiet one, and the generator's own lag
+is over 80% of the p99 of `batched`. Steal time does not explain that guest's `batched` runs; the code before the limit missed there as well, with 213 and 218 ms.
+In the first column's rounds, a lone renewal took 0.99, 0.65 and 0.62 ms back to back: 2.9, 1.6 and 3.2 times its floor, and 1.6, 1.3 and 1.2 times a bare renewal.
+
 ## What stands in the way
 
 - **`fleet`** keeps up at 680,000/s, the highest rate tried, which is 69% of the echo server's 980,000. 60% of the busy time is the kernel's, and 5 to 9% is pure
