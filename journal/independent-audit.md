@@ -43,19 +43,25 @@ Ten entries of a real trace were altered, and one check of that copy reported ea
 | An outcome forgotten within 20 s; a repetition that applies again after 8 minutes | outcome-retention; first-outcome |
 | A wait of 11 s during an outage of the controller | failover-bound |
 
+On `d6dd523`, the first removal of an event was accepted, rightly: it was its tag's first event, and its write had been answered before the watch was established.
+The removal of a later event was reported.
+
 ## What it found
 
-No run had a wrong answer, on one machine or on 20. Every finding of the runs on 20 came from reading waits and logs that the checker had accepted.
+No run had a wrong answer, on one machine or on separate ones. Every finding of the latter came from reading waits and logs that the checker had accepted.
 
-| Commit, on 20 machines | Operations | Episodes | Longest wait within the bound's conditions |
+| Commit, on 20 machines unless stated | Operations | Episodes | Longest wait within the bound's conditions |
 |---|---|---|---|
 | `7b9b915` | 9.7 million | 71 | |
 | `c0a9659` | 6.6 million | 67 | 3.0 s |
 | `abe0b8b`, ended early for a fix | 4.9 million | 50 | 6.7 s |
 | `cc30813`, likewise | 1.9 million | 18 | 1.8 s |
-| [`5bd2ba2`](../docs/guarantees.md#the-independent-audit) | 5.6 million | 63 | 7.5 s |
+| `5bd2ba2` | 5.6 million | 63 | 14.2 s; 7.5 s with the exemptions of that time |
+| `00548ff`, on 16 | 2.9 million | 67 | 4.8 s |
+| [`d6dd523`](../docs/guarantees.md#the-independent-audit), on 16 | 2.5 million | 59 | 4.4 s |
 
-A run of `0e12087` was abandoned unchecked after 9 minutes, for the last fix. The last three plans were selected beforehand, for having every kind of fault three times.
+A run of `0e12087` was abandoned unchecked after 9 minutes, for a fix. The last five plans were selected beforehand, for having every kind of fault three times.
+In the last two runs, a failed disk was `chattr +i` on its files. Each machine logged the faults' times by its own clock, and onsets were moved 0.1 s earlier for the offsets between clocks.
 
 | Finding | Result |
 |---|---|
@@ -66,6 +72,7 @@ A run of `0e12087` was abandoned unchecked after 9 minutes, for the last fix. Th
 | A watch cursor from before a move to a node without a copy gets `HISTORY_LOST`, if the partition had a write in between. | Documented |
 | Deletes do not always make room under a quota at once: a put can be refused just after them. It succeeded within 22 ms in 40 trials. | The documentation and its test were changed to "within a second"; the system is unchanged. |
 | On `5bd2ba2`, two single deliveries of a watch over HTTP took 7.5 and 14.2 s. The second ended before the slow disk that exempted its episode began. | [Fixed](#stalled-readers-and-large-segments). Exemptions now begin and end with their faults. |
+| On `00548ff`, a rack returned after 10 and 16 s. Healthy owners then seemed unreachable for up to a second, and lost partitions in needless failovers. Calls waited up to 3.4 s. | Open, and within the bound. An untested guess is that catch-up saturated their single cores. |
 
 With a random choice between `5d39168` and the new code at each process start, 31 outages of the controller with faults on nodes gave no violation in 743,000 operations.
 One idempotency key was repeated up to its limit, across a split: it gave the first outcome after 597 s, and was a new write after 605 s.
