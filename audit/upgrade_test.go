@@ -21,8 +21,13 @@ import (
 	"github.com/epochkv/epochkv/audit/trace"
 )
 
-// releaseCommit is release 0.1.0, the oldest from which a cluster can be upgraded.
-const releaseCommit = "c0cf13ac2f9d17d7762d6a78d57e8dd94305088d"
+// releaseCommits holds the releases from which a cluster can be upgraded, by their highest cluster version.
+var releaseCommits = map[int]string{
+	1: "c0cf13ac2f9d17d7762d6a78d57e8dd94305088d", // 0.1.0
+	2: "af0bca72448f4b273a76ecdcae65be66c8e2662c", // 0.2.0
+}
+
+const currentClusterVersion = 3
 
 func runProgram(t *testing.T, program string, arguments ...string) {
 	t.Helper()
@@ -33,9 +38,13 @@ func runProgram(t *testing.T, program string, arguments ...string) {
 }
 
 // programs holds the paths of one version's binaries. Its audit program contains that version's Go client.
-type programs struct{ epochkv, audit string }
+type programs struct {
+	epochkv, audit string
+	clusterVersion int
+}
 
-func buildRelease(t *testing.T) programs {
+func buildRelease(t *testing.T, clusterVersion int) programs {
+	releaseCommit := releaseCommits[clusterVersion]
 	if exec.Command("git", "cat-file", "-e", releaseCommit).Run() != nil && os.Getenv("CI") == "" {
 		t.Skipf("needs a clone that has commit %s", releaseCommit)
 	}
@@ -45,7 +54,7 @@ func buildRelease(t *testing.T) programs {
 	runProgram(t, "tar", "-xf", archive, "-C", source)
 	// -trimpath lets a later run use the build cache from another temporary directory.
 	runProgram(t, "go", "build", "-C", source, "-trimpath", "-pgo=off", "-o", output, "./cmd/epochkv", "./audit")
-	return programs{filepath.Join(output, "epochkv"), filepath.Join(output, "audit")}
+	return programs{filepath.Join(output, "epochkv"), filepath.Join(output, "audit"), clusterVersion}
 }
 
 // rollout replaces the servers of a cluster in turn, and logs each restart for the checker.
@@ -133,11 +142,16 @@ func TestRollingUpgradeAndDowngradeFailNoRequest(t *testing.T) {
 		t.Skip("builds a release, and runs a cluster")
 	}
 	t.Setenv("EPOCHKV_UNSAFE_VOLATILE_STORAGE", "true") // The release's "dev" does not pass that flag.
-	release, current := buildRelease(t), programs{os.Getenv("EPOCHKV"), filepath.Join(t.TempDir(), "audit")}
+	current := programs{os.Getenv("EPOCHKV"), filepath.Join(t.TempDir(), "audit"), currentClusterVersion}
 	runProgram(t, "go", "build", "-o", current.audit, ".")
-	t.Run("released clients", func(t *testing.T) { testRollingUpgrade(t, release, current, release) })
-	t.Run("current clients", func(t *testing.T) { testRollingUpgrade(t, release, current, current) })
-	t.Run("snapshots", func(t *testing.T) { testSnapshotsBetweenVersions(t, release, current) })
+	for _, clusterVersion := range slices.Sorted(maps.Keys(releaseCommits)) {
+		t.Run(fmt.Sprint("from version ", clusterVersion), func(t *testing.T) {
+			release := buildRelease(t, clusterVersion)
+			t.Run("released clients", func(t *testing.T) { testRollingUpgrade(t, release, current, release) })
+			t.Run("current clients", func(t *testing.T) { testRollingUpgrade(t, release, current, current) })
+			t.Run("snapshots", func(t *testing.T) { testSnapshotsBetweenVersions(t, release, current) })
+		})
+	}
 }
 
 func requireInstalledSnapshot(t *testing.T, node process) {
@@ -191,16 +205,20 @@ func testRollingUpgrade(t *testing.T, release, current, clients programs) {
 		for index := range lastIndex {
 			r.restartServer(t, &servers[index], current.epochkv)
 		}
-		requireSuccess(t, r.checkClusterVersion(t, 1))
+		requireSuccess(t, r.checkClusterVersion(t, release.clusterVersion))
 		for index := range slices.Backward(servers[:lastIndex]) {
 			r.restartServer(t, &servers[index], release.epochkv)
 		}
 		for index := range servers {
 			r.restartServer(t, &servers[index], current.epochkv)
 		}
-		waitUntilSuccess(t, func() error { return r.checkClusterVersion(t, 2) })
+		waitUntilSuccess(t, func() error { return r.checkClusterVersion(t, current.clusterVersion) })
 	})
-	r.checkTrace(t, recorded, rulesAfterRelease...)
+	if release.clusterVersion == 1 {
+		r.checkTrace(t, recorded, rulesAfterRelease...)
+	} else {
+		r.checkTrace(t, recorded)
+	}
 	recorded = r.recordClients(t, clients, func() {
 		for index := range servers { // Each reads files that hold both formats.
 			r.restartServer(t, &servers[index], current.epochkv)
@@ -211,9 +229,9 @@ func testRollingUpgrade(t *testing.T, release, current, clients programs) {
 	for _, server := range []process{servers[0], servers[lastIndex]} {
 		stopServer(t, server)
 		output, err := exec.CommandContext(t.Context(), release.epochkv, server.Command[1:]...).CombinedOutput()
-		if err == nil || !bytes.Contains(output, []byte("version 2")) {
-			t.Errorf("%s with the release's binary: error %v and output %q, expected an exit that names version 2",
-				server.ID, err, output)
+		if err == nil || !bytes.Contains(output, fmt.Append(nil, "version ", current.clusterVersion)) {
+			t.Errorf("%s with the release's binary: error %v and output %q, expected an exit that names version %d",
+				server.ID, err, output, current.clusterVersion)
 		}
 	}
 }

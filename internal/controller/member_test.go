@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/storage/vfs"
 	"github.com/epochkv/epochkv/internal/storage/wal"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -210,7 +211,7 @@ func TestControlMachineSurvivesSnapshotsAndRestarts(t *testing.T) {
 	c.completeOperation(newBootstrapRequest())
 	for index, name := range []string{"n1", "n2", "n3", "n4"} {
 		c.runFor(time.Second)
-		envelope := &wire.Envelope{ReplyAddress: name + ".test:1", Register: &wire.Register{MaxClusterVersion: 2, Name: name, Rack: name, Nonce: 1}}
+		envelope := &wire.Envelope{ReplyAddress: name + ".test:1", Register: &wire.Register{MaxClusterVersion: uint32(ids.MaxClusterVersion), Name: name, Rack: name, Nonce: 1}}
 		c.findLeader().enter(func(m *Member) { assertSuccess(m.HandleMessage(mustSucceed(envelope.MarshalVT()))) })
 		c.runFor(time.Second)
 		c.hosts[index%len(c.hosts)].restartWithDisk(vfs.NewMemory(c.random))

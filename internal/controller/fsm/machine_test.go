@@ -108,11 +108,11 @@ func TestProposedDrainIsNotRejectedAfterAnotherNodeFails(t *testing.T) {
 func TestNewerFormatIsRejected(t *testing.T) {
 	machine := New(&modelCluster{}, Identity{RootCount: 1}, Policy{}, nil)
 	for _, err := range []error{
-		machine.Apply(1, encode(&wire.Command{FormatVersion: 3})),
-		machine.RestoreSnapshot(1, encode(&wire.ControlSnapshot{FormatVersion: 3})),
+		machine.Apply(1, encode(&wire.Command{FormatVersion: 200})),
+		machine.RestoreSnapshot(1, encode(&wire.ControlSnapshot{FormatVersion: 200})),
 	} {
-		if err == nil || !strings.Contains(err.Error(), "format version 3") {
-			t.Errorf("error %v, expected one that names format version 3", err)
+		if err == nil || !strings.Contains(err.Error(), "format version 200") {
+			t.Errorf("error %v, expected one that names format version 200", err)
 		}
 	}
 }

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// formatVersion is the highest that this release reads. Versions 1 and 2 differ only in their records.
-	formatVersion      = 2
+	// formatVersion is the highest that this release reads. The versions differ only in their records.
+	formatVersion      = 3
 	firstFormatVersion = 1
 	// frameHeaderBytes is the size of the checksum and of a frameHeader.
 	frameHeaderBytes = 44
