@@ -61,6 +61,7 @@ func newVerifyCommand(g *globals) *cobra.Command {
 	flags.BoolVar(&f.listsOnly, "list", false, "print the scenarios")
 	flags.Uint64Var(&f.Seed, "seed", 0, "seed of the requests and the faults (default: random)")
 	flags.BoolVar(&f.IsShort, "short", false, "use a smaller cluster, a lower load and fewer rounds")
+	flags.BoolVar(&f.ExpectsKnownIssues, "expect-known-issues", false, "report the symptoms of a scenario's known issue, but count no violation for them")
 	flags.StringVar(&f.reportPath, "report", "", "write an HTML report to this `file`")
 	flags.BoolVar(&f.printsTimeline, "timeline", false, "also print the faults, and latency over time")
 	flags.StringVar(&f.Executable, "binary", "", "run the servers, and bench's Go clients, from this epochkv `file` (default: this program)")

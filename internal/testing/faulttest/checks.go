@@ -107,7 +107,8 @@ func (r *run) checkWaits() {
 		r.addCount(class.prefix+"unknown_count", total.UnknownCount)
 		r.addDuration(class.prefix+"max_wait", total.Longest)
 		bounded := summarize(r.recorder.discountOutages(samples))
-		r.expect(bounded.RequestCount > 0 && bounded.FailedCount+bounded.UnknownCount == 0 && bounded.Longest <= maxOutage,
+		r.expect(bounded.RequestCount > 0, "no %s request was sent outside the outages", class.name)
+		r.expectUnlessKnown(symptomSlowService, bounded.FailedCount+bounded.UnknownCount == 0 && bounded.Longest <= maxOutage,
 			"%s requests outside the outages: %+v, expected an answer to each within %v; the first error was: %v",
 			class.name, bounded, maxOutage, r.recorder.getFirstError())
 	}

@@ -37,7 +37,7 @@ func (f *fleet) expectRecovery(prefix string, j *job, before, after period) {
 		// On a shared machine, one slow fsync decides the p99 of two seconds.
 		maxP99, minGoodput = max(maxP99, maxSustainedP99), 0.75*j.rate
 	}
-	f.expect(later.FailureCount == 0 && later.Goodput >= minGoodput && later.P99 <= maxP99,
+	f.expectUnlessKnown(symptomSlowService, later.FailureCount == 0 && later.Goodput >= minGoodput && later.P99 <= maxP99,
 		"%srecovery: the %s had %d failures, a goodput of %.0f and a p99 of %v, expected none, at least %.0f and at most %v",
 		prefix, j.name, later.FailureCount, later.Goodput, later.P99, minGoodput, maxP99)
 	f.addDuration(prefix+"p99_before", earlier.P99)
@@ -58,7 +58,7 @@ func (f *fleet) checkJobs() {
 		lag := time.Duration(j.result.Summarize().LagP99Ms * float64(time.Millisecond))
 		f.expect(lag <= maxGeneratorLag || f.IsShort || j.mayLag,
 			"the generator of the %s was the limit: its lag had a p99 of %v", j.name, lag)
-		f.expect(j.result.LeaseLossCount == 0, "the %s had %d losses among %d leases; its first error was: %s",
+		f.expectUnlessKnown(symptomLeaseLoss, j.result.LeaseLossCount == 0, "the %s had %d losses among %d leases; its first error was: %s",
 			j.name, j.result.LeaseLossCount, j.leaseCount, j.result.FirstError)
 		historyPaths = append(historyPaths, j.pathPrefix+".history")
 		leaseLossCount, longestLag = leaseLossCount+j.result.LeaseLossCount, max(longestLag, lag)

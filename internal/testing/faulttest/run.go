@@ -60,6 +60,7 @@ func newRun(ctx context.Context, name string, options Options) *run {
 		Options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), recorder: newRecorder(), processes: map[string]processState{},
 		result: &report.Result{Scenario: name, Seed: options.Seed, IsShort: options.IsShort, Violations: []report.Violation{}},
 	}
+	r.result.ExpectsFailure = r.getExpectedSymptoms() != 0
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	r.observer = &observer{addFailure: r.addFailure}
 	r.network = faultnet.New(r.observer.observeEnvelope)

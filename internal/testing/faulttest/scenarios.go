@@ -24,19 +24,8 @@ func (s Scenario) NeedsCores() bool {
 	return slices.ContainsFunc(listFleetScenarios(), func(other Scenario) bool { return other.Name == s.Name })
 }
 
-// RunsOnlyByName reports whether `--scenario all` omits the scenario.
-func (s Scenario) RunsOnlyByName() bool {
-	return slices.Contains([]string{
-		"load-curve", // It is a measurement.
-		// These do not pass yet.
-		"read-flood",
-		"read-flood-grpc",
-		"read-flood-http",
-		"cpu-starvation",
-		"renewal-overload",
-		"node-return",
-	}, s.Name)
-}
+// RunsOnlyByName reports whether `--scenario all` omits the scenario, which is then a measurement.
+func (s Scenario) RunsOnlyByName() bool { return s.Name == "load-curve" }
 
 // listFleetScenarios returns the scenarios that call startFleet.
 func listFleetScenarios() []Scenario {
@@ -92,6 +81,8 @@ type Options struct {
 	Seed uint64
 	// IsShort selects a smaller cluster, a lower load and fewer rounds. It relaxes only some limits on speed.
 	IsShort bool
+	// ExpectsKnownIssues makes the symptoms of the scenario's known issue expected failures instead of violations.
+	ExpectsKnownIssues bool
 	// Cores is a set from SplitCores, for a scenario that needs one.
 	Cores []int
 	// Executable, if not empty, replaces the running program for the servers, and for the Go clients of `epochkv bench`.

@@ -102,10 +102,12 @@ func (f *fleet) checkFlood(flood *flood, capacity float64, holders []*job, befor
 		renewalP99 = max(renewalP99, min(holder.measure(during).WriteP99, holder.timeout))
 	}
 	share := f.sumGoodput(during) / capacity
-	f.expect(share >= flood.minGoodputShare, "goodput in the %s was %.2f of capacity, expected at least %v", name, share, flood.minGoodputShare)
-	f.expect(renewalP99 <= maxRenewalP99, "renewal p99 in the %s was %v, expected at most %v", name, renewalP99, maxRenewalP99)
+	f.expectUnlessKnown(symptomSlowService, share >= flood.minGoodputShare,
+		"goodput in the %s was %.2f of capacity, expected at least %v", name, share, flood.minGoodputShare)
+	f.expectUnlessKnown(symptomSlowService, renewalP99 <= maxRenewalP99,
+		"renewal p99 in the %s was %v, expected at most %v", name, renewalP99, maxRenewalP99)
 	f.expect(!flood.job.isSustained(during, fullGoodputShare) || flood.factor < 4 || f.IsShort, "the %s was no overload", name)
-	f.expect(flood.failoverCount == 0, "the %s began %d epochs", name, flood.failoverCount)
+	f.expectUnlessKnown(symptomNewEpoch, flood.failoverCount == 0, "the %s began %d epochs", name, flood.failoverCount)
 	f.addFigure(prefix+"goodput_share", share)
 	f.addDuration(prefix+"renewal_p99", renewalP99)
 	f.addDuration(prefix+"flood_p99", flood.job.measure(during).P99)
@@ -137,7 +139,8 @@ func runCPUStarvation(r *run) {
 	// A call that its client has shed would hide the retries of another.
 	calls := mainJob.measure(period{firstCountAt, lastCountAt})
 	attemptsPerCall := (lastCount - firstCount) / float64(max(calls.OperationCount-calls.FailureCount, 1))
-	f.expect(attemptsPerCall > 0 && attemptsPerCall <= maxAttemptsPerCall,
+	f.expect(attemptsPerCall > 0, "the nodes counted no attempt")
+	f.expectUnlessKnown(symptomSlowService, attemptsPerCall <= maxAttemptsPerCall,
 		"the nodes received %.2f attempts for each successful call, expected at most %v", attemptsPerCall, maxAttemptsPerCall)
 	f.addFigure("attempts_per_call", attemptsPerCall)
 	f.expectOverload(mainJob, during, capacity)

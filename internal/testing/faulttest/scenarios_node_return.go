@@ -30,7 +30,7 @@ func runNodeReturn(r *run) {
 	measured := mainJob.measure(period{during.start, after.end})
 	// The short form detects only a collapse, because capacity varies on a shared machine.
 	maxWait := chooseForm(r, f.ttl/2, maxReturnWait)
-	f.expect(measured.FailureCount == 0 && measured.MaxWait <= maxWait,
+	f.expectUnlessKnown(symptomSlowService, measured.FailureCount == 0 && measured.MaxWait <= maxWait,
 		"the return caused %d failures and a wait of %v, expected none and at most %v", measured.FailureCount, measured.MaxWait, maxWait)
 	f.expectRecovery("", mainJob, before, after)
 	f.addDuration("return_time", during.end-during.start)

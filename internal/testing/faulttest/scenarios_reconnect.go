@@ -23,13 +23,14 @@ func runFleetReconnectStorm(r *run) {
 
 	during, storm := mainJob.measure(outage), mainJob.measure(period{outage.end, after.end})
 	f.expect(during.Goodput < spec.rate/10, "the goodput in the outage was %.0f, expected almost none", during.Goodput)
-	f.expect(storm.MaxWait <= maxOutage, "a call after the outage waited %v, expected at most %v", storm.MaxWait, maxOutage)
+	f.expectUnlessKnown(symptomSlowService, storm.MaxWait <= maxOutage,
+		"a call after the outage waited %v, expected at most %v", storm.MaxWait, maxOutage)
 	// The load is light, so one garbage collection of a generator can double the earlier p99.
 	later := mainJob.measure(after)
-	f.expect(later.FailureCount == 0 && later.P99 <= maxSustainedP99,
+	f.expectUnlessKnown(symptomSlowService, later.FailureCount == 0 && later.P99 <= maxSustainedP99,
 		"the end of the run had %d failures and a p99 of %v, expected none and at most %v", later.FailureCount, later.P99, maxSustainedP99)
 	minGoodput := chooseForm(r, 0.75, fullGoodputShare) * spec.rate
-	f.expect(later.Goodput >= minGoodput,
+	f.expectUnlessKnown(symptomSlowService, later.Goodput >= minGoodput,
 		"the end of the run had a goodput of %.0f, expected at least %.0f", later.Goodput, minGoodput)
 	f.addDuration("reconnect_max_wait", storm.MaxWait)
 	f.addCount("failure_count", int(during.FailureCount+storm.FailureCount))

@@ -72,7 +72,7 @@ func (r *run) slowOneNode(slowdown slowdown, id string) {
 
 	earlierP99, p99 := r.recorder.measure(before).P99, r.recorder.measure(during).P99
 	// On a shared machine, one slow fsync decides the p99 of a second, and a delay of all nodes postpones the handover.
-	r.expect(r.IsShort || reactionTime <= slowNodeReactionTime && p99 <= 2*earlierP99,
+	r.expectUnlessKnown(symptomSlowService, r.IsShort || reactionTime <= slowNodeReactionTime && p99 <= 2*earlierP99,
 		"%s: the handover took %v, and p99 was then %v, expected at most %v and %v",
 		slowdown.name, reactionTime, p99, slowNodeReactionTime, 2*earlierP99)
 	r.addDuration(slowdown.name+"_reaction_time", reactionTime)

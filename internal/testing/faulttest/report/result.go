@@ -21,7 +21,10 @@ type Result struct {
 	ViolationCount int `json:"violation_count"`
 	// Violations describes the first of them.
 	Violations []Violation `json:"violations"`
-	Figures    Figures     `json:"figures"`
+	// ExpectsFailure is set for a scenario with a known issue. ExpectedFailures then holds its symptoms, which are no violations.
+	ExpectsFailure   bool     `json:"-"`
+	ExpectedFailures []string `json:"expected_failures,omitempty"`
+	Figures          Figures  `json:"figures"`
 	// LogDirectory holds the servers' logs after a failure.
 	LogDirectory string        `json:"log_directory,omitempty"`
 	Duration     time.Duration `json:"-"`
@@ -99,12 +102,18 @@ func (r *Result) AddCheck(check *history.Report) {
 	}
 }
 
-// GetVerdict returns PASS or FAIL.
+// GetVerdict returns PASS or FAIL, or for a scenario that is expected to fail, XFAIL or XPASS instead of PASS.
 func (r *Result) GetVerdict() string {
-	if r.ViolationCount == 0 {
+	switch {
+	case r.ViolationCount > 0:
+		return "FAIL"
+	case len(r.ExpectedFailures) > 0:
+		return "XFAIL"
+	case r.ExpectsFailure:
+		return "XPASS"
+	default:
 		return "PASS"
 	}
-	return "FAIL"
 }
 
 // FormatCommand returns the command that repeats the run.
@@ -139,6 +148,9 @@ func (r *Result) WriteText(output io.Writer) {
 	}
 	for _, violation := range r.Violations {
 		fmt.Fprintf(output, "  violation: %s\n", violation.Message)
+	}
+	for _, message := range r.ExpectedFailures {
+		fmt.Fprintf(output, "  expected failure: %s\n", message)
 	}
 	if r.LogDirectory != "" {
 		fmt.Fprintf(output, "  the servers' logs are in %s\n", r.LogDirectory)

@@ -1,0 +1,70 @@
+package xfail
+
+import (
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/epochkv/epochkv/internal/testing/faulttest"
+)
+
+var (
+	// markPatterns holds, by file extension, a pattern whose group is the name of a marked test.
+	markPatterns = map[string]*regexp.Regexp{
+		".go": regexp.MustCompile(`(?m)^func (\w+)\(.*\n(?:(?:\t.*)?\n)*?\t.*\bxfail\.Mark`),
+		".py": regexp.MustCompile(`(?m)^@expected_failure.*\n(?:.+\n)*?def (\w+)`),
+	}
+	sectionPattern  = regexp.MustCompile(`(?s)\n## Known issues\n(.*?)\n## `)
+	testNamePattern = regexp.MustCompile("`(Test\\w+|test_\\w+|verify --scenario [\\w-]+)`")
+)
+
+func listMarkedTests(t *testing.T, repository fs.FS) (names []string) {
+	err := fs.WalkDir(repository, ".", func(name string, entry fs.DirEntry, err error) error {
+		if name == "bin" || name == ".git" {
+			return fs.SkipDir
+		}
+		pattern := markPatterns[path.Ext(name)]
+		if err != nil || pattern == nil || !strings.Contains(entry.Name(), "test") {
+			return err
+		}
+		content, err := fs.ReadFile(repository, name)
+		for _, match := range pattern.FindAllSubmatch(content, -1) {
+			names = append(names, string(match[1]))
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, scenario := range faulttest.ListScenarios() {
+		if scenario.HasKnownIssue() {
+			names = append(names, "verify --scenario "+scenario.Name)
+		}
+	}
+	return names
+}
+
+func TestReadmeListsExactlyTheMarkedTests(t *testing.T) {
+	repository := os.DirFS("../../..")
+	readme, err := fs.ReadFile(repository, "README.md")
+	section := sectionPattern.Find(readme)
+	if section == nil {
+		t.Fatalf("README.md has no section of known issues: read error %v", err)
+	}
+	var listedNames []string
+	markedNames := listMarkedTests(t, repository)
+	for _, match := range testNamePattern.FindAllStringSubmatch(string(section), -1) {
+		if listedNames = append(listedNames, match[1]); !slices.Contains(markedNames, match[1]) {
+			t.Errorf("README.md lists %s, which is not marked as an expected failure", match[1])
+		}
+	}
+	for _, name := range markedNames {
+		if !slices.Contains(listedNames, name) {
+			t.Errorf("%s is marked as an expected failure, but README.md has no known issue with it", name)
+		}
+	}
+}
