@@ -26,7 +26,6 @@ func (s *Session) followRepetition(call *Call, response *api.Response) {
 	if s.config.OnResult != nil {
 		s.config.OnResult(request, Result{Response: response, Partition: call.route.partition, FirstAttemptAt: call.firstAttemptAt})
 	}
-	s.leases.observeAnswer(request, response)
 	request.RepeatCount--
 	if request.Operation == api.Operation_OPERATION_SUBSCRIBE {
 		// Each of its responses has a wait_ms of its own.
@@ -39,6 +38,8 @@ func (s *Session) followRepetition(call *Call, response *api.Response) {
 	call.state = stateInFlight
 	s.attempts.add(request.CallId, call)
 	call.repetition.count++
+	// This can start other calls, so it must follow the attempt's return to its slot.
+	s.leases.observeAnswer(request, response)
 	call.OnRepeat(response)
 
 	early := call.repetition.earlyResponses
