@@ -36,6 +36,9 @@ const (
 	OutcomeRetention = 20 * time.Second
 	// IdempotencyRetention is the time for which a partition keeps the outcome of a request with an idempotency key.
 	IdempotencyRetention = 10 * time.Minute
+	// IdempotencyGracePeriod is the further time for which it keeps that outcome, for attempts that are under way.
+	// It is also the serving time for which a seen_version suits a write with an idempotency key.
+	IdempotencyGracePeriod = time.Minute
 	// MaxWait bounds wait_ms.
 	MaxWait = 10 * time.Second
 )

@@ -166,7 +166,7 @@ const (
 	Status_STATUS_LEASE_LOST Status = 4
 	// NEVER_APPLIED: RESOLVE has recorded that the write never applies.
 	Status_STATUS_NEVER_APPLIED Status = 5
-	// OUTCOME_EXPIRED: seen_version is below the eviction point and no outcome is stored. This attempt applied nothing.
+	// OUTCOME_EXPIRED: no outcome is stored, and one may have been dropped since seen_version. This attempt applied nothing.
 	Status_STATUS_OUTCOME_EXPIRED Status = 6
 	// REDIRECT: this node does not serve the request's epoch. This attempt applied nothing. routes holds what the node knows.
 	Status_STATUS_REDIRECT Status = 7
@@ -701,6 +701,7 @@ type Request struct {
 	ClientId uint64 `protobuf:"fixed64,8,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
 	Sequence uint64 `protobuf:"varint,9,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// seen_version is a commit_version of this partition or an ancestor, received before the first attempt.
+	// With an idempotency_key it is at least 1. There 0 waives the protection against an attempt that outlives its outcome.
 	SeenVersion uint64 `protobuf:"varint,10,opt,name=seen_version,json=seenVersion,proto3" json:"seen_version,omitempty"`
 	// is_retry is false only on a write's first attempt.
 	IsRetry bool `protobuf:"varint,11,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
@@ -726,7 +727,7 @@ type Request struct {
 	RouteHash    uint64 `protobuf:"fixed64,27,opt,name=route_hash,json=routeHash,proto3" json:"route_hash,omitempty"`
 	// allow_forwarding lets a node that is not the owner relay the request to it.
 	AllowForwarding bool `protobuf:"varint,28,opt,name=allow_forwarding,json=allowForwarding,proto3" json:"allow_forwarding,omitempty"`
-	// idempotency_key replaces the request ID and seen_version. The outcome is kept for a fixed period.
+	// idempotency_key replaces the request ID. The outcome is kept for a fixed period.
 	IdempotencyKey []byte `protobuf:"bytes,29,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// scope identifies the caller, whose request IDs, idempotency keys and limits are separate from those of others.
 	// With TLS, the node that receives the request sets it from the certificate. Clients leave it 0.
@@ -1108,9 +1109,12 @@ type Response struct {
 	// route_changes is the content of a route notice.
 	RouteChanges *RouteChanges `protobuf:"bytes,29,opt,name=route_changes,json=routeChanges,proto3" json:"route_changes,omitempty"`
 	// batch_limit, if not 0, bounds the requests that the client should send together when retry_after_ms has passed.
-	BatchLimit    uint32 `protobuf:"varint,35,opt,name=batch_limit,json=batchLimit,proto3" json:"batch_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BatchLimit uint32 `protobuf:"varint,35,opt,name=batch_limit,json=batchLimit,proto3" json:"batch_limit,omitempty"`
+	// is_seen_version_stale comes with OUTCOME_EXPIRED for a write with an idempotency_key, if its seen_version is the only
+	// reason. Without it, an earlier call has used the key.
+	IsSeenVersionStale bool `protobuf:"varint,36,opt,name=is_seen_version_stale,json=isSeenVersionStale,proto3" json:"is_seen_version_stale,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1351,6 +1355,13 @@ func (x *Response) GetBatchLimit() uint32 {
 		return x.BatchLimit
 	}
 	return 0
+}
+
+func (x *Response) GetIsSeenVersionStale() bool {
+	if x != nil {
+		return x.IsSeenVersionStale
+	}
+	return false
 }
 
 // Record is a key's state. Its version is 0 if the key is absent.
@@ -2572,7 +2583,7 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\x10with_lease_times\x18$ \x01(\bR\x0ewithLeaseTimes\x122\n" +
 	"\x15accepts_route_notices\x18% \x01(\bR\x13acceptsRouteNotices\x12#\n" +
 	"\rallow_replica\x18& \x01(\bR\fallowReplica\x12,\n" +
-	"\x12other_route_hashes\x18' \x03(\x06R\x10otherRouteHashesJ\x04\bd\x10eJ\x04\be\x10f\"\x8c\t\n" +
+	"\x12other_route_hashes\x18' \x03(\x06R\x10otherRouteHashesJ\x04\bd\x10eJ\x04\be\x10f\"\xbf\t\n" +
 	"\bResponse\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12*\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x12.epochkv.v1.StatusR\x06status\x12\x14\n" +
@@ -2609,7 +2620,8 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\rread_replicas\x18\x1c \x01(\rR\freadReplicas\x12=\n" +
 	"\rroute_changes\x18\x1d \x01(\v2\x18.epochkv.v1.RouteChangesR\frouteChanges\x12\x1f\n" +
 	"\vbatch_limit\x18# \x01(\rR\n" +
-	"batchLimit\"\xf1\x01\n" +
+	"batchLimit\x121\n" +
+	"\x15is_seen_version_stale\x18$ \x01(\bR\x12isSeenVersionStale\"\xf1\x01\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +

@@ -222,6 +222,7 @@ func (m *Response) CloneVT() *Response {
 	r.ReadReplicas = m.ReadReplicas
 	r.RouteChanges = m.RouteChanges.CloneVT()
 	r.BatchLimit = m.BatchLimit
+	r.IsSeenVersionStale = m.IsSeenVersionStale
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1146,6 +1147,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if this.BatchLimit != that.BatchLimit {
+		return false
+	}
+	if this.IsSeenVersionStale != that.IsSeenVersionStale {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2421,6 +2425,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSeenVersionStale {
+		i--
+		if m.IsSeenVersionStale {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.BatchLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BatchLimit))
@@ -4136,6 +4152,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.BatchLimit != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BatchLimit))
+	}
+	if m.IsSeenVersionStale {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7014,6 +7033,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSeenVersionStale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSeenVersionStale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12257,6 +12296,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSeenVersionStale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSeenVersionStale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

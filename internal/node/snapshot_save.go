@@ -51,7 +51,7 @@ func (p *partition) startSave() {
 	index := p.store.AppliedIndex()
 	p.copy.WriteEntries()
 	s.snapshots.save = &snapshotSave{
-		partition: p, cursor: p.store.NewCursor(),
+		partition: p, cursor: p.store.NewCursor(p.shard.clusterVersion),
 		writer: p.newSnapshotWriter(p.shard.environment, p.copy.Log().GetPosition(index), host.QueueFiles),
 		files:  partitionFiles{replayOffset: s.log.End(), pinnedOffset: unpinned}, dueOffset: s.log.End(),
 		// A chunk exceeds ChunkBytes by its last record.

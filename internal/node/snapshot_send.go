@@ -130,7 +130,7 @@ func (p *partition) startSend(receiver ids.Node, isMember bool) {
 	p.copy.StartSnapshot(receiver, index)
 	t.sendCount++
 	send := &snapshotSend{
-		partition: p, receiver: receiver, isMember: isMember, cursor: p.store.NewCursor(),
+		partition: p, receiver: receiver, isMember: isMember, cursor: p.store.NewCursor(p.shard.clusterVersion),
 		header: &wire.SnapshotChunk{
 			Partition: uint64(p.id), Epoch: uint64(p.copy.GetState().Promised), TransferId: t.sendCount,
 			Position: p.copy.Log().GetPosition(index).Encode(), ResetEpoch: p.info.GetResetEpoch(),

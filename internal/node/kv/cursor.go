@@ -11,15 +11,20 @@ import (
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 )
 
-// snapshotFormat is the version of the items' encoding.
-const snapshotFormat = 1
+// The versions of the items' encoding.
+const (
+	firstSnapshotFormat = 1
+	// snapshotFormat adds the retention floor to the header. It needs ids.ClusterVersion3.
+	snapshotFormat = 2
+)
 
 // itemKind is the first byte of an item. A chunk is a sequence of whole items, and a snapshot is
 // a header, outcomes in version order, records mostly in key order, and a trailer.
 type itemKind uint8
 
 const (
-	// itemHeader holds the format, the hash range, the index, the version, the eviction point and the jump version.
+	// itemHeader holds the format, the hash range, the index, the version, the eviction point, the jump version
+	// and the retention floor.
 	itemHeader itemKind = iota + 1
 	// itemOutcome holds a version and an outcome.
 	itemOutcome
@@ -49,13 +54,19 @@ type Cursor struct {
 	isFinished     bool
 }
 
-// NewCursor starts a snapshot of the state at AppliedIndex. Several cursors can be open at once.
-func (s *Store) NewCursor() *Cursor {
+// NewCursor starts a snapshot of the state at AppliedIndex, in a format that clusterVersion permits.
+// Several cursors can be open at once.
+func (s *Store) NewCursor(clusterVersion ids.ClusterVersion) *Cursor {
 	cursor := &Cursor{store: s, version: s.version, contentHash: s.getContentHash()}
+	fields := []uint64{
+		firstSnapshotFormat, s.hashes.First, s.hashes.Last, uint64(s.index), uint64(s.version), uint64(s.evictionPoint), uint64(s.jumpVersion),
+	}
+	if clusterVersion >= ids.ClusterVersion3 {
+		fields[0] = snapshotFormat
+		fields = append(fields, uint64(s.retentionFloor))
+	}
 	header := []byte{byte(itemHeader)}
-	for _, field := range []uint64{
-		snapshotFormat, s.hashes.First, s.hashes.Last, uint64(s.index), uint64(s.version), uint64(s.evictionPoint), uint64(s.jumpVersion),
-	} {
+	for _, field := range fields {
 		header = binary.AppendUvarint(header, field)
 	}
 	cursor.saved.push(append(cursor.saved.reserve(len(header)), header...))

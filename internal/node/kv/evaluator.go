@@ -41,6 +41,8 @@ type Evaluator struct {
 	pendingOutcomes outcomeTable
 	// evictionVersion is the version of the last entry that evicts outcomes.
 	evictionVersion ids.Version
+	// pendingRetentionFloor is the store's retentionFloor as far as entries of this evaluator raise it.
+	pendingRetentionFloor ids.Version
 	// due holds slots of the store whose deadlines have passed, and that have yet to be examined.
 	due    []records.Slot
 	parked parkedSet

@@ -7,25 +7,33 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/node/kv/codec"
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/validation"
 )
 
-// evaluateWithIdempotencyKey evaluates a write unless its idempotency key has an outcome, which it then replays.
-func (e *Evaluator) evaluateWithIdempotencyKey(request *api.Request, response *api.Response) {
-	key := records.Key{
+// getIdempotencyKey returns the key of the hidden record for the idempotency key of request.
+func getIdempotencyKey(request *api.Request) records.Key {
+	return records.Key{
 		Space:  records.SpaceIdempotency,
 		Name:   routing.GetRoutingKey(validation.GetRoutedKey(request)),
 		Number: hashInScope(request.Scope, request.IdempotencyKey),
 	}
+}
+
+// evaluateWithIdempotencyKey evaluates a write unless its idempotency key has an outcome, which it then replays.
+func (e *Evaluator) evaluateWithIdempotencyKey(request *api.Request, response *api.Response) {
+	key := getIdempotencyKey(request)
 	var fingerprint uint64
 	if request.Operation != api.Operation_OPERATION_RESOLVE {
 		fingerprint = getFingerprint(request)
 	}
 	storedFingerprint, isFound := e.loadKeyedOutcome(request, key, response)
 	switch {
+	case !isFound && e.mayHaveDroppedOutcome(request):
+		e.rejectSeenVersion(request, response)
 	case !isFound:
 		e.executeWithIdempotencyKey(request, key, fingerprint, response)
 	case fingerprint != 0 && storedFingerprint != 0 && storedFingerprint != fingerprint:
@@ -51,6 +59,7 @@ func (e *Evaluator) loadKeyedOutcome(request *api.Request, key records.Key, resp
 
 // executeWithIdempotencyKey keeps the outcome in the hidden record of key, which expires like a lease.
 // The record's value is the marshaled response, and its token is the request's fingerprint, or 0 for a RESOLVE.
+// Its holder is the key of the lock if the response has the ticket of a waiter.
 func (e *Evaluator) executeWithIdempotencyKey(request *api.Request, key records.Key, fingerprint uint64, response *api.Response) {
 	if !e.hasReserve() && !isBoundedByRecordCount(request.Operation) {
 		rejectIdempotencyKey(response)
@@ -59,12 +68,17 @@ func (e *Evaluator) executeWithIdempotencyKey(request *api.Request, key records.
 	e.execute(request, response)
 	isApplied := response.Status == api.Status_STATUS_OK
 	switch {
-	case !e.mayGrow && isApplied && request.Operation == api.Operation_OPERATION_LEASE_RENEW:
+	// An owner of cluster version 1 would not find a recent renewal.
+	case !e.mayGrow && isApplied && request.Operation == api.Operation_OPERATION_LEASE_RENEW && e.clusterVersion >= ids.ClusterVersion2:
 		e.addRecentRenewal(request, key.Number, fingerprint)
 	case !e.mayGrow && response.Status == api.Status_STATUS_LEASE_LOST && e.isPastVersion(request.Token):
 		// The token can never become current, so each repetition fails in the same way without a record.
 	case isApplied || e.hasReserve():
-		e.writeRetained(&records.Record{Key: key, Value: marshalResponse(response), Token: fingerprint})
+		record := records.Record{Key: key, Value: marshalResponse(response), Token: fingerprint}
+		if response.Ticket != 0 && response.Token == 0 {
+			record.Holder, record.Ticket = request.Key, response.Ticket
+		}
+		e.writeRetained(&record)
 	default:
 		rejectIdempotencyKey(response)
 	}
@@ -92,12 +106,6 @@ func rejectIdempotencyKey(response *api.Response) {
 		Status:  api.Status_STATUS_OVERLOADED,
 		Message: "the node is at its memory or disk quota, and has no room for another idempotency key",
 	}
-}
-
-// writeRetained writes a hidden record that lasts for api.IdempotencyRetention.
-func (e *Evaluator) writeRetained(record *records.Record) {
-	record.TTLMs = uint32(api.IdempotencyRetention.Milliseconds())
-	e.write(record, api.EventType_EVENT_TYPE_UNSPECIFIED)
 }
 
 // revalidateLease makes a replayed success that names a lease true of the present. A repetition is a new call, from whose

@@ -92,8 +92,9 @@ func (l *Loader) addItem(kind itemKind, reader *codec.Reader, now time.Duration)
 }
 
 func (l *Loader) addHeader(reader *codec.Reader) error {
-	if format := reader.ReadUvarint(); format != snapshotFormat {
-		return fmt.Errorf("format %d is not supported, expected %d", format, snapshotFormat)
+	format := reader.ReadUvarint()
+	if format < firstSnapshotFormat || format > snapshotFormat {
+		return fmt.Errorf("format %d is not supported, expected %d to %d", format, firstSnapshotFormat, snapshotFormat)
 	}
 	hashes := routing.Range{First: reader.ReadUvarint(), Last: reader.ReadUvarint()}
 	if l.adoptsRange {
@@ -107,6 +108,10 @@ func (l *Loader) addHeader(reader *codec.Reader) error {
 		version:       ids.Version(reader.ReadUvarint()),
 		evictionPoint: ids.Version(reader.ReadUvarint()),
 		jumpVersion:   ids.Version(reader.ReadUvarint()),
+	}
+	l.store.retentionFloor = l.store.version
+	if format > firstSnapshotFormat {
+		l.store.retentionFloor = ids.Version(reader.ReadUvarint())
 	}
 	l.hasHeader = true
 	return nil

@@ -51,6 +51,6 @@ func (e *Evaluator) expire(slot records.Slot) {
 	case records.SpaceWaiter:
 		e.removeWaiter(current.Key.Name, current.Key.Number)
 	default:
-		e.remove(current.Key)
+		e.expireRetained(&current.Record)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/node/kv/codec"
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 )
@@ -34,10 +35,14 @@ func (e *Evaluator) addRecentRenewal(request *api.Request, keyHash, fingerprint 
 		value = append(value, stored.Value[:min(len(stored.Value), cap(value)-len(value))]...)
 	}
 	e.writeRetained(&records.Record{Key: stored.Key, Value: value, Token: request.Token})
-	// Any other renewal has the same effect whether its repetition is replayed or applied.
-	if request.HasValue || request.IfVersion != 0 {
+	if !isPlainRenewal(request) {
 		e.addToRenewalKeySet(request.Key, keyHash)
 	}
+}
+
+// isPlainRenewal reports whether request is a renewal that leaves the same value and TTL if it is applied again.
+func isPlainRenewal(request *api.Request) bool {
+	return request.Operation == api.Operation_OPERATION_LEASE_RENEW && !request.HasValue && request.IfVersion == 0
 }
 
 // loadRecentRenewal is loadKeyedOutcome for the renewals of the key name that addRecentRenewal has stored.
@@ -57,4 +62,13 @@ func (e *Evaluator) loadRecentRenewal(name []byte, keyHash uint64, response *api
 		return 0, true
 	}
 	return 0, false
+}
+
+// getRecentRenewalFloor returns a version above that of each renewal of the key name that addRecentRenewal has dropped.
+func (e *Evaluator) getRecentRenewalFloor(name []byte) ids.Version {
+	var stored tailRecord
+	if e.lookUp(getRecentRenewalsKey(name), &stored); len(stored.Value) < recentRenewalCount*recentRenewalBytes {
+		return 0
+	}
+	return ids.Version(binary.LittleEndian.Uint64(stored.Value[len(stored.Value)-8:]))
 }

@@ -27,6 +27,7 @@ func (e *Evaluator) raiseVersion(after ids.Version, response *api.Response) {
 	if after > e.tailVersion {
 		e.entry = appendArgumentEffect(e.entry, effectJump, uint64(after-e.tailVersion))
 		e.tailVersion = after
+		e.pendingRetentionFloor = e.getNextVersion()
 		response.Version = uint64(e.getNextVersion())
 		return
 	}

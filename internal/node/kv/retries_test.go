@@ -98,6 +98,9 @@ func TestIdempotencyKeyReplaysForItsRetention(t *testing.T) {
 	requireEqual(t, "listed count", len(owner.call(&api.Request{Operation: opList}, statusOK).Records), 1)
 
 	owner.advanceClock(1)
+	owner.advanceClock(api.IdempotencyGracePeriod - 1)
+	owner.call(newRequest(opDelete, "failure", ""), statusNotFound)
+	owner.advanceClock(1)
 	owner.call(newRequest(opDelete, "failure", ""), statusOK)
 }
 

@@ -40,6 +40,9 @@ type progress struct {
 	evictionPoint ids.Version
 	// jumpVersion is the version that the last jump reached. A client can have seen lost changes below it.
 	jumpVersion ids.Version
+	// retentionFloor is at least the version of each retained record that has been removed, and at least jumpVersion.
+	// It is higher on a copy whose snapshot lacked it, so the state hash omits it.
+	retentionFloor ids.Version
 }
 
 // recordTotals holds sums over a store's records.
@@ -169,7 +172,7 @@ func (s *Store) applyEffect(applied *effect, now time.Duration) {
 		s.evictionPoint = max(s.evictionPoint, point)
 	case effectJump:
 		s.version += ids.Version(applied.argument)
-		s.evictionPoint, s.jumpVersion = s.version, s.version
+		s.evictionPoint, s.jumpVersion, s.retentionFloor = s.version, s.version, s.version
 		s.history.reset(s.version)
 		if s.evaluator != nil {
 			s.evaluator.wakeWatchers(s.version - ids.Version(applied.argument) - 1)
@@ -206,6 +209,9 @@ func (s *Store) applyWrite(write *effect, now time.Duration) {
 		}
 		if record.IsRemoved && record.Key.Space == records.SpaceUser && record.TTLMs != 0 {
 			s.addEndedLease(write.event, encoded, s.table.GetStartTime(slot))
+		}
+		if record.IsRemoved && isRetained(record.Key, s.table.GetDeadline(slot)) {
+			s.retentionFloor = max(s.retentionFloor, records.GetVersion(old))
 		}
 	}
 	slot = storeRecord(s.table, slot, record.IsRemoved, encoded, deadline)

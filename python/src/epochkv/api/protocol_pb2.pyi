@@ -284,7 +284,7 @@ class Request(_message.Message):
     def __init__(self, call_id: _Optional[int] = ..., operation: _Optional[_Union[Operation, str]] = ..., cluster_id: _Optional[int] = ..., partition: _Optional[int] = ..., epoch: _Optional[int] = ..., key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., client_id: _Optional[int] = ..., sequence: _Optional[int] = ..., seen_version: _Optional[int] = ..., is_retry: bool = ..., token: _Optional[int] = ..., if_version: _Optional[int] = ..., if_absent: bool = ..., has_value: bool = ..., holder: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ..., ticket: _Optional[int] = ..., wait_ms: _Optional[int] = ..., transaction: _Optional[_Union[Transaction, _Mapping]] = ..., start_after: _Optional[bytes] = ..., limit: _Optional[int] = ..., keys_only: bool = ..., is_prefix: bool = ..., after_version: _Optional[int] = ..., skip_renewals: bool = ..., route_hash: _Optional[int] = ..., allow_forwarding: bool = ..., idempotency_key: _Optional[bytes] = ..., scope: _Optional[int] = ..., repeat_count: _Optional[int] = ..., is_restore: bool = ..., timeout_ms: _Optional[int] = ..., subscription: _Optional[_Union[Subscription, _Mapping]] = ..., list_kind: _Optional[_Union[ListKind, str]] = ..., with_lease_times: bool = ..., accepts_route_notices: bool = ..., allow_replica: bool = ..., other_route_hashes: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ["batch_limit", "call_id", "cluster_id", "commit_version", "epoch", "events", "failed_condition", "failed_token_conditions", "greeting", "has_more", "holder", "is_repeated", "lease_times", "message", "next_start_after", "predecessor_cluster_ids", "read_replicas", "records", "retry_after_ms", "root_count", "route_changes", "routes", "status", "subscription_update", "ticket", "token", "traffic", "ttl_ms", "value", "version"]
+    __slots__ = ["batch_limit", "call_id", "cluster_id", "commit_version", "epoch", "events", "failed_condition", "failed_token_conditions", "greeting", "has_more", "holder", "is_repeated", "is_seen_version_stale", "lease_times", "message", "next_start_after", "predecessor_cluster_ids", "read_replicas", "records", "retry_after_ms", "root_count", "route_changes", "routes", "status", "subscription_update", "ticket", "token", "traffic", "ttl_ms", "value", "version"]
     BATCH_LIMIT_FIELD_NUMBER: _ClassVar[int]
     CALL_ID_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
@@ -297,6 +297,7 @@ class Response(_message.Message):
     HAS_MORE_FIELD_NUMBER: _ClassVar[int]
     HOLDER_FIELD_NUMBER: _ClassVar[int]
     IS_REPEATED_FIELD_NUMBER: _ClassVar[int]
+    IS_SEEN_VERSION_STALE_FIELD_NUMBER: _ClassVar[int]
     LEASE_TIMES_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     NEXT_START_AFTER_FIELD_NUMBER: _ClassVar[int]
@@ -327,6 +328,7 @@ class Response(_message.Message):
     has_more: bool
     holder: bytes
     is_repeated: bool
+    is_seen_version_stale: bool
     lease_times: LeaseTimes
     message: str
     next_start_after: bytes
@@ -345,7 +347,7 @@ class Response(_message.Message):
     ttl_ms: int
     value: bytes
     version: int
-    def __init__(self, call_id: _Optional[int] = ..., status: _Optional[_Union[Status, str]] = ..., epoch: _Optional[int] = ..., commit_version: _Optional[int] = ..., version: _Optional[int] = ..., value: _Optional[bytes] = ..., token: _Optional[int] = ..., holder: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ..., ticket: _Optional[int] = ..., records: _Optional[_Iterable[_Union[Record, _Mapping]]] = ..., has_more: bool = ..., events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., cluster_id: _Optional[int] = ..., root_count: _Optional[int] = ..., message: _Optional[str] = ..., failed_condition: _Optional[int] = ..., is_repeated: bool = ..., greeting: _Optional[_Union[Greeting, _Mapping]] = ..., predecessor_cluster_ids: _Optional[_Iterable[int]] = ..., retry_after_ms: _Optional[int] = ..., subscription_update: _Optional[_Union[SubscriptionUpdate, _Mapping]] = ..., failed_token_conditions: _Optional[_Iterable[int]] = ..., lease_times: _Optional[_Union[LeaseTimes, _Mapping]] = ..., next_start_after: _Optional[bytes] = ..., traffic: _Optional[_Union[Traffic, _Mapping]] = ..., read_replicas: _Optional[int] = ..., route_changes: _Optional[_Union[RouteChanges, _Mapping]] = ..., batch_limit: _Optional[int] = ...) -> None: ...
+    def __init__(self, call_id: _Optional[int] = ..., status: _Optional[_Union[Status, str]] = ..., epoch: _Optional[int] = ..., commit_version: _Optional[int] = ..., version: _Optional[int] = ..., value: _Optional[bytes] = ..., token: _Optional[int] = ..., holder: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ..., ticket: _Optional[int] = ..., records: _Optional[_Iterable[_Union[Record, _Mapping]]] = ..., has_more: bool = ..., events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., cluster_id: _Optional[int] = ..., root_count: _Optional[int] = ..., message: _Optional[str] = ..., failed_condition: _Optional[int] = ..., is_repeated: bool = ..., greeting: _Optional[_Union[Greeting, _Mapping]] = ..., predecessor_cluster_ids: _Optional[_Iterable[int]] = ..., retry_after_ms: _Optional[int] = ..., subscription_update: _Optional[_Union[SubscriptionUpdate, _Mapping]] = ..., failed_token_conditions: _Optional[_Iterable[int]] = ..., lease_times: _Optional[_Union[LeaseTimes, _Mapping]] = ..., next_start_after: _Optional[bytes] = ..., traffic: _Optional[_Union[Traffic, _Mapping]] = ..., read_replicas: _Optional[int] = ..., route_changes: _Optional[_Union[RouteChanges, _Mapping]] = ..., batch_limit: _Optional[int] = ..., is_seen_version_stale: bool = ...) -> None: ...
 
 class Route(_message.Message):
     __slots__ = ["epoch", "members", "partition"]
