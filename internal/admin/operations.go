@@ -177,6 +177,13 @@ func (c *Client) AdvanceRestore(ctx context.Context, request *wire.RestoreReques
 	return nil
 }
 
+// CommitVersionFloor returns once the controller has recorded that every partition may have reached versionFloor.
+func (c *Client) CommitVersionFloor(ctx context.Context, versionFloor uint64, wait Wait) error {
+	request := &wire.AdminRequest{CommitVersionFloor: &wire.CommitVersionFloorRequest{VersionFloor: versionFloor}}
+	_, err := c.callWithTimeout(ctx, request, wait.CallTimeout)
+	return err
+}
+
 // poll sends request, and then pollRequest, until describeProgress returns an empty description or an error.
 func (c *Client) poll(ctx context.Context, request, pollRequest *wire.AdminRequest, wait Wait,
 	describeProgress func(*wire.AdminReply) (string, error),

@@ -58,6 +58,12 @@ func (f *File) Restore(ctx context.Context, store *client.Client, versionFloor u
 	return nil
 }
 
+// CheckTarget returns the error with which Restore would reject store's cluster before it changes anything.
+func (f *File) CheckTarget(ctx context.Context, store *client.Client) error {
+	_, err := checkTarget(ctx, store, hex.EncodeToString(f.checksum[:]))
+	return err
+}
+
 // checkTarget succeeds if the cluster is empty, or holds an incomplete restore of the backup with checksum.
 func checkTarget(ctx context.Context, store *client.Client, checksum string) (isContinued bool, _ error) {
 	marker, err := store.Get(ctx, markerKey)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/admin"
 	"github.com/epochkv/epochkv/internal/backup"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -109,9 +111,18 @@ func (r *restoreFlags) restoreFile(command *cobra.Command, controller *admin.Cli
 		return newUsageError("--lease-delay and --also-replaces need a cluster that was bootstrapped with --await-restore")
 	case phase == wire.RestorePhase_RESTORE_PHASE_NONE:
 		result.VersionFloor = versionFloor
+		if err := file.CheckTarget(command.Context(), store); err != nil {
+			return err
+		}
+		if err := r.commitVersionFloor(command, controller, status, versionFloor); err != nil {
+			return err
+		}
 		return file.Restore(command.Context(), store, versionFloor)
 	case phase == wire.RestorePhase_RESTORE_PHASE_AWAITED:
 		result.VersionFloor = versionFloor
+		if err := r.commitVersionFloor(command, controller, status, versionFloor); err != nil {
+			return err
+		}
 		if err := file.WriteAwaited(command.Context(), store, call, versionFloor); err != nil {
 			return err
 		}
@@ -123,4 +134,13 @@ func (r *restoreFlags) restoreFile(command *cobra.Command, controller *admin.Cli
 	}
 	result.LeaseDelayMs = new(uint64((r.leaseDelay + time.Millisecond - 1).Milliseconds()))
 	return file.DeclareSuccessor(call, r.predecessors, *result.LeaseDelayMs)
+}
+
+// commitVersionFloor tells the controller versionFloor before any partition uses it. An earlier release rejects the call.
+func (r *restoreFlags) commitVersionFloor(command *cobra.Command, controller *admin.Client, status *wire.ClusterStatus, versionFloor uint64) error {
+	err := controller.CommitVersionFloor(command.Context(), versionFloor, r.getWait(command))
+	if _, isRejected := errors.AsType[*admin.RejectedError](err); isRejected && ids.ClusterVersion(status.ClusterVersion) < ids.ClusterVersion3 {
+		return nil
+	}
+	return err
 }

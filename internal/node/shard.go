@@ -12,9 +12,6 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// lossVersionJump exceeds the number of versions that lost entries can have used.
-const lossVersionJump = 1 << 40
-
 // shard is a host.Strand that serves and replicates some of the node's partitions, in parallel with the other shards.
 //
 // In its own calls, a shard may read all that only Node's calls write. It may write only its own fields and partitions,
@@ -57,7 +54,7 @@ func newShard(n *Node, index int, ledger *admission.Ledger[replyAddress]) *shard
 	s.leaseMonitor = leaseMonitor{environment: s.environment, window: &n.incidentWindow}
 	s.replication = replication.Config{
 		Peers: s.peers, MaxAppendBytes: s.tuning.AppendBytes, ActivationTimeout: s.tuning.ActivationTimeout,
-		EncodeLossEntry: func(known ids.Version) []byte { return kv.EncodeVersionJump(known, lossVersionJump) },
+		EncodeLossEntry: func(known ids.Version) []byte { return kv.EncodeVersionJump(known, ids.LossVersionJump) },
 	}
 	return s
 }

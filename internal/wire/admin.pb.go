@@ -25,18 +25,19 @@ const (
 
 // AdminRequest has exactly one message field set. Every call is idempotent. A long operation returns once it has started.
 type AdminRequest struct {
-	state           protoimpl.MessageState  `protogen:"open.v1"`
-	GetStatus       *GetStatusRequest       `protobuf:"bytes,1,opt,name=get_status,json=getStatus,proto3" json:"get_status,omitempty"`
-	ListNodes       *ListNodesRequest       `protobuf:"bytes,2,opt,name=list_nodes,json=listNodes,proto3" json:"list_nodes,omitempty"`
-	ListPartitions  *ListPartitionsRequest  `protobuf:"bytes,3,opt,name=list_partitions,json=listPartitions,proto3" json:"list_partitions,omitempty"`
-	LocatePartition *LocatePartitionRequest `protobuf:"bytes,4,opt,name=locate_partition,json=locatePartition,proto3" json:"locate_partition,omitempty"`
-	MovePartition   *MovePartitionRequest   `protobuf:"bytes,5,opt,name=move_partition,json=movePartition,proto3" json:"move_partition,omitempty"`
-	SplitPartition  *SplitPartitionRequest  `protobuf:"bytes,6,opt,name=split_partition,json=splitPartition,proto3" json:"split_partition,omitempty"`
-	AcceptLoss      *AcceptLossRequest      `protobuf:"bytes,7,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
-	DrainNode       *DrainNodeRequest       `protobuf:"bytes,8,opt,name=drain_node,json=drainNode,proto3" json:"drain_node,omitempty"`
-	RemoveNode      *RemoveNodeRequest      `protobuf:"bytes,9,opt,name=remove_node,json=removeNode,proto3" json:"remove_node,omitempty"`
-	Restore         *RestoreRequest         `protobuf:"bytes,15,opt,name=restore,proto3" json:"restore,omitempty"`
-	Group           *GroupRequest           `protobuf:"bytes,20,opt,name=group,proto3" json:"group,omitempty"`
+	state              protoimpl.MessageState     `protogen:"open.v1"`
+	GetStatus          *GetStatusRequest          `protobuf:"bytes,1,opt,name=get_status,json=getStatus,proto3" json:"get_status,omitempty"`
+	ListNodes          *ListNodesRequest          `protobuf:"bytes,2,opt,name=list_nodes,json=listNodes,proto3" json:"list_nodes,omitempty"`
+	ListPartitions     *ListPartitionsRequest     `protobuf:"bytes,3,opt,name=list_partitions,json=listPartitions,proto3" json:"list_partitions,omitempty"`
+	LocatePartition    *LocatePartitionRequest    `protobuf:"bytes,4,opt,name=locate_partition,json=locatePartition,proto3" json:"locate_partition,omitempty"`
+	MovePartition      *MovePartitionRequest      `protobuf:"bytes,5,opt,name=move_partition,json=movePartition,proto3" json:"move_partition,omitempty"`
+	SplitPartition     *SplitPartitionRequest     `protobuf:"bytes,6,opt,name=split_partition,json=splitPartition,proto3" json:"split_partition,omitempty"`
+	AcceptLoss         *AcceptLossRequest         `protobuf:"bytes,7,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
+	DrainNode          *DrainNodeRequest          `protobuf:"bytes,8,opt,name=drain_node,json=drainNode,proto3" json:"drain_node,omitempty"`
+	RemoveNode         *RemoveNodeRequest         `protobuf:"bytes,9,opt,name=remove_node,json=removeNode,proto3" json:"remove_node,omitempty"`
+	Restore            *RestoreRequest            `protobuf:"bytes,15,opt,name=restore,proto3" json:"restore,omitempty"`
+	CommitVersionFloor *CommitVersionFloorRequest `protobuf:"bytes,16,opt,name=commit_version_floor,json=commitVersionFloor,proto3" json:"commit_version_floor,omitempty"`
+	Group              *GroupRequest              `protobuf:"bytes,20,opt,name=group,proto3" json:"group,omitempty"`
 	// A change with is_fenced is executed only if this leader has issued fencing_token, and has executed no change of the
 	// same node, partition or member under a higher one. So a delayed attempt cannot undo a later change.
 	IsFenced      bool   `protobuf:"varint,21,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
@@ -141,6 +142,13 @@ func (x *AdminRequest) GetRemoveNode() *RemoveNodeRequest {
 func (x *AdminRequest) GetRestore() *RestoreRequest {
 	if x != nil {
 		return x.Restore
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetCommitVersionFloor() *CommitVersionFloorRequest {
+	if x != nil {
+		return x.CommitVersionFloor
 	}
 	return nil
 }
@@ -742,6 +750,51 @@ func (x *RestoreRequest) GetLeaseDelayMs() uint64 {
 	return 0
 }
 
+// CommitVersionFloorRequest precedes a RAISE_VERSION to version_floor. It makes any later accepted loss start above it.
+type CommitVersionFloorRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VersionFloor  uint64                 `protobuf:"varint,1,opt,name=version_floor,json=versionFloor,proto3" json:"version_floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitVersionFloorRequest) Reset() {
+	*x = CommitVersionFloorRequest{}
+	mi := &file_internal_wire_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitVersionFloorRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitVersionFloorRequest) ProtoMessage() {}
+
+func (x *CommitVersionFloorRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitVersionFloorRequest.ProtoReflect.Descriptor instead.
+func (*CommitVersionFloorRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CommitVersionFloorRequest) GetVersionFloor() uint64 {
+	if x != nil {
+		return x.VersionFloor
+	}
+	return 0
+}
+
 type ClusterStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -777,7 +830,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_internal_wire_admin_proto_msgTypes[12]
+	mi := &file_internal_wire_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +842,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_admin_proto_msgTypes[12]
+	mi := &file_internal_wire_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +855,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_admin_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -951,7 +1004,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_internal_wire_admin_proto_msgTypes[13]
+	mi := &file_internal_wire_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1016,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_admin_proto_msgTypes[13]
+	mi := &file_internal_wire_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1029,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_internal_wire_admin_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Problem) GetCode() string {
@@ -1015,7 +1068,7 @@ type EpochChange struct {
 
 func (x *EpochChange) Reset() {
 	*x = EpochChange{}
-	mi := &file_internal_wire_admin_proto_msgTypes[14]
+	mi := &file_internal_wire_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1080,7 @@ func (x *EpochChange) String() string {
 func (*EpochChange) ProtoMessage() {}
 
 func (x *EpochChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_admin_proto_msgTypes[14]
+	mi := &file_internal_wire_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1093,7 @@ func (x *EpochChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochChange.ProtoReflect.Descriptor instead.
 func (*EpochChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_admin_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EpochChange) GetPartition() uint64 {
@@ -1113,7 +1166,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_wire_admin_proto_msgTypes[15]
+	mi := &file_internal_wire_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1178,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_admin_proto_msgTypes[15]
+	mi := &file_internal_wire_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1191,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_admin_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -1285,7 +1338,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_internal_wire_admin_proto_msgTypes[16]
+	mi := &file_internal_wire_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1350,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_admin_proto_msgTypes[16]
+	mi := &file_internal_wire_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1363,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_admin_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PartitionStatus) GetPartition() uint64 {
@@ -1417,7 +1470,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_internal_wire_admin_proto_msgTypes[17]
+	mi := &file_internal_wire_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1482,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_admin_proto_msgTypes[17]
+	mi := &file_internal_wire_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1495,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_admin_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -1470,7 +1523,7 @@ var File_internal_wire_admin_proto protoreflect.FileDescriptor
 
 const file_internal_wire_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/admin.proto\x12\fepochkv.wire\x1a\x1dinternal/wire/consensus.proto\x1a\x1binternal/wire/control.proto\"\xb3\x06\n" +
+	"\x19internal/wire/admin.proto\x12\fepochkv.wire\x1a\x1dinternal/wire/consensus.proto\x1a\x1binternal/wire/control.proto\"\x8e\a\n" +
 	"\fAdminRequest\x12=\n" +
 	"\n" +
 	"get_status\x18\x01 \x01(\v2\x1e.epochkv.wire.GetStatusRequestR\tgetStatus\x12=\n" +
@@ -1486,7 +1539,8 @@ const file_internal_wire_admin_proto_rawDesc = "" +
 	"drain_node\x18\b \x01(\v2\x1e.epochkv.wire.DrainNodeRequestR\tdrainNode\x12@\n" +
 	"\vremove_node\x18\t \x01(\v2\x1f.epochkv.wire.RemoveNodeRequestR\n" +
 	"removeNode\x126\n" +
-	"\arestore\x18\x0f \x01(\v2\x1c.epochkv.wire.RestoreRequestR\arestore\x120\n" +
+	"\arestore\x18\x0f \x01(\v2\x1c.epochkv.wire.RestoreRequestR\arestore\x12Y\n" +
+	"\x14commit_version_floor\x18\x10 \x01(\v2'.epochkv.wire.CommitVersionFloorRequestR\x12commitVersionFloor\x120\n" +
 	"\x05group\x18\x14 \x01(\v2\x1a.epochkv.wire.GroupRequestR\x05group\x12\x1b\n" +
 	"\tis_fenced\x18\x15 \x01(\bR\bisFenced\x12#\n" +
 	"\rfencing_token\x18\x16 \x01(\x06R\ffencingToken\"\x85\x02\n" +
@@ -1526,7 +1580,9 @@ const file_internal_wire_admin_proto_rawDesc = "" +
 	"\n" +
 	"is_written\x18\x02 \x01(\bR\tisWritten\x126\n" +
 	"\x17predecessor_cluster_ids\x18\x03 \x03(\x06R\x15predecessorClusterIds\x12$\n" +
-	"\x0elease_delay_ms\x18\x04 \x01(\x04R\fleaseDelayMs\"\xc2\x06\n" +
+	"\x0elease_delay_ms\x18\x04 \x01(\x04R\fleaseDelayMs\"@\n" +
+	"\x19CommitVersionFloorRequest\x12#\n" +
+	"\rversion_floor\x18\x01 \x01(\x04R\fversionFloor\"\xc2\x06\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
@@ -1626,29 +1682,30 @@ func file_internal_wire_admin_proto_rawDescGZIP() []byte {
 	return file_internal_wire_admin_proto_rawDescData
 }
 
-var file_internal_wire_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_wire_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_wire_admin_proto_goTypes = []any{
-	(*AdminRequest)(nil),           // 0: epochkv.wire.AdminRequest
-	(*AdminReply)(nil),             // 1: epochkv.wire.AdminReply
-	(*GetStatusRequest)(nil),       // 2: epochkv.wire.GetStatusRequest
-	(*ListNodesRequest)(nil),       // 3: epochkv.wire.ListNodesRequest
-	(*ListPartitionsRequest)(nil),  // 4: epochkv.wire.ListPartitionsRequest
-	(*LocatePartitionRequest)(nil), // 5: epochkv.wire.LocatePartitionRequest
-	(*MovePartitionRequest)(nil),   // 6: epochkv.wire.MovePartitionRequest
-	(*SplitPartitionRequest)(nil),  // 7: epochkv.wire.SplitPartitionRequest
-	(*AcceptLossRequest)(nil),      // 8: epochkv.wire.AcceptLossRequest
-	(*DrainNodeRequest)(nil),       // 9: epochkv.wire.DrainNodeRequest
-	(*RemoveNodeRequest)(nil),      // 10: epochkv.wire.RemoveNodeRequest
-	(*RestoreRequest)(nil),         // 11: epochkv.wire.RestoreRequest
-	(*ClusterStatus)(nil),          // 12: epochkv.wire.ClusterStatus
-	(*Problem)(nil),                // 13: epochkv.wire.Problem
-	(*EpochChange)(nil),            // 14: epochkv.wire.EpochChange
-	(*NodeStatus)(nil),             // 15: epochkv.wire.NodeStatus
-	(*PartitionStatus)(nil),        // 16: epochkv.wire.PartitionStatus
-	(*MemberStatus)(nil),           // 17: epochkv.wire.MemberStatus
-	(*GroupRequest)(nil),           // 18: epochkv.wire.GroupRequest
-	(*GroupReply)(nil),             // 19: epochkv.wire.GroupReply
-	(*RestoreState)(nil),           // 20: epochkv.wire.RestoreState
+	(*AdminRequest)(nil),              // 0: epochkv.wire.AdminRequest
+	(*AdminReply)(nil),                // 1: epochkv.wire.AdminReply
+	(*GetStatusRequest)(nil),          // 2: epochkv.wire.GetStatusRequest
+	(*ListNodesRequest)(nil),          // 3: epochkv.wire.ListNodesRequest
+	(*ListPartitionsRequest)(nil),     // 4: epochkv.wire.ListPartitionsRequest
+	(*LocatePartitionRequest)(nil),    // 5: epochkv.wire.LocatePartitionRequest
+	(*MovePartitionRequest)(nil),      // 6: epochkv.wire.MovePartitionRequest
+	(*SplitPartitionRequest)(nil),     // 7: epochkv.wire.SplitPartitionRequest
+	(*AcceptLossRequest)(nil),         // 8: epochkv.wire.AcceptLossRequest
+	(*DrainNodeRequest)(nil),          // 9: epochkv.wire.DrainNodeRequest
+	(*RemoveNodeRequest)(nil),         // 10: epochkv.wire.RemoveNodeRequest
+	(*RestoreRequest)(nil),            // 11: epochkv.wire.RestoreRequest
+	(*CommitVersionFloorRequest)(nil), // 12: epochkv.wire.CommitVersionFloorRequest
+	(*ClusterStatus)(nil),             // 13: epochkv.wire.ClusterStatus
+	(*Problem)(nil),                   // 14: epochkv.wire.Problem
+	(*EpochChange)(nil),               // 15: epochkv.wire.EpochChange
+	(*NodeStatus)(nil),                // 16: epochkv.wire.NodeStatus
+	(*PartitionStatus)(nil),           // 17: epochkv.wire.PartitionStatus
+	(*MemberStatus)(nil),              // 18: epochkv.wire.MemberStatus
+	(*GroupRequest)(nil),              // 19: epochkv.wire.GroupRequest
+	(*GroupReply)(nil),                // 20: epochkv.wire.GroupReply
+	(*RestoreState)(nil),              // 21: epochkv.wire.RestoreState
 }
 var file_internal_wire_admin_proto_depIdxs = []int32{
 	2,  // 0: epochkv.wire.AdminRequest.get_status:type_name -> epochkv.wire.GetStatusRequest
@@ -1661,20 +1718,21 @@ var file_internal_wire_admin_proto_depIdxs = []int32{
 	9,  // 7: epochkv.wire.AdminRequest.drain_node:type_name -> epochkv.wire.DrainNodeRequest
 	10, // 8: epochkv.wire.AdminRequest.remove_node:type_name -> epochkv.wire.RemoveNodeRequest
 	11, // 9: epochkv.wire.AdminRequest.restore:type_name -> epochkv.wire.RestoreRequest
-	18, // 10: epochkv.wire.AdminRequest.group:type_name -> epochkv.wire.GroupRequest
-	12, // 11: epochkv.wire.AdminReply.status:type_name -> epochkv.wire.ClusterStatus
-	15, // 12: epochkv.wire.AdminReply.nodes:type_name -> epochkv.wire.NodeStatus
-	16, // 13: epochkv.wire.AdminReply.partitions:type_name -> epochkv.wire.PartitionStatus
-	19, // 14: epochkv.wire.AdminReply.group:type_name -> epochkv.wire.GroupReply
-	13, // 15: epochkv.wire.ClusterStatus.problems:type_name -> epochkv.wire.Problem
-	14, // 16: epochkv.wire.ClusterStatus.recent_changes:type_name -> epochkv.wire.EpochChange
-	20, // 17: epochkv.wire.ClusterStatus.restore:type_name -> epochkv.wire.RestoreState
-	17, // 18: epochkv.wire.PartitionStatus.members:type_name -> epochkv.wire.MemberStatus
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	12, // 10: epochkv.wire.AdminRequest.commit_version_floor:type_name -> epochkv.wire.CommitVersionFloorRequest
+	19, // 11: epochkv.wire.AdminRequest.group:type_name -> epochkv.wire.GroupRequest
+	13, // 12: epochkv.wire.AdminReply.status:type_name -> epochkv.wire.ClusterStatus
+	16, // 13: epochkv.wire.AdminReply.nodes:type_name -> epochkv.wire.NodeStatus
+	17, // 14: epochkv.wire.AdminReply.partitions:type_name -> epochkv.wire.PartitionStatus
+	20, // 15: epochkv.wire.AdminReply.group:type_name -> epochkv.wire.GroupReply
+	14, // 16: epochkv.wire.ClusterStatus.problems:type_name -> epochkv.wire.Problem
+	15, // 17: epochkv.wire.ClusterStatus.recent_changes:type_name -> epochkv.wire.EpochChange
+	21, // 18: epochkv.wire.ClusterStatus.restore:type_name -> epochkv.wire.RestoreState
+	18, // 19: epochkv.wire.PartitionStatus.members:type_name -> epochkv.wire.MemberStatus
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_admin_proto_init() }
@@ -1690,7 +1748,7 @@ func file_internal_wire_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_admin_proto_rawDesc), len(file_internal_wire_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -217,12 +217,14 @@ func (x *Registration) GetAddress() string {
 
 // NodeChange applies if incarnation is the node's, and the node is not removed.
 type NodeChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	IsDraining    bool                   `protobuf:"varint,3,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
-	IsRemoved     bool                   `protobuf:"varint,4,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
-	IsLost        bool                   `protobuf:"varint,5,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Node        uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	IsDraining  bool                   `protobuf:"varint,3,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	IsRemoved   bool                   `protobuf:"varint,4,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	IsLost      bool                   `protobuf:"varint,5,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	// From cluster version 3 on, is_lost applies without is_forced only if no other member of the node's partitions is removed.
+	IsForced      bool `protobuf:"varint,6,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +290,13 @@ func (x *NodeChange) GetIsRemoved() bool {
 func (x *NodeChange) GetIsLost() bool {
 	if x != nil {
 		return x.IsLost
+	}
+	return false
+}
+
+func (x *NodeChange) GetIsForced() bool {
+	if x != nil {
+		return x.IsForced
 	}
 	return false
 }
@@ -688,7 +697,7 @@ type PartitionRecord struct {
 	// reason says why the latest begun epoch began.
 	Reason      string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	AbortReason string `protobuf:"bytes,4,opt,name=abort_reason,json=abortReason,proto3" json:"abort_reason,omitempty"`
-	// known_version is a version that the partition has committed. It follows the latest one in large steps.
+	// known_version is the base of the version jump of an accepted loss. It follows the committed version in large steps.
 	KnownVersion  uint64 `protobuf:"varint,5,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -776,7 +785,7 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"\\\n" +
 	"\fRegistration\x122\n" +
 	"\bregister\x18\x01 \x01(\v2\x16.epochkv.wire.RegisterR\bregister\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x9b\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xb8\x01\n" +
 	"\n" +
 	"NodeChange\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
@@ -785,7 +794,8 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"isDraining\x12\x1d\n" +
 	"\n" +
 	"is_removed\x18\x04 \x01(\bR\tisRemoved\x12\x17\n" +
-	"\ais_lost\x18\x05 \x01(\bR\x06isLost\"\xaa\x03\n" +
+	"\ais_lost\x18\x05 \x01(\bR\x06isLost\x12\x1b\n" +
+	"\tis_forced\x18\x06 \x01(\bR\bisForced\"\xaa\x03\n" +
 	"\x0fPartitionChange\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12-\n" +

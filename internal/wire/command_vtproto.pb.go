@@ -107,6 +107,7 @@ func (m *NodeChange) CloneVT() *NodeChange {
 	r.IsDraining = m.IsDraining
 	r.IsRemoved = m.IsRemoved
 	r.IsLost = m.IsLost
+	r.IsForced = m.IsForced
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -383,6 +384,9 @@ func (this *NodeChange) EqualVT(that *NodeChange) bool {
 		return false
 	}
 	if this.IsLost != that.IsLost {
+		return false
+	}
+	if this.IsForced != that.IsForced {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -821,6 +825,16 @@ func (m *NodeChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsForced {
+		i--
+		if m.IsForced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.IsLost {
 		i--
@@ -1388,6 +1402,9 @@ func (m *NodeChange) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsLost {
+		n += 2
+	}
+	if m.IsForced {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2146,6 +2163,26 @@ func (m *NodeChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLost = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3902,6 +3939,26 @@ func (m *NodeChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLost = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

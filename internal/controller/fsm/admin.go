@@ -96,6 +96,8 @@ func (a *adminHandler) executeCall(request *wire.AdminRequest) (*wire.AdminReply
 			return nil, err
 		}
 		return &wire.AdminReply{Status: a.status.getClusterStatus()}, nil
+	case request.CommitVersionFloor != nil:
+		return &wire.AdminReply{}, a.commitVersionFloor(request.CommitVersionFloor.VersionFloor)
 	case request.ListNodes != nil && request.ListNodes.Name == "":
 		return a.status.newNodesReply(a.nodes...), nil
 	case request.ListNodes != nil:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/controller/placement"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -58,6 +59,8 @@ func (m *Machine) applyNodeChange(change *wire.NodeChange) {
 		return
 	case change.IsRemoved && !change.IsLost && len(n.partitions) > 0:
 		return
+	case change.IsLost && !change.IsForced && m.clusterVersion >= ids.ClusterVersion3 && m.hasRemovedPeer(n):
+		return
 	case startsDrain && m.countStayingNodes(n) < placement.CopyCount:
 		return
 	}
@@ -66,6 +69,12 @@ func (m *Machine) applyNodeChange(change *wire.NodeChange) {
 		m.removedCount++
 		m.publishNode(n)
 	}
+}
+
+// hasRemovedPeer reports whether a partition with n in its active epoch has another member that is removed.
+func (s *state) hasRemovedPeer(n *node) bool {
+	p, _ := s.findOtherMember(n, func(_ *partition, other *node) bool { return other.Info.IsRemoved })
+	return p != nil
 }
 
 // publishNode gives the changed NodeInfo of n a new revision, and has it sent to the nodes that it concerns.

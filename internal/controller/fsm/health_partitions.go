@@ -136,10 +136,9 @@ func (h *healthTracker) listAbsentMembers(p *partition) []*node {
 	return absent
 }
 
-// hasLostCopy reports whether member was removed, or has an empty disk that no serving owner is refilling with p.
+// hasLostCopy reports whether member was removed, or has reported that it has no copy of p.
 func (h *healthTracker) hasLostCopy(p *partition, member *node) bool {
-	return member.Info.IsRemoved ||
-		member.report != nil && !h.findCopy(member, p).GetHasCopy() && h.findServingReport(p) == nil
+	return member.Info.IsRemoved || member.report != nil && !h.findCopy(member, p).GetHasCopy()
 }
 
 // hasLostWrites reports whether fewer than two members of p have a copy, and its owner's process is gone.

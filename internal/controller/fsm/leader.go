@@ -47,7 +47,7 @@ func newLeader(c *core, messenger *messenger, publisher *mapPublisher) *leader {
 	l.reconciler = &reconciler{
 		core: c, health: l.health, successors: successors, queue: l.queue, proposer: l.proposer, planner: l.planner,
 	}
-	l.status = &statusReporter{core: c, health: l.health, messenger: messenger}
+	l.status = &statusReporter{core: c, health: l.health, successors: successors, messenger: messenger}
 	l.admin = &adminHandler{
 		core: c, health: l.health, models: l.models, successors: successors, proposer: l.proposer,
 		restorer: l.restorer, status: l.status, messenger: messenger,

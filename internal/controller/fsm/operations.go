@@ -153,7 +153,7 @@ func (a *adminHandler) removeNode(n *node, request *wire.RemoveNodeRequest) erro
 		if err := a.checkLosable(n, request.IsForced); err != nil {
 			return err
 		}
-		return a.proposer.proposeNodeChange(n, &wire.NodeChange{IsRemoved: true, IsLost: true})
+		return a.proposer.proposeNodeChange(n, &wire.NodeChange{IsRemoved: true, IsLost: true, IsForced: request.IsForced})
 	case !n.IsDraining || len(n.partitions) > 0:
 		return a.setDraining(n, true)
 	default:
@@ -168,17 +168,33 @@ func (a *adminHandler) checkLosable(n *node, isForced bool) error {
 	if a.health.canLead(n) && !a.health.isReportedUnreachable(n) {
 		return fmt.Errorf("node %q is up, so it is not lost: remove it without --lost, or stop it first", n.Info.Name)
 	}
-	for _, p := range n.partitions {
-		members := p.Info.Active.GetMembers()
-		if !isForced && slices.ContainsFunc(members, func(id uint32) bool { return a.health.isAwaited(a.getNode(id)) }) {
-			return errNotYet
-		}
-		index := slices.IndexFunc(members, func(id uint32) bool { return id != n.Info.Node && a.health.hasLostCopy(p, a.getNode(id)) })
-		if index >= 0 && slices.Contains(members, n.Info.Node) && !isForced {
-			return fmt.Errorf("partition %d has already lost its copy on %s, and would be left without a quorum: "+
-				"start %s if at all possible, or add --force and accept that acknowledged writes may be lost",
-				p.Info.Partition, a.getNode(members[index]).Info.Name, n.Info.Name)
-		}
+	if isForced {
+		return nil
+	}
+	// A proposed change of another member may be its removal.
+	if p, _ := a.findOtherMember(n, func(_ *partition, other *node) bool { return other.isProposed || a.health.isAwaited(other) }); p != nil {
+		return errNotYet
+	}
+	if p, other := a.findOtherMember(n, a.health.hasLostCopy); p != nil {
+		return fmt.Errorf("partition %d has already lost its copy on %s, and would be left without a quorum: "+
+			"start %s if at all possible, wait if that copy is being rebuilt, or add --force and accept that acknowledged writes may be lost",
+			p.Info.Partition, other.Info.Name, n.Info.Name)
 	}
 	return nil
+}
+
+// findOtherMember returns a partition with n in its active epoch, and another member of it that isMatch accepts, or nil.
+func (s *state) findOtherMember(n *node, isMatch func(*partition, *node) bool) (*partition, *node) {
+	for _, p := range n.partitions {
+		members := p.Info.Active.GetMembers()
+		if !slices.Contains(members, n.Info.Node) {
+			continue
+		}
+		for _, id := range members {
+			if other := s.getNode(id); other != n && isMatch(p, other) {
+				return p, other
+			}
+		}
+	}
+	return nil, nil
 }

@@ -115,7 +115,10 @@ func (s *statusReporter) addOutage(list *problemList, p *partition) {
 		list.add(p, "partition_waiting",
 			fmt.Sprintf("not serving: too few current copies without %s", strings.Join(names, " and ")),
 			s.describeRemedy(absent[0]))
-	case p.Info.Active != nil && s.health.hasLostWrites(p):
+	case p.Info.Active != nil && countFunc(p.Info.Active.Members, s.isRemoved) >= quorumSize && s.successors.canAnyMemberSeal(p):
+		list.add(p, "partition_no_quorum", "not serving: the remaining copy has every write, but no other node can take a second",
+			"add a node; if one is running, `epochkv node list` shows its state and its unreachable peers")
+	case p.Info.Active != nil && s.health.hasLostWrites(p) && !s.successors.canAnyMemberSeal(p):
 		list.add(p, "partition_lost", "not serving: two copies are lost, so acknowledged writes may be missing",
 			"restore a backup, or continue from what remains with `epochkv partition accept-loss ID`")
 	default:

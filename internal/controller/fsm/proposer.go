@@ -47,6 +47,9 @@ func (b *proposer) proposeBegin(p *partition, change *wire.PartitionChange) {
 	if epoch.AcceptsLoss && !p.Info.Target.GetAcceptsLoss() {
 		epoch.Number += lossEpochJump
 	}
+	if epoch.AcceptsLoss {
+		change.KnownVersion = b.health.getLossBaseVersion(p)
+	}
 	p.attemptCount++
 	b.countOwner(p, epoch.Owner)
 	b.proposeChange(p, change)

@@ -65,6 +65,8 @@ func newState(layout routing.Layout, version ids.ClusterVersion) state {
 // getNode returns the registered node id.
 func (s *state) getNode(id uint32) *node { return s.nodes[id-1] }
 
+func (s *state) isRemoved(id uint32) bool { return s.getNode(id).Info.IsRemoved }
+
 // findNode returns nil unless id is registered.
 func (s *state) findNode(id uint32) *node {
 	if id == 0 || int(id) > len(s.nodes) {

@@ -44,8 +44,9 @@ func (c *core) getReplicatedStats() Stats {
 // statusReporter describes the cluster to operators and to metrics.
 type statusReporter struct {
 	*core
-	health    *healthTracker
-	messenger *messenger
+	health     *healthTracker
+	successors *successorSelector
+	messenger  *messenger
 }
 
 // surveyPartitions also returns the partitions that have a problem.

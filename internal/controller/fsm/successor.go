@@ -39,7 +39,7 @@ func (s *successorSelector) chooseRecoveryEpoch(p *partition, failed *node, acce
 // all but one of the lost ones or, before the first activation, every silent one.
 func (s *successorSelector) chooseRecoveryMembers(p *partition) []uint32 {
 	members := slices.Clone(p.getServingEpoch().Members)
-	isGone, toleratedCount := func(id uint32) bool { return s.getNode(id).Info.IsRemoved }, 1
+	isGone, toleratedCount := s.isRemoved, 1
 	if p.Info.Active == nil {
 		isGone, toleratedCount = func(id uint32) bool { return s.health.isSilent(s.getNode(id)) }, 0
 	}

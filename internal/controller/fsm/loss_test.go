@@ -1,0 +1,113 @@
+package fsm
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// newCurrentCluster returns a cluster with one partition, at the highest cluster version.
+func newCurrentCluster(t *testing.T, nodeCount int) *modelCluster {
+	c := newSinglePartitionCluster(t, nodeCount)
+	c.restartWithVersion(ids.MaxClusterVersion, c.nodes...)
+	c.expectVersionAfterRaise(ids.MaxClusterVersion, ids.MaxClusterVersion, "every process is upgraded")
+	c.run(10 * time.Second)
+	return c
+}
+
+func TestLossOfACutOwnerNeedsForceBesideAnEmptyDisk(t *testing.T) {
+	c := newSinglePartitionCluster(t, 3)
+	_, owner, emptied, lagging := c.getMembers()
+	c.cut(owner, emptied)
+	c.cut(owner, lagging)
+	emptied.restartEmpty()
+	c.run(3 * time.Second)
+	c.expectRejection(newRemoval(owner, true, false), "--force")
+}
+
+func TestLossOfAReplicaNeedsForceWhileAnEmptyDiskIsRefilled(t *testing.T) {
+	c := newSinglePartitionCluster(t, 3)
+	_, _, emptied, failed := c.getMembers()
+	c.transferTime = 5 * time.Second
+	failed.kill()
+	emptied.restartEmpty()
+	c.run(time.Second)
+	c.expectRejection(newRemoval(failed, true, false), "--force")
+	c.run(c.transferTime)
+	c.mustCall(newRemoval(failed, true, false))
+}
+
+func TestSecondOfTwoConcurrentLossesNeedsForce(t *testing.T) {
+	c := newSinglePartitionCluster(t, 4)
+	_, owner, first, _ := c.getMembers()
+	owner.kill()
+	first.kill()
+	c.run(3 * time.Second)
+	c.responses = nil
+	c.leader.HandleAdmin(1, 1, newRemoval(owner, true, false))
+	c.leader.HandleAdmin(1, 2, newRemoval(first, true, false))
+	c.waitUntil(time.Second, "both responses", func() bool { return len(c.responses) == 2 })
+	if c.leader.removedCount != 1 || c.responses[1].Status != api.Status_STATUS_INVALID {
+		t.Errorf("%d nodes are removed after responses %v, expected 1 and a rejection", c.leader.removedCount, c.responses)
+	}
+}
+
+func TestApplySkipsAnUnforcedSecondLoss(t *testing.T) {
+	c := newCurrentCluster(t, 4)
+	_, owner, first, _ := c.getMembers()
+	command := &wire.Command{}
+	for _, n := range []*modelNode{owner, first} {
+		command.NodeChanges = append(command.NodeChanges, &wire.NodeChange{Node: n.id, Incarnation: n.incarnation, IsRemoved: true, IsLost: true})
+	}
+	if c.commit(encode(command)); c.leader.removedCount != 1 {
+		t.Errorf("%d nodes are removed, expected 1", c.leader.removedCount)
+	}
+	first.kill()
+	c.mustCall(newRemoval(first, true, true))
+}
+
+func TestStatusAdvisesNoRestoreIfTheRemainingCopyHasEveryWrite(t *testing.T) {
+	c, owner, absent := newClusterWithExclusion(t)
+	p, _, _, _ := c.getMembers()
+	owner.confirmExclusion(p.Info.Revision)
+	owner.kill()
+	c.mustCall(newRemoval(absent, true, true))
+	c.mustCall(newRemoval(owner, true, true))
+	c.run(5 * time.Second)
+	c.expectProblem("partition_no_quorum", "add a node")
+}
+
+// acceptLossOfAllCopies empties every disk, and returns the version from which the epoch that accepts the loss jumps.
+func (c *modelCluster) acceptLossOfAllCopies(p *partition) uint64 {
+	for _, n := range c.nodes {
+		n.restartEmpty()
+	}
+	c.run(3 * time.Second)
+	c.mustCall(newAcceptLoss(p))
+	c.waitUntilHealthy(5 * time.Second)
+	return p.Info.Active.KnownVersion
+}
+
+func TestAcceptedLossPassesAnUnreportedEarlierOne(t *testing.T) {
+	c := newSinglePartitionCluster(t, 3)
+	p := c.getPartition(1)
+	firstVersion := c.acceptLossOfAllCopies(p)
+	if secondVersion := c.acceptLossOfAllCopies(p); secondVersion < firstVersion+ids.LossVersionJump {
+		t.Errorf("the second loss jumps from version %d, expected at least %d", secondVersion, firstVersion+ids.LossVersionJump)
+	}
+}
+
+func TestVersionFloorIsCommittedForEveryPartition(t *testing.T) {
+	const versionFloor = 1 << 50
+	c := newCluster(t, clusterShape{nodeCount: 3, rackCount: 3, partitionCount: 4})
+	c.expectRejection(&wire.AdminRequest{CommitVersionFloor: &wire.CommitVersionFloorRequest{VersionFloor: 1 << 63}}, "the limit")
+	c.mustCall(&wire.AdminRequest{CommitVersionFloor: &wire.CommitVersionFloorRequest{VersionFloor: versionFloor}})
+	c.changeLeader()
+	if slices.ContainsFunc(c.leader.partitions.List(), func(p *partition) bool { return p.KnownVersion != versionFloor }) {
+		t.Errorf("a partition has not recorded version %d", versionFloor)
+	}
+}

@@ -1,0 +1,26 @@
+# Tokens fell or repeated if `accept-loss` closely followed another version jump
+
+## Found by
+
+The project's own review.
+
+## Symptom
+
+After a restore, token 1099514110190 was followed by 1099511627778. After two accepted losses, one token was issued twice.
+
+## Cause
+
+The controller learned of a jump only from the owner's next report. If every copy was lost before that, the next jump started from the old base.
+
+## Fix
+
+`restore` commits its version floor in the controller before it raises any version, also for a test copy.
+An accepted loss in a partition that has had one starts 2^40 above the recorded version, and never below a member's reported one.
+
+## Test
+
+`TestAcceptedLossPassesAnUnreportedEarlierOne`, `TestVersionFloorIsCommittedForEveryPartition`, `TestRestoreCommitsItsVersionFloorFirst`.
+
+## Cost
+
+A new administrative call, which a restore skips if a controller of an earlier release rejects it. A second accepted loss can jump by 2^41.
