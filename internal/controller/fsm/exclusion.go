@@ -13,6 +13,7 @@ import (
 func (r *reconciler) reconcileExclusion(p *partition, report *wire.CopyReport) bool {
 	switch exclusion := p.Info.Exclusion; {
 	case exclusion == nil && report != nil && r.isExclusionDue(p):
+		p.memberReturn.stop()
 		r.proposer.proposeChange(p, &wire.PartitionChange{Exclusion: &wire.Exclusion{Member: p.missingMember}})
 	case exclusion == nil:
 		return false
@@ -33,9 +34,18 @@ func (r *reconciler) isExclusionDue(p *partition) bool {
 		r.queue.hasElapsed(p, p.missingAt, r.policy.SettleDelay)
 }
 
-// hasReturned reports whether member works with the owner of p. One of them must have reported: a new leader, or
-// a restart of the owner, must not end the exclusion that the failover needs.
+// hasReturned reports whether a report that is newer than the exclusion shows that member works with the owner of p.
+// The absence of a complaint is no evidence: a dead owner sends none, and a new process takes its peers to be reachable.
 func (r *reconciler) hasReturned(p *partition, report *wire.CopyReport, member *node) bool {
-	return (report != nil || r.health.isHeard(member)) && r.isOwnerRegistered(p.Info.Active) &&
-		r.health.canAcknowledge(r.getNode(p.Info.Active.Owner), member)
+	isLinked := r.isOwnerRegistered(p.Info.Active) && r.health.canAcknowledge(r.getNode(p.Info.Active.Owner), member)
+	if isLinked && report.GetInfoRevision() >= p.Info.Revision && r.health.isInSync(p, report, member) {
+		return true
+	}
+	// The owner may be cut off from the controller. The member's own report counts once it has had time to miss the owner.
+	memberReport := r.health.findCopy(member, p)
+	if !isLinked || !r.health.isHeard(member) || !memberReport.GetIsCurrent() || memberReport.InfoRevision < p.Info.Revision {
+		p.memberReturn.stop()
+		return false
+	}
+	return member.heardAt-p.memberReturn.start(r.clock.Now()) >= r.policy.SilenceTimeout/2
 }

@@ -45,6 +45,8 @@ type partitionProgress struct {
 	// missingMember is a member that the serving owner has lacked since missingAt, or 0.
 	missingMember uint32
 	missingAt     time.Duration
+	// memberReturn runs while the excluded member reports that it is current, and reaches the owner.
+	memberReturn stopwatch
 	// retryAt is the time before which no automatic plan follows an abandoned one.
 	retryAt time.Duration
 	// load and recentLoad are its owner's smoothed request rate, for splits and for handovers.
