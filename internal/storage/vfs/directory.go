@@ -43,19 +43,33 @@ func OpenDirectory(path string) (*Directory, error) {
 	return &Directory{path: path, lock: lock}, nil
 }
 
-// createDirectory durably creates path and its missing ancestors.
+// createDirectory creates path and its missing ancestors, and makes the name of each durable. It also syncs names that
+// exist, because their creator may not have.
 func createDirectory(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	parent := filepath.Dir(path)
-	if err := createDirectory(parent); err != nil {
+	var status, parentStatus unix.Stat_t
+	if err := unix.Stat(path, &status); err != nil {
 		return err
 	}
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
+	// The kernel resolves "..", so this follows the real ancestors of a symbolic link, up to its file system's root.
+	for ; ; status = parentStatus {
+		path += "/.."
+		err := unix.Stat(path, &parentStatus)
+		if err == nil && (parentStatus.Dev != status.Dev || parentStatus.Ino == status.Ino) {
+			return nil
+		}
+		if err == nil {
+			err = SyncDirectory(path)
+		}
+		if errors.Is(err, fs.ErrPermission) {
+			return nil // A process that may not read an ancestor cannot sync it.
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return SyncDirectory(parent)
 }
 
 // acquireLock locks the file and stores this process's ID in it, for the error that a second process reports.
@@ -116,6 +130,10 @@ func (d *Directory) Open(name string) (File, error) {
 
 // OpenDirect implements FS. Where direct I/O is unsupported, it writes through the page cache and syncs.
 func (d *Directory) OpenDirect(name string) (File, error) {
+	// A file system can also accept directFlags and still read from the page cache.
+	if err := dropCachedPages(d.getPath(name)); err != nil {
+		return nil, err
+	}
 	if directFlags != 0 {
 		file, err := d.openFile(name, directFlags)
 		if !errors.Is(err, unix.EINVAL) {

@@ -3,6 +3,7 @@ package vfs
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
@@ -18,6 +19,19 @@ func IsVolatile(path string) bool {
 	}
 	fileSystemType := uint32(status.Type)
 	return fileSystemType == unix.TMPFS_MAGIC || fileSystemType == unix.RAMFS_MAGIC
+}
+
+// dropCachedPages evicts the clean pages of the file at path. A page whose write has failed counts as clean, although
+// the disk lacks its content.
+func dropCachedPages(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return diskFile{file}.callRetrying("fadvise", func(descriptor int) error {
+		return unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED)
+	})
 }
 
 // Sync uses fdatasync, which unlike fsync commits no journal transaction for a changed modification time.

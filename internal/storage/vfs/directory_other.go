@@ -10,3 +10,6 @@ func IsVolatile(string) bool { return false }
 
 // WriteBack does nothing, because only Linux can write a file back without a sync.
 func (diskFile) WriteBack() error { return nil }
+
+// dropCachedPages does nothing, because only Linux can evict a file from the page cache.
+func dropCachedPages(string) error { return nil }
