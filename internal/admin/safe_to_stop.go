@@ -105,23 +105,51 @@ func (s *stopCheck) checkCluster(ctx context.Context) error {
 	if !isLeadersView(group) {
 		return ErrNoLeader
 	}
-	stopsController := false
-	for _, name := range s.names {
+	var stoppingControllers, stoppingNodes []string
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(s.names))) {
 		isController := slices.ContainsFunc(group.Members, func(m *wire.GroupMemberStatus) bool { return m.Name == name })
 		if !isController && nodes[name] == nil {
 			return fmt.Errorf("%w: %q", ErrUnknownMember, name)
 		}
-		stopsController = stopsController || isController
+		if isController {
+			stoppingControllers = append(stoppingControllers, name)
+		}
+		if nodes[name] != nil {
+			stoppingNodes = append(stoppingNodes, name)
+		}
 	}
 	for _, partition := range replies[1].Partitions {
-		if reason := s.findUnsafeReason(partition, nodes, requestedAt.Sub(s.startedAt)); reason != "" {
+		reason := s.findUnsafeReason(partition, nodes, requestedAt.Sub(s.startedAt))
+		if reason == "" && len(stoppingNodes) > 1 {
+			reason = findMembershipChange(partition, nodes)
+		}
+		if reason != "" {
 			return fmt.Errorf("%w: partition %d %s", ErrUnsafeToStop, partition.Partition, reason)
 		}
 	}
-	if stopsController {
-		return s.checkGroup(ctx, group)
+	if len(stoppingControllers) == 0 {
+		return nil
 	}
-	return nil
+	err := s.checkGroup(ctx, group)
+	if err == nil && len(stoppingControllers) > 1 {
+		// A command that commits after the check can be on those members and on only one other.
+		return fmt.Errorf("%w: the controller survives the loss of only one member's disk: stop %s one at a time",
+			ErrUnsafeToStop, strings.Join(stoppingControllers, " and "))
+	}
+	return err
+}
+
+// findMembershipChange says why partition is about to get other members, which may be two of the named nodes, or returns "".
+func findMembershipChange(partition *wire.PartitionStatus, nodes map[string]*wire.NodeStatus) string {
+	if partition.Change != "" {
+		return fmt.Sprintf("is changing (%s), so only one node can stop", partition.Change)
+	}
+	for _, member := range partition.Members {
+		if nodes[member.Name].GetIsDraining() {
+			return fmt.Sprintf("has a copy on %s, which is draining, so only one node can stop", member.Name)
+		}
+	}
+	return ""
 }
 
 // findUnsafeReason says why partition needs one of the named nodes, or returns "".

@@ -1,0 +1,56 @@
+package admin
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// newHealthyReply answers every call of a check. It has five controller members, and one partition on n1 to n3 of four nodes.
+func newHealthyReply() *wire.AdminReply {
+	reply := &wire.AdminReply{
+		Partitions: []*wire.PartitionStatus{{Partition: 1, Owner: "n1", IsServing: true}},
+		Group:      &wire.GroupReply{IsComplete: true, Status: &wire.GroupStatus{Name: "c1", Leader: "c1"}},
+	}
+	for _, name := range []string{"n1", "n2", "n3", "n4"} {
+		reply.Nodes = append(reply.Nodes, &wire.NodeStatus{Name: name, State: "up"})
+		if name != "n4" {
+			reply.Partitions[0].Members = append(reply.Partitions[0].Members, &wire.MemberStatus{Name: name, IsCurrent: true})
+		}
+	}
+	return reply
+}
+
+func TestSafeToStopCountsDisksThatAreAboutToMatter(t *testing.T) {
+	beginMove := func(reply *wire.AdminReply) { reply.Partitions[0].Change = "drain: copying 240.0 MB to n4" }
+	for name, test := range map[string]struct {
+		change   func(*wire.AdminReply)
+		names    []string
+		expected error
+	}{
+		"owner and spare":         {func(*wire.AdminReply) {}, []string{"n1", "n4", "c2"}, nil},
+		"owner during a move":     {beginMove, []string{"n1", "n1"}, nil},
+		"owner and learner":       {beginMove, []string{"n1", "n4"}, ErrUnsafeToStop},
+		"before a drain's move":   {func(reply *wire.AdminReply) { reply.Nodes[2].IsDraining = true }, []string{"n1", "n4"}, ErrUnsafeToStop},
+		"two of five controllers": {func(*wire.AdminReply) {}, []string{"c2", "c3"}, ErrUnsafeToStop},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			reply := newHealthyReply()
+			group := reply.Group.Status
+			for _, member := range []string{"c1", "c2", "c3", "c4", "c5"} {
+				own := &wire.AdminReply{Group: &wire.GroupReply{IsComplete: true, Status: &wire.GroupStatus{Name: member}}}
+				address := startServer(t, newResponse(t, own))
+				group.Members = append(group.Members, &wire.GroupMemberStatus{Name: member, Address: address, State: "follower", MatchIndex: 1})
+			}
+			group.Members[0].State = "leader"
+			test.change(reply)
+			client := New(Config{Controllers: []string{startServer(t, newResponse(t, reply))}})
+			if err := client.CheckSafeToStop(t.Context(), test.names, time.Minute); !errors.Is(err, test.expected) {
+				t.Errorf("CheckSafeToStop(%q): error %v, expected %v", test.names, err, test.expected)
+			}
+		})
+	}
+}
