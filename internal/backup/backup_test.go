@@ -170,7 +170,7 @@ func TestInterruptedRestoreContinuesWithTheSameBackupOnly(t *testing.T) {
 	interrupted := *file
 	interrupted.footerOffset-- // The read of the last record fails.
 	err := interrupted.Restore(t.Context(), target, file.GetVersionFloor(time.Now()))
-	if count := len(listContent(t, target)); err == nil || count < 2 || count > int(file.RecordCount) {
+	if count := len(listContent(t, target)); !errors.Is(err, ErrIncomplete) || count < 2 || count > int(file.RecordCount) {
 		t.Fatalf("interrupted Restore: error %v with %d records, expected a part of %d", err, count, file.RecordCount)
 	}
 	if err := otherFile.Restore(t.Context(), target, 1); !errors.Is(err, ErrNotEmpty) {
@@ -187,7 +187,7 @@ func TestInterruptedRestoreContinuesWithTheSameBackupOnly(t *testing.T) {
 
 func TestVersionFloorGrowsWithTheBackupsAge(t *testing.T) {
 	summary := Summary{HighestVersion: 7, StartedAt: time.Unix(100, 0)}
-	for seconds, expected := range map[int64]uint64{50: 7 + 1<<40, 100: 7 + 1<<40, 102: 7 + 1<<40 + 2_000_000} {
+	for seconds, expected := range map[int64]uint64{50: 1<<48 + 1<<40, 100: 1<<48 + 1<<40, 102: 1<<48 + 1<<40 + 2_000_000} {
 		if floor := summary.GetVersionFloor(time.Unix(seconds, 0)); floor != expected {
 			t.Errorf("GetVersionFloor at second %d: %d, expected %d", seconds, floor, expected)
 		}

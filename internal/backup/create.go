@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,8 @@ const (
 	maxReadCount = 10
 )
 
+var errIncompleteSource = fmt.Errorf("the cluster has the key %q, so a restore into it is incomplete", markerKey)
+
 // Create writes the records of store's cluster to path, which it replaces atomically.
 // Each partition appears as it was at one version, committed after the call began.
 func Create(ctx context.Context, store fanout.Requester, path string) (Summary, error) {
@@ -29,6 +32,11 @@ func Create(ctx context.Context, store fanout.Requester, path string) (Summary, 
 	}
 	defer w.discard()
 	w.summary.StartedAt = time.Now().UTC().Truncate(time.Microsecond)
+	// A restore can complete before the marker's partition is read, and after the others were.
+	_, err = store.Do(ctx, &api.Request{Operation: api.Operation_OPERATION_GET, Key: []byte(markerKey)})
+	if !errors.Is(err, client.ErrNotFound) {
+		return Summary{}, cmp.Or(err, errIncompleteSource)
+	}
 	w.summary.ClusterID, err = fanout.VisitPartitions(ctx, store, 1, func(send fanout.Sender) error {
 		return copyPartition(send, w)
 	})
@@ -47,7 +55,7 @@ func copyPartition(send fanout.Sender, w *writer) error {
 		return err
 	}
 	if image.records[markerKey] != nil {
-		return fmt.Errorf("the cluster has the key %q, so a restore into it is incomplete", markerKey)
+		return errIncompleteSource
 	}
 	// The fences are read second, so that each is at least as high as it was at the image's version.
 	fences, err := readFences(send)

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
@@ -76,9 +77,28 @@ type writer struct {
 	summary Summary
 }
 
+// resolveTarget returns the path that a rename must replace, so that path then names the new file.
+func resolveTarget(path string) (string, error) {
+	if path == "-" {
+		return "", errors.New(`a backup cannot go to the standard output: name a file, such as "./-"`)
+	}
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return path, nil
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return "", fmt.Errorf("%q cannot be followed to a file: %w", path, err)
+	}
+	if !info.Mode().IsRegular() {
+		return "", fmt.Errorf("%q exists and is not a regular file", path)
+	}
+	return filepath.EvalSymlinks(path)
+}
+
 func createWriter(path string) (*writer, error) {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return nil, fmt.Errorf("%q exists and is not a regular file", path)
+	path, err := resolveTarget(path)
+	if err != nil {
+		return nil, err
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp")
 	if err != nil {

@@ -19,6 +19,11 @@ const (
 	markerKey = "epochkv/restore-in-progress"
 	// versionJump exceeds the number of versions that a partition can have issued after the backup.
 	versionJump = 1 << 40
+	// floorStep is the unit to which a floor rounds the backup's highest version up. It is small enough that
+	// tokens stay below 2^53, and so exact as floating-point numbers, for many successive restores.
+	floorStep = 1 << 48
+	// floorOriginMicroseconds is the start of 2027, which precedes every release.
+	floorOriginMicroseconds = 1_798_761_600_000_000
 
 	maxBatchLength = 8192
 	maxBatchBytes  = 8 << 20
@@ -27,10 +32,15 @@ const (
 // ErrNotEmpty reports a cluster that holds anything but an incomplete restore of the same backup.
 var ErrNotEmpty = errors.New("the cluster is not empty")
 
+// ErrIncomplete reports a restore that has failed after it may have changed the cluster.
+var ErrIncomplete = errors.New("the restore is incomplete, and continues if repeated")
+
 // GetVersionFloor returns a version that the backup's cluster has not reached at the time now. It grows by one each
-// microsecond, so that it also stays ahead of a cluster into which the same backup was restored earlier.
+// microsecond, and is the same for all backups of a cluster, so that it also stays ahead of each earlier restore of one.
 func (s Summary) GetVersionFloor(now time.Time) uint64 {
-	return s.HighestVersion + versionJump + uint64(max(0, now.Sub(s.StartedAt).Microseconds()))
+	origin := min(floorOriginMicroseconds, s.StartedAt.UnixMicro())
+	elapsed := max(now.UnixMicro(), s.StartedAt.UnixMicro()) - origin
+	return (s.HighestVersion/floorStep+1)*floorStep + versionJump + uint64(elapsed)
 }
 
 // Restore writes the backup's records into store's empty cluster, all of whose later versions exceed versionFloor.
@@ -46,14 +56,14 @@ func (f *File) Restore(ctx context.Context, store *client.Client, versionFloor u
 	}
 	if !isContinued {
 		if _, err := store.Put(ctx, markerKey, []byte(checksum), client.IfAbsent()); err != nil {
-			return fmt.Errorf("create key %q: %w", markerKey, err)
+			return fmt.Errorf("%w: create key %q: %w", ErrIncomplete, markerKey, err)
 		}
 	}
 	if err := f.writeRecords(ctx, store); err != nil {
 		return err
 	}
 	if _, err := store.Delete(ctx, markerKey); err != nil && !errors.Is(err, client.ErrNotFound) {
-		return fmt.Errorf("every record is restored, but key %q may remain: %w", markerKey, err)
+		return fmt.Errorf("%w: every record is restored, but key %q may remain: %w", ErrIncomplete, markerKey, err)
 	}
 	return nil
 }
@@ -88,7 +98,7 @@ func raiseVersions(ctx context.Context, store fanout.Requester, versionFloor uin
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("raise versions above %d: %w", versionFloor, err)
+		return fmt.Errorf("%w: raise versions above %d: %w", ErrIncomplete, versionFloor, err)
 	}
 	return nil
 }
@@ -109,7 +119,7 @@ func (f *File) writeRecords(ctx context.Context, store fanout.Requester) error {
 		err = writeBatch(ctx, store, batch)
 	}
 	if err != nil {
-		return fmt.Errorf("the restore is incomplete, and continues if repeated: %w", err)
+		return fmt.Errorf("%w: %w", ErrIncomplete, err)
 	}
 	return nil
 }
