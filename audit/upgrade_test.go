@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -149,8 +150,21 @@ func TestRollingUpgradeAndDowngradeFailNoRequest(t *testing.T) {
 			release := buildRelease(t, clusterVersion)
 			t.Run("released clients", func(t *testing.T) { testRollingUpgrade(t, release, current, release) })
 			t.Run("current clients", func(t *testing.T) { testRollingUpgrade(t, release, current, current) })
+			if clusterVersion == 1 {
+				t.Run("awaited restore", func(t *testing.T) { testAwaitedRestoreIsRejected(t, release) })
+			}
 			t.Run("snapshots", func(t *testing.T) { testSnapshotsBetweenVersions(t, release, current) })
 		})
+	}
+}
+
+// testAwaitedRestoreIsRejected repeats a cluster's bootstrap with a flag that release would ignore.
+func testAwaitedRestoreIsRejected(t *testing.T, release programs) {
+	r := &rollout{cluster: startCustomCluster(t, release.epochkv, nil)}
+	requireSuccess(t, r.runCurrentCommand(t, nil, "bootstrap", "--partitions=4"))
+	err := r.runCurrentCommand(t, nil, "bootstrap", "--partitions=4", "--await-restore")
+	if err == nil || !strings.Contains(err.Error(), "too old for --await-restore") {
+		t.Errorf("bootstrap --await-restore: error %v, expected a rejection", err)
 	}
 }
 

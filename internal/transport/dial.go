@@ -24,6 +24,8 @@ type Dialer struct {
 	ExpectedMemberName string
 	ExpectedAddress    string
 	ExpectedClusterID  uint64
+	// MinProtocolVersion, if set, makes a server that does not speak that version reject the connection.
+	MinProtocolVersion uint32
 	// ReturnAddress, if set, asks the server to send its messages for that address on the connection.
 	ReturnAddress string
 	// UserTimeout, if positive, fails a connection whose sent data stays unacknowledged for that long. It needs Linux.

@@ -17,7 +17,8 @@ const greetingVersion = 2
 // NewHello returns the first frame of the Dialer's connections.
 func (d Dialer) NewHello() *api.Hello {
 	return &api.Hello{
-		ProtocolVersion: api.ProtocolVersion, MaxProtocolVersion: api.MaxProtocolVersion, MemberName: d.MemberName,
+		ProtocolVersion: max(api.ProtocolVersion, d.MinProtocolVersion), MaxProtocolVersion: api.MaxProtocolVersion,
+		MemberName:         d.MemberName,
 		ExpectedMemberName: d.ExpectedMemberName, ExpectedAddress: d.ExpectedAddress, ExpectedClusterId: d.ExpectedClusterID,
 		ReturnAddress: d.ReturnAddress,
 	}
