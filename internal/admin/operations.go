@@ -121,7 +121,7 @@ func (c *Client) changePartition(ctx context.Context, partition uint64, request 
 			}
 		}
 		if !isSuccess {
-			return "", fmt.Errorf("the change of partition %d was superseded by another", partition)
+			return "", UnfinishedError{fmt.Errorf("the change of partition %d was superseded by another", partition)}
 		}
 		return "", nil
 	})
@@ -159,7 +159,7 @@ func (c *Client) changeNode(ctx context.Context, request, pollRequest *wire.Admi
 		case err != nil || isDone(status):
 			return "", err
 		case !status.IsDraining && !status.IsRemoved:
-			return "", fmt.Errorf("the drain of node %q was cancelled", status.Name)
+			return "", UnfinishedError{fmt.Errorf("the drain of node %q was cancelled, and moved copies stay moved", status.Name)}
 		}
 		return fmt.Sprintf("copies left on %s: %d", status.Name, status.CopyCount), nil
 	})

@@ -42,7 +42,7 @@ The backup holds every write acknowledged before it began. The keys of one {tag}
 			if err != nil {
 				return err
 			}
-			return g.printBackup(command, "saved", newBackupOutput(summary))
+			return printBackup(command, g.printWriteResult, "saved", newBackupOutput(summary))
 		},
 	}
 }
@@ -54,8 +54,8 @@ func newBackupOutput(summary backup.Summary) *backupOutput {
 	}
 }
 
-func (g *globals) printBackup(command *cobra.Command, action string, result *backupOutput) error {
-	return g.printResult(command, result, func(output io.Writer) {
+func printBackup(command *cobra.Command, printResult resultPrinter, action string, result *backupOutput) error {
+	return printResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "%s %d records (%d leases) of cluster %s, from %s\n",
 			action, result.RecordCount, result.LeaseCount, result.ClusterID, result.StartedAt.Format(time.RFC3339))
 		if result.VersionFloor != 0 {

@@ -25,7 +25,10 @@ func newShell(t *testing.T) *shell {
 	return &shell{cluster, t, map[string]string{"EPOCHKV_ENDPOINTS": strings.Join(cluster.ListEndpoints(), ",")}}
 }
 
-func (s *shell) lookupEnv(name string) (string, bool) { return s.environment[name], true }
+func (s *shell) lookupEnv(name string) (string, bool) {
+	value, isSet := s.environment[name]
+	return value, isSet
+}
 
 // run returns the standard output, followed by the standard error.
 func (s *shell) run(expectedStatus int, input string, arguments ...string) string {

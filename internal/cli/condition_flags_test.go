@@ -27,3 +27,20 @@ func TestConditionFlagsAreEnforcedOrRejected(t *testing.T) {
 func TestTransactionScriptInUTF16(t *testing.T) {
 	expectText(t, newShell(t).run(0, "\xff\xfeg\x00e\x00t\x00 \x00a\x00", "txn"), "a\t0\t\n")
 }
+
+func TestEmptyConditionVariableIsRejected(t *testing.T) {
+	s := newShell(t)
+	for _, name := range []string{"EPOCHKV_IF_VERSION", "EPOCHKV_LEASE_TOKEN", "EPOCHKV_IDEMPOTENCY_KEY"} {
+		s.environment[name] = ""
+		s.run(2, "", "put", "key", "value")
+		delete(s.environment, name)
+	}
+	s.environment["EPOCHKV_OUTPUT"] = ""
+	s.run(4, "", "get", "key")
+}
+
+func TestTransactionLiteralMustBeUTF8(t *testing.T) {
+	if output := newShell(t).run(2, "if-absent \"caf\xe9\"", "txn"); !strings.Contains(output, "not UTF-8") {
+		t.Errorf("output %q, expected that it names the encoding", output)
+	}
+}

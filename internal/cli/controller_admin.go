@@ -127,7 +127,7 @@ func (g *globals) printGroup(command *cobra.Command, group *wire.GroupStatus) er
 		result.Controllers = append(result.Controllers, controllerHealth{member.Name, member.Address, member.State})
 		rows = append(rows, member.Name+"\t"+member.Address+"\t"+member.State)
 	}
-	return g.printResult(command, result, func(output io.Writer) {
+	return g.printWriteResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "cluster %s\n", result.ClusterID)
 		printTable(output, "CONTROLLER\tADDRESS\tSTATE", rows)
 	})

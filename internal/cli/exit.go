@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/admin"
+	"github.com/epochkv/epochkv/internal/backup"
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/storage/snapshot"
 	"github.com/epochkv/epochkv/internal/storage/wal"
@@ -48,7 +49,7 @@ func getExitStatus(err error) int {
 	switch {
 	case errors.As(err, new(host.PermanentError)), errors.Is(err, wal.ErrNewerFormat), errors.Is(err, snapshot.ErrNewerFormat):
 		return exitPermanent
-	case errors.Is(err, client.ErrUnknown), errors.As(err, new(admin.UnfinishedError)):
+	case errors.Is(err, client.ErrUnknown), errors.As(err, new(admin.UnfinishedError)), errors.Is(err, backup.ErrIncomplete):
 		return exitUnknown
 	case errors.Is(err, client.ErrConditionFailed), errors.Is(err, client.ErrLeaseHeld), errors.Is(err, client.ErrLeaseLost):
 		return exitConditionFailed

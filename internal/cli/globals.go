@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -118,6 +121,9 @@ func (g *globals) withTimeout(command *cobra.Command) (context.Context, context.
 	return context.WithTimeout(command.Context(), g.timeout)
 }
 
+// resultPrinter is printResult or printWriteResult.
+type resultPrinter func(command *cobra.Command, result any, printText func(io.Writer)) error
+
 // printResult writes result as one line of JSON if --output is json. Otherwise it calls printText.
 func (g *globals) printResult(command *cobra.Command, result any, printText func(io.Writer)) error {
 	output := &checkedWriter{writer: command.OutOrStdout()}
@@ -132,6 +138,9 @@ func (g *globals) printResult(command *cobra.Command, result any, printText func
 
 // printWriteResult is printResult for a write that has applied, so its failure must not cause exitNotApplied.
 func (g *globals) printWriteResult(command *cobra.Command, result any, printText func(io.Writer)) error {
+	brokenPipes := make(chan os.Signal, 1)
+	signal.Notify(brokenPipes, syscall.SIGPIPE) // Otherwise a closed pipe ends the process.
+	defer signal.Stop(brokenPipes)
 	if err := g.printResult(command, result, printText); err != nil {
 		return withExitStatus(exitUnknown, fmt.Errorf("the request has succeeded, but its result is lost: %w", err))
 	}

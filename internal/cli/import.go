@@ -25,7 +25,7 @@ const importHelp = `Copy the keys in the output of "etcdctl get -w json" to the 
 
 The whole input is checked before the first write. Keys with an etcd lease are skipped. A key that exists with the same
 value is left alone, so an interrupted import can be repeated. One with another value ends the import with exit status 3,
-unless --overwrite is set. After a failure, the keys that were written remain.`
+unless --overwrite is set. After a failure, the keys that were written remain, and the exit status is 3 or 5.`
 
 // These bound the writes in flight.
 const (
@@ -153,6 +153,7 @@ func (r *etcdRange) validate() error {
 // importRecords stops at the first failure, and returns the number of acknowledged writes.
 func importRecords(ctx context.Context, store *client.Client, records []etcdRecord, overwrites bool) (int, error) {
 	var writtenCount atomic.Int64
+	var hasUnknownWrite atomic.Bool
 	budget := semaphore.NewWeighted(maxImportWriteBytes)
 	writers, ctx := errgroup.WithContext(ctx)
 	for _, record := range records {
@@ -164,6 +165,9 @@ func importRecords(ctx context.Context, store *client.Client, records []etcdReco
 		writers.Go(func() error {
 			defer budget.Release(weight)
 			isWritten, err := importRecord(ctx, store, string(record.Key), record.Value, overwrites)
+			if errors.Is(err, client.ErrUnknown) {
+				hasUnknownWrite.Store(true)
+			}
 			if err != nil {
 				return fmt.Errorf("key %.80q: %w", record.Key, err)
 			}
@@ -174,6 +178,9 @@ func importRecords(ctx context.Context, store *client.Client, records []etcdReco
 		})
 	}
 	err := writers.Wait()
+	if err != nil && getExitStatus(err) != exitConditionFailed && (writtenCount.Load() > 0 || hasUnknownWrite.Load()) {
+		err = withExitStatus(exitUnknown, err)
+	}
 	return int(writtenCount.Load()), err
 }
 

@@ -82,7 +82,7 @@ func newLeaseReleaseCommand(g *globals) *cobra.Command {
 		Example: `  epochkv lease release jobs/7 --token 41`,
 		Args:    requireArguments("KEY"),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return g.endLease(command, arguments[0], client.OpRelease(arguments[0], token))
+			return g.releaseLease(command, arguments[0], token)
 		},
 	}
 	addTokenFlag(command, &token)
@@ -117,7 +117,7 @@ The holder learns of it only at its next renewal. Until then, only the fencing t
 			case len(arguments) == 0:
 				return newUsageError("missing KEY or --holder")
 			default:
-				return g.endLease(command, arguments[0], client.OpRevoke(arguments[0]))
+				return g.withClient(g.revokeLease)(command, arguments)
 			}
 		},
 	}
@@ -154,13 +154,36 @@ func (g *globals) startTTL(command *cobra.Command, key string, operation client.
 	return g.printLease(command, result)
 }
 
-// endLease executes a release or a revocation. Its answer does not describe the lease, so a read comes first.
-func (g *globals) endLease(command *cobra.Command, key string, operation client.Operation) error {
+// revokeLease revokes the lease that it has read and prints, and starts again if that lease has ended meanwhile.
+func (g *globals) revokeLease(command *cobra.Command, store *client.Client, key string) error {
+	ctx, cancel := g.withTimeout(command)
+	defer cancel()
+	for {
+		lease, err := store.Get(ctx, key)
+		if err != nil {
+			return fmt.Errorf("key %.100q: %w", key, err)
+		}
+		if lease.Token == 0 {
+			return fmt.Errorf("key %.100q: %w: it is no lease (version %d)", key, client.ErrConditionFailed, lease.Version)
+		}
+		result, err := store.RevokeLease(ctx, key, client.WithToken(lease.Token))
+		if err == nil {
+			lease.Version, lease.Epoch = result.Version, result.Epoch
+			return g.printLease(command, lease)
+		}
+		if !errors.Is(err, client.ErrLeaseLost) {
+			return fmt.Errorf("key %.100q: %w", key, err)
+		}
+	}
+}
+
+// releaseLease reads the lease first, because the answer to a release does not describe it.
+func (g *globals) releaseLease(command *cobra.Command, key string, token uint64) error {
 	lease, err := g.execute(command, key, client.OpGet(key))
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return err
 	}
-	result, err := g.execute(command, key, operation)
+	result, err := g.execute(command, key, client.OpRelease(key, token))
 	if err != nil {
 		return err
 	}

@@ -123,7 +123,7 @@ func (g *globals) printNode(command *cobra.Command, node *wire.NodeStatus, err e
 		return err
 	}
 	result := newNodeResult(node)
-	return g.printResult(command, result, func(output io.Writer) { printNodeTable(output, result) })
+	return g.printWriteResult(command, result, func(output io.Writer) { printNodeTable(output, result) })
 }
 
 func newNodeResult(node *wire.NodeStatus) nodeResult {

@@ -46,7 +46,7 @@ func newPartitionListCommand(g *globals) *cobra.Command {
 			ctx, cancel := g.withTimeout(command)
 			defer cancel()
 			partitions, err := client.ListPartitions(ctx)
-			return g.printPartitions(command, partitions, err)
+			return printPartitions(command, g.printResult, partitions, err)
 		}),
 	}
 }
@@ -60,7 +60,7 @@ func newPartitionLocateCommand(g *globals) *cobra.Command {
 			ctx, cancel := g.withTimeout(command)
 			defer cancel()
 			partition, err := client.LocatePartition(ctx, []byte(arguments[0]))
-			return g.printPartition(command, partition, err)
+			return printPartition(command, g.printResult, partition, err)
 		}),
 	}
 }
@@ -79,7 +79,7 @@ A node without a copy gets one first, in place of a member. Balancing leaves the
 				return newUsageError("--to is missing: expected a node ID")
 			}
 			partition, err := client.MovePartition(command.Context(), id, destination, g.getWait(command))
-			return g.printPartition(command, partition, err)
+			return printPartition(command, g.printWriteResult, partition, err)
 		}),
 	}
 	command.Flags().StringVar(&destination, "to", "", "ID of the new owner")
@@ -93,7 +93,7 @@ func newPartitionSplitCommand(g *globals) *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: g.withPartitionID(func(command *cobra.Command, client *admin.Client, id uint64) error {
 			children, err := client.SplitPartition(command.Context(), id, g.getWait(command))
-			return g.printPartitions(command, children, err)
+			return printPartitions(command, g.printWriteResult, children, err)
 		}),
 	}
 }
@@ -109,7 +109,7 @@ Epochs jump by 2^20 and versions by 2^40, so that no earlier version or fencing 
 		Args: cobra.ExactArgs(1),
 		RunE: g.withPartitionID(func(command *cobra.Command, client *admin.Client, id uint64) error {
 			partition, err := client.AcceptLoss(command.Context(), id, g.getWait(command))
-			return g.printPartition(command, partition, err)
+			return printPartition(command, g.printWriteResult, partition, err)
 		}),
 	}
 }
@@ -126,16 +126,16 @@ func (g *globals) withPartitionID(run func(*cobra.Command, *admin.Client, uint64
 }
 
 // printPartition prints partition, or returns err if it is not nil.
-func (g *globals) printPartition(command *cobra.Command, partition *wire.PartitionStatus, err error) error {
+func printPartition(command *cobra.Command, printResult resultPrinter, partition *wire.PartitionStatus, err error) error {
 	if err != nil {
 		return err
 	}
 	result := newPartitionResult(partition)
-	return g.printResult(command, result, func(output io.Writer) { printPartitionTable(output, result) })
+	return printResult(command, result, func(output io.Writer) { printPartitionTable(output, result) })
 }
 
 // printPartitions prints partitions, or returns err if it is not nil.
-func (g *globals) printPartitions(command *cobra.Command, partitions []*wire.PartitionStatus, err error) error {
+func printPartitions(command *cobra.Command, printResult resultPrinter, partitions []*wire.PartitionStatus, err error) error {
 	if err != nil {
 		return err
 	}
@@ -143,7 +143,7 @@ func (g *globals) printPartitions(command *cobra.Command, partitions []*wire.Par
 	for index, partition := range partitions {
 		results[index] = newPartitionResult(partition)
 	}
-	return g.printResult(command, results, func(output io.Writer) { printPartitionTable(output, results...) })
+	return printResult(command, results, func(output io.Writer) { printPartitionTable(output, results...) })
 }
 
 func newPartitionResult(partition *wire.PartitionStatus) partitionResult {

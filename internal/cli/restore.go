@@ -74,7 +74,7 @@ func (r *restoreFlags) runRestore(command *cobra.Command, arguments []string) er
 	defer file.Close()
 	result := newBackupOutput(file.Summary)
 	if r.isCheckOnly {
-		return r.printBackup(command, "verified", result)
+		return printBackup(command, r.printResult, "verified", result)
 	}
 	controller, err := r.newAdminClient()
 	if err != nil {
@@ -83,7 +83,7 @@ func (r *restoreFlags) runRestore(command *cobra.Command, arguments []string) er
 	if err := r.restoreFile(command, controller, file, result); err != nil {
 		return err
 	}
-	return r.printBackup(command, "restored", result)
+	return printBackup(command, r.printWriteResult, "restored", result)
 }
 
 // restoreFile takes the steps that the cluster's restore phase leaves, and adds them to result.
@@ -133,7 +133,11 @@ func (r *restoreFlags) restoreFile(command *cobra.Command, controller *admin.Cli
 		r.leaseDelay = cmp.Or(file.LongestTTL, api.DefaultTTL) // A lock that was free during the backup can be held now.
 	}
 	result.LeaseDelayMs = new(uint64((r.leaseDelay + time.Millisecond - 1).Milliseconds()))
-	return file.DeclareSuccessor(call, r.predecessors, *result.LeaseDelayMs)
+	err = file.DeclareSuccessor(call, r.predecessors, *result.LeaseDelayMs)
+	if err != nil && result.VersionFloor != 0 {
+		return fmt.Errorf("%w: %w", backup.ErrIncomplete, err)
+	}
+	return err
 }
 
 // commitVersionFloor tells the controller versionFloor before any partition uses it. An earlier release rejects the call.

@@ -160,15 +160,17 @@ func ignoreEnvironment(command *cobra.Command, flagNames ...string) {
 	}
 }
 
-// applyEnvironment sets each flag that the command line omits from its non-empty EPOCHKV_* variable.
+// applyEnvironment sets each flag that the command line omits from its EPOCHKV_* variable. An empty
+// variable counts as unset, except for a condition, which rejects it.
 func applyEnvironment(flags *pflag.FlagSet, lookupEnv func(string) (string, bool)) error {
 	var errs []error
 	flags.VisitAll(func(flag *pflag.Flag) {
 		name := environmentPrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
-		value, _ := lookupEnv(name)
+		value, isSet := lookupEnv(name)
+		_, isCondition := flag.Value.(*conditionValue)
 		isExempt := flag.Annotations[cobra.FlagSetByCobraAnnotation] != nil ||
 			flag.Annotations[noEnvironmentAnnotation] != nil
-		if flag.Changed || value == "" || isExempt {
+		if flag.Changed || !isSet || value == "" && !isCondition || isExempt {
 			return
 		}
 		if err := flags.Set(flag.Name, value); err != nil {

@@ -152,6 +152,9 @@ func splitWords(line string) (words []string, err error) {
 			if err != nil {
 				return nil, fmt.Errorf("%.40q is not a complete string literal", line)
 			}
+			if !utf8.ValidString(literal) { // Unquote would replace such bytes with U+FFFD.
+				return nil, fmt.Errorf(`the string literal %.40q is not UTF-8: save the script as UTF-8, or write bytes as \xNN`, literal)
+			}
 			word, _ = strconv.Unquote(literal) // QuotedPrefix has validated it.
 			length = len(literal)
 			if rest := line[length:]; rest != "" && strings.IndexFunc(rest, unicode.IsSpace) != 0 {

@@ -51,10 +51,14 @@ In JSON, the last event of each batch has a cursor, from which a later watch can
 			}
 			defer watcher.Close()
 			err = g.printEvents(command, watcher, eventLimit)
-			if command.Context().Err() != nil && errors.Is(err, command.Context().Err()) {
+			switch {
+			case command.Context().Err() == nil || !errors.Is(err, command.Context().Err()):
+				return err
+			case eventLimit > 0:
+				return fmt.Errorf("interrupted before event %d: %w", eventLimit, err)
+			default:
 				return nil
 			}
-			return err
 		},
 	}
 	command.Flags().BoolVar(&options.Prefix, "prefix", false, "watch every key that starts with KEY")
