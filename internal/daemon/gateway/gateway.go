@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -70,13 +71,29 @@ func New(config Config) *Gateway {
 	return g
 }
 
+// connectionKey is for the net.Conn of an HTTP request.
+type connectionKey struct{}
+
+// WithConnection is the http.Server.ConnContext of a server that has a Gateway among its handlers.
+func WithConnection(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+// getHTTPConnection returns nil if the server does not use WithConnection.
+func getHTTPConnection(ctx context.Context) net.Conn {
+	connection, _ := ctx.Value(connectionKey{}).(net.Conn)
+	return connection
+}
+
 // ServeHTTP dispatches without an http.ServeMux, which would clean the path and so change the key.
 func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if !strings.HasPrefix(request.URL.Path, pathPrefix) {
 		g.config.Fallback.ServeHTTP(writer, request)
 		return
 	}
-	ctx := g.withSender(request.Context(), request.TLS, getHTTPClassifier(request.Context()))
+	connection := getHTTPConnection(request.Context())
+	ctx := g.withSender(request.Context(), request.TLS, pacedconn.FindClassifier(connection),
+		newArrival(pacedconn.FindMonitor(connection)))
 	if err := g.serveAPI(ctx, writer, request); err != nil {
 		writeFailure(writer, err)
 	}

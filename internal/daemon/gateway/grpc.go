@@ -38,8 +38,9 @@ const (
 	prefaceTimeout     = 10 * time.Second
 	// minPingInterval lets clients use keepalive pings to find a dead node. gRPC's default would disconnect them.
 	minPingInterval = time.Second
-	// pingTimeout is long because the server's pings are only heartbeats for proxies. A paused client keeps its streams.
-	pingTimeout = 2 * time.Hour
+	// pingTimeout closes a silent connection long before api.IdempotencyRetention, after which a write that TCP still
+	// retransmits on it would apply again. A client that pauses for a shorter time keeps its streams.
+	pingTimeout = 2 * time.Minute
 	// windowBytes fixes the flow-control windows. To size them itself, gRPC would answer each request with a ping, which
 	// costs a write and a read. See journal/gateway-speed.md.
 	windowBytes = 1 << 20
@@ -73,6 +74,7 @@ func (g *Gateway) NewGRPCServer() *grpc.Server {
 		grpc.ConnectionTimeout(prefaceTimeout),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: g.config.HeartbeatInterval, Timeout: pingTimeout}),
+		grpc.InTapHandle(recordArrival),
 		grpc.UnaryInterceptor(g.interceptUnary),
 		grpc.StreamInterceptor(g.interceptStream),
 	)
@@ -95,6 +97,7 @@ type connectionInfo struct {
 	state      *tls.ConnectionState
 	responses  *responsePool
 	classifier *pacedconn.Classifier
+	monitor    pacedconn.Monitor
 }
 
 func (*connectionInfo) AuthType() string { return "established" }
@@ -105,7 +108,9 @@ func (c establishedCredentials) ServerHandshake(connection net.Conn) (net.Conn, 
 		state = new(secured.ConnectionState())
 	}
 	counted := newCountedConn(connection, c.buffers, c.input, getCertificateName(state))
-	return counted, &connectionInfo{state, &counted.responses, pacedconn.FindClassifier(connection)}, nil
+	return counted, &connectionInfo{
+		state, &counted.responses, pacedconn.FindClassifier(connection), pacedconn.FindMonitor(connection),
+	}, nil
 }
 
 func getConnectionInfo(ctx context.Context) *connectionInfo {
@@ -116,8 +121,15 @@ func getConnectionInfo(ctx context.Context) *connectionInfo {
 // interceptUnary ends a call shortly before its deadline, so that the caller learns whether its write can have applied.
 func (g *Gateway) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	connection := getConnectionInfo(ctx)
-	ctx = g.withSender(ctx, connection.state, connection.classifier)
 	pool := g.pools.getPool(strings.TrimPrefix(info.FullMethod, storeMethodPrefix))
+	started := getStreamStart(ctx)
+	timeout := g.getDefaultTimeout(pool)
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = deadline.Sub(started.readAt)
+		timeout = max(timeout-min(timeout/10, maxDeadlineMargin), time.Nanosecond)
+	}
+	ctx, cancel := withCallTimeout(g.withSender(ctx, connection.state, connection.classifier, started.arrival), timeout)
+	defer cancel()
 	if message, isStoreMessage := request.(host.Message); isStoreMessage {
 		reserved, err := pool.reserveCall(ctx, message.SizeVT())
 		if err != nil {
@@ -130,11 +142,6 @@ func (g *Gateway) interceptUnary(ctx context.Context, request any, info *grpc.Un
 		if pool == g.pools.waiting {
 			defer g.scheduleHeader(ctx).Stop()
 		}
-	}
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/10, maxDeadlineMargin)))
-		defer cancel()
 	}
 	response, err := handler(ctx, request)
 	if message, isStoreMessage := response.(host.Message); isStoreMessage && err == nil {
@@ -157,7 +164,7 @@ func (g *Gateway) scheduleHeader(ctx context.Context) *time.Timer {
 
 func (g *Gateway) interceptStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 	connection := getConnectionInfo(stream.Context())
-	ctx := g.withSender(stream.Context(), connection.state, connection.classifier)
+	ctx := g.withSender(stream.Context(), connection.state, connection.classifier, getStreamStart(stream.Context()).arrival)
 	release, err := reserve(ctx, &g.pools.waiting.calls, 1)
 	if err != nil {
 		return g.toStatusError(ctx, info.FullMethod, err)

@@ -101,17 +101,17 @@ func (g *Gateway) serveAPI(ctx context.Context, writer http.ResponseWriter, requ
 	if len(query["timeout"]) > 1 {
 		return newInvalidError("timeout is given more than once")
 	}
+	pool := g.pools.getPool(g.routes[request.URL.Path].methodName)
+	timeout := g.getDefaultTimeout(pool)
 	if query.Has("timeout") {
-		timeout, err := time.ParseDuration(query.Get("timeout"))
+		timeout, err = time.ParseDuration(query.Get("timeout"))
 		if err != nil || timeout <= 0 {
 			return newInvalidError("timeout %q is not a positive duration such as 2s", query.Get("timeout"))
 		}
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, timeout)
-		defer cancel()
 		query.Del("timeout")
 	}
-	pool := g.pools.getPool(g.routes[request.URL.Path].methodName)
+	ctx, cancel := withCallTimeout(ctx, timeout)
+	defer cancel()
 	release, err := reserve(ctx, &pool.calls, 1)
 	if err != nil {
 		return err

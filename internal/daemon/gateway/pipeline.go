@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/limiter"
 )
 
@@ -87,11 +89,14 @@ func (p *pipeline) receiveCalls() error {
 		if err := p.addUnfinished(len(message.Requests)); err != nil {
 			return err
 		}
+		sender := getSender(p.stream.Context())
+		sender.arrival = newArrival(sender.arrival.monitor)
+		timeout := min(cmp.Or(toDuration(message.TimeoutMs), client.DefaultRequestTimeout), client.DefaultRequestTimeout)
 		for index, call := range message.Requests {
 			if index%callsPerWait == callsPerWait-1 {
 				waitForNextTurn(p.stream.Context(), call.Renew != nil)
 			}
-			if err := p.startCall(call, toDuration(message.TimeoutMs)); err != nil {
+			if err := p.startCall(call, sender.arrival.earliestTime.Add(timeout)); err != nil {
 				p.finishCall(call.Id, nil, err)
 			}
 		}
@@ -108,7 +113,7 @@ func (p *pipeline) addUnfinished(callCount int) error {
 }
 
 // startCall leads to finishCall unless it returns an error.
-func (p *pipeline) startCall(call *api.PipelineRequest_Call, timeout time.Duration) error {
+func (p *pipeline) startCall(call *api.PipelineRequest_Call, deadline time.Time) error {
 	if (call.Get == nil) == (call.Renew == nil) {
 		return newInvalidError("call %d must set exactly one of get and renew", call.Id)
 	}
@@ -120,6 +125,10 @@ func (p *pipeline) startCall(call *api.PipelineRequest_Call, timeout time.Durati
 	}
 	if err := forwarded.prepareRequest(ctx); err != nil {
 		return err
+	}
+	timeout := time.Until(deadline)
+	if timeout <= 0 {
+		return errCallExpired
 	}
 	reserved, err := pool.reserveCall(ctx, call.SizeVT())
 	if err != nil {

@@ -21,6 +21,7 @@ type senderContext struct {
 	denial     error
 	connection *pacedconn.Classifier
 	shedder    *Shedder
+	arrival    arrival
 }
 
 type senderKey struct{}
@@ -34,9 +35,11 @@ func (s *senderContext) Value(key any) any {
 
 // withSender returns the context of a call that arrived on connection, whose state is nil for plaintext.
 func (g *Gateway) withSender(ctx context.Context, state *tls.ConnectionState,
-	connection *pacedconn.Classifier,
+	connection *pacedconn.Classifier, arrived arrival,
 ) context.Context {
-	s := &senderContext{Context: ctx, name: getCertificateName(state), connection: connection, shedder: g.config.Shedder}
+	s := &senderContext{
+		Context: ctx, name: getCertificateName(state), connection: connection, shedder: g.config.Shedder, arrival: arrived,
+	}
 	if g.config.Authenticate != nil {
 		s.caller, s.denial = g.config.Authenticate(state)
 	}
@@ -60,7 +63,7 @@ func getSenderName(ctx context.Context) string {
 }
 
 // authorize is the one check that every call passes before it is forwarded. It returns an error if the sender must not
-// send request, or if the node sheds it. It sets the scope of request.
+// send request, if the node sheds it, or if it is a write that its sender may have given up. It sets the scope of request.
 func authorize(ctx context.Context, request *api.Request) error {
 	sender, exists := ctx.Value(senderKey{}).(*senderContext)
 	if !exists {
@@ -73,12 +76,18 @@ func authorize(ctx context.Context, request *api.Request) error {
 	if denial != nil {
 		return fmt.Errorf("%w: %s", client.ErrPermissionDenied, denial.Error())
 	}
-	return sender.shedder.admitRequest(request, sender.connection)
+	if err := sender.shedder.admitRequest(request, sender.connection); err != nil || !request.IsWrite() {
+		return err
+	}
+	return sender.arrival.checkWrite(ctx, request)
 }
+
+// getSender requires a context that derives from withSender.
+func getSender(ctx context.Context) *senderContext { return ctx.Value(senderKey{}).(*senderContext) }
 
 // waitForNextTurn makes the rest of a message with many calls queue like further input of its connection.
 func waitForNextTurn(ctx context.Context, isRenewal bool) {
-	sender := ctx.Value(senderKey{}).(*senderContext)
+	sender := getSender(ctx)
 	class := sender.connection.GetClass()
 	if isRenewal {
 		class = pacedconn.ClassPriority

@@ -1,9 +1,7 @@
 package gateway
 
 import (
-	"context"
 	"errors"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -107,20 +105,4 @@ func (s *Shedder) checkDelay(request *api.Request, now, delay time.Duration) adm
 		s.rejectedAt.Store(int64(now))
 	}
 	return rejection
-}
-
-// classifierKey is for the *pacedconn.Classifier of an HTTP connection.
-type classifierKey struct{}
-
-// WithConnection is the http.Server.ConnContext of a server that has a Gateway among its handlers.
-func WithConnection(ctx context.Context, connection net.Conn) context.Context {
-	return context.WithValue(ctx, classifierKey{}, pacedconn.FindClassifier(connection))
-}
-
-func getHTTPClassifier(ctx context.Context) *pacedconn.Classifier {
-	classifier, exists := ctx.Value(classifierKey{}).(*pacedconn.Classifier)
-	if !exists {
-		return &pacedconn.Classifier{}
-	}
-	return classifier
 }

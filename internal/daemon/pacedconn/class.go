@@ -44,12 +44,8 @@ func (c *Classifier) getClassifier() *Classifier { return c }
 // FindClassifier returns the Classifier of connection, or of the connection below its NetConn methods.
 // For a connection without a Poller it returns one that has no effect.
 func FindClassifier(connection net.Conn) *Classifier {
-	switch layer := connection.(type) {
-	case interface{ getClassifier() *Classifier }:
+	if layer, exists := FindLayer[interface{ getClassifier() *Classifier }](connection); exists {
 		return layer.getClassifier()
-	case interface{ NetConn() net.Conn }:
-		return FindClassifier(layer.NetConn())
-	default:
-		return &Classifier{}
 	}
+	return &Classifier{}
 }

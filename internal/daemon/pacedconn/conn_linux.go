@@ -46,6 +46,9 @@ type conn struct {
 	isQueued     bool
 	// hasHungUp makes Read go on after a short read, because epoll reports the end of the stream only once.
 	hasHungUp bool
+	age       inputAge
+	// isReaderWaiting is set while Read blocks, so its caller has processed all earlier input.
+	isReaderWaiting bool
 	// heldOutput has been accepted by Write, but not yet by the socket.
 	heldOutput       []byte
 	isFlushScheduled bool
@@ -131,8 +134,9 @@ func (c *conn) newError(operation string, cause error) error {
 	return &net.OpError{Op: operation, Net: "tcp", Source: c.localAddress, Addr: c.remoteAddress, Err: cause}
 }
 
-// handleEvents takes the events that epoll has reported. If it returns true, the caller must add c to the Queue.
-func (c *conn) handleEvents(events uint32) (needsQueuing bool) {
+// handleEvents takes the events that epoll has reported, which have occurred after earliestTime.
+// If it returns true, the caller must add c to the Queue.
+func (c *conn) handleEvents(events uint32, earliestTime time.Time) (needsQueuing bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.isFlushScheduled {
@@ -141,7 +145,10 @@ func (c *conn) handleEvents(events uint32) (needsQueuing bool) {
 	c.writing.changed.Broadcast()
 	c.hasHungUp = c.hasHungUp || events&hangUpEvents != 0
 	needsQueuing = events&(unix.EPOLLIN|hangUpEvents) != 0 && c.allowedBytes == 0 && !c.isQueued
-	c.isQueued = c.isQueued || needsQueuing
+	if needsQueuing {
+		c.isQueued = true
+		c.age.recordAbsence(earliestTime)
+	}
 	return needsQueuing
 }
 
@@ -175,12 +182,16 @@ func (c *conn) readReleased(buffer []byte) (count int, needsQueuing bool, err er
 			return 0, false, err
 		}
 		if c.allowedBytes == 0 {
+			c.isReaderWaiting = true
 			c.reading.changed.Wait()
+			c.isReaderWaiting = false
 			continue
 		}
-		maxCount := min(len(buffer), c.allowedBytes)
+		maxCount, startedAt := min(len(buffer), c.allowedBytes), time.Now()
 		count, err = transport.ReceiveAvailable(c.descriptor, buffer[:maxCount])
-		if errors.Is(err, frame.ErrWouldBlock) || err == nil && count < maxCount && !c.hasHungUp {
+		isEmpty := errors.Is(err, frame.ErrWouldBlock) || err == nil && count < maxCount && !c.hasHungUp
+		c.age.recordRead(c.descriptor, count, isEmpty, startedAt)
+		if isEmpty {
 			c.allowedBytes = 0 // The socket is empty, so epoll reports its next input.
 		} else {
 			c.allowedBytes -= count
@@ -274,6 +285,17 @@ func (c *conn) CloseWrite() error {
 	}
 	c.writeErr = unix.EPIPE
 	return os.NewSyscallError("shutdown", unix.Shutdown(c.descriptor, unix.SHUT_WR))
+}
+
+// SetLinger is as in net.TCPConn.
+func (c *conn) SetLinger(seconds int) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	linger := &unix.Linger{}
+	if seconds >= 0 {
+		linger = &unix.Linger{Onoff: 1, Linger: int32(seconds)}
+	}
+	return os.NewSyscallError("setsockopt", unix.SetsockoptLinger(c.descriptor, unix.SOL_SOCKET, unix.SO_LINGER, linger))
 }
 
 // Close does not block. The socket stays open until it has accepted heldOutput, or for lingerTimeout.

@@ -18,6 +18,10 @@ const (
 	acceptsPerWait = 16
 	// flushesPerGoroutine divides the writes of a large round among the cores.
 	flushesPerGoroutine = 128
+	// maxWaitDuration bounds a wait for events, so that a pause of the process shows as a long gap between two polls.
+	maxWaitDuration = 50 * time.Millisecond
+	// minPauseDuration is the shortest gap that counts toward the age of input. It exceeds two waits.
+	minPauseDuration = 150 * time.Millisecond
 )
 
 // Poller watches connections with its own epoll instance, and passes those with input to a Queue.
@@ -31,6 +35,8 @@ type Poller struct {
 	stopped  chan struct{}
 	// inputs is the memory for the input of one round.
 	inputs []input
+	// polledAt precedes every event that the selector has not yet returned.
+	polledAt time.Time
 
 	mutex       sync.Mutex
 	connections map[int]*conn
@@ -51,6 +57,7 @@ func newPoller(queue *Queue, rounds *pace) (*Poller, error) {
 		return nil, err
 	}
 	p := &Poller{queue: queue, selector: sockets, pace: rounds, stopped: make(chan struct{}), connections: map[int]*conn{}}
+	p.polledAt = time.Now()
 	go p.runRounds()
 	return p, nil
 }
@@ -85,11 +92,11 @@ func (p *Poller) runRounds() {
 			return
 		}
 		if interval == 0 {
-			p.queueInput(p.selector.waitForEvents())
+			p.queueInput(p.selector.waitForEvents(), origin.Add(startedAt))
 			continue
 		}
 		events := p.selector.pollEvents()
-		p.queueInput(events)
+		p.queueInput(events, origin.Add(startedAt))
 		if len(events) < maxEventCount {
 			time.Sleep(startedAt + interval - time.Since(origin))
 		}
@@ -97,13 +104,20 @@ func (p *Poller) runRounds() {
 }
 
 // queueInput passes events to their connections. An event of a closed socket can reach the next one with its descriptor,
-// which then finds no input.
-func (p *Poller) queueInput(events []unix.EpollEvent) {
+// which then finds no input. pollStart precedes the poll that has returned events.
+func (p *Poller) queueInput(events []unix.EpollEvent, pollStart time.Time) {
+	earliestTime := time.Now()
+	if earliestTime.Sub(p.polledAt) >= minPauseDuration {
+		earliestTime = p.polledAt
+	}
+	if len(events) < maxEventCount {
+		p.polledAt = pollStart
+	}
 	for _, event := range events {
 		p.mutex.Lock()
 		c := p.connections[int(event.Fd)]
 		p.mutex.Unlock()
-		needsQueuing := c != nil && c.handleEvents(event.Events)
+		needsQueuing := c != nil && c.handleEvents(event.Events, earliestTime)
 		if needsQueuing {
 			p.pace.countConnection(&c.countedPeriod)
 			class := c.GetClass()
@@ -163,6 +177,7 @@ func (p *Poller) adoptConnection(accepted *net.TCPConn) (net.Conn, error) {
 	if err != nil || duplicateErr != nil {
 		return nil, errors.Join(err, duplicateErr)
 	}
+	c.age.startAccepted(c.descriptor)
 	if err := p.addConnection(c); err != nil {
 		_ = unix.Close(c.descriptor)
 		return nil, err

@@ -1,6 +1,7 @@
 package pacedconn
 
 import (
+	"errors"
 	"os"
 	"sync"
 	"time"
@@ -49,20 +50,26 @@ func (s *selector) pollEvents() []unix.EpollEvent {
 	return s.readEvents()
 }
 
-// waitForEvents blocks in the Go runtime's poller. It can return no event.
+// waitForEvents blocks in the Go runtime's poller for up to maxWaitDuration. It can return no event.
 func (s *selector) waitForEvents() (events []unix.EpollEvent) {
-	raw, err := s.enterRuntime().SyscallConn()
+	file := s.enterRuntime()
+	raw, err := file.SyscallConn()
+	if err == nil {
+		err = file.SetReadDeadline(time.Now().Add(maxWaitDuration))
+	}
 	if err == nil {
 		err = raw.Read(func(uintptr) bool {
 			events = s.readEvents()
 			return len(events) > 0
 		})
 	}
-	if err != nil {
-		time.Sleep(minInterval)
-		return s.readEvents()
+	if err == nil {
+		return events
 	}
-	return events
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		time.Sleep(minInterval)
+	}
+	return s.readEvents()
 }
 
 // enterRuntime returns nil after an interruption, or if the process has no free descriptor.
