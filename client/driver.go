@@ -31,7 +31,8 @@ type driver struct {
 	hasDialTimedOut atomic.Bool
 
 	// submitted lists the calls that submit has collected, newest first.
-	submitted atomic.Pointer[call]
+	submitted  atomic.Pointer[call]
+	liveLeases leaseSet
 
 	mutex   sync.Mutex
 	session *clientcore.Session
@@ -44,9 +45,6 @@ type driver struct {
 	// timer runs all timers of the session. It is set for timerDeadline, or stopped if that is 0.
 	timer         *time.Timer
 	timerDeadline time.Duration
-	// leaseCount counts the live lease handles. unsubscribeFromDrift is set while there are any.
-	leaseCount           int
-	unsubscribeFromDrift func()
 	// unflushed lists the connections that have queued frames and no writer.
 	unflushed []*connection
 	// firstFinished and lastFinished delimit the list of calls whose callbacks are due.
@@ -155,10 +153,11 @@ func (d *driver) updateTimer() {
 		d.timerDeadline = 0
 	case exists && (d.timerDeadline == 0 || deadline < d.timerDeadline):
 		d.timerDeadline = max(deadline, 1)
-		if d.timer == nil {
-			d.timer = time.AfterFunc(deadline-d.now, d.handleTimer)
+		// The mutex can have been held for long since d.now.
+		if delay := deadline - d.readClock(); d.timer == nil {
+			d.timer = time.AfterFunc(delay, d.handleTimer)
 		} else {
-			d.timer.Reset(deadline - d.now)
+			d.timer.Reset(delay)
 		}
 	}
 }
@@ -169,24 +168,6 @@ func (d *driver) handleTimer() {
 	defer d.unlock()
 	d.timerDeadline = 0
 	d.session.Tick()
-}
-
-// addLease keeps the timer on the holder's clock, through a suspend too, until the matching removeLease.
-func (d *driver) addLease() {
-	d.leaseCount++
-	if d.leaseCount == 1 {
-		d.unsubscribeFromDrift = d.machine.SubscribeToDrift(func() {
-			d.clock.TakeSample() // The notification is not repeated, and the last sample can precede the suspend.
-			d.handleTimer()
-		})
-	}
-}
-
-func (d *driver) removeLease() {
-	d.leaseCount--
-	if d.leaseCount == 0 {
-		d.unsubscribeFromDrift()
-	}
 }
 
 func (d *driver) close() {

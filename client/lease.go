@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
@@ -29,6 +31,10 @@ type Lease struct {
 	core   *clientcore.Lease
 	key    string
 	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// deadline is that of core, for readers that do not hold the driver's mutex. timer runs at it.
+	deadline atomic.Int64
+	timer    *time.Timer
 }
 
 // GetLeaseValidity returns the time for which a holder may rely on a lease with ttl, counted from the start of its
@@ -116,28 +122,14 @@ func (c *Client) acquire(ctx context.Context, key string, options LeaseOptions, 
 }
 
 func (c *Client) newLease(key string, core *clientcore.Lease) *Lease {
-	ctx, cancel := context.WithCancelCause(context.Background())
-	c.addLease()
-	core.OnEnd = func(cause error) {
-		cancel(cause)
-		c.removeLease()
-	}
 	lease := &Lease{client: c, core: core, key: key}
-	lease.ctx = leaseContext{ctx, lease}
+	lease.ctx, lease.cancel = context.WithCancelCause(context.Background())
+	lease.timer = time.AfterFunc(math.MaxInt64, lease.handleTimer)
+	core.OnExtend, core.OnEnd = lease.extendDeadline, lease.handleEnd
+	lease.deadline.Store(int64(core.Deadline()))
+	c.addLease(lease)
+	lease.resetTimer()
 	return lease
-}
-
-// leaseContext checks the clock in Err, so that a process that wakes from a pause does not depend on its timers.
-type leaseContext struct {
-	context.Context
-	lease *Lease
-}
-
-func (c leaseContext) Err() error {
-	if c.Context.Err() == nil && c.lease.Err() == nil {
-		return nil
-	}
-	return c.Context.Err()
 }
 
 // Key returns the lease's key.
@@ -151,29 +143,28 @@ func (l *Lease) ClusterID() uint64 { return l.core.ClusterID() }
 
 // Context returns a context that is cancelled when the lease ends, before anyone else can acquire it unless an
 // administrator revokes it. Its context.Cause is the result of Err.
-func (l *Lease) Context() context.Context { return l.ctx }
+func (l *Lease) Context() context.Context { return leaseContext{l.ctx, l} }
 
 // Err returns nil if the lease is valid at this moment, by the clock. Otherwise it returns, for ever,
 // ErrLeaseUnconfirmed (an outage), ErrLeaseLost, ErrLeaseReleased, ErrWrongCluster or ErrClosed.
 func (l *Lease) Err() error {
-	l.client.clock.CheckForSuspend()
-	l.client.lock()
-	defer l.client.unlock()
-	return l.core.Err()
+	l.checkDeadline()
+	return context.Cause(l.ctx)
 }
 
 // Deadline returns the time at which the lease ends unless a further renewal succeeds, or at which the handle has ended.
 // Go's clock stops in a suspend, so call it again instead of keeping the result.
 func (l *Lease) Deadline() time.Time {
-	l.client.lock()
-	defer l.client.unlock()
-	return l.client.clock.ConvertToTime(l.core.Deadline())
+	return l.client.clock.ConvertToTime(time.Duration(l.deadline.Load()))
 }
 
 // SetValue replaces the lease's value, and renews it. It returns Err if the lease has ended.
 func (l *Lease) SetValue(ctx context.Context, value []byte) (Result, error) {
 	if ctx.Err() != nil {
 		return Result{}, getRequestError(ctx)
+	}
+	if err := l.Err(); err != nil {
+		return Result{}, err
 	}
 	c := l.client
 	var result clientcore.Result

@@ -18,6 +18,8 @@ func GetLeaseValidity(ttl time.Duration) time.Duration {
 type Lease struct {
 	// OnEnd, if set, is called once, with the error that Err returns from then on.
 	OnEnd func(cause error)
+	// OnExtend, if set, is called after each successful renewal.
+	OnExtend func()
 
 	session   *Session
 	taskID    uint64
@@ -57,13 +59,18 @@ func (l *Lease) Deadline() time.Duration { return l.deadline }
 // ErrLeaseUnconfirmed, ErrLeaseLost, ErrLeaseReleased, ErrWrongCluster or ErrClosed.
 func (l *Lease) Err() error {
 	if l.err == nil && l.session.host.Now() >= l.deadline {
-		cause := fmt.Errorf("%w: key %q, token %d", ErrLeaseUnconfirmed, l.key, l.token)
+		cause := l.NewUnconfirmedError()
 		if l.renewal != nil {
 			cause = l.session.addLastError(cause, l.renewal)
 		}
 		l.end(cause)
 	}
 	return l.err
+}
+
+// NewUnconfirmedError returns the error for a lease whose deadline has passed. Any goroutine may call it.
+func (l *Lease) NewUnconfirmedError() error {
+	return fmt.Errorf("%w: key %q, token %d", ErrLeaseUnconfirmed, l.key, l.token)
 }
 
 // SetValue renews the lease with a new value. It fails with Err if the lease has ended.
@@ -119,6 +126,9 @@ func (l *Lease) extend(confirmedAt time.Duration) {
 	s := l.session
 	validity := GetLeaseValidity(l.ttl)
 	l.deadline = max(l.deadline, confirmedAt+validity)
+	if l.OnExtend != nil {
+		l.OnExtend()
+	}
 	if l.renewal != nil {
 		s.timers.set(&l.timer, l.deadline)
 	} else {
