@@ -32,9 +32,9 @@ func (s *Session) dispatch(call *Call) {
 		s.fail(call, err)
 		return
 	}
-	if barrier := s.findBarrier(call); barrier != nil {
+	if waiting := s.findBarrier(call); waiting != nil {
 		call.lastError = errUnresolvedWrite
-		s.block(call, &barrier.calls)
+		s.block(call, waiting)
 		return
 	}
 	route, err := s.findRoute(call)

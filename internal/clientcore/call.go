@@ -79,6 +79,8 @@ type progress struct {
 	isAdmitted bool
 	// isInDoubt is true if an attempt other than the current one may have applied, or may still apply.
 	isInDoubt bool
+	// skipsBarriers is true if no further barrier applies to the call.
+	skipsBarriers bool
 	// hasToken is true if the retry budget has paid for an attempt.
 	hasToken            bool
 	timer               timer

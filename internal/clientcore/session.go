@@ -68,7 +68,9 @@ type Session struct {
 	overload                              overloadState
 	renewals                              renewalHistory
 	// barriers holds the keys that have unresolved writes.
-	barriers map[string]*barrier
+	barriers            map[string]*barrier
+	lastBarrierSequence uint64
+	prefixBarriers      []*prefixBarrier
 	// leaders is nil until the first GET.
 	leaders *leaderTable
 
@@ -189,6 +191,9 @@ func (s *Session) abandonCluster(cause error) {
 	for _, key := range slices.Sorted(maps.Keys(s.barriers)) {
 		calls = append(calls, s.barriers[key].calls.list()...)
 	}
+	for _, barrier := range s.prefixBarriers {
+		calls = append(calls, barrier.calls.list()...)
+	}
 	calls = appendFollowers(calls)
 	for _, call := range calls {
 		s.detach(call)
@@ -199,6 +204,7 @@ func (s *Session) abandonCluster(cause error) {
 		s.timers.stop(&peer.poll.timer)
 	}
 	clear(s.barriers)
+	s.prefixBarriers = nil
 	s.resetCluster()
 
 	for _, id := range slices.Sorted(maps.Keys(s.tasks)) {
