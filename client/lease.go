@@ -181,16 +181,19 @@ func (l *Lease) SetValue(ctx context.Context, value []byte) (Result, error) {
 
 // Release cancels Context, and then frees the lease for the next holder. It returns ErrLeaseLost if the lease had
 // already ended in the cluster. If ctx ends first, it returns ErrUnknown, and the release continues for up to
-// RequestTimeout. A lease whose release fails expires by itself.
+// RequestTimeout, ahead of the Client's later operations on the key. A lease whose release fails expires by itself.
 func (l *Lease) Release(ctx context.Context) error {
 	c, done := l.client, make(chan error, 1)
 	c.lock()
-	l.core.Release(c.requestTimeout, func(result clientcore.Result) { done <- result.Err })
+	release := l.core.Release(c.requestTimeout, func(result clientcore.Result) { done <- result.Err })
 	c.unlock()
 	select {
 	case err := <-done:
 		return err
 	case <-ctx.Done():
+		c.lock()
+		c.session.Abandon(release)
+		c.unlock()
 		return &UnknownError{Cause: getRequestError(ctx)}
 	}
 }

@@ -14,8 +14,12 @@ import (
 )
 
 // acquireFromEchoNode returns a lease with ttl, whose holder reads the clocks of machine.
-func acquireFromEchoNode(t *testing.T, machine *clock.Machine, ttl time.Duration) *Lease {
+// The node passes each request to observers before it answers.
+func acquireFromEchoNode(t *testing.T, machine *clock.Machine, ttl time.Duration, observers ...func(*api.Request)) *Lease {
 	store := startEchoNode(t, Config{}, func(socket net.Conn, request *api.Request) bool {
+		for _, observe := range observers {
+			observe(request)
+		}
 		_, err := socket.Write(frame.AppendMessage(nil, &api.Response{CallId: request.CallId, Epoch: 1, Token: 7}))
 		return err == nil
 	})

@@ -208,6 +208,7 @@ func (a *Acquisition) withdraw(result Result) {
 		cause = unknown.Cause
 	}
 	a.timer.handler = timerFunc(func() {
+		s.Abandon(a.call)
 		a.finish(nil, Result{Err: &UnknownError{Cause: fmt.Errorf("%w; the lease may be taken until its TTL ends", cause)}})
 	})
 	s.timers.set(&a.timer, s.host.Now()+withdrawalTimeout)
@@ -239,7 +240,10 @@ func (a *Acquisition) giveBack(onDone func(Result)) {
 		request = &api.Request{Operation: api.Operation_OPERATION_LEASE_RELEASE, Token: a.token}
 	}
 	request.Key, request.ClusterId = a.options.Key, a.clusterID
-	a.session.Do(request, a.options.TTL, onDone)
+	a.call = a.session.Do(request, a.options.TTL, onDone)
+	if a.onDone == nil {
+		a.session.Abandon(a.call)
+	}
 }
 
 func (a *Acquisition) finish(lease *Lease, result Result) {

@@ -50,6 +50,23 @@ func (s *Session) blockKeys(request *api.Request) (unblock func()) {
 	}
 }
 
+// Abandon lets the write call go on although its caller has been told ErrUnknown, and holds back the later calls on
+// its keys until it ends. It ignores an ended call.
+func (s *Session) Abandon(call *Call) {
+	if call.state == stateIdle || call.state == stateAbandoned {
+		return
+	}
+	wasWaiting := s.findBarrier(call) != nil
+	handler, unblock := call.Handler, s.blockKeys(call.Request)
+	call.skipsBarriers, call.Handler = true, HandlerFunc(func(result Result) {
+		handler.HandleEnd(result)
+		unblock()
+	})
+	if wasWaiting {
+		s.dispatch(call) // Its barrier now waits for it.
+	}
+}
+
 func (s *Session) removeBarrier(key string, removed *barrier) {
 	delete(s.barriers, key)
 	ended := []*callSet{&removed.calls}
