@@ -78,6 +78,9 @@ func (c *call) start() {
 // HandleEnd implements session.Handler.
 func (c *call) HandleEnd(result clientcore.Result) {
 	c.result = result
+	if result.Err != nil && !c.core.ReturnsOverload {
+		c.result.Err = clientcore.IncludeEarlierCalls(c.core.Request, result)
+	}
 	if result.Response != nil && latency.ShouldSample() {
 		latency.ClientQueue.Add(c.core.GetQueueDelay())
 	}
@@ -241,6 +244,7 @@ func (c *Client) Do(ctx context.Context, request *api.Request) (*api.Response, e
 
 // TryDo is Do for a proxy that passes overload on to its own callers, so that none of them delays the others. It does not
 // wait for an overloaded node: it returns that node's response, whose RetryAfterMs is set, with ErrTooManyRequests.
+// Its error describes only this call, not an earlier one with the same idempotency key.
 func (c *Client) TryDo(ctx context.Context, request *api.Request) (*api.Response, error) {
 	return c.runRequest(ctx, request, true)
 }

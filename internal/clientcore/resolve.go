@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"errors"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
@@ -20,6 +21,23 @@ func (w WriteID) NewResolveRequest() *api.Request {
 		ClientId:    w.ClientID,
 		Sequence:    w.Sequence,
 		SeenVersion: w.SeenVersion,
+	}
+}
+
+// IncludeEarlierCalls returns the error of result as it applies to the write that request names. An earlier call may
+// have applied the write of a RESOLVE or of an idempotency key, so only the owner's outcome, or an invalid request,
+// shows that it has not.
+func IncludeEarlierCalls(request *api.Request, result Result) error {
+	err, isKeyed := result.Err, request.IsWrite() && len(request.IdempotencyKey) > 0
+	switch {
+	case err == nil, !isKeyed && request.Operation != api.Operation_OPERATION_RESOLVE,
+		result.Response != nil && isOutcome(result.Response.Status),
+		errors.Is(err, ErrUnknown), errors.Is(err, ErrInvalid), errors.Is(err, ErrTooLarge):
+		return err
+	case isKeyed:
+		return &UnknownError{Cause: err}
+	default:
+		return &UnknownError{Write: getWriteID(request), Cause: err}
 	}
 }
 
