@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 	"unsafe"
@@ -23,6 +24,8 @@ type call struct {
 	key     string
 	// holder is the last non-empty Result.Holder. It outlives the operation, since the next one often has the same.
 	holder string
+	// callerDeadline is the time on the driver's clock at which the caller stops waiting, or 0.
+	callerDeadline time.Duration
 	// err is set if the operation cannot start.
 	err    error
 	result clientcore.Result
@@ -51,7 +54,7 @@ func (c *Client) newCall() *call {
 		current.core.Handler = current
 	}
 	current.client, current.core.Request, current.core.Timeout = c, &current.request, c.requestTimeout
-	current.core.IsSheddable, current.core.ReturnsOverload, current.core.CallerTimeout = true, false, 0
+	current.core.IsSheddable, current.core.ReturnsOverload, current.core.CallerTimeout, current.callerDeadline = true, false, 0, 0
 	return current
 }
 
@@ -67,6 +70,11 @@ func (c *call) start() {
 	client.pendingCount++
 	if excessCount := client.pendingCount - client.maxPending; excessCount > 0 && (excessCount > client.maxPending/4 || !c.core.Request.IsRenewal()) {
 		c.err = fmt.Errorf("%w: the limit is %d", ErrTooManyRequests, client.maxPending)
+	}
+	if c.callerDeadline != 0 {
+		if c.core.CallerTimeout = c.callerDeadline - client.now; c.core.CallerTimeout <= 0 && c.err == nil {
+			c.err = fmt.Errorf("%w: %w", ErrUnavailable, context.DeadlineExceeded)
+		}
 	}
 	if c.err != nil {
 		c.HandleEnd(clientcore.Result{Err: c.err})
@@ -142,8 +150,14 @@ func (c *call) applyContext(ctx context.Context) {
 		c.err = getRequestError(ctx)
 	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		c.core.Timeout, c.core.CallerTimeout = 0, time.Until(deadline)
+		c.core.Timeout = 0
+		c.setCallerTimeout(time.Until(deadline))
 	}
+}
+
+// setCallerTimeout counts timeout from now, so that it includes the wait for the mutex.
+func (c *call) setCallerTimeout(timeout time.Duration) {
+	c.callerDeadline = max(c.client.readClock()+min(timeout, math.MaxInt64/2), 1)
 }
 
 // run starts a call that has no callback, and waits for it.
@@ -230,7 +244,8 @@ func (c *Client) Batch(ctx context.Context, operations ...Operation) []BatchResu
 }
 
 // Do runs a request of the native protocol, with routing and retries. It overwrites the request's call ID, epoch and
-// retry fields, and its request ID except for RESOLVE. A non-zero ClusterId restricts it to that cluster.
+// retry fields, and its request ID except for RESOLVE. A non-zero ClusterId restricts it to that cluster. A write with an
+// idempotency key keeps a non-zero SeenVersion.
 //
 // A request without a routing key (LIST, prefix WATCH, PROBE, RAISE_VERSION) goes to its Partition, and fails with
 // ErrPartitionSplit if that has been split. If Partition is 0, it goes to the partition that contains RouteHash.
@@ -256,6 +271,7 @@ func (c *Client) TryStart(request *api.Request, timeout time.Duration, callback 
 	current.core.Request, current.core.ReturnsOverload, current.onResponse = request, true, callback
 	if timeout > 0 {
 		current.core.Timeout = min(timeout, c.requestTimeout)
+		current.setCallerTimeout(timeout)
 	}
 	c.submit(current)
 }

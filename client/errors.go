@@ -29,6 +29,8 @@ var (
 	ErrLeaseReleased = clientcore.ErrLeaseReleased
 	// ErrNeverApplied is the result of Resolve for a write that has not applied and now never can.
 	ErrNeverApplied = clientcore.ErrNeverApplied
+	// ErrOutcomeExpired is the cause of an ErrUnknown that no Resolve or repetition can settle any more.
+	ErrOutcomeExpired = clientcore.ErrOutcomeExpired
 	// ErrInvalid reports a malformed argument.
 	ErrInvalid = clientcore.ErrInvalid
 	// ErrTooLarge reports a key, value or transaction past its limit.

@@ -61,7 +61,7 @@ func (c *Client) WaitForGrant(ctx context.Context, request *api.Request) (token 
 		Holder: string(request.Holder), TTL: time.Duration(request.TtlMs) * time.Millisecond, Value: request.Value,
 	}
 	return c.waitForToken(ctx, string(request.Key), options,
-		clientcore.LeaseOptions{IdempotencyKey: request.IdempotencyKey, Scope: request.Scope})
+		clientcore.LeaseOptions{IdempotencyKey: request.IdempotencyKey, Scope: request.Scope, SeenVersion: request.SeenVersion})
 }
 
 func (c *Client) waitForToken(ctx context.Context, key string, options LeaseOptions, coreOptions clientcore.LeaseOptions,

@@ -26,6 +26,8 @@ type LeaseOptions struct {
 	// IdempotencyKey, within Scope, makes all Acquisitions that have it share one ticket. It needs Waits.
 	IdempotencyKey []byte
 	Scope          uint64
+	// SeenVersion, if not 0, is the caller's proof of age for IdempotencyKey.
+	SeenVersion uint64
 }
 
 // isShared reports whether another Acquisition can have the same ticket. This one then neither gives it back, which
@@ -95,7 +97,7 @@ func (a *Acquisition) request() {
 	}
 	if a.options.Waits {
 		request.Operation = api.Operation_OPERATION_LOCK_ENQUEUE
-		request.IdempotencyKey, request.Scope = a.options.IdempotencyKey, a.options.Scope
+		request.IdempotencyKey, request.Scope, request.SeenVersion = a.options.IdempotencyKey, a.options.Scope, a.options.SeenVersion
 	}
 	a.do(request, func(result Result) {
 		if result.Err != nil {
@@ -171,13 +173,13 @@ func (a *Acquisition) handleConfirmation(result Result) {
 }
 
 func (a *Acquisition) handleFailure(result Result) {
-	isExpired := errors.Is(result.Err, errOutcomeExpired)
+	isExpired := errors.Is(result.Err, ErrOutcomeExpired)
 	switch {
 	case isExpired && a.token != 0:
 		a.confirm()
 	case isExpired && a.ticket != 0:
 		a.wait()
-	case isExpired && a.options.Waits, isLeaseGone(result.Err) && a.token|a.ticket != 0 && !a.isShared():
+	case !a.isShared() && (isExpired && a.options.Waits || isLeaseGone(result.Err) && a.token|a.ticket != 0):
 		a.request()
 	default:
 		a.cause = result.Err

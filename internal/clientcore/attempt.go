@@ -53,8 +53,9 @@ func (s *Session) dispatch(call *Call) {
 }
 
 // needsSeenVersion reports whether the next attempt takes the newest seen version, because no earlier one can apply.
-func (c *Call) needsSeenVersion() bool {
-	return c.isWrite && !c.isInDoubt && len(c.Request.IdempotencyKey) == 0
+// A call with an idempotency key may repeat an earlier call, whose outcome is certain to outlast only its grace period.
+func (c *Call) needsSeenVersion(now time.Duration) bool {
+	return c.isWrite && !c.isInDoubt && !c.hasCallerSeenVersion && (!c.isKeyed() || now-c.startedAt < api.IdempotencyGracePeriod)
 }
 
 // hasSeenVersion reports whether the seen version of its route suits call. Under overload a renewal uses any
@@ -115,6 +116,10 @@ func (s *Session) fetchSeenVersion(route *route) {
 
 func (s *Session) sendAttempt(call *Call) {
 	now, request, route := s.host.Now(), call.Request, call.route
+	if call.isWrite && now >= call.getCallerDeadline() {
+		s.Cancel(call, errTimeout) // After a pause, this can precede the caller's timer.
+		return
+	}
 	owner, target := route.members[0], s.selector.selectTarget(route)
 	owner.ownedRoute = route
 	isHeld := s.holdCall(call, now)
@@ -124,18 +129,21 @@ func (s *Session) sendAttempt(call *Call) {
 	case target.isSuspected():
 		s.waitForTarget(call, target.lastError)
 		return
-	case call.needsSeenVersion() && !s.hasSeenVersion(call, now):
+	case call.needsSeenVersion(now) && !s.hasSeenVersion(call, now):
 		s.block(call, &route.calls)
 		s.fetchSeenVersion(route)
 		return
 	case target == owner.relay:
 		s.markStalled(route) // The poll notices when the owner answers again.
 	}
-	if call.needsSeenVersion() {
+	if call.needsSeenVersion(now) {
 		if call.attemptCount > 0 && request.SeenVersion != route.seenVersion {
 			s.assignRequestID(request) // All attempts with one ID have one seen version.
 		}
 		request.SeenVersion = route.seenVersion
+	}
+	if call.isKeyed() {
+		request.SeenVersion = max(request.SeenVersion, 1) // 0 would ask the owner not to check it.
 	}
 	if call.attemptCount == 0 {
 		call.firstAttemptAt = now
@@ -328,13 +336,15 @@ func (s *Session) handleRedirect(call *Call, response *api.Response) {
 }
 
 func (s *Session) handleExpiredOutcome(call *Call, response *api.Response) {
-	call.isInDoubt = call.isInDoubt || len(call.Request.IdempotencyKey) > 0 // An earlier call has used the key.
+	if call.isKeyed() && (!response.IsSeenVersionStale || !call.needsSeenVersion(s.host.Now())) {
+		call.isInDoubt = true // An earlier call has used the key, or may have.
+	}
 	if call.isInDoubt {
-		s.fail(call, errOutcomeExpired)
+		s.fail(call, ErrOutcomeExpired)
 		return
 	}
 	call.route.seenVersion, call.route.seenVersionExpiry = response.CommitVersion, s.host.Now()+maxSeenVersionAge
 	s.assignRequestID(call.Request)
-	call.attemptCount, call.lastError = 0, errOutcomeExpired
+	call.attemptCount, call.lastError = 0, ErrOutcomeExpired
 	s.backOff(call)
 }

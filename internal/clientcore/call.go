@@ -51,12 +51,14 @@ func (f HandlerFunc) HandleEnd(result Result) { f(result) }
 type Call struct {
 	// Request belongs to the Session until the call ends. The Session sets the call ID, the epoch and the request ID,
 	// except that RESOLVE keeps its request ID. A non-zero ClusterId restricts the call to that cluster.
+	// A write with an idempotency key keeps a non-zero SeenVersion, and otherwise has 0 there again at its end.
 	// A request that has no routing key goes to Partition, failing with ErrPartitionSplit if that has been
 	// split, or to the partition that contains RouteHash if Partition is 0. ROUTES is answered from the cache.
 	Request *api.Request
 	// Timeout ends the call with context.DeadlineExceeded. 0 means no limit.
 	Timeout time.Duration
-	// CallerTimeout, if Timeout is 0, is the time after which the caller will cancel the call. Nodes are told either.
+	// CallerTimeout, if Timeout is 0, is the time after which the caller will cancel the call. Nodes are told either,
+	// and no write is sent after it.
 	CallerTimeout time.Duration
 	// IsSheddable lets the Session end the call with ErrTooManyRequests while it is held back from an overloaded node.
 	IsSheddable bool
@@ -79,6 +81,8 @@ type progress struct {
 	isAdmitted bool
 	// isInDoubt is true if an attempt other than the current one may have applied, or may still apply.
 	isInDoubt bool
+	// hasCallerSeenVersion is true if the request has come with an idempotency key and a seen version.
+	hasCallerSeenVersion bool
 	// skipsBarriers is true if no further barrier applies to the call.
 	skipsBarriers bool
 	// hasToken is true if the retry budget has paid for an attempt.
@@ -146,6 +150,7 @@ func (s *Session) Start(call *Call) {
 	} else if call.isWrite {
 		s.assignRequestID(request)
 	}
+	call.hasCallerSeenVersion = call.isKeyed() && request.SeenVersion != 0
 	if err := validateRequest(request); err != nil {
 		s.finish(call, nil, err)
 		return
@@ -184,6 +189,8 @@ func (s *Session) countCall(call *Call, change int) {
 func (c *Call) mayHaveUnknownOutcome() bool {
 	return c.isWrite && c.isInDoubt || c.Request.Operation == api.Operation_OPERATION_RESOLVE
 }
+
+func (c *Call) isKeyed() bool { return c.isWrite && len(c.Request.IdempotencyKey) > 0 }
 
 func validateRequest(request *api.Request) error { return getStatusError(validation.Validate(request)) }
 
@@ -229,7 +236,7 @@ func (s *Session) fail(call *Call, cause error) {
 	s.detach(call)
 	if call.isWrite && call.isInDoubt {
 		unknown := &UnknownError{Cause: cause}
-		if len(call.Request.IdempotencyKey) == 0 {
+		if !call.isKeyed() {
 			unknown.Write = getWriteID(call.Request)
 			if !isAbandoned && call.Request.Operation != api.Operation_OPERATION_RESOLVE {
 				s.resolveInBackground(call.Request, unknown.Write)
@@ -261,6 +268,9 @@ func (s *Session) finish(call *Call, response *api.Response, err error) {
 	}
 	if s.config.OnResult != nil {
 		s.config.OnResult(call.Request, result)
+	}
+	if call.isKeyed() && !call.hasCallerSeenVersion {
+		call.Request.SeenVersion = 0
 	}
 	call.Handler.HandleEnd(result)
 }

@@ -136,7 +136,7 @@ func TestUnknownWriteIsResolvedBeforeNextOperationOnItsKeys(t *testing.T) {
 	h.expectIdle()
 }
 
-func TestWriteWithIdempotencyKeyIsNeitherProbedNorResolved(t *testing.T) {
+func TestWriteWithIdempotencyKeyIsNotResolved(t *testing.T) {
 	h := newHarness(t, 1, Config{})
 	h.serve = serveNothing
 	put := newPut("k")

@@ -19,6 +19,7 @@ var (
 	ErrLeaseUnconfirmed = errors.New("lease not renewed before its deadline")
 	ErrLeaseReleased    = errors.New("lease released")
 	ErrNeverApplied     = errors.New("the write never applies")
+	ErrOutcomeExpired   = errors.New("the partition no longer stores the outcome")
 	ErrInvalid          = errors.New("invalid request")
 	ErrTooLarge         = errors.New("request too large")
 	ErrQuotaExceeded    = errors.New("quota exceeded")
@@ -34,9 +35,8 @@ var (
 var ErrConnectionLimit = errors.New("rejected with STATUS_OVERLOADED")
 
 var (
-	errOutcomeExpired = errors.New("the partition no longer stores the outcome")
-	errOverloaded     = errors.New("the key's owner is overloaded")
-	errTimeout        = fmt.Errorf("%w: %w", ErrUnavailable, context.DeadlineExceeded)
+	errOverloaded = errors.New("the key's owner is overloaded")
+	errTimeout    = fmt.Errorf("%w: %w", ErrUnavailable, context.DeadlineExceeded)
 )
 
 // WriteID identifies a write for Resolve.
@@ -80,7 +80,7 @@ func getStatusError(status api.Status, message string) error {
 	case api.Status_STATUS_NEVER_APPLIED:
 		err = ErrNeverApplied
 	case api.Status_STATUS_OUTCOME_EXPIRED:
-		err = errOutcomeExpired
+		err = ErrOutcomeExpired
 	case api.Status_STATUS_INVALID:
 		err = ErrInvalid
 	case api.Status_STATUS_TOO_LARGE:

@@ -1,0 +1,95 @@
+package clientcore
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+)
+
+func newKeyedPut(seenVersion uint64) *api.Request {
+	request := newPut("k")
+	request.IdempotencyKey, request.SeenVersion = []byte("once"), seenVersion
+	return request
+}
+
+// rejectSeenVersionsBelow models an owner at commitVersion that has dropped the outcomes below it.
+func (h *harness) rejectSeenVersionsBelow(commitVersion uint64) {
+	h.commitVersion = commitVersion
+	h.serve = func(sent attempt) *api.Response {
+		if sent.IsWrite() && sent.SeenVersion != 0 && sent.SeenVersion < commitVersion {
+			return &api.Response{Status: api.Status_STATUS_OUTCOME_EXPIRED, IsSeenVersionStale: true}
+		}
+		return &api.Response{}
+	}
+}
+
+func (h *harness) expectSeenVersions(expected ...uint64) {
+	h.t.Helper()
+	var versions []uint64
+	for _, sent := range h.getSent(api.Operation_OPERATION_PUT) {
+		if len(versions) == 0 || versions[len(versions)-1] != sent.SeenVersion {
+			versions = append(versions, sent.SeenVersion)
+		}
+	}
+	expectEqual(h.t, "seen versions", fmt.Sprint(versions), fmt.Sprint(expected))
+}
+
+func TestKeyedWriteInDoubtKeepsItsSeenVersion(t *testing.T) {
+	h := newHarness(t, 1, Config{})
+	h.serve = serveNothing
+	put := h.start(newKeyedPut(0), 0)
+	h.advance(time.Second)
+	h.rejectSeenVersionsBelow(20)
+	expectError(t, h.wait(put).Err, ErrUnknown)
+	h.expectSeenVersions(10)
+}
+
+func TestKeyedWriteReplacesAStaleSeenVersion(t *testing.T) {
+	h, request := newHarness(t, 1, Config{}), newKeyedPut(0)
+	h.warmUp()
+	h.rejectSeenVersionsBelow(20)
+	expectError(t, h.do(request).Err, nil)
+	h.expectSeenVersions(10, 20)
+	expectEqual(t, "seen version left in the request", request.SeenVersion, 0)
+}
+
+func TestKeyedWriteKeepsItsCallersSeenVersion(t *testing.T) {
+	h := newHarness(t, 1, Config{})
+	h.rejectSeenVersionsBelow(20)
+	expectError(t, h.do(newKeyedPut(5)).Err, ErrUnknown)
+	h.expectSeenVersions(5)
+}
+
+// The call may be a repetition, whose first outcome expires while it waits.
+func TestKeyedWriteTakesNoSeenVersionAfterTheGracePeriod(t *testing.T) {
+	h := newHarness(t, 1, Config{})
+	h.dead = map[string]bool{"a": true, "b": true, "c": true}
+	put := h.start(newKeyedPut(0), 0)
+	h.advance(api.IdempotencyGracePeriod)
+	clear(h.dead)
+	h.rejectSeenVersionsBelow(20)
+	expectError(t, h.wait(put).Err, ErrUnknown)
+	h.expectSeenVersions(1)
+}
+
+func TestSharedAcquisitionEndsWithItsExpiredOutcome(t *testing.T) {
+	h, waiter := newHarness(t, 1, Config{}), &contender{}
+	h.rejectSeenVersionsBelow(20)
+	options := LeaseOptions{Key: []byte("k"), Holder: []byte("h"), TTL: testTTL, Waits: true, IdempotencyKey: []byte("once"), SeenVersion: 5}
+	h.session.Acquire(options, func(_ *Lease, result Result) { waiter.err, waiter.isDone = result.Err, true })
+	expectError(t, h.waitForAcquisition(waiter).err, ErrUnknown)
+	expectEqual(t, "count of attempts", len(h.getSent(api.Operation_OPERATION_LOCK_ENQUEUE)), 1)
+}
+
+func TestWriteIsNotSentAfterItsCallersDeadline(t *testing.T) {
+	h, put := newHarness(t, 1, Config{}), &future{}
+	h.session.Start(&Call{Request: newPut("k"), CallerTimeout: time.Second, Handler: HandlerFunc(func(result Result) {
+		put.Result, put.isDone = result, true
+	})})
+	h.now += 2 * time.Second // The process is paused while the call waits for its route.
+	expectError(t, h.wait(put).Err, context.DeadlineExceeded)
+	h.expectSeenVersions()
+}
