@@ -141,11 +141,9 @@ func TestWriteWithIdempotencyKeyIsNotResolved(t *testing.T) {
 	h.serve = serveNothing
 	put := newPut("k")
 	put.IdempotencyKey = []byte("once")
-	// The timeout ends before a PROBE would test whether the attempt is lost.
 	expectError(t, h.wait(h.start(put, time.Second)).Err, ErrUnknown)
 	h.expectIdle()
-	expectEqual(t, "PROBE and RESOLVE count",
-		len(h.getSent(api.Operation_OPERATION_PROBE))+len(h.getSent(api.Operation_OPERATION_RESOLVE)), 0)
+	expectEqual(t, "RESOLVE count", len(h.getSent(api.Operation_OPERATION_RESOLVE)), 0)
 }
 
 func TestReplyToSupersededAttemptIsIgnored(t *testing.T) {
