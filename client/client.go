@@ -71,6 +71,7 @@ type Config struct {
 // Client is a connection to a cluster. It is safe for concurrent use.
 type Client struct {
 	*driver
+	identity       *identity
 	requestTimeout time.Duration
 	maxPending     int
 	// pendingCount counts the unfinished operations. The driver's mutex guards it.
@@ -87,17 +88,21 @@ func New(config Config) (*Client, error) {
 	if config.ClusterID != 0 {
 		config.GetClusterID = func() (uint64, error) { return config.ClusterID, nil }
 	}
+	own := &identity{}
 	dialer := transport.Dialer{
-		TLS: config.TLS, UserTimeout: stallTimeout, Rotation: &transport.Rotation{}, ConnectLocally: config.ConnectLocally,
+		TLS: own.observeHandshakes(config.TLS), UserTimeout: stallTimeout,
+		Rotation: &transport.Rotation{}, ConnectLocally: config.ConnectLocally,
 	}
 	c := &Client{
 		driver: newDriver(dialer, config.Poller, clientcore.Config{
 			Endpoints:        config.Endpoints,
 			GetClusterID:     config.GetClusterID,
+			GetIdentity:      own.getName,
 			Random:           rand.New(rand.NewChaCha8(seed)),
 			SingleConnection: config.SingleConnection,
 			FailsFast:        config.FailFast,
 		}),
+		identity:       own,
 		requestTimeout: cmp.Or(config.RequestTimeout, DefaultRequestTimeout),
 		maxPending:     cmp.Or(config.MaxPendingRequests, DefaultMaxPendingRequests),
 	}

@@ -56,7 +56,8 @@ var (
 // UnknownError is the type of the errors that match ErrUnknown. Its Write field is the argument of Client.Resolve.
 type UnknownError = clientcore.UnknownError
 
-// WriteID identifies a write whose outcome is unknown. It can be stored, and resolved by another Client.
+// WriteID identifies a write whose outcome is unknown. It can be stored, and resolved by another Client
+// with the same certificate name.
 type WriteID = clientcore.WriteID
 
 // getContextError returns the error for an operation whose ctx has ended.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 )
@@ -31,13 +32,21 @@ func (c *Client) Delete(ctx context.Context, key string, options ...Option) (Res
 }
 
 // Resolve settles the write of an UnknownError. It returns what the write would have returned, or ErrNeverApplied.
-// It returns ErrUnknown again if there is no answer, or if more than api.OutcomeRetention has passed.
+// It returns ErrUnknown again if there is no answer, if more than api.OutcomeRetention has passed, or if the Client's
+// certificate has another name than the writer's, whose outcomes it cannot see.
 // It restarts no TTL: that of an acquisition counts from before the original call, and is 0 if the lease has ended.
 func (c *Client) Resolve(ctx context.Context, write WriteID) (Result, error) {
 	if write.Sequence == 0 {
 		return Result{}, fmt.Errorf("%w: the WriteID is zero; repeat a write that has an idempotency key", ErrInvalid)
 	}
 	response, err := c.Do(ctx, write.NewResolveRequest())
+	if name := c.identity.getName(); name != write.Identity && errors.Is(err, ErrNeverApplied) {
+		cause := fmt.Errorf("the write of identity %q cannot be resolved by identity %q", write.Identity, name)
+		return Result{}, &UnknownError{Write: write, Cause: cause}
+	}
+	if unknown, isUnknown := errors.AsType[*UnknownError](err); isUnknown {
+		unknown.Write = write
+	}
 	return newResult(write.Key, response, ""), err
 }
 

@@ -29,8 +29,8 @@ func IfAbsent() Option { return Option{ifAbsent: true} }
 // No lease has token 0, and WithToken(0) is ErrInvalid.
 func WithToken(token uint64) Option { return Option{hasToken: true, token: token} }
 
-// WithIdempotencyKey makes a repetition of the write, from any client and within api.IdempotencyRetention,
-// return the first outcome instead of applying again. An empty key is ErrInvalid.
+// WithIdempotencyKey makes a repetition of the write, from any client with the same certificate name and within
+// api.IdempotencyRetention, return the first outcome instead of applying again. An empty key is ErrInvalid.
 //
 // The repetition of a successful acquisition or renewal restarts the TTL. If the lease has ended, it fails with
 // ErrLeaseLost, and Result.Version is the version that the first call wrote.

@@ -238,6 +238,9 @@ func (s *Session) fail(call *Call, cause error) {
 		unknown := &UnknownError{Cause: cause}
 		if !call.isKeyed() {
 			unknown.Write = getWriteID(call.Request)
+			if s.config.GetIdentity != nil {
+				unknown.Write.Identity = s.config.GetIdentity()
+			}
 			if !isAbandoned && call.Request.Operation != api.Operation_OPERATION_RESOLVE {
 				s.resolveInBackground(call.Request, unknown.Write)
 			}

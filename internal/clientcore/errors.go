@@ -47,6 +47,8 @@ type WriteID struct {
 	ClientID    uint64
 	Sequence    uint64
 	SeenVersion uint64
+	// Identity is the name in the writer's certificate, to which its request IDs belong. It is empty without TLS.
+	Identity string
 }
 
 // UnknownError reports a write that may have applied, or may still apply. It matches ErrUnknown.

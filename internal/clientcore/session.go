@@ -36,6 +36,8 @@ type Config struct {
 	// GetClusterID, if set, names the Session's cluster. The Session sends nothing while it returns an error.
 	// Without it, or if it returns 0, the first node that answers with routes names the cluster.
 	GetClusterID func() (uint64, error)
+	// GetIdentity, if set, returns WriteID.Identity.
+	GetIdentity func() string
 	// Random supplies the client ID and all jitter. No two Sessions of a cluster may share its seed.
 	Random *rand.Rand
 	// SingleConnection sends every request to one of Endpoints, which relays it to the owner.
