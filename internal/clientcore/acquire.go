@@ -226,7 +226,9 @@ func (a *Acquisition) withdraw(result Result) {
 		return
 	}
 	a.clusterID = unknown.Write.ClusterID
-	s.Resolve(unknown.Write, a.options.TTL, func(outcome Result) {
+	resolution := unknown.Write.NewResolveRequest()
+	resolution.Scope = a.options.Scope
+	s.Do(resolution, a.options.TTL, func(outcome Result) {
 		if outcome.Err != nil {
 			handleEnd(outcome)
 			return
