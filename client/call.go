@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"sync"
@@ -139,7 +140,10 @@ func (c *call) takeResult() (Result, error) {
 func (c *call) wait(ctx context.Context) {
 	c.client.await(ctx, c.done, getRequestError, func(cause error) {
 		c.client.startSubmitted()
-		c.client.session.Cancel(&c.core, cause)
+		// A call that frees a lease outlasts that lease's context.
+		if !c.core.HasEndedLease() || !errors.Is(context.Cause(ctx), ErrLeaseReleased) {
+			c.client.session.Cancel(&c.core, cause)
+		}
 	})
 	prefetch.Object(c) // Another core has written it.
 }

@@ -25,7 +25,7 @@ var (
 	ErrLeaseLost = clientcore.ErrLeaseLost
 	// ErrLeaseUnconfirmed ends a Lease whose renewals had no answer before its deadline.
 	ErrLeaseUnconfirmed = clientcore.ErrLeaseUnconfirmed
-	// ErrLeaseReleased ends a Lease whose Release was called.
+	// ErrLeaseReleased ends a Lease whose Release was called, or whose Client has started another release or a delete with its token.
 	ErrLeaseReleased = clientcore.ErrLeaseReleased
 	// ErrNeverApplied is the result of Resolve for a write that has not applied and now never can.
 	ErrNeverApplied = clientcore.ErrNeverApplied

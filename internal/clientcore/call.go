@@ -83,6 +83,7 @@ type progress struct {
 	isInDoubt bool
 	// hasCallerSeenVersion is true if the request has come with an idempotency key and a seen version.
 	hasCallerSeenVersion bool
+	hasEndedLease        bool
 	// skipsBarriers is true if no further barrier applies to the call.
 	skipsBarriers bool
 	// hasToken is true if the retry budget has paid for an attempt.
@@ -120,6 +121,9 @@ type progress struct {
 // GetQueueDelay returns the time from the start of the call to its first attempt, or 0 if it has had none.
 func (c *Call) GetQueueDelay() time.Duration { return max(c.firstAttemptAt-c.startedAt, 0) }
 
+// HasEndedLease reports whether the start of the call has ended a Lease. Its CallerTimeout then acts as its Timeout.
+func (c *Call) HasEndedLease() bool { return c.hasEndedLease }
+
 // Do starts a new Call with the given fields.
 func (s *Session) Do(request *api.Request, timeout time.Duration, onDone func(Result)) *Call {
 	call := &Call{Request: request, Timeout: timeout, Handler: HandlerFunc(onDone)}
@@ -154,6 +158,9 @@ func (s *Session) Start(call *Call) {
 	if err := validateRequest(request); err != nil {
 		s.finish(call, nil, err)
 		return
+	}
+	if call.hasEndedLease = s.leases.endReleased(request); call.hasEndedLease {
+		call.deadline = call.getCallerDeadline()
 	}
 	var hasKey bool
 	call.hash, hasKey = validation.GetRoutingHash(request)

@@ -90,9 +90,7 @@ func (l *Lease) SetValue(value []byte, timeout time.Duration, onDone func(Result
 // Release ends the handle, and then sends the release. It does so even if the handle has already ended,
 // because the lease may outlive it.
 func (l *Lease) Release(timeout time.Duration, onDone func(Result)) *Call {
-	if l.Err() == nil {
-		l.end(ErrLeaseReleased)
-	}
+	l.endWith(ErrLeaseReleased)
 	return l.session.Do(l.newRequest(api.Operation_OPERATION_LEASE_RELEASE), timeout, onDone)
 }
 
@@ -142,6 +140,13 @@ func (l *Lease) endAsLost() {
 	}
 }
 
+// endWith ends the handle with cause, unless it has ended or its deadline has passed.
+func (l *Lease) endWith(cause error) {
+	if l.Err() == nil {
+		l.end(cause)
+	}
+}
+
 func (l *Lease) end(cause error) {
 	l.err, l.deadline = cause, min(l.deadline, l.session.host.Now())
 	l.session.timers.stop(&l.timer)
@@ -154,8 +159,4 @@ func (l *Lease) end(cause error) {
 }
 
 // Detach ends the handle with ErrClosed, and sends nothing. The lease lasts until its TTL ends or its token releases it.
-func (l *Lease) Detach() {
-	if l.Err() == nil {
-		l.end(ErrClosed)
-	}
-}
+func (l *Lease) Detach() { l.endWith(ErrClosed) }

@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -48,6 +49,31 @@ func (x leaseIndex) storeList(hash uint64, first *Lease) {
 	default:
 		x[hash] = leaseList{first: first}
 	}
+}
+
+// endReleased ends the handles whose leases request can free by their tokens. Its answer would come too late, because
+// the next holder's can precede it.
+func (x leaseIndex) endReleased(request *api.Request) (hasEnded bool) {
+	if len(x) == 0 {
+		return false
+	}
+	endHandle := func(operation api.Operation, key []byte, token uint64) {
+		if token == 0 || operation != api.Operation_OPERATION_LEASE_RELEASE && operation != api.Operation_OPERATION_DELETE {
+			return
+		}
+		for lease := x[xxh3.Hash(key)].first; lease != nil; lease = lease.next {
+			if lease.token == token && bytes.Equal(lease.key, key) && cmp.Or(request.ClusterId, lease.clusterID) == lease.clusterID {
+				lease.endWith(ErrLeaseReleased)
+				hasEnded = true
+				return
+			}
+		}
+	}
+	endHandle(request.Operation, request.Key, request.Token)
+	for _, operation := range request.Transaction.GetOperations() {
+		endHandle(operation.Operation, operation.Key, operation.Token)
+	}
+	return hasEnded
 }
 
 // observeAnswer ends the handles whose leases the owner's response to request shows as ended.
