@@ -29,7 +29,14 @@ func (s *service) BatchGet(ctx context.Context, request *api.BatchGetRequest) (*
 }
 
 func (s *service) BatchRenew(ctx context.Context, request *api.BatchRenewRequest) (*api.BatchResponse, error) {
-	return runBatch(ctx, s, s.pools.renewals, request.Requests, s.RenewLease)
+	isRetry := isRetriedWrite(ctx, api.Store_BatchRenew_FullMethodName)
+	return runBatch(ctx, s, s.pools.renewals, request.Requests, func(ctx context.Context, renewal *api.RenewLeaseRequest) (*api.Entry, error) {
+		entry, err := s.RenewLease(ctx, renewal)
+		if isRetry {
+			err = coverEarlierAttempts(err)
+		}
+		return entry, err
+	})
 }
 
 // runBatch runs call for all requests concurrently. It abandons them as soon as their values exceed a limit.

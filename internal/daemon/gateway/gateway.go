@@ -94,7 +94,11 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	connection := getHTTPConnection(request.Context())
 	ctx := g.withSender(request.Context(), request.TLS, pacedconn.FindClassifier(connection),
 		newArrival(pacedconn.FindMonitor(connection)))
-	if err := g.serveAPI(ctx, writer, request); err != nil {
+	err := g.serveAPI(ctx, writer, request)
+	if mayBeProxyRetry(request) {
+		err = coverEarlierAttempts(err)
+	}
+	if err != nil {
 		writeFailure(writer, err)
 	}
 }

@@ -131,6 +131,9 @@ func (g *Gateway) interceptUnary(ctx context.Context, request any, info *grpc.Un
 	ctx, cancel := withCallTimeout(g.withSender(ctx, connection.state, connection.classifier, started.arrival), timeout)
 	defer cancel()
 	if message, isStoreMessage := request.(host.Message); isStoreMessage {
+		if isRetriedWrite(ctx, info.FullMethod) && hasUnkeyedWrite(request) {
+			return nil, g.toStatusError(ctx, info.FullMethod, errUnkeyedRetry)
+		}
 		reserved, err := pool.reserveCall(ctx, message.SizeVT())
 		if err != nil {
 			return nil, g.toStatusError(ctx, info.FullMethod, err)
@@ -171,6 +174,9 @@ func (g *Gateway) interceptStream(server any, stream grpc.ServerStream, info *gr
 	}
 	defer release()
 	if strings.HasPrefix(info.FullMethod, storeMethodPrefix) {
+		if isRetriedWrite(ctx, info.FullMethod) {
+			return g.toStatusError(ctx, info.FullMethod, errUnkeyedRetry) // The library replays the messages of a Pipeline.
+		}
 		if err := g.cluster.checkExpected(ctx, metadata.ValueFromIncomingContext(ctx, clusterHeader)); err != nil {
 			return g.toStatusError(ctx, info.FullMethod, err)
 		}
@@ -222,6 +228,9 @@ func (s *checkedStream) SendMsg(message any) error {
 func (g *Gateway) toStatusError(ctx context.Context, method string, err error) error {
 	if _, isStatus := status.FromError(err); isStatus || !strings.HasPrefix(method, storeMethodPrefix) {
 		return err
+	}
+	if isRetriedWrite(ctx, method) {
+		err = coverEarlierAttempts(err)
 	}
 	result := toFailure(err)
 	if text := result.message.Message; len(text) > maxStatusTextBytes {

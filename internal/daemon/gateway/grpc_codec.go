@@ -74,7 +74,7 @@ func (g *Gateway) newCheckedService() *grpc.ServiceDesc {
 			interceptor grpc.UnaryServerInterceptor,
 		) (any, error) {
 			return method.Handler(server, ctx, func(message any) error {
-				return g.toStatusError(ctx, storeMethodPrefix, receiveRequest(ctx, receive, message))
+				return g.toStatusError(ctx, storeMethodPrefix+method.MethodName, receiveRequest(ctx, receive, message))
 			}, interceptor)
 		}
 	}

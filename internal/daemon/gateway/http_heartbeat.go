@@ -80,9 +80,7 @@ func (c *httpCall) needsHeartbeats() bool {
 		return false
 	}
 	_, hasTimeout := c.request.Context().Deadline()
-	header := c.request.Header
-	return !hasTimeout || !c.request.ProtoAtLeast(1, 1) ||
-		header["Via"] != nil || header["Forwarded"] != nil || header["X-Forwarded-For"] != nil
+	return !hasTimeout || showsProxy(c.request)
 }
 
 // resetConnection makes a response with the status 200 fail. A normal close would complete an HTTP/1.0 response.

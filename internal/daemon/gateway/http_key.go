@@ -79,6 +79,9 @@ func (g *Gateway) servePut(ctx context.Context, call *httpCall, key string) (_ *
 	if err := call.decodeParameters(request, false); err != nil {
 		return nil, err
 	}
+	if err := call.checkProxiedWrite(request.GetIdempotencyKey()); err != nil {
+		return nil, err
+	}
 	return g.service.Put(ctx, request)
 }
 
@@ -95,6 +98,9 @@ func (g *Gateway) serveDelete(ctx context.Context, call *httpCall, key string) (
 	}
 	request := &api.DeleteRequest{Key: key, IfVersion: ifVersion}
 	if err := call.decodeParameters(request, false); err != nil {
+		return nil, err
+	}
+	if err := call.checkProxiedWrite(request.GetIdempotencyKey()); err != nil {
 		return nil, err
 	}
 	return g.service.Delete(ctx, request)

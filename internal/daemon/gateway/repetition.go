@@ -1,0 +1,76 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc/metadata"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/client"
+)
+
+// previousAttemptsHeader marks each attempt of a gRPC retry or hedging policy but the first.
+const previousAttemptsHeader = "grpc-previous-rpc-attempts"
+
+var (
+	proxyHeaders = []string{"Via", "Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-Ip"}
+
+	errUnkeyedRetry = fmt.Errorf("%w: gRPC has retried a write that has no idempotency_key, and an earlier attempt may have "+
+		"applied: set idempotency_key, or remove the method from the retry policy", client.ErrUnknown)
+)
+
+// showsProxy reports whether request has a sign of a proxy. nginx adds no header by default, but speaks HTTP/1.0.
+func showsProxy(request *http.Request) bool {
+	return !request.ProtoAtLeast(1, 1) || slices.ContainsFunc(proxyHeaders, func(name string) bool { return request.Header[name] != nil })
+}
+
+// mayBeProxyRetry reports whether a proxy can have sent request before. HTTP lets it repeat a PUT or a DELETE.
+func mayBeProxyRetry(request *http.Request) bool {
+	return (request.Method == http.MethodPut || request.Method == http.MethodDelete) && showsProxy(request)
+}
+
+// checkProxiedWrite rejects a write that a proxy could apply twice.
+func (c *httpCall) checkProxiedWrite(idempotencyKey string) error {
+	if idempotencyKey != "" || !mayBeProxyRetry(c.request) {
+		return nil
+	}
+	return newInvalidError("a proxy can repeat a %s, so one that has HTTP/1.0 or a forwarding header needs an %s: send one, "+
+		"use POST /v1/put or /v1/delete, or configure nginx with `proxy_set_header Idempotency-Key $request_id;`",
+		c.request.Method, idempotencyHeader)
+}
+
+// isRetriedWrite reports whether the gRPC method at path, which is in Store, has side effects, and the sender's library
+// has made an earlier attempt of the call of ctx.
+func isRetriedWrite(ctx context.Context, path string) bool {
+	return metadata.ValueFromIncomingContext(ctx, previousAttemptsHeader) != nil &&
+		!isReadMethod(strings.TrimPrefix(path, storeMethodPrefix))
+}
+
+// hasUnkeyedWrite reports whether a repetition of request, which belongs to a method with side effects, can apply again.
+func hasUnkeyedWrite(request any) bool {
+	switch message := request.(type) {
+	case *api.BatchRenewRequest:
+		return slices.ContainsFunc(message.Requests, func(renewal *api.RenewLeaseRequest) bool { return hasUnkeyedWrite(renewal) })
+	case *api.CommitRequest:
+		transaction, err := newTransaction(message)
+		native := &api.Request{Operation: api.Operation_OPERATION_TRANSACTION, Transaction: transaction}
+		return err == nil && native.IsWrite() && message.GetIdempotencyKey() == ""
+	case interface{ GetIdempotencyKey() string }:
+		return message.GetIdempotencyKey() == ""
+	default:
+		return true
+	}
+}
+
+// coverEarlierAttempts returns the error of a write whose caller has not seen its earlier attempts, given that of the
+// last. "Try again" describes only that one.
+func coverEarlierAttempts(err error) error {
+	if err == nil || toFailure(err).getPushback() == 0 {
+		return err
+	}
+	return fmt.Errorf("%w: an earlier attempt may have applied, and this one has failed: %s", client.ErrUnknown, err.Error())
+}

@@ -1,0 +1,70 @@
+package gateway_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/daemon/gateway"
+)
+
+// markAsRetry adds the header that a gRPC retry policy adds.
+func markAsRetry(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, "grpc-previous-rpc-attempts", "1")
+}
+
+func TestProxiedWriteNeedsAnIdempotencyKey(t *testing.T) {
+	_, e := startCluster(t)
+	for _, header := range []string{"Via", "Forwarded", "X-Forwarded-For", "X-Real-IP"} {
+		e.expect(400, "proxy_set_header", "PUT", "/v1/kv/a", "x", header, "proxy")
+		e.expect(400, "proxy_set_header", "DELETE", "/v1/kv/a", "", header, "proxy")
+	}
+	if status := e.sendRaw("PUT /v1/kv/a HTTP/1.0\r\nHost: localhost\r\n\r\n"); status != 400 {
+		t.Errorf("status %d for a PUT in HTTP/1.0, expected 400", status)
+	}
+	e.expect(404, "", "GET", "/v1/kv/a", "", "Via", "proxy")
+	e.expect(200, "", "PUT", "/v1/kv/a", "x", "Via", "proxy", "Idempotency-Key", "put")
+	e.expect(200, "", "DELETE", "/v1/kv/a?idempotency_key=delete", "", "Via", "proxy")
+	e.expect(200, "", "POST", "/v1/put", `{"key": "a"}`, "Via", "proxy")
+}
+
+func TestUnkeyedGRPCRetryIsUnknown(t *testing.T) {
+	_, e := startCluster(t)
+	ctx := markAsRetry(t.Context())
+	expectUnknown := func(_ any, err error) {
+		t.Helper()
+		expectFailure(t, err, codes.DeadlineExceeded, api.Failure_OUTCOME_UNKNOWN)
+	}
+	write := &api.CommitRequest_Operation{Kind: &api.CommitRequest_Operation_Put{Put: &api.CommitRequest_Write{Key: "a"}}}
+	expectUnknown(e.store.Put(ctx, &api.PutRequest{Key: "a"}))
+	expectUnknown(e.store.Commit(ctx, &api.CommitRequest{Operations: []*api.CommitRequest_Operation{write}}))
+	expectUnknown(e.store.Lock(ctx, &api.LockRequest{Key: "a", Holder: "a"}))
+	expectUnknown(e.store.DeletePrefix(ctx, &api.DeletePrefixRequest{Prefix: "a"}))
+	expectUnknown(e.store.BatchRenew(ctx, &api.BatchRenewRequest{Requests: []*api.RenewLeaseRequest{{Key: "a", Token: 1}}}))
+	pipeline, err := e.store.Pipeline(ctx)
+	check(t, err)
+	check(t, pipeline.CloseSend())
+	expectUnknown(pipeline.Recv())
+
+	_, err = e.store.Get(ctx, &api.GetRequest{Key: "a"})
+	expectFailure(t, err, codes.NotFound, api.Failure_NOT_FOUND)
+	read := &api.CommitRequest_Operation{Kind: &api.CommitRequest_Operation_Get{Get: &api.CommitRequest_Key{Key: "a"}}}
+	_, err = e.store.Commit(ctx, &api.CommitRequest{Operations: []*api.CommitRequest_Operation{read}})
+	check(t, err)
+	_, err = e.store.Put(ctx, &api.PutRequest{Key: "a", IdempotencyKey: "put"})
+	check(t, err)
+}
+
+func TestRejectionOfAHiddenRetryIsUnknown(t *testing.T) {
+	e := startFakeCluster(t, gateway.Config{})
+	e.expect(504, "OUTCOME_UNKNOWN", "PUT", "/v1/kv/rejected?timeout=200ms", "", "Via", "proxy", "Idempotency-Key", "put")
+	ctx, cancel := context.WithTimeout(markAsRetry(t.Context()), time.Minute)
+	defer cancel()
+	ctx = metadata.AppendToOutgoingContext(ctx, "epochkv-cluster-id", "ff")
+	_, err := e.store.Put(ctx, &api.PutRequest{Key: "a", IdempotencyKey: "put"})
+	expectFailure(t, err, codes.DeadlineExceeded, api.Failure_OUTCOME_UNKNOWN)
+}
