@@ -15,7 +15,7 @@ The controller learned of a jump only from the owner's next report. If every cop
 ## Fix
 
 `restore` commits its version floor in the controller before it raises any version, also for a test copy.
-An accepted loss in a partition that has had one starts 2^40 above the recorded version, and never below a member's reported one.
+The activation of an epoch that accepts loss commits its jump, and that epoch serves nothing earlier.
 
 ## Test
 
@@ -23,4 +23,8 @@ An accepted loss in a partition that has had one starts 2^40 above the recorded 
 
 ## Cost
 
-A new administrative call, which a restore skips if a controller of an earlier release rejects it. A second accepted loss can jump by 2^41.
+A new administrative call, which a restore skips if a controller of an earlier release rejects it.
+
+## What failed
+
+Adding 2^40 to the base of every loss after the first. It can jump by 2^41, which a later restore does not pass.

@@ -109,6 +109,9 @@ func (p *partition) compareStateHash() {
 		p.shard.logger.Error("state hash differs from the owner's",
 			"partition", p.id, "index", p.expectedHashIndex, "hash", actual, "expected_hash", p.expectedHash)
 	}
+	if actual == p.expectedHash {
+		p.matchedHashAt = replication.Position{Epoch: p.expectedHashEpoch, Index: p.expectedHashIndex}
+	}
 	p.shard.counters.HashComparisons++
 	p.hasHashMismatch, p.expectedHashIndex = actual != p.expectedHash, 0
 }

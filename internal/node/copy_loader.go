@@ -89,7 +89,10 @@ func (l *copyLoader) loadBase() error {
 			return fmt.Errorf("snapshot %q: %w", state.SnapshotName, err)
 		}
 	}
-	copyState := replication.State{Promised: ids.Epoch(state.PromisedEpoch), HasCopy: true, IsCurrent: state.IsCurrent}
+	copyState := replication.State{
+		Promised: ids.Epoch(state.PromisedEpoch), HasCopy: true, IsCurrent: state.IsCurrent,
+		IsPartial: state.IsPartial, CopiedIndex: ids.LogIndex(state.CopiedIndex),
+	}
 	p.copy = replication.NewCopy(&p.shard.replication, p, p.stopServing, p.id, copyState, p.files.snapshot.position)
 	p.store.SetReplaying(true)
 	return nil

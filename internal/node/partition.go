@@ -49,6 +49,8 @@ type partition struct {
 	expectedHashIndex ids.LogIndex
 	expectedHash      uint64
 	hasHashMismatch   bool
+	// matchedHashAt has the owner's epoch and the index of the last comparison that found equal hashes.
+	matchedHashAt replication.Position
 
 	reported     reportSummary
 	requestCount uint64

@@ -46,6 +46,9 @@ func newPartitionSet(n *Node) *partitionSet {
 func (s *partitionSet) markRecovering() {
 	for _, p := range s.partitionList {
 		p.copy.MarkRecovering()
+		if s.log.hasLostRecords {
+			p.copy.MarkPartial()
+		}
 	}
 }
 

@@ -28,7 +28,8 @@ func (n *Node) recoverCopies() error {
 		return err
 	}
 	waitForSnapshots := n.partitions.startPreloading(names)
-	recovery, err := wal.Recover(n.config.FS, wal.Options{SegmentBytes: n.tuning.SegmentBytes, OnFailure: n.log.handleFailure}, isStateRecord)
+	options := wal.Options{SegmentBytes: n.tuning.SegmentBytes, OnFailure: n.log.handleFailure, OnDamage: n.log.createDamageFile}
+	recovery, err := wal.Recover(n.config.FS, options, isStateRecord)
 	preloaded := waitForSnapshots()
 	if err != nil {
 		return fmt.Errorf("open write-ahead log: %w", err)
@@ -38,6 +39,9 @@ func (n *Node) recoverCopies() error {
 	if damage := log.Damage(); damage != "" {
 		n.counters.DamagedLogs++
 		n.logger.Warn("write-ahead log is damaged; the node recovers the rest from its peers", "damage", damage)
+	}
+	if err := log.readDamageFile(); err != nil {
+		return err
 	}
 	contents, err := decodeManifest(recovery.Selected)
 	if err != nil {
@@ -51,6 +55,9 @@ func (n *Node) recoverCopies() error {
 		n.setLayout(routing.Layout(state.RootCount))
 		if value, isValid := n.config.Marker.Load(); isValid && value.Incarnation == state.Incarnation && uint64(log.Durable()) >= value.Offset {
 			log.provenIncarnation = state.Incarnation
+		}
+		if err := log.detectMissingRecords(state.Incarnation); err != nil {
+			return err
 		}
 		if err := n.partitions.loadCopies(contents.states.List(), recovery, preloaded); err != nil {
 			return err

@@ -99,6 +99,7 @@ func (n *Node) completeRegistration(clusterID uint64, reply *wire.RegisterReply)
 func (n *Node) startStorage() {
 	n.writeCheckpoint()
 	n.partitions.removeOrphans()
+	n.log.removeDamageFileWhenDurable()
 }
 
 // GetClusterID implements host.Process.

@@ -76,6 +76,10 @@ func (p *partition) updateReport() {
 	r, state, log := &p.report, p.copy.GetState(), p.copy.Log()
 	r.Partition, r.InfoRevision, r.PromisedEpoch = uint64(p.id), p.info.GetRevision(), uint64(state.Promised)
 	r.HasCopy, r.IsCurrent, r.HasHashMismatch = state.HasCopy, p.copy.IsCurrent(), p.hasHashMismatch
+	r.IsPartial, r.CopiedIndex, r.HashMatchedIndex = state.IsPartial, uint64(state.CopiedIndex), 0
+	if p.matchedHashAt.Epoch == state.Promised {
+		r.HashMatchedIndex = uint64(p.matchedHashAt.Index)
+	}
 	r.Last, r.LogBaseIndex = log.Last().Encode(), uint64(log.Base().Index)
 	r.InSyncFollowers = p.copy.AppendInSyncFollowers(r.InSyncFollowers[:0])
 	r.ConfirmsExclusion = p.copy.CanConfirmExclusion()

@@ -179,6 +179,8 @@ func (s step) runMachineStep() (isKnown bool) {
 		case "restart-with-empty-disk":
 			m.disk = vfs.NewMemory(s.cluster.random)
 			m.start()
+		case "delete-marker":
+			m.marker.Delete()
 		case "destroy":
 			m.stop()
 		default:

@@ -82,7 +82,7 @@ func encodeStates(partitions []*partition) (states []*wire.CopyState) {
 		state, file := p.copy.GetState(), p.files.snapshot
 		states = append(states, &wire.CopyState{
 			Partition: uint64(p.id), PromisedEpoch: uint64(state.Promised),
-			HasCopy: state.HasCopy, IsCurrent: state.IsCurrent,
+			HasCopy: state.HasCopy, IsCurrent: state.IsCurrent, IsPartial: state.IsPartial, CopiedIndex: uint64(state.CopiedIndex),
 			SnapshotName: file.name, SnapshotPosition: file.position.Encode(),
 			ReplayOffset: uint64(p.files.replayOffset),
 		})
@@ -97,7 +97,7 @@ func (p *partition) replaceStore(store *kv.Store, file snapshotFile, resetLog fu
 		store = kv.New(p.hashes)
 	}
 	p.store.Close()
-	p.store, p.expectedHashIndex, p.hasHashMismatch = store, 0, false
+	p.store, p.expectedHashIndex, p.hasHashMismatch, p.matchedHashAt = store, 0, false, replication.Position{}
 	p.setFiles(partitionFiles{snapshot: file, replayOffset: p.shard.log.End(), pinnedOffset: unpinned}, resetLog)
 }
 

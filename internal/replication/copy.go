@@ -71,6 +71,11 @@ type State struct {
 	HasCopy  bool
 	// IsCurrent is false while the copy is recovering: it may lack entries that it once acknowledged.
 	IsCurrent bool
+	// IsPartial is set on a recovering copy that is new, or whose disk is known to have lost data. It is no evidence in a seal.
+	IsPartial bool
+	// CopiedIndex is the index up to which the copy may hold another member's snapshot or stored entries,
+	// and so repeat a fault of that member.
+	CopiedIndex ids.LogIndex
 }
 
 // Copy is one node's part in one partition. After any call but a query, the caller must call Flush.
@@ -153,10 +158,21 @@ func (c *Copy) acceptEpoch(epoch uint64) bool {
 // A node calls it at start, before it logs the state, unless its marker proves that the disk is up to date.
 func (c *Copy) MarkRecovering() { c.state.IsCurrent, c.isCurrentDurable = false, false }
 
+// MarkPartial follows MarkRecovering if the disk is known to have lost data.
+func (c *Copy) MarkPartial() { c.state.IsPartial = c.state.HasCopy }
+
+// raiseCopiedIndex records that the entries up to index may come from another member's disk.
+func (c *Copy) raiseCopiedIndex(index ids.LogIndex) {
+	if index > c.state.CopiedIndex {
+		c.state.CopiedIndex = index
+		c.writeState()
+	}
+}
+
 // markCurrent records that the log in memory has caught up with an owner.
 func (c *Copy) markCurrent() {
 	if !c.state.IsCurrent {
-		c.state.IsCurrent = true
+		c.state.IsCurrent, c.state.IsPartial = true, false
 		c.config.Counters.CatchUps++
 		c.writeState()
 	}
@@ -225,7 +241,7 @@ func (c *Copy) mergeEntries(previous Position, entries []byte) (last ids.LogInde
 
 func (c *Copy) createCopy() {
 	if !c.state.HasCopy {
-		c.state.HasCopy = true
+		c.state.HasCopy, c.state.IsPartial = true, true
 		c.writeState()
 	}
 }

@@ -70,7 +70,7 @@ func (c *Copy) acknowledge(point syncPoint) {
 func (c *Copy) replyToSeal(point syncPoint) {
 	reply := &wire.SealReply{
 		Partition: uint64(c.partition), Epoch: uint64(point.state.Promised),
-		Last: point.last.Encode(), HasCopy: point.state.HasCopy, IsCurrent: point.state.IsCurrent,
+		Last: point.last.Encode(), HasCopy: point.state.HasCopy && !point.state.IsPartial, IsCurrent: point.state.IsCurrent,
 	}
 	if point.sealer == c.config.Self {
 		c.HandleSealReply(c.config.Self, c.config.Incarnation, reply)

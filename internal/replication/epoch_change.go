@@ -77,6 +77,11 @@ func (c *Copy) beginEpoch(active, target *wire.EpochInfo) {
 			c.owner.adoption.replies = append(c.owner.adoption.replies, sealReply{node: ids.Node(member)})
 		}
 	}
+	if target.AcceptsLoss && !slices.Contains(active.Members, uint32(c.config.Self)) {
+		// A former member or learner can have more than the remaining members, and every member can be lost.
+		c.owner.adoption.best, c.owner.adoption.source = c.log.Last(), c.config.Self
+		c.adoptIfSealed()
+	}
 	c.sendSeals()
 }
 
@@ -114,6 +119,11 @@ func (c *Copy) HandleSealReply(from ids.Node, incarnation ids.Incarnation, messa
 		a.best, a.source = last, from
 	}
 	o.progressCount++
+	c.adoptIfSealed()
+}
+
+func (c *Copy) adoptIfSealed() {
+	o, a := c.owner, &c.owner.adoption
 	if c.completeSeal() {
 		o.phase, a.fetchedIndex = PhaseFetching, c.commitIndex
 		c.continueAdoption()
@@ -202,6 +212,7 @@ func (c *Copy) HandleFetchReply(message *wire.FetchReply) error {
 			c.stall()
 			return nil
 		}
+		c.raiseCopiedIndex(o.adoption.best.Index)
 		o.adoption.fetchedIndex = last
 		o.progressCount++
 		c.continueAdoption()
@@ -215,7 +226,9 @@ func (c *Copy) startReplication() {
 	c.createCopy()
 	c.truncateAfter(o.adoption.best.Index)
 	var payload []byte
-	if o.epoch.AcceptsLoss {
+	// A log with an entry of a superseded attempt to accept this loss has the version jump already.
+	hasJump := o.epoch.FirstLossEpoch != 0 && o.adoption.best.Epoch >= ids.Epoch(o.epoch.FirstLossEpoch)
+	if o.epoch.AcceptsLoss && !hasJump {
 		payload = c.config.EncodeLossEntry(ids.Version(o.epoch.KnownVersion))
 	}
 	o.phase = PhaseReplicating

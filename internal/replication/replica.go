@@ -26,6 +26,11 @@ func (c *Copy) HandleAppend(from ids.Node, message *wire.Append) error {
 	if !c.log.Contains(oldLast) {
 		c.config.Counters.Truncations++
 	}
+	if c.log.Last() != oldLast {
+		if epoch, _ := decodeEntry(message.Entries); epoch < ids.Epoch(message.Epoch) {
+			c.raiseCopiedIndex(max(last, ids.LogIndex(message.CatchUpIndex)))
+		}
+	}
 	c.learnIndexes(message, last)
 	c.requestAcknowledgement(from, last)
 	if c.matchIndex >= ids.LogIndex(message.CatchUpIndex) {
@@ -102,7 +107,8 @@ func (c *Copy) AcceptSnapshot(chunk *wire.SnapshotChunk) bool {
 // InstallSnapshot replaces the log by a durable snapshot at position.
 func (c *Copy) InstallSnapshot(position Position) {
 	c.resetLog(position)
-	c.state.HasCopy = true
+	c.state.IsPartial = c.state.IsPartial || !c.state.HasCopy
+	c.state.HasCopy, c.state.CopiedIndex = true, position.Index
 	c.writeState()
 }
 
@@ -111,7 +117,7 @@ func (c *Copy) Delete() {
 	c.resign()
 	c.resetLog(Position{})
 	c.MarkRecovering()
-	c.state.HasCopy, c.nextSync = false, syncPoint{}
+	c.state, c.nextSync = State{Promised: c.state.Promised}, syncPoint{}
 	c.syncPoints.Drop(c.syncPoints.Len())
 	c.writeState()
 }

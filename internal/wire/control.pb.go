@@ -871,9 +871,14 @@ type CopyReport struct {
 	// confirms_exclusion is set by a serving owner if info_revision excludes a member, and both others have every committed entry.
 	ConfirmsExclusion bool `protobuf:"varint,18,opt,name=confirms_exclusion,json=confirmsExclusion,proto3" json:"confirms_exclusion,omitempty"`
 	// log_base_index is the index after which the log is in memory.
-	LogBaseIndex  uint64 `protobuf:"varint,19,opt,name=log_base_index,json=logBaseIndex,proto3" json:"log_base_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogBaseIndex uint64 `protobuf:"varint,19,opt,name=log_base_index,json=logBaseIndex,proto3" json:"log_base_index,omitempty"`
+	// is_partial and copied_index are as in CopyState.
+	IsPartial   bool   `protobuf:"varint,20,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	CopiedIndex uint64 `protobuf:"varint,21,opt,name=copied_index,json=copiedIndex,proto3" json:"copied_index,omitempty"`
+	// hash_matched_index is the last index at which the state hash equaled that of the owner of promised_epoch, or 0.
+	HashMatchedIndex uint64 `protobuf:"varint,22,opt,name=hash_matched_index,json=hashMatchedIndex,proto3" json:"hash_matched_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CopyReport) Reset() {
@@ -1035,6 +1040,27 @@ func (x *CopyReport) GetConfirmsExclusion() bool {
 func (x *CopyReport) GetLogBaseIndex() uint64 {
 	if x != nil {
 		return x.LogBaseIndex
+	}
+	return 0
+}
+
+func (x *CopyReport) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
+func (x *CopyReport) GetCopiedIndex() uint64 {
+	if x != nil {
+		return x.CopiedIndex
+	}
+	return 0
+}
+
+func (x *CopyReport) GetHashMatchedIndex() uint64 {
+	if x != nil {
+		return x.HashMatchedIndex
 	}
 	return 0
 }
@@ -1600,9 +1626,11 @@ type EpochInfo struct {
 	// accepts_loss completes the seal with the replies of all members that are not lost, whatever they hold.
 	AcceptsLoss bool `protobuf:"varint,7,opt,name=accepts_loss,json=acceptsLoss,proto3" json:"accepts_loss,omitempty"`
 	// known_version accompanies accepts_loss. The partition had reached it, although no remaining copy may show that.
-	KnownVersion  uint64 `protobuf:"varint,8,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KnownVersion uint64 `protobuf:"varint,8,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	// first_loss_epoch accompanies accepts_loss. It is the epoch that the operator's command began, which this one may supersede.
+	FirstLossEpoch uint64 `protobuf:"varint,9,opt,name=first_loss_epoch,json=firstLossEpoch,proto3" json:"first_loss_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *EpochInfo) Reset() {
@@ -1687,6 +1715,13 @@ func (x *EpochInfo) GetAcceptsLoss() bool {
 func (x *EpochInfo) GetKnownVersion() uint64 {
 	if x != nil {
 		return x.KnownVersion
+	}
+	return 0
+}
+
+func (x *EpochInfo) GetFirstLossEpoch() uint64 {
+	if x != nil {
+		return x.FirstLossEpoch
 	}
 	return 0
 }
@@ -1854,7 +1889,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x12sustained_delay_us\x18\x01 \x01(\x04R\x10sustainedDelayUs\x12\"\n" +
 	"\rpeak_delay_us\x18\x02 \x01(\x04R\vpeakDelayUs\x12#\n" +
 	"\ris_overloaded\x18\x03 \x01(\bR\fisOverloaded\x12.\n" +
-	"\x13requests_per_second\x18\x04 \x01(\x04R\x11requestsPerSecond\"\xf8\x05\n" +
+	"\x13requests_per_second\x18\x04 \x01(\x04R\x11requestsPerSecond\"\xe8\x06\n" +
 	"\n" +
 	"CopyReport\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12#\n" +
@@ -1880,7 +1915,11 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x0ecommit_version\x18\x10 \x01(\x04R\rcommitVersion\x12,\n" +
 	"\x12is_data_splittable\x18\x11 \x01(\bR\x10isDataSplittable\x12-\n" +
 	"\x12confirms_exclusion\x18\x12 \x01(\bR\x11confirmsExclusion\x12$\n" +
-	"\x0elog_base_index\x18\x13 \x01(\x04R\flogBaseIndex\"6\n" +
+	"\x0elog_base_index\x18\x13 \x01(\x04R\flogBaseIndex\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x14 \x01(\bR\tisPartial\x12!\n" +
+	"\fcopied_index\x18\x15 \x01(\x04R\vcopiedIndex\x12,\n" +
+	"\x12hash_matched_index\x18\x16 \x01(\x04R\x10hashMatchedIndex\"6\n" +
 	"\n" +
 	"RouteQuery\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x14\n" +
@@ -1931,7 +1970,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\texclusion\x18\b \x01(\v2\x17.epochkv.wire.ExclusionR\texclusion\"F\n" +
 	"\tExclusion\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12!\n" +
-	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed\"\x82\x02\n" +
+	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed\"\xac\x02\n" +
 	"\tEpochInfo\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\rR\x05owner\x12+\n" +
@@ -1941,7 +1980,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"lost_nodes\x18\x05 \x03(\rR\tlostNodes\x12\x19\n" +
 	"\bis_split\x18\x06 \x01(\bR\aisSplit\x12!\n" +
 	"\faccepts_loss\x18\a \x01(\bR\vacceptsLoss\x12#\n" +
-	"\rknown_version\x18\b \x01(\x04R\fknownVersion\"\x82\x02\n" +
+	"\rknown_version\x18\b \x01(\x04R\fknownVersion\x12(\n" +
+	"\x10first_loss_epoch\x18\t \x01(\x04R\x0efirstLossEpoch\"\x82\x02\n" +
 	"\fRestoreState\x120\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1a.epochkv.wire.RestorePhaseR\x05phase\x12'\n" +
 	"\x0fbackup_checksum\x18\x02 \x01(\fR\x0ebackupChecksum\x126\n" +

@@ -230,6 +230,9 @@ func (m *CopyReport) CloneVT() *CopyReport {
 	r.IsDataSplittable = m.IsDataSplittable
 	r.ConfirmsExclusion = m.ConfirmsExclusion
 	r.LogBaseIndex = m.LogBaseIndex
+	r.IsPartial = m.IsPartial
+	r.CopiedIndex = m.CopiedIndex
+	r.HashMatchedIndex = m.HashMatchedIndex
 	if rhs := m.InSyncFollowers; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -435,6 +438,7 @@ func (m *EpochInfo) CloneVT() *EpochInfo {
 	r.IsSplit = m.IsSplit
 	r.AcceptsLoss = m.AcceptsLoss
 	r.KnownVersion = m.KnownVersion
+	r.FirstLossEpoch = m.FirstLossEpoch
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -849,6 +853,15 @@ func (this *CopyReport) EqualVT(that *CopyReport) bool {
 	if this.LogBaseIndex != that.LogBaseIndex {
 		return false
 	}
+	if this.IsPartial != that.IsPartial {
+		return false
+	}
+	if this.CopiedIndex != that.CopiedIndex {
+		return false
+	}
+	if this.HashMatchedIndex != that.HashMatchedIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1181,6 +1194,9 @@ func (this *EpochInfo) EqualVT(that *EpochInfo) bool {
 		return false
 	}
 	if this.KnownVersion != that.KnownVersion {
+		return false
+	}
+	if this.FirstLossEpoch != that.FirstLossEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1895,6 +1911,32 @@ func (m *CopyReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HashMatchedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HashMatchedIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.CopiedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiedIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.IsPartial {
+		i--
+		if m.IsPartial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.LogBaseIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogBaseIndex))
 		i--
@@ -2589,6 +2631,11 @@ func (m *EpochInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstLossEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstLossEpoch))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.KnownVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownVersion))
 		i--
@@ -3068,6 +3115,15 @@ func (m *CopyReport) SizeVT() (n int) {
 	if m.LogBaseIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogBaseIndex))
 	}
+	if m.IsPartial {
+		n += 3
+	}
+	if m.CopiedIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopiedIndex))
+	}
+	if m.HashMatchedIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HashMatchedIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3306,6 +3362,9 @@ func (m *EpochInfo) SizeVT() (n int) {
 	}
 	if m.KnownVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownVersion))
+	}
+	if m.FirstLossEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstLossEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5570,6 +5629,64 @@ func (m *CopyReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPartial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPartial = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiedIndex", wireType)
+			}
+			m.CopiedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopiedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HashMatchedIndex", wireType)
+			}
+			m.HashMatchedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HashMatchedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7110,6 +7227,25 @@ func (m *EpochInfo) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KnownVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstLossEpoch", wireType)
+			}
+			m.FirstLossEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstLossEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9613,6 +9749,64 @@ func (m *CopyReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPartial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPartial = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiedIndex", wireType)
+			}
+			m.CopiedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopiedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HashMatchedIndex", wireType)
+			}
+			m.HashMatchedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HashMatchedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11165,6 +11359,25 @@ func (m *EpochInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KnownVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstLossEpoch", wireType)
+			}
+			m.FirstLossEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstLossEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

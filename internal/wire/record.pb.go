@@ -165,7 +165,11 @@ type CopyState struct {
 	SnapshotName     string    `protobuf:"bytes,5,opt,name=snapshot_name,json=snapshotName,proto3" json:"snapshot_name,omitempty"`
 	SnapshotPosition *Position `protobuf:"bytes,6,opt,name=snapshot_position,json=snapshotPosition,proto3" json:"snapshot_position,omitempty"`
 	// replay_offset is the log offset from which records of this partition and its ancestors belong to the copy.
-	ReplayOffset  uint64 `protobuf:"varint,7,opt,name=replay_offset,json=replayOffset,proto3" json:"replay_offset,omitempty"`
+	ReplayOffset uint64 `protobuf:"varint,7,opt,name=replay_offset,json=replayOffset,proto3" json:"replay_offset,omitempty"`
+	// is_partial is set from the creation of the copy, or a detected loss of log records, until the copy is current.
+	IsPartial bool `protobuf:"varint,8,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	// copied_index is the index up to which the copy may hold another member's snapshot or stored entries.
+	CopiedIndex   uint64 `protobuf:"varint,9,opt,name=copied_index,json=copiedIndex,proto3" json:"copied_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +253,20 @@ func (x *CopyState) GetReplayOffset() uint64 {
 	return 0
 }
 
+func (x *CopyState) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
+func (x *CopyState) GetCopiedIndex() uint64 {
+	if x != nil {
+		return x.CopiedIndex
+	}
+	return 0
+}
+
 var File_internal_wire_record_proto protoreflect.FileDescriptor
 
 const file_internal_wire_record_proto_rawDesc = "" +
@@ -264,7 +282,7 @@ const file_internal_wire_record_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
-	"root_count\x18\x04 \x01(\rR\trootCount\"\x99\x02\n" +
+	"root_count\x18\x04 \x01(\rR\trootCount\"\xdb\x02\n" +
 	"\tCopyState\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12%\n" +
 	"\x0epromised_epoch\x18\x02 \x01(\x04R\rpromisedEpoch\x12\x19\n" +
@@ -273,7 +291,10 @@ const file_internal_wire_record_proto_rawDesc = "" +
 	"is_current\x18\x04 \x01(\bR\tisCurrent\x12#\n" +
 	"\rsnapshot_name\x18\x05 \x01(\tR\fsnapshotName\x12C\n" +
 	"\x11snapshot_position\x18\x06 \x01(\v2\x16.epochkv.wire.PositionR\x10snapshotPosition\x12#\n" +
-	"\rreplay_offset\x18\a \x01(\x04R\freplayOffsetB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
+	"\rreplay_offset\x18\a \x01(\x04R\freplayOffset\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\b \x01(\bR\tisPartial\x12!\n" +
+	"\fcopied_index\x18\t \x01(\x04R\vcopiedIndexB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_record_proto_rawDescOnce sync.Once

@@ -78,6 +78,8 @@ func (m *CopyState) CloneVT() *CopyState {
 	r.SnapshotName = m.SnapshotName
 	r.SnapshotPosition = m.SnapshotPosition.CloneVT()
 	r.ReplayOffset = m.ReplayOffset
+	r.IsPartial = m.IsPartial
+	r.CopiedIndex = m.CopiedIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -181,6 +183,12 @@ func (this *CopyState) EqualVT(that *CopyState) bool {
 		return false
 	}
 	if this.ReplayOffset != that.ReplayOffset {
+		return false
+	}
+	if this.IsPartial != that.IsPartial {
+		return false
+	}
+	if this.CopiedIndex != that.CopiedIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -344,6 +352,21 @@ func (m *CopyState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CopiedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiedIndex))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.IsPartial {
+		i--
+		if m.IsPartial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.ReplayOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplayOffset))
 		i--
@@ -474,6 +497,12 @@ func (m *CopyState) SizeVT() (n int) {
 	}
 	if m.ReplayOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplayOffset))
+	}
+	if m.IsPartial {
+		n += 2
+	}
+	if m.CopiedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CopiedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -957,6 +986,45 @@ func (m *CopyState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReplayOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPartial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPartial = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiedIndex", wireType)
+			}
+			m.CopiedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopiedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1469,6 +1537,45 @@ func (m *CopyState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReplayOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPartial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPartial = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiedIndex", wireType)
+			}
+			m.CopiedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopiedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

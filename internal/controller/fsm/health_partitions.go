@@ -114,17 +114,6 @@ func (h *healthTracker) isSettling(p *partition) bool {
 		slices.ContainsFunc(p.getLatestEpoch().Members, func(id uint32) bool { return h.isAwaited(h.getNode(id)) })
 }
 
-// listMismatchedMembers returns the names of the members whose state hash differs from the owner's.
-func (h *healthTracker) listMismatchedMembers(p *partition) []string {
-	var names []string
-	for _, id := range p.Info.Active.GetMembers() {
-		if member := h.getNode(id); h.isHeard(member) && h.findCopy(member, p).GetHasHashMismatch() {
-			names = append(names, member.Info.Name)
-		}
-	}
-	return names
-}
-
 // listAbsentMembers returns the members of p that do not work, and are not declared lost.
 func (h *healthTracker) listAbsentMembers(p *partition) []*node {
 	var absent []*node
@@ -136,15 +125,18 @@ func (h *healthTracker) listAbsentMembers(p *partition) []*node {
 	return absent
 }
 
-// hasLostCopy reports whether member was removed, or has reported that it has no copy of p.
+// hasWholeCopy reports whether report, which can be nil, shows a copy that is not known to lack acknowledged entries.
+func hasWholeCopy(report *wire.CopyReport) bool { return report.GetHasCopy() && !report.IsPartial }
+
+// hasLostCopy reports whether member was removed, or has reported that it has no whole copy of p.
 func (h *healthTracker) hasLostCopy(p *partition, member *node) bool {
-	return member.Info.IsRemoved || member.report != nil && !h.findCopy(member, p).GetHasCopy()
+	return member.Info.IsRemoved || member.report != nil && !hasWholeCopy(h.findCopy(member, p))
 }
 
 // hasLostWrites reports whether fewer than two members of p have a copy, and its owner's process is gone.
 func (h *healthTracker) hasLostWrites(p *partition) bool {
 	return !h.isOwnerRegistered(p.Info.Active) && countFunc(p.Info.Active.Members, func(id uint32) bool {
 		member := h.getNode(id)
-		return !member.Info.IsRemoved && h.findCopy(member, p).GetHasCopy()
+		return !member.Info.IsRemoved && hasWholeCopy(h.findCopy(member, p))
 	}) < quorumSize
 }

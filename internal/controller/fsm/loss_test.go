@@ -96,8 +96,8 @@ func TestAcceptedLossPassesAnUnreportedEarlierOne(t *testing.T) {
 	c := newSinglePartitionCluster(t, 3)
 	p := c.getPartition(1)
 	firstVersion := c.acceptLossOfAllCopies(p)
-	if secondVersion := c.acceptLossOfAllCopies(p); secondVersion < firstVersion+ids.LossVersionJump {
-		t.Errorf("the second loss jumps from version %d, expected at least %d", secondVersion, firstVersion+ids.LossVersionJump)
+	if secondVersion := c.acceptLossOfAllCopies(p); secondVersion != firstVersion+ids.LossVersionJump {
+		t.Errorf("the second loss jumps from version %d, expected %d", secondVersion, firstVersion+ids.LossVersionJump)
 	}
 }
 

@@ -57,6 +57,9 @@ func (r *reconciler) findPlanFault(p *partition, epoch *wire.EpochInfo) string {
 	if !isPlanFulfilled(plan, epoch) {
 		return "the members changed"
 	}
+	if fault := r.findHashPlanFault(p); fault != "" {
+		return fault
+	}
 	describe := r.health.describeIneligibility
 	if r.isRepair(p) {
 		describe = r.health.describeFault

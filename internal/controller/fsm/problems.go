@@ -143,14 +143,7 @@ func (s *statusReporter) addHashMismatch(list *problemList, p *partition) {
 		return
 	}
 	owner := s.getNode(p.Info.Active.Owner).Info.Name
-	outlier := names[0]
-	if len(names) > 1 {
-		outlier = owner
-	}
-	remedy := fmt.Sprintf("if this lasts 15 s, stop %s, set its data directory aside for a bug report, and start it with an empty one", outlier)
-	if s.health.assessHealth(p).currentCount < placement.CopyCount {
-		remedy = "get three current copies first: only then can the one that differs be identified"
-	}
+	remedy := s.describeMismatchRemedy(p, names)
 	list.add(p, "hash_mismatch", fmt.Sprintf("the state of %s differs from that of the owner %s", strings.Join(names, " and "), owner), remedy)
 }
 
@@ -181,7 +174,8 @@ func (s *statusReporter) addDegradedPartitions(list *problemList, partitions []*
 		return
 	}
 	missingRemedy := fmt.Sprintf("none needed: a missing copy is rebuilt elsewhere after %v", s.policy.RepairDelay)
-	if countFunc(s.nodes, s.health.canReceive) < placement.CopyCount {
+	hasSpareNode := countFunc(s.nodes, s.health.canReceive) >= placement.CopyCount
+	if !hasSpareNode {
 		missingRemedy = "start the missing node or add one: no other node can take the copy"
 	} else if s.health.hasMassFailure() {
 		missingRemedy = fmt.Sprintf("over a third of the nodes are silent, so repair waits %v: apply the remedy for each node",
@@ -191,6 +185,9 @@ func (s *statusReporter) addDegradedPartitions(list *problemList, partitions []*
 		switch {
 		case p.Plan.GetLearner() != 0:
 			list.add(p, "partition_degraded", "two current copies, and a third is being built", "wait")
+		case p.missingMember != 0 && hasSpareNode && s.isDiverged(p):
+			list.add(p, "partition_degraded", "two current copies that differ, and the third is missing",
+				"start the missing node; its copy is rebuilt elsewhere only once it is declared lost")
 		case p.missingMember != 0:
 			list.add(p, "partition_degraded", "two current copies, and the third is missing", missingRemedy)
 		default:

@@ -1,6 +1,8 @@
 package fsm
 
 import (
+	"cmp"
+
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -46,9 +48,10 @@ func (b *proposer) proposeBegin(p *partition, change *wire.PartitionChange) {
 	epoch.Number = max(p.getLatestEpoch().Number, b.health.getHighestPromise(p)) + 1
 	if epoch.AcceptsLoss && !p.Info.Target.GetAcceptsLoss() {
 		epoch.Number += lossEpochJump
+		change.KnownVersion, p.verifiedIndex = b.health.getHighestCommitVersion(p), 0
 	}
 	if epoch.AcceptsLoss {
-		change.KnownVersion = b.health.getLossBaseVersion(p)
+		epoch.FirstLossEpoch = cmp.Or(p.Info.Target.GetFirstLossEpoch(), epoch.Number)
 	}
 	p.attemptCount++
 	b.countOwner(p, epoch.Owner)

@@ -14,7 +14,7 @@ const (
 	// lossEpochJump separates an epoch that accepts loss from any that the lost copies can have promised.
 	lossEpochJump = 1 << 20
 	// knownVersionStep is the distance at which the controller records a partition's version.
-	// It is far below the jump of an accepted loss, which therefore also passes the versions of a lost earlier jump.
+	// It is far below the jump of an accepted loss.
 	knownVersionStep = 1 << 32
 )
 
@@ -39,6 +39,7 @@ type partitionProgress struct {
 	countedOwner *node
 
 	attempts
+	hashComparisons
 	// epochProgress follows the owner of the latest epoch, and planProgress the owner's work on the plan.
 	epochProgress, planProgress progress
 
@@ -97,6 +98,7 @@ func (r *reconciler) reconcileActive(p *partition) {
 		p.hasServed = true
 		r.planner.schedulePlanning(r.clock.Now())
 	}
+	r.health.observeHashComparisons(p)
 	if r.failOver(p) {
 		return
 	}
@@ -127,7 +129,7 @@ func (r *reconciler) reconcileTarget(p *partition) {
 	target := p.Info.Target
 	report := r.health.findOwnerReport(p, target)
 	if report.GetOwnerPhase() == wire.OwnerPhase_OWNER_PHASE_PREPARED {
-		r.proposer.proposeChange(p, &wire.PartitionChange{ActivatedEpoch: target.Number})
+		r.proposer.proposeChange(p, newActivation(target))
 		return
 	}
 	p.epochProgress.observe(report, r.clock.Now())

@@ -23,7 +23,7 @@ func (r *round) spreadRepairs(evictions []eviction) []eviction {
 			return backlogBytes[id]+max(report.LiveBytes, minBacklogGapBytes) < backlogBytes[owner] &&
 				r.isStable(member) && r.health.isInSync(p, report, member)
 		})
-		if p.missingMember == 0 || index < 0 {
+		if p.missingMember == 0 || index < 0 || r.isDiverged(p) {
 			return false
 		}
 		successor := p.Info.Active.Members[index]

@@ -72,6 +72,8 @@ func (s *successorSelector) chooseOwner(p *partition, draft *wire.EpochInfo, fai
 	if len(candidates) == 0 {
 		return nil
 	}
+	// A replica that alone differs from the owner would give wrong answers. If both differ, the owner is the outlier.
+	hasOutlier := !p.hasStalled && len(s.health.listMismatchedMembers(p)) == 1
 	// Ranks are compared lexicographically, and the lowest wins.
 	getRank := func(n *node) []int {
 		report := s.health.findCopy(n, p)
@@ -87,7 +89,7 @@ func (s *successorSelector) chooseOwner(p *partition, draft *wire.EpochInfo, fai
 			isBehind = isBehind || last.Index < fetchBase
 		}
 		return []int{
-			countIf(!report.GetHasCopy()), countIf(isBehind), countIf(n == failed), countIf(hasOlderEpoch),
+			countIf(!report.GetHasCopy()), countIf(hasOutlier && report.GetHasHashMismatch()), countIf(isBehind), countIf(n == failed), countIf(hasOlderEpoch),
 			countIf(n.report.IsStopping), countIf(!report.GetIsCurrent()), countIf(n.isSlow),
 			countIf(n.Info.Node != p.Info.Active.GetOwner()), countIf(n.IsDraining),
 			countFunc(draft.Members, func(id uint32) bool { return !s.health.canAcknowledge(n, s.getNode(id)) }), n.ownerCount,
@@ -137,7 +139,7 @@ func (s *successorSelector) canSeal(p *partition, owner *node, acceptsLoss bool)
 			return true
 		}
 		replyCount++
-		copyCount += countIf(reply.HasCopy)
+		copyCount += countIf(hasWholeCopy(reply))
 		currentCount += countIf(reply.IsCurrent)
 	}
 	hasAllReplies := replyCount+lostCount == placement.CopyCount

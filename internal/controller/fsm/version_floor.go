@@ -9,7 +9,7 @@ import (
 )
 
 // An accepted loss raises a partition's version by ids.LossVersionJump from its KnownVersion. Every copy can be lost before
-// it has reported an earlier jump, so the base must cover each jump without a report.
+// it has reported an earlier jump, so each jump is committed before a client can see it.
 
 // commitVersionFloor raises the KnownVersion of every partition to versionFloor, as the functions in operations.go do.
 func (a *adminHandler) commitVersionFloor(versionFloor uint64) (err error) {
@@ -30,14 +30,19 @@ func (a *adminHandler) commitVersionFloor(versionFloor uint64) (err error) {
 	return err
 }
 
-// getLossBaseVersion returns the KnownVersion with which an epoch of p that accepts loss begins.
-func (h *healthTracker) getLossBaseVersion(p *partition) uint64 {
-	version := p.KnownVersion
-	if p.Info.ResetEpoch != 0 {
-		version += ids.LossVersionJump
-	}
+// getHighestCommitVersion returns the highest version of p that a member has reported.
+func (h *healthTracker) getHighestCommitVersion(p *partition) (version uint64) {
 	for _, id := range p.Info.Active.Members {
 		version = max(version, h.findCopy(h.getNode(id), p).GetCommitVersion())
 	}
 	return version
+}
+
+// newActivation returns the change that activates target. It commits the version jump, before which target serves nothing.
+func newActivation(target *wire.EpochInfo) *wire.PartitionChange {
+	change := &wire.PartitionChange{ActivatedEpoch: target.Number}
+	if target.AcceptsLoss {
+		change.KnownVersion = target.KnownVersion + ids.LossVersionJump
+	}
+	return change
 }

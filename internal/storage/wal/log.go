@@ -30,6 +30,8 @@ type Options struct {
 	SegmentBytes int64
 	// OnFailure is called once, like a done callback of SubmitJob, if a disk operation fails. Durable never advances afterwards.
 	OnFailure func(error)
+	// OnDamage, if set, is called before recovery destroys the evidence of damage. Its error ends the recovery.
+	OnDamage func() error
 }
 
 // Record is a recovered record.

@@ -68,6 +68,11 @@ func (r *Recovery) recoverLog(fs vfs.FS, isSelected func(data []byte) bool) erro
 	}
 	log := r.Log
 	r.chain, log.damage = selectChain(scans)
+	if onDamage := log.options.OnDamage; log.damage != "" && onDamage != nil {
+		if err := onDamage(); err != nil {
+			return err
+		}
+	}
 	if len(scans) > 0 {
 		log.segments.lastSequence = scans[len(scans)-1].sequence
 	}

@@ -1,0 +1,88 @@
+package fsm
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/controller/placement"
+)
+
+// Two copies that agree outvote the third only if neither can have been copied from the other after a fault.
+
+// mismatchMemory spans the time until the next comparison after a restart or a failover has cleared a replica's mismatch.
+const mismatchMemory = 15 * time.Second
+
+// hashComparisons is what the leader has observed of the comparisons of a partition's state hashes.
+type hashComparisons struct {
+	// verifiedIndex is the highest index at which all three copies are known to have been equal.
+	verifiedIndex uint64
+	// mismatchUntil is the time until which a reported mismatch counts.
+	mismatchUntil time.Duration
+}
+
+// listMismatchedMembers returns the names of the members whose state hash differs from the owner's.
+func (h *healthTracker) listMismatchedMembers(p *partition) []string {
+	var names []string
+	for _, id := range p.Info.Active.GetMembers() {
+		if member := h.getNode(id); h.isHeard(member) && h.findCopy(member, p).GetHasHashMismatch() {
+			names = append(names, member.Info.Name)
+		}
+	}
+	return names
+}
+
+// observeHashComparisons updates the hashComparisons of p, which has no target.
+func (h *healthTracker) observeHashComparisons(p *partition) {
+	active, matchedIndex := p.Info.Active, uint64(math.MaxUint64)
+	for _, id := range active.Members {
+		member := h.getNode(id)
+		switch report := h.findCopy(member, p); {
+		case id == active.Owner:
+		case report.GetPromisedEpoch() != active.Number:
+			matchedIndex = 0
+		default:
+			matchedIndex = min(matchedIndex, report.HashMatchedIndex)
+			if report.HasHashMismatch && h.isHeard(member) {
+				p.mismatchUntil = h.clock.Now() + mismatchMemory
+			}
+		}
+	}
+	p.verifiedIndex = max(p.verifiedIndex, matchedIndex)
+}
+
+// isDiverged reports whether the copies of p differ. Each may then be the only correct one, or decide which one is.
+func (c *core) isDiverged(p *partition) bool { return c.clock.Now() < p.mismatchUntil }
+
+// hasRemovedMember reports whether a member of the active epoch of p was declared lost.
+func (s *state) hasRemovedMember(p *partition) bool {
+	return slices.ContainsFunc(p.Info.Active.Members, s.isRemoved)
+}
+
+// findHashPlanFault returns the reason for which the plan of p must not go on while its copies differ, or "".
+// An operator may still choose the owner, and the copy of a lost member is still rebuilt.
+func (c *core) findHashPlanFault(p *partition) string {
+	plan := p.Plan
+	if !c.isDiverged(p) || plan.Learner == 0 && plan.IsRequested || plan.Learner != 0 && c.isRemoved(plan.Replaced) {
+		return ""
+	}
+	return "the copies differ: see `epochkv status`"
+}
+
+// describeMismatchRemedy tells how to find and rebuild the copy of p that is wrong. mismatched lists the replicas that differ from the owner.
+func (s *statusReporter) describeMismatchRemedy(p *partition, mismatched []string) string {
+	if s.health.assessHealth(p).currentCount < placement.CopyCount {
+		return "get three current copies first, by starting the absent member: only its copy can identify the one that differs"
+	}
+	outlier := s.getNode(p.Info.Active.Owner).Info.Name
+	if len(mismatched) == 1 {
+		outlier = mismatched[0]
+	}
+	for _, id := range p.Info.Active.Members {
+		if member := s.getNode(id); member.Info.Name != outlier && s.health.findCopy(member, p).GetCopiedIndex() > p.verifiedIndex {
+			return "the copy on " + member.Info.Name + " was copied from another since all three last agreed, so no majority shows which is wrong: " +
+				"take a backup with each member as the owner, compare the data, and empty the nodes that are wrong"
+		}
+	}
+	return "if this lasts 15 s, stop " + outlier + ", set its data directory aside for a bug report, and start it with an empty one"
+}

@@ -1,0 +1,73 @@
+package fsm
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestMismatchPreventsTheRepairOfTheCopyThatCanDecideIt(t *testing.T) {
+	c := newSinglePartitionCluster(t, 4)
+	p, owner, correct, absent := c.getMembers()
+	correct.copies[0].HasHashMismatch = true
+	absent.kill()
+	c.run(time.Minute)
+	if !slices.Contains(p.Info.Active.Members, absent.id) {
+		t.Fatalf("members %v, expected that %s is not replaced", p.Info.Active.Members, absent.name)
+	}
+	absent.start()
+	absent.copies[0].HasHashMismatch = true
+	c.run(2 * time.Second)
+	c.expectProblem("hash_mismatch", "stop "+owner.name)
+}
+
+func TestMismatchAbandonsAMove(t *testing.T) {
+	c := newSinglePartitionCluster(t, 4)
+	p, _, differing, _ := c.getMembers()
+	c.transferTime = 5 * time.Second
+	c.mustCall(newMove(p, c.findNonMember(p)))
+	differing.copies[0].HasHashMismatch = true
+	c.expectNoEpochChange(10 * time.Second)
+}
+
+func TestCopyOfTheOwnerIsNoVoteUntilAllCopiesHaveAgreed(t *testing.T) {
+	c := newSinglePartitionCluster(t, 3)
+	_, _, differing, rebuilt := c.getMembers()
+	differing.copies[0].HasHashMismatch, differing.copies[0].HashMatchedIndex = true, 9
+	rebuilt.copies[0].CopiedIndex, rebuilt.copies[0].HashMatchedIndex = 10, 20
+	c.run(2 * time.Second)
+	c.expectProblem("hash_mismatch", "no majority")
+	differing.copies[0].HashMatchedIndex = 10
+	c.run(2 * time.Second)
+	c.expectProblem("hash_mismatch", "stop "+differing.name)
+}
+
+func TestFailoverAvoidsTheReplicaThatDiffers(t *testing.T) {
+	for _, isFirstDifferent := range []bool{false, true} {
+		c := newSinglePartitionCluster(t, 3)
+		p, owner, correct, differing := c.getMembers()
+		if isFirstDifferent {
+			correct, differing = differing, correct
+		}
+		differing.copies[0].HasHashMismatch = true
+		c.run(2 * time.Second)
+		owner.kill()
+		if c.waitUntilServed(0); p.Info.Active.Owner != correct.id {
+			t.Errorf("active epoch %v, expected owner %d", p.Info.Active, correct.id)
+		}
+	}
+}
+
+func TestPartialCopyCountsAsLost(t *testing.T) {
+	c := newSinglePartitionCluster(t, 3)
+	p, owner, damaged, _ := c.getMembers()
+	owner.kill()
+	damaged.copies[0].IsPartial = true
+	damaged.restartAfterPowerLoss()
+	c.run(3 * time.Second)
+	c.expectRejection(newRemoval(owner, true, false), "--force")
+	c.mustCall(newRemoval(owner, true, true))
+	c.expectNoEpochChange(3 * time.Second)
+	c.expectProblem("partition_lost", "accept-loss")
+	c.mustCall(newAcceptLoss(p))
+}

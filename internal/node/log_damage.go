@@ -1,0 +1,63 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/storage/vfs"
+)
+
+// damageFileName names an empty file that exists from the detection of lost log records until a checkpoint has marked
+// the copies as partial. Recovery destroys the evidence, and the node can stop again before it has registered.
+const damageFileName = "log-damaged"
+
+// createDamageFile blocks.
+func (l *nodeLog) createDamageFile() error {
+	l.hasLostRecords = true
+	file, err := l.config.FS.Create(damageFileName)
+	if err == nil {
+		err = errors.Join(file.Close(), l.config.FS.SyncDirectory())
+	}
+	if err != nil {
+		return fmt.Errorf("create %s: %w", damageFileName, err)
+	}
+	return nil
+}
+
+// readDamageFile sets hasLostRecords if the file exists. It blocks.
+func (l *nodeLog) readDamageFile() error {
+	names, err := l.config.FS.List()
+	if err != nil {
+		return fmt.Errorf("list data directory: %w", err)
+	}
+	l.hasLostRecords = slices.Contains(names, damageFileName)
+	return nil
+}
+
+// detectMissingRecords creates the file if the marker shows that incarnation had made more durable than the log holds.
+// Without the marker, damage to the last frame looks like a torn write. It blocks.
+func (l *nodeLog) detectMissingRecords(incarnation uint64) error {
+	if value, isValid := l.config.Marker.Load(); isValid && value.Incarnation == incarnation && uint64(l.Durable()) < value.Offset {
+		return l.createDamageFile()
+	}
+	return nil
+}
+
+// removeDamageFileWhenDurable follows the first checkpoint of this process.
+func (l *nodeLog) removeDamageFileWhenDurable() {
+	if !l.hasLostRecords {
+		return
+	}
+	removeFile := func() error {
+		return errors.Join(vfs.RemoveIfExists(l.config.FS, damageFileName), l.config.FS.SyncDirectory())
+	}
+	l.nodeWriter.runWhenDurable(func() {
+		l.host.SubmitJob(host.QueueFiles, removeFile, func(err error) {
+			if err != nil {
+				l.logger.Warn("cannot remove file; the next start tries again", "file", damageFileName, "error", err)
+			}
+		})
+	})
+}
