@@ -18,7 +18,7 @@ The floor no longer depends on which of a cluster's backups is used: time counts
 
 ## Test
 
-`TestLaterRestoreOfAnyBackupOfAClusterHasAHigherFloor`.
+`TestLaterRestoreOfAnyBackupOfAClusterHasAHigherFloor`. `TestRestoreOfAnAncestorsBackupHasAHigherFloor` is an expected failure.
 
 ## Cost
 

@@ -3,6 +3,8 @@ package backup
 import (
 	"testing"
 	"time"
+
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestLaterRestoreOfAnyBackupOfAClusterHasAHigherFloor(t *testing.T) {
@@ -27,5 +29,16 @@ func TestLaterRestoreOfAnyBackupOfAClusterHasAHigherFloor(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestRestoreOfAnAncestorsBackupHasAHigherFloor(t *testing.T) {
+	issue := xfail.Mark(t)
+	start := time.Date(2027, time.March, 1, 0, 0, 0, 0, time.UTC)
+	ancestor := Summary{StartedAt: start}
+	successor := Summary{HighestVersion: ancestor.GetVersionFloor(start), StartedAt: start.Add(time.Hour)}
+	issued := successor.GetVersionFloor(start.Add(2 * time.Hour))
+	if floor := ancestor.GetVersionFloor(start.Add(3 * time.Hour)); floor <= issued {
+		issue.Errorf("floor %d, expected one above %d", floor, issued)
 	}
 }

@@ -82,6 +82,12 @@ func newLockSubprocessCommand() *cobra.Command {
 	}
 }
 
+// isLockProcess reports whether arguments select lock or one of its subprocesses.
+func isLockProcess(arguments []string) bool {
+	command, _, err := newRootCommand(os.LookupEnv).Find(arguments)
+	return err == nil && (command.Name() == "lock" || command.Name() == lockexec.SubprocessArgument)
+}
+
 func (g *globals) runLocked(command *cobra.Command, flags lockFlags, key string, arguments []string) error {
 	if err := validateTTL(flags.options.TTL); err != nil {
 		return err
@@ -149,8 +155,15 @@ func takeLock(ctx context.Context, store *client.Client, key string, flags lockF
 		return store.TryLock(ctx, key, flags.options)
 	}
 	// This read applies --timeout to an unreachable cluster, for which Lock would wait without limit.
-	if _, err := store.Get(ctx, key); err != nil && !errors.Is(err, client.ErrNotFound) {
+	_, err := store.Get(ctx, key)
+	isFree := errors.Is(err, client.ErrNotFound)
+	if err != nil && !isFree {
 		return nil, err
+	}
+	if isFree && flags.wait > 0 { // flags.wait may be shorter than a round trip.
+		if lease, err := store.TryLock(ctx, key, flags.options); !errors.Is(err, client.ErrLeaseHeld) {
+			return lease, err
+		}
 	}
 	if flags.wait > 0 {
 		var cancel context.CancelFunc
@@ -167,9 +180,17 @@ func takeLock(ctx context.Context, store *client.Client, key string, flags lockF
 // runUnderLease runs arguments until they exit or lease ends.
 func runUnderLease(command *cobra.Command, store *client.Client, lease *client.Lease, config lockexec.Config, arguments []string,
 ) (lockexec.Result, error) {
-	ctx, cancel := context.WithCancelCause(lease.Context())
+	ctx, cancel := context.WithCancelCause(context.WithoutCancel(lease.Context()))
 	defer cancel(nil)
-	go watchForRevocation(ctx, store, lease, cancel)
+	handleLoss := func(cause error) {
+		if errors.Is(cause, client.ErrLeaseLost) {
+			time.AfterFunc(releaseGracePeriod, func() { cancel(cause) })
+		} else {
+			cancel(cause)
+		}
+	}
+	defer context.AfterFunc(lease.Context(), func() { handleLoss(context.Cause(lease.Context())) })()
+	go watchForRevocation(ctx, store, lease, handleLoss)
 	child := exec.Command(arguments[0], arguments[1:]...)
 	child.Stdin, child.Stdout, child.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
 	child.Env = getLockEnvironment(lease)
@@ -185,13 +206,12 @@ func runUnderLease(command *cobra.Command, store *client.Client, lease *client.L
 	return result, withExitStatus(exitConditionFailed, fmt.Errorf("lock %q: %w", lease.Key(), err))
 }
 
-// watchForRevocation calls cancel when the key no longer has the token of lease. If the watch fails, the next renewal
+// watchForRevocation calls handleLoss when the key no longer has the token of lease. If the watch fails, the next renewal
 // still shows that, up to a quarter of the TTL later.
-func watchForRevocation(ctx context.Context, store *client.Client, lease *client.Lease, cancel context.CancelCauseFunc) {
+func watchForRevocation(ctx context.Context, store *client.Client, lease *client.Lease, handleLoss func(cause error)) {
 	for holder, err := range store.NewElection(lease.Key()).Observe(ctx) {
 		if err == nil && holder.Token != lease.Token() {
-			cause := fmt.Errorf("%w: token %d has been revoked or released", client.ErrLeaseLost, lease.Token())
-			time.AfterFunc(releaseGracePeriod, func() { cancel(cause) })
+			handleLoss(fmt.Errorf("%w: token %d has been revoked or released", client.ErrLeaseLost, lease.Token()))
 			return
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/epochkvtest"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // escapingScript prints the supervisor's PID, and then those of an orphan in another session and of a process in
@@ -212,4 +213,54 @@ func TestLockTokenAppliesOnlyToItsOwnCluster(t *testing.T) {
 	if _, err := other.Client.Get(t.Context(), "k"); err != nil {
 		t.Errorf("the other cluster's lease: %v", err)
 	}
+}
+
+func TestLockKillsDescendantsAlthoughItAndItsSupervisorAreStopped(t *testing.T) {
+	s := newShell(t)
+	process, expectNoDescendants := s.startEscapingLock("5s")
+	sendSignal(t, process.Process.Pid, syscall.SIGSTOP)
+	sendSignal(t, parsePID(t, process.token), syscall.SIGSTOP)
+	defer process.signal(t, syscall.SIGCONT)
+	if _, err := s.Client.Lock(t.Context(), "k", client.LeaseOptions{}); err != nil {
+		t.Fatal(err)
+	}
+	expectNoDescendants()
+}
+
+func TestDescendantsEndIfLockAndItsSupervisorAreKilled(t *testing.T) {
+	issue := xfail.Mark(t)
+	s := newShell(t)
+	process := s.startScript(`exec "$0" lock k --ttl 2s -- sh -c 'sleep 40 & echo $PPID; echo $!; wait'`)
+	descendant := parsePID(t, process.readLine(t))
+	sendSignal(t, process.Process.Pid, syscall.SIGSTOP)
+	sendSignal(t, parsePID(t, process.token), syscall.SIGKILL)
+	sendSignal(t, process.Process.Pid, syscall.SIGKILL)
+	if _, err := s.Client.Lock(t.Context(), "k", client.LeaseOptions{}); err != nil {
+		t.Fatal(err)
+	}
+	if syscall.Kill(descendant, syscall.SIGKILL) == nil {
+		issue.Errorf("descendant %d runs beside the next holder", descendant)
+	}
+}
+
+func TestLockGivesGracePeriodAfterRevocation(t *testing.T) {
+	s := newShell(t)
+	process := s.startLock("1h", "echo ready; exec sleep 40")
+	start := time.Now()
+	if _, err := s.Client.RevokeLease(t.Context(), "k"); err != nil {
+		t.Fatal(err)
+	}
+	process.expectExit(t, 3, "")
+	if elapsed := time.Since(start); elapsed < 250*time.Millisecond {
+		t.Errorf("the command was killed after %v, expected at least 250ms", elapsed)
+	}
+}
+
+func TestBackgroundLockAndItsCommandIgnoreTerminalSignals(t *testing.T) {
+	const script = `echo ready; kill -INT 0; kill -QUIT 0; sleep 0.2; echo survived`
+	newShell(t).startScript(`trap '' INT QUIT; exec "$0" lock k -- sh -c "$1"`, script).expectExit(t, 0, "survived\n")
+}
+
+func TestShortWaitTakesAFreeLock(t *testing.T) {
+	newShell(t).startScript(`"$0" lock k --wait 1ns -- echo ready`).expectExit(t, 0, "")
 }

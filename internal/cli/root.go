@@ -69,7 +69,14 @@ func withHeapHeadroom(command *cobra.Command) *cobra.Command {
 // Main runs the process's command line and returns its exit status.
 // The first SIGINT or SIGTERM cancels the command's context, and a second one ends the process.
 func Main() int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	signals := []os.Signal{syscall.SIGTERM}
+	if signal.Ignored(os.Interrupt) && isLockProcess(os.Args[1:]) {
+		// A script's background job starts with both ignored, but the runtime preserves that only for SIGINT.
+		signal.Ignore(syscall.SIGQUIT)
+	} else {
+		signals = append(signals, os.Interrupt)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), signals...)
 	defer stop()
 	context.AfterFunc(ctx, stop)
 	return Run(ctx, os.Args[1:], os.LookupEnv, os.Stdin, os.Stdout, os.Stderr)

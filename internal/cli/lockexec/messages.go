@@ -27,8 +27,9 @@ type updateMessage struct {
 	HasLeaseEnded bool
 }
 
-// reportMessage is the only message from the supervisor.
+// reportMessage is the supervisor's last message, or an earlier one with only HasStarted.
 type reportMessage struct {
+	HasStarted bool
 	WaitStatus syscall.WaitStatus
 	// HasLeaseEnded is true if the command was signalled, or not started, because of the lease.
 	HasLeaseEnded            bool

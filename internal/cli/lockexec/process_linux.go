@@ -37,7 +37,7 @@ func newProcessTree(group int) (*processTree, error) {
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return nil, fmt.Errorf("prctl(PR_SET_CHILD_SUBREAPER): %w", err)
 	}
-	return &processTree{group: group, unrelatedChildren: newChildLister()(os.Getpid())}, nil
+	return &processTree{group: group, newChildLister: newChildLister, unrelatedChildren: newChildLister()(os.Getpid())}, nil
 }
 
 // reapChildren reaps the exited processes of the tree, and reports whether none is left.
@@ -45,7 +45,7 @@ func (t *processTree) reapChildren() (isEmpty bool) {
 	if len(t.unrelatedChildren) == 0 {
 		return t.reapExited(-1)
 	}
-	roots := t.listRoots(newChildLister())
+	roots := t.listRoots(t.newChildLister())
 	for _, pid := range roots {
 		t.reapExited(pid)
 	}
@@ -59,16 +59,29 @@ func (t *processTree) listRoots(listChildren func(pid int) []int) []int {
 // signalAll sends number to the tree, except to t.group if skipsGroup is set, and returns the PIDs of the tree.
 // Parents come first, so that a killed script cannot react to the death of its child.
 func (t *processTree) signalAll(number syscall.Signal, skipsGroup bool) []int {
-	listChildren := newChildLister()
+	listChildren := t.newChildLister()
 	pids := t.listRoots(listChildren)
-	for index := 0; index < len(pids); index++ {
-		pid := pids[index]
-		pids = append(pids, listChildren(pid)...)
+	for index, signalledCount := 0, 0; index < len(pids); index++ {
+		// Listing the children of many threads is slow, so SIGKILL precedes it, and killAll finds those that it misses.
+		// Any other signal follows it, because it is sent once, and the children of an exited process move.
+		if number == syscall.SIGKILL {
+			t.signalEach(pids[signalledCount:], number, skipsGroup)
+			signalledCount = len(pids)
+		}
+		pids = append(pids, listChildren(pids[index])...)
+		if number != syscall.SIGKILL {
+			t.signalEach(pids[index:index+1], number, skipsGroup)
+		}
+	}
+	return pids
+}
+
+func (t *processTree) signalEach(pids []int, number syscall.Signal, skipsGroup bool) {
+	for _, pid := range pids {
 		if group, _ := syscall.Getpgid(pid); !skipsGroup || group != t.group {
 			_ = syscall.Kill(pid, number) // killAll verifies the effect.
 		}
 	}
-	return pids
 }
 
 // newChildLister returns a function for one traversal of the tree.

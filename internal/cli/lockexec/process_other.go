@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 )
 
 // Scope names the processes whose exit Run verifies. Without a subreaper, only a process group includes orphans.
@@ -14,6 +15,9 @@ const Scope = "the command and its process group"
 func getExecutablePath() (string, error) { return os.Executable() }
 
 func setProcessName(string) {}
+
+// resumePeriodically does nothing, because only Linux has timers that can send SIGCONT.
+func resumePeriodically(time.Duration) error { return nil }
 
 // chooseGroup puts the command in newGroup.
 func chooseGroup(newGroup int) int { return newGroup }

@@ -31,6 +31,8 @@ const (
 	killFraction = 20
 	// checkFraction is the period at which the lease's deadline is sent to the supervisor.
 	checkFraction = 40
+	// resumeFraction is the period at which a stopped supervisor is resumed.
+	resumeFraction = 100
 )
 
 // Config holds the arguments of Run.
@@ -116,12 +118,20 @@ func (c Config) relayEvents(ctx context.Context, supervisor *supervisorProcess, 
 	ticker := time.NewTicker(c.TTL / checkFraction)
 	defer ticker.Stop()
 	leaseEnded := ctx.Done()
+	var signals <-chan os.Signal // Signals wait until the command exists.
 	for {
 		select {
 		case report = <-reports:
+			if report != nil && report.HasStarted {
+				// The command may have missed the signals that its group has received so far.
+				hasReceivedInterrupt = monitor.takeSignal(syscall.SIGINT)
+				clear(monitor.received)
+				signals = c.Signals
+				continue
+			}
 			// The command can die of a Ctrl-C before c.Signals delivers it.
 			return report, hasReceivedInterrupt || monitor.takeSignal(syscall.SIGINT)
-		case received := <-c.Signals:
+		case received := <-signals:
 			number := received.(syscall.Signal)
 			hasReceivedInterrupt = hasReceivedInterrupt || number == syscall.SIGINT
 			supervisor.send(updateMessage{Signal: number, SkipsGroup: monitor.takeSignal(number)})

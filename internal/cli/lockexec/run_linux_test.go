@@ -2,11 +2,13 @@ package lockexec
 
 import (
 	"errors"
+	"io"
 	"os"
 	"os/exec"
 	"os/signal"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -80,5 +82,44 @@ func TestBothChildListersFindChild(t *testing.T) {
 		if children := listChildren(os.Getpid()); !slices.Equal(children, []int{child.Process.Pid}) {
 			t.Errorf("%s: %v, expected only %d", name, children, child.Process.Pid)
 		}
+	}
+}
+
+func TestSlowTraversalDoesNotDelayTheKill(t *testing.T) {
+	command := exec.Command("sleep", "20")
+	output, err := command.StdoutPipe()
+	if err := errors.Join(err, command.Start()); err != nil {
+		t.Fatal(err)
+	}
+	listChildren := func(pid int) []int {
+		if pid == command.Process.Pid {
+			_, _ = io.Copy(io.Discard, output) // Listing the command's children lasts until it exits.
+		}
+		return readChildren(pid)
+	}
+	tree := &processTree{commandPID: command.Process.Pid, newChildLister: func() func(int) []int { return listChildren }}
+	s := &supervisor{machine: clock.System, tree: tree}
+	s.TTL, s.Deadline = time.Second, clock.System.ReadInstant().Add(time.Second/terminateFraction)
+	s.waitForCommand(nil)
+	if err := tree.killAll(); err != nil || tree.commandStatus.Signal() != syscall.SIGKILL {
+		t.Errorf("wait status %#x and error %v, expected SIGKILL", tree.commandStatus, err)
+	}
+}
+
+func TestGroupSignalBeforeTheCommandExistsIsForwarded(t *testing.T) {
+	signals := make(chan os.Signal, 1)
+	// Run first reads the deadline when the monitor is in this process's group, and the command is not.
+	signalGroup := sync.OnceFunc(func() {
+		for _, child := range readChildren(os.Getpid()) {
+			if group, _ := syscall.Getpgid(child); group == syscall.Getpgrp() {
+				_ = syscall.Kill(child, syscall.SIGTERM) // The result shows its effect.
+			}
+		}
+		time.Sleep(200 * time.Millisecond) // A preempted handler would report after the start.
+		signals <- syscall.SIGTERM
+	})
+	config := Config{GetDeadline: func() time.Time { signalGroup(); return time.Now().Add(time.Hour) }, TTL: time.Hour, Signals: signals}
+	if result, err := Run(t.Context(), exec.Command("sleep", "5"), config); err != nil || result.Status != GetSignalStatus(syscall.SIGTERM) {
+		t.Errorf("result %+v and error %v, expected the status of SIGTERM", result, err)
 	}
 }

@@ -3,20 +3,17 @@ package lockexec
 import (
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 )
 
-// ListSignals returns the terminating signals that are forwarded to a command. Under nohup it omits SIGHUP, which the
-// command would not inherit as ignored if this process caught it.
+// ListSignals returns the terminating signals that are forwarded to a command. It omits ignored ones, such as SIGHUP
+// under nohup, which the command would not inherit as ignored if this process caught them.
 func ListSignals() []os.Signal {
-	signals := []os.Signal{
-		syscall.SIGINT, syscall.SIGQUIT, syscall.SIGABRT, syscall.SIGUSR1, syscall.SIGUSR2, syscall.SIGALRM, syscall.SIGTERM,
-	}
-	if !signal.Ignored(syscall.SIGHUP) {
-		signals = append(signals, syscall.SIGHUP)
-	}
-	return signals
+	return slices.DeleteFunc([]os.Signal{
+		syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGABRT, syscall.SIGUSR1, syscall.SIGUSR2, syscall.SIGALRM, syscall.SIGTERM,
+	}, signal.Ignored)
 }
 
 // CatchSignals delivers ListSignals until stop is called.

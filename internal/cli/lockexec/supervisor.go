@@ -32,11 +32,13 @@ func runSupervisor(socket io.ReadWriter, machine *clock.Machine) error {
 		return fmt.Errorf("reading the command: %w", err)
 	}
 	var report reportMessage
+	encoder := gob.NewEncoder(socket)
 	if machine.GetTimeUntil(s.Deadline) <= s.TTL/terminateFraction {
 		report.HasLeaseEnded = true
 	} else if err := s.startCommand(); err != nil {
 		report.StartError = err.Error()
 	} else {
+		_ = encoder.Encode(reportMessage{HasStarted: true}) // If the caller has died, the updates end.
 		report.HasLeaseEnded = s.waitForCommand(receiveMessages[updateMessage](decoder))
 	}
 	var cleanupErr error
@@ -47,7 +49,7 @@ func runSupervisor(socket io.ReadWriter, machine *clock.Machine) error {
 	if cleanupErr != nil {
 		report.CleanupError = cleanupErr.Error()
 	}
-	err := gob.NewEncoder(socket).Encode(report)
+	err := encoder.Encode(report)
 	if errors.Is(err, syscall.EPIPE) {
 		return cleanupErr // The caller has been killed, and cannot print it.
 	}
@@ -57,6 +59,9 @@ func runSupervisor(socket io.ReadWriter, machine *clock.Machine) error {
 func (s *supervisor) startCommand() (err error) {
 	s.tree, err = newProcessTree(s.Group)
 	if err != nil {
+		return err
+	}
+	if err := resumePeriodically(s.TTL / resumeFraction); err != nil {
 		return err
 	}
 	s.tree.commandPID, err = syscall.ForkExec(s.Path, s.Arguments,
@@ -75,9 +80,14 @@ func (s *supervisor) waitForCommand(updates <-chan *updateMessage) (hasLeaseEnde
 	childExits := make(chan os.Signal, 1)
 	signal.Notify(childExits, syscall.SIGCHLD)
 	defer signal.Stop(childExits)
+	sender := startSignalSender(*s.tree)
+	defer sender.stop()
 	for {
 		remaining := s.machine.GetTimeUntil(s.Deadline)
 		untilTerminate, untilKill := remaining-s.TTL/terminateFraction, remaining-s.TTL/killFraction
+		if hasLeaseEnded {
+			untilKill -= 2 * sender.getTraversalDuration() // SIGKILL must reach the last descendant in time.
+		}
 		s.tree.reapChildren()
 		switch {
 		case untilKill <= 0:
@@ -85,13 +95,13 @@ func (s *supervisor) waitForCommand(updates <-chan *updateMessage) (hasLeaseEnde
 		case s.tree.commandPID == 0:
 			return hasLeaseEnded
 		case untilTerminate <= 0 && !hasLeaseEnded:
-			s.tree.signalAll(syscall.SIGTERM, false)
+			sender.send(syscall.SIGTERM, false)
 			hasLeaseEnded = true
 			continue
 		}
 		delay := untilTerminate
 		if hasLeaseEnded {
-			delay = untilKill
+			delay = min(untilKill, s.TTL/resumeFraction) // A traversal in progress shortens untilKill.
 		}
 		select {
 		case <-childExits:
@@ -101,7 +111,7 @@ func (s *supervisor) waitForCommand(updates <-chan *updateMessage) (hasLeaseEnde
 				return true
 			}
 			if update.Signal != 0 {
-				s.tree.signalAll(update.Signal, update.SkipsGroup)
+				sender.send(update.Signal, update.SkipsGroup)
 			}
 			if !hasLeaseEnded && s.machine.GetTimeUntil(update.Deadline) > s.machine.GetTimeUntil(s.Deadline) {
 				s.Deadline = update.Deadline

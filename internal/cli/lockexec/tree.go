@@ -14,6 +14,8 @@ const killTimeout = 5 * time.Second
 type processTree struct {
 	// group is the process group in which the command starts.
 	group int
+	// newChildLister returns a function for one traversal. Only Linux has one.
+	newChildLister func() func(pid int) []int
 	// unrelatedChildren existed before the tree, as a shell's process substitution does.
 	unrelatedChildren []int
 	// commandPID becomes 0 when that child is reaped, and commandStatus is then set.
