@@ -162,13 +162,14 @@ func (g *Gateway) serveUnary(ctx context.Context, call *httpCall, target route) 
 	response, err := target.unary(g.service, ctx, func(message any) error {
 		err := call.decodeJSON(message.(proto.Message), target.isRead)
 		if err == nil && call.needsHeartbeats() {
-			call.heartbeats = call.startHeartbeats("application/json")
+			call.heartbeats = call.startHeartbeats("application/json", func() { call.setResetOnClose(true) })
 		}
 		return err
 	}, nil)
 	// A write fails only if the caller has gone.
 	switch hasStarted := call.heartbeats.stop(); {
 	case hasStarted && err == nil:
+		defer call.setResetOnClose(false)
 		_ = call.heartbeats.writeLine(encodeJSON(response.(proto.Message)))
 		return nil
 	case hasStarted:
@@ -220,7 +221,7 @@ func (s *lineStream) RecvMsg(message any) error {
 	if err := s.call.decodeJSON(message.(proto.Message), true); err != nil {
 		return err
 	}
-	s.call.heartbeats = s.call.startHeartbeats("application/x-ndjson")
+	s.call.heartbeats = s.call.startHeartbeats("application/x-ndjson", nil)
 	return nil
 }
 

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/epochkv/epochkv/internal/daemon/pacedconn"
 )
 
 // defaultHeartbeatInterval is below the 60 seconds after which nginx and most load balancers end a silent call.
@@ -17,6 +19,8 @@ type heartbeatWriter struct {
 	writer      http.ResponseWriter
 	contentType string
 	interval    time.Duration
+	// beforeStart, if not nil, runs before the status 200 is sent.
+	beforeStart func()
 
 	mutex                 sync.Mutex
 	timer                 *time.Timer
@@ -24,8 +28,10 @@ type heartbeatWriter struct {
 }
 
 // startHeartbeats must follow the reading of the request's body. The caller must call stop.
-func (c *httpCall) startHeartbeats(contentType string) *heartbeatWriter {
-	w := &heartbeatWriter{writer: c.writer, contentType: contentType, interval: c.gateway.config.HeartbeatInterval}
+func (c *httpCall) startHeartbeats(contentType string, beforeStart func()) *heartbeatWriter {
+	w := &heartbeatWriter{
+		writer: c.writer, contentType: contentType, interval: c.gateway.config.HeartbeatInterval, beforeStart: beforeStart,
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.timer = time.AfterFunc(w.interval, w.sendHeartbeat)
@@ -49,6 +55,9 @@ func (w *heartbeatWriter) writeLine(line []byte) error {
 func (w *heartbeatWriter) writeLocked(data []byte) error {
 	if !w.hasStarted {
 		w.hasStarted = true
+		if w.beforeStart != nil {
+			w.beforeStart()
+		}
 		w.writer.Header().Set("Content-Type", w.contentType)
 		w.writer.Header().Set("X-Accel-Buffering", "no")
 	}
@@ -83,7 +92,20 @@ func (c *httpCall) needsHeartbeats() bool {
 	return !hasTimeout || showsProxy(c.request)
 }
 
-// resetConnection makes a response with the status 200 fail. A normal close would complete an HTTP/1.0 response.
+// setResetOnClose decides whether a close of the connection is a reset, also the kernel's close after a crash.
+// A normal close would complete an HTTP/1.0 response.
+func (c *httpCall) setResetOnClose(isReset bool) {
+	socket, isTCP := pacedconn.FindLayer[interface{ SetLinger(seconds int) error }](getHTTPConnection(c.request.Context()))
+	lingerSeconds := -1
+	if isReset {
+		lingerSeconds = 0
+	}
+	if isTCP {
+		_ = socket.SetLinger(lingerSeconds) // It fails only if the connection is closed.
+	}
+}
+
+// resetConnection makes a response with the status 200 fail. It must follow setResetOnClose(true).
 func (c *httpCall) resetConnection() {
 	connection, _, err := http.NewResponseController(c.writer).Hijack()
 	if err != nil {
@@ -91,9 +113,6 @@ func (c *httpCall) resetConnection() {
 	}
 	if secured, isSecured := connection.(*tls.Conn); isSecured {
 		connection = secured.NetConn()
-	}
-	if socket, isTCP := connection.(interface{ SetLinger(seconds int) error }); isTCP {
-		_ = socket.SetLinger(0) // It fails only if the connection is closed.
 	}
 	connection.Close()
 }

@@ -63,7 +63,9 @@ func startFakeCluster(t *testing.T, config gateway.Config) endpoint {
 func startGateway(t *testing.T, config gateway.Config) endpoint {
 	t.Helper()
 	front := gateway.New(config)
-	httpServer, grpcServer := httptest.NewServer(front), front.NewGRPCServer()
+	httpServer, grpcServer := httptest.NewUnstartedServer(front), front.NewGRPCServer()
+	httpServer.Config.ConnContext = gateway.WithConnection
+	httpServer.Start()
 	grpcListener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	go func() { _ = grpcServer.Serve(grpcListener) }()
