@@ -167,7 +167,7 @@ func (x LeaseInfo_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LeaseInfo_State.Descriptor instead.
 func (LeaseInfo_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{21, 0}
+	return file_api_service_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // Entry is the state of a key, or the result of a write.
@@ -408,6 +408,51 @@ func (x *GetRequest) GetKeyBytes() []byte {
 	return nil
 }
 
+type SeenVersion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// seen_version is a version that the key's partition has reached. It is never 0.
+	SeenVersion   uint64 `protobuf:"varint,1,opt,name=seen_version,json=seenVersion,proto3" json:"seen_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeenVersion) Reset() {
+	*x = SeenVersion{}
+	mi := &file_api_service_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeenVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeenVersion) ProtoMessage() {}
+
+func (x *SeenVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_api_service_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeenVersion.ProtoReflect.Descriptor instead.
+func (*SeenVersion) Descriptor() ([]byte, []int) {
+	return file_api_service_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SeenVersion) GetSeenVersion() uint64 {
+	if x != nil {
+		return x.SeenVersion
+	}
+	return 0
+}
+
 type PutRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Key      string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -426,7 +471,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_api_service_proto_msgTypes[3]
+	mi := &file_api_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +483,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[3]
+	mi := &file_api_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +496,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{3}
+	return file_api_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PutRequest) GetKey() string {
@@ -516,7 +561,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_service_proto_msgTypes[4]
+	mi := &file_api_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +573,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[4]
+	mi := &file_api_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +586,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{4}
+	return file_api_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DeleteRequest) GetKey() string {
@@ -590,7 +635,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_api_service_proto_msgTypes[5]
+	mi := &file_api_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +647,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[5]
+	mi := &file_api_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +660,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{5}
+	return file_api_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CommitRequest) GetConditions() []*CommitRequest_Condition {
@@ -652,7 +697,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_api_service_proto_msgTypes[6]
+	mi := &file_api_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +709,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[6]
+	mi := &file_api_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +722,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{6}
+	return file_api_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CommitResponse) GetVersion() uint64 {
@@ -716,7 +761,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_service_proto_msgTypes[7]
+	mi := &file_api_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +773,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[7]
+	mi := &file_api_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +786,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{7}
+	return file_api_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListRequest) GetPrefix() string {
@@ -792,7 +837,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_api_service_proto_msgTypes[8]
+	mi := &file_api_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +849,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[8]
+	mi := &file_api_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +862,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{8}
+	return file_api_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListResponse) GetEntries() []*Entry {
@@ -859,7 +904,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_service_proto_msgTypes[9]
+	mi := &file_api_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +916,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[9]
+	mi := &file_api_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +929,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{9}
+	return file_api_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WatchRequest) GetKey() string {
@@ -941,7 +986,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_service_proto_msgTypes[10]
+	mi := &file_api_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +998,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[10]
+	mi := &file_api_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1011,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{10}
+	return file_api_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WatchResponse) GetEvents() []*WatchResponse_Change {
@@ -992,7 +1037,7 @@ type BatchGetRequest struct {
 
 func (x *BatchGetRequest) Reset() {
 	*x = BatchGetRequest{}
-	mi := &file_api_service_proto_msgTypes[11]
+	mi := &file_api_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1049,7 @@ func (x *BatchGetRequest) String() string {
 func (*BatchGetRequest) ProtoMessage() {}
 
 func (x *BatchGetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[11]
+	mi := &file_api_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1062,7 @@ func (x *BatchGetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetRequest.ProtoReflect.Descriptor instead.
 func (*BatchGetRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{11}
+	return file_api_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BatchGetRequest) GetRequests() []*GetRequest {
@@ -1036,7 +1081,7 @@ type BatchRenewRequest struct {
 
 func (x *BatchRenewRequest) Reset() {
 	*x = BatchRenewRequest{}
-	mi := &file_api_service_proto_msgTypes[12]
+	mi := &file_api_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1093,7 @@ func (x *BatchRenewRequest) String() string {
 func (*BatchRenewRequest) ProtoMessage() {}
 
 func (x *BatchRenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[12]
+	mi := &file_api_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1106,7 @@ func (x *BatchRenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRenewRequest.ProtoReflect.Descriptor instead.
 func (*BatchRenewRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{12}
+	return file_api_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BatchRenewRequest) GetRequests() []*RenewLeaseRequest {
@@ -1081,7 +1126,7 @@ type BatchResponse struct {
 
 func (x *BatchResponse) Reset() {
 	*x = BatchResponse{}
-	mi := &file_api_service_proto_msgTypes[13]
+	mi := &file_api_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1138,7 @@ func (x *BatchResponse) String() string {
 func (*BatchResponse) ProtoMessage() {}
 
 func (x *BatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[13]
+	mi := &file_api_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1151,7 @@ func (x *BatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
 func (*BatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{13}
+	return file_api_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BatchResponse) GetResults() []*BatchResponse_Result {
@@ -1128,7 +1173,7 @@ type PipelineRequest struct {
 
 func (x *PipelineRequest) Reset() {
 	*x = PipelineRequest{}
-	mi := &file_api_service_proto_msgTypes[14]
+	mi := &file_api_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1185,7 @@ func (x *PipelineRequest) String() string {
 func (*PipelineRequest) ProtoMessage() {}
 
 func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[14]
+	mi := &file_api_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1198,7 @@ func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineRequest.ProtoReflect.Descriptor instead.
 func (*PipelineRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{14}
+	return file_api_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PipelineRequest) GetRequests() []*PipelineRequest_Call {
@@ -1179,7 +1224,7 @@ type PipelineResponse struct {
 
 func (x *PipelineResponse) Reset() {
 	*x = PipelineResponse{}
-	mi := &file_api_service_proto_msgTypes[15]
+	mi := &file_api_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1236,7 @@ func (x *PipelineResponse) String() string {
 func (*PipelineResponse) ProtoMessage() {}
 
 func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[15]
+	mi := &file_api_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1249,7 @@ func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineResponse.ProtoReflect.Descriptor instead.
 func (*PipelineResponse) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{15}
+	return file_api_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PipelineResponse) GetResults() []*PipelineResponse_Result {
@@ -1230,7 +1275,7 @@ type AcquireLeaseRequest struct {
 
 func (x *AcquireLeaseRequest) Reset() {
 	*x = AcquireLeaseRequest{}
-	mi := &file_api_service_proto_msgTypes[16]
+	mi := &file_api_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1287,7 @@ func (x *AcquireLeaseRequest) String() string {
 func (*AcquireLeaseRequest) ProtoMessage() {}
 
 func (x *AcquireLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[16]
+	mi := &file_api_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1300,7 @@ func (x *AcquireLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireLeaseRequest.ProtoReflect.Descriptor instead.
 func (*AcquireLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{16}
+	return file_api_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AcquireLeaseRequest) GetKey() string {
@@ -1315,7 +1360,7 @@ type RenewLeaseRequest struct {
 
 func (x *RenewLeaseRequest) Reset() {
 	*x = RenewLeaseRequest{}
-	mi := &file_api_service_proto_msgTypes[17]
+	mi := &file_api_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1372,7 @@ func (x *RenewLeaseRequest) String() string {
 func (*RenewLeaseRequest) ProtoMessage() {}
 
 func (x *RenewLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[17]
+	mi := &file_api_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1385,7 @@ func (x *RenewLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLeaseRequest.ProtoReflect.Descriptor instead.
 func (*RenewLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{17}
+	return file_api_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RenewLeaseRequest) GetKey() string {
@@ -1397,7 +1442,7 @@ type ReleaseLeaseRequest struct {
 
 func (x *ReleaseLeaseRequest) Reset() {
 	*x = ReleaseLeaseRequest{}
-	mi := &file_api_service_proto_msgTypes[18]
+	mi := &file_api_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1454,7 @@ func (x *ReleaseLeaseRequest) String() string {
 func (*ReleaseLeaseRequest) ProtoMessage() {}
 
 func (x *ReleaseLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[18]
+	mi := &file_api_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1467,7 @@ func (x *ReleaseLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseLeaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{18}
+	return file_api_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReleaseLeaseRequest) GetKey() string {
@@ -1464,7 +1509,7 @@ type RevokeLeaseRequest struct {
 
 func (x *RevokeLeaseRequest) Reset() {
 	*x = RevokeLeaseRequest{}
-	mi := &file_api_service_proto_msgTypes[19]
+	mi := &file_api_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1521,7 @@ func (x *RevokeLeaseRequest) String() string {
 func (*RevokeLeaseRequest) ProtoMessage() {}
 
 func (x *RevokeLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[19]
+	mi := &file_api_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1534,7 @@ func (x *RevokeLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeLeaseRequest.ProtoReflect.Descriptor instead.
 func (*RevokeLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{19}
+	return file_api_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RevokeLeaseRequest) GetKey() string {
@@ -1531,7 +1576,7 @@ type LockRequest struct {
 
 func (x *LockRequest) Reset() {
 	*x = LockRequest{}
-	mi := &file_api_service_proto_msgTypes[20]
+	mi := &file_api_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1588,7 @@ func (x *LockRequest) String() string {
 func (*LockRequest) ProtoMessage() {}
 
 func (x *LockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[20]
+	mi := &file_api_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1601,7 @@ func (x *LockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
 func (*LockRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{20}
+	return file_api_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LockRequest) GetKey() string {
@@ -1612,7 +1657,7 @@ type LeaseInfo struct {
 
 func (x *LeaseInfo) Reset() {
 	*x = LeaseInfo{}
-	mi := &file_api_service_proto_msgTypes[21]
+	mi := &file_api_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1669,7 @@ func (x *LeaseInfo) String() string {
 func (*LeaseInfo) ProtoMessage() {}
 
 func (x *LeaseInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[21]
+	mi := &file_api_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1682,7 @@ func (x *LeaseInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseInfo.ProtoReflect.Descriptor instead.
 func (*LeaseInfo) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{21}
+	return file_api_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LeaseInfo) GetEntry() *Entry {
@@ -1673,7 +1718,7 @@ type LeaseHistory struct {
 
 func (x *LeaseHistory) Reset() {
 	*x = LeaseHistory{}
-	mi := &file_api_service_proto_msgTypes[22]
+	mi := &file_api_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1730,7 @@ func (x *LeaseHistory) String() string {
 func (*LeaseHistory) ProtoMessage() {}
 
 func (x *LeaseHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[22]
+	mi := &file_api_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1743,7 @@ func (x *LeaseHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseHistory.ProtoReflect.Descriptor instead.
 func (*LeaseHistory) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{22}
+	return file_api_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LeaseHistory) GetLeases() []*LeaseInfo {
@@ -1731,7 +1776,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_api_service_proto_msgTypes[23]
+	mi := &file_api_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1788,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[23]
+	mi := &file_api_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1801,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{23}
+	return file_api_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListLeasesRequest) GetPrefix() string {
@@ -1812,7 +1857,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_api_service_proto_msgTypes[24]
+	mi := &file_api_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1869,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[24]
+	mi := &file_api_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1882,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{24}
+	return file_api_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*LeaseInfo {
@@ -1867,7 +1912,7 @@ type DeletePrefixRequest struct {
 
 func (x *DeletePrefixRequest) Reset() {
 	*x = DeletePrefixRequest{}
-	mi := &file_api_service_proto_msgTypes[25]
+	mi := &file_api_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1924,7 @@ func (x *DeletePrefixRequest) String() string {
 func (*DeletePrefixRequest) ProtoMessage() {}
 
 func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[25]
+	mi := &file_api_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +1937,7 @@ func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefixRequest.ProtoReflect.Descriptor instead.
 func (*DeletePrefixRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{25}
+	return file_api_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DeletePrefixRequest) GetPrefix() string {
@@ -1935,7 +1980,7 @@ type RevokeLeasesRequest struct {
 
 func (x *RevokeLeasesRequest) Reset() {
 	*x = RevokeLeasesRequest{}
-	mi := &file_api_service_proto_msgTypes[26]
+	mi := &file_api_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +1992,7 @@ func (x *RevokeLeasesRequest) String() string {
 func (*RevokeLeasesRequest) ProtoMessage() {}
 
 func (x *RevokeLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[26]
+	mi := &file_api_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2005,7 @@ func (x *RevokeLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeLeasesRequest.ProtoReflect.Descriptor instead.
 func (*RevokeLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{26}
+	return file_api_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RevokeLeasesRequest) GetPrefix() string {
@@ -2004,7 +2049,7 @@ type BulkResponse struct {
 
 func (x *BulkResponse) Reset() {
 	*x = BulkResponse{}
-	mi := &file_api_service_proto_msgTypes[27]
+	mi := &file_api_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2061,7 @@ func (x *BulkResponse) String() string {
 func (*BulkResponse) ProtoMessage() {}
 
 func (x *BulkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[27]
+	mi := &file_api_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2074,7 @@ func (x *BulkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BulkResponse.ProtoReflect.Descriptor instead.
 func (*BulkResponse) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{27}
+	return file_api_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BulkResponse) GetRemovedCount() uint32 {
@@ -2064,7 +2109,7 @@ type ResetFenceRequest struct {
 
 func (x *ResetFenceRequest) Reset() {
 	*x = ResetFenceRequest{}
-	mi := &file_api_service_proto_msgTypes[28]
+	mi := &file_api_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2121,7 @@ func (x *ResetFenceRequest) String() string {
 func (*ResetFenceRequest) ProtoMessage() {}
 
 func (x *ResetFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[28]
+	mi := &file_api_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2134,7 @@ func (x *ResetFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetFenceRequest.ProtoReflect.Descriptor instead.
 func (*ResetFenceRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{28}
+	return file_api_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ResetFenceRequest) GetKey() string {
@@ -2130,7 +2175,7 @@ type CommitRequest_Condition struct {
 
 func (x *CommitRequest_Condition) Reset() {
 	*x = CommitRequest_Condition{}
-	mi := &file_api_service_proto_msgTypes[29]
+	mi := &file_api_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2187,7 @@ func (x *CommitRequest_Condition) String() string {
 func (*CommitRequest_Condition) ProtoMessage() {}
 
 func (x *CommitRequest_Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[29]
+	mi := &file_api_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2200,7 @@ func (x *CommitRequest_Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Condition.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Condition) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{5, 0}
+	return file_api_service_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *CommitRequest_Condition) GetKey() string {
@@ -2212,7 +2257,7 @@ type CommitRequest_Fence struct {
 
 func (x *CommitRequest_Fence) Reset() {
 	*x = CommitRequest_Fence{}
-	mi := &file_api_service_proto_msgTypes[30]
+	mi := &file_api_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2269,7 @@ func (x *CommitRequest_Fence) String() string {
 func (*CommitRequest_Fence) ProtoMessage() {}
 
 func (x *CommitRequest_Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[30]
+	mi := &file_api_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,7 +2282,7 @@ func (x *CommitRequest_Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Fence.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Fence) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{5, 1}
+	return file_api_service_proto_rawDescGZIP(), []int{6, 1}
 }
 
 func (x *CommitRequest_Fence) GetLeaseKey() string {
@@ -2271,7 +2316,7 @@ type CommitRequest_Key struct {
 
 func (x *CommitRequest_Key) Reset() {
 	*x = CommitRequest_Key{}
-	mi := &file_api_service_proto_msgTypes[31]
+	mi := &file_api_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2328,7 @@ func (x *CommitRequest_Key) String() string {
 func (*CommitRequest_Key) ProtoMessage() {}
 
 func (x *CommitRequest_Key) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[31]
+	mi := &file_api_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2341,7 @@ func (x *CommitRequest_Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Key.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Key) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{5, 2}
+	return file_api_service_proto_rawDescGZIP(), []int{6, 2}
 }
 
 func (x *CommitRequest_Key) GetKey() string {
@@ -2324,7 +2369,7 @@ type CommitRequest_Write struct {
 
 func (x *CommitRequest_Write) Reset() {
 	*x = CommitRequest_Write{}
-	mi := &file_api_service_proto_msgTypes[32]
+	mi := &file_api_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2381,7 @@ func (x *CommitRequest_Write) String() string {
 func (*CommitRequest_Write) ProtoMessage() {}
 
 func (x *CommitRequest_Write) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[32]
+	mi := &file_api_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2394,7 @@ func (x *CommitRequest_Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Write.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Write) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{5, 3}
+	return file_api_service_proto_rawDescGZIP(), []int{6, 3}
 }
 
 func (x *CommitRequest_Write) GetKey() string {
@@ -2388,7 +2433,7 @@ type CommitRequest_Operation struct {
 
 func (x *CommitRequest_Operation) Reset() {
 	*x = CommitRequest_Operation{}
-	mi := &file_api_service_proto_msgTypes[33]
+	mi := &file_api_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2445,7 @@ func (x *CommitRequest_Operation) String() string {
 func (*CommitRequest_Operation) ProtoMessage() {}
 
 func (x *CommitRequest_Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[33]
+	mi := &file_api_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2458,7 @@ func (x *CommitRequest_Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Operation.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Operation) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{5, 4}
+	return file_api_service_proto_rawDescGZIP(), []int{6, 4}
 }
 
 func (x *CommitRequest_Operation) GetKind() isCommitRequest_Operation_Kind {
@@ -2485,7 +2530,7 @@ type WatchResponse_Change struct {
 
 func (x *WatchResponse_Change) Reset() {
 	*x = WatchResponse_Change{}
-	mi := &file_api_service_proto_msgTypes[34]
+	mi := &file_api_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2497,7 +2542,7 @@ func (x *WatchResponse_Change) String() string {
 func (*WatchResponse_Change) ProtoMessage() {}
 
 func (x *WatchResponse_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[34]
+	mi := &file_api_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2555,7 @@ func (x *WatchResponse_Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse_Change.ProtoReflect.Descriptor instead.
 func (*WatchResponse_Change) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{10, 0}
+	return file_api_service_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *WatchResponse_Change) GetType() EventType {
@@ -2545,7 +2590,7 @@ type BatchResponse_Result struct {
 
 func (x *BatchResponse_Result) Reset() {
 	*x = BatchResponse_Result{}
-	mi := &file_api_service_proto_msgTypes[35]
+	mi := &file_api_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2557,7 +2602,7 @@ func (x *BatchResponse_Result) String() string {
 func (*BatchResponse_Result) ProtoMessage() {}
 
 func (x *BatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[35]
+	mi := &file_api_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2570,7 +2615,7 @@ func (x *BatchResponse_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResponse_Result.ProtoReflect.Descriptor instead.
 func (*BatchResponse_Result) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{13, 0}
+	return file_api_service_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *BatchResponse_Result) GetEntry() *Entry {
@@ -2600,7 +2645,7 @@ type PipelineRequest_Call struct {
 
 func (x *PipelineRequest_Call) Reset() {
 	*x = PipelineRequest_Call{}
-	mi := &file_api_service_proto_msgTypes[36]
+	mi := &file_api_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2657,7 @@ func (x *PipelineRequest_Call) String() string {
 func (*PipelineRequest_Call) ProtoMessage() {}
 
 func (x *PipelineRequest_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[36]
+	mi := &file_api_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2670,7 @@ func (x *PipelineRequest_Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineRequest_Call.ProtoReflect.Descriptor instead.
 func (*PipelineRequest_Call) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{14, 0}
+	return file_api_service_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *PipelineRequest_Call) GetId() uint64 {
@@ -2663,7 +2708,7 @@ type PipelineResponse_Result struct {
 
 func (x *PipelineResponse_Result) Reset() {
 	*x = PipelineResponse_Result{}
-	mi := &file_api_service_proto_msgTypes[37]
+	mi := &file_api_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2720,7 @@ func (x *PipelineResponse_Result) String() string {
 func (*PipelineResponse_Result) ProtoMessage() {}
 
 func (x *PipelineResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[37]
+	mi := &file_api_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2733,7 @@ func (x *PipelineResponse_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineResponse_Result.ProtoReflect.Descriptor instead.
 func (*PipelineResponse_Result) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{15, 0}
+	return file_api_service_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *PipelineResponse_Result) GetId() uint64 {
@@ -2763,7 +2808,9 @@ const file_api_service_proto_rawDesc = "" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
-	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\"\xe0\x01\n" +
+	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\"0\n" +
+	"\vSeenVersion\x12!\n" +
+	"\fseen_version\x18\x01 \x01(\x04R\vseenVersion\"\xe0\x01\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
@@ -2944,7 +2991,7 @@ const file_api_service_proto_rawDesc = "" +
 	"\x11ResetFenceRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12'\n" +
-	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey2\xba\v\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey2\x82\f\n" +
 	"\x05Store\x125\n" +
 	"\x03Get\x12\x16.epochkv.v1.GetRequest\x1a\x11.epochkv.v1.Entry\"\x03\x90\x02\x01\x120\n" +
 	"\x03Put\x12\x16.epochkv.v1.PutRequest\x1a\x11.epochkv.v1.Entry\x126\n" +
@@ -2954,7 +3001,8 @@ const file_api_service_proto_rawDesc = "" +
 	"ResetFence\x12\x1d.epochkv.v1.ResetFenceRequest\x1a\x11.epochkv.v1.Entry\x12?\n" +
 	"\x06Commit\x12\x19.epochkv.v1.CommitRequest\x1a\x1a.epochkv.v1.CommitResponse\x12>\n" +
 	"\x04List\x12\x17.epochkv.v1.ListRequest\x1a\x18.epochkv.v1.ListResponse\"\x03\x90\x02\x01\x12C\n" +
-	"\x05Watch\x12\x18.epochkv.v1.WatchRequest\x1a\x19.epochkv.v1.WatchResponse\"\x03\x90\x02\x010\x01\x12G\n" +
+	"\x05Watch\x12\x18.epochkv.v1.WatchRequest\x1a\x19.epochkv.v1.WatchResponse\"\x03\x90\x02\x010\x01\x12F\n" +
+	"\x0eGetSeenVersion\x12\x16.epochkv.v1.GetRequest\x1a\x17.epochkv.v1.SeenVersion\"\x03\x90\x02\x01\x12G\n" +
 	"\bBatchGet\x12\x1b.epochkv.v1.BatchGetRequest\x1a\x19.epochkv.v1.BatchResponse\"\x03\x90\x02\x01\x12B\n" +
 	"\fAcquireLease\x12\x1f.epochkv.v1.AcquireLeaseRequest\x1a\x11.epochkv.v1.Entry\x12>\n" +
 	"\n" +
@@ -2986,127 +3034,130 @@ func file_api_service_proto_rawDescGZIP() []byte {
 }
 
 var file_api_service_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_service_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_api_service_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_api_service_proto_goTypes = []any{
 	(Failure_Reason)(0),             // 0: epochkv.v1.Failure.Reason
 	(LeaseInfo_State)(0),            // 1: epochkv.v1.LeaseInfo.State
 	(*Entry)(nil),                   // 2: epochkv.v1.Entry
 	(*Failure)(nil),                 // 3: epochkv.v1.Failure
 	(*GetRequest)(nil),              // 4: epochkv.v1.GetRequest
-	(*PutRequest)(nil),              // 5: epochkv.v1.PutRequest
-	(*DeleteRequest)(nil),           // 6: epochkv.v1.DeleteRequest
-	(*CommitRequest)(nil),           // 7: epochkv.v1.CommitRequest
-	(*CommitResponse)(nil),          // 8: epochkv.v1.CommitResponse
-	(*ListRequest)(nil),             // 9: epochkv.v1.ListRequest
-	(*ListResponse)(nil),            // 10: epochkv.v1.ListResponse
-	(*WatchRequest)(nil),            // 11: epochkv.v1.WatchRequest
-	(*WatchResponse)(nil),           // 12: epochkv.v1.WatchResponse
-	(*BatchGetRequest)(nil),         // 13: epochkv.v1.BatchGetRequest
-	(*BatchRenewRequest)(nil),       // 14: epochkv.v1.BatchRenewRequest
-	(*BatchResponse)(nil),           // 15: epochkv.v1.BatchResponse
-	(*PipelineRequest)(nil),         // 16: epochkv.v1.PipelineRequest
-	(*PipelineResponse)(nil),        // 17: epochkv.v1.PipelineResponse
-	(*AcquireLeaseRequest)(nil),     // 18: epochkv.v1.AcquireLeaseRequest
-	(*RenewLeaseRequest)(nil),       // 19: epochkv.v1.RenewLeaseRequest
-	(*ReleaseLeaseRequest)(nil),     // 20: epochkv.v1.ReleaseLeaseRequest
-	(*RevokeLeaseRequest)(nil),      // 21: epochkv.v1.RevokeLeaseRequest
-	(*LockRequest)(nil),             // 22: epochkv.v1.LockRequest
-	(*LeaseInfo)(nil),               // 23: epochkv.v1.LeaseInfo
-	(*LeaseHistory)(nil),            // 24: epochkv.v1.LeaseHistory
-	(*ListLeasesRequest)(nil),       // 25: epochkv.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),      // 26: epochkv.v1.ListLeasesResponse
-	(*DeletePrefixRequest)(nil),     // 27: epochkv.v1.DeletePrefixRequest
-	(*RevokeLeasesRequest)(nil),     // 28: epochkv.v1.RevokeLeasesRequest
-	(*BulkResponse)(nil),            // 29: epochkv.v1.BulkResponse
-	(*ResetFenceRequest)(nil),       // 30: epochkv.v1.ResetFenceRequest
-	(*CommitRequest_Condition)(nil), // 31: epochkv.v1.CommitRequest.Condition
-	(*CommitRequest_Fence)(nil),     // 32: epochkv.v1.CommitRequest.Fence
-	(*CommitRequest_Key)(nil),       // 33: epochkv.v1.CommitRequest.Key
-	(*CommitRequest_Write)(nil),     // 34: epochkv.v1.CommitRequest.Write
-	(*CommitRequest_Operation)(nil), // 35: epochkv.v1.CommitRequest.Operation
-	(*WatchResponse_Change)(nil),    // 36: epochkv.v1.WatchResponse.Change
-	(*BatchResponse_Result)(nil),    // 37: epochkv.v1.BatchResponse.Result
-	(*PipelineRequest_Call)(nil),    // 38: epochkv.v1.PipelineRequest.Call
-	(*PipelineResponse_Result)(nil), // 39: epochkv.v1.PipelineResponse.Result
-	(*LeaseTimes)(nil),              // 40: epochkv.v1.LeaseTimes
-	(EventType)(0),                  // 41: epochkv.v1.EventType
+	(*SeenVersion)(nil),             // 5: epochkv.v1.SeenVersion
+	(*PutRequest)(nil),              // 6: epochkv.v1.PutRequest
+	(*DeleteRequest)(nil),           // 7: epochkv.v1.DeleteRequest
+	(*CommitRequest)(nil),           // 8: epochkv.v1.CommitRequest
+	(*CommitResponse)(nil),          // 9: epochkv.v1.CommitResponse
+	(*ListRequest)(nil),             // 10: epochkv.v1.ListRequest
+	(*ListResponse)(nil),            // 11: epochkv.v1.ListResponse
+	(*WatchRequest)(nil),            // 12: epochkv.v1.WatchRequest
+	(*WatchResponse)(nil),           // 13: epochkv.v1.WatchResponse
+	(*BatchGetRequest)(nil),         // 14: epochkv.v1.BatchGetRequest
+	(*BatchRenewRequest)(nil),       // 15: epochkv.v1.BatchRenewRequest
+	(*BatchResponse)(nil),           // 16: epochkv.v1.BatchResponse
+	(*PipelineRequest)(nil),         // 17: epochkv.v1.PipelineRequest
+	(*PipelineResponse)(nil),        // 18: epochkv.v1.PipelineResponse
+	(*AcquireLeaseRequest)(nil),     // 19: epochkv.v1.AcquireLeaseRequest
+	(*RenewLeaseRequest)(nil),       // 20: epochkv.v1.RenewLeaseRequest
+	(*ReleaseLeaseRequest)(nil),     // 21: epochkv.v1.ReleaseLeaseRequest
+	(*RevokeLeaseRequest)(nil),      // 22: epochkv.v1.RevokeLeaseRequest
+	(*LockRequest)(nil),             // 23: epochkv.v1.LockRequest
+	(*LeaseInfo)(nil),               // 24: epochkv.v1.LeaseInfo
+	(*LeaseHistory)(nil),            // 25: epochkv.v1.LeaseHistory
+	(*ListLeasesRequest)(nil),       // 26: epochkv.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),      // 27: epochkv.v1.ListLeasesResponse
+	(*DeletePrefixRequest)(nil),     // 28: epochkv.v1.DeletePrefixRequest
+	(*RevokeLeasesRequest)(nil),     // 29: epochkv.v1.RevokeLeasesRequest
+	(*BulkResponse)(nil),            // 30: epochkv.v1.BulkResponse
+	(*ResetFenceRequest)(nil),       // 31: epochkv.v1.ResetFenceRequest
+	(*CommitRequest_Condition)(nil), // 32: epochkv.v1.CommitRequest.Condition
+	(*CommitRequest_Fence)(nil),     // 33: epochkv.v1.CommitRequest.Fence
+	(*CommitRequest_Key)(nil),       // 34: epochkv.v1.CommitRequest.Key
+	(*CommitRequest_Write)(nil),     // 35: epochkv.v1.CommitRequest.Write
+	(*CommitRequest_Operation)(nil), // 36: epochkv.v1.CommitRequest.Operation
+	(*WatchResponse_Change)(nil),    // 37: epochkv.v1.WatchResponse.Change
+	(*BatchResponse_Result)(nil),    // 38: epochkv.v1.BatchResponse.Result
+	(*PipelineRequest_Call)(nil),    // 39: epochkv.v1.PipelineRequest.Call
+	(*PipelineResponse_Result)(nil), // 40: epochkv.v1.PipelineResponse.Result
+	(*LeaseTimes)(nil),              // 41: epochkv.v1.LeaseTimes
+	(EventType)(0),                  // 42: epochkv.v1.EventType
 }
 var file_api_service_proto_depIdxs = []int32{
 	0,  // 0: epochkv.v1.Failure.reason:type_name -> epochkv.v1.Failure.Reason
 	2,  // 1: epochkv.v1.Failure.current:type_name -> epochkv.v1.Entry
-	31, // 2: epochkv.v1.CommitRequest.conditions:type_name -> epochkv.v1.CommitRequest.Condition
-	35, // 3: epochkv.v1.CommitRequest.operations:type_name -> epochkv.v1.CommitRequest.Operation
+	32, // 2: epochkv.v1.CommitRequest.conditions:type_name -> epochkv.v1.CommitRequest.Condition
+	36, // 3: epochkv.v1.CommitRequest.operations:type_name -> epochkv.v1.CommitRequest.Operation
 	2,  // 4: epochkv.v1.CommitResponse.results:type_name -> epochkv.v1.Entry
 	2,  // 5: epochkv.v1.ListResponse.entries:type_name -> epochkv.v1.Entry
-	36, // 6: epochkv.v1.WatchResponse.events:type_name -> epochkv.v1.WatchResponse.Change
+	37, // 6: epochkv.v1.WatchResponse.events:type_name -> epochkv.v1.WatchResponse.Change
 	4,  // 7: epochkv.v1.BatchGetRequest.requests:type_name -> epochkv.v1.GetRequest
-	19, // 8: epochkv.v1.BatchRenewRequest.requests:type_name -> epochkv.v1.RenewLeaseRequest
-	37, // 9: epochkv.v1.BatchResponse.results:type_name -> epochkv.v1.BatchResponse.Result
-	38, // 10: epochkv.v1.PipelineRequest.requests:type_name -> epochkv.v1.PipelineRequest.Call
-	39, // 11: epochkv.v1.PipelineResponse.results:type_name -> epochkv.v1.PipelineResponse.Result
+	20, // 8: epochkv.v1.BatchRenewRequest.requests:type_name -> epochkv.v1.RenewLeaseRequest
+	38, // 9: epochkv.v1.BatchResponse.results:type_name -> epochkv.v1.BatchResponse.Result
+	39, // 10: epochkv.v1.PipelineRequest.requests:type_name -> epochkv.v1.PipelineRequest.Call
+	40, // 11: epochkv.v1.PipelineResponse.results:type_name -> epochkv.v1.PipelineResponse.Result
 	2,  // 12: epochkv.v1.LeaseInfo.entry:type_name -> epochkv.v1.Entry
 	1,  // 13: epochkv.v1.LeaseInfo.state:type_name -> epochkv.v1.LeaseInfo.State
-	40, // 14: epochkv.v1.LeaseInfo.times:type_name -> epochkv.v1.LeaseTimes
-	23, // 15: epochkv.v1.LeaseHistory.leases:type_name -> epochkv.v1.LeaseInfo
-	23, // 16: epochkv.v1.ListLeasesResponse.leases:type_name -> epochkv.v1.LeaseInfo
-	32, // 17: epochkv.v1.CommitRequest.Condition.fence:type_name -> epochkv.v1.CommitRequest.Fence
-	33, // 18: epochkv.v1.CommitRequest.Operation.get:type_name -> epochkv.v1.CommitRequest.Key
-	34, // 19: epochkv.v1.CommitRequest.Operation.put:type_name -> epochkv.v1.CommitRequest.Write
-	33, // 20: epochkv.v1.CommitRequest.Operation.delete:type_name -> epochkv.v1.CommitRequest.Key
-	41, // 21: epochkv.v1.WatchResponse.Change.type:type_name -> epochkv.v1.EventType
+	41, // 14: epochkv.v1.LeaseInfo.times:type_name -> epochkv.v1.LeaseTimes
+	24, // 15: epochkv.v1.LeaseHistory.leases:type_name -> epochkv.v1.LeaseInfo
+	24, // 16: epochkv.v1.ListLeasesResponse.leases:type_name -> epochkv.v1.LeaseInfo
+	33, // 17: epochkv.v1.CommitRequest.Condition.fence:type_name -> epochkv.v1.CommitRequest.Fence
+	34, // 18: epochkv.v1.CommitRequest.Operation.get:type_name -> epochkv.v1.CommitRequest.Key
+	35, // 19: epochkv.v1.CommitRequest.Operation.put:type_name -> epochkv.v1.CommitRequest.Write
+	34, // 20: epochkv.v1.CommitRequest.Operation.delete:type_name -> epochkv.v1.CommitRequest.Key
+	42, // 21: epochkv.v1.WatchResponse.Change.type:type_name -> epochkv.v1.EventType
 	2,  // 22: epochkv.v1.WatchResponse.Change.entry:type_name -> epochkv.v1.Entry
 	2,  // 23: epochkv.v1.BatchResponse.Result.entry:type_name -> epochkv.v1.Entry
 	3,  // 24: epochkv.v1.BatchResponse.Result.error:type_name -> epochkv.v1.Failure
 	4,  // 25: epochkv.v1.PipelineRequest.Call.get:type_name -> epochkv.v1.GetRequest
-	19, // 26: epochkv.v1.PipelineRequest.Call.renew:type_name -> epochkv.v1.RenewLeaseRequest
+	20, // 26: epochkv.v1.PipelineRequest.Call.renew:type_name -> epochkv.v1.RenewLeaseRequest
 	2,  // 27: epochkv.v1.PipelineResponse.Result.entry:type_name -> epochkv.v1.Entry
 	3,  // 28: epochkv.v1.PipelineResponse.Result.error:type_name -> epochkv.v1.Failure
 	4,  // 29: epochkv.v1.Store.Get:input_type -> epochkv.v1.GetRequest
-	5,  // 30: epochkv.v1.Store.Put:input_type -> epochkv.v1.PutRequest
-	6,  // 31: epochkv.v1.Store.Delete:input_type -> epochkv.v1.DeleteRequest
-	27, // 32: epochkv.v1.Store.DeletePrefix:input_type -> epochkv.v1.DeletePrefixRequest
-	30, // 33: epochkv.v1.Store.ResetFence:input_type -> epochkv.v1.ResetFenceRequest
-	7,  // 34: epochkv.v1.Store.Commit:input_type -> epochkv.v1.CommitRequest
-	9,  // 35: epochkv.v1.Store.List:input_type -> epochkv.v1.ListRequest
-	11, // 36: epochkv.v1.Store.Watch:input_type -> epochkv.v1.WatchRequest
-	13, // 37: epochkv.v1.Store.BatchGet:input_type -> epochkv.v1.BatchGetRequest
-	18, // 38: epochkv.v1.Store.AcquireLease:input_type -> epochkv.v1.AcquireLeaseRequest
-	19, // 39: epochkv.v1.Store.RenewLease:input_type -> epochkv.v1.RenewLeaseRequest
-	14, // 40: epochkv.v1.Store.BatchRenew:input_type -> epochkv.v1.BatchRenewRequest
-	16, // 41: epochkv.v1.Store.Pipeline:input_type -> epochkv.v1.PipelineRequest
-	20, // 42: epochkv.v1.Store.ReleaseLease:input_type -> epochkv.v1.ReleaseLeaseRequest
-	21, // 43: epochkv.v1.Store.RevokeLease:input_type -> epochkv.v1.RevokeLeaseRequest
-	28, // 44: epochkv.v1.Store.RevokeLeases:input_type -> epochkv.v1.RevokeLeasesRequest
-	4,  // 45: epochkv.v1.Store.GetLease:input_type -> epochkv.v1.GetRequest
-	25, // 46: epochkv.v1.Store.ListLeases:input_type -> epochkv.v1.ListLeasesRequest
-	4,  // 47: epochkv.v1.Store.GetLeaseHistory:input_type -> epochkv.v1.GetRequest
-	22, // 48: epochkv.v1.Store.Lock:input_type -> epochkv.v1.LockRequest
-	4,  // 49: epochkv.v1.Store.GetLeader:input_type -> epochkv.v1.GetRequest
-	4,  // 50: epochkv.v1.Store.ObserveLeader:input_type -> epochkv.v1.GetRequest
-	2,  // 51: epochkv.v1.Store.Get:output_type -> epochkv.v1.Entry
-	2,  // 52: epochkv.v1.Store.Put:output_type -> epochkv.v1.Entry
-	2,  // 53: epochkv.v1.Store.Delete:output_type -> epochkv.v1.Entry
-	29, // 54: epochkv.v1.Store.DeletePrefix:output_type -> epochkv.v1.BulkResponse
-	2,  // 55: epochkv.v1.Store.ResetFence:output_type -> epochkv.v1.Entry
-	8,  // 56: epochkv.v1.Store.Commit:output_type -> epochkv.v1.CommitResponse
-	10, // 57: epochkv.v1.Store.List:output_type -> epochkv.v1.ListResponse
-	12, // 58: epochkv.v1.Store.Watch:output_type -> epochkv.v1.WatchResponse
-	15, // 59: epochkv.v1.Store.BatchGet:output_type -> epochkv.v1.BatchResponse
-	2,  // 60: epochkv.v1.Store.AcquireLease:output_type -> epochkv.v1.Entry
-	2,  // 61: epochkv.v1.Store.RenewLease:output_type -> epochkv.v1.Entry
-	15, // 62: epochkv.v1.Store.BatchRenew:output_type -> epochkv.v1.BatchResponse
-	17, // 63: epochkv.v1.Store.Pipeline:output_type -> epochkv.v1.PipelineResponse
-	2,  // 64: epochkv.v1.Store.ReleaseLease:output_type -> epochkv.v1.Entry
-	2,  // 65: epochkv.v1.Store.RevokeLease:output_type -> epochkv.v1.Entry
-	29, // 66: epochkv.v1.Store.RevokeLeases:output_type -> epochkv.v1.BulkResponse
-	23, // 67: epochkv.v1.Store.GetLease:output_type -> epochkv.v1.LeaseInfo
-	26, // 68: epochkv.v1.Store.ListLeases:output_type -> epochkv.v1.ListLeasesResponse
-	24, // 69: epochkv.v1.Store.GetLeaseHistory:output_type -> epochkv.v1.LeaseHistory
-	2,  // 70: epochkv.v1.Store.Lock:output_type -> epochkv.v1.Entry
-	2,  // 71: epochkv.v1.Store.GetLeader:output_type -> epochkv.v1.Entry
-	2,  // 72: epochkv.v1.Store.ObserveLeader:output_type -> epochkv.v1.Entry
-	51, // [51:73] is the sub-list for method output_type
-	29, // [29:51] is the sub-list for method input_type
+	6,  // 30: epochkv.v1.Store.Put:input_type -> epochkv.v1.PutRequest
+	7,  // 31: epochkv.v1.Store.Delete:input_type -> epochkv.v1.DeleteRequest
+	28, // 32: epochkv.v1.Store.DeletePrefix:input_type -> epochkv.v1.DeletePrefixRequest
+	31, // 33: epochkv.v1.Store.ResetFence:input_type -> epochkv.v1.ResetFenceRequest
+	8,  // 34: epochkv.v1.Store.Commit:input_type -> epochkv.v1.CommitRequest
+	10, // 35: epochkv.v1.Store.List:input_type -> epochkv.v1.ListRequest
+	12, // 36: epochkv.v1.Store.Watch:input_type -> epochkv.v1.WatchRequest
+	4,  // 37: epochkv.v1.Store.GetSeenVersion:input_type -> epochkv.v1.GetRequest
+	14, // 38: epochkv.v1.Store.BatchGet:input_type -> epochkv.v1.BatchGetRequest
+	19, // 39: epochkv.v1.Store.AcquireLease:input_type -> epochkv.v1.AcquireLeaseRequest
+	20, // 40: epochkv.v1.Store.RenewLease:input_type -> epochkv.v1.RenewLeaseRequest
+	15, // 41: epochkv.v1.Store.BatchRenew:input_type -> epochkv.v1.BatchRenewRequest
+	17, // 42: epochkv.v1.Store.Pipeline:input_type -> epochkv.v1.PipelineRequest
+	21, // 43: epochkv.v1.Store.ReleaseLease:input_type -> epochkv.v1.ReleaseLeaseRequest
+	22, // 44: epochkv.v1.Store.RevokeLease:input_type -> epochkv.v1.RevokeLeaseRequest
+	29, // 45: epochkv.v1.Store.RevokeLeases:input_type -> epochkv.v1.RevokeLeasesRequest
+	4,  // 46: epochkv.v1.Store.GetLease:input_type -> epochkv.v1.GetRequest
+	26, // 47: epochkv.v1.Store.ListLeases:input_type -> epochkv.v1.ListLeasesRequest
+	4,  // 48: epochkv.v1.Store.GetLeaseHistory:input_type -> epochkv.v1.GetRequest
+	23, // 49: epochkv.v1.Store.Lock:input_type -> epochkv.v1.LockRequest
+	4,  // 50: epochkv.v1.Store.GetLeader:input_type -> epochkv.v1.GetRequest
+	4,  // 51: epochkv.v1.Store.ObserveLeader:input_type -> epochkv.v1.GetRequest
+	2,  // 52: epochkv.v1.Store.Get:output_type -> epochkv.v1.Entry
+	2,  // 53: epochkv.v1.Store.Put:output_type -> epochkv.v1.Entry
+	2,  // 54: epochkv.v1.Store.Delete:output_type -> epochkv.v1.Entry
+	30, // 55: epochkv.v1.Store.DeletePrefix:output_type -> epochkv.v1.BulkResponse
+	2,  // 56: epochkv.v1.Store.ResetFence:output_type -> epochkv.v1.Entry
+	9,  // 57: epochkv.v1.Store.Commit:output_type -> epochkv.v1.CommitResponse
+	11, // 58: epochkv.v1.Store.List:output_type -> epochkv.v1.ListResponse
+	13, // 59: epochkv.v1.Store.Watch:output_type -> epochkv.v1.WatchResponse
+	5,  // 60: epochkv.v1.Store.GetSeenVersion:output_type -> epochkv.v1.SeenVersion
+	16, // 61: epochkv.v1.Store.BatchGet:output_type -> epochkv.v1.BatchResponse
+	2,  // 62: epochkv.v1.Store.AcquireLease:output_type -> epochkv.v1.Entry
+	2,  // 63: epochkv.v1.Store.RenewLease:output_type -> epochkv.v1.Entry
+	16, // 64: epochkv.v1.Store.BatchRenew:output_type -> epochkv.v1.BatchResponse
+	18, // 65: epochkv.v1.Store.Pipeline:output_type -> epochkv.v1.PipelineResponse
+	2,  // 66: epochkv.v1.Store.ReleaseLease:output_type -> epochkv.v1.Entry
+	2,  // 67: epochkv.v1.Store.RevokeLease:output_type -> epochkv.v1.Entry
+	30, // 68: epochkv.v1.Store.RevokeLeases:output_type -> epochkv.v1.BulkResponse
+	24, // 69: epochkv.v1.Store.GetLease:output_type -> epochkv.v1.LeaseInfo
+	27, // 70: epochkv.v1.Store.ListLeases:output_type -> epochkv.v1.ListLeasesResponse
+	25, // 71: epochkv.v1.Store.GetLeaseHistory:output_type -> epochkv.v1.LeaseHistory
+	2,  // 72: epochkv.v1.Store.Lock:output_type -> epochkv.v1.Entry
+	2,  // 73: epochkv.v1.Store.GetLeader:output_type -> epochkv.v1.Entry
+	2,  // 74: epochkv.v1.Store.ObserveLeader:output_type -> epochkv.v1.Entry
+	52, // [52:75] is the sub-list for method output_type
+	29, // [29:52] is the sub-list for method input_type
 	29, // [29:29] is the sub-list for extension type_name
 	29, // [29:29] is the sub-list for extension extendee
 	0,  // [0:29] is the sub-list for field type_name
@@ -3119,10 +3170,10 @@ func file_api_service_proto_init() {
 	}
 	file_api_protocol_proto_init()
 	file_api_service_proto_msgTypes[1].OneofWrappers = []any{}
-	file_api_service_proto_msgTypes[3].OneofWrappers = []any{}
 	file_api_service_proto_msgTypes[4].OneofWrappers = []any{}
-	file_api_service_proto_msgTypes[17].OneofWrappers = []any{}
-	file_api_service_proto_msgTypes[33].OneofWrappers = []any{
+	file_api_service_proto_msgTypes[5].OneofWrappers = []any{}
+	file_api_service_proto_msgTypes[18].OneofWrappers = []any{}
+	file_api_service_proto_msgTypes[34].OneofWrappers = []any{
 		(*CommitRequest_Operation_Get)(nil),
 		(*CommitRequest_Operation_Put)(nil),
 		(*CommitRequest_Operation_Delete)(nil),
@@ -3133,7 +3184,7 @@ func file_api_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_service_proto_rawDesc), len(file_api_service_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -32,6 +32,7 @@ const (
 	Store_Commit_FullMethodName          = "/epochkv.v1.Store/Commit"
 	Store_List_FullMethodName            = "/epochkv.v1.Store/List"
 	Store_Watch_FullMethodName           = "/epochkv.v1.Store/Watch"
+	Store_GetSeenVersion_FullMethodName  = "/epochkv.v1.Store/GetSeenVersion"
 	Store_BatchGet_FullMethodName        = "/epochkv.v1.Store/BatchGet"
 	Store_AcquireLease_FullMethodName    = "/epochkv.v1.Store/AcquireLease"
 	Store_RenewLease_FullMethodName      = "/epochkv.v1.Store/RenewLease"
@@ -70,6 +71,9 @@ type StoreClient interface {
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
 	// Watch reports the changes of a key or a prefix with no gap. The first response has no events.
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error)
+	// GetSeenVersion returns the value of the header epochkv-seen-version for all attempts of one write of the key.
+	// With it and an idempotency key, no delay of an attempt can make that write apply twice.
+	GetSeenVersion(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*SeenVersion, error)
 	// BatchGet runs up to 256 independent reads.
 	BatchGet(ctx context.Context, in *BatchGetRequest, opts ...grpc.CallOption) (*BatchResponse, error)
 	// AcquireLease creates a lease and returns its fencing token, or fails with LEASE_HELD. It is also the try-lock.
@@ -199,6 +203,16 @@ func (c *storeClient) Watch(ctx context.Context, in *WatchRequest, opts ...grpc.
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_WatchClient = grpc.ServerStreamingClient[WatchResponse]
+
+func (c *storeClient) GetSeenVersion(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*SeenVersion, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SeenVersion)
+	err := c.cc.Invoke(ctx, Store_GetSeenVersion_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *storeClient) BatchGet(ctx context.Context, in *BatchGetRequest, opts ...grpc.CallOption) (*BatchResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -374,6 +388,9 @@ type StoreServer interface {
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	// Watch reports the changes of a key or a prefix with no gap. The first response has no events.
 	Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error
+	// GetSeenVersion returns the value of the header epochkv-seen-version for all attempts of one write of the key.
+	// With it and an idempotency key, no delay of an attempt can make that write apply twice.
+	GetSeenVersion(context.Context, *GetRequest) (*SeenVersion, error)
 	// BatchGet runs up to 256 independent reads.
 	BatchGet(context.Context, *BatchGetRequest) (*BatchResponse, error)
 	// AcquireLease creates a lease and returns its fencing token, or fails with LEASE_HELD. It is also the try-lock.
@@ -438,6 +455,9 @@ func (UnimplementedStoreServer) List(context.Context, *ListRequest) (*ListRespon
 }
 func (UnimplementedStoreServer) Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error {
 	return status.Error(codes.Unimplemented, "method Watch not implemented")
+}
+func (UnimplementedStoreServer) GetSeenVersion(context.Context, *GetRequest) (*SeenVersion, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetSeenVersion not implemented")
 }
 func (UnimplementedStoreServer) BatchGet(context.Context, *BatchGetRequest) (*BatchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method BatchGet not implemented")
@@ -638,6 +658,24 @@ func _Store_Watch_Handler(srv interface{}, stream grpc.ServerStream) error {
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_WatchServer = grpc.ServerStreamingServer[WatchResponse]
+
+func _Store_GetSeenVersion_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).GetSeenVersion(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_GetSeenVersion_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).GetSeenVersion(ctx, req.(*GetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Store_BatchGet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(BatchGetRequest)
@@ -907,6 +945,10 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "List",
 			Handler:    _Store_List_Handler,
+		},
+		{
+			MethodName: "GetSeenVersion",
+			Handler:    _Store_GetSeenVersion_Handler,
 		},
 		{
 			MethodName: "BatchGet",

@@ -18,6 +18,9 @@ import (
 // the clients that decode JSON with an earlier schema.
 const leaseLostHeader = "Epochkv-Lease-Lost"
 
+// outcomeExpiredHeader is the same for isOutcomeExpired.
+const outcomeExpiredHeader = "Epochkv-Outcome-Expired"
+
 // defaultPushback is the pushback of a failure that has no retryAfter.
 const defaultPushback = 100 * time.Millisecond
 
@@ -28,6 +31,8 @@ type failure struct {
 	httpStatus int
 	// isLeaseLost is true for LEASE_LOST, and for the CONDITION_FAILED of a token condition.
 	isLeaseLost bool
+	// isOutcomeExpired is true for an OUTCOME_UNKNOWN that no repetition can settle.
+	isOutcomeExpired bool
 	// retryAfter is the pause that an overloaded node asks for, or 0.
 	retryAfter time.Duration
 }
@@ -52,7 +57,7 @@ func toFailure(err error) *failure {
 	}
 	newFailure := func(reason api.Failure_Reason, grpcCode codes.Code, httpStatus int) *failure {
 		message := &api.Failure{Reason: reason, Message: toValidText(err.Error())}
-		return &failure{message, grpcCode, httpStatus, errors.Is(err, client.ErrLeaseLost), 0}
+		return &failure{message, grpcCode, httpStatus, errors.Is(err, client.ErrLeaseLost), errors.Is(err, client.ErrOutcomeExpired), 0}
 	}
 	switch {
 	case errors.Is(err, client.ErrUnknown): // It is first, because it also matches its cause.

@@ -139,7 +139,7 @@ func (g *Gateway) interceptUnary(ctx context.Context, request any, info *grpc.Un
 			return nil, g.toStatusError(ctx, info.FullMethod, err)
 		}
 		defer reserved.release()
-		if err := g.cluster.checkExpected(ctx, metadata.ValueFromIncomingContext(ctx, clusterHeader)); err != nil {
+		if err := g.applyMetadata(ctx, info.FullMethod); err != nil {
 			return nil, g.toStatusError(ctx, info.FullMethod, err)
 		}
 		if pool == g.pools.waiting {
@@ -155,6 +155,14 @@ func (g *Gateway) interceptUnary(ctx context.Context, request any, info *grpc.Un
 		}
 	}
 	return response, g.toStatusError(ctx, info.FullMethod, err)
+}
+
+// applyMetadata enforces the metadata of a call of the method of Store at path.
+func (g *Gateway) applyMetadata(ctx context.Context, path string) error {
+	if err := g.cluster.checkExpected(ctx, metadata.ValueFromIncomingContext(ctx, clusterHeader)); err != nil {
+		return err
+	}
+	return getSender(ctx).setSeenVersion(strings.TrimPrefix(path, storeMethodPrefix), metadata.ValueFromIncomingContext(ctx, seenVersionHeader))
 }
 
 // scheduleHeader sends the header of a call that stays silent. Only after it does nginx count pings as activity.
@@ -177,7 +185,7 @@ func (g *Gateway) interceptStream(server any, stream grpc.ServerStream, info *gr
 		if isRetriedWrite(ctx, info.FullMethod) {
 			return g.toStatusError(ctx, info.FullMethod, errUnkeyedRetry) // The library replays the messages of a Pipeline.
 		}
-		if err := g.cluster.checkExpected(ctx, metadata.ValueFromIncomingContext(ctx, clusterHeader)); err != nil {
+		if err := g.applyMetadata(ctx, info.FullMethod); err != nil {
 			return g.toStatusError(ctx, info.FullMethod, err)
 		}
 		defer g.scheduleHeader(ctx).Stop()
@@ -242,6 +250,9 @@ func (g *Gateway) toStatusError(ctx context.Context, method string, err error) e
 	}
 	if result.isLeaseLost {
 		trailer.Set(leaseLostHeader, "true")
+	}
+	if result.isOutcomeExpired {
+		trailer.Set(outcomeExpiredHeader, "true")
 	}
 	if pushback := result.getPushback(); pushback > 0 {
 		trailer.Set(pushbackTrailer, strconv.FormatInt(pushback.Milliseconds(), 10))

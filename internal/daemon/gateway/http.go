@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -48,7 +49,7 @@ func isReadMethod(name string) bool {
 func newRoutes() map[string]route {
 	paths := map[string]string{
 		"Get": "get", "Put": "put", "Delete": "delete", "Commit": "txn", "List": "list", "Watch": "watch",
-		"BatchGet": "batch/get", "BatchRenew": "batch/renew",
+		"BatchGet": "batch/get", "BatchRenew": "batch/renew", "GetSeenVersion": "seen-version",
 		"AcquireLease": "lease/acquire", "RenewLease": "lease/renew", "ReleaseLease": "lease/release", "RevokeLease": "lease/revoke",
 		"GetLease": "lease/get", "ListLeases": "lease/list", "GetLeaseHistory": "lease/history",
 		"RevokeLeases": "lease/revoke-holder", "DeletePrefix": "delete-prefix", "ResetFence": "fence/reset",
@@ -101,7 +102,8 @@ func (g *Gateway) serveAPI(ctx context.Context, writer http.ResponseWriter, requ
 	if len(query["timeout"]) > 1 {
 		return newInvalidError("timeout is given more than once")
 	}
-	pool := g.pools.getPool(g.routes[request.URL.Path].methodName)
+	methodName := g.routes[request.URL.Path].methodName
+	pool := g.pools.getPool(methodName)
 	timeout := g.getDefaultTimeout(pool)
 	if query.Has("timeout") {
 		timeout, err = time.ParseDuration(query.Get("timeout"))
@@ -121,7 +123,7 @@ func (g *Gateway) serveAPI(ctx context.Context, writer http.ResponseWriter, requ
 	if name := g.cluster.name.Load(); name != nil {
 		writer.Header().Set(clusterHeader, name.text)
 	}
-	if err != nil {
+	if err = cmp.Or(err, getSender(ctx).setSeenVersion(methodName, request.Header.Values(seenVersionHeader))); err != nil {
 		return err
 	}
 	call := &httpCall{
@@ -203,6 +205,9 @@ func writeFailure(writer http.ResponseWriter, err error) {
 	}
 	if result.isLeaseLost {
 		writer.Header().Set(leaseLostHeader, "true")
+	}
+	if result.isOutcomeExpired {
+		writer.Header().Set(outcomeExpiredHeader, "true")
 	}
 	writeJSON(writer, result.httpStatus, encodeFailure(result))
 }

@@ -22,6 +22,8 @@ type senderContext struct {
 	connection *pacedconn.Classifier
 	shedder    *Shedder
 	arrival    arrival
+	// seenVersion is the call's seenVersionHeader, or 0.
+	seenVersion uint64
 }
 
 type senderKey struct{}
@@ -63,7 +65,8 @@ func getSenderName(ctx context.Context) string {
 }
 
 // authorize is the one check that every call passes before it is forwarded. It returns an error if the sender must not
-// send request, if the node sheds it, or if it is a write that its sender may have given up. It sets the scope of request.
+// send request, if the node sheds it, or if it is a write that its sender may have given up.
+// It sets the scope and the seen version of request.
 func authorize(ctx context.Context, request *api.Request) error {
 	sender, exists := ctx.Value(senderKey{}).(*senderContext)
 	if !exists {
@@ -75,6 +78,9 @@ func authorize(ctx context.Context, request *api.Request) error {
 	}
 	if denial != nil {
 		return fmt.Errorf("%w: %s", client.ErrPermissionDenied, denial.Error())
+	}
+	if err := sender.pinSeenVersion(request); err != nil {
+		return err
 	}
 	if err := sender.shedder.admitRequest(request, sender.connection); err != nil || !request.IsWrite() {
 		return err

@@ -412,6 +412,12 @@ class RevokeLeasesRequest(_message.Message):
     prefix_bytes: bytes
     def __init__(self, prefix: _Optional[str] = ..., prefix_bytes: _Optional[bytes] = ..., holder: _Optional[str] = ..., page_token: _Optional[str] = ...) -> None: ...
 
+class SeenVersion(_message.Message):
+    __slots__ = ["seen_version"]
+    SEEN_VERSION_FIELD_NUMBER: _ClassVar[int]
+    seen_version: int
+    def __init__(self, seen_version: _Optional[int] = ...) -> None: ...
+
 class WatchRequest(_message.Message):
     __slots__ = ["cursor", "key", "key_bytes", "mark_revocations", "prefix", "skip_renewals"]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
