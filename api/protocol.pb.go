@@ -751,8 +751,11 @@ type Request struct {
 	AllowReplica bool `protobuf:"varint,38,opt,name=allow_replica,json=allowReplica,proto3" json:"allow_replica,omitempty"`
 	// other_route_hashes makes ROUTES also return the routes of these hashes, as far as the node knows them.
 	OtherRouteHashes []uint64 `protobuf:"fixed64,39,rep,packed,name=other_route_hashes,json=otherRouteHashes,proto3" json:"other_route_hashes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// is_fenceless_backup makes a LIST INVALID if the partition has a fence. The node that receives the request sets it
+	// for the backup command of release 0.1.0, which would omit the fences.
+	IsFencelessBackup bool `protobuf:"varint,50,opt,name=is_fenceless_backup,json=isFencelessBackup,proto3" json:"is_fenceless_backup,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -1056,6 +1059,13 @@ func (x *Request) GetOtherRouteHashes() []uint64 {
 		return x.OtherRouteHashes
 	}
 	return nil
+}
+
+func (x *Request) GetIsFencelessBackup() bool {
+	if x != nil {
+		return x.IsFencelessBackup
+	}
+	return false
 }
 
 type Response struct {
@@ -2535,7 +2545,7 @@ const file_api_protocol_proto_rawDesc = "" +
 	"client_spi\x18\x01 \x01(\rR\tclientSpi\x12\x1d\n" +
 	"\n" +
 	"server_spi\x18\x02 \x01(\rR\tserverSpi\x12\x12\n" +
-	"\x04seed\x18\x03 \x01(\fR\x04seed\"\xa6\n" +
+	"\x04seed\x18\x03 \x01(\fR\x04seed\"\xd6\n" +
 	"\n" +
 	"\aRequest\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
@@ -2583,7 +2593,8 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\x10with_lease_times\x18$ \x01(\bR\x0ewithLeaseTimes\x122\n" +
 	"\x15accepts_route_notices\x18% \x01(\bR\x13acceptsRouteNotices\x12#\n" +
 	"\rallow_replica\x18& \x01(\bR\fallowReplica\x12,\n" +
-	"\x12other_route_hashes\x18' \x03(\x06R\x10otherRouteHashesJ\x04\bd\x10eJ\x04\be\x10f\"\xbf\t\n" +
+	"\x12other_route_hashes\x18' \x03(\x06R\x10otherRouteHashes\x12.\n" +
+	"\x13is_fenceless_backup\x182 \x01(\bR\x11isFencelessBackupJ\x04\bd\x10eJ\x04\be\x10f\"\xbf\t\n" +
 	"\bResponse\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12*\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x12.epochkv.v1.StatusR\x06status\x12\x14\n" +

@@ -154,6 +154,7 @@ func (m *Request) CloneVT() *Request {
 	r.WithLeaseTimes = m.WithLeaseTimes
 	r.AcceptsRouteNotices = m.AcceptsRouteNotices
 	r.AllowReplica = m.AllowReplica
+	r.IsFencelessBackup = m.IsFencelessBackup
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -988,6 +989,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsFencelessBackup != that.IsFencelessBackup {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2066,6 +2070,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsFencelessBackup {
+		i--
+		if m.IsFencelessBackup {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.OtherRouteHashes) > 0 {
 		for iNdEx := len(m.OtherRouteHashes) - 1; iNdEx >= 0; iNdEx-- {
@@ -4030,6 +4046,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if len(m.OtherRouteHashes) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.OtherRouteHashes)*8)) + len(m.OtherRouteHashes)*8
+	}
+	if m.IsFencelessBackup {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6141,6 +6160,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OtherRouteHashes", wireType)
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFencelessBackup", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFencelessBackup = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11409,6 +11448,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OtherRouteHashes", wireType)
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFencelessBackup", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFencelessBackup = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -152,6 +152,7 @@ func TestRollingUpgradeAndDowngradeFailNoRequest(t *testing.T) {
 			t.Run("current clients", func(t *testing.T) { testRollingUpgrade(t, release, current, current) })
 			if clusterVersion == 1 {
 				t.Run("awaited restore", func(t *testing.T) { testAwaitedRestoreIsRejected(t, release) })
+				t.Run("backup of fences", func(t *testing.T) { testBackupOmitsNoFence(t, release, current) })
 			}
 			t.Run("snapshots", func(t *testing.T) { testSnapshotsBetweenVersions(t, release, current) })
 		})
@@ -165,6 +166,18 @@ func testAwaitedRestoreIsRejected(t *testing.T, release programs) {
 	err := r.runCurrentCommand(t, nil, "bootstrap", "--partitions=4", "--await-restore")
 	if err == nil || !strings.Contains(err.Error(), "too old for --await-restore") {
 		t.Errorf("bootstrap --await-restore: error %v, expected a rejection", err)
+	}
+}
+
+// testBackupOmitsNoFence runs the backup command of a release that knows no fences.
+func testBackupOmitsNoFence(t *testing.T, release, current programs) {
+	r := &rollout{cluster: startCustomCluster(t, current.epochkv, nil)}
+	releasedCommand, path := r.Command, filepath.Join(t.TempDir(), "backup")
+	releasedCommand.Binary = release.epochkv
+	requireSuccess(t, releasedCommand.Run(t.Context(), nil, "backup", path))
+	requireSuccess(t, r.runCurrentCommand(t, nil, "txn", "if-fence", "output", "job", "7", "put", "output", "value"))
+	if err := releasedCommand.Run(t.Context(), nil, "backup", path); err == nil || !strings.Contains(err.Error(), "fences") {
+		t.Errorf("backup: error %v, expected a rejection that names the fences", err)
 	}
 }
 

@@ -141,6 +141,11 @@ func (s *shard) serveRequest(source replyAddress, request *api.Request) bool {
 		p.queueReplicaRead(source, request)
 		return true
 	}
+	if request.IsFencelessBackup && p.store.MayHaveFence() {
+		s.responder.rejectRequest(source, request, api.Status_STATUS_INVALID,
+			"the backup command of release 0.1.0 would omit this cluster's fences: upgrade it")
+		return true
+	}
 	if request.Operation == api.Operation_OPERATION_GET {
 		p.serving.spreader.readCount++
 	}

@@ -217,6 +217,9 @@ func (s *Server) admit(accepted *connection, hello *api.Hello, reader *frame.Rea
 	if err := transport.CheckRecipient(hello, greeting); err != nil {
 		return rejection{api.Status_STATUS_WRONG_SERVER, wrongServerError{greeting, err}}
 	}
+	if greeting == nil {
+		accepted.identity.Caller = version1Caller{accepted.identity.Caller}
+	}
 	if accepted.isMember {
 		reader.SetLimit(host.MaxMemberFrameBytes)
 	} else if err := s.config.Connections.Acquire(accepted.identity.Name, accepted.identity.getConnectionCost()); err != nil {

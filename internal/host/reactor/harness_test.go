@@ -47,7 +47,9 @@ func (p *echoProcess) HandleRequest(connection host.Connection, caller host.Call
 	}
 	response := &api.Response{CallId: request.CallId, Value: append(request.Value, make([]byte, request.Limit)...)}
 	if caller != nil {
-		response.Message = caller.Authorize(request).Error()
+		if err := caller.Authorize(request); err != nil {
+			response.Message = err.Error()
+		}
 	}
 	encoded, err := response.MarshalVT()
 	p.host.Reply(connection, encoded)

@@ -20,6 +20,21 @@ func getFenceKey(name []byte) records.Key {
 	return records.Key{Space: records.SpaceLink, Name: name, Number: fenceNumber}
 }
 
+// MayHaveFence returns false if the committed state has no fence. It examines at most maxScanLength records.
+func (s *Store) MayHaveFence() bool {
+	scanLength := 0
+	for slot := range s.table.Ascend(records.Key{Space: records.SpaceLink}) {
+		key := records.DecodeKey(s.table.Get(slot))
+		if key.Space != records.SpaceLink {
+			break
+		}
+		if scanLength++; key.Number == fenceNumber || scanLength > maxScanLength {
+			return true
+		}
+	}
+	return false
+}
+
 // decodeFence returns a token of 0 for the empty value of an absent record.
 func decodeFence(value []byte) (token uint64, leaseKey []byte) {
 	reader := codec.NewReader(value)

@@ -24,7 +24,7 @@ var (
 
 func listMarkedTests(t *testing.T, repository fs.FS) (names []string) {
 	err := fs.WalkDir(repository, ".", func(name string, entry fs.DirEntry, err error) error {
-		if name == "bin" || name == ".git" {
+		if (name == "bin" || name == ".git") && entry.IsDir() {
 			return fs.SkipDir
 		}
 		pattern := markPatterns[path.Ext(name)]
