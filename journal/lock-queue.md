@@ -37,8 +37,7 @@ A handoff and an enqueue together, evaluated and applied (`BenchmarkLockHandoff`
 
 A handoff removes the expired waiters before the first live one. Merely skipping them would leave a free lock with a queue,
 and a new owner, whose clock differs, could find one of them alive and never grant to it. The removals of one entry are
-bounded by 1 MiB. Beyond that the next waiter is granted even if it has expired, which costs up to 4 s but is safe, because a
-waiter holds only after a successful renewal.
+bounded by 1 MiB. Beyond that the lease [stays until the rest are dropped](bug-lock-goes-to-expired-waiter.md).
 
 ## Two versions in one handoff
 

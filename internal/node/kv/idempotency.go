@@ -68,6 +68,7 @@ func (e *Evaluator) executeWithIdempotencyKey(request *api.Request, key records.
 	e.execute(request, response)
 	isApplied := response.Status == api.Status_STATUS_OK
 	switch {
+	case response.Status == api.Status_STATUS_OVERLOADED:
 	// An owner of cluster version 1 would not find a recent renewal.
 	case !e.mayGrow && isApplied && request.Operation == api.Operation_OPERATION_LEASE_RENEW && e.clusterVersion >= ids.ClusterVersion2:
 		e.addRecentRenewal(request, key.Number, fingerprint)

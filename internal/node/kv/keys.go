@@ -40,8 +40,12 @@ func answerGet(record *records.Record, isKeysOnly bool, response *api.Response) 
 	}
 }
 
-// execute evaluates a write that has no stored outcome.
+// execute evaluates a write that has no stored outcome. STATUS_OVERLOADED is no outcome, and must not be stored.
 func (e *Evaluator) execute(request *api.Request, response *api.Response) {
+	if !e.prepareRequestHandoffs(request) {
+		response.Status, response.Message = api.Status_STATUS_OVERLOADED, "the owner is dropping the expired waiters of the lock"
+		return
+	}
 	switch request.Operation {
 	case api.Operation_OPERATION_RESOLVE:
 		response.Status = api.Status_STATUS_NEVER_APPLIED

@@ -15,8 +15,13 @@ import (
 // sentinelTicket numbers the link whose next is the first waiter and whose previous is the last.
 const sentinelTicket = 0
 
-// maxHandoffBytes bounds the effects with which one entry drops expired waiters.
-const maxHandoffBytes = 1 << 20
+const (
+	// maxHandoffBytes bounds the effects with which one request or expiry drops expired waiters.
+	maxHandoffBytes = 1 << 20
+	// removeWaiter writes at most waiterRemovalEffectCount effects, each of about the key and linkEffectBytes.
+	waiterRemovalEffectCount = 4
+	linkEffectBytes          = 48
+)
 
 type link struct{ previous, next uint64 }
 
@@ -93,7 +98,7 @@ func isUnrenewedGrant(record *records.Record) bool {
 }
 
 // grantToFirstWaiter gives the free key name to its first live waiter, and drops the expired ones before it.
-// Beyond maxHandoffBytes it grants to an expired waiter, which costs api.GrantTimeout but is safe.
+// prepareHandoffs has bounded their number.
 func (e *Evaluator) grantToFirstWaiter(name []byte) (isGranted bool) {
 	for !isGranted {
 		ticket := e.getLink(name, sentinelTicket).next
@@ -102,13 +107,56 @@ func (e *Evaluator) grantToFirstWaiter(name []byte) (isGranted bool) {
 		}
 		var waiter tailRecord
 		e.lookUp(getWaiterKey(name, ticket), &waiter)
-		if isGranted = !e.isExpired(&waiter) || len(e.entry) > maxHandoffBytes; isGranted {
+		if isGranted = !e.isExpired(&waiter); isGranted {
 			waiter.Key = records.Key{Name: name}
 			e.grant(&waiter.Record)
 		}
 		e.removeWaiter(name, ticket)
 	}
 	return true
+}
+
+// prepareHandoffs reports whether the entry has room to drop the expired waiters that precede the first live one in the
+// queues of names. Otherwise it drops maxHandoffBytes of them, and the caller must not end the leases yet.
+func (e *Evaluator) prepareHandoffs(names ...[]byte) (isReady bool) {
+	var expired []records.Key
+	removalBytes := 0
+	for _, name := range names {
+		for ticket := e.getLink(name, sentinelTicket).next; ticket != sentinelTicket; ticket = e.getLink(name, ticket).next {
+			var waiter tailRecord
+			if e.lookUp(getWaiterKey(name, ticket), &waiter); !e.isExpired(&waiter) {
+				break
+			}
+			if removalBytes += waiterRemovalEffectCount * (len(name) + linkEffectBytes); removalBytes > maxHandoffBytes {
+				for _, key := range expired {
+					e.removeWaiter(key.Name, key.Number)
+				}
+				return false
+			}
+			expired = append(expired, waiter.Key)
+		}
+	}
+	return true
+}
+
+// prepareRequestHandoffs is prepareHandoffs for the keys whose leases request can end.
+func (e *Evaluator) prepareRequestHandoffs(request *api.Request) (isReady bool) {
+	switch request.Operation {
+	case api.Operation_OPERATION_PUT, api.Operation_OPERATION_LEASE_RENEW, api.Operation_OPERATION_LOCK_REFRESH,
+		api.Operation_OPERATION_FENCE_RESET, api.Operation_OPERATION_RESOLVE:
+		return true
+	case api.Operation_OPERATION_TRANSACTION:
+		var names [][]byte
+		for _, operation := range request.Transaction.Operations {
+			// A transaction deletes a key with a token at most once.
+			if operation.Operation == api.Operation_OPERATION_DELETE && operation.Token != 0 {
+				names = append(names, operation.Key)
+			}
+		}
+		return e.prepareHandoffs(names...)
+	default:
+		return e.prepareHandoffs(request.Key)
+	}
 }
 
 // getHandoffBytes returns an upper bound on the size of the lease that grantToFirstWaiter would store.

@@ -25,8 +25,9 @@ func (e *Evaluator) NextMaintenanceEntry(now time.Duration, batchBytes int) []by
 			}
 		}
 		last := len(e.due) - 1
-		e.expire(e.due[last])
+		slot := e.due[last]
 		e.due = e.due[:last]
+		e.expire(slot)
 	}
 	if len(e.entry) == 0 {
 		return nil
@@ -46,6 +47,10 @@ func (e *Evaluator) expire(slot records.Slot) {
 	}
 	switch current.Key.Space {
 	case records.SpaceUser:
+		if !e.prepareHandoffs(current.Key.Name) {
+			e.due = append(e.due, slot)
+			return
+		}
 		e.endLease(&current, api.EventType_EVENT_TYPE_EXPIRE)
 		e.handOffLocks() // The grant counts toward the entry's size.
 	case records.SpaceWaiter:

@@ -57,6 +57,9 @@ func (e *Evaluator) evaluateWithRequestID(request *api.Request, response *api.Re
 		return
 	}
 	e.execute(request, response)
+	if response.Status == api.Status_STATUS_OVERLOADED {
+		return
+	}
 	if len(e.entry) > 0 || !isFirstAttempt || response.Status == api.Status_STATUS_OK {
 		e.writeOutcome(result, response)
 	}
