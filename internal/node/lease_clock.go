@@ -7,6 +7,7 @@ const leaseClockGrace = 100 * time.Millisecond
 
 // leaseClock measures the time in which a partition served. It never runs faster than the monotonic clock,
 // so a TTL counted on it never ends early, and an outage, a pause or a clock jump adds at most leaseClockGrace.
+// A jump adds time that has not passed, so leases expire leaseClockGrace after their deadlines.
 type leaseClock struct {
 	elapsed, readAt, runsUntil time.Duration
 }

@@ -50,6 +50,7 @@ func (p *partition) startServing() {
 		evaluator: p.store.NewEvaluator(p.clock.read(now)), hashSharedAt: now,
 	}
 	o.visitReady, o.spreader = o.queueWoken, newReadSpreader(p.copy.GetMembers(), p.shard.self)
+	o.evaluator.SetExpiryMargin(leaseClockGrace)
 	o.evaluator.SetLeaseMonitor(&p.shard.leaseMonitor)
 	o.evaluator.JoinFeed(&p.set.feed, p.id, o.epoch, o)
 	// An owner compares no hash, so nothing else would clear a mismatch. If it has diverged, its replicas report that.

@@ -39,6 +39,8 @@ type Evaluator struct {
 	tailVersion     ids.Version
 	pending         pendingWrites
 	pendingOutcomes outcomeTable
+	// expiryMargin is the time for which a lease outlasts its deadline.
+	expiryMargin time.Duration
 	// evictionVersion is the version of the last entry that evicts outcomes.
 	evictionVersion ids.Version
 	// pendingRetentionFloor is the store's retentionFloor as far as entries of this evaluator raise it.
@@ -79,6 +81,9 @@ func (s *Store) NewEvaluator(now time.Duration) *Evaluator {
 
 // SetClusterVersion lets later entries have the effects that version permits.
 func (e *Evaluator) SetClusterVersion(version ids.ClusterVersion) { e.clusterVersion = version }
+
+// SetExpiryMargin makes leases expire that long after their deadlines, to cover an error of the lease clock.
+func (e *Evaluator) SetExpiryMargin(margin time.Duration) { e.expiryMargin = margin }
 
 // Close ends the ownership, and forgets the pending entries. It visits each parked request with the version
 // up to which it has missed no event, which is 0 unless it is a WATCH. Call it before the store's Split or Close.
@@ -217,8 +222,13 @@ func (e *Evaluator) lookUp(key records.Key, found *tailRecord) {
 }
 
 // isExpired reports whether the deadline of a record has passed. A pending record has no deadline yet.
+// A waiter holds nothing, and so needs no margin.
 func (e *Evaluator) isExpired(record *tailRecord) bool {
-	return e.store.table.GetDeadline(record.slot) <= e.now
+	now := e.now
+	if record.Key.Space == records.SpaceUser {
+		now -= e.expiryMargin
+	}
+	return e.store.table.GetDeadline(record.slot) <= now
 }
 
 // write adds the effect of storing or removing record to the entry, and to the tail.

@@ -20,7 +20,7 @@ func (e *Evaluator) NextMaintenanceEntry(now time.Duration, batchBytes int) []by
 	}
 	for len(e.entry) < batchBytes {
 		if len(e.due) == 0 {
-			if e.due = e.store.table.CollectDue(e.due, now); len(e.due) == 0 {
+			if e.due = e.store.table.CollectDue(e.due, now-e.expiryMargin); len(e.due) == 0 {
 				break
 			}
 		}
@@ -38,7 +38,7 @@ func (e *Evaluator) NextMaintenanceEntry(now time.Duration, batchBytes int) []by
 // expire removes the record in a slot of the store if its deadline has passed and it is still the tail's.
 // If a write to it is pending, applying that write makes CollectDue consider the slot again.
 func (e *Evaluator) expire(slot records.Slot) {
-	if e.store.table.GetDeadline(slot) > e.now {
+	if e.store.table.GetDeadline(slot) > e.now-e.expiryMargin {
 		return
 	}
 	var current tailRecord

@@ -201,7 +201,10 @@ func (i *injector) jumpClock(m *machine, duration time.Duration) bool {
 	duration = pick(i.random, duration, time.Hour)
 	i.log("%s's clock jumps by %v", m.name, duration)
 	m.process.clock.jump(duration)
-	i.recorder.clockJumpAllowance += min(duration, leaseClockGrace)
+	if i.recorder.hasClockJumped {
+		i.recorder.clockJumpAllowance += min(duration, leaseClockGrace)
+	}
+	i.recorder.hasClockJumped = true
 	return true
 }
 

@@ -21,6 +21,8 @@ type recorder struct {
 	isFinal bool
 	// clockJumpAllowance is the time by which jumps of server clocks can have shortened a lease.
 	clockJumpAllowance time.Duration
+	// hasClockJumped is set by the first jump, which needs no allowance.
+	hasClockJumped bool
 }
 
 // writeID holds either a request ID or an idempotency key.
