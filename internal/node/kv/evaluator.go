@@ -236,8 +236,23 @@ func (e *Evaluator) write(record *records.Record, event api.EventType) {
 	e.entry = appendWriteEffect(e.entry, effectWrite, event, e.stage(record))
 }
 
-// writeKeepingValue is write for a record whose value is unchanged, and so is left out of the entry.
+// The tail and every copy handle a whole record, but admission charges only its entry. So an entry omits a value above
+// smallValueBytes only while the pending records have less than maxUnchargedBytes.
+const (
+	smallValueBytes   = 256
+	maxUnchargedBytes = 256 << 10
+)
+
+func (e *Evaluator) mayOmitValue(record *records.Record) bool {
+	return len(record.Value) <= smallValueBytes || e.pending.encodedBytes < maxUnchargedBytes
+}
+
+// writeKeepingValue is write for a record whose value is unchanged, and so can be left out of the entry.
 func (e *Evaluator) writeKeepingValue(record *records.Record, event api.EventType) {
+	if !e.mayOmitValue(record) {
+		e.write(record, event)
+		return
+	}
 	encoded := e.stage(record)
 	e.entry = appendWriteEffect(e.entry, effectWriteKeepingValue, event, encoded[:len(encoded)-len(record.Value)])
 }

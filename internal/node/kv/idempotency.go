@@ -116,8 +116,12 @@ func (e *Evaluator) revalidateLease(request *api.Request, response *api.Response
 	e.lookUp(records.Key{Name: request.Key}, &lease)
 	if lease.Token == response.Token {
 		describeLease(&lease.Record, response)
-		if request.StartsTTL() {
+		switch {
+		case !request.StartsTTL():
+		case e.mayOmitValue(&lease.Record):
 			e.restartTTL(&lease.Record)
+		default:
+			*response = api.Response{Status: api.Status_STATUS_OVERLOADED, Message: "the partition has too many uncommitted bytes"}
 		}
 		return
 	}

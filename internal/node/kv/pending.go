@@ -33,6 +33,7 @@ type pendingWrites struct {
 	writes fifo.Queue[pendingWrite]
 	// encoded holds the record of each write.
 	encoded      byteQueue
+	encodedBytes int
 	buckets      []writeNumber
 	droppedCount writeNumber
 }
@@ -61,6 +62,7 @@ func (p *pendingWrites) getBucket(hash uint32) *writeNumber {
 func (p *pendingWrites) add(record *records.Record, version ids.Version) []byte {
 	encoded := record.Encode(p.encoded.reserve(record.GetMaxEncodedBytes()))
 	p.encoded.push(encoded)
+	p.encodedBytes += len(encoded)
 	if p.writes.Len() >= len(p.buckets)/2 && len(p.buckets) < maxPendingBucketCount {
 		p.resizeBuckets(max(2*len(p.buckets), minPendingBucketCount))
 	} else if len(p.buckets) > max(retainedBucketCount, maxBucketsPerWrite*p.writes.Len()) {
@@ -101,7 +103,7 @@ func (p *pendingWrites) link(index int) {
 func (p *pendingWrites) dropThrough(version ids.Version) {
 	for p.writes.Len() > 0 && p.writes.At(0).version <= version {
 		p.writes.Drop(1)
-		p.encoded.pop()
+		p.encodedBytes -= len(p.encoded.pop())
 		p.droppedCount++
 	}
 }
