@@ -25,7 +25,8 @@ and which must match too) and the version. Failures and transactions also keep t
   82 µs, so a reconnection of all clients with 600,000 retried renewals would cost about 45 CPU-seconds.
 - **The search is therefore bounded from above too.** A single-key first attempt stores an outcome only if it wrote its
   key, so the outcome cannot be newer than the key's version. The search then takes 130 ns in the same benchmark
-  (`BenchmarkRetrySearch`). Transactions, lock operations, `RESOLVE` and absent keys still search the whole range.
+  (`BenchmarkRetrySearch`). Transactions, lock operations, `RESOLVE` and absent keys search the whole range, until
+  [the searches index it](bug-retries-scan-all-outcomes.md).
 
 ## Eviction
 
@@ -42,5 +43,5 @@ A `seen_version` above the partition's version would hide an outcome from the se
 
 ## Idempotency keys
 
-Their outcomes last 30 times as long and have no `seen_version`, so they are hidden records with a TTL. That reuses lookup,
+Their outcomes last 30 times as long, so they are hidden records with a TTL. That reuses lookup,
 expiry, snapshots and splits. The record belongs to the routing key, since no other scope survives a split.

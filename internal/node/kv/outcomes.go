@@ -27,6 +27,8 @@ const (
 	outcomeMarkPeriod = time.Second
 	// outcomeIndexEntryBytes estimates one entry of a Go map.
 	outcomeIndexEntryBytes = 32
+	// Indexing an outcome costs about as much as scansPerIndexing visits by a search.
+	scansPerIndexing = 32
 )
 
 // The low byte of outcome.tag.
@@ -114,12 +116,16 @@ type outcomeMark struct {
 
 // outcomeTable holds outcomes in version order. journal/request-outcomes.md explains the layout.
 type outcomeTable struct {
-	outcomes    outcomeQueue
-	details     fifo.Queue[outcomeDetail]
-	marks       fifo.Queue[outcomeMark]
-	indexed     map[[2]uint64]ids.Version
-	detailBytes int
-	hash        uint64
+	outcomes outcomeQueue
+	details  fifo.Queue[outcomeDetail]
+	marks    fifo.Queue[outcomeMark]
+	// indexed holds the outcomes with outcomeIsIndexed, and all those above indexedAfter and up to indexedThrough.
+	indexed                      map[[2]uint64]ids.Version
+	indexedAfter, indexedThrough ids.Version
+	// scannedCount counts the outcomes that searches have visited since that range last grew.
+	scannedCount int
+	detailBytes  int
+	hash         uint64
 }
 
 // add stores an outcome whose version is above all others, and copies detail.
@@ -131,11 +137,15 @@ func (t *outcomeTable) add(added outcome, detail []byte) {
 		t.detailBytes += len(detail)
 	}
 	if added.tag&outcomeIsIndexed != 0 {
-		if t.indexed == nil {
-			t.indexed = make(map[[2]uint64]ids.Version)
-		}
-		t.indexed[added.getIdentity()] = added.version
+		t.addToIndex(added)
 	}
+}
+
+func (t *outcomeTable) addToIndex(added outcome) {
+	if t.indexed == nil {
+		t.indexed = make(map[[2]uint64]ids.Version)
+	}
+	t.indexed[added.getIdentity()] = added.version
 }
 
 // markAge records that the outcomes up to version were stored by now.
@@ -157,36 +167,20 @@ func (t *outcomeTable) evict(version ids.Version) {
 		}
 		t.detailBytes -= len(detail)
 		t.hash -= evicted.hash(detail)
-		if evicted.tag&outcomeIsIndexed != 0 {
+		isIndexed := evicted.tag&outcomeIsIndexed != 0 || t.indexedAfter < evicted.version && evicted.version <= t.indexedThrough
+		if isIndexed && t.indexed[evicted.getIdentity()] == evicted.version {
 			delete(t.indexed, evicted.getIdentity())
 			if len(t.indexed) == 0 {
 				t.indexed = nil // a map never shrinks
 			}
 		}
 	}
+	if t.indexedThrough <= version {
+		t.indexedAfter, t.indexedThrough = 0, 0
+	}
 	for t.marks.Len() > 0 && t.marks.At(0).lastVersion <= version {
 		t.marks.Pop()
 	}
-}
-
-// find returns the outcome with identity if it is indexed, or has a version above after and not above through.
-func (t *outcomeTable) find(identity [2]uint64, after, through ids.Version) (outcome, bool) {
-	if version, isIndexed := t.indexed[identity]; isIndexed {
-		return *t.outcomes.at(t.outcomes.countThrough(version) - 1), true
-	}
-	if through <= after {
-		return outcome{}, false
-	}
-	for index := t.outcomes.countThrough(through) - 1; index >= 0; index-- {
-		candidate := t.outcomes.at(index)
-		if candidate.version <= after {
-			break
-		}
-		if candidate.tag&^outcomeFlagsMask == identity[0] && candidate.routingHash == identity[1] {
-			return *candidate, true
-		}
-	}
-	return outcome{}, false
 }
 
 // getDetail returns the detail of a stored outcome, or nil if it has none.
