@@ -34,6 +34,9 @@ const GrantTimeout = 4 * time.Second
 const (
 	// OutcomeRetention is the serving time for which a partition keeps a write's outcome, memory permitting.
 	OutcomeRetention = 20 * time.Second
+	// MaxSeenVersionAge is the age up to which a client may use a seen_version for a new write. A retry needs every
+	// outcome since that version, so a partition keeps outcomes for this time too.
+	MaxSeenVersionAge = 7 * time.Second
 	// IdempotencyRetention is the time for which a partition keeps the outcome of a request with an idempotency key.
 	IdempotencyRetention = 10 * time.Minute
 	// IdempotencyGracePeriod is the further time for which it keeps that outcome, for attempts that are under way.

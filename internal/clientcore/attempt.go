@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxSeenVersionAge leaves a write the rest of api.OutcomeRetention in which to retry.
-	maxSeenVersionAge = 7 * time.Second
+	// maxSeenVersionAge leaves a write all of api.OutcomeRetention in which to retry.
+	maxSeenVersionAge = api.MaxSeenVersionAge
 	// seenVersionTimeout stops the probes for a seen version once no write is left to wait for them.
 	seenVersionTimeout = 8 * time.Second
 	minBackoff         = 4 * time.Millisecond

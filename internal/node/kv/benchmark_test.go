@@ -102,7 +102,7 @@ func getHeapBytes() float64 {
 func BenchmarkFleet(b *testing.B) {
 	for _, storeCount := range []int{16, 512} {
 		f := newFleet(b, storeCount, fleetLeaseCount)
-		for f.now < api.OutcomeRetention+2*time.Second {
+		for f.now < api.OutcomeRetention+api.MaxSeenVersionAge+2*time.Second {
 			f.renewRandom()
 		}
 		b.Run(fmt.Sprintf("stores=%d/get", storeCount), func(b *testing.B) {

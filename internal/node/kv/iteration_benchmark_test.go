@@ -115,7 +115,7 @@ func BenchmarkIterations(b *testing.B) {
 		replica.SetHistoryLimit(nodeHistoryBytes / len(d.stores))
 		d.replicas = append(d.replicas, replica)
 	}
-	for end := d.now + api.OutcomeRetention + 3*time.Second; d.now < end; {
+	for end := d.now + api.OutcomeRetention + api.MaxSeenVersionAge + 3*time.Second; d.now < end; {
 		d.runIterations()
 	}
 	b.Run("requests", func(b *testing.B) {

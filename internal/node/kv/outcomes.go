@@ -199,7 +199,7 @@ func (t *outcomeTable) chooseEviction(now time.Duration) ids.Version {
 	case t.detailBytes > maxOutcomeDetailBytes:
 		return min(t.details.At(t.details.Len()/16).version, t.outcomes.at(min(t.outcomes.length, maxEvictionCount)-1).version)
 	}
-	for t.marks.Len() > 0 && now >= t.marks.At(0).endTime+api.OutcomeRetention {
+	for t.marks.Len() > 0 && now >= t.marks.At(0).endTime+api.OutcomeRetention+api.MaxSeenVersionAge {
 		if count := t.outcomes.countThrough(t.marks.At(0).lastVersion); count > 0 {
 			return t.outcomes.at(min(count, maxEvictionCount) - 1).version
 		}

@@ -43,7 +43,7 @@ func TestOutcomesAreEvictedAfterRetentionAndIdlePartitionsRejectNothing(t *testi
 	request := &api.Request{Operation: opPut, Key: []byte("key"), IfAbsent: true}
 	written := owner.call(request, statusOK)
 	request.IsRetry = true
-	owner.advanceClock(api.OutcomeRetention)
+	owner.advanceClock(api.OutcomeRetention + api.MaxSeenVersionAge)
 	owner.call(request, statusOK)
 	owner.advanceClock(outcomeMarkPeriod)
 	owner.call(request, statusOutcomeExpired)
@@ -122,4 +122,13 @@ func TestRaiseVersionAppliesOnceAndInvalidatesOlderCursors(t *testing.T) {
 	replica := copyStore(t, owner.store, 0, childRanges[0], false)
 	requireNoError(t, replica.Apply(4, EncodeVersionJump(0, 500), 0))
 	requireEqual(t, "commit version after a jump", replica.CommitVersion(), 1503)
+}
+
+func TestWriteWithTheOldestSeenVersionResolvesForTheWholeRetention(t *testing.T) {
+	owner := newTestOwner(t)
+	resolution := &api.Request{Operation: opResolve, Key: []byte("key"), Sequence: 99, SeenVersion: owner.put("other", "").Version}
+	owner.put("other", "")
+	owner.advanceClock(api.MaxSeenVersionAge)
+	owner.advanceClock(api.OutcomeRetention)
+	owner.call(resolution, statusNeverApplied)
 }

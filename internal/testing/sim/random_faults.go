@@ -92,7 +92,7 @@ func (i *injector) run() {
 	meanGap, end := i.drawDuration(50*time.Millisecond, time.Second), i.now+i.drawDuration(2*time.Second, 10*time.Second)
 	if i.drawBool(0.02) {
 		// The client's unknown writes outlive their outcomes.
-		c, duration := pick(i.random, i.clients...), api.OutcomeRetention+2*time.Second
+		c, duration := pick(i.random, i.clients...), api.OutcomeRetention+api.MaxSeenVersionAge+2*time.Second
 		i.startBurst(i.drawTag(), 8, i.config.latency)
 		i.schedule(i.config.latency, func() { c.pause(duration, false) })
 		meanGap, end = time.Second, end+duration

@@ -23,7 +23,7 @@ func runLostReply(s *simulation) {
 	// This retry comes after the partition has evicted the outcome.
 	swap = s.newPutRequest(key)
 	swap.IfVersion = getVersion()
-	s.loseReply(c, swap, api.OutcomeRetention+5*time.Second)
+	s.loseReply(c, swap, api.OutcomeRetention+api.MaxSeenVersionAge+5*time.Second)
 	s.require(s.counters["client.received.STATUS_OUTCOME_EXPIRED"] > 0, "the outcome of %v was never evicted", swap)
 
 	acquisition := c.abandonLease(leaseKey)
