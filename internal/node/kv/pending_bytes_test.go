@@ -8,11 +8,11 @@ import (
 
 func TestPendingMemoryIsBoundedByTheSizeOfTheEntries(t *testing.T) {
 	key, value := []byte("lease"), make([]byte, api.MaxValueBytes)
-	acquisition := &api.Request{Operation: opAcquire, Key: key, Value: value, IdempotencyKey: []byte("once")}
+	acquisition := &api.Request{Operation: opAcquire, Key: key, Value: value, IdempotencyKey: []byte("once"), Sequence: 1}
 	for name, request := range map[string]*api.Request{
 		"renewal":    {Operation: opRenew, Key: key, Token: 1},
 		"refresh":    {Operation: opRefresh, Key: key, Ticket: 2},
-		"repetition": acquisition,
+		"repetition": acquisition.CloneVT(),
 	} {
 		owner := newTestOwner(t)
 		owner.call(acquisition, statusOK)
