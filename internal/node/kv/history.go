@@ -42,6 +42,8 @@ type historyBlock struct {
 	data        []byte
 	lastVersion ids.Version
 	lastTime    time.Duration
+	// nameIndex is nil, except in the first block of a segment that has been searched.
+	nameIndex []eventPosition
 }
 
 // eventLog is a bounded sequence of events. It holds all those with a version above floor.
@@ -50,6 +52,8 @@ type eventLog struct {
 	floor      ids.Version
 	totalBytes int
 	spare      []byte
+	// droppedCount counts the blocks that trim has dropped.
+	droppedCount int
 }
 
 func (l *eventLog) add(event storedEvent, now time.Duration) {
@@ -98,6 +102,7 @@ func (l *eventLog) trim(budgetBytes int, now time.Duration) {
 		}
 		dropped := l.blocks.Pop()
 		l.floor = dropped.lastVersion
+		l.droppedCount++
 		l.totalBytes -= cap(dropped.data)
 		switch {
 		case cap(dropped.data) != historyBlockBytes:
@@ -119,7 +124,7 @@ func (l *eventLog) getLastVersion() ids.Version {
 
 // eventReader iterates over an eventLog, which must not change meanwhile. The zero value is exhausted.
 type eventReader struct {
-	log        *eventLog
+	blockFilter
 	blockIndex int
 	unread     []byte
 	// event is the current event. Its version is 0 once the reader is exhausted.
@@ -127,9 +132,12 @@ type eventReader struct {
 }
 
 // readAfter returns a reader at the first event with a version above after.
-func (l *eventLog) readAfter(after ids.Version) eventReader {
+func (l *eventLog) readAfter(after ids.Version) eventReader { return l.readMatching(nil, true, after) }
+
+// readMatching is readAfter without most events of other keys than name, which is a prefix with isPrefix.
+func (l *eventLog) readMatching(name []byte, isPrefix bool, after ids.Version) eventReader {
 	firstBlock := l.blocks.Search(func(block *historyBlock) bool { return block.lastVersion > after })
-	reader := eventReader{log: l, blockIndex: firstBlock - 1}
+	reader := eventReader{blockFilter: blockFilter{log: l, name: name, isPrefix: isPrefix}, blockIndex: firstBlock - 1}
 	reader.advance()
 	for reader.hasEvent() && reader.event.version <= after {
 		reader.advance()
@@ -140,20 +148,26 @@ func (l *eventLog) readAfter(after ids.Version) eventReader {
 func (r *eventReader) hasEvent() bool { return r.event.version != 0 }
 
 func (r *eventReader) advance() {
-	if len(r.unread) == 0 {
+	for len(r.unread) == 0 {
 		if r.blockIndex++; r.blockIndex >= r.log.blocks.Len() {
 			r.event = storedEvent{}
 			return
 		}
-		r.unread = r.log.blocks.At(r.blockIndex).data
+		if r.mayMatch(r.blockIndex) {
+			r.unread = r.log.blocks.At(r.blockIndex).data
+		}
 	}
-	end := eventHeaderBytes + binary.LittleEndian.Uint32(r.unread[8:])
-	r.event = storedEvent{
-		version: ids.Version(binary.LittleEndian.Uint64(r.unread)),
-		kind:    api.EventType(r.unread[eventHeaderBytes-1]),
-		encoded: r.unread[eventHeaderBytes:end],
-	}
-	r.unread = r.unread[end:]
+	r.event, r.unread = decodeEvent(r.unread)
+}
+
+// decodeEvent returns the first event in data, and the bytes that follow it.
+func decodeEvent(data []byte) (event storedEvent, rest []byte) {
+	end := eventHeaderBytes + binary.LittleEndian.Uint32(data[8:])
+	return storedEvent{
+		version: ids.Version(binary.LittleEndian.Uint64(data)),
+		kind:    api.EventType(data[eventHeaderBytes-1]),
+		encoded: data[eventHeaderBytes:end],
+	}, data[end:]
 }
 
 // split copies each event to the child that chooseChild returns for its routing hash.

@@ -35,17 +35,30 @@ func (e *Evaluator) addEvent(storedType api.EventType, record *records.Record) *
 	return event
 }
 
+// findNewest returns the events of key, newest first. It stops once it has at least count.
+func (l *eventLog) findNewest(key records.Key, count int) (found []storedEvent) {
+	filter := blockFilter{log: l, name: key.Name}
+	for index := l.blocks.Len() - 1; index >= 0 && len(found) < count; index-- {
+		if !filter.mayMatch(index) {
+			continue
+		}
+		newerCount := len(found)
+		for rest := l.blocks.At(index).data; len(rest) > 0; {
+			var event storedEvent
+			if event, rest = decodeEvent(rest); key.Matches(event.encoded) {
+				found = append(found, event)
+			}
+		}
+		slices.Reverse(found[newerCount:])
+	}
+	return found
+}
+
 // answerLeaseHistory reads the committed state.
 func (e *Evaluator) answerLeaseHistory(name []byte, response *api.Response) {
 	key, log := records.Key{Name: name}, &e.store.history.endedLeases
-	var ended []storedEvent
-	for reader := log.readAfter(log.floor); reader.hasEvent(); reader.advance() {
-		if key.Matches(reader.event.encoded) {
-			ended = append(ended, reader.event)
-		}
-	}
-	omittedCount := max(len(ended)-api.MaxLeaseHistoryLength, 0)
-	response.HasMore = log.floor != 0 || omittedCount > 0
+	ended := log.findNewest(key, api.MaxLeaseHistoryLength+1)
+	response.HasMore = log.floor != 0 || len(ended) > api.MaxLeaseHistoryLength
 
 	var lease tailRecord
 	var encoded []byte
@@ -57,7 +70,7 @@ func (e *Evaluator) answerLeaseHistory(name []byte, response *api.Response) {
 		result := e.addEvent(api.EventType_EVENT_TYPE_ACQUIRE, &lease.Record).Record
 		result.Value, result.LeaseTimes = nil, e.getLeaseTimes(&lease, e.readWallTime())
 	}
-	for _, stored := range slices.Backward(ended[omittedCount:]) {
+	for _, stored := range ended[:min(len(ended), api.MaxLeaseHistoryLength)] {
 		lease.MustDecode(stored.encoded)
 		fields := codec.NewReader(lease.Value)
 		startTime, times := records.StartTime(fields.ReadUvarint()), e.results.leaseTimes.take()

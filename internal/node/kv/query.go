@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bytes"
 	"fmt"
 	"time"
 
@@ -152,9 +151,9 @@ func (e *Evaluator) getUnchangedThrough(name []byte, after ids.Version) ids.Vers
 // collectEvents adds the matching events above after to response. It ends a full page before the first event of
 // a version, and then sets commit_version to the version before.
 func (e *Evaluator) collectEvents(read *query, after ids.Version, needsRenewals bool, response *api.Response) {
-	changes, renewals := e.store.history.changes.readAfter(after), eventReader{}
+	changes, renewals := e.store.history.changes.readMatching(read.key, read.isPrefix, after), eventReader{}
 	if needsRenewals {
-		renewals = e.store.history.renewals.readAfter(after)
+		renewals = e.store.history.renewals.readMatching(read.key, read.isPrefix, after)
 	}
 	var record records.Record
 	var version ids.Version
@@ -186,6 +185,4 @@ func (e *Evaluator) collectEvents(read *query, after ids.Version, needsRenewals 
 	response.Events = e.results.events.getAll()
 }
 
-func (q *query) matches(name []byte) bool {
-	return bytes.HasPrefix(name, q.key) && (q.isPrefix || len(name) == len(q.key))
-}
+func (q *query) matches(name []byte) bool { return isMatch(name, q.key, q.isPrefix) }

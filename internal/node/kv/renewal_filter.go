@@ -64,7 +64,7 @@ func (s *Store) mayHaveRenewals(prefix []byte, after ids.Version) bool {
 	if s.history.renewals.getLastVersion() <= after {
 		return false
 	}
-	for reader := s.history.changes.readAfter(after); reader.hasEvent(); reader.advance() {
+	for reader := s.history.changes.readMatching(prefix, true, after); reader.hasEvent(); reader.advance() {
 		mayEndLease := reader.event.kind != api.EventType_EVENT_TYPE_PUT && reader.event.kind != api.EventType_EVENT_TYPE_DELETE
 		if mayEndLease && bytes.HasPrefix(records.DecodeKey(reader.event.encoded).Name, prefix) {
 			return true
