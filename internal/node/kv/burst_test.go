@@ -23,7 +23,7 @@ func TestPeriodicBurstsReuseBlocks(t *testing.T) {
 		}
 		for pending.items.Len() > 0 {
 			events.add(storedEvent{version: 1, kind: api.EventType_EVENT_TYPE_RENEW, encoded: pending.pop()}, now)
-			events.trim(now)
+			events.trim(now, noCursor)
 		}
 	}
 	if count := testing.AllocsPerRun(20, runBurst); count > 1 {

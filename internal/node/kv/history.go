@@ -20,8 +20,11 @@ const (
 	renewalBudgetDivisor = 4
 	// Events younger than historyGracePeriod may exceed the budget by historyGraceBytes,
 	// so that a large value or a burst does not defeat a watcher that is between two polls.
-	historyGracePeriod   = 250 * time.Millisecond
-	historyGraceBytes    = 8 << 20
+	historyGracePeriod = 250 * time.Millisecond
+	historyGraceBytes  = 8 << 20
+	// Events that woken watchers have yet to read may exceed the budget by maxPinnedBytes.
+	maxPinnedBytes       = 64 << 20
+	noCursor             = ^ids.Version(0)
 	historyBlockBytes    = 4096
 	historyPrefetchBytes = 640
 	// An event is its version (8 bytes), the record's length (4 bytes), its type (1 byte) and the record.
@@ -94,10 +97,12 @@ func (l *eventLog) startBlock(eventBytes int) {
 	l.totalBytes += cap(data)
 }
 
-// trim drops the oldest blocks while the log exceeds budgetBytes.
-func (l *eventLog) trim(budgetBytes int, now time.Duration) {
+// trim drops the oldest blocks while the log exceeds budgetBytes. Woken watchers need the events above readyCursor.
+func (l *eventLog) trim(budgetBytes int, now time.Duration, readyCursor ids.Version) {
 	for l.totalBytes > budgetBytes {
-		if now-l.blocks.At(0).lastTime < historyGracePeriod && l.totalBytes <= budgetBytes+historyGraceBytes {
+		oldest, excessBytes := l.blocks.At(0), l.totalBytes-budgetBytes
+		if now-oldest.lastTime < historyGracePeriod && excessBytes <= historyGraceBytes ||
+			oldest.lastVersion > readyCursor && excessBytes <= maxPinnedBytes {
 			return
 		}
 		dropped := l.blocks.Pop()
@@ -197,10 +202,10 @@ func (h *history) add(event storedEvent, now time.Duration) {
 	}
 }
 
-func (h *history) trim(now time.Duration) {
+func (h *history) trim(now time.Duration, readyCursor ids.Version) {
 	renewalBytes := h.budgetBytes / renewalBudgetDivisor
-	h.renewals.trim(renewalBytes, now)
-	h.changes.trim(h.budgetBytes-renewalBytes, now)
+	h.renewals.trim(renewalBytes, now, readyCursor)
+	h.changes.trim(h.budgetBytes-renewalBytes, now, readyCursor)
 }
 
 // reset drops all events, and makes floor the oldest valid cursor.

@@ -34,6 +34,8 @@ type parkedRequest struct {
 	query
 	callRef  CallRef
 	deadline time.Duration
+	// quietThrough is, for a ready request, a version below the event that has woken it. It never falls along parkedSet.ready.
+	quietThrough ids.Version
 	// group is nil for a LIST.
 	group *parkedGroup
 	// groupIndex and heapIndex are its positions in group.waiting and parkedSet.timeouts, or noIndex.
@@ -170,14 +172,25 @@ func (p *parkedSet) wakeWatchers(quietThrough ids.Version) {
 // wakeLists makes ready the LISTs that wait for versions up to applied.
 func (p *parkedSet) wakeLists(applied ids.Version) {
 	for p.lists.Len() > 0 && (*p.lists.At(0)).after <= applied {
-		p.ready.Push(p.lists.Pop())
+		request := p.lists.Pop()
+		request.quietThrough = applied
+		p.ready.Push(request)
 	}
 }
 
 // makeReady completes the waking of a request that has been removed from group.waiting.
 func (p *parkedSet) makeReady(request *parkedRequest, quietThrough ids.Version) {
 	request.after, request.groupIndex = max(request.after, quietThrough), noIndex
+	request.quietThrough = quietThrough
 	p.ready.Push(request)
+}
+
+// getReadyCursor returns the version above which the ready requests need the history, or noCursor.
+func (p *parkedSet) getReadyCursor() ids.Version {
+	if p.ready.Len() == 0 {
+		return noCursor
+	}
+	return (*p.ready.At(0)).quietThrough
 }
 
 // visitAll empties the set, and visits each request with its watch cursor, or 0.

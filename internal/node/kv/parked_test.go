@@ -76,3 +76,18 @@ func TestWatchersOnOneConnectionAreAnsweredTogether(t *testing.T) {
 	})
 	requireEqual(t, "connections", fmt.Sprint(connections), "[1 1 2 2]")
 }
+
+func TestWokenWatcherKeepsItsEventBeyondTheHistoryLimit(t *testing.T) {
+	owner := newTestOwner(t)
+	owner.store.SetHistoryLimit(1000)
+	callID := owner.park(newPrefixWatch("key", 0))
+	owner.put("key", string(make([]byte, 10_000)))
+	owner.now += historyGracePeriod
+	owner.put("other", "")
+	response := owner.takeReady()[callID]
+	requireEqual(t, "status", response.Status, statusOK)
+	requireEqual(t, "event count", len(response.Events), 1)
+
+	owner.put("other", "")
+	requireEqual(t, "the history is within its limit", owner.store.history.getMemoryBytes() <= 1000+historyBlockBytes, true)
+}

@@ -147,10 +147,12 @@ func (s *Store) Apply(index ids.LogIndex, entry []byte, now time.Duration) error
 	if s.isReplaying {
 		now = records.NoDeadline
 	}
-	s.history.trim(now)
+	readyCursor := noCursor
 	if s.evaluator != nil {
 		s.evaluator.dropApplied()
+		readyCursor = s.evaluator.parked.getReadyCursor()
 	}
+	s.history.trim(now, readyCursor)
 	return nil
 }
 
