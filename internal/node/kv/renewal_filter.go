@@ -11,14 +11,17 @@ import (
 // A renewal leaves its lease with a higher version, until an event in the log of changes ends that lease. So the records
 // and the changes can prove that a prefix has had no renewal, without the log of renewals and beyond its floor.
 
-// maxExaminedRecordCount bounds the records that mayHaveRenewedLease reads.
-const maxExaminedRecordCount = 32
+// Bounds on the leases that mayHaveRenewedLease reads. The second applies if the log of renewals cannot answer instead.
+const (
+	maxExaminedLeaseCount         = 32
+	maxExaminedLeaseCountAfterGap = 8192
+)
 
 // leaseFinder examines the records of a store that does not change meanwhile.
 type leaseFinder struct {
 	store *Store
-	// With hasGap, there is no key from gapStart to before gapEnd, which is nil at the end of the keys.
-	// Ascending prefixes between two keys thus share one search.
+	// With hasGap, there is no lease from gapStart to before gapEnd, which is nil at the end of the leases.
+	// Ascending prefixes between two leases thus share one search.
 	hasGap           bool
 	gapStart, gapEnd []byte
 }
@@ -35,17 +38,17 @@ func (f *leaseFinder) mayHaveRenewedLease(prefix []byte, after ids.Version) bool
 	}
 	var record records.Record
 	var nextKey []byte
-	examinedCount := 0
-	for slot := range f.store.table.Ascend(records.Key{Name: prefix}) {
+	examinedCount, maxCount := 0, maxExaminedLeaseCount
+	if after < f.store.history.renewals.floor && after >= f.store.history.changes.floor {
+		maxCount = maxExaminedLeaseCountAfterGap
+	}
+	for slot := range f.store.table.AscendLeases(records.Key{Name: prefix}) {
 		record.MustDecode(f.store.table.Get(slot))
-		if record.Key.Space != records.SpaceUser {
-			break
-		}
 		if !bytes.HasPrefix(record.Key.Name, prefix) {
 			nextKey = record.Key.Name
 			break
 		}
-		if record.TTLMs != 0 && record.Version > after || examinedCount == maxExaminedRecordCount {
+		if record.Version > after || examinedCount == maxCount {
 			return true
 		}
 		examinedCount++

@@ -84,7 +84,7 @@ func (t *Table) GetStartTime(slot Slot) StartTime {
 func (t *Table) AscendHolder(first Key, holder []byte) iter.Seq[Slot] {
 	expectedHash := hashHolder(holder)
 	return func(yield func(Slot) bool) {
-		leafIndex, index := t.seek(first)
+		leafIndex, index := t.seek(t.order, first)
 		for _, leaf := range t.order[leafIndex:] {
 			for ; index < len(leaf); index++ {
 				_, hash := t.metadata.get(leaf[index])

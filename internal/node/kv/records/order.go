@@ -26,53 +26,58 @@ func (o *orderedIndex) appendSlot(slot Slot) {
 
 func (t *Table) getKey(slot Slot) Key { return DecodeKey(t.Get(slot)) }
 
-// seek returns the position of the first key that is not below key. leafIndex is len(t.order) if there is none.
-func (t *Table) seek(key Key) (leafIndex, index int) {
+// seek returns the position of the first key that is not below key. leafIndex is len(order) if there is none.
+func (t *Table) seek(order orderedIndex, key Key) (leafIndex, index int) {
 	isLastNotBelow := func(leafIndex int) bool {
-		leaf := t.order[leafIndex]
+		leaf := order[leafIndex]
 		return t.getKey(leaf[len(leaf)-1]).Compare(key) >= 0
 	}
 	// A snapshot is loaded in key order, so test the end first.
-	if len(t.order) == 0 || !isLastNotBelow(len(t.order)-1) {
-		return len(t.order), 0
+	if len(order) == 0 || !isLastNotBelow(len(order)-1) {
+		return len(order), 0
 	}
-	leafIndex = sort.Search(len(t.order)-1, isLastNotBelow)
-	leaf := t.order[leafIndex]
+	leafIndex = sort.Search(len(order)-1, isLastNotBelow)
+	leaf := order[leafIndex]
 	return leafIndex, sort.Search(len(leaf)-1, func(index int) bool { return t.getKey(leaf[index]).Compare(key) >= 0 })
 }
 
-func (t *Table) insertInOrder(key Key, slot Slot) {
-	leafIndex, index := t.seek(key)
-	if leafIndex == len(t.order) {
-		t.order.appendSlot(slot)
+func (t *Table) insertInOrder(order *orderedIndex, key Key, slot Slot) {
+	leafIndex, index := t.seek(*order, key)
+	if leafIndex == len(*order) {
+		order.appendSlot(slot)
 		return
 	}
-	if leaf := t.order[leafIndex]; len(leaf) == maxLeafLength {
+	if leaf := (*order)[leafIndex]; len(leaf) == maxLeafLength {
 		const half = maxLeafLength / 2
-		t.order[leafIndex] = leaf[:half]
-		t.order = slices.Insert(t.order, leafIndex+1, slices.Clone(leaf[half:]))
+		(*order)[leafIndex] = leaf[:half]
+		*order = slices.Insert(*order, leafIndex+1, slices.Clone(leaf[half:]))
 		if index >= half {
 			leafIndex, index = leafIndex+1, index-half
 		}
 	}
-	t.order[leafIndex] = slices.Insert(t.order[leafIndex], index, slot)
+	(*order)[leafIndex] = slices.Insert((*order)[leafIndex], index, slot)
 }
 
-func (t *Table) removeFromOrder(key Key) {
-	leafIndex, index := t.seek(key)
-	t.order[leafIndex] = slices.Delete(t.order[leafIndex], index, index+1)
-	if len(t.order[leafIndex]) == 0 {
-		t.order.deleteLeaf(leafIndex)
+func (t *Table) removeFromOrder(order *orderedIndex, key Key) {
+	leafIndex, index := t.seek(*order, key)
+	(*order)[leafIndex] = slices.Delete((*order)[leafIndex], index, index+1)
+	if len((*order)[leafIndex]) == 0 {
+		order.deleteLeaf(leafIndex)
 	}
-	t.order.mergeLeaves(leafIndex)
-	t.order.mergeLeaves(leafIndex - 1)
+	order.mergeLeaves(leafIndex)
+	order.mergeLeaves(leafIndex - 1)
 }
 
 // Ascend yields the slots whose keys are not below first, in key order. The table must not change meanwhile.
-func (t *Table) Ascend(first Key) iter.Seq[Slot] {
+func (t *Table) Ascend(first Key) iter.Seq[Slot] { return t.ascend(t.order, first) }
+
+// AscendLeases is Ascend for the leases only.
+func (t *Table) AscendLeases(first Key) iter.Seq[Slot] { return t.ascend(t.leaseOrder, first) }
+
+func (t *Table) ascend(order orderedIndex, first Key) iter.Seq[Slot] {
 	return func(yield func(Slot) bool) {
-		leafIndex, index := t.seek(first)
-		for _, leaf := range t.order[leafIndex:] {
+		leafIndex, index := t.seek(order, first)
+		for _, leaf := range order[leafIndex:] {
 			for slots := range slices.Chunk(leaf[index:], scanPrefetchCount) {
 				t.prefetchSlots(slots)
 				for _, slot := range slots {

@@ -154,6 +154,11 @@ func getNameEnd(encoded []byte) int { return nameOffset + int(binary.LittleEndia
 // GetSpace returns the space of a valid encoded record.
 func GetSpace(encoded []byte) Space { return Space(encoded[0] & spaceMask) }
 
+// isLease reports whether a valid encoded record is a lease.
+func isLease(encoded []byte) bool {
+	return GetSpace(encoded) == SpaceUser && encoded[0]&flagHasTTL != 0
+}
+
 // GetVersion returns the version of a valid encoded record.
 func GetVersion(encoded []byte) ids.Version {
 	offset := getNameEnd(encoded)

@@ -37,8 +37,12 @@ func (t *Table) shrinkSlots() {
 // renumber gives the record in source the unused slot target, and releases source.
 func (t *Table) renumber(source, target Slot) {
 	key := t.getKey(source)
-	leafIndex, index := t.seek(key)
+	leafIndex, index := t.seek(t.order, key)
 	t.order[leafIndex][index] = target
+	if isLease(t.Get(source)) {
+		leafIndex, index = t.seek(t.leaseOrder, key)
+		t.leaseOrder[leafIndex][index] = target
+	}
 	hash := key.Hash()
 	segment := t.hashes.getSegment(hash)
 	segment.entries[segment.findEntry(hashEntry{hash: hash, slot: source})].slot = target

@@ -23,6 +23,14 @@ func (t *Table) Split(chooseChild func(encoded []byte) int) [2]*Table {
 			splitter.children[moved.childIndex].order.appendSlot(moved.slot)
 		}
 	}
+	for _, leaf := range t.leaseOrder {
+		for _, slot := range leaf {
+			moved := splitter.destinations[slot]
+			child := splitter.children[moved.childIndex]
+			child.leaseOrder.appendSlot(moved.slot)
+			child.leaseCount++
+		}
+	}
 	*t = Table{}
 	return splitter.children
 }

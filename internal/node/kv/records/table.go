@@ -12,7 +12,9 @@ type Table struct {
 	bounds deadlineBounds
 	count  int
 
-	metadata metadataTable
+	metadata   metadataTable
+	leaseOrder orderedIndex
+	leaseCount int
 }
 
 // NewTable returns an empty table.
@@ -27,7 +29,7 @@ func (t *Table) Len() int { return t.count }
 
 // MemoryBytes returns the size of the table's pages and indexes.
 func (t *Table) MemoryBytes() int {
-	return t.slabs.totalBytes + t.hashes.totalBytes + t.count*orderBytesPerRecord + t.slots.getMemoryBytes() +
+	return t.slabs.totalBytes + t.hashes.totalBytes + (t.count+t.leaseCount)*orderBytesPerRecord + t.slots.getMemoryBytes() +
 		t.metadata.totalBytes
 }
 
@@ -61,7 +63,8 @@ func (t *Table) Insert(encoded []byte, deadline time.Duration) Slot {
 	key := DecodeKey(encoded)
 	slot := t.addCell(t.slabs.allocate(len(encoded)), encoded, deadline)
 	t.hashes.insert(hashEntry{hash: key.Hash(), slot: slot})
-	t.insertInOrder(key, slot)
+	t.insertInOrder(&t.order, key, slot)
+	t.updateLeaseOrder(slot, false, isLease(encoded))
 	return slot
 }
 
@@ -77,6 +80,7 @@ func (t *Table) addCell(at location, encoded []byte, deadline time.Duration) Slo
 
 // Replace overwrites the record in slot by a valid encoded record with the same key.
 func (t *Table) Replace(slot Slot, encoded []byte, deadline time.Duration) {
+	t.updateLeaseOrder(slot, isLease(t.Get(slot)), isLease(encoded))
 	state := t.slots.at(slot)
 	if !t.fitsCell(state.location, len(encoded)) {
 		t.freeCell(state.location)
@@ -104,12 +108,25 @@ func (t *Table) freeCell(at location) {
 // Remove deletes the record in slot.
 func (t *Table) Remove(slot Slot) {
 	key := t.getKey(slot)
-	t.removeFromOrder(key)
+	t.removeFromOrder(&t.order, key)
+	t.updateLeaseOrder(slot, isLease(t.Get(slot)), false)
 	t.hashes.remove(hashEntry{hash: key.Hash(), slot: slot})
 	t.freeCell(t.slots.at(slot).location)
 	t.releaseSlot(slot)
 	t.count--
 	t.shrinkSlots()
+}
+
+// updateLeaseOrder is called when the record in slot becomes a lease or ceases to be one, while the slot has its key.
+func (t *Table) updateLeaseOrder(slot Slot, wasLease, becomesLease bool) {
+	switch {
+	case becomesLease && !wasLease:
+		t.insertInOrder(&t.leaseOrder, t.getKey(slot), slot)
+		t.leaseCount++
+	case wasLease && !becomesLease:
+		t.removeFromOrder(&t.leaseOrder, t.getKey(slot))
+		t.leaseCount--
+	}
 }
 
 func (t *Table) releaseSlot(slot Slot) {
