@@ -46,8 +46,11 @@ type Evaluator struct {
 	// pendingRetentionFloor is the store's retentionFloor as far as entries of this evaluator raise it.
 	pendingRetentionFloor ids.Version
 	// due holds slots of the store whose deadlines have passed, and that have yet to be examined.
-	due    []records.Slot
-	parked parkedSet
+	due []records.Slot
+	// hasBacklog is true if every entry of expiries since backlogStartedAt has been full.
+	hasBacklog       bool
+	backlogStartedAt time.Duration
+	parked           parkedSet
 	// source is nil until JoinFeed.
 	source   *feedSource
 	requests requestSampler

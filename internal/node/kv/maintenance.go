@@ -7,9 +7,16 @@ import (
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 )
 
+// While every entry of expiries is full, their size doubles after each backlogPeriod, up to maxBacklogDoublingCount times.
+// A mass expiry thus delays requests little, and a steady flow of expiries cannot outrun the entries.
+const (
+	backlogPeriod           = 250 * time.Millisecond
+	maxBacklogDoublingCount = 6
+)
+
 // NextMaintenanceEntry returns an entry of expiries or an outcome eviction, which must be appended as the next entry,
-// or nil. The entry takes no further expiry once it has batchBytes, and is valid until the next call on the Evaluator.
-// The call takes O(1) time when nothing is due.
+// or nil. The entry takes no further expiry once it has batchBytes, or more during a backlog. It is valid until the
+// next call on the Evaluator. The call takes O(1) time when nothing is due.
 func (e *Evaluator) NextMaintenanceEntry(now time.Duration, batchBytes int) []byte {
 	e.beginCall(now)
 	if e.evictionVersion <= e.store.version {
@@ -18,6 +25,10 @@ func (e *Evaluator) NextMaintenanceEntry(now time.Duration, batchBytes int) []by
 			e.evictionVersion = e.getNextVersion()
 		}
 	}
+	if !e.hasBacklog {
+		e.backlogStartedAt = now
+	}
+	batchBytes <<= min((now-e.backlogStartedAt)/backlogPeriod, maxBacklogDoublingCount)
 	for len(e.entry) < batchBytes {
 		if len(e.due) == 0 {
 			if e.due = e.store.table.CollectDue(e.due, now-e.expiryMargin); len(e.due) == 0 {
@@ -29,6 +40,7 @@ func (e *Evaluator) NextMaintenanceEntry(now time.Duration, batchBytes int) []by
 		e.due = e.due[:last]
 		e.expire(slot)
 	}
+	e.hasBacklog = len(e.entry) >= batchBytes
 	if len(e.entry) == 0 {
 		return nil
 	}

@@ -18,6 +18,8 @@ type deadlineBounds struct {
 	overall time.Duration
 	// scannedAt is the time of the last scan. No later deadline has been reported.
 	scannedAt time.Duration
+	// nextGroup is where the next scan starts, so that a steady flow of deadlines in some groups starves no other.
+	nextGroup int
 }
 
 // GetDeadline returns the deadline of slot, which is NoDeadline if the slot has no record.
@@ -49,9 +51,14 @@ func (t *Table) CollectDue(due []Slot, now time.Duration) []Slot {
 	}
 	t.bounds.scannedAt = max(t.bounds.scannedAt, now)
 	overall, scannedCount := NoDeadline, 0
-	for group, bound := range t.bounds.groups {
-		if bound <= now {
+	group := t.bounds.nextGroup - 1
+	for range t.bounds.groups {
+		if group++; group >= len(t.bounds.groups) {
+			group = 0
+		}
+		if t.bounds.groups[group] <= now {
 			if len(due) >= slotsPerGroup || scannedCount == maxGroupsPerScan {
+				t.bounds.nextGroup = group
 				return due
 			}
 			due = t.scanGroup(due, group, now)
