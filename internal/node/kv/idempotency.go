@@ -41,9 +41,21 @@ func (e *Evaluator) evaluateWithIdempotencyKey(request *api.Request, response *a
 			Status:  api.Status_STATUS_INVALID,
 			Message: fmt.Sprintf("idempotency key %q was used for a different request", request.IdempotencyKey),
 		}
+	case response.Status == api.Status_STATUS_QUOTA_EXCEEDED && e.hasSeenOutcome(request, key):
+		// The rejection is final for the calls that began before it. A later one is the advised repetition.
+		*response = api.Response{}
+		e.executeWithIdempotencyKey(request, key, fingerprint, response)
 	case response.Status == api.Status_STATUS_OK && response.Token != 0:
 		e.revalidateLease(request, response)
 	}
+}
+
+// hasSeenOutcome reports whether the call of request began after the outcome in the record of key was stored.
+func (e *Evaluator) hasSeenOutcome(request *api.Request, key records.Key) bool {
+	var stored tailRecord
+	e.lookUp(key, &stored)
+	seenVersion := ids.Version(request.SeenVersion)
+	return stored.Version <= seenVersion && seenVersion <= e.tailVersion
 }
 
 // loadKeyedOutcome sets response to the outcome that is stored for key, and returns the fingerprint of its request.

@@ -102,3 +102,19 @@ func TestKeyedRenewalsNeedNoReserve(t *testing.T) {
 	requireEqual(t, "replayed version of the release", owner.call(release, statusOK).Version, version)
 	owner.call(&api.Request{Operation: opRenew, Key: key, Token: lease.Token, IdempotencyKey: []byte("late")}, statusLeaseLost)
 }
+
+func TestQuotaRejectionIsFinalOnlyForEarlierCalls(t *testing.T) {
+	owner := newTestOwner(t)
+	owner.put("other", "")
+	owner.isAtQuota = true
+	first := owner.newKeyedPut("once")
+	owner.call(first, statusQuotaExceeded)
+	second := owner.newKeyedPut("once")
+	owner.call(second, statusQuotaExceeded)
+
+	owner.isAtQuota = false
+	owner.call(first, statusQuotaExceeded)
+	owner.call(second, statusQuotaExceeded)
+	version := owner.call(owner.newKeyedPut("once"), statusOK).Version
+	requireEqual(t, "replayed version", owner.call(owner.newKeyedPut("once"), statusOK).Version, version)
+}
