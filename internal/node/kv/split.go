@@ -53,10 +53,21 @@ func (s *Store) AssessSplit() (dividesData, dividesRequests bool) {
 		encoded := s.table.Get(slot)
 		samples = append(samples, loadSample{routing.HashKey(records.DecodeKey(encoded).Name), len(encoded)})
 	}
-	if len(samples) == 0 || hasDominantHash(samples) {
+	if len(samples) == 0 || s.hasDominantData(samples) {
 		return false, false
 	}
-	return true, s.evaluator == nil || !hasDominantHash(s.evaluator.requests.samples)
+	return true, s.evaluator == nil || findDominantSamples(s.evaluator.requests.samples) == nil
+}
+
+// hasDominantData reports whether one routing key dominates the sample of records, and has about half of all bytes or more.
+// Its largest sample can be the only such record, and so stands for no other.
+func (s *Store) hasDominantData(samples []loadSample) bool {
+	total, largest := 0, 0
+	for _, sample := range findDominantSamples(samples) {
+		total, largest = total+sample.weight, max(largest, sample.weight)
+	}
+	estimatedBytes := int64(largest) + int64(total-largest)*int64(s.table.Len())/int64(len(samples))
+	return 2*estimatedBytes > s.LiveBytes()
 }
 
 type loadSample struct {
@@ -64,19 +75,20 @@ type loadSample struct {
 	weight      int
 }
 
-// hasDominantHash reports whether one routing hash has more than three quarters of the samples' weight.
-func hasDominantHash(samples []loadSample) bool {
-	total, heaviest := 0, 0
+// findDominantSamples returns the samples of the routing hash that has more than three quarters of their weight, or nil.
+func findDominantSamples(samples []loadSample) []loadSample {
+	total, weights := 0, make(map[uint64]int, splitSampleCount)
 	for _, sample := range samples {
-		weight := 0
-		for _, other := range samples {
-			if other.routingHash == sample.routingHash {
-				weight += other.weight
-			}
-		}
-		total, heaviest = total+sample.weight, max(heaviest, weight)
+		total += sample.weight
+		weights[sample.routingHash] += sample.weight
 	}
-	return 4*heaviest > 3*total
+	var dominant []loadSample
+	for _, sample := range samples {
+		if 4*weights[sample.routingHash] > 3*total {
+			dominant = append(dominant, sample)
+		}
+	}
+	return dominant
 }
 
 // requestSamplePeriod is prime, so that it is unlikely to match a period of the workload.
