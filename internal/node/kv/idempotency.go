@@ -35,7 +35,7 @@ func (e *Evaluator) evaluateWithIdempotencyKey(request *api.Request, response *a
 	case !isFound && e.mayHaveDroppedOutcome(request):
 		e.rejectSeenVersion(request, response)
 	case !isFound:
-		e.executeWithIdempotencyKey(request, key, fingerprint, response)
+		e.executeWithIdempotencyKey(request, key, fingerprint, false, response)
 	case fingerprint != 0 && storedFingerprint != 0 && storedFingerprint != fingerprint:
 		*response = api.Response{
 			Status:  api.Status_STATUS_INVALID,
@@ -44,7 +44,7 @@ func (e *Evaluator) evaluateWithIdempotencyKey(request *api.Request, response *a
 	case response.Status == api.Status_STATUS_QUOTA_EXCEEDED && e.hasSeenOutcome(request, key):
 		// The rejection is final for the calls that began before it. A later one is the advised repetition.
 		*response = api.Response{}
-		e.executeWithIdempotencyKey(request, key, fingerprint, response)
+		e.executeWithIdempotencyKey(request, key, fingerprint, true, response)
 	case response.Status == api.Status_STATUS_OK && response.Token != 0:
 		e.revalidateLease(request, response)
 	}
@@ -72,17 +72,18 @@ func (e *Evaluator) loadKeyedOutcome(request *api.Request, key records.Key, resp
 // executeWithIdempotencyKey keeps the outcome in the hidden record of key, which expires like a lease.
 // The record's value is the marshaled response, and its token is the request's fingerprint, or 0 for a RESOLVE.
 // Its holder is the key of the lock if the response has the ticket of a waiter.
-func (e *Evaluator) executeWithIdempotencyKey(request *api.Request, key records.Key, fingerprint uint64, response *api.Response) {
+func (e *Evaluator) executeWithIdempotencyKey(request *api.Request, key records.Key, fingerprint uint64, hasRecord bool, response *api.Response) {
 	if !e.hasReserve() && !isBoundedByRecordCount(request.Operation) {
 		rejectIdempotencyKey(response)
 		return
 	}
 	e.execute(request, response)
 	isApplied := response.Status == api.Status_STATUS_OK
+	// The record of key would hide a recent renewal, and an owner of cluster version 1 would not find one.
+	usesRecentRenewals := !e.mayGrow && !hasRecord && e.clusterVersion >= ids.ClusterVersion2
 	switch {
 	case response.Status == api.Status_STATUS_OVERLOADED:
-	// An owner of cluster version 1 would not find a recent renewal.
-	case !e.mayGrow && isApplied && request.Operation == api.Operation_OPERATION_LEASE_RENEW && e.clusterVersion >= ids.ClusterVersion2:
+	case usesRecentRenewals && isApplied && request.Operation == api.Operation_OPERATION_LEASE_RENEW:
 		e.addRecentRenewal(request, key.Number, fingerprint)
 	case !e.mayGrow && response.Status == api.Status_STATUS_LEASE_LOST && e.isPastVersion(request.Token):
 		// The token can never become current, so each repetition fails in the same way without a record.
