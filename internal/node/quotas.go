@@ -37,7 +37,7 @@ func (n *Node) checkResources(now time.Duration, usage storageUsage) {
 		n.logger.Warn("storage condition changed",
 			"is_disk_stalled", isStalled, "is_over_quota", isOverQuota, "live_bytes", liveBytes)
 	}
-	r.hasPeerOverQuota = slices.ContainsFunc(n.peers.detector.shared, func(p *peer) bool { return p.isOverQuota })
+	r.hasPeerOverQuota = slices.ContainsFunc(n.peers.detector.shared, (*peer).blocksGrowth)
 }
 
 func getQuotaUsage(usedBytes, quotaBytes int64) float64 {
@@ -47,14 +47,17 @@ func getQuotaUsage(usedBytes, quotaBytes int64) float64 {
 	return float64(usedBytes) / float64(quotaBytes)
 }
 
-// mayGrow reports whether every member of the routed epoch of info is within its quotas.
+// blocksGrowth ignores an unreachable peer, which cannot tell that deletes have made room.
+func (p *peer) blocksGrowth() bool { return p.isOverQuota && p.isReachable }
+
+// mayGrow reports whether every reachable member of the routed epoch of info is within its quotas.
 func (n *Node) mayGrow(info *wire.PartitionInfo) bool {
 	if n.resources.isOverQuota {
 		return false
 	}
 	isOverQuota := func(member uint32) bool {
 		peer := n.peers.find(ids.Node(member))
-		return peer != nil && peer.isOverQuota
+		return peer != nil && peer.blocksGrowth()
 	}
 	return !n.resources.hasPeerOverQuota ||
 		!slices.ContainsFunc(n.partitionMap.getRoutedEpoch(info).GetMembers(), isOverQuota)
