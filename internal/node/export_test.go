@@ -10,3 +10,6 @@ func (n *Node) ListCopyReports() (reports []*wire.CopyReport) {
 	}
 	return reports
 }
+
+// SetMemoryQuota replaces Config.MemoryQuotaBytes.
+func (n *Node) SetMemoryQuota(quotaBytes int64) { n.config.MemoryQuotaBytes = quotaBytes }

@@ -133,7 +133,7 @@ func (o *ownerState) evaluate(source replyAddress, ticket admission.Ticket, requ
 	*response = api.Response{}
 	callRef := newCallRef(source, request)
 	pending := pendingResponse{destination: source, callID: request.CallId, ticket: ticket}
-	o.evaluator.SetClusterVersion(s.clusterVersion)
+	o.updateEvaluator()
 	decision := o.evaluator.Evaluate(request, response, callRef, p.clock.read(s.host.Now()), s.node.mayGrow(p.info))
 	pause.AddPause(response)
 	switch {
@@ -148,6 +148,13 @@ func (o *ownerState) evaluate(source replyAddress, ticket admission.Ticket, requ
 		}
 		o.queueRead(pending, response, decision.WaitIndex)
 	}
+}
+
+// updateEvaluator passes on the node's state that limits the evaluator's next entry.
+func (o *ownerState) updateEvaluator() {
+	s := o.partition.shard
+	o.evaluator.SetClusterVersion(s.clusterVersion)
+	o.evaluator.SetResultLimits(s.node.resources.resultLimits)
 }
 
 func (o *ownerState) queueWoken(callRef kv.CallRef, response *api.Response, waitIndex ids.LogIndex) {
@@ -181,13 +188,13 @@ func (o *ownerState) advance(now time.Duration) {
 // proposeMaintenance keeps one short entry in flight, so that requests pass between the entries of a mass expiry.
 // Partitions share a size and not a queue, so one that cannot commit does not stop the others.
 func (o *ownerState) proposeMaintenance(leaseTime time.Duration) {
-	p, s := o.partition, o.partition.shard
+	p := o.partition
 	if o.maintenanceIndex > p.store.AppliedIndex() {
 		return
 	}
 	o.endMaintenance()
 	batchBytes := max(maintenanceBytes/(int(p.set.maintenanceCount.Load())+1), minMaintenanceBytes)
-	o.evaluator.SetClusterVersion(s.clusterVersion)
+	o.updateEvaluator()
 	if entry := o.evaluator.NextMaintenanceEntry(leaseTime, batchBytes); entry != nil {
 		o.maintenanceIndex = p.copy.Propose(entry)
 		p.set.maintenanceCount.Add(1)

@@ -5,11 +5,19 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/node/kv"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// diskStallTimeout is the duration of one write from which the disk is reported as stalled.
-const diskStallTimeout = 2 * time.Second
+const (
+	// diskStallTimeout is the duration of one write from which the disk is reported as stalled.
+	diskStallTimeout = 2 * time.Second
+	// exemptKeyedOutcomeBytes is the memory for outcomes of idempotency keys that counts toward no quota,
+	// so that deletes with such keys make room.
+	exemptKeyedOutcomeBytes = 64 << 20
+	// maxOutcomeDetailBytes bounds the responses that all copies together store for request IDs.
+	maxOutcomeDetailBytes = 64 << 20
+)
 
 // resourceState is the node's use of memory and disk, as of the last call of checkResources.
 type resourceState struct {
@@ -17,18 +25,24 @@ type resourceState struct {
 	memoryQuotaUsage, diskQuotaUsage float64
 	isDiskStalled                    bool
 	isOverQuota, hasPeerOverQuota    bool
+	resultLimits                     kv.ResultLimits
 }
 
 // checkResources compares usage with the quotas, and detects a stalled disk.
 func (n *Node) checkResources(now time.Duration, usage storageUsage) {
-	r, liveBytes := &n.resources, usage.liveBytes
+	exemptBytes := min(usage.keyedOutcomeBytes, exemptKeyedOutcomeBytes)
+	if getQuotaUsage(usage.recordMemoryBytes-exemptBytes, n.config.MemoryQuotaBytes) > 1 {
+		usage = n.partitions.releaseSparePages()
+	}
+	r, liveBytes := &n.resources, max(usage.liveBytes-exemptBytes, 0)
+	r.resultLimits = n.partitions.getResultLimits(usage)
 	r.memoryBytes, r.diskBytes = usage.memoryBytes, n.log.DiskBytes()+usage.snapshotBytes
 	startedAt, isWriting := n.log.WriteStartedAt()
 	isStalled := isWriting && now-startedAt >= diskStallTimeout
 	// The disk quota is compared with the snapshots and the log that the data will come to need,
 	// which deletes reduce at once.
 	neededDiskBytes := liveBytes + max(n.tuning.MinLogBytes, liveBytes)
-	r.memoryQuotaUsage = getQuotaUsage(usage.recordMemoryBytes, n.config.MemoryQuotaBytes)
+	r.memoryQuotaUsage = getQuotaUsage(max(usage.recordMemoryBytes-exemptBytes, 0), n.config.MemoryQuotaBytes)
 	r.diskQuotaUsage = getQuotaUsage(neededDiskBytes, n.config.DiskQuotaBytes)
 	isOverQuota := max(r.memoryQuotaUsage, r.diskQuotaUsage) > 1
 	if isStalled != r.isDiskStalled || isOverQuota != r.isOverQuota {
@@ -38,6 +52,39 @@ func (n *Node) checkResources(now time.Duration, usage storageUsage) {
 			"is_disk_stalled", isStalled, "is_over_quota", isOverQuota, "live_bytes", liveBytes)
 	}
 	r.hasPeerOverQuota = slices.ContainsFunc(n.peers.detector.shared, (*peer).blocksGrowth)
+}
+
+// releaseSparePages returns the usage that remains.
+func (s *partitionSet) releaseSparePages() storageUsage {
+	for _, p := range s.partitionList {
+		p.store.ReleaseSparePages()
+	}
+	return s.measureStorage()
+}
+
+func (s *partitionSet) getResultLimits(usage storageUsage) kv.ResultLimits {
+	return kv.ResultLimits{
+		DetailBytes: s.getOutcomeDetailLimit(usage.outcomeDetailBytes),
+		// No call removes such results, so they must leave half of the quota for data.
+		RejectsLargeKeyedResults: 2*getQuotaUsage(usage.keyedOutcomeBytes-exemptKeyedOutcomeBytes, s.config.MemoryQuotaBytes) > 1,
+	}
+}
+
+// getOutcomeDetailLimit returns 0 if totalBytes is within maxOutcomeDetailBytes. Otherwise the copies that exceed an
+// equal share divide what the others leave.
+func (s *partitionSet) getOutcomeDetailLimit(totalBytes int64) int {
+	if totalBytes <= maxOutcomeDetailBytes {
+		return 0
+	}
+	remainingBytes, largeCount := maxOutcomeDetailBytes, 0
+	for _, p := range s.partitionList {
+		if detailBytes := p.store.OutcomeDetailBytes(); detailBytes > maxOutcomeDetailBytes/len(s.partitionList) {
+			largeCount++
+		} else {
+			remainingBytes -= detailBytes
+		}
+	}
+	return remainingBytes / largeCount
 }
 
 func getQuotaUsage(usedBytes, quotaBytes int64) float64 {

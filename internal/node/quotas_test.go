@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -39,4 +40,33 @@ func TestUnreachablePeerAboveItsQuotaBlocksNoGrowth(t *testing.T) {
 
 	c.settle(survivors, settleDuration)
 	c.requirePut(survivors, "second", api.Status_STATUS_OK)
+}
+
+func TestDeletesMakeRoomUnderTheMemoryQuota(t *testing.T) {
+	for name, test := range map[string]struct {
+		keyCount, valueBytes int
+		idempotencyKey       string
+	}{
+		"idempotency keys": {1500, 0, "once"},
+		"spare pages":      {30, 5000, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			owner := c.machines[0]
+			for index := range test.keyCount {
+				put := &api.Request{Operation: api.Operation_OPERATION_PUT, Key: fmt.Append(nil, index), Value: make([]byte, test.valueBytes)}
+				c.sendRequest(owner, put, "put")
+			}
+			owner.node.SetMemoryQuota(100 << 10)
+			c.settle(c.machines, settleDuration)
+			c.requirePut(c.machines, "first", api.Status_STATUS_QUOTA_EXCEEDED)
+
+			for index := range test.keyCount {
+				removal := &api.Request{Operation: api.Operation_OPERATION_DELETE, Key: fmt.Append(nil, index), IdempotencyKey: []byte(test.idempotencyKey)}
+				c.sendRequest(owner, removal, "delete")
+			}
+			c.settle(c.machines, settleDuration)
+			c.requirePut(c.machines, "second", api.Status_STATUS_OK)
+		})
+	}
 }

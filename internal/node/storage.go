@@ -143,6 +143,7 @@ func (s *partitionSet) removeOrphans() {
 // storageUsage is what the node's copies occupy.
 type storageUsage struct {
 	liveBytes, recordMemoryBytes, memoryBytes, snapshotBytes int64
+	keyedOutcomeBytes, outcomeDetailBytes                    int64
 	// pinnedOffset is the offset of the first log record that a copy needs, or else the log's end.
 	pinnedOffset wal.Offset
 }
@@ -153,6 +154,8 @@ func (s *partitionSet) measureStorage() storageUsage {
 		store := p.store
 		usage.liveBytes += store.LiveBytes()
 		usage.recordMemoryBytes += store.RecordMemoryBytes()
+		usage.keyedOutcomeBytes += store.KeyedOutcomeBytes()
+		usage.outcomeDetailBytes += int64(store.OutcomeDetailBytes())
 		usage.memoryBytes += store.MemoryBytes()
 		usage.snapshotBytes += p.files.snapshot.byteCount
 		usage.pinnedOffset = min(usage.pinnedOffset, p.files.pinnedOffset)

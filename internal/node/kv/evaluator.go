@@ -39,6 +39,7 @@ type Evaluator struct {
 	tailVersion     ids.Version
 	pending         pendingWrites
 	pendingOutcomes outcomeTable
+	resultLimits    ResultLimits
 	// expiryMargin is the time for which a lease outlasts its deadline.
 	expiryMargin time.Duration
 	// evictionVersion is the version of the last entry that evicts outcomes.
@@ -143,7 +144,7 @@ func (e *Evaluator) evaluateRead(request *api.Request, response *api.Response, c
 	case api.Operation_OPERATION_GET:
 		e.get(request, response)
 	case api.Operation_OPERATION_TRANSACTION:
-		e.runTransaction(request.Transaction, response)
+		e.runTransaction(request, response)
 	case api.Operation_OPERATION_LIST, api.Operation_OPERATION_WATCH, api.Operation_OPERATION_LOCK_WAIT,
 		api.Operation_OPERATION_LEASE_HISTORY:
 		return e.answerOrPark(request, response, callRef)

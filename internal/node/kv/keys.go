@@ -50,7 +50,7 @@ func (e *Evaluator) execute(request *api.Request, response *api.Response) {
 	case api.Operation_OPERATION_RESOLVE:
 		response.Status = api.Status_STATUS_NEVER_APPLIED
 	case api.Operation_OPERATION_TRANSACTION:
-		e.runTransaction(request.Transaction, response)
+		e.runTransaction(request, response)
 	default:
 		var current tailRecord
 		e.lookUp(records.Key{Name: request.Key}, &current)

@@ -20,7 +20,7 @@ const (
 func (e *Evaluator) NextMaintenanceEntry(now time.Duration, batchBytes int) []byte {
 	e.beginCall(now)
 	if e.evictionVersion <= e.store.version {
-		if point := e.store.outcomes.chooseEviction(now); point != 0 {
+		if point := e.store.outcomes.chooseEviction(now, e.resultLimits.getDetailBytes()); point != 0 {
 			e.entry = appendArgumentEffect(e.entry, effectEviction, uint64(point))
 			e.evictionVersion = e.getNextVersion()
 		}

@@ -192,12 +192,16 @@ func (t *outcomeTable) getDetail(stored outcome) []byte {
 }
 
 // chooseEviction returns the version up to which the next entry should evict outcomes, or 0.
-func (t *outcomeTable) chooseEviction(now time.Duration) ids.Version {
+func (t *outcomeTable) chooseEviction(now time.Duration, maxDetailBytes int) ids.Version {
 	switch {
 	case t.outcomes.length > maxOutcomeCount:
 		return t.outcomes.at(maxEvictionCount - 1).version
-	case t.detailBytes > maxOutcomeDetailBytes:
-		return min(t.details.At(t.details.Len()/16).version, t.outcomes.at(min(t.outcomes.length, maxEvictionCount)-1).version)
+	case t.detailBytes > maxDetailBytes:
+		last := t.details.Len() / 16
+		if t.detailBytes > 2*maxDetailBytes {
+			last = t.details.Len() / 2
+		}
+		return min(t.details.At(last).version, t.outcomes.at(min(t.outcomes.length, maxEvictionCount)-1).version)
 	}
 	for t.marks.Len() > 0 && now >= t.marks.At(0).endTime+api.OutcomeRetention+api.MaxSeenVersionAge {
 		if count := t.outcomes.countThrough(t.marks.At(0).lastVersion); count > 0 {

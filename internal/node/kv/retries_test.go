@@ -61,7 +61,7 @@ func TestOutcomeMemoryIsBoundedWithoutTheClock(t *testing.T) {
 	for index := range maxOutcomeCount + 1 {
 		table.add(outcome{version: ids.Version(index + 1)}, nil)
 	}
-	table.evict(table.chooseEviction(0))
+	table.evict(table.chooseEviction(0, maxOutcomeDetailBytes))
 	if count := table.outcomes.length; count > maxOutcomeCount || count < maxOutcomeCount/2 {
 		t.Errorf("%d outcomes remain, expected slightly fewer than %d", count, maxOutcomeCount)
 	}

@@ -32,6 +32,7 @@ func (s *Store) Split(left, right routing.Range) (*Store, *Store) {
 	})
 	second.totals = recordTotals{
 		hash: s.totals.hash - first.totals.hash, bytes: s.totals.bytes - first.totals.bytes, userCount: s.totals.userCount - first.totals.userCount,
+		keyedOutcomeBytes: s.totals.keyedOutcomeBytes - first.totals.keyedOutcomeBytes,
 	}
 	for childIndex, child := range [2]*Store{first, second} {
 		child.progress, child.table = s.progress, tables[childIndex]

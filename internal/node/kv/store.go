@@ -50,14 +50,18 @@ type recordTotals struct {
 	hash      uint64
 	bytes     int64
 	userCount int
+	// keyedOutcomeBytes estimates the memory of the records in records.SpaceIdempotency.
+	keyedOutcomeBytes int64
 }
 
 // include adds an encoded record to the sums if sign is 1, and subtracts it if sign is -1.
 func (t *recordTotals) include(encoded []byte, sign int) {
 	t.hash += uint64(sign) * xxh3.Hash(encoded)
 	t.bytes += int64(sign * len(encoded))
-	if records.GetSpace(encoded) == records.SpaceUser {
+	if space := records.GetSpace(encoded); space == records.SpaceUser {
 		t.userCount += sign
+	} else if space == records.SpaceIdempotency {
+		t.keyedOutcomeBytes += int64(sign * (len(encoded) + records.OverheadBytes))
 	}
 }
 
@@ -109,6 +113,15 @@ func (s *Store) RecordCount() int { return s.totals.userCount }
 
 // RecordMemoryBytes returns the part of MemoryBytes that grows with the data: the records and their indexes.
 func (s *Store) RecordMemoryBytes() int64 { return int64(s.table.MemoryBytes()) }
+
+// KeyedOutcomeBytes estimates the part of RecordMemoryBytes that holds the outcomes of writes with idempotency keys.
+func (s *Store) KeyedOutcomeBytes() int64 { return s.totals.keyedOutcomeBytes }
+
+// OutcomeDetailBytes returns the size of the responses that are stored for request IDs.
+func (s *Store) OutcomeDetailBytes() int { return s.outcomes.detailBytes }
+
+// ReleaseSparePages lowers RecordMemoryBytes by the memory that the store keeps for future records.
+func (s *Store) ReleaseSparePages() { s.table.ReleaseSparePages() }
 
 // MemoryBytes returns the memory held by records, indexes, outcomes and history.
 func (s *Store) MemoryBytes() int64 {

@@ -10,7 +10,8 @@ import (
 )
 
 // runTransaction first computes every result without writing, so that a failure leaves nothing to undo.
-func (e *Evaluator) runTransaction(transaction *api.Transaction, response *api.Response) {
+func (e *Evaluator) runTransaction(request *api.Request, response *api.Response) {
+	transaction := request.Transaction
 	if e.clusterVersion < ids.ClusterVersion2 && transaction.HasFence() {
 		response.Status, response.Message = api.Status_STATUS_INVALID, "a fence needs cluster version 2: complete the upgrade"
 		return
@@ -42,6 +43,10 @@ func (e *Evaluator) runTransaction(transaction *api.Transaction, response *api.R
 	case !e.mayGrow && plan.growthBytes > 0:
 		response.Status = api.Status_STATUS_QUOTA_EXCEEDED
 		e.describeFailure(validation.GetFirstKey(transaction), response)
+	case e.resultLimits.RejectsLargeKeyedResults && plan.resultBytes > maxSmallResultBytes && len(request.IdempotencyKey) > 0 && request.IsWrite():
+		response.Status = api.Status_STATUS_OVERLOADED
+		response.Message = fmt.Sprintf("the node has no room to keep %d bytes of results for an idempotency key: read large values in a separate call",
+			plan.resultBytes)
 	default:
 		response.Records = e.results.records.getAll()
 		e.commitPlan(&plan)

@@ -2,6 +2,9 @@ package records
 
 import "time"
 
+// OverheadBytes estimates the memory of a record beyond its encoding: its cell's header, its slot and its index entries.
+const OverheadBytes = 48
+
 // Table maps keys to encoded records and their deadlines. Any write can move other records,
 // so bytes from Get are valid only until the next write, and must not be passed to one.
 type Table struct {
@@ -31,6 +34,14 @@ func (t *Table) Len() int { return t.count }
 func (t *Table) MemoryBytes() int {
 	return t.slabs.totalBytes + t.hashes.totalBytes + (t.count+t.leaseCount)*orderBytesPerRecord + t.slots.getMemoryBytes() +
 		t.metadata.totalBytes
+}
+
+// ReleaseSparePages drops the pages that hold no record.
+func (t *Table) ReleaseSparePages() {
+	for index, pages := range t.slabs.spares {
+		t.slabs.totalBytes -= len(pages) * (minPageBytes << index)
+		t.slabs.spares[index] = nil
+	}
 }
 
 // Find returns the slot and the encoded record of key, or NoSlot.
