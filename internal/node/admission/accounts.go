@@ -58,7 +58,8 @@ func addUnlessZero(counter *atomic.Int64, delta int) {
 // findExcess returns the reason, for a connection, of a limit that leaves no room for request. eighths is the part
 // of the limits that the request may use. waitingEighths is the same for ClientLimits.WaitingCount.
 func (u *usage) findExcess(request *api.Request, limits *ClientLimits, eighths, waitingEighths int) Reason {
-	mayWait := request.WaitMs > 0 || request.Operation == api.Operation_OPERATION_LIST
+	mayWait := request.WaitMs > 0 || request.Operation == api.Operation_OPERATION_LIST ||
+		request.Operation == api.Operation_OPERATION_LEASE_HISTORY || request.Operation == api.Operation_OPERATION_SUBSCRIBE
 	switch {
 	case 8*int(u.requestCount.Load()) >= eighths*limits.RequestCount:
 		return ReasonConnectionRequests
