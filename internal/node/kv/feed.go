@@ -30,6 +30,7 @@ type Feed struct {
 	// All three lists can hold subscriptions that have ended.
 	subscriptions, confirming, ready []*subscription
 	subscriberCount, prefixBytes     int
+	budget                           subscriptionBudget
 	// tickedAt is the multiple of checkpointGranularity up to which checkpoints have been started.
 	tickedAt time.Duration
 	// progress is reused from one response to the next.

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -26,10 +27,13 @@ type startingPoint struct {
 }
 
 // Subscribe starts a valid SUBSCRIBE that is addressed to one of the feed's partitions, and does not retain request.
-// All responses come from TakeReady. It fails if the feed is full.
+// All responses come from TakeReady. It fails if the feed is full, or has recently started too many.
 func (f *Feed) Subscribe(request *api.Request, callRef CallRef, now time.Duration) error {
 	if f.subscriberCount >= maxSubscriberCount || f.prefixBytes >= maxPrefixBytes {
 		return fmt.Errorf("the node already has %d subscribed prefixes of %d bytes", f.subscriberCount, f.prefixBytes)
+	}
+	if !f.budget.admit(callRef, now) {
+		return errors.New("the node is starting too many subscriptions")
 	}
 	addressedIndex, _ := f.searchSource(routing.Partition(request.Partition))
 	period := min(max(time.Duration(request.WaitMs)*time.Millisecond, checkpointGranularity), api.MaxWait)
@@ -43,15 +47,17 @@ func (f *Feed) Subscribe(request *api.Request, callRef CallRef, now time.Duratio
 	for _, prefix := range request.Subscription.Prefixes {
 		f.addSubscriber(s, prefix)
 	}
-	s.addPartitions(request.Subscription)
+	examinedCount := s.addPartitions(request.Subscription)
 	s.dropUnserved(request.Subscription.Positions)
+	f.budget.charge(callRef, examinedCount+len(s.dropped)+notificationWork*len(s.notifications))
 	f.subscriptions = append(f.subscriptions, s)
 	s.startCheckpoint(now)
 	return nil
 }
 
 // addPartitions arms the subscribers in those of their partitions that the feed has.
-func (s *subscription) addPartitions(argument *api.Subscription) {
+// It returns the number of pairs and events that it has examined.
+func (s *subscription) addPartitions(argument *api.Subscription) (examinedCount int) {
 	var topics topicIndex[[]startingPoint]
 	// nextIndexes holds, for each prefix, the index of the first of its partitions that has not been examined.
 	nextIndexes := make([]int, len(argument.Prefixes))
@@ -80,8 +86,9 @@ func (s *subscription) addPartitions(argument *api.Subscription) {
 				points = append(points, startingPoint{member, prefix.Prefix, ids.Version(positions.Versions[*index])})
 			}
 		}
-		source.notifyOfHistory(points, &topics)
+		examinedCount += len(prefixOrder) + source.notifyOfHistory(points, &topics)
 	}
+	return examinedCount
 }
 
 // dropUnserved drops the listed partitions that the feed lacks.
@@ -105,7 +112,7 @@ func (s *subscription) dropUnserved(allPositions []*api.Positions) {
 
 // notifyOfHistory notifies each subscriber that has had an event since its starting point, or may have had one.
 // It reads each event log at most once. topics is a scratch index whose groups are empty.
-func (s *feedSource) notifyOfHistory(points []startingPoint, topics *topicIndex[[]startingPoint]) {
+func (s *feedSource) notifyOfHistory(points []startingPoint, topics *topicIndex[[]startingPoint]) (eventCount int) {
 	store, leases := s.store, leaseFinder{store: s.store}
 	changesAfter, renewalsAfter := store.version, store.version
 	for _, point := range points {
@@ -121,7 +128,7 @@ func (s *feedSource) notifyOfHistory(points []startingPoint, topics *topicIndex[
 	}
 	changes, renewals := store.history.changes.readAfter(changesAfter), store.history.renewals.readAfter(renewalsAfter)
 	if !changes.hasEvent() && !renewals.hasEvent() {
-		return
+		return 0
 	}
 	for _, point := range points {
 		group := topics.getOrAdd(point.member.group.topic)
@@ -130,6 +137,7 @@ func (s *feedSource) notifyOfHistory(points []startingPoint, topics *topicIndex[
 	for _, reader := range [...]*eventReader{&changes, &renewals} {
 		for ; reader.hasEvent(); reader.advance() {
 			event := reader.event
+			eventCount++
 			topics.visitMatches(records.DecodeKey(event.encoded).Name, event.kind, func(group *[]startingPoint) {
 				for _, point := range *group {
 					if event.version > point.after {
@@ -143,4 +151,5 @@ func (s *feedSource) notifyOfHistory(points []startingPoint, topics *topicIndex[
 	for _, group := range topics.groups {
 		*group = (*group)[:0]
 	}
+	return eventCount
 }
