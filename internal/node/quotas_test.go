@@ -47,7 +47,7 @@ func TestDeletesMakeRoomUnderTheMemoryQuota(t *testing.T) {
 		keyCount, valueBytes int
 		idempotencyKey       string
 	}{
-		"idempotency keys": {1500, 0, "once"},
+		"idempotency keys": {3000, 0, "once"},
 		"spare pages":      {30, 5000, ""},
 	} {
 		t.Run(name, func(t *testing.T) {

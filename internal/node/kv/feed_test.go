@@ -225,7 +225,7 @@ func BenchmarkSubscribe(b *testing.B) {
 			}
 			for b.Loop() {
 				requireNoError(b, f.Subscribe(&api.Request{Subscription: argument}, CallRef{}, f.now))
-				f.takeReady(time.Millisecond)
+				f.takeReady(10 * time.Millisecond)
 			}
 		})
 	}

@@ -1,11 +1,13 @@
 package kv
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/node/kv/records"
 )
 
 // newKeyedLeaseRequest returns an acquisition of "lease" with a TTL of 1 s, or acquires it and returns a renewal.
@@ -117,4 +119,17 @@ func TestQuotaRejectionIsFinalOnlyForEarlierCalls(t *testing.T) {
 	owner.call(second, statusQuotaExceeded)
 	version := owner.call(owner.newKeyedPut("once"), statusOK).Version
 	requireEqual(t, "replayed version", owner.call(owner.newKeyedPut("once"), statusOK).Version, version)
+}
+
+func TestRenewalThatReplacesAQuotaRejectionAppliesOnce(t *testing.T) {
+	owner := newTestOwner(t)
+	renewal := owner.newKeyedLeaseRequest(opRenew)
+	owner.isAtQuota = true
+	rejection := marshalResponse(&api.Response{Status: statusQuotaExceeded})
+	owner.evaluator.beginCall(owner.now)
+	owner.evaluator.writeRetained(&records.Record{Key: getIdempotencyKey(renewal), Value: rejection})
+	owner.log = append(owner.log, bytes.Clone(owner.evaluator.finishEntry()))
+	owner.commit()
+	version := owner.call(renewal, statusOK).Version
+	requireEqual(t, "replayed version", owner.call(renewal, statusOK).Version, version)
 }
