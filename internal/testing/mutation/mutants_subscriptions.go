@@ -14,7 +14,7 @@ func listSubscriptionMutants() []mutant {
 		newMutant("checkpoint-unconfirmed",
 			substitution{"node/kv", "return source.GetConfirmedRound() >= s.round", "return true"}),
 		newMutant("watch-overlooks-renewals",
-			substitution{"node/kv", "record.TTLMs != 0 && record.Version > after ||", ""}),
+			substitution{"node/kv", "record.Version > after ||", ""}),
 		newMutant("progress-precedes-notification",
 			substitution{"clientcore", "notified := u.applyNotifications(",
 				"if len(starting) == 0 { advanceSegments(u.segments, update.Progress) }\nnotified := u.applyNotifications("}),
