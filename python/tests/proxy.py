@@ -30,11 +30,15 @@ def drop_response(forward, context):
 
 
 class Proxy(grpc.GenericRpcHandler):
-    """Each call but a health check runs the next element of faults, or default_fault once none is left."""
+    """Each call runs the next element of faults, or default_fault once none is left.
+
+    GetSeenVersion runs seen_version_fault instead, and a health check is only counted.
+    """
 
     def __init__(self, node_address, port=0):
         self.faults = []
         self.default_fault = forward_call
+        self.seen_version_fault = forward_call
         self.call_times = []
         self.health_check_count = 0
         self._channel = grpc.insecure_channel(node_address)
@@ -54,10 +58,13 @@ class Proxy(grpc.GenericRpcHandler):
         send = (self._channel.unary_stream if is_stream else self._channel.unary_unary)(details.method)
 
         def handle_call(request, context):
-            self.call_times.append(time.monotonic())
-            fault = self.faults.pop(0) if self.faults else self.default_fault
+            fault = self.seen_version_fault
+            if not details.method.endswith("/GetSeenVersion"):
+                self.call_times.append(time.monotonic())
+                fault = self.faults.pop(0) if self.faults else self.default_fault
+            headers = [header for header in details.invocation_metadata if header.key.startswith("epochkv-")]
             try:
-                return fault(lambda: send(request), context)
+                return fault(lambda: send(request, metadata=headers), context)
             except grpc.RpcError as error:
                 context.set_trailing_metadata(error.trailing_metadata())
                 context.abort(error.code(), error.details())

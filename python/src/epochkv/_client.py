@@ -9,7 +9,6 @@ from collections.abc import Iterator, Sequence
 from typing import Self
 
 import grpc
-from google.protobuf.message import Message
 
 from ._bulk import BulkResult, remove_pages
 from ._cache import Cache
@@ -21,14 +20,15 @@ from ._lease import Lease, get_lease_deadline
 from ._lease_info import LeaseHistory, LeaseInfo, decode_lease_info
 from ._renewer import Renewer
 from ._transaction import CommitResult, Transaction
-from ._transport import Transport, choose_idempotency_key
+from ._transport import Transport
 from ._watch import LeaderObserver, Watch
+from ._write import KeyWrite, send_write
 from .api import service_pb2
 
 _DEFAULT_TTL_SECONDS = 20.0
 _MIN_TTL_SECONDS = 0.1
 _MAX_TTL_SECONDS = 7 * 24 * 3600
-# Every retry must arrive within the 10 minutes for which a server remembers an idempotency key.
+# Every retry should arrive within the 10 minutes for which a server remembers an idempotency key.
 _MAX_TIMEOUT_SECONDS = 300
 
 
@@ -102,9 +102,8 @@ class Client:
             if_version=if_version,
             if_absent=if_absent,
             token=token,
-            idempotency_key=choose_idempotency_key(idempotency_key),
         )
-        version = self._write_key("Put", request, key, token).version
+        version = self._write_key("Put", request, key, token, idempotency_key).version
         self._renewer.observe_entry(Entry(key, value, version, token or 0))
         return version
 
@@ -117,9 +116,8 @@ class Client:
             key_bytes=encode_key(key),
             if_version=if_version,
             token=token,
-            idempotency_key=choose_idempotency_key(idempotency_key),
         )
-        return self._remove_key("Delete", request, key, token)
+        return self._remove_key("Delete", request, key, token, idempotency_key)
 
     def delete_prefix(self, prefix: str, *, allow_empty_prefix: bool = False) -> BulkResult:
         """Removes the plain keys that start with prefix, and leaves the leases. It is not atomic."""
@@ -130,12 +128,12 @@ class Client:
 
     def reset_fence(self, key: str) -> None:
         """Removes the fence of key, which then accepts any token, or raises NotFoundError."""
-        request = service_pb2.ResetFenceRequest(key_bytes=encode_key(key), idempotency_key=choose_idempotency_key())
-        self._transport.call("ResetFence", request, service_pb2.Entry)
+        request = service_pb2.ResetFenceRequest(key_bytes=encode_key(key))
+        send_write(self._transport, "ResetFence", request, service_pb2.Entry, key)
 
     def commit(self, transaction: Transaction, *, idempotency_key: str | None = None) -> CommitResult:
         """Applies the operations of transaction atomically if all its conditions hold."""
-        return transaction._commit(self._transport, self._renewer, choose_idempotency_key(idempotency_key))
+        return transaction._commit(self._transport, self._renewer, idempotency_key)
 
     def list_prefix(self, prefix: str, *, keys_only: bool = False) -> Listing:
         """Returns all entries whose keys start with prefix. The client's timeout applies to each page."""
@@ -177,7 +175,6 @@ class Client:
             holder=_choose_holder(holder),
             ttl_ms=_encode_ttl(ttl),
             value=value,
-            idempotency_key=choose_idempotency_key(),
         )
         send_time = read_clocks()
         return self._start_lease(key, self._write_key("AcquireLease", request, key), send_time)
@@ -200,7 +197,9 @@ class Client:
         deadline = Deadline(read_clocks(), timeout or math.inf)
         while True:
             # A grant whose response is lost has no holder and expires, so the outcome is never unknown to the caller.
-            grant = self._transport.call("Lock", request, service_pb2.Entry, is_write=False, wait_deadline=deadline)
+            grant = self._transport.call(
+                "Lock", request, service_pb2.Entry, is_write=False, is_waiting=True, deadline=deadline
+            )
             with contextlib.suppress(LeaseLostError):
                 return self._start_lease(key, grant, deadline.start)
 
@@ -227,7 +226,7 @@ class Client:
 
     def revoke_lease(self, key: str) -> int:
         """Ends a lease without its token, and returns the version of the removal. It needs the administrator role."""
-        request = service_pb2.RevokeLeaseRequest(key_bytes=encode_key(key), idempotency_key=choose_idempotency_key())
+        request = service_pb2.RevokeLeaseRequest(key_bytes=encode_key(key))
         return self._remove_key("RevokeLease", request, key)
 
     def revoke_leases(self, holder: str, *, prefix: str = "") -> int:
@@ -277,12 +276,16 @@ class Client:
         )
         return Watch(self._transport, self._renewer, request)
 
-    def _write_key(self, method: str, request: Message, key: str, token: int | None = None) -> service_pb2.Entry:
+    def _write_key(
+        self, method: str, request: KeyWrite, key: str, token: int | None = None, idempotency_key: str | None = None
+    ) -> service_pb2.Entry:
         with self._renewer.detect_loss(key, token):
-            return self._transport.call(method, request, service_pb2.Entry)
+            return send_write(self._transport, method, request, service_pb2.Entry, key, idempotency_key)
 
-    def _remove_key(self, method: str, request: Message, key: str, token: int | None = None) -> int:
-        version = self._write_key(method, request, key, token).version
+    def _remove_key(
+        self, method: str, request: KeyWrite, key: str, token: int | None = None, idempotency_key: str | None = None
+    ) -> int:
+        version = self._write_key(method, request, key, token, idempotency_key).version
         self._renewer.observe_entry(Entry(key, b"", version), is_removal=True)
         return version
 

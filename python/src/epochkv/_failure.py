@@ -38,6 +38,13 @@ class FailedAttempt:
 
     error: _errors.Error
     pushback: float
+    is_discarded: bool = False
+    """Whether a node has answered, but from a cluster that the client has left or never joined."""
+    is_unimplemented: bool = False
+
+    @property
+    def may_have_applied(self) -> bool:
+        return self.is_discarded or isinstance(self.error, _errors.OutcomeUnknownError)
 
     @property
     def needs_failover(self) -> bool:
@@ -69,7 +76,9 @@ def decode_rpc_error(address: str, rpc_error: grpc.RpcError) -> FailedAttempt:
         )
     error = decode_failure(failure)
     error.is_lease_lost |= _get_trailers(rpc_error).get("epochkv-lease-lost") is not None
-    return FailedAttempt(error, get_pushback(rpc_error))
+    is_outcome_expired = "epochkv-outcome-expired" in _get_trailers(rpc_error)
+    pushback = math.inf if is_outcome_expired else get_pushback(rpc_error)
+    return FailedAttempt(error, pushback, is_unimplemented=rpc_error.code() == grpc.StatusCode.UNIMPLEMENTED)
 
 
 def get_pushback(call: grpc.Call | grpc.RpcError) -> float:

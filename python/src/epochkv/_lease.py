@@ -8,7 +8,8 @@ from typing import TYPE_CHECKING, Self
 from ._clock import Deadline, Instant, read_clocks
 from ._entry import decode_entry, encode_key
 from ._errors import Error, LeaseLostError
-from ._transport import Transport, choose_idempotency_key
+from ._transport import Transport
+from ._write import send_write
 from .api import service_pb2
 
 if TYPE_CHECKING:
@@ -75,10 +76,10 @@ class Lease:
         """Replaces the lease's value, which an election's observers see."""
         self.check_held()
         request = self._build_renewal()
-        request.value, request.idempotency_key = value, choose_idempotency_key()
+        request.value = value
         send_time = read_clocks()
         with self._renewer.detect_loss(self.key, self.token):
-            self._extend(send_time, self._transport.call("RenewLease", request, service_pb2.Entry))
+            self._extend(send_time, send_write(self._transport, "RenewLease", request, service_pb2.Entry, self.key))
 
     def detach(self) -> None:
         """Ends the handle without a release, so that the lease expires after its TTL."""
@@ -89,11 +90,9 @@ class Lease:
         """Ends the handle, and then the lease if it still exists."""
         was_held = self.is_held()
         self.detach()
-        request = service_pb2.ReleaseLeaseRequest(
-            key_bytes=encode_key(self.key), token=self.token, idempotency_key=choose_idempotency_key()
-        )
+        request = service_pb2.ReleaseLeaseRequest(key_bytes=encode_key(self.key), token=self.token)
         try:
-            self._transport.call("ReleaseLease", request, service_pb2.Entry)
+            send_write(self._transport, "ReleaseLease", request, service_pb2.Entry, self.key)
         except LeaseLostError as error:
             if was_held:
                 self._loss_reason = str(error)

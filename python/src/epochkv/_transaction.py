@@ -7,6 +7,7 @@ from ._entry import Entry, decode_entry, encode_key
 from ._errors import Error, reject_empty
 from ._renewer import Renewer
 from ._transport import Transport
+from ._write import send_write
 from .api.service_pb2 import CommitRequest, CommitResponse
 
 
@@ -62,16 +63,17 @@ class Transaction:
         self._operations.append((key, CommitRequest.Operation(delete={"key_bytes": encode_key(key)})))
         return self
 
-    def _commit(self, transport: Transport, renewer: Renewer, idempotency_key: str) -> CommitResult:
+    def _commit(self, transport: Transport, renewer: Renewer, idempotency_key: str | None) -> CommitResult:
         """Sends the transaction, and ends each handle whose loss the outcome shows."""
         request = CommitRequest(
             conditions=[condition for _, condition in self._conditions],
             operations=[operation for _, operation in self._operations],
-            idempotency_key=idempotency_key,
         )
         leases = {key: renewer.get_lease(key) for key, _ in (*self._conditions, *self._operations)}
         try:
-            response = transport.call("Commit", request, CommitResponse)
+            response = send_write(
+                transport, "Commit", request, CommitResponse, next(iter(leases), None), idempotency_key
+            )
         except Error as error:
             if error.failed_condition is not None:
                 key, condition = self._conditions[error.failed_condition]

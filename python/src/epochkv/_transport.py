@@ -3,7 +3,6 @@
 import contextlib
 import math
 import threading
-import uuid
 from collections.abc import Sequence
 from typing import TypeVar
 
@@ -40,12 +39,7 @@ _CHANNEL_OPTIONS = (
     ("grpc.max_reconnect_backoff_ms", 1000),
 )
 # A key's owner decides these after it has looked up the idempotency key, so they cover the earlier attempts too.
-_FINAL_OUTCOMES = (_errors.NotFoundError, _errors.ConditionFailedError, _errors.LeaseHeldError, _errors.LeaseLostError)
-
-
-def choose_idempotency_key(idempotency_key: str | None = None) -> str:
-    _errors.reject_empty(idempotency_key=idempotency_key)
-    return idempotency_key or uuid.uuid4().hex
+FINAL_OUTCOMES = (_errors.NotFoundError, _errors.ConditionFailedError, _errors.LeaseHeldError, _errors.LeaseLostError)
 
 
 class Endpoint:
@@ -97,7 +91,7 @@ class Transport:
         if isinstance(error, grpc.RpcError):
             attempt = decode_rpc_error(endpoint.address, error)
         elif isinstance(error, _errors.WrongClusterError):
-            attempt = FailedAttempt(error, 0)
+            attempt = FailedAttempt(error, 0, is_discarded=True)
         elif self.closed.is_set():
             attempt = FailedAttempt(_errors.ClosedError("the client is closed"), 0)
         else:
@@ -134,23 +128,28 @@ class Transport:
         *,
         is_write: bool = True,
         is_idempotent: bool = True,
-        wait_deadline: Deadline | None = None,
+        is_waiting: bool = False,
+        is_optional: bool = False,
+        deadline: Deadline | None = None,
+        headers: Metadata = (),
     ) -> Response:
         """Repeats request until it has an outcome or times out.
 
         Without is_idempotent, no attempt follows one that may have applied.
-        wait_deadline is for a call that waits in the server. It replaces the timeouts of the call and of each attempt.
+        With is_waiting, the call waits in the server, so an attempt has no timeout of its own.
+        With is_optional, a node that lacks method gives an empty response.
+        deadline replaces the client's timeout. Every attempt has headers.
         """
         payload = request.SerializeToString()
         if len(payload) > _MAX_REQUEST_BYTES:
             raise _errors.TooLargeError(f"the request has {len(payload)} bytes: the limit is {_MAX_REQUEST_BYTES}")
-        deadline = wait_deadline or Deadline(read_clocks(), self.timeout)
-        attempt_timeout = math.inf if wait_deadline or not is_idempotent else _FIRST_ATTEMPT_TIMEOUT_SECONDS
+        deadline = deadline or Deadline(read_clocks(), self.timeout)
+        attempt_timeout = math.inf if is_waiting or not is_idempotent else _FIRST_ATTEMPT_TIMEOUT_SECONDS
         failure_count, may_have_applied, may_retry = 0, False, True
         restore_count = self.cluster.restore_count
         while may_retry:
             endpoint, timeout = self.endpoint, min(attempt_timeout, deadline.get_remaining())
-            attempt_start, metadata = read_clocks(), self.cluster.build_metadata()
+            attempt_start, metadata = read_clocks(), self.cluster.build_metadata() + headers
             try:
                 send = endpoint.channel.unary_unary(SERVICE_PATH + method)
                 response, call = send.with_call(payload, timeout if timeout < math.inf else None, metadata)
@@ -160,8 +159,10 @@ class Transport:
             else:
                 self._budget.record_success()
                 return response_type.FromString(response)
+            if attempt.is_unimplemented and is_optional:
+                return response_type()
             failure_count += 1
-            may_have_applied |= is_write and isinstance(attempt.error, _errors.OutcomeUnknownError)
+            may_have_applied |= is_write and attempt.may_have_applied
             if may_have_applied and self.cluster.restore_count != restore_count:
                 # The successor can have the write, but not its idempotency key.
                 raise _errors.OutcomeUnknownError(f"the write may have applied before a restore: {attempt.error}")
@@ -174,7 +175,7 @@ class Transport:
 
 def get_call_error(last_error: _errors.Error, *, may_have_applied: bool) -> _errors.Error:
     """Returns the error of a whole call, given that of its last attempt."""
-    if may_have_applied and not isinstance(last_error, _FINAL_OUTCOMES):
+    if may_have_applied and not isinstance(last_error, FINAL_OUTCOMES):
         return _errors.OutcomeUnknownError(f"the write may have applied: {last_error}")
     if isinstance(last_error, _errors.OutcomeUnknownError):
         return _errors.UnavailableError(str(last_error))

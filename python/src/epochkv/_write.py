@@ -1,0 +1,63 @@
+"""Writes that apply at most once, however often they are retried and however late an attempt arrives."""
+
+import uuid
+
+from ._clock import Deadline, read_clocks
+from ._cluster import Metadata
+from ._entry import encode_key
+from ._errors import InvalidError, NotAppliedError, OutcomeUnknownError, TooLargeError, reject_empty
+from ._transport import FINAL_OUTCOMES, Response, Transport
+from .api import service_pb2
+
+KeyWrite = (
+    service_pb2.PutRequest
+    | service_pb2.DeleteRequest
+    | service_pb2.CommitRequest
+    | service_pb2.ResetFenceRequest
+    | service_pb2.AcquireLeaseRequest
+    | service_pb2.RenewLeaseRequest
+    | service_pb2.ReleaseLeaseRequest
+    | service_pb2.RevokeLeaseRequest
+)
+
+# A server keeps an outcome for this long beyond the 10 minutes in which a caller may start a repetition.
+_GRACE_PERIOD_SECONDS = 60
+# This seen version vouches for no time, but still lets the owner return a stored outcome.
+_OLDEST_SEEN_VERSION = 1
+
+
+def send_write(
+    transport: Transport,
+    method: str,
+    request: KeyWrite,
+    response_type: type[Response],
+    key: str | None,
+    idempotency_key: str | None = None,
+) -> Response:
+    """Completes request, which writes key or a key of its tag, and repeats it until it has an outcome or times out.
+
+    key is None for an empty transaction. idempotency_key is the caller's own, which an earlier call may have used.
+    """
+    reject_empty(idempotency_key=idempotency_key)
+    request.idempotency_key = idempotency_key or uuid.uuid4().hex
+    deadline, restore_count = Deadline(read_clocks(), transport.timeout), transport.cluster.restore_count
+    try:
+        seen_version = 0 if key is None else _fetch_seen_version(transport, key, deadline)
+        may_be_too_new = deadline.start.get_elapsed() > _GRACE_PERIOD_SECONDS
+        if idempotency_key and (may_be_too_new or transport.cluster.restore_count != restore_count):
+            seen_version = _OLDEST_SEEN_VERSION
+        headers: Metadata = (("epochkv-seen-version", str(seen_version)),) if seen_version else ()
+        return transport.call(method, request, response_type, deadline=deadline, headers=headers)
+    except NotAppliedError as error:
+        if idempotency_key is None or isinstance(error, (*FINAL_OUTCOMES, InvalidError, TooLargeError)):
+            raise
+        raise OutcomeUnknownError(f"an earlier call with this idempotency_key may have applied: {error}") from error
+
+
+def _fetch_seen_version(transport: Transport, key: str, deadline: Deadline) -> int:
+    """Returns 0 if the node is older than 0.3.0."""
+    request = service_pb2.GetRequest(key_bytes=encode_key(key))
+    response = transport.call(
+        "GetSeenVersion", request, service_pb2.SeenVersion, is_write=False, is_optional=True, deadline=deadline
+    )
+    return response.seen_version
