@@ -65,3 +65,18 @@ func TestExpiryIsTheEarliestOfTheChain(t *testing.T) {
 		}
 	})
 }
+
+func TestReloadRejectsAnExpiredIntermediate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		expired := newCustomAuthority(t, x509.Certificate{}, time.Hour, newAuthority(t))
+		server := issue(t, newAuthority(t), Identity{Name: "n1", Role: RoleMember}, 3*time.Hour)
+		time.Sleep(2 * time.Hour)
+		path := filepath.Join(server.directory, CertificateFile)
+		leaf, err := os.ReadFile(path)
+		check(t, err)
+		check(t, os.WriteFile(path, append(leaf, expired.bundle...), 0o600))
+		if remaining := time.Until(server.GetExpiry()); remaining != time.Hour {
+			t.Errorf("expiry in %v after the reload, expected the earlier chain's 1h", remaining)
+		}
+	})
+}

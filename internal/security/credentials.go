@@ -98,9 +98,6 @@ func readMaterial(directory string, previous *material) (_ *material, err error)
 		return nil, fmt.Errorf("%s: expected a certificate in %s and its unencrypted key in %s: %w", directory, CertificateFile, KeyFile, err)
 	}
 	if loaded.identity, err = ParseIdentity(loaded.certificate.Leaf); err == nil {
-		err = checkValidity(loaded.certificate.Leaf)
-	}
-	if err == nil {
 		loaded.expiry, err = findChainExpiry(loaded.certificate.Certificate, loaded.roots)
 	}
 	if err == nil && previous.identity.Role == RoleMember && loaded.identity.Role != RoleMember {
@@ -118,10 +115,16 @@ func readMaterial(directory string, previous *material) (_ *material, err error)
 }
 
 // findChainExpiry returns the first expiry in encodedChain, or that of its last issuer among roots if that is earlier.
+// It fails if a certificate of encodedChain is not valid now.
 func findChainExpiry(encodedChain [][]byte, roots []*x509.Certificate) (time.Time, error) {
 	chain, err := x509.ParseCertificates(slices.Concat(encodedChain...))
 	if err != nil {
 		return time.Time{}, err
+	}
+	for _, certificate := range chain {
+		if err := checkValidity(certificate); err != nil {
+			return time.Time{}, err
+		}
 	}
 	compareExpiries := func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }
 	issuers := slices.DeleteFunc(slices.Clone(roots), func(root *x509.Certificate) bool {
