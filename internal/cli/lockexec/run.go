@@ -57,6 +57,7 @@ type Result struct {
 // Run runs command until it exits, ctx ends or the lease is about to expire, and then kills its descendants.
 // Result.CleanupErr is also valid if Run fails. The process must start no other child during the call.
 func Run(ctx context.Context, command *exec.Cmd, config Config) (Result, error) {
+	reserveThreads()
 	monitor, err := startSignalMonitor()
 	if err != nil {
 		return Result{}, fmt.Errorf("starting the signal monitor: %w", err)

@@ -123,3 +123,13 @@ func TestGroupSignalBeforeTheCommandExistsIsForwarded(t *testing.T) {
 		t.Errorf("result %+v and error %v, expected the status of SIGTERM", result, err)
 	}
 }
+
+func TestSupervisorHasItsThreadsBeforeTheCommandStarts(t *testing.T) {
+	command, output := exec.Command("sh", "-c", "ls /proc/$PPID/task"), &strings.Builder{}
+	command.Stdout = output
+	config := Config{GetDeadline: func() time.Time { return time.Now().Add(time.Hour) }, TTL: time.Hour}
+	_, err := Run(t.Context(), command, config)
+	if count := len(strings.Fields(output.String())); err != nil || count <= reservedThreadCount {
+		t.Errorf("%d threads and error %v, expected over %d", count, err, reservedThreadCount)
+	}
+}

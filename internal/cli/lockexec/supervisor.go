@@ -24,6 +24,7 @@ type supervisor struct {
 // runSupervisor runs the command that socket describes, and kills its descendants before it reports there.
 func runSupervisor(socket io.ReadWriter, machine *clock.Machine) error {
 	runtime.LockOSThread() // The command's parent-death signal is tied to the thread that starts it.
+	reserveThreads()
 	// The signals are caught and discarded, because the command would inherit ignored ones.
 	_, stopSignals := CatchSignals()
 	defer stopSignals()
