@@ -44,3 +44,9 @@ func TestTransactionLiteralMustBeUTF8(t *testing.T) {
 		t.Errorf("output %q, expected that it names the encoding", output)
 	}
 }
+
+func TestEndpointsFlagWinsOverTheControllersVariable(t *testing.T) {
+	s := newShell(t)
+	s.environment["EPOCHKV_CONTROLLERS"] = "127.0.0.1:1"
+	s.run(4, "", "controller", "remove", "c9", "--endpoints", s.environment["EPOCHKV_ENDPOINTS"])
+}

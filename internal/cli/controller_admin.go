@@ -98,6 +98,7 @@ a power loss, and ignore it from then on. If a survivor's disk is also old or em
 func newGroupCommand(g *globals, command *cobra.Command, change groupChange) *cobra.Command {
 	var controllers []string
 	command.Flags().StringSliceVar(&controllers, "controllers", nil, "addresses of controller members, instead of --endpoints")
+	cobra.CheckErr(command.Flags().SetAnnotation("controllers", replacesAnnotation, []string{"endpoints"}))
 	command.PreRun = func(*cobra.Command, []string) {
 		if len(controllers) > 0 {
 			g.endpoints = controllers

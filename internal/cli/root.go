@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -157,7 +158,11 @@ func prepareCommands(parent *cobra.Command, hasStarted *bool) {
 	}
 }
 
-const noEnvironmentAnnotation = "no-environment"
+const (
+	noEnvironmentAnnotation = "no-environment"
+	// replacesAnnotation lists the flags that a flag overrides. Its variable does not override them on the command line.
+	replacesAnnotation = "replaces"
+)
 
 // ignoreEnvironment keeps variables from setting flags that select which keys command acts on.
 // Such a variable may be meant for another command.
@@ -171,12 +176,15 @@ func ignoreEnvironment(command *cobra.Command, flagNames ...string) {
 // variable counts as unset, except for a condition, which rejects it.
 func applyEnvironment(flags *pflag.FlagSet, lookupEnv func(string) (string, bool)) error {
 	var errs []error
+	var givenNames []string
+	flags.Visit(func(flag *pflag.Flag) { givenNames = append(givenNames, flag.Name) })
 	flags.VisitAll(func(flag *pflag.Flag) {
 		name := environmentPrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
 		value, isSet := lookupEnv(name)
 		_, isCondition := flag.Value.(*conditionValue)
 		isExempt := flag.Annotations[cobra.FlagSetByCobraAnnotation] != nil ||
-			flag.Annotations[noEnvironmentAnnotation] != nil
+			flag.Annotations[noEnvironmentAnnotation] != nil ||
+			slices.ContainsFunc(flag.Annotations[replacesAnnotation], func(name string) bool { return slices.Contains(givenNames, name) })
 		if flag.Changed || !isSet || value == "" && !isCondition || isExempt {
 			return
 		}
