@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,6 +18,8 @@ import (
 const (
 	// markerKey exists while a restore is incomplete. Its value is the backup's checksum.
 	markerKey = "epochkv/restore-in-progress"
+	// lockKey is held by the restore that may write.
+	lockKey = "epochkv/restore-lock"
 	// versionJump exceeds the number of versions that a partition can have issued after the backup.
 	versionJump = 1 << 40
 	// floorStep is the unit to which a floor rounds the backup's highest version up. It is small enough that
@@ -46,26 +49,54 @@ func (s Summary) GetVersionFloor(now time.Time) uint64 {
 // Restore writes the backup's records into store's empty cluster, all of whose later versions exceed versionFloor.
 // A lease gets a new token and a full TTL. After an error, a further call continues the restore.
 func (f *File) Restore(ctx context.Context, store *client.Client, versionFloor uint64) error {
-	checksum := hex.EncodeToString(f.checksum[:])
-	isContinued, err := checkTarget(ctx, store, checksum)
-	if err != nil {
+	if err := f.CheckTarget(ctx, store); err != nil {
 		return err
 	}
 	if err := raiseVersions(ctx, store, versionFloor); err != nil {
 		return err
 	}
+	// Without the lock, a paused restore could bring back a key that a client has deleted after another has completed.
+	lease, err := store.Lock(ctx, lockKey, client.LeaseOptions{})
+	if err != nil {
+		return fmt.Errorf("%w: lock %q: %w", ErrIncomplete, lockKey, err)
+	}
+	defer func() { _ = lease.Release(context.WithoutCancel(ctx)) }() // It also expires.
+	return f.restoreUnderLease(ctx, store, leasedRequester{store, lease})
+}
+
+func (f *File) restoreUnderLease(ctx context.Context, store *client.Client, leased leasedRequester) error {
+	checksum := hex.EncodeToString(f.checksum[:])
+	isContinued, err := checkTarget(ctx, store, checksum)
+	if err != nil {
+		return err
+	}
 	if !isContinued {
-		if _, err := store.Put(ctx, markerKey, []byte(checksum), client.IfAbsent()); err != nil {
+		if _, err := leased.Do(ctx, newCreation(&api.Record{Key: []byte(markerKey), Value: []byte(checksum)})); err != nil {
 			return fmt.Errorf("%w: create key %q: %w", ErrIncomplete, markerKey, err)
 		}
 	}
-	if err := f.writeRecords(ctx, store); err != nil {
+	if err := f.writeRecords(ctx, leased); err != nil {
 		return err
 	}
 	if _, err := store.Delete(ctx, markerKey); err != nil && !errors.Is(err, client.ErrNotFound) {
 		return fmt.Errorf("%w: every record is restored, but key %q may remain: %w", ErrIncomplete, markerKey, err)
 	}
 	return nil
+}
+
+// leasedRequester sends no attempt of a request after the deadline that lease had at the request's start.
+type leasedRequester struct {
+	store fanout.Requester
+	lease *client.Lease
+}
+
+func (r leasedRequester) Do(ctx context.Context, request *api.Request) (*api.Response, error) {
+	if err := r.lease.Err(); err != nil {
+		return nil, fmt.Errorf("lock %q: %w", lockKey, err)
+	}
+	ctx, cancel := context.WithDeadline(ctx, r.lease.Deadline())
+	defer cancel()
+	return r.store.Do(ctx, request)
 }
 
 // CheckTarget returns the error with which Restore would reject store's cluster before it changes anything.
@@ -85,7 +116,8 @@ func checkTarget(ctx context.Context, store *client.Client, checksum string) (is
 	case !errors.Is(err, client.ErrNotFound):
 		return false, err
 	}
-	list, err := store.List(ctx, "", client.ListOptions{Limit: 1, KeysOnly: true})
+	list, err := store.List(ctx, "", client.ListOptions{Limit: 2, KeysOnly: true})
+	list.Records = slices.DeleteFunc(list.Records, func(record client.Record) bool { return record.Key == lockKey })
 	if err == nil && len(list.Records) > 0 {
 		err = fmt.Errorf("%w: it has the key %.100q; restore into a new cluster", ErrNotEmpty, list.Records[0].Key)
 	}

@@ -120,7 +120,9 @@ func (p *partition) tick(now time.Duration) {
 		p.markDirty()
 	}
 	if p.isInService() {
-		p.clock.extend(now)
+		if p.set.restore.GetPhase() != wire.RestorePhase_RESTORE_PHASE_AWAITED { // No client is served yet.
+			p.clock.extend(now)
+		}
 	} else if s := p.set; ids.Node(s.partitionMap.getRoutedEpoch(p.info).GetOwner()) == s.self {
 		s.unavailablePartitions = append(s.unavailablePartitions, uint64(p.id))
 	}

@@ -41,6 +41,8 @@ func (d *restoreDriver) advanceRestore(request *wire.RestoreRequest) error {
 		return errNotYet
 	case len(d.restore.BackupChecksum) > 0 && !bytes.Equal(d.restore.BackupChecksum, request.BackupChecksum):
 		return fmt.Errorf("the cluster holds a restore of another backup, with checksum %x", d.restore.BackupChecksum)
+	case d.restore.Phase == wire.RestorePhase_RESTORE_PHASE_COMPLETE && request.LeaseDelayMs > d.restore.LeaseDelayMs:
+		return fmt.Errorf("the lease delay of %d ms has already ended, and leases are granted", d.restore.LeaseDelayMs)
 	}
 	next := d.restore.CloneVT()
 	next.BackupChecksum = request.BackupChecksum

@@ -41,4 +41,6 @@ func TestLeaseDelayEndsNoSoonerAndDespiteLeaderRestarts(t *testing.T) {
 	if state.Phase != wire.RestorePhase_RESTORE_PHASE_COMPLETE || !slices.Equal(state.PredecessorClusterIds, []uint64{7}) {
 		t.Errorf("state %v after a repeated call, expected a complete restore with predecessor 7", state)
 	}
+	completion.Restore.LeaseDelayMs++
+	c.expectRejection(completion, "already ended")
 }
