@@ -174,7 +174,9 @@ func stopServer(t *testing.T, server process) {
 func killServer(t *testing.T, server process, signal syscall.Signal) {
 	requireSuccess(t, syscall.Kill(server.PID, signal))
 	waitUntilSuccess(t, func() error {
-		if descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/fd/*", server.PID)); len(descriptors) > 0 {
+		// An exiting thread lists no descriptor before it has closed them. Only a zombie without further threads holds no lock or port.
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", server.PID))
+		if err == nil && (!strings.Contains(string(status), "\nState:\tZ") || !strings.Contains(string(status), "\nThreads:\t1\n")) {
 			return fmt.Errorf("server %s has not exited", server.ID)
 		}
 		return nil

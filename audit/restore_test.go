@@ -216,7 +216,7 @@ func TestAcceptedLossKeepsTheSurvivingCopyAndReusesNoToken(t *testing.T) {
 	_, err = store.Put(ctx, "barrier", nil)
 	c.signalNodes(t, syscall.SIGCONT, replicas[1])
 	requireSuccess(t, err)
-	c.signalNodes(t, syscall.SIGKILL, survivor)
+	killServer(t, c.nodes[survivor], syscall.SIGKILL)
 	lost, err := store.AcquireLease(ctx, fencedKey, "old", time.Hour, nil)
 	requireSuccess(t, err)
 	list, err := store.List(ctx, "", client.ListOptions{})
