@@ -1,0 +1,24 @@
+package api_test
+
+import (
+	"testing"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
+)
+
+func TestOversizedPackedListIsRejectedBeforeItIsDecoded(t *testing.T) {
+	const partitionCount = 5_000_000
+	issue := xfail.Mark(t)
+	request := &api.Request{
+		Operation:    api.Operation_OPERATION_SUBSCRIBE,
+		Subscription: &api.Subscription{Positions: []*api.Positions{{Partitions: make([]uint64, partitionCount)}}},
+	}
+	encoded, err := request.MarshalVT()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if api.CheckEncoding(request.ProtoReflect().Descriptor(), encoded) == nil {
+		issue.Errorf("CheckEncoding accepts %d partitions in %d bytes, expected an error", partitionCount, len(encoded))
+	}
+}

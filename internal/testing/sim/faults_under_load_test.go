@@ -1,0 +1,56 @@
+//go:build !race
+
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/controller/fsm"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
+)
+
+// runFaultUnderMainJob runs the main job at loadShare of capacity on six nodes, from before injectFault until 20 s after it.
+func (s *simulation) runFaultUnderMainJob(loadShare float64, injectFault func()) (failedCallCount int, lostLeaseCount uint64) {
+	f := s.startBalancedFleet(floodedSpeed, fsm.Policy{})
+	stopMainJob := f.startMainJob(loadShare*floodedCapacity, mainJobReadShare)
+	s.runFor(3 * time.Second)
+	injectFault()
+	s.runFor(20 * time.Second)
+	stopMainJob()
+	return len(filter(f.calls, func(call *fleetCall) bool { return !call.isSuccessful })), s.counters["fleet.lost_leases"]
+}
+
+func TestLeasesOfABusyClusterSurviveAShortPowerLoss(t *testing.T) {
+	const outage = 9 * time.Second
+	issue := xfail.MarkIntermittent(t)
+	runWithTwoSeeds(t, func(s *simulation) {
+		_, lostCount := s.runFaultUnderMainJob(0.7, func() {
+			for _, m := range s.machines {
+				m.cutPower(outage)
+			}
+			s.runFor(outage + time.Millisecond)
+			s.limitCPU(floodedSpeed)
+		})
+		if lostCount > 0 {
+			issue.Errorf("%d leases with the default TTL were lost in an outage of %v, expected none", lostCount, outage)
+		}
+	})
+}
+
+func TestNoCallOfABusyClusterFailsInFailoversDuringADrain(t *testing.T) {
+	issue := xfail.MarkIntermittent(t)
+	runWithTwoSeeds(t, func(s *simulation) {
+		failedCount, lostCount := s.runFaultUnderMainJob(0.9, func() {
+			s.operator.drainNode(s.nodes[0], 20*time.Second)
+			for _, m := range s.nodes[1:3] {
+				s.runFor(4 * time.Second)
+				m.pause(4*time.Second, false)
+				s.runFor(4 * time.Second)
+			}
+		})
+		if failedCount > 0 || lostCount > 0 {
+			issue.Errorf("%d calls failed and %d leases were lost, expected none", failedCount, lostCount)
+		}
+	})
+}
