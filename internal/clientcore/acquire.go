@@ -45,6 +45,8 @@ type Acquisition struct {
 	// ticket is the position in the queue, and token the grant that awaits its first renewal. Both can be 0.
 	ticket, token uint64
 	refreshAt     time.Duration
+	// mayHaveHeld is true once the lease may have been granted, which others can have seen. Any failure is then unknown.
+	mayHaveHeld bool
 	// cause is not nil once the Acquisition has failed. timer then bounds the wait for its withdrawal.
 	cause error
 	timer timer
@@ -61,7 +63,7 @@ func (s *Session) Acquire(options LeaseOptions, onDone func(*Lease, Result)) *Ac
 }
 
 // Cancel ends the Acquisition with cause, unless it has ended. It gives back any ticket or grant, and calls onDone
-// when that is done or after withdrawalTimeout. The error is an UnknownError if the lease may still be taken.
+// when that is done or after withdrawalTimeout. The error is an UnknownError if the lease may have been granted, or may still be.
 func (a *Acquisition) Cancel(cause error) {
 	if a.cause == nil && a.onDone != nil {
 		a.cause = cause
@@ -85,6 +87,12 @@ func (a *Acquisition) do(request *api.Request, handle func(Result)) {
 		}
 	})}
 	a.session.Start(a.call)
+}
+
+// restart follows the end of a ticket or lease that the caller has not been given.
+func (a *Acquisition) restart() {
+	a.mayHaveHeld = true
+	a.request()
 }
 
 func (a *Acquisition) request() {
@@ -164,7 +172,7 @@ func (a *Acquisition) handleConfirmation(result Result) {
 	case isReplayOfEndedLease(result.Response) && a.isShared():
 		a.finish(nil, Result{Err: ErrLeaseLost})
 	case isReplayOfEndedLease(result.Response):
-		a.request()
+		a.restart()
 	case s.host.Now()-result.FirstAttemptAt > a.options.TTL/2:
 		a.confirm() // Too little of the TTL is left to be useful.
 	default:
@@ -180,7 +188,7 @@ func (a *Acquisition) handleFailure(result Result) {
 	case isExpired && a.ticket != 0:
 		a.wait()
 	case !a.isShared() && (isExpired && a.options.Waits || isLeaseGone(result.Err) && a.token|a.ticket != 0):
-		a.request()
+		a.restart()
 	default:
 		a.cause = result.Err
 		a.withdraw(result)
@@ -215,7 +223,7 @@ func (a *Acquisition) withdraw(result Result) {
 	})
 	s.timers.set(&a.timer, s.host.Now()+withdrawalTimeout)
 	handleEnd := func(last Result) {
-		if last.Response != nil {
+		if last.Response != nil && isOutcome(last.Response.Status) {
 			a.finish(nil, Result{Err: cause})
 		} else {
 			a.timer.handler.handleTimer()
@@ -244,7 +252,11 @@ func (a *Acquisition) giveBack(onDone func(Result)) {
 		request = &api.Request{Operation: api.Operation_OPERATION_LEASE_RELEASE, Token: a.token}
 	}
 	request.Key, request.ClusterId = a.options.Key, a.clusterID
-	a.call = a.session.Do(request, a.options.TTL, onDone)
+	a.call = a.session.Do(request, a.options.TTL, func(result Result) {
+		// Only the removal of a waiter is answered with its ticket.
+		a.mayHaveHeld = a.mayHaveHeld || result.Response.GetTicket() == 0
+		onDone(result)
+	})
 	if a.onDone == nil {
 		a.session.Abandon(a.call)
 	}
@@ -253,6 +265,9 @@ func (a *Acquisition) giveBack(onDone func(Result)) {
 func (a *Acquisition) finish(lease *Lease, result Result) {
 	a.session.timers.stop(&a.timer)
 	delete(a.session.tasks, a.taskID)
+	if a.mayHaveHeld && result.Err != nil && !errors.Is(result.Err, ErrUnknown) {
+		result = Result{Err: &UnknownError{Cause: fmt.Errorf("%w; the lease may have been granted, and has ended", result.Err)}}
+	}
 	if onDone := a.onDone; onDone != nil {
 		a.onDone = nil
 		onDone(lease, result)

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/epochkv/epochkv/api"
@@ -34,5 +35,7 @@ func TestReplayedAcquisitionOfAnEndedLeaseStartsAgain(t *testing.T) {
 	h.serveScript(
 		exchange{api.Operation_OPERATION_LEASE_ACQUIRE, &api.Response{Version: 7, Token: 7}},
 		exchange{api.Operation_OPERATION_LEASE_ACQUIRE, &api.Response{Status: api.Status_STATUS_LEASE_HELD}})
-	expectError(t, h.waitForAcquisition(h.startAcquisition(false)).err, ErrLeaseHeld)
+	err := h.waitForAcquisition(h.startAcquisition(false)).err
+	expectError(t, err, ErrUnknown)
+	expectEqual(t, "match of ErrLeaseHeld", errors.Is(err, ErrLeaseHeld), true)
 }

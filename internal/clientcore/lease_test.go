@@ -181,12 +181,12 @@ func TestCancelledAcquisitionGivesBackWhatItGot(t *testing.T) {
 		expected error
 	}{
 		"queued": {[]exchange{
-			{enqueue, &api.Response{Ticket: 1}}, {api.Operation_OPERATION_LOCK_WAIT, nil}, {cancel, &api.Response{}},
+			{enqueue, &api.Response{Ticket: 1}}, {api.Operation_OPERATION_LOCK_WAIT, nil}, {cancel, &api.Response{Ticket: 1}},
 		}, context.Canceled},
 		"acquired without a reply": {[]exchange{
 			{enqueue, nil}, {resolve, &api.Response{Ticket: 7, Token: 7}}, {resolve, &api.Response{Ticket: 7, Token: 7}},
 			{cancel, &api.Response{}},
-		}, context.Canceled},
+		}, ErrUnknown},
 		"outage": {[]exchange{{enqueue, nil}}, ErrUnknown},
 	} {
 		t.Run(name, func(t *testing.T) {

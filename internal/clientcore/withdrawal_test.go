@@ -24,3 +24,25 @@ func TestWithdrawalResolvesInTheScopeOfItsEnqueue(t *testing.T) {
 	h.expectIdle()
 	expectEqual(t, "LOCK_CANCEL count", len(h.getSent(api.Operation_OPERATION_LOCK_CANCEL)), 1)
 }
+
+func TestFailedAcquisitionIsUnknownIfItMayHaveBeenGranted(t *testing.T) {
+	const enqueue, wait, cancel = api.Operation_OPERATION_LOCK_ENQUEUE, api.Operation_OPERATION_LOCK_WAIT, api.Operation_OPERATION_LOCK_CANCEL
+	newLost := func() *api.Response { return &api.Response{Status: api.Status_STATUS_LEASE_LOST} }
+	for name, script := range map[string][]exchange{
+		"released grant": {{enqueue, &api.Response{Ticket: 1}}, {wait, nil}, {cancel, &api.Response{}}},
+		"ended ticket":   {{enqueue, &api.Response{Ticket: 1}}, {wait, nil}, {cancel, newLost()}},
+		"denied cancel":  {{enqueue, &api.Response{Ticket: 1}}, {wait, nil}, {cancel, &api.Response{Status: api.Status_STATUS_PERMISSION_DENIED}}},
+		"earlier grant": {
+			{enqueue, &api.Response{Version: 1, Token: 1}}, {enqueue, &api.Response{Ticket: 2}}, {wait, nil}, {cancel, &api.Response{Ticket: 2}},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 1, Config{})
+			h.serveScript(script...)
+			waiter := h.startAcquisition(true)
+			h.advance(50 * roundTrip)
+			waiter.Cancel(context.Canceled)
+			expectError(t, h.waitForAcquisition(waiter).err, ErrUnknown)
+		})
+	}
+}
