@@ -42,6 +42,10 @@ type Lock struct {
 	// isTermOpen is false once the key may have had another holder, or none. LeaderTransitions cannot show that,
 	// because a deletion of the key restarts it.
 	isTermOpen bool
+	// isLeading lasts from the start of a term until the elector reports that it has stopped leading.
+	isLeading bool
+	// contexts holds the results of LimitToTerm since the start of the latest term.
+	contexts []termContext
 }
 
 // observation describes one version of the record.
@@ -74,7 +78,9 @@ func (l *Lock) Get(ctx context.Context) (*resourcelock.LeaderElectionRecord, []b
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.observeLocked(record, result.Version)
-	l.isTermOpen = l.isTermOpen && record.HolderIdentity == l.identity
+	if record.HolderIdentity != l.identity {
+		l.endTermLocked(client.ErrLeaseLost)
+	}
 	// The elector detects a renewal by a change of these bytes. RenewTime has only whole seconds, so add the version.
 	return &record, fmt.Appendf(result.Value, "\n%d", result.Version), nil
 }
@@ -92,7 +98,7 @@ func getLeaseDuration(record resourcelock.LeaderElectionRecord) time.Duration {
 // Create writes the first record. It fails if the key exists.
 func (l *Lock) Create(ctx context.Context, record resourcelock.LeaderElectionRecord) error {
 	l.mutex.Lock()
-	l.isTermOpen = false
+	l.endTermLocked(client.ErrLeaseLost)
 	l.mutex.Unlock()
 	err := l.write(ctx, record, client.IfAbsent())
 	if errors.Is(err, client.ErrConditionFailed) {
@@ -142,6 +148,9 @@ func (l *Lock) write(ctx context.Context, record resourcelock.LeaderElectionReco
 	if err != nil {
 		return err
 	}
+	if err := l.prepareWrite(record); err != nil {
+		return err
+	}
 	sentAt := l.machine.ReadInstant()
 	result, err := l.store.Put(ctx, l.key, value, condition)
 	if err != nil {
@@ -149,13 +158,32 @@ func (l *Lock) write(ctx context.Context, record resourcelock.LeaderElectionReco
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	isHolder := record.HolderIdentity == l.identity
-	if isHolder && (!l.isTermOpen || record.LeaderTransitions != l.term) {
-		l.term, l.token = record.LeaderTransitions, result.Version
-	}
 	l.observeLocked(record, result.Version)
-	l.isTermOpen, l.deadline = isHolder, sentAt.Add(client.GetLeaseValidity(getLeaseDuration(record)))
+	if record.HolderIdentity != l.identity {
+		return nil
+	}
+	if err := l.checkElectorLocked(); err != nil {
+		return err
+	}
+	if !l.isTermOpen {
+		l.endTermLocked(client.ErrLeaseLost) // A LimitToTerm for the previous term can be in progress.
+		l.term, l.token, l.contexts = record.LeaderTransitions, result.Version, nil
+	}
+	l.isTermOpen, l.isLeading, l.deadline = true, true, sentAt.Add(client.GetLeaseValidity(getLeaseDuration(record)))
 	return nil
+}
+
+// prepareWrite ends the term unless record continues it, because a rival can lead before the write is answered.
+func (l *Lock) prepareWrite(record resourcelock.LeaderElectionRecord) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if record.HolderIdentity != l.identity || record.LeaderTransitions != l.term {
+		l.endTermLocked(client.ErrLeaseLost)
+	}
+	if record.HolderIdentity != l.identity {
+		return nil
+	}
+	return l.checkElectorLocked()
 }
 
 // GetToken returns the fencing token of this candidate's latest term as leader, or 0 if it has never led.
@@ -165,9 +193,6 @@ func (l *Lock) GetToken() uint64 {
 	defer l.mutex.Unlock()
 	return l.token
 }
-
-// RecordEvent does nothing, because a Kubernetes event needs an object to refer to.
-func (l *Lock) RecordEvent(string) {}
 
 // Identity returns the candidate's identity.
 func (l *Lock) Identity() string { return l.identity }

@@ -3,42 +3,78 @@ package kubernetes
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/clock"
 )
 
+// stoppedLeadingEvent is what an elector records when it has ended its renewals.
+const stoppedLeadingEvent = "stopped leading"
+
+// termContext is a result of LimitToTerm.
+type termContext struct {
+	parent context.Context
+	cancel context.CancelCauseFunc
+}
+
 // LimitToTerm returns a copy of ctx that is cancelled before another candidate may take over the current term.
 // Call it in OnStartedLeading. The elector's own context can end later: its timers stop in a suspend, and with
 // ReleaseOnCancel it waits for the release. The cause is client.ErrLeaseUnconfirmed or client.ErrLeaseLost.
+// After such an end the elector's renewals fail, so that it stops leading, and a candidate that works can take over.
 func (l *Lock) LimitToTerm(ctx context.Context) context.Context {
-	ctx, cancel := context.WithCancelCause(ctx)
-	token := l.GetToken()
-	var checkTerm func()
-	checkTerm = func() {
-		remaining, err := l.getRemainingTime(token)
-		if err != nil {
-			cancel(err)
-		} else if ctx.Err() == nil {
-			time.AfterFunc(min(remaining, clock.CheckInterval), checkTerm)
-		}
-	}
-	checkTerm()
-	return ctx
+	limited, cancel := context.WithCancelCause(ctx)
+	l.mutex.Lock()
+	l.removeEndedContextsLocked()
+	l.contexts = append(l.contexts, termContext{ctx, cancel})
+	l.mutex.Unlock()
+	l.monitorTerm(limited)
+	return limited
 }
 
-// getRemainingTime returns the time for which the term with token is valid, or the cause of its end.
-func (l *Lock) getRemainingTime(token uint64) (time.Duration, error) {
+// monitorTerm ends the term at its deadline, unless limited ends first.
+func (l *Lock) monitorTerm(limited context.Context) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	remaining := l.machine.GetTimeUntil(l.deadline)
-	switch {
-	case !l.isTermOpen || l.token != token:
-		return 0, fmt.Errorf("%w: key %q, token %d", client.ErrLeaseLost, l.key, token)
+	switch remaining := l.machine.GetTimeUntil(l.deadline); {
+	case limited.Err() != nil:
+	case !l.isTermOpen:
+		l.endTermLocked(client.ErrLeaseLost)
 	case remaining <= 0:
-		return 0, fmt.Errorf("%w: key %q, token %d", client.ErrLeaseUnconfirmed, l.key, token)
+		l.endTermLocked(client.ErrLeaseUnconfirmed)
 	default:
-		return remaining, nil
+		time.AfterFunc(min(remaining, clock.CheckInterval), func() { l.monitorTerm(limited) })
+	}
+}
+
+func (l *Lock) endTermLocked(cause error) {
+	l.isTermOpen = false
+	for _, limited := range l.contexts {
+		limited.cancel(fmt.Errorf("%w: key %q, token %d", cause, l.key, l.token))
+	}
+}
+
+func (l *Lock) removeEndedContextsLocked() {
+	l.contexts = slices.DeleteFunc(l.contexts, func(limited termContext) bool { return limited.parent.Err() != nil })
+}
+
+// checkElectorLocked returns an error if the term has ended the leader's work, and the elector has not stopped leading.
+// OnStartedLeading would not run again for a further term.
+func (l *Lock) checkElectorLocked() error {
+	l.removeEndedContextsLocked()
+	if !l.isTermOpen && l.isLeading && len(l.contexts) > 0 {
+		return fmt.Errorf("%w: the term with token %d on key %q has ended", client.ErrLeaseLost, l.token, l.key)
+	}
+	return nil
+}
+
+// RecordEvent creates no Kubernetes event, because that needs an object to refer to.
+func (l *Lock) RecordEvent(event string) {
+	if event == stoppedLeadingEvent {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.endTermLocked(client.ErrLeaseLost)
+		l.isLeading = false
 	}
 }
