@@ -187,7 +187,7 @@ func (a *Acquisition) handleFailure(result Result) {
 		a.confirm()
 	case isExpired && a.ticket != 0:
 		a.wait()
-	case !a.isShared() && (isExpired && a.options.Waits || isLeaseGone(result.Err) && a.token|a.ticket != 0):
+	case !a.isShared() && (isExpired || isLeaseGone(result.Err) && a.token|a.ticket != 0):
 		a.restart()
 	default:
 		a.cause = result.Err

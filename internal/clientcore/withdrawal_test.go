@@ -46,3 +46,17 @@ func TestFailedAcquisitionIsUnknownIfItMayHaveBeenGranted(t *testing.T) {
 		})
 	}
 }
+
+// A restore's raise of the versions expires the outcome of an attempt that a crash has left in doubt.
+func TestAcquisitionStartsAgainAfterItsOutcomeHasExpired(t *testing.T) {
+	for status, expected := range map[api.Status]error{api.Status_STATUS_OK: nil, api.Status_STATUS_LEASE_HELD: ErrUnknown} {
+		const acquire = api.Operation_OPERATION_LEASE_ACQUIRE
+		h := newHarness(t, 1, Config{})
+		h.serveScript(
+			exchange{acquire, &api.Response{Status: api.Status_STATUS_IN_DOUBT}},
+			exchange{acquire, &api.Response{Status: api.Status_STATUS_OUTCOME_EXPIRED}},
+			exchange{api.Operation_OPERATION_RESOLVE, &api.Response{Status: api.Status_STATUS_OUTCOME_EXPIRED}},
+			exchange{acquire, &api.Response{Status: status, Token: 7}})
+		expectError(t, h.waitForAcquisition(h.startAcquisition(false)).err, expected)
+	}
+}
