@@ -751,6 +751,9 @@ type Request struct {
 	AllowReplica bool `protobuf:"varint,38,opt,name=allow_replica,json=allowReplica,proto3" json:"allow_replica,omitempty"`
 	// other_route_hashes makes ROUTES also return the routes of these hashes, as far as the node knows them.
 	OtherRouteHashes []uint64 `protobuf:"fixed64,39,rep,packed,name=other_route_hashes,json=otherRouteHashes,proto3" json:"other_route_hashes,omitempty"`
+	// starts_term marks a write with which a candidate becomes the leader of an election that is kept in a plain key.
+	// The lease delay of a restore rejects it, as it does an acquisition.
+	StartsTerm bool `protobuf:"varint,40,opt,name=starts_term,json=startsTerm,proto3" json:"starts_term,omitempty"`
 	// is_fenceless_backup makes a LIST INVALID if the partition has a fence. The node that receives the request sets it
 	// for the backup command of release 0.1.0, which would omit the fences.
 	IsFencelessBackup bool `protobuf:"varint,50,opt,name=is_fenceless_backup,json=isFencelessBackup,proto3" json:"is_fenceless_backup,omitempty"`
@@ -1059,6 +1062,13 @@ func (x *Request) GetOtherRouteHashes() []uint64 {
 		return x.OtherRouteHashes
 	}
 	return nil
+}
+
+func (x *Request) GetStartsTerm() bool {
+	if x != nil {
+		return x.StartsTerm
+	}
+	return false
 }
 
 func (x *Request) GetIsFencelessBackup() bool {
@@ -2545,7 +2555,7 @@ const file_api_protocol_proto_rawDesc = "" +
 	"client_spi\x18\x01 \x01(\rR\tclientSpi\x12\x1d\n" +
 	"\n" +
 	"server_spi\x18\x02 \x01(\rR\tserverSpi\x12\x12\n" +
-	"\x04seed\x18\x03 \x01(\fR\x04seed\"\xd6\n" +
+	"\x04seed\x18\x03 \x01(\fR\x04seed\"\xf7\n" +
 	"\n" +
 	"\aRequest\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
@@ -2593,7 +2603,9 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\x10with_lease_times\x18$ \x01(\bR\x0ewithLeaseTimes\x122\n" +
 	"\x15accepts_route_notices\x18% \x01(\bR\x13acceptsRouteNotices\x12#\n" +
 	"\rallow_replica\x18& \x01(\bR\fallowReplica\x12,\n" +
-	"\x12other_route_hashes\x18' \x03(\x06R\x10otherRouteHashes\x12.\n" +
+	"\x12other_route_hashes\x18' \x03(\x06R\x10otherRouteHashes\x12\x1f\n" +
+	"\vstarts_term\x18( \x01(\bR\n" +
+	"startsTerm\x12.\n" +
 	"\x13is_fenceless_backup\x182 \x01(\bR\x11isFencelessBackupJ\x04\bd\x10eJ\x04\be\x10f\"\xbf\t\n" +
 	"\bResponse\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12*\n" +

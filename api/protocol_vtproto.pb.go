@@ -154,6 +154,7 @@ func (m *Request) CloneVT() *Request {
 	r.WithLeaseTimes = m.WithLeaseTimes
 	r.AcceptsRouteNotices = m.AcceptsRouteNotices
 	r.AllowReplica = m.AllowReplica
+	r.StartsTerm = m.StartsTerm
 	r.IsFencelessBackup = m.IsFencelessBackup
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -989,6 +990,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.StartsTerm != that.StartsTerm {
+		return false
 	}
 	if this.IsFencelessBackup != that.IsFencelessBackup {
 		return false
@@ -2082,6 +2086,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.StartsTerm {
+		i--
+		if m.StartsTerm {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.OtherRouteHashes) > 0 {
 		for iNdEx := len(m.OtherRouteHashes) - 1; iNdEx >= 0; iNdEx-- {
@@ -4046,6 +4062,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if len(m.OtherRouteHashes) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.OtherRouteHashes)*8)) + len(m.OtherRouteHashes)*8
+	}
+	if m.StartsTerm {
+		n += 3
 	}
 	if m.IsFencelessBackup {
 		n += 3
@@ -6160,6 +6179,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OtherRouteHashes", wireType)
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartsTerm", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StartsTerm = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsFencelessBackup", wireType)
@@ -11448,6 +11487,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OtherRouteHashes", wireType)
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartsTerm", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StartsTerm = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsFencelessBackup", wireType)

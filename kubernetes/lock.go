@@ -9,6 +9,7 @@
 package kubernetes
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -20,6 +21,7 @@ import (
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/client-go/tools/leaderelection/resourcelock"
 
+	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/clock"
 )
@@ -32,6 +34,8 @@ type Lock struct {
 	machine  *clock.Machine
 
 	mutex sync.Mutex
+	// clusterID is that of the last answer, or 0.
+	clusterID uint64
 	// observed describes the record last read or written.
 	observed observation
 	// deadline is the time from which another candidate may replace this one's last record.
@@ -52,8 +56,16 @@ type Lock struct {
 type observation struct {
 	version uint64
 	holder  string
-	// expiresAt is the raw clock's time when the version was first seen, plus its lease duration.
-	expiresAt time.Duration
+	// seenAt is the raw clock's time when the version was first seen.
+	seenAt, leaseDuration time.Duration
+	// isRestored is true if the record was written in another cluster, which may since have had another leader.
+	isRestored bool
+}
+
+// storedRecord is the value of the key.
+type storedRecord struct {
+	resourcelock.LeaderElectionRecord
+	ClusterID uint64 `json:"clusterID,string,omitzero"`
 }
 
 var _ resourcelock.Interface = (*Lock)(nil)
@@ -65,29 +77,33 @@ func NewLock(store *client.Client, key, identity string) *Lock {
 
 // Get returns the election record and its encoding.
 func (l *Lock) Get(ctx context.Context) (*resourcelock.LeaderElectionRecord, []byte, error) {
-	result, err := l.store.Get(ctx, l.key)
+	result, err := l.store.Do(ctx, &api.Request{Operation: api.Operation_OPERATION_GET, Key: []byte(l.key)})
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.clusterID = cmp.Or(result.GetClusterId(), l.clusterID)
 	if errors.Is(err, client.ErrNotFound) {
 		return nil, nil, apierrors.NewNotFound(getResource(), l.key)
 	} else if err != nil {
 		return nil, nil, err
 	}
-	var record resourcelock.LeaderElectionRecord
+	var record storedRecord
 	if err := json.Unmarshal(result.Value, &record); err != nil {
 		return nil, nil, fmt.Errorf("key %q holds no election record: %w", l.key, err)
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	l.observeLocked(record, result.Version)
 	if record.HolderIdentity != l.identity {
 		l.endTermLocked(client.ErrLeaseLost)
 	}
 	// The elector detects a renewal by a change of these bytes. RenewTime has only whole seconds, so add the version.
-	return &record, fmt.Appendf(result.Value, "\n%d", result.Version), nil
+	return &record.LeaderElectionRecord, fmt.Appendf(result.Value, "\n%d", result.Version), nil
 }
 
-func (l *Lock) observeLocked(record resourcelock.LeaderElectionRecord, version uint64) {
+func (l *Lock) observeLocked(record storedRecord, version uint64) {
 	if version != l.observed.version {
-		l.observed = observation{version, record.HolderIdentity, l.machine.ReadRaw() + getLeaseDuration(record)}
+		l.observed = observation{
+			version: version, holder: record.HolderIdentity, seenAt: l.machine.ReadRaw(),
+			leaseDuration: getLeaseDuration(record.LeaderElectionRecord), isRestored: record.ClusterID != 0 && record.ClusterID != l.clusterID,
+		}
 	}
 }
 
@@ -100,7 +116,7 @@ func (l *Lock) Create(ctx context.Context, record resourcelock.LeaderElectionRec
 	l.mutex.Lock()
 	l.endTermLocked(client.ErrLeaseLost)
 	l.mutex.Unlock()
-	err := l.write(ctx, record, client.IfAbsent())
+	err := l.write(ctx, record, &api.Request{IfAbsent: true})
 	if errors.Is(err, client.ErrConditionFailed) {
 		return apierrors.NewAlreadyExists(getResource(), l.key)
 	}
@@ -108,18 +124,19 @@ func (l *Lock) Create(ctx context.Context, record resourcelock.LeaderElectionRec
 }
 
 // Update replaces the record. It fails if another candidate has written since this Lock's last read or write.
-// It never releases another candidate's record, and takes one over only after its lease duration.
+// It never releases another candidate's record, and takes one over only after its lease duration. After a restore
+// it starts no term during the cluster's lease delay, nor within a lease duration of first reading a restored record.
 func (l *Lock) Update(ctx context.Context, record resourcelock.LeaderElectionRecord) error {
 	l.mutex.Lock()
-	observed := l.observed
+	observed, isLeader := l.observed, l.isTermValidLocked()
 	l.mutex.Unlock()
 	if observed.version == 0 {
 		return fmt.Errorf("update of key %q precedes Get and Create", l.key)
 	}
-	if err := l.checkReplacement(observed, record); err != nil {
+	if err := l.checkReplacement(observed, record, isLeader); err != nil {
 		return err
 	}
-	err := l.write(ctx, record, client.IfVersion(observed.version))
+	err := l.write(ctx, record, &api.Request{IfVersion: observed.version})
 	if errors.Is(err, client.ErrConditionFailed) {
 		return apierrors.NewConflict(getResource(), l.key, err)
 	}
@@ -128,9 +145,14 @@ func (l *Lock) Update(ctx context.Context, record resourcelock.LeaderElectionRec
 
 // checkReplacement returns an error if record may not replace observed. The version does not show that: an elector
 // reads the record before it releases, but decides by an earlier one whether it leads.
-func (l *Lock) checkReplacement(observed observation, record resourcelock.LeaderElectionRecord) error {
-	remaining := observed.expiresAt - l.machine.ReadRaw()
+func (l *Lock) checkReplacement(observed observation, record resourcelock.LeaderElectionRecord, isLeader bool) error {
+	age := l.machine.ReadRaw() - observed.seenAt
+	remaining := observed.leaseDuration - age
 	switch {
+	case observed.isRestored && !isLeader && record.HolderIdentity == "":
+		return apierrors.NewForbidden(getResource(), l.key, fmt.Errorf("%q cannot release the record of a replaced cluster", l.identity))
+	case observed.isRestored && !isLeader && age < getLeaseDuration(record):
+		return apierrors.NewConflict(getResource(), l.key, fmt.Errorf("the leader of a replaced cluster may work for another %v", getLeaseDuration(record)-age))
 	case observed.holder == "" || observed.holder == l.identity:
 		return nil
 	case record.HolderIdentity == "":
@@ -143,22 +165,25 @@ func (l *Lock) checkReplacement(observed observation, record resourcelock.Leader
 	}
 }
 
-func (l *Lock) write(ctx context.Context, record resourcelock.LeaderElectionRecord, condition client.Option) error {
-	value, err := json.Marshal(record)
-	if err != nil {
+// write completes request, which has only its condition, and sends it.
+func (l *Lock) write(ctx context.Context, record resourcelock.LeaderElectionRecord, request *api.Request) error {
+	sentAt, validity := l.machine.ReadInstant(), client.GetLeaseValidity(getLeaseDuration(record))
+	if err := l.prepareWrite(record, request); err != nil {
 		return err
 	}
-	if err := l.prepareWrite(record); err != nil {
-		return err
+	if request.StartsTerm && validity > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, validity) // A later success would start a term that has already ended.
+		defer cancel()
 	}
-	sentAt := l.machine.ReadInstant()
-	result, err := l.store.Put(ctx, l.key, value, condition)
+	result, err := l.store.Do(ctx, request)
 	if err != nil {
 		return err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.observeLocked(record, result.Version)
+	l.clusterID = result.ClusterId
+	l.observeLocked(storedRecord{LeaderElectionRecord: record}, result.Version)
 	if record.HolderIdentity != l.identity {
 		return nil
 	}
@@ -169,21 +194,27 @@ func (l *Lock) write(ctx context.Context, record resourcelock.LeaderElectionReco
 		l.endTermLocked(client.ErrLeaseLost) // A LimitToTerm for the previous term can be in progress.
 		l.term, l.token, l.contexts = record.LeaderTransitions, result.Version, nil
 	}
-	l.isTermOpen, l.isLeading, l.deadline = true, true, sentAt.Add(client.GetLeaseValidity(getLeaseDuration(record)))
+	l.isTermOpen, l.isLeading, l.deadline = true, true, sentAt.Add(validity)
 	return nil
 }
 
-// prepareWrite ends the term unless record continues it, because a rival can lead before the write is answered.
-func (l *Lock) prepareWrite(record resourcelock.LeaderElectionRecord) error {
+// prepareWrite puts record into request. It ends the term unless record continues it, because a rival can lead before
+// the write is answered.
+func (l *Lock) prepareWrite(record resourcelock.LeaderElectionRecord, request *api.Request) (err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if record.HolderIdentity != l.identity || record.LeaderTransitions != l.term {
 		l.endTermLocked(client.ErrLeaseLost)
 	}
-	if record.HolderIdentity != l.identity {
-		return nil
+	if record.HolderIdentity == l.identity {
+		if err := l.checkElectorLocked(); err != nil {
+			return err
+		}
+		request.StartsTerm = !l.isTermValidLocked()
 	}
-	return l.checkElectorLocked()
+	request.Operation, request.Key, request.ClusterId = api.Operation_OPERATION_PUT, []byte(l.key), l.clusterID
+	request.Value, err = json.Marshal(storedRecord{record, l.clusterID})
+	return err
 }
 
 // GetToken returns the fencing token of this candidate's latest term as leader, or 0 if it has never led.

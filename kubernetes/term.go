@@ -48,6 +48,10 @@ func (l *Lock) monitorTerm(limited context.Context) {
 	}
 }
 
+func (l *Lock) isTermValidLocked() bool {
+	return l.isTermOpen && l.machine.GetTimeUntil(l.deadline) > 0
+}
+
 func (l *Lock) endTermLocked(cause error) {
 	l.isTermOpen = false
 	for _, limited := range l.contexts {

@@ -37,7 +37,7 @@ func isRetryProtocolRequest(request *api.Request) bool {
 
 // canGrantLease covers handoffs too: a backup has no waiters, so none exists until LOCK_ENQUEUE is served.
 func canGrantLease(request *api.Request) bool {
-	return request.Operation == api.Operation_OPERATION_LEASE_ACQUIRE ||
+	return request.StartsTerm || request.Operation == api.Operation_OPERATION_LEASE_ACQUIRE ||
 		request.Operation == api.Operation_OPERATION_LOCK_ENQUEUE
 }
 

@@ -1,0 +1,29 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/testing/localcluster"
+)
+
+func TestLeaseDelayHoldsBackAWriteThatStartsATerm(t *testing.T) {
+	old := startClusterWithLayout(t, localcluster.Layout{ControllerCount: 1, NodeCount: 3, RackCount: 3, PartitionCount: 1})
+	path := old.createBackup()
+	restored := old.replaceByAwaitingCluster()
+	restored.mustRun("restore", path, "--lease-delay=1h")
+	restored.put(stateKey, "served")
+	request := &api.Request{Operation: api.Operation_OPERATION_PUT, Key: []byte("election"), StartsTerm: true}
+	ctx, cancel := context.WithTimeout(restored.ctx, time.Second)
+	defer cancel()
+	if _, err := restored.client.Do(ctx, request); !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("during the lease delay: error %v, expected %v", err, client.ErrUnavailable)
+	}
+	restored.mustRun("restore", path, "--lease-delay=0")
+	_, err := restored.client.Do(restored.ctx, request)
+	check(t, err)
+}

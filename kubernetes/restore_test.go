@@ -1,0 +1,97 @@
+package kubernetes_test
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	"k8s.io/client-go/tools/leaderelection/resourcelock"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/epochkvtest"
+	"github.com/epochkv/epochkv/internal/clock/clocktest"
+	"github.com/epochkv/epochkv/internal/transport/frame"
+	"github.com/epochkv/epochkv/kubernetes"
+)
+
+// A leader that is newer than the backup can still be working, whoever the restored record names.
+func TestRecordOfAnotherClusterIsNotTakenOverEarly(t *testing.T) {
+	for name, record := range map[string]resourcelock.LeaderElectionRecord{"own": newLeaderRecord(), "released": {LeaseDurationSeconds: 1}} {
+		t.Run(name, func(t *testing.T) {
+			original, successor, ctx := epochkvtest.Start(t).Client, epochkvtest.Start(t).Client, t.Context()
+			earlier := kubernetes.NewLock(original, key, "a")
+			_, _, _ = earlier.Get(ctx)
+			check(t, earlier.Create(ctx, record))
+			saved, err := original.Get(ctx, key)
+			check(t, err)
+			_, err = successor.Put(ctx, key, saved.Value)
+			check(t, err)
+
+			lock, source := kubernetes.NewLock(successor, key, "a"), &offsetSource{}
+			lock.SetClockSource(source)
+			_, _, err = lock.Get(ctx)
+			check(t, err)
+			source.offset = time.Hour - time.Minute
+			if err := lock.Update(ctx, newLeaderRecord()); !apierrors.IsConflict(err) {
+				t.Errorf("Update within the lease duration: error %v, expected Conflict", err)
+			}
+			if err := lock.Update(ctx, resourcelock.LeaderElectionRecord{}); !apierrors.IsForbidden(err) {
+				t.Errorf("release: error %v, expected Forbidden", err)
+			}
+			source.offset = time.Hour
+			check(t, lock.Update(ctx, newLeaderRecord()))
+		})
+	}
+}
+
+// offsetSource advances the raw clock by offset.
+type offsetSource struct {
+	clocktest.Source
+	offset time.Duration
+}
+
+func (s *offsetSource) ReadRaw() time.Duration { return s.Source.ReadRaw() + s.offset }
+
+// startRecordingProxy returns a client of endpoint, and a channel with the starts_term of each PUT's first attempt.
+func startRecordingProxy(t *testing.T, endpoint string) (*client.Client, <-chan bool) {
+	marks := make(chan bool, 100)
+	store, err := client.New(client.Config{Endpoints: []string{endpoint}, SingleConnection: true, ConnectLocally: func(address string) net.Conn {
+		node, err := net.Dial("tcp", address)
+		if err != nil {
+			return nil
+		}
+		near, far := net.Pipe()
+		go func() { _, _ = io.Copy(far, node) }()
+		go func() {
+			defer node.Close()
+			reader := frame.NewReader(io.TeeReader(far, node), api.MaxClientFrameBytes)
+			for payload, err := reader.ReadFrame(); err == nil; payload, err = reader.ReadFrame() {
+				var request api.Request
+				if request.UnmarshalVT(payload) == nil && request.Operation == api.Operation_OPERATION_PUT && !request.IsRetry && bytes.Equal(request.Key, []byte(key)) {
+					marks <- request.StartsTerm
+				}
+			}
+		}()
+		return near
+	}})
+	check(t, err)
+	t.Cleanup(func() { store.Close() })
+	return store, marks
+}
+
+func TestOnlyARenewalWithinTheDeadlinePassesTheLeaseDelay(t *testing.T) {
+	store, marks := startRecordingProxy(t, epochkvtest.Start(t).ListEndpoints()[0])
+	lock, source := kubernetes.NewLock(store, key, "a"), &clocktest.Source{}
+	lock.SetClockSource(source)
+	check(t, lock.Create(t.Context(), newLeaderRecord()))
+	check(t, lock.Update(t.Context(), newLeaderRecord()))
+	source.SimulateSuspend(time.Hour)
+	check(t, lock.Update(t.Context(), newLeaderRecord()))
+	if actual, expected := [...]bool{<-marks, <-marks, <-marks}, [...]bool{true, false, true}; actual != expected {
+		t.Errorf("starts_term of the creation, a renewal and a late renewal: %v, expected %v", actual, expected)
+	}
+}
