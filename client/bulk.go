@@ -74,7 +74,9 @@ func (c *Client) removeListed(ctx context.Context, lister *Lister, remove func(R
 			}
 			err = result.addOutcomes(c.Batch(ctx, operations...))
 		}
-		if err != nil && result.RemovedCount > 0 && !errors.Is(err, ErrUnknown) {
+		if unknown, isUnknown := errors.AsType[*UnknownError](err); isUnknown {
+			err = &UnknownError{Cause: unknown.Cause} // The WriteID of one key would not resolve the call.
+		} else if err != nil && result.RemovedCount > 0 {
 			err = &UnknownError{Cause: err}
 		}
 		if err != nil {

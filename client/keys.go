@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/epochkv/epochkv/api"
 )
 
 // Get returns the record of key, which can be a lease, or ErrNotFound. The read is linearizable.
@@ -34,10 +36,10 @@ func (c *Client) Delete(ctx context.Context, key string, options ...Option) (Res
 // Resolve settles the write of an UnknownError. It returns what the write would have returned, or ErrNeverApplied.
 // It returns ErrUnknown again if there is no answer, if more than api.OutcomeRetention has passed, or if the Client's
 // certificate has another name than the writer's, whose outcomes it cannot see.
-// It restarts no TTL: that of an acquisition counts from before the original call, and is 0 if the lease has ended.
+// It restarts no TTL: that of an acquisition or renewal counts from before the original call, and is 0 if the lease has ended.
 func (c *Client) Resolve(ctx context.Context, write WriteID) (Result, error) {
 	if write.Sequence == 0 {
-		return Result{}, fmt.Errorf("%w: the WriteID is zero; repeat a write that has an idempotency key", ErrInvalid)
+		return Result{}, &UnknownError{Cause: fmt.Errorf("%w: the WriteID is zero, so only a repetition of the call can tell its outcome", ErrInvalid)}
 	}
 	response, err := c.Do(ctx, write.NewResolveRequest())
 	if name := c.identity.getName(); name != write.Identity && errors.Is(err, ErrNeverApplied) {
@@ -47,7 +49,23 @@ func (c *Client) Resolve(ctx context.Context, write WriteID) (Result, error) {
 	if unknown, isUnknown := errors.AsType[*UnknownError](err); isUnknown {
 		unknown.Write = write
 	}
-	return newResult(write.Key, response, ""), err
+	result := newResult(write.Key, response, "")
+	if err == nil && write.Token != 0 {
+		return c.addLeaseState(ctx, write, result)
+	}
+	return result, err
+}
+
+// addLeaseState completes the result of a write that has presented a token, as the owner does for its retry.
+func (c *Client) addLeaseState(ctx context.Context, write WriteID, result Result) (Result, error) {
+	lease, err := c.Do(ctx, &api.Request{Operation: api.Operation_OPERATION_GET, ClusterId: write.ClusterID, Key: []byte(write.Key)})
+	if err != nil && !errors.Is(err, ErrNotFound) {
+		return Result{}, &UnknownError{Write: write, Cause: err}
+	}
+	if result.Token = write.Token; lease.Token == write.Token {
+		result.Holder, result.TTL = string(lease.Holder), time.Duration(lease.TtlMs)*time.Millisecond
+	}
+	return result, nil
 }
 
 // AcquireLease creates a lease on key and returns its fencing token, or fails with ErrLeaseHeld.

@@ -47,6 +47,8 @@ type WriteID struct {
 	ClientID    uint64
 	Sequence    uint64
 	SeenVersion uint64
+	// Token is that of a renewal or a put, which the stored outcome lacks.
+	Token uint64
 	// Identity is the name in the writer's certificate, to which its request IDs belong. It is empty without TLS.
 	Identity string
 }
@@ -54,7 +56,7 @@ type WriteID struct {
 // UnknownError reports a write that may have applied, or may still apply. It matches ErrUnknown.
 type UnknownError struct {
 	// Write is zero for a write with an idempotency key, which is resolved by repeating it,
-	// and for the cancelled acquisition or release of a Lease, which ends with its TTL.
+	// for the cancelled acquisition or release of a Lease, which ends with its TTL, and for a removal of many keys.
 	Write WriteID
 	// Cause is the reason for which the attempts stopped.
 	Cause error

@@ -2,15 +2,9 @@ package clientcore
 
 import (
 	"errors"
-	"time"
 
 	"github.com/epochkv/epochkv/api"
 )
-
-// Resolve reports the outcome of write: its original result, ErrNeverApplied, or again an UnknownError.
-func (s *Session) Resolve(write WriteID, timeout time.Duration, onDone func(Result)) *Call {
-	return s.Do(write.NewResolveRequest(), timeout, onDone)
-}
 
 // NewResolveRequest returns the RESOLVE request for the write.
 func (w WriteID) NewResolveRequest() *api.Request {
@@ -47,6 +41,9 @@ func getWriteID(request *api.Request) WriteID {
 		ClientID:    request.ClientId,
 		Sequence:    request.Sequence,
 		SeenVersion: request.SeenVersion,
+	}
+	if request.Operation == api.Operation_OPERATION_LEASE_RENEW || request.Operation == api.Operation_OPERATION_PUT {
+		write.Token = request.Token
 	}
 	visitKeys(request, func(key []byte) { write.Key = string(key) })
 	return write
