@@ -60,6 +60,8 @@ type observation struct {
 	seenAt, leaseDuration time.Duration
 	// isRestored is true if the record was written in another cluster, which may since have had another leader.
 	isRestored bool
+	// isDeleted is true if the key has since been found absent, first at seenAt. Any leader can have written it until then.
+	isDeleted bool
 }
 
 // storedRecord is the value of the key.
@@ -82,6 +84,9 @@ func (l *Lock) Get(ctx context.Context) (*resourcelock.LeaderElectionRecord, []b
 	defer l.mutex.Unlock()
 	l.clusterID = cmp.Or(result.GetClusterId(), l.clusterID)
 	if errors.Is(err, client.ErrNotFound) {
+		if l.observed.version != 0 && !l.observed.isDeleted {
+			l.observed.isDeleted, l.observed.seenAt = true, l.machine.ReadRaw()
+		}
 		return nil, nil, apierrors.NewNotFound(getResource(), l.key)
 	} else if err != nil {
 		return nil, nil, err
@@ -111,11 +116,16 @@ func getLeaseDuration(record resourcelock.LeaderElectionRecord) time.Duration {
 	return time.Duration(record.LeaseDurationSeconds) * time.Second
 }
 
-// Create writes the first record. It fails if the key exists.
+// Create writes the first record. It fails if the key exists, or within a lease duration of seeing its deletion.
 func (l *Lock) Create(ctx context.Context, record resourcelock.LeaderElectionRecord) error {
 	l.mutex.Lock()
+	observed := l.observed
 	l.endTermLocked(client.ErrLeaseLost)
 	l.mutex.Unlock()
+	remaining := observed.seenAt + max(observed.leaseDuration, getLeaseDuration(record)) - l.machine.ReadRaw()
+	if observed.isDeleted && remaining > 0 {
+		return apierrors.NewConflict(getResource(), l.key, fmt.Errorf("the deleted record may be valid for another %v", remaining))
+	}
 	err := l.write(ctx, record, &api.Request{IfAbsent: true})
 	if errors.Is(err, client.ErrConditionFailed) {
 		return apierrors.NewAlreadyExists(getResource(), l.key)

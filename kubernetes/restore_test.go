@@ -14,6 +14,7 @@ import (
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/epochkvtest"
 	"github.com/epochkv/epochkv/internal/clock/clocktest"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/transport/frame"
 	"github.com/epochkv/epochkv/kubernetes"
 )
@@ -93,5 +94,38 @@ func TestOnlyARenewalWithinTheDeadlinePassesTheLeaseDelay(t *testing.T) {
 	check(t, lock.Update(t.Context(), newLeaderRecord()))
 	if actual, expected := [...]bool{<-marks, <-marks, <-marks}, [...]bool{true, false, true}; actual != expected {
 		t.Errorf("starts_term of the creation, a renewal and a late renewal: %v, expected %v", actual, expected)
+	}
+}
+
+// The leader can have renewed between the rival's last read and the deletion.
+func TestDeletedRecordIsNotCreatedEarly(t *testing.T) {
+	store, ctx := epochkvtest.Start(t).Client, t.Context()
+	check(t, kubernetes.NewLock(store, key, "a").Create(ctx, newLeaderRecord()))
+	rival, source := kubernetes.NewLock(store, key, "b"), &offsetSource{}
+	rival.SetClockSource(source)
+	_, _, err := rival.Get(ctx)
+	check(t, err)
+	_, err = store.Delete(ctx, key)
+	check(t, err)
+	for _, source.offset = range []time.Duration{30 * time.Minute, 89 * time.Minute, 90 * time.Minute} {
+		_, _, _ = rival.Get(ctx)
+		err := rival.Create(ctx, resourcelock.LeaderElectionRecord{HolderIdentity: "b", LeaseDurationSeconds: 1})
+		if isEarly := source.offset < 90*time.Minute; apierrors.IsConflict(err) != isEarly || (err != nil) != isEarly {
+			t.Errorf("Create after %v: error %v, expected Conflict %t", source.offset, err, isEarly)
+		}
+	}
+}
+
+func TestNewCandidateDoesNotLeadBesideTheLeaderOfADeletedRecord(t *testing.T) {
+	issue := xfail.Mark(t)
+	store, ctx := epochkvtest.Start(t).Client, t.Context()
+	leader := kubernetes.NewLock(store, key, "a")
+	check(t, leader.Create(ctx, newLeaderRecord()))
+	termCtx := leader.LimitToTerm(ctx)
+	_, err := store.Delete(ctx, key)
+	check(t, err)
+	err = kubernetes.NewLock(store, key, "b").Create(ctx, resourcelock.LeaderElectionRecord{HolderIdentity: "b", LeaseDurationSeconds: 3600})
+	if err == nil && termCtx.Err() == nil {
+		issue.Errorf("a second candidate leads, expected it to wait for the end of the first one's term")
 	}
 }
