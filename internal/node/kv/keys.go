@@ -82,7 +82,7 @@ func (e *Evaluator) executeOnKey(request *api.Request, current *tailRecord, resp
 	case api.Operation_OPERATION_LOCK_REFRESH:
 		return e.refreshTicket(request, current, response)
 	case api.Operation_OPERATION_LOCK_CANCEL:
-		return e.cancelTicket(request, current)
+		return e.cancelTicket(request, current, response)
 	default:
 		panic(fmt.Sprintf("operation %v is not a single-key write", request.Operation))
 	}

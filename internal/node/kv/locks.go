@@ -186,7 +186,8 @@ func (e *Evaluator) refreshTicket(request *api.Request, lease *tailRecord, respo
 	return api.Status_STATUS_OK
 }
 
-func (e *Evaluator) cancelTicket(request *api.Request, lease *tailRecord) api.Status {
+// cancelTicket returns the ticket only if it has had no grant.
+func (e *Evaluator) cancelTicket(request *api.Request, lease *tailRecord, response *api.Response) api.Status {
 	if lease.Ticket == request.Ticket {
 		e.endLease(lease, api.EventType_EVENT_TYPE_RELEASE)
 		return api.Status_STATUS_OK
@@ -196,6 +197,7 @@ func (e *Evaluator) cancelTicket(request *api.Request, lease *tailRecord) api.St
 		return api.Status_STATUS_LEASE_LOST
 	}
 	e.removeWaiter(request.Key, request.Ticket)
+	response.Ticket = request.Ticket
 	return api.Status_STATUS_OK
 }
 
