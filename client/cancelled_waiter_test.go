@@ -18,10 +18,6 @@ func TestLockCancelReturnsTheTicketOnlyOfAWaiter(t *testing.T) {
 		return send(&api.Request{Operation: api.Operation_OPERATION_LOCK_ENQUEUE, Holder: []byte("h"), TtlMs: 3_600_000}).Ticket
 	}
 	holder, waiter := enqueue(), enqueue()
-	// A retry gets a stored outcome, which has no ticket.
-	cancellation := &api.Request{Operation: api.Operation_OPERATION_LOCK_CANCEL, Ticket: waiter}
-	if ticket := send(cancellation).Ticket; !cancellation.IsRetry {
-		expectEqual(t, "ticket of the removed waiter", ticket, waiter)
-	}
+	expectEqual(t, "ticket of the removed waiter", send(&api.Request{Operation: api.Operation_OPERATION_LOCK_CANCEL, Ticket: waiter}).Ticket, waiter)
 	expectEqual(t, "ticket of the released grant", send(&api.Request{Operation: api.Operation_OPERATION_LOCK_CANCEL, Ticket: holder}).Ticket, 0)
 }

@@ -23,5 +23,4 @@ The owner returns the ticket only if it has removed a waiter. Without that proof
 
 ## Cost
 
-An owner of an earlier release, or one that replays the LOCK_CANCEL after a failover, gives no proof, so a cancelled waiter is
-then unknown too.
+An owner of an earlier release gives no proof, so there every cancelled waiter is unknown.

@@ -267,6 +267,7 @@ func (m *model) useTicket(request *api.Request) *api.Response {
 		m.remove(key, api.EventType_EVENT_TYPE_RELEASE)
 	default:
 		m.queues[key] = slices.Delete(m.queues[key], index, index+1)
+		return &api.Response{Version: m.version, Ticket: request.Ticket}
 	}
 	return &api.Response{Version: m.version}
 }

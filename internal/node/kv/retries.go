@@ -61,6 +61,9 @@ func (e *Evaluator) evaluateWithRequestID(request *api.Request, response *api.Re
 		return
 	}
 	if len(e.entry) > 0 || !isFirstAttempt || response.Status == api.Status_STATUS_OK {
+		if request.Operation == api.Operation_OPERATION_LOCK_CANCEL && response.Ticket != 0 {
+			result.tag |= outcomeHasDetail // Only the ticket tells a removed waiter from a released grant.
+		}
 		e.writeOutcome(result, response)
 	}
 }
@@ -90,7 +93,7 @@ func (e *Evaluator) writeOutcome(result outcome, response *api.Response) {
 		result.tag |= outcomeHasTicket
 	}
 	var detail []byte
-	if response.Status != api.Status_STATUS_OK || len(response.Records) > 0 {
+	if response.Status != api.Status_STATUS_OK || len(response.Records) > 0 || result.tag&outcomeHasDetail != 0 {
 		result.tag |= outcomeHasDetail
 		detail = marshalResponse(response)
 	}
