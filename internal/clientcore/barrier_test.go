@@ -37,17 +37,17 @@ func (h *harness) resolveAll(resolutions []attempt) {
 	h.advance(10 * roundTrip)
 }
 
-func newList(prefix string, partition uint64) *api.Request {
-	return &api.Request{Operation: api.Operation_OPERATION_LIST, Key: []byte(prefix), Partition: partition}
+func newList(prefix string) *api.Request {
+	return &api.Request{Operation: api.Operation_OPERATION_LIST, Key: []byte(prefix), Partition: 1}
 }
 
 func TestListWaitsOnlyForEarlierUnknownWritesWithItsPrefix(t *testing.T) {
 	h := newHarness(t, 1, Config{})
 	earlier := h.abandonPuts("jobs/1", "jobs/2", "other")
-	first := h.start(newList("jobs/", 1), 0)
+	first := h.start(newList("jobs/"), 0)
 	later := h.abandonPuts("jobs/0")
-	second := h.start(newList("jobs/", 1), 0)
-	expectError(t, h.do(newList("none/", 1)).Err, nil)
+	second := h.start(newList("jobs/"), 0)
+	expectError(t, h.do(newList("none/")).Err, nil)
 	h.resolveAll(earlier[:1])
 	expectEqual(t, "end of the first list after one of two resolutions", first.isDone, false)
 	h.resolveAll(earlier[1:2])
@@ -55,7 +55,7 @@ func TestListWaitsOnlyForEarlierUnknownWritesWithItsPrefix(t *testing.T) {
 	h.resolveAll(later)
 	expectEqual(t, "end of the second list", second.isDone, true)
 
-	closed := h.start(newList("other", 1), 0)
+	closed := h.start(newList("other"), 0)
 	h.session.Close()
 	expectError(t, closed.Err, ErrClosed)
 }
@@ -68,7 +68,7 @@ func TestBlockedListIsNotDispatchedForEachResolution(t *testing.T) {
 		keys = append(keys, fmt.Sprintf("jobs/%03d", index))
 	}
 	resolutions := h.abandonPuts(keys...)
-	list, dispatchCount := h.start(newList("jobs/", 1), time.Minute), 0
+	list, dispatchCount := h.start(newList("jobs/"), time.Minute), 0
 	for _, resolution := range resolutions {
 		list.call.lastError = nil
 		h.reply(resolution, &api.Response{Status: api.Status_STATUS_NEVER_APPLIED})

@@ -15,8 +15,9 @@ func newKeyedPut(seenVersion uint64) *api.Request {
 	return request
 }
 
-// rejectSeenVersionsBelow models an owner at commitVersion that has dropped the outcomes below it.
-func (h *harness) rejectSeenVersionsBelow(commitVersion uint64) {
+// dropOutcomes models an owner at version 20 that has dropped the outcomes below it.
+func (h *harness) dropOutcomes() {
+	const commitVersion = 20
 	h.commitVersion = commitVersion
 	h.serve = func(sent attempt) *api.Response {
 		if sent.IsWrite() && sent.SeenVersion != 0 && sent.SeenVersion < commitVersion {
@@ -42,7 +43,7 @@ func TestKeyedWriteInDoubtKeepsItsSeenVersion(t *testing.T) {
 	h.serve = serveNothing
 	put := h.start(newKeyedPut(0), 0)
 	h.advance(time.Second)
-	h.rejectSeenVersionsBelow(20)
+	h.dropOutcomes()
 	expectError(t, h.wait(put).Err, ErrUnknown)
 	h.expectSeenVersions(10)
 }
@@ -50,7 +51,7 @@ func TestKeyedWriteInDoubtKeepsItsSeenVersion(t *testing.T) {
 func TestKeyedWriteReplacesAStaleSeenVersion(t *testing.T) {
 	h, request := newHarness(t, 1, Config{}), newKeyedPut(0)
 	h.warmUp()
-	h.rejectSeenVersionsBelow(20)
+	h.dropOutcomes()
 	expectError(t, h.do(request).Err, nil)
 	h.expectSeenVersions(10, 20)
 	expectEqual(t, "seen version left in the request", request.SeenVersion, 0)
@@ -58,7 +59,7 @@ func TestKeyedWriteReplacesAStaleSeenVersion(t *testing.T) {
 
 func TestKeyedWriteKeepsItsCallersSeenVersion(t *testing.T) {
 	h := newHarness(t, 1, Config{})
-	h.rejectSeenVersionsBelow(20)
+	h.dropOutcomes()
 	expectError(t, h.do(newKeyedPut(5)).Err, ErrUnknown)
 	h.expectSeenVersions(5)
 }
@@ -70,14 +71,14 @@ func TestKeyedWriteTakesNoSeenVersionAfterTheGracePeriod(t *testing.T) {
 	put := h.start(newKeyedPut(0), 0)
 	h.advance(api.IdempotencyGracePeriod)
 	clear(h.dead)
-	h.rejectSeenVersionsBelow(20)
+	h.dropOutcomes()
 	expectError(t, h.wait(put).Err, ErrUnknown)
 	h.expectSeenVersions(1)
 }
 
 func TestSharedAcquisitionEndsWithItsExpiredOutcome(t *testing.T) {
 	h, waiter := newHarness(t, 1, Config{}), &contender{}
-	h.rejectSeenVersionsBelow(20)
+	h.dropOutcomes()
 	options := LeaseOptions{Key: []byte("k"), Holder: []byte("h"), TTL: testTTL, Waits: true, IdempotencyKey: []byte("once"), SeenVersion: 5}
 	h.session.Acquire(options, func(_ *Lease, result Result) { waiter.err, waiter.isDone = result.Err, true })
 	expectError(t, h.waitForAcquisition(waiter).err, ErrUnknown)
