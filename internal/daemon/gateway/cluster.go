@@ -44,6 +44,8 @@ type clusterChecker struct {
 	getCluster func() (Cluster, error)
 	// name is nil until the node has a cluster, which then never changes.
 	name atomic.Pointer[clusterName]
+	// successionTime is the time of the first call that has named a predecessor, or nil. The restore precedes it.
+	successionTime atomic.Pointer[time.Time]
 }
 
 // waitForName waits for the node's first registration, as long as a forwarded call would.
@@ -73,12 +75,17 @@ func (c *clusterChecker) waitForName(ctx context.Context) (*clusterName, error) 
 }
 
 // checkExpected returns an error unless headerValues, the clusterHeader of a request, is absent, or names the node's
-// cluster or a predecessor of it.
+// cluster or a predecessor of it. It records its result in the sender of ctx.
 func (c *clusterChecker) checkExpected(ctx context.Context, headerValues []string) error {
 	name, err := c.waitForName(ctx)
-	if err != nil || len(headerValues) == 0 {
-		return err
+	if err == nil && len(headerValues) > 0 {
+		err = c.checkID(getSender(ctx), name, headerValues)
 	}
+	getSender(ctx).isInCluster = err == nil
+	return err
+}
+
+func (c *clusterChecker) checkID(sender *senderContext, name *clusterName, headerValues []string) error {
 	text := strings.Join(headerValues, ", ")
 	expectedID, err := strconv.ParseUint(text, 16, 64)
 	if err != nil || expectedID == 0 {
@@ -89,10 +96,22 @@ func (c *clusterChecker) checkExpected(ctx context.Context, headerValues []strin
 		return nil
 	}
 	cluster, err := c.getCluster() // A restore adds the predecessors after the registration.
-	if err != nil || slices.Contains(cluster.PredecessorIDs, expectedID) {
+	if err != nil {
 		return err
 	}
-	return fmt.Errorf("%w: the node is in cluster %s, expected %016x", errWrongCluster, name.text, expectedID)
+	if !slices.Contains(cluster.PredecessorIDs, expectedID) {
+		return fmt.Errorf("%w: the node is in cluster %s, expected %016x", errWrongCluster, name.text, expectedID)
+	}
+	c.successionTime.CompareAndSwap(nil, new(time.Now()))
+	sender.mayRepeatLostOutcome = time.Since(*c.successionTime.Load()) < api.IdempotencyRetention
+	return nil
+}
+
+// mayNameCluster reports whether the response to the call of ctx, which has ended with err, may have a clusterHeader.
+// A caller takes a new ID for that of a successor, unless the reason is WRONG_CLUSTER.
+func mayNameCluster(ctx context.Context, err error) bool {
+	sender, exists := ctx.Value(senderKey{}).(*senderContext)
+	return exists && sender.isInCluster || errors.Is(err, errWrongCluster)
 }
 
 // setHeader names the cluster in the response to a gRPC call that checkExpected has accepted.

@@ -245,8 +245,8 @@ func (g *Gateway) toStatusError(ctx context.Context, method string, err error) e
 		result.message.Message = toValidText(text[:maxStatusTextBytes/2] + "..." + text[len(text)-maxStatusTextBytes/2:])
 	}
 	trailer := metadata.Pairs(reasonTrailer, result.message.Reason.String())
-	if name := g.cluster.name.Load(); name != nil {
-		trailer.Set(clusterHeader, name.text) // A header would disable the caller's retry policy.
+	if mayNameCluster(ctx, err) {
+		trailer.Set(clusterHeader, g.cluster.name.Load().text) // A header would disable the caller's retry policy.
 	}
 	if result.isLeaseLost {
 		trailer.Set(leaseLostHeader, "true")

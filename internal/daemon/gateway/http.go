@@ -120,8 +120,8 @@ func (g *Gateway) serveAPI(ctx context.Context, writer http.ResponseWriter, requ
 	}
 	defer release()
 	err = g.cluster.checkExpected(ctx, request.Header.Values(clusterHeader))
-	if name := g.cluster.name.Load(); name != nil {
-		writer.Header().Set(clusterHeader, name.text)
+	if mayNameCluster(ctx, err) {
+		writer.Header().Set(clusterHeader, g.cluster.name.Load().text)
 	}
 	if err = cmp.Or(err, getSender(ctx).setSeenVersion(methodName, request.Header.Values(seenVersionHeader))); err != nil {
 		return err

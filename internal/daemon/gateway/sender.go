@@ -22,6 +22,10 @@ type senderContext struct {
 	connection *pacedconn.Classifier
 	shedder    *Shedder
 	arrival    arrival
+	// isInCluster is set once checkExpected has accepted the call.
+	isInCluster bool
+	// mayRepeatLostOutcome is set if the call names a predecessor, whose outcomes may still be expected.
+	mayRepeatLostOutcome bool
 	// seenVersion is the call's seenVersionHeader, or 0.
 	seenVersion uint64
 }

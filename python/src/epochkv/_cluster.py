@@ -10,6 +10,8 @@ from ._errors import InvalidError, WrongClusterError
 Metadata = tuple[tuple[str, str], ...]
 
 _CLUSTER_HEADER = "epochkv-cluster-id"
+# A failure with one of these does not show that the node has accepted the request's ID. 0.2.0 names its cluster in all.
+_UNCHECKED_REASONS = ("WRONG_CLUSTER", "INVALID", "TOO_LARGE", "OVERLOADED")
 
 
 class ClusterPin:
@@ -32,7 +34,7 @@ class ClusterPin:
         """Learns the cluster from a response, or raises WrongClusterError if the caller must discard the response."""
         headers = dict(response_metadata or ())
         sender_id = headers.get(_CLUSTER_HEADER)
-        if sender_id is None or headers.get("epochkv-reason") == "WRONG_CLUSTER":
+        if sender_id is None or headers.get("epochkv-reason") in _UNCHECKED_REASONS:
             return
         with self._mutex:
             if sender_id == self.cluster_id:

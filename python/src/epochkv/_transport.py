@@ -14,6 +14,7 @@ from ._clock import Deadline, read_clocks
 from ._cluster import ClusterPin, Metadata
 from ._failure import FailedAttempt, decode_rpc_error
 from ._retry import RetryBudget, get_backoff
+from ._unknown_writes import UnknownWrites
 
 Response = TypeVar("Response", bound=Message)
 
@@ -70,6 +71,7 @@ class Transport:
     ) -> None:
         self.cluster = cluster
         self.timeout = timeout
+        self.unknown_writes = UnknownWrites()
         self.closed = threading.Event()
         self._endpoints = [Endpoint(address, tls) for address in addresses]
         self._mutex = threading.Lock()

@@ -41,13 +41,19 @@ def send_write(
     reject_empty(idempotency_key=idempotency_key)
     request.idempotency_key = idempotency_key or uuid.uuid4().hex
     deadline, restore_count = Deadline(read_clocks(), transport.timeout), transport.cluster.restore_count
+    seen_version = transport.unknown_writes.get_seen_version(key, request.idempotency_key)
     try:
-        seen_version = 0 if key is None else _fetch_seen_version(transport, key, deadline)
-        may_be_too_new = deadline.start.get_elapsed() > _GRACE_PERIOD_SECONDS
-        if idempotency_key and (may_be_too_new or transport.cluster.restore_count != restore_count):
-            seen_version = _OLDEST_SEEN_VERSION
+        if key is not None and not seen_version:
+            seen_version = _fetch_seen_version(transport, key, deadline)
+            may_be_too_new = deadline.start.get_elapsed() > _GRACE_PERIOD_SECONDS
+            if idempotency_key and (may_be_too_new or transport.cluster.restore_count != restore_count):
+                seen_version = _OLDEST_SEEN_VERSION
         headers: Metadata = (("epochkv-seen-version", str(seen_version)),) if seen_version else ()
         return transport.call(method, request, response_type, deadline=deadline, headers=headers)
+    except OutcomeUnknownError:
+        if idempotency_key:
+            transport.unknown_writes.add_write(key, idempotency_key, seen_version)
+        raise
     except NotAppliedError as error:
         if idempotency_key is None or isinstance(error, (*FINAL_OUTCOMES, InvalidError, TooLargeError)):
             raise
