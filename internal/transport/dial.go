@@ -35,8 +35,8 @@ type Dialer struct {
 	// ConnectLocally, if set, returns a connection to the server at address if that is in this process, and otherwise nil.
 	ConnectLocally func(address string) net.Conn
 
-	// lookupHost replaces the system's resolver in tests.
-	lookupHost func(ctx context.Context, name string) ([]string, error)
+	// resolver replaces systemResolver in tests.
+	resolver *resolver
 }
 
 // Dial connects to address and sends Hello, without waiting for the greeting.

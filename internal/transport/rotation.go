@@ -51,14 +51,10 @@ func (d Dialer) connect(ctx context.Context, address string) (net.Conn, error) {
 
 func (d Dialer) resolveTargets(ctx context.Context, address string) (targets []string, _ error) {
 	name, port, err := net.SplitHostPort(address)
-	if err != nil || name == "" {
+	if err != nil || name == "" || net.ParseIP(name) != nil {
 		return []string{address}, err
 	}
-	lookupHost := net.DefaultResolver.LookupHost
-	if d.lookupHost != nil {
-		lookupHost = d.lookupHost
-	}
-	hosts, err := lookupHost(ctx, name)
+	hosts, err := cmp.Or(d.resolver, systemResolver).resolveName(ctx, name)
 	for _, host := range hosts {
 		targets = append(targets, net.JoinHostPort(host, port))
 	}

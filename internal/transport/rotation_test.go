@@ -20,10 +20,10 @@ func TestRedialsReachEachAddressOfName(t *testing.T) {
 		_, port, _ = net.SplitHostPort(listener.Addr().String())
 	}
 	answer := slices.Clone(hosts)
-	dialer := Dialer{Rotation: &Rotation{}, lookupHost: func(context.Context, string) ([]string, error) {
+	dialer := Dialer{Rotation: &Rotation{}, resolver: &resolver{lookupHost: func(context.Context, string) ([]string, error) {
 		slices.Reverse(answer)
 		return answer, nil
-	}}
+	}}}
 	var reachedHosts []string
 	for range hosts {
 		connection, err := dialer.Dial(t.Context(), net.JoinHostPort("nodes.test", port))
