@@ -384,6 +384,8 @@ type Hello struct {
 	ExpectedAddress string `protobuf:"bytes,6,opt,name=expected_address,json=expectedAddress,proto3" json:"expected_address,omitempty"`
 	// return_address is the advertised address of a dialing member that reads member messages from this connection.
 	ReturnAddress string `protobuf:"bytes,7,opt,name=return_address,json=returnAddress,proto3" json:"return_address,omitempty"`
+	// is_gateway exempts a node's gateway from the limit on client connections. With TLS, only the certificate counts.
+	IsGateway     bool `protobuf:"varint,8,opt,name=is_gateway,json=isGateway,proto3" json:"is_gateway,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -465,6 +467,13 @@ func (x *Hello) GetReturnAddress() string {
 		return x.ReturnAddress
 	}
 	return ""
+}
+
+func (x *Hello) GetIsGateway() bool {
+	if x != nil {
+		return x.IsGateway
+	}
+	return false
 }
 
 // Greeting is a server's answer to Hello, from version 2 on.
@@ -2526,7 +2535,7 @@ var File_api_protocol_proto protoreflect.FileDescriptor
 const file_api_protocol_proto_rawDesc = "" +
 	"\n" +
 	"\x12api/protocol.proto\x12\n" +
-	"epochkv.v1\"\xb9\x02\n" +
+	"epochkv.v1\"\xd8\x02\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1f\n" +
 	"\vmember_name\x18\x02 \x01(\tR\n" +
@@ -2535,7 +2544,9 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\x14expected_member_name\x18\x04 \x01(\tR\x12expectedMemberName\x12.\n" +
 	"\x13expected_cluster_id\x18\x05 \x01(\x06R\x11expectedClusterId\x12)\n" +
 	"\x10expected_address\x18\x06 \x01(\tR\x0fexpectedAddress\x12%\n" +
-	"\x0ereturn_address\x18\a \x01(\tR\rreturnAddress\"\xad\x02\n" +
+	"\x0ereturn_address\x18\a \x01(\tR\rreturnAddress\x12\x1d\n" +
+	"\n" +
+	"is_gateway\x18\b \x01(\bR\tisGateway\"\xad\x02\n" +
 	"\bGreeting\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1f\n" +
 	"\vmember_name\x18\x02 \x01(\tR\n" +

@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -186,26 +185,6 @@ func (s *socket) writeAll(data []byte) error {
 		}
 	}
 	return nil
-}
-
-type blockingWriter interface {
-	Write(data []byte) (int, error)
-	SetWriteDeadline(deadline time.Time) error
-	Close() error
-}
-
-// openBlockingWriter lends a detached socket to the Go runtime, through a second descriptor.
-func (s *socket) openBlockingWriter() (blockingWriter, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.isDetached {
-		return s.Conn, nil
-	}
-	duplicate, err := DuplicateDescriptor(s.descriptor)
-	if err != nil {
-		return nil, err
-	}
-	return os.NewFile(uintptr(duplicate), "socket"), nil
 }
 
 // closeWrite ends the sending direction.

@@ -203,7 +203,7 @@ func (s *Server) rejectHandshake(socket net.Conn, err error) {
 
 // admit gives a connection its number and its frame limit, and queues its greeting.
 func (s *Server) admit(accepted *connection, hello *api.Hello, reader *frame.Reader) error {
-	accepted.isMember = hello.MemberName != ""
+	accepted.isMember, accepted.identity.isGateway = hello.MemberName != "", hello.IsGateway
 	if accepted.isMember && !accepted.identity.IsMember {
 		return rejection{api.Status_STATUS_PERMISSION_DENIED,
 			fmt.Errorf("the certificate does not permit messages as member %q", hello.MemberName)}

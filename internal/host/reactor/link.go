@@ -112,7 +112,7 @@ func (s *Server) failLink(target *link, lifetime time.Duration, err error) {
 		s.config.Logger.Info("link failed", "address", target.address, "error", err)
 	}
 	s.updateStats(func(stats *Stats) { stats.LinkFailureCount++ })
-	target.output = nil
+	target.output, target.isAccepted = nil, false // The next connection is dialed.
 	target.redialDelay = min(max(2*target.redialDelay, minRedialDelay), maxRedialDelay)
 	target.redialAt = s.strands[0].now + target.redialDelay
 	if target.channel == host.ChannelMain {

@@ -67,6 +67,8 @@ func TestBothServersReportTheEndOfASharedConnectionAndRedial(t *testing.T) {
 	expectValue(t, dialer.linkFailures, acceptor.address)
 	expectValue(t, acceptor.linkFailures, dialer.address)
 	exchangeMessages(t, acceptor, dialer)
+	// The next shared connection must also end the one that the acceptor has dialed meanwhile.
+	dialer.sendUntil(t, acceptor.address, host.ChannelMain, func() bool { return len(dialer.listConnections()) == 0 })
 }
 
 func TestReturnAddressNeedsAMemberOfTheCluster(t *testing.T) {

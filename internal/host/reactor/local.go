@@ -6,7 +6,7 @@ import (
 	"github.com/epochkv/epochkv/internal/transport"
 )
 
-// ConnectLocally returns a connection to the server that bypasses the kernel. Its handshake, its limits and the queue
+// ConnectLocally returns a connection to the server that bypasses the kernel. Its handshake and the queue
 // of its requests are those of every client.
 func (s *Server) ConnectLocally() net.Conn {
 	dialed, accepted := transport.NewPipe(s.config.Listener.Addr())

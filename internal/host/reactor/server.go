@@ -53,11 +53,14 @@ type Identity struct {
 	MayMonitor bool
 	// CheckValidity, if not nil, returns an error once the certificate has expired or has lost its authority.
 	CheckValidity func() error
+
+	// isGateway is the claim of the connection's Hello.
+	isGateway bool
 }
 
-// getConnectionCost is 0 for an authenticated member, whose gateway must work while clients are at their limit.
+// getConnectionCost is 0 for a member's gateway, which must work while clients are at their limit.
 func (i *Identity) getConnectionCost() int64 {
-	if i.IsMember && i.Name != "" {
+	if i.IsMember && (i.Name != "" || i.isGateway) {
 		return 0
 	}
 	return 1

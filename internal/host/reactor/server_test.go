@@ -110,6 +110,11 @@ func TestClientLimitSparesMembers(t *testing.T) {
 		t.Fatal(err)
 	}
 	dialClient(t, transport.Dialer{}, server.address).expectRejection(t, api.Status_STATUS_OVERLOADED, "limit of 1")
+	gateway := dialClient(t, transport.Dialer{ConnectLocally: func(string) net.Conn { return nil }}, server.address)
+	gateway.send(t, &api.Request{CallId: 1})
+	if response, err := gateway.receive(); err != nil || response.CallId != 1 {
+		t.Fatalf("a gateway got response %v and error %v, expected the answer to call 1", response, err)
+	}
 	startServer(t, anyPort, Config{}).send(server.address, host.ChannelMain, "message")
 	expectValue(t, server.messages, "message")
 }
