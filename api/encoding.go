@@ -23,8 +23,11 @@ func (e *ElementCountError) Error() string {
 // CheckElementCount returns an *ElementCountError if a request's list named field must not have count elements.
 func CheckElementCount(field string, count int) error {
 	limit := MaxBatchRequests
-	if field == "conditions" || field == "operations" {
+	switch field {
+	case "conditions", "operations":
 		limit = MaxTransactionOperations
+	case "partitions", "versions", "other_route_hashes":
+		limit = MaxSubscribedPairs
 	}
 	if count > limit {
 		return &ElementCountError{Field: field, Limit: limit}
@@ -57,7 +60,7 @@ func checkMessage(descriptor protoreflect.MessageDescriptor, encoded []byte, cou
 			return fmt.Errorf("field %s of %s is not a valid %v", field.Name(), descriptor.Name(), field.Kind())
 		}
 		if field.IsList() || field.Message() != nil {
-			counts[field.FullName()]++
+			counts[field.FullName()] += countElements(field, wireType, encoded)
 			if err := CheckElementCount(string(field.Name()), counts[field.FullName()]); err != nil {
 				return err
 			}
@@ -71,6 +74,23 @@ func checkMessage(descriptor protoreflect.MessageDescriptor, encoded []byte, cou
 		encoded = encoded[valueBytes:]
 	}
 	return nil
+}
+
+// countElements returns the number of elements in the valid value of field at the start of encoded.
+// It stops counting a packed list above the highest limit.
+func countElements(field protoreflect.FieldDescriptor, wireType protowire.Type, encoded []byte) (count int) {
+	elementType := getWireType(field.Kind())
+	if wireType == elementType {
+		return 1
+	}
+	for content, _ := protowire.ConsumeBytes(encoded); len(content) > 0 && count <= MaxSubscribedPairs; count++ {
+		elementBytes := protowire.ConsumeFieldValue(field.Number(), elementType, content)
+		if elementBytes < 0 {
+			break // The decoder fails at this element.
+		}
+		content = content[elementBytes:]
+	}
+	return count
 }
 
 func getWireType(kind protoreflect.Kind) protowire.Type {

@@ -4,12 +4,10 @@ import (
 	"testing"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestOversizedPackedListIsRejectedBeforeItIsDecoded(t *testing.T) {
 	const partitionCount = 5_000_000
-	issue := xfail.Mark(t)
 	request := &api.Request{
 		Operation:    api.Operation_OPERATION_SUBSCRIBE,
 		Subscription: &api.Subscription{Positions: []*api.Positions{{Partitions: make([]uint64, partitionCount)}}},
@@ -19,6 +17,6 @@ func TestOversizedPackedListIsRejectedBeforeItIsDecoded(t *testing.T) {
 		t.Fatal(err)
 	}
 	if api.CheckEncoding(request.ProtoReflect().Descriptor(), encoded) == nil {
-		issue.Errorf("CheckEncoding accepts %d partitions in %d bytes, expected an error", partitionCount, len(encoded))
+		t.Errorf("CheckEncoding accepts %d partitions in %d bytes, expected an error", partitionCount, len(encoded))
 	}
 }
