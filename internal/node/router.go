@@ -36,6 +36,7 @@ type router struct {
 	relays      relayTable
 	peerQueries queryLimiter
 	notices     routeNotices
+	budget      routeBudget
 	// lastChanges holds the infos from the last map update that had any news.
 	lastChanges []*wire.PartitionInfo
 	// routeBuffer is empty. The routes beyond its length are reused from one response to the next.
@@ -81,7 +82,9 @@ func (r *router) answerRoutes(source replyAddress, request *api.Request, pause t
 		source: source, callID: request.CallId, hash: request.RouteHash, epoch: request.Epoch,
 		limit: min(max(request.Limit, 1), maxRouteCount), deadline: r.host.Now() + lookupTimeout, pause: pause,
 	}
-	l.otherHashes = slices.Clone(request.OtherRouteHashes[:min(len(request.OtherRouteHashes), maxRouteCount-int(l.limit))])
+	otherCount := r.budget.take(request.Scope, min(len(request.OtherRouteHashes), maxRouteCount-int(l.limit)), r.host.Now())
+	l.otherHashes = slices.Clone(request.OtherRouteHashes[:otherCount])
+	l.limit = 1 + uint32(r.budget.take(request.Scope, int(l.limit)-1, r.host.Now()))
 	slices.Sort(l.otherHashes)
 	hasRoute := r.hasRoute(l.hash)
 	if !hasRoute || r.mayBeStale(routing.Partition(request.Partition), request.Epoch) {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/testing/localcluster"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/transport"
 	"github.com/epochkv/epochkv/internal/transport/frame"
 )
@@ -24,7 +23,6 @@ func TestClientsThatStopReadingLeaveANodeItsReservedDescriptors(t *testing.T) {
 	skipUnlessHeavy(t)
 	// The node keeps 512 descriptors, and needs fewer than half of them here.
 	const openFileLimit, maxDescriptorCount, connectionCount = 2048, 2048 - 256, 920
-	issue := xfail.MarkIntermittent(t)
 	c := startClusterWithConfig(t, localcluster.Config{Layout: onePartitionLayout, Prepare: func(process *localcluster.Process) {
 		process.Command = slices.Concat([]string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, openFileLimit), "sh"}, process.Command)
 	}})
@@ -43,7 +41,7 @@ func TestClientsThatStopReadingLeaveANodeItsReservedDescriptors(t *testing.T) {
 	<-time.After(time.Second)
 	descriptors, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", owner.PID))
 	if check(t, err); len(descriptors) > maxDescriptorCount {
-		issue.Errorf("%d connections took %d of %d descriptors, expected at most %d", connectionCount, len(descriptors), openFileLimit, maxDescriptorCount)
+		t.Errorf("%d connections took %d of %d descriptors, expected at most %d", connectionCount, len(descriptors), openFileLimit, maxDescriptorCount)
 	}
 }
 
@@ -70,7 +68,6 @@ func getStatusCode(t *testing.T, connections *http.Transport, url string) int {
 func TestGatewayServesItsConnectedCallersWhileAllNodesAreFull(t *testing.T) {
 	skipUnlessHeavy(t)
 	const maxConnectionCount = 16
-	issue := xfail.MarkIntermittent(t)
 	c := startClusterWithFlags(t, localcluster.Config{Layout: onePartitionLayout}, localcluster.RoleNode, fmt.Sprint("--max-connections=", maxConnectionCount))
 	c.put("key", "value")
 	check(t, c.client.Close())
@@ -94,6 +91,6 @@ func TestGatewayServesItsConnectedCallersWhileAllNodesAreFull(t *testing.T) {
 	}
 	c.Kill(owner)
 	if status := getStatusCode(t, caller, url); status != http.StatusOK {
-		issue.Errorf("status %d on an established connection after a failover, expected 200", status)
+		t.Errorf("status %d on an established connection after a failover, expected 200", status)
 	}
 }

@@ -8,12 +8,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestDevStartsAgainAfterTheRemovalOfANode(t *testing.T) {
-	issue := xfail.MarkIntermittent(t)
 	parent := t.TempDir()
 	directoryFlag := "--data-dir=" + filepath.Join(parent, "cluster")
 	first, manifest := startDev(t, parent, directoryFlag, "--nodes=4", "--controllers=1", "--partitions=1")
@@ -32,11 +29,7 @@ func TestDevStartsAgainAfterTheRemovalOfANode(t *testing.T) {
 	check(t, second.Start())
 	line, _ := bufio.NewReader(output).ReadString('\n')
 	_ = second.Process.Signal(syscall.SIGINT) // It may have exited.
-	switch err := second.Wait(); {
-	case strings.HasPrefix(line, "ready"):
-	case strings.Contains(errorOutput.String(), "n4 exited during the start"):
-		issue.Errorf("the second start ended with %v: %s", err, &errorOutput)
-	default:
+	if err := second.Wait(); !strings.HasPrefix(line, "ready") {
 		t.Errorf("the second start ended with %v: %s", err, &errorOutput)
 	}
 }

@@ -14,7 +14,6 @@ import (
 func TestFloodOfRouteRequestsDoesNotCostAnotherTenantItsLeases(t *testing.T) {
 	skipUnlessHeavy(t)
 	const ttl, leaseCount, connectionsPerNode = 4 * time.Second, 64, 8
-	issue := xfail.MarkIntermittent(t)
 	c := startSmallCluster(t, 512)
 	flooder := c.issue("flooder", "--role=client", "--write=flood/")
 	var leases []*client.Lease
@@ -35,7 +34,7 @@ func TestFloodOfRouteRequestsDoesNotCostAnotherTenantItsLeases(t *testing.T) {
 	<-time.After(2 * ttl)
 	for _, lease := range leases {
 		if err := lease.Err(); err != nil {
-			issue.Errorf("lease %q ended with %v, expected that it is held", lease.Key(), err)
+			t.Errorf("lease %q ended with %v, expected that it is held", lease.Key(), err)
 			return
 		}
 	}

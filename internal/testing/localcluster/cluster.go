@@ -15,6 +15,7 @@ import (
 
 	"github.com/epochkv/epochkv/internal/admin"
 	"github.com/epochkv/epochkv/internal/security"
+	"github.com/epochkv/epochkv/internal/wire"
 )
 
 const pollInterval = 20 * time.Millisecond
@@ -70,6 +71,8 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	return c, nil
 }
 
+const removalCheckTimeout = 10 * time.Second
+
 func (c *Cluster) start(ctx context.Context) error {
 	if err := c.prepareDirectory(); err != nil {
 		return err
@@ -89,7 +92,7 @@ func (c *Cluster) start(ctx context.Context) error {
 			return err
 		}
 		go func() {
-			if err := c.WaitForExit(ctx, process.ID); ctx.Err() == nil {
+			if err := c.WaitForExit(ctx, process.ID); !c.isRemoved(ctx, process) && ctx.Err() == nil {
 				cancel(errors.Join(fmt.Errorf("%s exited during the start", process.ID), err))
 			}
 		}()
@@ -116,7 +119,27 @@ func (c *Cluster) bootstrapAndWait(ctx context.Context) error {
 	if err := c.waitForControllers(ctx); err != nil {
 		return fmt.Errorf("waiting for every controller member to vote: %w", err)
 	}
+	for _, process := range c.ListProcesses() {
+		if process.Role != RoleController && c.isRemoved(ctx, process) {
+			nodeCount--
+		}
+	}
 	return WaitUntilHealthy(ctx, c.admin, nodeCount)
+}
+
+// isRemoved reports whether the controller confirms within removalCheckTimeout that an earlier run has removed process.
+func (c *Cluster) isRemoved(ctx context.Context, process Process) bool {
+	if !c.hasBeenReady() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, removalCheckTimeout)
+	defer cancel()
+	nodes, err := c.admin.ListNodes(ctx) // It also finds the leader, which then answers DescribeGroup.
+	if err != nil || process.Role != RoleController {
+		return slices.ContainsFunc(nodes, func(node *wire.NodeStatus) bool { return node.Name == process.ID && node.IsRemoved })
+	}
+	group, err := c.admin.DescribeGroup(ctx)
+	return err == nil && !slices.ContainsFunc(group.Members, func(member *wire.GroupMemberStatus) bool { return member.Name == process.ID })
 }
 
 func (c *Cluster) waitForControllers(ctx context.Context) error {
