@@ -7,6 +7,9 @@
  * replies in flight. See journal/controller-old-disk-rule.md.
  *
  * Under SHUTDOWNS=<count>, member 0 can also stop cleanly with a witness. See journal/absent-member.md.
+ * Under SUCCESSIVE, any other member can take the role of member 0 once that has caught up.
+ * Under TWO_EMPTY, a second member loses its disk together with member 0, and takes its role once that has recovered.
+ * Under OLD_MARKER, member 0 leaves a directory with a valid marker, runs on another, and returns.
  */
 
 #ifndef MEMBER_COUNT
@@ -43,6 +46,14 @@
 #define READING_TERMS 1
 #define FENCING 2
 #define STOPPING 3
+#define CONFIRMING_MARKER 4
+
+/* CONFIRMATION_COUNT other members include one of any REPORT_COUNT. */
+#ifdef MUTANT_ONE_CONFIRMATION_FEWER
+#define CONFIRMATION_COUNT (MEMBER_COUNT - REPORT_COUNT - 1)
+#else
+#define CONFIRMATION_COUNT (MEMBER_COUNT - REPORT_COUNT)
+#endif
 
 typedef Member {
 	byte term;
@@ -54,6 +65,16 @@ typedef Member {
 #ifdef SHUTDOWNS
 	byte held_shutdown;	/* the unclaimed shutdown ID in this witness's memory, or 0 */
 	byte sent_shutdown;	/* one that is in flight to it with its present token, or 0 */
+#endif
+#ifdef SUCCESSIVE
+	byte forgotten_term;	/* its highest term while it had the role of member 0 */
+#endif
+#ifdef TWO_EMPTY
+	byte floor;	/* the floor with which it left the role of member 0, until it reaches that */
+	bit is_empty;
+#endif
+#ifdef OLD_MARKER
+	bit knows_later_generation;	/* than that of the directory which member 0 has left */
 #endif
 	bit has_reported	/* in member 0's present round */
 }
@@ -69,6 +90,15 @@ byte shutdown_count, shutdown_id, witness, stored_floor, backup_shutdown_id, bac
 bit has_marker, backup_has_voted;
 #endif
 
+#ifdef TWO_EMPTY
+bit has_lost_disks;
+#endif
+#ifdef OLD_MARKER
+/* The backup is the directory that member 0 has left. */
+bit is_elsewhere, left_has_voted;
+byte left_floor;
+#endif
+
 /* Per term. A set of terms is a bit mask. */
 byte leader_log[MAX_TERM + 1];	/* the terms in the leader's log; 0 if none was elected */
 byte ack_count[MAX_TERM + 1];	/* MAJORITY means committed */
@@ -80,14 +110,48 @@ hidden Member swapped;
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 #ifdef MUTANT_VOTES_AFTER_SHUTDOWN_RECORD
 #define IS_VOTING(m) (m != 0 || phase == VOTING || phase == STOPPING)
+#elif defined(TWO_EMPTY)
+#define IS_VOTING(m) (m != 0 && !members[m].is_empty || m == 0 && phase == VOTING)
 #else
 #define IS_VOTING(m) (m != 0 || phase == VOTING)
 #endif
+#ifdef TWO_EMPTY
+#define FLOOR(m) (m == 0 -> position_floor : members[m].floor)
+#else
 #define FLOOR(m) (m == 0 -> position_floor : 0)
-#define SORT_KEY(m) (members[m].term << 12 | members[m].last_term << 8 | members[m].vote_count << 4 | \
+#endif
+#if defined(TWO_EMPTY) && !defined(MUTANT_COUNTS_SECOND_LOSS)
+#define CAN_REPORT(m) (m != 0 && !members[m].has_reported && !members[m].is_empty && members[m].floor == 0)
+#else
+#define CAN_REPORT(m) (m != 0 && !members[m].has_reported)
+#endif
+#if defined(SUCCESSIVE)
+#define HIGHEST_TERM(m) MAX(members[m].term, members[m].forgotten_term)
+#define VARIANT_KEY(m) members[m].forgotten_term
+#elif defined(TWO_EMPTY)
+#define VARIANT_KEY(m) (members[m].floor << 1 | members[m].is_empty)
+#elif defined(OLD_MARKER)
+#define VARIANT_KEY(m) members[m].knows_later_generation
+#else
+#define VARIANT_KEY(m) 0
+#endif
+/* The forgotten terms of two empty disks are those of earlier members 0, which highest_term_ever covers. */
+#if defined(TWO_EMPTY)
+#define HIGHEST_TERM(m) (members[m].is_empty || members[m].floor != 0 -> MAX(members[m].term, highest_term_ever) : members[m].term)
+#elif !defined(SUCCESSIVE)
+#define HIGHEST_TERM(m) members[m].term
+#endif
+#define SORT_KEY(m) (VARIANT_KEY(m) << 16 | members[m].term << 12 | members[m].last_term << 8 | members[m].vote_count << 4 | \
 	members[m].is_leader << 3 | members[m].has_voted << 2 | members[m].has_vote_of_0 << 1 | members[m].has_reported)
 
 inline copy_member(target, source) {
+#if defined(SUCCESSIVE)
+	target.forgotten_term = source.forgotten_term;
+#elif defined(TWO_EMPTY)
+	target.floor = source.floor; target.is_empty = source.is_empty;
+#elif defined(OLD_MARKER)
+	target.knows_later_generation = source.knows_later_generation;
+#endif
 	target.term = source.term; target.last_term = source.last_term; target.is_leader = source.is_leader;
 	target.vote_count = source.vote_count; target.has_voted = source.has_voted;
 	target.has_vote_of_0 = source.has_vote_of_0; target.has_reported = source.has_reported
@@ -144,7 +208,7 @@ inline start_round(next_phase) {
 inline start_election(m) {
 	count = 0;
 	for (i : 0 .. MEMBER_COUNT - 1) {
-		count = count + ((i == 0 -> highest_term_ever : members[i].term) + PRE_VOTE_GAP > members[m].term)
+		count = count + ((i == 0 -> highest_term_ever : HIGHEST_TERM(i)) + PRE_VOTE_GAP > members[m].term)
 	}
 	if
 	:: count >= MAJORITY ->
@@ -172,6 +236,9 @@ inline accept_append(m, leader_term) {
 	raise_term(m, leader_term);
 	end_candidacy(m);
 	members[m].last_term = leader_term;
+#ifdef TWO_EMPTY
+	members[m].floor = (leader_term >= members[m].floor -> 0 : members[m].floor);
+#endif
 	for (i : 0 .. MEMBER_COUNT - 1) {
 		if
 		:: members[i].is_leader && members[i].term == leader_term && ack_count[leader_term] < MAJORITY &&
@@ -212,7 +279,16 @@ inline report_term(m) {
 	fi
 }
 
+inline announce_generation(m) {
+#ifdef OLD_MARKER
+	members[m].knows_later_generation = is_elsewhere
+#else
+	skip
+#endif
+}
+
 inline report_position(m) {
+	announce_generation(m);
 #if defined(ONE_ROUND)
 	fence_term = MAX(fence_term, members[m].term);
 #elif !defined(MUTANT_NO_FENCE)
@@ -283,6 +359,18 @@ inline restart_with_intact_disk(keeps_marker) {
 
 /* Every probe of a recovery consumes the ID that m holds, and invalidates those in flight. */
 inline answer_claim(m) {
+#ifdef OLD_MARKER
+	if
+	:: has_marker && members[m].knows_later_generation -> clear_shutdown_record()
+	:: else
+	fi;
+#ifndef MUTANT_CLAIM_KEEPS_GENERATION
+	if
+	:: witness != 0 && !has_marker -> announce_generation(m)
+	:: else
+	fi;
+#endif
+#endif
 	if
 	:: m == witness && (has_marker || HOLDS_SHUTDOWN(m)) -> resume_voting()
 	:: else -> report_term(m)
@@ -293,6 +381,61 @@ inline answer_claim(m) {
 #ifndef MUTANT_WITNESS_KEEPS_TOKEN
 	members[m].sent_shutdown = 0
 #endif
+}
+
+/* ---- Other members than 0 that lose data ---- */
+
+/* Which votes and acknowledgements were those of member 0 is forgotten, which can only let more of them count. */
+inline swap_with_member_0(m) {
+	copy_member(swapped, members[0]); copy_member(members[0], members[m]); copy_member(members[m], swapped);
+	for (i : 0 .. MEMBER_COUNT - 1) { members[i].has_vote_of_0 = 0 }
+	terms_acked_by_0 = 0; position_floor = 0
+}
+
+inline pass_role(m) {
+	members[0].forgotten_term = (highest_term_ever > members[0].term -> highest_term_ever : 0);
+	highest_term_ever = HIGHEST_TERM(m); members[m].forgotten_term = 0;
+	swap_with_member_0(m)
+}
+
+inline lose_two_disks(m) {
+	has_lost_disks = 1; highest_term_ever = MAX(highest_term_ever, members[m].term);
+	step_down(m); members[m].term = 0; members[m].last_term = 0; members[m].has_voted = 0; members[m].is_empty = 1;
+	restart_member_0(0, 0)
+}
+
+inline recover_second_member(m) {
+	members[0].floor = (members[0].last_term < position_floor -> position_floor : 0); members[m].is_empty = 0;
+	swap_with_member_0(m);
+	restart_member_0(0, 0)
+}
+
+/* ---- A directory to which member 0 returns ---- */
+
+inline leave_directory() {
+	take_backup(); left_has_voted = members[0].has_voted; left_floor = position_floor; is_elsewhere = 1;
+	for (i : 1 .. MEMBER_COUNT - 1) { members[i].knows_later_generation = 0 }
+	restore_backup()
+}
+
+inline return_to_directory() {
+	restore_backup(); is_elsewhere = 0;
+	members[0].has_voted = left_has_voted;
+#ifdef SHUTDOWNS
+	if
+	:: witness != 0 -> has_marker = 1
+	:: else -> position_floor = left_floor; start_round(CONFIRMING_MARKER)
+	fi
+#else
+	position_floor = left_floor; start_round(CONFIRMING_MARKER)
+#endif
+}
+
+inline confirm_marker(m) {
+	if
+	:: members[m].knows_later_generation -> restore_backup()
+	:: else -> members[m].has_reported = 1; report_count++
+	fi
 }
 
 /* Every leader has the entries that any earlier term committed. */
@@ -314,6 +457,8 @@ inline check_leader_completeness() {
 	members[candidate].last_term >= MAX(members[voter].last_term, FLOOR(voter)))
 #define CAN_ACCEPT(m, t) (t <= MAX_TERM && IS_VOTING(m) && leader_log[t] != 0 && \
 	members[m].term <= t && members[m].last_term < t)
+/* Any log that has existed stands for every backup. */
+#define ROLL_BACK(t) STEP(_pid == 0 && t <= MAX_TERM && t <= highest_term_ever && leader_log[t] != 0, restart_member_0(t, t))
 #define VOTE(candidate) STEP(CAN_VOTE(_pid, candidate), grant_vote(_pid, candidate))
 #define APPEND(t) STEP(CAN_ACCEPT(_pid, t), accept_append(_pid, t))
 
@@ -332,10 +477,25 @@ active [MEMBER_COUNT] proctype run_member() {
 	:: STEP(_pid == 0 && witness != 0, restart_with_intact_disk(false))
 	:: STEP(_pid != 0 && phase == READING_TERMS && !members[_pid].has_reported, answer_claim(_pid))
 #else
-	:: STEP(_pid != 0 && phase == READING_TERMS && !members[_pid].has_reported, report_term(_pid))
+	:: STEP(phase == READING_TERMS && CAN_REPORT(_pid), report_term(_pid))
 #endif
-	:: STEP(_pid != 0 && phase == FENCING && !members[_pid].has_reported && fence_term <= MAX_TERM + 1, report_position(_pid))
+	:: STEP(phase == FENCING && CAN_REPORT(_pid) && fence_term <= MAX_TERM + 1, report_position(_pid))
+#ifdef TWO_EMPTY
+	:: STEP(_pid != 0 && !has_lost_disks, lose_two_disks(_pid))
+	:: STEP(members[_pid].is_empty && phase == VOTING, recover_second_member(_pid))
+#else
 	:: STEP(_pid == 0, restart_member_0(0, 0))
+#endif
+#ifdef SUCCESSIVE
+	:: STEP(_pid != 0 && phase == VOTING && members[0].last_term >= position_floor, pass_role(_pid))
+	:: ROLL_BACK(1) :: ROLL_BACK(2) :: ROLL_BACK(3) :: ROLL_BACK(4)
+#endif
+#ifdef OLD_MARKER
+	:: STEP(_pid == 0 && !is_elsewhere && (phase == VOTING || phase == STOPPING), leave_directory())
+	:: STEP(_pid == 0 && is_elsewhere, return_to_directory())
+	:: STEP(_pid != 0 && phase == CONFIRMING_MARKER && !members[_pid].has_reported, confirm_marker(_pid))
+	:: STEP(_pid == 0 && phase == CONFIRMING_MARKER && report_count >= CONFIRMATION_COUNT, fence_term = 0; start_round(VOTING))
+#endif
 #ifdef OLD_DISK
 	:: STEP(_pid == 0, take_backup())
 	:: STEP(_pid == 0, restore_backup())

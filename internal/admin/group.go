@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -95,18 +96,35 @@ func (c *Client) declareControllerLost(ctx context.Context, group *wire.GroupSta
 				lost.Name, member.Address)
 		}
 	}
-	request := &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_DECLARE_LOST, Name: lost.Name, MemberId: lost.Id}
-	for _, member := range group.Members {
-		if member == lost {
-			continue
+	// Only the leader hears every member, so it goes first.
+	survivors := slices.DeleteFunc(slices.Clone(group.Members), func(member *wire.GroupMemberStatus) bool { return member == lost })
+	if index := slices.IndexFunc(survivors, func(member *wire.GroupMemberStatus) bool { return member.Name == group.Leader }); index > 0 {
+		survivors[0], survivors[index] = survivors[index], survivors[0]
+	}
+	// A declaration cannot be undone, so every survivor checks it before any stores it.
+	for _, operation := range []wire.GroupOperation{wire.GroupOperation_GROUP_OPERATION_CHECK_LOSS, wire.GroupOperation_GROUP_OPERATION_DECLARE_LOST} {
+		request := &wire.GroupRequest{Operation: operation, Name: lost.Name, MemberId: lost.Id}
+		for _, member := range survivors {
+			if err := c.sendLossRequest(ctx, member, member.Name == group.Leader, request, wait); err != nil {
+				return fmt.Errorf("controller %q: %w", member.Name, err)
+			}
 		}
-		_, err := c.callGroupMember(ctx, member.Address, request)
-		if _, isRejected := errors.AsType[*RejectedError](err); isRejected || (err != nil && ctx.Err() != nil) {
-			return fmt.Errorf("controller %q: %w", member.Name, err)
-		}
-		if err != nil && wait.OnProgress != nil {
-			wait.OnProgress(fmt.Sprintf("skipping controller %s: %v", member.Name, err))
-		}
+	}
+	return nil
+}
+
+// sendLossRequest sends CHECK_LOSS or DECLARE_LOST to member, and skips a follower that does not answer.
+func (c *Client) sendLossRequest(ctx context.Context, member *wire.GroupMemberStatus, isLeader bool, request *wire.GroupRequest, wait Wait) error {
+	_, err := c.callGroupMember(ctx, member.Address, request)
+	_, isRejected := errors.AsType[*RejectedError](err)
+	isCheck := request.Operation == wire.GroupOperation_GROUP_OPERATION_CHECK_LOSS
+	switch {
+	case isRejected && isCheck && strings.Contains(err.Error(), "unknown group operation"):
+		return nil // A leader of an earlier release checks only when it stores.
+	case err == nil || isRejected || isLeader || ctx.Err() != nil:
+		return err
+	case !isCheck && wait.OnProgress != nil:
+		wait.OnProgress(fmt.Sprintf("skipping controller %s: %v", member.Name, err))
 	}
 	return nil
 }

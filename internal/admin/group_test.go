@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -18,5 +19,21 @@ func TestControllerAtAnotherMembersAddressIsNotDeclaredLost(t *testing.T) {
 	err := New(Config{}).declareControllerLost(t.Context(), group, group.Members[0], Wait{})
 	if err == nil || !strings.Contains(err.Error(), `"c1" answers at `+group.Members[1].Address) {
 		t.Errorf("error %v, expected one that names the address at which c1 answers", err)
+	}
+}
+
+func TestFollowerStoresNoDeclarationThatTheLeaderRejects(t *testing.T) {
+	description := newResponse(t, &wire.AdminReply{Group: &wire.GroupReply{IsComplete: true, Status: &wire.GroupStatus{}}})
+	newRejection := func(reason string) *api.Response {
+		return &api.Response{CallId: description.CallId, Status: api.Status_STATUS_INVALID, Message: reason}
+	}
+	group := &wire.GroupStatus{ClusterId: 7, Leader: "c2", Members: []*wire.GroupMemberStatus{
+		{Name: "c1", Address: startServer(t, description, newRejection("the follower was asked"))},
+		{Name: "c2", Address: startServer(t, description, newRejection("the leader objects"))},
+		{Name: "c3", Address: startServer(t, description)},
+	}}
+	err := New(Config{}).declareControllerLost(t.Context(), group, group.Members[2], Wait{})
+	if err == nil || !strings.Contains(err.Error(), "the leader objects") {
+		t.Errorf("error %v, expected the leader's rejection before any call to the follower", err)
 	}
 }

@@ -33,7 +33,12 @@ func ListProblems(status *wire.ClusterStatus, group *wire.GroupStatus) []*wire.P
 		problems = append(problems, describeMissingLeader(group))
 	}
 	for _, member := range group.GetMembers() {
-		if member.State == "unreachable" || member.State == "lost" {
+		if member.State == "lost" {
+			problems = append(problems, &wire.Problem{
+				Code: "controller_down", Description: fmt.Sprintf("controller %s is lost", member.Name),
+				Remedy: fmt.Sprintf("finish `epochkv controller remove %s`, with --lost unless it runs, and add a member", member.Name),
+			})
+		} else if member.State == "unreachable" {
 			problems = append(problems, &wire.Problem{
 				Code: "controller_down", Description: fmt.Sprintf("controller %s is %s", member.Name, member.State),
 				Remedy: fmt.Sprintf("start it, or replace it with `epochkv controller remove %s` and `epochkv controller add`", member.Name),

@@ -126,6 +126,8 @@ func (m *Member) runGroupOperation(request *wire.GroupRequest) (waitingFor strin
 		return "", nil
 	case operation == wire.GroupOperation_GROUP_OPERATION_DECLARE_LOST:
 		return m.declareLost(request.Name, request.MemberId)
+	case operation == wire.GroupOperation_GROUP_OPERATION_CHECK_LOSS:
+		return m.checkLoss(request.Name, request.MemberId)
 	case !m.view.isLeader:
 		return "", redirectError{m.getLeaderAddress()}
 	case operation == wire.GroupOperation_GROUP_OPERATION_ADD:

@@ -118,6 +118,7 @@ func (m *Member) joinCluster(replies []*wire.ProbeReply) error {
 // enterCluster starts a member with an empty data directory at the genesis. It may have had a disk before, so it recovers.
 func (m *Member) enterCluster(genesis *wire.Genesis, id uint64) {
 	m.store.state.Membership = &wire.Membership{Genesis: genesis, Id: id, Name: m.config.Name}
+	m.store.state.HasLostData = true
 	m.store.saveState()
 	assertSuccess(m.restoreCommittedState(nil))
 	m.discovery.isFinished = true

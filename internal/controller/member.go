@@ -19,7 +19,7 @@ import (
 const shutdownTimeout = time.Second
 
 // Member is a host.Process. It passes through three stages: it belongs to no cluster (machine is nil),
-// it recovers (node is nil), and it takes part in Raft. A start with a valid marker skips the first two.
+// it recovers (node is nil), and it takes part in Raft. A start with a valid marker skips the first, and shortens the second.
 type Member struct {
 	config Config
 	host   host.Host
@@ -42,6 +42,8 @@ type Member struct {
 	// announcedCommit is the highest commit of which another member has told this one.
 	// removalCommit is the highest that it knew when it learned of its removal, or nil before that.
 	announcedCommit, removalCommit *wire.RaftPosition
+	// announcedGeneration is the highest generation of this member of which another has told it.
+	announcedGeneration uint64
 	// recovery is the round in progress, or nil.
 	recovery *probeRound
 	// handshake is nil until a stopping member has finished its other work.
@@ -108,15 +110,15 @@ func (m *Member) resume(content diskContent) error {
 		}
 		m.logger.Warn("the data directory is damaged; the other members will repair it", "damage", content.damage)
 	}
+	if state := m.store.state; state.IsRecovering && state.Shutdown != nil {
+		m.raiseGeneration() // The witness stores it before it answers the claim.
+	}
 	if err := m.store.recordStart(); err != nil {
 		return err
 	}
-	if m.store.state.IsRecovering || m.store.state.Shutdown != nil {
-		m.startRecovery()
-	} else {
-		m.startRaft()
-		// Two members that have just restarted could otherwise depose a working leader before its next heartbeat.
-		m.scheduleCampaign(2 * heartbeatTicks)
+	m.startRecovery()
+	if m.isConfirmingMarker() {
+		m.advanceRecovery() // A sole member asks nobody.
 	}
 	return nil
 }

@@ -69,6 +69,10 @@ func (m *Member) removeMember(name string) (waitingFor string, err error) {
 	if member == nil {
 		return "", nil
 	}
+	// A rejection would not stop the commit.
+	if slices.ContainsFunc(m.listPendingGroups(), func(group *wire.Group) bool { return isRemoved(group, member.Id) }) {
+		return waitingForCommit, nil
+	}
 	group := m.group.CloneVT()
 	group.Members = slices.DeleteFunc(group.Members, func(other *wire.GroupMember) bool { return other.Id == member.Id })
 	if !member.IsLearner {
@@ -91,7 +95,7 @@ func (m *Member) checkRemainingVoters(removedName string, voters []*wire.GroupMe
 	}
 	var inactive []string
 	for _, voter := range voters {
-		if !m.peers.isActive(voter.Id) {
+		if !m.peers.isActive(voter.Id) || m.isDeclaredLost(voter.Id) {
 			inactive = append(inactive, voter.Name)
 		}
 	}
@@ -134,20 +138,10 @@ func (m *Member) proposeGroup(changeType raftpb.ConfChangeType, id uint64, group
 
 // declareLost makes this member ignore another for good, and waives that member's reply in a recovery.
 func (m *Member) declareLost(name string, id uint64) (waitingFor string, err error) {
-	member := findMemberByName(m.newestGroup, name)
-	if member == nil {
-		return "", nil
+	if waitingFor, err := m.checkLoss(name, id); waitingFor != "" || err != nil {
+		return waitingFor, err
 	}
-	if id != 0 && id < member.Id {
-		return "", fmt.Errorf("controller %q has been replaced since the request was made: its ID is %d, not %d", name, member.Id, id)
-	}
-	if !m.peers.isLost(member.Id) {
-		if err := m.checkLoss(member); err != nil {
-			return "", err
-		}
-		if m.peers.wasHeardWithin(member.Id, lostSilence) {
-			return fmt.Sprintf("controller %q to be silent for %v", name, lostSilence), nil
-		}
+	if member := findMemberByName(m.newestGroup, name); member != nil && !m.peers.isLost(member.Id) {
 		m.logger.Warn("a controller member is declared lost", "member", name)
 		m.store.state.LostIds = append(m.store.state.LostIds, member.Id)
 		m.unsavedLossCount++
@@ -159,17 +153,57 @@ func (m *Member) declareLost(name string, id uint64) (waitingFor string, err err
 	return "", nil
 }
 
-func (m *Member) checkLoss(member *wire.GroupMember) error {
-	if member.Id == m.getID() {
-		return fmt.Errorf("controller %q cannot declare itself lost", member.Name)
+// checkLoss returns neither result if this member may declare the member name lost, or has no need to.
+func (m *Member) checkLoss(name string, id uint64) (waitingFor string, err error) {
+	member := findMemberByName(m.newestGroup, name)
+	switch {
+	case member == nil:
+		return "", nil
+	case id != 0 && id < member.Id:
+		return "", fmt.Errorf("controller %q has been replaced since the request was made: its ID is %d, not %d", name, member.Id, id)
+	case m.peers.isLost(member.Id):
+		return "", nil
+	case member.Id == m.getID():
+		return "", fmt.Errorf("controller %q cannot declare itself lost", name)
 	}
-	voters := listVoters(m.newestGroup)
-	survivors := slices.DeleteFunc(slices.Clone(voters), func(voter *wire.GroupMember) bool { return voter.Id == member.Id || m.peers.isLost(voter.Id) })
-	if len(survivors) < getMajority(len(voters)) {
-		return fmt.Errorf("without controller %q only %d of %d voting members remain, which is no majority: "+
-			"start it again, with an empty data directory if need be", member.Name, len(survivors), len(voters))
+	pendingGroups := m.listPendingGroups()
+	for _, group := range slices.Concat([]*wire.Group{m.newestGroup}, pendingGroups) {
+		if err := m.checkSurvivors(member, group); err != nil && group.Version >= m.newestGroup.Version {
+			return "", err
+		}
 	}
-	return nil
+	switch {
+	case m.view.isLeader && m.proposedGroupVersion > m.group.Version && len(pendingGroups) == 0:
+		return "the proposed group change to become durable", nil
+	case m.peers.wasHeardWithin(member.Id, lostSilence):
+		return fmt.Sprintf("controller %q to be silent for %v", name, lostSilence), nil
+	default:
+		return "", nil
+	}
+}
+
+// checkSurvivors returns an error unless group, which may be pending, keeps a majority without lost.
+func (m *Member) checkSurvivors(lost *wire.GroupMember, group *wire.Group) error {
+	voters := listVoters(group)
+	survivors := slices.DeleteFunc(slices.Clone(voters), func(voter *wire.GroupMember) bool { return voter.Id == lost.Id || m.isDeclaredLost(voter.Id) })
+	if len(survivors) >= getMajority(len(voters)) {
+		return nil
+	}
+	condition := ""
+	if group != m.newestGroup {
+		condition = " after the change of the group that is in progress"
+	}
+	return fmt.Errorf("without controller %q only %d of %d voting members remain%s, which is no majority: "+
+		"start it again, with an empty data directory if need be", lost.Name, len(survivors), len(voters), condition)
+}
+
+// isDeclaredLost reports whether this member or another is known to ignore the member id.
+// A declaration that was interrupted can be stored on only some members.
+func (m *Member) isDeclaredLost(id uint64) bool {
+	return m.peers.isLost(id) || slices.ContainsFunc(m.newestGroup.GetMembers(), func(member *wire.GroupMember) bool {
+		peer := m.peers.find(member.Id)
+		return peer != nil && !m.peers.isLost(member.Id) && slices.Contains(peer.lostIDs, id)
+	})
 }
 
 // getMatchIndexes returns, on a leader, the last index that is known to be durable on each member.

@@ -33,6 +33,7 @@ func (m *Member) send(address string, channel host.Channel, message *wire.Consen
 	}
 	message.From, message.Committed = m.getID(), m.getKnownCommit()
 	message.MaxClusterVersion = uint32(ids.MaxClusterVersion)
+	message.Generations, message.LostIds = m.store.state.Generations, m.store.state.LostIds
 	m.host.Send(address, channel, &wire.Envelope{
 		ClusterId: m.GetClusterID(), ReplyAddress: m.config.Address, Consensus: mustSucceed(message.MarshalVT()),
 	})
@@ -89,6 +90,7 @@ func (m *Member) handleConsensus(envelope *wire.Envelope) error {
 func (m *Member) handlePeerMessage(address string, message *wire.ConsensusMessage) error {
 	peer := m.peers.recordMessage(address, message)
 	m.announcedCommit = getHigherPosition(m.announcedCommit, message.Committed)
+	m.learnGenerations(message.Generations)
 	switch {
 	case message.Probe != nil:
 		peer.isRecovering = message.Probe.IsRecovering

@@ -23,6 +23,8 @@ type peerState struct {
 	// stableAt is the time from which a failure of the member postpones planned changes.
 	stableAt time.Duration
 	witness  witnessState
+	// lostIDs are the members that it ignored at its last message.
+	lostIDs []uint64
 	// maxVersion is the highest cluster version that the member supported in its last message.
 	maxVersion ids.ClusterVersion
 }
@@ -46,7 +48,7 @@ func (t *peerTable) recordMessage(address string, message *wire.ConsensusMessage
 		t.byID[message.From] = peer
 	}
 	peer.address, peer.heardAt, peer.knownCommit = address, t.clock.Now(), message.Committed
-	peer.maxVersion = ids.ClusterVersion(message.MaxClusterVersion)
+	peer.maxVersion, peer.lostIDs = ids.ClusterVersion(message.MaxClusterVersion), message.LostIds
 	return peer
 }
 

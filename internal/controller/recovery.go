@@ -38,7 +38,7 @@ type probeRound struct {
 }
 
 func (m *Member) startRecovery() {
-	if state := m.store.state; state.Shutdown == nil || state.IsRecovering {
+	if m.store.state.IsRecovering {
 		m.logger.Info("no valid marker proves that the data directory is current; asking the other members")
 	}
 	m.startProbeRound(0)
@@ -100,7 +100,7 @@ func (m *Member) sendProbeReply(address string, round uint64) {
 
 func (m *Member) buildProbeReply(round uint64) *wire.ProbeReply {
 	state := m.store.state
-	reply := &wire.ProbeReply{Round: round, Membership: state.Membership, Group: m.newestGroup, LostIds: state.LostIds}
+	reply := &wire.ProbeReply{Round: round, Membership: state.Membership, Group: m.newestGroup, LostIds: state.LostIds, HasLostData: state.HasLostData}
 	if m.machine == nil {
 		reply.Membership, reply.PendingGroups = &wire.Membership{Name: m.config.Name}, []*wire.Group{newInitialGroup(m.config.Peers)}
 	} else {
@@ -161,24 +161,37 @@ func (m *Member) listAwaitedMembers() []string {
 		voters, replyCount := listVoters(group), 0
 		var silent []string
 		for _, voter := range voters {
-			if m.recovery.replies[voter.Id] != nil {
-				replyCount++
+			if reply := m.recovery.replies[voter.Id]; reply != nil {
+				if !m.isSecondLoss(reply) {
+					replyCount++
+				}
 			} else if voter.Id != m.getID() && !m.peers.isLost(voter.Id) {
 				silent = append(silent, voter.Name)
 			}
 		}
-		if replyCount < getMajority(len(voters)) && len(silent) > 0 {
+		neededCount := getMajority(len(voters))
+		if m.isConfirmingMarker() {
+			neededCount = m.countMarkerConfirmations(voters)
+		}
+		if replyCount < neededCount && len(silent) > 0 {
 			return silent
 		}
 	}
 	// A disk from the time when the member was alone does not know the members that were added since.
-	if len(m.recovery.replies) == 0 {
+	if len(m.recovery.replies) == 0 && !m.isConfirmingMarker() {
 		return m.config.listOtherAddresses()
 	}
 	return nil
 }
 
+// isSecondLoss reports whether this member and the sender of reply have both lost data. They can have been in one majority,
+// so the reply does not help to intersect it.
+func (m *Member) isSecondLoss(reply *wire.ProbeReply) bool {
+	return m.store.state.HasLostData && reply.HasLostData && !m.isConfirmingMarker()
+}
+
 func (m *Member) advanceRecovery() {
+	m.voidSupersededMarker()
 	if m.removalCommit == nil && m.canResumeAfterShutdown() {
 		m.resumeAfterShutdown()
 		return
@@ -187,7 +200,12 @@ func (m *Member) advanceRecovery() {
 	if m.removalCommit != nil || len(m.listAwaitedMembers()) > 0 {
 		return
 	}
+	if m.isConfirmingMarker() {
+		m.resumeWithMarker()
+		return
+	}
 	if round.probe.FenceTerm == 0 {
+		m.raiseGeneration()
 		m.startProbeRound(max(round.highestTerm, m.getTerm()) + 1)
 		m.tickRecovery()
 		return
@@ -218,9 +236,13 @@ func (m *Member) computeFloor() *wire.RaftPosition {
 			continue
 		}
 		voters := listVoters(group)
-		var positions []*wire.RaftPosition
+		var positions, incompletePositions []*wire.RaftPosition
 		for _, voter := range voters {
-			if reply := m.recovery.replies[voter.Id]; reply != nil {
+			switch reply := m.recovery.replies[voter.Id]; {
+			case reply == nil:
+			case m.isSecondLoss(reply):
+				incompletePositions = append(incompletePositions, reply.Last)
+			default:
 				positions = append(positions, reply.Last)
 			}
 		}
@@ -230,13 +252,16 @@ func (m *Member) computeFloor() *wire.RaftPosition {
 			// Entries after a change can have committed under the group before it. A majority intersects that group's majorities too.
 			neededCount = getMajority(len(voters))
 		}
-		floor = slices.MaxFunc(append(positions[:min(neededCount, len(positions))], floor), comparePositions)
+		if len(positions) >= neededCount {
+			positions, incompletePositions = positions[:neededCount], nil
+		}
+		floor = slices.MaxFunc(append(slices.Concat(positions, incompletePositions), floor), comparePositions)
 	}
 	return floor
 }
 
 func (m *Member) clearFloorIfReached() {
 	if state := m.store.state; m.node != nil && !isBelow(m.store.getLastPosition(), state.Floor) {
-		state.Floor, m.recovery = nil, nil
+		state.Floor, state.HasLostData, m.recovery = nil, false, nil
 	}
 }

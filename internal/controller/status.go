@@ -95,7 +95,7 @@ func (m *Member) GetGroupStatus() *wire.GroupStatus {
 func (m *Member) describeState(member *wire.GroupMember) string {
 	wasHeard := m.peers.wasHeardWithin(member.Id, electionTicks*host.TickInterval)
 	switch {
-	case m.peers.isLost(member.Id):
+	case m.isDeclaredLost(member.Id):
 		return "lost"
 	case member.Id == m.view.leaderID:
 		return "leader"
@@ -119,6 +119,8 @@ func (m *Member) describeWait() string {
 		return ""
 	case m.isStopping:
 		return "its exit"
+	case m.machine != nil && m.isConfirmingMarker():
+		return "an answer from enough of " + formatList(m.listAwaitedMembers()) + " to form a majority"
 	case m.store.state.Shutdown != nil && !m.store.state.IsRecovering:
 		return "a report from " + formatList(m.listAwaitedMembers()) +
 			", because it shut down while a voter was absent" + lostMemberRemedy

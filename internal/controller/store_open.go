@@ -55,7 +55,7 @@ func openStore(config Config, h host.Host, onFailure func(error)) (*store, diskC
 	}
 	if content.damage != "" {
 		// The record would vouch for what is missing.
-		s.state.Shutdown = nil
+		s.state.Shutdown, s.state.HasLostData = nil, true
 	}
 	s.state.Incarnation = config.Nonce
 	return s, content, nil

@@ -37,6 +37,8 @@ const (
 	GroupOperation_GROUP_OPERATION_DECLARE_LOST GroupOperation = 4
 	// LIST is like DESCRIBE, but a member that belongs to no cluster makes the caller ask another.
 	GroupOperation_GROUP_OPERATION_LIST GroupOperation = 5
+	// CHECK_LOSS is answered as DECLARE_LOST would be, but changes nothing.
+	GroupOperation_GROUP_OPERATION_CHECK_LOSS GroupOperation = 6
 )
 
 // Enum value maps for GroupOperation.
@@ -48,6 +50,7 @@ var (
 		3: "GROUP_OPERATION_REMOVE",
 		4: "GROUP_OPERATION_DECLARE_LOST",
 		5: "GROUP_OPERATION_LIST",
+		6: "GROUP_OPERATION_CHECK_LOSS",
 	}
 	GroupOperation_value = map[string]int32{
 		"GROUP_OPERATION_DESCRIBE":     0,
@@ -56,6 +59,7 @@ var (
 		"GROUP_OPERATION_REMOVE":       3,
 		"GROUP_OPERATION_DECLARE_LOST": 4,
 		"GROUP_OPERATION_LIST":         5,
+		"GROUP_OPERATION_CHECK_LOSS":   6,
 	}
 )
 
@@ -440,8 +444,11 @@ type ConsensusMessage struct {
 	Committed *RaftPosition `protobuf:"bytes,5,opt,name=committed,proto3" json:"committed,omitempty"`
 	// max_cluster_version is the highest cluster version that the sender supports. 0 stands for 1.
 	MaxClusterVersion uint32 `protobuf:"varint,6,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// generations and lost_ids are those of the sender's ControllerState.
+	Generations   []*MemberGeneration `protobuf:"bytes,7,rep,name=generations,proto3" json:"generations,omitempty"`
+	LostIds       []uint64            `protobuf:"varint,8,rep,packed,name=lost_ids,json=lostIds,proto3" json:"lost_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConsensusMessage) Reset() {
@@ -516,6 +523,73 @@ func (x *ConsensusMessage) GetMaxClusterVersion() uint32 {
 	return 0
 }
 
+func (x *ConsensusMessage) GetGenerations() []*MemberGeneration {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
+func (x *ConsensusMessage) GetLostIds() []uint64 {
+	if x != nil {
+		return x.LostIds
+	}
+	return nil
+}
+
+// MemberGeneration counts the starts of a member that no marker vouched for.
+type MemberGeneration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberGeneration) Reset() {
+	*x = MemberGeneration{}
+	mi := &file_internal_wire_consensus_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberGeneration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberGeneration) ProtoMessage() {}
+
+func (x *MemberGeneration) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_consensus_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberGeneration.ProtoReflect.Descriptor instead.
+func (*MemberGeneration) Descriptor() ([]byte, []int) {
+	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *MemberGeneration) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *MemberGeneration) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // Probe asks for a member's durable state.
 type Probe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -535,7 +609,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_wire_consensus_proto_msgTypes[6]
+	mi := &file_internal_wire_consensus_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +621,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_consensus_proto_msgTypes[6]
+	mi := &file_internal_wire_consensus_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +634,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Probe) GetRound() uint64 {
@@ -621,14 +695,16 @@ type ProbeReply struct {
 	// witness_token, if not 0, offers to be the witness of the prober's shutdown.
 	WitnessToken uint64 `protobuf:"fixed64,8,opt,name=witness_token,json=witnessToken,proto3" json:"witness_token,omitempty"`
 	// shutdown_id is the ID that this round has stored or claimed, or 0.
-	ShutdownId    uint64 `protobuf:"fixed64,9,opt,name=shutdown_id,json=shutdownId,proto3" json:"shutdown_id,omitempty"`
+	ShutdownId uint64 `protobuf:"fixed64,9,opt,name=shutdown_id,json=shutdownId,proto3" json:"shutdown_id,omitempty"`
+	// has_lost_data is as in ControllerState.
+	HasLostData   bool `protobuf:"varint,10,opt,name=has_lost_data,json=hasLostData,proto3" json:"has_lost_data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProbeReply) Reset() {
 	*x = ProbeReply{}
-	mi := &file_internal_wire_consensus_proto_msgTypes[7]
+	mi := &file_internal_wire_consensus_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +716,7 @@ func (x *ProbeReply) String() string {
 func (*ProbeReply) ProtoMessage() {}
 
 func (x *ProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_consensus_proto_msgTypes[7]
+	mi := &file_internal_wire_consensus_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +729,7 @@ func (x *ProbeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
 func (*ProbeReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProbeReply) GetRound() uint64 {
@@ -719,6 +795,13 @@ func (x *ProbeReply) GetShutdownId() uint64 {
 	return 0
 }
 
+func (x *ProbeReply) GetHasLostData() bool {
+	if x != nil {
+		return x.HasLostData
+	}
+	return false
+}
+
 // ControllerState is a member's durable state apart from its entries. Every log record holds all of it.
 type ControllerState struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -738,14 +821,18 @@ type ControllerState struct {
 	Floor   *RaftPosition `protobuf:"bytes,9,opt,name=floor,proto3" json:"floor,omitempty"`
 	LostIds []uint64      `protobuf:"varint,10,rep,packed,name=lost_ids,json=lostIds,proto3" json:"lost_ids,omitempty"`
 	// shutdown is set from a clean shutdown with a witness until the member takes part in Raft again.
-	Shutdown      *ShutdownRecord `protobuf:"bytes,11,opt,name=shutdown,proto3" json:"shutdown,omitempty"`
+	Shutdown *ShutdownRecord `protobuf:"bytes,11,opt,name=shutdown,proto3" json:"shutdown,omitempty"`
+	// generations has this directory's own, and the highest known of each other member.
+	Generations []*MemberGeneration `protobuf:"bytes,12,rep,name=generations,proto3" json:"generations,omitempty"`
+	// has_lost_data is set from a start with an empty or damaged directory until the log has reached its floor.
+	HasLostData   bool `protobuf:"varint,13,opt,name=has_lost_data,json=hasLostData,proto3" json:"has_lost_data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControllerState) Reset() {
 	*x = ControllerState{}
-	mi := &file_internal_wire_consensus_proto_msgTypes[8]
+	mi := &file_internal_wire_consensus_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +844,7 @@ func (x *ControllerState) String() string {
 func (*ControllerState) ProtoMessage() {}
 
 func (x *ControllerState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_consensus_proto_msgTypes[8]
+	mi := &file_internal_wire_consensus_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +857,7 @@ func (x *ControllerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerState.ProtoReflect.Descriptor instead.
 func (*ControllerState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ControllerState) GetMembership() *Membership {
@@ -850,6 +937,20 @@ func (x *ControllerState) GetShutdown() *ShutdownRecord {
 	return nil
 }
 
+func (x *ControllerState) GetGenerations() []*MemberGeneration {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
+func (x *ControllerState) GetHasLostData() bool {
+	if x != nil {
+		return x.HasLostData
+	}
+	return false
+}
+
 // ShutdownRecord follows every vote and acknowledgement in the log. While it is set, the member gives no further one.
 type ShutdownRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -862,7 +963,7 @@ type ShutdownRecord struct {
 
 func (x *ShutdownRecord) Reset() {
 	*x = ShutdownRecord{}
-	mi := &file_internal_wire_consensus_proto_msgTypes[9]
+	mi := &file_internal_wire_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +975,7 @@ func (x *ShutdownRecord) String() string {
 func (*ShutdownRecord) ProtoMessage() {}
 
 func (x *ShutdownRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_consensus_proto_msgTypes[9]
+	mi := &file_internal_wire_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +988,7 @@ func (x *ShutdownRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutdownRecord.ProtoReflect.Descriptor instead.
 func (*ShutdownRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShutdownRecord) GetId() uint64 {
@@ -917,7 +1018,7 @@ type ControllerRecord struct {
 
 func (x *ControllerRecord) Reset() {
 	*x = ControllerRecord{}
-	mi := &file_internal_wire_consensus_proto_msgTypes[10]
+	mi := &file_internal_wire_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1030,7 @@ func (x *ControllerRecord) String() string {
 func (*ControllerRecord) ProtoMessage() {}
 
 func (x *ControllerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_consensus_proto_msgTypes[10]
+	mi := &file_internal_wire_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1043,7 @@ func (x *ControllerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerRecord.ProtoReflect.Descriptor instead.
 func (*ControllerRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ControllerRecord) GetState() *ControllerState {
@@ -979,7 +1080,7 @@ type ControllerEntry struct {
 
 func (x *ControllerEntry) Reset() {
 	*x = ControllerEntry{}
-	mi := &file_internal_wire_consensus_proto_msgTypes[11]
+	mi := &file_internal_wire_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1092,7 @@ func (x *ControllerEntry) String() string {
 func (*ControllerEntry) ProtoMessage() {}
 
 func (x *ControllerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_consensus_proto_msgTypes[11]
+	mi := &file_internal_wire_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1105,7 @@ func (x *ControllerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerEntry.ProtoReflect.Descriptor instead.
 func (*ControllerEntry) Descriptor() ([]byte, []int) {
-	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ControllerEntry) GetTerm() uint64 {
@@ -1048,7 +1149,7 @@ type ControllerSnapshot struct {
 
 func (x *ControllerSnapshot) Reset() {
 	*x = ControllerSnapshot{}
-	mi := &file_internal_wire_consensus_proto_msgTypes[12]
+	mi := &file_internal_wire_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1161,7 @@ func (x *ControllerSnapshot) String() string {
 func (*ControllerSnapshot) ProtoMessage() {}
 
 func (x *ControllerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_consensus_proto_msgTypes[12]
+	mi := &file_internal_wire_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1174,7 @@ func (x *ControllerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerSnapshot.ProtoReflect.Descriptor instead.
 func (*ControllerSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ControllerSnapshot) GetMembership() *Membership {
@@ -1122,7 +1223,7 @@ type GroupRequest struct {
 
 func (x *GroupRequest) Reset() {
 	*x = GroupRequest{}
-	mi := &file_internal_wire_consensus_proto_msgTypes[13]
+	mi := &file_internal_wire_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1235,7 @@ func (x *GroupRequest) String() string {
 func (*GroupRequest) ProtoMessage() {}
 
 func (x *GroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_consensus_proto_msgTypes[13]
+	mi := &file_internal_wire_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1248,7 @@ func (x *GroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRequest.ProtoReflect.Descriptor instead.
 func (*GroupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupRequest) GetOperation() GroupOperation {
@@ -1211,7 +1312,7 @@ type GroupReply struct {
 
 func (x *GroupReply) Reset() {
 	*x = GroupReply{}
-	mi := &file_internal_wire_consensus_proto_msgTypes[14]
+	mi := &file_internal_wire_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1324,7 @@ func (x *GroupReply) String() string {
 func (*GroupReply) ProtoMessage() {}
 
 func (x *GroupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_consensus_proto_msgTypes[14]
+	mi := &file_internal_wire_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1337,7 @@ func (x *GroupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReply.ProtoReflect.Descriptor instead.
 func (*GroupReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupReply) GetIsComplete() bool {
@@ -1279,7 +1380,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_internal_wire_consensus_proto_msgTypes[15]
+	mi := &file_internal_wire_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1392,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_consensus_proto_msgTypes[15]
+	mi := &file_internal_wire_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1405,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupStatus) GetName() string {
@@ -1365,7 +1466,7 @@ type GroupMemberStatus struct {
 
 func (x *GroupMemberStatus) Reset() {
 	*x = GroupMemberStatus{}
-	mi := &file_internal_wire_consensus_proto_msgTypes[16]
+	mi := &file_internal_wire_consensus_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1478,7 @@ func (x *GroupMemberStatus) String() string {
 func (*GroupMemberStatus) ProtoMessage() {}
 
 func (x *GroupMemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_consensus_proto_msgTypes[16]
+	mi := &file_internal_wire_consensus_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1491,7 @@ func (x *GroupMemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMemberStatus.ProtoReflect.Descriptor instead.
 func (*GroupMemberStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_consensus_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupMemberStatus) GetName() string {
@@ -1461,7 +1562,7 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"Membership\x12/\n" +
 	"\agenesis\x18\x01 \x01(\v2\x15.epochkv.wire.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"\x8a\x02\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"\xe7\x02\n" +
 	"\x10ConsensusMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12)\n" +
@@ -1469,7 +1570,14 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\vprobe_reply\x18\x04 \x01(\v2\x18.epochkv.wire.ProbeReplyR\n" +
 	"probeReply\x128\n" +
 	"\tcommitted\x18\x05 \x01(\v2\x1a.epochkv.wire.RaftPositionR\tcommitted\x12.\n" +
-	"\x13max_cluster_version\x18\x06 \x01(\rR\x11maxClusterVersion\"\xd0\x01\n" +
+	"\x13max_cluster_version\x18\x06 \x01(\rR\x11maxClusterVersion\x12@\n" +
+	"\vgenerations\x18\a \x03(\v2\x1e.epochkv.wire.MemberGenerationR\vgenerations\x12\x19\n" +
+	"\blost_ids\x18\b \x03(\x04R\alostIds\"B\n" +
+	"\x10MemberGeneration\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\"\xd0\x01\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x1d\n" +
 	"\n" +
@@ -1478,7 +1586,7 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\vshutdown_id\x18\x04 \x01(\x06R\n" +
 	"shutdownId\x12#\n" +
 	"\rwitness_token\x18\x05 \x01(\x06R\fwitnessToken\x12'\n" +
-	"\x0fclaims_shutdown\x18\x06 \x01(\bR\x0eclaimsShutdown\"\xe8\x02\n" +
+	"\x0fclaims_shutdown\x18\x06 \x01(\bR\x0eclaimsShutdown\"\x8c\x03\n" +
 	"\n" +
 	"ProbeReply\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x128\n" +
@@ -1492,7 +1600,9 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\blost_ids\x18\a \x03(\x04R\alostIds\x12#\n" +
 	"\rwitness_token\x18\b \x01(\x06R\fwitnessToken\x12\x1f\n" +
 	"\vshutdown_id\x18\t \x01(\x06R\n" +
-	"shutdownId\"\xa7\x03\n" +
+	"shutdownId\x12\"\n" +
+	"\rhas_lost_data\x18\n" +
+	" \x01(\bR\vhasLostData\"\x8d\x04\n" +
 	"\x0fControllerState\x128\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x18.epochkv.wire.MembershipR\n" +
@@ -1507,7 +1617,9 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\x05floor\x18\t \x01(\v2\x1a.epochkv.wire.RaftPositionR\x05floor\x12\x19\n" +
 	"\blost_ids\x18\n" +
 	" \x03(\x04R\alostIds\x128\n" +
-	"\bshutdown\x18\v \x01(\v2\x1c.epochkv.wire.ShutdownRecordR\bshutdown\"?\n" +
+	"\bshutdown\x18\v \x01(\v2\x1c.epochkv.wire.ShutdownRecordR\bshutdown\x12@\n" +
+	"\vgenerations\x18\f \x03(\v2\x1e.epochkv.wire.MemberGenerationR\vgenerations\x12\"\n" +
+	"\rhas_lost_data\x18\r \x01(\bR\vhasLostData\"?\n" +
 	"\x0eShutdownRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1559,14 +1671,15 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12\x1f\n" +
 	"\vmatch_index\x18\x04 \x01(\x04R\n" +
 	"matchIndex\x12\x0e\n" +
-	"\x02id\x18\x05 \x01(\x04R\x02id*\xbe\x01\n" +
+	"\x02id\x18\x05 \x01(\x04R\x02id*\xde\x01\n" +
 	"\x0eGroupOperation\x12\x1c\n" +
 	"\x18GROUP_OPERATION_DESCRIBE\x10\x00\x12\x1d\n" +
 	"\x19GROUP_OPERATION_BOOTSTRAP\x10\x01\x12\x17\n" +
 	"\x13GROUP_OPERATION_ADD\x10\x02\x12\x1a\n" +
 	"\x16GROUP_OPERATION_REMOVE\x10\x03\x12 \n" +
 	"\x1cGROUP_OPERATION_DECLARE_LOST\x10\x04\x12\x18\n" +
-	"\x14GROUP_OPERATION_LIST\x10\x05B*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
+	"\x14GROUP_OPERATION_LIST\x10\x05\x12\x1e\n" +
+	"\x1aGROUP_OPERATION_CHECK_LOSS\x10\x06B*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_consensus_proto_rawDescOnce sync.Once
@@ -1581,7 +1694,7 @@ func file_internal_wire_consensus_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_consensus_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_wire_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_wire_consensus_proto_goTypes = []any{
 	(GroupOperation)(0),        // 0: epochkv.wire.GroupOperation
 	(*RaftPosition)(nil),       // 1: epochkv.wire.RaftPosition
@@ -1590,46 +1703,49 @@ var file_internal_wire_consensus_proto_goTypes = []any{
 	(*Genesis)(nil),            // 4: epochkv.wire.Genesis
 	(*Membership)(nil),         // 5: epochkv.wire.Membership
 	(*ConsensusMessage)(nil),   // 6: epochkv.wire.ConsensusMessage
-	(*Probe)(nil),              // 7: epochkv.wire.Probe
-	(*ProbeReply)(nil),         // 8: epochkv.wire.ProbeReply
-	(*ControllerState)(nil),    // 9: epochkv.wire.ControllerState
-	(*ShutdownRecord)(nil),     // 10: epochkv.wire.ShutdownRecord
-	(*ControllerRecord)(nil),   // 11: epochkv.wire.ControllerRecord
-	(*ControllerEntry)(nil),    // 12: epochkv.wire.ControllerEntry
-	(*ControllerSnapshot)(nil), // 13: epochkv.wire.ControllerSnapshot
-	(*GroupRequest)(nil),       // 14: epochkv.wire.GroupRequest
-	(*GroupReply)(nil),         // 15: epochkv.wire.GroupReply
-	(*GroupStatus)(nil),        // 16: epochkv.wire.GroupStatus
-	(*GroupMemberStatus)(nil),  // 17: epochkv.wire.GroupMemberStatus
+	(*MemberGeneration)(nil),   // 7: epochkv.wire.MemberGeneration
+	(*Probe)(nil),              // 8: epochkv.wire.Probe
+	(*ProbeReply)(nil),         // 9: epochkv.wire.ProbeReply
+	(*ControllerState)(nil),    // 10: epochkv.wire.ControllerState
+	(*ShutdownRecord)(nil),     // 11: epochkv.wire.ShutdownRecord
+	(*ControllerRecord)(nil),   // 12: epochkv.wire.ControllerRecord
+	(*ControllerEntry)(nil),    // 13: epochkv.wire.ControllerEntry
+	(*ControllerSnapshot)(nil), // 14: epochkv.wire.ControllerSnapshot
+	(*GroupRequest)(nil),       // 15: epochkv.wire.GroupRequest
+	(*GroupReply)(nil),         // 16: epochkv.wire.GroupReply
+	(*GroupStatus)(nil),        // 17: epochkv.wire.GroupStatus
+	(*GroupMemberStatus)(nil),  // 18: epochkv.wire.GroupMemberStatus
 }
 var file_internal_wire_consensus_proto_depIdxs = []int32{
 	3,  // 0: epochkv.wire.Group.members:type_name -> epochkv.wire.GroupMember
 	1,  // 1: epochkv.wire.Group.pending_at:type_name -> epochkv.wire.RaftPosition
 	2,  // 2: epochkv.wire.Genesis.group:type_name -> epochkv.wire.Group
 	4,  // 3: epochkv.wire.Membership.genesis:type_name -> epochkv.wire.Genesis
-	7,  // 4: epochkv.wire.ConsensusMessage.probe:type_name -> epochkv.wire.Probe
-	8,  // 5: epochkv.wire.ConsensusMessage.probe_reply:type_name -> epochkv.wire.ProbeReply
+	8,  // 4: epochkv.wire.ConsensusMessage.probe:type_name -> epochkv.wire.Probe
+	9,  // 5: epochkv.wire.ConsensusMessage.probe_reply:type_name -> epochkv.wire.ProbeReply
 	1,  // 6: epochkv.wire.ConsensusMessage.committed:type_name -> epochkv.wire.RaftPosition
-	5,  // 7: epochkv.wire.ProbeReply.membership:type_name -> epochkv.wire.Membership
-	1,  // 8: epochkv.wire.ProbeReply.last:type_name -> epochkv.wire.RaftPosition
-	2,  // 9: epochkv.wire.ProbeReply.group:type_name -> epochkv.wire.Group
-	2,  // 10: epochkv.wire.ProbeReply.pending_groups:type_name -> epochkv.wire.Group
-	5,  // 11: epochkv.wire.ControllerState.membership:type_name -> epochkv.wire.Membership
-	1,  // 12: epochkv.wire.ControllerState.floor:type_name -> epochkv.wire.RaftPosition
-	10, // 13: epochkv.wire.ControllerState.shutdown:type_name -> epochkv.wire.ShutdownRecord
-	9,  // 14: epochkv.wire.ControllerRecord.state:type_name -> epochkv.wire.ControllerState
-	12, // 15: epochkv.wire.ControllerRecord.entry:type_name -> epochkv.wire.ControllerEntry
-	5,  // 16: epochkv.wire.ControllerSnapshot.membership:type_name -> epochkv.wire.Membership
-	1,  // 17: epochkv.wire.ControllerSnapshot.position:type_name -> epochkv.wire.RaftPosition
-	2,  // 18: epochkv.wire.ControllerSnapshot.group:type_name -> epochkv.wire.Group
-	0,  // 19: epochkv.wire.GroupRequest.operation:type_name -> epochkv.wire.GroupOperation
-	16, // 20: epochkv.wire.GroupReply.status:type_name -> epochkv.wire.GroupStatus
-	17, // 21: epochkv.wire.GroupStatus.members:type_name -> epochkv.wire.GroupMemberStatus
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	7,  // 7: epochkv.wire.ConsensusMessage.generations:type_name -> epochkv.wire.MemberGeneration
+	5,  // 8: epochkv.wire.ProbeReply.membership:type_name -> epochkv.wire.Membership
+	1,  // 9: epochkv.wire.ProbeReply.last:type_name -> epochkv.wire.RaftPosition
+	2,  // 10: epochkv.wire.ProbeReply.group:type_name -> epochkv.wire.Group
+	2,  // 11: epochkv.wire.ProbeReply.pending_groups:type_name -> epochkv.wire.Group
+	5,  // 12: epochkv.wire.ControllerState.membership:type_name -> epochkv.wire.Membership
+	1,  // 13: epochkv.wire.ControllerState.floor:type_name -> epochkv.wire.RaftPosition
+	11, // 14: epochkv.wire.ControllerState.shutdown:type_name -> epochkv.wire.ShutdownRecord
+	7,  // 15: epochkv.wire.ControllerState.generations:type_name -> epochkv.wire.MemberGeneration
+	10, // 16: epochkv.wire.ControllerRecord.state:type_name -> epochkv.wire.ControllerState
+	13, // 17: epochkv.wire.ControllerRecord.entry:type_name -> epochkv.wire.ControllerEntry
+	5,  // 18: epochkv.wire.ControllerSnapshot.membership:type_name -> epochkv.wire.Membership
+	1,  // 19: epochkv.wire.ControllerSnapshot.position:type_name -> epochkv.wire.RaftPosition
+	2,  // 20: epochkv.wire.ControllerSnapshot.group:type_name -> epochkv.wire.Group
+	0,  // 21: epochkv.wire.GroupRequest.operation:type_name -> epochkv.wire.GroupOperation
+	17, // 22: epochkv.wire.GroupReply.status:type_name -> epochkv.wire.GroupStatus
+	18, // 23: epochkv.wire.GroupStatus.members:type_name -> epochkv.wire.GroupMemberStatus
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_consensus_proto_init() }
@@ -1643,7 +1759,7 @@ func file_internal_wire_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_consensus_proto_rawDesc), len(file_internal_wire_consensus_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
