@@ -47,7 +47,14 @@ func (c *Client) RemoveController(ctx context.Context, name string, isLost bool,
 	if err != nil {
 		return nil, err
 	}
-	index := slices.IndexFunc(group.GetMembers(), func(member *wire.GroupMemberStatus) bool { return member.Name == name })
+	hasName := func(member *wire.GroupMemberStatus) bool { return member.Name == name }
+	if !slices.ContainsFunc(group.GetMembers(), hasName) {
+		// The member that has answered may have missed the addition.
+		if group, err = c.getLeadersGroup(ctx, wait); err != nil {
+			return nil, fmt.Errorf("one member knows no controller %q, and no leader confirms that: %w", name, err)
+		}
+	}
+	index := slices.IndexFunc(group.GetMembers(), hasName)
 	if index < 0 {
 		return nil, fmt.Errorf("%w: %q", ErrUnknownController, name)
 	}
@@ -62,6 +69,16 @@ func (c *Client) RemoveController(ctx context.Context, name string, isLost bool,
 		}
 	}
 	return c.changeGroup(ctx, wait, &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_REMOVE, Name: name})
+}
+
+// getLeadersGroup returns the view of a leader that a majority has just confirmed.
+func (c *Client) getLeadersGroup(ctx context.Context, wait Wait) (*wire.GroupStatus, error) {
+	status, err := c.callWithTimeout(ctx, &wire.AdminRequest{GetStatus: &wire.GetStatusRequest{}}, wait.CallTimeout)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := c.callGroupMember(ctx, status.GetStatus().GetLeaderAddress(), &wire.GroupRequest{})
+	return reply.GetStatus(), err
 }
 
 // checkRemainingVoters asks the voters other than removedName until a majority has answered.

@@ -37,3 +37,18 @@ func TestFollowerStoresNoDeclarationThatTheLeaderRejects(t *testing.T) {
 		t.Errorf("error %v, expected the leader's rejection before any call to the follower", err)
 	}
 }
+
+func TestOutdatedMemberDoesNotDecideThatAControllerIsUnknown(t *testing.T) {
+	newGroupResponse := func(names ...string) *api.Response {
+		group := &wire.GroupStatus{}
+		for _, name := range names {
+			group.Members = append(group.Members, &wire.GroupMemberStatus{Name: name, State: "learner"})
+		}
+		return newResponse(t, &wire.AdminReply{Group: &wire.GroupReply{IsComplete: true, Status: group}})
+	}
+	status := &wire.ClusterStatus{LeaderAddress: startServer(t, newGroupResponse("c1", "c4"))}
+	address := startServer(t, newGroupResponse("c1"), newResponse(t, &wire.AdminReply{Status: status}), newGroupResponse("c1"))
+	if _, err := New(Config{Controllers: []string{address}}).RemoveController(t.Context(), "c4", false, Wait{}); err != nil {
+		t.Errorf("error %v, expected the removal of c4, which the leader knows", err)
+	}
+}

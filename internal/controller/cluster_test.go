@@ -35,6 +35,8 @@ type testCluster struct {
 	anomalyRate float64
 	// isDropped, if set, selects the messages that the network loses.
 	isDropped func(from, to *testHost, message *wire.ConsensusMessage) bool
+	// rewriteMessage, if set, changes each message before it is sent.
+	rewriteMessage func(from *testHost, message *wire.ConsensusMessage)
 }
 
 type event struct {
@@ -315,6 +317,10 @@ func (h *testHost) Send(address string, _ host.Channel, message host.Message) {
 	if to.member == nil && to.refusesConnections {
 		h.reportLinkFailure(address)
 		return
+	}
+	if c.rewriteMessage != nil {
+		c.rewriteMessage(h, consensus)
+		envelope.Consensus = mustSucceed(consensus.MarshalVT())
 	}
 	payload := mustSucceed(envelope.MarshalVT())
 	// A delayed message can reach a later process of the receiver.

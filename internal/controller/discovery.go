@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -24,6 +25,8 @@ type discovery struct {
 	deadline   time.Duration
 	// replies and lastReplies hold the present round's and the last round's replies, by address.
 	replies, lastReplies map[string]*wire.ProbeReply
+	// maxVersions holds the highest cluster version that each of their senders supports.
+	maxVersions map[string]ids.ClusterVersion
 	// joinFailure says why the member could not join the cluster that the last round found.
 	joinFailure error
 }
@@ -47,12 +50,12 @@ func (m *Member) tickDiscovery() {
 	}
 }
 
-func (m *Member) handleDiscoveryReply(address string, reply *wire.ProbeReply) {
+func (m *Member) handleDiscoveryReply(address string, reply *wire.ProbeReply, maxVersion ids.ClusterVersion) {
 	d := &m.discovery
 	if d.isFinished || reply.Round != d.round {
 		return
 	}
-	d.replies[address] = reply
+	d.replies[address], d.maxVersions[address] = reply, maxVersion
 	if m.machine != nil && getReplyClusterID(reply) == m.GetClusterID() {
 		d.isFinished = true
 	} else if len(d.replies) >= len(m.config.listOtherAddresses()) {
@@ -142,6 +145,8 @@ func (m *Member) checkPeersForBootstrap() (silent []string, err error) {
 		case peer.Name == m.config.Name:
 		case reply == nil:
 			silent = append(silent, peer.Name+" at "+peer.Address)
+		case m.discovery.maxVersions[peer.Address] < ids.MaxClusterVersion:
+			return nil, fmt.Errorf("controller %q does not support cluster version %d: run the same release on every member", peer.Name, ids.MaxClusterVersion)
 		case len(reply.PendingGroups) != 1 || !reply.PendingGroups[0].EqualVT(group):
 			return nil, fmt.Errorf("controllers %q and %q were started with different --peers; the first has %s",
 				m.config.Name, peer.Name, formatGroup(group))

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -88,6 +89,7 @@ func newMember(config Config, h host.Host, newMachine func(*Member) stateMachine
 			return nil, errors.Join(fmt.Errorf("controller %q: %w", config.Name, err), m.store.log.Close())
 		}
 	}
+	m.discovery.maxVersions = map[string]ids.ClusterVersion{}
 	m.startDiscoveryRound()
 	return m, nil
 }

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -44,6 +45,8 @@ func (m *Member) addMember(peer Peer) (waitingFor string, err error) {
 		return "", fmt.Errorf("the group already has controller %q at %s: remove it first", existing.Name, existing.Address)
 	case m.peers.isLost(existing.Id):
 		return "", fmt.Errorf("controller %q was declared lost: remove it first", existing.Name)
+	case existing.IsLearner && m.hasOutdatedBinary(existing.Id):
+		return fmt.Sprintf("controller %q to run a binary that supports cluster version %d", peer.Name, m.machine.GetClusterVersion()), nil
 	case existing.IsLearner:
 		return fmt.Sprintf("controller %q to start at %s with an empty data directory, and to catch up", peer.Name, peer.Address), nil
 	default:
@@ -54,7 +57,7 @@ func (m *Member) addMember(peer Peer) (waitingFor string, err error) {
 // promoteLearner makes a learner that has caught up a voter. Since it is active, the larger quorum is available.
 func (m *Member) promoteLearner() {
 	learner := findLearner(m.group)
-	if learner == nil || !m.peers.isActive(learner.Id) {
+	if learner == nil || !m.peers.isActive(learner.Id) || m.hasOutdatedBinary(learner.Id) {
 		return
 	}
 	if matchIndex := m.getMatchIndexes()[learner.Id]; matchIndex > genesisIndex && matchIndex+maxPromotionLag >= m.applied.Index {
@@ -62,6 +65,12 @@ func (m *Member) promoteLearner() {
 		findLearner(group).IsLearner = false
 		m.proposeGroup(raftpb.ConfChangeAddNode, learner.Id, group)
 	}
+}
+
+// hasOutdatedBinary reports whether the member id would exit on applying the entries that it acknowledges.
+func (m *Member) hasOutdatedBinary(id uint64) bool {
+	peer := m.peers.find(id)
+	return peer != nil && max(peer.maxVersion, ids.ClusterVersion1) < m.machine.GetClusterVersion()
 }
 
 func (m *Member) removeMember(name string) (waitingFor string, err error) {

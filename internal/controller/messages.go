@@ -64,7 +64,7 @@ func (m *Member) handleConsensus(envelope *wire.Envelope) error {
 		return fmt.Errorf("decode a controller member's message from %q: %w", address, err)
 	}
 	if reply := message.ProbeReply; reply != nil {
-		m.handleDiscoveryReply(address, reply)
+		m.handleDiscoveryReply(address, reply, ids.ClusterVersion(message.MaxClusterVersion))
 	}
 	switch {
 	case m.machine == nil:

@@ -125,6 +125,10 @@ func (n *Node) HandleMessage(payload []byte) error {
 		n.controller.handleLeaderHint(envelope.LeaderHint)
 	case envelope.PeerRouteQuery != nil && envelope.ReplyAddress != "":
 		n.router.answerPeerQuery(envelope.ReplyAddress, envelope.PeerRouteQuery)
+	case envelope.AsksForRestore && envelope.ReplyAddress != "":
+		n.sendEnvelope(envelope.ReplyAddress, &wire.Envelope{Restore: n.restore})
+	case envelope.Restore != nil:
+		n.learnRestoreState(envelope.Restore)
 	case len(envelope.PeerRoute.GetPartitions()) > 0:
 		return n.handlePeerRoute(envelope.PeerRoute)
 	}
@@ -194,6 +198,7 @@ func (n *Node) runHousekeeping(now time.Duration) {
 	elapsed := now - n.housekeepingAt
 	n.housekeepingAt = now
 	n.router.offerLastChanges(now)
+	n.queryRestoreState(now)
 	n.router.notices.removeExpired(now)
 	n.router.relays.removeExpired(now)
 	n.incidentWindow.advance(now, n.logger)

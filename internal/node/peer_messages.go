@@ -49,10 +49,11 @@ func (s *shard) HandleMessage(payload []byte) error {
 	return nil
 }
 
-// needsNode reports whether handling message can change what all shards read: its sender's status, or the set of partitions.
+// needsNode reports whether handling message can change what all shards read: its sender's status, the cluster version,
+// or the set of partitions.
 func (s *shard) needsNode(message *wire.PeerMessage) bool {
 	sender := s.peers.find(ids.Node(message.From))
-	isNeeded := sender == nil || sender.isStatusChangedBy(message)
+	isNeeded := sender == nil || sender.isStatusChangedBy(message) || ids.ClusterVersion(message.ClusterVersion) > s.clusterVersion
 	visitItemPartitions(message, func(id uint64) {
 		if s.hasPartition(id) {
 			p, exists := s.node.partitions.table.Get(routing.Partition(id))
@@ -88,6 +89,9 @@ func (s *outboxSet) handleHeader(message *wire.PeerMessage) *peer {
 		return nil
 	}
 	s.observe(sender, message)
+	if version := ids.ClusterVersion(message.ClusterVersion); version > s.clusterVersion {
+		s.clusterVersion = version
+	}
 	if ids.Incarnation(message.ToIncarnation) != s.incarnation {
 		// The answer tells the sender of this incarnation.
 		s.enqueue(sender)
@@ -143,7 +147,7 @@ func (n *Node) handleRelayedItems(from ids.Node, message *wire.PeerMessage) erro
 // fillStatus sets the fields of an outgoing message that describe this node.
 func (n *Node) fillStatus(message *wire.PeerMessage) {
 	message.IsOverQuota, message.IsStopping = n.resources.isOverQuota, n.isStopping
-	message.GrantsReadLeases = n.config.UsesReadLeases
+	message.GrantsReadLeases, message.ClusterVersion = n.config.UsesReadLeases, uint32(n.clusterVersion)
 	message.RequestsPerSecond = max(n.peers.delays.getRequestRate(), 1)
 	message.UnavailablePartitions = n.partitions.unavailablePartitions
 }

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -9,6 +11,18 @@ import (
 func (n *Node) learnRestoreState(state *wire.RestoreState) {
 	if n.restore == nil || state.GetRevision() > n.restore.Revision {
 		n.restore = state
+	}
+}
+
+// queryRestoreState asks the peers for the phase of an incomplete restore, if the controller is silent.
+func (n *Node) queryRestoreState(now time.Duration) {
+	if n.restore == nil || n.restore.Phase == wire.RestorePhase_RESTORE_PHASE_COMPLETE || !n.controller.isSilent(now) {
+		return
+	}
+	for _, p := range n.peers.detector.shared {
+		if p.isReachable && p.isAddressable() {
+			n.sendEnvelope(p.address, &wire.Envelope{AsksForRestore: true})
+		}
 	}
 }
 

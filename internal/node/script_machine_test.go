@@ -105,7 +105,7 @@ func (m *machine) Now() time.Duration { return m.cluster.now }
 
 func (m *machine) Send(address string, _ host.Channel, message host.Message) {
 	switch envelope := message.(*wire.Envelope); {
-	case envelope.Peer != nil:
+	case envelope.Peer != nil, envelope.AsksForRestore, envelope.Restore != nil:
 		m.cluster.enqueue(m.name, address, envelope)
 	case envelope.RouteQuery != nil:
 		m.cluster.enqueue(controllerName, m.name, m.cluster.buildMapUpdate(m.cluster.partitions.List(), true))

@@ -617,7 +617,8 @@ func (x *DrainNodeRequest) GetIsDraining() bool {
 	return false
 }
 
-// RemoveNodeRequest drains a node, or removes it if it holds no copy. The caller repeats it until the node is removed.
+// RemoveNodeRequest drains a node, and removes it once it holds no copy.
+// Below cluster version 3, that needs a repetition of the call.
 type RemoveNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`

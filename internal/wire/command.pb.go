@@ -224,7 +224,9 @@ type NodeChange struct {
 	IsRemoved   bool                   `protobuf:"varint,4,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
 	IsLost      bool                   `protobuf:"varint,5,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
 	// From cluster version 3 on, is_lost applies without is_forced only if no other member of the node's partitions is removed.
-	IsForced      bool `protobuf:"varint,6,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
+	IsForced bool `protobuf:"varint,6,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
+	// is_retiring accompanies is_draining, from cluster version 3 on. The leader removes the node once it holds no copy.
+	IsRetiring    bool `protobuf:"varint,7,opt,name=is_retiring,json=isRetiring,proto3" json:"is_retiring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,6 +299,13 @@ func (x *NodeChange) GetIsLost() bool {
 func (x *NodeChange) GetIsForced() bool {
 	if x != nil {
 		return x.IsForced
+	}
+	return false
+}
+
+func (x *NodeChange) GetIsRetiring() bool {
+	if x != nil {
+		return x.IsRetiring
 	}
 	return false
 }
@@ -600,6 +609,7 @@ type NodeRecord struct {
 	PreviousIncarnation uint64                 `protobuf:"varint,6,opt,name=previous_incarnation,json=previousIncarnation,proto3" json:"previous_incarnation,omitempty"`
 	IsDraining          bool                   `protobuf:"varint,7,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	IsLost              bool                   `protobuf:"varint,8,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	IsRetiring          bool                   `protobuf:"varint,9,opt,name=is_retiring,json=isRetiring,proto3" json:"is_retiring,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -686,6 +696,13 @@ func (x *NodeRecord) GetIsDraining() bool {
 func (x *NodeRecord) GetIsLost() bool {
 	if x != nil {
 		return x.IsLost
+	}
+	return false
+}
+
+func (x *NodeRecord) GetIsRetiring() bool {
+	if x != nil {
+		return x.IsRetiring
 	}
 	return false
 }
@@ -785,7 +802,7 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"\\\n" +
 	"\fRegistration\x122\n" +
 	"\bregister\x18\x01 \x01(\v2\x16.epochkv.wire.RegisterR\bregister\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xb8\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xd9\x01\n" +
 	"\n" +
 	"NodeChange\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
@@ -795,7 +812,9 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"\n" +
 	"is_removed\x18\x04 \x01(\bR\tisRemoved\x12\x17\n" +
 	"\ais_lost\x18\x05 \x01(\bR\x06isLost\x12\x1b\n" +
-	"\tis_forced\x18\x06 \x01(\bR\bisForced\"\xaa\x03\n" +
+	"\tis_forced\x18\x06 \x01(\bR\bisForced\x12\x1f\n" +
+	"\vis_retiring\x18\a \x01(\bR\n" +
+	"isRetiring\"\xaa\x03\n" +
 	"\x0fPartitionChange\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12-\n" +
@@ -823,7 +842,7 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x03 \x03(\v2\x1d.epochkv.wire.PartitionRecordR\n" +
 	"partitions\x124\n" +
-	"\arestore\x18\x04 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\"\x8c\x02\n" +
+	"\arestore\x18\x04 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\"\xad\x02\n" +
 	"\n" +
 	"NodeRecord\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.epochkv.wire.NodeInfoR\x04info\x12\x12\n" +
@@ -834,7 +853,9 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"\x14previous_incarnation\x18\x06 \x01(\x04R\x13previousIncarnation\x12\x1f\n" +
 	"\vis_draining\x18\a \x01(\bR\n" +
 	"isDraining\x12\x17\n" +
-	"\ais_lost\x18\b \x01(\bR\x06isLost\"\xca\x01\n" +
+	"\ais_lost\x18\b \x01(\bR\x06isLost\x12\x1f\n" +
+	"\vis_retiring\x18\t \x01(\bR\n" +
+	"isRetiring\"\xca\x01\n" +
 	"\x0fPartitionRecord\x12/\n" +
 	"\x04info\x18\x01 \x01(\v2\x1b.epochkv.wire.PartitionInfoR\x04info\x12&\n" +
 	"\x04plan\x18\x02 \x01(\v2\x12.epochkv.wire.PlanR\x04plan\x12\x16\n" +

@@ -108,6 +108,7 @@ func (m *NodeChange) CloneVT() *NodeChange {
 	r.IsRemoved = m.IsRemoved
 	r.IsLost = m.IsLost
 	r.IsForced = m.IsForced
+	r.IsRetiring = m.IsRetiring
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -213,6 +214,7 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.PreviousIncarnation = m.PreviousIncarnation
 	r.IsDraining = m.IsDraining
 	r.IsLost = m.IsLost
+	r.IsRetiring = m.IsRetiring
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -387,6 +389,9 @@ func (this *NodeChange) EqualVT(that *NodeChange) bool {
 		return false
 	}
 	if this.IsForced != that.IsForced {
+		return false
+	}
+	if this.IsRetiring != that.IsRetiring {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -566,6 +571,9 @@ func (this *NodeRecord) EqualVT(that *NodeRecord) bool {
 		return false
 	}
 	if this.IsLost != that.IsLost {
+		return false
+	}
+	if this.IsRetiring != that.IsRetiring {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -825,6 +833,16 @@ func (m *NodeChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRetiring {
+		i--
+		if m.IsRetiring {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.IsForced {
 		i--
@@ -1173,6 +1191,16 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRetiring {
+		i--
+		if m.IsRetiring {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.IsLost {
 		i--
 		if m.IsLost {
@@ -1407,6 +1435,9 @@ func (m *NodeChange) SizeVT() (n int) {
 	if m.IsForced {
 		n += 2
 	}
+	if m.IsRetiring {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1549,6 +1580,9 @@ func (m *NodeRecord) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsLost {
+		n += 2
+	}
+	if m.IsRetiring {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2183,6 +2217,26 @@ func (m *NodeChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsForced = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRetiring", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRetiring = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3128,6 +3182,26 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLost = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRetiring", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRetiring = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3959,6 +4033,26 @@ func (m *NodeChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsForced = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRetiring", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRetiring = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4928,6 +5022,26 @@ func (m *NodeRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLost = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRetiring", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRetiring = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -156,17 +156,20 @@ type Envelope struct {
 	LeaderHint    *LeaderHint    `protobuf:"bytes,8,opt,name=leader_hint,json=leaderHint,proto3" json:"leader_hint,omitempty"`
 	// consensus is a message between controller members.
 	Consensus []byte `protobuf:"bytes,9,opt,name=consensus,proto3" json:"consensus,omitempty"`
-	// reply_address is the sender's address, in messages to the controller and with peer_route_query.
+	// reply_address is the sender's address, in messages to the controller and in queries to a peer.
 	ReplyAddress   string          `protobuf:"bytes,10,opt,name=reply_address,json=replyAddress,proto3" json:"reply_address,omitempty"`
 	PeerRouteQuery *PeerRouteQuery `protobuf:"bytes,11,opt,name=peer_route_query,json=peerRouteQuery,proto3" json:"peer_route_query,omitempty"`
 	PeerRoute      *PeerRoute      `protobuf:"bytes,12,opt,name=peer_route,json=peerRoute,proto3" json:"peer_route,omitempty"`
 	// asks_for_relay makes a follower pass register or report to the leader, which the node cannot reach.
 	AsksForRelay bool `protobuf:"varint,13,opt,name=asks_for_relay,json=asksForRelay,proto3" json:"asks_for_relay,omitempty"`
 	// relay_address is that follower's address. The leader sends its messages for the node there, as relayed.
-	RelayAddress  string           `protobuf:"bytes,14,opt,name=relay_address,json=relayAddress,proto3" json:"relay_address,omitempty"`
-	Relayed       *RelayedEnvelope `protobuf:"bytes,15,opt,name=relayed,proto3" json:"relayed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RelayAddress string           `protobuf:"bytes,14,opt,name=relay_address,json=relayAddress,proto3" json:"relay_address,omitempty"`
+	Relayed      *RelayedEnvelope `protobuf:"bytes,15,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	// asks_for_restore makes a node answer with restore, for a peer that does not hear the controller.
+	AsksForRestore bool          `protobuf:"varint,16,opt,name=asks_for_restore,json=asksForRestore,proto3" json:"asks_for_restore,omitempty"`
+	Restore        *RestoreState `protobuf:"bytes,17,opt,name=restore,proto3" json:"restore,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -300,6 +303,20 @@ func (x *Envelope) GetRelayAddress() string {
 func (x *Envelope) GetRelayed() *RelayedEnvelope {
 	if x != nil {
 		return x.Relayed
+	}
+	return nil
+}
+
+func (x *Envelope) GetAsksForRestore() bool {
+	if x != nil {
+		return x.AsksForRestore
+	}
+	return false
+}
+
+func (x *Envelope) GetRestore() *RestoreState {
+	if x != nil {
+		return x.Restore
 	}
 	return nil
 }
@@ -1819,7 +1836,7 @@ var File_internal_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/control.proto\x12\fepochkv.wire\x1a\x18internal/wire/peer.proto\"\xf3\x05\n" +
+	"\x1binternal/wire/control.proto\x12\fepochkv.wire\x1a\x18internal/wire/peer.proto\"\xd3\x06\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +
@@ -1841,7 +1858,9 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"peer_route\x18\f \x01(\v2\x17.epochkv.wire.PeerRouteR\tpeerRoute\x12$\n" +
 	"\x0easks_for_relay\x18\r \x01(\bR\fasksForRelay\x12#\n" +
 	"\rrelay_address\x18\x0e \x01(\tR\frelayAddress\x127\n" +
-	"\arelayed\x18\x0f \x01(\v2\x1d.epochkv.wire.RelayedEnvelopeR\arelayed\"E\n" +
+	"\arelayed\x18\x0f \x01(\v2\x1d.epochkv.wire.RelayedEnvelopeR\arelayed\x12(\n" +
+	"\x10asks_for_restore\x18\x10 \x01(\bR\x0easksForRestore\x124\n" +
+	"\arestore\x18\x11 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\"E\n" +
 	"\x0fRelayedEnvelope\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\"\xec\x01\n" +
@@ -2053,25 +2072,26 @@ var file_internal_wire_control_proto_depIdxs = []int32{
 	11, // 7: epochkv.wire.Envelope.peer_route_query:type_name -> epochkv.wire.PeerRouteQuery
 	12, // 8: epochkv.wire.Envelope.peer_route:type_name -> epochkv.wire.PeerRoute
 	3,  // 9: epochkv.wire.Envelope.relayed:type_name -> epochkv.wire.RelayedEnvelope
-	18, // 10: epochkv.wire.RegisterReply.restore:type_name -> epochkv.wire.RestoreState
-	9,  // 11: epochkv.wire.Report.copies:type_name -> epochkv.wire.CopyReport
-	8,  // 12: epochkv.wire.Report.responsiveness:type_name -> epochkv.wire.Responsiveness
-	20, // 13: epochkv.wire.CopyReport.last:type_name -> epochkv.wire.Position
-	0,  // 14: epochkv.wire.CopyReport.owner_phase:type_name -> epochkv.wire.OwnerPhase
-	15, // 15: epochkv.wire.PeerRoute.partitions:type_name -> epochkv.wire.PartitionInfo
-	14, // 16: epochkv.wire.PeerRoute.nodes:type_name -> epochkv.wire.NodeInfo
-	15, // 17: epochkv.wire.MapUpdate.partitions:type_name -> epochkv.wire.PartitionInfo
-	14, // 18: epochkv.wire.MapUpdate.nodes:type_name -> epochkv.wire.NodeInfo
-	18, // 19: epochkv.wire.MapUpdate.restore:type_name -> epochkv.wire.RestoreState
-	17, // 20: epochkv.wire.PartitionInfo.active:type_name -> epochkv.wire.EpochInfo
-	17, // 21: epochkv.wire.PartitionInfo.target:type_name -> epochkv.wire.EpochInfo
-	16, // 22: epochkv.wire.PartitionInfo.exclusion:type_name -> epochkv.wire.Exclusion
-	1,  // 23: epochkv.wire.RestoreState.phase:type_name -> epochkv.wire.RestorePhase
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	18, // 10: epochkv.wire.Envelope.restore:type_name -> epochkv.wire.RestoreState
+	18, // 11: epochkv.wire.RegisterReply.restore:type_name -> epochkv.wire.RestoreState
+	9,  // 12: epochkv.wire.Report.copies:type_name -> epochkv.wire.CopyReport
+	8,  // 13: epochkv.wire.Report.responsiveness:type_name -> epochkv.wire.Responsiveness
+	20, // 14: epochkv.wire.CopyReport.last:type_name -> epochkv.wire.Position
+	0,  // 15: epochkv.wire.CopyReport.owner_phase:type_name -> epochkv.wire.OwnerPhase
+	15, // 16: epochkv.wire.PeerRoute.partitions:type_name -> epochkv.wire.PartitionInfo
+	14, // 17: epochkv.wire.PeerRoute.nodes:type_name -> epochkv.wire.NodeInfo
+	15, // 18: epochkv.wire.MapUpdate.partitions:type_name -> epochkv.wire.PartitionInfo
+	14, // 19: epochkv.wire.MapUpdate.nodes:type_name -> epochkv.wire.NodeInfo
+	18, // 20: epochkv.wire.MapUpdate.restore:type_name -> epochkv.wire.RestoreState
+	17, // 21: epochkv.wire.PartitionInfo.active:type_name -> epochkv.wire.EpochInfo
+	17, // 22: epochkv.wire.PartitionInfo.target:type_name -> epochkv.wire.EpochInfo
+	16, // 23: epochkv.wire.PartitionInfo.exclusion:type_name -> epochkv.wire.Exclusion
+	1,  // 24: epochkv.wire.RestoreState.phase:type_name -> epochkv.wire.RestorePhase
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }

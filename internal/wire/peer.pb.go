@@ -122,8 +122,10 @@ type PeerMessage struct {
 	ReadIndexes []uint64 `protobuf:"varint,33,rep,packed,name=read_indexes,json=readIndexes,proto3" json:"read_indexes,omitempty"`
 	// requests_per_second is the sender's rate of client requests, and at least 1 if it can serve reads as a replica.
 	RequestsPerSecond uint64 `protobuf:"varint,34,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// cluster_version is the highest that the sender knows. Its entries and snapshots can need it.
+	ClusterVersion uint32 `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -348,6 +350,13 @@ func (x *PeerMessage) GetReadIndexes() []uint64 {
 func (x *PeerMessage) GetRequestsPerSecond() uint64 {
 	if x != nil {
 		return x.RequestsPerSecond
+	}
+	return 0
+}
+
+func (x *PeerMessage) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -1109,7 +1118,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x18internal/wire/peer.proto\x12\fepochkv.wire\"6\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xfa\t\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa3\n" +
+	"\n" +
 	"\vPeerMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12)\n" +
 	"\x10from_incarnation\x18\x02 \x01(\x04R\x0ffromIncarnation\x12\x0e\n" +
@@ -1141,7 +1151,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x11echoed_sent_at_us\x18\x1f \x01(\x04R\x0eechoedSentAtUs\x12.\n" +
 	"\x13read_index_requests\x18  \x03(\x04R\x11readIndexRequests\x12!\n" +
 	"\fread_indexes\x18! \x03(\x04R\vreadIndexes\x12.\n" +
-	"\x13requests_per_second\x18\" \x01(\x04R\x11requestsPerSecond\"\xd0\x02\n" +
+	"\x13requests_per_second\x18\" \x01(\x04R\x11requestsPerSecond\x12'\n" +
+	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\"\xd0\x02\n" +
 	"\x06Append\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +

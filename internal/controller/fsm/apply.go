@@ -64,7 +64,7 @@ func (m *Machine) applyNodeChange(change *wire.NodeChange) {
 	case startsDrain && m.countStayingNodes(n) < placement.CopyCount:
 		return
 	}
-	n.IsDraining, n.IsLost, n.Info.IsRemoved = change.IsDraining, change.IsLost, change.IsRemoved
+	n.IsDraining, n.IsRetiring, n.IsLost, n.Info.IsRemoved = change.IsDraining, change.IsRetiring, change.IsLost, change.IsRemoved
 	if change.IsRemoved {
 		m.removedCount++
 		m.publishNode(n)

@@ -17,6 +17,10 @@ func (m *Machine) RaiseClusterVersion(groupVersion ids.ClusterVersion) {
 	if m.leader == nil || m.leader.proposer.isVersionProposed || groupVersion <= m.clusterVersion {
 		return
 	}
+	// A registration that applies first voids the change, and would leave a command that the earlier release cannot read.
+	if len(m.leader.registrar.proposedNames) > 0 {
+		return
+	}
 	version := groupVersion
 	for _, n := range m.nodes {
 		switch {
@@ -46,6 +50,7 @@ func (m *Machine) applyVersionChange(change *wire.VersionChange) {
 	}
 	m.clusterVersion = max(m.clusterVersion, ids.ClusterVersion(change.ClusterVersion))
 	if m.leader != nil {
+		m.publisher.isEveryNodeOutdated, m.publisher.hasNewClusterVersion = true, true
 		m.logger.Info("raised the cluster version", "cluster_version", m.clusterVersion)
 	}
 }

@@ -20,8 +20,10 @@ func (r *reconciler) failOver(p *partition) bool {
 	owner := r.getNode(p.Info.Active.Owner)
 	fault := r.findOwnerFault(p, owner)
 	var epoch *wire.EpochInfo
-	if fault.format != "" {
-		epoch = r.successors.chooseRecoveryEpoch(p, owner, false)
+	if fault.format == "" {
+		p.outage.stop()
+	} else {
+		epoch = r.chooseSuccessor(p, owner, false)
 	}
 	if epoch == nil {
 		p.suspicion.stop()
@@ -34,6 +36,20 @@ func (r *reconciler) failOver(p *partition) bool {
 	r.counters.Failovers++
 	r.proposer.proposeBegin(p, &wire.PartitionChange{Begin: epoch, Reason: "failover: " + fmt.Sprintf(fault.format, owner.Info.Name)})
 	return true
+}
+
+// chooseSuccessor returns the epoch that replaces that of failed, without its number, or nil.
+// The planner repairs only a partition whose owner serves and that has no target. This repairs the others after RepairDelay.
+func (r *reconciler) chooseSuccessor(p *partition, failed *node, acceptsLoss bool) *wire.EpochInfo {
+	epoch := r.successors.chooseRecoveryEpoch(p, failed, acceptsLoss)
+	if epoch != nil || acceptsLoss || p.Info.Active == nil || p.Info.Target == nil && r.health.findServingReport(p) != nil {
+		p.outage.stop()
+		return epoch
+	}
+	if !r.queue.hasElapsed(p, p.outage.start(r.clock.Now()), r.health.getRepairDelay()) {
+		return nil
+	}
+	return r.successors.chooseRepairEpoch(p)
 }
 
 func (r *reconciler) findOwnerFault(p *partition, owner *node) ownerFault {

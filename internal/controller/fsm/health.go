@@ -150,12 +150,19 @@ func (h *healthTracker) isCutFromAll(n *node, members []uint32) bool {
 }
 
 // isIsolated reports whether n reaches no other member in most of its partitions.
+// If n reports, a partition whose other members are all silent or removed is no evidence against it.
 func (h *healthTracker) isIsolated(n *node) bool {
 	if !h.isSilent(n) && len(n.report.GetUnreachablePeers()) < placement.CopyCount-1 {
 		return false
 	}
-	isolatedCount := countFunc(n.partitions, func(p *partition) bool { return h.isCutFromAll(n, p.getLatestEpoch().Members) })
-	return 2*isolatedCount > len(n.partitions)
+	isolatedCount, partitionCount := 0, 0
+	for _, p := range n.partitions {
+		members := p.getLatestEpoch().Members
+		if h.isSilent(n) || slices.ContainsFunc(members, func(id uint32) bool { return id != n.Info.Node && !h.isSilent(h.getNode(id)) }) {
+			isolatedCount, partitionCount = isolatedCount+countIf(h.isCutFromAll(n, members)), partitionCount+1
+		}
+	}
+	return 2*isolatedCount > partitionCount
 }
 
 // noteFailure delays the return of ownership to n, for twice as long each time that it fails again.
@@ -187,9 +194,18 @@ func (h *healthTracker) isReportedUnreachable(n *node) bool {
 }
 
 // hasMassFailure reports whether so many nodes are silent that a network fault is the likelier cause.
+// A silent node without a copy does not count: it can have failed long ago.
 func (h *healthTracker) hasMassFailure() bool {
-	silentCount := countFunc(h.nodes, h.isSilent) - h.removedCount
-	return 3*silentCount > len(h.nodes)-h.removedCount
+	silentCount := countFunc(h.nodes, func(n *node) bool { return !n.Info.IsRemoved && len(n.partitions) > 0 && h.isSilent(n) })
+	return 3*silentCount > len(h.nodes)-countFunc(h.nodes, h.isSilent)+silentCount
+}
+
+// getRepairDelay returns the time for which a member may be missing before it is replaced.
+func (h *healthTracker) getRepairDelay() time.Duration {
+	if h.hasMassFailure() {
+		return massFailureFactor * h.policy.RepairDelay
+	}
+	return h.policy.RepairDelay
 }
 
 // describeNodeState returns the value of NodeStatus.State.

@@ -100,6 +100,7 @@ func (l *leader) handleReport(address string, report *wire.Report) {
 
 func (l *leader) tick() {
 	l.queue.markExpired()
+	l.admin.finishRemovals()
 	if now := l.clock.Now(); now-l.hintedAt >= l.policy.SilenceTimeout {
 		l.hintedAt = now
 		l.hintSilentNodes()

@@ -135,12 +135,21 @@ func (a *adminHandler) checkDrainable(n *node) error {
 		return fmt.Errorf("without node %q, %d nodes would remain for the %d copies of each partition: add a node first",
 			n.Info.Name, count, placement.CopyCount)
 	}
-	count := countFunc(a.nodes, func(other *node) bool { return other != n && !other.IsDraining && !a.health.isSilent(other) })
-	if count < placement.CopyCount && len(n.partitions) > 0 {
+	return a.checkWorkingNodes(n)
+}
+
+// checkWorkingNodes returns nil if enough other nodes work, or if n is of no use anyway: it is silent, and holds no copy.
+func (a *adminHandler) checkWorkingNodes(n *node) error {
+	count := countFunc(a.nodes, func(other *node) bool { return other != n && !other.IsDraining && a.health.isHeard(other) })
+	switch {
+	case count >= placement.CopyCount || len(n.partitions) == 0 && a.health.isSilent(n):
+		return nil
+	case slices.ContainsFunc(a.nodes, a.health.isAwaited):
+		return errNotYet
+	default:
 		return fmt.Errorf("without node %q, %d nodes would be up for the %d copies of each partition: start or add a node first",
 			n.Info.Name, count, placement.CopyCount)
 	}
-	return nil
 }
 
 func (a *adminHandler) removeNode(n *node, request *wire.RemoveNodeRequest) error {
@@ -154,10 +163,30 @@ func (a *adminHandler) removeNode(n *node, request *wire.RemoveNodeRequest) erro
 			return err
 		}
 		return a.proposer.proposeNodeChange(n, &wire.NodeChange{IsRemoved: true, IsLost: true, IsForced: request.IsForced})
-	case !n.IsDraining || len(n.partitions) > 0:
+	case n.IsDraining && len(n.partitions) == 0:
+		return a.removeDrainedNode(n)
+	case a.clusterVersion < ids.ClusterVersion3 || n.IsRetiring:
 		return a.setDraining(n, true)
-	default:
-		return a.proposer.proposeNodeChange(n, &wire.NodeChange{IsRemoved: true})
+	}
+	if err := a.checkDrainable(n); err != nil {
+		return err
+	}
+	return a.proposer.proposeNodeChange(n, &wire.NodeChange{IsDraining: true, IsRetiring: true})
+}
+
+func (a *adminHandler) removeDrainedNode(n *node) error {
+	if err := a.checkWorkingNodes(n); err != nil {
+		return err
+	}
+	return a.proposer.proposeNodeChange(n, &wire.NodeChange{IsRemoved: true})
+}
+
+// finishRemovals removes the retiring nodes that hold no copy, whether or not the operator's command still waits.
+func (a *adminHandler) finishRemovals() {
+	for _, n := range a.nodes {
+		if n.IsRetiring && !n.isProposed && len(n.partitions) == 0 {
+			_ = a.removeDrainedNode(n) // A later call tries again.
+		}
 	}
 }
 

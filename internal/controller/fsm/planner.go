@@ -168,10 +168,7 @@ func (r *round) startEvictions(evictions []eviction, isEligible func(*node) bool
 
 // listEvictions returns the evictions that are due, the partitions at most risk first.
 func (r *round) listEvictions() []eviction {
-	delay := r.policy.RepairDelay
-	if r.health.hasMassFailure() {
-		delay *= massFailureFactor
-	}
+	delay := r.health.getRepairDelay()
 	var evictions []eviction
 	for _, p := range r.allPartitions {
 		if !r.isIdle(p) {

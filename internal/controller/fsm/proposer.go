@@ -54,6 +54,7 @@ func (b *proposer) proposeBegin(p *partition, change *wire.PartitionChange) {
 		epoch.FirstLossEpoch = cmp.Or(p.Info.Target.GetFirstLossEpoch(), epoch.Number)
 	}
 	p.attemptCount++
+	p.suspicion.stop()
 	b.countOwner(p, epoch.Owner)
 	b.proposeChange(p, change)
 	b.logger.Info("beginning epoch", "partition", p.Info.Partition, "epoch", epoch.Number,

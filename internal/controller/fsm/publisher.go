@@ -27,8 +27,8 @@ type pendingUpdates struct {
 	// outdated holds the receivers, unless isEveryNodeOutdated is set.
 	outdated            []*node
 	isEveryNodeOutdated bool
-	// hasNewRestorePhase makes the updates due even if the map is unchanged.
-	hasNewRestorePhase bool
+	// hasNewRestorePhase and hasNewClusterVersion make the updates due even if the map is unchanged.
+	hasNewRestorePhase, hasNewClusterVersion bool
 }
 
 // updateBuilder collects a MapUpdate without repeats.
@@ -175,7 +175,7 @@ func (m *mapPublisher) pushUpdates() {
 		if n.sentRevision == m.revision || n.Info.IsRemoved && n.Info.Revision <= n.sentRevision {
 			continue
 		}
-		if update := m.buildUpdate(n, n.sentRevision); len(update.Nodes) > 0 || m.hasNewRestorePhase {
+		if update := m.buildUpdate(n, n.sentRevision); len(update.Nodes) > 0 || m.hasNewRestorePhase || m.hasNewClusterVersion {
 			update.IsUnsolicited = true
 			m.sendUpdate(n, update)
 		}

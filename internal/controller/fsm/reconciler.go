@@ -61,7 +61,9 @@ type attempts struct {
 	// hasServed is set once the active epoch's owner has reported that it serves.
 	hasServed bool
 	// suspicion runs while the owner has a fault and a successor exists.
-	suspicion    stopwatch
+	suspicion stopwatch
+	// outage runs while an epoch must be replaced, and no successor exists among its members.
+	outage       stopwatch
 	attemptCount int
 	// hasStalled is set once a new owner was unable to fetch the log.
 	hasStalled bool
@@ -143,7 +145,7 @@ func (r *reconciler) reconcileTarget(p *partition) {
 			fault = fmt.Sprintf("it made no progress for %v", r.policy.ChangeTimeout)
 		}
 	}
-	epoch := r.successors.chooseRecoveryEpoch(p, r.getNode(target.Owner), target.AcceptsLoss)
+	epoch := r.chooseSuccessor(p, r.getNode(target.Owner), target.AcceptsLoss)
 	if epoch == nil {
 		return
 	}

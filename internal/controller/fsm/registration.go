@@ -31,6 +31,10 @@ func (r *registrar) handleRegister(address string, register *wire.Register) {
 	if r.answerRegister(address, register) || r.proposedNames[register.Name] {
 		return
 	}
+	// In one command, it would apply before the version change. The node repeats its Register.
+	if r.proposer.command.GetVersionChange() != nil {
+		return
+	}
 	register = register.CloneVT()
 	for _, label := range listLabels(register) {
 		*label = strings.Clone(*label)

@@ -35,6 +35,22 @@ func (s *successorSelector) chooseRecoveryEpoch(p *partition, failed *node, acce
 	return epoch
 }
 
+// chooseRepairEpoch returns an epoch in which a new member replaces one that the active owner lacks, or nil.
+// That owner's process has every write, and completes the seal alone.
+func (s *successorSelector) chooseRepairEpoch(p *partition) *wire.EpochInfo {
+	active := p.Info.Active
+	owner, members := s.getNode(active.Owner), slices.Clone(active.Members)
+	index := slices.IndexFunc(members, func(id uint32) bool { return id != active.Owner && !s.health.canAcknowledge(owner, s.getNode(id)) })
+	if index < 0 || !s.isOwnerRegistered(active) || !s.health.canLead(owner) {
+		return nil
+	}
+	members[index] = uint32(s.models.findReplacement(members, members[index]))
+	if epoch := newEpoch(owner, members); members[index] != 0 && s.canActivate(p, owner, epoch) {
+		return epoch
+	}
+	return nil
+}
+
 // chooseRecoveryMembers returns the active members. It replaces only those without which no epoch can be activated:
 // all but one of the lost ones or, before the first activation, every silent one.
 func (s *successorSelector) chooseRecoveryMembers(p *partition) []uint32 {

@@ -1,0 +1,116 @@
+package fsm
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+func TestRegistrationCausesNoCommandOfAnUnreachedVersion(t *testing.T) {
+	for _, isRegistrationFirst := range []bool{false, true} {
+		c := newSinglePartitionCluster(t, 3)
+		c.restartWithVersion(ids.ClusterVersion2, c.nodes...)
+		steps := []func(){
+			func() { c.leader.RaiseClusterVersion(ids.ClusterVersion2) },
+			func() { c.deliver(&wire.Envelope{Register: &wire.Register{Name: "n9"}, ReplyAddress: "n9"}) },
+		}
+		if isRegistrationFirst {
+			slices.Reverse(steps)
+		}
+		steps[0]()
+		steps[1]()
+		proposal, command := c.leader.TakeProposal(), &wire.Command{}
+		c.requireNoError(command.UnmarshalVT(proposal))
+		if c.commit(proposal); ids.ClusterVersion(command.FormatVersion) > c.leader.clusterVersion {
+			t.Errorf("command %v has committed, and the cluster version is %d", command, c.leader.clusterVersion)
+		}
+	}
+}
+
+func TestNewClusterVersionIsPushedToEveryNode(t *testing.T) {
+	c := newSinglePartitionCluster(t, 4)
+	c.restartWithVersion(ids.ClusterVersion2, c.nodes...)
+	c.leader.RaiseClusterVersion(ids.ClusterVersion2)
+	c.commit(c.leader.TakeProposal())
+	c.leader.Flush()
+	count := countFunc(c.outbox, func(sent sentMessage) bool {
+		return c.decodeEnvelope(sent.payload).GetMapUpdate().GetClusterVersion() == uint32(ids.ClusterVersion2)
+	})
+	if count != len(c.nodes) {
+		t.Errorf("%d nodes were sent the new version, expected %d", count, len(c.nodes))
+	}
+}
+
+func TestOwnerIsRepairedAfterAFailoverToADeadReplica(t *testing.T) {
+	c := newSinglePartitionCluster(t, 7)
+	p, owner, first, second := c.getMembers()
+	first.isPaused, second.isPaused = true, true
+	c.run(10 * time.Second)
+	if target := p.Info.Target; target == nil || target.Owner == owner.id {
+		t.Fatalf("target %v, expected that the replicas' last reports have caused a failover", target)
+	}
+	c.expectProblem("partition_waiting", "--lost")
+	c.waitUntilServed(c.leader.policy.RepairDelay)
+}
+
+func TestSurvivorsThatSharedNoPartitionRepairEachOther(t *testing.T) {
+	c := newCluster(t, clusterShape{nodeCount: 4, rackCount: 3, partitionCount: 16})
+	for _, n := range c.nodes[1:3] {
+		n.kill()
+	}
+	c.run(3 * time.Second)
+	for _, n := range c.nodes[1:3] {
+		c.mustCall(newRemoval(n, true, true))
+	}
+	c.run(10 * time.Second)
+	for _, p := range c.leader.partitions.List() {
+		if c.leader.isOwnerRegistered(p.Info.Active) {
+			continue
+		}
+		c.mustCall(newAcceptLoss(p))
+	}
+	c.waitUntilServed(10 * time.Second)
+}
+
+func TestRemovalFinishesWithoutItsCaller(t *testing.T) {
+	c := newCurrentCluster(t, 4)
+	_, _, removed, _ := c.getMembers()
+	c.mustCall(newRemoval(removed, false, false))
+	c.changeLeader()
+	c.waitUntil(10*time.Second, "the removal", func() bool { return c.leader.isRemoved(removed.id) })
+}
+
+func TestUndrainCancelsARemoval(t *testing.T) {
+	c := newCurrentCluster(t, 4)
+	_, _, n, _ := c.getMembers()
+	c.mustCall(newRemoval(n, false, false))
+	c.mustCall(newDrain(n, false))
+	c.mustCall(newDrain(n, true))
+	if c.run(time.Minute); c.leader.isRemoved(n.id) {
+		t.Errorf("%s is removed, expected only a drain", n.name)
+	}
+}
+
+func TestRemovalOfADrainedNodeLeavesThreeWorkingNodes(t *testing.T) {
+	c := newSinglePartitionCluster(t, 4)
+	p, _, failed, _ := c.getMembers()
+	drained := c.findNonMember(p)
+	c.mustCall(newDrain(drained, true))
+	failed.kill()
+	c.expectRejection(newRemoval(drained, false, false), "2 nodes would be up")
+	drained.kill()
+	c.mustCall(newRemoval(drained, false, false))
+}
+
+func TestNodesThatFailedLongAgoDelayNoRepair(t *testing.T) {
+	c := newSinglePartitionCluster(t, 7)
+	for range 4 {
+		_, _, failed, _ := c.getMembers()
+		failed.kill()
+		c.run(time.Second)
+		c.waitUntilHealthy(2 * c.leader.policy.RepairDelay)
+	}
+}

@@ -1,0 +1,35 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+func TestOwnerLearnsTheClusterVersionFromAPeer(t *testing.T) {
+	c := newCluster(t)
+	c.clusterVersion = uint32(ids.MaxClusterVersion)
+	c.runSteps("notify B\nsettle A B C\nfence A token=1\nsettle A B C\n")
+	if response := c.calls[0].response; response.GetStatus() == api.Status_STATUS_INVALID || response == nil {
+		t.Errorf("response %v to a fence, expected that the owner evaluates it", response)
+	}
+}
+
+func TestNodeLearnsTheRestorePhaseFromAPeer(t *testing.T) {
+	c := newCluster(t)
+	sendState := func(m *machine, state *wire.RestoreState) {
+		envelope := c.buildMapUpdate(nil, false)
+		envelope.MapUpdate.Restore = state
+		m.receive(encodeMessage(t, envelope))
+	}
+	sendState(c.machines[0], &wire.RestoreState{Phase: wire.RestorePhase_RESTORE_PHASE_AWAITED})
+	sendState(c.machines[1], &wire.RestoreState{Phase: wire.RestorePhase_RESTORE_PHASE_COMPLETE, Revision: 9, PredecessorClusterIds: []uint64{5}})
+	c.runSteps("settle A B C\nsettle A B C\nsettle A B C\nwrite A value=1\nsettle A B C\n")
+	predecessors := c.machines[0].node.GetPredecessorClusterIDs()
+	if response := c.calls[0].response; response == nil || response.Status != api.Status_STATUS_OK || !slices.Equal(predecessors, []uint64{5}) {
+		t.Errorf("response %v and predecessors %v, expected a write and predecessor 5", response, predecessors)
+	}
+}
