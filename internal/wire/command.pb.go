@@ -330,6 +330,8 @@ type PartitionChange struct {
 	// exclusion replaces that of the PartitionInfo, and ends_exclusion removes it. Neither applies if there is a target.
 	Exclusion     *Exclusion `protobuf:"bytes,10,opt,name=exclusion,proto3" json:"exclusion,omitempty"`
 	EndsExclusion bool       `protobuf:"varint,11,opt,name=ends_exclusion,json=endsExclusion,proto3" json:"ends_exclusion,omitempty"`
+	// is_rolled_back sets that of the PartitionRecord. It needs cluster version 3.
+	IsRolledBack  bool `protobuf:"varint,12,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +439,13 @@ func (x *PartitionChange) GetExclusion() *Exclusion {
 func (x *PartitionChange) GetEndsExclusion() bool {
 	if x != nil {
 		return x.EndsExclusion
+	}
+	return false
+}
+
+func (x *PartitionChange) GetIsRolledBack() bool {
+	if x != nil {
+		return x.IsRolledBack
 	}
 	return false
 }
@@ -715,7 +724,10 @@ type PartitionRecord struct {
 	Reason      string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	AbortReason string `protobuf:"bytes,4,opt,name=abort_reason,json=abortReason,proto3" json:"abort_reason,omitempty"`
 	// known_version is the base of the version jump of an accepted loss. It follows the committed version in large steps.
-	KnownVersion  uint64 `protobuf:"varint,5,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	KnownVersion uint64 `protobuf:"varint,5,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	// is_rolled_back is set once a node has shown that the controller lost a split or a change of members.
+	// No epoch begins or is activated until one that accepts loss clears it.
+	IsRolledBack  bool `protobuf:"varint,6,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -785,6 +797,13 @@ func (x *PartitionRecord) GetKnownVersion() uint64 {
 	return 0
 }
 
+func (x *PartitionRecord) GetIsRolledBack() bool {
+	if x != nil {
+		return x.IsRolledBack
+	}
+	return false
+}
+
 var File_internal_wire_command_proto protoreflect.FileDescriptor
 
 const file_internal_wire_command_proto_rawDesc = "" +
@@ -814,7 +833,7 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"\ais_lost\x18\x05 \x01(\bR\x06isLost\x12\x1b\n" +
 	"\tis_forced\x18\x06 \x01(\bR\bisForced\x12\x1f\n" +
 	"\vis_retiring\x18\a \x01(\bR\n" +
-	"isRetiring\"\xaa\x03\n" +
+	"isRetiring\"\xd0\x03\n" +
 	"\x0fPartitionChange\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12-\n" +
@@ -828,7 +847,8 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"\rknown_version\x18\t \x01(\x04R\fknownVersion\x125\n" +
 	"\texclusion\x18\n" +
 	" \x01(\v2\x17.epochkv.wire.ExclusionR\texclusion\x12%\n" +
-	"\x0eends_exclusion\x18\v \x01(\bR\rendsExclusion\"\xa8\x01\n" +
+	"\x0eends_exclusion\x18\v \x01(\bR\rendsExclusion\x12$\n" +
+	"\x0eis_rolled_back\x18\f \x01(\bR\fisRolledBack\"\xa8\x01\n" +
 	"\x04Plan\x12\x18\n" +
 	"\alearner\x18\x01 \x01(\rR\alearner\x12\x1a\n" +
 	"\breplaced\x18\x02 \x01(\rR\breplaced\x12\x14\n" +
@@ -855,13 +875,14 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"isDraining\x12\x17\n" +
 	"\ais_lost\x18\b \x01(\bR\x06isLost\x12\x1f\n" +
 	"\vis_retiring\x18\t \x01(\bR\n" +
-	"isRetiring\"\xca\x01\n" +
+	"isRetiring\"\xf0\x01\n" +
 	"\x0fPartitionRecord\x12/\n" +
 	"\x04info\x18\x01 \x01(\v2\x1b.epochkv.wire.PartitionInfoR\x04info\x12&\n" +
 	"\x04plan\x18\x02 \x01(\v2\x12.epochkv.wire.PlanR\x04plan\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12!\n" +
 	"\fabort_reason\x18\x04 \x01(\tR\vabortReason\x12#\n" +
-	"\rknown_version\x18\x05 \x01(\x04R\fknownVersionB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
+	"\rknown_version\x18\x05 \x01(\x04R\fknownVersion\x12$\n" +
+	"\x0eis_rolled_back\x18\x06 \x01(\bR\fisRolledBackB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_command_proto_rawDescOnce sync.Once

@@ -136,6 +136,7 @@ func (m *PartitionChange) CloneVT() *PartitionChange {
 	r.KnownVersion = m.KnownVersion
 	r.Exclusion = m.Exclusion.CloneVT()
 	r.EndsExclusion = m.EndsExclusion
+	r.IsRolledBack = m.IsRolledBack
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -236,6 +237,7 @@ func (m *PartitionRecord) CloneVT() *PartitionRecord {
 	r.Reason = m.Reason
 	r.AbortReason = m.AbortReason
 	r.KnownVersion = m.KnownVersion
+	r.IsRolledBack = m.IsRolledBack
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -443,6 +445,9 @@ func (this *PartitionChange) EqualVT(that *PartitionChange) bool {
 	if this.EndsExclusion != that.EndsExclusion {
 		return false
 	}
+	if this.IsRolledBack != that.IsRolledBack {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -605,6 +610,9 @@ func (this *PartitionRecord) EqualVT(that *PartitionRecord) bool {
 		return false
 	}
 	if this.KnownVersion != that.KnownVersion {
+		return false
+	}
+	if this.IsRolledBack != that.IsRolledBack {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -926,6 +934,16 @@ func (m *PartitionChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRolledBack {
+		i--
+		if m.IsRolledBack {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.EndsExclusion {
 		i--
@@ -1296,6 +1314,16 @@ func (m *PartitionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRolledBack {
+		i--
+		if m.IsRolledBack {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.KnownVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownVersion))
 		i--
@@ -1486,6 +1514,9 @@ func (m *PartitionChange) SizeVT() (n int) {
 	if m.EndsExclusion {
 		n += 2
 	}
+	if m.IsRolledBack {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1613,6 +1644,9 @@ func (m *PartitionRecord) SizeVT() (n int) {
 	}
 	if m.KnownVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownVersion))
+	}
+	if m.IsRolledBack {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2576,6 +2610,26 @@ func (m *PartitionChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EndsExclusion = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRolledBack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRolledBack = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3408,6 +3462,26 @@ func (m *PartitionRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRolledBack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRolledBack = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4400,6 +4474,26 @@ func (m *PartitionChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.EndsExclusion = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRolledBack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRolledBack = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5256,6 +5350,26 @@ func (m *PartitionRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRolledBack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRolledBack = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -116,6 +116,7 @@ func (m *Machine) applyPartitionChange(change *wire.PartitionChange) {
 		p.AbortReason = change.AbortReason
 	}
 	p.KnownVersion = max(p.KnownVersion, change.KnownVersion)
+	p.IsRolledBack = change.IsRolledBack || p.IsRolledBack && change.Begin == nil
 	switch {
 	case change.Begin != nil:
 		m.applyBegin(p, change)
@@ -138,6 +139,8 @@ func (s *state) canApply(p *partition, change *wire.PartitionChange) bool {
 	target := p.Info.Target
 	switch {
 	case change.Revision != p.Info.Revision:
+		return false
+	case p.IsRolledBack && !change.Begin.GetAcceptsLoss() && (change.Begin != nil || change.ActivatedEpoch != 0):
 		return false
 	case change.Begin != nil:
 		return change.Begin.Number > p.getLatestEpoch().GetNumber() &&

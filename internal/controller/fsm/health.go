@@ -58,6 +58,8 @@ type contact struct {
 	hasHashMismatch bool
 	// hasLinkFailed is set from a failure of the connection to the node until its next report.
 	hasLinkFailed bool
+	// hasLostRegistration is set if a process of the node reports a later incarnation than the registry has.
+	hasLostRegistration bool
 	// recovery starts at each report in which a peer or the disk works again.
 	recovery stopwatch
 	// The node was sent awaitedRevision at awaitedAt. It is lagging if its reports show that it does not receive it.

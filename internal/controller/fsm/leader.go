@@ -82,6 +82,7 @@ func (l *leader) endTerm() {
 }
 
 func (l *leader) handleReport(address string, report *wire.Report) {
+	l.detectRollback(address, report)
 	n := l.findNode(report.Node)
 	switch {
 	case n == nil || report.Incarnation > n.Info.Incarnation:

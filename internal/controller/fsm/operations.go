@@ -80,8 +80,12 @@ func (a *adminHandler) checkPlannable(p *partition) error {
 }
 
 func (a *adminHandler) acceptLoss(p *partition) error {
+	if err := a.checkRollbackAcceptable(p); err != nil {
+		return err
+	}
 	info := p.Info
 	switch {
+	case p.IsRolledBack && info.Active != nil && !p.isProposed:
 	case info.Target.GetAcceptsLoss() || info.Active.GetAcceptsLoss() && info.Target == nil && a.health.isSettling(p):
 		return nil
 	case info.Active == nil:

@@ -109,6 +109,9 @@ func (s *statusReporter) addOutage(list *problemList, p *partition) {
 		names[index] = member.Info.Name
 	}
 	switch {
+	case p.IsRolledBack:
+		list.add(p, "partition_rolled_back", "the controller has lost a committed split or move, so it starts no epoch",
+			"restart no node: take a backup while the owners still run, and restore it into a new cluster")
 	case p.isProposed || s.health.isSettling(p) || p.suspicion.isRunning:
 		list.add(p, "partition_changing", "not serving while an epoch starts", "wait a moment")
 	case len(absent) > 0:
@@ -129,11 +132,21 @@ func (s *statusReporter) addOutage(list *problemList, p *partition) {
 
 // describeRemedy tells how to get the absent node n back.
 func (s *statusReporter) describeRemedy(n *node) string {
+	if n.hasLostRegistration {
+		return fmt.Sprintf("%s runs, but the controller has lost its registration: take a backup, and then stop all nodes before you start any", n.Info.Name)
+	}
 	if s.health.isSending(n) {
 		return fmt.Sprintf("%s was running within the last %v: check its disk, and that the other members reach it at %s",
 			n.Info.Name, s.policy.SilenceTimeout, n.Info.Address)
 	}
 	return fmt.Sprintf("start or reconnect %s; if its disk is gone for good, run `epochkv node remove %[1]s --lost`", n.Info.Name)
+}
+
+func (s *statusReporter) describeSilenceRemedy(n *node) string {
+	if n.hasLostRegistration {
+		return s.describeRemedy(n)
+	}
+	return "repair the network between it and the controller's leader"
 }
 
 // addHashMismatch names the copy of p that differs from both others, if there is a mismatch.
@@ -155,7 +168,7 @@ func (s *statusReporter) addNodeProblems(list *problemList, n *node) {
 			s.describeRemedy(n))
 	case "silent":
 		list.add(nil, "node_silent", fmt.Sprintf("node %s does not report to the controller, but its peers reach it", name),
-			"repair the network between it and the controller's leader")
+			s.describeSilenceRemedy(n))
 	case "stalled":
 		list.add(nil, "disk_stalled", fmt.Sprintf("the disk of node %s does not complete writes", name),
 			fmt.Sprintf("check the disk; run `epochkv node drain %s` if it does not recover", name))

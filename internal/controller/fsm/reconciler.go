@@ -40,6 +40,7 @@ type partitionProgress struct {
 
 	attempts
 	hashComparisons
+	rollbackEvidence
 	// epochProgress follows the owner of the latest epoch, and planProgress the owner's work on the plan.
 	epochProgress, planProgress progress
 
@@ -87,6 +88,7 @@ func (p *progress) observe(report *wire.CopyReport, now time.Duration) {
 func (r *reconciler) reconcilePartition(p *partition) {
 	switch {
 	case p.isRetired || p.isProposed:
+	case r.reconcileRollback(p):
 	case p.Info.Target != nil:
 		r.reconcileTarget(p)
 	default:

@@ -1,0 +1,82 @@
+package fsm
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/replication"
+	"github.com/epochkv/epochkv/internal/routing"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// If a majority of the controller's members lose their disks, the map can lack committed changes. An epoch from that map
+// could seal former members, and serve beside the real owner. So a partition stops changing once a report is ahead of it.
+//
+// A leader that is deposed, or has yet to apply a commit, sees such reports too. Its proposals then fail their precondition.
+
+// rollbackEvidence is what the reports have shown to be missing from a partition's record.
+type rollbackEvidence struct {
+	// lostChangeRevision is the last revision of the record that lacked a split or a change of members, which
+	// the node at the address lostChangeWitness reported at lostChangeAt.
+	lostChangeRevision uint64
+	lostChangeWitness  string
+	lostChangeAt       time.Duration
+	// outdatedRevision is the last revision of the record that lacked any change.
+	outdatedRevision uint64
+}
+
+// detectRollback compares report with the map. The registry need not have its node or its incarnation.
+func (l *leader) detectRollback(address string, report *wire.Report) {
+	if n := l.findNode(report.Node); n != nil && report.Incarnation > n.Info.Incarnation {
+		n.hasLostRegistration = true
+	}
+	for _, copyReport := range report.Copies {
+		id, p, exists := l.partitions.FindCovering(routing.Partition(copyReport.Partition))
+		if !exists {
+			continue
+		}
+		hasLaterEpoch := copyReport.GetLast().GetEpoch() > p.getLatestEpoch().Number
+		switch {
+		case uint64(id) != copyReport.Partition, hasLaterEpoch && !slices.Contains(replication.ListParticipants(p.Info), report.Node):
+			p.lostChangeRevision, p.lostChangeWitness, p.lostChangeAt = p.Info.Revision, address, l.clock.Now()
+		case hasLaterEpoch || copyReport.InfoRevision > p.Info.Revision:
+			p.outdatedRevision = p.Info.Revision
+		default:
+			continue
+		}
+		l.queue.markDirty(p)
+	}
+}
+
+// reconcileRollback proposes what the evidence against the record of p calls for. It returns true if p must take no other step.
+func (r *reconciler) reconcileRollback(p *partition) bool {
+	switch {
+	case p.IsRolledBack:
+	case p.lostChangeRevision == p.Info.Revision && r.clusterVersion >= ids.ClusterVersion3:
+		r.logger.Error("the map lacks a committed change; the partition is frozen", "partition", p.Info.Partition, "node_address", p.lostChangeWitness)
+		r.proposer.proposeChange(p, &wire.PartitionChange{IsRolledBack: true})
+	case p.outdatedRevision == p.Info.Revision && p.Info.Exclusion != nil && p.Info.Target == nil:
+		// The exclusion may have ended, so no seal may rely on it.
+		r.proposer.proposeChange(p, &wire.PartitionChange{EndsExclusion: true})
+	default:
+		return false
+	}
+	return true
+}
+
+// checkRollbackAcceptable returns nil unless a running node can still serve a later epoch of p than the map has.
+func (a *adminHandler) checkRollbackAcceptable(p *partition) error {
+	switch now := a.clock.Now(); {
+	case !p.IsRolledBack:
+		return nil
+	case p.lostChangeAt > 0 && now-p.lostChangeAt <= a.policy.SilenceTimeout:
+		return fmt.Errorf("the node at %s has a later copy of partition %d than the controller knows: take a backup, "+
+			"and then empty every such node", p.lostChangeWitness, p.Info.Partition)
+	case now-a.health.listeningSince <= a.policy.SilenceTimeout:
+		return errNotYet
+	default:
+		return nil
+	}
+}

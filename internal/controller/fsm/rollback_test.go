@@ -1,0 +1,71 @@
+package fsm
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// takeSnapshot returns a function that takes both machines back to the present state, as a loss of two disks does.
+func (c *modelCluster) takeSnapshot() (rollBack func()) {
+	snapshot, index := c.leader.MarshalSnapshot(), c.index
+	return func() {
+		c.requireNoError(c.leader.RestoreSnapshot(index, snapshot))
+		c.requireNoError(c.follower.RestoreSnapshot(index, snapshot))
+		c.index = index
+		c.leader.SetGroup(true, "leader", nil)
+	}
+}
+
+func TestPartitionWhoseChangeWasLostBeginsNoEpoch(t *testing.T) {
+	for name, newRequest := range map[string]func(*modelCluster, *partition) *wire.AdminRequest{
+		"move":  func(c *modelCluster, p *partition) *wire.AdminRequest { return newMove(p, c.findNonMember(p)) },
+		"split": func(*modelCluster, *partition) *wire.AdminRequest { return wire.NewSplitRequest(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCurrentCluster(t, 4)
+			rollBack := c.takeSnapshot()
+			c.mustCall(newRequest(c, c.getPartition(1)))
+			c.waitUntilHealthy(5 * time.Second)
+			rollBack()
+			c.expectNoEpochChange(5 * time.Second)
+			c.changeLeader()
+			c.expectNoEpochChange(5 * time.Second)
+			c.expectProblem("partition_rolled_back", "backup")
+			c.expectRejection(newAcceptLoss(c.getPartition(1)), "has a later copy")
+
+			for _, n := range c.nodes {
+				n.restartEmpty()
+			}
+			c.run(5 * time.Second)
+			c.mustCall(newAcceptLoss(c.getPartition(1)))
+			c.waitUntilServed(5 * time.Second)
+		})
+	}
+}
+
+func TestExclusionWhoseEndWasLostEndsAgain(t *testing.T) {
+	c, owner, absent := newClusterWithExclusion(t)
+	owner.confirmExclusion(c.getPartition(1).Info.Revision)
+	rollBack := c.takeSnapshot()
+	absent.start()
+	c.run(3 * time.Second)
+	owner.kill()
+	absent.kill()
+	rollBack()
+	c.run(3 * time.Second)
+	if info := c.getPartition(1).Info; info.Exclusion != nil || info.Target != nil {
+		t.Errorf("record %v, expected no exclusion and no epoch that relies on it", info)
+	}
+}
+
+func TestStatusNamesALostRegistration(t *testing.T) {
+	c := newSinglePartitionCluster(t, 4)
+	rollBack := c.takeSnapshot()
+	c.findNonMember(c.getPartition(1)).start()
+	c.run(time.Second)
+	rollBack()
+	c.run(5 * time.Second)
+	c.expectProblem("node_down", "lost its registration")
+}
