@@ -33,17 +33,18 @@ func ListProblems(status *wire.ClusterStatus, group *wire.GroupStatus) []*wire.P
 		problems = append(problems, describeMissingLeader(group))
 	}
 	for _, member := range group.GetMembers() {
-		if member.State == "lost" {
+		switch {
+		case member.State == "lost":
 			problems = append(problems, &wire.Problem{
 				Code: "controller_down", Description: fmt.Sprintf("controller %s is lost", member.Name),
 				Remedy: fmt.Sprintf("finish `epochkv controller remove %s`, with --lost unless it runs, and add a member", member.Name),
 			})
-		} else if member.State == "unreachable" {
+		case member.State == "unreachable":
 			problems = append(problems, &wire.Problem{
 				Code: "controller_down", Description: fmt.Sprintf("controller %s is %s", member.Name, member.State),
 				Remedy: fmt.Sprintf("start it, or replace it with `epochkv controller remove %s` and `epochkv controller add`", member.Name),
 			})
-		} else if isLeadersView(group) && !isVoting(member) {
+		case isLeadersView(group) && !isVoting(member):
 			problems = append(problems, &wire.Problem{
 				Code: "controller_recovering", Description: fmt.Sprintf("controller %s has not caught up", member.Name),
 				Remedy: "wait; its /readyz says what it needs",

@@ -32,3 +32,20 @@ func TestLeaderShowsAMemberThatOnlyAFollowerHasDeclaredLost(t *testing.T) {
 	expectState(t, leader, ignored, "lost")
 	expectRejection(t, leader, newRemoveRequest(leader), "no working majority")
 }
+
+func TestRecoveryLearnsTheGroupFromAVoterThatItDoesNotKnow(t *testing.T) {
+	c := newRunningCluster(t, 1, 3)
+	emptied := c.findLeader()
+	removed, lagging := c.listOthers(emptied)[0], c.listOthers(emptied)[1]
+	lagging.losePower()
+	added := c.addHost(newTestPeer(4))
+	added.start()
+	c.completeOperation(newAddRequest(added))
+	c.completeOperation(newRemoveRequest(removed))
+	c.commit(1)
+	removed.kill()
+	c.hosts = c.listOthers(removed)
+	emptied.restartWithDisk(vfs.NewMemory(c.random))
+	lagging.start()
+	c.waitForConvergence()
+}

@@ -62,6 +62,16 @@ func (t *peerTable) wasHeardWithin(id uint64, period time.Duration) bool {
 	return t.isSelf(id) || (peer != nil && t.clock.Now()-peer.heardAt < period)
 }
 
+// listHeardAddresses returns, in no order, the addresses of the members that sent a message within the last period.
+func (t *peerTable) listHeardAddresses(period time.Duration) (addresses []string) {
+	for id, peer := range t.byID {
+		if t.wasHeardWithin(id, period) {
+			addresses = append(addresses, peer.address)
+		}
+	}
+	return addresses
+}
+
 // isActive reports whether the member id takes part in Raft. Only a leader hears from every such member.
 func (t *peerTable) isActive(id uint64) bool {
 	peer := t.find(id)

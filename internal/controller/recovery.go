@@ -67,7 +67,8 @@ func (m *Member) tickRecovery() {
 }
 
 func (m *Member) sendProbes() {
-	addresses := m.config.listOtherAddresses()
+	// A member that is a learner in these groups, or in none, may be the only one that knows the present group.
+	addresses := append(m.config.listOtherAddresses(), m.peers.listHeardAddresses(floorRoundDuration)...)
 	for _, group := range m.listRelevantGroups() {
 		for _, voter := range listVoters(group) {
 			addresses = append(addresses, voter.Address)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -68,4 +69,18 @@ func TestStatusNamesALostRegistration(t *testing.T) {
 	rollBack()
 	c.run(5 * time.Second)
 	c.expectProblem("node_down", "lost its registration")
+}
+
+func TestPartitionWhoseSplitWasLostServesAfterARestart(t *testing.T) {
+	issue := xfail.Mark(t)
+	c := newCurrentCluster(t, 3)
+	rollBack := c.takeSnapshot()
+	c.mustCall(wire.NewSplitRequest(1))
+	c.waitUntilHealthy(5 * time.Second)
+	rollBack()
+	c.run(5 * time.Second)
+	c.restartWithVersion(c.leader.clusterVersion, c.nodes...)
+	if c.run(time.Minute); !c.isAllServed() {
+		issue.Errorf("a partition is not served, although its three copies are intact")
+	}
 }

@@ -151,7 +151,7 @@ func listRestartMutants() []mutant {
 			substitution{"node", "n.startStorage()", ""},
 			substitution{"node", "if isProven {", "n.startStorage()\nif isProven {"}),
 		newMutant("controller-skips-old-disk-rule",
-			insertAfter("controller", "if m.store.state.IsRecovering", " = false; false")),
+			substitution{"controller", "if m.isConfirmingMarker() {\n\t\tm.advanceRecovery()", "if m.store.state.IsRecovering = false; m.isConfirmingMarker() {\nm.resumeWithMarker()"}),
 	}
 }
 
