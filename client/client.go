@@ -90,7 +90,7 @@ func New(config Config) (*Client, error) {
 	}
 	own := &identity{}
 	dialer := transport.Dialer{
-		TLS: own.observeHandshakes(config.TLS), UserTimeout: stallTimeout,
+		TLS: own.observeHandshakes(config.TLS), UserTimeout: slowDialTimeout,
 		Rotation: &transport.Rotation{}, ConnectLocally: config.ConnectLocally,
 	}
 	c := &Client{

@@ -19,8 +19,10 @@ const (
 	// handshake would keep all of them slow.
 	dialTimeout     = 3 * time.Second
 	slowDialTimeout = 10 * time.Second
-	// stallTimeout fails a connection whose peer accepts no data for that long.
-	stallTimeout = 10 * time.Second
+	// stallTimeout fails a connection whose peer accepts no data for that long. Unlike silence, that shows a lost
+	// connection also while UDP works. Until the first response slowDialTimeout applies, because a node that is behind
+	// with its accepts acknowledges nothing.
+	stallTimeout = 4 * time.Second
 	// unbatchedRequestGap is the time since a connection's last write after which a request counts as unbatched.
 	unbatchedRequestGap = 20 * time.Microsecond
 	// maxResponseBatch bounds the responses that are handled in one hold of the mutex.
@@ -40,6 +42,8 @@ type connection struct {
 	lastWriteAt atomic.Int64
 	// socket is set once the dial has succeeded.
 	socket *transport.Conn
+	// hasResponded belongs to the reader of socket.
+	hasResponded bool
 	// isDisconnected is set, under the driver's mutex, once the connection has failed or the session has closed it.
 	isDisconnected bool
 	// The driver's mutex guards the remaining fields. isHolding is set while queued requests wait for window, or at most
@@ -119,6 +123,10 @@ func (c *connection) handleResponses(reader *frame.Reader) error {
 	for {
 		batch, err := decodeResponses(reader, storage[:0])
 		if len(batch) > 0 {
+			if !c.hasResponded {
+				c.hasResponded = true
+				c.socket.SetUserTimeout(stallTimeout)
+			}
 			c.driver.lock()
 			c.datagrams.markAnswered(batch, c.driver.now)
 			for _, response := range batch {

@@ -220,3 +220,5 @@ The first guess was that the backlog of retries drains too slowly. Two tokens fo
 A trace then showed no retry at all for 2.5 s. Retries left a reserve for one dial, whose cost falls with the number of active calls. As the
 overload's calls timed out, the reserve rose from about 2 tokens to 17, and the bucket needed three seconds to reach it. With a constant
 reserve, all 600 seeds pass.
+
+Retries, queries and dials have since got [separate buckets](bug-retry-budget-starves-recovery.md), which need no reserve.

@@ -237,7 +237,10 @@ func (s *Session) handleAnswer(call *Call, response *api.Response, now time.Dura
 	if response.IsRepeated && call.OnRepeat == nil {
 		response = response.CloneVT()
 	}
-	s.recordAnswer(now-call.dueAt, isOutcome(response.Status), response.GetPause())
+	// A relay's rejection is late because it has waited for the owner, which says nothing about load.
+	if latency := now - call.dueAt; latency < minTimeout || call.target == owner || isOutcome(response.Status) || response.GetPause() > 0 {
+		s.recordAnswer(latency, isOutcome(response.Status), response.GetPause())
+	}
 	s.endAttempt(call, response.Status == api.Status_STATUS_IN_DOUBT)
 	switch {
 	case call.Request.AllowReplica:
@@ -302,11 +305,7 @@ func (s *Session) handleOutcome(call *Call, response *api.Response, now time.Dur
 	}
 	route.failingSince, route.retriedAt = 0, 0
 	route.readReplicas.observeResponse(call.Request, response, now)
-	s.addTokens(tokensPerOutcome)
-	if call.hasToken {
-		call.hasToken = false
-		s.addTokens(1)
-	}
+	s.addOutcomeTokens(call)
 	if call.Request.WaitMs == 0 {
 		s.recordOutcome(call.describeAttempt(), response, now)
 		s.adjustThrottle(call, response, now)

@@ -8,25 +8,27 @@ import (
 
 // journal/client-retries.md has the reasons for these values.
 const (
-	// The budget gains a token in each tokenInterval, and tokensPerOutcome with each call that an owner has answered.
+	// Each bucket gains a token in each tokenInterval, and tokensPerOutcome with each call that an owner has answered.
 	tokenInterval    = 200 * time.Millisecond
 	tokensPerOutcome = 0.1
-	// baseTokenCount is the size of the budget, besides one token for each active call.
+	// baseTokenCount is the size of the buckets for retries and queries, besides one token for each active call.
 	baseTokenCount = 40
 	// A retry costs one token. admitQuery charges these for a query, and for a connection that only a query needs.
 	queryTokenCount = 8
-	dialTokenCount  = 16
+	dialTokenCount  = 12
+	// dialBucketSize suffices for both replicas of a partition.
+	dialBucketSize = 2 * dialTokenCount
 	// loadedQueryTokenCount replaces queryTokenCount while answers are slow.
 	loadedQueryTokenCount = 36
 	// renewalWeight is the share of the tokens for a route that retries a renewal, relative to that of any other.
 	renewalWeight = 4
 )
 
-// retryBudget is a token bucket for everything that a failure adds to the load. A retry that brings an outcome returns
-// its token, so only useless work is limited.
+// retryBudget limits what a failure adds to the load. Each kind of work has a bucket of its own, because the cheaper
+// kind would take all tokens of a shared one. A retry that brings an outcome returns its token, so only useless work
+// is limited.
 type retryBudget struct {
-	tokens     float64
-	refilledAt time.Duration
+	retries, queries, dials tokenBucket
 	// slowUntil is the time until which the last answer to a call, which was slow, counts as a sign of load.
 	slowUntil time.Duration
 	// routes includes each route whose queue of retries is not empty. timer is set while there are any.
@@ -34,28 +36,48 @@ type retryBudget struct {
 	timer  timer
 }
 
-func (s *Session) countTokens() float64 {
-	b, now := &s.budget, s.host.Now()
-	if b.tokens < baseTokenCount {
-		b.tokens = min(b.tokens+float64(now-b.refilledAt)/float64(tokenInterval), baseTokenCount)
+type tokenBucket struct {
+	// Time adds tokens up to size.
+	tokens, size float64
+	refilledAt   time.Duration
+}
+
+func newTokenBucket(size float64) tokenBucket { return tokenBucket{tokens: size, size: size} }
+
+func (s *Session) countTokens(b *tokenBucket) float64 {
+	now := s.host.Now()
+	if b.tokens < b.size {
+		b.tokens = min(b.tokens+float64(now-b.refilledAt)/float64(tokenInterval), b.size)
 	}
 	b.refilledAt = now
 	return b.tokens
 }
 
-func (s *Session) addTokens(count float64) {
-	if s.budget.tokens < float64(baseTokenCount+s.callCount) {
-		s.budget.tokens += count
+func (s *Session) addTokens(b *tokenBucket, count float64) {
+	if b.tokens < b.size+float64(s.callCount) {
+		b.tokens += count
 	}
 }
 
-// spendTokens takes count tokens if the budget has them.
-func (s *Session) spendTokens(count float64) (isSpent bool) {
-	if s.countTokens() < count {
+// spendTokens takes count tokens if b has them.
+func (s *Session) spendTokens(b *tokenBucket, count float64) (isSpent bool) {
+	if s.countTokens(b) < count {
 		return false
 	}
-	s.budget.tokens -= count
+	b.tokens -= count
 	return true
+}
+
+// addOutcomeTokens follows the owner's answer to call.
+func (s *Session) addOutcomeTokens(call *Call) {
+	b := &s.budget
+	for _, bucket := range [...]*tokenBucket{&b.retries, &b.queries, &b.dials} {
+		s.addTokens(bucket, tokensPerOutcome)
+	}
+	if call.hasToken {
+		call.hasToken = false
+		s.addTokens(&b.retries, 1)
+	}
 }
 
 // scaleCost lowers tokenCount with the number of active calls, beside which a query or a dial adds little load.
@@ -84,18 +106,17 @@ func (s *Session) retryCall(call *Call) {
 	s.releaseRetries()
 }
 
-// releaseRetries leaves the tokens for a dial, which may be needed to learn that the rejecting owner has been replaced.
-// That reserve does not follow scaleCost: it would rise as the calls of an overload end, and stop all retries meanwhile.
+// releaseRetries dispatches the queued retries for which there are tokens.
 func (s *Session) releaseRetries() {
 	b := &s.budget
-	for s.countTokens() >= dialTokenCount+1 {
+	for s.countTokens(&b.retries) >= 1 {
 		b.removeIdleRoutes()
 		if len(b.routes) == 0 {
 			return
 		}
 		next := b.selectRoute(s.host.Now())
 		call := next.retries.getFirst()
-		b.tokens--
+		b.retries.tokens--
 		call.hasToken, next.retriedAt = true, s.host.Now()
 		s.dispatch(call)
 	}

@@ -14,7 +14,7 @@ import (
 const (
 	// memberRedialDelay is the time for which a member is suspected before its connection is replaced. For any other
 	// address that time is unreachableDelay, because the next dial can reach another node.
-	memberRedialDelay = 10 * time.Second
+	memberRedialDelay = 7 * time.Second
 	// A connection that redial has opened is kept for minRedialInterval, which doubles up to maxRedialInterval.
 	minRedialInterval = 2 * time.Second
 	maxRedialInterval = 16 * time.Second
@@ -229,7 +229,7 @@ func (s *Session) HandleLinkFailure(address string, mayHaveSent bool, cause erro
 		return
 	}
 	if failed.isDialCharged && !mayHaveSent && s.host.Now()-failed.dialedAt < minTimeout {
-		s.addTokens(s.scaleCost(dialTokenCount)) // A rejected dial has loaded neither a network nor a node.
+		s.addTokens(&s.budget.dials, s.scaleCost(dialTokenCount)) // A rejected dial has loaded neither a network nor a node.
 	}
 	if !failed.isDown() {
 		s.schedulePolls(failed, minResetPollInterval)

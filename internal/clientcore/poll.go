@@ -190,14 +190,14 @@ func (s *Session) admitQuery(target, owner *peer, isNeeded bool) bool {
 	case now < target.retryAt:
 		return false
 	case !target.hasLink() && !isNeeded:
-		target.isDialCharged = s.spendTokens(s.scaleCost(dialTokenCount))
+		target.isDialCharged = s.spendTokens(&s.budget.dials, s.scaleCost(dialTokenCount))
 		return target.isDialCharged
 	case !target.hasLink(), s.areAnswersPrompt(), owner.poll.isCoveringAll && isFailoverQuery(target, owner):
 		return true
 	case (target.isSuspected() || target.queryCallID != 0) && now-max(target.queriedAt, target.suspectedAt) < unreachableDelay:
 		return false
 	default:
-		return isFailoverQuery(target, owner) || !target.isPaused(now) && s.spendTokens(s.getQueryCost())
+		return isFailoverQuery(target, owner) || !target.isPaused(now) && s.spendTokens(&s.budget.queries, s.getQueryCost())
 	}
 }
 

@@ -69,7 +69,7 @@ func (s *Session) selectReplica(call *Call, target *peer, now time.Duration) *pe
 func (s *Session) handleReplicaAnswer(call *Call, response *api.Response, now time.Duration) {
 	if isOutcome(response.Status) && response.Epoch >= call.route.epoch {
 		call.target.latency.addSample(call.dueAt, now)
-		s.addTokens(tokensPerOutcome)
+		s.addOutcomeTokens(call)
 		s.finish(call, response, getStatusError(response.Status, response.Message))
 		return
 	}

@@ -106,7 +106,7 @@ func (s *Session) resendLostAttempts(route *route) {
 		if call == nil || route.answeredSentAt <= call.dueAt {
 			return
 		}
-		call.hasToken = s.spendTokens(1)
+		call.hasToken = s.spendTokens(&s.budget.retries, 1)
 		if !call.hasToken {
 			return
 		}

@@ -75,7 +75,9 @@ func (s directSelector) selectRouteSource(route *route) *peer {
 	source := cmp.Or(
 		choosePeer(replicas, 0, (*peer).isResponsive),
 		choosePeer(s.contacts, owner.poll.count/2, func(p *peer) bool { return p != owner && p.isResponsive() }),
-		choosePeer(replicas, 0, (*peer).isUnsuspected))
+		choosePeer(replicas, 0, (*peer).isUnsuspected),
+		// A suspicion from before the owner's may stem only from a restart.
+		choosePeer(replicas, 0, func(p *peer) bool { return p.queriedAt < owner.suspectedAt }))
 	if source == nil {
 		return slices.MinFunc(s.contacts, compareQueryTimes)
 	}

@@ -129,7 +129,9 @@ func New(host Host, config Config) *Session {
 		host:     host,
 		config:   config,
 		clientID: config.Random.Uint64() | 1,
-		budget:   retryBudget{tokens: baseTokenCount},
+		budget: retryBudget{
+			retries: newTokenBucket(baseTokenCount), queries: newTokenBucket(baseTokenCount), dials: newTokenBucket(dialBucketSize),
+		},
 		barriers: map[string]*barrier{},
 		tasks:    map[uint64]func(error){},
 		leases:   leaseIndex{},

@@ -1,0 +1,54 @@
+package client
+
+import (
+	"context"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/epochkv/epochkv/api"
+)
+
+// dropIncomingPackets makes the kernel discard the packets for socket without an acknowledgement, as a firewall does.
+func dropIncomingPackets(t *testing.T, socket net.Conn) {
+	raw, _ := socket.(*net.TCPConn).SyscallConn() // It fails only for a nil connection.
+	_ = raw.Control(func(descriptor uintptr) {
+		filter := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+		if err := unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, filter); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestDroppedConnectionIsReplacedWhileOtherResponsesArrive(t *testing.T) {
+	t.Parallel()
+	sockets, once := make(chan net.Conn, 1), sync.Once{}
+	store := startEchoNode(t, Config{}, func(socket net.Conn, _ *api.Request) bool {
+		once.Do(func() { sockets <- socket })
+		return true
+	})
+	if _, err := store.Get(t.Context(), "k"); err != nil {
+		t.Fatal(err)
+	}
+	dropped := <-sockets
+	defer dropped.Close()
+	dropIncomingPackets(t, dropped)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	// These stand for responses over UDP, which keep the session from suspecting the node.
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			store.lock()
+			if store.connections[dropped.LocalAddr().String()] != nil {
+				store.session.HandleResponse(dropped.LocalAddr().String(), &api.Response{CallId: 1})
+			}
+			store.unlock()
+		}
+	}()
+	if _, err := store.Put(ctx, "k", nil); err != nil {
+		t.Error(err)
+	}
+}
