@@ -42,7 +42,7 @@ type connection struct {
 	lastWriteAt atomic.Int64
 	// socket is set once the dial has succeeded.
 	socket *transport.Conn
-	// hasResponded belongs to the reader of socket.
+	// hasResponded is set by the reader of socket, before any datagram can arrive.
 	hasResponded bool
 	// isDisconnected is set, under the driver's mutex, once the connection has failed or the session has closed it.
 	isDisconnected bool

@@ -59,11 +59,11 @@ func (c *Call) needsSeenVersion(now time.Duration) bool {
 }
 
 // hasSeenVersion reports whether the seen version of its route suits call. Under overload a renewal uses any
-// that is younger than api.OutcomeRetention, because a probe would double its cost and its latency.
+// with which it can retry until its deadline, because a probe would double its cost and its latency.
 func (s *Session) hasSeenVersion(call *Call, now time.Duration) bool {
 	expiry := call.route.seenVersionExpiry
 	if expiry != 0 && call.class == classRenewal && s.overload.isRecent(now) {
-		expiry += api.OutcomeRetention - maxSeenVersionAge
+		return now < expiry || call.getCallerDeadline() <= expiry+api.OutcomeRetention
 	}
 	return now < expiry
 }

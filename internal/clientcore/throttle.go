@@ -12,6 +12,9 @@ import (
 // maxBatchWait bounds the wait for a batch's first response, which may never come.
 const maxBatchWait = time.Second
 
+// maxRenewalDeferral is the time after the end of a pause for which it defers the renewals that are not urgent.
+const maxRenewalDeferral = 4 * time.Second
+
 // callClass is the priority of a call, lowest first.
 type callClass uint8
 
@@ -42,7 +45,8 @@ func (p *peer) getOpenTime(class callClass, rank, now time.Duration) time.Durati
 	case t.pause == 0, now == t.batchedAt && (t.batchSize < t.batchLimit || isUrgent):
 		return openAt
 	case class == classRenewal && t.batchLimit == 1:
-		return max(openAt, t.openAt, rank) // One renewal in each batch can be all that a light client has.
+		// One renewal in each batch can be all that a light client has. Only its response shows the end of the overload.
+		return max(openAt, t.openAt, min(rank, t.openAt+maxRenewalDeferral))
 	default:
 		return max(openAt, t.openAt)
 	}
