@@ -113,7 +113,7 @@ func (c *Cache) updateRecords(update func()) {
 
 // loadRecords replaces the records by a new list, and returns a watcher that continues from it.
 func (c *Cache) loadRecords(ctx context.Context) (*Watcher, error) {
-	list, err := c.client.List(ctx, c.prefix, ListOptions{})
+	list, err := c.client.readAllPages(ctx, c.prefix, ListOptions{})
 	if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math/rand/v2"
+	"time"
 )
+
+// overloadRetryDelay bounds the wait of an observer whose read has been shed.
+const overloadRetryDelay = 500 * time.Millisecond
 
 // Election chooses one leader among the candidates for a key. It is a lock whose holder publishes a value.
 type Election struct {
@@ -66,7 +71,12 @@ func (e *Election) Observe(ctx context.Context) iter.Seq2[Record, error] {
 				return
 			}
 			isTimeout := errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil
-			if !isTimeout && !errors.Is(err, ErrHistoryLost) {
+			if errors.Is(err, ErrTooManyRequests) {
+				select {
+				case <-time.After(overloadRetryDelay/2 + rand.N(overloadRetryDelay/2)):
+				case <-ctx.Done(): // The next attempt returns its error.
+				}
+			} else if !isTimeout && !errors.Is(err, ErrHistoryLost) {
 				yield(Record{}, err)
 				return
 			}

@@ -35,6 +35,13 @@ type ListResult struct {
 // List returns the keys that start with prefix. It reads one partition if prefix contains a complete {tag}, and
 // otherwise all. A key that exists throughout appears exactly once, but the result is not a snapshot.
 func (c *Client) List(ctx context.Context, prefix string, options ListOptions) (ListResult, error) {
+	ctx, cancel := c.limitContext(ctx)
+	defer cancel()
+	return c.readAllPages(ctx, prefix, options)
+}
+
+// readAllPages is List with RequestTimeout for each page.
+func (c *Client) readAllPages(ctx context.Context, prefix string, options ListOptions) (ListResult, error) {
 	lister := c.NewLister(prefix, options)
 	defer lister.Close()
 	var result ListResult

@@ -90,30 +90,37 @@ func (l *Lister) Take() (page []*api.Record, isLast bool, err error) {
 // merge moves to l.merged the records that no unread record can precede. It waits for all active requests,
 // so that a round of requests yields one large page.
 func (l *Lister) merge() {
-	var bound []byte
-	isBounded := false
+	var bound *stream
 	for _, source := range l.streams {
 		if source.call != nil || !source.hasVersion {
 			return
 		}
-		if !source.isExhausted && (!isBounded || bytes.Compare(source.startAfter, bound) < 0) {
-			bound, isBounded = source.startAfter, true
+		if !source.isExhausted && (bound == nil || bytes.Compare(source.startAfter, bound.startAfter) < 0) {
+			bound = source
 		}
 	}
 	start := len(l.merged)
 	for _, source := range l.streams {
 		count := 0
-		for count < len(source.records) && (!isBounded || bytes.Compare(source.records[count].Key, bound) <= 0) {
+		for count < len(source.records) && (bound == nil || bytes.Compare(source.records[count].Key, bound.startAfter) <= 0) {
 			count++
 		}
 		l.merged, source.records = append(l.merged, source.records[:count]...), source.records[count:]
 	}
+	if count := len(l.merged) - start; bound != nil && count > 0 && count < l.options.PageSize/2 {
+		bound.minShare = 2 * l.getShare(bound) // Keys with one tag are not spread over the partitions.
+	}
 	slices.SortFunc(l.merged[start:], func(a, b *api.Record) int { return bytes.Compare(a.Key, b.Key) })
 }
 
-// fetch fills the buffer of source to twice its average share of a page, unless half of that is there.
+// getShare returns the size of the buffer of source, which is at least twice its average share of a page.
+func (l *Lister) getShare(source *stream) int {
+	return min(max(2*l.options.PageSize/len(l.streams), minListShare, source.minShare), l.options.PageSize)
+}
+
+// fetch fills the buffer of source, unless half of that is there.
 func (l *Lister) fetch(source *stream) {
-	share := min(max(2*l.options.PageSize/len(l.streams), minListShare), l.options.PageSize)
+	share := l.getShare(source)
 	if source.call != nil || source.isExhausted || 2*len(source.records) > share {
 		return
 	}

@@ -19,6 +19,8 @@ type stream struct {
 	records     []*api.Record
 	startAfter  []byte
 	isExhausted bool
+	// minShare rises while the stream's records keep a list's pages short.
+	minShare int
 
 	// events holds those that have arrived, up to arrivedVersion, and that Take has not returned yet.
 	events         []*api.Event
