@@ -7,6 +7,15 @@ import (
 	"github.com/epochkv/epochkv/internal/transport"
 )
 
+// maxUnsentBytes is the output from which a connection is congested. It takes 0.4 s at 10 Mbit/s.
+const maxUnsentBytes = 512 << 10
+
+// IsCongested implements clientcore.SendBuffer.
+func (h sessionHost) IsCongested(address string) bool {
+	target := h.connections[address]
+	return target != nil && target.output.GetUnsentBytes() >= maxUnsentBytes
+}
+
 // queueRequest encodes request for the next write. The caller holds the driver's mutex.
 func (c *connection) queueRequest(request *api.Request) {
 	if request.Operation == api.Operation_OPERATION_GET {

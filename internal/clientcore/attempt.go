@@ -168,6 +168,7 @@ func (s *Session) sendAttempt(call *Call) {
 		s.renewals.recordAttempt(call, s.overload.isRecent(now))
 	}
 	s.transmit(target, request, call.dueAt)
+	s.recordPayload(owner, target, request)
 	s.setAttemptTimer(call)
 }
 

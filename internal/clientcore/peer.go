@@ -24,6 +24,8 @@ type peer struct {
 	ownedRoute *route
 	throttles  [classCount]throttle
 	window     window
+	// congestedTarget is the node to which the calls for this owner go, if that connection is congested, and otherwise nil.
+	congestedTarget *peer
 	// releaseTimer runs releaseHeldCalls.
 	releaseTimer timer
 	// relay is the node through which this one has answered while it was suspected, last at relayedAt, or nil.

@@ -40,6 +40,9 @@ type throttle struct {
 // getOpenTime returns the time from which a call of class, with rank, may be sent to p.
 func (p *peer) getOpenTime(class callClass, rank, now time.Duration) time.Duration {
 	t, openAt := &p.throttles[class], p.window.getOpenTime(p.latency.getTimeout())
+	if class == classNormal && p.congestedTarget != nil {
+		openAt = max(openAt, now+congestionPollInterval)
+	}
 	isUrgent := class == classRenewal && rank <= now
 	switch {
 	case t.pause == 0, now == t.batchedAt && (t.batchSize < t.batchLimit || isUrgent):
@@ -74,7 +77,7 @@ func (p *peer) isPaused(now time.Duration) bool {
 }
 
 func (p *peer) isThrottled(class callClass) bool {
-	return p.throttles[class].pause != 0 || p.window.size != 0 || !p.throttles[class].held.isEmpty()
+	return p.throttles[class].pause != 0 || p.window.size != 0 || p.congestedTarget != nil || !p.throttles[class].held.isEmpty()
 }
 
 // rankCall returns the position of call among the held calls of its class, and the time until which it may be held.
@@ -101,6 +104,7 @@ func (s *Session) holdCall(call *Call, now time.Duration) (isHeld bool) {
 	if !owner.isThrottled(call.class) || call.isAdmitted {
 		return false
 	}
+	s.checkCongestion(owner)
 	t := &owner.throttles[call.class]
 	switch rank, holdLimit := s.rankCall(call); {
 	case holdLimit == 0:
@@ -130,6 +134,7 @@ func (s *Session) scheduleRelease(owner *peer, now time.Duration) {
 // releaseHeldCalls dispatches the calls that the throttles of owner admit now.
 func (s *Session) releaseHeldCalls(owner *peer) {
 	now := s.host.Now()
+	s.checkCongestion(owner)
 	for _, class := range [...]callClass{classRenewal, classNormal} {
 		for t := &owner.throttles[class]; now >= owner.getReleaseTime(class, now); {
 			call := t.held.getFirst()
