@@ -15,6 +15,8 @@ const (
 	// maxMergeAge bounds the age of the versions from which a merged subscription starts. It is below the time for
 	// which a node keeps events beyond the history's budget.
 	maxMergeAge = 100 * time.Millisecond
+	// movedPrefixInterval is the time for which each prefix that has followed a moved partition delays the next ones.
+	movedPrefixInterval = 500 * time.Microsecond
 )
 
 // feed holds the subscriptions that one node serves, and merges them.
@@ -32,6 +34,31 @@ type feedSet struct {
 	byID map[uint64]*feed
 	// rejectedUntil is the time before which idle streams keep polling.
 	rejectedUntil time.Duration
+	// moved holds the segments that wait for movedTimer, which runs at movedOpenAt.
+	moved       []*segment
+	movedOpenAt time.Duration
+	movedTimer  timer
+}
+
+// addMovedSegments subscribes to partitions that have left their node. Partitions move one at a time, and a node counts
+// each prefix of each subscription against the connection's limit, so those of successive moves are joined.
+func (s *Session) addMovedSegments(segments []*segment) {
+	feeds := &s.feeds
+	switch feeds.moved = append(feeds.moved, segments...); {
+	case len(segments) == 0:
+	case s.host.Now() >= feeds.movedOpenAt:
+		s.subscribeMovedSegments()
+	default:
+		feeds.movedTimer.handler = timerFunc(s.subscribeMovedSegments)
+		s.timers.set(&feeds.movedTimer, feeds.movedOpenAt)
+	}
+}
+
+func (s *Session) subscribeMovedSegments() {
+	feeds, joined := &s.feeds, joinSegments(s.feeds.moved)
+	s.timers.stop(&feeds.movedTimer)
+	feeds.moved, feeds.movedOpenAt = nil, s.host.Now()+min(time.Duration(len(joined))*movedPrefixInterval, checkpointPeriod)
+	s.subscribe(joined, subscriptionOptions{})
 }
 
 func (u *subscription) joinFeed(id uint64) {
@@ -74,24 +101,32 @@ func (u *subscription) allowMerge() {
 	}
 }
 
-// mergeSubscriptions replaces the subscriptions that are at most half full and have just had a checkpoint by fewer.
+// mergeSubscriptions replaces subscriptions that have just had a checkpoint by fewer: all of them if that halves their
+// prefixes, and otherwise those that are at most half full.
 func (f *feed) mergeSubscriptions() {
 	var merged []*subscription
-	var segments []*segment
+	watches, prefixCount := map[*Watch]bool{}, 0
 	for element := f.subscriptions.Front(); element != nil; element = element.Next() {
-		u := element.Value.(*subscription)
-		if f.session.host.Now() >= u.mergeDeadline {
-			continue
+		if u := element.Value.(*subscription); f.session.host.Now() < u.mergeDeadline {
+			merged = append(merged, u)
+			for _, g := range filterActive(u.segments) {
+				watches[g.watch] = true
+				prefixCount++
+			}
 		}
-		active := filterActive(u.segments)
-		if 2*len(active) <= api.MaxSubscribedPrefixes && 2*countPairs(active) <= api.MaxSubscribedPairs {
-			merged, segments = append(merged, u), append(segments, active...)
-		}
+	}
+	if prefixCount < 2*len(watches) {
+		merged = slices.DeleteFunc(merged, func(u *subscription) bool {
+			active := filterActive(u.segments)
+			return 2*len(active) > api.MaxSubscribedPrefixes || 2*countPairs(active) > api.MaxSubscribedPairs
+		})
 	}
 	if len(merged) < 2 {
 		return
 	}
+	var segments []*segment
 	for _, u := range merged {
+		segments = append(segments, u.segments...)
 		u.stop()
 	}
 	f.session.subscribe(joinSegments(segments), subscriptionOptions{})

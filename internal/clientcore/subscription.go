@@ -37,6 +37,8 @@ type subscription struct {
 	// feed and feedElement are set once a node has answered.
 	feed        *feed
 	feedElement *list.Element
+	// isEstablished is true from a node's second response on. A partition that it then drops has moved or split.
+	isEstablished bool
 	// mergeDeadline is the time until which all versions are recent enough for a new subscription to start from them.
 	mergeDeadline time.Duration
 }
@@ -135,6 +137,7 @@ func (u *subscription) handleRepetition(response *api.Response) {
 	s.timers.set(&u.timer, s.host.Now()+checkpointPeriod+s.addJitter(readdressTimeout))
 	// The first checkpoint of a new subscription is not simultaneous with those of the others.
 	isPeriodic := u.feed != nil || u.renewalCount > 0
+	u.isEstablished = u.feed != nil && u.feed.id == update.GetFeedId()
 	u.joinFeed(update.GetFeedId())
 	if isPeriodic && slices.Contains(update.GetProgress().GetPartitions(), u.call.Request.Partition) {
 		u.allowMerge()
@@ -192,7 +195,11 @@ func (u *subscription) applyUpdate(update *api.SubscriptionUpdate) (startCalls f
 		for index, streams := range notified {
 			u.segments[index].watch.pollAll(streams)
 		}
-		u.session.subscribe(dropped, options)
+		if u.isEstablished {
+			u.session.addMovedSegments(dropped)
+		} else {
+			u.session.subscribe(dropped, options)
+		}
 		for _, g := range starting {
 			g.watch.onReady()
 		}
