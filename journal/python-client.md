@@ -10,7 +10,7 @@ ignored `valid_ms`. No check noticed: `examples/run` killed the example's node, 
 The alternatives below were rejected by reasoning. None was built or measured.
 
 - **gRPC, not the native protocol.** A native client would repeat routing, request IDs and watch merging in a second language.
-- **One thread for all handles.** It keeps a heap of renewal and deadline timers, and sends `BatchRenew` as futures, so a silent node cannot delay a
+- **One thread for all handles.** It keeps a heap of renewal and deadline timers, and passes each `BatchRenew` to a pool of threads, so a silent node cannot delay a
   loss signal. Renewal times are rounded down to a sixteenth of the TTL, so that leases share batches. Callbacks run on another thread.
 - **A handle reads both clocks on each query.** A flag that a thread sets would still say "held" right after a pause. The timer thread
   wakes at least every 50 ms, because Python's timed waits do not count a suspend.
@@ -37,7 +37,7 @@ a twentieth of a single call's cost.
 
 - A table of every call against a revoked lease showed four answers that left the handle valid. Three are fixed: a list without the key, an
   observer's first "no leader", and a transaction that wrote the key without a token. An absence has no version, so it ends only a handle that existed before the
-  call was sent. The fourth remains: a transaction's `LEASE_HELD` names no token, so it does not show a loss.
+  call was sent. The fourth, a transaction's `LEASE_HELD`, names no token, and [needs a read](bug-python-handle-ignores-loss.md).
 - Eight faults were planted by hand, one at a time. Tests failed at once without the idempotency key, the persistent unknown outcome, the budget, the pushback, the larger of the two clocks,
   and the count from the send.
 - Wrong guess: that the paused-node test covered keepalive pings. It passed without them. The probable cause is that gRPC shares one connection
@@ -47,5 +47,4 @@ a twentieth of a single call's cost.
 ## Gaps
 
 - gRPC responses carry no cluster ID, so only TLS keeps a client in its cluster.
-- A watch or a lock wait stays on a node that answers pings and reports no error, even if that node cannot reach the key's owner.
 - grpcio has no type annotations, so mypy does not check the calls into it.

@@ -41,8 +41,9 @@ class Proxy(grpc.GenericRpcHandler):
         self.seen_version_fault = forward_call
         self.call_times = []
         self.health_check_count = 0
+        self.peers_by_method = {}
         self._channel = grpc.insecure_channel(node_address)
-        self._server = grpc.server(ThreadPoolExecutor(8), handlers=[self])
+        self._server = grpc.server(ThreadPoolExecutor(8), handlers=[self], options=[("grpc.http2.max_ping_strikes", 0)])
         self.address = f"127.0.0.1:{self._server.add_insecure_port(f'127.0.0.1:{port}')}"
         self._server.start()
 
@@ -58,6 +59,7 @@ class Proxy(grpc.GenericRpcHandler):
         send = (self._channel.unary_stream if is_stream else self._channel.unary_unary)(details.method)
 
         def handle_call(request, context):
+            self.peers_by_method[details.method.rpartition("/")[2]] = context.peer()
             fault = self.seen_version_fault
             if not details.method.endswith("/GetSeenVersion"):
                 self.call_times.append(time.monotonic())

@@ -34,6 +34,16 @@ def test_answers_about_a_held_lease_keep_the_handle(client, key):
             for options in ({}, {"token": lease.token - 1}, {"token": lease.token, "if_version": 1}):
                 with pytest.raises(epochkv.NotAppliedError):
                     client.put(key, b"c", **options)
+            for transaction in (
+                Transaction().put(key, b""),
+                Transaction().if_token(key + "other", 1).if_token(key, lease.token),
+            ):
+                with pytest.raises(epochkv.NotAppliedError):
+                    client.commit(transaction)
+            assert not list(client.list_leases(key, holder="other"))
+            assert client.revoke_leases("other", prefix=key) == 0
+            assert client.delete_prefix(key).skipped_lease_count == len(list(client.list_leases(key))) == 1
+            client.get_lease_history(key)
             assert client.list_prefix(key, keys_only=True).entries[0].token == client.get(key).token
             assert any(event.entry.version == version for event in watch)
             assert lease.is_held()
@@ -55,15 +65,18 @@ CALLS_THAT_SHOW_LOSS = {
     "revoke": lambda client, lease: client.revoke_lease(lease.key),
     "observe": lambda client, lease: next(client.observe_leader(lease.key)),
     "list": lambda client, lease: client.list_prefix(lease.key),
+    "list_leases": lambda client, lease: list(client.list_leases(lease.key)),
+    "put_if_version": lambda client, lease: client.put(lease.key, b"", if_version=lease.token),
+    "commit_if_version": lambda client, lease: client.commit(Transaction().if_version(lease.key, lease.token)),
+    "two_tokens": lambda client, lease: client.commit(
+        Transaction().if_token(lease.key + "other", 1).if_token(lease.key, lease.token)
+    ),
+    "history": lambda client, lease: client.get_lease_history(lease.key),
     "set_value": lambda _, lease: lease.set_value(b""),
 }
 
 
-# A transaction's LEASE_HELD names no token, so it does not show whose lease the key is.
-@pytest.mark.parametrize(
-    ("call_name", "has_successor"),
-    [case for case in itertools.product(CALLS_THAT_SHOW_LOSS, [False, True]) if case != ("commit_put", True)],
-)
+@pytest.mark.parametrize(("call_name", "has_successor"), list(itertools.product(CALLS_THAT_SHOW_LOSS, [False, True])))
 def test_answer_that_shows_loss_ends_handle(client, other_client, key, call_name, has_successor):
     lease = client.acquire_lease(key, ttl=LONG_TTL)
     other_client.revoke_lease(key)
@@ -73,6 +86,15 @@ def test_answer_that_shows_loss_ends_handle(client, other_client, key, call_name
     with contextlib.suppress(epochkv.NotAppliedError):
         CALLS_THAT_SHOW_LOSS[call_name](client, lease)
     assert not lease.is_held()
+
+
+def test_bulk_calls_end_only_the_handles_whose_loss_they_show(client, other_client, key):
+    revoked, own, kept = (client.acquire_lease(key + holder, holder=holder, ttl=LONG_TTL) for holder in "abc")
+    other_client.revoke_lease(revoked.key)
+    client.delete_prefix(key)
+    assert [revoked.is_held(), own.is_held()] == [False, True]
+    client.revoke_leases("b", prefix=key)
+    assert [own.is_held(), kept.is_held()] == [False, True]
 
 
 def test_watch_event_ends_handle(client, other_client, key):

@@ -119,7 +119,7 @@ func (s *service) Lock(ctx context.Context, request *api.LockRequest) (*api.Entr
 	}
 	ctx, cancel := s.withShutdown(ctx)
 	defer cancel()
-	token, err := s.client.WaitForGrant(ctx, call.request)
+	token, err := s.waitForGrant(ctx, call.request)
 	if err != nil {
 		return nil, err
 	}

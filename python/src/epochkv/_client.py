@@ -5,7 +5,7 @@ import math
 import os
 import re
 import socket
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Self
 
 import grpc
@@ -15,9 +15,11 @@ from ._cache import Cache
 from ._clock import Deadline, Instant, read_clocks
 from ._cluster import ClusterPin
 from ._entry import Entry, Listing, decode_entry, encode_key
-from ._errors import Error, InvalidError, LeaseLostError, NotFoundError, reject_empty
+from ._errors import Error, InvalidError, LeaseLostError, NotFoundError, OutcomeUnknownError, reject_empty
 from ._lease import Lease, get_lease_deadline
 from ._lease_info import LeaseHistory, LeaseInfo, decode_lease_info
+from ._lock import LockWait
+from ._process import is_forked
 from ._renewer import Renewer
 from ._transaction import CommitResult, Transaction
 from ._transport import Transport
@@ -64,6 +66,8 @@ class Client:
 
     def close(self) -> None:
         """Ends all calls and handles. Unreleased leases expire after their TTL."""
+        if is_forked():
+            return  # The connections belong to the parent.
         self._renewer.close()
         self._transport.close()
 
@@ -124,7 +128,14 @@ class Client:
         request = service_pb2.DeletePrefixRequest(
             prefix_bytes=encode_key(prefix), allow_empty_prefix=allow_empty_prefix
         )
-        return remove_pages(self._transport, "DeletePrefix", request)
+        leases = self._find_leases(prefix)
+        result = remove_pages(self._transport, "DeletePrefix", request)
+        if result.skipped_lease_count < len(leases):
+            try:
+                list(self.list_leases(prefix))  # It ends the handles that it does not find.
+            except Error as error:
+                _end_handles(leases, f"delete_prefix found fewer leases than the client holds: {error}")
+        return result
 
     def reset_fence(self, key: str) -> None:
         """Removes the fence of key, which then accepts any token, or raises NotFoundError."""
@@ -138,18 +149,17 @@ class Client:
     def list_prefix(self, prefix: str, *, keys_only: bool = False) -> Listing:
         """Returns all entries whose keys start with prefix. The client's timeout applies to each page."""
         request = service_pb2.ListRequest(prefix_bytes=encode_key(prefix), keys_only=keys_only)
-        entries, unlisted_leases = [], self._renewer.find_leases(prefix)
+        entries, unlisted_leases = [], self._find_leases(prefix)
         while True:
             page = self._transport.call("List", request, service_pb2.ListResponse, is_write=False)
-            for entry in map(decode_entry, page.entries):
+            page_entries = list(map(decode_entry, page.entries))
+            for entry in page_entries:
                 self._renewer.observe_entry(entry)
-                unlisted_leases.pop(entry.key, None)
-                entries.append(entry)
+            unlisted_leases = _end_unlisted(unlisted_leases, page_entries, is_last_page=not page.next_page_token)
+            entries += page_entries
             if not page.next_page_token:
                 break
             request.page_token = page.next_page_token
-        for lease in unlisted_leases.values():
-            lease._end("a list found the key absent")
         return Listing(entries, page.cursor)
 
     def watch(self, key: str, *, prefix: bool = False, skip_renewals: bool = False, cursor: str | None = None) -> Watch:
@@ -177,7 +187,9 @@ class Client:
             value=value,
         )
         send_time = read_clocks()
-        return self._start_lease(key, self._write_key("AcquireLease", request, key), send_time)
+        grant = self._write_key("AcquireLease", request, key)
+        grant.holder = request.holder  # A replayed outcome can lack it.
+        return self._start_lease(key, grant, send_time)
 
     def lock(
         self,
@@ -195,11 +207,9 @@ class Client:
             key_bytes=encode_key(key), holder=_choose_holder(holder), ttl_ms=_encode_ttl(ttl), value=value
         )
         deadline = Deadline(read_clocks(), timeout or math.inf)
+        wait = LockWait(self._transport, request, deadline)
         while True:
-            # A grant whose response is lost has no holder and expires, so the outcome is never unknown to the caller.
-            grant = self._transport.call(
-                "Lock", request, service_pb2.Entry, is_write=False, is_waiting=True, deadline=deadline
-            )
+            grant = wait.wait_for_grant()
             with contextlib.suppress(LeaseLostError):
                 return self._start_lease(key, grant, deadline.start)
 
@@ -232,7 +242,14 @@ class Client:
     def revoke_leases(self, holder: str, *, prefix: str = "") -> int:
         """Revokes each lease of holder whose key starts with prefix, and returns their number. It is not atomic."""
         request = service_pb2.RevokeLeasesRequest(prefix_bytes=encode_key(prefix), holder=holder)
-        return remove_pages(self._transport, "RevokeLeases", request).removed_count
+        leases = self._find_leases(prefix, holder)
+        try:
+            removed_count = remove_pages(self._transport, "RevokeLeases", request).removed_count
+        except OutcomeUnknownError:
+            _end_handles(leases, "its own client may have revoked it")
+            raise
+        _end_handles(leases, "its own client has revoked the holder's leases")
+        return removed_count
 
     def get_lease(self, key: str) -> LeaseInfo | None:
         """Returns the lease of key with its remaining time and age, or None if key is not a lease."""
@@ -248,9 +265,14 @@ class Client:
         """Yields the leases whose keys start with prefix, or only those of holder, in key order."""
         reject_empty(holder=holder)
         request = service_pb2.ListLeasesRequest(prefix_bytes=encode_key(prefix), holder=holder)
+        unlisted_leases = self._find_leases(prefix, holder)
         while True:
             page = self._transport.call("ListLeases", request, service_pb2.ListLeasesResponse, is_write=False)
-            yield from map(self._observe_lease, page.leases)
+            leases = list(map(self._observe_lease, page.leases))
+            unlisted_leases = _end_unlisted(
+                unlisted_leases, [lease.entry for lease in leases], is_last_page=not page.next_page_token
+            )
+            yield from leases
             if not page.next_page_token:
                 return
             request.page_token = page.next_page_token
@@ -258,8 +280,14 @@ class Client:
     def get_lease_history(self, key: str) -> LeaseHistory:
         """Returns the recent leases of key, and why each ended."""
         request = service_pb2.GetRequest(key_bytes=encode_key(key))
+        lease = self._renewer.get_lease(key)
         history = self._transport.call("GetLeaseHistory", request, service_pb2.LeaseHistory, is_write=False)
+        if lease and all(listed.state != service_pb2.LeaseInfo.HELD for listed in history.leases):
+            lease._end("the key's history has no current lease")
         return LeaseHistory(list(map(self._observe_lease, history.leases)), history.is_complete)
+
+    def _find_leases(self, prefix: str, holder: str | None = None) -> list[Lease]:
+        return [lease for lease in self._renewer.find_leases(prefix).values() if holder in (None, lease._holder)]
 
     def _end_leases(self, reason: str) -> None:
         self._renewer.end_leases(reason)
@@ -304,6 +332,23 @@ class Client:
         lease = Lease(self._transport, self._renewer, grant, send_time)
         self._renewer.add_lease(lease, send_time)
         return lease
+
+
+def _end_handles(leases: Iterable[Lease], reason: str) -> None:
+    for lease in leases:
+        lease._end(reason)
+
+
+def _end_unlisted(leases: list[Lease], page: list[Entry], *, is_last_page: bool) -> list[Lease]:
+    """Ends those of leases, which precede the list, that page should have. Returns those after page."""
+    listed_keys, last_key = {entry.key for entry in page}, encode_key(page[-1].key) if page else b""
+    later_leases = []
+    for lease in leases:
+        if not is_last_page and encode_key(lease.key) > last_key:
+            later_leases.append(lease)
+        elif lease.key not in listed_keys:
+            lease._end("a list found the lease absent")
+    return later_leases
 
 
 def _choose_holder(holder: str | None) -> str:

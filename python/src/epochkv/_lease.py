@@ -1,6 +1,6 @@
 """The handle of a lease, a lock or a leadership."""
 
-import logging
+import math
 import threading
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Self
@@ -9,13 +9,12 @@ from ._clock import Deadline, Instant, read_clocks
 from ._entry import decode_entry, encode_key
 from ._errors import Error, LeaseLostError
 from ._transport import Transport
+from ._workers import logger
 from ._write import send_write
 from .api import service_pb2
 
 if TYPE_CHECKING:
     from ._renewer import Renewer
-
-logger = logging.getLogger("epochkv")
 
 # A handle ends this long before valid_ms has elapsed, to allow for the latency of the thread that signals it.
 _SIGNAL_MARGIN_SECONDS = 0.01
@@ -36,6 +35,7 @@ class Lease:
         self.key = entry.key
         self.token = entry.token
         self.ttl = entry.ttl
+        self._holder = entry.holder
         self._transport = transport
         self._renewer = renewer
         self._deadline = get_lease_deadline(send_time, grant)
@@ -62,15 +62,19 @@ class Lease:
 
     def wait_until_ended(self, timeout: float | None = None) -> bool:
         """Waits up to timeout seconds for a loss, a release or a detach. Returns whether the handle has ended."""
-        return not self.is_held() or self._ended.wait(timeout) or not self.is_held()
+        deadline = Deadline(read_clocks(), math.inf if timeout is None else timeout)
+        while self.is_held() and deadline.get_remaining() > 0:
+            self._ended.wait(min(self.get_remaining(), deadline.get_remaining()))
+        return not self.is_held()
 
     def add_loss_callback(self, callback: Callable[[], object]) -> None:
         """Calls callback once if the lease is lost. One thread runs all callbacks of a client."""
+        self._renewer.callbacks.reserve_thread()
         with self._mutex:
             if self._loss_reason is None:
                 self._loss_callbacks.append(callback)
                 return
-        self._renewer.submit_callback(callback)
+        self._renewer.callbacks.submit_job(callback)
 
     def set_value(self, value: bytes) -> None:
         """Replaces the lease's value, which an election's observers see."""
@@ -128,4 +132,4 @@ class Lease:
         self._renewer.remove_lease(self)
         if loss_reason is not None:
             for callback in self._loss_callbacks:
-                self._renewer.submit_callback(callback)
+                self._renewer.callbacks.submit_job(callback)

@@ -1,33 +1,46 @@
 """The thread that renews all leases of a client in batches, and ends each handle at its deadline."""
 
+import atexit
 import contextlib
+import functools
 import heapq
 import math
 import threading
-from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+import weakref
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
-import grpc
-
-from ._clock import Instant, read_clocks
-from ._cluster import Metadata
-from ._entry import Entry
-from ._errors import ClosedError, Error, LeaseLostError, NotFoundError
+from ._clock import Deadline, Instant, read_clocks
+from ._connection import Traffic
+from ._entry import Entry, decode_entry, encode_key
+from ._errors import ClosedError, ConditionFailedError, Error, LeaseLostError, NotFoundError
 from ._failure import FailedAttempt, decode_failure, get_pushback
-from ._lease import Lease, logger
+from ._lease import Lease
+from ._process import is_forked
 from ._retry import get_backoff
-from ._transport import ATTEMPT_ERRORS, SERVICE_PATH, Endpoint, Transport
+from ._transport import ATTEMPT_ERRORS, Transport
+from ._workers import WorkerPool, logger
 from .api import service_pb2
 
 _MAX_BATCH_SIZE = 256
+_MAX_CONCURRENT_BATCH_COUNT = 64
 _RENEWALS_PER_TTL = 4
+_VERIFICATION_SECONDS = 5.0
 # Renewal times are rounded down to this fraction of the TTL, so that leases share batches.
 _BATCH_INTERVALS_PER_TTL = 16
 # Timed waits stop during a suspend, so the thread reads the clocks at least this often.
 _MAX_WAIT_SECONDS = 0.05
 # A time daemon can slow the timers' clock by a tenth, so a deadline's timer fires early and is set again.
 _DEADLINE_TIMER_FRACTION = 0.85
+
+
+_callback_pools: weakref.WeakSet[WorkerPool] = weakref.WeakSet()
+
+
+@atexit.register
+def _finish_callbacks() -> None:
+    for pool in [] if is_forked() else list(_callback_pools):
+        pool.wait_until_idle()
 
 
 @dataclass(order=True, slots=True)
@@ -47,7 +60,10 @@ class Renewer:
         self._leases: dict[str, Lease] = {}
         self._timers: list[_Timer] = []
         self._is_closed = False
-        self._callback_executor = ThreadPoolExecutor(1, "epochkv-callbacks")
+        # Batches are blocking calls, because grpcio starts a thread for futures, and hangs for good if that fails.
+        self._senders = WorkerPool("epochkv-renewals", _MAX_CONCURRENT_BATCH_COUNT)
+        self.callbacks = WorkerPool("epochkv-callbacks", 1)
+        _callback_pools.add(self.callbacks)
         self._thread = threading.Thread(target=self._run_timers, name="epochkv-renewer", daemon=True)
 
     def close(self) -> None:
@@ -55,6 +71,8 @@ class Renewer:
             self._is_closed = True
             self._condition.notify()
         self.end_leases("the client is closed")
+        self._senders.close()
+        self.callbacks.close()
 
     def end_leases(self, reason: str) -> None:
         for lease in self.find_leases("").values():
@@ -64,6 +82,7 @@ class Renewer:
         with self._condition:
             if self._is_closed:
                 raise ClosedError("the client is closed")
+            self._senders.reserve_thread()
             if self._thread.ident is None:
                 self._thread.start()
             older, newer = sorted((self._leases.get(lease.key, lease), lease), key=lambda handle: handle.token)
@@ -105,19 +124,24 @@ class Renewer:
                 lease._end(str(error))
             elif error.current and not isinstance(error, LeaseLostError):
                 self.observe_entry(error.current)
+            elif lease and isinstance(error, ConditionFailedError):
+                self.verify_leases([lease])
             raise
 
-    def submit_callback(self, callback: Callable[[], object]) -> None:
-        def run_callback() -> None:
-            try:
-                callback()
-            except Exception:
-                logger.exception("loss callback %r failed", callback)
+    def verify_leases(self, leases: Iterable[Lease], *, is_any_lost: bool = False) -> None:
+        """Reads the keys of leases after an answer that can mean a loss, but does not name it.
 
-        try:
-            self._callback_executor.submit(run_callback)
-        except RuntimeError:  # An executor accepts no work once the main thread has returned.
-            run_callback()
+        With is_any_lost, a handle also ends if its read fails.
+        """
+        deadline = Deadline(read_clocks(), min(self._transport.timeout, _VERIFICATION_SECONDS))
+        for lease in filter(Lease.is_held, leases):
+            request = service_pb2.GetRequest(key_bytes=encode_key(lease.key))
+            try:
+                entry = self._transport.call("Get", request, service_pb2.Entry, is_write=False, deadline=deadline)
+                self.observe_entry(decode_entry(entry))
+            except Error as error:
+                if is_any_lost or isinstance(error, NotFoundError):
+                    lease._end(str(error))
 
     def _add_timer(self, timer: _Timer) -> None:
         with self._condition:
@@ -163,30 +187,33 @@ class Renewer:
                 else:
                     self._schedule_deadline(timer.lease)
             for index in range(0, len(renewals), _MAX_BATCH_SIZE):
-                self._send_batch(renewals[index : index + _MAX_BATCH_SIZE])
+                self._senders.submit_job(
+                    functools.partial(self._renew_batch, renewals[index : index + _MAX_BATCH_SIZE])
+                )
+
+    def _renew_batch(self, batch: list[_Timer]) -> None:
+        try:
+            self._send_batch(batch)
+        except Exception:
+            logger.exception("the renewal of %d leases failed", len(batch))
+            self._schedule_retries(batch, 0)
 
     def _send_batch(self, batch: list[_Timer]) -> None:
+        batch = [timer for timer in batch if timer.lease.is_held()]  # It can have waited for a thread.
+        if not batch:
+            return
         request = service_pb2.BatchRenewRequest(requests=[timer.lease._build_renewal() for timer in batch])
         timeout = min(self._transport.timeout, min(timer.lease.ttl for timer in batch) / _RENEWALS_PER_TTL)
-        endpoint, send_time = self._transport.endpoint, read_clocks()
+        connection, send_time = self._transport.endpoints.get_connection(Traffic.LEASES), read_clocks()
         metadata = self._transport.cluster.build_metadata()
         try:
-            send = endpoint.channel.unary_unary(SERVICE_PATH + "BatchRenew")
-            call = send.future(request.SerializeToString(), timeout=timeout, metadata=metadata)
+            payload, call = self._transport.send_attempt(
+                connection, "BatchRenew", request.SerializeToString(), timeout, metadata
+            )
         except ATTEMPT_ERRORS as error:
-            self._schedule_retries(batch, self._transport.record_failure(endpoint, metadata, error).pushback)
-        else:
-            call.add_done_callback(lambda _: self._finish_batch(batch, endpoint, metadata, send_time, call))
-
-    def _finish_batch(
-        self, batch: list[_Timer], endpoint: Endpoint, metadata: Metadata, send_time: Instant, call: grpc.Future
-    ) -> None:
-        try:
-            response = service_pb2.BatchResponse.FromString(call.result())
-            self._transport.cluster.check_response(metadata, call.initial_metadata())
-        except ATTEMPT_ERRORS as error:
-            self._schedule_retries(batch, self._transport.record_failure(endpoint, metadata, error).pushback)
+            self._schedule_retries(batch, self._transport.record_failure(connection, metadata, error).pushback)
             return
+        response = service_pb2.BatchResponse.FromString(payload)
         failed_timers = []
         for timer, result in zip(batch, response.results, strict=True):
             if result.HasField("entry"):
@@ -197,5 +224,5 @@ class Renewer:
             else:
                 failed_timers.append(timer)
                 # The node may be cut off from the key's owner.
-                self._transport.fail_over(endpoint, FailedAttempt(decode_failure(result.error), 0))
+                self._transport.fail_over(connection, FailedAttempt(decode_failure(result.error), 0))
         self._schedule_retries(failed_timers, get_pushback(call))

@@ -4,7 +4,8 @@ from dataclasses import dataclass
 from typing import Self
 
 from ._entry import Entry, decode_entry, encode_key
-from ._errors import Error, reject_empty
+from ._errors import ConditionFailedError, Error, LeaseHeldError, LeaseLostError, NotFoundError, reject_empty
+from ._lease import Lease
 from ._renewer import Renewer
 from ._transport import Transport
 from ._write import send_write
@@ -83,6 +84,8 @@ class Transaction:
                 lease = leases[key]
                 if lease and lease.token == condition.token:
                     lease._end(str(error))
+            if isinstance(error, ConditionFailedError | LeaseHeldError | LeaseLostError | NotFoundError):
+                self._verify_leases(renewer, leases, error)
             raise
         results = [decode_entry(result) for result in response.results]
         fenced_keys = {key for key, condition in self._conditions if condition.token}
@@ -100,3 +103,16 @@ class Transaction:
         for lease in filter(None, map(leases.get, absent_keys)):
             lease._end("a transaction deleted the key or found it absent")
         return CommitResult(response.version, results)
+
+    def _verify_leases(self, renewer: Renewer, leases: dict[str, Lease | None], error: Error) -> None:
+        """Checks the handles that error, the owner's rejection, can concern. It names no token."""
+        tested_leases = [
+            lease for key, condition in self._conditions if (lease := leases[key]) and lease.token == condition.token
+        ]
+        if error.is_lease_lost:
+            renewer.verify_leases(tested_leases, is_any_lost=True)
+        suspects = [lease for lease in leases.values() if lease and lease not in tested_leases]
+        if error.failed_condition is not None:
+            fence = self._conditions[error.failed_condition][1].fence
+            suspects += filter(None, [renewer.get_lease(fence.lease_key_bytes.decode(errors="surrogateescape"))])
+        renewer.verify_leases(suspects)

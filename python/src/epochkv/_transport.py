@@ -1,6 +1,5 @@
-"""Connections, failover among endpoints, and the retries of unary calls."""
+"""The attempts of calls, and the retries of unary ones."""
 
-import contextlib
 import math
 import threading
 from collections.abc import Sequence
@@ -12,115 +11,108 @@ from google.protobuf.message import Message
 from . import _errors
 from ._clock import Deadline, read_clocks
 from ._cluster import ClusterPin, Metadata
+from ._connection import Connection, Traffic
+from ._endpoints import Endpoints
 from ._failure import FailedAttempt, decode_rpc_error
-from ._retry import RetryBudget, get_backoff
+from ._process import claim_process
+from ._retry import Retries, RetryBudget
 from ._unknown_writes import UnknownWrites
+from ._wait_monitor import WaitMonitor
 
 Response = TypeVar("Response", bound=Message)
 
 # gRPC raises ValueError for a closed channel.
 ATTEMPT_ERRORS = (grpc.RpcError, ValueError, _errors.WrongClusterError)
 SERVICE_PATH = "/epochkv.v1.Store/"
-_HEALTH_CHECK_PATH = "/grpc.health.v1.Health/Check"
 _MAX_REQUEST_BYTES = 5 << 20
 _FIRST_ATTEMPT_TIMEOUT_SECONDS = 1.0
-_CHANNEL_OPTIONS = (
-    ("grpc.max_receive_message_length", -1),
-    # A failure's trailers can hold a key of 4 KiB several times.
-    ("grpc.max_metadata_size", 128 << 10),
-    ("grpc.enable_retries", 0),
-    # Pings end the streams and the lock waits on a silent node. A node permits one ping per second.
-    ("grpc.keepalive_time_ms", 2000),
-    ("grpc.keepalive_timeout_ms", 2000),
-    ("grpc.http2.ping_timeout_ms", 2000),
-    ("grpc.http2.max_pings_without_data", 0),
-    # Despite its name, this is the timeout of a connection attempt.
-    ("grpc.min_reconnect_backoff_ms", 3000),
-    ("grpc.initial_reconnect_backoff_ms", 100),
-    ("grpc.max_reconnect_backoff_ms", 1000),
-)
+# An attempt with more time has no deadline, because grpcio fails at once on one that overflows its clock.
+_MAX_ATTEMPT_TIMEOUT_SECONDS = 365 * 24 * 3600
+_LEASE_METHODS = ("AcquireLease", "RenewLease", "BatchRenew", "ReleaseLease")
+_WAITING_METHODS = ("Lock", "Watch", "ObserveLeader")
 # A key's owner decides these after it has looked up the idempotency key, so they cover the earlier attempts too.
 FINAL_OUTCOMES = (_errors.NotFoundError, _errors.ConditionFailedError, _errors.LeaseHeldError, _errors.LeaseLostError)
 
 
-class Endpoint:
-    def __init__(self, address: str, tls: grpc.ChannelCredentials | None) -> None:
-        self.address = address
-        if tls is None:
-            self.channel = grpc.insecure_channel(address, _CHANNEL_OPTIONS)
-        else:
-            self.channel = grpc.secure_channel(address, tls, _CHANNEL_OPTIONS)
-        self._probe: grpc.Future | None = None
+def get_traffic(method: str) -> Traffic:
+    if method in _LEASE_METHODS:
+        return Traffic.LEASES
+    return Traffic.WAITS if method in _WAITING_METHODS else Traffic.OTHERS
 
-    def start_probe(self) -> None:
-        """Keeps a call pending until the channel is connected or closed.
 
-        A disconnected channel fails other calls at once. Without a pending call, grpcio 1.51 polls its sockets only
-        every 5 s, so that each connection attempt can time out first.
-        """
-        if self._probe is None or self._probe.done():
-            with contextlib.suppress(ValueError):  # The channel is closed.
-                self._probe = self.channel.unary_unary(_HEALTH_CHECK_PATH).future(b"", wait_for_ready=True)
+def encode_request(request: Message) -> bytes:
+    payload = request.SerializeToString()
+    if len(payload) > _MAX_REQUEST_BYTES:
+        raise _errors.TooLargeError(f"the request has {len(payload)} bytes: the limit is {_MAX_REQUEST_BYTES}")
+    return payload
 
 
 class Transport:
-    """Sends every call to one endpoint, and moves to the next when an attempt fails there."""
+    """Sends every call to one endpoint, and moves to another when an attempt fails there."""
 
     def __init__(
         self, addresses: Sequence[str], tls: grpc.ChannelCredentials | None, timeout: float, cluster: ClusterPin
     ) -> None:
+        claim_process()
         self.cluster = cluster
         self.timeout = timeout
         self.unknown_writes = UnknownWrites()
-        self.closed = threading.Event()
-        self._endpoints = [Endpoint(address, tls) for address in addresses]
-        self._mutex = threading.Lock()
+        self.endpoints = Endpoints(addresses, tls)
+        self.closed = self.endpoints.closed
+        self.waits = WaitMonitor(self)
         self._budget = RetryBudget()
-        self.endpoint = self._endpoints[0]
 
     def close(self) -> None:
-        self.closed.set()
-        for endpoint in self._endpoints:
-            endpoint.channel.close()
+        self.endpoints.close()
 
-    def record_failure(self, endpoint: Endpoint, metadata: Metadata, error: Exception) -> FailedAttempt:
-        """Classifies one of ATTEMPT_ERRORS for an attempt with metadata, and fails over if endpoint is at fault."""
+    def start_retries(self, cancelled: threading.Event) -> Retries:
+        """Must precede the first attempt of a call. cancelled ends its waits."""
+        claim_process()
+        return Retries(self._budget, cancelled)
+
+    def record_failure(self, connection: Connection, metadata: Metadata, error: Exception) -> FailedAttempt:
+        """Classifies one of ATTEMPT_ERRORS for an attempt with metadata, and fails over if the node is at fault."""
         if isinstance(error, grpc.RpcError):
             try:
                 self.cluster.check_response(metadata, error.trailing_metadata())
             except _errors.WrongClusterError as mismatch:
                 error = mismatch
         if isinstance(error, grpc.RpcError):
-            attempt = decode_rpc_error(endpoint.address, error)
+            attempt = decode_rpc_error(connection.address, error)
         elif isinstance(error, _errors.WrongClusterError):
             attempt = FailedAttempt(error, 0, is_discarded=True)
         elif self.closed.is_set():
             attempt = FailedAttempt(_errors.ClosedError("the client is closed"), 0)
+        elif "closed" in str(error):
+            attempt = FailedAttempt(_errors.UnavailableError(f"{connection.address}: the channel was reset"), 0)
         else:
             raise error
-        self.fail_over(endpoint, attempt)
+        if not attempt.is_unimplemented:
+            self.fail_over(connection, attempt)
         return attempt
 
-    def fail_over(self, endpoint: Endpoint, attempt: FailedAttempt) -> None:
-        """Selects the endpoint after endpoint if attempt needs that, and no concurrent call has done it."""
-        if not attempt.needs_failover:
-            return
-        with self._mutex:
-            endpoint.start_probe()
-            if endpoint is self.endpoint:
-                self.endpoint = self._endpoints[(self._endpoints.index(endpoint) + 1) % len(self._endpoints)]
+    def fail_over(self, connection: Connection, attempt: FailedAttempt) -> None:
+        if attempt.needs_failover:
+            self.endpoints.fail_over(connection)
 
-    def wait_for_retry(
-        self, attempt: FailedAttempt, failure_count: int, deadline: Deadline, cancelled: threading.Event
-    ) -> bool:
-        """Waits for the pushback, the backoff and the budget. Returns False if no retry may start before deadline."""
-        delay = attempt.pushback + get_backoff(failure_count)
-        while attempt.is_retryable and delay < deadline.get_remaining():
-            may_retry = cancelled.wait(delay) or self._budget.take_retry()
-            if may_retry:
-                return deadline.get_remaining() > 0
-            delay = get_backoff(failure_count)
-        return False
+    def send_attempt(
+        self, connection: Connection, method: str, payload: bytes, timeout: float, metadata: Metadata
+    ) -> tuple[bytes, grpc.Call]:
+        """Raises one of ATTEMPT_ERRORS, which the caller must pass to record_failure."""
+        send = connection.channel.unary_unary(SERVICE_PATH + method)
+        response, call = send.with_call(payload, timeout if timeout < _MAX_ATTEMPT_TIMEOUT_SECONDS else None, metadata)
+        self.cluster.check_response(metadata, call.initial_metadata())
+        connection.record_answer()
+        return response, call
+
+    def try_read(self, connection: Connection, method: str, request: Message, timeout: float) -> FailedAttempt | None:
+        """Makes one attempt, and returns None if it succeeds."""
+        metadata = self.cluster.build_metadata()
+        try:
+            self.send_attempt(connection, method, encode_request(request), timeout, metadata)
+        except ATTEMPT_ERRORS as error:
+            return self.record_failure(connection, metadata, error)
+        return None
 
     def call(
         self,
@@ -130,40 +122,40 @@ class Transport:
         *,
         is_write: bool = True,
         is_idempotent: bool = True,
-        is_waiting: bool = False,
         is_optional: bool = False,
         deadline: Deadline | None = None,
         headers: Metadata = (),
+        traffic: Traffic | None = None,
     ) -> Response:
         """Repeats request until it has an outcome or times out.
 
         Without is_idempotent, no attempt follows one that may have applied.
-        With is_waiting, the call waits in the server, so an attempt has no timeout of its own.
         With is_optional, a node that lacks method gives an empty response.
-        deadline replaces the client's timeout. Every attempt has headers.
+        deadline replaces the client's timeout. Every attempt has headers. traffic replaces that of method.
         """
-        payload = request.SerializeToString()
-        if len(payload) > _MAX_REQUEST_BYTES:
-            raise _errors.TooLargeError(f"the request has {len(payload)} bytes: the limit is {_MAX_REQUEST_BYTES}")
+        payload = encode_request(request)
         deadline = deadline or Deadline(read_clocks(), self.timeout)
-        attempt_timeout = math.inf if is_waiting or not is_idempotent else _FIRST_ATTEMPT_TIMEOUT_SECONDS
-        failure_count, may_have_applied, may_retry = 0, False, True
+        attempt_timeout = _FIRST_ATTEMPT_TIMEOUT_SECONDS if is_idempotent else math.inf
+        retries, may_have_applied, may_retry = self.start_retries(self.closed), False, True
         restore_count = self.cluster.restore_count
         while may_retry:
-            endpoint, timeout = self.endpoint, min(attempt_timeout, deadline.get_remaining())
+            connection = self.endpoints.get_connection(traffic or get_traffic(method))
+            timeout = min(attempt_timeout, deadline.get_remaining())
             attempt_start, metadata = read_clocks(), self.cluster.build_metadata() + headers
             try:
-                send = endpoint.channel.unary_unary(SERVICE_PATH + method)
-                response, call = send.with_call(payload, timeout if timeout < math.inf else None, metadata)
-                self.cluster.check_response(metadata, call.initial_metadata())
+                response, _ = self.send_attempt(connection, method, payload, timeout, metadata)
             except ATTEMPT_ERRORS as error:
-                attempt = self.record_failure(endpoint, metadata, error)
+                attempt = self.record_failure(connection, metadata, error)
             else:
-                self._budget.record_success()
+                retries.record_success()
                 return response_type.FromString(response)
+            if isinstance(attempt.error, FINAL_OUTCOMES):
+                connection.record_answer()
+                retries.record_success()
             if attempt.is_unimplemented and is_optional:
                 return response_type()
-            failure_count += 1
+            if attempt.is_unimplemented:
+                self.fail_over(connection, attempt)
             may_have_applied |= is_write and attempt.may_have_applied
             if may_have_applied and self.cluster.restore_count != restore_count:
                 # The successor can have the write, but not its idempotency key.
@@ -171,7 +163,7 @@ class Transport:
             if may_have_applied and not is_idempotent:
                 break
             attempt_timeout = max(attempt_timeout, 2 * attempt_start.get_elapsed())
-            may_retry = self.wait_for_retry(attempt, failure_count, deadline, self.closed)
+            may_retry = retries.wait_for_retry(attempt, deadline)
         raise get_call_error(attempt.error, may_have_applied=may_have_applied)
 
 

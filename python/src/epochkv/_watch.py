@@ -7,12 +7,13 @@ import threading
 from typing import Self
 
 import grpc
-from google.protobuf.message import Message
 
 from ._clock import Deadline, read_clocks
+from ._connection import Traffic
 from ._entry import Entry, Event, EventType, decode_entry, encode_key
 from ._errors import UnavailableError
 from ._failure import FailedAttempt
+from ._process import is_forked
 from ._renewer import Renewer
 from ._transport import ATTEMPT_ERRORS, SERVICE_PATH, Transport, get_call_error
 from .api import service_pb2
@@ -21,12 +22,19 @@ from .api import service_pb2
 class _Stream:
     """A stream that sends its request again after each retryable failure."""
 
-    def __init__(self, transport: Transport, renewer: Renewer, method: str, request: Message) -> None:
+    def __init__(
+        self,
+        transport: Transport,
+        renewer: Renewer,
+        method: str,
+        request: service_pb2.WatchRequest | service_pb2.GetRequest,
+    ) -> None:
         self._transport = transport
         self._renewer = renewer
         self._path = SERVICE_PATH + method
         self._request = request
-        self._endpoint, self._metadata = transport.endpoint, transport.cluster.build_metadata()
+        self._connection = transport.endpoints.get_connection(Traffic.WAITS)
+        self._metadata = transport.cluster.build_metadata()
         self._mutex = threading.Lock()
         self._closed = threading.Event()
         self._call: grpc.Call | None = None
@@ -34,6 +42,8 @@ class _Stream:
 
     def close(self) -> None:
         """Ends the iteration. Any thread may call it."""
+        if is_forked():
+            return
         with self._mutex:
             self._closed.set()
             if self._call is not None:
@@ -53,32 +63,40 @@ class _Stream:
             if self._closed.is_set():
                 raise StopIteration
             if self._call is None:
-                self._endpoint, self._metadata = self._transport.endpoint, self._transport.cluster.build_metadata()
-                send = self._endpoint.channel.unary_stream(self._path)
-                self._call = send(self._request.SerializeToString(), metadata=self._metadata)
+                self._connection = self._transport.endpoints.get_connection(Traffic.WAITS)
+                self._metadata = self._transport.cluster.build_metadata()
+                send = self._connection.channel.unary_stream(self._path)
+                try:
+                    self._call = send(self._request.SerializeToString(), metadata=self._metadata)
+                except RuntimeError:
+                    self._connection.abandon_channel()
+                    raise
             return self._call
 
     def _receive_response(self) -> bytes:
         """Raises StopIteration once the stream is closed."""
-        failure_count, may_retry = 0, True
+        retries, may_retry = self._transport.start_retries(self._closed), True
         while may_retry:
             try:
                 call = self._open_call()
-                for response in call:
+                is_prefix = isinstance(self._request, service_pb2.WatchRequest) and self._request.prefix
+                with self._transport.waits.track_wait(self._connection, self._request.key_bytes, is_prefix=is_prefix):
+                    response = next(call, None)
+                if response is not None:
                     self._transport.cluster.check_response(self._metadata, call.initial_metadata())
+                    self._connection.record_answer()
+                    retries.record_success()
                     return bytes(response)
                 attempt = FailedAttempt(UnavailableError("the server ended the stream"), 0)
             except ATTEMPT_ERRORS as error:
                 if self._closed.is_set():
                     raise StopIteration from None
-                attempt = self._transport.record_failure(self._endpoint, self._metadata, error)
+                attempt = self._transport.record_failure(self._connection, self._metadata, error)
             with self._mutex:
                 if self._call is not None:
                     self._call.cancel()
                 self._call, self._last_failure = None, str(attempt.error)
-            failure_count += 1
-            deadline = Deadline(read_clocks(), math.inf)
-            may_retry = self._transport.wait_for_retry(attempt, failure_count, deadline, self._closed)
+            may_retry = retries.wait_for_retry(attempt, Deadline(read_clocks(), math.inf))
         raise get_call_error(attempt.error, may_have_applied=False)
 
 

@@ -4,9 +4,10 @@ import uuid
 
 from ._clock import Deadline, read_clocks
 from ._cluster import Metadata
+from ._connection import Traffic
 from ._entry import encode_key
 from ._errors import InvalidError, NotAppliedError, OutcomeUnknownError, TooLargeError, reject_empty
-from ._transport import FINAL_OUTCOMES, Response, Transport
+from ._transport import FINAL_OUTCOMES, Response, Transport, get_traffic
 from .api import service_pb2
 
 KeyWrite = (
@@ -44,7 +45,7 @@ def send_write(
     seen_version = transport.unknown_writes.get_seen_version(key, request.idempotency_key)
     try:
         if key is not None and not seen_version:
-            seen_version = _fetch_seen_version(transport, key, deadline)
+            seen_version = _fetch_seen_version(transport, key, deadline, get_traffic(method))
             may_be_too_new = deadline.start.get_elapsed() > _GRACE_PERIOD_SECONDS
             if idempotency_key and (may_be_too_new or transport.cluster.restore_count != restore_count):
                 seen_version = _OLDEST_SEEN_VERSION
@@ -60,10 +61,16 @@ def send_write(
         raise OutcomeUnknownError(f"an earlier call with this idempotency_key may have applied: {error}") from error
 
 
-def _fetch_seen_version(transport: Transport, key: str, deadline: Deadline) -> int:
+def _fetch_seen_version(transport: Transport, key: str, deadline: Deadline, traffic: Traffic) -> int:
     """Returns 0 if the node is older than 0.3.0."""
     request = service_pb2.GetRequest(key_bytes=encode_key(key))
     response = transport.call(
-        "GetSeenVersion", request, service_pb2.SeenVersion, is_write=False, is_optional=True, deadline=deadline
+        "GetSeenVersion",
+        request,
+        service_pb2.SeenVersion,
+        is_write=False,
+        is_optional=True,
+        deadline=deadline,
+        traffic=traffic,
     )
     return response.seen_version

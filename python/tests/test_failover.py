@@ -1,0 +1,98 @@
+import contextlib
+import socket
+import threading
+import time
+
+import pytest
+
+import epochkv
+from cluster import TIMEOUT_SECONDS, wait_until
+from epochkv import _retry
+from epochkv.api.service_pb2 import Failure
+from proxy import reject_call
+
+LONG_TTL = 3600
+
+
+def test_client_finds_a_working_endpoint_behind_silent_ones(cluster, key):
+    with contextlib.ExitStack() as stack:
+        # A listener that never accepts completes the TCP handshake, and then stays silent.
+        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(12)]
+        silent_endpoints = [f"127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
+        with epochkv.Client([*silent_endpoints, *cluster.endpoints], timeout=30) as client:
+            assert client.get(key) is None
+
+
+def test_failover_needs_no_retry_budget(cluster, client, proxy, key, monkeypatch):
+    monkeypatch.setattr(_retry.RetryBudget, "take_retry", lambda _: False)
+    client.put(key, b"a")
+    proxy.default_fault = lambda _, context: reject_call(context, Failure.UNAVAILABLE)
+    for call in (lambda client: client.get(key), lambda client: client.watch(key).close()):
+        with epochkv.Client([proxy.address, cluster.endpoints[0]]) as moving_client:
+            call(moving_client)
+
+
+def test_successful_retry_returns_its_budget(proxied_client, proxy, key, monkeypatch):
+    monkeypatch.setattr(_retry, "_RETRIES_PER_SECOND", 0)
+    for _ in range(70):
+        proxy.faults = [lambda _, context: reject_call(context, Failure.OVERLOADED)]
+        assert proxied_client.get(key) is None
+
+
+@pytest.mark.parametrize("timeout", [threading.TIMEOUT_MAX, 1e18])
+def test_lock_with_a_huge_timeout_takes_a_free_lock(client, executor, key, timeout):
+    assert executor.submit(client.lock, key, timeout=timeout).result(TIMEOUT_SECONDS / 2).is_held()
+
+
+def test_lock_withdraws_the_waiter_of_a_failed_attempt(client, proxy, executor, key):
+    abandoned_calls = []
+
+    def abandon_wait(forward, context):
+        # As with a dead node, nothing tells the owner that this waiter's caller has gone.
+        abandoned_calls.append(executor.submit(forward))
+        time.sleep(0.5)
+        reject_call(context, Failure.OUTCOME_UNKNOWN)
+
+    first_lease = client.lock(key, ttl=LONG_TTL)
+    proxy.faults = [abandon_wait]
+    with epochkv.Client(proxy.address) as waiting_client:
+        waiter = executor.submit(waiting_client.lock, key, ttl=LONG_TTL)
+        wait_until(lambda: len(proxy.call_times) > 1)
+        first_lease.release()
+        second_lease = waiter.result(TIMEOUT_SECONDS)
+        assert epochkv.LeaseState.EXPIRED not in [lease.state for lease in client.get_lease_history(key).leases]
+        second_lease.release()
+
+
+def test_lock_that_times_out_leaves_no_waiter(client, other_client, key):
+    with client.lock(key, ttl=LONG_TTL), pytest.raises(epochkv.UnavailableError):
+        other_client.lock(key, ttl=LONG_TTL, timeout=0.5)
+    client.lock(key, timeout=TIMEOUT_SECONDS).release()
+    assert epochkv.LeaseState.EXPIRED not in [lease.state for lease in client.get_lease_history(key).leases]
+
+
+@pytest.fixture
+def isolated_proxy(proxy):
+    """Stands for a node that answers pings, but reaches no owner. Its waits end only with the test."""
+    proxy.test_end = threading.Event()
+    proxy.seen_version_fault = lambda _, context: reject_call(context, Failure.UNAVAILABLE)
+    yield proxy
+    proxy.test_end.set()
+
+
+@pytest.mark.parametrize("is_prefix", [False, True])
+def test_watch_leaves_a_node_that_reaches_no_owner(cluster, client, isolated_proxy, executor, key, is_prefix):
+    def send_only_start(forward, _context):
+        yield next(forward())
+        isolated_proxy.test_end.wait()
+
+    isolated_proxy.default_fault = send_only_start
+    with epochkv.Client([isolated_proxy.address, cluster.endpoints[0]]) as watcher:
+        event = executor.submit(next, watcher.watch(key, prefix=is_prefix))
+        assert client.put(key, b"") == event.result(TIMEOUT_SECONDS / 2).entry.version
+
+
+def test_lock_wait_leaves_a_node_that_reaches_no_owner(cluster, isolated_proxy, key):
+    isolated_proxy.default_fault = lambda *_: isolated_proxy.test_end.wait()
+    with epochkv.Client([isolated_proxy.address, cluster.endpoints[0]]) as waiting_client:
+        assert waiting_client.lock(key, timeout=TIMEOUT_SECONDS / 2).is_held()

@@ -1,0 +1,89 @@
+import subprocess
+import sys
+import threading
+
+import pytest
+
+import epochkv
+from cluster import TIMEOUT_SECONDS
+
+
+def run_script(source, *arguments):
+    command = [sys.executable, "-c", source, *arguments]
+    return subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=TIMEOUT_SECONDS, check=True).stdout
+
+
+def test_lease_is_renewed_and_its_loss_signalled_while_no_thread_can_start(client, other_client, key, monkeypatch):
+    def reject_start(_thread):
+        raise RuntimeError("can't start new thread")
+
+    lease, lost = client.acquire_lease(key, ttl=3), threading.Event()
+    lease.add_loss_callback(lost.set)
+    monkeypatch.setattr(threading.Thread, "start", reject_start)
+    assert not lease.wait_until_ended(lease.ttl + 0.5)
+    other_client.revoke_lease(key)
+    assert lost.wait(TIMEOUT_SECONDS)
+
+
+def test_watch_works_after_a_thread_could_not_start(client, key, monkeypatch):
+    def reject_start(_thread):
+        raise RuntimeError("can't start new thread")
+
+    monkeypatch.setattr(threading.Thread, "start", reject_start)
+    with pytest.raises(RuntimeError):
+        next(client.observe_leader(key))
+    monkeypatch.undo()
+    with client.watch(key) as watch:
+        assert client.put(key, b"") == next(watch).entry.version
+
+
+CALLBACK_AFTER_MAIN_THREAD = """
+import sys, threading, time, epochkv
+
+def print_thread_name():
+    time.sleep(0.2)
+    print(threading.current_thread().name)
+
+def revoke_lease():
+    threading.main_thread().join()
+    client.revoke_lease(sys.argv[2])
+
+client = epochkv.Client(sys.argv[1])
+client.acquire_lease(sys.argv[2]).add_loss_callback(print_thread_name)
+threading.Thread(target=revoke_lease).start()
+"""
+
+
+def test_callback_has_its_own_thread_after_the_main_thread_returns(cluster, key):
+    assert run_script(CALLBACK_AFTER_MAIN_THREAD, cluster.endpoints[0], key) == "epochkv-callbacks\n"
+
+
+CLIENT_AFTER_FORK = """
+import os, signal, sys, epochkv
+
+client = epochkv.Client(sys.argv[1], timeout=30)
+client.get("key")
+if os.fork() == 0:
+    signal.alarm(30)
+    for call in (lambda: epochkv.Client(sys.argv[1]).get("key"), lambda: client.get("key")):
+        try:
+            call()
+        except epochkv.ClosedError as error:
+            print("spawn" in str(error), flush=True)
+    client.close()
+    os._exit(0)
+print(os.wait()[1], client.get("key"))
+"""
+
+
+def test_forked_child_of_a_client_gets_an_error(cluster):
+    assert run_script(CLIENT_AFTER_FORK, cluster.endpoints[0]) == "True\nTrue\n0 None\n"
+
+
+def test_renewals_share_no_connection_with_waits_or_values(proxied_client, proxy, key):
+    with epochkv.Client(proxy.address) as other_client, proxied_client.watch(key):
+        proxied_client.acquire_lease(key).set_value(b"")
+        proxied_client.put(key + "plain", b"")
+        other_client.get(key)
+        peers = [proxy.peers_by_method[method] for method in ("RenewLease", "Watch", "Put", "Get")]
+    assert len(set(peers)) == len(peers)
