@@ -160,6 +160,9 @@ func (p *process) Stop(err error) {
 	}
 	s, m := p.simulation, p.machine
 	s.log("%s stops: %v", m.name, err)
+	if p.node != nil && err == nil {
+		s.observer.checkCopies(p) // The last step can have acknowledged entries.
+	}
 	if err != nil && !p.mayFail && !m.isLeaving {
 		s.fail("%s stopped without a fault: %v", m.name, err)
 	}
