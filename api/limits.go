@@ -70,3 +70,6 @@ const (
 	MaxTrafficScopes = 1000
 	ScopeBytes       = 8
 )
+
+// MaxPredecessorCount bounds the list of replaced clusters that accompanies every route.
+const MaxPredecessorCount = 16

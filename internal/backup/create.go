@@ -37,6 +37,11 @@ func Create(ctx context.Context, store fanout.Requester, path string) (Summary, 
 	if !errors.Is(err, client.ErrNotFound) {
 		return Summary{}, cmp.Or(err, errIncompleteSource)
 	}
+	routes, err := store.Do(ctx, &api.Request{Operation: api.Operation_OPERATION_ROUTES})
+	if err != nil {
+		return Summary{}, err
+	}
+	w.predecessors = slices.Clone(routes.PredecessorClusterIds)
 	w.summary.ClusterID, err = fanout.VisitPartitions(ctx, store, 1, func(send fanout.Sender) error {
 		return copyPartition(send, w)
 	})

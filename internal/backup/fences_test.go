@@ -38,7 +38,7 @@ func TestFencesOfAbsentKeysAreRestored(t *testing.T) {
 		check(t, err)
 	}
 	file := createAndOpen(t, source)
-	expectFormatVersion(t, file, formatVersion)
+	expectFormatVersion(t, file, fenceFormatVersion)
 	expectRestoredContent(t, file, target, listContent(t, source))
 	for _, key := range keys {
 		_, err = target.Commit(t.Context(), client.NewTransaction().IfFence(key, "leader", lease.Token-1))

@@ -32,8 +32,10 @@ var (
 // A file is the magic, the format version, a frame for each record, a footer, and the SHA-256 of all that.
 // Later format versions must keep the magic, the version and the checksum at their positions.
 const (
-	// A backup has formatVersion only if it holds fences, so that release 0.1.0 can restore any other.
-	formatVersion          = 2
+	// A backup has the lowest version that can hold it, so that earlier releases can restore as many as possible.
+	// formatVersion adds the cluster's predecessors and their count before the footer.
+	formatVersion          = 3
+	fenceFormatVersion     = 2
 	fencelessFormatVersion = 1
 	magic                  = "EKVB"
 	headerBytes            = 8
@@ -72,6 +74,8 @@ type writer struct {
 	path     string
 	file     *os.File
 	hasFence bool
+	// predecessors holds the IDs of the clusters that the backup's cluster has replaced.
+	predecessors []uint64
 	// output keeps its first error, and returns it from every later call.
 	output  *bufio.Writer
 	summary Summary
@@ -124,12 +128,15 @@ func (w *writer) addRecord(record *api.Record) error {
 
 // finishContent writes the footer, the header and the checksum.
 func (w *writer) finishContent() error {
+	version := uint32(fencelessFormatVersion)
+	if len(w.predecessors) > 0 {
+		version = formatVersion
+		_ = binary.Write(w.output, binary.LittleEndian, append(w.predecessors, uint64(len(w.predecessors))))
+	} else if w.hasFence {
+		version = fenceFormatVersion
+	}
 	_, _ = w.output.Write(w.summary.encode())
 	flushErr := w.output.Flush()
-	version := uint32(fencelessFormatVersion)
-	if w.hasFence {
-		version = formatVersion
-	}
 	_, headerErr := w.file.WriteAt(binary.LittleEndian.AppendUint32([]byte(magic), version), 0)
 	checksum, readErr := computeChecksum(w.file, math.MaxInt64)
 	_, writeErr := w.file.Write(checksum)
@@ -169,7 +176,9 @@ type File struct {
 	Summary
 	// LongestTTL is that of any lease in the backup, or 0.
 	LongestTTL time.Duration
-	file       *os.File
+	// predecessors holds the IDs of the clusters that the backup's cluster had replaced.
+	predecessors []uint64
+	file         *os.File
 	// footerOffset is the end of the records.
 	footerOffset int64
 	checksum     [sha256.Size]byte
@@ -218,14 +227,38 @@ func (f *File) verify() error {
 	if copy(f.checksum[:], trailer[footerBytes:]); !bytes.Equal(checksum, f.checksum[:]) {
 		return fmt.Errorf("%w: its %d bytes do not match its checksum, so it is truncated or altered", ErrDamaged, info.Size())
 	}
-	if version := binary.LittleEndian.Uint32(header[len(magic):]); version > formatVersion {
+	version := binary.LittleEndian.Uint32(header[len(magic):])
+	if version > formatVersion {
 		return fmt.Errorf("%w: version %d, but this release reads up to version %d", ErrNewerFormat, version, formatVersion)
 	}
 	f.Summary = decodeSummary(trailer)
+	if version > fenceFormatVersion {
+		if err := f.readPredecessors(); err != nil {
+			return fmt.Errorf("%w: its predecessors: %w", ErrDamaged, err)
+		}
+	}
 	return f.visitRecords(func(record *api.Record) error {
 		f.LongestTTL = max(f.LongestTTL, time.Duration(record.TtlMs)*time.Millisecond)
 		return nil
 	})
+}
+
+// readPredecessors lowers footerOffset to the start of their list.
+func (f *File) readPredecessors() error {
+	readBackward := func(values []uint64) error {
+		length := 8 * int64(len(values))
+		f.footerOffset -= length
+		return binary.Read(io.NewSectionReader(f.file, f.footerOffset, length), binary.LittleEndian, values)
+	}
+	count := []uint64{0}
+	if err := readBackward(count); err != nil {
+		return err
+	}
+	if count[0] > api.MaxPredecessorCount {
+		return fmt.Errorf("the count is %d, expected at most %d", count[0], api.MaxPredecessorCount)
+	}
+	f.predecessors = make([]uint64, count[0])
+	return readBackward(f.predecessors)
 }
 
 // visitRecords calls visit with each record and each fence, which visit may keep.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"slices"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/fanout"
@@ -32,11 +33,13 @@ func (f *File) WriteAwaited(ctx context.Context, store fanout.Requester, call Re
 	return f.writeRecords(ctx, store)
 }
 
-// DeclareSuccessor follows WriteAwaited. The cluster then serves clients, those of the backup's cluster and of
-// otherPredecessors included, and grants leases after leaseDelayMs.
+// DeclareSuccessor follows WriteAwaited. The cluster then serves clients, those of the backup's cluster, of its
+// predecessors and of otherPredecessors included, and grants leases after leaseDelayMs.
 func (f *File) DeclareSuccessor(call RestoreCaller, otherPredecessors []uint64, leaseDelayMs uint64) error {
+	predecessors := slices.Concat([]uint64{f.ClusterID}, otherPredecessors, f.predecessors)
+	predecessors = predecessors[:min(len(predecessors), max(api.MaxPredecessorCount, 1+len(otherPredecessors)))]
 	return call(&wire.RestoreRequest{
 		BackupChecksum: f.checksum[:], IsWritten: true, LeaseDelayMs: leaseDelayMs,
-		PredecessorClusterIds: append([]uint64{f.ClusterID}, otherPredecessors...),
+		PredecessorClusterIds: predecessors,
 	})
 }

@@ -46,7 +46,7 @@ func (s *Session) dispatch(call *Call) {
 		s.block(call, &s.lookup.calls)
 		s.startLookup()
 	case call.Request.Operation == api.Operation_OPERATION_ROUTES:
-		s.finish(call, &api.Response{Epoch: route.epoch, RootCount: uint32(s.layout)}, nil)
+		s.finish(call, &api.Response{Epoch: route.epoch, RootCount: uint32(s.layout), PredecessorClusterIds: s.predecessors}, nil)
 	default:
 		s.sendAttempt(call)
 	}

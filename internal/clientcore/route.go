@@ -203,6 +203,9 @@ func (s *Session) learnRoutes(response *api.Response) (hasLearned bool) {
 	if s.routes == nil {
 		return false
 	}
+	if len(response.PredecessorClusterIds) > 0 || isFirst {
+		s.predecessors = slices.Clone(response.PredecessorClusterIds)
+	}
 	// Both children of a split inherit from the parent, which the first child removes from the table.
 	ancestors := make([]*route, len(response.Routes))
 	for index, update := range response.Routes {

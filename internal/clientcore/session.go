@@ -92,6 +92,8 @@ type Session struct {
 // cluster is the state that a Session discards when it follows a successor of its cluster.
 type cluster struct {
 	layout routing.Layout
+	// predecessors holds the IDs of the clusters that a restore has replaced by the session's.
+	predecessors []uint64
 	// routes is nil until a node has answered.
 	routes *routing.Table[*route]
 	// firstCallID is the lowest call ID that was sent with this state.

@@ -16,8 +16,6 @@ import (
 const (
 	// leaseDelayCheckpointInterval bounds the part of the lease delay that a restart of the controller repeats.
 	leaseDelayCheckpointInterval = 5 * time.Second
-	// maxPredecessorCount bounds the list that accompanies every route.
-	maxPredecessorCount = 16
 )
 
 // restoreDriver moves an awaited restore through its phases on the leader.
@@ -53,8 +51,8 @@ func (d *restoreDriver) advanceRestore(request *wire.RestoreRequest) error {
 		slices.Sort(predecessors)
 		next.PredecessorClusterIds = slices.Compact(predecessors)
 	}
-	if count := len(next.PredecessorClusterIds); count > maxPredecessorCount {
-		return fmt.Errorf("%d predecessors: expected at most %d", count, maxPredecessorCount)
+	if count := len(next.PredecessorClusterIds); count > api.MaxPredecessorCount {
+		return fmt.Errorf("%d predecessors: expected at most %d", count, api.MaxPredecessorCount)
 	}
 	if proto.Equal(next, d.restore) {
 		return nil

@@ -42,7 +42,6 @@ func TestBackupSucceedsBesideLargeWrites(t *testing.T) {
 }
 
 func TestClientFollowsAChainOfTwoRestores(t *testing.T) {
-	issue := xfail.Mark(t)
 	first := startClusterWithLayout(t, localcluster.Layout{ControllerCount: 1, NodeCount: 3, RackCount: 3, PartitionCount: 1})
 	first.put(stateKey, "saved")
 	last := first
@@ -58,9 +57,5 @@ func TestClientFollowsAChainOfTwoRestores(t *testing.T) {
 	if errors.Is(err, client.ErrWrongCluster) { // The move to a successor ends the calls in progress.
 		_, err = first.client.Get(ctx, stateKey)
 	}
-	if errors.Is(err, client.ErrUnavailable) {
-		issue.Errorf("the first cluster's client has the error %v, expected the restored value", err)
-	} else {
-		check(t, err)
-	}
+	check(t, err)
 }
