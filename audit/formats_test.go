@@ -76,9 +76,9 @@ func TestServerLeavesALaterFormatUnchanged(t *testing.T) {
 		edit           func([]byte)
 		highestVersion int
 	}{
-		{c.nodes[replicas[0]], "wal-*", raiseLogVersion, 2},
+		{c.nodes[replicas[0]], "wal-*", raiseLogVersion, 3},
 		{receiver, "snapshot-*", raiseSnapshotVersion, 1},
-		{c.controllers[0], "wal-*", raiseLogVersion, 2},
+		{c.controllers[0], "wal-*", raiseLogVersion, 3},
 	} {
 		stopServer(t, test.server)
 		file, before := editFirstFile(t, filepath.Join(test.server.DataDirectory, test.pattern), test.edit)
@@ -108,7 +108,7 @@ func TestLaterProtocolAndBackupVersionsAreRejected(t *testing.T) {
 	}
 	editFirstFile(t, file, raiseBackupVersion)
 	output := c.requireExitStatus(t, 1, "restore", file)
-	if list, err := c.openClient(t, nil).List(ctx, "", client.ListOptions{}); err != nil || len(list.Records) > 0 || !hasBothVersions(output, 2) {
+	if list, err := c.openClient(t, nil).List(ctx, "", client.ListOptions{}); err != nil || len(list.Records) > 0 || !hasBothVersions(output, 3) {
 		t.Errorf("restore: output %q, records %v, error %v, expected both versions and no record", output, list.Records, err)
 	}
 }
