@@ -119,6 +119,22 @@ func addIdempotencyFlag(command *cobra.Command, key *string) {
 		fmt.Sprintf("unique name of this write; repeating it within %v returns the first outcome", api.IdempotencyRetention))
 }
 
+// checkIdempotencyCluster fails if command has an idempotency key, and a restore has replaced the cluster of --cluster-id.
+func (g *globals) checkIdempotencyCluster(command *cobra.Command, store *client.Client) error {
+	if g.clusterID == 0 || !command.Flags().Changed("idempotency-key") {
+		return nil
+	}
+	routes, err := store.Do(command.Context(), &api.Request{Operation: api.Operation_OPERATION_ROUTES})
+	if err == nil && routes.ClusterId != uint64(g.clusterID) {
+		err = fmt.Errorf("a restore has replaced cluster %v by %016x, which lacks its idempotency keys: pass the new --cluster-id for a new write",
+			&g.clusterID, routes.ClusterId)
+	}
+	if err != nil {
+		return withExitStatus(exitUnknown, err)
+	}
+	return nil
+}
+
 // newIdempotencyOption returns the option for --idempotency-key, whose key is empty if the flag is absent.
 func newIdempotencyOption(key string) client.Option {
 	if key == "" {
@@ -185,6 +201,9 @@ func (g *globals) execute(command *cobra.Command, key string, operation client.O
 		return client.Result{}, err
 	}
 	defer store.Close()
+	if err := g.checkIdempotencyCluster(command, store); err != nil {
+		return client.Result{}, err
+	}
 	result, err := store.Execute(command.Context(), operation)
 	switch {
 	case err == nil:

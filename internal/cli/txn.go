@@ -70,6 +70,9 @@ func newTxnCommand(g *globals) *cobra.Command {
 				return err
 			}
 			defer store.Close()
+			if err := g.checkIdempotencyCluster(command, store); err != nil {
+				return err
+			}
 			result, err := store.Commit(command.Context(), script.transaction, newIdempotencyOption(idempotencyKey))
 			if errors.Is(err, client.ErrConditionFailed) && result.FailedCondition < len(script.conditions) {
 				return fmt.Errorf("%w: %s", err, script.conditions[result.FailedCondition])
