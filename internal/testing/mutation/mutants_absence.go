@@ -16,7 +16,7 @@ func listAbsenceMutants() []mutant {
 		newMutant("witness-keeps-shutdown-id",
 			substitution{"controller", "w.shutdownID = 0", ""}),
 		newMutant("marker-skips-witness",
-			substitution{"controller", "!m.store.state.IsRecovering && m.store.state.Shutdown == nil", "!m.store.state.IsRecovering"}),
+			substitution{"controller", "if m.isConfirmingMarker() {\n\t\tm.advanceRecovery()", "if !m.store.state.IsRecovering {\nm.resumeWithMarker()"}),
 		newMutant("witness-vouches-for-any-shutdown",
 			substitution{"controller", "reply.ShutdownId == state.Shutdown.Id &&", ""}),
 	}
