@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"log/slog"
 	"slices"
 	"strings"
@@ -134,5 +135,20 @@ func TestAcceptedLossAdoptsTheLongerLogOfALearner(t *testing.T) {
 	}
 	if report := learner.getCopyReport(); version == 0 || report.CommitVersion < version+ids.LossVersionJump {
 		t.Errorf("D reports %v, expected a jump from its version %d", report, version)
+	}
+}
+
+func TestHalfRefilledCopyIsPartial(t *testing.T) {
+	c := newCluster(t)
+	owner, refilled := c.machines[0], c.machines[1]
+	c.runSteps("restart-with-empty-disk B\n")
+	emptyEntry := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, 1), 0)
+	refilled.receive(encodeMessage(t, &wire.Envelope{ClusterId: clusterID, Peer: &wire.PeerMessage{
+		From: owner.number, FromIncarnation: owner.incarnation, To: refilled.number, ToIncarnation: refilled.incarnation,
+		Appends: []*wire.Append{{Partition: 1, Epoch: 1, Entries: emptyEntry, CatchUpIndex: 5}},
+	}}))
+	c.runSteps("sync B\nrestart B\n")
+	if report := refilled.getCopyReport(); !report.HasCopy || !report.IsPartial {
+		t.Errorf("B reports %v after the first of 5 entries and a restart, expected a partial copy", report)
 	}
 }
