@@ -55,6 +55,8 @@ type Account struct {
 	buffers  *Buffers
 	identity string
 	abort    func()
+	// isMultiplexed is set if a smaller size is no progress.
+	isMultiplexed bool
 
 	// The mutex of buffers guards the fields below. byteCount can be read without it.
 	byteCount  atomic.Int64
@@ -162,7 +164,7 @@ func (a *Account) setLocked(byteCount int64) {
 		a.element = nil
 	case byteCount > 0 && a.element == nil:
 		a.element, a.progressAt = b.accounts.PushBack(a), time.Now()
-	case growth < 0:
+	case growth < 0 && !a.isMultiplexed:
 		a.markProgressLocked()
 	}
 }
@@ -179,6 +181,22 @@ func (a *Account) MarkProgress() {
 func (a *Account) markProgressLocked() {
 	a.progressAt = time.Now()
 	a.buffers.accounts.MoveToBack(a.element)
+}
+
+// advanceProgress is MarkProgress for a time in the past.
+func (a *Account) advanceProgress(progressAt time.Time) {
+	accounts := &a.buffers.accounts
+	a.buffers.mutex.Lock()
+	defer a.buffers.mutex.Unlock()
+	if a.element == nil || !progressAt.After(a.progressAt) {
+		return
+	}
+	previous := accounts.Back()
+	for previous.Value.(*Account).progressAt.After(progressAt) {
+		previous = previous.Prev()
+	}
+	a.progressAt = progressAt
+	accounts.MoveAfter(a.element, previous)
 }
 
 // Close releases the account's bytes. It cannot grow afterwards.

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/reflection"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/daemon/pacedconn"
@@ -65,7 +66,7 @@ func (g *Gateway) NewGRPCServer() *grpc.Server {
 		grpc.Creds(establishedCredentials{insecure.NewCredentials(), g.config.Buffers, g.config.Shedder.queue}),
 		grpc.ForceServerCodecV2(storeCodec{encoding.GetCodecV2(protocodec.Name)}),
 		grpc.MaxHeaderListSize(maxMetadataBytes),
-		grpc.ReadBufferSize(limiter.UncountedBytes),
+		grpc.ReadBufferSize(0), // countedConn has the buffer.
 		grpc.StaticStreamWindowSize(windowBytes),
 		grpc.StaticConnWindowSize(windowBytes),
 		grpc.MaxRecvMsgSize(api.MaxClientFrameBytes),
@@ -74,7 +75,7 @@ func (g *Gateway) NewGRPCServer() *grpc.Server {
 		grpc.ConnectionTimeout(prefaceTimeout),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: g.config.HeartbeatInterval, Timeout: pingTimeout}),
-		grpc.InTapHandle(recordArrival),
+		grpc.InTapHandle(g.admitStream),
 		grpc.UnaryInterceptor(g.interceptUnary),
 		grpc.StreamInterceptor(g.interceptStream),
 	)
@@ -95,7 +96,7 @@ type establishedCredentials struct {
 type connectionInfo struct {
 	// state is nil for plaintext.
 	state      *tls.ConnectionState
-	responses  *responsePool
+	counted    *countedConn
 	classifier *pacedconn.Classifier
 	monitor    pacedconn.Monitor
 }
@@ -109,7 +110,7 @@ func (c establishedCredentials) ServerHandshake(connection net.Conn) (net.Conn, 
 	}
 	counted := newCountedConn(connection, c.buffers, c.input, getCertificateName(state))
 	return counted, &connectionInfo{
-		state, &counted.responses, pacedconn.FindClassifier(connection), pacedconn.FindMonitor(connection),
+		state, counted, pacedconn.FindClassifier(connection), pacedconn.FindMonitor(connection),
 	}, nil
 }
 
@@ -145,11 +146,13 @@ func (g *Gateway) interceptUnary(ctx context.Context, request any, info *grpc.Un
 		if pool == g.pools.waiting {
 			defer g.scheduleHeader(ctx).Stop()
 		}
+	} else if err := checkAuxiliaryRequest(request); err != nil {
+		return nil, err
 	}
 	response, err := handler(ctx, request)
-	if message, isStoreMessage := response.(host.Message); isStoreMessage && err == nil {
+	if _, isStoreMessage := response.(host.Message); isStoreMessage && err == nil {
 		isRead := isReadMethod(strings.TrimPrefix(info.FullMethod, storeMethodPrefix))
-		response, err = connection.responses.encodeResponse(message, isRead)
+		response, err = getCountedStream(ctx).encodeResponse(response.(proto.Message), isRead)
 		if err == nil {
 			g.cluster.setHeader(ctx)
 		}
@@ -191,16 +194,16 @@ func (g *Gateway) interceptStream(server any, stream grpc.ServerStream, info *gr
 		defer g.scheduleHeader(ctx).Stop()
 	}
 	checked := &checkedStream{
-		ServerStream: stream, ctx: ctx, responses: connection.responses, cluster: &g.cluster, isRead: !info.IsClientStream,
+		ServerStream: stream, ctx: ctx, responses: getCountedStream(ctx), cluster: &g.cluster, isRead: !info.IsClientStream,
 	}
 	return g.toStatusError(ctx, info.FullMethod, handler(server, checked))
 }
 
-// checkedStream has its sender's identity in its context. It checks Store's requests, and counts its responses.
+// checkedStream has its sender's identity in its context. It checks its requests, and counts its responses.
 type checkedStream struct {
 	grpc.ServerStream
 	ctx       context.Context
-	responses *responsePool
+	responses *countedStream
 	cluster   *clusterChecker
 	// isRead is set if no response reports a write.
 	isRead       bool
@@ -211,21 +214,20 @@ func (s *checkedStream) Context() context.Context { return s.ctx }
 
 func (s *checkedStream) RecvMsg(message any) error {
 	if _, isStoreMessage := message.(host.Message); !isStoreMessage {
-		return s.ServerStream.RecvMsg(message)
+		if err := s.ServerStream.RecvMsg(message); err != nil {
+			return err
+		}
+		return checkAuxiliaryRequest(message)
 	}
 	return receiveRequest(s.ctx, s.ServerStream.RecvMsg, message)
 }
 
 func (s *checkedStream) SendMsg(message any) error {
-	response, isStoreMessage := message.(host.Message)
-	if !isStoreMessage {
-		return s.ServerStream.SendMsg(message)
-	}
-	encoded, err := s.responses.encodeResponse(response, s.isRead)
+	encoded, err := s.responses.encodeResponse(message.(proto.Message), s.isRead)
 	if err != nil {
 		return err
 	}
-	if !s.hasResponded {
+	if _, isStoreMessage := message.(host.Message); isStoreMessage && !s.hasResponded {
 		s.hasResponded = true
 		s.cluster.setHeader(s.ctx)
 	}

@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"bufio"
 	"encoding/binary"
 	"net"
 	"sync"
 
 	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/epochkv/epochkv/internal/daemon/pacedconn"
 	"github.com/epochkv/epochkv/internal/host"
@@ -26,6 +28,8 @@ const (
 	frameOverheadBytes  = 64
 	// minReturnedBytes is a capacity from which gRPC returns a buffer to its pool.
 	minReturnedBytes = 2 << 10
+	// maxPooledBytes is the size above which gRPC's pool would return a buffer of 1 MiB.
+	maxPooledBytes = 32 << 10
 )
 
 type frameHeader struct {
@@ -61,32 +65,43 @@ func (s *frameScanner) scanFrames(data []byte, visit func(frameHeader)) {
 }
 
 // countedConn counts what gRPC buffers for one connection. gRPC has no hook between a call's headers and its complete
-// request, so countedConn follows the frames.
+// request, and none for the end of a stream's output, so countedConn follows the frames.
 type countedConn struct {
 	net.Conn
-	received, sent frameScanner
-	responses      responsePool
-	turn           readTurn
+	// input replaces gRPC's read buffer, so that received is never ahead of the frame that gRPC handles.
+	input *bufio.Reader
+	turn  readTurn
 
-	mutex   sync.Mutex
-	account *limiter.Account
-	// bytesByStream holds the input of each stream that both sides have left open, since its last response.
-	bytesByStream map[uint32]int
-	totalBytes    int
+	mutex               sync.Mutex
+	received, sent      frameScanner
+	requests, responses *limiter.MultiplexedAccount
+	// streams holds those that have not ended. It is nil after Close.
+	streams map[uint32]*countedStream
+	// lastStream is the stream that has started last, or nil.
+	lastStream *countedStream
 }
 
 func newCountedConn(connection net.Conn, buffers *limiter.Buffers, input *pacedconn.Queue, identity string) *countedConn {
 	abort := func() { connection.Close() }
-	return &countedConn{
+	c := &countedConn{
 		Conn: connection, turn: readTurn{queue: input, connection: pacedconn.FindClassifier(connection)},
-		received:  frameScanner{skipBytes: prefaceBytes},
-		responses: responsePool{BufferPool: mem.DefaultBufferPool(), account: buffers.NewAccount(identity, abort)},
-		account:   buffers.NewAccount(identity, abort), bytesByStream: map[uint32]int{},
+		received: frameScanner{skipBytes: prefaceBytes}, streams: map[uint32]*countedStream{},
+		requests: buffers.NewMultiplexedAccount(identity, abort), responses: buffers.NewMultiplexedAccount(identity, abort),
 	}
+	c.input = bufio.NewReaderSize(turnReader{c}, limiter.UncountedBytes)
+	return c
+}
+
+// turnReader reads the socket of connection in its turns.
+type turnReader struct{ connection *countedConn }
+
+func (r turnReader) Read(buffer []byte) (int, error) {
+	c := r.connection
+	return c.Conn.Read(c.turn.prepareRead(buffer, c.received.skipBytes))
 }
 
 func (c *countedConn) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(c.turn.prepareRead(buffer, c.received.skipBytes))
+	count, err := c.input.Read(buffer)
 	c.countFrames(&c.received, buffer[:count], c.countReceivedLocked)
 	return count, err
 }
@@ -97,8 +112,14 @@ func (c *countedConn) Write(data []byte) (int, error) {
 }
 
 func (c *countedConn) Close() error {
-	c.account.Close()
-	c.responses.account.Close()
+	c.requests.Close()
+	c.responses.Close()
+	c.mutex.Lock()
+	for _, stream := range c.streams {
+		stream.endLocked()
+	}
+	c.streams = nil
+	c.mutex.Unlock()
 	return c.Conn.Close()
 }
 
@@ -106,82 +127,134 @@ func (c *countedConn) countFrames(scanner *frameScanner, data []byte, count func
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	scanner.scanFrames(data, count)
-	c.account.ForceResize(c.totalBytes)
 }
 
 func (c *countedConn) countReceivedLocked(frame frameHeader) {
 	c.turn.frameCount++
-	_, isOpen := c.bytesByStream[frame.streamID]
+	stream, overheadBytes := c.streams[frame.streamID], frameOverheadBytes
+	if frame.kind == headersFrame && stream == nil {
+		stream, overheadBytes = &countedStream{connection: c, id: frame.streamID, hasEnded: c.streams == nil}, streamOverheadBytes
+		if c.lastStream = stream; !stream.hasEnded {
+			c.streams[frame.streamID] = stream
+		}
+	}
 	switch {
-	case frame.isLast:
-		c.removeStreamLocked(frame.streamID)
-	case frame.kind == headersFrame:
-		c.addBytesLocked(frame.streamID, int(frame.length)+streamOverheadBytes)
-	case isOpen && (frame.kind == dataFrame || frame.kind == continuationFrame):
-		c.addBytesLocked(frame.streamID, int(frame.length)+frameOverheadBytes)
+	case stream == nil || stream.hasEnded:
+	case frame.kind == resetFrame:
+		stream.endLocked()
+	case frame.isLast && !stream.mayQueueInput:
+		stream.isInputComplete = true
+		c.requests.ClearStream(&stream.request)
+	case !stream.isInputComplete && (frame.kind == headersFrame || frame.kind == dataFrame || frame.kind == continuationFrame):
+		_ = c.requests.AddBytes(&stream.request, int(frame.length)+overheadBytes, false) // Only mayReject can fail.
 	}
 }
 
 func (c *countedConn) countSentLocked(frame frameHeader) {
-	byteCount, isOpen := c.bytesByStream[frame.streamID]
-	if frame.isLast {
-		c.removeStreamLocked(frame.streamID)
-	} else if isOpen && frame.kind == dataFrame {
-		c.addBytesLocked(frame.streamID, -byteCount)
+	switch stream := c.streams[frame.streamID]; {
+	case stream == nil:
+	case frame.isLast:
+		stream.endLocked()
+	case frame.kind == dataFrame && !stream.mayQueueInput:
+		c.requests.ClearStream(&stream.request)
 	}
 }
 
-func (c *countedConn) addBytesLocked(streamID uint32, byteCount int) {
-	c.bytesByStream[streamID] += byteCount
-	c.totalBytes += byteCount
+// adoptStream returns the stream whose headers gRPC has just read. It calls onEnd when that stream has ended.
+func (c *countedConn) adoptStream(mayQueueInput bool, onEnd func()) *countedStream {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	stream := c.lastStream
+	stream.mayQueueInput, stream.onEnd = mayQueueInput, onEnd
+	if stream.hasEnded {
+		onEnd()
+	}
+	return stream
 }
 
-func (c *countedConn) removeStreamLocked(streamID uint32) {
-	c.totalBytes -= c.bytesByStream[streamID]
-	delete(c.bytesByStream, streamID)
+// countedStream counts one stream's input since its last response, and its responses until gRPC has written them.
+// The stream's end releases the rest, because gRPC drops the responses of a reset stream without a call of Put.
+type countedStream struct {
+	connection *countedConn
+	id         uint32
+
+	// The mutex of connection guards the fields below.
+	request, response limiter.StreamUsage
+	// mayQueueInput is set if the handler stops receiving while it sends. Its input then counts until the end.
+	mayQueueInput             bool
+	isInputComplete, hasEnded bool
+	onEnd                     func()
 }
 
-// responsePool counts one connection's responses until gRPC has written or dropped them, which it reports with Put.
-type responsePool struct {
-	mem.BufferPool
-
-	mutex      sync.Mutex
-	account    *limiter.Account
-	totalBytes int
+func (s *countedStream) endLocked() {
+	c := s.connection
+	s.hasEnded = true
+	delete(c.streams, s.id)
+	c.requests.ClearStream(&s.request)
+	c.responses.ClearStream(&s.response)
+	if s.onEnd != nil {
+		s.onEnd()
+	}
 }
 
 // encodeResponse returns message in a counted buffer, which the caller must pass to gRPC.
-func (p *responsePool) encodeResponse(message host.Message, isRead bool) (mem.Buffer, error) {
-	size := message.SizeVT()
-	buffer := p.Get(max(size, minReturnedBytes))
-	if err := p.addBytes(cap(*buffer), isRead && size > limiter.UncountedBytes); err != nil {
-		p.BufferPool.Put(buffer)
+func (s *countedStream) encodeResponse(message proto.Message, isRead bool) (mem.Buffer, error) {
+	generated, isGenerated := message.(host.Message)
+	if !isGenerated {
+		encoded, err := proto.Marshal(message)
+		if err != nil {
+			return nil, err
+		}
+		return s.fillBuffer(len(encoded), isRead, func(buffer []byte) (int, error) { return copy(buffer, encoded), nil })
+	}
+	return s.fillBuffer(generated.SizeVT(), isRead, generated.MarshalToSizedBufferVT)
+}
+
+func (s *countedStream) fillBuffer(size int, isRead bool, fill func([]byte) (int, error)) (mem.Buffer, error) {
+	buffer := new([]byte)
+	if size <= maxPooledBytes {
+		buffer = s.Get(max(size, minReturnedBytes))
+	}
+	if err := s.addBytes(max(size, cap(*buffer)), isRead && size > limiter.UncountedBytes); err != nil {
 		return nil, err
+	}
+	if size > maxPooledBytes {
+		*buffer = make([]byte, size)
 	}
 	*buffer = (*buffer)[:size]
-	if _, err := message.MarshalToSizedBufferVT(*buffer); err != nil {
-		p.Put(buffer)
+	if _, err := fill(*buffer); err != nil {
+		s.Put(buffer)
 		return nil, err
 	}
-	return mem.NewBuffer(buffer, p), nil
+	return mem.NewBuffer(buffer, s), nil
 }
+
+// Get implements mem.BufferPool.
+func (*countedStream) Get(length int) *[]byte { return mem.DefaultBufferPool().Get(length) }
 
 // Put implements mem.BufferPool.
-func (p *responsePool) Put(buffer *[]byte) {
-	p.removeBytes(cap(*buffer))
-	p.BufferPool.Put(buffer)
-}
-
-func (p *responsePool) removeBytes(byteCount int) {
-	_ = p.addBytes(-byteCount, false) // Only growth can fail.
-}
-
-func (p *responsePool) addBytes(byteCount int, mayReject bool) error {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	err := resizeForResponse(p.account, p.totalBytes+byteCount, mayReject)
-	if err == nil {
-		p.totalBytes += byteCount
+func (s *countedStream) Put(buffer *[]byte) {
+	s.removeBytes(cap(*buffer))
+	if cap(*buffer) <= maxPooledBytes {
+		mem.DefaultBufferPool().Put(buffer)
 	}
-	return err
+}
+
+func (s *countedStream) removeBytes(byteCount int) {
+	_ = s.addBytes(-byteCount, false) // Only growth can fail.
+}
+
+func (s *countedStream) addBytes(byteCount int, mayReject bool) error {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	if s.hasEnded && mayReject {
+		return errCallerGone
+	}
+	if s.hasEnded {
+		return nil
+	}
+	if err := s.connection.responses.AddBytes(&s.response, byteCount, mayReject); err != nil {
+		return newOverloadedError(err)
+	}
+	return nil
 }

@@ -28,7 +28,7 @@ type pipeline struct {
 	service *service
 	stream  grpc.BidiStreamingServer[api.PipelineRequest, api.PipelineResponse]
 	// responses counts the unsent results, so that the node closes the connection of a caller that reads none.
-	responses *responsePool
+	responses *countedStream
 	// changed has an element if the fields below may have changed.
 	changed chan struct{}
 
@@ -43,7 +43,7 @@ type pipeline struct {
 
 func (s *service) Pipeline(stream grpc.BidiStreamingServer[api.PipelineRequest, api.PipelineResponse]) error {
 	p := &pipeline{
-		service: s, stream: stream, responses: getConnectionInfo(stream.Context()).responses,
+		service: s, stream: stream, responses: getCountedStream(stream.Context()),
 		changed: make(chan struct{}, 1),
 	}
 	defer p.close()
