@@ -105,14 +105,13 @@ func (d *Daemon) serveDebug() error {
 func (d *Daemon) runHTTPServer(handler http.Handler, listener net.Listener) {
 	httpServer := &http.Server{
 		Handler:           csrf.RejectCrossOrigin(handler),
-		ConnContext:       gateway.WithConnection,
 		ReadHeaderTimeout: httpHeaderTimeout,
 		IdleTimeout:       httpIdleTimeout,
 		MaxHeaderBytes:    maxHTTPHeaderBytes,
 		ErrorLog:          log.New(messageWriter{d.settings.Logger, "HTTP server error"}, "", 0),
 	}
 	done := make(chan error, 1)
-	go func() { done <- httpServer.Serve(listener) }()
+	go func() { done <- gateway.ServeCounted(httpServer, listener, d.buffers) }()
 	d.addCleanup(func() error {
 		ctx, cancel := context.WithTimeout(context.Background(), httpShutdownTimeout)
 		defer cancel()

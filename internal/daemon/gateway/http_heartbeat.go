@@ -111,7 +111,7 @@ func (c *httpCall) resetConnection() {
 	if err != nil {
 		panic(http.ErrAbortHandler)
 	}
-	if secured, isSecured := connection.(*tls.Conn); isSecured {
+	if secured, isSecured := getHTTPConnection(c.request.Context()).(*tls.Conn); isSecured {
 		connection = secured.NetConn()
 	}
 	connection.Close()
