@@ -3,11 +3,13 @@ package cli
 import (
 	"fmt"
 	"io"
+	"os/signal"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/epochkv/epochkv/internal/backup"
+	"github.com/epochkv/epochkv/internal/cli/lockexec"
 )
 
 // backupOutput is the JSON form of a backup's summary.
@@ -38,7 +40,9 @@ The backup holds every write acknowledged before it began. The keys of one {tag}
 				return err
 			}
 			defer store.Close()
-			summary, err := backup.Create(command.Context(), store, arguments[0])
+			ctx, stop := signal.NotifyContext(command.Context(), lockexec.ListSignals()...) // SIGHUP would leave a temporary file.
+			defer stop()
+			summary, err := backup.Create(ctx, store, arguments[0])
 			if err != nil {
 				return err
 			}

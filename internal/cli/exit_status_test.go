@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -141,5 +142,23 @@ func waitForRevocation(t *testing.T, watcher *client.Watcher) (token uint64) {
 				return event.Token
 			}
 		}
+	}
+}
+
+func TestHangupLeavesNoTemporaryBackup(t *testing.T) {
+	s, directory := newShell(t), t.TempDir()
+	for _, name := range s.ListNodes()[1:] {
+		s.KillNode(name)
+	}
+	command := exec.CommandContext(t.Context(), os.Args[0], "backup", filepath.Join(directory, "backup"), "--endpoints", s.ListEndpoints()[0])
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	listFiles := func() []string { names, _ := filepath.Glob(filepath.Join(directory, "*")); return names }
+	for start := time.Now(); len(listFiles()) == 0 && time.Since(start) < time.Minute; {
+		time.Sleep(time.Millisecond)
+	}
+	if err := errors.Join(command.Process.Signal(syscall.SIGHUP), command.Wait()); command.ProcessState.ExitCode() != 1 || len(listFiles()) > 0 {
+		t.Errorf("error %v and files %q, expected exit status 1 and no file", err, listFiles())
 	}
 }

@@ -24,8 +24,17 @@ func (s *partitionSet) listSnapshots() ([]string, error) {
 	if err != nil {
 		return nil, fmt.Errorf("list data directory: %w", err)
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, snapshotPrefix) }), nil
+	return slices.DeleteFunc(names, func(name string) bool { return !isSnapshotName(name) }), nil
 }
+
+// isSnapshotName reports whether newSnapshotWriter can have created the file name. An operator's files are left alone.
+func isSnapshotName(name string) bool {
+	var partition, incarnation, number uint64
+	_, err := fmt.Sscanf(name, snapshotNameFormat, &partition, &incarnation, &number)
+	return err == nil && strings.TrimSuffix(name, snapshot.TemporarySuffix) == fmt.Sprintf(snapshotNameFormat, partition, incarnation, number)
+}
+
+const snapshotNameFormat = snapshotPrefix + "%d-%d-%d"
 
 // startPreloading loads the complete snapshots while the caller reads the log, which tells which of them are in use:
 // almost always all. It ignores errors, because a snapshot that is in use is then loaded again.

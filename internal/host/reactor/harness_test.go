@@ -29,6 +29,8 @@ type echoProcess struct {
 	messages     chan string
 	linkFailures chan string
 	onShutdown   func()
+	// requestCount counts the requests since the last Flush.
+	requestCount, maxRequestCount int
 }
 
 func (p *echoProcess) HandleMessage(payload []byte) error {
@@ -45,6 +47,9 @@ func (p *echoProcess) HandleRequest(connection host.Connection, caller host.Call
 	if err := request.UnmarshalVT(payload); err != nil {
 		return err
 	}
+	p.requestCount++
+	p.maxRequestCount = max(p.maxRequestCount, p.requestCount)
+	time.Sleep(time.Duration(request.WaitMs) * time.Millisecond)
 	response := &api.Response{CallId: request.CallId, Value: append(request.Value, make([]byte, request.Limit)...)}
 	if caller != nil {
 		if err := caller.Authorize(request); err != nil {
@@ -59,7 +64,7 @@ func (p *echoProcess) HandleRequest(connection host.Connection, caller host.Call
 func (p *echoProcess) HandleLinkFailure(address string) { p.linkFailures <- address }
 func (p *echoProcess) GetClusterID() uint64             { return testClusterID }
 func (p *echoProcess) Tick()                            {}
-func (p *echoProcess) Flush()                           {}
+func (p *echoProcess) Flush()                           { p.requestCount = 0 }
 func (p *echoProcess) Shutdown()                        { p.onShutdown() }
 
 type testServer struct {

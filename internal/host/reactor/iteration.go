@@ -11,6 +11,8 @@ const (
 	// maxIterationRequestCount ends an iteration's client input. Members' messages then wait for one short iteration, however many
 	// requests are queued, so that overload does not look like a failure to them.
 	maxIterationRequestCount = 512
+	// maxRequestDuration also ends it, because the cost of a request depends on the data.
+	maxRequestDuration = 50 * time.Millisecond
 	// maxEffectDelay is the time after which a thread starts no further strand with frames, and performs its effects.
 	maxEffectDelay = maxRoundInterval
 )
@@ -103,6 +105,9 @@ func (t *strand) handleRequests() {
 			t.announceRequests(group, requests[t.nextRequestIndex:end])
 		}
 		t.handleFrames(group)
+		if t.nextRequestIndex < end && t.server.clock.Now()-t.now >= maxRequestDuration {
+			end = t.nextRequestIndex
+		}
 	}
 	if end < len(requests) {
 		t.RequestFlush()
