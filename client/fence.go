@@ -3,10 +3,14 @@ package client
 import (
 	"context"
 	"iter"
+	"time"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore"
 )
+
+// leaseCheckTimeout bounds the delay of a rejected PutFenced if the lease's partition does not answer.
+const leaseCheckTimeout = 2 * time.Second
 
 // Fence is the highest token that fenced writes to Key have presented, with the key of the lease that it belongs to.
 type Fence struct {
@@ -32,6 +36,12 @@ func (l *Lease) PutFenced(ctx context.Context, key string, value []byte) (Result
 		return Result{}, err
 	}
 	response, err := l.commit(ctx, NewTransaction().IfFence(key, l.key, l.Token()).Put(key, value))
+	if response.GetStatus() == api.Status_STATUS_CONDITION_FAILED {
+		// A fence does not verify its token, so only a read of the lease shows whether that has ended.
+		readCtx, cancel := context.WithTimeout(ctx, leaseCheckTimeout)
+		defer cancel()
+		_, _ = l.client.Do(readCtx, &api.Request{Operation: api.Operation_OPERATION_GET, Key: []byte(l.key), KeysOnly: true})
+	}
 	return newResult(key, response, ""), err
 }
 

@@ -91,6 +91,8 @@ type progress struct {
 	timer               timer
 	startedAt, deadline time.Duration
 	hash                uint64
+	// lastTaskID is that of the Session at the start of the call.
+	lastTaskID uint64
 	// partition is not 0 if the call addresses exactly that partition.
 	partition routing.Partition
 	// set holds the call, between previous and next, while the call is active.
@@ -140,7 +142,7 @@ func (s *Session) Start(call *Call) {
 	now := s.host.Now()
 	call.progress = progress{}
 	call.session, call.state, call.isWrite, call.startedAt = s, stateBlocked, request.IsWrite(), now
-	call.deadline = getDeadline(now, call.Timeout)
+	call.deadline, call.lastTaskID = getDeadline(now, call.Timeout), s.lastTaskID
 	if request.IsRenewal() {
 		call.class = classRenewal
 	}
@@ -275,6 +277,7 @@ func (s *Session) finish(call *Call, response *api.Response, err error) {
 	if response != nil {
 		response.ClusterId, result.Err = s.clusterID, addLeaseLoss(err, call.Request, response)
 		s.leases.observeAnswer(call.Request, response)
+		s.leases.observeAbsences(call, response)
 	}
 	if s.config.OnResult != nil {
 		s.config.OnResult(call.Request, result)

@@ -78,7 +78,8 @@ func (x leaseIndex) endReleased(request *api.Request) (hasEnded bool) {
 
 // observeAnswer ends the handles whose leases the owner's response to request shows as ended.
 func (x leaseIndex) observeAnswer(request *api.Request, response *api.Response) {
-	if len(x) == 0 {
+	// The failure of a transaction can describe another key than the one by which it is resolved.
+	if len(x) == 0 || request.Operation == api.Operation_OPERATION_RESOLVE && response.Status != api.Status_STATUS_OK {
 		return
 	}
 	switch response.Status {

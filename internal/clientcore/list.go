@@ -47,6 +47,8 @@ type Lister struct {
 	options ListOptions
 	// merged holds records in key order. Every record that is not yet in it has a higher key.
 	merged []*api.Record
+	// coveredLeases holds the handles from before the list whose keys no page has reached yet.
+	coveredLeases []*Lease
 }
 
 // List starts a list. onReady is called whenever Take may have a new result. The caller ends a list with Cancel.
@@ -56,6 +58,7 @@ func (s *Session) List(options ListOptions, onReady func()) *Lister {
 	}
 	options.PageSize = min(options.PageSize, maxPageSize)
 	l := &Lister{reader: reader{session: s, scope: scope{options.Prefix, true}, onReady: onReady}, options: options}
+	l.coveredLeases = s.leases.listCovered(options)
 	l.discover(func(layout routing.Layout) {
 		for _, partition := range l.scope.getPartitions(layout) {
 			l.streams = append(l.streams, &stream{position: position{partition: partition}, startAfter: options.StartAfter})
@@ -79,6 +82,7 @@ func (l *Lister) Take() (page []*api.Record, isLast bool, err error) {
 	isLast = len(l.merged) == 0 && !slices.ContainsFunc(l.streams, func(source *stream) bool {
 		return !source.isExhausted || len(source.records) > 0
 	})
+	l.observePage(page, isLast)
 	if count == 0 && !isLast {
 		for _, source := range slices.Clone(l.streams) {
 			l.fetch(source)
