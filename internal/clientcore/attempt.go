@@ -120,6 +120,11 @@ func (s *Session) sendAttempt(call *Call) {
 		s.Cancel(call, errTimeout) // After a pause, this can precede the caller's timer.
 		return
 	}
+	if call.isKeyed() && s.outcomes.lost.contains(request.IdempotencyKey, now) {
+		call.isInDoubt = true
+		s.fail(call, errLostOutcome)
+		return
+	}
 	owner, target := route.members[0], s.selector.selectTarget(route)
 	owner.ownedRoute = route
 	isHeld := s.holdCall(call, now)

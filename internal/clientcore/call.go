@@ -254,6 +254,9 @@ func (s *Session) fail(call *Call, cause error) {
 				s.resolveInBackground(call.Request, unknown.Write)
 			}
 		}
+		if call.isKeyed() && call.attemptCount > 0 && !call.ReturnsOverload {
+			s.outcomes.unknown.add(call.Request.IdempotencyKey, s.host.Now())
+		}
 		cause = unknown
 	}
 	s.finish(call, nil, cause)

@@ -51,11 +51,12 @@ func (s *Session) handleForeignResponse(sender *peer, response *api.Response) {
 }
 
 // followSuccessor moves the session to the cluster successorID, which has a node at address.
-// Without routes the session has sent no call, so nothing depends on the previous cluster and nothing ends.
+// Without routes the session has sent no call, so nothing ends.
 func (s *Session) followSuccessor(address string, successorID uint64) {
 	cause := fmt.Errorf("%w: a restore has replaced cluster %016x by %016x", ErrWrongCluster, s.clusterID, successorID)
 	s.clusterID = successorID
 	if s.routes == nil {
+		s.outcomes.recordSuccession(false, s.host.Now())
 		s.restartLookup()
 		return
 	}
@@ -63,6 +64,7 @@ func (s *Session) followSuccessor(address string, successorID uint64) {
 		s.disconnect(p)
 	}
 	s.abandonCluster(cause)
+	s.outcomes.recordSuccession(true, s.host.Now())
 	s.getPeer(address)
 }
 

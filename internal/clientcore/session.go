@@ -69,6 +69,7 @@ type Session struct {
 	budget                                retryBudget
 	overload                              overloadState
 	renewals                              renewalHistory
+	outcomes                              lostOutcomes
 	// barriers holds the keys that have unresolved writes.
 	barriers            map[string]*barrier
 	lastBarrierSequence uint64
