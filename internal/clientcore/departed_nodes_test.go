@@ -1,0 +1,20 @@
+package clientcore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/testing/xfail"
+)
+
+func TestSurvivorAmongManyDepartedNodesIsFoundInTime(t *testing.T) {
+	issue := xfail.Mark(t)
+	h := newLightClient(t, "t", "u", "v", "w", "x", "y", "z", "survivor")
+	for _, contact := range h.session.contacts {
+		h.silent[contact.address] = contact.address != "survivor"
+	}
+	h.setRoute(1, 2, "survivor")
+	if wait := h.measureWait(h.start(newGet("k"), 0)); wait > 10*time.Second {
+		issue.Errorf("the call waited %v, expected at most 10s", wait)
+	}
+}
