@@ -134,6 +134,9 @@ func (s *Session) sendAttempt(call *Call) {
 	case target.isSuspected():
 		s.waitForTarget(call, target.lastError)
 		return
+	case !call.hasProbed && call.mayGetUncheckedReplay(target):
+		s.probeForReplay(call)
+		return
 	case call.needsSeenVersion(now) && !s.hasSeenVersion(call, now):
 		s.block(call, &route.calls)
 		s.fetchSeenVersion(route)
@@ -321,9 +324,12 @@ func (s *Session) handleOutcome(call *Call, response *api.Response, now time.Dur
 		route.seenVersion = max(route.seenVersion, response.CommitVersion)
 		route.seenVersionExpiry = now + maxSeenVersionAge
 	}
-	if response.IsRepeated && call.OnRepeat != nil && call.Request.RepeatCount > 0 {
+	switch {
+	case response.IsRepeated && call.OnRepeat != nil && call.Request.RepeatCount > 0:
 		s.followRepetition(call, response)
-	} else {
+	case call.isUncheckedReplay(response):
+		s.confirmReplay(call, response)
+	default:
 		s.finish(call, response, getStatusError(response.Status, response.Message))
 	}
 }

@@ -86,6 +86,9 @@ type progress struct {
 	hasEndedLease        bool
 	// skipsBarriers is true if no further barrier applies to the call.
 	skipsBarriers bool
+	// hasProbed is true if the partition was at probedVersion after the start of the call.
+	hasProbed     bool
+	probedVersion uint64
 	// hasToken is true if the retry budget has paid for an attempt.
 	hasToken            bool
 	timer               timer

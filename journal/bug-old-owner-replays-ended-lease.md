@@ -1,0 +1,34 @@
+# In a mixed cluster, a repeated acquisition succeeds for a lease that another holds
+
+## Found by
+
+An independent test of the operator's tools, by a model.
+
+## Symptom
+
+An upgraded gateway answered a repetition with the old token and a full `valid_ms`, while another worker held the lease. The key's owner ran
+0.1.0.
+
+## Cause
+
+Such an owner replays the stored response without looking at the lease. The current client passed it on as if the TTL had restarted.
+
+## Fix
+
+Before a write that starts a TTL under an idempotency key, the client probes an owner that has sent no greeting. A success whose version the
+probe had already seen is a replay. The client then renews the lease, and reports `LEASE_LOST` if it has ended.
+
+A relayed request stays exposed, because no response tells the release of the owner behind a relay.
+
+## Test
+
+`TestReplayedAcquisitionOfAnOldOwnerIsConfirmedByARenewal`.
+
+## Cost
+
+One probe for each such write to an owner of 0.1.0, or on a new connection.
+
+## What failed
+
+Rejected on paper: a renewal after every such write, which would change the version that a first call returns; and a read, which cannot tell
+the remaining TTL on 0.1.0.
