@@ -15,7 +15,8 @@ needed it.
 
 ## Fix
 
-The history keeps the events above the cursor of the oldest woken watcher, up to 64 MiB beyond its budget.
+The history keeps the events above the cursor of the oldest woken watcher, up to 64 MiB beyond its budget, and for 5 s after that watcher's
+response.
 
 ## Test
 
@@ -23,4 +24,9 @@ The history keeps the events above the cursor of the oldest woken watcher, up to
 
 ## Cost
 
-That memory, while the watchers are being answered.
+That memory.
+
+## What failed
+
+Keeping the events only until the last response was produced still lost 700 to 3,000 watchers. Their responses waited in buffers beyond the
+poll's deadline, so their clients polled again.

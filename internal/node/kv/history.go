@@ -22,7 +22,9 @@ const (
 	// so that a large value or a burst does not defeat a watcher that is between two polls.
 	historyGracePeriod = 250 * time.Millisecond
 	historyGraceBytes  = 8 << 20
-	// Events that woken watchers have yet to read may exceed the budget by maxPinnedBytes.
+	// Events that woken watchers have yet to read may exceed the budget by maxPinnedBytes. They then stay for pinDuration,
+	// because a client sends its poll again if the response is late.
+	pinDuration          = 5 * time.Second
 	maxPinnedBytes       = 64 << 20
 	noCursor             = ^ids.Version(0)
 	historyBlockBytes    = 4096
@@ -57,6 +59,8 @@ type eventLog struct {
 	spare      []byte
 	// droppedCount counts the blocks that trim has dropped.
 	droppedCount int
+	// pinnedUntil is the time before which the log may exceed its budget by maxPinnedBytes.
+	pinnedUntil time.Duration
 }
 
 func (l *eventLog) add(event storedEvent, now time.Duration) {
@@ -101,8 +105,13 @@ func (l *eventLog) startBlock(eventBytes int) {
 func (l *eventLog) trim(budgetBytes int, now time.Duration, readyCursor ids.Version) {
 	for l.totalBytes > budgetBytes {
 		oldest, excessBytes := l.blocks.At(0), l.totalBytes-budgetBytes
-		if now-oldest.lastTime < historyGracePeriod && excessBytes <= historyGraceBytes ||
-			oldest.lastVersion > readyCursor && excessBytes <= maxPinnedBytes {
+		if now-oldest.lastTime < historyGracePeriod && excessBytes <= historyGraceBytes {
+			return
+		}
+		if oldest.lastVersion > readyCursor {
+			l.pinnedUntil = now + pinDuration
+		}
+		if now < l.pinnedUntil && excessBytes <= maxPinnedBytes {
 			return
 		}
 		dropped := l.blocks.Pop()

@@ -88,6 +88,11 @@ func TestWokenWatcherKeepsItsEventBeyondTheHistoryLimit(t *testing.T) {
 	requireEqual(t, "status", response.Status, statusOK)
 	requireEqual(t, "event count", len(response.Events), 1)
 
+	owner.now += pinDuration - 1
+	owner.put("other", "")
+	requireEqual(t, "event count of a repeated poll", len(owner.call(newPrefixWatch("key", 0), statusOK).Events), 1)
+
+	owner.now++
 	owner.put("other", "")
 	requireEqual(t, "the history is within its limit", owner.store.history.getMemoryBytes() <= 1000+historyBlockBytes, true)
 }
