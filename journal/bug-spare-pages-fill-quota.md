@@ -14,7 +14,7 @@ Each table keeps spare pages of each size, which count as used, and nothing rele
 
 ## Fix
 
-A node that would be above its memory quota releases them first. Leaving them uncounted would have put up to 200 MiB beyond the quota.
+A node above three quarters of its memory quota releases them. Leaving them uncounted would have put up to 200 MiB beyond the quota.
 
 ## Test
 
@@ -22,4 +22,4 @@ A node that would be above its memory quota releases them first. Leaving them un
 
 ## Cost
 
-More allocations at the quota.
+More allocations near the quota.

@@ -15,6 +15,8 @@ const (
 	// exemptKeyedOutcomeBytes is the memory for outcomes of idempotency keys that counts toward no quota,
 	// so that deletes with such keys make room.
 	exemptKeyedOutcomeBytes = 64 << 20
+	// maxUsageWithSparePages is below the usage at which deploy/alerts.yml warns.
+	maxUsageWithSparePages = 0.75
 	// maxOutcomeDetailBytes bounds the responses that all copies together store for request IDs.
 	maxOutcomeDetailBytes = 64 << 20
 )
@@ -31,7 +33,7 @@ type resourceState struct {
 // checkResources compares usage with the quotas, and detects a stalled disk.
 func (n *Node) checkResources(now time.Duration, usage storageUsage) {
 	exemptBytes := min(usage.keyedOutcomeBytes, exemptKeyedOutcomeBytes)
-	if getQuotaUsage(usage.recordMemoryBytes-exemptBytes, n.config.MemoryQuotaBytes) > 1 {
+	if getQuotaUsage(usage.recordMemoryBytes-exemptBytes, n.config.MemoryQuotaBytes) > maxUsageWithSparePages {
 		usage = n.partitions.releaseSparePages()
 	}
 	r, liveBytes := &n.resources, max(usage.liveBytes-exemptBytes, 0)
