@@ -461,10 +461,10 @@ type PutRequest struct {
 	// if_version requires that the key has this version, which is never 0.
 	IfVersion *uint64 `protobuf:"varint,4,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
 	IfAbsent  bool    `protobuf:"varint,5,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
-	// token is needed to write a lease's key.
-	Token uint64 `protobuf:"varint,6,opt,name=token,proto3" json:"token,omitempty"`
-	// idempotency_key makes a repetition of the call within 10 minutes return the first outcome.
-	IdempotencyKey string `protobuf:"bytes,7,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// token is needed to write a lease's key. It is never 0.
+	Token *uint64 `protobuf:"varint,6,opt,name=token,proto3,oneof" json:"token,omitempty"`
+	// idempotency_key makes a repetition of the call within 10 minutes return the first outcome. It is never empty.
+	IdempotencyKey *string `protobuf:"bytes,7,opt,name=idempotency_key,json=idempotencyKey,proto3,oneof" json:"idempotency_key,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -535,15 +535,15 @@ func (x *PutRequest) GetIfAbsent() bool {
 }
 
 func (x *PutRequest) GetToken() uint64 {
-	if x != nil {
-		return x.Token
+	if x != nil && x.Token != nil {
+		return *x.Token
 	}
 	return 0
 }
 
 func (x *PutRequest) GetIdempotencyKey() string {
-	if x != nil {
-		return x.IdempotencyKey
+	if x != nil && x.IdempotencyKey != nil {
+		return *x.IdempotencyKey
 	}
 	return ""
 }
@@ -553,8 +553,8 @@ type DeleteRequest struct {
 	Key            string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	KeyBytes       []byte                 `protobuf:"bytes,2,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
 	IfVersion      *uint64                `protobuf:"varint,3,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
-	Token          uint64                 `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
-	IdempotencyKey string                 `protobuf:"bytes,5,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	Token          *uint64                `protobuf:"varint,4,opt,name=token,proto3,oneof" json:"token,omitempty"`
+	IdempotencyKey *string                `protobuf:"bytes,5,opt,name=idempotency_key,json=idempotencyKey,proto3,oneof" json:"idempotency_key,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -611,15 +611,15 @@ func (x *DeleteRequest) GetIfVersion() uint64 {
 }
 
 func (x *DeleteRequest) GetToken() uint64 {
-	if x != nil {
-		return x.Token
+	if x != nil && x.Token != nil {
+		return *x.Token
 	}
 	return 0
 }
 
 func (x *DeleteRequest) GetIdempotencyKey() string {
-	if x != nil {
-		return x.IdempotencyKey
+	if x != nil && x.IdempotencyKey != nil {
+		return *x.IdempotencyKey
 	}
 	return ""
 }
@@ -628,7 +628,7 @@ type CommitRequest struct {
 	state          protoimpl.MessageState     `protogen:"open.v1"`
 	Conditions     []*CommitRequest_Condition `protobuf:"bytes,1,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	Operations     []*CommitRequest_Operation `protobuf:"bytes,2,rep,name=operations,proto3" json:"operations,omitempty"`
-	IdempotencyKey string                     `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	IdempotencyKey *string                    `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3,oneof" json:"idempotency_key,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -678,8 +678,8 @@ func (x *CommitRequest) GetOperations() []*CommitRequest_Operation {
 }
 
 func (x *CommitRequest) GetIdempotencyKey() string {
-	if x != nil {
-		return x.IdempotencyKey
+	if x != nil && x.IdempotencyKey != nil {
+		return *x.IdempotencyKey
 	}
 	return ""
 }
@@ -1266,9 +1266,9 @@ type AcquireLeaseRequest struct {
 	// holder names the holder to others. It grants nothing: the token does.
 	Holder string `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
 	// ttl_ms is 20,000 by default.
-	TtlMs          uint32 `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
-	Value          []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
-	IdempotencyKey string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	TtlMs          uint32  `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	Value          []byte  `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
+	IdempotencyKey *string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3,oneof" json:"idempotency_key,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1339,8 +1339,8 @@ func (x *AcquireLeaseRequest) GetValue() []byte {
 }
 
 func (x *AcquireLeaseRequest) GetIdempotencyKey() string {
-	if x != nil {
-		return x.IdempotencyKey
+	if x != nil && x.IdempotencyKey != nil {
+		return *x.IdempotencyKey
 	}
 	return ""
 }
@@ -1353,7 +1353,7 @@ type RenewLeaseRequest struct {
 	// value replaces the lease's value if it is present.
 	Value          []byte  `protobuf:"bytes,4,opt,name=value,proto3,oneof" json:"value,omitempty"`
 	IfVersion      *uint64 `protobuf:"varint,5,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
-	IdempotencyKey string  `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	IdempotencyKey *string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3,oneof" json:"idempotency_key,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1424,8 +1424,8 @@ func (x *RenewLeaseRequest) GetIfVersion() uint64 {
 }
 
 func (x *RenewLeaseRequest) GetIdempotencyKey() string {
-	if x != nil {
-		return x.IdempotencyKey
+	if x != nil && x.IdempotencyKey != nil {
+		return *x.IdempotencyKey
 	}
 	return ""
 }
@@ -1435,7 +1435,7 @@ type ReleaseLeaseRequest struct {
 	Key            string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	KeyBytes       []byte                 `protobuf:"bytes,2,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
 	Token          uint64                 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
-	IdempotencyKey string                 `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	IdempotencyKey *string                `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3,oneof" json:"idempotency_key,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1492,8 +1492,8 @@ func (x *ReleaseLeaseRequest) GetToken() uint64 {
 }
 
 func (x *ReleaseLeaseRequest) GetIdempotencyKey() string {
-	if x != nil {
-		return x.IdempotencyKey
+	if x != nil && x.IdempotencyKey != nil {
+		return *x.IdempotencyKey
 	}
 	return ""
 }
@@ -1502,7 +1502,7 @@ type RevokeLeaseRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Key            string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	KeyBytes       []byte                 `protobuf:"bytes,2,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
-	IdempotencyKey string                 `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	IdempotencyKey *string                `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3,oneof" json:"idempotency_key,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1552,8 +1552,8 @@ func (x *RevokeLeaseRequest) GetKeyBytes() []byte {
 }
 
 func (x *RevokeLeaseRequest) GetIdempotencyKey() string {
-	if x != nil {
-		return x.IdempotencyKey
+	if x != nil && x.IdempotencyKey != nil {
+		return *x.IdempotencyKey
 	}
 	return ""
 }
@@ -1569,7 +1569,7 @@ type LockRequest struct {
 	Value []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
 	// idempotency_key makes a repetition continue the same wait, or return the same lease.
 	// The waiter then stays in the queue for up to ttl_ms after its call has ended.
-	IdempotencyKey string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	IdempotencyKey *string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3,oneof" json:"idempotency_key,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1640,8 +1640,8 @@ func (x *LockRequest) GetValue() []byte {
 }
 
 func (x *LockRequest) GetIdempotencyKey() string {
-	if x != nil {
-		return x.IdempotencyKey
+	if x != nil && x.IdempotencyKey != nil {
+		return *x.IdempotencyKey
 	}
 	return ""
 }
@@ -2102,7 +2102,7 @@ type ResetFenceRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Key            string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	KeyBytes       []byte                 `protobuf:"bytes,2,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
-	IdempotencyKey string                 `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	IdempotencyKey *string                `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3,oneof" json:"idempotency_key,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2152,8 +2152,8 @@ func (x *ResetFenceRequest) GetKeyBytes() []byte {
 }
 
 func (x *ResetFenceRequest) GetIdempotencyKey() string {
-	if x != nil {
-		return x.IdempotencyKey
+	if x != nil && x.IdempotencyKey != nil {
+		return *x.IdempotencyKey
 	}
 	return ""
 }
@@ -2163,10 +2163,10 @@ type CommitRequest_Condition struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Key      string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	KeyBytes []byte                 `protobuf:"bytes,2,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
-	Version  uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Version  *uint64                `protobuf:"varint,3,opt,name=version,proto3,oneof" json:"version,omitempty"`
 	Absent   bool                   `protobuf:"varint,4,opt,name=absent,proto3" json:"absent,omitempty"`
 	// token requires a lease with this fencing token.
-	Token uint64 `protobuf:"varint,5,opt,name=token,proto3" json:"token,omitempty"`
+	Token *uint64 `protobuf:"varint,5,opt,name=token,proto3,oneof" json:"token,omitempty"`
 	// fence fails if the key has seen a higher token, or one of another lease key. Otherwise the key remembers it.
 	Fence         *CommitRequest_Fence `protobuf:"bytes,6,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2218,8 +2218,8 @@ func (x *CommitRequest_Condition) GetKeyBytes() []byte {
 }
 
 func (x *CommitRequest_Condition) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
+	if x != nil && x.Version != nil {
+		return *x.Version
 	}
 	return 0
 }
@@ -2232,8 +2232,8 @@ func (x *CommitRequest_Condition) GetAbsent() bool {
 }
 
 func (x *CommitRequest_Condition) GetToken() uint64 {
-	if x != nil {
-		return x.Token
+	if x != nil && x.Token != nil {
+		return *x.Token
 	}
 	return 0
 }
@@ -2810,7 +2810,7 @@ const file_api_service_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\"0\n" +
 	"\vSeenVersion\x12!\n" +
-	"\fseen_version\x18\x01 \x01(\x04R\vseenVersion\"\xe0\x01\n" +
+	"\fseen_version\x18\x01 \x01(\x04R\vseenVersion\"\x88\x02\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
@@ -2818,33 +2818,40 @@ const file_api_service_proto_rawDesc = "" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\"\n" +
 	"\n" +
 	"if_version\x18\x04 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12\x1b\n" +
-	"\tif_absent\x18\x05 \x01(\bR\bifAbsent\x12\x14\n" +
-	"\x05token\x18\x06 \x01(\x04R\x05token\x12'\n" +
-	"\x0fidempotency_key\x18\a \x01(\tR\x0eidempotencyKeyB\r\n" +
-	"\v_if_version\"\xb0\x01\n" +
+	"\tif_absent\x18\x05 \x01(\bR\bifAbsent\x12\x19\n" +
+	"\x05token\x18\x06 \x01(\x04H\x01R\x05token\x88\x01\x01\x12,\n" +
+	"\x0fidempotency_key\x18\a \x01(\tH\x02R\x0eidempotencyKey\x88\x01\x01B\r\n" +
+	"\v_if_versionB\b\n" +
+	"\x06_tokenB\x12\n" +
+	"\x10_idempotency_key\"\xd8\x01\n" +
 	"\rDeleteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12\"\n" +
 	"\n" +
-	"if_version\x18\x03 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\x04R\x05token\x12'\n" +
-	"\x0fidempotency_key\x18\x05 \x01(\tR\x0eidempotencyKeyB\r\n" +
-	"\v_if_version\"\x9d\x06\n" +
+	"if_version\x18\x03 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12\x19\n" +
+	"\x05token\x18\x04 \x01(\x04H\x01R\x05token\x88\x01\x01\x12,\n" +
+	"\x0fidempotency_key\x18\x05 \x01(\tH\x02R\x0eidempotencyKey\x88\x01\x01B\r\n" +
+	"\v_if_versionB\b\n" +
+	"\x06_tokenB\x12\n" +
+	"\x10_idempotency_key\"\xd6\x06\n" +
 	"\rCommitRequest\x12C\n" +
 	"\n" +
 	"conditions\x18\x01 \x03(\v2#.epochkv.v1.CommitRequest.ConditionR\n" +
 	"conditions\x12C\n" +
 	"\n" +
 	"operations\x18\x02 \x03(\v2#.epochkv.v1.CommitRequest.OperationR\n" +
-	"operations\x12'\n" +
-	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x1a\xb9\x01\n" +
+	"operations\x12,\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tH\x00R\x0eidempotencyKey\x88\x01\x01\x1a\xd9\x01\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
-	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06absent\x18\x04 \x01(\bR\x06absent\x12\x14\n" +
-	"\x05token\x18\x05 \x01(\x04R\x05token\x125\n" +
-	"\x05fence\x18\x06 \x01(\v2\x1f.epochkv.v1.CommitRequest.FenceR\x05fence\x1ab\n" +
+	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12\x1d\n" +
+	"\aversion\x18\x03 \x01(\x04H\x00R\aversion\x88\x01\x01\x12\x16\n" +
+	"\x06absent\x18\x04 \x01(\bR\x06absent\x12\x19\n" +
+	"\x05token\x18\x05 \x01(\x04H\x01R\x05token\x88\x01\x01\x125\n" +
+	"\x05fence\x18\x06 \x01(\v2\x1f.epochkv.v1.CommitRequest.FenceR\x05fenceB\n" +
+	"\n" +
+	"\b_versionB\b\n" +
+	"\x06_token\x1ab\n" +
 	"\x05Fence\x12\x1b\n" +
 	"\tlease_key\x18\x01 \x01(\tR\bleaseKey\x12&\n" +
 	"\x0flease_key_bytes\x18\x02 \x01(\fR\rleaseKeyBytes\x12\x14\n" +
@@ -2860,7 +2867,8 @@ const file_api_service_proto_rawDesc = "" +
 	"\x03get\x18\x01 \x01(\v2\x1d.epochkv.v1.CommitRequest.KeyH\x00R\x03get\x123\n" +
 	"\x03put\x18\x02 \x01(\v2\x1f.epochkv.v1.CommitRequest.WriteH\x00R\x03put\x127\n" +
 	"\x06delete\x18\x03 \x01(\v2\x1d.epochkv.v1.CommitRequest.KeyH\x00R\x06deleteB\x06\n" +
-	"\x04kind\"m\n" +
+	"\x04kindB\x12\n" +
+	"\x10_idempotency_key\"m\n" +
 	"\x0eCommitResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12+\n" +
@@ -2913,40 +2921,45 @@ const file_api_service_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.epochkv.v1.EntryR\x05entry\x12)\n" +
 	"\x05error\x18\x03 \x01(\v2\x13.epochkv.v1.FailureR\x05error\x12$\n" +
-	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"\xb2\x01\n" +
+	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"\xcb\x01\n" +
 	"\x13AcquireLeaseRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\tR\x06holder\x12\x15\n" +
 	"\x06ttl_ms\x18\x04 \x01(\rR\x05ttlMs\x12\x14\n" +
-	"\x05value\x18\x05 \x01(\fR\x05value\x12'\n" +
-	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\"\xd9\x01\n" +
+	"\x05value\x18\x05 \x01(\fR\x05value\x12,\n" +
+	"\x0fidempotency_key\x18\x06 \x01(\tH\x00R\x0eidempotencyKey\x88\x01\x01B\x12\n" +
+	"\x10_idempotency_key\"\xf2\x01\n" +
 	"\x11RenewLeaseRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12\x19\n" +
 	"\x05value\x18\x04 \x01(\fH\x00R\x05value\x88\x01\x01\x12\"\n" +
 	"\n" +
-	"if_version\x18\x05 \x01(\x04H\x01R\tifVersion\x88\x01\x01\x12'\n" +
-	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKeyB\b\n" +
+	"if_version\x18\x05 \x01(\x04H\x01R\tifVersion\x88\x01\x01\x12,\n" +
+	"\x0fidempotency_key\x18\x06 \x01(\tH\x02R\x0eidempotencyKey\x88\x01\x01B\b\n" +
 	"\x06_valueB\r\n" +
-	"\v_if_version\"\x83\x01\n" +
+	"\v_if_versionB\x12\n" +
+	"\x10_idempotency_key\"\x9c\x01\n" +
 	"\x13ReleaseLeaseRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\x04R\x05token\x12'\n" +
-	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\"l\n" +
+	"\x05token\x18\x03 \x01(\x04R\x05token\x12,\n" +
+	"\x0fidempotency_key\x18\x04 \x01(\tH\x00R\x0eidempotencyKey\x88\x01\x01B\x12\n" +
+	"\x10_idempotency_key\"\x85\x01\n" +
 	"\x12RevokeLeaseRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
-	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12'\n" +
-	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\"\xaa\x01\n" +
+	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12,\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tH\x00R\x0eidempotencyKey\x88\x01\x01B\x12\n" +
+	"\x10_idempotency_key\"\xc3\x01\n" +
 	"\vLockRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\tR\x06holder\x12\x15\n" +
 	"\x06ttl_ms\x18\x04 \x01(\rR\x05ttlMs\x12\x14\n" +
-	"\x05value\x18\x05 \x01(\fR\x05value\x12'\n" +
-	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\"\xe7\x01\n" +
+	"\x05value\x18\x05 \x01(\fR\x05value\x12,\n" +
+	"\x0fidempotency_key\x18\x06 \x01(\tH\x00R\x0eidempotencyKey\x88\x01\x01B\x12\n" +
+	"\x10_idempotency_key\"\xe7\x01\n" +
 	"\tLeaseInfo\x12'\n" +
 	"\x05entry\x18\x01 \x01(\v2\x11.epochkv.v1.EntryR\x05entry\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.epochkv.v1.LeaseInfo.StateR\x05state\x12,\n" +
@@ -2987,11 +3000,12 @@ const file_api_service_proto_rawDesc = "" +
 	"\fBulkResponse\x12#\n" +
 	"\rremoved_count\x18\x01 \x01(\rR\fremovedCount\x12.\n" +
 	"\x13skipped_lease_count\x18\x02 \x01(\rR\x11skippedLeaseCount\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"k\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\x84\x01\n" +
 	"\x11ResetFenceRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
-	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12'\n" +
-	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey2\x82\f\n" +
+	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12,\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tH\x00R\x0eidempotencyKey\x88\x01\x01B\x12\n" +
+	"\x10_idempotency_key2\x82\f\n" +
 	"\x05Store\x125\n" +
 	"\x03Get\x12\x16.epochkv.v1.GetRequest\x1a\x11.epochkv.v1.Entry\"\x03\x90\x02\x01\x120\n" +
 	"\x03Put\x12\x16.epochkv.v1.PutRequest\x1a\x11.epochkv.v1.Entry\x126\n" +
@@ -3172,7 +3186,14 @@ func file_api_service_proto_init() {
 	file_api_service_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_service_proto_msgTypes[4].OneofWrappers = []any{}
 	file_api_service_proto_msgTypes[5].OneofWrappers = []any{}
+	file_api_service_proto_msgTypes[6].OneofWrappers = []any{}
+	file_api_service_proto_msgTypes[17].OneofWrappers = []any{}
 	file_api_service_proto_msgTypes[18].OneofWrappers = []any{}
+	file_api_service_proto_msgTypes[19].OneofWrappers = []any{}
+	file_api_service_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_service_proto_msgTypes[21].OneofWrappers = []any{}
+	file_api_service_proto_msgTypes[29].OneofWrappers = []any{}
+	file_api_service_proto_msgTypes[30].OneofWrappers = []any{}
 	file_api_service_proto_msgTypes[34].OneofWrappers = []any{
 		(*CommitRequest_Operation_Get)(nil),
 		(*CommitRequest_Operation_Put)(nil),

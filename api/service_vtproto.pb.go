@@ -122,8 +122,6 @@ func (m *PutRequest) CloneVT() *PutRequest {
 	r := new(PutRequest)
 	r.Key = m.Key
 	r.IfAbsent = m.IfAbsent
-	r.Token = m.Token
-	r.IdempotencyKey = m.IdempotencyKey
 	if rhs := m.KeyBytes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -137,6 +135,14 @@ func (m *PutRequest) CloneVT() *PutRequest {
 	if rhs := m.IfVersion; rhs != nil {
 		tmpVal := *rhs
 		r.IfVersion = &tmpVal
+	}
+	if rhs := m.Token; rhs != nil {
+		tmpVal := *rhs
+		r.Token = &tmpVal
+	}
+	if rhs := m.IdempotencyKey; rhs != nil {
+		tmpVal := *rhs
+		r.IdempotencyKey = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -155,8 +161,6 @@ func (m *DeleteRequest) CloneVT() *DeleteRequest {
 	}
 	r := new(DeleteRequest)
 	r.Key = m.Key
-	r.Token = m.Token
-	r.IdempotencyKey = m.IdempotencyKey
 	if rhs := m.KeyBytes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -165,6 +169,14 @@ func (m *DeleteRequest) CloneVT() *DeleteRequest {
 	if rhs := m.IfVersion; rhs != nil {
 		tmpVal := *rhs
 		r.IfVersion = &tmpVal
+	}
+	if rhs := m.Token; rhs != nil {
+		tmpVal := *rhs
+		r.Token = &tmpVal
+	}
+	if rhs := m.IdempotencyKey; rhs != nil {
+		tmpVal := *rhs
+		r.IdempotencyKey = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -183,14 +195,20 @@ func (m *CommitRequest_Condition) CloneVT() *CommitRequest_Condition {
 	}
 	r := new(CommitRequest_Condition)
 	r.Key = m.Key
-	r.Version = m.Version
 	r.Absent = m.Absent
-	r.Token = m.Token
 	r.Fence = m.Fence.CloneVT()
 	if rhs := m.KeyBytes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.KeyBytes = tmpBytes
+	}
+	if rhs := m.Version; rhs != nil {
+		tmpVal := *rhs
+		r.Version = &tmpVal
+	}
+	if rhs := m.Token; rhs != nil {
+		tmpVal := *rhs
+		r.Token = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -328,7 +346,6 @@ func (m *CommitRequest) CloneVT() *CommitRequest {
 		return (*CommitRequest)(nil)
 	}
 	r := new(CommitRequest)
-	r.IdempotencyKey = m.IdempotencyKey
 	if rhs := m.Conditions; rhs != nil {
 		tmpContainer := make([]*CommitRequest_Condition, len(rhs))
 		for k, v := range rhs {
@@ -342,6 +359,10 @@ func (m *CommitRequest) CloneVT() *CommitRequest {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Operations = tmpContainer
+	}
+	if rhs := m.IdempotencyKey; rhs != nil {
+		tmpVal := *rhs
+		r.IdempotencyKey = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -679,7 +700,6 @@ func (m *AcquireLeaseRequest) CloneVT() *AcquireLeaseRequest {
 	r.Key = m.Key
 	r.Holder = m.Holder
 	r.TtlMs = m.TtlMs
-	r.IdempotencyKey = m.IdempotencyKey
 	if rhs := m.KeyBytes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -689,6 +709,10 @@ func (m *AcquireLeaseRequest) CloneVT() *AcquireLeaseRequest {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Value = tmpBytes
+	}
+	if rhs := m.IdempotencyKey; rhs != nil {
+		tmpVal := *rhs
+		r.IdempotencyKey = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -708,7 +732,6 @@ func (m *RenewLeaseRequest) CloneVT() *RenewLeaseRequest {
 	r := new(RenewLeaseRequest)
 	r.Key = m.Key
 	r.Token = m.Token
-	r.IdempotencyKey = m.IdempotencyKey
 	if rhs := m.KeyBytes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -722,6 +745,10 @@ func (m *RenewLeaseRequest) CloneVT() *RenewLeaseRequest {
 	if rhs := m.IfVersion; rhs != nil {
 		tmpVal := *rhs
 		r.IfVersion = &tmpVal
+	}
+	if rhs := m.IdempotencyKey; rhs != nil {
+		tmpVal := *rhs
+		r.IdempotencyKey = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -741,11 +768,14 @@ func (m *ReleaseLeaseRequest) CloneVT() *ReleaseLeaseRequest {
 	r := new(ReleaseLeaseRequest)
 	r.Key = m.Key
 	r.Token = m.Token
-	r.IdempotencyKey = m.IdempotencyKey
 	if rhs := m.KeyBytes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.KeyBytes = tmpBytes
+	}
+	if rhs := m.IdempotencyKey; rhs != nil {
+		tmpVal := *rhs
+		r.IdempotencyKey = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -764,11 +794,14 @@ func (m *RevokeLeaseRequest) CloneVT() *RevokeLeaseRequest {
 	}
 	r := new(RevokeLeaseRequest)
 	r.Key = m.Key
-	r.IdempotencyKey = m.IdempotencyKey
 	if rhs := m.KeyBytes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.KeyBytes = tmpBytes
+	}
+	if rhs := m.IdempotencyKey; rhs != nil {
+		tmpVal := *rhs
+		r.IdempotencyKey = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -789,7 +822,6 @@ func (m *LockRequest) CloneVT() *LockRequest {
 	r.Key = m.Key
 	r.Holder = m.Holder
 	r.TtlMs = m.TtlMs
-	r.IdempotencyKey = m.IdempotencyKey
 	if rhs := m.KeyBytes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -799,6 +831,10 @@ func (m *LockRequest) CloneVT() *LockRequest {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Value = tmpBytes
+	}
+	if rhs := m.IdempotencyKey; rhs != nil {
+		tmpVal := *rhs
+		r.IdempotencyKey = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -977,11 +1013,14 @@ func (m *ResetFenceRequest) CloneVT() *ResetFenceRequest {
 	}
 	r := new(ResetFenceRequest)
 	r.Key = m.Key
-	r.IdempotencyKey = m.IdempotencyKey
 	if rhs := m.KeyBytes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.KeyBytes = tmpBytes
+	}
+	if rhs := m.IdempotencyKey; rhs != nil {
+		tmpVal := *rhs
+		r.IdempotencyKey = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1127,10 +1166,10 @@ func (this *PutRequest) EqualVT(that *PutRequest) bool {
 	if this.IfAbsent != that.IfAbsent {
 		return false
 	}
-	if this.Token != that.Token {
+	if p, q := this.Token, that.Token; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
-	if this.IdempotencyKey != that.IdempotencyKey {
+	if p, q := this.IdempotencyKey, that.IdempotencyKey; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1158,10 +1197,10 @@ func (this *DeleteRequest) EqualVT(that *DeleteRequest) bool {
 	if p, q := this.IfVersion, that.IfVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
-	if this.Token != that.Token {
+	if p, q := this.Token, that.Token; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
-	if this.IdempotencyKey != that.IdempotencyKey {
+	if p, q := this.IdempotencyKey, that.IdempotencyKey; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1186,13 +1225,13 @@ func (this *CommitRequest_Condition) EqualVT(that *CommitRequest_Condition) bool
 	if string(this.KeyBytes) != string(that.KeyBytes) {
 		return false
 	}
-	if this.Version != that.Version {
+	if p, q := this.Version, that.Version; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if this.Absent != that.Absent {
 		return false
 	}
-	if this.Token != that.Token {
+	if p, q := this.Token, that.Token; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if !this.Fence.EqualVT(that.Fence) {
@@ -1423,7 +1462,7 @@ func (this *CommitRequest) EqualVT(that *CommitRequest) bool {
 			}
 		}
 	}
-	if this.IdempotencyKey != that.IdempotencyKey {
+	if p, q := this.IdempotencyKey, that.IdempotencyKey; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1904,7 +1943,7 @@ func (this *AcquireLeaseRequest) EqualVT(that *AcquireLeaseRequest) bool {
 	if string(this.Value) != string(that.Value) {
 		return false
 	}
-	if this.IdempotencyKey != that.IdempotencyKey {
+	if p, q := this.IdempotencyKey, that.IdempotencyKey; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1938,7 +1977,7 @@ func (this *RenewLeaseRequest) EqualVT(that *RenewLeaseRequest) bool {
 	if p, q := this.IfVersion, that.IfVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
-	if this.IdempotencyKey != that.IdempotencyKey {
+	if p, q := this.IdempotencyKey, that.IdempotencyKey; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1966,7 +2005,7 @@ func (this *ReleaseLeaseRequest) EqualVT(that *ReleaseLeaseRequest) bool {
 	if this.Token != that.Token {
 		return false
 	}
-	if this.IdempotencyKey != that.IdempotencyKey {
+	if p, q := this.IdempotencyKey, that.IdempotencyKey; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1991,7 +2030,7 @@ func (this *RevokeLeaseRequest) EqualVT(that *RevokeLeaseRequest) bool {
 	if string(this.KeyBytes) != string(that.KeyBytes) {
 		return false
 	}
-	if this.IdempotencyKey != that.IdempotencyKey {
+	if p, q := this.IdempotencyKey, that.IdempotencyKey; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2025,7 +2064,7 @@ func (this *LockRequest) EqualVT(that *LockRequest) bool {
 	if string(this.Value) != string(that.Value) {
 		return false
 	}
-	if this.IdempotencyKey != that.IdempotencyKey {
+	if p, q := this.IdempotencyKey, that.IdempotencyKey; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2262,7 +2301,7 @@ func (this *ResetFenceRequest) EqualVT(that *ResetFenceRequest) bool {
 	if string(this.KeyBytes) != string(that.KeyBytes) {
 		return false
 	}
-	if this.IdempotencyKey != that.IdempotencyKey {
+	if p, q := this.IdempotencyKey, that.IdempotencyKey; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2536,15 +2575,15 @@ func (m *PutRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.IdempotencyKey) > 0 {
-		i -= len(m.IdempotencyKey)
-		copy(dAtA[i:], m.IdempotencyKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdempotencyKey)))
+	if m.IdempotencyKey != nil {
+		i -= len(*m.IdempotencyKey)
+		copy(dAtA[i:], *m.IdempotencyKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.IdempotencyKey)))
 		i--
 		dAtA[i] = 0x3a
 	}
-	if m.Token != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Token))
+	if m.Token != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Token))
 		i--
 		dAtA[i] = 0x30
 	}
@@ -2617,15 +2656,15 @@ func (m *DeleteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.IdempotencyKey) > 0 {
-		i -= len(m.IdempotencyKey)
-		copy(dAtA[i:], m.IdempotencyKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdempotencyKey)))
+	if m.IdempotencyKey != nil {
+		i -= len(*m.IdempotencyKey)
+		copy(dAtA[i:], *m.IdempotencyKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.IdempotencyKey)))
 		i--
 		dAtA[i] = 0x2a
 	}
-	if m.Token != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Token))
+	if m.Token != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Token))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -2691,8 +2730,8 @@ func (m *CommitRequest_Condition) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i--
 		dAtA[i] = 0x32
 	}
-	if m.Token != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Token))
+	if m.Token != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Token))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -2706,8 +2745,8 @@ func (m *CommitRequest_Condition) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Version != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
+	if m.Version != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Version))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -3022,10 +3061,10 @@ func (m *CommitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.IdempotencyKey) > 0 {
-		i -= len(m.IdempotencyKey)
-		copy(dAtA[i:], m.IdempotencyKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdempotencyKey)))
+	if m.IdempotencyKey != nil {
+		i -= len(*m.IdempotencyKey)
+		copy(dAtA[i:], *m.IdempotencyKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.IdempotencyKey)))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -3867,10 +3906,10 @@ func (m *AcquireLeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.IdempotencyKey) > 0 {
-		i -= len(m.IdempotencyKey)
-		copy(dAtA[i:], m.IdempotencyKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdempotencyKey)))
+	if m.IdempotencyKey != nil {
+		i -= len(*m.IdempotencyKey)
+		copy(dAtA[i:], *m.IdempotencyKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.IdempotencyKey)))
 		i--
 		dAtA[i] = 0x32
 	}
@@ -3940,10 +3979,10 @@ func (m *RenewLeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.IdempotencyKey) > 0 {
-		i -= len(m.IdempotencyKey)
-		copy(dAtA[i:], m.IdempotencyKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdempotencyKey)))
+	if m.IdempotencyKey != nil {
+		i -= len(*m.IdempotencyKey)
+		copy(dAtA[i:], *m.IdempotencyKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.IdempotencyKey)))
 		i--
 		dAtA[i] = 0x32
 	}
@@ -4011,10 +4050,10 @@ func (m *ReleaseLeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.IdempotencyKey) > 0 {
-		i -= len(m.IdempotencyKey)
-		copy(dAtA[i:], m.IdempotencyKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdempotencyKey)))
+	if m.IdempotencyKey != nil {
+		i -= len(*m.IdempotencyKey)
+		copy(dAtA[i:], *m.IdempotencyKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.IdempotencyKey)))
 		i--
 		dAtA[i] = 0x22
 	}
@@ -4070,10 +4109,10 @@ func (m *RevokeLeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.IdempotencyKey) > 0 {
-		i -= len(m.IdempotencyKey)
-		copy(dAtA[i:], m.IdempotencyKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdempotencyKey)))
+	if m.IdempotencyKey != nil {
+		i -= len(*m.IdempotencyKey)
+		copy(dAtA[i:], *m.IdempotencyKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.IdempotencyKey)))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -4124,10 +4163,10 @@ func (m *LockRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.IdempotencyKey) > 0 {
-		i -= len(m.IdempotencyKey)
-		copy(dAtA[i:], m.IdempotencyKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdempotencyKey)))
+	if m.IdempotencyKey != nil {
+		i -= len(*m.IdempotencyKey)
+		copy(dAtA[i:], *m.IdempotencyKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.IdempotencyKey)))
 		i--
 		dAtA[i] = 0x32
 	}
@@ -4613,10 +4652,10 @@ func (m *ResetFenceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.IdempotencyKey) > 0 {
-		i -= len(m.IdempotencyKey)
-		copy(dAtA[i:], m.IdempotencyKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdempotencyKey)))
+	if m.IdempotencyKey != nil {
+		i -= len(*m.IdempotencyKey)
+		copy(dAtA[i:], *m.IdempotencyKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.IdempotencyKey)))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -4757,11 +4796,11 @@ func (m *PutRequest) SizeVT() (n int) {
 	if m.IfAbsent {
 		n += 2
 	}
-	if m.Token != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Token))
+	if m.Token != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Token))
 	}
-	l = len(m.IdempotencyKey)
-	if l > 0 {
+	if m.IdempotencyKey != nil {
+		l = len(*m.IdempotencyKey)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4785,11 +4824,11 @@ func (m *DeleteRequest) SizeVT() (n int) {
 	if m.IfVersion != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfVersion))
 	}
-	if m.Token != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Token))
+	if m.Token != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Token))
 	}
-	l = len(m.IdempotencyKey)
-	if l > 0 {
+	if m.IdempotencyKey != nil {
+		l = len(*m.IdempotencyKey)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4810,14 +4849,14 @@ func (m *CommitRequest_Condition) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Version != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
+	if m.Version != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Version))
 	}
 	if m.Absent {
 		n += 2
 	}
-	if m.Token != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Token))
+	if m.Token != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Token))
 	}
 	if m.Fence != nil {
 		l = m.Fence.SizeVT()
@@ -4961,8 +5000,8 @@ func (m *CommitRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	l = len(m.IdempotencyKey)
-	if l > 0 {
+	if m.IdempotencyKey != nil {
+		l = len(*m.IdempotencyKey)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5285,8 +5324,8 @@ func (m *AcquireLeaseRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.IdempotencyKey)
-	if l > 0 {
+	if m.IdempotencyKey != nil {
+		l = len(*m.IdempotencyKey)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5317,8 +5356,8 @@ func (m *RenewLeaseRequest) SizeVT() (n int) {
 	if m.IfVersion != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfVersion))
 	}
-	l = len(m.IdempotencyKey)
-	if l > 0 {
+	if m.IdempotencyKey != nil {
+		l = len(*m.IdempotencyKey)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5342,8 +5381,8 @@ func (m *ReleaseLeaseRequest) SizeVT() (n int) {
 	if m.Token != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Token))
 	}
-	l = len(m.IdempotencyKey)
-	if l > 0 {
+	if m.IdempotencyKey != nil {
+		l = len(*m.IdempotencyKey)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5364,8 +5403,8 @@ func (m *RevokeLeaseRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.IdempotencyKey)
-	if l > 0 {
+	if m.IdempotencyKey != nil {
+		l = len(*m.IdempotencyKey)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5397,8 +5436,8 @@ func (m *LockRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.IdempotencyKey)
-	if l > 0 {
+	if m.IdempotencyKey != nil {
+		l = len(*m.IdempotencyKey)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5582,8 +5621,8 @@ func (m *ResetFenceRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.IdempotencyKey)
-	if l > 0 {
+	if m.IdempotencyKey != nil {
+		l = len(*m.IdempotencyKey)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -6386,7 +6425,7 @@ func (m *PutRequest) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Token", wireType)
 			}
-			m.Token = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6396,11 +6435,12 @@ func (m *PutRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Token |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.Token = &v
 		case 7:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IdempotencyKey", wireType)
@@ -6431,7 +6471,8 @@ func (m *PutRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.IdempotencyKey = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.IdempotencyKey = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6574,7 +6615,7 @@ func (m *DeleteRequest) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Token", wireType)
 			}
-			m.Token = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6584,11 +6625,12 @@ func (m *DeleteRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Token |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.Token = &v
 		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IdempotencyKey", wireType)
@@ -6619,7 +6661,8 @@ func (m *DeleteRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.IdempotencyKey = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.IdempotencyKey = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6742,7 +6785,7 @@ func (m *CommitRequest_Condition) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
 			}
-			m.Version = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6752,11 +6795,12 @@ func (m *CommitRequest_Condition) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Version |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.Version = &v
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Absent", wireType)
@@ -6781,7 +6825,7 @@ func (m *CommitRequest_Condition) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Token", wireType)
 			}
-			m.Token = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6791,11 +6835,12 @@ func (m *CommitRequest_Condition) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Token |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.Token = &v
 		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)
@@ -7559,7 +7604,8 @@ func (m *CommitRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.IdempotencyKey = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.IdempotencyKey = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -9575,7 +9621,8 @@ func (m *AcquireLeaseRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.IdempotencyKey = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.IdempotencyKey = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -9797,7 +9844,8 @@ func (m *RenewLeaseRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.IdempotencyKey = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.IdempotencyKey = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -9965,7 +10013,8 @@ func (m *ReleaseLeaseRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.IdempotencyKey = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.IdempotencyKey = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -10114,7 +10163,8 @@ func (m *RevokeLeaseRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.IdempotencyKey = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.IdempotencyKey = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -10348,7 +10398,8 @@ func (m *LockRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.IdempotencyKey = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.IdempotencyKey = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -11552,7 +11603,8 @@ func (m *ResetFenceRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.IdempotencyKey = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.IdempotencyKey = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -12377,7 +12429,7 @@ func (m *PutRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Token", wireType)
 			}
-			m.Token = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12387,11 +12439,12 @@ func (m *PutRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Token |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.Token = &v
 		case 7:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IdempotencyKey", wireType)
@@ -12426,7 +12479,8 @@ func (m *PutRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.IdempotencyKey = stringValue
+			s := stringValue
+			m.IdempotencyKey = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -12570,7 +12624,7 @@ func (m *DeleteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Token", wireType)
 			}
-			m.Token = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12580,11 +12634,12 @@ func (m *DeleteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Token |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.Token = &v
 		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IdempotencyKey", wireType)
@@ -12619,7 +12674,8 @@ func (m *DeleteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.IdempotencyKey = stringValue
+			s := stringValue
+			m.IdempotencyKey = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -12743,7 +12799,7 @@ func (m *CommitRequest_Condition) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
 			}
-			m.Version = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12753,11 +12809,12 @@ func (m *CommitRequest_Condition) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Version |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.Version = &v
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Absent", wireType)
@@ -12782,7 +12839,7 @@ func (m *CommitRequest_Condition) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Token", wireType)
 			}
-			m.Token = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12792,11 +12849,12 @@ func (m *CommitRequest_Condition) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Token |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.Token = &v
 		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)
@@ -13564,7 +13622,8 @@ func (m *CommitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.IdempotencyKey = stringValue
+			s := stringValue
+			m.IdempotencyKey = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -15608,7 +15667,8 @@ func (m *AcquireLeaseRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.IdempotencyKey = stringValue
+			s := stringValue
+			m.IdempotencyKey = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -15832,7 +15892,8 @@ func (m *RenewLeaseRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.IdempotencyKey = stringValue
+			s := stringValue
+			m.IdempotencyKey = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -16005,7 +16066,8 @@ func (m *ReleaseLeaseRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.IdempotencyKey = stringValue
+			s := stringValue
+			m.IdempotencyKey = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -16159,7 +16221,8 @@ func (m *RevokeLeaseRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.IdempotencyKey = stringValue
+			s := stringValue
+			m.IdempotencyKey = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -16399,7 +16462,8 @@ func (m *LockRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.IdempotencyKey = stringValue
+			s := stringValue
+			m.IdempotencyKey = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -17639,7 +17703,8 @@ func (m *ResetFenceRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.IdempotencyKey = stringValue
+			s := stringValue
+			m.IdempotencyKey = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -91,19 +91,19 @@ func (g Gateway) Execute(ctx context.Context, request *trace.Request) trace.Resu
 	case trace.Get:
 		return convertResponse(g.service.Get(ctx, &api.GetRequest{Key: key}))
 	case trace.Put:
-		return convertResponse(g.service.Put(ctx, &api.PutRequest{Key: key, Value: encodeValue(request.Value), IfVersion: ifVersion, IfAbsent: request.IfAbsent, IdempotencyKey: name}))
+		return convertResponse(g.service.Put(ctx, &api.PutRequest{Key: key, Value: encodeValue(request.Value), IfVersion: ifVersion, IfAbsent: request.IfAbsent, IdempotencyKey: api.OmitZero(name)}))
 	case trace.Delete:
-		return convertResponse(g.service.Delete(ctx, &api.DeleteRequest{Key: key, IfVersion: ifVersion, IdempotencyKey: name}))
+		return convertResponse(g.service.Delete(ctx, &api.DeleteRequest{Key: key, IfVersion: ifVersion, IdempotencyKey: api.OmitZero(name)}))
 	case trace.Acquire:
-		return convertResponse(g.service.AcquireLease(ctx, &api.AcquireLeaseRequest{Key: key, Holder: request.Holder, TtlMs: ttl, IdempotencyKey: name}))
+		return convertResponse(g.service.AcquireLease(ctx, &api.AcquireLeaseRequest{Key: key, Holder: request.Holder, TtlMs: ttl, IdempotencyKey: api.OmitZero(name)}))
 	case trace.Renew:
-		return convertResponse(g.service.RenewLease(ctx, &api.RenewLeaseRequest{Key: key, Token: request.Token, IdempotencyKey: name}))
+		return convertResponse(g.service.RenewLease(ctx, &api.RenewLeaseRequest{Key: key, Token: request.Token, IdempotencyKey: api.OmitZero(name)}))
 	case trace.Release:
-		return convertResponse(g.service.ReleaseLease(ctx, &api.ReleaseLeaseRequest{Key: key, Token: request.Token, IdempotencyKey: name}))
+		return convertResponse(g.service.ReleaseLease(ctx, &api.ReleaseLeaseRequest{Key: key, Token: request.Token, IdempotencyKey: api.OmitZero(name)}))
 	case trace.Revoke:
-		return convertResponse(g.service.RevokeLease(ctx, &api.RevokeLeaseRequest{Key: key, IdempotencyKey: name}))
+		return convertResponse(g.service.RevokeLease(ctx, &api.RevokeLeaseRequest{Key: key, IdempotencyKey: api.OmitZero(name)}))
 	case trace.ResetFence:
-		return convertResponse(g.service.ResetFence(ctx, &api.ResetFenceRequest{Key: key, IdempotencyKey: name}))
+		return convertResponse(g.service.ResetFence(ctx, &api.ResetFenceRequest{Key: key, IdempotencyKey: api.OmitZero(name)}))
 	case trace.Lock:
 		return convertResponse(g.service.Lock(ctx, &api.LockRequest{Key: key, Holder: request.Holder, TtlMs: ttl}))
 	case trace.Transaction:
@@ -115,10 +115,10 @@ func (g Gateway) Execute(ctx context.Context, request *trace.Request) trace.Resu
 }
 
 func (g Gateway) commit(ctx context.Context, request *trace.Request) trace.Result {
-	message := &api.CommitRequest{IdempotencyKey: request.IdempotencyKey}
+	message := &api.CommitRequest{IdempotencyKey: api.OmitZero(request.IdempotencyKey)}
 	for _, condition := range request.Conditions {
 		added := &api.CommitRequest_Condition{
-			Key: condition.Key, Version: condition.Version, Absent: condition.IsAbsent, Token: condition.Token,
+			Key: condition.Key, Version: api.OmitZero(condition.Version), Absent: condition.IsAbsent, Token: api.OmitZero(condition.Token),
 		}
 		if fence := condition.Fence; fence.Token != 0 {
 			added.Fence = &api.CommitRequest_Fence{LeaseKey: fence.LeaseKey, Token: fence.Token}

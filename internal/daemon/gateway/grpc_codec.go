@@ -55,8 +55,11 @@ func receiveRequest(ctx context.Context, receive func(any) error, message any) e
 		}
 	}
 	request := &checkedRequest{message: message.(proto.Message)}
-	if err := receive(request); err != nil || request.err == nil {
+	if err := receive(request); err != nil {
 		return err
+	}
+	if request.err == nil {
+		return checkRestrictions(request.message.ProtoReflect())
 	}
 	if _, isTooLarge := errors.AsType[*api.ElementCountError](request.err); isTooLarge {
 		return fmt.Errorf("%w: %w", client.ErrTooLarge, request.err)

@@ -43,7 +43,7 @@ func TestLeaseFencesTransaction(t *testing.T) {
 	}
 
 	transaction := &api.CommitRequest{
-		Conditions: []*api.CommitRequest_Condition{{Key: "{job}/never", Absent: true}, {Key: key, Token: lease.Token}},
+		Conditions: []*api.CommitRequest_Condition{{Key: "{job}/never", Absent: true}, {Key: key, Token: &lease.Token}},
 		Operations: []*api.CommitRequest_Operation{
 			{Kind: &api.CommitRequest_Operation_Get{Get: &api.CommitRequest_Key{Key: key}}},
 			{Kind: &api.CommitRequest_Operation_Put{Put: &api.CommitRequest_Write{Key: "{job}/output", Value: []byte("done")}}},

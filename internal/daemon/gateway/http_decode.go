@@ -47,16 +47,12 @@ func (c *httpCall) decodeJSON(message proto.Message, isRead bool) error {
 	return c.decodeParameters(message, isRead)
 }
 
-// checkGivenField rejects a restriction that the caller has given as 0 or "", which protobuf reads as no restriction.
+// checkGivenField rejects a restriction that the caller has given as 0 or "", in a field that has no presence.
 func checkGivenField(message protoreflect.Message, field protoreflect.FieldDescriptor) error {
-	switch name := field.Name(); {
-	case message.Has(field):
-	case name == "token":
-		return newInvalidError("token is 0, which no lease has")
-	case name == "idempotency_key" || name == "cursor":
-		return newInvalidError("%s is empty: give it a value, or omit it", name)
+	if message.Has(field) {
+		return nil
 	}
-	return nil
+	return checkZeroField(field.Name())
 }
 
 // decodeParameters sets the fields of message that the query and the Idempotency-Key header name.
@@ -85,7 +81,7 @@ func (c *httpCall) decodeParameters(message proto.Message, isRead bool) error {
 			return err
 		}
 	}
-	return nil
+	return checkRestrictions(target)
 }
 
 // parseField converts a query parameter. A string keeps its bytes even if they are not UTF-8.

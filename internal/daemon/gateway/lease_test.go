@@ -19,7 +19,7 @@ const hourMs = 3_600_000
 func TestRepeatedAcquisitionAndRenewalFailOnceTheLeaseHasEnded(t *testing.T) {
 	_, e := startCluster(t)
 	ctx := t.Context()
-	acquisition := &api.AcquireLeaseRequest{Key: "job", Holder: "a", IdempotencyKey: "acquire"}
+	acquisition := &api.AcquireLeaseRequest{Key: "job", Holder: "a", IdempotencyKey: new("acquire")}
 	lease, err := e.store.AcquireLease(ctx, acquisition)
 	check(t, err)
 	renewal := fmt.Sprintf(`{"key": "job", "token": "%d", "idempotency_key": "renew"}`, lease.Token)
@@ -43,12 +43,12 @@ func TestFalseTokenConditionReportsALostLease(t *testing.T) {
 	if header.Get("Epochkv-Lease-Lost") != "true" {
 		t.Errorf("header %v, expected Epochkv-Lease-Lost", header)
 	}
-	for _, condition := range []*api.CommitRequest_Condition{{Key: "lease", Token: 1}, {Key: "lease", Version: 1}} {
+	for _, condition := range []*api.CommitRequest_Condition{{Key: "lease", Token: new(uint64(1))}, {Key: "lease", Version: new(uint64(1))}} {
 		var trailer metadata.MD
 		request := &api.CommitRequest{Conditions: []*api.CommitRequest_Condition{{Key: "lease", Absent: true}, condition}}
 		_, err := e.store.Commit(t.Context(), request, grpc.Trailer(&trailer))
 		failure := expectFailure(t, err, codes.FailedPrecondition, api.Failure_CONDITION_FAILED)
-		expected := condition.Token != 0
+		expected := condition.Token != nil
 		if slices.Contains(trailer.Get("epochkv-lease-lost"), "true") != expected {
 			t.Errorf("condition {%v}: failure {%v} and trailer %v, expected epochkv-lease-lost %v", condition, failure, trailer, expected)
 		}

@@ -36,7 +36,7 @@ func TestRepeatedLockKeepsItsPositionInTheQueue(t *testing.T) {
 	check(t, err)
 
 	other := newEndpoint(t, cluster.GetHTTPAddress("n2"))
-	request := &api.LockRequest{Key: "lock", Holder: "a", TtlMs: 600000, IdempotencyKey: "k"}
+	request := &api.LockRequest{Key: "lock", Holder: "a", TtlMs: 600000, IdempotencyKey: new("k")}
 	entry, err := other.store.Lock(ctx, request)
 	if err != nil || entry.Token != grant.Token {
 		t.Fatalf("the repetition returned %v, %v, expected the first grant's token %d", entry, err, grant.Token)

@@ -55,7 +55,7 @@ func TestUnkeyedGRPCRetryIsUnknown(t *testing.T) {
 	read := &api.CommitRequest_Operation{Kind: &api.CommitRequest_Operation_Get{Get: &api.CommitRequest_Key{Key: "a"}}}
 	_, err = e.store.Commit(ctx, &api.CommitRequest{Operations: []*api.CommitRequest_Operation{read}})
 	check(t, err)
-	_, err = e.store.Put(ctx, &api.PutRequest{Key: "a", IdempotencyKey: "put"})
+	_, err = e.store.Put(ctx, &api.PutRequest{Key: "a", IdempotencyKey: new("put")})
 	check(t, err)
 }
 
@@ -65,6 +65,6 @@ func TestRejectionOfAHiddenRetryIsUnknown(t *testing.T) {
 	ctx, cancel := context.WithTimeout(markAsRetry(t.Context()), time.Minute)
 	defer cancel()
 	ctx = metadata.AppendToOutgoingContext(ctx, "epochkv-cluster-id", "ff")
-	_, err := e.store.Put(ctx, &api.PutRequest{Key: "a", IdempotencyKey: "put"})
+	_, err := e.store.Put(ctx, &api.PutRequest{Key: "a", IdempotencyKey: new("put")})
 	expectFailure(t, err, codes.DeadlineExceeded, api.Failure_OUTCOME_UNKNOWN)
 }

@@ -28,7 +28,7 @@ func TestSeenVersionOfTheCallerReachesTheOwner(t *testing.T) {
 	}
 	var trailer metadata.MD
 	_, err := e.store.Put(metadata.AppendToOutgoingContext(t.Context(), header, unusable),
-		&api.PutRequest{Key: "a", IdempotencyKey: "k"}, grpc.Trailer(&trailer))
+		&api.PutRequest{Key: "a", IdempotencyKey: new("k")}, grpc.Trailer(&trailer))
 	expectFailure(t, err, codes.DeadlineExceeded, api.Failure_OUTCOME_UNKNOWN)
 	if len(trailer.Get("epochkv-outcome-expired")) != 1 {
 		t.Errorf("trailer %v, expected epochkv-outcome-expired", trailer)

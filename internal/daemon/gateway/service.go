@@ -68,12 +68,12 @@ func (s *service) Get(ctx context.Context, request *api.GetRequest) (*api.Entry,
 
 func (s *service) Put(ctx context.Context, request *api.PutRequest) (*api.Entry, error) {
 	return s.forward(ctx, newKeyCall(request, request.IfVersion, &api.Request{
-		Operation: api.Operation_OPERATION_PUT, Value: request.Value, IfAbsent: request.IfAbsent, Token: request.Token,
+		Operation: api.Operation_OPERATION_PUT, Value: request.Value, IfAbsent: request.IfAbsent, Token: request.GetToken(),
 	}))
 }
 
 func (s *service) Delete(ctx context.Context, request *api.DeleteRequest) (*api.Entry, error) {
-	return s.forward(ctx, newKeyCall(request, request.IfVersion, &api.Request{Operation: api.Operation_OPERATION_DELETE, Token: request.Token}))
+	return s.forward(ctx, newKeyCall(request, request.IfVersion, &api.Request{Operation: api.Operation_OPERATION_DELETE, Token: request.GetToken()}))
 }
 
 func (s *service) AcquireLease(ctx context.Context, request *api.AcquireLeaseRequest) (*api.Entry, error) {

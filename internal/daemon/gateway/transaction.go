@@ -14,7 +14,7 @@ func (s *service) Commit(ctx context.Context, request *api.CommitRequest) (*api.
 		return nil, err
 	}
 	forwarded := &api.Request{
-		Operation: api.Operation_OPERATION_TRANSACTION, Transaction: transaction, IdempotencyKey: []byte(request.IdempotencyKey),
+		Operation: api.Operation_OPERATION_TRANSACTION, Transaction: transaction, IdempotencyKey: []byte(request.GetIdempotencyKey()),
 	}
 	if err := authorize(ctx, forwarded); err != nil {
 		return nil, err
@@ -52,9 +52,9 @@ func newTransaction(request *api.CommitRequest) (*api.Transaction, error) {
 			return nil, err
 		}
 		transaction.Conditions = append(transaction.Conditions, &api.Condition{
-			Key: []byte(key), Version: condition.Version, Absent: condition.Absent, Token: condition.Token, Fence: fence,
+			Key: []byte(key), Version: condition.GetVersion(), Absent: condition.Absent, Token: condition.GetToken(), Fence: fence,
 		})
-		tokens[key] = max(tokens[key], condition.Token)
+		tokens[key] = max(tokens[key], condition.GetToken())
 	}
 	for index, operation := range request.Operations {
 		translated := &api.TransactionOperation{Value: operation.GetPut().GetValue()}

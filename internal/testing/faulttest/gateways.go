@@ -98,18 +98,18 @@ func sendGRPC(ctx context.Context, target gateway, request *api.Request, idempot
 		entry, err = store.Get(ctx, &api.GetRequest{Key: key})
 	case api.Operation_OPERATION_PUT:
 		entry, err = store.Put(ctx, &api.PutRequest{
-			Key: key, Value: request.Value, IfVersion: getVersionCondition(request), IfAbsent: request.IfAbsent, IdempotencyKey: idempotencyKey,
+			Key: key, Value: request.Value, IfVersion: getVersionCondition(request), IfAbsent: request.IfAbsent, IdempotencyKey: api.OmitZero(idempotencyKey),
 		})
 	case api.Operation_OPERATION_DELETE:
-		entry, err = store.Delete(ctx, &api.DeleteRequest{Key: key, IfVersion: getVersionCondition(request), IdempotencyKey: idempotencyKey})
+		entry, err = store.Delete(ctx, &api.DeleteRequest{Key: key, IfVersion: getVersionCondition(request), IdempotencyKey: api.OmitZero(idempotencyKey)})
 	case api.Operation_OPERATION_LEASE_ACQUIRE:
 		entry, err = store.AcquireLease(ctx, &api.AcquireLeaseRequest{
-			Key: key, Holder: string(request.Holder), TtlMs: request.TtlMs, Value: request.Value, IdempotencyKey: idempotencyKey,
+			Key: key, Holder: string(request.Holder), TtlMs: request.TtlMs, Value: request.Value, IdempotencyKey: api.OmitZero(idempotencyKey),
 		})
 	case api.Operation_OPERATION_LEASE_RENEW:
-		entry, err = store.RenewLease(ctx, &api.RenewLeaseRequest{Key: key, Token: request.Token, Value: request.Value, IdempotencyKey: idempotencyKey})
+		entry, err = store.RenewLease(ctx, &api.RenewLeaseRequest{Key: key, Token: request.Token, Value: request.Value, IdempotencyKey: api.OmitZero(idempotencyKey)})
 	case api.Operation_OPERATION_LEASE_RELEASE:
-		entry, err = store.ReleaseLease(ctx, &api.ReleaseLeaseRequest{Key: key, Token: request.Token, IdempotencyKey: idempotencyKey})
+		entry, err = store.ReleaseLease(ctx, &api.ReleaseLeaseRequest{Key: key, Token: request.Token, IdempotencyKey: api.OmitZero(idempotencyKey)})
 	case api.Operation_OPERATION_TRANSACTION:
 		return commitThroughGRPC(ctx, store, request.Transaction, idempotencyKey)
 	default:
@@ -122,9 +122,9 @@ func sendGRPC(ctx context.Context, target gateway, request *api.Request, idempot
 }
 
 func commitThroughGRPC(ctx context.Context, store api.StoreClient, transaction *api.Transaction, idempotencyKey string) (*api.Response, error) {
-	request := &api.CommitRequest{IdempotencyKey: idempotencyKey}
+	request := &api.CommitRequest{IdempotencyKey: api.OmitZero(idempotencyKey)}
 	for _, c := range transaction.Conditions {
-		request.Conditions = append(request.Conditions, &api.CommitRequest_Condition{KeyBytes: c.Key, Version: c.Version, Absent: c.Absent, Token: c.Token})
+		request.Conditions = append(request.Conditions, &api.CommitRequest_Condition{KeyBytes: c.Key, Version: api.OmitZero(c.Version), Absent: c.Absent, Token: api.OmitZero(c.Token)})
 	}
 	for _, part := range transaction.Operations {
 		operation := &api.CommitRequest_Operation{Kind: &api.CommitRequest_Operation_Get{Get: &api.CommitRequest_Key{KeyBytes: part.Key}}}

@@ -134,10 +134,11 @@ class Greeting(_message.Message):
     def __init__(self, protocol_version: _Optional[int] = ..., member_name: _Optional[str] = ..., cluster_id: _Optional[int] = ..., address: _Optional[str] = ..., accepts_datagrams: bool = ..., datagram_offer: _Optional[_Union[DatagramOffer, _Mapping]] = ..., shares_connections: bool = ...) -> None: ...
 
 class Hello(_message.Message):
-    __slots__ = ["expected_address", "expected_cluster_id", "expected_member_name", "max_protocol_version", "member_name", "protocol_version", "return_address"]
+    __slots__ = ["expected_address", "expected_cluster_id", "expected_member_name", "is_gateway", "max_protocol_version", "member_name", "protocol_version", "return_address"]
     EXPECTED_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_MEMBER_NAME_FIELD_NUMBER: _ClassVar[int]
+    IS_GATEWAY_FIELD_NUMBER: _ClassVar[int]
     MAX_PROTOCOL_VERSION_FIELD_NUMBER: _ClassVar[int]
     MEMBER_NAME_FIELD_NUMBER: _ClassVar[int]
     PROTOCOL_VERSION_FIELD_NUMBER: _ClassVar[int]
@@ -145,11 +146,12 @@ class Hello(_message.Message):
     expected_address: str
     expected_cluster_id: int
     expected_member_name: str
+    is_gateway: bool
     max_protocol_version: int
     member_name: str
     protocol_version: int
     return_address: str
-    def __init__(self, protocol_version: _Optional[int] = ..., member_name: _Optional[str] = ..., max_protocol_version: _Optional[int] = ..., expected_member_name: _Optional[str] = ..., expected_cluster_id: _Optional[int] = ..., expected_address: _Optional[str] = ..., return_address: _Optional[str] = ...) -> None: ...
+    def __init__(self, protocol_version: _Optional[int] = ..., member_name: _Optional[str] = ..., max_protocol_version: _Optional[int] = ..., expected_member_name: _Optional[str] = ..., expected_cluster_id: _Optional[int] = ..., expected_address: _Optional[str] = ..., return_address: _Optional[str] = ..., is_gateway: bool = ...) -> None: ...
 
 class LeaseTimes(_message.Message):
     __slots__ = ["acquired_at_ms", "age_ms", "ended_at_ms", "remaining_ms"]
@@ -202,7 +204,7 @@ class Record(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., version: _Optional[int] = ..., token: _Optional[int] = ..., holder: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ..., lease_times: _Optional[_Union[LeaseTimes, _Mapping]] = ..., fence: _Optional[_Union[Fence, _Mapping]] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ["accepts_route_notices", "after_version", "allow_forwarding", "allow_replica", "call_id", "client_id", "cluster_id", "epoch", "has_value", "holder", "idempotency_key", "if_absent", "if_version", "is_prefix", "is_restore", "is_retry", "key", "keys_only", "limit", "list_kind", "operation", "other_route_hashes", "partition", "repeat_count", "route_hash", "scope", "seen_version", "sequence", "skip_renewals", "start_after", "subscription", "ticket", "timeout_ms", "token", "transaction", "ttl_ms", "value", "wait_ms", "with_lease_times"]
+    __slots__ = ["accepts_route_notices", "after_version", "allow_forwarding", "allow_replica", "call_id", "client_id", "cluster_id", "epoch", "has_value", "holder", "idempotency_key", "if_absent", "if_version", "is_fenceless_backup", "is_prefix", "is_restore", "is_retry", "key", "keys_only", "limit", "list_kind", "operation", "other_route_hashes", "partition", "repeat_count", "route_hash", "scope", "seen_version", "sequence", "skip_renewals", "start_after", "starts_term", "subscription", "ticket", "timeout_ms", "token", "transaction", "ttl_ms", "value", "wait_ms", "with_lease_times"]
     ACCEPTS_ROUTE_NOTICES_FIELD_NUMBER: _ClassVar[int]
     AFTER_VERSION_FIELD_NUMBER: _ClassVar[int]
     ALLOW_FORWARDING_FIELD_NUMBER: _ClassVar[int]
@@ -216,6 +218,7 @@ class Request(_message.Message):
     IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
     IF_ABSENT_FIELD_NUMBER: _ClassVar[int]
     IF_VERSION_FIELD_NUMBER: _ClassVar[int]
+    IS_FENCELESS_BACKUP_FIELD_NUMBER: _ClassVar[int]
     IS_PREFIX_FIELD_NUMBER: _ClassVar[int]
     IS_RESTORE_FIELD_NUMBER: _ClassVar[int]
     IS_RETRY_FIELD_NUMBER: _ClassVar[int]
@@ -232,6 +235,7 @@ class Request(_message.Message):
     SEEN_VERSION_FIELD_NUMBER: _ClassVar[int]
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     SKIP_RENEWALS_FIELD_NUMBER: _ClassVar[int]
+    STARTS_TERM_FIELD_NUMBER: _ClassVar[int]
     START_AFTER_FIELD_NUMBER: _ClassVar[int]
     SUBSCRIPTION_FIELD_NUMBER: _ClassVar[int]
     TICKET_FIELD_NUMBER: _ClassVar[int]
@@ -255,6 +259,7 @@ class Request(_message.Message):
     idempotency_key: bytes
     if_absent: bool
     if_version: int
+    is_fenceless_backup: bool
     is_prefix: bool
     is_restore: bool
     is_retry: bool
@@ -272,6 +277,7 @@ class Request(_message.Message):
     sequence: int
     skip_renewals: bool
     start_after: bytes
+    starts_term: bool
     subscription: Subscription
     ticket: int
     timeout_ms: int
@@ -281,7 +287,7 @@ class Request(_message.Message):
     value: bytes
     wait_ms: int
     with_lease_times: bool
-    def __init__(self, call_id: _Optional[int] = ..., operation: _Optional[_Union[Operation, str]] = ..., cluster_id: _Optional[int] = ..., partition: _Optional[int] = ..., epoch: _Optional[int] = ..., key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., client_id: _Optional[int] = ..., sequence: _Optional[int] = ..., seen_version: _Optional[int] = ..., is_retry: bool = ..., token: _Optional[int] = ..., if_version: _Optional[int] = ..., if_absent: bool = ..., has_value: bool = ..., holder: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ..., ticket: _Optional[int] = ..., wait_ms: _Optional[int] = ..., transaction: _Optional[_Union[Transaction, _Mapping]] = ..., start_after: _Optional[bytes] = ..., limit: _Optional[int] = ..., keys_only: bool = ..., is_prefix: bool = ..., after_version: _Optional[int] = ..., skip_renewals: bool = ..., route_hash: _Optional[int] = ..., allow_forwarding: bool = ..., idempotency_key: _Optional[bytes] = ..., scope: _Optional[int] = ..., repeat_count: _Optional[int] = ..., is_restore: bool = ..., timeout_ms: _Optional[int] = ..., subscription: _Optional[_Union[Subscription, _Mapping]] = ..., list_kind: _Optional[_Union[ListKind, str]] = ..., with_lease_times: bool = ..., accepts_route_notices: bool = ..., allow_replica: bool = ..., other_route_hashes: _Optional[_Iterable[int]] = ...) -> None: ...
+    def __init__(self, call_id: _Optional[int] = ..., operation: _Optional[_Union[Operation, str]] = ..., cluster_id: _Optional[int] = ..., partition: _Optional[int] = ..., epoch: _Optional[int] = ..., key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., client_id: _Optional[int] = ..., sequence: _Optional[int] = ..., seen_version: _Optional[int] = ..., is_retry: bool = ..., token: _Optional[int] = ..., if_version: _Optional[int] = ..., if_absent: bool = ..., has_value: bool = ..., holder: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ..., ticket: _Optional[int] = ..., wait_ms: _Optional[int] = ..., transaction: _Optional[_Union[Transaction, _Mapping]] = ..., start_after: _Optional[bytes] = ..., limit: _Optional[int] = ..., keys_only: bool = ..., is_prefix: bool = ..., after_version: _Optional[int] = ..., skip_renewals: bool = ..., route_hash: _Optional[int] = ..., allow_forwarding: bool = ..., idempotency_key: _Optional[bytes] = ..., scope: _Optional[int] = ..., repeat_count: _Optional[int] = ..., is_restore: bool = ..., timeout_ms: _Optional[int] = ..., subscription: _Optional[_Union[Subscription, _Mapping]] = ..., list_kind: _Optional[_Union[ListKind, str]] = ..., with_lease_times: bool = ..., accepts_route_notices: bool = ..., allow_replica: bool = ..., other_route_hashes: _Optional[_Iterable[int]] = ..., starts_term: bool = ..., is_fenceless_backup: bool = ...) -> None: ...
 
 class Response(_message.Message):
     __slots__ = ["batch_limit", "call_id", "cluster_id", "commit_version", "epoch", "events", "failed_condition", "failed_token_conditions", "greeting", "has_more", "holder", "is_repeated", "is_seen_version_stale", "lease_times", "message", "next_start_after", "predecessor_cluster_ids", "read_replicas", "records", "retry_after_ms", "root_count", "route_changes", "routes", "status", "subscription_update", "ticket", "token", "traffic", "ttl_ms", "value", "version"]
