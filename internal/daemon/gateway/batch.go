@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,6 +24,10 @@ const (
 	maxConcurrentReads  = 1024
 	minBatchConcurrency = 8
 )
+
+// firstRoundTimeout limits each read of a batch whose reads cannot all run at once, so that those of an unavailable
+// partition do not block the others. The reads that exceed it run again in the next round, with twice the time.
+const firstRoundTimeout = 100 * time.Millisecond
 
 func (s *service) BatchGet(ctx context.Context, request *api.BatchGetRequest) (*api.BatchResponse, error) {
 	return runBatch(ctx, s, s.pools.others, request.Requests, s.Get)
@@ -53,41 +58,69 @@ func runBatch[Request any](ctx context.Context, s *service, pool *callPool, requ
 	var valueBytes atomic.Int64
 	defer func() { pool.bytes.Release(name, valueBytes.Load()) }()
 	response := &api.BatchResponse{Results: make([]*api.BatchResponse_Result, len(requests))}
-	group, ctx := errgroup.WithContext(ctx)
 	count := int64(len(requests))
 	otherCount := pool.batchedCount.Add(count) - count
 	defer pool.batchedCount.Add(-count)
+	concurrency := len(requests)
 	if pool != s.pools.renewals {
-		group.SetLimit(int(max(maxConcurrentReads-otherCount, minBatchConcurrency)))
+		concurrency = int(max(maxConcurrentReads-otherCount, minBatchConcurrency))
 	}
-	for index, request := range requests {
-		if valueBytes.Load() > maxBatchValueBytes || errors.Is(context.Cause(ctx), errOverloaded) {
-			break
+	// runCall leaves the result nil if the call has taken longer than timeout. 0 means no limit.
+	runCall := func(ctx context.Context, index int, timeout time.Duration) error {
+		callContext := ctx
+		if timeout > 0 {
+			var cancel context.CancelFunc
+			callContext, cancel = context.WithTimeout(ctx, timeout)
+			defer cancel()
 		}
-		if index%callsPerWait == callsPerWait-1 {
-			waitForNextTurn(ctx, pool == s.pools.renewals)
-		}
-		group.Go(func() error {
-			entry, err := call(ctx, request)
-			if err != nil {
+		entry, err := call(callContext, requests[index])
+		if err != nil {
+			if callContext.Err() == nil || ctx.Err() != nil {
 				response.Results[index] = &api.BatchResponse_Result{Error: toFailure(err).message}
-				return nil
 			}
-			size := int64(len(entry.Value))
-			if err := pool.bytes.Acquire(name, size); err != nil {
-				return newOverloadedError(err)
-			}
-			totalBytes := valueBytes.Add(size)
-			if totalBytes > maxBatchValueBytes {
-				return fmt.Errorf("%w: the values of the batch exceed the limit of %d bytes: read fewer keys at once",
-					client.ErrTooLarge, maxBatchValueBytes)
-			}
-			response.Results[index] = &api.BatchResponse_Result{Entry: entry}
 			return nil
-		})
+		}
+		size := int64(len(entry.Value))
+		if err := pool.bytes.Acquire(name, size); err != nil {
+			return newOverloadedError(err)
+		}
+		if valueBytes.Add(size) > maxBatchValueBytes {
+			return fmt.Errorf("%w: the values of the batch exceed the limit of %d bytes: read fewer keys at once",
+				client.ErrTooLarge, maxBatchValueBytes)
+		}
+		response.Results[index] = &api.BatchResponse_Result{Entry: entry}
+		return nil
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
+	for timeout := firstRoundTimeout; ; timeout *= 2 {
+		indexes := listUnfinished(response)
+		if len(indexes) <= concurrency {
+			timeout = 0
+		}
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(concurrency)
+		for position, index := range indexes {
+			if valueBytes.Load() > maxBatchValueBytes || errors.Is(context.Cause(ctx), errOverloaded) {
+				break
+			}
+			if position%callsPerWait == callsPerWait-1 {
+				waitForNextTurn(ctx, pool == s.pools.renewals)
+			}
+			group.Go(func() error { return runCall(ctx, index, timeout) })
+		}
+		if err := group.Wait(); err != nil {
+			return nil, err
+		}
+		if timeout == 0 {
+			return response, nil
+		}
 	}
-	return response, nil
+}
+
+func listUnfinished(response *api.BatchResponse) (indexes []int) {
+	for index, result := range response.Results {
+		if result == nil {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }

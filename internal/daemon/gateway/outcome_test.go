@@ -20,7 +20,8 @@ import (
 	"github.com/epochkv/epochkv/internal/transport/frame"
 )
 
-// serveFakeOwner owns the only partition. It never answers for keys that start with "silent", and rejects other keys as overloaded.
+// serveFakeOwner owns the only partition. It never answers for keys that start with "silent", finds none that start
+// with "absent", and rejects other keys as overloaded.
 func serveFakeOwner(connection net.Conn) {
 	defer connection.Close()
 	reader := frame.NewReader(connection, api.MaxClientFrameBytes)
@@ -36,6 +37,8 @@ func serveFakeOwner(connection net.Conn) {
 			response.Routes = []*api.Route{{Partition: 1, Epoch: 1, Members: []*api.Endpoint{{Name: "n1", Address: connection.LocalAddr().String()}}}}
 		case bytes.HasPrefix(request.Key, []byte("silent")):
 			continue
+		case bytes.HasPrefix(request.Key, []byte("absent")):
+			response.Status = api.Status_STATUS_NOT_FOUND
 		case request.Operation != api.Operation_OPERATION_PROBE:
 			response.Status = api.Status_STATUS_OVERLOADED
 		}

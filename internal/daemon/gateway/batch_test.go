@@ -1,0 +1,41 @@
+package gateway_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/daemon/gateway"
+)
+
+func TestSilentReadsOfABatchDoNotBlockItsOthers(t *testing.T) {
+	// The batches exceed the node's limit on concurrent reads, so the later ones run only eight at a time.
+	const batchCount, silentCount = 8, 16
+	e := startFakeCluster(t, gateway.Config{})
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+	defer cancel()
+	var group sync.WaitGroup
+	for batchIndex := range batchCount {
+		request := &api.BatchGetRequest{}
+		for index := range 256 {
+			prefix := map[bool]string{true: "silent", false: "absent"}[index < silentCount]
+			request.Requests = append(request.Requests, &api.GetRequest{Key: fmt.Sprint(prefix, batchIndex, "/", index)})
+		}
+		group.Go(func() {
+			response, err := e.store.BatchGet(ctx, request)
+			if err != nil && ctx.Err() == nil {
+				t.Error(err)
+			}
+			for index, result := range response.GetResults() {
+				if reason := result.Error.GetReason(); (reason == api.Failure_UNAVAILABLE) != (index < silentCount) && reason != api.Failure_OVERLOADED {
+					t.Errorf("batch %d: read %d has the reason %v, expected UNAVAILABLE only for the first %d", batchIndex, index, reason, silentCount)
+					return
+				}
+			}
+		})
+	}
+	group.Wait()
+}
