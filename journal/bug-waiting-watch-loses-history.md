@@ -15,12 +15,14 @@ needed it.
 
 ## Fix
 
-The history keeps the events above the cursor of the oldest woken watcher, up to 64 MiB beyond its budget, and for 5 s after that watcher's
-response.
+The history keeps the events that woken watchers have yet to read, for 5 s more, and up to 64 MiB beyond its budget. An event that needs 16
+MiB of responses keeps the earlier events too.
+
+A poll that its client sends again is a new one. It still gets `HISTORY_LOST` if its cursor had left the history before the event.
 
 ## Test
 
-`TestWokenWatcherKeepsItsEventBeyondTheHistoryLimit`.
+`TestWokenWatcherKeepsItsEventBeyondTheHistoryLimit` and `TestLargeEventForManyWatchersKeepsTheirEarlierCursorsValid`.
 
 ## Cost
 
@@ -28,5 +30,5 @@ That memory.
 
 ## What failed
 
-Keeping the events only until the last response was produced still lost 700 to 3,000 watchers. Their responses waited in buffers beyond the
-poll's deadline, so their clients polled again.
+Keeping only the waking event still lost 700 to 3,000 watchers. Their responses came after the poll's deadline, so their clients polled
+again, with cursors from up to 2 s before the event.

@@ -24,8 +24,10 @@ const (
 	historyGraceBytes  = 8 << 20
 	// Events that woken watchers have yet to read may exceed the budget by maxPinnedBytes. They then stay for pinDuration,
 	// because a client sends its poll again if the response is late.
-	pinDuration          = 5 * time.Second
-	maxPinnedBytes       = 64 << 20
+	pinDuration    = 5 * time.Second
+	maxPinnedBytes = 64 << 20
+	// From minSlowResponseBytes of responses to woken watchers on, some can be late.
+	minSlowResponseBytes = 16 << 20
 	noCursor             = ^ids.Version(0)
 	historyBlockBytes    = 4096
 	historyPrefetchBytes = 640
@@ -215,6 +217,11 @@ func (h *history) trim(now time.Duration, readyCursor ids.Version) {
 	renewalBytes := h.budgetBytes / renewalBudgetDivisor
 	h.renewals.trim(renewalBytes, now, readyCursor)
 	h.changes.trim(h.budgetBytes-renewalBytes, now, readyCursor)
+}
+
+// pin keeps the present events too, because a poll that is sent again has the cursor with which it began to wait.
+func (h *history) pin(now time.Duration) {
+	h.changes.pinnedUntil, h.renewals.pinnedUntil = now+pinDuration, now+pinDuration
 }
 
 // reset drops all events, and makes floor the oldest valid cursor.

@@ -96,3 +96,17 @@ func TestWokenWatcherKeepsItsEventBeyondTheHistoryLimit(t *testing.T) {
 	owner.put("other", "")
 	requireEqual(t, "the history is within its limit", owner.store.history.getMemoryBytes() <= 1000+historyBlockBytes, true)
 }
+
+func TestLargeEventForManyWatchersKeepsTheirEarlierCursorsValid(t *testing.T) {
+	owner := newTestOwner(t)
+	owner.store.SetHistoryLimit(64 << 10)
+	for range 100 {
+		owner.park(newPrefixWatch("key", 0))
+	}
+	owner.put("other", "")
+	owner.now += time.Second
+	owner.put("key", string(make([]byte, 256<<10)))
+	owner.now += time.Second
+	owner.put("other", "")
+	requireEqual(t, "event count of a repeated poll", len(owner.call(newPrefixWatch("key", 0), statusOK).Events), 1)
+}

@@ -164,6 +164,9 @@ func (s *Store) Apply(index ids.LogIndex, entry []byte, now time.Duration) error
 	if s.evaluator != nil {
 		s.evaluator.dropApplied()
 		readyCursor = s.evaluator.parked.getReadyCursor()
+		if s.evaluator.parked.ready.Len()*len(entry) >= minSlowResponseBytes {
+			s.history.pin(now)
+		}
 	}
 	s.history.trim(now, readyCursor)
 	return nil
