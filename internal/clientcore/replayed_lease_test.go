@@ -1,9 +1,11 @@
 package clientcore
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestReplayedAcquisitionOfAnOldOwnerIsConfirmedByARenewal(t *testing.T) {
@@ -38,5 +40,22 @@ func TestReplayedAcquisitionOfAnOldOwnerIsConfirmedByARenewal(t *testing.T) {
 			expectEqual(t, "version", result.Response.Version, test.version)
 			expectEqual(t, "count of renewals", len(h.getSent(api.Operation_OPERATION_LEASE_RENEW)), test.renewalCount)
 		})
+	}
+}
+
+func TestReplayedAcquisitionOfAnOldOwnerIsConfirmedThroughARelay(t *testing.T) {
+	issue := xfail.Mark(t)
+	h := newHarness(t, 1, Config{SingleConnection: true, Endpoints: []string{"b"}})
+	h.serve = func(sent attempt) *api.Response {
+		if sent.Operation == api.Operation_OPERATION_LEASE_RENEW {
+			return &api.Response{Status: api.Status_STATUS_LEASE_LOST}
+		}
+		return &api.Response{Version: 5, Token: 5}
+	}
+	result := h.do(&api.Request{Operation: api.Operation_OPERATION_LEASE_ACQUIRE, Key: []byte("k"), IdempotencyKey: []byte("once")})
+	if result.Err == nil {
+		issue.Errorf("the repetition returned token %d of an ended lease, expected %v", result.Response.Token, ErrLeaseLost)
+	} else if !errors.Is(result.Err, ErrLeaseLost) {
+		t.Fatal(result.Err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -42,31 +43,61 @@ func TestUnreachablePeerAboveItsQuotaBlocksNoGrowth(t *testing.T) {
 	c.requirePut(survivors, "second", api.Status_STATUS_OK)
 }
 
-func TestDeletesMakeRoomUnderTheMemoryQuota(t *testing.T) {
-	for name, test := range map[string]struct {
-		keyCount, valueBytes int
-		idempotencyKey       string
-	}{
-		"idempotency keys": {3000, 0, "once"},
-		"spare pages":      {30, 5000, ""},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t)
-			owner := c.machines[0]
-			for index := range test.keyCount {
-				put := &api.Request{Operation: api.Operation_OPERATION_PUT, Key: fmt.Append(nil, index), Value: make([]byte, test.valueBytes)}
-				c.sendRequest(owner, put, "put")
-			}
-			owner.node.SetMemoryQuota(100 << 10)
-			c.settle(c.machines, settleDuration)
-			c.requirePut(c.machines, "first", api.Status_STATUS_QUOTA_EXCEEDED)
+// fillAndEmptyStore exceeds a memory quota with keyCount keys, deletes them, and returns the status of the next put.
+func (c *cluster) fillAndEmptyStore(keyCount, valueBytes int, idempotencyKey string) api.Status {
+	c.t.Helper()
+	owner := c.machines[0]
+	for index := range keyCount {
+		c.sendRequest(owner, &api.Request{Operation: api.Operation_OPERATION_PUT, Key: fmt.Append(nil, index), Value: make([]byte, valueBytes)}, "put")
+	}
+	owner.node.SetMemoryQuota(100 << 10)
+	c.settle(c.machines, settleDuration)
+	c.requirePut(c.machines, "first", api.Status_STATUS_QUOTA_EXCEEDED)
 
-			for index := range test.keyCount {
-				removal := &api.Request{Operation: api.Operation_OPERATION_DELETE, Key: fmt.Append(nil, index), IdempotencyKey: []byte(test.idempotencyKey)}
-				c.sendRequest(owner, removal, "delete")
-			}
-			c.settle(c.machines, settleDuration)
-			c.requirePut(c.machines, "second", api.Status_STATUS_OK)
-		})
+	for index := range keyCount {
+		removal := &api.Request{Operation: api.Operation_OPERATION_DELETE, Key: fmt.Append(nil, index), IdempotencyKey: []byte(idempotencyKey)}
+		c.sendRequest(owner, removal, "delete")
+	}
+	c.settle(c.machines, settleDuration)
+	sent := c.sendRequest(owner, &api.Request{Operation: api.Operation_OPERATION_PUT, Key: []byte("second")}, "put")
+	c.settle(c.machines, settleDuration)
+	if sent.response == nil {
+		c.t.Fatal("the put after the deletes has no response")
+	}
+	return sent.response.Status
+}
+
+func TestDeletesMakeRoomUnderTheMemoryQuota(t *testing.T) {
+	if status := newCluster(t).fillAndEmptyStore(3000, 0, "once"); status != api.Status_STATUS_OK {
+		t.Errorf("put after deletes with idempotency keys: %v, expected OK", status)
+	}
+	if status := newCluster(t).fillAndEmptyStore(30, 5000, ""); status != api.Status_STATUS_OK {
+		t.Errorf("put after deletes that leave spare pages: %v, expected OK", status)
+	}
+}
+
+func TestDeletesWithIdempotencyKeysMakeRoomBeyondTheExemptBytes(t *testing.T) {
+	issue := xfail.Mark(t)
+	c := newCluster(t)
+	// The results of these transactions take just under the exempt 64 MiB.
+	key := []byte("large")
+	operations := []*api.TransactionOperation{
+		{Operation: api.Operation_OPERATION_PUT, Key: key, Value: make([]byte, api.MaxValueBytes-300)},
+		{Operation: api.Operation_OPERATION_GET, Key: key},
+		{Operation: api.Operation_OPERATION_DELETE, Key: key},
+	}
+	for index := range 64 {
+		c.sendRequest(c.machines[0], &api.Request{
+			Operation: api.Operation_OPERATION_TRANSACTION, Transaction: &api.Transaction{Operations: operations}, IdempotencyKey: fmt.Append(nil, index),
+		}, "transaction")
+		c.settle(c.machines, 10*time.Millisecond)
+		c.sent = nil
+	}
+	c.machines[0].node.SetMemoryQuota(100 << 10)
+	c.settle(c.machines, settleDuration)
+	c.requirePut(c.machines, "before", api.Status_STATUS_OK)
+	c.machines[0].node.SetMemoryQuota(0)
+	if status := c.fillAndEmptyStore(3000, 0, "once"); status != api.Status_STATUS_OK {
+		issue.Errorf("put after deletes with idempotency keys: %v, expected OK", status)
 	}
 }
