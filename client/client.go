@@ -66,6 +66,9 @@ type Config struct {
 	// GetWriteInterval, if set, returns the time for which a request waits for others to the same node. It is
 	// for a proxy that knows how many callers it has. It must return quickly. See journal/gateway-speed.md.
 	GetWriteInterval func() time.Duration
+	// SharesValues lets concurrent reads of one key return the same large value, instead of a copy each. It is for a
+	// proxy, which modifies no value.
+	SharesValues bool
 }
 
 // Client is a connection to a cluster. It is safe for concurrent use.
@@ -101,6 +104,7 @@ func New(config Config) (*Client, error) {
 			Random:           rand.New(rand.NewChaCha8(seed)),
 			SingleConnection: config.SingleConnection,
 			FailsFast:        config.FailFast,
+			SharesValues:     config.SharesValues,
 		}),
 		identity:       own,
 		requestTimeout: cmp.Or(config.RequestTimeout, DefaultRequestTimeout),

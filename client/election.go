@@ -56,6 +56,11 @@ func (e *Election) GetLeader(ctx context.Context) (Record, error) {
 // means that there is no leader. An observer that falls behind skips to the latest state. The sequence waits through
 // outages, and ends with an error when ctx ends.
 func (e *Election) Observe(ctx context.Context) iter.Seq2[Record, error] {
+	return e.ObserveForProxy(ctx, nil)
+}
+
+// ObserveForProxy is Observe with proxy as WatchOptions.Proxy.
+func (e *Election) ObserveForProxy(ctx context.Context, proxy *Proxy) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		var last *Record
 		report := func(leader Record) bool {
@@ -66,7 +71,7 @@ func (e *Election) Observe(ctx context.Context) iter.Seq2[Record, error] {
 			return yield(leader, nil)
 		}
 		for {
-			err := e.followLeader(ctx, report)
+			err := e.followLeader(ctx, proxy, report)
 			if err == nil {
 				return
 			}
@@ -85,8 +90,8 @@ func (e *Election) Observe(ctx context.Context) iter.Seq2[Record, error] {
 }
 
 // followLeader calls report with each state of the key, until it returns false or a request fails.
-func (e *Election) followLeader(ctx context.Context, report func(Record) bool) error {
-	watcher, err := e.client.Watch(ctx, e.key, WatchOptions{})
+func (e *Election) followLeader(ctx context.Context, proxy *Proxy, report func(Record) bool) error {
+	watcher, err := e.client.Watch(ctx, e.key, WatchOptions{Proxy: proxy})
 	if err != nil {
 		return err
 	}

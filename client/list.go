@@ -19,6 +19,8 @@ type ListOptions struct {
 	Limit int
 	// KeysOnly leaves out the values.
 	KeysOnly bool
+	// Proxy is set if the list is for another program. All its pages count until it is closed.
+	Proxy *Proxy
 }
 
 // ListResult is the answer to List.
@@ -59,9 +61,10 @@ func (c *Client) readAllPages(ctx context.Context, prefix string, options ListOp
 
 // Lister returns the records of List in pages, so that a long list needs little memory. It is for one goroutine.
 type Lister struct {
-	client *Client
-	core   *clientcore.Lister
-	ready  signal
+	client  *Client
+	core    *clientcore.Lister
+	ready   signal
+	account *proxyAccount
 	// remainingCount is the rest of Limit.
 	remainingCount int
 	hasMore        bool
@@ -77,6 +80,7 @@ func (c *Client) newLister(prefix string, options ListOptions, coreOptions clien
 	l := &Lister{client: c, ready: newSignal(), remainingCount: math.MaxInt, hasMore: true}
 	coreOptions.Prefix, coreOptions.StartAfter = []byte(prefix), []byte(options.StartAfter)
 	coreOptions.KeysOnly = options.KeysOnly
+	l.account, coreOptions.Proxy = openProxyAccount(options.Proxy)
 	if options.Limit > 0 {
 		l.remainingCount, coreOptions.PageSize = options.Limit, options.Limit
 	}
@@ -154,6 +158,7 @@ func (l *Lister) Close() {
 	l.client.lock()
 	defer l.client.unlock()
 	l.core.Cancel(ErrClosed)
+	l.account.close()
 }
 
 // signal wakes one waiting goroutine, or the next that waits.

@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/clientcore"
 )
 
 // maxReusedValueBytes bounds the value buffer that a pooled response keeps.
-const maxReusedValueBytes = 4096
+const maxReusedValueBytes = clientcore.MinSharedValueBytes
 
 // responsePool holds responses that are empty, but whose Value and Holder can have capacity, which decoding reuses.
 var responsePool = sync.Pool{New: func() any { return &api.Response{} }}

@@ -46,13 +46,16 @@ type WatchOptions struct {
 	// After is a cursor from a list or an earlier watch of the same key or prefix.
 	// If it is zero, the watch reports the changes that start after Watch returns.
 	After Cursor
+	// Proxy is set if the watch is for another program. Events count until Next returns them.
+	Proxy *Proxy
 }
 
 // Watcher reports changes with no gap. Each key's events come in order, as do those of one {tag}.
 // Events in different partitions have no order. Only one goroutine may call Next.
 type Watcher struct {
-	client *Client
-	core   *clientcore.Watch
+	client  *Client
+	core    *clientcore.Watch
+	account *proxyAccount
 	// batches holds the next result of Next. The goroutine that receives a response fills it, so that thousands of
 	// woken watchers do not contend for the Client's mutex. isBehind is set if core may hold more.
 	batches  chan watchBatch
@@ -86,10 +89,11 @@ const maxCursorAge = time.Second
 func (c *Client) Watch(ctx context.Context, key string, options WatchOptions) (*Watcher, error) {
 	ctx, cancel := c.limitContext(ctx)
 	defer cancel()
-	w, ready := &Watcher{client: c, batches: make(chan watchBatch, 1)}, newSignal()
+	account, proxy := openProxyAccount(options.Proxy)
+	w, ready := &Watcher{client: c, account: account, batches: make(chan watchBatch, 1)}, newSignal()
 	c.lock()
 	w.core = c.session.Watch(clientcore.WatchOptions{
-		Key: []byte(key), IsPrefix: options.Prefix, SkipRenewals: options.SkipRenewals, After: options.After,
+		Key: []byte(key), IsPrefix: options.Prefix, SkipRenewals: options.SkipRenewals, After: options.After, Proxy: proxy,
 	}, func() {
 		if w.isStarted {
 			w.fill()
@@ -144,6 +148,9 @@ func (w *Watcher) Next(ctx context.Context) ([]Event, error) {
 			w.returnedMutex.Lock()
 			w.returned = batch.after
 			w.returnedMutex.Unlock()
+			if w.account != nil {
+				_ = w.account.addBytes(-clientcore.EstimateBytes(batch.events...)) // Only growth can fail.
+			}
 			return newEvents(batch.events), batch.err
 		case <-ctx.Done():
 		}
@@ -183,4 +190,5 @@ func (w *Watcher) Close() {
 	w.client.lock()
 	defer w.client.unlock()
 	w.core.Cancel(ErrClosed)
+	w.account.close()
 }

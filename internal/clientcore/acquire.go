@@ -140,7 +140,9 @@ func (a *Acquisition) handleRefresh(result Result) {
 
 func (a *Acquisition) wait() {
 	wait := min(max(a.refreshAt-a.session.host.Now(), 0), longPollWait)
-	request := &api.Request{Operation: api.Operation_OPERATION_LOCK_WAIT, Ticket: a.ticket, WaitMs: uint32(wait.Milliseconds())}
+	request := &api.Request{
+		Operation: api.Operation_OPERATION_LOCK_WAIT, Ticket: a.ticket, WaitMs: uint32(wait.Milliseconds()), Scope: a.options.Scope,
+	}
 	a.do(request, func(result Result) {
 		switch isGranted := result.Err == nil && result.Response.Token != 0; {
 		case isGranted && a.options.SkipsFirstRenewal:

@@ -14,6 +14,9 @@ import (
 // leaderSlotCount is the size of leaderTable. A leader is found until another key takes its slot.
 const leaderSlotCount = 256
 
+// MinSharedValueBytes is the size above which Config.SharesValues applies. A smaller value's buffer may be reused.
+const MinSharedValueBytes = 4096
+
 // SendQueue is implemented by a Host that can hold a request back after Send has returned.
 type SendQueue interface {
 	// IsUnsent returns true only if no byte of the request with callID has been written to address.
@@ -95,8 +98,19 @@ func (s *Session) releaseFollowers(leader *Call, response *api.Response, err err
 	for followers.first != nil {
 		follower := followers.first
 		follower.route, follower.firstAttemptAt = leader.route, max(leader.firstAttemptAt, follower.startedAt)
-		s.finish(follower, response.CloneVT(), err)
+		s.finish(follower, s.copyResponse(response), err)
 	}
+}
+
+func (s *Session) copyResponse(response *api.Response) *api.Response {
+	value := response.GetValue()
+	if !s.config.SharesValues || len(value) <= MinSharedValueBytes {
+		return response.CloneVT()
+	}
+	response.Value = nil
+	copied := response.CloneVT()
+	response.Value, copied.Value = value, value
+	return copied
 }
 
 // appendFollowers appends the followers of calls to them.

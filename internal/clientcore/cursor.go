@@ -14,7 +14,11 @@ import (
 	"github.com/epochkv/epochkv/internal/routing"
 )
 
-const cursorFormat = 1
+const (
+	cursorFormat = 1
+	// maxCursorPositionCount is twice the number of partitions at which splits stop.
+	maxCursorPositionCount = 1 << 17
+)
 
 // scope is a key or a prefix.
 type scope struct {
@@ -112,7 +116,7 @@ func (c *Cursor) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// decodeCursorNumbers returns nil if text is damaged.
+// decodeCursorNumbers returns nil if text is damaged, or has over maxCursorPositionCount positions.
 func decodeCursorNumbers(text []byte) (numbers []uint64) {
 	data, err := base64.RawURLEncoding.AppendDecode(nil, text)
 	end := len(data) - 4
@@ -121,7 +125,7 @@ func decodeCursorNumbers(text []byte) (numbers []uint64) {
 	}
 	for data = data[:end]; len(data) > 0; {
 		number, size := binary.Uvarint(data)
-		if size <= 0 {
+		if size <= 0 || len(numbers) > 2*(1+maxCursorPositionCount) {
 			return nil
 		}
 		numbers, data = append(numbers, number), data[size:]

@@ -101,18 +101,27 @@ func (u *subscription) allowMerge() {
 	}
 }
 
-// mergeSubscriptions replaces subscriptions that have just had a checkpoint by fewer: all of them if that halves their
-// prefixes, and otherwise those that are at most half full.
+// mergeSubscriptions merges the subscriptions that have just had a checkpoint.
 func (f *feed) mergeSubscriptions() {
-	var merged []*subscription
-	watches, prefixCount := map[*Watch]bool{}, 0
+	byScope := map[uint64][]*subscription{}
 	for element := f.subscriptions.Front(); element != nil; element = element.Next() {
 		if u := element.Value.(*subscription); f.session.host.Now() < u.mergeDeadline {
-			merged = append(merged, u)
-			for _, g := range filterActive(u.segments) {
-				watches[g.watch] = true
-				prefixCount++
-			}
+			byScope[u.call.Request.Scope] = append(byScope[u.call.Request.Scope], u)
+		}
+	}
+	for _, scope := range slices.Sorted(maps.Keys(byScope)) {
+		f.mergeScope(byScope[scope])
+	}
+}
+
+// mergeScope replaces subscriptions of one scope by fewer: all of them if that halves their prefixes, and otherwise
+// those that are at most half full.
+func (f *feed) mergeScope(merged []*subscription) {
+	watches, prefixCount := map[*Watch]bool{}, 0
+	for _, u := range merged {
+		for _, g := range filterActive(u.segments) {
+			watches[g.watch] = true
+			prefixCount++
 		}
 	}
 	if prefixCount < 2*len(watches) {

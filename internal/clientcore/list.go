@@ -26,6 +26,7 @@ type ListOptions struct {
 	Kind     api.ListKind
 	// Holder, if not empty, restricts a list of leases.
 	Holder []byte
+	Proxy  *Proxy
 }
 
 // excludesRecord repeats the owner's filter, which an owner of release 0.1.0 ignores.
@@ -47,6 +48,8 @@ type Lister struct {
 	options ListOptions
 	// merged holds records in key order. Every record that is not yet in it has a higher key.
 	merged []*api.Record
+	// untrimmedBytes counts the records that have arrived for a Proxy since the last trimStreams.
+	untrimmedBytes int
 	// coveredLeases holds the handles from before the list whose keys no page has reached yet.
 	coveredLeases []*Lease
 }
@@ -57,7 +60,7 @@ func (s *Session) List(options ListOptions, onReady func()) *Lister {
 		options.PageSize = defaultPageSize
 	}
 	options.PageSize = min(options.PageSize, maxPageSize)
-	l := &Lister{reader: reader{session: s, scope: scope{options.Prefix, true}, onReady: onReady}, options: options}
+	l := &Lister{reader: reader{session: s, scope: scope{options.Prefix, true}, onReady: onReady, proxy: options.Proxy}, options: options}
 	l.coveredLeases = s.leases.listCovered(options)
 	l.discover(func(layout routing.Layout) {
 		for _, partition := range l.scope.getPartitions(layout) {
@@ -140,8 +143,10 @@ func (l *Lister) fetch(source *stream) {
 		} else if count := len(response.Records); count > 0 {
 			source.startAfter = response.Records[count-1].Key
 		}
-		source.records = append(source.records, slices.DeleteFunc(response.Records, l.options.excludesRecord)...)
-		source.isExhausted = !response.HasMore
+		records := slices.DeleteFunc(response.Records, l.options.excludesRecord)
+		source.hasParentRecords = source.hasParentRecords && len(source.records) > 0
+		source.records, source.isExhausted = append(source.records, records...), !response.HasMore
+		l.countRecords(records)
 		if !slices.ContainsFunc(l.streams, func(other *stream) bool { return other.call != nil }) {
 			l.onReady()
 		}

@@ -21,6 +21,8 @@ type stream struct {
 	isExhausted bool
 	// minShare rises while the stream's records keep a list's pages short.
 	minShare int
+	// hasParentRecords is set while records can hold keys of the stream's sibling.
+	hasParentRecords bool
 
 	// events holds those that have arrived, up to arrivedVersion, and that Take has not returned yet.
 	events         []*api.Event
@@ -44,6 +46,10 @@ type reader struct {
 	taskID    uint64
 	clusterID uint64
 	discovery *Call
+	// probes holds the calls of a cursorCheck.
+	probes []*Call
+	// proxy is nil unless a proxy reads for its caller.
+	proxy *Proxy
 	// layout is 0 until it is known.
 	layout  routing.Layout
 	streams []*stream
@@ -71,6 +77,7 @@ func (r *reader) call(source *stream, request *api.Request, handle func(*api.Res
 	if r.err != nil {
 		return
 	}
+	request.Scope = r.proxy.getScope()
 	source.call = &Call{Request: request, OnRepeat: handle, Handler: HandlerFunc(func(result Result) {
 		source.call = nil
 		switch {
@@ -100,6 +107,9 @@ func (r *reader) Cancel(cause error) {
 	r.err = r.AddLastError(cause)
 	delete(r.session.tasks, r.taskID)
 	r.session.Cancel(r.discovery, cause)
+	for _, probe := range r.probes {
+		r.session.Cancel(probe, cause)
+	}
 	for _, source := range r.streams {
 		r.session.Cancel(source.call, cause)
 	}
@@ -154,6 +164,7 @@ func (r *reader) split(parent *stream) []*stream {
 	children := parent.partition.Children()
 	left.partition, right.partition = children[0], children[1]
 	right.records = nil // A list merges all buffers, so either child can hold the parent's.
+	left.hasParentRecords, right.hasParentRecords = len(left.records) > 0, false
 	index := slices.Index(r.streams, parent)
 	r.streams = slices.Replace(r.streams, index, index+1, &left, &right)
 	return []*stream{&left, &right}

@@ -36,6 +36,8 @@ func (g *segment) isActive() bool { return g.watch.err == nil && len(g.positions
 
 func (g *segment) lacksVersions() bool { return len(g.positions.Versions) == 0 }
 
+func (g *segment) getScope() uint64 { return g.watch.proxy.getScope() }
+
 func filterActive(segments []*segment) []*segment {
 	return slices.DeleteFunc(slices.Clone(segments), func(g *segment) bool { return !g.isActive() })
 }
@@ -167,10 +169,12 @@ func joinSegments(segments []*segment) (joined []*segment) {
 	return joined
 }
 
-// packSegments divides the active segments into batches that each fit in a SUBSCRIBE.
+// packSegments divides the active segments into batches that each fit in a SUBSCRIBE, and have one scope.
 func packSegments(segments []*segment) (batches [][]*segment) {
 	pairCount := 0
-	for remaining := filterActive(segments); len(remaining) > 0; remaining = remaining[1:] {
+	remaining := filterActive(segments)
+	slices.SortStableFunc(remaining, func(a, b *segment) int { return cmp.Compare(a.getScope(), b.getScope()) })
+	for ; len(remaining) > 0; remaining = remaining[1:] {
 		g := remaining[0]
 		if partitions := g.positions.Partitions; len(partitions) > api.MaxSubscribedPairs {
 			remaining = append(remaining, extractSegments(remaining[:1], func(p position) bool {
@@ -179,7 +183,8 @@ func packSegments(segments []*segment) (batches [][]*segment) {
 		}
 		last := len(batches) - 1
 		pairCount += len(g.positions.Partitions)
-		if last < 0 || len(batches[last]) == api.MaxSubscribedPrefixes || pairCount > api.MaxSubscribedPairs {
+		if last < 0 || len(batches[last]) == api.MaxSubscribedPrefixes || pairCount > api.MaxSubscribedPairs ||
+			batches[last][0].getScope() != g.getScope() {
 			batches, last, pairCount = append(batches, nil), last+1, len(g.positions.Partitions)
 		}
 		batches[last] = append(batches[last], g)

@@ -44,6 +44,8 @@ type Config struct {
 	SingleConnection bool
 	// FailsFast ends calls with ErrUnavailable if the link to every endpoint fails before any of them has answered.
 	FailsFast bool
+	// SharesValues gives the GETs that share a request one copy of a value above MinSharedValueBytes.
+	SharesValues bool
 	// OnStart, if set, sees the start of every call, the Session's own included.
 	OnStart func(*api.Request)
 	// OnResult, if set, sees the end of every call, the Session's own included, before the call's Handler.

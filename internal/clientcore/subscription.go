@@ -67,7 +67,7 @@ func (u *subscription) start() {
 		g.subscription = u
 	}
 	request := &api.Request{
-		Operation: api.Operation_OPERATION_SUBSCRIBE, ClusterId: u.segments[0].watch.clusterID,
+		Operation: api.Operation_OPERATION_SUBSCRIBE, ClusterId: u.segments[0].watch.clusterID, Scope: u.segments[0].getScope(),
 		Subscription: u.encodeSegments(), WaitMs: uint32(checkpointPeriod.Milliseconds()),
 		// The count varies so that the watchers of one prefix do not all subscribe again after the same event.
 		RepeatCount: api.MaxRepeatCount - s.config.Random.Uint32N(api.MaxRepeatCount/2),

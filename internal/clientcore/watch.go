@@ -15,6 +15,7 @@ type WatchOptions struct {
 	SkipRenewals bool
 	// After is the position after which events are reported. If it is zero, they start when IsStarted becomes true.
 	After Cursor
+	Proxy *Proxy
 }
 
 // Watch follows the changes of a key or a prefix. It holds at most the responses to one poll for each partition,
@@ -26,13 +27,19 @@ type Watch struct {
 	options WatchOptions
 	// ready lists the streams that have events, in order of arrival.
 	ready []*stream
+	// The remaining fields are for a Proxy. readyBytes is the size of the events in ready.
+	readyBytes    int
+	deferred      []deferredStream
+	deferralTimer timer
 }
 
 // Watch starts a watch. onReady is called whenever IsStarted or Take may have a new result.
 // The caller ends a watch with Cancel.
 func (s *Session) Watch(options WatchOptions, onReady func()) *Watch {
 	target := scope{options.Key, options.IsPrefix}
-	w := &Watch{reader: reader{session: s, scope: target, onReady: onReady, clusterID: options.After.clusterID}, options: options}
+	w := &Watch{options: options, reader: reader{
+		session: s, scope: target, onReady: onReady, clusterID: options.After.clusterID, proxy: options.Proxy,
+	}}
 	if w.err = validateRequest(w.newRequest(position{})); w.err == nil {
 		w.discover(w.start)
 	}
@@ -53,10 +60,13 @@ func (w *Watch) start(layout routing.Layout) {
 	if w.scope.isSingle() {
 		w.streams = []*stream{{position: positions[0], hasVersion: !after.IsZero()}}
 		w.poll(w.streams[0])
-	} else {
-		w.subscribe(encodePositions(positions, !after.IsZero()))
+		w.onReady()
+		return
 	}
-	w.onReady()
+	w.checkCursor(after.getSortedPositions(), func() {
+		w.subscribe(encodePositions(positions, !after.IsZero()))
+		w.onReady()
+	})
 }
 
 func (w *Watch) subscribe(positions *api.Positions) {
@@ -99,7 +109,16 @@ func (w *Watch) Take() ([]*api.Event, error) {
 	events := source.events
 	w.ready, source.events = slices.Delete(w.ready, 0, 1), nil
 	source.advance(source.arrivedVersion)
-	w.poll(source)
+	if len(w.deferred) > 0 && source.call == nil {
+		w.deferred = append(w.deferred, deferredStream{source: source}) // A busy partition must not starve the others.
+	} else {
+		w.poll(source)
+	}
+	if w.proxy != nil {
+		byteCount := EstimateBytes(events...)
+		w.readyBytes -= byteCount
+		w.pollDeferred(byteCount)
+	}
 	return events, nil
 }
 
@@ -138,6 +157,9 @@ func (w *Watch) poll(source *stream) {
 }
 
 func (w *Watch) handleEvents(source *stream, response *api.Response) {
+	if !w.admitEvents(source, response.Events) {
+		return
+	}
 	becomesReady := len(source.events) == 0 && len(response.Events) > 0
 	source.events = append(source.events, response.Events...)
 	source.advance(response.CommitVersion)

@@ -135,7 +135,7 @@ func (d *Daemon) getForwardingInterval() time.Duration {
 func (d *Daemon) newGateway(process *node.Node, fallback http.Handler) (http.Handler, *grpc.Server, error) {
 	clientConfig := client.Config{
 		Endpoints: []string{d.address}, GetClusterID: d.newClusterIDGetter(process), ConnectLocally: d.connectLocally,
-		GetWriteInterval: d.getForwardingInterval,
+		GetWriteInterval: d.getForwardingInterval, SharesValues: true,
 	}
 	config := gateway.Config{
 		Fallback:   fallback,

@@ -67,7 +67,7 @@ func New(config Config) *Gateway {
 	}
 	g := &Gateway{config: config, routes: newRoutes(), pools: newCallPools()}
 	g.cluster.getCluster = config.GetCluster
-	g.service = &service{client: config.Client, stopping: config.Stopping, pools: g.pools}
+	g.service = &service{client: config.Client, stopping: config.Stopping, pools: g.pools, buffers: config.Buffers, lists: newListQueue()}
 	return g
 }
 

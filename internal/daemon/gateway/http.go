@@ -154,7 +154,10 @@ func (g *Gateway) serveMethod(ctx context.Context, call *httpCall) error {
 		return err
 	}
 	if target.stream != nil {
-		stream := &lineStream{ctx: ctx, call: call}
+		account, closeAccount := call.openAccount(http.NewResponseController(call.writer).SetWriteDeadline)
+		defer closeAccount()
+		events := &growingBuffer{account: account}
+		stream := &lineStream{ctx: context.WithValue(ctx, eventCounterKey{}, events.addReadBytes), call: call}
 		return stream.finish(target.stream(g.service, stream))
 	}
 	return g.serveUnary(ctx, call, target)

@@ -31,6 +31,20 @@ func (c *httpCall) openAccount(setDeadline func(time.Time) error) (_ *limiter.Ac
 	}
 }
 
+// growingBuffer counts the results of reads as they arrive. Its caller serializes the calls of addReadBytes.
+type growingBuffer struct {
+	account    *limiter.Account
+	totalBytes int
+}
+
+func (b *growingBuffer) addReadBytes(byteCount int) error {
+	err := resizeForResponse(b.account, b.totalBytes+byteCount, byteCount > 0)
+	if err == nil {
+		b.totalBytes += byteCount
+	}
+	return err
+}
+
 // countedReader counts all that is read from source, which its caller keeps.
 type countedReader struct {
 	source    io.Reader

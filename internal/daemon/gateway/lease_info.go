@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"encoding/base64"
 	"strings"
@@ -44,8 +43,13 @@ func (s *service) ListLeases(ctx context.Context, request *api.ListLeasesRequest
 	if err != nil {
 		return nil, err
 	}
-	response, pageBytes, limit := &api.ListLeasesResponse{}, 0, int(cmp.Or(request.Limit, defaultPageEntryCount))
-	options := client.ListOptions{StartAfter: lastKey, Limit: limit, KeysOnly: request.KeysOnly}
+	ctx, proxy, release, err := s.admitList(ctx, prefix)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	response, pageBytes, limit := &api.ListLeasesResponse{}, 0, getPageLimit(request.Limit)
+	options := client.ListOptions{StartAfter: lastKey, Limit: limit, KeysOnly: request.KeysOnly, Proxy: proxy}
 	for lease, err := range s.client.ListLeases(ctx, prefix, request.Holder, options) {
 		if err != nil {
 			return nil, err

@@ -14,6 +14,8 @@ import (
 
 const (
 	defaultPageEntryCount = 1000
+	// maxPageEntryCount bounds the memory of a page of short entries, which is many times their encoded size.
+	maxPageEntryCount = 100_000
 	// maxPageBytes keeps a page below the 4 MiB that gRPC's clients accept by default.
 	maxPageBytes = 3 << 20
 )
@@ -30,8 +32,13 @@ func (s *service) List(ctx context.Context, request *api.ListRequest) (*api.List
 	if err := authorize(ctx, &api.Request{Operation: api.Operation_OPERATION_LIST, Key: []byte(prefix)}); err != nil {
 		return nil, err
 	}
+	ctx, proxy, release, err := s.admitList(ctx, prefix)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	lister := s.client.NewLister(prefix, client.ListOptions{
-		StartAfter: lastKey, Limit: int(cmp.Or(request.Limit, defaultPageEntryCount)), KeysOnly: request.KeysOnly,
+		StartAfter: lastKey, Limit: getPageLimit(request.Limit), KeysOnly: request.KeysOnly, Proxy: proxy,
 	})
 	defer lister.Close()
 	entries, hasMore, err := readPage(ctx, lister)
@@ -45,6 +52,10 @@ func (s *service) List(ctx context.Context, request *api.ListRequest) (*api.List
 		response.NextPageToken = base64.RawURLEncoding.EncodeToString([]byte(lastKey)) + "." + response.Cursor
 	}
 	return response, nil
+}
+
+func getPageLimit(requested uint32) int {
+	return int(min(cmp.Or(requested, defaultPageEntryCount), maxPageEntryCount))
 }
 
 func parsePageToken(token string) (lastKey, cursor string, _ error) {

@@ -95,6 +95,15 @@ func authorize(ctx context.Context, request *api.Request) error {
 // getSender requires a context that derives from withSender.
 func getSender(ctx context.Context) *senderContext { return ctx.Value(senderKey{}).(*senderContext) }
 
+// getScope returns the scope that authorize gives the requests of a call.
+func getScope(ctx context.Context) uint64 {
+	request := &api.Request{Operation: api.Operation_OPERATION_ROUTES}
+	if caller := getSender(ctx).caller; caller != nil {
+		_ = caller.Authorize(request) // Every role that may list or watch may ask for routes.
+	}
+	return request.Scope
+}
+
 // waitForNextTurn makes the rest of a message with many calls queue like further input of its connection.
 func waitForNextTurn(ctx context.Context, isRenewal bool) {
 	sender := getSender(ctx)

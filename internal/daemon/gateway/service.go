@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/limiter"
 )
 
 // service implements the Store service for both protocols. Its errors are those of package client, or failures.
@@ -17,6 +18,8 @@ type service struct {
 	client   *client.Client
 	stopping context.Context
 	pools    callPools
+	buffers  *limiter.Buffers
+	lists    *listQueue
 }
 
 // keyedMessage is a message that names a key.

@@ -10,15 +10,33 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/limiter"
 )
 
 // progressInterval is the silence after which a watch sends its cursor, which also keeps proxies from closing it.
 const progressInterval = 30 * time.Second
 
+// cursorExpansion estimates the memory of a starting watch for each byte of its cursor.
+const cursorExpansion = 8
+
+// eventCounterKey is for the function that counts the events which an HTTP call has yet to send.
+type eventCounterKey struct{}
+
+// newStreamProxy counts a watch's events like the unread responses of stream.
+func newStreamProxy(stream grpc.ServerStream) *client.Proxy {
+	ctx := stream.Context()
+	addBytes, isHTTP := ctx.Value(eventCounterKey{}).(func(int) error)
+	if !isHTTP {
+		counted := getCountedStream(ctx)
+		addBytes = func(byteCount int) error { return counted.addBytes(byteCount, byteCount > limiter.UncountedBytes) }
+	}
+	return &client.Proxy{Scope: getScope(ctx), AddBytes: addBytes}
+}
+
 func (s *service) Watch(request *api.WatchRequest, stream grpc.ServerStreamingServer[api.WatchResponse]) error {
 	ctx, cancel := s.withShutdown(stream.Context())
 	defer cancel()
-	watcher, err := s.startWatch(ctx, request)
+	watcher, err := s.startWatch(ctx, request, newStreamProxy(stream))
 	if err != nil {
 		return err
 	}
@@ -34,12 +52,18 @@ func (s *service) Watch(request *api.WatchRequest, stream grpc.ServerStreamingSe
 	return err
 }
 
-func (s *service) startWatch(ctx context.Context, request *api.WatchRequest) (*client.Watcher, error) {
+func (s *service) startWatch(ctx context.Context, request *api.WatchRequest, proxy *client.Proxy) (*client.Watcher, error) {
 	key, err := getKey(request)
 	if err != nil {
 		return nil, err
 	}
-	options := client.WatchOptions{Prefix: request.Prefix, SkipRenewals: request.SkipRenewals}
+	if byteCount := cursorExpansion * len(request.Cursor); len(request.Cursor) > limiter.UncountedBytes {
+		if err := proxy.AddBytes(byteCount); err != nil {
+			return nil, err
+		}
+		defer func() { _ = proxy.AddBytes(-byteCount) }() // Only growth can fail.
+	}
+	options := client.WatchOptions{Prefix: request.Prefix, SkipRenewals: request.SkipRenewals, Proxy: proxy}
 	if request.Cursor != "" && options.After.UnmarshalText([]byte(request.Cursor)) != nil {
 		return nil, newInvalidError("cursor %.100q is not from a list or a watch", request.Cursor)
 	}
@@ -99,7 +123,7 @@ func (s *service) ObserveLeader(request *api.GetRequest, stream grpc.ServerStrea
 	if err != nil {
 		return err
 	}
-	for leader, err := range s.client.NewElection(key).Observe(ctx) {
+	for leader, err := range s.client.NewElection(key).ObserveForProxy(ctx, newStreamProxy(stream)) {
 		if err == nil {
 			err = stream.Send(newEntry(leader))
 		}

@@ -63,7 +63,6 @@ func TestReplicaReadsOfAGrownValueStayWithinTheMemoryBound(t *testing.T) {
 func TestGatewayListsOfLargeValuesStayWithinTheMemoryBound(t *testing.T) {
 	skipUnlessHeavy(t)
 	const listCount = 40
-	issue := xfail.MarkIntermittent(t)
 	c := startSmallCluster(t, 64)
 	for index := range 40 {
 		c.put(fmt.Sprint("key/", index), largestValue)
@@ -73,6 +72,6 @@ func TestGatewayListsOfLargeValuesStayWithinTheMemoryBound(t *testing.T) {
 	check(t, getError(store.List(c.ctx, request)))
 	runConcurrently(listCount, func(int) { _, _ = store.List(c.ctx, request) }) // A rejection keeps the bound too.
 	if err := c.checkMemoryBound(); err != nil {
-		issue.Errorf("after %d lists at once, %v", listCount, err)
+		t.Errorf("after %d lists at once, %v", listCount, err)
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestFloodOfRouteRequestsDoesNotCostAnotherTenantItsLeases(t *testing.T) {
@@ -43,7 +42,6 @@ func TestFloodOfRouteRequestsDoesNotCostAnotherTenantItsLeases(t *testing.T) {
 func TestGatewayWatchesOfOneTenantDelayNoOtherTenant(t *testing.T) {
 	skipUnlessHeavy(t)
 	const maxWaitingCount = 64
-	issue := xfail.MarkIntermittent(t)
 	c := startSecureCluster(t, fmt.Sprint("--max-client-waiting=", maxWaitingCount))
 	heavy, other := c.issue("heavy", "--role=client", "--read={t}").newStoreClient(), c.issue("other", "--role=client", "--read={t}").newStoreClient()
 	for index := range 4 * maxWaitingCount {
@@ -60,7 +58,7 @@ func TestGatewayWatchesOfOneTenantDelayNoOtherTenant(t *testing.T) {
 		_, err = watch.Recv()
 	}
 	if err != nil && ctx.Err() != nil {
-		issue.Errorf("the only watch of another tenant had no event within 10 s")
+		t.Errorf("the only watch of another tenant had no event within 10 s")
 	} else {
 		check(t, err)
 	}

@@ -1,0 +1,151 @@
+package clientcore
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/routing"
+)
+
+// proxyUsage counts for a Proxy, up to maxBytes if that is not 0.
+type proxyUsage struct{ totalBytes, maxBytes int }
+
+var errNoBuffer = errors.New("no buffer")
+
+func (u *proxyUsage) newProxy() *Proxy {
+	return &Proxy{Scope: 7, AddBytes: func(byteCount int) error {
+		if u.maxBytes > 0 && u.totalBytes+byteCount > u.maxBytes {
+			return errNoBuffer
+		}
+		u.totalBytes += byteCount
+		return nil
+	}}
+}
+
+// writeLargeValues writes count values of 256 KiB.
+func (h *history) writeLargeValues(count int) {
+	h.write("k", count)
+	value := make([]byte, 256<<10)
+	for _, record := range h.records {
+		record.Value = value
+	}
+}
+
+func TestProxyListKeepsFewRecordsAndMissesNone(t *testing.T) {
+	for _, splitInterval := range []int{3, 7, 20, 1 << 30} {
+		h, usage := newHistory(t, 32), &proxyUsage{}
+		h.writeLargeValues(600)
+		requestCount := 0
+		h.serve = func(sent attempt) *api.Response {
+			expectEqual(t, "the scope", sent.Scope, 7)
+			if requestCount++; requestCount%splitInterval == 0 && requestCount < 300 {
+				partition := routing.Partition(sent.Partition)
+				h.split(partition)
+				return &api.Response{Status: api.Status_STATUS_REDIRECT, Routes: h.routes.AppendDescendants(nil, partition)}
+			}
+			return h.serveRead(sent)
+		}
+		var isReady, isLast bool
+		var records, page []*api.Record
+		lister := h.session.List(ListOptions{Prefix: []byte("k"), PageSize: 100, Proxy: usage.newProxy()}, func() { isReady = true })
+		for !isLast {
+			page, isLast = h.takePage(lister, &isReady)
+			heldBytes := EstimateBytes(lister.merged...)
+			for _, source := range lister.streams {
+				heldBytes += EstimateBytes(source.records...)
+			}
+			expectAtMost(t, "held bytes", heldBytes, 4*maxProxyBytes)
+			records = append(records, page...)
+			expectEqual(t, "counted bytes", usage.totalBytes, heldBytes+EstimateBytes(records...))
+		}
+		expectRecords(t, records, h.records)
+	}
+}
+
+func TestProxyListEndsWithoutABuffer(t *testing.T) {
+	h, usage := newHistory(t, 4), &proxyUsage{maxBytes: 1 << 20}
+	h.writeLargeValues(20)
+	lister := h.session.List(ListOptions{Prefix: []byte("k"), Proxy: usage.newProxy()}, func() {})
+	var err error
+	h.runUntil("the list's error", func() bool {
+		_, _, err = lister.Take()
+		return err != nil
+	})
+	expectError(t, err, errNoBuffer)
+	h.expectIdle()
+}
+
+func TestStalledProxyWatchKeepsFewEventsAndMissesNone(t *testing.T) {
+	for _, maxBytes := range []int{0, 3 << 20} {
+		h, usage := newHistory(t, 128), &proxyUsage{maxBytes: maxBytes}
+		h.commitVersion = 1 // An idle poll reports at least this version.
+		watch := h.session.Watch(WatchOptions{Key: []byte("k"), IsPrefix: true, Proxy: usage.newProxy()}, func() {})
+		h.runUntil("the start", watch.IsStarted)
+		h.writeLargeValues(200)
+		h.advance(2 * longPollWait)
+		heldBytes := 0
+		for _, source := range watch.streams {
+			heldBytes += EstimateBytes(source.events...)
+		}
+		expectAtMost(t, "held bytes", heldBytes, maxProxyBytes)
+		expectEqual(t, "counted bytes", usage.totalBytes, heldBytes)
+		h.splitFirst()
+		usage.maxBytes = 0
+		expectRecords(t, h.takeEvents(watch, 200), h.records)
+	}
+}
+
+func TestUnavailablePartitionsDelayNoDeferredStreamForLong(t *testing.T) {
+	h, usage := newHistory(t, 128), &proxyUsage{}
+	watch := h.session.Watch(WatchOptions{Key: []byte("k"), IsPrefix: true, Proxy: usage.newProxy()}, func() {})
+	h.runUntil("the start", watch.IsStarted)
+	h.writeLargeValues(200)
+	h.advance(2 * longPollWait)
+	last := watch.deferred[len(watch.deferred)-1].source
+	h.serve = func(sent attempt) *api.Response {
+		if routing.Partition(sent.Partition) != last.partition {
+			return nil
+		}
+		return h.serveRead(sent)
+	}
+	startedAt := h.now
+	h.runUntil("the events of the only available partition", func() bool {
+		for len(watch.ready) > 0 && !slices.Contains(watch.ready, last) {
+			_, _ = watch.Take()
+		}
+		return len(watch.ready) > 0
+	})
+	expectAtMost(t, "the delay", h.now-startedAt, 20*time.Second)
+}
+
+func TestSubscriptionsOfDifferentScopesAreNotJoined(t *testing.T) {
+	h := newHarness(t, 4, Config{})
+	var segments []*segment
+	for _, scope := range []uint64{1, 2, 1, 2} {
+		watch := &Watch{reader: reader{session: h.session, proxy: &Proxy{Scope: scope}}}
+		segments = append(segments, watch.addSegment(encodePositions([]position{{4, 1}}, true)))
+	}
+	h.warmUp()
+	h.session.subscribe(segments, subscriptionOptions{})
+	h.runUntil("the subscriptions", func() bool { return len(h.getSent(api.Operation_OPERATION_SUBSCRIBE)) > 0 })
+	sent := h.getSent(api.Operation_OPERATION_SUBSCRIBE)
+	expectEqual(t, "the subscription count", len(sent), 2)
+	for index, request := range sent {
+		expectEqual(t, "the scope", request.Scope, uint64(index+1))
+		expectEqual(t, "the prefix count", len(request.Subscription.Prefixes), 2)
+	}
+}
+
+func TestReadsOfAProxyShareALargeValue(t *testing.T) {
+	for valueBytes, isShared := range map[int]bool{MinSharedValueBytes: false, MinSharedValueBytes + 1: true} {
+		h := newHarness(t, 1, Config{SharesValues: true})
+		h.serve = func(attempt) *api.Response { return &api.Response{Value: make([]byte, valueBytes)} }
+		leader, follower := h.start(newGet("k"), 0), h.start(newGet("k"), 0)
+		h.wait(leader)
+		expectEqual(t, "the follower's length", len(follower.Response.Value), valueBytes)
+		expectEqual(t, "whether the value is shared", &leader.Response.Value[0] == &follower.Response.Value[0], isShared)
+	}
+}

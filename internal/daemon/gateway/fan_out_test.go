@@ -1,0 +1,88 @@
+package gateway_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/epochkvtest"
+)
+
+func TestEventsOfStalledPrefixWatchesAreCounted(t *testing.T) {
+	g := startBoundedGateway(t)
+	put := func(index int) {
+		_, err := g.store.Put(t.Context(), &api.PutRequest{Key: fmt.Sprint("k/", index), Value: []byte(largeValue[:900_000])})
+		check(t, err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	watch, err := g.store.Watch(ctx, &api.WatchRequest{Key: "k/", Prefix: true})
+	check(t, err)
+	_, err = watch.Recv()
+	check(t, err)
+	const putCount = 24
+	for index := range putCount {
+		put(index)
+	}
+	// At most two responses are encoded. The rest are events that wait.
+	g.waitForBufferedBytes(3*900_000, 9<<20)
+	keys := map[string]bool{}
+	for len(keys) < putCount {
+		response, err := watch.Recv()
+		check(t, err)
+		for _, event := range response.Events {
+			if keys[event.Entry.Key] {
+				t.Fatalf("the watch repeated the event of %q", event.Entry.Key)
+			}
+			keys[event.Entry.Key] = true
+		}
+	}
+	for index := range 8 {
+		put(index)
+	}
+	cancel()
+	g.waitForBufferedBytes(0, 0)
+
+	unread := g.sendPost("/v1/watch", `{"key": "k/", "prefix": true}`, 0)
+	for index := 0; g.buffers.GetTotalBytes() < 4<<20; index++ {
+		if put(index % putCount); index == 200 {
+			t.Fatalf("an unread HTTP watch counts as %d bytes, expected at least 4 MiB", g.buffers.GetTotalBytes())
+		}
+	}
+	unread.Close()
+	g.waitForBufferedBytes(0, 0)
+}
+
+func TestListsCountTheirRecords(t *testing.T) {
+	g := startBoundedGateway(t)
+	for index := range 100 {
+		g.expect(200, "", "POST", "/v1/lease/acquire", fmt.Sprintf(`{"key": "k/%d", "holder": "w1", "ttl_ms": 600000}`, index))
+	}
+	other := g.buffers.NewAccount("", func() {})
+	other.ForceResize(testBufferBytes)
+	for _, path := range []string{"/v1/list", "/v1/lease/list"} {
+		other.MarkProgress()
+		g.expect(429, "--max-buffered-bytes", "GET", path+"?prefix=k/", "")
+		g.expect(200, "k/1", "GET", path+"?prefix=k/1", "")
+	}
+	other.Close()
+	g.expect(200, "k/99", "GET", "/v1/list?prefix=k/", "")
+	g.waitForBufferedBytes(0, 0)
+}
+
+func TestConcurrentListsOfManyPartitionsSucceed(t *testing.T) {
+	cluster := epochkvtest.StartWithOptions(t, epochkvtest.Options{PartitionCount: 512})
+	e := newEndpoint(t, cluster.GetHTTPAddress("n1"))
+	e.expect(200, "", "PUT", "/v1/kv/k/a", strings.Repeat("v", 100))
+	var lists errgroup.Group
+	for range 40 {
+		lists.Go(func() error {
+			_, err := e.store.List(t.Context(), &api.ListRequest{Prefix: "k/"})
+			return err
+		})
+	}
+	check(t, lists.Wait())
+}
