@@ -14,7 +14,7 @@ The command's context derived from the lease's, which the client ends as soon as
 
 ## Fix
 
-The context is separate, and ends 250 ms after `ErrLeaseLost`, or at once after any other cause. With `--wait`, a free lock is tried first.
+The context is separate, and ends 250 ms after `ErrLeaseLost`, or at once after any other cause. For a free lock, `--wait` lasts at least a second.
 
 ## Test
 
@@ -23,3 +23,8 @@ The context is separate, and ends 250 ms after `ErrLeaseLost`, or at once after 
 ## Cost
 
 None.
+
+## What failed
+
+The first fix called `TryLock` on a free lock. An independent test, by a model, showed that `--timeout` then replaced `--wait` during a restore's lease delay.
+`TestLockWaitsOutTheLeaseDelayBeyondItsRequestTimeout` covers that.

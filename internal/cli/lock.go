@@ -37,6 +37,9 @@ const (
 // releaseGracePeriod lets a command whose last step releases its own lease exit with its own status.
 const releaseGracePeriod = 250 * time.Millisecond
 
+// minFreeLockWait leaves time to acquire a free lock if --wait is shorter than a round trip.
+const minFreeLockWait = time.Second
+
 type lockFlags struct {
 	options client.LeaseOptions
 	isTry   bool
@@ -160,14 +163,12 @@ func takeLock(ctx context.Context, store *client.Client, key string, flags lockF
 	if err != nil && !isFree {
 		return nil, err
 	}
-	if isFree && flags.wait > 0 { // flags.wait may be shorter than a round trip.
-		if lease, err := store.TryLock(ctx, key, flags.options); !errors.Is(err, client.ErrLeaseHeld) {
-			return lease, err
+	if timeout := flags.wait; timeout > 0 {
+		if isFree {
+			timeout = max(timeout, minFreeLockWait)
 		}
-	}
-	if flags.wait > 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, flags.wait)
+		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
 	lease, err := store.Lock(ctx, key, flags.options)

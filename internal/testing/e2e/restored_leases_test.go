@@ -18,3 +18,13 @@ func TestRestoredLeaseLastsUntilTheClusterOpens(t *testing.T) {
 	_, err = c.client.Do(c.ctx, &api.Request{Operation: api.Operation_OPERATION_GET, Key: []byte("job"), IsRestore: true})
 	check(t, err)
 }
+
+func TestLockWaitsOutTheLeaseDelayBeyondItsRequestTimeout(t *testing.T) {
+	old := startCluster(t)
+	path := old.createBackup()
+	c := old.replaceByAwaitingCluster()
+	c.mustRun("restore", path, "--lease-delay=5s")
+	if output, status := runCommand(t, "", "lock", "job", "--wait=1m", "--timeout=3s", c.getEndpointsFlag(), "--", "true"); status != 0 {
+		t.Errorf("exit status %d and output %q, expected 0", status, output)
+	}
+}
