@@ -3,13 +3,15 @@ package controller
 import (
 	"slices"
 
+	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
 // A marker proves only that its directory has all that was written to it. The member may have run on another directory since.
 // Such a run began without a valid marker, and so raised the member's generation on the members that answered its last probe.
 // A start with a valid marker therefore asks enough members to meet one of those, and recovers if it hears of a higher generation.
-// That many are needed for a majority anyway. spec/controller.pml checks this.
+// That many are needed for a majority anyway, but a follower needs a link only to the leader. So a member that answers also
+// relays the probe to the others, and their replies back. spec/controller.pml checks this.
 
 func findGeneration(generations []*wire.MemberGeneration, id uint64) *wire.MemberGeneration {
 	if index := slices.IndexFunc(generations, func(other *wire.MemberGeneration) bool { return other.Id == id }); index >= 0 {
@@ -73,6 +75,34 @@ func (m *Member) countMarkerConfirmations(voters []*wire.GroupMember) int {
 		otherCount--
 	}
 	return max(otherCount-getMajority(len(voters)), 0) + 1
+}
+
+// relayProbe asks the other voters on behalf of the member originID, which confirms its marker in round.
+func (m *Member) relayProbe(originID, round uint64) {
+	m.peers.find(originID).relayedRound = round
+	probe := &wire.Probe{Round: round, IsRecovering: m.node == nil}
+	for _, voter := range listVoters(m.newestGroup) {
+		if voter.Id != originID && voter.Id != m.getID() {
+			m.send(voter.Address, host.ChannelDiscovery, &wire.ConsensusMessage{Probe: probe})
+		}
+	}
+}
+
+// relayReply passes on a reply to relayProbe. This member has learned the generations of the member from, and sends them too.
+func (m *Member) relayReply(from uint64, reply *wire.ProbeReply) {
+	for _, origin := range m.newestGroup.Members {
+		if peer := m.peers.find(origin.Id); peer != nil && reply.Round != 0 && peer.relayedRound == reply.Round {
+			reply.RelayedFrom = from
+			m.send(origin.Address, host.ChannelMain, &wire.ConsensusMessage{ProbeReply: reply})
+		}
+	}
+}
+
+// handleRelayedReply counts reply only toward a marker. A recovery's claim and fence reach members directly.
+func (m *Member) handleRelayedReply(reply *wire.ProbeReply) {
+	if m.voidSupersededMarker(); m.isConfirmingMarker() && !m.peers.isLost(reply.RelayedFrom) {
+		m.handleRecoveryReply(reply.RelayedFrom, reply)
+	}
 }
 
 func (m *Member) resumeWithMarker() {

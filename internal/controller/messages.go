@@ -96,9 +96,15 @@ func (m *Member) handlePeerMessage(address string, message *wire.ConsensusMessag
 		peer.isRecovering = message.Probe.IsRecovering
 		peer.witness.handleProbe(message.Probe)
 		m.handleProbe(address, message.From, message.Probe)
+		if message.Probe.RequestsRelay {
+			m.relayProbe(message.From, message.Probe.Round)
+		}
+	case message.ProbeReply.GetRelayedFrom() != 0:
+		m.handleRelayedReply(message.ProbeReply)
 	case message.ProbeReply != nil:
 		m.handleRecoveryReply(message.From, message.ProbeReply)
 		m.handleShutdownReply(message.From, message.ProbeReply)
+		m.relayReply(message.From, message.ProbeReply)
 	default:
 		peer.isRecovering = false
 		raftMessage, err := decodeRaftMessage(message)

@@ -23,6 +23,8 @@ type peerState struct {
 	// stableAt is the time from which a failure of the member postpones planned changes.
 	stableAt time.Duration
 	witness  witnessState
+	// relayedRound is the last round that the member asked this one to relay, or 0.
+	relayedRound uint64
 	// lostIDs are the members that it ignored at its last message.
 	lostIDs []uint64
 	// maxVersion is the highest cluster version that the member supported in its last message.

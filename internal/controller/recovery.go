@@ -67,6 +67,7 @@ func (m *Member) tickRecovery() {
 }
 
 func (m *Member) sendProbes() {
+	m.recovery.probe.RequestsRelay = m.isConfirmingMarker() && len(m.recovery.replies) > 0
 	// A member that is a learner in these groups, or in none, may be the only one that knows the present group.
 	addresses := append(m.config.listOtherAddresses(), m.peers.listHeardAddresses(floorRoundDuration)...)
 	for _, group := range m.listRelevantGroups() {

@@ -603,8 +603,10 @@ type Probe struct {
 	WitnessToken uint64 `protobuf:"fixed64,5,opt,name=witness_token,json=witnessToken,proto3" json:"witness_token,omitempty"`
 	// claims_shutdown is set by a member that recovers. A witness reveals a shutdown ID only to the first such round.
 	ClaimsShutdown bool `protobuf:"varint,6,opt,name=claims_shutdown,json=claimsShutdown,proto3" json:"claims_shutdown,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// requests_relay asks the receiver to probe the other voters with this round, and to pass their replies on.
+	RequestsRelay bool `protobuf:"varint,7,opt,name=requests_relay,json=requestsRelay,proto3" json:"requests_relay,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Probe) Reset() {
@@ -679,6 +681,13 @@ func (x *Probe) GetClaimsShutdown() bool {
 	return false
 }
 
+func (x *Probe) GetRequestsRelay() bool {
+	if x != nil {
+		return x.RequestsRelay
+	}
+	return false
+}
+
 type ProbeReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Round uint64                 `protobuf:"fixed64,1,opt,name=round,proto3" json:"round,omitempty"`
@@ -697,7 +706,9 @@ type ProbeReply struct {
 	// shutdown_id is the ID that this round has stored or claimed, or 0.
 	ShutdownId uint64 `protobuf:"fixed64,9,opt,name=shutdown_id,json=shutdownId,proto3" json:"shutdown_id,omitempty"`
 	// has_lost_data is as in ControllerState.
-	HasLostData   bool `protobuf:"varint,10,opt,name=has_lost_data,json=hasLostData,proto3" json:"has_lost_data,omitempty"`
+	HasLostData bool `protobuf:"varint,10,opt,name=has_lost_data,json=hasLostData,proto3" json:"has_lost_data,omitempty"`
+	// relayed_from, if not 0, is the Raft ID of the member whose reply the sender passes on.
+	RelayedFrom   uint64 `protobuf:"varint,11,opt,name=relayed_from,json=relayedFrom,proto3" json:"relayed_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -800,6 +811,13 @@ func (x *ProbeReply) GetHasLostData() bool {
 		return x.HasLostData
 	}
 	return false
+}
+
+func (x *ProbeReply) GetRelayedFrom() uint64 {
+	if x != nil {
+		return x.RelayedFrom
+	}
+	return 0
 }
 
 // ControllerState is a member's durable state apart from its entries. Every log record holds all of it.
@@ -1577,7 +1595,7 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\xd0\x01\n" +
+	"generation\"\xf7\x01\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x1d\n" +
 	"\n" +
@@ -1586,7 +1604,8 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\vshutdown_id\x18\x04 \x01(\x06R\n" +
 	"shutdownId\x12#\n" +
 	"\rwitness_token\x18\x05 \x01(\x06R\fwitnessToken\x12'\n" +
-	"\x0fclaims_shutdown\x18\x06 \x01(\bR\x0eclaimsShutdown\"\x8c\x03\n" +
+	"\x0fclaims_shutdown\x18\x06 \x01(\bR\x0eclaimsShutdown\x12%\n" +
+	"\x0erequests_relay\x18\a \x01(\bR\rrequestsRelay\"\xaf\x03\n" +
 	"\n" +
 	"ProbeReply\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x128\n" +
@@ -1602,7 +1621,8 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\vshutdown_id\x18\t \x01(\x06R\n" +
 	"shutdownId\x12\"\n" +
 	"\rhas_lost_data\x18\n" +
-	" \x01(\bR\vhasLostData\"\x8d\x04\n" +
+	" \x01(\bR\vhasLostData\x12!\n" +
+	"\frelayed_from\x18\v \x01(\x04R\vrelayedFrom\"\x8d\x04\n" +
 	"\x0fControllerState\x128\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x18.epochkv.wire.MembershipR\n" +

@@ -193,6 +193,7 @@ func (m *Probe) CloneVT() *Probe {
 	r.ShutdownId = m.ShutdownId
 	r.WitnessToken = m.WitnessToken
 	r.ClaimsShutdown = m.ClaimsShutdown
+	r.RequestsRelay = m.RequestsRelay
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -217,6 +218,7 @@ func (m *ProbeReply) CloneVT() *ProbeReply {
 	r.WitnessToken = m.WitnessToken
 	r.ShutdownId = m.ShutdownId
 	r.HasLostData = m.HasLostData
+	r.RelayedFrom = m.RelayedFrom
 	if rhs := m.PendingGroups; rhs != nil {
 		tmpContainer := make([]*Group, len(rhs))
 		for k, v := range rhs {
@@ -712,6 +714,9 @@ func (this *Probe) EqualVT(that *Probe) bool {
 	if this.ClaimsShutdown != that.ClaimsShutdown {
 		return false
 	}
+	if this.RequestsRelay != that.RequestsRelay {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -776,6 +781,9 @@ func (this *ProbeReply) EqualVT(that *ProbeReply) bool {
 		return false
 	}
 	if this.HasLostData != that.HasLostData {
+		return false
+	}
+	if this.RelayedFrom != that.RelayedFrom {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1591,6 +1599,16 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequestsRelay {
+		i--
+		if m.RequestsRelay {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.ClaimsShutdown {
 		i--
 		if m.ClaimsShutdown {
@@ -1666,6 +1684,11 @@ func (m *ProbeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RelayedFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayedFrom))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.HasLostData {
 		i--
@@ -2622,6 +2645,9 @@ func (m *Probe) SizeVT() (n int) {
 	if m.ClaimsShutdown {
 		n += 2
 	}
+	if m.RequestsRelay {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2671,6 +2697,9 @@ func (m *ProbeReply) SizeVT() (n int) {
 	}
 	if m.HasLostData {
 		n += 2
+	}
+	if m.RelayedFrom != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayedFrom))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4199,6 +4228,26 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ClaimsShutdown = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsRelay", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequestsRelay = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4537,6 +4586,25 @@ func (m *ProbeReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLostData = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayedFrom", wireType)
+			}
+			m.RelayedFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelayedFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7547,6 +7615,26 @@ func (m *Probe) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ClaimsShutdown = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsRelay", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequestsRelay = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7885,6 +7973,25 @@ func (m *ProbeReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasLostData = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayedFrom", wireType)
+			}
+			m.RelayedFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelayedFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
