@@ -35,7 +35,6 @@ None of these gave a wrong answer. Rates are those of the run that first showed 
 
 | Bug | Cause |
 |---|---|
-| The controller elects no leader if the leader's disk loses durable data during a promotion | The learner then still holds the only current log. `status` names it and the command; see [the old-disk rule](controller-old-disk-rule.md#changes-of-the-group). |
 | A node that was declared lost runs on if all controller members that it knew have been replaced | Nobody sends to a removed node. It commits and answers nothing, but hands out old routes until it is stopped. |
 
 **A learner of a saturated partition never caught up** (seed 1799334115081725 at 04313cd, the one failure in 100,000). The window of

@@ -110,5 +110,5 @@ campaign were rejected on paper. Telling it the commit index fails when no membe
 it is appended would mix two variants of Raft. Holding proposals during a promotion is safe, but misses a new leader's first entry.
 
 Instead a leader delays its appends to a learner until its own write is durable. A delay cannot affect safety. Afterwards each entry on the learner
-either is on its leader's disk, or came with a commit index that covers the promotion. That leaves the case in which this leader's disk is old too, for
-which `status` names the remedy.
+either is on its leader's disk, or came with a commit index that covers the promotion. If this leader's disk is old too, that is not enough, so it also
+[withholds the promotion](bug-no-leader-after-a-promotion.md) until that has committed.

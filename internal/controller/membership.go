@@ -135,6 +135,20 @@ func (m *Member) involvesLeavingVoter(message *raftpb.Message) bool {
 	}) && !findMemberByID(m.group, message.GetTo()).GetIsLearner()
 }
 
+// holdsUncommittedPromotion reports whether message would give a learner its promotion without the commit index that applies it.
+// The learner could then be the only member with a later committed entry, and yet be unable to campaign.
+// The promotion commits without it, and Raft then sends the entries again.
+func holdsUncommittedPromotion(message *raftpb.Message) bool {
+	return slices.ContainsFunc(message.GetEntries(), func(entry *raftpb.Entry) bool {
+		if entry.GetType() != raftpb.EntryConfChange || entry.GetIndex() <= message.GetCommit() {
+			return false
+		}
+		change, _, err := decodeGroupChange(entry)
+		assertSuccess(err)
+		return change.GetType() == raftpb.ConfChangeAddNode && change.GetNodeId() == message.GetTo()
+	})
+}
+
 // proposeGroup proposes the successor of m.group, unless a change is pending. The caller repeats it until it is applied.
 func (m *Member) proposeGroup(changeType raftpb.ConfChangeType, id uint64, group *wire.Group) {
 	if !m.canPropose() || m.proposedGroupVersion > m.group.Version {

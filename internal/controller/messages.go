@@ -40,7 +40,7 @@ func (m *Member) send(address string, channel host.Channel, message *wire.Consen
 }
 
 func (m *Member) sendRaft(message *raftpb.Message) {
-	if m.involvesLeavingVoter(message) {
+	if m.involvesLeavingVoter(message) || holdsUncommittedPromotion(message) {
 		return
 	}
 	channel := host.ChannelMain

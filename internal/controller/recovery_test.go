@@ -171,7 +171,7 @@ func proposePromotion(c *testCluster) (learner *testHost) {
 	return learner
 }
 
-// stallPromotion adds a learner whose promotion is durable on every member, but does not commit.
+// stallPromotion adds a learner whose promotion is durable on every voter, but does not commit.
 func stallPromotion(c *testCluster) (learner *testHost) {
 	learner = proposePromotion(c)
 	c.isDropped = func(_, _ *testHost, message *wire.ConsensusMessage) bool {
@@ -179,6 +179,16 @@ func stallPromotion(c *testCluster) (learner *testHost) {
 	}
 	c.runFor(20 * time.Millisecond)
 	return learner
+}
+
+// sendLogToLearner delivers the leader's durable entries, with an uncommitted promotion, as a leader of release 0.2.0 does.
+func sendLogToLearner(c *testCluster, learner *testHost) {
+	c.runFor(20 * time.Millisecond)
+	leader, last := c.findLeader(), learner.member.store.getLastPosition()
+	assertSuccess(learner.receiveRaft(leader, &raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), Term: new(leader.member.getTerm()), LogTerm: new(last.Term), Index: new(last.Index),
+		Entries: leader.member.store.getEntriesAfter(last.Index), Commit: new(leader.member.applied.Index),
+	}))
 }
 
 // leaveEntryOnLearner restarts the voters so that only a learner with a pending promotion holds the last entry.
@@ -190,6 +200,7 @@ func leaveEntryOnLearner(c *testCluster) (learner *testHost) {
 		h.diskStalledUntil = time.Hour
 	}
 	c.proposeCommand()
+	sendLogToLearner(c, learner)
 	c.waitUntil("the learner to be ahead", func() bool {
 		return isBelow(followers[0].member.store.getLastPosition(), learner.member.store.getLastPosition())
 	})
@@ -219,6 +230,7 @@ func TestUncommittedPromotionSetsNoFloor(t *testing.T) {
 	c.runFor(20 * time.Millisecond)
 	oldDisk := leader.disk.Clone()
 	c.proposeCommand()
+	sendLogToLearner(c, learner)
 	c.runFor(20 * time.Millisecond)
 	leader.restartWithDisk(oldDisk)
 	follower.kill()
