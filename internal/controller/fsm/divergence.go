@@ -81,7 +81,8 @@ func (s *statusReporter) describeMismatchRemedy(p *partition, mismatched []strin
 	for _, id := range p.Info.Active.Members {
 		if member := s.getNode(id); member.Info.Name != outlier && s.health.findCopy(member, p).GetCopiedIndex() > p.verifiedIndex {
 			return "the copy on " + member.Info.Name + " was copied from another since all three last agreed, so no majority shows which is wrong: " +
-				"take a backup with each member as the owner, compare the data, and empty the nodes that are wrong"
+				"take a backup with each member as the owner, and compare the data; move the partition to a correct member, " +
+				"and only then empty the wrong nodes one at a time, waiting for three current copies after each"
 		}
 	}
 	return "if this lasts 15 s, stop " + outlier + ", set its data directory aside for a bug report, and start it with an empty one"

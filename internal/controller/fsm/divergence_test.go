@@ -37,6 +37,7 @@ func TestCopyOfTheOwnerIsNoVoteUntilAllCopiesHaveAgreed(t *testing.T) {
 	rebuilt.copies[0].CopiedIndex, rebuilt.copies[0].HashMatchedIndex = 10, 20
 	c.run(2 * time.Second)
 	c.expectProblem("hash_mismatch", "no majority")
+	c.expectProblem("hash_mismatch", "move the partition to a correct member, and only then empty the wrong nodes one at a time")
 	differing.copies[0].HashMatchedIndex = 10
 	c.run(2 * time.Second)
 	c.expectProblem("hash_mismatch", "stop "+differing.name)
