@@ -38,6 +38,8 @@ type nodeIdentity struct {
 	restore *wire.RestoreState
 
 	isStopped atomic.Bool
+	// hasSpaceError is set if a disk job has failed with ENOSPC since the last checkDiskSpace.
+	hasSpaceError atomic.Bool
 }
 
 // addStrand returns the environment of a further strand.

@@ -13,7 +13,7 @@ const logBytesPerLiveByte = 4
 // requests a snapshot of the copy that pins the oldest one.
 func (n *Node) compactLog(now time.Duration, usage storageUsage) {
 	segmentEnd, hasFullSegment := n.log.OldestSegmentEnd()
-	isOverLimit := n.log.DiskBytes() > n.getLogLimit(usage.liveBytes)
+	isOverLimit := n.log.DiskBytes() > n.getLogLimit(usage.liveBytes) || n.resources.disk.isFull
 	switch {
 	case !hasFullSegment || n.log.isReleasing:
 	case usage.pinnedOffset >= segmentEnd:

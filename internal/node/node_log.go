@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -30,6 +31,8 @@ type nodeLog struct {
 
 	// These offsets repeat those of Log for the writers. markedOffset is the durable offset in the marker.
 	startOffset, markedOffset, endOffset atomic.Uint64
+	// writtenBytes repeats WrittenBytes.
+	writtenBytes atomic.Int64
 
 	// mutex guards isWriteRequested, and the records that Log has buffered.
 	mutex            sync.Mutex
@@ -70,6 +73,7 @@ func (l *nodeLog) Flush() {
 	l.isWriteRequested = l.isWriteRequested && isWriting
 	l.RaiseFormat(uint32(l.clusterVersion))
 	l.Log.Flush(l.host, l.onDurable)
+	l.writtenBytes.Store(l.WrittenBytes())
 }
 
 // handleDurable updates the marker before any writer can acknowledge the write.
@@ -88,6 +92,9 @@ func (l *nodeLog) handleDurable() {
 // handleFailure stops the node: after a failed write or fsync, the content of the log is unknown.
 func (l *nodeLog) handleFailure(err error) {
 	l.config.Marker.Delete()
+	if l.canUseReserve(err) {
+		err = errors.Join(err, truncateReserve(l.config.FS))
+	}
 	l.stop(fmt.Errorf("write-ahead log failed: %w", err))
 }
 

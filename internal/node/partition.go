@@ -157,7 +157,7 @@ func (p *partition) trimLog(shareBytes int) {
 // isInService reports whether holders can renew their leases, as far as this node can tell.
 func (p *partition) isInService() bool {
 	if p.serving != nil {
-		return p.copy.HasQuorum()
+		return p.copy.HasQuorum() && !p.shard.node.resources.disk.isBlocking()
 	}
 	owner := ids.Node(p.shard.partitionMap.getRoutedEpoch(p.info).GetOwner())
 	return p.isOwnerReachable() && !p.shard.peers.isUnavailableAt(owner, p.id)

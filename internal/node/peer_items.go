@@ -87,7 +87,7 @@ func (s *shard) handleReplicationItems(from ids.Node, message *wire.PeerMessage)
 			p.copy.HandleAppendReply(from, reply)
 		}
 	}
-	if s.log.PendingBytes() > s.tuning.MaxPendingBytes {
+	if s.log.PendingBytes() > s.tuning.MaxPendingBytes || s.node.resources.disk.isBlocking() {
 		// The disk is behind. The owner sends the entries again.
 		return nil
 	}

@@ -28,6 +28,7 @@ type resourceState struct {
 	isDiskStalled                    bool
 	isOverQuota, hasPeerOverQuota    bool
 	resultLimits                     kv.ResultLimits
+	disk                             diskSpace
 }
 
 // checkResources compares usage with the quotas, and detects a stalled disk.
@@ -40,7 +41,8 @@ func (n *Node) checkResources(now time.Duration, usage storageUsage) {
 	r.resultLimits = n.partitions.getResultLimits(usage)
 	r.memoryBytes, r.diskBytes = usage.memoryBytes, n.log.DiskBytes()+usage.snapshotBytes
 	startedAt, isWriting := n.log.WriteStartedAt()
-	isStalled := isWriting && now-startedAt >= diskStallTimeout
+	n.checkDiskSpace(now, usage)
+	isStalled := isWriting && now-startedAt >= diskStallTimeout || r.disk.isBlocking() && now-r.disk.unblockedAt >= diskStallTimeout
 	// The disk quota is compared with the snapshots and the log that the data will come to need,
 	// which deletes reduce at once.
 	neededDiskBytes := liveBytes + max(n.tuning.MinLogBytes, liveBytes)

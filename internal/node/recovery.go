@@ -28,8 +28,7 @@ func (n *Node) recoverCopies() error {
 		return err
 	}
 	waitForSnapshots := n.partitions.startPreloading(names)
-	options := wal.Options{SegmentBytes: n.tuning.SegmentBytes, OnFailure: n.log.handleFailure, OnDamage: n.log.createDamageFile}
-	recovery, err := wal.Recover(n.config.FS, options, isStateRecord)
+	recovery, err := n.recoverLog()
 	preloaded := waitForSnapshots()
 	if err != nil {
 		return fmt.Errorf("open write-ahead log: %w", err)
@@ -41,6 +40,9 @@ func (n *Node) recoverCopies() error {
 		n.logger.Warn("write-ahead log is damaged; the node recovers the rest from its peers", "damage", damage)
 	}
 	if err := log.readDamageFile(); err != nil {
+		return err
+	}
+	if n.resources.disk.isFull, err = n.resources.disk.reserve.load(n.config.FS); err != nil {
 		return err
 	}
 	contents, err := decodeManifest(recovery.Selected)
@@ -65,6 +67,19 @@ func (n *Node) recoverCopies() error {
 	}
 	n.partitions.findOrphans(names)
 	return nil
+}
+
+// recoverLog opens the write-ahead log, with the space of the reserve if the file system is full.
+func (n *Node) recoverLog() (*wal.Recovery, error) {
+	options := wal.Options{SegmentBytes: n.tuning.SegmentBytes, OnFailure: n.log.handleFailure, OnDamage: n.log.createDamageFile}
+	if n.config.DiskQuotaBytes > 0 {
+		options.OnNoSpace = n.noteDiskError
+	}
+	recovery, err := wal.Recover(n.config.FS, options, isStateRecord)
+	if n.canUseReserve(err) && truncateReserve(n.config.FS) == nil {
+		return wal.Recover(n.config.FS, options, isStateRecord)
+	}
+	return recovery, err
 }
 
 // isStateRecord reports whether an encoded wire.LogRecord holds anything but entries.

@@ -42,7 +42,7 @@ type snapshotReceipt struct {
 
 func (s *partitionSet) handleSnapshotChunk(sender ids.Node, incarnation ids.Incarnation, chunk *wire.SnapshotChunk) {
 	p := s.getPeerPartition(chunk.Partition)
-	if p == nil || crc32.Checksum(chunk.Data, checksumTable) != chunk.Checksum {
+	if p == nil || crc32.Checksum(chunk.Data, checksumTable) != chunk.Checksum || s.node.resources.disk.isBlocking() {
 		return
 	}
 	t := &s.transfers

@@ -32,10 +32,10 @@ type snapshotSave struct {
 	// files replaces the partition's when the snapshot is durable.
 	files partitionFiles
 	chunk []byte
-	// The next chunk is due when no write is in flight, and either the log has reached dueOffset or dueAt has passed.
-	isWriting bool
-	dueOffset wal.Offset
-	dueAt     time.Duration
+	// The next chunk is due when no write is in flight, and either the log has written dueLogBytes or dueAt has passed.
+	isWriting   bool
+	dueLogBytes int64
+	dueAt       time.Duration
 }
 
 // unpinOffset saves a snapshot of a copy that pins the log at offset, unless a save is in progress or has just failed.
@@ -53,7 +53,7 @@ func (p *partition) startSave() {
 	s.snapshots.save = &snapshotSave{
 		partition: p, cursor: p.store.NewCursor(p.shard.clusterVersion),
 		writer: p.newSnapshotWriter(p.shard.environment, p.copy.Log().GetPosition(index), host.QueueFiles),
-		files:  partitionFiles{replayOffset: s.log.End(), pinnedOffset: unpinned}, dueOffset: s.log.End(),
+		files:  partitionFiles{replayOffset: s.log.End(), pinnedOffset: unpinned}, dueLogBytes: s.log.writtenBytes.Load(),
 		// A chunk exceeds ChunkBytes by its last record.
 		chunk: make([]byte, 0, s.tuning.ChunkBytes*9/8),
 	}
@@ -71,14 +71,14 @@ func (s *shard) getSave() *snapshotSave {
 // writeDueChunk continues the snapshot in its shard, unless its pace forbids that.
 func (save *snapshotSave) writeDueChunk(now time.Duration) {
 	p, s := save.partition, save.partition.shard
-	end := s.log.End()
-	if save.isWriting || end < save.dueOffset && now < save.dueAt {
+	logBytes, isPaced := s.node.log.writtenBytes.Load(), s.node.resources.disk.pressure == pressureNone
+	if save.isWriting || isPaced && logBytes < save.dueLogBytes && now < save.dueAt {
 		return
 	}
 	var isLast bool
 	save.chunk, isLast = save.cursor.Next(save.chunk[:0], s.tuning.ChunkBytes, p.clock.read(now))
 	save.isWriting, save.dueAt = true, now+host.TickInterval
-	save.dueOffset = min(save.dueOffset, end) + wal.Offset(len(save.chunk)/saveBytesPerLogByte)
+	save.dueLogBytes = min(save.dueLogBytes, logBytes) + int64(len(save.chunk)/saveBytesPerLogByte)
 	save.writer.writeChunks([][]byte{save.chunk}, isLast, func([]byte) error { return nil }, func(err error) {
 		if err != nil || isLast {
 			s.postToNode(func() { save.finish(err) })
@@ -98,6 +98,9 @@ func (save *snapshotSave) finish(err error) {
 		save.abort()
 	default:
 		save.complete()
+		if s.node.resources.disk.pressure != pressureNone {
+			s.node.compactLog(s.host.Now(), s.measureStorage())
+		}
 	}
 }
 

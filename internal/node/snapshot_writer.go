@@ -57,6 +57,7 @@ func (w *snapshotWriter) writeChunks(chunks [][]byte, isLast bool, visit func([]
 		w.isCommitted = err == nil
 		return err
 	}, func(err error) {
+		w.noteDiskError(err)
 		if w.isAborted {
 			return
 		}

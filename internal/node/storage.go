@@ -143,7 +143,7 @@ func (s *partitionSet) removeOrphans() {
 // storageUsage is what the node's copies occupy.
 type storageUsage struct {
 	liveBytes, recordMemoryBytes, memoryBytes, snapshotBytes int64
-	keyedOutcomeBytes, outcomeDetailBytes                    int64
+	keyedOutcomeBytes, outcomeDetailBytes, largestLiveBytes  int64
 	// pinnedOffset is the offset of the first log record that a copy needs, or else the log's end.
 	pinnedOffset wal.Offset
 }
@@ -153,6 +153,7 @@ func (s *partitionSet) measureStorage() storageUsage {
 	for _, p := range s.partitionList {
 		store := p.store
 		usage.liveBytes += store.LiveBytes()
+		usage.largestLiveBytes = max(usage.largestLiveBytes, store.LiveBytes())
 		usage.recordMemoryBytes += store.RecordMemoryBytes()
 		usage.keyedOutcomeBytes += store.KeyedOutcomeBytes()
 		usage.outcomeDetailBytes += int64(store.OutcomeDetailBytes())

@@ -78,6 +78,8 @@ type Partition struct {
 	Budget *WriteBudget
 	// UnwrittenBytes is that of the write-ahead log, which all partitions share.
 	PendingCount, UncommittedBytes, UnwrittenBytes int
+	// LacksLogSpace is set if the log on disk has no room for the request.
+	LacksLogSpace bool
 }
 
 // Ticket tells Charge whom an admitted request belongs to.
@@ -121,6 +123,8 @@ func (c *Controller[Source]) checkQueues(source Source, request *api.Request, pa
 	}
 	maxCount, maxBytes := c.limits.MaxPendingCount*eighths/8, c.limits.MaxPendingBytes*eighths/8
 	switch {
+	case partition.LacksLogSpace:
+		return ticket, ReasonLogSpace
 	case c.getNodePendingCount() >= maxCount || max(c.GetNodePendingBytes(), partition.UnwrittenBytes) >= maxBytes:
 		return ticket, ReasonNodeQueue
 	case 2*partition.PendingCount >= maxCount || 2*partition.UncommittedBytes >= maxBytes:

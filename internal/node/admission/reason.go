@@ -24,6 +24,7 @@ const (
 	ReasonPartitionQueue
 	ReasonCommitDelay
 	ReasonCatchUp
+	ReasonLogSpace
 	// ReasonBuffers is decided by the transports, before a request is decoded.
 	ReasonBuffers
 	ReasonCount
@@ -43,6 +44,7 @@ var reasonTexts = [ReasonCount]struct{ label, message string }{
 	ReasonPartitionQueue:     {"partition_queue", "the partition has too many unfinished requests"},
 	ReasonCommitDelay:        {"commit_delay", "the partition's disks are behind its writes"},
 	ReasonCatchUp:            {"catch_up", "the partition limits its writes until a new copy has caught up"},
+	ReasonLogSpace:           {"log_space", "the node lacks disk space until snapshots have shortened its log"},
 	ReasonBuffers:            {"buffers", "the node has no buffer for the request or its response"},
 }
 

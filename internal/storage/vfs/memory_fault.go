@@ -12,11 +12,11 @@ var ErrCrashed = errors.New("simulated crash")
 // faultState counts the operations of a Memory: the calls that create, write, truncate, sync, rename or remove.
 type faultState struct {
 	// remainingOperations counts down to the operation that fails with failure. It is 0 if none is due.
-	remainingOperations int
-	failure             error
-	isCrashed           bool
-	isFull              bool
-	restartCount        int
+	remainingOperations         int
+	failure                     error
+	isCrashed                   bool
+	isFull                      bool
+	capacityBytes, restartCount int
 }
 
 func (s *faultState) beginOperation() error {
@@ -60,6 +60,31 @@ func (m *Memory) SetFull(isFull bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.faults.isFull = isFull
+}
+
+// SetCapacity makes the writes fail with ENOSPC that extend the files beyond byteCount in total. 0 means no limit.
+func (m *Memory) SetCapacity(byteCount int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.faults.capacityBytes = byteCount
+}
+
+// UsedBytes returns the size of all files.
+func (m *Memory) UsedBytes() int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.countUsedBytes()
+}
+
+func (m *Memory) countUsedBytes() (byteCount int) {
+	for _, node := range m.names {
+		byteCount += len(node.data)
+	}
+	return byteCount
+}
+
+func (m *Memory) lacksSpace(growthBytes int) bool {
+	return growthBytes > 0 && (m.faults.isFull || m.faults.capacityBytes > 0 && m.countUsedBytes()+growthBytes > m.faults.capacityBytes)
 }
 
 // Restart simulates the end of the process: open files become unusable, and unsynced state stays visible.

@@ -123,7 +123,7 @@ func (f *memoryFile) ReadAt(buffer []byte, offset int64) (readBytes int, err err
 func (f *memoryFile) WriteAt(data []byte, offset int64) (writtenBytes int, err error) {
 	err = f.run(func() error {
 		err := f.memory.faults.beginOperation()
-		if err == nil && f.memory.faults.isFull && int(offset)+len(data) > len(f.inode.data) {
+		if err == nil && f.memory.lacksSpace(int(offset)+len(data)-len(f.inode.data)) {
 			data, err = data[:max(0, len(f.inode.data)-int(offset))], syscall.ENOSPC
 		}
 		if err != nil {

@@ -5,6 +5,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/host"
@@ -32,6 +33,8 @@ type Options struct {
 	OnFailure func(error)
 	// OnDamage, if set, is called before recovery destroys the evidence of damage. Its error ends the recovery.
 	OnDamage func() error
+	// OnNoSpace, if set, is called in place of OnFailure if a spare segment does not fit. Each later write tries again.
+	OnNoSpace func(error)
 }
 
 // Record is a recovered record.
@@ -51,6 +54,7 @@ type Log struct {
 	damage            string
 	failure           error
 	raisedFormat      uint32
+	writtenBytes      int64
 
 	isWriting      bool
 	writeStartedAt time.Duration
@@ -127,6 +131,29 @@ func (l *Log) DiskBytes() int64 {
 	return l.segments.usedBytes
 }
 
+// WrittenBytes returns the size of all frames since Open, with their padding.
+func (l *Log) WrittenBytes() int64 { return l.writtenBytes }
+
+// SpareBytes returns the size of the segments that wait for use.
+func (l *Log) SpareBytes() (byteCount int64) {
+	for _, spare := range l.segments.spares {
+		byteCount += spare.fileBytes
+	}
+	return byteCount
+}
+
+// RemoveSpare deletes one of the segments that wait for use, unless it is the last.
+func (l *Log) RemoveSpare(h host.Host) {
+	s := &l.segments
+	if last := len(s.spares) - 1; last > 0 {
+		spare := s.spares[last]
+		s.spares = s.spares[:last]
+		h.SubmitJob(host.QueueFiles, func() error {
+			return errors.Join(spare.file.Close(), vfs.RemoveGradually(s.fs, formatSegmentName(spare.sequence)))
+		}, l.handleFileResult)
+	}
+}
+
 // OldestSegmentEnd returns the lowest offset for which Release frees a segment, and false if there is only one segment.
 func (l *Log) OldestSegmentEnd() (Offset, bool) {
 	if len(l.segments.retained) == 1 {
@@ -154,7 +181,7 @@ func (l *Log) Flush(h host.Host, onDurable func()) {
 	}
 	l.isWriting, l.writeStartedAt = true, h.Now()
 	if l.runWrite == nil {
-		l.runWrite, l.onWritten, l.onJobResult = l.writeFrame, l.finishWrite, l.recordFailure
+		l.runWrite, l.onWritten, l.onJobResult = l.writeFrame, l.finishWrite, l.handleFileResult
 	}
 	l.beginWrite()
 	w := &l.write
@@ -194,6 +221,7 @@ func (l *Log) beginWrite() {
 	l.pending, l.inFlight = l.inFlight, l.pending
 	l.pending.reset()
 	data := l.inFlight.padFrame()
+	l.writtenBytes += int64(len(data))
 	target, position, fullFile := l.segments.allocate(l.durable, int64(len(data)))
 	header := frameHeader{
 		version:      max(l.raisedFormat, firstFormatVersion),
@@ -218,6 +246,15 @@ func (l *Log) writeFrame() error {
 		return fmt.Errorf("write log at offset %d: %w", w.header.offset, err)
 	}
 	return nil
+}
+
+// handleFileResult takes the result of a job that prepares or removes a segment, and so touches no record.
+func (l *Log) handleFileResult(err error) {
+	if l.options.OnNoSpace != nil && errors.Is(err, syscall.ENOSPC) {
+		l.options.OnNoSpace(err)
+	} else {
+		l.recordFailure(err)
+	}
 }
 
 func (l *Log) recordFailure(err error) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/storage/vfs"
@@ -154,7 +155,10 @@ func (s *segmentSet) createZeroFile(target *segment) error {
 	for position := int64(0); position < target.fileBytes && err == nil; position += zeroFillBytes {
 		_, err = file.WriteAt(zeros[:min(zeroFillBytes, target.fileBytes-position)], position)
 	}
-	return errors.Join(err, file.Close())
+	if err = errors.Join(err, file.Close()); errors.Is(err, syscall.ENOSPC) {
+		return errors.Join(err, s.fs.Remove(name))
+	}
+	return err
 }
 
 func (s *segmentSet) closeFiles() error {

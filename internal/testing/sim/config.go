@@ -18,6 +18,9 @@ type config struct {
 	controllerTuning                                      controller.Tuning
 	policy                                                fsm.Policy
 
+	// diskQuotaBytes is that of each node, or 0.
+	diskQuotaBytes int64
+
 	// usesReadLeases makes safety depend on the nodes' clocks, which then neither freeze nor jump.
 	usesReadLeases bool
 	// spreadsAllReads makes clients send reads to both replicas, whichever the owner has selected.

@@ -1,0 +1,100 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"syscall"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/storage/vfs"
+)
+
+const (
+	reserveFileName = "reserve"
+	// reserveStepBytes is the size of one write. A commit can queue behind one in the disk.
+	reserveStepBytes = 256 << 10
+)
+
+// diskReserve is a file of zeros, which a node truncates when its file system is full: the log can shrink only after
+// a snapshot has been written. An empty file tells the next start that the file system was full.
+type diskReserve struct {
+	// byteCount is the file's size after the submitted jobs. Only one extension is in flight at a time.
+	byteCount   int64
+	isExtending bool
+	retryAt     time.Duration
+}
+
+// load reads the file's size, and reports whether it is empty. It blocks.
+func (r *diskReserve) load(directory vfs.FS) (isEmpty bool, err error) {
+	file, err := directory.Open(reserveFileName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	if err == nil {
+		r.byteCount, err = file.Size()
+		err = errors.Join(err, file.Close())
+	}
+	if err != nil {
+		return false, fmt.Errorf("read the size of %s: %w", reserveFileName, err)
+	}
+	return r.byteCount == 0, nil
+}
+
+func (e *environment) canUseReserve(err error) bool {
+	return e.config.DiskQuotaBytes > 0 && errors.Is(err, syscall.ENOSPC)
+}
+
+// truncateReserve blocks.
+func truncateReserve(directory vfs.FS) error {
+	file, err := directory.Create(reserveFileName)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+func (r *diskReserve) release(e *environment) {
+	r.byteCount, r.retryAt = 0, e.host.Now()+housekeepingInterval
+	e.host.SubmitJob(host.QueueFiles, func() error { return truncateReserve(e.config.FS) }, func(err error) {
+		if err != nil {
+			e.logger.Warn("cannot truncate file", "file", reserveFileName, "error", err)
+		}
+	})
+}
+
+// extend takes a step toward targetBytes, and reports whether the file has that size.
+func (r *diskReserve) extend(e *environment, targetBytes int64) (isWhole bool) {
+	if r.isExtending || r.byteCount >= targetBytes || e.host.Now() < r.retryAt {
+		return !r.isExtending && r.byteCount >= targetBytes
+	}
+	offset, byteCount := r.byteCount, min(reserveStepBytes, e.tuning.SegmentBytes)
+	r.byteCount, r.isExtending = offset+byteCount, true
+	e.host.SubmitJob(host.QueueFiles, func() error { return writeReserve(e.config.FS, offset, byteCount) }, func(err error) {
+		r.isExtending = false
+		if err == nil {
+			r.extend(e, targetBytes)
+			return
+		}
+		r.byteCount, r.retryAt = min(r.byteCount, offset), e.host.Now()+housekeepingInterval
+		if errors.Is(err, fs.ErrNotExist) {
+			r.byteCount = 0
+		}
+		e.noteDiskError(err)
+	})
+	return false
+}
+
+func writeReserve(directory vfs.FS, offset, byteCount int64) error {
+	open := directory.Open
+	if offset == 0 {
+		open = directory.Create
+	}
+	file, err := open(reserveFileName)
+	if err != nil {
+		return err
+	}
+	_, err = vfs.SyncOnWrite(file).WriteAt(make([]byte, byteCount), offset)
+	return errors.Join(err, file.Close())
+}
