@@ -13,7 +13,8 @@ const (
 	windowAppendCount = 8
 	// catchUpEntryCount is the number of committed entries, of any size, that may be unacknowledged.
 	catchUpEntryCount = 4
-	// streamTimeout is the time without an acknowledgement after which an owner stops streaming, and probes.
+	// streamTimeout is the time without an acknowledgement after which an owner sends an append even without new entries,
+	// so that a follower rejects it if entries were lost. Streaming continues, because the follower may only be slow.
 	streamTimeout = 200 * time.Millisecond
 )
 
@@ -181,8 +182,10 @@ func (c *Copy) tickFollower(f *follower, now time.Duration) {
 		}
 	case f.state != stateStreaming || f.incarnation == 0:
 	case f.matchIndex < f.sentIndex:
-		if !isReachable || now-f.waitingSince >= streamTimeout {
+		if !isReachable {
 			c.probe(f, f.sentIndex)
+		} else if now-f.waitingSince >= streamTimeout {
+			f.needsMessage, f.waitingSince = true, now
 		}
 	case isReachable && (f.sentCommitIndex < c.commitIndex || f.sentReleaseIndex < c.releaseIndex || !f.isCurrent):
 		f.needsMessage = true
