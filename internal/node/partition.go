@@ -119,6 +119,11 @@ func (p *partition) tick(now time.Duration) {
 		p.needsApply = true
 		p.markDirty()
 	}
+	if routed := p.set.partitionMap.getRoutedEpoch(p.info); ids.Epoch(routed.GetNumber()) < p.copy.GetState().Promised &&
+		p.shard.peers.IsReachable(ids.Node(routed.GetOwner())) {
+		// An idle owner sends nothing that this copy could reject, and its lease clock would run on.
+		p.copy.ReportPromise(ids.Node(routed.Owner), ids.Epoch(routed.Number))
+	}
 	if p.isInService() {
 		if p.set.restore.GetPhase() != wire.RestorePhase_RESTORE_PHASE_AWAITED { // No client is served yet.
 			p.clock.extend(now)
@@ -133,6 +138,9 @@ func (p *partition) tick(now time.Duration) {
 		p.checkReport(len(inSyncFollowers))
 		if p.serving != nil {
 			p.serving.selectReadReplicas(inSyncFollowers)
+			if p.serving.mustYieldQueues() {
+				p.serving.redirectUnlogged()
+			}
 		}
 		if phase < replication.PhasePrepared {
 			// The controller supersedes an epoch change in which it sees no progress.

@@ -42,7 +42,8 @@ func (n *Node) checkResources(now time.Duration, usage storageUsage) {
 	r.memoryBytes, r.diskBytes = usage.memoryBytes, n.log.DiskBytes()+usage.snapshotBytes
 	startedAt, isWriting := n.log.WriteStartedAt()
 	n.checkDiskSpace(now, usage)
-	isStalled := isWriting && now-startedAt >= diskStallTimeout || r.disk.isBlocking() && now-r.disk.unblockedAt >= diskStallTimeout
+	isStalled := isWriting && now-startedAt >= diskStallTimeout || n.partitions.snapshots.jobs.isStalled(now) ||
+		r.disk.isBlocking() && now-r.disk.unblockedAt >= diskStallTimeout
 	// The disk quota is compared with the snapshots and the log that the data will come to need,
 	// which deletes reduce at once.
 	neededDiskBytes := liveBytes + max(n.tuning.MinLogBytes, liveBytes)

@@ -170,7 +170,7 @@ func (p *partition) canServe(request *api.Request) bool {
 	if p.serving == nil {
 		return p.canServeAsReplica(request)
 	}
-	return p.serving.epoch == ids.Epoch(request.Epoch)
+	return p.serving.epoch == ids.Epoch(request.Epoch) && !p.serving.mustYieldQueues()
 }
 
 func (s *shard) sendRejection(source replyAddress, request *api.Request, rejection admission.Rejection) {

@@ -36,6 +36,8 @@ type pendingResponse struct {
 type responseQueue struct {
 	responses fifo.Queue[pendingResponse]
 	payloads  fifo.Queue[byte]
+	// unloggedCount is the number of responses for which isUnlogged holds.
+	unloggedCount int
 }
 
 // getOldestQueuedAt returns now for an empty queue.
@@ -72,6 +74,9 @@ func (o *ownerState) queueResponse(queue *responseQueue, pending pendingResponse
 	}
 	encodeResponse(response, queue.payloads.Extend(pending.size))
 	queue.responses.Push(pending)
+	if pending.isUnlogged() {
+		queue.unloggedCount++
+	}
 	queue.payloads.PrefetchNext(responsePrefetchBytes)
 	queue.responses.PrefetchNext(responsePrefetchCount)
 	o.charge(&pending, 1)
@@ -90,6 +95,9 @@ func (o *ownerState) sendReady(queue *responseQueue, now time.Duration) {
 		s.responder.sendPayload(pending.destination, payloads[size:size+pending.size])
 		count, size = count+1, size+pending.size
 		o.charge(&pending, -1)
+		if pending.isUnlogged() {
+			queue.unloggedCount--
+		}
 		if pending.round == 0 {
 			s.counters.WriteLatency.Add(now - pending.queuedAt)
 		} else {

@@ -42,7 +42,11 @@ type snapshotReceipt struct {
 
 func (s *partitionSet) handleSnapshotChunk(sender ids.Node, incarnation ids.Incarnation, chunk *wire.SnapshotChunk) {
 	p := s.getPeerPartition(chunk.Partition)
-	if p == nil || crc32.Checksum(chunk.Data, checksumTable) != chunk.Checksum || s.node.resources.disk.isBlocking() {
+	if p == nil || crc32.Checksum(chunk.Data, checksumTable) != chunk.Checksum {
+		return
+	}
+	if r := &s.node.resources; r.isDiskStalled || r.disk.isBlocking() {
+		// If this lasts, both sides time out, and the sender's slot goes to another receiver.
 		return
 	}
 	t := &s.transfers

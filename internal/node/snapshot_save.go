@@ -22,6 +22,7 @@ type snapshotSet struct {
 	fileCount uint64
 	// orphans are the files that no recovered copy refers to.
 	orphans []string
+	jobs    jobMonitor
 }
 
 // snapshotSave is a snapshot on its way to the local disk, after which the copy needs no earlier log record.

@@ -22,6 +22,8 @@ const (
 	// preemptedChunkInterval is the time between two chunks of a transfer that yields to urgent ones.
 	// It is below receiptTimeout.
 	preemptedChunkInterval = time.Second
+	// replyTimeout is the time without a reply to any chunk in flight after which a transfer ends.
+	replyTimeout = 5 * time.Second
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -37,6 +39,9 @@ type transferSet struct {
 	learnerReadyAt time.Duration
 	// advancedPeers are those whose catch-up has advanced, in any partition, since the last tick.
 	advancedPeers []ids.Node
+	// silentPeers are those that have sent no reply since a transfer to them timed out. Each gets one transfer at a time,
+	// which takes no slot and preempts no other.
+	silentPeers []ids.Node
 }
 
 func (t *transferSet) noteProgress(node ids.Node) {
@@ -58,6 +63,8 @@ type snapshotSend struct {
 	windowCount int
 	// activeAt is the time of the last transmission or acknowledgement, and repairedAt that of the last reaction to a gap.
 	activeAt, repairedAt time.Duration
+	// awaitedSince is the time of the last reply, or at which inFlight got its first chunk.
+	awaitedSince time.Duration
 	// spareBuffers held the data of acknowledged chunks.
 	spareBuffers bufferStack
 }
@@ -75,7 +82,14 @@ func (s *bufferStack) popBuffer() (buffer []byte) {
 
 func (s *partitionSet) tickTransfers(now time.Duration) {
 	t := &s.transfers
-	t.endSends(func(send *snapshotSend) bool { return !send.isNeeded() || !s.peers.IsReachable(send.receiver) })
+	t.endSends(func(send *snapshotSend) bool {
+		hasTimedOut := len(send.inFlight) > 0 && now-send.awaitedSince >= replyTimeout
+		if hasTimedOut && !t.isSilent(send.receiver) {
+			t.silentPeers = append(t.silentPeers, send.receiver)
+			s.logger.Warn("a peer answers no chunk of a snapshot", "peer", s.peers.get(send.receiver).info.GetName(), "timeout", replyTimeout)
+		}
+		return hasTimedOut || !send.isNeeded() || !s.peers.IsReachable(send.receiver)
+	})
 	t.abortReceipts(func(receipt *snapshotReceipt) bool { return now-receipt.heardAt >= receiptTimeout })
 	s.startSends()
 	for _, send := range t.sends {
@@ -94,9 +108,14 @@ func (s *partitionSet) tickTransfers(now time.Duration) {
 	t.advancedPeers = t.advancedPeers[:0]
 }
 
-func (t *transferSet) countUrgentSends() (count int) {
+func (t *transferSet) isSilent(node ids.Node) bool { return slices.Contains(t.silentPeers, node) }
+
+// countUrgentSends ignores the transfers to silent peers.
+func (t *transferSet) countUrgentSends() int { return t.countSends((*snapshotSend).isUrgent) }
+
+func (t *transferSet) countSends(isCounted func(*snapshotSend) bool) (count int) {
 	for _, send := range t.sends {
-		if send.isUrgent() {
+		if !t.isSilent(send.receiver) && isCounted(send) {
 			count++
 		}
 	}
@@ -107,18 +126,22 @@ func (t *transferSet) countUrgentSends() (count int) {
 func (s *partitionSet) startSends() {
 	t := &s.transfers
 	urgentCount, firstIndex := t.countUrgentSends(), t.nextIndex
+	isEligible := func(node ids.Node) bool {
+		return !t.isSilent(node) || !slices.ContainsFunc(t.sends, func(send *snapshotSend) bool { return send.receiver == node })
+	}
 	for step := range s.partitionList {
 		index := (firstIndex + step) % len(s.partitionList)
 		p := s.partitionList[index]
-		receiver, isMember := p.copy.FindSnapshotReceiver()
+		receiver, isMember := p.copy.FindSnapshotReceiver(isEligible)
 		if receiver == 0 {
 			continue
 		}
-		hasSlot := urgentCount == 0 && (len(t.sends) < maxLearnerSendCount || isMember && len(t.sends) < 2*maxLearnerSendCount)
+		sendCount := t.countSends(func(*snapshotSend) bool { return true })
+		hasSlot := urgentCount == 0 && (sendCount < maxLearnerSendCount || isMember && sendCount < 2*maxLearnerSendCount)
 		if isMember && p.copy.IsAwaitingQuorum() {
 			hasSlot = urgentCount < maxUrgentCount
 		}
-		if hasSlot {
+		if hasSlot || t.isSilent(receiver) {
 			p.startSend(receiver, isMember)
 			urgentCount, t.nextIndex = t.countUrgentSends(), index+1
 		}
@@ -169,6 +192,9 @@ func (send *snapshotSend) fillWindow() {
 			t.learnerReadyAt = max(t.learnerReadyAt, now-host.TickInterval) + cost
 		}
 		s.counters.SnapshotBytesSent += uint64(len(chunk.Data))
+		if len(send.inFlight) == 0 {
+			send.awaitedSince = now
+		}
 		send.inFlight = append(send.inFlight, chunk)
 		send.transmitChunk(chunk)
 	}
@@ -189,6 +215,8 @@ func (s *partitionSet) handleSnapshotReply(from ids.Node, reply *wire.SnapshotRe
 		return
 	}
 	send := t.sends[index]
+	send.awaitedSince = s.host.Now()
+	t.silentPeers = slices.DeleteFunc(t.silentPeers, func(node ids.Node) bool { return node == from })
 	if !reply.IsClosed && send.isNeeded() {
 		send.handleReply(reply)
 		return

@@ -14,6 +14,7 @@ const snapshotPrefix = "snapshot-"
 type snapshotWriter struct {
 	*environment
 	queue host.Queue
+	jobs  *jobMonitor
 	file  snapshotFile
 	// isUrgent is the value of snapshot.Writer.IsUrgent for further chunks.
 	isUrgent bool
@@ -28,7 +29,7 @@ func (p *partition) newSnapshotWriter(e *environment, position replication.Posit
 	s := p.set
 	s.snapshots.fileCount++
 	name := fmt.Sprintf("%s%d-%d-%d", snapshotPrefix, p.id, s.incarnation, s.snapshots.fileCount)
-	return &snapshotWriter{environment: e, queue: queue, file: snapshotFile{name: name, position: position}}
+	return &snapshotWriter{environment: e, queue: queue, jobs: &s.snapshots.jobs, file: snapshotFile{name: name, position: position}}
 }
 
 // writeChunks passes each chunk to visit on the worker, and stores it. If isLast is set, it makes the file durable.
@@ -38,6 +39,7 @@ func (w *snapshotWriter) writeChunks(chunks [][]byte, isLast bool, visit func([]
 		w.file.byteCount += int64(len(chunk))
 	}
 	fs, name, isUrgent := w.config.FS, w.file.name, w.isUrgent
+	w.jobs.startJob(w.host.Now())
 	w.host.SubmitJob(w.queue, func() (err error) {
 		if w.writer == nil {
 			if w.writer, err = snapshot.Create(fs, name); err != nil {
@@ -57,6 +59,7 @@ func (w *snapshotWriter) writeChunks(chunks [][]byte, isLast bool, visit func([]
 		w.isCommitted = err == nil
 		return err
 	}, func(err error) {
+		w.jobs.endJob(w.host.Now())
 		w.noteDiskError(err)
 		if w.isAborted {
 			return

@@ -30,6 +30,13 @@ type Peers interface {
 	HasCatchUpWindow(node ids.Node) bool
 	// CountCatchUp adds entryBytes to that window.
 	CountCatchUp(node ids.Node, entryBytes int)
+	// ReserveFetchReply is GetOutbox for a reply with entryBytes of entries. It returns nil while the window that all
+	// copies share for such replies to node is full.
+	ReserveFetchReply(node ids.Node, entryBytes int) *wire.PeerMessage
+	// RequestEcho makes the next Flush send node a message, and returns a round for HasEchoed.
+	RequestEcho(node ids.Node) (round uint64)
+	// HasEchoed reports whether node has answered a message that was sent after RequestEcho returned round.
+	HasEchoed(node ids.Node, round uint64) bool
 }
 
 // Storage stores one copy. Writes become durable in the order of the calls.
@@ -104,6 +111,8 @@ type Copy struct {
 	syncPoints fifo.Queue[syncPoint]
 
 	sealsWithheldUntil time.Duration
+	// promiseReportAt is the earliest time of the next ReportPromise.
+	promiseReportAt time.Duration
 
 	// owner is nil unless this node leads the promised epoch.
 	owner *owner

@@ -24,6 +24,8 @@ type adoption struct {
 	source ids.Node
 	// fetchedIndex is the index up to which the log is known to equal that of source.
 	fetchedIndex ids.LogIndex
+	// echoRound is 0 until the last fetch has timed out.
+	echoRound uint64
 }
 
 // GetLatestEpoch returns the latest epoch that the controller had begun at the revision of info.
@@ -181,11 +183,22 @@ func (c *Copy) continueAdoption() {
 		c.stall()
 	default:
 		c.config.Counters.Fetches++
-		o.requestedAt = c.config.Peers.Now()
+		o.requestedAt, a.echoRound = c.config.Peers.Now(), 0
 		outbox := c.config.Peers.GetOutbox(a.source)
 		outbox.Fetches = append(outbox.Fetches, &wire.Fetch{
 			Partition: uint64(c.partition), Epoch: o.epoch.Number, Last: a.best.Encode(), AfterIndex: uint64(a.fetchedIndex),
 		})
+	}
+}
+
+// repeatFetch follows a timeout. It waits until the source has answered a later message, since the reply may
+// otherwise still be queued on the link, where each repetition would add another.
+func (c *Copy) repeatFetch() {
+	switch a := &c.owner.adoption; {
+	case a.echoRound == 0:
+		a.echoRound = c.config.Peers.RequestEcho(a.source)
+	case c.config.Peers.HasEchoed(a.source, a.echoRound):
+		c.continueAdoption()
 	}
 }
 

@@ -43,7 +43,9 @@ type follower struct {
 	sentIndex  ids.LogIndex
 	matchIndex ids.LogIndex
 	isCurrent  bool
-	catchUp    catchUp
+	// isSuperseded is set once it has promised a later epoch.
+	isSuperseded bool
+	catchUp      catchUp
 	// confirmedRound is a round that it has confirmed. It is the highest one unless a quorum has confirmed that.
 	confirmedRound uint64
 	// windowIndex is the index after which sent entries count toward the window.
@@ -199,7 +201,10 @@ func (c *Copy) HandleAppendReply(from ids.Node, message *wire.AppendReply) {
 		return
 	}
 	f, index := o.findFollower(from), ids.LogIndex(message.Index)
-	if f == nil || f.incarnation != c.config.Peers.GetIncarnation(from) || index > c.log.LastIndex() {
+	if f == nil || f.incarnation != c.config.Peers.GetIncarnation(from) {
+		return
+	}
+	if f.isSuperseded = f.isSuperseded || message.IsSuperseded; index > c.log.LastIndex() {
 		return
 	}
 	if message.IsRejected {
@@ -251,11 +256,11 @@ func (c *Copy) AppendInSyncFollowers(nodes []uint32) []uint32 {
 	return nodes
 }
 
-// FindSnapshotReceiver returns a reachable follower that needs a snapshot, members first, or 0.
-func (c *Copy) FindSnapshotReceiver() (node ids.Node, isMember bool) {
+// FindSnapshotReceiver returns a reachable and eligible follower that needs a snapshot, members first, or 0.
+func (c *Copy) FindSnapshotReceiver(isEligible func(ids.Node) bool) (node ids.Node, isMember bool) {
 	if c.owner != nil {
 		for index := range c.owner.followers {
-			if f := &c.owner.followers[index]; f.state == stateNeedsSnapshot && c.config.Peers.IsReachable(f.node) {
+			if f := &c.owner.followers[index]; f.state == stateNeedsSnapshot && c.config.Peers.IsReachable(f.node) && isEligible(f.node) {
 				return f.node, f.isMember
 			}
 		}

@@ -182,7 +182,7 @@ func (c *Copy) GetPhase() (phase wire.OwnerPhase, progressCount uint64) {
 func (c *Copy) HasQuorum() bool {
 	return c.IsServing() && getQuorumValue(c.owner, func(member ids.Node) int {
 		f := c.owner.findCountedFollower(member)
-		acceptsEntries := f != nil && f.isCurrent && f.state <= stateProbing
+		acceptsEntries := f != nil && f.isCurrent && f.state <= stateProbing && !f.isSuperseded
 		return countIf(member == c.config.Self || acceptsEntries && c.config.Peers.IsReachable(member))
 	}) > 0
 }
@@ -275,7 +275,7 @@ func (c *Copy) Tick() {
 		case PhaseSealing:
 			c.sendSeals()
 		case PhaseFetching:
-			c.continueAdoption()
+			c.repeatFetch()
 		default:
 			o.needsConfirmation = o.neededRound > o.confirmedRound
 		}

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"math"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/ids"
@@ -15,6 +16,7 @@ func (c *Copy) HandleAppend(from ids.Node, message *wire.Append) error {
 		return err
 	}
 	if !c.acceptEpoch(message.Epoch) {
+		c.ReportPromise(from, ids.Epoch(message.Epoch))
 		return nil
 	}
 	oldLast := c.log.Last()
@@ -37,6 +39,18 @@ func (c *Copy) HandleAppend(from ids.Node, message *wire.Append) error {
 		c.markCurrent()
 	}
 	return nil
+}
+
+// ReportPromise tells the owner of epoch if this copy has promised a later one, and so counts toward none of its quorums.
+// It does nothing within requestTimeout of the last report.
+func (c *Copy) ReportPromise(owner ids.Node, epoch ids.Epoch) {
+	if epoch >= c.state.Promised || owner == 0 || owner == c.config.Self || c.config.Peers.Now() < c.promiseReportAt {
+		return
+	}
+	c.promiseReportAt = c.config.Peers.Now() + requestTimeout
+	reply := c.config.Peers.AddAppendReply(owner)
+	reply.Partition, reply.Epoch, reply.Index = uint64(c.partition), uint64(epoch), math.MaxUint64
+	reply.IsRejected, reply.IsSuperseded = true, true
 }
 
 func (c *Copy) rejectAppend(from ids.Node, message *wire.Append) {
@@ -83,10 +97,12 @@ func (c *Copy) HandleFetch(from ids.Node, message *wire.Fetch) {
 			// The entries are being loaded, and the new owner repeats the fetch.
 			return
 		}
-		reply.Previous, reply.Entries = c.getPosition(after).Encode(), bytes.Clone(entries)
+		reply.Previous, reply.Entries = c.getPosition(after).Encode(), entries
 	}
-	outbox := c.config.Peers.GetOutbox(from)
-	outbox.FetchReplies = append(outbox.FetchReplies, reply)
+	if outbox := c.config.Peers.ReserveFetchReply(from, len(reply.Entries)); outbox != nil {
+		reply.Entries = bytes.Clone(reply.Entries)
+		outbox.FetchReplies = append(outbox.FetchReplies, reply)
+	}
 }
 
 // AcceptSnapshot reports whether the snapshot that chunk belongs to may replace the log.

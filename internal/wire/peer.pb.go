@@ -375,8 +375,10 @@ type Append struct {
 	// catch_up_index was the owner's last index when it first addressed the receiver's incarnation.
 	CatchUpIndex uint64 `protobuf:"varint,8,opt,name=catch_up_index,json=catchUpIndex,proto3" json:"catch_up_index,omitempty"`
 	// state_hash is the hash of the owner's state at hash_index, if hash_index is not 0.
-	HashIndex     uint64 `protobuf:"varint,9,opt,name=hash_index,json=hashIndex,proto3" json:"hash_index,omitempty"`
-	StateHash     uint64 `protobuf:"fixed64,10,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
+	HashIndex uint64 `protobuf:"varint,9,opt,name=hash_index,json=hashIndex,proto3" json:"hash_index,omitempty"`
+	StateHash uint64 `protobuf:"fixed64,10,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
+	// checksum covers the other fields of a message. It is 0 in the log, and from releases before 0.3.0.
+	Checksum      uint32 `protobuf:"fixed32,11,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +483,13 @@ func (x *Append) GetStateHash() uint64 {
 	return 0
 }
 
+func (x *Append) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 type AppendReply struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition uint64                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -493,6 +502,8 @@ type AppendReply struct {
 	HintIndex uint64 `protobuf:"varint,6,opt,name=hint_index,json=hintIndex,proto3" json:"hint_index,omitempty"`
 	// needs_snapshot is set if no previous_index can match.
 	NeedsSnapshot bool `protobuf:"varint,7,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
+	// is_superseded is set if the sender has promised a later epoch. index is then above that of any entry.
+	IsSuperseded  bool `protobuf:"varint,8,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,6 +583,13 @@ func (x *AppendReply) GetHintIndex() uint64 {
 func (x *AppendReply) GetNeedsSnapshot() bool {
 	if x != nil {
 		return x.NeedsSnapshot
+	}
+	return false
+}
+
+func (x *AppendReply) GetIsSuperseded() bool {
+	if x != nil {
+		return x.IsSuperseded
 	}
 	return false
 }
@@ -781,6 +799,8 @@ type FetchReply struct {
 	Entries   []byte                 `protobuf:"bytes,4,opt,name=entries,proto3" json:"entries,omitempty"`
 	// is_unavailable is set if the log lacks the reported entry, or starts after after_index.
 	IsUnavailable bool `protobuf:"varint,5,opt,name=is_unavailable,json=isUnavailable,proto3" json:"is_unavailable,omitempty"`
+	// checksum is as in Append.
+	Checksum      uint32 `protobuf:"fixed32,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -848,6 +868,13 @@ func (x *FetchReply) GetIsUnavailable() bool {
 		return x.IsUnavailable
 	}
 	return false
+}
+
+func (x *FetchReply) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 type SnapshotChunk struct {
@@ -1152,7 +1179,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x13read_index_requests\x18  \x03(\x04R\x11readIndexRequests\x12!\n" +
 	"\fread_indexes\x18! \x03(\x04R\vreadIndexes\x12.\n" +
 	"\x13requests_per_second\x18\" \x01(\x04R\x11requestsPerSecond\x12'\n" +
-	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\"\xd0\x02\n" +
+	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\"\xec\x02\n" +
 	"\x06Append\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
@@ -1166,7 +1193,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"hash_index\x18\t \x01(\x04R\thashIndex\x12\x1d\n" +
 	"\n" +
 	"state_hash\x18\n" +
-	" \x01(\x06R\tstateHash\"\xdd\x01\n" +
+	" \x01(\x06R\tstateHash\x12\x1a\n" +
+	"\bchecksum\x18\v \x01(\aR\bchecksum\"\x82\x02\n" +
 	"\vAppendReply\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -1177,7 +1205,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"isRejected\x12\x1d\n" +
 	"\n" +
 	"hint_index\x18\x06 \x01(\x04R\thintIndex\x12%\n" +
-	"\x0eneeds_snapshot\x18\a \x01(\bR\rneedsSnapshot\":\n" +
+	"\x0eneeds_snapshot\x18\a \x01(\bR\rneedsSnapshot\x12#\n" +
+	"\ris_superseded\x18\b \x01(\bR\fisSuperseded\":\n" +
 	"\x04Seal\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xa5\x01\n" +
@@ -1193,14 +1222,15 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
 	"\x04last\x18\x03 \x01(\v2\x16.epochkv.wire.PositionR\x04last\x12\x1f\n" +
 	"\vafter_index\x18\x04 \x01(\x04R\n" +
-	"afterIndex\"\xb5\x01\n" +
+	"afterIndex\"\xd1\x01\n" +
 	"\n" +
 	"FetchReply\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +
 	"\bprevious\x18\x03 \x01(\v2\x16.epochkv.wire.PositionR\bprevious\x12\x18\n" +
 	"\aentries\x18\x04 \x01(\fR\aentries\x12%\n" +
-	"\x0eis_unavailable\x18\x05 \x01(\bR\risUnavailable\"\xc0\x02\n" +
+	"\x0eis_unavailable\x18\x05 \x01(\bR\risUnavailable\x12\x1a\n" +
+	"\bchecksum\x18\x06 \x01(\aR\bchecksum\"\xc0\x02\n" +
 	"\rSnapshotChunk\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +

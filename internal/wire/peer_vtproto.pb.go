@@ -173,6 +173,7 @@ func (m *Append) CloneVT() *Append {
 	r.CatchUpIndex = m.CatchUpIndex
 	r.HashIndex = m.HashIndex
 	r.StateHash = m.StateHash
+	r.Checksum = m.Checksum
 	if rhs := m.Entries; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -201,6 +202,7 @@ func (m *AppendReply) CloneVT() *AppendReply {
 	r.IsRejected = m.IsRejected
 	r.HintIndex = m.HintIndex
 	r.NeedsSnapshot = m.NeedsSnapshot
+	r.IsSuperseded = m.IsSuperseded
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -280,6 +282,7 @@ func (m *FetchReply) CloneVT() *FetchReply {
 	r.Epoch = m.Epoch
 	r.Previous = m.Previous.CloneVT()
 	r.IsUnavailable = m.IsUnavailable
+	r.Checksum = m.Checksum
 	if rhs := m.Entries; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -691,6 +694,9 @@ func (this *Append) EqualVT(that *Append) bool {
 	if this.StateHash != that.StateHash {
 		return false
 	}
+	if this.Checksum != that.Checksum {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -726,6 +732,9 @@ func (this *AppendReply) EqualVT(that *AppendReply) bool {
 		return false
 	}
 	if this.NeedsSnapshot != that.NeedsSnapshot {
+		return false
+	}
+	if this.IsSuperseded != that.IsSuperseded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -838,6 +847,9 @@ func (this *FetchReply) EqualVT(that *FetchReply) bool {
 		return false
 	}
 	if this.IsUnavailable != that.IsUnavailable {
+		return false
+	}
+	if this.Checksum != that.Checksum {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1397,6 +1409,12 @@ func (m *Append) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Checksum != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Checksum))
+		i--
+		dAtA[i] = 0x5d
+	}
 	if m.StateHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StateHash))
@@ -1482,6 +1500,16 @@ func (m *AppendReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSuperseded {
+		i--
+		if m.IsSuperseded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.NeedsSnapshot {
 		i--
@@ -1739,6 +1767,12 @@ func (m *FetchReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Checksum != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Checksum))
+		i--
+		dAtA[i] = 0x35
 	}
 	if m.IsUnavailable {
 		i--
@@ -2332,6 +2366,9 @@ func (m *Append) SizeVT() (n int) {
 	if m.StateHash != 0 {
 		n += 9
 	}
+	if m.Checksum != 0 {
+		n += 5
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2361,6 +2398,9 @@ func (m *AppendReply) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HintIndex))
 	}
 	if m.NeedsSnapshot {
+		n += 2
+	}
+	if m.IsSuperseded {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2454,6 +2494,9 @@ func (m *FetchReply) SizeVT() (n int) {
 	}
 	if m.IsUnavailable {
 		n += 2
+	}
+	if m.Checksum != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3982,6 +4025,16 @@ func (m *Append) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StateHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 11:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)
+			}
+			m.Checksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Checksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4169,6 +4222,26 @@ func (m *AppendReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsSnapshot = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSuperseded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSuperseded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4746,6 +4819,16 @@ func (m *FetchReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnavailable = bool(v != 0)
+		case 6:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)
+			}
+			m.Checksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Checksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6795,6 +6878,16 @@ func (m *Append) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.StateHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 11:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)
+			}
+			m.Checksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Checksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6982,6 +7075,26 @@ func (m *AppendReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeedsSnapshot = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSuperseded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSuperseded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7556,6 +7669,16 @@ func (m *FetchReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsUnavailable = bool(v != 0)
+		case 6:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)
+			}
+			m.Checksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Checksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -163,3 +163,10 @@ func (c *Controller[Source]) Charge(ticket Ticket, budget *WriteBudget, response
 	ticket.account.add(usageChange{requestCount: sign, byteCount: sign * (responseBytes + entryBytes)})
 	budget.admitted.add(ticket.rank, sign*entryBytes)
 }
+
+// IsCrowded reports whether the node's waiting responses take a noticeable part of its limits, or of a connection's.
+func (c *Controller[Source]) IsCrowded() bool {
+	const limitDivisor = 8
+	return c.getNodePendingCount()*limitDivisor >= min(c.limits.Client.RequestCount, c.limits.MaxPendingCount) ||
+		int64(c.GetNodePendingBytes())*limitDivisor >= min(c.limits.Client.Bytes, int64(c.limits.MaxPendingBytes))
+}

@@ -1,0 +1,49 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+)
+
+func TestPartitionWithoutAQuorumFreesTheNodesQueues(t *testing.T) {
+	const readCount, valueBytes, maxWaitingBytes = 100, 100 << 10, 5 << 20
+	c := newCluster(t)
+	owner, key := c.machines[0], []byte("x")
+	c.sendRequest(owner, &api.Request{Operation: api.Operation_OPERATION_PUT, Key: key, Value: make([]byte, valueBytes)}, "put")
+	c.settle(c.machines, settleDuration)
+	write := c.sendRequest(owner, &api.Request{Operation: api.Operation_OPERATION_PUT, Key: []byte("y")}, "put")
+	firstRead := len(c.calls)
+	// The first reads arrive before the owner has noticed the loss.
+	for _, duration := range []time.Duration{settleDuration, 0} {
+		for range readCount {
+			c.sendRequest(owner, &api.Request{Operation: api.Operation_OPERATION_GET, Key: key}, "get")
+		}
+		c.settle(c.machines[:1], duration)
+		waitingBytes := 0
+		for _, read := range c.calls[firstRead:] {
+			if read.response == nil {
+				waitingBytes += valueBytes
+			}
+		}
+		if waitingBytes > maxWaitingBytes {
+			t.Fatalf("responses of %d bytes wait for a quorum, expected at most %d", waitingBytes, maxWaitingBytes)
+		}
+	}
+	if c.settle(c.machines, settleDuration); write.response == nil || write.response.Status != api.Status_STATUS_OK {
+		t.Errorf("the logged write got {%v} after the quorum returned, expected a success", write.response)
+	}
+}
+
+func TestLeaseClockStopsWhileTheOnlyReplicaHasPromisedALaterEpoch(t *testing.T) {
+	c := newCluster(t)
+	owner := c.machines[0]
+	c.sendRequest(owner, &api.Request{Operation: api.Operation_OPERATION_LEASE_ACQUIRE, Key: []byte("x"), Holder: []byte("h"), TtlMs: 3000}, "acquire")
+	c.runSteps("settle A B C\nbegin owner=C A B C\nnotify C\ndeliver C B\ndestroy C")
+	expected := owner.node.ListCopyReports()[0].Last.Index
+	c.settle(c.machines[:2], 4*time.Second)
+	if actual := owner.node.ListCopyReports()[0].Last.Index; actual != expected {
+		t.Errorf("the owner's log ends at %d, expected %d: it has appended an expiry in an outage", actual, expected)
+	}
+}
