@@ -22,28 +22,25 @@ func (s *simulation) startSmallDisks(partitionCount int) (stopWrites func()) {
 	for _, m := range s.nodes {
 		m.disk.SetCapacity(testDiskQuotaBytes * 10 / 6)
 	}
-	f, keys, value := s.newFlood(1), s.listKeyPerPartition(), make([]byte, 1000)
-	floods := map[*machine]*flood{}
+	source, isStopped, value := newEndpoint("flood"), false, make([]byte, 1000)
+	keys, floods := s.listKeyPerPartition(), map[string]*flood{}
+	for _, key := range keys {
+		f := &flood{simulation: s, partition: s.locateKey(key), latest: s.requireAnswer(s.clients[0], s.newPutRequest(key)).Response}
+		f.connections = []*connection{{
+			simulation: s, client: &source, machine: s.getOwner(f.partition), onResponse: f.handleResponse, onFailure: func(bool, error) {},
+		}}
+		floods[key] = f
+	}
 	var sendNext func()
 	sendNext = func() {
-		key := keys[s.random.IntN(len(keys))]
-		info := s.locateKey(key)
-		owner := s.getOwner(info)
-		if floods[owner] == nil {
-			floods[owner] = &flood{simulation: s, latest: f.latest}
-			floods[owner].connections = []*connection{{
-				simulation: s, client: f.connections[0].client, machine: owner, onResponse: floods[owner].handleResponse,
-				onFailure: func(bool, error) { delete(floods, owner) },
-			}}
-		}
-		floods[owner].partition = info
-		floods[owner].send(&api.Request{Operation: api.Operation_OPERATION_PUT, Key: []byte("{" + key + "}/flood"), Value: value})
-		if !f.isStopped {
+		key := pick(s.random, keys...)
+		floods[key].send(&api.Request{Operation: api.Operation_OPERATION_PUT, Key: []byte("{" + key + "}/flood"), Value: value})
+		if !isStopped {
 			s.schedule(time.Millisecond/2, sendNext)
 		}
 	}
 	sendNext()
-	return func() { f.isStopped = true }
+	return func() { isStopped = true }
 }
 
 func TestOverwritesThatOutrunCompactionFillNoDisk(t *testing.T) {
