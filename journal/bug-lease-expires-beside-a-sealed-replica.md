@@ -18,7 +18,7 @@ A copy that has promised a later epoch than the routed one tells that epoch's ow
 
 ## Test
 
-`TestLeaseClockStopsWhileTheOnlyReplicaHasPromisedALaterEpoch`.
+`TestLeaseClockStopsWhileTheOnlyReplicaHasPromisedALaterEpoch`, `TestOutageWithOnlyASealedReplicaCountsTowardNoTTL`.
 
 ## Cost
 

@@ -6,7 +6,7 @@ The scenarios `cpu-starvation` and `renewal-overload`. An independent test under
 
 ## Symptom
 
-Commits took 3 to 8 s, and up to half of the leases ended.
+Commits took 3 to 8 s, and up to half of the leases ended. A repair never ended on a disk whose writes took a second.
 
 ## Cause
 
@@ -18,7 +18,7 @@ After that time the owner sends an empty append, which reveals a loss, and keeps
 
 ## Test
 
-`TestOwnerKeepsStreamingToASlowReplica`. `TestOwnerResendsLostEntriesWithoutAFurtherWrite` covers the loss.
+`TestOwnerKeepsStreamingToASlowReplica`, `TestRepairEndsOnALearnerWhoseWritesTakeASecond`. `TestOwnerResendsLostEntriesWithoutAFurtherWrite` covers the loss.
 
 ## Cost
 

@@ -25,6 +25,8 @@ const (
 	relayDuration = time.Minute
 	// routeQueryLimit is the least number of partitions that one query asks for if the first is unknown.
 	routeQueryLimit = 64
+	// staleRouteQueryLimit is the number that it asks for otherwise. A failure outdates the routes of many partitions at once.
+	staleRouteQueryLimit = 16
 )
 
 // controllerLink tracks the controller's leader, and what the node has told and heard from it.
@@ -160,10 +162,10 @@ func (n *Node) sendToController(envelope *wire.Envelope) {
 	n.sendEnvelopeOn(n.controller.channel, n.controller.target, envelope)
 }
 
-// admitQuery returns the member that node self asks about root, or "" if it has just asked, or has asked too much.
+// admitQuery returns the member that node self asks about partition id, or "" if it has just asked, or has asked too much.
 // It selects the members round-robin: any can answer, and the leader is the busiest.
-func (l *controllerLink) admitQuery(root routing.Partition, self ids.Node, now time.Duration) (address string) {
-	if !l.queries.admit(root, now) {
+func (l *controllerLink) admitQuery(id routing.Partition, self ids.Node, now time.Duration) (address string) {
+	if !l.queries.admit(id, now) {
 		return ""
 	}
 	return l.addresses[(int(self)+l.queries.intervalCount)%len(l.addresses)]

@@ -1,6 +1,9 @@
 package node
 
-import "github.com/epochkv/epochkv/internal/wire"
+import (
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/wire"
+)
 
 // ListCopyReports returns what the node would report now about each range for which it has a copy or a promise.
 func (n *Node) ListCopyReports() (reports []*wire.CopyReport) {
@@ -13,3 +16,18 @@ func (n *Node) ListCopyReports() (reports []*wire.CopyReport) {
 
 // SetMemoryQuota replaces Config.MemoryQuotaBytes.
 func (n *Node) SetMemoryQuota(quotaBytes int64) { n.config.MemoryQuotaBytes = quotaBytes }
+
+// MeasureMemory returns the memory of all stores, and the size of all logs.
+func (n *Node) MeasureMemory() (storeBytes int64, logBytes int) {
+	for _, p := range n.partitions.partitionList {
+		logBytes += p.copy.Log().Bytes()
+	}
+	return n.partitions.measureStorage().memoryBytes, logBytes
+}
+
+// FlipValueBit changes the stored value of key in the first partition, as faulty memory does.
+func (n *Node) FlipValueBit(key string) {
+	var response api.Response
+	n.partitions.partitionList[0].store.Get([]byte(key), false, &response)
+	response.Value[0] ^= 1
+}

@@ -192,6 +192,7 @@ func (n *Node) tickPartitions(now time.Duration) {
 	n.checkResources(now, usage)
 	n.compactLog(now, usage)
 	n.partitions.tickTransfers(now)
+	n.partitions.tickScrubber(now)
 }
 
 func (n *Node) runHousekeeping(now time.Duration) {

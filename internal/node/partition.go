@@ -162,6 +162,22 @@ func (p *partition) trimLog(shareBytes int) {
 	}
 }
 
+func (p *partition) getSpareBytes() int {
+	byteCount := p.copy.GetSpareBytes()
+	if o := p.serving; o != nil {
+		byteCount += o.confirming.payloads.SpareCount() + o.committing.payloads.SpareCount()
+	}
+	return byteCount
+}
+
+func (p *partition) compactBuffers() {
+	p.copy.CompactBuffers()
+	if o := p.serving; o != nil {
+		o.confirming.payloads.Compact()
+		o.committing.payloads.Compact()
+	}
+}
+
 // isInService reports whether holders can renew their leases, as far as this node can tell.
 func (p *partition) isInService() bool {
 	if p.serving != nil {
@@ -183,6 +199,7 @@ func (p *partition) isOwnerReachable() bool {
 func (p *partition) runHousekeeping(elapsed time.Duration) {
 	p.measureLoad(elapsed)
 	p.store.SetHistoryLimit(p.shard.tuning.HistoryBytes / len(p.set.partitionList))
+	p.store.TrimHistory(p.clock.read(p.set.host.Now()))
 	if info, isKnown := p.shard.partitionMap.Get(p.id); isKnown && p.copy.MustDelete(info) {
 		// A delayed append or snapshot has created the copy since the order arrived.
 		p.deleteCopy()

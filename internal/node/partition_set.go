@@ -8,6 +8,9 @@ import (
 	"github.com/epochkv/epochkv/internal/routing"
 )
 
+// maxSpareBytes is the unused memory that the logs and response queues of all partitions may keep for their next peak.
+const maxSpareBytes = 64 << 20
+
 // partitionSet holds the partitions of all shards, with the held requests, subscriptions, snapshots and transfers that
 // they share. Its methods are for Node's calls.
 type partitionSet struct {
@@ -28,6 +31,7 @@ type partitionSet struct {
 	snapshots   snapshotSet
 	transfers   transferSet
 	archiveScan archiveScan
+	scrubber    scrubber
 
 	// Shards change feed through their evaluators, and maintenanceCount directly.
 	feed kv.Feed
@@ -63,10 +67,16 @@ func (s *partitionSet) hasCopy(id routing.Partition) bool {
 func (s *partitionSet) tickPartitions(now time.Duration) {
 	s.unavailablePartitions = s.unavailablePartitions[:0]
 	s.feed.Tick(now)
-	logBytes := 0
+	logBytes, spareBytes := 0, 0
 	for _, p := range s.partitionList {
 		p.tick(now)
 		logBytes += p.copy.Log().Bytes()
+		spareBytes += p.getSpareBytes()
+	}
+	if spareBytes > maxSpareBytes {
+		for _, p := range s.partitionList {
+			p.compactBuffers()
+		}
 	}
 	if logBytes > s.tuning.LogMemoryBytes {
 		for _, p := range s.partitionList {

@@ -81,7 +81,12 @@ func (s *outboxSet) handleHeader(message *wire.PeerMessage) *peer {
 		return nil
 	}
 	sender := s.get(from)
-	if sender.info.GetIsRemoved() {
+	if info := sender.info; info.GetIsRemoved() {
+		// The sender may know no member of the present controller.
+		update := &wire.MapUpdate{IsQueryReply: true, Recipient: info.Node, Revision: info.Revision, Nodes: []*wire.NodeInfo{info}}
+		if sender.address != "" {
+			s.sendEnvelope(sender.address, &wire.Envelope{MapUpdate: update})
+		}
 		return nil
 	}
 	s.observeIncarnation(sender, incarnation)

@@ -32,10 +32,10 @@ type peer struct {
 	// receivedRound is the highest round received from the peer, and requestRate that message's requests_per_second.
 	receivedRound, requestRate uint64
 	// echoedRound is the highest round that the peer has echoed, at echoedAt.
-	echoedRound          uint64
-	echoedAt, sentAt     time.Duration
-	timer                roundTripTimer
-	catchUp, fetchWindow catchUpWindow
+	echoedRound                       uint64
+	echoedAt, sentAt                  time.Duration
+	timer                             roundTripTimer
+	catchUp, fetchWindow, relayWindow catchUpWindow
 }
 
 // isStatusChangedBy is true if the header of message can change a field above mutex.
@@ -135,6 +135,7 @@ func (s *outboxSet) observe(p *peer, message *wire.PeerMessage) {
 		}
 		p.catchUp.observeEcho(message.EchoedRound)
 		p.fetchWindow.observeEcho(message.EchoedRound)
+		p.relayWindow.observeEcho(message.EchoedRound)
 	}
 	s.queueDueHeartbeat(p, now)
 	if message.Round <= p.receivedRound {

@@ -14,6 +14,9 @@ import (
 // errDamagedCopy marks damage that costs one copy, which the node then rebuilds from its peers.
 var errDamagedCopy = errors.New("copy is damaged")
 
+// errInvalidEntry marks a committed entry that cannot be applied. It costs the copy its log from that entry on.
+var errInvalidEntry = errors.New("invalid log entry")
+
 // manifest is the last state of the node and of its copies in the write-ahead log.
 type manifest struct {
 	// node is nil if the log has no checkpoint, and so describes no copy.
@@ -25,6 +28,9 @@ type manifest struct {
 func (n *Node) recoverCopies() error {
 	names, err := n.partitions.listSnapshots()
 	if err != nil {
+		return err
+	}
+	if err := n.partitions.checkSnapshotFormats(names); err != nil {
 		return err
 	}
 	waitForSnapshots := n.partitions.startPreloading(names)

@@ -17,6 +17,9 @@ const (
 	relayRetention = 10 * time.Second
 	// maxRelayCount bounds the remembered requests for one owner.
 	maxRelayCount = 1 << 16
+	// maxRelayBytes bounds the relayed payloads of at least minWindowedRelayBytes that are in flight to one peer.
+	maxRelayBytes, minWindowedRelayBytes = 8 << 20, 4 << 10
+	relayWindowMessage                   = "the link between the relaying node and the owner is busy"
 )
 
 type relayKey struct{ connection, callID uint64 }
@@ -108,4 +111,20 @@ func (t *relayTable) removeExpired(now time.Duration) {
 // answerLostRelays redirects the calls of takeLostCalls, after the failover if the node expects one.
 func (n *Node) answerLostRelays(failedAddress string) {
 	n.partitions.holdOrRedirect(n.router.relays.takeLostCalls(failedAddress))
+}
+
+// reserveRelayWindow counts a payload for the link to node, which carries heartbeats too. It returns false, and the caller
+// sends nothing, if the payload is large and maxRelayBytes are in flight.
+func (s *outboxSet) reserveRelayWindow(node ids.Node, byteCount int) (isReserved bool) {
+	p := s.find(node)
+	if byteCount < minWindowedRelayBytes || p == nil {
+		return true
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if isReserved = p.relayWindow.reserve(byteCount, maxRelayBytes, s.getNextRound()); !isReserved {
+		// The echo of this message empties the window.
+		s.enqueue(p)
+	}
+	return isReserved
 }

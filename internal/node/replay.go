@@ -15,17 +15,57 @@ type entriesRecord struct {
 	entries wire.Append
 }
 
-// replayLog passes each copy the log records of its partition and of that partition's ancestors, one segment at a time.
-func (s *partitionSet) replayLog(loaders []*copyLoader, recovery *wal.Recovery) error {
-	receivers, firstOffset := map[routing.Partition][]*copyLoader{}, recovery.Log.End()
+// loaderIndex finds the loaders that a record concerns.
+type loaderIndex struct {
+	loaders []*copyLoader
+	// receivers holds each loader under its partition and that one's ancestors.
+	receivers map[routing.Partition][]*copyLoader
+	// ancestors holds the loaders for which isAncestor holds, under their partitions.
+	ancestors map[routing.Partition][]*copyLoader
+}
+
+func newLoaderIndex(loaders []*copyLoader) loaderIndex {
+	index := loaderIndex{loaders, map[routing.Partition][]*copyLoader{}, map[routing.Partition][]*copyLoader{}}
 	for _, loader := range loaders {
-		firstOffset = min(firstOffset, loader.partition.files.replayOffset)
-		for id := loader.partition.id; id != 0; id = id.Parent() {
-			receivers[id] = append(receivers[id], loader)
+		id := loader.partition.id
+		if loader.isAncestor() {
+			index.ancestors[id] = append(index.ancestors[id], loader)
+		}
+		for ; id != 0; id = id.Parent() {
+			index.receivers[id] = append(index.receivers[id], loader)
 		}
 	}
+	return index
+}
+
+// splitAncestors splits the loaders of the ancestors of id, which has a record at offset.
+func (x *loaderIndex) splitAncestors(id routing.Partition, offset wal.Offset) error {
+	for ancestor := id.Parent(); ancestor != 0 && len(x.ancestors) > 0; ancestor = ancestor.Parent() {
+		for _, loader := range x.ancestors[ancestor] {
+			if offset < loader.partition.files.replayOffset {
+				continue
+			}
+			if err := loader.run((*copyLoader).replayRecords); err != nil {
+				return err
+			}
+			others := slices.DeleteFunc(x.loaders, func(other *copyLoader) bool { return other == loader })
+			*x = newLoaderIndex(append(others, loader.split()...))
+			return x.splitAncestors(id, offset)
+		}
+	}
+	return nil
+}
+
+// replayLog passes each loader the log records of its partition and of that partition's ancestors, one segment at a time.
+// It returns the loaders that remain after the splits.
+func (s *partitionSet) replayLog(loaders []*copyLoader, recovery *wal.Recovery) ([]*copyLoader, error) {
+	firstOffset := recovery.Log.End()
+	for _, loader := range loaders {
+		firstOffset = min(firstOffset, loader.partition.files.replayOffset)
+	}
+	current := newLoaderIndex(loaders)
 	var decoded []entriesRecord
-	return recovery.Replay(firstOffset, func(records []wal.Record) error {
+	err := recovery.Replay(firstOffset, func(records []wal.Record) error {
 		decoded = slices.Grow(decoded[:0], len(records))[:len(records)]
 		clear(decoded)
 		for index, encoded := range records {
@@ -34,33 +74,59 @@ func (s *partitionSet) replayLog(loaders []*copyLoader, recovery *wal.Recovery) 
 			if err := decodeRecord(encoded, &wire.LogRecord{Entries: &record.entries}); err != nil {
 				return err
 			}
-			for _, loader := range receivers[routing.Partition(record.entries.Partition)] {
+			id := routing.Partition(record.entries.Partition)
+			if err := current.splitAncestors(id, record.offset); err != nil {
+				return err
+			}
+			for _, loader := range current.receivers[id] {
 				if loader.damage == nil && record.offset >= loader.partition.files.replayOffset {
 					loader.records = append(loader.records, record)
 				}
 			}
 		}
-		return s.runLoaders(loaders, (*copyLoader).replayRecords)
+		return s.runLoaders(current.loaders, (*copyLoader).replayRecords)
 	})
+	return current.loaders, err
 }
 
 // replayRecords consumes l.records. It applies their entries in batches, whose cache misses overlap.
 func (l *copyLoader) replayRecords() error {
 	p := l.partition
+	countedBytes := p.copy.Log().Bytes()
 	for index, record := range l.records {
 		p.files.pinnedOffset = min(p.files.pinnedOffset, record.offset)
 		p.markRecord(ids.LogIndex(record.entries.PreviousIndex), record.offset)
 		if err := p.copy.Replay(&record.entries); err != nil {
 			return fmt.Errorf("log record at offset %d: %w: %w", record.offset, err, errDamagedCopy)
 		}
-		if p.copy.CommitIndex() < p.store.AppliedIndex()+maxPrefetchCount/2 && index < len(l.records)-1 {
+		if !p.isReplayBatchFull() && index < len(l.records)-1 {
 			continue
 		}
 		if err := l.applier.applyEntries(p.store, p.copy.Log(), 0, p.copy.CommitIndex(), 0); err != nil {
-			return fmt.Errorf("partition %d: %w", p.id, err)
+			return fmt.Errorf("%w: %w", errInvalidEntry, err)
 		}
 		p.copy.ReleaseLog(p.store.AppliedIndex())
+		l.logBytes.Add(int64(p.copy.Log().Bytes() - countedBytes))
+		l.trimLog()
+		countedBytes = p.copy.Log().Bytes()
 	}
 	l.records = l.records[:0]
+	p.copy.CompactBuffers()
 	return nil
+}
+
+// trimLog applies Tuning.LogMemoryBytes as a running node does.
+func (l *copyLoader) trimLog() {
+	p, limit := l.partition, l.partition.set.tuning.LogMemoryBytes
+	log := p.copy.Log()
+	for l.logBytes.Load() > int64(limit) && log.Bytes() > l.getShare(limit) && log.Base().Index < p.store.AppliedIndex() {
+		byteCount := log.Bytes()
+		p.trimLog(l.getShare(limit))
+		l.logBytes.Add(int64(log.Bytes() - byteCount))
+	}
+}
+
+func (p *partition) isReplayBatchFull() bool {
+	applied, committed := p.store.AppliedIndex(), p.copy.CommitIndex()
+	return committed >= applied+maxPrefetchCount/2 || p.copy.Log().CountBytes(applied, committed) >= maxUnappliedBytes
 }

@@ -13,6 +13,9 @@ import (
 // replicaReadTimeout bounds a replica's wait for a read index and its entries. After 250 ms a client suspects the node.
 const replicaReadTimeout = 200 * time.Millisecond
 
+// maxReadGrowthBytes is the amount by which a response may exceed its charge. A larger one is left to the owner.
+const maxReadGrowthBytes = 1 << 10
+
 // replicaRead is a GET that waits in a replica.
 type replicaRead struct {
 	source replyAddress
@@ -111,9 +114,15 @@ func (q *replicaReadQueue) answerOldest(now time.Duration) {
 	s, read := q.partition.shard, q.reads.At(0)
 	q.partition.store.Get(q.keys.Items()[:read.keyBytes], read.isKeysOnly, &s.response)
 	s.response.CallId, s.response.Epoch = read.callID, uint64(q.epoch)
-	s.responder.sendResponse(read.source, &s.response)
-	s.counters.ReplicaReads++
-	s.counters.ReadLatency.Add(now - read.queuedAt)
+	if len(s.response.Value) > read.chargedBytes+maxReadGrowthBytes {
+		s.counters.RedirectedReplicaReads++
+		c := call{source: read.source, callID: read.callID, partition: q.partition.id, epoch: q.epoch, status: api.Status_STATUS_REDIRECT}
+		s.postToNode(func() { s.node.router.sendRedirect(c) })
+	} else {
+		s.responder.sendResponse(read.source, &s.response)
+		s.counters.ReplicaReads++
+		s.counters.ReadLatency.Add(now - read.queuedAt)
+	}
 	q.charge(read, -1)
 	q.keys.Drop(read.keyBytes)
 	q.reads.Drop(1)

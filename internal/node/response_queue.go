@@ -92,7 +92,11 @@ func (o *ownerState) sendReady(queue *responseQueue, now time.Duration) {
 		if pending.index > appliedIndex || pending.round > confirmedRound {
 			break
 		}
-		s.responder.sendPayload(pending.destination, payloads[size:size+pending.size])
+		if via := pending.destination.via; via == 0 || s.peers.reserveRelayWindow(via, pending.size) || !pending.isUnlogged() {
+			s.responder.sendPayload(pending.destination, payloads[size:size+pending.size])
+		} else {
+			s.responder.rejectRequest(pending.destination, &api.Request{CallId: pending.callID}, api.Status_STATUS_OVERLOADED, relayWindowMessage)
+		}
 		count, size = count+1, size+pending.size
 		o.charge(&pending, -1)
 		if pending.isUnlogged() {

@@ -53,6 +53,10 @@ func (r *router) redirectRequest(c call, request *api.Request, payload []byte) {
 	routed := r.partitionMap.getRoutedEpoch(info)
 	owner := r.peers.find(ids.Node(routed.GetOwner()))
 	if request.AllowForwarding && c.source.via == 0 && owner != nil && routed.Number == request.Epoch && owner.mayBeReachable() {
+		if !r.peers.reserveRelayWindow(owner.node, len(payload)) {
+			r.rejectRequest(c.source, request, api.Status_STATUS_OVERLOADED, relayWindowMessage)
+			return
+		}
 		outbox := r.peers.reserveOutbox(owner.node, len(payload))
 		outbox.RelayedRequests = append(outbox.RelayedRequests, &wire.Relay{Connection: c.source.connection, Payload: bytes.Clone(payload)})
 		r.relays.addRequest(owner, c, request, r.host.Now())
@@ -215,13 +219,17 @@ func (r *router) appendEndpoint(endpoints *[]*api.Endpoint, node uint32) {
 
 // queryRoutes asks the controller about up to limit partitions from hash on, unless the node has just done so.
 func (r *router) queryRoutes(hash uint64, limit uint32) {
-	address := r.controller.admitQuery(r.layout.Locate(hash, 0), r.self, r.host.Now())
+	id, _, isKnown := r.partitionMap.Find(hash)
+	if !isKnown {
+		id = r.layout.Locate(hash, 0)
+	}
+	address := r.controller.admitQuery(id, r.self, r.host.Now())
 	if address == "" {
 		return
 	}
 	query := &wire.RouteQuery{Hash: hash, Limit: min(max(limit, routeQueryLimit), maxRouteCount)}
 	if r.hasRoute(hash) {
-		query.Limit = 1
+		query.Limit = staleRouteQueryLimit
 	}
 	r.sendEnvelope(address, &wire.Envelope{RouteQuery: query})
 }

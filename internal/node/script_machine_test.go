@@ -31,6 +31,7 @@ type machine struct {
 	diskJobs []func()
 	// stopCause is the error with which the node has stopped itself.
 	stopCause error
+	mayStop   bool
 }
 
 func startNode(config node.Config, h host.Host) (started *node.Node, process *serialhost.Process, err error) {
@@ -129,5 +130,7 @@ func (m *machine) SubmitJob(_ host.Queue, work func() error, done func(error)) {
 
 func (m *machine) Stop(err error) {
 	m.stopCause = err
-	m.cluster.checker.fail("stopped node", "%s: %v", m.name, err)
+	if !m.mayStop {
+		m.cluster.checker.fail("stopped node", "%s: %v", m.name, err)
+	}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 
@@ -36,6 +37,17 @@ func isSnapshotName(name string) bool {
 
 const snapshotNameFormat = snapshotPrefix + "%d-%d-%d"
 
+// checkSnapshotFormats precedes the log's recovery, which changes files. It leaves all other errors to the loading.
+func (s *partitionSet) checkSnapshotFormats(names []string) error {
+	for _, name := range names {
+		err := snapshot.Read(s.config.FS, name, func([]byte) error { return io.EOF })
+		if errors.Is(err, snapshot.ErrNewerFormat) {
+			return err
+		}
+	}
+	return nil
+}
+
 // startPreloading loads the complete snapshots while the caller reads the log, which tells which of them are in use:
 // almost always all. It ignores errors, because a snapshot that is in use is then loaded again.
 func (s *partitionSet) startPreloading(names []string) (wait func() map[string]loadedSnapshot) {
@@ -68,7 +80,7 @@ func (s *partitionSet) loadSnapshot(name string, loader *kv.Loader) (loaded load
 		loaded.byteCount += int64(len(chunk))
 		return loader.Add(chunk, 0)
 	})
-	if errors.Is(err, snapshot.ErrCorrupt) {
+	if errors.Is(err, snapshot.ErrCorrupt) || errors.Is(err, kv.ErrContentHash) {
 		err = fmt.Errorf("%w: %w", err, errDamagedCopy)
 	}
 	if err == nil {

@@ -79,6 +79,9 @@ func (save *snapshotSave) writeDueChunk(now time.Duration) {
 	var isLast bool
 	save.chunk, isLast = save.cursor.Next(save.chunk[:0], s.tuning.ChunkBytes, p.clock.read(now))
 	save.isWriting, save.dueAt = true, now+host.TickInterval
+	if !p.checkCursor(s.environment, save.cursor) {
+		return
+	}
 	save.dueLogBytes = min(save.dueLogBytes, logBytes) + int64(len(save.chunk)/saveBytesPerLogByte)
 	save.writer.writeChunks([][]byte{save.chunk}, isLast, func([]byte) error { return nil }, func(err error) {
 		if err != nil || isLast {

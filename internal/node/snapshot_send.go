@@ -186,6 +186,9 @@ func (send *snapshotSend) fillWindow() {
 	for t, now := &s.transfers, s.host.Now(); send.isChunkDue(now); send.header.ChunkIndex++ {
 		chunk := send.header.CloneVT()
 		chunk.Data, chunk.IsLast = send.cursor.Next(send.spareBuffers.popBuffer(), s.tuning.ChunkBytes, p.clock.read(now))
+		if !p.checkCursor(s.environment, send.cursor) {
+			return
+		}
 		chunk.Checksum = crc32.Checksum(chunk.Data, checksumTable)
 		if !send.isMember {
 			cost := time.Duration(len(chunk.Data)) * time.Second / time.Duration(s.tuning.LearnerBytesPerSecond)

@@ -279,3 +279,15 @@ func (c *Copy) ShrinkBuffers() {
 	c.log.data.tail.data.Shrink()
 	c.log.ends.Shrink()
 }
+
+// GetSpareBytes returns the unused part of the buffer that takes new entries.
+func (c *Copy) GetSpareBytes() int { return c.log.data.tail.data.SpareCount() }
+
+// CompactBuffers is ShrinkBuffers without regard to recent peaks.
+func (c *Copy) CompactBuffers() {
+	c.log.data.tail.data.Compact()
+	c.log.ends.Compact()
+}
+
+// RestoreState gives a copy that has replayed its log the state that was stored for it.
+func (c *Copy) RestoreState(state State) { c.state, c.isCurrentDurable = state, state.IsCurrent }

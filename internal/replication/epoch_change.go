@@ -209,7 +209,7 @@ func (c *Copy) stall() {
 
 // HandleFetchReply receives part of the log to be adopted.
 func (c *Copy) HandleFetchReply(message *wire.FetchReply) error {
-	if err := validateEntries(message.Entries); err != nil {
+	if err := validateReceived(message.Entries, message.Checksum, computeFetchReplyChecksum(message)); err != nil {
 		return err
 	}
 	o := c.getOwner(message.Epoch)

@@ -12,7 +12,7 @@ import (
 // HandleAppend receives entries from an owner. The message must be addressed to this incarnation,
 // because its catch-up index proves nothing about another.
 func (c *Copy) HandleAppend(from ids.Node, message *wire.Append) error {
-	if err := validateEntries(message.Entries); err != nil {
+	if err := validateReceived(message.Entries, message.Checksum, computeAppendChecksum(message)); err != nil {
 		return err
 	}
 	if !c.acceptEpoch(message.Epoch) {
@@ -100,7 +100,7 @@ func (c *Copy) HandleFetch(from ids.Node, message *wire.Fetch) {
 		reply.Previous, reply.Entries = c.getPosition(after).Encode(), entries
 	}
 	if outbox := c.config.Peers.ReserveFetchReply(from, len(reply.Entries)); outbox != nil {
-		reply.Entries = bytes.Clone(reply.Entries)
+		reply.Entries, reply.Checksum = bytes.Clone(reply.Entries), computeFetchReplyChecksum(reply)
 		outbox.FetchReplies = append(outbox.FetchReplies, reply)
 	}
 }

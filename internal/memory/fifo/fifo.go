@@ -97,3 +97,13 @@ func (q *Queue[T]) Shrink() {
 
 // Clone returns an independent queue with the same items.
 func (q *Queue[T]) Clone() Queue[T] { return Queue[T]{buffer: append([]T(nil), q.Items()...)} }
+
+// SpareCount returns the number of items by which the buffer exceeds its content.
+func (q *Queue[T]) SpareCount() int { return cap(q.buffer) - q.Len() }
+
+// Compact frees the spare part of a buffer that is less than a quarter full.
+func (q *Queue[T]) Compact() {
+	if cap(q.buffer) > max(minShrinkCapacity, 4*q.Len()) {
+		*q = q.Clone()
+	}
+}

@@ -2,9 +2,12 @@ package kv
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/node/kv/codec"
@@ -39,6 +42,13 @@ const (
 // maxItemOverheadBytes bounds the size of an item without its record or its outcome's detail.
 const maxItemOverheadBytes = 1 + 2*binary.MaxVarintLen64 + 16
 
+// ErrContentHash reports records and outcomes that differ from those that were applied.
+var ErrContentHash = errors.New("wrong content hash")
+
+func newContentHashError(actual, expected uint64) error {
+	return fmt.Errorf("%w: %016x, expected %016x", ErrContentHash, actual, expected)
+}
+
 // Cursor produces a snapshot of a Store as it was when the cursor was created, while the store goes on changing.
 // Before the store drops an item that the cursor has yet to reach, the cursor saves a copy.
 type Cursor struct {
@@ -51,7 +61,10 @@ type Cursor struct {
 	outcomePosition ids.Version
 	// recordPosition is the key below which records have been emitted or saved.
 	recordPosition records.Key
-	isFinished     bool
+	// visitedHash is the sum of the hashes of the items that have been emitted or saved.
+	visitedHash         uint64
+	isFinished, isScrub bool
+	err                 error
 }
 
 // NewCursor starts a snapshot of the state at AppliedIndex, in a format that clusterVersion permits.
@@ -74,6 +87,16 @@ func (s *Store) NewCursor(clusterVersion ids.ClusterVersion) *Cursor {
 	return cursor
 }
 
+// NewScrubCursor returns a cursor whose only result is Err. It saves no items, so its chunks are no snapshot.
+func (s *Store) NewScrubCursor() *Cursor {
+	cursor := s.NewCursor(0)
+	cursor.isScrub = true
+	return cursor
+}
+
+// Err matches ErrContentHash after the last chunk, if the store's memory has changed other than by Apply.
+func (c *Cursor) Err() error { return c.err }
+
 // IsClosed reports whether the cursor has returned its last chunk, has been closed, or was aborted
 // by its store's Split or Close.
 func (c *Cursor) IsClosed() bool { return c.store == nil }
@@ -83,7 +106,7 @@ func (c *Cursor) Close() {
 	if c.store != nil {
 		c.store.cursors = slices.DeleteFunc(c.store.cursors, func(other *Cursor) bool { return other == c })
 	}
-	*c = Cursor{version: c.version}
+	*c = Cursor{version: c.version, err: c.err}
 }
 
 // Next returns the next chunk, which overwrites buffer. A chunk exceeds maxBytes by at most one record or outcome,
@@ -108,6 +131,9 @@ func (c *Cursor) Next(buffer []byte, maxBytes int, now time.Duration) (chunk []b
 		return chunk, false
 	}
 	chunk = binary.LittleEndian.AppendUint64(append(chunk, byte(itemTrailer)), c.contentHash)
+	if c.visitedHash != c.contentHash {
+		c.err = newContentHashError(c.visitedHash, c.contentHash)
+	}
 	c.Close()
 	return chunk, true
 }
@@ -116,6 +142,7 @@ func (c *Cursor) appendOutcome(chunk []byte, index int) []byte {
 	outcomes := &c.store.outcomes
 	next := *outcomes.outcomes.at(index)
 	c.outcomePosition = next.version
+	c.visitedHash += next.hash(outcomes.getDetail(next))
 	return next.encode(binary.AppendUvarint(append(chunk, byte(itemOutcome)), uint64(next.version)), outcomes.getDetail(next))
 }
 
@@ -141,6 +168,7 @@ func (c *Cursor) appendRecords(chunk []byte, maxBytes int, now time.Duration) []
 }
 
 func (c *Cursor) appendRecord(chunk []byte, slot records.Slot, encoded []byte, now time.Duration) []byte {
+	c.visitedHash += xxh3.Hash(encoded)
 	var remaining time.Duration
 	if deadline := c.store.table.GetDeadline(slot); deadline != records.NoDeadline {
 		remaining = max(deadline-now, 0)
@@ -157,6 +185,7 @@ func (c *Cursor) appendRecord(chunk []byte, slot records.Slot, encoded []byte, n
 func (c *Cursor) saveRecord(slot records.Slot, encoded []byte, now time.Duration) {
 	if records.GetVersion(encoded) <= c.version && records.DecodeKey(encoded).Compare(c.recordPosition) >= 0 {
 		c.saved.push(c.appendRecord(c.saved.reserve(maxItemOverheadBytes+len(encoded)), slot, encoded, now))
+		c.dropSavedIfScrub()
 	}
 }
 
@@ -167,5 +196,12 @@ func (c *Cursor) saveOutcomes(version ids.Version) {
 	for ; index < end; index++ {
 		detail := outcomes.getDetail(*outcomes.outcomes.at(index))
 		c.saved.push(c.appendOutcome(c.saved.reserve(maxItemOverheadBytes+len(detail)), index))
+		c.dropSavedIfScrub()
+	}
+}
+
+func (c *Cursor) dropSavedIfScrub() {
+	for c.isScrub && c.saved.items.Len() > 0 {
+		c.saved.pop()
 	}
 }

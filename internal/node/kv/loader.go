@@ -83,7 +83,7 @@ func (l *Loader) addItem(kind itemKind, reader *codec.Reader, now time.Duration)
 	case itemTrailer:
 		l.hasTrailer = true
 		if expected, actual := reader.ReadUint64(), l.store.getContentHash()+l.skippedHash; actual != expected {
-			return fmt.Errorf("content hash is %016x, expected %016x", actual, expected)
+			return newContentHashError(actual, expected)
 		}
 		return nil
 	default:

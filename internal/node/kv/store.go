@@ -160,16 +160,23 @@ func (s *Store) Apply(index ids.LogIndex, entry []byte, now time.Duration) error
 	if s.isReplaying {
 		now = records.NoDeadline
 	}
-	readyCursor := noCursor
 	if s.evaluator != nil {
 		s.evaluator.dropApplied()
-		readyCursor = s.evaluator.parked.getReadyCursor()
 		if s.evaluator.parked.ready.Len()*len(entry) >= minSlowResponseBytes {
 			s.history.pin(now)
 		}
 	}
-	s.history.trim(now, readyCursor)
+	s.TrimHistory(now)
 	return nil
+}
+
+// TrimHistory drops the events beyond the history's limit, as Apply does.
+func (s *Store) TrimHistory(now time.Duration) {
+	readyCursor := noCursor
+	if s.evaluator != nil {
+		readyCursor = s.evaluator.parked.getReadyCursor()
+	}
+	s.history.trim(now, readyCursor)
 }
 
 func (s *Store) applyEffect(applied *effect, now time.Duration) {

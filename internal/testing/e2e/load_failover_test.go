@@ -43,7 +43,6 @@ func TestSplitOfManyRecordsCausesNoFailover(t *testing.T) {
 func TestRelayedReadsDisplaceNoMessageBetweenMembers(t *testing.T) {
 	skipUnlessHeavy(t)
 	const clientCount, readsPerClient = 10, 64
-	issue := xfail.MarkIntermittent(t)
 	c := startClusterWithLayout(t, localcluster.Layout{ControllerCount: 1, NodeCount: 3, RackCount: 3, PartitionCount: 1})
 	for index := range readsPerClient {
 		c.put(strconv.Itoa(index), largestValue)
@@ -62,6 +61,6 @@ func TestRelayedReadsDisplaceNoMessageBetweenMembers(t *testing.T) {
 	})
 	droppedCount := tenant{cluster: c}.sumNodeMetric("dropped_messages_total")
 	if failoverCount := c.countFailovers(); droppedCount > 0 || failoverCount > 0 {
-		issue.Errorf("the nodes dropped %v messages to each other and had %d failovers, expected none", droppedCount, failoverCount)
+		t.Errorf("the nodes dropped %v messages to each other and had %d failovers, expected none", droppedCount, failoverCount)
 	}
 }

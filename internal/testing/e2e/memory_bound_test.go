@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/transport"
 	"github.com/epochkv/epochkv/internal/transport/frame"
 )
@@ -15,7 +14,6 @@ var largestValue = strings.Repeat("v", api.MaxValueBytes)
 
 func TestDeletedLargeValuesStayWithinTheMemoryBound(t *testing.T) {
 	skipUnlessHeavy(t)
-	issue := xfail.MarkIntermittent(t)
 	c := startSmallCluster(t, 512)
 	for index := 0; index < 1000 && c.checkMemoryBound() == nil; index++ {
 		key := fmt.Sprint("key/", index)
@@ -23,14 +21,13 @@ func TestDeletedLargeValuesStayWithinTheMemoryBound(t *testing.T) {
 		check(t, getError(c.client.Delete(c.ctx, key)))
 	}
 	if err := c.checkMemoryBound(); err != nil {
-		issue.Errorf("with at most 1 MiB of data, %v", err)
+		t.Errorf("with at most 1 MiB of data, %v", err)
 	}
 }
 
 func TestReplicaReadsOfAGrownValueStayWithinTheMemoryBound(t *testing.T) {
 	skipUnlessHeavy(t)
 	const readCount = 1000
-	issue := xfail.MarkIntermittent(t)
 	c := startSmallCluster(t, 1)
 	reader := c.issue("reader", "--role=client", "--read=key")
 	for round := 0; round < 10 && c.checkMemoryBound() == nil; round++ {
@@ -56,7 +53,7 @@ func TestReplicaReadsOfAGrownValueStayWithinTheMemoryBound(t *testing.T) {
 		connection.Close()
 	}
 	if err := c.checkMemoryBound(); err != nil {
-		issue.Errorf("after %d reads at once, %v", readCount, err)
+		t.Errorf("after %d reads at once, %v", readCount, err)
 	}
 }
 

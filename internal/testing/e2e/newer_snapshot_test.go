@@ -11,7 +11,6 @@ import (
 
 	"github.com/epochkv/epochkv/internal/storage/vfs"
 	"github.com/epochkv/epochkv/internal/testing/localcluster"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func hashDataFiles(t *testing.T, directory string) map[string][sha256.Size]byte {
@@ -28,7 +27,6 @@ func hashDataFiles(t *testing.T, directory string) map[string][sha256.Size]byte 
 }
 
 func TestNewerSnapshotIsRejectedBeforeAnyFileChanges(t *testing.T) {
-	issue := xfail.Mark(t)
 	c := startClusterWithLayout(t, localcluster.Layout{ControllerCount: 1, NodeCount: 3, RackCount: 3, PartitionCount: 1})
 	c.put("key", "value")
 	directory := c.GetProcess("n1").DataDirectory
@@ -54,6 +52,6 @@ func TestNewerSnapshotIsRejectedBeforeAnyFileChanges(t *testing.T) {
 	hashes := hashDataFiles(t, directory)
 	expectFailure(t, 6, "99", "", c.getArguments("n1")...)
 	if !maps.Equal(hashDataFiles(t, directory), hashes) {
-		issue.Errorf("the rejected start changed files in %s", directory)
+		t.Errorf("the rejected start changed files in %s", directory)
 	}
 }

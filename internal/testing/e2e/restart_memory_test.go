@@ -7,7 +7,6 @@ import (
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/testing/loadgen/launch"
 	"github.com/epochkv/epochkv/internal/testing/localcluster"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func startPartitionedCluster(t *testing.T, partitionCount int) *testCluster {
@@ -58,18 +57,16 @@ func (c *testCluster) checkRestartMemory() error {
 
 func TestRestartAfterSplitsNeedsNoMoreMemory(t *testing.T) {
 	skipUnlessHeavy(t)
-	issue := xfail.MarkIntermittent(t)
 	c := startPartitionedCluster(t, 1)
 	c.writeValues(48, 6000)
 	c.splitUntil(64)
 	if err := c.checkRestartMemory(); err != nil {
-		issue.Errorf("%v", err)
+		t.Errorf("%v", err)
 	}
 }
 
 func TestRestartAfterAMembersAbsenceNeedsNoMoreMemory(t *testing.T) {
 	skipUnlessHeavy(t)
-	issue := xfail.MarkIntermittent(t)
 	c := startPartitionedCluster(t, 1)
 	c.Kill("n3")
 	c.writeValues(120, 256)
@@ -77,16 +74,15 @@ func TestRestartAfterAMembersAbsenceNeedsNoMoreMemory(t *testing.T) {
 	c.waitUntilReady("n3")
 	c.splitUntil(8)
 	if err := c.checkRestartMemory(); err != nil {
-		issue.Errorf("%v", err)
+		t.Errorf("%v", err)
 	}
 }
 
 func TestRestartWithManyPartitionsNeedsNoMoreMemory(t *testing.T) {
 	skipUnlessHeavy(t)
-	issue := xfail.MarkIntermittent(t)
 	c := startPartitionedCluster(t, 512)
 	c.writeValues(220, 2048)
 	if err := c.checkRestartMemory(); err != nil {
-		issue.Errorf("%v", err)
+		t.Errorf("%v", err)
 	}
 }

@@ -104,7 +104,6 @@ func TestControllerElectsALeaderWithoutTheWitnessOfAStoppedMember(t *testing.T) 
 }
 
 func TestLostNodeExitsAfterEveryControllerMemberWasReplaced(t *testing.T) {
-	issue := xfail.Mark(t)
 	runWithTwoSeeds(t, func(s *simulation) {
 		s.config.controllerCount = 1
 		_, lost, _ := s.startThreeNodes()
@@ -123,7 +122,7 @@ func TestLostNodeExitsAfterEveryControllerMemberWasReplaced(t *testing.T) {
 		s.discardDelayedMessages()
 		s.isolate(&lost.endpoint, 0)
 		if s.runFor(time.Minute); lost.process != nil {
-			issue.Errorf("%s still runs a minute after it could reach the cluster that has removed it", lost.name)
+			t.Errorf("%s still runs a minute after it could reach the cluster that has removed it", lost.name)
 			lost.kill(indefinitely)
 		}
 	})

@@ -54,7 +54,6 @@ func TestFailoverEndsIfOnlyTheSurvivorThatNeedsASnapshotReachesTheController(t *
 
 func TestForwardedCallsFollowAFailoverWithoutASharedMap(t *testing.T) {
 	const partitionCount = 256
-	issue := xfail.Mark(t)
 	runWithTwoSeeds(t, func(s *simulation) {
 		c := &s.config
 		c.partitionCount, c.nodeCount, c.rackCount, c.workerCount, c.policy.MaxSharedPartitions = 1, 4, 4, 0, 1
@@ -78,7 +77,7 @@ func TestForwardedCallsFollowAFailoverWithoutASharedMap(t *testing.T) {
 			return !slices.ContainsFunc(s.observer.partitions.List(), func(info *wire.PartitionInfo) bool { return s.getOwner(info).process == nil })
 		})
 		if count := forwarding.countUnanswered(newReads()...); count > 0 {
-			issue.Errorf("%d forwarded reads had no answer within %v of the failover's end", count, maxOutage)
+			t.Errorf("%d forwarded reads had no answer within %v of the failover's end", count, maxOutage)
 		}
 	})
 }

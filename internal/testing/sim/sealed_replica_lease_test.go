@@ -10,12 +10,10 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore"
 	"github.com/epochkv/epochkv/internal/testing/epochtrace"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestOutageWithOnlyASealedReplicaCountsTowardNoTTL(t *testing.T) {
 	const ttl = 8 * time.Second
-	issue := xfail.Mark(t)
 	runWithTwoSeeds(t, func(s *simulation) {
 		owner, successor, replica := s.startThreeNodes()
 		c, key := s.clients[0], []byte(probeKey)
@@ -33,7 +31,7 @@ func TestOutageWithOnlyASealedReplicaCountsTowardNoTTL(t *testing.T) {
 		s.cutLinks(getEndpoints(s.controllers), getEndpoints(s.nodes), 0)
 		err := s.requireAnswer(c, &api.Request{Operation: api.Operation_OPERATION_LEASE_RENEW, Key: key, Token: grant.Token}).Err
 		if errors.Is(err, clientcore.ErrLeaseLost) {
-			issue.Errorf("a lease of %v ended in an outage, after under a second of serving time", ttl)
+			t.Errorf("a lease of %v ended in an outage, after under a second of serving time", ttl)
 		} else {
 			s.require(err == nil, "the renewal failed: %v", err)
 		}

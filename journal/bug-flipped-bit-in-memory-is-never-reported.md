@@ -1,0 +1,27 @@
+# A flipped bit in a stored record was never reported, and blocked repair and restart
+
+## Found by
+
+An independent test of the core, by a model.
+
+## Symptom
+
+Reads returned the wrong value while `status` was healthy. Peers rejected each snapshot of it, and the node's own snapshot stopped every start.
+
+## Cause
+
+The state hash is a running sum, which nothing compared with the records.
+
+## Fix
+
+A cursor sums what it visits. A node whose snapshot or background scrub finds a difference exits before it has replaced its files, and its restart loads the right data. A stored snapshot with a wrong sum costs only its copy.
+
+Still open: a read between the flip and the scrub is wrong. That needs a checksum in each record, which was not attempted.
+
+## Test
+
+`TestNodeWithACorruptRecordStopsAndRestartsFromItsDisk`. `TestValueWithAFlippedBitInMemoryIsNotServed` is an expected failure.
+
+## Cost
+
+The scrub hashes up to 4 MiB a second, and a snapshot hashes its records.
