@@ -14,7 +14,7 @@ Each copy kept a log buffer of twice its last peak for 20 s, and its last large 
 
 ## Fix
 
-Above 64 MiB of spare capacity on the node, logs and response queues are compacted. Housekeeping trims the history.
+Above 64 MiB of spare capacity on the node, logs and response queues are compacted. Above 32 MiB of excess history, housekeeping trims that.
 
 ## Test
 
@@ -23,3 +23,7 @@ Above 64 MiB of spare capacity on the node, logs and response queues are compact
 ## Cost
 
 Large values on many partitions allocate their buffers more often.
+
+## What failed
+
+Trimming the history in every housekeeping took events from watchers that a failover had delayed, in `watch-beside-outage`.

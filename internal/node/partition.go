@@ -199,7 +199,6 @@ func (p *partition) isOwnerReachable() bool {
 func (p *partition) runHousekeeping(elapsed time.Duration) {
 	p.measureLoad(elapsed)
 	p.store.SetHistoryLimit(p.shard.tuning.HistoryBytes / len(p.set.partitionList))
-	p.store.TrimHistory(p.clock.read(p.set.host.Now()))
 	if info, isKnown := p.shard.partitionMap.Get(p.id); isKnown && p.copy.MustDelete(info) {
 		// A delayed append or snapshot has created the copy since the order arrived.
 		p.deleteCopy()

@@ -11,6 +11,9 @@ import (
 // maxSpareBytes is the unused memory that the logs and response queues of all partitions may keep for their next peak.
 const maxSpareBytes = 64 << 20
 
+// maxExcessHistoryBytes is the history beyond their limits that all partitions may keep until their next entries.
+const maxExcessHistoryBytes = 32 << 20
+
 // partitionSet holds the partitions of all shards, with the held requests, subscriptions, snapshots and transfers that
 // they share. Its methods are for Node's calls.
 type partitionSet struct {
@@ -86,8 +89,15 @@ func (s *partitionSet) tickPartitions(now time.Duration) {
 }
 
 func (s *partitionSet) runHousekeeping(elapsed time.Duration) {
+	historyBytes := 0
 	for _, p := range s.partitionList {
 		p.runHousekeeping(elapsed)
+		historyBytes += p.store.HistoryBytes()
+	}
+	if historyBytes > s.tuning.HistoryBytes+maxExcessHistoryBytes {
+		for _, p := range s.partitionList {
+			p.store.TrimHistory(p.clock.read(s.host.Now()))
+		}
 	}
 }
 

@@ -170,6 +170,9 @@ func (s *Store) Apply(index ids.LogIndex, entry []byte, now time.Duration) error
 	return nil
 }
 
+// HistoryBytes returns the memory of the watch history, which young events can take beyond its limit.
+func (s *Store) HistoryBytes() int { return s.history.getMemoryBytes() }
+
 // TrimHistory drops the events beyond the history's limit, as Apply does.
 func (s *Store) TrimHistory(now time.Duration) {
 	readyCursor := noCursor
