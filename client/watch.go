@@ -12,7 +12,7 @@ import (
 )
 
 // Cursor is an opaque position in the history of one key or prefix. It stays valid across failovers, moves and
-// splits while the owner stores that history, which on a new copy starts with its snapshot.
+// splits while the cluster stores that history.
 // It has MarshalText and UnmarshalText, so it can be stored and used by another Client.
 type Cursor = clientcore.Cursor
 

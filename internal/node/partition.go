@@ -196,9 +196,14 @@ func (p *partition) isOwnerReachable() bool {
 		p.shard.peers.GetIncarnation(owner) == ids.Incarnation(routed.OwnerIncarnation)
 }
 
+// setHistoryLimit gives the store its share of the node's history.
+func (p *partition) setHistoryLimit() {
+	p.store.SetHistoryLimit(p.shard.tuning.HistoryBytes / max(len(p.set.partitionList), 1))
+}
+
 func (p *partition) runHousekeeping(elapsed time.Duration) {
 	p.measureLoad(elapsed)
-	p.store.SetHistoryLimit(p.shard.tuning.HistoryBytes / len(p.set.partitionList))
+	p.setHistoryLimit()
 	if info, isKnown := p.shard.partitionMap.Get(p.id); isKnown && p.copy.MustDelete(info) {
 		// A delayed append or snapshot has created the copy since the order arrived.
 		p.deleteCopy()

@@ -102,5 +102,6 @@ func (l *copyLoader) installSnapshot() (err error) {
 	}
 	p.store.Close()
 	p.store, file.byteCount = l.snapshot.store, l.snapshot.byteCount
+	p.setHistoryLimit()
 	return nil
 }

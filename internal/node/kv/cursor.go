@@ -17,12 +17,12 @@ import (
 // The versions of the items' encoding.
 const (
 	firstSnapshotFormat = 1
-	// snapshotFormat adds the retention floor to the header. It needs ids.ClusterVersion3.
+	// snapshotFormat adds the retention floor to the header, and the history. It needs ids.ClusterVersion3.
 	snapshotFormat = 2
 )
 
 // itemKind is the first byte of an item. A chunk is a sequence of whole items, and a snapshot is
-// a header, outcomes in version order, records mostly in key order, and a trailer.
+// a header, the history, outcomes in version order, records mostly in key order, and a trailer.
 type itemKind uint8
 
 const (
@@ -37,6 +37,10 @@ const (
 	itemTrailer
 	// itemDatedRecord holds the start time of a lease, and then the fields of itemRecord. It needs ids.ClusterVersion2.
 	itemDatedRecord
+	// itemHistoryFloor holds the index of an event log and its floor, and drops the log's earlier items. It needs snapshotFormat.
+	itemHistoryFloor
+	// itemEvent holds the index of an event log, and an event's version, type and record. It needs snapshotFormat.
+	itemEvent
 )
 
 // maxItemOverheadBytes bounds the size of an item without its record or its outcome's detail.
@@ -56,7 +60,8 @@ type Cursor struct {
 	version     ids.Version
 	contentHash uint64
 	// saved holds the items to emit before any other.
-	saved byteQueue
+	saved   byteQueue
+	history historyCursor
 	// outcomePosition is the version up to which outcomes have been emitted or saved.
 	outcomePosition ids.Version
 	// recordPosition is the key below which records have been emitted or saved.
@@ -75,6 +80,7 @@ func (s *Store) NewCursor(clusterVersion ids.ClusterVersion) *Cursor {
 		firstSnapshotFormat, s.hashes.First, s.hashes.Last, uint64(s.index), uint64(s.version), uint64(s.evictionPoint), uint64(s.jumpVersion),
 	}
 	if clusterVersion >= ids.ClusterVersion3 {
+		cursor.history = historyCursor{version: s.version, unreadLogCount: eventLogCount}
 		fields[0] = snapshotFormat
 		fields = append(fields, uint64(s.retentionFloor))
 	}
@@ -109,7 +115,7 @@ func (c *Cursor) Close() {
 	*c = Cursor{version: c.version, err: c.err}
 }
 
-// Next returns the next chunk, which overwrites buffer. A chunk exceeds maxBytes by at most one record or outcome,
+// Next returns the next chunk, which overwrites buffer. A chunk exceeds maxBytes by at most one item,
 // and may be empty. Its work is proportional to maxBytes. The cursor must not be closed; the last chunk closes it.
 func (c *Cursor) Next(buffer []byte, maxBytes int, now time.Duration) (chunk []byte, isLast bool) {
 	if c.IsClosed() {
@@ -119,6 +125,7 @@ func (c *Cursor) Next(buffer []byte, maxBytes int, now time.Duration) (chunk []b
 	for c.saved.items.Len() > 0 && len(chunk) < maxBytes {
 		chunk = append(chunk, c.saved.pop()...)
 	}
+	chunk = c.history.appendItems(chunk, &c.store.history, maxBytes)
 	outcomes := &c.store.outcomes
 	index, end := outcomes.outcomes.countThrough(c.outcomePosition), outcomes.outcomes.countThrough(c.version)
 	for ; index < end && len(chunk) < maxBytes; index++ {

@@ -86,7 +86,7 @@ func TestLeaseHistoryAndAgeOnEveryKindOfCopy(t *testing.T) {
 		child = sibling
 	}
 	requireHistory("history after a split", child, complete)
-	requireHistory("history after a snapshot", copyStore(t, o.store, o.now, allHashes, true), current+"has_more true")
+	requireHistory("history after a snapshot", copyStore(t, o.store, o.now, allHashes, true), complete)
 }
 
 func TestLeaseHistoryIsBoundedAndReportsItsLoss(t *testing.T) {

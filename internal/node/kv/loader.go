@@ -50,7 +50,7 @@ func (l *Loader) Add(chunk []byte, now time.Duration) error {
 	return l.err
 }
 
-// Finish returns the store, or an error if the snapshot is incomplete. The store's watch history is empty.
+// Finish returns the store, or an error if the snapshot is incomplete.
 func (l *Loader) Finish() (*Store, error) {
 	if l.err != nil {
 		return nil, l.err
@@ -59,7 +59,6 @@ func (l *Loader) Finish() (*Store, error) {
 		return nil, fmt.Errorf("snapshot ends after %d records, without its trailer", l.store.table.Len())
 	}
 	store := l.store
-	store.history.reset(store.version)
 	l.Close()
 	return store, nil
 }
@@ -80,6 +79,8 @@ func (l *Loader) addItem(kind itemKind, reader *codec.Reader, now time.Duration)
 		return l.addRecord(reader, 0, now)
 	case itemDatedRecord:
 		return l.addRecord(reader, records.StartTime(reader.ReadUvarint()), now)
+	case itemHistoryFloor, itemEvent:
+		return l.addHistoryItem(kind, reader)
 	case itemTrailer:
 		l.hasTrailer = true
 		if expected, actual := reader.ReadUint64(), l.store.getContentHash()+l.skippedHash; actual != expected {
@@ -113,6 +114,7 @@ func (l *Loader) addHeader(reader *codec.Reader) error {
 	if format > firstSnapshotFormat {
 		l.store.retentionFloor = ids.Version(reader.ReadUvarint())
 	}
+	l.store.history.reset(l.store.version)
 	l.hasHeader = true
 	return nil
 }

@@ -69,13 +69,14 @@ func TestLargeValuesReachAPromptWatcherAndThenLeaveTheHistory(t *testing.T) {
 	requireEqual(t, "history bytes", owner.store.history.changes.totalBytes, 0)
 }
 
-func TestCursorSurvivesSplitButNotASnapshot(t *testing.T) {
+func TestCursorSurvivesASplitAndASnapshot(t *testing.T) {
 	const keyCount = 20
 	owner := newTestOwner(t)
 	for index := range keyCount {
 		owner.put(fmt.Sprint(index), "")
 	}
-	takeOver(t, copyStore(t, owner.store, 0, allHashes, true), 0).call(newPrefixWatch("", keyCount-1), statusHistoryLost)
+	loaded := takeOver(t, copyStore(t, owner.store, 0, allHashes, true), 0)
+	requireEqual(t, "event count after a snapshot", len(loaded.call(newPrefixWatch("", 0), statusOK).Events), keyCount)
 	owner.resign()
 	left, right := owner.store.Split(childRanges[0], childRanges[1])
 	for _, child := range []*Store{left, right} {

@@ -3,16 +3,13 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/clientcore"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestWatchResumesAfterAMoveToANodeWithoutACopy(t *testing.T) {
-	issue := xfail.Mark(t)
 	runWithTwoSeeds(t, func(s *simulation) {
 		c := &s.config
 		c.partitionCount, c.nodeCount, c.rackCount, c.workerCount, c.nodeTuning.HistoryBytes = 1, 4, 4, 0, 1<<20
@@ -33,11 +30,7 @@ func TestWatchResumesAfterAMoveToANodeWithoutACopy(t *testing.T) {
 
 		resumed := startWatch(cursor)
 		events, err := resumed.Take()
-		if errors.Is(err, clientcore.ErrHistoryLost) {
-			issue.Errorf("the watch ended with %v, expected the one write since its cursor", err)
-		} else {
-			s.require(err == nil && len(events) == 1, "the watch has the events %v and the error %v, expected one event", events, err)
-		}
+		s.require(err == nil && len(events) == 1, "the watch has the events %v and the error %v, expected one event", events, err)
 		watching.run(func() { resumed.Cancel(errCancelled) })
 	})
 }

@@ -1,0 +1,91 @@
+package kv
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/node/kv/records"
+	"github.com/epochkv/epochkv/internal/routing"
+)
+
+// formatEvents returns the events of log in (after, through] whose keys are in hashes.
+func formatEvents(log *eventLog, after, through ids.Version, hashes routing.Range) (events []string) {
+	for reader := log.readAfter(after); reader.hasEvent() && reader.event.version <= through; reader.advance() {
+		if hashes.Contains(routing.HashKey(records.DecodeKey(reader.event.encoded).Name)) {
+			events = append(events, fmt.Sprint(reader.event))
+		}
+	}
+	return events
+}
+
+// writeEachEventType adds events to all three logs.
+func (o *testOwner) writeEachEventType(random *rand.Rand) {
+	key, value := fmt.Sprint(random.IntN(50)), strings.Repeat("v", []int{0, 100, 2 * historyBlockBytes}[random.IntN(3)])
+	o.put(key, value)
+	lease := []byte("lease" + key)
+	token := o.call(&api.Request{Operation: api.Operation_OPERATION_LEASE_ACQUIRE, Key: lease, Holder: lease, TtlMs: 60_000}, statusOK).Token
+	o.call(&api.Request{Operation: api.Operation_OPERATION_LEASE_RENEW, Key: lease, Token: token}, statusOK)
+	o.call(&api.Request{Operation: api.Operation_OPERATION_LEASE_RELEASE, Key: lease, Token: token}, statusOK)
+	o.now += time.Second
+}
+
+func TestSnapshotHasEveryEventThatItsSourceKeeps(t *testing.T) {
+	for seed := range uint64(200) {
+		random, owner := rand.New(rand.NewPCG(seed, 0)), newTestOwner(t)
+		owner.store.SetHistoryLimit([]int{20 << 10, 100 << 10, 8 << 20}[random.IntN(3)])
+		for range random.IntN(100) {
+			owner.writeEachEventType(random)
+		}
+		hashes, chunkBytes := []routing.Range{allHashes, childRanges[0]}[random.IntN(2)], 1+random.IntN(4000)
+		cursor, loader := owner.store.NewCursor(ids.MaxClusterVersion), NewLoader(hashes, true)
+		for !cursor.IsClosed() {
+			chunk, _ := cursor.Next(nil, chunkBytes, owner.now)
+			requireNoError(t, loader.Add(chunk, 0))
+			for range random.IntN(3) {
+				owner.writeEachEventType(random)
+			}
+		}
+		loaded, err := loader.Finish()
+		requireNoError(t, err)
+
+		reference := New(allHashes)
+		reference.SetHistoryLimit(1 << 30)
+		owner.applyThrough(reference, loaded.AppliedIndex())
+		for index, log := range loaded.history.getLogs() {
+			if sourceFloor := owner.store.history.getLogs()[index].floor; log.floor > sourceFloor {
+				t.Fatalf("seed %d, log %d: floor %d, expected at most the source's %d", seed, index, log.floor, sourceFloor)
+			}
+			actual := formatEvents(log, log.floor, noCursor, allHashes)
+			if expected := formatEvents(reference.history.getLogs()[index], log.floor, loaded.version, hashes); !slices.Equal(actual, expected) {
+				t.Fatalf("seed %d, log %d: the %d events above %d differ from the expected %d", seed, index, len(actual), log.floor, len(expected))
+			}
+		}
+	}
+}
+
+func TestSnapshotHasNoHistoryBelowClusterVersion3(t *testing.T) {
+	owner, loader := newSampleOwner(t), NewLoader(allHashes, true)
+	chunk, _ := owner.store.NewCursor(ids.ClusterVersion2).Next(nil, 1<<20, owner.now)
+	requireNoError(t, loader.Add(chunk, 0))
+	loaded, err := loader.Finish()
+	requireNoError(t, err)
+	requireEqual(t, "floor", loaded.history.getFloor(true), loaded.version)
+}
+
+func TestSnapshotOmitsEventsBeyondTheHistoryLimit(t *testing.T) {
+	const limitBytes = 100 << 10
+	owner := newTestOwner(t)
+	owner.store.SetHistoryLimit(limitBytes)
+	for range 100 {
+		owner.put("key", strings.Repeat("v", 10<<10))
+	}
+	history := &copyStore(t, owner.store, owner.now, allHashes, true).history
+	requireEqual(t, "event count", len(formatEvents(&history.changes, 0, noCursor, allHashes)), 9)
+	requireEqual(t, "floor", history.getFloor(true), owner.store.version-9)
+}
