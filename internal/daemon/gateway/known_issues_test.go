@@ -1,6 +1,10 @@
 package gateway_test
 
 import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -71,5 +75,35 @@ func TestPipelineSurvivesADefaultNginx(t *testing.T) {
 	issue := xfail.Mark(t)
 	if err := sendPipelinedMegabytes(t, startNginx(t, e, "")); err != nil {
 		issue.Errorf("the stream has ended with %v", err)
+	}
+}
+
+func TestWriteThatAProxyDelaysDoesNotOverwriteALaterOne(t *testing.T) {
+	issue := xfail.Mark(t)
+	_, e := startCluster(t)
+	received := make(chan *http.Request, 1)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	proxy := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body) // The node rejects a truncated body.
+		delayed := httptest.NewRequest(request.Method, request.URL.RequestURI(), bytes.NewReader(body))
+		received <- delayed
+		cancel() // The caller gives up, but the proxy keeps the request.
+		<-request.Context().Done()
+	}))
+	defer proxy.Close()
+	body := `{"key": "a", "value": "` + base64.StdEncoding.EncodeToString([]byte("earlier")) + `"}`
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, proxy.URL+"/v1/put", strings.NewReader(body))
+	check(t, err)
+	if response, err := http.DefaultClient.Do(request); err == nil {
+		response.Body.Close()
+		t.Fatalf("the delayed write has status %d, expected its cancellation", response.StatusCode)
+	}
+
+	e.expect(200, "", "PUT", "/v1/kv/a", "later")
+	delayed := <-received
+	e.open(delayed.Method, delayed.RequestURI, delayed.Body, "Via", "1.1 proxy").Body.Close()
+	if value := e.expect(200, "", "GET", "/v1/kv/a", "").body; value != "later" {
+		issue.Errorf("the value is %q, expected that of the later write", value)
 	}
 }
