@@ -24,3 +24,7 @@ if the source drops one first, the snapshot gets the source's new floor. A loade
 ## Cost
 
 A node's snapshots grow by its history, about 40 MiB in all. Deleted values stay in them while they are in the history.
+
+## What failed
+
+The first design relied on a new copy following the log before it owns. That serves only cursors from after its snapshot.

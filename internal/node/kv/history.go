@@ -217,6 +217,7 @@ func (h *history) trim(now time.Duration, readyCursor ids.Version) {
 	renewalBytes := h.budgetBytes / renewalBudgetDivisor
 	h.renewals.trim(renewalBytes, now, readyCursor)
 	h.changes.trim(h.budgetBytes-renewalBytes, now, readyCursor)
+	h.endedLeases.trim(h.budgetBytes/endedLeaseBudgetDivisor, records.NoDeadline, noCursor)
 }
 
 // pin keeps the present events too, because a poll that is sent again has the cursor with which it began to wait.

@@ -89,3 +89,14 @@ func TestSnapshotOmitsEventsBeyondTheHistoryLimit(t *testing.T) {
 	requireEqual(t, "event count", len(formatEvents(&history.changes, 0, noCursor, allHashes)), 9)
 	requireEqual(t, "floor", history.getFloor(true), owner.store.version-9)
 }
+
+func TestIdleLoadedStoreTrimsEachLogToItsOwnLimit(t *testing.T) {
+	random, owner := rand.New(rand.NewPCG(1, 0)), newTestOwner(t)
+	for range 100 {
+		owner.writeEachEventType(random)
+	}
+	loaded := copyStore(t, owner.store, owner.now, allHashes, true)
+	loaded.SetHistoryLimit(0)
+	loaded.TrimHistory(owner.now)
+	requireEqual(t, "history bytes", loaded.HistoryBytes(), 0)
+}

@@ -21,7 +21,6 @@ func (s *Store) addEndedLease(event api.EventType, removal []byte, startTime rec
 	s.encoded = binary.AppendUvarint(append(s.encoded[:0], removal...), uint64(startTime))
 	s.encoded = binary.AppendUvarint(s.encoded, uint64(s.entryTimeMs))
 	s.history.endedLeases.add(storedEvent{version: s.version, kind: event, encoded: s.encoded}, 0)
-	s.history.endedLeases.trim(s.history.budgetBytes/endedLeaseBudgetDivisor, records.NoDeadline, noCursor)
 }
 
 // addEvent adds an event with a stored type to the results.
