@@ -77,12 +77,22 @@ func (r *run) checkHistory() {
 	}
 	r.load.stop()
 	r.checkWaits()
-	operations := r.recorder.listOperations()
+	r.checkedOperations = r.recorder.listOperations()
 	for _, w := range r.load.watchers {
-		operations = append(operations, w.listOperations()...)
+		r.checkedOperations = append(r.checkedOperations, w.listOperations()...)
 	}
-	check := history.Check(operations, history.Options{})
+	check := history.Check(r.checkedOperations, history.Options{})
 	r.addCheck(&check, r.recorder.listIntervals())
+}
+
+// saveHistory writes the operations that checkHistory has checked to path, for "epochkv check".
+func (r *run) saveHistory(path string) error {
+	writer, err := history.Create(path)
+	if err != nil {
+		return err
+	}
+	writer.Append(r.checkedOperations...)
+	return writer.Close()
 }
 
 func (r *run) addCheck(check *history.Report, intervals []report.Interval) {

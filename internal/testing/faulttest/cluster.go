@@ -230,7 +230,7 @@ func (r *run) setDiskFaults(id string, faults faultfs.Faults) time.Duration {
 	return now
 }
 
-// saveLogs copies the servers' logs out of the cluster's temporary directory.
+// saveLogs copies the servers' logs out of the cluster's temporary directory, and adds the history.
 func (r *run) saveLogs() {
 	directory, err := os.MkdirTemp("", "epochkv-verify-"+r.result.Scenario+"-")
 	r.result.LogDirectory = directory
@@ -238,6 +238,9 @@ func (r *run) saveLogs() {
 		if content, readErr := os.ReadFile(process.LogFile); err == nil && readErr == nil {
 			err = os.WriteFile(filepath.Join(directory, filepath.Base(process.LogFile)), content, 0o600)
 		}
+	}
+	if err == nil && len(r.checkedOperations) > 0 {
+		err = r.saveHistory(filepath.Join(directory, "run.history"))
 	}
 	r.expect(err == nil, "saving the logs: %v", err)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/testing/faulttest/faultnet"
 	"github.com/epochkv/epochkv/internal/testing/faulttest/report"
+	"github.com/epochkv/epochkv/internal/testing/history"
 	"github.com/epochkv/epochkv/internal/testing/localcluster"
 )
 
@@ -47,6 +48,8 @@ type run struct {
 	fleet *fleet
 	// probe sends the scenario's own requests.
 	probe *caller
+	// checkedOperations is the history of load, once checkHistory has run.
+	checkedOperations []history.Operation
 
 	// mutex guards the remaining fields.
 	mutex     sync.Mutex
