@@ -45,6 +45,8 @@ const (
 	QueueFiles
 	// QueueLogReads reads the write-ahead log for lagging peers.
 	QueueLogReads
+	// QueueSplits divides the records of split partitions.
+	QueueSplits
 	// QueueTransfers is the first of TransferQueueCount queues that load and write the snapshots from peers.
 	QueueTransfers
 	// QueueCount is the number of queues.

@@ -44,7 +44,7 @@ func (a *applier) applyEntries(store *kv.Store, log *replication.Log, prefetched
 // collects a batch, whose cache misses overlap.
 func (p *partition) isApplyDue() bool {
 	applied, committed := p.store.AppliedIndex(), p.copy.CommitIndex()
-	return committed > applied && (p.serving != nil || p.needsApply || committed-applied >= maxUnappliedCount ||
+	return committed > applied && !p.store.IsSplitting() && (p.serving != nil || p.needsApply || committed-applied >= maxUnappliedCount ||
 		p.copy.Log().CountBytes(applied, committed) >= maxUnappliedBytes)
 }
 
@@ -97,7 +97,7 @@ func (p *partition) isHashDue() bool {
 // expectStateHash compares the owner's hash with this copy's, once it has applied index.
 func (p *partition) expectStateHash(index ids.LogIndex, hash uint64) {
 	p.expectedHashEpoch, p.expectedHashIndex, p.expectedHash = p.copy.Log().Last().Epoch, index, hash
-	if index == p.store.AppliedIndex() {
+	if index == p.store.AppliedIndex() && !p.store.IsSplitting() {
 		p.compareStateHash()
 	}
 }

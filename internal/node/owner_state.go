@@ -41,6 +41,14 @@ type ownerState struct {
 	visitReady func(kv.CallRef, *api.Response, ids.LogIndex)
 }
 
+func (p *partition) startServingIfDue() (hasStarted bool) {
+	if p.serving != nil || !p.copy.IsServing() || p.store.IsSplitting() {
+		return false
+	}
+	p.startServing()
+	return true
+}
+
 func (p *partition) startServing() {
 	now := p.shard.host.Now()
 	p.applyCommitted(now)

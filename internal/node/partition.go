@@ -108,8 +108,7 @@ func (p *partition) flush(now time.Duration) {
 }
 
 func (p *partition) tick(now time.Duration) {
-	if p.serving == nil && p.copy.IsServing() {
-		p.startServing()
+	if p.startServingIfDue() {
 		p.set.releaseHeld(now, true)
 	}
 	if p.replicaReads != nil {

@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 
+	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/replication"
 	"github.com/epochkv/epochkv/internal/routing"
@@ -27,9 +28,7 @@ func (s *partitionSet) reconcile(info *wire.PartitionInfo) {
 	if p.copy.MustDelete(info) {
 		p.deleteCopy()
 	}
-	if p.copy.IsServing() && p.serving == nil {
-		p.startServing()
-	}
+	p.startServingIfDue()
 	p.markDirty()
 }
 
@@ -103,7 +102,7 @@ func (p *partition) fork() {
 
 	childIDs := p.id.Children()
 	children := []*partition{s.newPartition(childIDs[0]), s.newPartition(childIDs[1])}
-	children[0].store, children[1].store = p.store.Split(children[0].hashes, children[1].hashes)
+	p.splitStore(children[0], children[1])
 	for _, child := range children {
 		child.copy = p.copy.Fork(child.id, child, child.stopServing)
 		child.files, child.clock, child.hasRestoredPromise = p.files, p.clock, p.hasRestoredPromise
@@ -114,6 +113,29 @@ func (p *partition) fork() {
 	}
 	p.shard.writeStates(children...)
 	s.counters.Forks++
+}
+
+// splitStore leaves the records of a large store to a job, because moving them would delay heartbeats.
+// Until the job ends, the children replicate entries, but apply none, serve no request and start no snapshot.
+func (p *partition) splitStore(left, right *partition) {
+	const maxChunkCount = 4
+	s := p.set
+	if p.store.LiveBytes() <= int64(maxChunkCount*s.tuning.ChunkBytes) && !p.store.IsSplitting() {
+		left.store, right.store = p.store.Split(left.hashes, right.hashes)
+		return
+	}
+	var moveRecords func()
+	left.store, right.store, moveRecords = p.store.BeginSplit(left.hashes, right.hashes)
+	s.host.SubmitJob(host.QueueSplits, func() error { moveRecords(); return nil }, func(error) {
+		for _, child := range []*partition{left, right} {
+			if !child.isRetired {
+				child.store.FinishSplit()
+				child.startServingIfDue()
+				child.markDirty()
+			}
+		}
+		s.releaseHeld(s.host.Now(), true)
+	})
 }
 
 func (p *partition) deleteCopy() {

@@ -33,7 +33,9 @@ func (s *partitionSet) tickScrubber(now time.Duration) {
 				r.partition, r.cursor, r.buffer = nil, nil, nil
 				return
 			}
-			r.partition = s.partitionList[r.nextIndex]
+			if r.partition = s.partitionList[r.nextIndex]; r.partition.store.IsSplitting() {
+				return
+			}
 			r.cursor, r.nextIndex = r.partition.store.NewScrubCursor(), r.nextIndex+1
 		}
 		r.buffer, _ = r.cursor.Next(r.buffer, stepBytes, 0)

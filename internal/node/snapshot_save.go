@@ -43,7 +43,9 @@ type snapshotSave struct {
 func (s *partitionSet) unpinOffset(now time.Duration, offset wal.Offset) {
 	if s.snapshots.save == nil && now-s.snapshots.saveFailedAt >= housekeepingInterval {
 		index := slices.IndexFunc(s.partitionList, func(p *partition) bool { return p.files.pinnedOffset == offset })
-		s.partitionList[index].startSave()
+		if p := s.partitionList[index]; !p.store.IsSplitting() {
+			p.startSave()
+		}
 	}
 }
 

@@ -133,7 +133,7 @@ func (s *partitionSet) startSends() {
 		index := (firstIndex + step) % len(s.partitionList)
 		p := s.partitionList[index]
 		receiver, isMember := p.copy.FindSnapshotReceiver(isEligible)
-		if receiver == 0 {
+		if receiver == 0 || p.store.IsSplitting() {
 			continue
 		}
 		sendCount := t.countSends(func(*snapshotSend) bool { return true })

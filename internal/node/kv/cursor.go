@@ -75,6 +75,7 @@ type Cursor struct {
 // NewCursor starts a snapshot of the state at AppliedIndex, in a format that clusterVersion permits.
 // Several cursors can be open at once.
 func (s *Store) NewCursor(clusterVersion ids.ClusterVersion) *Cursor {
+	s.FinishSplit()
 	cursor := &Cursor{store: s, version: s.version, contentHash: s.getContentHash()}
 	fields := []uint64{
 		firstSnapshotFormat, s.hashes.First, s.hashes.Last, uint64(s.index), uint64(s.version), uint64(s.evictionPoint), uint64(s.jumpVersion),

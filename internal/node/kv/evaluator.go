@@ -75,6 +75,7 @@ type Evaluator struct {
 // NewEvaluator returns the evaluator for an epoch that starts to serve. The store must have applied the whole log,
 // and until Close every entry must come from the evaluator.
 func (s *Store) NewEvaluator(now time.Duration) *Evaluator {
+	s.FinishSplit()
 	if s.evaluator != nil {
 		panic(fmt.Sprintf("store for range %x already has an evaluator", s.hashes))
 	}

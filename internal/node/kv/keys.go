@@ -10,6 +10,7 @@ import (
 // Get overwrites response with the answer to a GET of key from the applied entries, without call_id and epoch.
 // The response is valid until the next Apply.
 func (s *Store) Get(key []byte, isKeysOnly bool, response *api.Response) {
+	s.FinishSplit()
 	var record records.Record
 	if _, encoded := s.table.Find(records.Key{Name: key}); encoded != nil {
 		record.MustDecode(encoded)

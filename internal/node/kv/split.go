@@ -2,6 +2,7 @@ package kv
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 	"github.com/epochkv/epochkv/internal/routing"
@@ -13,6 +14,15 @@ const splitSampleCount = 32
 // Split closes the store, and returns the stores for two ranges that divide its own.
 // They keep its lease deadlines, outcomes, watch history and version, and each has half its history budget.
 func (s *Store) Split(left, right routing.Range) (*Store, *Store) {
+	first, second, _ := s.BeginSplit(left, right)
+	first.FinishSplit()
+	second.FinishSplit()
+	return first, second
+}
+
+// BeginSplit is Split, but leaves the records to moveRecords, which may run concurrently with the stores' methods.
+// Until FinishSplit, the sizes of a store are estimates. A method that needs the records calls FinishSplit itself.
+func (s *Store) BeginSplit(left, right routing.Range) (first, second *Store, moveRecords func()) {
 	if left.First != s.hashes.First || left.Last+1 != right.First || right.Last != s.hashes.Last {
 		panic(fmt.Sprintf("ranges %x and %x do not divide range %x", left, right, s.hashes))
 	}
@@ -22,20 +32,12 @@ func (s *Store) Split(left, right routing.Range) (*Store, *Store) {
 		}
 		return 1
 	}
-	first, second := &Store{hashes: left}, &Store{hashes: right}
-	tables := s.table.Split(func(encoded []byte) int {
-		childIndex := chooseChild(routing.HashKey(records.DecodeKey(encoded).Name))
-		if childIndex == 0 {
-			first.totals.include(encoded, 1)
-		}
-		return childIndex
-	})
-	second.totals = recordTotals{
-		hash: s.totals.hash - first.totals.hash, bytes: s.totals.bytes - first.totals.bytes, userCount: s.totals.userCount - first.totals.userCount,
-		keyedOutcomeBytes: s.totals.keyedOutcomeBytes - first.totals.keyedOutcomeBytes,
-	}
+	first, second = &Store{hashes: left}, &Store{hashes: right}
+	getParts := s.prepareRecordSplit(chooseChild)
 	for childIndex, child := range [2]*Store{first, second} {
-		child.progress, child.table = s.progress, tables[childIndex]
+		child.progress, child.table = s.progress, records.NewTable()
+		child.totals = recordTotals{bytes: s.totals.bytes / 2, userCount: s.totals.userCount / 2, keyedOutcomeBytes: s.totals.keyedOutcomeBytes / 2}
+		child.split = unfinishedSplit{func() recordPart { return getParts()[childIndex] }, s.RecordMemoryBytes() / 2}
 		child.history.budgetBytes = s.history.budgetBytes / 2
 	}
 	s.outcomes.split([2]*outcomeTable{&first.outcomes, &second.outcomes}, chooseChild)
@@ -43,7 +45,55 @@ func (s *Store) Split(left, right routing.Range) (*Store, *Store) {
 	s.history.renewals.split([2]*eventLog{&first.history.renewals, &second.history.renewals}, chooseChild)
 	s.history.endedLeases.split([2]*eventLog{&first.history.endedLeases, &second.history.endedLeases}, chooseChild)
 	s.Close()
-	return first, second
+	return first, second, func() { getParts() }
+}
+
+// recordPart holds the records of one store.
+type recordPart struct {
+	table  *records.Table
+	totals recordTotals
+}
+
+// unfinishedSplit is zero except between BeginSplit and FinishSplit.
+type unfinishedSplit struct {
+	// getPart moves the records, or waits for the call that does. It is safe for concurrent use.
+	getPart     func() recordPart
+	memoryBytes int64
+}
+
+// prepareRecordSplit returns a function that divides the store's records at its first call, and does not refer to the store.
+func (s *Store) prepareRecordSplit(chooseChild func(routingHash uint64) int) func() [2]recordPart {
+	parent, getParent := recordPart{s.table, s.totals}, s.split.getPart
+	return sync.OnceValue(func() [2]recordPart {
+		if getParent != nil {
+			parent = getParent()
+		}
+		var first recordTotals
+		tables := parent.table.Split(func(encoded []byte) int {
+			childIndex := chooseChild(routing.HashKey(records.DecodeKey(encoded).Name))
+			if childIndex == 0 {
+				first.include(encoded, 1)
+			}
+			return childIndex
+		})
+		all := parent.totals
+		second := recordTotals{
+			hash: all.hash - first.hash, bytes: all.bytes - first.bytes, userCount: all.userCount - first.userCount,
+			keyedOutcomeBytes: all.keyedOutcomeBytes - first.keyedOutcomeBytes,
+		}
+		return [2]recordPart{{tables[0], first}, {tables[1], second}}
+	})
+}
+
+// IsSplitting reports whether the store is between BeginSplit and FinishSplit.
+func (s *Store) IsSplitting() bool { return s.split.getPart != nil }
+
+// FinishSplit gives a store for which IsSplitting holds its records. It blocks until they have been moved.
+func (s *Store) FinishSplit() {
+	if s.IsSplitting() {
+		part := s.split.getPart()
+		s.table, s.totals, s.split = part.table, part.totals, unfinishedSplit{}
+	}
 }
 
 // AssessSplit reports whether a split would divide the data, and whether it would divide the requests too. It would not

@@ -71,6 +71,7 @@ type Store struct {
 	hashes      routing.Range
 	table       *records.Table
 	totals      recordTotals
+	split       unfinishedSplit
 	outcomes    outcomeTable
 	history     history
 	cursors     []*Cursor
@@ -99,6 +100,7 @@ func (s *Store) CommitVersion() ids.Version { return s.version }
 
 // StateHash returns a hash of the replicated state. It is equal on all copies of a partition at equal indexes.
 func (s *Store) StateHash() uint64 {
+	s.FinishSplit()
 	return s.getContentHash() + uint64(s.index) + bits.RotateLeft64(uint64(s.version), 21) +
 		bits.RotateLeft64(uint64(s.evictionPoint), 42)
 }
@@ -112,7 +114,7 @@ func (s *Store) LiveBytes() int64 { return s.totals.bytes }
 func (s *Store) RecordCount() int { return s.totals.userCount }
 
 // RecordMemoryBytes returns the part of MemoryBytes that grows with the data: the records and their indexes.
-func (s *Store) RecordMemoryBytes() int64 { return int64(s.table.MemoryBytes()) }
+func (s *Store) RecordMemoryBytes() int64 { return int64(s.table.MemoryBytes()) + s.split.memoryBytes }
 
 // KeyedOutcomeBytes estimates the part of RecordMemoryBytes that holds the outcomes of writes with idempotency keys.
 func (s *Store) KeyedOutcomeBytes() int64 { return s.totals.keyedOutcomeBytes }
@@ -125,7 +127,7 @@ func (s *Store) ReleaseSparePages() { s.table.ReleaseSparePages() }
 
 // MemoryBytes returns the memory held by records, indexes, outcomes and history.
 func (s *Store) MemoryBytes() int64 {
-	return int64(s.table.MemoryBytes() + s.outcomes.getMemoryBytes() + s.history.getMemoryBytes())
+	return s.RecordMemoryBytes() + int64(s.outcomes.getMemoryBytes()+s.history.getMemoryBytes())
 }
 
 // SetHistoryLimit sets the memory for watch history. The next Apply drops any excess.
@@ -145,6 +147,7 @@ func (s *Store) Close() {
 // Apply applies the committed entry that follows AppliedIndex, and skips its effects outside the store's range.
 // An empty entry has no effect. After an error, the state is unchanged. Apply does not retain entry.
 func (s *Store) Apply(index ids.LogIndex, entry []byte, now time.Duration) error {
+	s.FinishSplit()
 	if index != s.index+1 {
 		return fmt.Errorf("entry %d does not follow applied index %d", index, s.index)
 	}

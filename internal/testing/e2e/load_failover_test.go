@@ -12,13 +12,11 @@ import (
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/testing/localcluster"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestSplitOfManyRecordsCausesNoFailover(t *testing.T) {
 	skipUnlessHeavy(t)
 	const batchCount, batchLength = 450, 10_000
-	issue := xfail.MarkIntermittent(t)
 	layout := localcluster.Layout{ControllerCount: 1, NodeCount: 4, RackCount: 4, PartitionCount: 2}
 	c := startClusterWithFlags(t, localcluster.Config{Layout: layout}, localcluster.RoleController, "--busy-request-rate=1e9")
 	c.ctx = t.Context() // On few cores, the puts take longer than testTimeout.
@@ -36,7 +34,7 @@ func TestSplitOfManyRecordsCausesNoFailover(t *testing.T) {
 	c.runUntilAccepted("partition", "split", fmt.Sprint(c.listPartitions()[0].Partition))
 	<-time.After(2 * time.Second)
 	if count := c.countFailovers() - earlierCount; count > 0 {
-		issue.Errorf("a split on an idle cluster caused %d failovers, expected none", count)
+		t.Errorf("a split on an idle cluster caused %d failovers, expected none", count)
 	}
 }
 
