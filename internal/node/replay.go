@@ -15,6 +15,9 @@ type entriesRecord struct {
 	entries wire.Append
 }
 
+// maxDecodedRecordCount bounds the entriesRecords in memory, which for small entries are larger than their segment.
+const maxDecodedRecordCount = 32 << 10
+
 // loaderIndex finds the loaders that a record concerns.
 type loaderIndex struct {
 	loaders []*copyLoader
@@ -65,7 +68,7 @@ func (s *partitionSet) replayLog(loaders []*copyLoader, recovery *wal.Recovery) 
 	}
 	current := newLoaderIndex(loaders)
 	var decoded []entriesRecord
-	err := recovery.Replay(firstOffset, func(records []wal.Record) error {
+	replayBatch := func(records []wal.Record) error {
 		decoded = slices.Grow(decoded[:0], len(records))[:len(records)]
 		clear(decoded)
 		for index, encoded := range records {
@@ -85,6 +88,14 @@ func (s *partitionSet) replayLog(loaders []*copyLoader, recovery *wal.Recovery) 
 			}
 		}
 		return s.runLoaders(current.loaders, (*copyLoader).replayRecords)
+	}
+	err := recovery.Replay(firstOffset, func(records []wal.Record) error {
+		for batch := range slices.Chunk(records, maxDecodedRecordCount) {
+			if err := replayBatch(batch); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	return current.loaders, err
 }

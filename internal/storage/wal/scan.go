@@ -11,7 +11,7 @@ import (
 )
 
 // readerCount is the number of segments that are read at once, and so in memory. Direct reads have no readahead.
-const readerCount = 3
+const readerCount = 2
 
 // segmentScan is the valid prefix of one segment file.
 type segmentScan struct {
