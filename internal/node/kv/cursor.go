@@ -158,7 +158,7 @@ func (c *Cursor) appendRecords(chunk []byte, maxBytes int, now time.Duration) []
 	// skippedRecordCost counts toward maxBytes for each record that is newer than the snapshot.
 	const skippedRecordCost = 64
 	for slot := range c.store.table.Ascend(c.recordPosition) {
-		encoded := c.store.table.Get(slot)
+		encoded := c.store.table.GetUnverified(slot)
 		if len(chunk) >= maxBytes {
 			key := records.DecodeKey(encoded)
 			key.Name = append(c.recordPosition.Name[:0], key.Name...)

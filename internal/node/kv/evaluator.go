@@ -269,6 +269,7 @@ func (e *Evaluator) remove(key records.Key) {
 
 // stage gives record the next version, adds it to the tail, and returns its encoding.
 func (e *Evaluator) stage(record *records.Record) []byte {
+	e.store.table.VerifyValue(record) // The write may keep the stored value.
 	record.Version = e.getNextVersion()
 	return e.pending.add(record, record.Version)
 }

@@ -65,6 +65,7 @@ func (e *Evaluator) loadKeyedOutcome(request *api.Request, key records.Key, resp
 	if !stored.exists() {
 		return e.loadRecentRenewal(validation.GetRoutedKey(request), key.Number, response)
 	}
+	e.store.table.VerifyValue(&stored.Record)
 	unmarshalResponse(stored.Value, response)
 	return stored.Token, true
 }

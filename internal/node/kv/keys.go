@@ -16,20 +16,20 @@ func (s *Store) Get(key []byte, isKeysOnly bool, response *api.Response) {
 		record.MustDecode(encoded)
 	}
 	*response = api.Response{CommitVersion: uint64(s.version)}
-	answerGet(&record, isKeysOnly, response)
+	s.answerGet(&record, isKeysOnly, response)
 }
 
 func (e *Evaluator) get(request *api.Request, response *api.Response) {
 	var current tailRecord
 	e.lookUp(records.Key{Name: request.Key}, &current)
-	answerGet(&current.Record, request.KeysOnly, response)
+	e.store.answerGet(&current.Record, request.KeysOnly, response)
 	if request.WithLeaseTimes && current.isLease() {
 		response.LeaseTimes = e.getLeaseTimes(&current, e.readWallTime())
 	}
 }
 
 // answerGet adds record, whose Version is 0 if the key is absent, to response.
-func answerGet(record *records.Record, isKeysOnly bool, response *api.Response) {
+func (s *Store) answerGet(record *records.Record, isKeysOnly bool, response *api.Response) {
 	if record.Version == 0 {
 		response.Status = api.Status_STATUS_NOT_FOUND
 		return
@@ -37,6 +37,7 @@ func answerGet(record *records.Record, isKeysOnly bool, response *api.Response) 
 	response.Version, response.Token = uint64(record.Version), record.Token
 	response.Holder, response.TtlMs = record.Holder, record.TTLMs
 	if !isKeysOnly {
+		s.table.VerifyValue(record)
 		response.Value = record.Value
 	}
 }

@@ -87,6 +87,7 @@ func (e *Evaluator) restartTTL(lease *records.Record) {
 		return
 	}
 	e.entry = codec.AppendBytes(append(e.entry, byte(effectRestartTTL)), lease.Key.Name)
+	e.store.table.VerifyValue(lease)
 	e.pending.add(lease, e.getNextVersion()) // A pending record does not expire.
 }
 

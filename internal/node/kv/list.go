@@ -81,6 +81,7 @@ func (e *Evaluator) addListResult(read *query, record *tailRecord, nowMs int64) 
 		record.Value = nil
 	}
 	result := e.results.records.take()
+	e.store.table.VerifyValue(&record.Record)
 	setResult(result, &record.Record)
 	result.LeaseTimes = times
 	return getRecordBytes(&record.Record)

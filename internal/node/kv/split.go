@@ -101,7 +101,7 @@ func (s *Store) FinishSplit() {
 func (s *Store) AssessSplit() (dividesData, dividesRequests bool) {
 	samples := make([]loadSample, 0, splitSampleCount)
 	for slot := range s.table.Sample(splitSampleCount) {
-		encoded := s.table.Get(slot)
+		encoded := s.table.GetUnverified(slot)
 		samples = append(samples, loadSample{routing.HashKey(records.DecodeKey(encoded).Name), len(encoded)})
 	}
 	if len(samples) == 0 || s.hasDominantData(samples) {

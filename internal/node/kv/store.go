@@ -265,6 +265,7 @@ func (s *Store) applyWrite(write *effect, now time.Duration) {
 func (s *Store) restoreValue(withoutValue, old []byte) []byte {
 	var oldRecord records.Record
 	oldRecord.MustDecode(old)
+	s.table.VerifyValue(&oldRecord)
 	s.encoded = append(append(s.encoded, withoutValue...), oldRecord.Value...)
 	return s.encoded
 }

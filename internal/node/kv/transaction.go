@@ -105,7 +105,9 @@ func (e *Evaluator) planOperation(plan *transactionPlan, index int) api.Status {
 	result := e.results.records.take()
 	if operation.Operation == api.Operation_OPERATION_GET {
 		setResult(result, &current.Record)
-		plan.resultBytes += getRecordBytes(&current.Record)
+		if plan.resultBytes += getRecordBytes(&current.Record); plan.resultBytes <= api.MaxTransactionBytes {
+			e.store.table.VerifyValue(&current.Record)
+		}
 		return api.Status_STATUS_OK
 	}
 	if status := checkToken(operation.Token, current.Token); status != api.Status_STATUS_OK {

@@ -24,7 +24,7 @@ func (o *orderedIndex) appendSlot(slot Slot) {
 	*last = append(*last, slot)
 }
 
-func (t *Table) getKey(slot Slot) Key { return DecodeKey(t.Get(slot)) }
+func (t *Table) getKey(slot Slot) Key { return DecodeKey(t.GetUnverified(slot)) }
 
 // seek returns the position of the first key that is not below key. leafIndex is len(order) if there is none.
 func (t *Table) seek(order orderedIndex, key Key) (leafIndex, index int) {

@@ -1,15 +1,12 @@
 package records
 
 import (
-	"encoding/binary"
 	"math/bits"
 	"slices"
 )
 
-// A cell is a slot number (4 bytes), a length (4 bytes) and an encoded record. A page is an array of 8 to 15
-// cells, and its size is a power of two, which the Go allocator serves without rounding.
+// A page is an array of 8 to 15 cells, and its size is a power of two, which the Go allocator serves without rounding.
 const (
-	cellHeaderBytes = 8
 	minCellShift    = 6
 	maxCellShift    = 13
 	pageSizeCount   = maxCellShift - minCellShift + 1
@@ -51,21 +48,6 @@ func getCellBytes(class uint8) int {
 	return int(uint32(getPageBytes(class)) / uint32(maxCellsPerPage-class%classesPerSize))
 }
 
-func getCellSlot(cell []byte) Slot { return Slot(binary.LittleEndian.Uint32(cell)) }
-
-func setCellSlot(cell []byte, slot Slot) { binary.LittleEndian.PutUint32(cell, uint32(slot)) }
-
-func getCellRecord(cell []byte) []byte {
-	end := cellHeaderBytes + binary.LittleEndian.Uint32(cell[4:])
-	return cell[cellHeaderBytes:end:end]
-}
-
-func writeCell(cell []byte, slot Slot, encoded []byte) {
-	setCellSlot(cell, slot)
-	binary.LittleEndian.PutUint32(cell[4:], uint32(len(encoded)))
-	copy(cell[cellHeaderBytes:], encoded)
-}
-
 // slabs allocates cells. A class keeps a few freed cells as gaps for its next allocations. Beyond those it stays
 // dense, whatever the order of frees: freeing a cell moves the class's last cell into it.
 type slabs struct {
@@ -94,7 +76,7 @@ func (s *slabs) getCell(at location) []byte { return (*s.getPage(at))[at.offset:
 func (s *slabs) allocate(recordBytes int) location {
 	class := getClass(recordBytes)
 	if class == largeClass {
-		return s.adoptLargePage(make([]byte, cellHeaderBytes+recordBytes))
+		return s.adoptLargePage(make([]byte, largeHeaderBytes+recordBytes))
 	}
 	if at, hasGap := s.peekGap(class); hasGap {
 		s.gaps[class] = s.gaps[class][:len(s.gaps[class])-1]

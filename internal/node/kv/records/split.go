@@ -72,7 +72,8 @@ func (s *tableSplitter) movePage(class uint8, page []byte) {
 }
 
 func (s *tableSplitter) moveCell(class uint8, cell []byte, deadline time.Duration) {
-	parentSlot, encoded := getCellSlot(cell), getCellRecord(cell)
+	parentSlot, encoded := getCellSlot(cell), verifyHead(cell)
+	verifyRemainder(cell)
 	childIndex := s.chooseChild(encoded)
 	child := s.children[childIndex]
 	var at location

@@ -64,10 +64,13 @@ func (t *Table) FindHashed(key *Key, hash uint32) (Slot, []byte) {
 	return NoSlot, nil
 }
 
-// Get returns the encoded record in slot.
-func (t *Table) Get(slot Slot) []byte {
-	return getCellRecord(t.slabs.getCell(t.slots.at(slot).location))
-}
+// Get returns the encoded record in slot. It panics with ErrCorrupt; see also VerifyValue.
+func (t *Table) Get(slot Slot) []byte { return verifyHead(t.getCell(slot)) }
+
+// GetUnverified is Get without the check for corruption.
+func (t *Table) GetUnverified(slot Slot) []byte { return getCellRecord(t.getCell(slot)) }
+
+func (t *Table) getCell(slot Slot) []byte { return t.slabs.getCell(t.slots.at(slot).location) }
 
 // Insert adds a valid encoded record whose key is absent.
 func (t *Table) Insert(encoded []byte, deadline time.Duration) Slot {
@@ -91,7 +94,7 @@ func (t *Table) addCell(at location, encoded []byte, deadline time.Duration) Slo
 
 // Replace overwrites the record in slot by a valid encoded record with the same key.
 func (t *Table) Replace(slot Slot, encoded []byte, deadline time.Duration) {
-	t.updateLeaseOrder(slot, isLease(t.Get(slot)), isLease(encoded))
+	t.updateLeaseOrder(slot, isLease(t.GetUnverified(slot)), isLease(encoded))
 	state := t.slots.at(slot)
 	if !t.fitsCell(state.location, len(encoded)) {
 		t.freeCell(state.location)
@@ -106,7 +109,7 @@ func (t *Table) fitsCell(at location, recordBytes int) bool {
 	if at.class != largeClass {
 		return at.class == getClass(recordBytes)
 	}
-	unusedBytes := len(t.slabs.getCell(at)) - cellHeaderBytes - recordBytes
+	unusedBytes := len(t.slabs.getCell(at)) - largeHeaderBytes - recordBytes
 	return unusedBytes >= 0 && unusedBytes <= recordBytes/8
 }
 
@@ -120,7 +123,7 @@ func (t *Table) freeCell(at location) {
 func (t *Table) Remove(slot Slot) {
 	key := t.getKey(slot)
 	t.removeFromOrder(&t.order, key)
-	t.updateLeaseOrder(slot, isLease(t.Get(slot)), false)
+	t.updateLeaseOrder(slot, isLease(t.GetUnverified(slot)), false)
 	t.hashes.remove(hashEntry{hash: key.Hash(), slot: slot})
 	t.freeCell(t.slots.at(slot).location)
 	t.releaseSlot(slot)
