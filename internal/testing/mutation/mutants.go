@@ -170,7 +170,7 @@ func listMoveAndSplitMutants() []mutant {
 		newMutant("split-drops-outcomes",
 			substitution{"node/kv", "{&first.outcomes, &second.outcomes}", "{{}, {}}"}),
 		newMutant("child-restarts-versions",
-			insertAfter("node/kv", "s.progress, tables[childIndex]", "\nchild.version, child.evictionPoint = 0, 0")).withScript("split-with-lagging-member"),
+			insertAfter("node/kv", "s.progress, records.NewTable()", "\nchild.version, child.evictionPoint = 0, 0")).withScript("split-with-lagging-member"),
 		newMutant("split-drops-watch-history",
 			substitution{"node/kv", "{&first.history.changes, &second.history.changes}", "{{}, {}}"}),
 	}
