@@ -157,6 +157,7 @@ func (s *Session) acceptResponse(sender *peer, now time.Duration) {
 		}
 		sender.clearSuspicion()
 		s.schedulePolls(sender, 0)
+		s.endBatchWait(sender, now)
 	}
 	sender.link, sender.heardAt, sender.responseDueAt = linkOpen, now, 0
 }

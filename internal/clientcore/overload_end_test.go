@@ -29,3 +29,19 @@ func TestSeenVersionOfARenewalUnderOverloadOutlastsItsTimeout(t *testing.T) {
 	expectError(t, h.wait(h.start(newRenewal("k"), 15*time.Second)).Err, nil)
 	expectEqual(t, "PROBE count", len(h.getSent(api.Operation_OPERATION_PROBE)), 1)
 }
+
+// If each wait for a lost batch's response outlasted the cut, the next batch would meet the next cut.
+func TestThrottleOpensWhenItsSilentOwnerResponds(t *testing.T) {
+	for cutDuration := 300 * time.Millisecond; cutDuration < 3*time.Second; cutDuration += 100 * time.Millisecond {
+		h := newHarness(t, 1, Config{})
+		h.serve = func(attempt) *api.Response { return &api.Response{RetryAfterMs: 20} }
+		h.warmUp()
+		h.silent = map[string]bool{"a": true, "b": true, "c": true}
+		h.start(newGet("lost"), 0)
+		h.advance(cutDuration)
+		read := h.start(newGet("k"), 0)
+		clear(h.silent)
+		h.session.HandleResponse("a", &api.Response{CallId: 1})
+		expectAtMost(t, "wait after the owner's response", h.measureWait(read), 50*time.Millisecond)
+	}
+}

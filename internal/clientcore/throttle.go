@@ -72,6 +72,15 @@ func (t *throttle) addToBatch(now time.Duration) {
 	t.batchSize++
 }
 
+// endBatchWait follows the first response of a suspected owner. Its last batch may have been lost, or not sent at all.
+func (s *Session) endBatchWait(owner *peer, now time.Duration) {
+	for class := range owner.throttles {
+		t := &owner.throttles[class]
+		t.openAt = min(t.openAt, now+t.pause)
+	}
+	s.scheduleRelease(owner, now)
+}
+
 func (p *peer) isPaused(now time.Duration) bool {
 	return slices.ContainsFunc(p.throttles[:], func(t throttle) bool { return t.pause != 0 && now < t.openAt })
 }
