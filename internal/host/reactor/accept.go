@@ -21,7 +21,7 @@ const (
 	defaultHelloTimeout = 5 * time.Second
 	acceptRetryDelay    = 100 * time.Millisecond
 	// acceptsPerRound handshakes take about as much CPU time as a full round of an event loop.
-	acceptsPerRound = 16
+	acceptsPerRound = 64
 	// maxAcceptPause empties a full listen queue before its clients give up and dial again.
 	maxAcceptPause = 25 * time.Millisecond
 )
