@@ -45,6 +45,8 @@ func (f *fleet) measureCapacity(initialRate, readShare float64, duringTrial func
 func (f *fleet) runTrial(rate, readShare float64, duringTrial func(time.Duration)) (isSustained bool) {
 	spec := f.newJobSpec(rate, readShare)
 	spec.name, spec.isTrial, spec.leaseCount, spec.ttl = "capacity trial", true, leasesPerTrialWorker*spec.workerCount, 0
+	// The set-up is an overload too, whose effects would lower the capacity, and so every load that is derived from it.
+	spec.warmup = chooseForm(f.run, time.Second, recoveryDelay)
 	spec.duration = chooseForm(f.run, time.Second, 4*time.Second)
 	if f.interfaceName != interfaceNative {
 		spec.leaseCount = spec.workerCount // One lease opens such a worker's only connection.

@@ -56,7 +56,7 @@ func (f *fleet) checkJobs() {
 			continue
 		}
 		lag := time.Duration(j.result.Summarize().LagP99Ms * float64(time.Millisecond))
-		f.expect(lag <= maxGeneratorLag || f.IsShort || j.mayLag,
+		f.expectUnlessKnown(symptomGeneratorLag, lag <= maxGeneratorLag || f.IsShort,
 			"the generator of the %s was the limit: its lag had a p99 of %v", j.name, lag)
 		f.expectUnlessKnown(symptomLeaseLoss, j.result.LeaseLossCount == 0, "the %s had %d losses among %d leases; its first error was: %s",
 			j.name, j.result.LeaseLossCount, j.leaseCount, j.result.FirstError)

@@ -33,8 +33,6 @@ type jobSpec struct {
 	cores                          []int
 	// isTrial exempts the job from the history check, and from the checks for lost leases and for the generator's lag.
 	isTrial bool
-	// mayLag exempts the job from the check of the generator's lag.
-	mayLag bool
 }
 
 // newJobSpec returns a job that runs until it is stopped, with as many leases as give each four renewals in a TTL.
@@ -43,9 +41,7 @@ func (f *fleet) newJobSpec(rate, readShare float64) jobSpec {
 	return jobSpec{
 		name: "main job", interfaceName: f.interfaceName, rate: rate, readShare: readShare, leaseCount: leaseCount,
 		workerCount: chooseForm(f.run, 1000, 2000), schedulerCount: chooseForm(f.run, 100, 200),
-		// The set-up acquires leases as fast as it can, which is an overload too.
-		warmup: chooseForm(f.run, time.Second, recoveryDelay),
-		ttl:    f.ttl, duration: maxJobDuration, timeout: client.DefaultRequestTimeout, cores: f.generatorCores,
+		ttl: f.ttl, warmup: time.Second, duration: maxJobDuration, timeout: client.DefaultRequestTimeout, cores: f.generatorCores,
 	}
 }
 

@@ -11,6 +11,8 @@ const (
 	symptomSlowService
 	// symptomNewEpoch is a change of owner that the scenario forbids.
 	symptomNewEpoch
+	// symptomGeneratorLag is a load generator that falls behind its schedule.
+	symptomGeneratorLag
 )
 
 // knownIssue holds the symptoms that some runs of a scenario's two forms show. The README lists each such scenario.
@@ -29,7 +31,7 @@ var knownIssues = map[string]knownIssue{
 	"read-flood-http":       {floodSymptoms, floodSymptoms},
 	"load-curve":            {floodSymptoms, floodSymptoms},
 	"node-return":           {symptomSlowService, symptomSlowService},
-	"reconnect-storm-fleet": {full: overloadSymptoms},
+	"reconnect-storm-fleet": {full: overloadSymptoms | symptomGeneratorLag},
 	"slow-node":             {full: symptomSlowService},
 	"rack-loss":             {full: symptomSlowService},
 }

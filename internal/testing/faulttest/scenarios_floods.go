@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -106,7 +105,7 @@ func (f *fleet) checkFlood(flood *flood, capacity float64, holders []*job, befor
 		"goodput in the %s was %.2f of capacity, expected at least %v", name, share, flood.minGoodputShare)
 	f.expectUnlessKnown(symptomSlowService, renewalP99 <= maxRenewalP99,
 		"renewal p99 in the %s was %v, expected at most %v", name, renewalP99, maxRenewalP99)
-	f.expect(!flood.job.isSustained(during, fullGoodputShare) || flood.factor < 4 || f.IsShort, "the %s was no overload", name)
+	f.expect(share < fullGoodputShare*flood.factor || flood.factor < 4 || f.IsShort, "the %s was no overload", name)
 	f.expectUnlessKnown(symptomNewEpoch, flood.failoverCount == 0, "the %s began %d epochs", name, flood.failoverCount)
 	f.addFigure(prefix+"goodput_share", share)
 	f.addDuration(prefix+"renewal_p99", renewalP99)
@@ -118,13 +117,12 @@ func (f *fleet) checkFlood(flood *flood, capacity float64, holders []*job, befor
 // expectOverload expects that the cluster did not sustain j. The short form's capacity is too rough for that.
 func (f *fleet) expectOverload(j *job, during period, capacity float64) {
 	goodput := j.measure(during).Goodput
-	f.expect(!j.isSustained(during, fullGoodputShare) || f.IsShort, "the fault was no overload: goodput was %.0f of %.0f", goodput, j.rate)
+	f.expect(goodput < fullGoodputShare*j.rate || f.IsShort, "the fault was no overload: goodput was %.0f of %.0f", goodput, j.rate)
 	f.addFigure("goodput_share", goodput/capacity)
 }
 
 func runCPUStarvation(r *run) {
 	f := r.startFleet(newFleetSetup())
-	f.ttl = api.DefaultTTL // The backlog of the first seconds does not scale with the TTL.
 	capacity := f.measureCapacity(initialRates[interfaceNative], mainJobReadShare, nil)
 	mainJob := f.startJob(f.newJobSpec(0.7*capacity, mainJobReadShare))
 	before := f.observeBaseline()

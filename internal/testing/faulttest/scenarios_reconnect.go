@@ -12,8 +12,8 @@ func runFleetReconnectStorm(r *run) {
 	f.ttl = max(f.ttl, 3*clientOutageDuration)
 	spec := f.newJobSpec(chooseForm(r, 3000.0, 26_000), mainJobReadShare)
 	spec.workerCount = chooseForm(r, 1000, 10_000)
-	spec.mayLag = true // A few cores do the dials of all clients, which only delays the renewals further.
 	mainJob := f.startJob(spec)
+	before := f.observePeriod()
 	outage := period{start: f.setClientOutage(true)}
 	f.sleep(clientOutageDuration)
 	outage.end = f.setClientOutage(false)
@@ -25,13 +25,7 @@ func runFleetReconnectStorm(r *run) {
 	f.expect(during.Goodput < spec.rate/10, "the goodput in the outage was %.0f, expected almost none", during.Goodput)
 	f.expectUnlessKnown(symptomSlowService, storm.MaxWait <= maxOutage,
 		"a call after the outage waited %v, expected at most %v", storm.MaxWait, maxOutage)
-	// The load is light, so one garbage collection of a generator can double the earlier p99.
-	later := mainJob.measure(after)
-	f.expectUnlessKnown(symptomSlowService, later.FailureCount == 0 && later.P99 <= maxSustainedP99,
-		"the end of the run had %d failures and a p99 of %v, expected none and at most %v", later.FailureCount, later.P99, maxSustainedP99)
-	minGoodput := chooseForm(r, 0.75, fullGoodputShare) * spec.rate
-	f.expectUnlessKnown(symptomSlowService, later.Goodput >= minGoodput,
-		"the end of the run had a goodput of %.0f, expected at least %.0f", later.Goodput, minGoodput)
+	f.expectRecovery("", mainJob, before, after)
 	f.addDuration("reconnect_max_wait", storm.MaxWait)
 	f.addCount("failure_count", int(during.FailureCount+storm.FailureCount))
 }
