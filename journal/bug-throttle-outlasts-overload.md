@@ -16,10 +16,11 @@ the client sent nothing.
 ## Fix
 
 A pause defers renewals for at most 4 s beyond its end. The next one's response then renews or ends the throttle.
+The first response of a silent owner also ends the wait for a lost batch's response, which could outlast a short cut by 1.8 s.
 
 ## Test
 
-`TestRenewalThrottleEndsWithoutAResponse`
+`TestRenewalThrottleEndsWithoutAResponse`, `TestThrottleOpensWhenItsSilentOwnerResponds`
 
 ## Cost
 

@@ -110,6 +110,9 @@ func (s *Session) rankCall(call *Call) (rank, holdLimit time.Duration) {
 // holdCall queues call if its throttle does not admit it now.
 func (s *Session) holdCall(call *Call, now time.Duration) (isHeld bool) {
 	owner := call.route.members[0]
+	if now-call.startedAt > backlogAge && call.Request.WaitMs == 0 {
+		owner.window.restart(now)
+	}
 	if !owner.isThrottled(call.class) || call.isAdmitted {
 		return false
 	}
@@ -159,8 +162,9 @@ func (s *Session) releaseHeldCalls(owner *peer) {
 func (s *Session) adjustThrottle(call *Call, response *api.Response, now time.Duration) {
 	owner := call.route.members[0]
 	t, delay := &owner.throttles[call.class], s.measureQueueDelay(call, now)
-	owner.window.adjust(call, delay, s.getTargetLatency(), now)
 	requested := response.GetPause()
+	owner.window.observeExternalDelay(call.queuedCount, delay, requested)
+	owner.window.adjust(call, delay, s.getTargetLatency(), now)
 	if requested == 0 && t.pause == 0 && owner.window.size == 0 && delay <= overloadLatency {
 		return
 	}

@@ -12,6 +12,8 @@ const (
 	sheddingLatency = 200 * time.Millisecond
 	// minWindow is the number of calls beyond which a batch saves little more.
 	minWindow = 32
+	// backlogAge is the age from which a call belongs to the backlog of an outage. A failover ends sooner.
+	backlogAge = time.Second
 	// throttleLifetime is the time for which a sign of overload counts.
 	throttleLifetime = 2 * time.Second
 )
@@ -25,6 +27,8 @@ type window struct {
 	// Earlier ones wait for something else than the node's attention, or are lost.
 	inFlightCount, sentCount, answeredNumber int
 	sentAt, fullAt                           time.Duration
+	// externalDelay is the part of the delay that a smaller window would not avoid.
+	externalDelay time.Duration
 }
 
 func (w *window) isFull() bool { return w.size != 0 && w.inFlightCount >= w.size }
@@ -35,6 +39,13 @@ func (w *window) getOpenTime(timeout time.Duration) time.Duration {
 		return w.sentAt + timeout
 	}
 	return 0
+}
+
+// restart sets a limit if there is none. All clients have a backlog after an outage, which would otherwise reach the owner at once.
+func (w *window) restart(now time.Duration) {
+	if w.size == 0 {
+		w.size, w.fullAt = w.inFlightCount+minWindow, now
+	}
 }
 
 func (w *window) addAttempt(call *Call, now time.Duration) {
@@ -53,18 +64,41 @@ func (w *window) removeAttempt(call *Call) {
 }
 
 // adjust takes the outcome of call, which has queued for delay.
+// The size at most doubles in a round trip, because the first answers do not show the load of the other clients yet.
 func (w *window) adjust(call *Call, delay, target, now time.Duration) {
 	w.answeredNumber = max(w.answeredNumber, call.attemptNumber)
 	w.inFlightCount = min(w.inFlightCount, w.sentCount-w.answeredNumber)
+	previousSize := w.size
 	w.resize(call.queuedCount, delay, target, now)
+	if previousSize != 0 {
+		w.size = min(w.size, previousSize+1)
+	}
 }
 
 // resize scales the queuedCount attempts that have taken delay to those that take target (Little's law).
 func (w *window) resize(queuedCount int, delay, target, now time.Duration) {
-	if delay > overloadLatency || w.size != 0 && now-w.fullAt < throttleLifetime {
-		w.size = max(int(time.Duration(queuedCount)*target/max(delay, time.Millisecond)), minWindow)
-	} else {
+	target += w.externalDelay
+	size := max(int(time.Duration(queuedCount)*target/max(delay, time.Millisecond)), minWindow)
+	switch {
+	case delay <= overloadLatency && (w.size == 0 || now-w.fullAt >= throttleLifetime):
 		w.size = 0
+	case delay > target:
+		w.size = size
+	default:
+		w.size = max(w.size, size)
+	}
+}
+
+// observeExternalDelay takes an answer to queuedCount attempts. The smallest window cannot cause a long delay,
+// unless the node is overloaded by all its clients together, and then it asks for a pause.
+func (w *window) observeExternalDelay(queuedCount int, delay, pause time.Duration) {
+	switch {
+	case pause != 0 || delay < sheddingLatency/2:
+		w.externalDelay = 0
+	case queuedCount <= minWindow:
+		w.externalDelay = min(delay, targetLatency)
+	default:
+		w.externalDelay = min(delay, w.externalDelay)
 	}
 }
 

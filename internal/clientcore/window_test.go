@@ -1,0 +1,53 @@
+package clientcore
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+)
+
+// newDelayingHarness has an owner with unlimited capacity, whose answers take latency from now on.
+func newDelayingHarness(t *testing.T, latency time.Duration) *overloadHarness {
+	h := &overloadHarness{harness: newHarness(t, 1, Config{}), renewedAt: map[string]time.Duration{}}
+	h.warmUp()
+	h.resetOutcomes()
+	h.servesProbes = true
+	h.serve = func(sent attempt) *api.Response {
+		h.schedule(latency, func() { h.reply(sent, &api.Response{}) })
+		return nil
+	}
+	return h
+}
+
+func TestDelayThatTheClientDoesNotCauseShedsNoCall(t *testing.T) {
+	for _, latency := range []time.Duration{350 * time.Millisecond, 450 * time.Millisecond, 600 * time.Millisecond} {
+		for _, rate := range []int{200, 1000} {
+			t.Run(fmt.Sprint(latency, " at ", rate), func(t *testing.T) {
+				h := newDelayingHarness(t, latency)
+				h.offer(rate, 30*time.Second)
+				expectEqual(t, "shed calls", h.reads.shedCount+h.renewals.shedCount, 0)
+			})
+		}
+	}
+}
+
+func TestBacklogOfAnOutageLeavesGradually(t *testing.T) {
+	const latency, backlogCount = 50 * time.Millisecond, 2000
+	h := newDelayingHarness(t, latency)
+	h.silent = map[string]bool{"a": true, "b": true, "c": true}
+	h.startRead()
+	h.advance(time.Second)
+	for range backlogCount {
+		h.startRead()
+	}
+	h.advance(2 * backlogAge)
+	clear(h.silent)
+	for h.reads.successCount == 0 {
+		h.advance(latency / 2)
+	}
+	expectAtMost(t, "GET count after one round trip", len(h.getSent(api.Operation_OPERATION_GET)), 4*minWindow)
+	h.advance(10 * latency)
+	expectAtMost(t, "unanswered reads after ten more", backlogCount-h.reads.successCount, 0)
+}
