@@ -9,7 +9,8 @@ func (r *Request) IsWrite() bool {
 		Operation_OPERATION_LEASE_ACQUIRE, Operation_OPERATION_LEASE_RENEW,
 		Operation_OPERATION_LEASE_RELEASE, Operation_OPERATION_LEASE_REVOKE,
 		Operation_OPERATION_LOCK_ENQUEUE, Operation_OPERATION_LOCK_REFRESH, Operation_OPERATION_LOCK_CANCEL,
-		Operation_OPERATION_RESOLVE, Operation_OPERATION_RAISE_VERSION, Operation_OPERATION_FENCE_RESET:
+		Operation_OPERATION_RESOLVE, Operation_OPERATION_RAISE_VERSION, Operation_OPERATION_FENCE_RESET,
+		Operation_OPERATION_IDEMPOTENCY_RESTORE:
 		return true
 	case Operation_OPERATION_TRANSACTION:
 		for _, operation := range r.Transaction.GetOperations() {

@@ -69,6 +69,9 @@ const (
 	// TRAFFIC returns a sample of one partition's recent requests. It needs the administrator role.
 	// With a value, which holds scopes of 8 little-endian bytes each, it returns their names instead.
 	Operation_OPERATION_TRAFFIC Operation = 23
+	// IDEMPOTENCY_RESTORE stores OUTCOME_EXPIRED for a key and an idempotency_hash that a LIST of another cluster returned.
+	// It needs the administrator role.
+	Operation_OPERATION_IDEMPOTENCY_RESTORE Operation = 24
 )
 
 // Enum value maps for Operation.
@@ -98,32 +101,34 @@ var (
 		21: "OPERATION_LEASE_HISTORY",
 		22: "OPERATION_FENCE_RESET",
 		23: "OPERATION_TRAFFIC",
+		24: "OPERATION_IDEMPOTENCY_RESTORE",
 	}
 	Operation_value = map[string]int32{
-		"OPERATION_UNSPECIFIED":   0,
-		"OPERATION_GET":           1,
-		"OPERATION_PUT":           2,
-		"OPERATION_DELETE":        3,
-		"OPERATION_LEASE_ACQUIRE": 4,
-		"OPERATION_LEASE_RENEW":   5,
-		"OPERATION_LEASE_RELEASE": 6,
-		"OPERATION_LEASE_REVOKE":  7,
-		"OPERATION_LOCK_ENQUEUE":  8,
-		"OPERATION_LOCK_REFRESH":  9,
-		"OPERATION_LOCK_WAIT":     10,
-		"OPERATION_LOCK_CANCEL":   11,
-		"OPERATION_TRANSACTION":   12,
-		"OPERATION_LIST":          13,
-		"OPERATION_WATCH":         14,
-		"OPERATION_RESOLVE":       15,
-		"OPERATION_PROBE":         16,
-		"OPERATION_ROUTES":        17,
-		"OPERATION_ADMIN":         18,
-		"OPERATION_RAISE_VERSION": 19,
-		"OPERATION_SUBSCRIBE":     20,
-		"OPERATION_LEASE_HISTORY": 21,
-		"OPERATION_FENCE_RESET":   22,
-		"OPERATION_TRAFFIC":       23,
+		"OPERATION_UNSPECIFIED":         0,
+		"OPERATION_GET":                 1,
+		"OPERATION_PUT":                 2,
+		"OPERATION_DELETE":              3,
+		"OPERATION_LEASE_ACQUIRE":       4,
+		"OPERATION_LEASE_RENEW":         5,
+		"OPERATION_LEASE_RELEASE":       6,
+		"OPERATION_LEASE_REVOKE":        7,
+		"OPERATION_LOCK_ENQUEUE":        8,
+		"OPERATION_LOCK_REFRESH":        9,
+		"OPERATION_LOCK_WAIT":           10,
+		"OPERATION_LOCK_CANCEL":         11,
+		"OPERATION_TRANSACTION":         12,
+		"OPERATION_LIST":                13,
+		"OPERATION_WATCH":               14,
+		"OPERATION_RESOLVE":             15,
+		"OPERATION_PROBE":               16,
+		"OPERATION_ROUTES":              17,
+		"OPERATION_ADMIN":               18,
+		"OPERATION_RAISE_VERSION":       19,
+		"OPERATION_SUBSCRIBE":           20,
+		"OPERATION_LEASE_HISTORY":       21,
+		"OPERATION_FENCE_RESET":         22,
+		"OPERATION_TRAFFIC":             23,
+		"OPERATION_IDEMPOTENCY_RESTORE": 24,
 	}
 )
 
@@ -263,6 +268,12 @@ const (
 	ListKind_LIST_KIND_LEASES ListKind = 1
 	// FENCES returns the key and the fence of each key that has one, also if the key is absent.
 	ListKind_LIST_KIND_FENCES ListKind = 2
+	// SNAPSHOT returns all keys as they were at one version. The first page has it in version, and the requests for the
+	// others pass it as after_version. They get HISTORY_LOST if the owner has dropped the snapshot.
+	ListKind_LIST_KIND_SNAPSHOT ListKind = 3
+	// IDEMPOTENCY_KEYS returns the routing key and the idempotency_hash of each stored outcome, from cluster version 3 on.
+	// The next page follows the last of them, which it passes as start_after and idempotency_hash.
+	ListKind_LIST_KIND_IDEMPOTENCY_KEYS ListKind = 4
 )
 
 // Enum value maps for ListKind.
@@ -271,11 +282,15 @@ var (
 		0: "LIST_KIND_KEYS",
 		1: "LIST_KIND_LEASES",
 		2: "LIST_KIND_FENCES",
+		3: "LIST_KIND_SNAPSHOT",
+		4: "LIST_KIND_IDEMPOTENCY_KEYS",
 	}
 	ListKind_value = map[string]int32{
-		"LIST_KIND_KEYS":   0,
-		"LIST_KIND_LEASES": 1,
-		"LIST_KIND_FENCES": 2,
+		"LIST_KIND_KEYS":             0,
+		"LIST_KIND_LEASES":           1,
+		"LIST_KIND_FENCES":           2,
+		"LIST_KIND_SNAPSHOT":         3,
+		"LIST_KIND_IDEMPOTENCY_KEYS": 4,
 	}
 )
 
@@ -763,6 +778,8 @@ type Request struct {
 	// starts_term marks a write with which a candidate becomes the leader of an election that is kept in a plain key.
 	// The lease delay of a restore rejects it, as it does an acquisition.
 	StartsTerm bool `protobuf:"varint,40,opt,name=starts_term,json=startsTerm,proto3" json:"starts_term,omitempty"`
+	// idempotency_hash identifies an idempotency key and its scope.
+	IdempotencyHash uint64 `protobuf:"fixed64,49,opt,name=idempotency_hash,json=idempotencyHash,proto3" json:"idempotency_hash,omitempty"`
 	// is_fenceless_backup makes a LIST INVALID if the partition has a fence. The node that receives the request sets it
 	// for the backup command of release 0.1.0, which would omit the fences.
 	IsFencelessBackup bool `protobuf:"varint,50,opt,name=is_fenceless_backup,json=isFencelessBackup,proto3" json:"is_fenceless_backup,omitempty"`
@@ -1080,6 +1097,13 @@ func (x *Request) GetStartsTerm() bool {
 	return false
 }
 
+func (x *Request) GetIdempotencyHash() uint64 {
+	if x != nil {
+		return x.IdempotencyHash
+	}
+	return 0
+}
+
 func (x *Request) GetIsFencelessBackup() bool {
 	if x != nil {
 		return x.IsFencelessBackup
@@ -1395,17 +1419,18 @@ func (x *Response) GetIsSeenVersionStale() bool {
 
 // Record is a key's state. Its version is 0 if the key is absent.
 type Record struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	Token         uint64                 `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
-	Holder        []byte                 `protobuf:"bytes,5,opt,name=holder,proto3" json:"holder,omitempty"`
-	TtlMs         uint32                 `protobuf:"varint,6,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
-	LeaseTimes    *LeaseTimes            `protobuf:"bytes,7,opt,name=lease_times,json=leaseTimes,proto3" json:"lease_times,omitempty"`
-	Fence         *Fence                 `protobuf:"bytes,8,opt,name=fence,proto3" json:"fence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Key             []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value           []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Version         uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Token           uint64                 `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
+	Holder          []byte                 `protobuf:"bytes,5,opt,name=holder,proto3" json:"holder,omitempty"`
+	TtlMs           uint32                 `protobuf:"varint,6,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	LeaseTimes      *LeaseTimes            `protobuf:"bytes,7,opt,name=lease_times,json=leaseTimes,proto3" json:"lease_times,omitempty"`
+	Fence           *Fence                 `protobuf:"bytes,8,opt,name=fence,proto3" json:"fence,omitempty"`
+	IdempotencyHash *uint64                `protobuf:"fixed64,9,opt,name=idempotency_hash,json=idempotencyHash,proto3,oneof" json:"idempotency_hash,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -1492,6 +1517,13 @@ func (x *Record) GetFence() *Fence {
 		return x.Fence
 	}
 	return nil
+}
+
+func (x *Record) GetIdempotencyHash() uint64 {
+	if x != nil && x.IdempotencyHash != nil {
+		return *x.IdempotencyHash
+	}
+	return 0
 }
 
 // LeaseTimes describes a lease to an observer. A holder must not derive its deadline from it.
@@ -2566,8 +2598,7 @@ const file_api_protocol_proto_rawDesc = "" +
 	"client_spi\x18\x01 \x01(\rR\tclientSpi\x12\x1d\n" +
 	"\n" +
 	"server_spi\x18\x02 \x01(\rR\tserverSpi\x12\x12\n" +
-	"\x04seed\x18\x03 \x01(\fR\x04seed\"\xf7\n" +
-	"\n" +
+	"\x04seed\x18\x03 \x01(\fR\x04seed\"\xa2\v\n" +
 	"\aRequest\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x15.epochkv.v1.OperationR\toperation\x12\x1d\n" +
@@ -2616,7 +2647,8 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\rallow_replica\x18& \x01(\bR\fallowReplica\x12,\n" +
 	"\x12other_route_hashes\x18' \x03(\x06R\x10otherRouteHashes\x12\x1f\n" +
 	"\vstarts_term\x18( \x01(\bR\n" +
-	"startsTerm\x12.\n" +
+	"startsTerm\x12)\n" +
+	"\x10idempotency_hash\x181 \x01(\x06R\x0fidempotencyHash\x12.\n" +
 	"\x13is_fenceless_backup\x182 \x01(\bR\x11isFencelessBackupJ\x04\bd\x10eJ\x04\be\x10f\"\xbf\t\n" +
 	"\bResponse\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12*\n" +
@@ -2655,7 +2687,7 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\rroute_changes\x18\x1d \x01(\v2\x18.epochkv.v1.RouteChangesR\frouteChanges\x12\x1f\n" +
 	"\vbatch_limit\x18# \x01(\rR\n" +
 	"batchLimit\x121\n" +
-	"\x15is_seen_version_stale\x18$ \x01(\bR\x12isSeenVersionStale\"\xf1\x01\n" +
+	"\x15is_seen_version_stale\x18$ \x01(\bR\x12isSeenVersionStale\"\xb6\x02\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -2665,7 +2697,9 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x06 \x01(\rR\x05ttlMs\x127\n" +
 	"\vlease_times\x18\a \x01(\v2\x16.epochkv.v1.LeaseTimesR\n" +
 	"leaseTimes\x12'\n" +
-	"\x05fence\x18\b \x01(\v2\x11.epochkv.v1.FenceR\x05fence\"\x8c\x01\n" +
+	"\x05fence\x18\b \x01(\v2\x11.epochkv.v1.FenceR\x05fence\x12.\n" +
+	"\x10idempotency_hash\x18\t \x01(\x06H\x00R\x0fidempotencyHash\x88\x01\x01B\x13\n" +
+	"\x11_idempotency_hash\"\x8c\x01\n" +
 	"\n" +
 	"LeaseTimes\x12!\n" +
 	"\fremaining_ms\x18\x01 \x01(\rR\vremainingMs\x12$\n" +
@@ -2743,7 +2777,7 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\tendpoints\x18\x04 \x03(\v2\x14.epochkv.v1.EndpointR\tendpoints\"8\n" +
 	"\bEndpoint\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress*\xdf\x04\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress*\x82\x05\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOPERATION_GET\x10\x01\x12\x11\n" +
@@ -2769,7 +2803,8 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\x13OPERATION_SUBSCRIBE\x10\x14\x12\x1b\n" +
 	"\x17OPERATION_LEASE_HISTORY\x10\x15\x12\x19\n" +
 	"\x15OPERATION_FENCE_RESET\x10\x16\x12\x15\n" +
-	"\x11OPERATION_TRAFFIC\x10\x17*\x9e\x03\n" +
+	"\x11OPERATION_TRAFFIC\x10\x17\x12!\n" +
+	"\x1dOPERATION_IDEMPOTENCY_RESTORE\x10\x18*\x9e\x03\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x14\n" +
 	"\x10STATUS_NOT_FOUND\x10\x01\x12\x1b\n" +
@@ -2788,11 +2823,13 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\x18STATUS_PERMISSION_DENIED\x10\r\x12\x17\n" +
 	"\x13STATUS_HISTORY_LOST\x10\x0e\x12\x18\n" +
 	"\x14STATUS_WRONG_CLUSTER\x10\x0f\x12\x17\n" +
-	"\x13STATUS_WRONG_SERVER\x10\x10*J\n" +
+	"\x13STATUS_WRONG_SERVER\x10\x10*\x82\x01\n" +
 	"\bListKind\x12\x12\n" +
 	"\x0eLIST_KIND_KEYS\x10\x00\x12\x14\n" +
 	"\x10LIST_KIND_LEASES\x10\x01\x12\x14\n" +
-	"\x10LIST_KIND_FENCES\x10\x02*\xaf\x01\n" +
+	"\x10LIST_KIND_FENCES\x10\x02\x12\x16\n" +
+	"\x12LIST_KIND_SNAPSHOT\x10\x03\x12\x1e\n" +
+	"\x1aLIST_KIND_IDEMPOTENCY_KEYS\x10\x04*\xaf\x01\n" +
 	"\tEventType\x12\x1a\n" +
 	"\x16EVENT_TYPE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eEVENT_TYPE_PUT\x10\x01\x12\x15\n" +
@@ -2887,6 +2924,7 @@ func file_api_protocol_proto_init() {
 	if File_api_protocol_proto != nil {
 		return
 	}
+	file_api_protocol_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

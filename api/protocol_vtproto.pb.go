@@ -156,6 +156,7 @@ func (m *Request) CloneVT() *Request {
 	r.AcceptsRouteNotices = m.AcceptsRouteNotices
 	r.AllowReplica = m.AllowReplica
 	r.StartsTerm = m.StartsTerm
+	r.IdempotencyHash = m.IdempotencyHash
 	r.IsFencelessBackup = m.IsFencelessBackup
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -307,6 +308,10 @@ func (m *Record) CloneVT() *Record {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Holder = tmpBytes
+	}
+	if rhs := m.IdempotencyHash; rhs != nil {
+		tmpVal := *rhs
+		r.IdempotencyHash = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -998,6 +1003,9 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.StartsTerm != that.StartsTerm {
 		return false
 	}
+	if this.IdempotencyHash != that.IdempotencyHash {
+		return false
+	}
 	if this.IsFencelessBackup != that.IsFencelessBackup {
 		return false
 	}
@@ -1202,6 +1210,9 @@ func (this *Record) EqualVT(that *Record) bool {
 		return false
 	}
 	if !this.Fence.EqualVT(that.Fence) {
+		return false
+	}
+	if p, q := this.IdempotencyHash, that.IdempotencyHash; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2101,6 +2112,14 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.IdempotencyHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.IdempotencyHash))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x89
+	}
 	if m.StartsTerm {
 		i--
 		if m.StartsTerm {
@@ -2780,6 +2799,12 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IdempotencyHash != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.IdempotencyHash))
+		i--
+		dAtA[i] = 0x49
 	}
 	if m.Fence != nil {
 		size, err := m.Fence.MarshalToSizedBufferVT(dAtA[:i])
@@ -4083,6 +4108,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.StartsTerm {
 		n += 3
 	}
+	if m.IdempotencyHash != 0 {
+		n += 10
+	}
 	if m.IsFencelessBackup {
 		n += 3
 	}
@@ -4249,6 +4277,9 @@ func (m *Record) SizeVT() (n int) {
 	if m.Fence != nil {
 		l = m.Fence.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IdempotencyHash != nil {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6236,6 +6267,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StartsTerm = bool(v != 0)
+		case 49:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdempotencyHash", wireType)
+			}
+			m.IdempotencyHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IdempotencyHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsFencelessBackup", wireType)
@@ -7450,6 +7491,17 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdempotencyHash", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.IdempotencyHash = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11564,6 +11616,16 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.StartsTerm = bool(v != 0)
+		case 49:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdempotencyHash", wireType)
+			}
+			m.IdempotencyHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IdempotencyHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsFencelessBackup", wireType)
@@ -12764,6 +12826,17 @@ func (m *Record) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdempotencyHash", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.IdempotencyHash = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,7 +16,8 @@ A backup has no idempotency keys, and the Go client followed the successor befor
 ## Fix
 
 A client that starts with a predecessor's ID ends every keyed write of its first 10 minutes as unknown. One that was running does
-so for the keys of its own unknown writes. A new process without the old ID cannot be told from one with a new write.
+so for the keys of its own unknown writes. A new process without the old ID needs
+[the keys in the backup](bug-anonymous-repetition-after-restore.md).
 
 ## Test
 

@@ -54,7 +54,9 @@ func Create(ctx context.Context, store fanout.Requester, path string) (Summary, 
 func copyPartition(send fanout.Sender, w *writer) error {
 	image, err := readPartition(send)
 	for readCount := 1; errors.Is(err, client.ErrHistoryLost) && readCount < maxReadCount; readCount++ {
-		image, err = readPartition(send)
+		if image, err = readSnapshot(send); errors.Is(err, client.ErrHistoryLost) || errors.Is(err, client.ErrInvalid) {
+			image, err = readPartition(send)
+		}
 	}
 	if err != nil {
 		return err
@@ -68,13 +70,37 @@ func copyPartition(send fanout.Sender, w *writer) error {
 	if err != nil {
 		return err
 	}
+	// So are the idempotency keys, which must cover each write in the image.
+	idempotencyKeys, err := readIdempotencyKeys(send)
+	if err != nil {
+		return err
+	}
 	w.summary.HighestVersion = max(w.summary.HighestVersion, image.version)
-	for _, record := range slices.AppendSeq(fences, maps.Values(image.records)) {
+	for _, record := range slices.AppendSeq(append(idempotencyKeys, fences...), maps.Values(image.records)) {
 		if err := w.addRecord(record); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func readIdempotencyKeys(send fanout.Sender) (keys []*api.Record, _ error) {
+	for last := (*api.Record)(nil); ; last = keys[len(keys)-1] {
+		page, err := send(&api.Request{
+			Operation: api.Operation_OPERATION_LIST, ListKind: api.ListKind_LIST_KIND_IDEMPOTENCY_KEYS,
+			StartAfter: last.GetKey(), IdempotencyHash: last.GetIdempotencyHash(), KeysOnly: true, Limit: pageLength,
+		})
+		// An owner of release 0.2.0 rejects the kind, and one of 0.1.0 lists its keys.
+		if last == nil && (errors.Is(err, client.ErrInvalid) || len(page.GetRecords()) > 0 && page.Records[0].IdempotencyHash == nil) {
+			return nil, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		if keys = append(keys, page.Records...); !page.HasMore {
+			return keys, nil
+		}
+	}
 }
 
 func readFences(send fanout.Sender) (fences []*api.Record, _ error) {
@@ -119,6 +145,30 @@ func readPartition(send fanout.Sender) (*partitionImage, error) {
 			image.records[string(record.Key)], image.lastKey = record, record.Key
 		}
 		if !page.HasMore {
+			return image, nil
+		}
+	}
+}
+
+// readSnapshot returns the state of a partition at the version of its first page. It needs no history, but memory in
+// the owner, and it ends with the owner's epoch. It fails with client.ErrInvalid if the owner's release has no snapshots.
+func readSnapshot(send fanout.Sender) (*partitionImage, error) {
+	image := &partitionImage{records: map[string]*api.Record{}}
+	for {
+		page, err := send(&api.Request{
+			Operation: api.Operation_OPERATION_LIST, ListKind: api.ListKind_LIST_KIND_SNAPSHOT,
+			StartAfter: image.lastKey, AfterVersion: image.version, Limit: pageLength,
+		})
+		if err != nil {
+			return nil, err
+		}
+		if page.Version == 0 {
+			return nil, client.ErrInvalid // An owner of release 0.1.0 ignores the kind.
+		}
+		for _, record := range page.Records {
+			image.records[string(record.Key)] = record
+		}
+		if image.version, image.lastKey = page.Version, page.NextStartAfter; !page.HasMore {
 			return image, nil
 		}
 	}

@@ -1,10 +1,13 @@
 package backup
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
@@ -41,4 +44,63 @@ func TestBackupFailsIfARestoreCompletesWhileItRuns(t *testing.T) {
 	if _, err := Create(t.Context(), source, filepath.Join(t.TempDir(), "backup")); !errors.Is(err, errIncompleteSource) {
 		t.Errorf("Create: error %v, expected %v", err, errIncompleteSource)
 	}
+}
+
+func TestBackupIsAtomicBesideWritesThatOutrunTheHistory(t *testing.T) {
+	source := startWithThreePages(t).Client
+	states := [][]client.Record{}
+	file := createAndOpen(t, interceptor{source, func(request *api.Request) error {
+		if string(request.StartAfter) != "{t}m1" {
+			return nil
+		}
+		states = append(states, listContent(t, source))
+		value := fmt.Append(nil, len(states))
+		for range 24 {
+			execute(t, source, client.OpPut("{t}m2", append(make([]byte, api.MaxValueBytes-len(value)), value...)))
+		}
+		_, err := source.Commit(t.Context(), client.NewTransaction().Put("{t}a", value).Put("{t}z", value).
+			Put(fmt.Sprint("{t}y", len(states)), nil).Delete(fmt.Sprint("{t}y", len(states)-1)))
+		return err
+	}})
+	expectRestoredContent(t, file, epochkvtest.Start(t).Client, states[len(states)-1])
+}
+
+func TestRestoreWritesNothingOfAFileThatHasChangedSinceItsCheck(t *testing.T) {
+	source := startWithThreePages(t).Client
+	file := createAndOpen(t, source)
+	content, err := os.ReadFile(file.file.Name())
+	check(t, err)
+	check(t, os.WriteFile(file.file.Name(), bytes.ReplaceAll(content, []byte("old"), []byte("new")), 0o600))
+	target := epochkvtest.Start(t).Client
+	if err := file.Restore(t.Context(), target, file.GetVersionFloor(time.Now())); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("Restore: error %v, expected %v", err, ErrDamaged)
+	}
+	check(t, os.WriteFile(file.file.Name(), content, 0o600))
+	expectRestoredContent(t, file, target, listContent(t, source))
+}
+
+func TestRestoreKeepsEveryIdempotencyKeyOfSeveralPages(t *testing.T) {
+	source := epochkvtest.StartWithOptions(t, epochkvtest.Options{PartitionCount: 1}).Client
+	var writes []client.Operation
+	for index := range 9 {
+		key := []string{"plain", "{tag}/a", "{tag}/b"}[index%3]
+		writes = append(writes, client.OpPut(key, []byte("first"), client.WithIdempotencyKey(fmt.Sprint(index))))
+	}
+	execute(t, source, writes...)
+	execute(t, source, client.OpDelete("plain"), client.OpDelete("{tag}/a"), client.OpDelete("{tag}/b"))
+	file := createAndOpen(t, interceptor{source, func(request *api.Request) error {
+		request.Limit = min(request.Limit, 2)
+		return nil
+	}})
+	target := epochkvtest.Start(t).Client
+	check(t, file.Restore(t.Context(), target, file.GetVersionFloor(time.Now())))
+	for index, result := range target.Batch(t.Context(), writes...) {
+		if !errors.Is(result.Err, client.ErrUnknown) {
+			t.Errorf("repetition %d: error %v, expected %v", index, result.Err, client.ErrUnknown)
+		}
+	}
+	if restored := listContent(t, target); len(restored) > 0 {
+		t.Errorf("records %v after the repetitions, expected none", restored)
+	}
+	execute(t, target, client.OpPut("plain", nil, client.WithIdempotencyKey("new")))
 }

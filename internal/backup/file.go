@@ -33,7 +33,7 @@ var (
 // Later format versions must keep the magic, the version and the checksum at their positions.
 const (
 	// A backup has the lowest version that can hold it, so that earlier releases can restore as many as possible.
-	// formatVersion adds the cluster's predecessors and their count before the footer.
+	// formatVersion adds idempotency keys, and the cluster's predecessors and their count before the footer.
 	formatVersion          = 3
 	fenceFormatVersion     = 2
 	fencelessFormatVersion = 1
@@ -71,9 +71,10 @@ func decodeSummary(footer []byte) Summary {
 
 // writer builds a backup in a temporary file next to path.
 type writer struct {
-	path     string
-	file     *os.File
-	hasFence bool
+	path string
+	file *os.File
+	// version is the lowest format version that holds the records so far.
+	version uint32
 	// predecessors holds the IDs of the clusters that the backup's cluster has replaced.
 	predecessors []uint64
 	// output keeps its first error, and returns it from every later call.
@@ -108,15 +109,18 @@ func createWriter(path string) (*writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &writer{path: path, file: file, output: bufio.NewWriterSize(file, 1<<20)}
+	w := &writer{path: path, file: file, version: fencelessFormatVersion, output: bufio.NewWriterSize(file, 1<<20)}
 	_, _ = w.output.Write(make([]byte, headerBytes)) // commit writes the header.
 	return w, nil
 }
 
 func (w *writer) addRecord(record *api.Record) error {
-	if record.Fence != nil {
-		w.hasFence = true
-	} else {
+	switch {
+	case record.IdempotencyHash != nil:
+		w.version = formatVersion
+	case record.Fence != nil:
+		w.version = max(w.version, fenceFormatVersion)
+	default:
 		w.summary.RecordCount++
 	}
 	if record.Token != 0 {
@@ -128,12 +132,10 @@ func (w *writer) addRecord(record *api.Record) error {
 
 // finishContent writes the footer, the header and the checksum.
 func (w *writer) finishContent() error {
-	version := uint32(fencelessFormatVersion)
-	if len(w.predecessors) > 0 {
+	version := w.version
+	if len(w.predecessors) > 0 || version == formatVersion {
 		version = formatVersion
 		_ = binary.Write(w.output, binary.LittleEndian, append(w.predecessors, uint64(len(w.predecessors))))
-	} else if w.hasFence {
-		version = fenceFormatVersion
 	}
 	_, _ = w.output.Write(w.summary.encode())
 	flushErr := w.output.Flush()
@@ -144,7 +146,7 @@ func (w *writer) finishContent() error {
 }
 
 // computeChecksum hashes up to length bytes from the start of file.
-func computeChecksum(file *os.File, length int64) ([]byte, error) {
+func computeChecksum(file io.ReaderAt, length int64) ([]byte, error) {
 	checksum := sha256.New()
 	_, err := io.Copy(checksum, io.NewSectionReader(file, 0, length))
 	return checksum.Sum(nil), err
@@ -179,6 +181,7 @@ type File struct {
 	// predecessors holds the IDs of the clusters that the backup's cluster had replaced.
 	predecessors []uint64
 	file         *os.File
+	content      io.ReaderAt
 	// footerOffset is the end of the records.
 	footerOffset int64
 	checksum     [sha256.Size]byte
@@ -190,7 +193,7 @@ func Open(path string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &File{file: file}
+	f := &File{file: file, content: newUnchangedReader(file)}
 	if err := f.verify(); err != nil {
 		return nil, errors.Join(fmt.Errorf("%q: %w", path, err), file.Close())
 	}
@@ -212,15 +215,15 @@ func (f *File) verify() error {
 		return fmt.Errorf("%w: it has only %d bytes", ErrDamaged, info.Size())
 	}
 	header, trailer := make([]byte, headerBytes), make([]byte, footerBytes+sha256.Size)
-	_, headerErr := f.file.ReadAt(header, 0)
-	_, trailerErr := f.file.ReadAt(trailer, f.footerOffset)
+	_, headerErr := f.content.ReadAt(header, 0)
+	_, trailerErr := f.content.ReadAt(trailer, f.footerOffset)
 	if err := errors.Join(headerErr, trailerErr); err != nil {
 		return err
 	}
 	if !bytes.HasPrefix(header, []byte(magic)) {
 		return fmt.Errorf("%w: it starts with %q, expected %q", ErrDamaged, header[:len(magic)], magic)
 	}
-	checksum, err := computeChecksum(f.file, f.footerOffset+footerBytes)
+	checksum, err := computeChecksum(f.content, f.footerOffset+footerBytes)
 	if err != nil {
 		return err
 	}
@@ -248,7 +251,7 @@ func (f *File) readPredecessors() error {
 	readBackward := func(values []uint64) error {
 		length := 8 * int64(len(values))
 		f.footerOffset -= length
-		return binary.Read(io.NewSectionReader(f.file, f.footerOffset, length), binary.LittleEndian, values)
+		return binary.Read(io.NewSectionReader(f.content, f.footerOffset, length), binary.LittleEndian, values)
 	}
 	count := []uint64{0}
 	if err := readBackward(count); err != nil {
@@ -261,9 +264,10 @@ func (f *File) readPredecessors() error {
 	return readBackward(f.predecessors)
 }
 
-// visitRecords calls visit with each record and each fence, which visit may keep.
+// visitRecords calls visit with each record, fence and idempotency key, which visit may keep.
 func (f *File) visitRecords(visit func(*api.Record) error) error {
-	frames := frame.NewReader(io.NewSectionReader(f.file, headerBytes, f.footerOffset-headerBytes), api.MaxClientFrameBytes)
+	section := io.NewSectionReader(f.content, headerBytes, f.footerOffset-headerBytes)
+	frames := frame.NewReader(section, api.MaxClientFrameBytes)
 	for index := uint64(0); ; {
 		record := &api.Record{}
 		frame, err := frames.ReadFrame()
@@ -279,7 +283,7 @@ func (f *File) visitRecords(visit func(*api.Record) error) error {
 		if err := visit(record); err != nil {
 			return err
 		}
-		if record.Fence == nil {
+		if record.Fence == nil && record.IdempotencyHash == nil {
 			index++
 		}
 	}

@@ -158,6 +158,9 @@ func (f *File) writeRecords(ctx context.Context, store fanout.Requester) error {
 
 // newCreation returns a write of record that applies only if its key is absent, or its fence is not higher.
 func newCreation(record *api.Record) *api.Request {
+	if record.IdempotencyHash != nil {
+		return &api.Request{Operation: api.Operation_OPERATION_IDEMPOTENCY_RESTORE, Key: record.Key, IdempotencyHash: *record.IdempotencyHash}
+	}
 	if record.Fence != nil {
 		transaction := &api.Transaction{Conditions: []*api.Condition{{Key: record.Key, Fence: record.Fence}}}
 		return &api.Request{Operation: api.Operation_OPERATION_TRANSACTION, Transaction: transaction}
@@ -177,6 +180,9 @@ func writeBatch(ctx context.Context, store fanout.Requester, batch []*api.Reques
 	for _, request := range batch {
 		group.Go(func() error {
 			_, err := store.Do(ctx, request)
+			if request.Operation == api.Operation_OPERATION_IDEMPOTENCY_RESTORE && errors.Is(err, client.ErrInvalid) {
+				return nil // The restore is the way back to an earlier release.
+			}
 			if err != nil && !errors.Is(err, client.ErrConditionFailed) && !errors.Is(err, client.ErrLeaseHeld) {
 				return fmt.Errorf("key %.100q: %w", request.Key, err)
 			}

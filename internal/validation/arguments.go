@@ -33,13 +33,14 @@ const (
 	argumentLeaseTimes
 	argumentFence
 	argumentOtherRouteHashes
+	argumentIdempotencyHash
 )
 
 // argumentNames is in the order of the constants.
 var argumentNames = [...]string{
 	"key", "value", "token", "if_version", "if_absent", "holder", "ttl_ms", "ticket", "wait_ms", "transaction",
 	"start_after", "limit", "keys_only", "is_prefix", "after_version", "skip_renewals", "repeat_count", "subscription",
-	"list_kind", "with_lease_times", "fence", "other_route_hashes",
+	"list_kind", "with_lease_times", "fence", "other_route_hashes", "idempotency_hash",
 }
 
 const (
@@ -63,7 +64,8 @@ var acceptedArguments = [...]argumentSet{
 	api.Operation_OPERATION_LOCK_WAIT:     argumentKey | argumentTicket | argumentWait,
 	api.Operation_OPERATION_LOCK_CANCEL:   argumentKey | argumentTicket,
 	api.Operation_OPERATION_TRANSACTION:   argumentTransaction,
-	api.Operation_OPERATION_LIST:          pageArguments | argumentStartAfter | argumentListKind | argumentHolder,
+	api.Operation_OPERATION_LIST: pageArguments | argumentStartAfter | argumentListKind | argumentHolder |
+		argumentAfterVersion | argumentIdempotencyHash,
 	api.Operation_OPERATION_WATCH:         watchArguments,
 	api.Operation_OPERATION_SUBSCRIBE:     argumentSubscription | argumentWait | argumentRepeatCount,
 	api.Operation_OPERATION_RESOLVE:       argumentKey,
@@ -72,6 +74,8 @@ var acceptedArguments = [...]argumentSet{
 	api.Operation_OPERATION_LEASE_HISTORY: argumentKey,
 	api.Operation_OPERATION_FENCE_RESET:   argumentKey,
 	api.Operation_OPERATION_TRAFFIC:       argumentValue,
+
+	api.Operation_OPERATION_IDEMPOTENCY_RESTORE: argumentKey | argumentIdempotencyHash,
 }
 
 func includeIf(isSet bool, argument argumentSet) argumentSet {
@@ -102,7 +106,8 @@ func getArguments(request *api.Request) argumentSet {
 		includeIf(request.Subscription != nil, argumentSubscription) |
 		includeIf(request.ListKind != api.ListKind_LIST_KIND_KEYS, argumentListKind) |
 		includeIf(request.WithLeaseTimes, argumentLeaseTimes) |
-		includeIf(len(request.OtherRouteHashes) > 0, argumentOtherRouteHashes)
+		includeIf(len(request.OtherRouteHashes) > 0, argumentOtherRouteHashes) |
+		includeIf(request.IdempotencyHash != 0, argumentIdempotencyHash)
 }
 
 func getConditionArguments(condition *api.Condition) argumentSet {

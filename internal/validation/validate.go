@@ -122,7 +122,8 @@ func checkShape(request *api.Request) *rejection {
 	var rejected *rejection
 	switch request.Operation {
 	case api.Operation_OPERATION_GET, api.Operation_OPERATION_WATCH, api.Operation_OPERATION_LEASE_HISTORY,
-		api.Operation_OPERATION_RESOLVE, api.Operation_OPERATION_PROBE, api.Operation_OPERATION_FENCE_RESET:
+		api.Operation_OPERATION_RESOLVE, api.Operation_OPERATION_PROBE, api.Operation_OPERATION_FENCE_RESET,
+		api.Operation_OPERATION_IDEMPOTENCY_RESTORE:
 	case api.Operation_OPERATION_LIST:
 		rejected = checkListKind(request)
 	case api.Operation_OPERATION_TRAFFIC:
@@ -164,6 +165,14 @@ func checkListKind(request *api.Request) *rejection {
 		return rejectAsInvalid("list_kind %d is unknown", int32(request.ListKind))
 	case len(request.Holder) > 0 && request.ListKind != api.ListKind_LIST_KIND_LEASES:
 		return rejectAsInvalid("%v does not accept holder with %v", request.Operation, request.ListKind)
+	case request.AfterVersion != 0 && request.ListKind != api.ListKind_LIST_KIND_SNAPSHOT:
+		return rejectAsInvalid("%v does not accept after_version with %v", request.Operation, request.ListKind)
+	case request.IdempotencyHash != 0 && request.ListKind != api.ListKind_LIST_KIND_IDEMPOTENCY_KEYS:
+		return rejectAsInvalid("%v does not accept idempotency_hash with %v", request.Operation, request.ListKind)
+	// Without a prefix, only a caller that may read every key is authorized.
+	case len(request.Key) > 0 &&
+		(request.ListKind == api.ListKind_LIST_KIND_SNAPSHOT || request.ListKind == api.ListKind_LIST_KIND_IDEMPOTENCY_KEYS):
+		return rejectAsInvalid("%v does not accept key with %v", request.Operation, request.ListKind)
 	default:
 		return nil
 	}

@@ -50,8 +50,8 @@ func (s *senderContext) setSeenVersion(methodName string, headerValues []string)
 func (s *senderContext) pinSeenVersion(request *api.Request) error {
 	switch {
 	case s.seenVersion == 0 && s.mayRepeatLostOutcome && len(request.IdempotencyKey) > 0 && request.IsWrite():
-		return &client.UnknownError{Cause: fmt.Errorf("%w: a restore has replaced the cluster that %s names, and a backup has "+
-			"no idempotency keys: send new writes with the ID in this response", client.ErrOutcomeExpired, clusterHeader)}
+		return &client.UnknownError{Cause: fmt.Errorf("%w: a restore has replaced the cluster that %s names, and a backup lacks "+
+			"later idempotency keys: send new writes with the ID in this response", client.ErrOutcomeExpired, clusterHeader)}
 	case s.seenVersion == 0:
 	case len(request.IdempotencyKey) == 0:
 		return newInvalidError("%s applies only to a write with an idempotency key", seenVersionHeader)

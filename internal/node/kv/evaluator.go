@@ -58,11 +58,13 @@ type Evaluator struct {
 	// monitor is nil until SetLeaseMonitor.
 	monitor LeaseMonitor
 	// reserveEnd is the size of the store up to which hasReserve holds. It is 0 below the quota.
-	reserveEnd int64
+	reserveEnd    int64
+	listSnapshots []*listSnapshot
+	// mayGrow is the value that the last Evaluate was given.
+	mayGrow bool
 
 	// The remaining fields are valid during one call.
 	now         time.Duration
-	mayGrow     bool
 	hasWallTime bool
 	// dependency is the highest version on which the response depends.
 	dependency ids.Version

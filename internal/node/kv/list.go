@@ -18,6 +18,17 @@ const (
 
 // answerList reads the committed state.
 func (e *Evaluator) answerList(read *query, response *api.Response) {
+	switch read.listKind {
+	case api.ListKind_LIST_KIND_SNAPSHOT:
+		e.listSnapshot(read, response)
+	case api.ListKind_LIST_KIND_IDEMPOTENCY_KEYS:
+		e.listIdempotencyKeys(read, response)
+	default:
+		e.listRecords(read, response)
+	}
+}
+
+func (e *Evaluator) listRecords(read *query, response *api.Response) {
 	first := records.Key{Name: read.key}
 	if read.listKind == api.ListKind_LIST_KIND_FENCES {
 		first = getFenceKey(read.key)

@@ -19,6 +19,7 @@ const (
 // next call on the Evaluator. The call takes O(1) time when nothing is due.
 func (e *Evaluator) NextMaintenanceEntry(now time.Duration, batchBytes int) []byte {
 	e.beginCall(now)
+	e.expireListSnapshots()
 	if e.evictionVersion <= e.store.version {
 		if point := e.store.outcomes.chooseEviction(now, e.resultLimits.getDetailBytes()); point != 0 {
 			e.entry = appendArgumentEffect(e.entry, effectEviction, uint64(point))

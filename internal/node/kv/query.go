@@ -29,7 +29,10 @@ type query struct {
 	// after is the cursor of a WATCH, or the version that must be applied before a LIST is answered.
 	after      ids.Version
 	lockTicket uint64
-	limit      int
+	// snapshotVersion and startAfterHash continue a LIST of a snapshot and of idempotency keys.
+	snapshotVersion ids.Version
+	startAfterHash  uint64
+	limit           int
 	// repeatCount is the number of times that a WATCH may still be repeated.
 	repeatCount   uint32
 	isPrefix      bool
@@ -49,7 +52,7 @@ func (e *Evaluator) answerOrPark(request *api.Request, response *api.Response, c
 	}
 	wait := min(time.Duration(request.WaitMs)*time.Millisecond, api.MaxWait)
 	if read.readsCommittedState() {
-		read.after = e.tailVersion
+		read.after, read.snapshotVersion, read.startAfterHash = e.tailVersion, read.after, request.IdempotencyHash
 	}
 	if e.answer(&read, response) || wait == 0 && !read.readsCommittedState() {
 		return false

@@ -15,6 +15,8 @@ func (e *Evaluator) evaluateWrite(request *api.Request, response *api.Response) 
 	switch {
 	case request.Operation == api.Operation_OPERATION_RAISE_VERSION:
 		e.raiseVersion(ids.Version(request.AfterVersion), response)
+	case request.Operation == api.Operation_OPERATION_IDEMPOTENCY_RESTORE:
+		e.restoreIdempotencyKey(request, response)
 	case len(request.IdempotencyKey) > 0:
 		e.evaluateWithIdempotencyKey(request, response)
 	default:

@@ -114,7 +114,9 @@ func (s *Store) LiveBytes() int64 { return s.totals.bytes }
 func (s *Store) RecordCount() int { return s.totals.userCount }
 
 // RecordMemoryBytes returns the part of MemoryBytes that grows with the data: the records and their indexes.
-func (s *Store) RecordMemoryBytes() int64 { return int64(s.table.MemoryBytes()) + s.split.memoryBytes }
+func (s *Store) RecordMemoryBytes() int64 {
+	return int64(s.table.MemoryBytes() + s.evaluator.getListSnapshotBytes()) + s.split.memoryBytes
+}
 
 // KeyedOutcomeBytes estimates the part of RecordMemoryBytes that holds the outcomes of writes with idempotency keys.
 func (s *Store) KeyedOutcomeBytes() int64 { return s.totals.keyedOutcomeBytes }
@@ -230,6 +232,9 @@ func (s *Store) applyWrite(write *effect, now time.Duration) {
 	if slot != records.NoSlot {
 		for _, cursor := range s.cursors {
 			cursor.saveRecord(slot, old, now)
+		}
+		if s.evaluator != nil {
+			s.evaluator.saveForListSnapshots(old)
 		}
 		s.totals.include(old, -1)
 		if write.kind == effectWriteKeepingValue {

@@ -5,20 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/testing/localcluster"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestBackupSucceedsBesideLargeWrites(t *testing.T) {
 	skipUnlessHeavy(t)
 	const writerCount = 12
-	issue := xfail.MarkIntermittent(t)
 	c := startCluster(t)
 	c.mustRun("bench", "--records=30000", "--records-only")
 	ctx, stop := context.WithCancel(c.ctx)
@@ -34,9 +31,7 @@ func TestBackupSucceedsBesideLargeWrites(t *testing.T) {
 	}
 	<-time.After(time.Second)
 	output, status := runCommand(t, "", "backup", filepath.Join(t.TempDir(), "backup"), c.getEndpointsFlag())
-	if strings.Contains(output, "history lost") {
-		issue.Errorf("backup: status %d and output %q, expected status 0", status, output)
-	} else if status != 0 {
+	if status != 0 {
 		t.Errorf("backup: status %d and output %q, expected status 0", status, output)
 	}
 }

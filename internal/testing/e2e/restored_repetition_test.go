@@ -3,8 +3,6 @@ package e2e
 import (
 	"fmt"
 	"testing"
-
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // repeatPutAfterRestore returns the exit status of the repetition of an applied put, which a later one has replaced.
@@ -34,11 +32,10 @@ func TestRepeatedCommandThatNamesAReplacedClusterIsUnknown(t *testing.T) {
 }
 
 func TestRepetitionThatNamesNoClusterAppliesOnceAcrossARestore(t *testing.T) {
-	issue := xfail.Mark(t)
 	successor, _ := repeatPutAfterRestore(t, false)
 	read, err := successor.client.Get(successor.ctx, stateKey)
 	check(t, err)
 	if string(read.Value) != "second" {
-		issue.Errorf("value %q after the repetition, expected the later write's", read.Value)
+		t.Errorf("value %q after the repetition, expected the later write's", read.Value)
 	}
 }

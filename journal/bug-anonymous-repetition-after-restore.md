@@ -1,0 +1,29 @@
+# A repetition that named no cluster applied again after a restore
+
+## Found by
+
+An independent test of the clients, by a model.
+
+## Symptom
+
+A put with an idempotency key applied, another replaced it, and the cluster was restored from a backup of both. A new process repeated the first put, and the old value returned.
+
+## Cause
+
+A backup had the effect of the write, but not its idempotency key.
+
+## Fix
+
+A backup reads each partition's idempotency keys after its records. A restore stores them with an unknown outcome, since the versions and tokens of the real one are void.
+
+## Test
+
+`TestRestoreKeepsEveryIdempotencyKeyOfSeveralPages`, `TestRepetitionThatNamesNoClusterAppliesOnceAcrossARestore`.
+
+## Cost
+
+A backup has one more record, and a restore one more write, for each idempotency key of the last 11 minutes. Such a file has format 3.
+
+## What failed
+
+Making callers name their cluster protected only those that did.
