@@ -355,6 +355,17 @@ inline record_incarnation(p, e) {
 #define HAS_CURRENT_QUORUM(e) HAS_TWO_BITS(epochs[e].replied_current)
 #endif
 
+/* Both members that an exclusion leaves have stored every commit, and at most one of their disks is damaged. */
+#if defined(MUTANT_SEAL_BY_ONE_REBOOTED_COPY)
+#define HAS_REMAINING_PAIR(e) ((epochs[e].replied_with_copy & epochs[e].sufficient_nodes) != 0)
+#elif defined(MUTANT_SEAL_PAIR_COUNTS_EXCLUDED)
+#define HAS_REMAINING_PAIR(e) (epochs[e].sufficient_nodes != 0 && HAS_TWO_BITS(epochs[e].replied_with_copy))
+#elif defined(EXCLUSION)
+#define HAS_REMAINING_PAIR(e) HAS_TWO_BITS(epochs[e].replied_with_copy & epochs[e].sufficient_nodes)
+#else
+#define HAS_REMAINING_PAIR(e) false
+#endif
+
 inline answer_seal(p, e) {
 	fork_copy_if(p, NAMES_CHILD(e));
 	raise_promise(p, e);
@@ -371,7 +382,7 @@ inline answer_seal(p, e) {
 #endif
 	epochs[e].best_log = MAX(epochs[e].best_log, copies[p].log);
 	if
-	:: HAS_CURRENT_QUORUM(e) || IS_SERVING_INCARNATION(p, epochs[e].sealed_epoch) ||
+	:: HAS_CURRENT_QUORUM(e) || HAS_REMAINING_PAIR(e) || IS_SERVING_INCARNATION(p, epochs[e].sealed_epoch) ||
 	   CONTAINS(epochs[e].replied | LOST_NODES(e), SEALED(e).members) && HAS_TWO_BITS(epochs[e].replied_with_copy) ->
 		epochs[e].phase = ADOPTING; clear_seal(e)
 	:: else

@@ -135,10 +135,11 @@ func (c *Copy) adoptIfSealed() {
 // completeSeal reports whether the replies include a log with every committed entry, and counts the rule that applied.
 func (c *Copy) completeSeal() bool {
 	o, counters := c.owner, &c.config.Counters
-	replyCount, copyCount, currentCount, hasServingOwner := 0, 0, 0, false
+	replyCount, copyCount, remainingCopyCount, currentCount, hasServingOwner := 0, 0, 0, 0, false
 	for _, reply := range o.adoption.replies {
 		replyCount += countIf(reply.hasReplied)
 		copyCount += countIf(reply.hasCopy)
+		remainingCopyCount += countIf(reply.hasCopy && IsInEveryQuorum(o.exclusion, reply.node))
 		currentCount += countIf(reply.isCurrent)
 		hasServingOwner = hasServingOwner || reply.isServingOwner
 	}
@@ -151,7 +152,7 @@ func (c *Copy) completeSeal() bool {
 		counters.SealsByCurrentPair++
 	case hasServingOwner:
 		counters.SealsByOwner++
-	case hasSufficientCopy:
+	case hasSufficientCopy, remainingCopyCount >= quorumSize:
 		counters.SealsByExclusion++
 	case hasAllReplies && copyCount >= quorumSize && replyCount == memberCount:
 		counters.SealsByAll++

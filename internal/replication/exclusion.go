@@ -6,7 +6,8 @@ import (
 )
 
 // While the controller excludes an absent replica, each commit and each read needs both other members.
-// A current copy on either of them then completes a seal. See journal/absent-member.md.
+// A current copy on either of them then completes a seal. So do both copies after a reboot, since at most one disk is old.
+// See journal/absent-member.md.
 
 // IsInEveryQuorum reports whether exclusion proves that a current copy on member has every committed entry.
 func IsInEveryQuorum(exclusion *wire.Exclusion, member ids.Node) bool {

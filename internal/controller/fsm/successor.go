@@ -140,7 +140,7 @@ func (s *successorSelector) canActivate(p *partition, owner *node, draft *wire.E
 // canSeal predicts from the reports whether the replies that owner can get complete the seal of the active epoch.
 func (s *successorSelector) canSeal(p *partition, owner *node, acceptsLoss bool) bool {
 	active := p.Info.Active
-	replyCount, copyCount, currentCount, lostCount := 0, 0, 0, 0
+	replyCount, copyCount, remainingCopyCount, currentCount, lostCount := 0, 0, 0, 0, 0
 	for _, id := range active.Members {
 		member := s.getNode(id)
 		lostCount += countIf(member.Info.IsRemoved)
@@ -151,8 +151,12 @@ func (s *successorSelector) canSeal(p *partition, owner *node, acceptsLoss bool)
 		if id == active.Owner && s.isOwnerRegistered(active) {
 			return true
 		}
-		if reply.IsCurrent && replication.IsInEveryQuorum(p.Info.Exclusion, ids.Node(id)) {
-			return true
+		if replication.IsInEveryQuorum(p.Info.Exclusion, ids.Node(id)) {
+			// An owner of an earlier release does not complete a seal with two recovering copies.
+			remainingCopyCount += countIf(hasWholeCopy(reply) && s.clusterVersion >= ids.ClusterVersion3)
+			if reply.IsCurrent || remainingCopyCount >= quorumSize {
+				return true
+			}
 		}
 		replyCount++
 		copyCount += countIf(hasWholeCopy(reply))

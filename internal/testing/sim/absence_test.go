@@ -14,11 +14,6 @@ const restartDowntime = 100 * time.Millisecond
 func TestPartitionServesAfterRestartsWhileANodeIsAbsent(t *testing.T) {
 	t.Parallel()
 	for name, restart := range map[string]func(s *simulation, owner, absent, other *machine){
-		"both lose power": func(s *simulation, owner, absent, other *machine) {
-			s.excludeReplica(absent)
-			owner.cutPower(restartDowntime)
-			other.cutPower(restartDowntime)
-		},
 		"the owner loses power before the exclusion": func(_ *simulation, owner, absent, _ *machine) {
 			absent.cutPower(indefinitely)
 			owner.cutPower(restartDowntime)

@@ -34,6 +34,7 @@ func ListScenarios() []Scenario {
 		{"accepted-loss", runAcceptedLoss},
 		{"controller-disk", runControllerDisk},
 		{"absent-node", runAbsentNode},
+		{"remaining-pair", runRemainingPair},
 		{"readmitted-node", runReadmittedNode},
 		{"owner-with-excluded-node", runOwnerWithExcludedNode},
 		{"seal-by-excluded-node", runSealByExcludedNode},

@@ -57,6 +57,29 @@ func runAbsentNode(s *simulation) {
 	}
 }
 
+// runRemainingPair cuts the power of both members that an exclusion leaves, and returns one of them to an old disk.
+func runRemainingPair(s *simulation) {
+	owner, absent, other := s.startThreeNodes()
+	c := s.addClient()
+	s.excludeReplica(absent)
+	damaged, intact := owner, other
+	if s.drawBool(0.5) {
+		damaged, intact = other, owner
+	}
+	damaged.takeBackup()
+	version := s.requireAnswer(c, s.newPutRequest(probeKey)).Response.Version
+	intact.cutPower(indefinitely)
+	damaged.cutPower(indefinitely)
+	damaged.restoreBackup(time.Millisecond)
+	if s.drawBool(0.5) {
+		s.isolate(&absent.endpoint, 0)
+		s.requireNoAnswer(c, intact)
+		s.isolate(&absent.endpoint, indefinitely)
+	}
+	intact.start()
+	s.requireVersion(c, version)
+}
+
 // runReadmittedNode commits a write on the owner and a formerly excluded replica. The other replica alone then proves nothing.
 func runReadmittedNode(s *simulation) {
 	owner, returned, lagging := s.startThreeNodes()
