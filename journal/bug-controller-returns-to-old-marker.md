@@ -26,4 +26,4 @@ A backup of a directory together with its marker, from the member's present gene
 
 ## Cost
 
-One round trip after a crash. In a group of five, a member that reaches only the leader does not rejoin until it reaches a second voter. New fields in the state and the messages, which earlier releases ignore.
+One round trip after a crash. In a group of five, a member that reaches only the leader needs [a relay](bug-restarted-follower-needs-a-second-peer.md). New fields in the state and the messages, which earlier releases ignore.

@@ -27,11 +27,12 @@ func newHistory() history { return history{digests: map[uint64]uint64{}, leaders
 
 // recordingMachine folds its commands into a digest, and fails the test if two members disagree.
 type recordingMachine struct {
-	postponedUntil time.Duration
-	cluster        *testCluster
-	member         *Member
-	index, digest  uint64
-	proposals      [][]byte
+	postponedUntil     time.Duration
+	unverifiedRevision uint64
+	cluster            *testCluster
+	member             *Member
+	index, digest      uint64
+	proposals          [][]byte
 }
 
 func (r *recordingMachine) Apply(index uint64, command []byte) error {
@@ -78,6 +79,8 @@ func (*recordingMachine) GetClusterVersion() ids.ClusterVersion  { return ids.Ma
 func (*recordingMachine) RaiseClusterVersion(ids.ClusterVersion) {}
 
 func (r *recordingMachine) PostponePlans(deadline time.Duration) { r.postponedUntil = deadline }
+
+func (r *recordingMachine) SetUnverifiedRevision(revision uint64) { r.unverifiedRevision = revision }
 
 func (r *recordingMachine) TakeProposal() (command []byte) {
 	if len(r.proposals) > 0 {

@@ -15,6 +15,7 @@ type stateMachine interface {
 	MarshalSnapshot() []byte
 	RestoreSnapshot(index uint64, data []byte) error
 	SetGroup(isLeader bool, leaderAddress string, controllerAddresses []string)
+	SetUnverifiedRevision(revision uint64)
 	PostponePlans(deadline time.Duration)
 	GetClusterVersion() ids.ClusterVersion
 	RaiseClusterVersion(groupVersion ids.ClusterVersion)

@@ -34,6 +34,7 @@ func (m *Member) send(address string, channel host.Channel, message *wire.Consen
 	message.From, message.Committed = m.getID(), m.getKnownCommit()
 	message.MaxClusterVersion = uint32(ids.MaxClusterVersion)
 	message.Generations, message.LostIds = m.store.state.Generations, m.store.state.LostIds
+	message.UnverifiedIndex = m.store.state.UnverifiedIndex
 	m.host.Send(address, channel, &wire.Envelope{
 		ClusterId: m.GetClusterID(), ReplyAddress: m.config.Address, Consensus: mustSucceed(message.MarshalVT()),
 	})
@@ -91,6 +92,7 @@ func (m *Member) handlePeerMessage(address string, message *wire.ConsensusMessag
 	peer := m.peers.recordMessage(address, message)
 	m.announcedCommit = getHigherPosition(m.announcedCommit, message.Committed)
 	m.learnGenerations(message.Generations)
+	m.raiseUnverifiedIndex(message.UnverifiedIndex)
 	switch {
 	case message.Probe != nil:
 		peer.isRecovering = message.Probe.IsRecovering

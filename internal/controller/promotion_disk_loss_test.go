@@ -36,7 +36,7 @@ func TestCommitWithAPromotedMemberSurvivesTheLeadersDisk(t *testing.T) {
 	leader := c.findLeader()
 	follower := c.listOthers(leader, learner)[0]
 	var acknowledgement *raftpb.Message
-	c.isDropped = func(from, to *testHost, message *wire.ConsensusMessage) bool {
+	c.isDropped = func(from, _ *testHost, message *wire.ConsensusMessage) bool {
 		isAcknowledgement := getRaftType(message) == raftpb.MsgAppResp
 		if isAcknowledgement && from == follower {
 			acknowledgement = mustSucceed(decodeRaftMessage(message))

@@ -216,6 +216,9 @@ func (m *Member) advanceRecovery() {
 	if m.node == nil {
 		state.Term, state.Vote, state.Floor, state.IsRecovering = max(state.Term, round.probe.FenceTerm), m.getID(), floor, false
 		state.Shutdown = nil
+		if m.hasMajorityLoss() {
+			m.raiseUnverifiedIndex(floor.GetIndex())
+		}
 		m.logger.Info("recovered", "term", state.Term, "floor_term", floor.GetTerm(), "floor_index", floor.GetIndex())
 		// Raft's votes and acknowledgements queue behind this write.
 		m.store.saveState()

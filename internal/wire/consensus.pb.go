@@ -444,11 +444,12 @@ type ConsensusMessage struct {
 	Committed *RaftPosition `protobuf:"bytes,5,opt,name=committed,proto3" json:"committed,omitempty"`
 	// max_cluster_version is the highest cluster version that the sender supports. 0 stands for 1.
 	MaxClusterVersion uint32 `protobuf:"varint,6,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	// generations and lost_ids are those of the sender's ControllerState.
-	Generations   []*MemberGeneration `protobuf:"bytes,7,rep,name=generations,proto3" json:"generations,omitempty"`
-	LostIds       []uint64            `protobuf:"varint,8,rep,packed,name=lost_ids,json=lostIds,proto3" json:"lost_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// generations, lost_ids and unverified_index are those of the sender's ControllerState.
+	Generations     []*MemberGeneration `protobuf:"bytes,7,rep,name=generations,proto3" json:"generations,omitempty"`
+	LostIds         []uint64            `protobuf:"varint,8,rep,packed,name=lost_ids,json=lostIds,proto3" json:"lost_ids,omitempty"`
+	UnverifiedIndex uint64              `protobuf:"varint,9,opt,name=unverified_index,json=unverifiedIndex,proto3" json:"unverified_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ConsensusMessage) Reset() {
@@ -535,6 +536,13 @@ func (x *ConsensusMessage) GetLostIds() []uint64 {
 		return x.LostIds
 	}
 	return nil
+}
+
+func (x *ConsensusMessage) GetUnverifiedIndex() uint64 {
+	if x != nil {
+		return x.UnverifiedIndex
+	}
+	return 0
 }
 
 // MemberGeneration counts the starts of a member that no marker vouched for.
@@ -843,9 +851,11 @@ type ControllerState struct {
 	// generations has this directory's own, and the highest known of each other member.
 	Generations []*MemberGeneration `protobuf:"bytes,12,rep,name=generations,proto3" json:"generations,omitempty"`
 	// has_lost_data is set from a start with an empty or damaged directory until the log has reached its floor.
-	HasLostData   bool `protobuf:"varint,13,opt,name=has_lost_data,json=hasLostData,proto3" json:"has_lost_data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasLostData bool `protobuf:"varint,13,opt,name=has_lost_data,json=hasLostData,proto3" json:"has_lost_data,omitempty"`
+	// unverified_index is the highest last index of a log from which the group continued after a majority had lost data.
+	UnverifiedIndex uint64 `protobuf:"varint,14,opt,name=unverified_index,json=unverifiedIndex,proto3" json:"unverified_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ControllerState) Reset() {
@@ -967,6 +977,13 @@ func (x *ControllerState) GetHasLostData() bool {
 		return x.HasLostData
 	}
 	return false
+}
+
+func (x *ControllerState) GetUnverifiedIndex() uint64 {
+	if x != nil {
+		return x.UnverifiedIndex
+	}
+	return 0
 }
 
 // ShutdownRecord follows every vote and acknowledgement in the log. While it is set, the member gives no further one.
@@ -1580,7 +1597,7 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"Membership\x12/\n" +
 	"\agenesis\x18\x01 \x01(\v2\x15.epochkv.wire.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"\xe7\x02\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"\x92\x03\n" +
 	"\x10ConsensusMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12)\n" +
@@ -1590,7 +1607,8 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\tcommitted\x18\x05 \x01(\v2\x1a.epochkv.wire.RaftPositionR\tcommitted\x12.\n" +
 	"\x13max_cluster_version\x18\x06 \x01(\rR\x11maxClusterVersion\x12@\n" +
 	"\vgenerations\x18\a \x03(\v2\x1e.epochkv.wire.MemberGenerationR\vgenerations\x12\x19\n" +
-	"\blost_ids\x18\b \x03(\x04R\alostIds\"B\n" +
+	"\blost_ids\x18\b \x03(\x04R\alostIds\x12)\n" +
+	"\x10unverified_index\x18\t \x01(\x04R\x0funverifiedIndex\"B\n" +
 	"\x10MemberGeneration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1622,7 +1640,7 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"shutdownId\x12\"\n" +
 	"\rhas_lost_data\x18\n" +
 	" \x01(\bR\vhasLostData\x12!\n" +
-	"\frelayed_from\x18\v \x01(\x04R\vrelayedFrom\"\x8d\x04\n" +
+	"\frelayed_from\x18\v \x01(\x04R\vrelayedFrom\"\xb8\x04\n" +
 	"\x0fControllerState\x128\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x18.epochkv.wire.MembershipR\n" +
@@ -1639,7 +1657,8 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	" \x03(\x04R\alostIds\x128\n" +
 	"\bshutdown\x18\v \x01(\v2\x1c.epochkv.wire.ShutdownRecordR\bshutdown\x12@\n" +
 	"\vgenerations\x18\f \x03(\v2\x1e.epochkv.wire.MemberGenerationR\vgenerations\x12\"\n" +
-	"\rhas_lost_data\x18\r \x01(\bR\vhasLostData\"?\n" +
+	"\rhas_lost_data\x18\r \x01(\bR\vhasLostData\x12)\n" +
+	"\x10unverified_index\x18\x0e \x01(\x04R\x0funverifiedIndex\"?\n" +
 	"\x0eShutdownRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +

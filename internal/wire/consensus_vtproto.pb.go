@@ -136,6 +136,7 @@ func (m *ConsensusMessage) CloneVT() *ConsensusMessage {
 	r.ProbeReply = m.ProbeReply.CloneVT()
 	r.Committed = m.Committed.CloneVT()
 	r.MaxClusterVersion = m.MaxClusterVersion
+	r.UnverifiedIndex = m.UnverifiedIndex
 	if rhs := m.Raft; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -258,6 +259,7 @@ func (m *ControllerState) CloneVT() *ControllerState {
 	r.Floor = m.Floor.CloneVT()
 	r.Shutdown = m.Shutdown.CloneVT()
 	r.HasLostData = m.HasLostData
+	r.UnverifiedIndex = m.UnverifiedIndex
 	if rhs := m.LostIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -658,6 +660,9 @@ func (this *ConsensusMessage) EqualVT(that *ConsensusMessage) bool {
 			return false
 		}
 	}
+	if this.UnverifiedIndex != that.UnverifiedIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -859,6 +864,9 @@ func (this *ControllerState) EqualVT(that *ControllerState) bool {
 		}
 	}
 	if this.HasLostData != that.HasLostData {
+		return false
+	}
+	if this.UnverifiedIndex != that.UnverifiedIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1444,6 +1452,11 @@ func (m *ConsensusMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnverifiedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnverifiedIndex))
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.LostIds) > 0 {
 		var pksize2 int
 		for _, num := range m.LostIds {
@@ -1817,6 +1830,11 @@ func (m *ControllerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnverifiedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnverifiedIndex))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.HasLostData {
 		i--
@@ -2601,6 +2619,9 @@ func (m *ConsensusMessage) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.UnverifiedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnverifiedIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2759,6 +2780,9 @@ func (m *ControllerState) SizeVT() (n int) {
 	}
 	if m.HasLostData {
 		n += 2
+	}
+	if m.UnverifiedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnverifiedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3999,6 +4023,25 @@ func (m *ConsensusMessage) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostIds", wireType)
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedIndex", wireType)
+			}
+			m.UnverifiedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnverifiedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5019,6 +5062,25 @@ func (m *ControllerState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLostData = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedIndex", wireType)
+			}
+			m.UnverifiedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnverifiedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7386,6 +7448,25 @@ func (m *ConsensusMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostIds", wireType)
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedIndex", wireType)
+			}
+			m.UnverifiedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnverifiedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8406,6 +8487,25 @@ func (m *ControllerState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasLostData = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedIndex", wireType)
+			}
+			m.UnverifiedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnverifiedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

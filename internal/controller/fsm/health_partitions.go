@@ -34,7 +34,8 @@ func (h *healthTracker) assessHealth(p *partition) partitionHealth {
 		return h.isUpToDate(p, health.report, h.getNode(id))
 	})
 	isUnheardOwner := h.isSilent(h.getNode(active.Owner)) && p.Info.Target == nil && (p.hasServed || p.Info.IsComplete)
-	health.isServing = !p.IsRolledBack && h.isOwnerRegistered(active) && (isUnheardOwner || health.report != nil) && health.currentCount >= quorumSize
+	health.isServing = !p.IsRolledBack && !h.isUnverified(p) && h.isOwnerRegistered(active) &&
+		(isUnheardOwner || health.report != nil) && health.currentCount >= quorumSize
 	return health
 }
 

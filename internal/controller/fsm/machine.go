@@ -39,6 +39,8 @@ type core struct {
 	counters Counters
 	state
 	recentChanges []recentChange
+	// unverifiedRevision is the revision up to which a partition's record can lack committed changes.
+	unverifiedRevision uint64
 }
 
 // Machine is one controller member's state. It applies commands, and passes all other input to its parts.

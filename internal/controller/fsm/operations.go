@@ -85,7 +85,7 @@ func (a *adminHandler) acceptLoss(p *partition) error {
 	}
 	info := p.Info
 	switch {
-	case p.IsRolledBack && info.Active != nil && !p.isProposed:
+	case (p.IsRolledBack || a.isUnverified(p)) && info.Active != nil && !p.isProposed:
 	case info.Target.GetAcceptsLoss() || info.Active.GetAcceptsLoss() && info.Target == nil && a.health.isSettling(p):
 		return nil
 	case info.Active == nil:

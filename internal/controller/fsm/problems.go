@@ -112,6 +112,9 @@ func (s *statusReporter) addOutage(list *problemList, p *partition) {
 	case p.IsRolledBack:
 		list.add(p, "partition_rolled_back", "the controller has lost a committed split or move, so it starts no epoch",
 			"restart no node: take a backup while the owners still run, and restore it into a new cluster")
+	case s.isUnverified(p):
+		list.add(p, "partition_unverified", "a majority of the controller has lost data, so it starts no epoch until the nodes show that no change is missing",
+			s.describeVerificationRemedy(p))
 	case p.isProposed || s.health.isSettling(p) || p.suspicion.isRunning:
 		list.add(p, "partition_changing", "not serving while an epoch starts", "wait a moment")
 	case len(absent) > 0:

@@ -57,6 +57,8 @@ func (r *reconciler) reconcileRollback(p *partition) bool {
 	case p.lostChangeRevision == p.Info.Revision && r.clusterVersion >= ids.ClusterVersion3:
 		r.logger.Error("the map lacks a committed change; the partition is frozen", "partition", p.Info.Partition, "node_address", p.lostChangeWitness)
 		r.proposer.proposeChange(p, &wire.PartitionChange{IsRolledBack: true})
+	case r.isUnverified(p):
+		r.reconcileUnverified(p)
 	case p.outdatedRevision == p.Info.Revision && p.Info.Exclusion != nil && p.Info.Target == nil:
 		// The exclusion may have ended, so no seal may rely on it.
 		r.proposer.proposeChange(p, &wire.PartitionChange{EndsExclusion: true})
@@ -69,7 +71,9 @@ func (r *reconciler) reconcileRollback(p *partition) bool {
 // checkRollbackAcceptable returns nil unless a running node can still serve a later epoch of p than the map has.
 func (a *adminHandler) checkRollbackAcceptable(p *partition) error {
 	switch now := a.clock.Now(); {
-	case !p.IsRolledBack:
+	case a.isUnverified(p) && (a.health.findUnreportedNode() != nil || !a.health.hasPartlyKnownEpoch(p)):
+		return fmt.Errorf("partition %d waits for the nodes' reports: %s", p.Info.Partition, a.status.describeVerificationRemedy(p))
+	case !p.IsRolledBack && !a.isUnverified(p):
 		return nil
 	case p.lostChangeAt > 0 && now-p.lostChangeAt <= a.policy.SilenceTimeout:
 		return fmt.Errorf("the node at %s has a later copy of partition %d than the controller knows: take a backup, "+
