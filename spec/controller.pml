@@ -10,6 +10,7 @@
  * Under SUCCESSIVE, any other member can take the role of member 0 once that has caught up.
  * Under TWO_EMPTY, a second member loses its disk together with member 0, and takes its role once that has recovered.
  * Under OLD_MARKER, member 0 leaves a directory with a valid marker, runs on another, and returns.
+ * ONE_RETURN limits that to one departure, to an empty directory, and no other restart.
  */
 
 #ifndef MEMBER_COUNT
@@ -96,6 +97,7 @@ bit has_lost_disks;
 #ifdef OLD_MARKER
 /* The backup is the directory that member 0 has left. */
 bit is_elsewhere, left_has_voted;
+bit has_departed;	/* set only under ONE_RETURN */
 byte left_floor;
 #endif
 
@@ -415,7 +417,11 @@ inline recover_second_member(m) {
 inline leave_directory() {
 	take_backup(); left_has_voted = members[0].has_voted; left_floor = position_floor; is_elsewhere = 1;
 	for (i : 1 .. MEMBER_COUNT - 1) { members[i].knows_later_generation = 0 }
+#ifdef ONE_RETURN
+	has_departed = 1; restart_member_0(0, 0)
+#else
 	restore_backup()
+#endif
 }
 
 inline return_to_directory() {
@@ -483,7 +489,7 @@ active [MEMBER_COUNT] proctype run_member() {
 #ifdef TWO_EMPTY
 	:: STEP(_pid != 0 && !has_lost_disks, lose_two_disks(_pid))
 	:: STEP(members[_pid].is_empty && phase == VOTING, recover_second_member(_pid))
-#else
+#elif !defined(ONE_RETURN)
 	:: STEP(_pid == 0, restart_member_0(0, 0))
 #endif
 #ifdef SUCCESSIVE
@@ -491,7 +497,7 @@ active [MEMBER_COUNT] proctype run_member() {
 	:: ROLL_BACK(1) :: ROLL_BACK(2) :: ROLL_BACK(3) :: ROLL_BACK(4)
 #endif
 #ifdef OLD_MARKER
-	:: STEP(_pid == 0 && !is_elsewhere && (phase == VOTING || phase == STOPPING), leave_directory())
+	:: STEP(_pid == 0 && !is_elsewhere && !has_departed && (phase == VOTING || phase == STOPPING), leave_directory())
 	:: STEP(_pid == 0 && is_elsewhere, return_to_directory())
 	:: STEP(_pid != 0 && phase == CONFIRMING_MARKER && !members[_pid].has_reported, confirm_marker(_pid))
 	:: STEP(_pid == 0 && phase == CONFIRMING_MARKER && report_count >= CONFIRMATION_COUNT, fence_term = 0; start_round(VOTING))
