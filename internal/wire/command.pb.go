@@ -331,9 +331,12 @@ type PartitionChange struct {
 	Exclusion     *Exclusion `protobuf:"bytes,10,opt,name=exclusion,proto3" json:"exclusion,omitempty"`
 	EndsExclusion bool       `protobuf:"varint,11,opt,name=ends_exclusion,json=endsExclusion,proto3" json:"ends_exclusion,omitempty"`
 	// is_rolled_back sets that of the PartitionRecord. It needs cluster version 3.
-	IsRolledBack  bool `protobuf:"varint,12,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRolledBack bool `protobuf:"varint,12,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	// If sets_mismatched_members is set, mismatched_members replaces that of the PartitionRecord. It needs cluster version 3.
+	SetsMismatchedMembers bool     `protobuf:"varint,13,opt,name=sets_mismatched_members,json=setsMismatchedMembers,proto3" json:"sets_mismatched_members,omitempty"`
+	MismatchedMembers     []uint32 `protobuf:"varint,14,rep,packed,name=mismatched_members,json=mismatchedMembers,proto3" json:"mismatched_members,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *PartitionChange) Reset() {
@@ -448,6 +451,20 @@ func (x *PartitionChange) GetIsRolledBack() bool {
 		return x.IsRolledBack
 	}
 	return false
+}
+
+func (x *PartitionChange) GetSetsMismatchedMembers() bool {
+	if x != nil {
+		return x.SetsMismatchedMembers
+	}
+	return false
+}
+
+func (x *PartitionChange) GetMismatchedMembers() []uint32 {
+	if x != nil {
+		return x.MismatchedMembers
+	}
+	return nil
 }
 
 // Plan is an epoch change that begins once the nodes that it needs are in sync with the owner.
@@ -727,9 +744,11 @@ type PartitionRecord struct {
 	KnownVersion uint64 `protobuf:"varint,5,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
 	// is_rolled_back is set once a node has shown that the controller lost a split or a change of members.
 	// No epoch begins or is activated until one that accepts loss clears it.
-	IsRolledBack  bool `protobuf:"varint,6,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRolledBack bool `protobuf:"varint,6,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	// mismatched_members have reported a state hash that differed from that of their owner, and no match since.
+	MismatchedMembers []uint32 `protobuf:"varint,7,rep,packed,name=mismatched_members,json=mismatchedMembers,proto3" json:"mismatched_members,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PartitionRecord) Reset() {
@@ -804,6 +823,13 @@ func (x *PartitionRecord) GetIsRolledBack() bool {
 	return false
 }
 
+func (x *PartitionRecord) GetMismatchedMembers() []uint32 {
+	if x != nil {
+		return x.MismatchedMembers
+	}
+	return nil
+}
+
 var File_internal_wire_command_proto protoreflect.FileDescriptor
 
 const file_internal_wire_command_proto_rawDesc = "" +
@@ -833,7 +859,7 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"\ais_lost\x18\x05 \x01(\bR\x06isLost\x12\x1b\n" +
 	"\tis_forced\x18\x06 \x01(\bR\bisForced\x12\x1f\n" +
 	"\vis_retiring\x18\a \x01(\bR\n" +
-	"isRetiring\"\xd0\x03\n" +
+	"isRetiring\"\xb7\x04\n" +
 	"\x0fPartitionChange\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12-\n" +
@@ -848,7 +874,9 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"\texclusion\x18\n" +
 	" \x01(\v2\x17.epochkv.wire.ExclusionR\texclusion\x12%\n" +
 	"\x0eends_exclusion\x18\v \x01(\bR\rendsExclusion\x12$\n" +
-	"\x0eis_rolled_back\x18\f \x01(\bR\fisRolledBack\"\xa8\x01\n" +
+	"\x0eis_rolled_back\x18\f \x01(\bR\fisRolledBack\x126\n" +
+	"\x17sets_mismatched_members\x18\r \x01(\bR\x15setsMismatchedMembers\x12-\n" +
+	"\x12mismatched_members\x18\x0e \x03(\rR\x11mismatchedMembers\"\xa8\x01\n" +
 	"\x04Plan\x12\x18\n" +
 	"\alearner\x18\x01 \x01(\rR\alearner\x12\x1a\n" +
 	"\breplaced\x18\x02 \x01(\rR\breplaced\x12\x14\n" +
@@ -875,14 +903,15 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"isDraining\x12\x17\n" +
 	"\ais_lost\x18\b \x01(\bR\x06isLost\x12\x1f\n" +
 	"\vis_retiring\x18\t \x01(\bR\n" +
-	"isRetiring\"\xf0\x01\n" +
+	"isRetiring\"\x9f\x02\n" +
 	"\x0fPartitionRecord\x12/\n" +
 	"\x04info\x18\x01 \x01(\v2\x1b.epochkv.wire.PartitionInfoR\x04info\x12&\n" +
 	"\x04plan\x18\x02 \x01(\v2\x12.epochkv.wire.PlanR\x04plan\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12!\n" +
 	"\fabort_reason\x18\x04 \x01(\tR\vabortReason\x12#\n" +
 	"\rknown_version\x18\x05 \x01(\x04R\fknownVersion\x12$\n" +
-	"\x0eis_rolled_back\x18\x06 \x01(\bR\fisRolledBackB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
+	"\x0eis_rolled_back\x18\x06 \x01(\bR\fisRolledBack\x12-\n" +
+	"\x12mismatched_members\x18\a \x03(\rR\x11mismatchedMembersB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_command_proto_rawDescOnce sync.Once

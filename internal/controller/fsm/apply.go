@@ -117,6 +117,9 @@ func (m *Machine) applyPartitionChange(change *wire.PartitionChange) {
 	}
 	p.KnownVersion = max(p.KnownVersion, change.KnownVersion)
 	p.IsRolledBack = change.IsRolledBack || p.IsRolledBack && change.Begin == nil
+	if change.SetsMismatchedMembers {
+		p.MismatchedMembers = change.MismatchedMembers
+	}
 	switch {
 	case change.Begin != nil:
 		m.applyBegin(p, change)

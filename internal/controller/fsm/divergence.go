@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/controller/placement"
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/wire"
 )
 
 // Two copies that agree outvote the third only if neither can have been copied from the other after a fault.
@@ -21,15 +23,34 @@ type hashComparisons struct {
 	mismatchUntil time.Duration
 }
 
-// listMismatchedMembers returns the names of the members whose state hash differs from the owner's.
-func (h *healthTracker) listMismatchedMembers(p *partition) []string {
-	var names []string
-	for _, id := range p.Info.Active.GetMembers() {
-		if member := h.getNode(id); h.isHeard(member) && h.findCopy(member, p).GetHasHashMismatch() {
-			names = append(names, member.Info.Name)
+// listMismatchedMembers returns the members whose state differs from the owner's. The record stands in for a member
+// that has reported no comparison, as after a restart of it or a change of the leader.
+func (h *healthTracker) listMismatchedMembers(p *partition) (mismatched []uint32) {
+	active := p.Info.Active
+	for _, id := range active.GetMembers() {
+		// If a recorded member has become the owner, the unrecorded ones differ from it.
+		isRecorded := slices.Contains(p.MismatchedMembers, id) != slices.Contains(p.MismatchedMembers, active.Owner)
+		member := h.getNode(id)
+		if !isRecorded && !member.hasHashMismatch || id == active.Owner || member.Info.IsRemoved {
+			continue
+		}
+		report := h.findCopy(member, p)
+		hasMatched := report.GetHashMatchedIndex() > 0 && report.PromisedEpoch == active.Number
+		if report.GetHasHashMismatch() && h.isHeard(member) || isRecorded && (!hasMatched || report.HasHashMismatch) {
+			mismatched = append(mismatched, id)
 		}
 	}
-	return names
+	return mismatched
+}
+
+// recordMismatches proposes the present mismatches of p, and returns false if its record has them.
+func (r *reconciler) recordMismatches(p *partition) bool {
+	mismatched := r.health.listMismatchedMembers(p)
+	if r.clusterVersion < ids.ClusterVersion3 || slices.Equal(mismatched, p.MismatchedMembers) {
+		return false
+	}
+	r.proposer.proposeChange(p, &wire.PartitionChange{SetsMismatchedMembers: true, MismatchedMembers: mismatched})
+	return true
 }
 
 // observeHashComparisons updates the hashComparisons of p, which has no target.
@@ -52,7 +73,9 @@ func (h *healthTracker) observeHashComparisons(p *partition) {
 }
 
 // isDiverged reports whether the copies of p differ. Each may then be the only correct one, or decide which one is.
-func (c *core) isDiverged(p *partition) bool { return c.clock.Now() < p.mismatchUntil }
+func (c *core) isDiverged(p *partition) bool {
+	return len(p.MismatchedMembers) > 0 || c.clock.Now() < p.mismatchUntil
+}
 
 // hasRemovedMember reports whether a member of the active epoch of p was declared lost.
 func (s *state) hasRemovedMember(p *partition) bool {

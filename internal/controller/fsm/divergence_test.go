@@ -72,3 +72,28 @@ func TestPartialCopyCountsAsLost(t *testing.T) {
 	c.expectProblem("partition_lost", "accept-loss")
 	c.mustCall(newAcceptLoss(p))
 }
+
+func TestMismatchLastsUntilTheMemberMatches(t *testing.T) {
+	c := newCurrentCluster(t, 3)
+	p, _, differing, _ := c.getMembers()
+	differing.copies[0].HasHashMismatch = true
+	c.run(2 * time.Second)
+	differing.copies[0].HasHashMismatch = false
+	c.changeLeader()
+	c.run(time.Minute)
+	c.expectProblem("hash_mismatch", "stop "+differing.name)
+	differing.copies[0].HashMatchedIndex = 10
+	if c.run(2 * time.Second); c.leader.GetStats().HashMismatchCount != 0 {
+		t.Errorf("mismatched members %v after a match, expected none", p.MismatchedMembers)
+	}
+}
+
+func TestAbsentReplicasOfADivergedOwnerAreNotReplaced(t *testing.T) {
+	c := newCurrentCluster(t, 5)
+	_, _, first, second := c.getMembers()
+	first.copies[0].HasHashMismatch, second.copies[0].HasHashMismatch = true, true
+	c.run(2 * time.Second)
+	first.kill()
+	second.kill()
+	c.expectNoEpochChange(10 * time.Minute)
+}

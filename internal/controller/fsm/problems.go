@@ -154,7 +154,10 @@ func (s *statusReporter) describeSilenceRemedy(n *node) string {
 
 // addHashMismatch names the copy of p that differs from both others, if there is a mismatch.
 func (s *statusReporter) addHashMismatch(list *problemList, p *partition) {
-	names := s.health.listMismatchedMembers(p)
+	var names []string
+	for _, id := range s.health.listMismatchedMembers(p) {
+		names = append(names, s.getNode(id).Info.Name)
+	}
 	if len(names) == 0 {
 		return
 	}

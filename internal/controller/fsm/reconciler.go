@@ -103,7 +103,7 @@ func (r *reconciler) reconcileActive(p *partition) {
 		r.planner.schedulePlanning(r.clock.Now())
 	}
 	r.health.observeHashComparisons(p)
-	if r.failOver(p) {
+	if r.recordMismatches(p) || r.failOver(p) {
 		return
 	}
 	if report.GetCommitVersion() > p.KnownVersion+knownVersionStep {

@@ -55,9 +55,8 @@ func (s *statusReporter) surveyPartitions() (stats Stats, unhealthy []partitionH
 	stats.IsLeader = true
 	stats.UpNodeCount = countFunc(s.nodes, s.health.isHeard)
 	stats.SlowNodeCount = countFunc(s.nodes, func(n *node) bool { return s.health.isHeard(n) && n.isSlow })
-	mayMismatch := slices.ContainsFunc(s.nodes, func(n *node) bool { return n.hasHashMismatch })
 	for _, p := range s.partitions.List() {
-		health, hasMismatch := s.health.assessHealth(p), mayMismatch && len(s.health.listMismatchedMembers(p)) > 0
+		health, hasMismatch := s.health.assessHealth(p), len(s.health.listMismatchedMembers(p)) > 0
 		if !health.isServing || health.isDegraded() || hasMismatch {
 			unhealthy = append(unhealthy, health)
 		}

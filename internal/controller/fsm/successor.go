@@ -40,7 +40,9 @@ func (s *successorSelector) chooseRecoveryEpoch(p *partition, failed *node, acce
 func (s *successorSelector) chooseRepairEpoch(p *partition) *wire.EpochInfo {
 	active := p.Info.Active
 	owner, members := s.getNode(active.Owner), slices.Clone(active.Members)
-	index := slices.IndexFunc(members, func(id uint32) bool { return id != active.Owner && !s.health.canAcknowledge(owner, s.getNode(id)) })
+	index := slices.IndexFunc(members, func(id uint32) bool {
+		return id != active.Owner && !s.health.canAcknowledge(owner, s.getNode(id)) && (!s.isDiverged(p) || s.isRemoved(id))
+	})
 	if index < 0 || !s.isOwnerRegistered(active) || !s.health.canLead(owner) {
 		return nil
 	}
@@ -89,7 +91,8 @@ func (s *successorSelector) chooseOwner(p *partition, draft *wire.EpochInfo, fai
 		return nil
 	}
 	// A replica that alone differs from the owner would give wrong answers. If both differ, the owner is the outlier.
-	hasOutlier := !p.hasStalled && len(s.health.listMismatchedMembers(p)) == 1
+	mismatched := s.health.listMismatchedMembers(p)
+	hasOutlier := !p.hasStalled && len(mismatched) == 1
 	// Ranks are compared lexicographically, and the lowest wins.
 	getRank := func(n *node) []int {
 		report := s.health.findCopy(n, p)
@@ -105,7 +108,7 @@ func (s *successorSelector) chooseOwner(p *partition, draft *wire.EpochInfo, fai
 			isBehind = isBehind || last.Index < fetchBase
 		}
 		return []int{
-			countIf(!report.GetHasCopy()), countIf(hasOutlier && report.GetHasHashMismatch()), countIf(isBehind), countIf(n == failed), countIf(hasOlderEpoch),
+			countIf(!report.GetHasCopy()), countIf(hasOutlier && mismatched[0] == n.Info.Node), countIf(isBehind), countIf(n == failed), countIf(hasOlderEpoch),
 			countIf(n.report.IsStopping), countIf(!report.GetIsCurrent()), countIf(n.isSlow),
 			countIf(n.Info.Node != p.Info.Active.GetOwner()), countIf(n.IsDraining),
 			countFunc(draft.Members, func(id uint32) bool { return !s.health.canAcknowledge(n, s.getNode(id)) }), n.ownerCount,
