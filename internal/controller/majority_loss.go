@@ -17,7 +17,8 @@ func (m *Member) hasMajorityLoss() bool {
 
 // raiseUnverifiedIndex records that commits after index may have been lost. Later votes and acknowledgements queue behind the write.
 func (m *Member) raiseUnverifiedIndex(index uint64) {
-	if index > m.store.state.UnverifiedIndex {
+	// Every member of a new cluster is empty, and the genesis has no record to verify.
+	if index > max(m.store.state.UnverifiedIndex, genesisIndex) {
 		m.store.state.UnverifiedIndex = index
 		m.store.saveState()
 		m.machine.SetUnverifiedRevision(index)
