@@ -64,7 +64,6 @@ func copyPartition(send fanout.Sender, w *writer) error {
 	if image.records[markerKey] != nil {
 		return errIncompleteSource
 	}
-	delete(image.records, lockKey) // It outlasts the marker.
 	// The fences are read second, so that each is at least as high as it was at the image's version.
 	fences, err := readFences(send)
 	if err != nil {

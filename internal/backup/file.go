@@ -178,6 +178,8 @@ type File struct {
 	Summary
 	// LongestTTL is that of any lease in the backup, or 0.
 	LongestTTL time.Duration
+	// AboveVersion may be set by the caller. A restore then rewrites what an earlier attempt has written at or below it.
+	AboveVersion uint64
 	// predecessors holds the IDs of the clusters that the backup's cluster had replaced.
 	predecessors []uint64
 	file         *os.File

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -18,8 +19,6 @@ import (
 const (
 	// markerKey exists while a restore is incomplete. Its value is the backup's checksum.
 	markerKey = "epochkv/restore-in-progress"
-	// lockKey is held by the restore that may write.
-	lockKey = "epochkv/restore-lock"
 	// versionJump exceeds the number of versions that a partition can have issued after the backup.
 	versionJump = 1 << 40
 	// floorStep is the unit to which a floor rounds the backup's highest version up. It is small enough that
@@ -56,6 +55,7 @@ func (f *File) Restore(ctx context.Context, store *client.Client, versionFloor u
 		return err
 	}
 	// Without the lock, a paused restore could bring back a key that a client has deleted after another has completed.
+	lockKey := getLockKey(hex.EncodeToString(f.checksum[:]))
 	lease, err := store.Lock(ctx, lockKey, client.LeaseOptions{})
 	if err != nil {
 		return fmt.Errorf("%w: lock %q: %w", ErrIncomplete, lockKey, err)
@@ -63,6 +63,9 @@ func (f *File) Restore(ctx context.Context, store *client.Client, versionFloor u
 	defer func() { _ = lease.Release(context.WithoutCancel(ctx)) }() // It also expires.
 	return f.restoreUnderLease(ctx, store, leasedRequester{store, lease})
 }
+
+// getLockKey returns the key that the writing restore holds. No backup contains its own checksum, and so that key.
+func getLockKey(checksum string) string { return "epochkv/restore-lock/" + checksum }
 
 func (f *File) restoreUnderLease(ctx context.Context, store *client.Client, leased leasedRequester) error {
 	checksum := hex.EncodeToString(f.checksum[:])
@@ -92,7 +95,7 @@ type leasedRequester struct {
 
 func (r leasedRequester) Do(ctx context.Context, request *api.Request) (*api.Response, error) {
 	if err := r.lease.Err(); err != nil {
-		return nil, fmt.Errorf("lock %q: %w", lockKey, err)
+		return nil, fmt.Errorf("the restore's lock: %w", err)
 	}
 	ctx, cancel := context.WithDeadline(ctx, r.lease.Deadline())
 	defer cancel()
@@ -117,7 +120,7 @@ func checkTarget(ctx context.Context, store *client.Client, checksum string) (is
 		return false, err
 	}
 	list, err := store.List(ctx, "", client.ListOptions{Limit: 2, KeysOnly: true})
-	list.Records = slices.DeleteFunc(list.Records, func(record client.Record) bool { return record.Key == lockKey })
+	list.Records = slices.DeleteFunc(list.Records, func(record client.Record) bool { return record.Key == getLockKey(checksum) })
 	if err == nil && len(list.Records) > 0 {
 		err = fmt.Errorf("%w: it has the key %.100q; restore into a new cluster", ErrNotEmpty, list.Records[0].Key)
 	}
@@ -143,12 +146,12 @@ func (f *File) writeRecords(ctx context.Context, store fanout.Requester) error {
 		if len(batch) < maxBatchLength && batchBytes < maxBatchBytes {
 			return nil
 		}
-		err := writeBatch(ctx, store, batch)
+		err := f.writeBatch(ctx, store, batch)
 		batch, batchBytes = batch[:0], 0
 		return err
 	})
 	if err == nil {
-		err = writeBatch(ctx, store, batch)
+		err = f.writeBatch(ctx, store, batch)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrIncomplete, err)
@@ -175,19 +178,42 @@ func newCreation(record *api.Record) *api.Request {
 }
 
 // writeBatch accepts keys that exist, which an earlier attempt of the restore has written.
-func writeBatch(ctx context.Context, store fanout.Requester, batch []*api.Request) error {
+func (f *File) writeBatch(ctx context.Context, store fanout.Requester, batch []*api.Request) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, request := range batch {
 		group.Go(func() error {
-			_, err := store.Do(ctx, request)
+			response, err := store.Do(ctx, request)
+			if isConflict(err) && request.Transaction == nil && cmp.Or(response.GetToken(), response.GetVersion()) <= f.AboveVersion {
+				err = rewriteRecord(ctx, store, request.Key)
+			}
 			if request.Operation == api.Operation_OPERATION_IDEMPOTENCY_RESTORE && errors.Is(err, client.ErrInvalid) {
 				return nil // The restore is the way back to an earlier release.
 			}
-			if err != nil && !errors.Is(err, client.ErrConditionFailed) && !errors.Is(err, client.ErrLeaseHeld) {
+			if err != nil && !isConflict(err) {
 				return fmt.Errorf("key %.100q: %w", request.Key, err)
 			}
 			return nil
 		})
 	}
 	return group.Wait()
+}
+
+func isConflict(err error) bool {
+	return errors.Is(err, client.ErrConditionFailed) || errors.Is(err, client.ErrLeaseHeld)
+}
+
+// rewriteRecord gives the record of key a new version, and a new token if it is a lease.
+func rewriteRecord(ctx context.Context, store fanout.Requester, key []byte) error {
+	current, err := store.Do(ctx, &api.Request{Operation: api.Operation_OPERATION_GET, Key: key})
+	if err != nil {
+		return err
+	}
+	request := newCreation(&api.Record{Key: key, Value: current.Value, Token: current.Token, Holder: current.Holder, TtlMs: current.TtlMs})
+	if current.Token == 0 {
+		request.IfAbsent, request.IfVersion = false, current.Version
+	} else if _, err := store.Do(ctx, &api.Request{Operation: api.Operation_OPERATION_LEASE_REVOKE, Key: key, Token: current.Token}); err != nil {
+		return err
+	}
+	_, err = store.Do(ctx, request)
+	return err
 }

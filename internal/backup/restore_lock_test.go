@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"testing"
 	"time"
@@ -14,7 +15,7 @@ func TestOnlyTheRestoreWithTheLockWrites(t *testing.T) {
 	source, target := epochkvtest.Start(t).Client, epochkvtest.Start(t).Client
 	execute(t, source, client.OpPut("key", nil))
 	file := createAndOpen(t, source)
-	pausedLease, err := target.TryLock(t.Context(), lockKey, client.LeaseOptions{})
+	pausedLease, err := target.TryLock(t.Context(), getLockKey(hex.EncodeToString(file.checksum[:])), client.LeaseOptions{})
 	check(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
@@ -29,4 +30,10 @@ func TestOnlyTheRestoreWithTheLockWrites(t *testing.T) {
 	if records := listContent(t, target); !errors.Is(err, ErrIncomplete) || len(records) > 0 {
 		t.Errorf("the resumed restore: error %v and records %v, expected %v and none", err, records, ErrIncomplete)
 	}
+}
+
+func TestKeysThatResembleTheLockAreRestored(t *testing.T) {
+	source := epochkvtest.Start(t).Client
+	execute(t, source, client.OpPut("epochkv/restore-lock", nil), client.OpPut(getLockKey("other"), nil))
+	expectRestoredContent(t, createAndOpen(t, source), epochkvtest.Start(t).Client, listContent(t, source))
 }

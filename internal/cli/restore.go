@@ -105,6 +105,7 @@ func (r *restoreFlags) restoreFile(command *cobra.Command, controller *admin.Cli
 	}
 
 	hasLeaseDelay := command.Flags().Changed("lease-delay")
+	file.AboveVersion = r.aboveVersion
 	versionFloor := max(r.aboveVersion, file.GetVersionFloor(time.Now()))
 	switch phase := status.Restore.GetPhase(); {
 	case phase == wire.RestorePhase_RESTORE_PHASE_NONE && (hasLeaseDelay || len(r.predecessors) > 0):

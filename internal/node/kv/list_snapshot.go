@@ -51,6 +51,8 @@ func (e *Evaluator) listSnapshot(read *query, response *api.Response) {
 		}
 		scanLength++
 		if record.MustDecode(encoded); record.Version <= snapshot.version {
+			e.store.table.VerifyValue(&record)
+			snapshot.replaced.VerifyValue(&record)
 			setResult(e.results.records.take(), &record)
 			pageBytes += getRecordBytes(&record)
 		}
@@ -89,9 +91,12 @@ func (e *Evaluator) saveForListSnapshots(encoded []byte) {
 	if len(e.listSnapshots) == 0 || records.GetSpace(encoded) != records.SpaceUser {
 		return
 	}
+	var record records.Record
+	record.MustDecode(encoded)
 	e.listSnapshots = slices.DeleteFunc(e.listSnapshots, func(snapshot *listSnapshot) bool {
-		isNeeded := records.GetVersion(encoded) <= snapshot.version
+		isNeeded := record.Version <= snapshot.version
 		if isNeeded && e.mayGrow {
+			e.store.table.VerifyValue(&record)
 			snapshot.replaced.Insert(encoded, records.NoDeadline)
 		}
 		return isNeeded && !e.mayGrow

@@ -1,0 +1,25 @@
+# A backup omitted the key `epochkv/restore-lock`
+
+## Found by
+
+An independent test of the operator's tools, by a model.
+
+## Symptom
+
+A plain key of that name was absent after a backup and a restore.
+
+## Cause
+
+[The lock among restores](bug-resumed-restore-undoes-deletes.md) had that name, and a backup dropped it.
+
+## Fix
+
+The lock's name ends in the file's checksum, so no key of the file can equal it, and a backup drops nothing.
+
+## Test
+
+`TestKeysThatResembleTheLockAreRestored`.
+
+## Cost
+
+A backup just after a restore can hold that lock as an ordinary lease.
