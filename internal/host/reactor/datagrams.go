@@ -47,6 +47,8 @@ type datagramServer struct {
 	mutex sync.Mutex
 	// sessions is indexed by the security parameters index of the client's packets.
 	sessions map[uint32]*datagramSession
+	// countByIdentity counts the sessions of each identity that has any.
+	countByIdentity map[string]int
 }
 
 // datagramSession is the current session of a connection.
@@ -62,7 +64,7 @@ type datagramSession struct {
 func (s *Server) startDatagramServers() {
 	for loopIndex, socket := range s.config.DatagramSockets {
 		d := &datagramServer{
-			Socket: socket, server: s, sessions: map[uint32]*datagramSession{},
+			Socket: socket, server: s, sessions: map[uint32]*datagramSession{}, countByIdentity: map[string]int{},
 			maxSessionCount: socket.GetReceiveBufferBytes() / receiveBytesPerSession,
 		}
 		s.datagrams, s.replyQueues[loopIndex].datagrams.socket = append(s.datagrams, d), socket
@@ -168,15 +170,21 @@ func (d *datagramServer) openSession(stream *eventloop.Stream[*connection], clie
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.closeSessionLocked(client)
-	if err != nil || client.hasEndedDatagrams || len(d.sessions) >= d.maxSessionCount || d.sessions[spi] != nil {
+	if err != nil || client.hasEndedDatagrams || !d.hasCapacityLocked(client.identity.Name) || d.sessions[spi] != nil {
 		return
 	}
 	session := &datagramSession{
 		ServerSession: datagram.NewServerSession(ciphers, challenge), spi: spi, client: client, stream: stream,
 	}
 	d.sessions[spi] = session
+	d.countByIdentity[client.identity.Name]++
 	client.datagramSession.Store(session)
 	client.output.AddMessage(&api.Response{Greeting: &api.Greeting{DatagramOffer: offer}})
+}
+
+// hasCapacityLocked gives one identity three quarters of the sessions. identity is empty for plaintext, which has all.
+func (d *datagramServer) hasCapacityLocked(identity string) bool {
+	return len(d.sessions) < d.maxSessionCount && (identity == "" || d.countByIdentity[identity] < d.maxSessionCount-d.maxSessionCount/4)
 }
 
 // recoverCalls queues the unacknowledged responses on the stream, and returns the frames in control that had not arrived.
@@ -191,8 +199,12 @@ func (s *datagramSession) recoverCalls(control *api.DatagramControl) (requests [
 // closeSessionLocked closes the session of client, if it has one.
 func (d *datagramServer) closeSessionLocked(client *connection) {
 	session := client.datagramSession.Swap(nil)
-	if session != nil {
-		delete(d.sessions, session.spi)
+	if session == nil {
+		return
+	}
+	delete(d.sessions, session.spi)
+	if d.countByIdentity[client.identity.Name]--; d.countByIdentity[client.identity.Name] == 0 {
+		delete(d.countByIdentity, client.identity.Name)
 	}
 }
 
