@@ -19,44 +19,49 @@ func (c *Client) GetPartitionCount(prefix string) int {
 }
 
 // proxyAccount records what one list or watch has counted for a Proxy. It is nil without a Proxy.
-type proxyAccount struct {
-	proxy *Proxy
-
-	mutex      sync.Mutex
-	totalBytes int
-	isClosed   bool
-}
+type proxyAccount struct{ bytes, polls proxyCounter }
 
 // openProxyAccount returns a Proxy that counts through the account.
 func openProxyAccount(proxy *Proxy) (*proxyAccount, *Proxy) {
 	if proxy == nil {
 		return nil, nil
 	}
-	account := &proxyAccount{proxy: proxy}
-	return account, &Proxy{Scope: proxy.Scope, AddBytes: account.addBytes}
+	account := &proxyAccount{bytes: proxyCounter{report: proxy.AddBytes}, polls: proxyCounter{report: proxy.AddPolls}}
+	return account, &Proxy{Scope: proxy.Scope, AddBytes: account.bytes.add, AddPolls: account.polls.add}
 }
 
-func (a *proxyAccount) addBytes(byteCount int) error {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.isClosed || byteCount == 0 {
+func (a *proxyAccount) close() {
+	if a != nil {
+		a.bytes.close()
+		a.polls.close()
+	}
+}
+
+// proxyCounter serializes the calls of report, which can be nil, and reverts their sum when it is closed.
+type proxyCounter struct {
+	mutex  sync.Mutex
+	report func(amount int) error
+	total  int
+}
+
+func (c *proxyCounter) add(amount int) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.report == nil || amount == 0 {
 		return nil
 	}
-	err := a.proxy.AddBytes(byteCount)
+	err := c.report(amount)
 	if err == nil {
-		a.totalBytes += byteCount
+		c.total += amount
 	}
 	return err
 }
 
-func (a *proxyAccount) close() {
-	if a == nil {
-		return
+func (c *proxyCounter) close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.report != nil && c.total > 0 {
+		_ = c.report(-c.total) // Only growth can fail.
 	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if !a.isClosed && a.totalBytes > 0 {
-		_ = a.proxy.AddBytes(-a.totalBytes) // Only growth can fail.
-	}
-	a.isClosed = true
+	c.report = nil
 }

@@ -149,7 +149,7 @@ func (w *Watcher) Next(ctx context.Context) ([]Event, error) {
 			w.returned = batch.after
 			w.returnedMutex.Unlock()
 			if w.account != nil {
-				_ = w.account.addBytes(-clientcore.EstimateBytes(batch.events...)) // Only growth can fail.
+				_ = w.account.bytes.add(-clientcore.EstimateBytes(batch.events...)) // Only growth can fail.
 			}
 			return newEvents(batch.events), batch.err
 		case <-ctx.Done():

@@ -13,6 +13,8 @@ const (
 	recordOverheadBytes = 256
 	// maxProxyBytes is the size of the records or events beyond which a proxy's list or watch discards what arrives.
 	maxProxyBytes = 4 << 20
+	// uncountedPollCount lets a watch with few events go on while others have used up Proxy.AddPolls.
+	uncountedPollCount = 2
 	// deferralTimeout bounds the time for which deferred streams wait for one whose partition is unavailable.
 	deferralTimeout = time.Second
 )
@@ -25,6 +27,8 @@ type Proxy struct {
 	// AddBytes counts the records or events that are kept for the caller, or releases them if byteCount is negative.
 	// Its error can end the list or the watch. It must not block or call the client.
 	AddBytes func(byteCount int) error
+	// AddPolls, if not nil, is the same for the partitions that a watch polls, beyond the first two.
+	AddPolls func(pollCount int) error
 }
 
 func (p *Proxy) getScope() uint64 {
@@ -78,6 +82,23 @@ func (w *Watch) admitEvents(source *stream, events []*api.Event) bool {
 		w.deferred = append(w.deferred, deferredStream{source, byteCount})
 	}
 	return false
+}
+
+// countPolls follows a change of the watch's streams or segments. It ends the watch if they do not fit.
+func (w *Watch) countPolls() {
+	if w.proxy == nil || w.proxy.AddPolls == nil || w.err != nil {
+		return
+	}
+	w.unmergedCount = min(w.unmergedCount, max(len(w.segments)-len(w.session.feeds.byID), 0))
+	pollCount := max(len(w.streams)+w.unmergedCount-uncountedPollCount, 0)
+	if pollCount == w.countedPollCount {
+		return
+	}
+	if err := w.proxy.AddPolls(pollCount - w.countedPollCount); err != nil {
+		w.Cancel(err)
+		return
+	}
+	w.countedPollCount = pollCount
 }
 
 // deferredStream is a stream without a call. byteCount is the size of its discarded response, or 0.

@@ -149,3 +149,19 @@ func TestReadsOfAProxyShareALargeValue(t *testing.T) {
 		expectEqual(t, "whether the value is shared", &leader.Response.Value[0] == &follower.Response.Value[0], isShared)
 	}
 }
+
+func TestProxyWatchCountsItsPolls(t *testing.T) {
+	for maxPollCount, expected := range map[int]error{16: nil, 8: errNoBuffer} {
+		h, bytes, polls := newHistory(t, 16), &proxyUsage{}, &proxyUsage{maxBytes: maxPollCount}
+		proxy := bytes.newProxy()
+		proxy.AddPolls = polls.newProxy().AddBytes
+		watch := h.session.Watch(WatchOptions{Key: []byte("k"), IsPrefix: true, Proxy: proxy}, func() {})
+		h.advance(time.Second)
+		expectError(t, watch.Err(), expected)
+		if expected == nil {
+			expectEqual(t, "counted polls", polls.totalBytes, 16-uncountedPollCount)
+		} else {
+			h.expectIdle()
+		}
+	}
+}

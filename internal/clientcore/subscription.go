@@ -203,6 +203,9 @@ func (u *subscription) applyUpdate(update *api.SubscriptionUpdate) (startCalls f
 		for _, g := range starting {
 			g.watch.onReady()
 		}
+		for _, g := range u.segments {
+			g.watch.countPolls()
+		}
 	}
 }
 

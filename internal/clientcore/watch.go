@@ -28,9 +28,11 @@ type Watch struct {
 	// ready lists the streams that have events, in order of arrival.
 	ready []*stream
 	// The remaining fields are for a Proxy. readyBytes is the size of the events in ready.
-	readyBytes    int
-	deferred      []deferredStream
-	deferralTimer timer
+	readyBytes, countedPollCount int
+	deferred                     []deferredStream
+	deferralTimer                timer
+	// unmergedCount counts the idle streams that still have a subscription of their own, which is as large as a poll.
+	unmergedCount int
 }
 
 // Watch starts a watch. onReady is called whenever IsStarted or Take may have a new result.
@@ -139,6 +141,7 @@ func (w *Watch) pollAll(streams []*stream) {
 
 // poll sends the next request of source, unless one is active or events wait for Take.
 func (w *Watch) poll(source *stream) {
+	w.countPolls()
 	if source.call != nil || len(source.events) > 0 {
 		return
 	}
@@ -171,6 +174,8 @@ func (w *Watch) handleEvents(source *stream, response *api.Response) {
 	case source.isIdle && source.call == nil && !w.scope.isSingle() && w.session.host.Now() >= w.session.feeds.rejectedUntil:
 		w.streams = slices.DeleteFunc(w.streams, func(other *stream) bool { return other == source })
 		w.subscribe(encodePositions([]position{source.position}, true))
+		w.unmergedCount++
+		w.countPolls()
 	default:
 		w.poll(source)
 	}

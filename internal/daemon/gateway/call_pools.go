@@ -14,6 +14,9 @@ const (
 	identityShare = 4
 )
 
+// maxPollCount bounds the partitions that all prefix watches poll, each of which takes about 2 KiB of resident memory.
+const maxPollCount = 128 << 10
+
 // callPool bounds the unfinished calls of one kind.
 type callPool struct {
 	calls, bytes limiter.Pool
@@ -54,13 +57,19 @@ func (r reservation) release() {
 }
 
 // callPools keeps calls that wait indefinitely from displacing others, and all of them from displacing renewals.
-type callPools struct{ renewals, waiting, others *callPool }
+type callPools struct {
+	renewals, waiting, others *callPool
+	polls                     *limiter.Pool
+}
 
 func newCallPools() callPools {
 	return callPools{
 		renewals: newCallPool("unfinished renewals", maxCallBytes/4),
 		waiting:  newCallPool("watches, observers and waits for locks", maxCallBytes/4),
 		others:   newCallPool("unfinished calls", maxCallBytes),
+		polls: &limiter.Pool{
+			Unit: "watched partitions with recent events", MaxTotal: maxPollCount, MaxPerIdentity: maxPollCount - maxPollCount/4,
+		},
 	}
 }
 

@@ -22,21 +22,29 @@ const cursorExpansion = 8
 // eventCounterKey is for the function that counts the events which an HTTP call has yet to send.
 type eventCounterKey struct{}
 
-// newStreamProxy counts a watch's events like the unread responses of stream.
-func newStreamProxy(stream grpc.ServerStream) *client.Proxy {
+// newStreamProxy counts a watch's events like the unread responses of stream, and its polls in their pool.
+func (s *service) newStreamProxy(stream grpc.ServerStream) *client.Proxy {
 	ctx := stream.Context()
 	addBytes, isHTTP := ctx.Value(eventCounterKey{}).(func(int) error)
 	if !isHTTP {
 		counted := getCountedStream(ctx)
 		addBytes = func(byteCount int) error { return counted.addBytes(byteCount, byteCount > limiter.UncountedBytes) }
 	}
-	return &client.Proxy{Scope: getScope(ctx), AddBytes: addBytes}
+	name := getSenderName(ctx)
+	return &client.Proxy{Scope: getScope(ctx), AddBytes: addBytes, AddPolls: func(pollCount int) error {
+		if pollCount < 0 {
+			s.pools.polls.Release(name, int64(-pollCount))
+		} else if err := s.pools.polls.Acquire(name, int64(pollCount)); err != nil {
+			return newOverloadedError(err)
+		}
+		return nil
+	}}
 }
 
 func (s *service) Watch(request *api.WatchRequest, stream grpc.ServerStreamingServer[api.WatchResponse]) error {
 	ctx, cancel := s.withShutdown(stream.Context())
 	defer cancel()
-	watcher, err := s.startWatch(ctx, request, newStreamProxy(stream))
+	watcher, err := s.startWatch(ctx, request, s.newStreamProxy(stream))
 	if err != nil {
 		return err
 	}
@@ -123,7 +131,7 @@ func (s *service) ObserveLeader(request *api.GetRequest, stream grpc.ServerStrea
 	if err != nil {
 		return err
 	}
-	for leader, err := range s.client.NewElection(key).ObserveForProxy(ctx, newStreamProxy(stream)) {
+	for leader, err := range s.client.NewElection(key).ObserveForProxy(ctx, s.newStreamProxy(stream)) {
 		if err == nil {
 			err = stream.Send(newEntry(leader))
 		}

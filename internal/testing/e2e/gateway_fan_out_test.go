@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"context"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/epochkv/epochkv/api"
 )
@@ -22,5 +25,51 @@ func TestGatewayListsOfAnEmptyPrefixStayWithinTheMemoryBound(t *testing.T) {
 	store := c.issue("reader", "--role=client", "--read=key/").newStoreClient()
 	request := &api.ListRequest{Prefix: "key/"}
 	runConcurrently(3000, func(int) { _, _ = store.List(c.ctx, request) }) // A rejection keeps the bound too.
+	check(t, c.checkMemoryBound())
+}
+
+func TestBatchesOfLargeValuesBeginNoEpoch(t *testing.T) {
+	skipUnlessHeavy(t)
+	c := startSmallCluster(t, 16)
+	request := &api.BatchGetRequest{}
+	for index := range api.MaxBatchRequests {
+		key := fmt.Sprint("key/", index%64)
+		if index < 64 {
+			c.put(key, largestValue)
+		}
+		request.Requests = append(request.Requests, &api.GetRequest{Key: key})
+	}
+	countEpochs := func() (count uint64) {
+		for _, partition := range c.listPartitions() {
+			count += partition.Epoch
+		}
+		return count
+	}
+	store, earlierCount := c.issue("reader", "--role=client", "--read=key/").newStoreClient(), countEpochs()
+	ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
+	defer cancel()
+	runConcurrently(100, func(int) {
+		for ctx.Err() == nil {
+			_, _ = store.BatchGet(ctx, request) // The values exceed the limit of a response.
+		}
+	})
+	if count := countEpochs() - earlierCount; count > 0 {
+		t.Errorf("the batches began %d epochs, expected none", count)
+	}
+}
+
+func TestGatewayWatchesOfManyBusyPartitionsStayWithinTheMemoryBound(t *testing.T) {
+	skipUnlessHeavy(t)
+	c := startSmallCluster(t, 512)
+	store := c.issue("reader", "--role=client", "--read=key/").newStoreClient()
+	for range 3000 {
+		watch, err := store.Watch(c.ctx, &api.WatchRequest{Key: "key/", Prefix: true})
+		check(t, err)
+		check(t, getError(watch.Recv()))
+	}
+	for index := 0; index < 2000 && c.checkMemoryBound() == nil; index++ {
+		c.put(fmt.Sprint("key/", index), "v")
+	}
+	<-time.After(3 * time.Second)
 	check(t, c.checkMemoryBound())
 }
