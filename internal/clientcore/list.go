@@ -144,7 +144,6 @@ func (l *Lister) fetch(source *stream) {
 			source.startAfter = response.Records[count-1].Key
 		}
 		records := slices.DeleteFunc(response.Records, l.options.excludesRecord)
-		source.hasParentRecords = source.hasParentRecords && len(source.records) > 0
 		source.records, source.isExhausted = append(source.records, records...), !response.HasMore
 		l.countRecords(records)
 		if !slices.ContainsFunc(l.streams, func(other *stream) bool { return other.call != nil }) {

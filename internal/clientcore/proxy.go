@@ -153,11 +153,14 @@ func (l *Lister) trimStreams() (discardedBytes int) {
 	}
 	lastKey := records[lastIndex].Key
 	for _, source := range l.streams {
-		index := slices.IndexFunc(source.records, func(record *api.Record) bool { return bytes.Compare(record.Key, lastKey) > 0 })
-		// An active call continues after the stream's records, and so does the sibling of a stream that has split.
-		if index >= 0 && source.call == nil && !source.hasParentRecords {
+		startAfter := lastKey
+		if bytes.Compare(source.splitKey, lastKey) > 0 {
+			startAfter = source.splitKey
+		}
+		index := slices.IndexFunc(source.records, func(record *api.Record) bool { return bytes.Compare(record.Key, startAfter) > 0 })
+		if index >= 0 && source.call == nil { // An active call continues after the stream's records.
 			discardedBytes += EstimateBytes(source.records[index:]...)
-			source.records, source.startAfter, source.isExhausted = slices.Clone(source.records[:index]), lastKey, false
+			source.records, source.startAfter, source.isExhausted = slices.Clone(source.records[:index]), startAfter, false
 		}
 	}
 	return discardedBytes

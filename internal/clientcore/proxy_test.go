@@ -165,3 +165,14 @@ func TestProxyWatchCountsItsPolls(t *testing.T) {
 		}
 	}
 }
+
+func TestProxyListIsNotRewoundIntoTheRecordsOfASplitPartition(t *testing.T) {
+	newRecord := func(key string) *api.Record { return &api.Record{Key: []byte(key), Value: make([]byte, maxProxyBytes)} }
+	parent := &stream{position: position{partition: 1}, records: []*api.Record{newRecord("a"), newRecord("b")}, startAfter: []byte("b")}
+	lister := &Lister{reader: reader{streams: []*stream{parent}}}
+	right := lister.split(parent)[1]
+	right.records, right.startAfter = []*api.Record{newRecord("c")}, []byte("c")
+	lister.trimStreams()
+	expectEqual(t, "the right child's record count", len(right.records), 0)
+	expectEqual(t, "the right child's startAfter", string(right.startAfter), "b")
+}

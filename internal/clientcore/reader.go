@@ -21,8 +21,8 @@ type stream struct {
 	isExhausted bool
 	// minShare rises while the stream's records keep a list's pages short.
 	minShare int
-	// hasParentRecords is set while records can hold keys of the stream's sibling.
-	hasParentRecords bool
+	// splitKey is startAfter at the stream's last split. A sibling can hold the stream's records up to it.
+	splitKey []byte
 
 	// events holds those that have arrived, up to arrivedVersion, and that Take has not returned yet.
 	events         []*api.Event
@@ -164,7 +164,7 @@ func (r *reader) split(parent *stream) []*stream {
 	children := parent.partition.Children()
 	left.partition, right.partition = children[0], children[1]
 	right.records = nil // A list merges all buffers, so either child can hold the parent's.
-	left.hasParentRecords, right.hasParentRecords = len(left.records) > 0, false
+	left.splitKey, right.splitKey = parent.startAfter, parent.startAfter
 	index := slices.Index(r.streams, parent)
 	r.streams = slices.Replace(r.streams, index, index+1, &left, &right)
 	return []*stream{&left, &right}
