@@ -217,3 +217,29 @@ def test_close_ends_handles_waiters_and_watches(client, executor, key):
     client.close()
     assert not lease.is_held()
     assert all(isinstance(call.exception(TIMEOUT_SECONDS), epochkv.ClosedError) for call in calls)
+
+
+@pytest.mark.parametrize("is_transaction", [False, True])
+def test_handle_ends_before_its_own_delete_is_sent(proxied_client, proxy, key, is_transaction):
+    def record_validity(forward, _context):
+        validities.append(lease.is_held())
+        return forward()
+
+    lease, validities = proxied_client.acquire_lease(key, ttl=LONG_TTL), []
+    proxy.faults.append(record_validity)
+    if is_transaction:
+        proxied_client.commit(Transaction().if_token(key, lease.token).delete(key))
+    else:
+        proxied_client.delete(key, token=lease.token)
+    assert validities == [False]
+
+
+def test_replayed_absence_ends_only_a_lost_handle(client, other_client, key):
+    transaction = Transaction().if_absent(key).put(key + "state", b"")
+    client.commit(transaction, idempotency_key="first")
+    lease = client.acquire_lease(key, ttl=LONG_TTL)
+    client.commit(transaction, idempotency_key="first")
+    assert lease.is_held()
+    other_client.revoke_lease(key)
+    client.commit(transaction, idempotency_key="second")
+    assert not lease.is_held()

@@ -121,6 +121,7 @@ class Client:
             if_version=if_version,
             token=token,
         )
+        self._renewer.end_before_delete(key, token)
         return self._remove_key("Delete", request, key, token, idempotency_key)
 
     def delete_prefix(self, prefix: str, *, allow_empty_prefix: bool = False) -> BulkResult:

@@ -111,6 +111,12 @@ class Renewer:
         if lease and entry.version > lease.token and (is_removal or entry.token != lease.token):
             lease._end(f"the lease had ended by version {entry.version}")
 
+    def end_before_delete(self, key: str, token: int | None) -> None:
+        """Must precede a delete of key with token, because the next holder's grant can precede its response."""
+        lease = self.get_lease(key)
+        if lease and lease.token == token:
+            lease._end("its own client has sent a delete with its token")
+
     @contextlib.contextmanager
     def detect_loss(self, key: str, token: int | None = None) -> Iterator[None]:
         """Surrounds a call on key that carries token, and ends the handle whose loss the call's error shows."""

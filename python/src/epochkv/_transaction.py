@@ -71,6 +71,10 @@ class Transaction:
             operations=[operation for _, operation in self._operations],
         )
         leases = {key: renewer.get_lease(key) for key, _ in (*self._conditions, *self._operations)}
+        deleted_keys = {key for key, operation in self._operations if operation.HasField("delete")}
+        for key, condition in self._conditions:
+            if key in deleted_keys:
+                renewer.end_before_delete(key, condition.token)
         try:
             response = send_write(
                 transport, "Commit", request, CommitResponse, next(iter(leases), None), idempotency_key
@@ -100,8 +104,12 @@ class Transaction:
         for key, condition in self._conditions:
             if condition.token:
                 renewer.observe_entry(Entry(key, b"", version=condition.token, token=condition.token))
-        for lease in filter(None, map(leases.get, absent_keys)):
-            lease._end("a transaction deleted the key or found it absent")
+        absent_leases = filter(None, map(leases.get, absent_keys))
+        if idempotency_key:  # A replayed outcome can precede the acquisitions.
+            renewer.verify_leases(absent_leases, is_any_lost=True)
+        else:
+            for lease in absent_leases:
+                lease._end("a transaction deleted the key or found it absent")
         return CommitResult(response.version, results)
 
     def _verify_leases(self, renewer: Renewer, leases: dict[str, Lease | None], error: Error) -> None:
