@@ -31,6 +31,7 @@ type echoProcess struct {
 	onShutdown   func()
 	// requestCount counts the requests since the last Flush.
 	requestCount, maxRequestCount int
+	totalRequestCount             int
 }
 
 func (p *echoProcess) HandleMessage(payload []byte) error {
@@ -48,6 +49,7 @@ func (p *echoProcess) HandleRequest(connection host.Connection, caller host.Call
 		return err
 	}
 	p.requestCount++
+	p.totalRequestCount++
 	p.maxRequestCount = max(p.maxRequestCount, p.requestCount)
 	time.Sleep(time.Duration(request.WaitMs) * time.Millisecond)
 	response := &api.Response{CallId: request.CallId, Value: append(request.Value, make([]byte, request.Limit)...)}

@@ -135,6 +135,10 @@ func TestSlowReaderIsDisconnectedWithoutBlockingOthers(t *testing.T) {
 	if _, err := other.receive(); err != nil {
 		t.Fatal(err)
 	}
+	// A reader that starts before the last reply is queued can keep up with the server.
+	for previousCount, count := -1, 0; count != previousCount || count <= maxQueuedBytes>>20; time.Sleep(100 * time.Millisecond) {
+		server.Call(func() { previousCount, count = count, server.totalRequestCount })
+	}
 	for replyCount := 0; ; replyCount++ {
 		if _, err := slow.receive(); err != nil {
 			if !errors.Is(err, io.EOF) || replyCount == 0 || replyCount == requestCount {
