@@ -2,7 +2,6 @@ package main
 
 import (
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -114,12 +113,8 @@ func TestQuotaRejectsOnlyGrowth(t *testing.T) {
 				_, err := store.Execute(ctx, operation)
 				requireError(t, fmt.Sprintf("operation %d of %d after the rejection", index+1, len(operations)), err, nil)
 			}
-			// The replicas report their free space each second. The timeout allows for one late report on a loaded machine.
-			err = client.ErrQuotaExceeded
-			for attempt := 0; attempt < 20 && errors.Is(err, client.ErrQuotaExceeded); attempt++ {
-				time.Sleep(100 * time.Millisecond)
-				_, err = store.Put(ctx, rejected, value)
-			}
+			time.Sleep(time.Second) // The documented time in which deletes make room.
+			_, err = store.Put(ctx, rejected, value)
 			requireError(t, "put after the deletes", err, nil)
 		})
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"time"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/audit/trace"
@@ -194,9 +193,7 @@ func (g GoClient) list(ctx context.Context, prefix string) trace.Result {
 	result := trace.Result{Outcome: trace.OK}
 	options := client.ListOptions{Limit: listPageSize}
 	for {
-		start := time.Now()
 		page, err := g.Client.List(ctx, prefix, options)
-		result.LongestPage = max(result.LongestPage, time.Since(start))
 		if err != nil {
 			return ConvertResult(client.Result{}, err)
 		}

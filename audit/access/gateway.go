@@ -147,9 +147,7 @@ func (g Gateway) commit(ctx context.Context, request *trace.Request) trace.Resul
 func (g Gateway) list(ctx context.Context, prefix string) trace.Result {
 	result := trace.Result{Outcome: trace.OK}
 	for request := (&api.ListRequest{Prefix: prefix, Limit: listPageSize}); ; {
-		start := time.Now()
 		page, err := g.service.List(ctx, request)
-		result.LongestPage = max(result.LongestPage, time.Since(start))
 		if err != nil {
 			return convertError(err)
 		}

@@ -53,9 +53,6 @@ func (c *checker) checkWait(operation *trace.Operation, keys []string) {
 		return
 	}
 	wait := getLongestGap(exempt, operation.Call, operation.Return)
-	if operation.Result.LongestPage != 0 {
-		wait = min(wait, operation.Result.LongestPage)
-	}
 	if wait > c.LongestWait {
 		c.LongestWait, c.LongestCall = wait, operation
 	}

@@ -233,9 +233,7 @@ var alterations = []struct {
 	{"expired waiter is granted", "expired-waiter", replaceResult("get grant", newLease("w1", 54))},
 	{"observer goes back", "observed-leader", func(f *fixture) { slices.Reverse(f.Observations[0].Leaders) }},
 	{"call waits for 11 s", "failover-bound", func(f *fixture) { f.named["late get"].Return += 11 * time.Second }},
-	{"page of a list waits for 11 s", "failover-bound", func(f *fixture) {
-		f.named["list"].Return, f.named["list"].Result.LongestPage = 20*time.Second, 11*time.Second
-	}},
+	{"list waits for 11 s", "failover-bound", func(f *fixture) { f.named["list"].Return += 11 * time.Second }},
 	{"call fails", "failed-request", replaceResult("late get", trace.Result{Outcome: trace.Rejected})},
 	{"epoch has two owners", "epoch-reuse", func(f *fixture) { f.Statuses[1].Partitions[0].Owner = "n3" }},
 	{"copies differ", "lost-copies", func(f *fixture) { f.Statuses[0].Problems = []string{"hash_mismatch"} }},

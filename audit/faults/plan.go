@@ -15,6 +15,8 @@ const (
 	rackCount = 3
 	// quietPeriod separates episodes. It exceeds the bound of promise 5, so that a slow recovery is seen.
 	quietPeriod = 12 * time.Second
+	// shortQuietPeriod follows every second episode instead, so that faults also meet a recovery.
+	shortQuietPeriod = 3 * time.Second
 )
 
 // Config describes the machines: controller members c1, c2, ..., nodes n1, n2, ... and recorders r1, r2, ...
@@ -68,7 +70,7 @@ func DrawPlan(config Config) ([]Step, error) {
 	if config.StartsWithUpgrade {
 		outdatedServers = slices.Concat(p.controllers, p.nodes)
 	}
-	for start := quietPeriod.Seconds(); ; start = plan[len(plan)-1].Seconds + quietPeriod.Seconds() {
+	for start, index := quietPeriod.Seconds(), 0; ; index++ {
 		p.preparations, p.steps, p.used = nil, nil, map[resource]bool{}
 		if len(outdatedServers) > 0 {
 			p.preparations = []Step{{Action: "await-safe-stop", Machines: outdatedServers[:1]}}
@@ -85,6 +87,7 @@ func DrawPlan(config Config) ([]Step, error) {
 			step.Seconds += start
 			plan = append(plan, step)
 		}
+		start = plan[len(plan)-1].Seconds + [...]time.Duration{shortQuietPeriod, quietPeriod}[index%2].Seconds()
 	}
 }
 

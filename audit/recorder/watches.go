@@ -92,8 +92,11 @@ func (s *watchSession) readStream(through *endpoint) error {
 		s.sleep(s.readerStall)
 	}
 	for markerCount := 1 + rand.N(30); err == nil && markerCount > 0 && s.sleep(rand.N(200*time.Millisecond)); markerCount-- {
+		writtenAt := s.getTime()
 		key, version := s.writeMarker()
-		err = s.recordDelivery(ctx, cancel, through, trace.GetTag(key), version)
+		if err = s.recordDelivery(ctx, cancel, through, trace.GetTag(key), version); err == nil && version != 0 {
+			s.streamStart = writtenAt // The stream has outlasted every earlier fault.
+		}
 	}
 	return err
 }

@@ -152,10 +152,8 @@ type Result struct {
 	IsOverload bool `json:",omitzero"`
 	// Validity is the time, from the operation's Call, for which the holder may rely on the lease.
 	Validity time.Duration `json:",omitzero"`
-	// LongestPage is the duration of the slowest request of a List.
-	LongestPage time.Duration `json:",omitzero"`
-	Error       string        `json:",omitzero"`
-	Cursor      string        `json:"-"`
+	Error    string        `json:",omitzero"`
+	Cursor   string        `json:"-"`
 }
 
 // ResolutionTimeout is the timeout of each Resolve. An earlier Unknown means that the outcome has expired.
@@ -172,7 +170,7 @@ type Operation struct {
 	// Gateway is the machine that the call depends on, if it uses HTTP or gRPC.
 	Gateway      string `json:",omitzero"`
 	Call, Return Time
-	// StreamStart is when the stream of a Delivery was requested.
+	// StreamStart is when the stream of a Delivery was requested, or the start of the last write that it has delivered.
 	StreamStart Time `json:",omitzero"`
 	// ReaderStall is the time for which the recorder did not read that stream, on purpose, after opening it.
 	ReaderStall time.Duration `json:",omitzero"`

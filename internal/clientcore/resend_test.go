@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // commitWrite returns the response to a write that has just been logged.
@@ -25,6 +26,18 @@ func newForwardingHarness(t *testing.T) *harness {
 }
 
 func TestAttemptIsResentOnceALaterWriteHasCommitted(t *testing.T) {
+	expectAtMost(t, "wait", measureLostWrite(t), minTimeout+minResetPollInterval+roundTrip)
+}
+
+func TestLostAttemptIsResentAtItsTimeout(t *testing.T) {
+	issue := xfail.Mark(t)
+	if wait := measureLostWrite(t); wait > minTimeout+roundTrip {
+		issue.Errorf("wait is %v, expected at most %v", wait, minTimeout+roundTrip)
+	}
+}
+
+// measureLostWrite returns the duration of a write whose first attempt is lost, while a later write commits.
+func measureLostWrite(t *testing.T) time.Duration {
 	h := newHarness(t, 1, Config{})
 	h.warmUp()
 	h.serve = serveNothing
@@ -33,7 +46,7 @@ func TestAttemptIsResentOnceALaterWriteHasCommitted(t *testing.T) {
 	h.serve = h.commitWrite
 	h.do(newPut("other"))
 	expectError(t, h.wait(lost).Err, nil)
-	expectAtMost(t, "wait", h.now-startedAt, minTimeout+minResetPollInterval+roundTrip)
+	return h.now - startedAt
 }
 
 func TestReadsAndRepeatedWritesThatPassSlowWritesCauseNoResend(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 const (
@@ -43,29 +44,37 @@ func newRenewal(key string) *api.Request {
 
 // runWithBothOwners runs test with an owner that asks for pauses, and with one of version 0.1.0.
 func runWithBothOwners(t *testing.T, test func(*testing.T, *overloadHarness)) {
-	for name, sendsRetryAfter := range map[string]bool{"retry_after_ms": true, "only slow": false} {
-		t.Run(name, func(t *testing.T) {
-			h := &overloadHarness{harness: newHarness(t, 1, Config{}), renewedAt: map[string]time.Duration{}}
-			h.warmUp()
-			h.resetOutcomes()
-			h.servesProbes = true
-			h.serve = func(sent attempt) *api.Response {
-				h.busyUntil = max(h.busyUntil, h.now) + serviceTime
-				response := &api.Response{TtlMs: uint32(overloadTTL.Milliseconds())}
-				if sendsRetryAfter && !sent.IsRenewal() && h.busyUntil > h.now+overloadLatency {
-					response.RetryAfterMs, response.BatchLimit = 20, 300
-				}
-				h.schedule(h.busyUntil-h.now, func() { h.reply(sent, response) })
-				return nil
+	runWithOwner(t, "retry_after_ms", true, noDeadline, test)
+	runWithOwner(t, "only slow", false, noDeadline, test)
+}
+
+func runWithOwner(t *testing.T, name string, sendsRetryAfter bool, rejectionDelay time.Duration, test func(*testing.T, *overloadHarness)) {
+	t.Run(name, func(t *testing.T) {
+		h := &overloadHarness{harness: newHarness(t, 1, Config{}), renewedAt: map[string]time.Duration{}}
+		h.warmUp()
+		h.resetOutcomes()
+		h.servesProbes = true
+		rejectedAt := -time.Hour
+		h.serve = func(sent attempt) *api.Response {
+			if sent.Operation == api.Operation_OPERATION_GET && h.busyUntil-h.now > rejectionDelay {
+				rejectedAt = h.now
+				return newRetryAfter()
 			}
-			test(t, h)
-			h.expectIdle()
-			expectEqual(t, "redial count", len(h.disconnected), 0)
-			for _, sent := range h.sent {
-				expectEqual(t, "allow_forwarding", sent.AllowForwarding, false)
+			h.busyUntil = max(h.busyUntil, h.now) + serviceTime
+			response := &api.Response{TtlMs: uint32(overloadTTL.Milliseconds())}
+			if sendsRetryAfter && !sent.IsRenewal() && (h.busyUntil > h.now+overloadLatency || h.now < rejectedAt+time.Second) {
+				response.RetryAfterMs, response.BatchLimit = 20, 300
 			}
-		})
-	}
+			h.schedule(h.busyUntil-h.now, func() { h.reply(sent, response) })
+			return nil
+		}
+		test(t, h)
+		h.expectIdle()
+		expectEqual(t, "redial count", len(h.disconnected), 0)
+		for _, sent := range h.sent {
+			expectEqual(t, "allow_forwarding", sent.AllowForwarding, false)
+		}
+	})
 }
 
 func (h *overloadHarness) resetOutcomes() { h.reads, h.renewals = &outcomes{}, &outcomes{} }
@@ -111,6 +120,21 @@ func (h *overloadHarness) offer(rate int, duration time.Duration) {
 	}
 }
 
+func TestRejectionsOfReadsCauseFewFurtherRequests(t *testing.T) {
+	issue := xfail.Mark(t)
+	runWithOwner(t, "rejects", true, 50*time.Millisecond, func(t *testing.T, h *overloadHarness) {
+		h.offer(2000, 5*time.Second)
+		h.resetOutcomes()
+		earlierCount := len(h.sent)
+		h.offer(2000, 20*time.Second)
+		if sentCount := len(h.sent) - earlierCount; sentCount > 22_000 {
+			issue.Errorf("%d requests for a capacity of 20,000, expected at most 22,000", sentCount)
+		}
+		expectEqual(t, "shed renewals", h.renewals.shedCount, 0)
+		expectAtMost(t, "longest renewal", h.renewals.longestWait, time.Second)
+	})
+}
+
 func TestOverloadShedsReadsQuicklyAndKeepsRenewals(t *testing.T) {
 	runWithBothOwners(t, func(t *testing.T, h *overloadHarness) {
 		h.offer(2000, 5*time.Second)
@@ -123,7 +147,7 @@ func TestOverloadShedsReadsQuicklyAndKeepsRenewals(t *testing.T) {
 		expectEqual(t, "shed renewals", renewals.shedCount, 0)
 		expectAtMost(t, "longest renewal", renewals.longestWait, time.Second)
 		expectAtMost(t, "longest read", reads.longestWait, time.Second)
-		expectAtMost(t, "capacity left unused", 20_000-reads.successCount-renewals.successCount, 200)
+		expectAtMost(t, "capacity left unused", 20_000-reads.successCount-renewals.successCount, 0)
 
 		h.resetOutcomes()
 		h.offer(500, 2*time.Second)
@@ -134,10 +158,10 @@ func TestOverloadShedsReadsQuicklyAndKeepsRenewals(t *testing.T) {
 func TestOverloadByRenewalsLosesNoLease(t *testing.T) {
 	runWithBothOwners(t, func(t *testing.T, h *overloadHarness) {
 		h.offer(6000, 10*time.Second)
+		earlier, earlierCount := h.renewals, h.renewals.successCount
 		h.resetOutcomes()
-		earlierCount := len(h.getSent(api.Operation_OPERATION_LEASE_RENEW))
 		h.offer(6000, 20*time.Second)
-		renewalCount := len(h.getSent(api.Operation_OPERATION_LEASE_RENEW)) - earlierCount
+		renewalCount := h.renewals.successCount + earlier.successCount - earlierCount // All that have succeeded in those 20 s.
 		h.expectIdle()
 		expectAtMost(t, "capacity not used by renewals", 20_000-renewalCount, 0)
 		expectEqual(t, "any retry", slices.ContainsFunc(h.sent, func(sent attempt) bool { return sent.IsRetry }), false)

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/transport"
@@ -51,13 +52,15 @@ func TestConcurrentCallersArePacedAndASequentialOneIsNot(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	// This comes first, because a connection that has finished still counts until the end of its counting period.
-	for index := range 1000 {
-		exchangeRequest()
-		if server.isPaced() {
-			t.Fatalf("the server is paced after %d sequential requests", index+1)
+	expectUnpacedRequests := func() {
+		for index := range 1000 {
+			exchangeRequest()
+			if server.isPaced() {
+				t.Fatalf("the server is paced after %d sequential requests", index+1)
+			}
 		}
 	}
+	expectUnpacedRequests()
 	for range 3 {
 		var clients sync.WaitGroup
 		var wasPaced atomic.Bool
@@ -72,8 +75,7 @@ func TestConcurrentCallersArePacedAndASequentialOneIsNot(t *testing.T) {
 			})
 		}
 		clients.Wait()
-		for server.isPaced() {
-			exchangeRequest()
-		}
+		time.Sleep(20 * time.Millisecond) // A caller counts in its period of 10 ms, and a pace lasts through the next one.
+		expectUnpacedRequests()
 	}
 }

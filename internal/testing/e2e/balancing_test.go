@@ -88,6 +88,13 @@ func TestBusyPartitionSplitsAndSpreads(t *testing.T) {
 }
 
 func TestHotKeysOfOneOwnerAreSpreadWithoutASplit(t *testing.T) {
+	t.Run("get", func(t *testing.T) { expectSpreadHotKeys(t, client.OpGet) })
+	t.Run("put", func(t *testing.T) {
+		expectSpreadHotKeys(t, func(key string) client.Operation { return client.OpPut(key, []byte("value")) })
+	})
+}
+
+func expectSpreadHotKeys(t *testing.T, newOperation func(key string) client.Operation) {
 	const partitionCount = 6
 	c := startBalancingCluster(t, partitionCount, "--busy-request-rate=10", "--load-window=1s")
 	keysByPartition := map[uint64]string{}
@@ -102,7 +109,7 @@ func TestHotKeysOfOneOwnerAreSpreadWithoutASplit(t *testing.T) {
 	var hotKeys []string
 	for _, key := range keysByPartition {
 		hotKeys = append(hotKeys, key)
-		c.executeRepeatedly(client.OpPut(key, []byte("value"))) // Replicas would share reads without a handover.
+		c.executeRepeatedly(newOperation(key))
 	}
 	waitUntil(t, "the hot keys have different owners", func() bool { return c.getOwner(hotKeys[0]) != c.getOwner(hotKeys[1]) })
 	c.expectRecentChange("balancing load")

@@ -39,6 +39,8 @@ type load struct {
 	callers   []*caller
 	registers []register
 	watchers  []*watcher
+	// holdings are the leases that are held throughout.
+	holdings []*holding
 
 	workerCount                    uint64
 	leaseLossCount, lockGrantCount atomic.Int64

@@ -58,6 +58,7 @@ func (h *holding) release() error {
 func (l *load) startLeaseWorkers(gateways *gatewaySet, grpcCaller *caller) {
 	for index := range l.run.setup.leaseCount {
 		held := l.callers[index%len(l.callers)].requireLock(fmt.Sprintf("held/%d", index), l.run.setup.leaseTTL)
+		l.holdings = append(l.holdings, held)
 		l.workers.Go(func() { l.holdLease(held) })
 	}
 	for _, c := range l.callers[:2] {
@@ -83,6 +84,16 @@ func (l *load) holdLease(held *holding) {
 		l.leaseLossCount.Add(1)
 		l.run.addFailure("the live holder %s lost %q: %v", held.caller.name, held.Key(), err)
 	}
+}
+
+// checkRemainingValidity returns an error unless each of holdings is valid for minValidity.
+func (l *load) checkRemainingValidity(minValidity time.Duration) error {
+	for _, held := range l.holdings {
+		if validity := time.Until(held.Deadline()); validity < minValidity {
+			return fmt.Errorf("%q is valid for %v, expected at least %v", held.Key(), validity, minValidity)
+		}
+	}
+	return nil
 }
 
 func (l *load) contendForLock(c *caller) {

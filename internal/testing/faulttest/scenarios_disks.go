@@ -46,6 +46,8 @@ func runOldDisk(r *run) { r.runDiskLoss(true) }
 func (r *run) runDiskLoss(isOld bool) {
 	r.start(r.newSetup(1))
 	for _, isVictimOwner := range chooseForm(r, []bool{r.random.IntN(2) == 0}, []bool{false, true}) {
+		// Two outages outlast a TTL. The second begins as soon as every holder has renewed, which must take at most 1 s.
+		r.waitForSuccess(time.Second, func() error { return r.load.checkRemainingValidity(maxOutage + 2*time.Second) })
 		_, victim, lagging := r.drawMembers(r.getTarget())
 		witness := exclude(r.listNodes(), victim, lagging)[0]
 		replaceDisk := r.prepareDisk(victim, isOld)
@@ -69,7 +71,6 @@ func (r *run) runDiskLoss(isOld bool) {
 		response := r.probe.requireSuccess(newGetRequest(probeKey))
 		r.expect(response.Version == version, "read version %d after the return of %s, expected %d", response.Version, witness, version)
 		r.waitUntilHealthy()
-		r.sleep(time.Second) // Two outages outlast a TTL, so holders must renew in between.
 	}
 }
 

@@ -34,6 +34,8 @@ type client struct {
 	dropsResponse func(sender *machine, response *api.Response) bool
 	// isRejected makes every request get STATUS_OVERLOADED.
 	isRejected bool
+	// initialNodes holds the nodes as of the client's start.
+	initialNodes []*machine
 }
 
 func (s *simulation) addClient() *client {
@@ -45,7 +47,7 @@ func (s *simulation) addClientWith(endpoints []string, forwardsAll bool) *client
 		executor: executor{simulation: s, clock: newClock(&s.scheduler, s.config.maxDrift)},
 		endpoint: newEndpoint(fmt.Sprintf("client%d", len(s.clients))), id: uint32(len(s.clients)),
 		connections: map[string]*connection{}, lowestEpochs: map[uint64]uint64{}, versions: map[string]uint64{},
-		calls: callTracker{indexes: map[*api.Request]int{}},
+		calls: callTracker{indexes: map[*api.Request]int{}}, initialNodes: listMembers(s.nodes),
 	}
 	c.afterInput = c.scheduleTick
 	c.session = clientcore.New(c, clientcore.Config{
@@ -110,7 +112,11 @@ func (c *client) dial(address string) *connection {
 	s := c.simulation
 	target := s.resolveAddress(address)
 	if address == anyNodeAddress {
-		target = pick(s.random, listMembers(s.nodes)...)
+		candidates := listMembers(s.nodes)
+		if s.isUnrestricted && len(listMembers(c.initialNodes)) > 0 {
+			candidates = c.initialNodes
+		}
+		target = pick(s.random, candidates...)
 	}
 	s.require(target != nil, "%s dials the unknown address %q", c.name, address)
 	dialed := &connection{simulation: s, client: &c.endpoint, machine: target}

@@ -77,7 +77,7 @@ func (s *scheduler) drawBaseConfig() config {
 }
 
 // drawSwarmConfig varies every parameter. Many faults are absent from any one run, which lets the others go deep.
-func (s *scheduler) drawSwarmConfig() config {
+func (s *simulation) drawSwarmConfig() config {
 	r, c := s.random, s.drawBaseConfig()
 	c.controllerCount, c.nodeCount, c.partitionCount = pick(r, 1, 3, 3, 3, 3, 5), pick(r, 3, 3, 4, 4, 5, 6), pick(r, 1, 1, 2, 3)
 	c.rackCount = s.drawInt(1, c.nodeCount)
@@ -94,7 +94,7 @@ func (s *scheduler) drawSwarmConfig() config {
 	c.maxFaultDuration = pick(r, 100*time.Millisecond, time.Second, 3*time.Second, 6*time.Second)
 	c.clientCount, c.workerCount, c.tagCount, c.keysPerTag = s.drawInt(2, 4), s.drawInt(1, 2), s.drawInt(1, 6), s.drawInt(1, 3)
 	c.thinkTime = s.drawDuration(20*time.Millisecond, 200*time.Millisecond)
-	if c.thinkTime < 10*max(c.latency, c.diskLatency) {
+	if !s.isUnrestricted && c.thinkTime < 10*max(c.latency, c.diskLatency) {
 		// With one entry in flight, a follower could not catch up with this load.
 		c.nodeTuning.AppendBytes = max(c.nodeTuning.AppendBytes, 128)
 	}

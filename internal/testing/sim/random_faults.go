@@ -110,7 +110,7 @@ func (i *injector) run() {
 
 // startBoundedBurst starts no burst if the backlog would keep nodes with tiny queues and windows overloaded after the faults end.
 func (i *injector) startBoundedBurst(tag, count int, window time.Duration) {
-	if i.activeCallCount < maxBacklogCount {
+	if i.isUnrestricted || i.activeCallCount < maxBacklogCount {
 		i.startBurst(tag, count, window)
 	}
 }

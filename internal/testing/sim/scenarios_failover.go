@@ -11,9 +11,10 @@ import (
 func runOwnerPause(s *simulation) {
 	const burstCount = 2000
 	pauseDuration := 8 * time.Second
-	if c := s.config; c.nodeTuning.AppendBytes == 1 && burstCount*(c.latency+c.diskLatency) > pauseDuration/2 {
-		// With one entry in flight, the successor could not commit the burst within the pause.
-		pauseDuration *= 2
+	// With one entry in flight, the successor can need longer for the burst. Only a longer pause then queues the stale requests.
+	mayResumeFirst := s.config.nodeTuning.AppendBytes == 1 && burstCount*(s.config.latency+s.config.diskLatency) > pauseDuration/2
+	if mayResumeFirst && s.drawBool(0.5) {
+		pauseDuration, mayResumeFirst = 2*pauseDuration, false
 	}
 	s.config.partitionCount, s.config.tagCount = 1, 50
 	s.startCluster()
@@ -34,7 +35,7 @@ func runOwnerPause(s *simulation) {
 	failingWrite := s.newPutRequest(probeKey)
 	failingWrite.IfVersion = 1
 	s.sendStaleRequests(owner, oldInfo, newGetRequest(probeKey), failingWrite, s.newPutRequest(targetKey))
-	s.require(owner.process.isPaused, "%s resumed before the stale requests were sent", owner.name)
+	s.require(owner.process.isPaused || mayResumeFirst, "%s resumed before the stale requests were sent", owner.name)
 	s.runFor(pauseDuration + time.Second)
 	s.requireNoFailedCall(maxOutage)
 }

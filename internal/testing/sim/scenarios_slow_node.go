@@ -104,7 +104,11 @@ func (s *simulation) startBalancedFleet(speed float64, policy fsm.Policy) *fleet
 
 // runSlowNodeUnderFleet delays a node whose workers renew each lease less often than the handover takes.
 func runSlowNodeUnderFleet(s *simulation) {
-	f := s.startBalancedFleet(100, fsm.Policy{BusyRequestRate: unreachableRequestRate})
+	s.delayNodeUnderFleet(fsm.Policy{BusyRequestRate: unreachableRequestRate})
+}
+
+func (s *simulation) delayNodeUnderFleet(policy fsm.Policy) {
+	f := s.startBalancedFleet(100, policy)
 	stopRenewals := f.startMainJob(200, 0)
 	before := f.runPeriod(slowNodeReactionTime)
 	delayPackets(pick(s.random, s.nodes...), s.now+3*slowNodeReactionTime)
@@ -139,12 +143,17 @@ func runAllNodesSlow(s *simulation) {
 }
 
 // runStarvedNode floods one node, then all, and then leaves one a fifth of its processor. Only the last may move partitions.
-func runStarvedNode(s *simulation) {
-	f := s.startBalancedFleet(floodedSpeed, fsm.Policy{BusyRequestRate: unreachableRequestRate})
+func runStarvedNode(s *simulation) { s.starveNode(fsm.Policy{BusyRequestRate: unreachableRequestRate}) }
+
+// starveNode omits the flood on one node if policy balances by load, which rightly moves that node's other partitions.
+func (s *simulation) starveNode(policy fsm.Policy) {
+	f := s.startBalancedFleet(floodedSpeed, policy)
 	stopMainJob := f.startMainJob(0.5*floodedCapacity, mainJobReadShare)
 	before := f.runPeriod(slowNodeReactionTime)
-	starved := f.floodWithoutHandover(f.leases[:1])
-	f.floodWithoutHandover(f.leases)
+	if policy.BusyRequestRate == unreachableRequestRate {
+		f.floodWithoutHandover(f.leases[:1])
+	}
+	starved := f.floodWithoutHandover(f.leases)
 	starved.process.processor.speed /= 5
 	s.runFor(slowNodeReactionTime)
 	after := f.runPeriod(2 * slowNodeReactionTime)

@@ -61,6 +61,8 @@ type simulation struct {
 	load
 	// clientsUseDatagrams is set by Scenario.WithDatagrams.
 	clientsUseDatagrams bool
+	// isUnrestricted removes the random scenario's bounds on its load, and makes anyNodeAddress a last resort.
+	isUnrestricted bool
 	// isHealed ends all faults.
 	isHealed bool
 }
