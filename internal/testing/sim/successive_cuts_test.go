@@ -5,11 +5,13 @@ package sim
 import (
 	"cmp"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // lossyHost discards a client's frames during a cut and keeps the connection, as the proxy of `epochkv verify` does.
@@ -136,4 +138,17 @@ func TestRecordedCutsDelayNoCallForLong(t *testing.T) {
 			return recordedCuts[index]
 		})
 	}}, cmp.Or(*seedCount, 10))
+}
+
+// The mark is intermittent because a change of the code changes the seed's schedule.
+func TestCutsOfSeed2732DelayNoCallForLong(t *testing.T) {
+	t.Parallel()
+	issue := xfail.MarkIntermittent(t)
+	switch err := Run(Scenario{run: func(s *simulation) { runSuccessiveCuts(s, s.drawInt) }}, 2732, nil).Err; {
+	case err == nil:
+	case strings.Contains(err.Error(), ": 0 calls failed and the longest took"):
+		issue.Errorf("%v", err)
+	default:
+		t.Error(err)
+	}
 }
