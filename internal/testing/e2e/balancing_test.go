@@ -88,13 +88,6 @@ func TestBusyPartitionSplitsAndSpreads(t *testing.T) {
 }
 
 func TestHotKeysOfOneOwnerAreSpreadWithoutASplit(t *testing.T) {
-	t.Run("get", func(t *testing.T) { expectSpreadHotKeys(t, client.OpGet) })
-	t.Run("put", func(t *testing.T) {
-		expectSpreadHotKeys(t, func(key string) client.Operation { return client.OpPut(key, []byte("value")) })
-	})
-}
-
-func expectSpreadHotKeys(t *testing.T, newOperation func(key string) client.Operation) {
 	const partitionCount = 6
 	c := startBalancingCluster(t, partitionCount, "--busy-request-rate=10", "--load-window=1s")
 	keysByPartition := map[uint64]string{}
@@ -109,7 +102,7 @@ func expectSpreadHotKeys(t *testing.T, newOperation func(key string) client.Oper
 	var hotKeys []string
 	for _, key := range keysByPartition {
 		hotKeys = append(hotKeys, key)
-		c.executeRepeatedly(newOperation(key))
+		c.executeRepeatedly(client.OpPut(key, []byte("value"))) // Replicas would share reads without a handover.
 	}
 	waitUntil(t, "the hot keys have different owners", func() bool { return c.getOwner(hotKeys[0]) != c.getOwner(hotKeys[1]) })
 	c.expectRecentChange("balancing load")
