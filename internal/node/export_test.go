@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -31,3 +32,6 @@ func (n *Node) FlipValueBit(key string) {
 	n.partitions.partitionList[0].store.Get([]byte(key), false, &response)
 	response.Value[0] ^= 1
 }
+
+// SetClusterVersion replaces the cluster version that the node knows.
+func (n *Node) SetClusterVersion(version ids.ClusterVersion) { n.clusterVersion = version }

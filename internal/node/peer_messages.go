@@ -107,7 +107,7 @@ func (s *outboxSet) handleHeader(message *wire.PeerMessage) *peer {
 
 // hasNodeItems reports whether message has an item for handleNodeItems.
 func hasNodeItems(message *wire.PeerMessage) bool {
-	return message.SnapshotChunk != nil ||
+	return message.SnapshotChunk != nil || message.BulkRound != 0 ||
 		len(message.SnapshotReplies)+len(message.RelayedRequests)+len(message.RelayedResponses) > 0
 }
 
@@ -123,6 +123,11 @@ func (n *Node) handleNodeItems(message *wire.PeerMessage) error {
 	for _, reply := range message.SnapshotReplies {
 		n.partitions.handleSnapshotReply(sender.node, reply)
 	}
+	if message.BulkRound != 0 {
+		n.peers.outboxes.echoBulkRound(sender, message.BulkRound)
+		n.handleRelayedResponses(message)
+		return nil
+	}
 	// A client's first attempt must not be duplicated. receivedRound cannot tell, since shards raise it too.
 	if message.Round <= sender.relayedRound {
 		return nil
@@ -131,13 +136,17 @@ func (n *Node) handleNodeItems(message *wire.PeerMessage) error {
 	return n.handleRelayedItems(sender.node, message)
 }
 
-func (n *Node) handleRelayedItems(from ids.Node, message *wire.PeerMessage) error {
+func (n *Node) handleRelayedResponses(message *wire.PeerMessage) {
 	for _, relay := range message.RelayedResponses {
 		isAnswered := n.router.relays.removeRequest(relay.Connection, relay.Payload)
 		if !isAnswered {
 			n.router.sendPayload(replyAddress{connection: relay.Connection}, relay.Payload)
 		}
 	}
+}
+
+func (n *Node) handleRelayedItems(from ids.Node, message *wire.PeerMessage) error {
+	n.handleRelayedResponses(message)
 	for _, relay := range message.RelayedRequests {
 		n.counters.ReceivedRequests++
 		source := replyAddress{connection: relay.Connection, via: from, viaIncarnation: ids.Incarnation(message.FromIncarnation)}

@@ -147,6 +147,7 @@ func (s *outboxSet) send(p *peer, channel host.Channel, message *wire.PeerMessag
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		message.Round, message.EchoedRound, p.sentAt = s.lastRound.Add(1), p.receivedRound, s.host.Now()
+		message.EchoedBulkRound = p.receivedBulkRound
 		p.timer.stampMessage(message, s.host.Now())
 		s.fillStatus(message)
 		if !p.isShared {

@@ -36,6 +36,9 @@ type peer struct {
 	echoedAt, sentAt                  time.Duration
 	timer                             roundTripTimer
 	catchUp, fetchWindow, relayWindow catchUpWindow
+	// bulkWindow is relayWindow, and receivedBulkRound is receivedRound, for host.ChannelBulk.
+	bulkWindow        catchUpWindow
+	receivedBulkRound uint64
 }
 
 // isStatusChangedBy is true if the header of message can change a field above mutex.
@@ -102,7 +105,7 @@ func (s *peerSet) observeIncarnation(p *peer, incarnation ids.Incarnation) {
 	if incarnation <= p.incarnation {
 		return
 	}
-	p.incarnation, p.receivedRound, p.isOverQuota, p.isStopping = incarnation, 0, false, false
+	p.incarnation, p.receivedRound, p.receivedBulkRound, p.isOverQuota, p.isStopping = incarnation, 0, 0, false, false
 	p.timer, p.requestRate, p.relayedRound = roundTripTimer{}, 0, 0
 	if p.isShared {
 		s.detector.startMonitoring(p)
@@ -136,6 +139,7 @@ func (s *outboxSet) observe(p *peer, message *wire.PeerMessage) {
 		p.catchUp.observeEcho(message.EchoedRound)
 		p.fetchWindow.observeEcho(message.EchoedRound)
 		p.relayWindow.observeEcho(message.EchoedRound)
+		p.bulkWindow.observeEcho(message.EchoedBulkRound)
 	}
 	s.queueDueHeartbeat(p, now)
 	if message.Round <= p.receivedRound {

@@ -9,7 +9,9 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/wire"
 )
 
 const (
@@ -127,4 +129,38 @@ func (s *outboxSet) reserveRelayWindow(node ids.Node, byteCount int) (isReserved
 		s.enqueue(p)
 	}
 	return isReserved
+}
+
+// sendWithinWindow is sendPayload, but omits a large response of a relayed read if the window for its link is full.
+func (r *responder) sendWithinWindow(destination replyAddress, payload []byte, isRead bool) (isSent bool) {
+	if via := destination.via; via != 0 && len(payload) >= minWindowedRelayBytes {
+		if p := r.peers.find(via); isRead && r.clusterVersion >= ids.ClusterVersion3 && p != nil && p.incarnation == destination.viaIncarnation {
+			return r.peers.sendBulkResponse(p, &wire.Relay{Connection: destination.connection, Payload: payload})
+		}
+		if !r.peers.reserveRelayWindow(via, len(payload)) && isRead {
+			return false
+		}
+	}
+	r.sendPayload(destination, payload)
+	return true
+}
+
+// sendBulkResponse sends response where it delays no heartbeat, unless maxRelayBytes are in flight there.
+// It then sends an empty message, whose echo empties the window even if the earlier ones were lost.
+func (s *outboxSet) sendBulkResponse(p *peer, response *wire.Relay) (isSent bool) {
+	p.mutex.Lock()
+	message := &wire.PeerMessage{BulkRound: s.lastRound.Add(1)}
+	if isSent = p.bulkWindow.reserve(len(response.Payload), maxRelayBytes, message.BulkRound); isSent {
+		message.RelayedResponses = []*wire.Relay{response}
+	}
+	p.mutex.Unlock()
+	s.send(p, host.ChannelBulk, message)
+	return isSent
+}
+
+func (s *outboxSet) echoBulkRound(p *peer, round uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.receivedBulkRound = max(p.receivedBulkRound, round)
+	s.enqueue(p)
 }

@@ -92,9 +92,7 @@ func (o *ownerState) sendReady(queue *responseQueue, now time.Duration) {
 		if pending.index > appliedIndex || pending.round > confirmedRound {
 			break
 		}
-		if via := pending.destination.via; via == 0 || s.peers.reserveRelayWindow(via, pending.size) || !pending.isUnlogged() {
-			s.responder.sendPayload(pending.destination, payloads[size:size+pending.size])
-		} else {
+		if !s.responder.sendWithinWindow(pending.destination, payloads[size:size+pending.size], pending.isUnlogged()) {
 			s.responder.rejectRequest(pending.destination, &api.Request{CallId: pending.callID}, api.Status_STATUS_OVERLOADED, relayWindowMessage)
 		}
 		count, size = count+1, size+pending.size

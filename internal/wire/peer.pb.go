@@ -124,8 +124,12 @@ type PeerMessage struct {
 	RequestsPerSecond uint64 `protobuf:"varint,34,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
 	// cluster_version is the highest that the sender knows. Its entries and snapshots can need it.
 	ClusterVersion uint32 `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From cluster version 3 on, large relayed responses take the connection for snapshots, in messages that have a bulk_round
+	// and no round. echoed_bulk_round is the highest that the sender has received.
+	BulkRound       uint64 `protobuf:"varint,45,opt,name=bulk_round,json=bulkRound,proto3" json:"bulk_round,omitempty"`
+	EchoedBulkRound uint64 `protobuf:"varint,46,opt,name=echoed_bulk_round,json=echoedBulkRound,proto3" json:"echoed_bulk_round,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -357,6 +361,20 @@ func (x *PeerMessage) GetRequestsPerSecond() uint64 {
 func (x *PeerMessage) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *PeerMessage) GetBulkRound() uint64 {
+	if x != nil {
+		return x.BulkRound
+	}
+	return 0
+}
+
+func (x *PeerMessage) GetEchoedBulkRound() uint64 {
+	if x != nil {
+		return x.EchoedBulkRound
 	}
 	return 0
 }
@@ -1145,7 +1163,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x18internal/wire/peer.proto\x12\fepochkv.wire\"6\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa3\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xee\n" +
 	"\n" +
 	"\vPeerMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12)\n" +
@@ -1179,7 +1197,10 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x13read_index_requests\x18  \x03(\x04R\x11readIndexRequests\x12!\n" +
 	"\fread_indexes\x18! \x03(\x04R\vreadIndexes\x12.\n" +
 	"\x13requests_per_second\x18\" \x01(\x04R\x11requestsPerSecond\x12'\n" +
-	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\"\xec\x02\n" +
+	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\x12\x1d\n" +
+	"\n" +
+	"bulk_round\x18- \x01(\x04R\tbulkRound\x12*\n" +
+	"\x11echoed_bulk_round\x18. \x01(\x04R\x0fechoedBulkRound\"\xec\x02\n" +
 	"\x06Append\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +

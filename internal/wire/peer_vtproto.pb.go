@@ -60,6 +60,8 @@ func (m *PeerMessage) CloneVT() *PeerMessage {
 	r.EchoedSentAtUs = m.EchoedSentAtUs
 	r.RequestsPerSecond = m.RequestsPerSecond
 	r.ClusterVersion = m.ClusterVersion
+	r.BulkRound = m.BulkRound
+	r.EchoedBulkRound = m.EchoedBulkRound
 	if rhs := m.Appends; rhs != nil {
 		tmpContainer := make([]*Append, len(rhs))
 		for k, v := range rhs {
@@ -648,6 +650,12 @@ func (this *PeerMessage) EqualVT(that *PeerMessage) bool {
 	if this.ClusterVersion != that.ClusterVersion {
 		return false
 	}
+	if this.BulkRound != that.BulkRound {
+		return false
+	}
+	if this.EchoedBulkRound != that.EchoedBulkRound {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1042,6 +1050,20 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EchoedBulkRound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoedBulkRound))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.BulkRound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BulkRound))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.ClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
@@ -2324,6 +2346,12 @@ func (m *PeerMessage) SizeVT() (n int) {
 	}
 	if m.ClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
+	}
+	if m.BulkRound != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BulkRound))
+	}
+	if m.EchoedBulkRound != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoedBulkRound))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3774,6 +3802,44 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkRound", wireType)
+			}
+			m.BulkRound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BulkRound |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoedBulkRound", wireType)
+			}
+			m.EchoedBulkRound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoedBulkRound |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6630,6 +6696,44 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkRound", wireType)
+			}
+			m.BulkRound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BulkRound |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoedBulkRound", wireType)
+			}
+			m.EchoedBulkRound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoedBulkRound |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
