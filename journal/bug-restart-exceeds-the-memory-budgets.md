@@ -22,4 +22,4 @@ Replay trims logs and history to the node's budgets. Copies with the same files 
 
 ## Cost
 
-None.
+A restart reads two segments at a time, not three.

@@ -110,6 +110,7 @@ func (l *copyLoader) split() (children []*copyLoader) {
 	childIDs := p.id.Children()
 	var stores [2]*kv.Store
 	stores[0], stores[1] = p.store.Split(s.layout.Range(childIDs[0]), s.layout.Range(childIDs[1]))
+	l.trimLog(len(l.members))
 	l.logBytes.Add(-int64(p.copy.Log().Bytes()))
 	for index, id := range childIDs {
 		members := slices.DeleteFunc(slices.Clone(l.members), func(member *wire.CopyState) bool {
@@ -124,7 +125,7 @@ func (l *copyLoader) split() (children []*copyLoader) {
 		loader := &copyLoader{partition: child, members: members, logBytes: l.logBytes, damage: l.damage}
 		l.logBytes.Add(int64(child.copy.Log().Bytes()))
 		loader.prepareStore()
-		loader.trimLog()
+		loader.trimLog(1)
 		children = append(children, loader)
 	}
 	return children

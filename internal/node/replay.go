@@ -118,7 +118,7 @@ func (l *copyLoader) replayRecords() error {
 		}
 		p.copy.ReleaseLog(p.store.AppliedIndex())
 		l.logBytes.Add(int64(p.copy.Log().Bytes() - countedBytes))
-		l.trimLog()
+		l.trimLog(1)
 		countedBytes = p.copy.Log().Bytes()
 	}
 	l.records = l.records[:0]
@@ -126,13 +126,13 @@ func (l *copyLoader) replayRecords() error {
 	return nil
 }
 
-// trimLog applies Tuning.LogMemoryBytes as a running node does.
-func (l *copyLoader) trimLog() {
+// trimLog applies Tuning.LogMemoryBytes as a running node does, for copyCount copies of the log.
+func (l *copyLoader) trimLog(copyCount int) {
 	p, limit := l.partition, l.partition.set.tuning.LogMemoryBytes
-	log := p.copy.Log()
-	for l.logBytes.Load() > int64(limit) && log.Bytes() > l.getShare(limit) && log.Base().Index < p.store.AppliedIndex() {
+	log, shareBytes := p.copy.Log(), l.getShare(limit)/copyCount
+	for int(l.logBytes.Load())+(copyCount-1)*log.Bytes() > limit && log.Bytes() > shareBytes && log.Base().Index < p.store.AppliedIndex() {
 		byteCount := log.Bytes()
-		p.trimLog(l.getShare(limit))
+		p.trimLog(shareBytes)
 		l.logBytes.Add(int64(log.Bytes() - byteCount))
 	}
 }
