@@ -10,22 +10,22 @@ After `epochkv delete --prefix`, a rival created a new record at once, and led b
 
 ## Cause
 
-`Create` ignored the record that the candidate had just read.
+`Create` took an absent key for an election without a leader.
 
 ## Fix
 
-A candidate that has seen a record waits for a lease duration from its first read that finds the key absent.
+`Create` writes a placeholder without a holder. A candidate replaces it a lease duration after first seeing it, conditional on its version,
+so a further deletion restarts the wait. A candidate that never saw the deleted record assumes its own `LeaseDuration`.
 
 ## Test
 
-`TestDeletedRecordIsNotCreatedEarly`
+`TestDeletedRecordIsNotCreatedEarly`, `TestNewCandidateDoesNotLeadBesideTheLeaderOfADeletedRecord`.
 
 ## Cost
 
-After a deletion, nobody leads for a lease duration.
+At the first election, and after a deletion, nobody leads for a lease duration.
 
 ## What failed
 
-A candidate that starts between the deletion and the leader's next renewal has seen no record, and still leads at once, as with
-the API server. Waiting before every creation would delay each first election by a lease duration. A fence would outlive the
-deletion, but it is never collected, and the cluster rejects it at version 1.
+A wait only in candidates that had seen a record left out those that started after the deletion. A wait without a write misses a creation and a deletion
+between two reads. A fence would outlive the deletion, but it is never collected, and the cluster rejects it at version 1.

@@ -26,5 +26,5 @@ a whole lease duration, whoever it names.
 
 ## Cost
 
-A request field, which earlier nodes ignore, and a field in the record, which earlier adapters ignore. No election starts during
+A request field, which is omitted for earlier nodes, and a field in the record, which earlier adapters ignore. No election starts during
 the lease delay.

@@ -14,6 +14,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -60,14 +61,16 @@ type observation struct {
 	seenAt, leaseDuration time.Duration
 	// isRestored is true if the record was written in another cluster, which may since have had another leader.
 	isRestored bool
-	// isDeleted is true if the key has since been found absent, first at seenAt. Any leader can have written it until then.
-	isDeleted bool
+	// isPlaceholder is that of storedRecord.
+	isPlaceholder bool
 }
 
 // storedRecord is the value of the key.
 type storedRecord struct {
 	resourcelock.LeaderElectionRecord
 	ClusterID uint64 `json:"clusterID,string,omitzero"`
+	// IsPlaceholder marks a record without a holder that stands for any deleted one, whose leader can still be working.
+	IsPlaceholder bool `json:"isPlaceholder,omitzero"`
 }
 
 var _ resourcelock.Interface = (*Lock)(nil)
@@ -84,9 +87,6 @@ func (l *Lock) Get(ctx context.Context) (*resourcelock.LeaderElectionRecord, []b
 	defer l.mutex.Unlock()
 	l.clusterID = cmp.Or(result.GetClusterId(), l.clusterID)
 	if errors.Is(err, client.ErrNotFound) {
-		if l.observed.version != 0 && !l.observed.isDeleted {
-			l.observed.isDeleted, l.observed.seenAt = true, l.machine.ReadRaw()
-		}
 		return nil, nil, apierrors.NewNotFound(getResource(), l.key)
 	} else if err != nil {
 		return nil, nil, err
@@ -106,7 +106,7 @@ func (l *Lock) Get(ctx context.Context) (*resourcelock.LeaderElectionRecord, []b
 func (l *Lock) observeLocked(record storedRecord, version uint64) {
 	if version != l.observed.version {
 		l.observed = observation{
-			version: version, holder: record.HolderIdentity, seenAt: l.machine.ReadRaw(),
+			version: version, holder: record.HolderIdentity, seenAt: l.machine.ReadRaw(), isPlaceholder: record.IsPlaceholder,
 			leaseDuration: getLeaseDuration(record.LeaderElectionRecord), isRestored: record.ClusterID != 0 && record.ClusterID != l.clusterID,
 		}
 	}
@@ -116,16 +116,25 @@ func getLeaseDuration(record resourcelock.LeaderElectionRecord) time.Duration {
 	return time.Duration(record.LeaseDurationSeconds) * time.Second
 }
 
-// Create writes the first record. It fails if the key exists, or within a lease duration of seeing its deletion.
+// Create fails if the key exists. Otherwise the key may have been deleted under a leader, so Create writes a record
+// without a holder and returns a Conflict. Update can replace that record after a lease duration.
 func (l *Lock) Create(ctx context.Context, record resourcelock.LeaderElectionRecord) error {
 	l.mutex.Lock()
-	observed := l.observed
+	delay := max(l.observed.leaseDuration, getLeaseDuration(record))
 	l.endTermLocked(client.ErrLeaseLost)
 	l.mutex.Unlock()
-	remaining := observed.seenAt + max(observed.leaseDuration, getLeaseDuration(record)) - l.machine.ReadRaw()
-	if observed.isDeleted && remaining > 0 {
-		return apierrors.NewConflict(getResource(), l.key, fmt.Errorf("the deleted record may be valid for another %v", remaining))
+	placeholder := resourcelock.LeaderElectionRecord{LeaseDurationSeconds: int(delay / time.Second)}
+	if err := l.createRecord(ctx, storedRecord{LeaderElectionRecord: placeholder, IsPlaceholder: true}); err != nil {
+		return err
 	}
+	return l.newPlaceholderConflict(delay)
+}
+
+func (l *Lock) newPlaceholderConflict(remaining time.Duration) error {
+	return apierrors.NewConflict(getResource(), l.key, fmt.Errorf("the key was absent, so a deleted record may be valid for another %v", remaining))
+}
+
+func (l *Lock) createRecord(ctx context.Context, record storedRecord) error {
 	err := l.write(ctx, record, &api.Request{IfAbsent: true})
 	if errors.Is(err, client.ErrConditionFailed) {
 		return apierrors.NewAlreadyExists(getResource(), l.key)
@@ -146,7 +155,7 @@ func (l *Lock) Update(ctx context.Context, record resourcelock.LeaderElectionRec
 	if err := l.checkReplacement(observed, record, isLeader); err != nil {
 		return err
 	}
-	err := l.write(ctx, record, &api.Request{IfVersion: observed.version})
+	err := l.write(ctx, storedRecord{LeaderElectionRecord: record}, &api.Request{IfVersion: observed.version})
 	if errors.Is(err, client.ErrConditionFailed) {
 		return apierrors.NewConflict(getResource(), l.key, err)
 	}
@@ -163,6 +172,10 @@ func (l *Lock) checkReplacement(observed observation, record resourcelock.Leader
 		return apierrors.NewForbidden(getResource(), l.key, fmt.Errorf("%q cannot release the record of a replaced cluster", l.identity))
 	case observed.isRestored && !isLeader && age < getLeaseDuration(record):
 		return apierrors.NewConflict(getResource(), l.key, fmt.Errorf("the leader of a replaced cluster may work for another %v", getLeaseDuration(record)-age))
+	case observed.isPlaceholder && record.HolderIdentity == "":
+		return apierrors.NewForbidden(getResource(), l.key, fmt.Errorf("%q cannot release a deleted record", l.identity))
+	case observed.isPlaceholder && remaining > 0:
+		return l.newPlaceholderConflict(remaining)
 	case observed.holder == "" || observed.holder == l.identity:
 		return nil
 	case record.HolderIdentity == "":
@@ -176,8 +189,8 @@ func (l *Lock) checkReplacement(observed observation, record resourcelock.Leader
 }
 
 // write completes request, which has only its condition, and sends it.
-func (l *Lock) write(ctx context.Context, record resourcelock.LeaderElectionRecord, request *api.Request) error {
-	sentAt, validity := l.machine.ReadInstant(), client.GetLeaseValidity(getLeaseDuration(record))
+func (l *Lock) write(ctx context.Context, record storedRecord, request *api.Request) error {
+	sentAt, validity := l.machine.ReadInstant(), client.GetLeaseValidity(getLeaseDuration(record.LeaderElectionRecord))
 	if err := l.prepareWrite(record, request); err != nil {
 		return err
 	}
@@ -186,14 +199,14 @@ func (l *Lock) write(ctx context.Context, record resourcelock.LeaderElectionReco
 		ctx, cancel = context.WithTimeout(ctx, validity) // A later success would start a term that has already ended.
 		defer cancel()
 	}
-	result, err := l.store.Do(ctx, request)
+	result, err := l.sendWrite(ctx, request)
 	if err != nil {
 		return err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.clusterID = result.ClusterId
-	l.observeLocked(storedRecord{LeaderElectionRecord: record}, result.Version)
+	l.observeLocked(record, result.Version)
 	if record.HolderIdentity != l.identity {
 		return nil
 	}
@@ -208,9 +221,19 @@ func (l *Lock) write(ctx context.Context, record resourcelock.LeaderElectionReco
 	return nil
 }
 
+// sendWrite repeats request without starts_term if a node from before 0.3.0 rejects that field, which it knows only by number.
+func (l *Lock) sendWrite(ctx context.Context, request *api.Request) (*api.Response, error) {
+	result, err := l.store.Do(ctx, request.CloneVT())
+	if errors.Is(err, client.ErrInvalid) && strings.Contains(err.Error(), "field number 40,") {
+		request.StartsTerm = false
+		return l.store.Do(ctx, request)
+	}
+	return result, err
+}
+
 // prepareWrite puts record into request. It ends the term unless record continues it, because a rival can lead before
 // the write is answered.
-func (l *Lock) prepareWrite(record resourcelock.LeaderElectionRecord, request *api.Request) (err error) {
+func (l *Lock) prepareWrite(record storedRecord, request *api.Request) (err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if record.HolderIdentity != l.identity || record.LeaderTransitions != l.term {
@@ -223,7 +246,8 @@ func (l *Lock) prepareWrite(record resourcelock.LeaderElectionRecord, request *a
 		request.StartsTerm = !l.isTermValidLocked()
 	}
 	request.Operation, request.Key, request.ClusterId = api.Operation_OPERATION_PUT, []byte(l.key), l.clusterID
-	request.Value, err = json.Marshal(storedRecord{record, l.clusterID})
+	record.ClusterID = l.clusterID
+	request.Value, err = json.Marshal(record)
 	return err
 }
 

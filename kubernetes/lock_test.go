@@ -102,7 +102,7 @@ func TestErrorsAreThoseOfTheAPIServer(t *testing.T) {
 	if _, _, err := first.Get(ctx); !apierrors.IsNotFound(err) {
 		t.Errorf("Get of an absent key: error %v, expected NotFound", err)
 	}
-	if err := first.Create(ctx, record); err != nil {
+	if err := first.CreateWithoutDelay(ctx, record); err != nil {
 		t.Fatal(err)
 	}
 	if err := second.Create(ctx, record); !apierrors.IsAlreadyExists(err) {
@@ -127,11 +127,10 @@ func TestEachTermHasAHigherTokenAlthoughTransitionsRepeat(t *testing.T) {
 	var lastToken uint64
 	acquire := func(lock *kubernetes.Lock) {
 		t.Helper()
-		write := lock.Update
 		if _, _, err := lock.Get(ctx); apierrors.IsNotFound(err) {
-			write = lock.Create
+			_ = lock.Create(ctx, resourcelock.LeaderElectionRecord{HolderIdentity: lock.Identity()})
 		}
-		if err := write(ctx, resourcelock.LeaderElectionRecord{HolderIdentity: lock.Identity()}); err != nil || lock.GetToken() <= lastToken {
+		if err := lock.Update(ctx, resourcelock.LeaderElectionRecord{HolderIdentity: lock.Identity()}); err != nil || lock.GetToken() <= lastToken {
 			t.Fatalf("acquisition by %s: error %v and token %d, expected one above %d", lock.Identity(), err, lock.GetToken(), lastToken)
 		}
 		lastToken = lock.GetToken()
@@ -151,6 +150,10 @@ func TestEachTermHasAHigherTokenAlthoughTransitionsRepeat(t *testing.T) {
 
 // stalledLock blocks each renewal until its context ends, as a stalled connection does.
 type stalledLock struct{ *kubernetes.Lock }
+
+func (l stalledLock) Create(ctx context.Context, record resourcelock.LeaderElectionRecord) error {
+	return l.CreateWithoutDelay(ctx, record)
+}
 
 func (l stalledLock) Update(ctx context.Context, record resourcelock.LeaderElectionRecord) error {
 	if record.HolderIdentity != "" {
@@ -184,7 +187,7 @@ func TestDeposedLeaderDoesNotReleaseItsSuccessor(t *testing.T) {
 func TestUpdateDoesNotOverwriteValidRecordOfAnotherHolder(t *testing.T) {
 	store, ctx := epochkvtest.Start(t).Client, t.Context()
 	leader, candidate := kubernetes.NewLock(store, key, "a"), kubernetes.NewLock(store, key, "b")
-	if err := leader.Create(ctx, resourcelock.LeaderElectionRecord{HolderIdentity: "a", LeaseDurationSeconds: 3600}); err != nil {
+	if err := leader.CreateWithoutDelay(ctx, resourcelock.LeaderElectionRecord{HolderIdentity: "a", LeaseDurationSeconds: 3600}); err != nil {
 		t.Fatal(err)
 	}
 	if _, _, err := candidate.Get(ctx); err != nil {

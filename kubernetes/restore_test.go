@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
@@ -14,7 +15,6 @@ import (
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/epochkvtest"
 	"github.com/epochkv/epochkv/internal/clock/clocktest"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/transport/frame"
 	"github.com/epochkv/epochkv/kubernetes"
 )
@@ -26,7 +26,7 @@ func TestRecordOfAnotherClusterIsNotTakenOverEarly(t *testing.T) {
 			original, successor, ctx := epochkvtest.Start(t).Client, epochkvtest.Start(t).Client, t.Context()
 			earlier := kubernetes.NewLock(original, key, "a")
 			_, _, _ = earlier.Get(ctx)
-			check(t, earlier.Create(ctx, record))
+			check(t, earlier.CreateWithoutDelay(ctx, record))
 			saved, err := original.Get(ctx, key)
 			check(t, err)
 			_, err = successor.Put(ctx, key, saved.Value)
@@ -58,7 +58,8 @@ type offsetSource struct {
 func (s *offsetSource) ReadRaw() time.Duration { return s.Source.ReadRaw() + s.offset }
 
 // startRecordingProxy returns a client of endpoint, and a channel with the starts_term of each PUT's first attempt.
-func startRecordingProxy(t *testing.T, endpoint string) (*client.Client, <-chan bool) {
+// With rejectsStartsTerm it answers like a node of 0.2.0.
+func startRecordingProxy(t *testing.T, endpoint string, rejectsStartsTerm bool) (*client.Client, <-chan bool) {
 	marks := make(chan bool, 100)
 	store, err := client.New(client.Config{Endpoints: []string{endpoint}, SingleConnection: true, ConnectLocally: func(address string) net.Conn {
 		node, err := net.Dial("tcp", address)
@@ -69,12 +70,20 @@ func startRecordingProxy(t *testing.T, endpoint string) (*client.Client, <-chan 
 		go func() { _, _ = io.Copy(far, node) }()
 		go func() {
 			defer node.Close()
-			reader := frame.NewReader(io.TeeReader(far, node), api.MaxClientFrameBytes)
+			var received bytes.Buffer // It holds one frame.
+			reader := frame.NewReader(io.TeeReader(iotest.OneByteReader(far), &received), api.MaxClientFrameBytes)
 			for payload, err := reader.ReadFrame(); err == nil; payload, err = reader.ReadFrame() {
 				var request api.Request
 				if request.UnmarshalVT(payload) == nil && request.Operation == api.Operation_OPERATION_PUT && !request.IsRetry && bytes.Equal(request.Key, []byte(key)) {
 					marks <- request.StartsTerm
 				}
+				if rejectsStartsTerm && request.StartsTerm {
+					received.Reset()
+					_, _ = far.Write(frame.AppendMessage(nil, &api.Response{
+						CallId: request.CallId, Status: api.Status_STATUS_INVALID, Message: "Request has field number 40, which this server does not know",
+					}))
+				}
+				_, _ = received.WriteTo(node)
 			}
 		}()
 		return near
@@ -85,10 +94,10 @@ func startRecordingProxy(t *testing.T, endpoint string) (*client.Client, <-chan 
 }
 
 func TestOnlyARenewalWithinTheDeadlinePassesTheLeaseDelay(t *testing.T) {
-	store, marks := startRecordingProxy(t, epochkvtest.Start(t).ListEndpoints()[0])
+	store, marks := startRecordingProxy(t, epochkvtest.Start(t).ListEndpoints()[0], false)
 	lock, source := kubernetes.NewLock(store, key, "a"), &clocktest.Source{}
 	lock.SetClockSource(source)
-	check(t, lock.Create(t.Context(), newLeaderRecord()))
+	check(t, lock.CreateWithoutDelay(t.Context(), newLeaderRecord()))
 	check(t, lock.Update(t.Context(), newLeaderRecord()))
 	source.SimulateSuspend(time.Hour)
 	check(t, lock.Update(t.Context(), newLeaderRecord()))
@@ -100,7 +109,7 @@ func TestOnlyARenewalWithinTheDeadlinePassesTheLeaseDelay(t *testing.T) {
 // The leader can have renewed between the rival's last read and the deletion.
 func TestDeletedRecordIsNotCreatedEarly(t *testing.T) {
 	store, ctx := epochkvtest.Start(t).Client, t.Context()
-	check(t, kubernetes.NewLock(store, key, "a").Create(ctx, newLeaderRecord()))
+	check(t, kubernetes.NewLock(store, key, "a").CreateWithoutDelay(ctx, newLeaderRecord()))
 	rival, source := kubernetes.NewLock(store, key, "b"), &offsetSource{}
 	rival.SetClockSource(source)
 	_, _, err := rival.Get(ctx)
@@ -108,24 +117,43 @@ func TestDeletedRecordIsNotCreatedEarly(t *testing.T) {
 	_, err = store.Delete(ctx, key)
 	check(t, err)
 	for _, source.offset = range []time.Duration{30 * time.Minute, 89 * time.Minute, 90 * time.Minute} {
-		_, _, _ = rival.Get(ctx)
-		err := rival.Create(ctx, resourcelock.LeaderElectionRecord{HolderIdentity: "b", LeaseDurationSeconds: 1})
+		err := tryAcquire(t, rival, resourcelock.LeaderElectionRecord{HolderIdentity: "b", LeaseDurationSeconds: 1})
 		if isEarly := source.offset < 90*time.Minute; apierrors.IsConflict(err) != isEarly || (err != nil) != isEarly {
-			t.Errorf("Create after %v: error %v, expected Conflict %t", source.offset, err, isEarly)
+			t.Errorf("acquisition after %v: error %v, expected Conflict %t", source.offset, err, isEarly)
 		}
 	}
 }
 
+// tryAcquire makes the calls of an elector.
+func tryAcquire(t *testing.T, lock *kubernetes.Lock, record resourcelock.LeaderElectionRecord) error {
+	if _, _, err := lock.Get(t.Context()); apierrors.IsNotFound(err) {
+		return lock.Create(t.Context(), record)
+	}
+	return lock.Update(t.Context(), record)
+}
+
 func TestNewCandidateDoesNotLeadBesideTheLeaderOfADeletedRecord(t *testing.T) {
-	issue := xfail.Mark(t)
 	store, ctx := epochkvtest.Start(t).Client, t.Context()
-	leader := kubernetes.NewLock(store, key, "a")
-	check(t, leader.Create(ctx, newLeaderRecord()))
-	termCtx := leader.LimitToTerm(ctx)
+	check(t, kubernetes.NewLock(store, key, "a").CreateWithoutDelay(ctx, newLeaderRecord()))
 	_, err := store.Delete(ctx, key)
 	check(t, err)
-	err = kubernetes.NewLock(store, key, "b").Create(ctx, resourcelock.LeaderElectionRecord{HolderIdentity: "b", LeaseDurationSeconds: 3600})
-	if err == nil && termCtx.Err() == nil {
-		issue.Errorf("a second candidate leads, expected it to wait for the end of the first one's term")
+	source, record := &offsetSource{}, newLeaderRecord()
+	var candidate *kubernetes.Lock
+	for _, record.HolderIdentity = range []string{"b", "c"} {
+		candidate = kubernetes.NewLock(store, key, record.HolderIdentity)
+		candidate.SetClockSource(source)
+		if err := tryAcquire(t, candidate, record); !apierrors.IsConflict(err) {
+			t.Errorf("acquisition by %s within the first leader's term: error %v, expected Conflict", record.HolderIdentity, err)
+		}
+		if err := candidate.Update(ctx, resourcelock.LeaderElectionRecord{}); !apierrors.IsForbidden(err) {
+			t.Errorf("release by %s: error %v, expected Forbidden", record.HolderIdentity, err)
+		}
 	}
+	source.offset = time.Hour
+	check(t, tryAcquire(t, candidate, record))
+}
+
+func TestTermStartsOnANodeThatRejectsStartsTerm(t *testing.T) {
+	store, _ := startRecordingProxy(t, epochkvtest.Start(t).ListEndpoints()[0], true)
+	check(t, kubernetes.NewLock(store, key, "a").CreateWithoutDelay(t.Context(), newLeaderRecord()))
 }

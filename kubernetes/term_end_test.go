@@ -29,7 +29,7 @@ func check(t *testing.T, err error) {
 func TestTermEndsBeforeItsReleaseIsSent(t *testing.T) {
 	store := epochkvtest.Start(t).Client
 	lock := kubernetes.NewLock(store, key, "a")
-	check(t, lock.Create(t.Context(), newLeaderRecord()))
+	check(t, lock.CreateWithoutDelay(t.Context(), newLeaderRecord()))
 	termCtx := lock.LimitToTerm(t.Context())
 	store.Close()
 	_ = lock.Update(t.Context(), resourcelock.LeaderElectionRecord{})
@@ -46,7 +46,7 @@ func TestLeaderWhoseWorkHasEndedDoesNotRenew(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			lock, source := kubernetes.NewLock(epochkvtest.Start(t).Client, key, "a"), &clocktest.Source{}
 			lock.SetClockSource(source)
-			check(t, lock.Create(t.Context(), newLeaderRecord()))
+			check(t, lock.CreateWithoutDelay(t.Context(), newLeaderRecord()))
 			electorCtx, cancel := context.WithTimeout(t.Context(), testTimeout)
 			defer cancel()
 			termCtx, token := lock.LimitToTerm(electorCtx), lock.GetToken()

@@ -19,7 +19,7 @@ func TestSuspendEndsTerm(t *testing.T) {
 	defer cancel()
 	lock, source := kubernetes.NewLock(epochkvtest.Start(t).Client, key, "a"), &clocktest.Source{}
 	lock.SetClockSource(source)
-	if err := lock.Create(ctx, resourcelock.LeaderElectionRecord{HolderIdentity: "a", LeaseDurationSeconds: 3600}); err != nil {
+	if err := lock.CreateWithoutDelay(ctx, resourcelock.LeaderElectionRecord{HolderIdentity: "a", LeaseDurationSeconds: 3600}); err != nil {
 		t.Fatal(err)
 	}
 	termCtx := lock.LimitToTerm(ctx)
