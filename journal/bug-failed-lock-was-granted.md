@@ -23,4 +23,4 @@ The owner returns the ticket only if it has removed a waiter. Without that proof
 
 ## Cost
 
-An owner of an earlier release gives no proof, so there every cancelled waiter is unknown.
+An owner of an earlier release gives no proof, so the client [reads the key](bug-cancelled-waiter-is-unknown-on-old-owners.md).
