@@ -29,10 +29,14 @@ var (
 type arrival struct {
 	earliestTime time.Time
 	monitor      pacedconn.Monitor
+	// isSequential is set for HTTP/1.1, which reads no further request until this one ends.
+	isSequential bool
 }
 
 // newArrival describes the request that has just been read from the connection of monitor.
-func newArrival(monitor pacedconn.Monitor) arrival { return arrival{monitor.GetArrivalTime(), monitor} }
+func newArrival(monitor pacedconn.Monitor) arrival {
+	return arrival{earliestTime: monitor.GetArrivalTime(), monitor: monitor}
+}
 
 // checkWrite returns an error if the sender of request may have given it up, and have written the key since.
 func (a arrival) checkWrite(ctx context.Context, request *api.Request) error {
@@ -42,7 +46,7 @@ func (a arrival) checkWrite(ctx context.Context, request *api.Request) error {
 	}
 	// A renewal without a value overwrites nothing, and usually follows a silence.
 	if request.Operation != api.Operation_OPERATION_LEASE_RENEW || request.HasValue {
-		a.monitor.WaitForBacklog(ctx, min(timeout, maxUncheckedSilence))
+		a.monitor.WaitForBacklog(ctx, min(timeout, maxUncheckedSilence), a.isSequential)
 	}
 	switch {
 	case time.Since(a.earliestTime) >= timeout: // After a pause, the timer of ctx may not have fired yet.

@@ -92,8 +92,9 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	connection := getHTTPConnection(request.Context())
-	ctx := g.withSender(request.Context(), request.TLS, pacedconn.FindClassifier(connection),
-		newArrival(pacedconn.FindMonitor(connection)))
+	arrival := newArrival(pacedconn.FindMonitor(connection))
+	arrival.isSequential = request.ProtoMajor == 1
+	ctx := g.withSender(request.Context(), request.TLS, pacedconn.FindClassifier(connection), arrival)
 	err := g.serveAPI(ctx, writer, request)
 	if mayBeProxyRetry(request) {
 		err = coverEarlierAttempts(err)

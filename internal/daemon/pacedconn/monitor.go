@@ -12,7 +12,9 @@ type Monitor interface {
 	GetArrivalTime() time.Time
 	// WaitForBacklog returns at once unless the input has just ended a silence of at least minSilence. TCP may then
 	// have retransmitted it, so WaitForBacklog waits until the reader has taken what the peer has queued behind it.
-	WaitForBacklog(ctx context.Context, minSilence time.Duration)
+	// isSequential is for a protocol like HTTP/1.1, whose reader stops during a request, and which cancels only by a
+	// close. It is then enough that the socket has received the backlog.
+	WaitForBacklog(ctx context.Context, minSilence time.Duration, isSequential bool)
 	// HasHungUp reports whether the peer has closed the connection, even if Read has not yet reached the end.
 	HasHungUp() bool
 }
@@ -36,6 +38,6 @@ func FindLayer[Layer any](connection net.Conn) (Layer, bool) {
 
 type nullMonitor struct{}
 
-func (nullMonitor) GetArrivalTime() time.Time                     { return time.Now() }
-func (nullMonitor) WaitForBacklog(context.Context, time.Duration) {}
-func (nullMonitor) HasHungUp() bool                               { return false }
+func (nullMonitor) GetArrivalTime() time.Time                           { return time.Now() }
+func (nullMonitor) WaitForBacklog(context.Context, time.Duration, bool) {}
+func (nullMonitor) HasHungUp() bool                                     { return false }

@@ -108,6 +108,19 @@ func getTCPInfo(descriptor int) *unix.TCPInfo {
 	return info
 }
 
+// getUnreadBytes returns 0 for a closed socket.
+func getUnreadBytes(descriptor int) int {
+	byteCount, _ := unix.IoctlGetInt(descriptor, unix.SIOCINQ)
+	return byteCount
+}
+
+// hasReceiveSpace reports whether the unread input is too small to fill the window, behind which a close could wait.
+// The kernel can reserve half of the buffer for its own overhead.
+func hasReceiveSpace(descriptor int) bool {
+	bufferBytes, err := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF)
+	return err == nil && getUnreadBytes(descriptor) < bufferBytes/4
+}
+
 // GetArrivalTime implements Monitor.
 func (c *conn) GetArrivalTime() time.Time {
 	c.mutex.Lock()
@@ -123,7 +136,7 @@ func (c *conn) HasHungUp() bool {
 }
 
 // WaitForBacklog implements Monitor.
-func (c *conn) WaitForBacklog(ctx context.Context, minSilence time.Duration) {
+func (c *conn) WaitForBacklog(ctx context.Context, minSilence time.Duration, isSequential bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	silence := c.age.silence
@@ -132,7 +145,7 @@ func (c *conn) WaitForBacklog(ctx context.Context, minSilence time.Duration) {
 	}
 	roundTrip := time.Duration(getTCPInfo(c.descriptor).Min_rtt) * time.Microsecond
 	for startedAt, roundCount := time.Now(), 0; roundCount < maxBacklogRoundCount && time.Since(startedAt) < maxBacklogWait; {
-		readCount := c.age.readCount
+		readCount, unreadBytes := c.age.readCount, getUnreadBytes(c.descriptor)
 		// The peer sends no more until it has the acknowledgement, which the kernel would delay.
 		_ = unix.SetsockoptInt(c.descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) // It fails if the socket is closed.
 		c.mutex.Unlock()
@@ -144,8 +157,8 @@ func (c *conn) WaitForBacklog(ctx context.Context, minSilence time.Duration) {
 		if ctx.Err() != nil {
 			return
 		}
-		isIdle := !c.pollInputLocked() && c.isReaderWaiting
-		if isIdle && c.age.readCount == readCount || c.hasHungUp {
+		isIdle := !c.pollInputLocked() && c.isReaderWaiting || isSequential && hasReceiveSpace(c.descriptor)
+		if isIdle && c.age.readCount == readCount && getUnreadBytes(c.descriptor) == unreadBytes || c.hasHungUp {
 			break
 		}
 		if isIdle {

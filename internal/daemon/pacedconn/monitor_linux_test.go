@@ -47,8 +47,33 @@ func TestBacklogAfterSilenceShowsThePeersClose(t *testing.T) {
 		closed <- time.Now()
 	})
 	startedAt := time.Now()
-	accepted.WaitForBacklog(t.Context(), silence)
+	accepted.WaitForBacklog(t.Context(), silence, false)
 	if hasHungUp := accepted.HasHungUp(); !hasHungUp && (<-closed).Sub(startedAt) < maxBacklogWait/2 {
 		t.Error("HasHungUp is false after WaitForBacklog, expected true")
+	}
+}
+
+func TestSequentialBacklogNeedsNoReaderUnlessTheWindowIsFull(t *testing.T) {
+	const silence = 10 * time.Millisecond
+	queue, _ := newTestQueue()
+	poller := startPoller(t, queue, false)
+	measureWait := func(byteCount int) time.Duration {
+		accepted, dialed := openConnection(t, poller)
+		time.Sleep(5 * silence)
+		go func() { _, _ = dialed.Write(make([]byte, byteCount)) }() // A full window blocks it until the close.
+		_, err := accepted.Read(make([]byte, 1))
+		check(t, err)
+		for deadline := time.Now().Add(time.Minute); byteCount > 1<<20 && hasReceiveSpace(accepted.descriptor) && time.Now().Before(deadline); {
+			time.Sleep(time.Millisecond)
+		}
+		startedAt := time.Now()
+		accepted.WaitForBacklog(t.Context(), silence, true)
+		return time.Since(startedAt)
+	}
+	if wait := min(measureWait(1000), measureWait(1000), measureWait(1000)); wait >= maxBacklogWait {
+		t.Errorf("the wait with 999 unread bytes is %v, expected less than %v", wait, maxBacklogWait)
+	}
+	if wait := measureWait(16 << 20); wait < maxBacklogWait {
+		t.Errorf("the wait with a full window is %v, expected %v", wait, maxBacklogWait)
 	}
 }

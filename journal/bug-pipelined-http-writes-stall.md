@@ -1,0 +1,26 @@
+# Pipelined HTTP writes stalled after a silence
+
+## Found by
+
+An independent test of the clients and connectors, by a model.
+
+## Symptom
+
+After a second of silence on their connection, they waited for 1 s. With a timeout of at most 1 s, all got status 503.
+
+## Cause
+
+[The wait for a backlog](bug-abandoned-gateway-write-applies-late.md) needed an idle reader, but net/http reads no further request until the current one ends.
+
+## Fix
+
+HTTP/1.1 cancels only by a close, which the socket shows without a reader. Its wait ends when a round trip has brought no input
+to a socket that has room for more.
+
+## Test
+
+`TestSequentialBacklogNeedsNoReaderUnlessTheWindowIsFull`
+
+## Cost
+
+Pipelined requests that fill a quarter of the receive buffer, 32 KiB by default, still wait for 1 s: a close can be behind a full window.
