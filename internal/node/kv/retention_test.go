@@ -8,6 +8,7 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/routing"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // newKeyedPut returns a put of "key" whose seen_version is the current version.
@@ -68,6 +69,20 @@ func TestAttemptThatOutlivesItsOutcomeAppliesNothing(t *testing.T) {
 			successor.requireStale(request)
 			requireEqual(t, "version", successor.get("key", statusOK).Version, version)
 		})
+	}
+}
+
+func TestLateAttemptWithoutASeenVersionAppliesOnce(t *testing.T) {
+	issue := xfail.Mark(t)
+	owner := newTestOwner(t)
+	request := owner.newKeyedPut("once")
+	request.SeenVersion = 0
+	owner.call(request, statusOK)
+	owner.put("key", "new")
+	owner.expireOutcomes()
+	owner.call(request, statusOK)
+	if value := string(owner.get("key", statusOK).Value); value != "new" {
+		issue.Errorf("the value is %q, expected that of the later write", value)
 	}
 }
 
