@@ -80,6 +80,24 @@ def test_forked_child_of_a_client_gets_an_error(cluster):
     assert run_script(CLIENT_AFTER_FORK, cluster.endpoints[0]) == "True\nTrue\n0 None\n"
 
 
+CLIENT_AFTER_CLOSE_AND_FORK = """
+import os, signal, sys, epochkv
+
+with epochkv.Client(sys.argv[1], timeout=30) as client:
+    client.get("key")
+epochkv._process._SHUTDOWN_TIMEOUT_SECONDS = 20  # A busy machine can delay gRPC's threads.
+if os.fork() == 0:
+    signal.alarm(30)
+    print(epochkv.Client(sys.argv[1]).get("key"), flush=True)
+    os._exit(0)
+print(os.wait()[1])
+"""
+
+
+def test_child_can_create_a_client_after_the_parent_has_closed_its_own(cluster):
+    assert run_script(CLIENT_AFTER_CLOSE_AND_FORK, cluster.endpoints[0]) == "None\n0\n"
+
+
 def test_renewals_share_no_connection_with_waits_or_values(proxied_client, proxy, key):
     with epochkv.Client(proxy.address) as other_client, proxied_client.watch(key):
         proxied_client.acquire_lease(key).set_value(b"")

@@ -14,7 +14,7 @@ from ._cluster import ClusterPin, Metadata
 from ._connection import Connection, Traffic
 from ._endpoints import Endpoints
 from ._failure import FailedAttempt, decode_rpc_error
-from ._process import claim_process
+from ._process import check_process, claim_process, release_process
 from ._retry import Retries, RetryBudget
 from ._unknown_writes import UnknownWrites
 from ._wait_monitor import WaitMonitor
@@ -53,7 +53,7 @@ class Transport:
     def __init__(
         self, addresses: Sequence[str], tls: grpc.ChannelCredentials | None, timeout: float, cluster: ClusterPin
     ) -> None:
-        claim_process()
+        self._claim = claim_process()
         self.cluster = cluster
         self.timeout = timeout
         self.unknown_writes = UnknownWrites()
@@ -64,10 +64,11 @@ class Transport:
 
     def close(self) -> None:
         self.endpoints.close()
+        release_process(self._claim)
 
     def start_retries(self, cancelled: threading.Event) -> Retries:
         """Must precede the first attempt of a call. cancelled ends its waits."""
-        claim_process()
+        check_process()
         return Retries(self._budget, cancelled)
 
     def record_failure(self, connection: Connection, metadata: Metadata, error: Exception) -> FailedAttempt:
