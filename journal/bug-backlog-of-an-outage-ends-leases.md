@@ -17,17 +17,19 @@ and again after each redirect. The workers' queries, probes and renewals waited 
 
 A call that is over 1 s old gives its owner a window of 32 further attempts, if it has none. A window grows by at most one with each answer.
 
-**Partly open.** Twelve seeds lost 0, 0, 0, 0, 0, 0, 1, 1, 1, 2, 2 and 5 leases. Route queries still take a third of the requests in those seconds:
-they are free while the owner counts as down, which it does until its first answer. The audit was not run again.
+A renewal needs no probe if its seen version suited it at its start. Forty seeds lost no lease. The audit was not run again.
 
 ## Test
 
-`TestBacklogOfAnOutageLeavesGradually`. `TestLeasesOfABusyClusterSurviveAShortPowerLoss` stays an expected failure.
+`TestBacklogOfAnOutageLeavesGradually`, `TestRenewalThatHasWaitedForItsOwnerNeedsNoProbe`, `TestLeasesOfABusyClusterSurviveAShortPowerLoss`
 
 ## Cost
 
-After an outage, a backlog of 2,000 calls needs six round trips instead of one. More of its reads are shed: 21,000 to 29,000 calls failed, against 17,000 and 21,000.
+After an outage, a backlog of 2,000 calls needs six round trips instead of one. More of its reads can be shed.
+A delayed renewal's 20 s for `Resolve` count from the call's start, not from its first attempt.
 
 ## What failed
 
 Without the bound on growth, one prompt answer opened the window to thousands.
+With the window alone, 6 of 12 seeds lost 1 to 5 leases, and with fewer route queries 4 did.
+Omitting the probe for every delayed renewal lost none in 40 seeds, but could leave `Resolve` less than its 20 s.

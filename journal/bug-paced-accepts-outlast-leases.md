@@ -35,7 +35,8 @@ A node accepts 64 connections for each round instead of 16. These are all runs, 
 
 ## Cost
 
-Thousands of new connections take more CPU time from the established ones.
+Thousands of new connections take more CPU time from the established ones. The short `read-flood` passed its one run with a renewal p99
+of 393 ms, at a measured capacity of 22,000. That of 0.2.0 had 262 ms at 33,000. The machine was shared, so the difference is not explained.
 
 ## What failed
 

@@ -23,6 +23,7 @@ The delay of an answer to at most 32 attempts, without a pause, is added to the 
 ## Test
 
 `TestDelayThatTheClientDoesNotCauseShedsNoCall`. `node-return` and `slow-node` stay expected failures.
+One full `slow-node` had no failed call in 656,596, and missed two limits on p99. `node-return` was not run.
 
 ## Cost
 

@@ -58,11 +58,11 @@ func (c *Call) needsSeenVersion(now time.Duration) bool {
 	return c.isWrite && !c.isInDoubt && !c.hasCallerSeenVersion && (!c.isKeyed() || now-c.startedAt < api.IdempotencyGracePeriod)
 }
 
-// hasSeenVersion reports whether the seen version of its route suits call. Under overload a renewal uses any
-// with which it can retry until its deadline, because a probe would double its cost and its latency.
+// hasSeenVersion reports whether the seen version of its route suits call. A probe would double a renewal's cost and latency.
+// So it uses one with which it can retry until its deadline, under overload, or if that one suited it at its start.
 func (s *Session) hasSeenVersion(call *Call, now time.Duration) bool {
 	expiry := call.route.seenVersionExpiry
-	if expiry != 0 && call.class == classRenewal && s.overload.isRecent(now) {
+	if expiry != 0 && call.class == classRenewal && (s.overload.isRecent(now) || call.startedAt < expiry) {
 		return now < expiry || call.getCallerDeadline() <= expiry+api.OutcomeRetention
 	}
 	return now < expiry

@@ -42,7 +42,7 @@ func TestBacklogOfAnOutageLeavesGradually(t *testing.T) {
 	for range backlogCount {
 		h.startRead()
 	}
-	h.advance(2 * backlogAge)
+	h.advance(2 * time.Second)
 	clear(h.silent)
 	for h.reads.successCount == 0 {
 		h.advance(latency / 2)
@@ -50,4 +50,17 @@ func TestBacklogOfAnOutageLeavesGradually(t *testing.T) {
 	expectAtMost(t, "GET count after one round trip", len(h.getSent(api.Operation_OPERATION_GET)), 4*minWindow)
 	h.advance(10 * latency)
 	expectAtMost(t, "unanswered reads after ten more", backlogCount-h.reads.successCount, 0)
+}
+
+func TestRenewalThatHasWaitedForItsOwnerNeedsNoProbe(t *testing.T) {
+	h := newDelayingHarness(t, roundTrip)
+	h.silent = map[string]bool{"a": true, "b": true, "c": true}
+	h.start(newGet("k"), time.Second)
+	h.advance(2 * time.Second)
+	renewal := h.start(newRenewal("k"), 15*time.Second)
+	h.advance(maxSeenVersionAge)
+	probeCount := len(h.getSent(api.Operation_OPERATION_PROBE))
+	clear(h.silent)
+	expectError(t, h.wait(renewal).Err, nil)
+	expectEqual(t, "PROBE count", len(h.getSent(api.Operation_OPERATION_PROBE)), probeCount)
 }

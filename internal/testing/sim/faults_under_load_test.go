@@ -23,7 +23,6 @@ func (s *simulation) runFaultUnderMainJob(loadShare float64, injectFault func())
 
 func TestLeasesOfABusyClusterSurviveAShortPowerLoss(t *testing.T) {
 	const outage = 9 * time.Second
-	issue := xfail.MarkIntermittent(t)
 	runWithTwoSeeds(t, func(s *simulation) {
 		_, lostCount := s.runFaultUnderMainJob(0.7, func() {
 			for _, m := range s.machines {
@@ -32,9 +31,7 @@ func TestLeasesOfABusyClusterSurviveAShortPowerLoss(t *testing.T) {
 			s.runFor(outage + time.Millisecond)
 			s.limitCPU(floodedSpeed)
 		})
-		if lostCount > 0 {
-			issue.Errorf("%d leases with the default TTL were lost in an outage of %v, expected none", lostCount, outage)
-		}
+		s.require(lostCount == 0, "%d leases with the default TTL were lost in an outage of %v, expected none", lostCount, outage)
 	})
 }
 
