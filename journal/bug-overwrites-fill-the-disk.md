@@ -18,8 +18,13 @@ The pace counts padded bytes. Above its limit the log first makes snapshots run 
 
 ## Test
 
-`TestOverwritesThatOutrunCompactionFillNoDisk`, `TestNodesRecoverFromFullDisks`.
+`TestOverwritesThatOutrunCompactionFillNoDisk`, `TestNodesRecoverFromFullDisks`, `TestLeaseClockStopsWhileBothReplicasLackDiskSpace`.
 
 ## Cost
 
 Up to 288 MiB of disk, written once. Writes that outrun compaction get `OVERLOADED`. A disk that an earlier release has filled has no reserve, and needs free space first.
+
+## What failed
+
+- Still open: the reserve is too small if the snapshots grow by more than it, as their watch history can make them (`TestFullDiskHasRoomForSnapshotsWithALargeHistory`). A larger one recovered more often, but itself filled small disks.
+- Replicas that dropped entries still kept their owner's lease clock running. Their heartbeats now tell it.

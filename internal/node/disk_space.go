@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
 )
 
 // logPressure tells how far compaction has fallen behind the log. docs/storage.md states the thresholds.
@@ -104,4 +105,16 @@ func (d *diskSpace) shouldReject(request *api.Request) bool {
 	default:
 		return d.isBlocking() || !request.IsRenewal()
 	}
+}
+
+// lacksDiskSpace reports whether a serving owner commits nothing, because it or every reachable replica takes no entries.
+func (p *partition) lacksDiskSpace() bool {
+	var hasBlockingReplica, hasAcceptingReplica bool
+	for _, member := range p.copy.GetMembers() {
+		if replica := p.shard.peers.find(ids.Node(member)); replica != nil && replica.isReachable {
+			hasBlockingReplica = hasBlockingReplica || replica.lacksDiskSpace
+			hasAcceptingReplica = hasAcceptingReplica || !replica.lacksDiskSpace
+		}
+	}
+	return p.shard.node.resources.disk.isBlocking() || hasBlockingReplica && !hasAcceptingReplica
 }

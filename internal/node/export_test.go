@@ -35,3 +35,9 @@ func (n *Node) FlipValueBit(key string) {
 
 // SetClusterVersion replaces the cluster version that the node knows.
 func (n *Node) SetClusterVersion(version ids.ClusterVersion) { n.clusterVersion = version }
+
+// NoteFullDisk gives the node a disk quota, and acts as a failed write of a snapshot does.
+func (n *Node) NoteFullDisk() {
+	n.config.DiskQuotaBytes = 1 << 40
+	n.hasSpaceError.Store(true)
+}

@@ -180,7 +180,7 @@ func (p *partition) compactBuffers() {
 // isInService reports whether holders can renew their leases, as far as this node can tell.
 func (p *partition) isInService() bool {
 	if p.serving != nil {
-		return p.copy.HasQuorum() && !p.shard.node.resources.disk.isBlocking()
+		return p.copy.HasQuorum() && !p.lacksDiskSpace()
 	}
 	owner := ids.Node(p.shard.partitionMap.getRoutedEpoch(p.info).GetOwner())
 	return p.isOwnerReachable() && !p.shard.peers.isUnavailableAt(owner, p.id)

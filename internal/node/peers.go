@@ -19,8 +19,8 @@ type peer struct {
 	info        *wire.NodeInfo
 	incarnation ids.Incarnation
 	// address is that of incarnation, from the controller or from the peer itself. It is empty if unknown.
-	address                 string
-	isOverQuota, isStopping bool
+	address                                 string
+	isOverQuota, isStopping, lacksDiskSpace bool
 	// unavailablePartitions are those that the peer owns but cannot serve, as of its newest message.
 	unavailablePartitions []uint64
 	// relayedRound is the highest round whose relayed items have been handled.
@@ -48,7 +48,7 @@ func (p *peer) isStatusChangedBy(message *wire.PeerMessage) bool {
 }
 
 func (p *peer) hasFlagsOf(message *wire.PeerMessage) bool {
-	return p.isOverQuota == message.IsOverQuota && p.isStopping == message.IsStopping &&
+	return p.isOverQuota == message.IsOverQuota && p.isStopping == message.IsStopping && p.lacksDiskSpace == message.LacksDiskSpace &&
 		slices.Equal(p.unavailablePartitions, message.UnavailablePartitions)
 }
 
@@ -147,7 +147,7 @@ func (s *outboxSet) observe(p *peer, message *wire.PeerMessage) {
 	}
 	p.receivedRound, p.requestRate = message.Round, message.RequestsPerSecond
 	if !p.hasFlagsOf(message) {
-		p.isOverQuota, p.isStopping = message.IsOverQuota, message.IsStopping
+		p.isOverQuota, p.isStopping, p.lacksDiskSpace = message.IsOverQuota, message.IsStopping, message.LacksDiskSpace
 		p.unavailablePartitions = slices.Clone(message.UnavailablePartitions)
 	}
 }

@@ -47,3 +47,19 @@ func TestLeaseClockStopsWhileTheOnlyReplicaHasPromisedALaterEpoch(t *testing.T) 
 		t.Errorf("the owner's log ends at %d, expected %d: it has appended an expiry in an outage", actual, expected)
 	}
 }
+
+func TestLeaseClockStopsWhileBothReplicasLackDiskSpace(t *testing.T) {
+	c := newCluster(t)
+	owner := c.machines[0]
+	c.sendRequest(owner, &api.Request{Operation: api.Operation_OPERATION_LEASE_ACQUIRE, Key: []byte("x"), Holder: []byte("h"), TtlMs: 3000}, "acquire")
+	c.runSteps("settle A B C")
+	expected := owner.getLastIndex()
+	for range 40 {
+		c.machines[1].node.NoteFullDisk()
+		c.machines[2].node.NoteFullDisk()
+		c.settle(c.machines, 100*time.Millisecond)
+	}
+	if actual := owner.getLastIndex(); actual != expected {
+		t.Errorf("the owner's log ends at %d, expected %d: it has appended an expiry in an outage", actual, expected)
+	}
+}

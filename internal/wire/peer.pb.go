@@ -128,8 +128,10 @@ type PeerMessage struct {
 	// and no round. echoed_bulk_round is the highest that the sender has received.
 	BulkRound       uint64 `protobuf:"varint,45,opt,name=bulk_round,json=bulkRound,proto3" json:"bulk_round,omitempty"`
 	EchoedBulkRound uint64 `protobuf:"varint,46,opt,name=echoed_bulk_round,json=echoedBulkRound,proto3" json:"echoed_bulk_round,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// lacks_disk_space is set while the sender drops all entries for that reason.
+	LacksDiskSpace bool `protobuf:"varint,47,opt,name=lacks_disk_space,json=lacksDiskSpace,proto3" json:"lacks_disk_space,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -377,6 +379,13 @@ func (x *PeerMessage) GetEchoedBulkRound() uint64 {
 		return x.EchoedBulkRound
 	}
 	return 0
+}
+
+func (x *PeerMessage) GetLacksDiskSpace() bool {
+	if x != nil {
+		return x.LacksDiskSpace
+	}
+	return false
 }
 
 type Append struct {
@@ -1163,8 +1172,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x18internal/wire/peer.proto\x12\fepochkv.wire\"6\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xee\n" +
-	"\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x98\v\n" +
 	"\vPeerMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12)\n" +
 	"\x10from_incarnation\x18\x02 \x01(\x04R\x0ffromIncarnation\x12\x0e\n" +
@@ -1200,7 +1208,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\x12\x1d\n" +
 	"\n" +
 	"bulk_round\x18- \x01(\x04R\tbulkRound\x12*\n" +
-	"\x11echoed_bulk_round\x18. \x01(\x04R\x0fechoedBulkRound\"\xec\x02\n" +
+	"\x11echoed_bulk_round\x18. \x01(\x04R\x0fechoedBulkRound\x12(\n" +
+	"\x10lacks_disk_space\x18/ \x01(\bR\x0elacksDiskSpace\"\xec\x02\n" +
 	"\x06Append\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +

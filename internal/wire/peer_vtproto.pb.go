@@ -62,6 +62,7 @@ func (m *PeerMessage) CloneVT() *PeerMessage {
 	r.ClusterVersion = m.ClusterVersion
 	r.BulkRound = m.BulkRound
 	r.EchoedBulkRound = m.EchoedBulkRound
+	r.LacksDiskSpace = m.LacksDiskSpace
 	if rhs := m.Appends; rhs != nil {
 		tmpContainer := make([]*Append, len(rhs))
 		for k, v := range rhs {
@@ -656,6 +657,9 @@ func (this *PeerMessage) EqualVT(that *PeerMessage) bool {
 	if this.EchoedBulkRound != that.EchoedBulkRound {
 		return false
 	}
+	if this.LacksDiskSpace != that.LacksDiskSpace {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1050,6 +1054,18 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LacksDiskSpace {
+		i--
+		if m.LacksDiskSpace {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.EchoedBulkRound != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoedBulkRound))
@@ -2352,6 +2368,9 @@ func (m *PeerMessage) SizeVT() (n int) {
 	}
 	if m.EchoedBulkRound != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoedBulkRound))
+	}
+	if m.LacksDiskSpace {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3844,6 +3863,26 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksDiskSpace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksDiskSpace = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6738,6 +6777,26 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksDiskSpace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksDiskSpace = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

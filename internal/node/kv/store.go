@@ -115,7 +115,7 @@ func (s *Store) RecordCount() int { return s.totals.userCount }
 
 // RecordMemoryBytes returns the part of MemoryBytes that grows with the data: the records and their indexes.
 func (s *Store) RecordMemoryBytes() int64 {
-	return int64(s.table.MemoryBytes() + s.evaluator.getListSnapshotBytes()) + s.split.memoryBytes
+	return int64(s.table.MemoryBytes()+s.evaluator.getListSnapshotBytes()) + s.split.memoryBytes
 }
 
 // KeyedOutcomeBytes estimates the part of RecordMemoryBytes that holds the outcomes of writes with idempotency keys.

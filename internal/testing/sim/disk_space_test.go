@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 const testDiskQuotaBytes = 600 << 10
@@ -76,4 +77,24 @@ func TestNodesRecoverFromFullDisks(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFullDiskHasRoomForSnapshotsWithALargeHistory(t *testing.T) {
+	issue := xfail.Mark(t)
+	runWithTwoSeeds(t, func(s *simulation) {
+		s.config.nodeTuning.HistoryBytes = 1 << 20
+		stopWrites := s.startSmallDisks(4)
+		m := s.nodes[0]
+		s.waitUntil(maxOutage, "a log near its limit", func() bool { return m.process.node.GetStats().DiskBytes >= 220<<10 })
+		m.hasDiskFault = true
+		m.disk.SetCapacity(m.disk.UsedBytes())
+		s.runFor(200 * time.Millisecond)
+		stopWrites()
+		if s.runFor(2 * maxOutage); m.process == nil || m.process.node.GetStats().IsDiskStalled {
+			issue.Errorf("%s takes no writes %v after its disk was full", m.name, 2*maxOutage)
+		}
+		for _, other := range s.nodes {
+			other.disk.SetCapacity(0)
+		}
+	})
 }
