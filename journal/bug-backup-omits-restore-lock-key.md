@@ -22,4 +22,9 @@ The lock's name ends in the file's checksum, so no key of the file can equal it,
 
 ## Cost
 
-A backup just after a restore can hold that lock as an ordinary lease.
+A backup is rejected while that lock is held.
+
+## What failed
+
+At first a backup accepted the lock, and so succeeded with only that record between a restore's lock and its marker:
+`TestBackupFailsIfARestoreHasBegun`.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
@@ -21,7 +22,8 @@ const (
 	maxReadCount = 10
 )
 
-var errIncompleteSource = fmt.Errorf("the cluster has the key %q, so a restore into it is incomplete", markerKey)
+var errIncompleteSource = fmt.Errorf("the cluster has the key %q or a lock under %q, so a restore into it is incomplete",
+	markerKey, lockPrefix)
 
 // Create writes the records of store's cluster to path, which it replaces atomically.
 // Each partition appears as it was at one version, committed after the call began.
@@ -33,9 +35,8 @@ func Create(ctx context.Context, store fanout.Requester, path string) (Summary, 
 	defer w.discard()
 	w.summary.StartedAt = time.Now().UTC().Truncate(time.Microsecond)
 	// A restore can complete before the marker's partition is read, and after the others were.
-	_, err = store.Do(ctx, &api.Request{Operation: api.Operation_OPERATION_GET, Key: []byte(markerKey)})
-	if !errors.Is(err, client.ErrNotFound) {
-		return Summary{}, cmp.Or(err, errIncompleteSource)
+	if err := checkMarkerIsAbsent(ctx, store); err != nil {
+		return Summary{}, err
 	}
 	routes, err := store.Do(ctx, &api.Request{Operation: api.Operation_OPERATION_ROUTES})
 	if err != nil {
@@ -48,7 +49,19 @@ func Create(ctx context.Context, store fanout.Requester, path string) (Summary, 
 	if err != nil {
 		return Summary{}, err
 	}
+	// One can also begin after the marker's partition was read.
+	if err := checkMarkerIsAbsent(ctx, store); err != nil {
+		return Summary{}, err
+	}
 	return w.summary, w.commit()
+}
+
+func checkMarkerIsAbsent(ctx context.Context, store fanout.Requester) error {
+	_, err := store.Do(ctx, &api.Request{Operation: api.Operation_OPERATION_GET, Key: []byte(markerKey)})
+	if errors.Is(err, client.ErrNotFound) {
+		return nil
+	}
+	return cmp.Or(err, errIncompleteSource)
 }
 
 func copyPartition(send fanout.Sender, w *writer) error {
@@ -61,8 +74,10 @@ func copyPartition(send fanout.Sender, w *writer) error {
 	if err != nil {
 		return err
 	}
-	if image.records[markerKey] != nil {
-		return errIncompleteSource
+	for key, record := range image.records {
+		if key == markerKey || record.Token != 0 && strings.HasPrefix(key, lockPrefix) {
+			return errIncompleteSource
+		}
 	}
 	// The fences are read second, so that each is at least as high as it was at the image's version.
 	fences, err := readFences(send)

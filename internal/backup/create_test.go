@@ -104,3 +104,22 @@ func TestRestoreKeepsEveryIdempotencyKeyOfSeveralPages(t *testing.T) {
 	}
 	execute(t, target, client.OpPut("plain", nil, client.WithIdempotencyKey("new")))
 }
+
+func TestBackupFailsIfARestoreHasBegun(t *testing.T) {
+	store := epochkvtest.StartWithOptions(t, epochkvtest.Options{PartitionCount: 1}).Client
+	path := filepath.Join(t.TempDir(), "backup")
+	execute(t, store, client.OpAcquire(getLockKey("checksum"), "", time.Hour, nil))
+	if _, err := Create(t.Context(), store, path); !errors.Is(err, errIncompleteSource) {
+		t.Errorf("Create beside the lock: error %v, expected %v", err, errIncompleteSource)
+	}
+	execute(t, store, client.OpRevoke(getLockKey("checksum")))
+	source := interceptor{store, func(request *api.Request) (err error) {
+		if request.ListKind == api.ListKind_LIST_KIND_FENCES {
+			_, err = store.Put(t.Context(), markerKey, nil)
+		}
+		return err
+	}}
+	if _, err := Create(t.Context(), source, path); !errors.Is(err, errIncompleteSource) {
+		t.Errorf("Create with a late marker: error %v, expected %v", err, errIncompleteSource)
+	}
+}

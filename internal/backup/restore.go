@@ -18,7 +18,8 @@ import (
 
 const (
 	// markerKey exists while a restore is incomplete. Its value is the backup's checksum.
-	markerKey = "epochkv/restore-in-progress"
+	markerKey  = "epochkv/restore-in-progress"
+	lockPrefix = "epochkv/restore-lock/"
 	// versionJump exceeds the number of versions that a partition can have issued after the backup.
 	versionJump = 1 << 40
 	// floorStep is the unit to which a floor rounds the backup's highest version up. It is small enough that
@@ -65,7 +66,7 @@ func (f *File) Restore(ctx context.Context, store *client.Client, versionFloor u
 }
 
 // getLockKey returns the key that the writing restore holds. No backup contains its own checksum, and so that key.
-func getLockKey(checksum string) string { return "epochkv/restore-lock/" + checksum }
+func getLockKey(checksum string) string { return lockPrefix + checksum }
 
 func (f *File) restoreUnderLease(ctx context.Context, store *client.Client, leased leasedRequester) error {
 	checksum := hex.EncodeToString(f.checksum[:])
