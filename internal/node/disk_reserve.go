@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"syscall"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/host"
@@ -43,7 +42,7 @@ func (r *diskReserve) load(directory vfs.FS) (isEmpty bool, err error) {
 }
 
 func (e *environment) canUseReserve(err error) bool {
-	return e.config.DiskQuotaBytes > 0 && errors.Is(err, syscall.ENOSPC)
+	return e.config.DiskQuotaBytes > 0 && errors.Is(err, vfs.ErrNoSpace)
 }
 
 // truncateReserve blocks.

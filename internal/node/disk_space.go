@@ -2,11 +2,11 @@ package node
 
 import (
 	"errors"
-	"syscall"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/storage/vfs"
 )
 
 // logPressure tells how far compaction has fallen behind the log. docs/storage.md states the thresholds.
@@ -34,7 +34,7 @@ type diskSpace struct {
 
 // noteDiskError records an ENOSPC for checkDiskSpace. It is safe for concurrent use.
 func (e *environment) noteDiskError(err error) {
-	if errors.Is(err, syscall.ENOSPC) {
+	if errors.Is(err, vfs.ErrNoSpace) {
 		e.hasSpaceError.Store(true)
 	}
 }

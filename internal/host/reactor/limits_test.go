@@ -16,8 +16,9 @@ func createBacklog(t *testing.T, server testServer, client testClient) {
 		client.send(t, &api.Request{CallId: 1, Limit: 256 << 10})
 	}
 	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		isBacklogged := false
-		server.Call(func() { isBacklogged = server.connections[1] != nil && server.connections[1].isBacklogged.Load() })
+		server.mutex.Lock()
+		isBacklogged := server.connections[1] != nil && server.connections[1].isBacklogged.Load()
+		server.mutex.Unlock()
 		if isBacklogged {
 			return
 		}

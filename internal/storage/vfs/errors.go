@@ -1,0 +1,6 @@
+package vfs
+
+import "syscall"
+
+// ErrNoSpace reports a full file system.
+const ErrNoSpace = syscall.ENOSPC
