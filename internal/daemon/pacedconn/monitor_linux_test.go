@@ -4,6 +4,10 @@ import (
 	"io"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestArrivalTimeAdvancesOnASocketThatIsNeverEmpty(t *testing.T) {
@@ -75,5 +79,24 @@ func TestSequentialBacklogNeedsNoReaderUnlessTheWindowIsFull(t *testing.T) {
 	}
 	if wait := measureWait(16 << 20); wait < maxBacklogWait {
 		t.Errorf("the wait with a full window is %v, expected %v", wait, maxBacklogWait)
+	}
+}
+
+func TestLargeSequentialBacklogThatHasArrivedCausesNoLongWait(t *testing.T) {
+	const silence, backlogBytes = 10 * time.Millisecond, 40 << 10
+	issue := xfail.MarkIntermittent(t)
+	queue, _ := newTestQueue()
+	accepted, dialed := openConnection(t, startPoller(t, queue, false))
+	// The kernel doubles the value, which gives its default of 128 KiB.
+	check(t, unix.SetsockoptInt(accepted.descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, 64<<10))
+	time.Sleep(5 * silence)
+	_, err := dialed.Write(make([]byte, 1+backlogBytes))
+	check(t, err)
+	_, err = accepted.Read(make([]byte, 1))
+	check(t, err)
+	startedAt := time.Now()
+	accepted.WaitForBacklog(t.Context(), silence, true)
+	if wait := time.Since(startedAt); wait >= maxBacklogWait {
+		issue.Errorf("the wait with %d unread bytes is %v, expected less than %v", getUnreadBytes(accepted.descriptor), wait, maxBacklogWait)
 	}
 }

@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -95,6 +96,27 @@ func TestFullDiskHasRoomForSnapshotsWithALargeHistory(t *testing.T) {
 		}
 		for _, other := range s.nodes {
 			other.disk.SetCapacity(0)
+		}
+	})
+}
+
+func TestOverwritesOfALargePartitionBelowTheQuotaFillNoDisk(t *testing.T) {
+	const keyCount, valueBytes = 220, 1000
+	issue := xfail.Mark(t)
+	runWithTwoSeeds(t, func(s *simulation) {
+		stopWrites := s.startSmallDisks(1)
+		stopWrites()
+		for index := range 10 * keyCount {
+			key := fmt.Appendf(nil, "{large}/%d", index%keyCount)
+			s.requireAnswer(s.clients[0], &api.Request{Operation: api.Operation_OPERATION_PUT, Key: key, Value: make([]byte, valueBytes)})
+			if slices.ContainsFunc(s.nodes, func(m *machine) bool { return m.process.node.GetStats().SnapshotFailures > 0 }) {
+				issue.Errorf("a disk has no space for a snapshot after %d writes to %d keys", index+1, keyCount)
+				break
+			}
+		}
+		for _, m := range s.nodes {
+			s.require(!m.process.node.GetStats().IsOverQuota, "%s is over its quota of %d bytes", m.name, testDiskQuotaBytes)
+			m.disk.SetCapacity(0)
 		}
 	})
 }

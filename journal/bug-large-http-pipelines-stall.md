@@ -1,0 +1,26 @@
+# Large HTTP pipelines stall after a silence (open)
+
+## Found by
+
+It remains from [the fix for smaller pipelines](bug-pipelined-http-writes-stall.md).
+
+## Symptom
+
+After a silence on their connection, over about 32 KiB of pipelined HTTP/1.1 writes wait for 1 s. With a timeout of at most 1 s, they fail.
+
+## Cause
+
+The peer's close can be behind a full receive window. `hasReceiveSpace` takes the window for full once the unread input is a quarter
+of the receive buffer, so `WaitForBacklog` waits for `maxBacklogWait`, even if all input has arrived.
+
+## Fix
+
+None yet.
+
+## Test
+
+`TestLargeSequentialBacklogThatHasArrivedCausesNoLongWait`, an expected failure. It is marked as intermittent, since it depends on the kernel's buffers and clock.
+
+## Cost
+
+None yet.
