@@ -28,3 +28,12 @@ Most were changed after a failing run. These are their outcomes.
 | Watches after a move | They resume | [Fixed](bug-move-ends-a-watch.md) |
 
 With those changes, `run-local DIRECTORY 7m 1` had no violation in 493,537 operations and 19 episodes.
+
+## Set-ups that later fixes invalidated
+
+Only their author has checked these two changes.
+
+- The short `lagging-survivor` writes 8/3 of the data during the pause, instead of 4/3. In 3 of 10 runs the replica had caught up without a
+  snapshot, probably because owners now keep streaming to a paused node. Its limits are unchanged.
+- The planted bug `replay-consumes-shared-record` survived 2,000 runs once the children of a split shared one replay. `replay-swaps-split-halves`
+  replaces it, and `TestReplayLeavesASharedRecordUnchanged` still covers the former fault.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func newSnapshotList(previous *api.Response) *api.Request {
@@ -69,5 +70,19 @@ func TestSnapshotMemoryIsCountedAndReleased(t *testing.T) {
 			drop(owner)
 			owner.call(newSnapshotList(page), api.Status_STATUS_HISTORY_LOST)
 		})
+	}
+}
+
+func TestSnapshotKeepsNoRecordOfAnEarlierPage(t *testing.T) {
+	issue := xfail.Mark(t)
+	owner, value := newTestOwner(t), string(make([]byte, 100_000))
+	for index := range 10 {
+		owner.put(fmt.Sprint(index), value)
+	}
+	page := owner.call(newSnapshotList(nil), api.Status_STATUS_OK)
+	owner.call(newSnapshotList(page), api.Status_STATUS_OK)
+	owner.put("0", value)
+	if memoryBytes := owner.evaluator.getListSnapshotBytes(); memoryBytes >= len(value) {
+		issue.Errorf("the snapshot counts %d bytes toward the quota, expected none for a record that was read", memoryBytes)
 	}
 }

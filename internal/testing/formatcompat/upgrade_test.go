@@ -22,7 +22,7 @@ const (
 	logPattern      = "wal-*"
 )
 
-func listFixtures() []string { return []string{version1Fixture, "format-2"} }
+func listFixtures() []string { return []string{version1Fixture, "format-2", "format-3"} }
 
 // extractFixture returns a copy of the fixture's directory, and the records that its cluster held.
 func extractFixture(t *testing.T, name string) (directory string, records []client.Record) {
