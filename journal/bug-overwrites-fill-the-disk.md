@@ -26,5 +26,5 @@ Up to 288 MiB of disk, written once. Writes that outrun compaction get `OVERLOAD
 
 ## What failed
 
-- Still open: the reserve is too small if the snapshots grow by more than it, as their watch history can make them (`TestFullDiskHasRoomForSnapshotsWithALargeHistory`). A larger one recovered more often, but itself filled small disks.
+- The reserve was too small for [snapshots with their watch history](bug-snapshot-history-delays-recovery.md). A larger one recovered more often, but itself filled small disks.
 - Replicas that dropped entries still kept their owner's lease clock running. Their heartbeats now tell it.

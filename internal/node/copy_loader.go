@@ -167,7 +167,9 @@ func (p *partition) keepAppliedEntries(state replication.State) error {
 	}
 	writer, err := snapshot.Create(s.config.FS, file.name)
 	var chunk []byte
-	for cursor := p.store.NewCursor(s.clusterVersion); err == nil && !cursor.IsClosed(); {
+	cursor := p.store.NewCursor(s.clusterVersion)
+	cursor.SkipHistory()
+	for err == nil && !cursor.IsClosed() {
 		chunk, _ = cursor.Next(chunk, s.tuning.ChunkBytes, 0)
 		file.byteCount += int64(len(chunk))
 		err = writer.WriteChunks(chunk)

@@ -32,6 +32,15 @@ type diskSpace struct {
 	reserve diskReserve
 }
 
+// load resumes the handling of a full file system, so that no entry takes the reserve's space before the first tick. It blocks.
+func (d *diskSpace) load(e *environment) error {
+	isEmpty, err := d.reserve.load(e.config.FS)
+	if isEmpty && e.config.DiskQuotaBytes > 0 {
+		d.isFull, d.pressure = true, pressureBlocking
+	}
+	return err
+}
+
 // noteDiskError records an ENOSPC for checkDiskSpace. It is safe for concurrent use.
 func (e *environment) noteDiskError(err error) {
 	if errors.Is(err, vfs.ErrNoSpace) {
@@ -44,7 +53,6 @@ func (n *Node) checkDiskSpace(now time.Duration, usage storageUsage) {
 	d, quotaBytes := &n.resources.disk, n.config.DiskQuotaBytes
 	hasSpaceError := n.hasSpaceError.Swap(false)
 	if quotaBytes <= 0 {
-		d.isFull = false
 		return
 	}
 	if hasSpaceError {

@@ -48,7 +48,7 @@ func (n *Node) recoverCopies() error {
 	if err := log.readDamageFile(); err != nil {
 		return err
 	}
-	if n.resources.disk.isFull, err = n.resources.disk.reserve.load(n.config.FS); err != nil {
+	if err := n.resources.disk.load(n.environment); err != nil {
 		return err
 	}
 	contents, err := decodeManifest(recovery.Selected)

@@ -78,6 +78,10 @@ func (save *snapshotSave) writeDueChunk(now time.Duration) {
 	if save.isWriting || isPaced && logBytes < save.dueLogBytes && now < save.dueAt {
 		return
 	}
+	if !isPaced {
+		// The reserve has no room for the history, and writes may be waiting for this snapshot.
+		save.cursor.SkipHistory()
+	}
 	var isLast bool
 	save.chunk, isLast = save.cursor.Next(save.chunk[:0], s.tuning.ChunkBytes, p.clock.read(now))
 	save.isWriting, save.dueAt = true, now+host.TickInterval

@@ -160,6 +160,10 @@ func (p *partition) startSend(receiver ids.Node, isMember bool) {
 		},
 		windowCount: 1,
 	}
+	if isMember {
+		// A commit or a failover can come to wait for this transfer at any time.
+		send.cursor.SkipHistory()
+	}
 	t.sends = append(t.sends, send)
 	send.fillWindow()
 }

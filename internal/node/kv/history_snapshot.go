@@ -28,7 +28,11 @@ type historyCursor struct {
 	hasFloor bool
 	// blockNumber is the index of its next block plus its droppedCount, and blockOffset that of the block's next event.
 	blockNumber, blockOffset int
+	isSkipped                bool
 }
+
+// SkipHistory omits the events that the cursor has not emitted yet. The snapshot's floors rise accordingly.
+func (c *Cursor) SkipHistory() { c.history.isSkipped = true }
 
 // appendItems appends items of source to chunk, until it reaches maxBytes or none remains.
 func (c *historyCursor) appendItems(chunk []byte, source *history, maxBytes int) []byte {
@@ -37,9 +41,14 @@ func (c *historyCursor) appendItems(chunk []byte, source *history, maxBytes int)
 		log := source.getLogs()[logIndex]
 		blockIndex := c.blockNumber - log.droppedCount
 		switch {
+		case c.isSkipped:
+			if c.hasFloor {
+				chunk = appendHistoryFloor(chunk, logIndex, c.version)
+			}
+			c.finishLog()
 		case !c.hasFloor || blockIndex < 0 || log.floor > c.version:
 			floor := c.seekOldestBlock(log, source.budgetBytes)
-			chunk = binary.AppendUvarint(append(chunk, byte(itemHistoryFloor), byte(logIndex)), uint64(min(floor, c.version)))
+			chunk = appendHistoryFloor(chunk, logIndex, min(floor, c.version))
 			if floor >= c.version {
 				c.finishLog()
 			}
@@ -59,6 +68,10 @@ func (c *historyCursor) appendItems(chunk []byte, source *history, maxBytes int)
 		}
 	}
 	return chunk
+}
+
+func appendHistoryFloor(chunk []byte, logIndex int, floor ids.Version) []byte {
+	return binary.AppendUvarint(append(chunk, byte(itemHistoryFloor), byte(logIndex)), uint64(floor))
 }
 
 func (c *historyCursor) finishLog() { c.unreadLogCount, c.hasFloor = c.unreadLogCount-1, false }

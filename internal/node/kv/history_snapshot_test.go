@@ -69,6 +69,36 @@ func TestSnapshotHasEveryEventThatItsSourceKeeps(t *testing.T) {
 	}
 }
 
+func TestSkippedHistoryLeavesNoGap(t *testing.T) {
+	random, owner := rand.New(rand.NewPCG(1, 0)), newTestOwner(t)
+	for range 10 {
+		owner.writeEachEventType(random)
+	}
+	for skipIndex := range 60 {
+		cursor, loader := owner.store.NewCursor(ids.MaxClusterVersion), NewLoader(allHashes, true)
+		for index := 0; !cursor.IsClosed(); index++ {
+			if index == skipIndex {
+				cursor.SkipHistory()
+			}
+			chunk, _ := cursor.Next(nil, 1, owner.now)
+			requireNoError(t, loader.Add(chunk, 0))
+		}
+		loaded, err := loader.Finish()
+		requireNoError(t, err)
+		eventCount := 0
+		for index, log := range loaded.history.getLogs() {
+			actual := formatEvents(log, 0, noCursor, allHashes)
+			if expected := formatEvents(owner.store.history.getLogs()[index], log.floor, noCursor, allHashes); !slices.Equal(actual, expected) {
+				t.Fatalf("skip at chunk %d, log %d: %d events above %d, expected %d", skipIndex, index, len(actual), log.floor, len(expected))
+			}
+			eventCount += len(actual)
+		}
+		if eventCount > skipIndex {
+			t.Fatalf("skip at chunk %d: %d events, expected at most one for each earlier chunk", skipIndex, eventCount)
+		}
+	}
+}
+
 func TestSnapshotHasNoHistoryBelowClusterVersion3(t *testing.T) {
 	owner, loader := newSampleOwner(t), NewLoader(allHashes, true)
 	chunk, _ := owner.store.NewCursor(ids.ClusterVersion2).Next(nil, 1<<20, owner.now)

@@ -81,7 +81,6 @@ func TestNodesRecoverFromFullDisks(t *testing.T) {
 }
 
 func TestFullDiskHasRoomForSnapshotsWithALargeHistory(t *testing.T) {
-	issue := xfail.Mark(t)
 	runWithTwoSeeds(t, func(s *simulation) {
 		s.config.nodeTuning.HistoryBytes = 1 << 20
 		stopWrites := s.startSmallDisks(4)
@@ -91,9 +90,8 @@ func TestFullDiskHasRoomForSnapshotsWithALargeHistory(t *testing.T) {
 		m.disk.SetCapacity(m.disk.UsedBytes())
 		s.runFor(200 * time.Millisecond)
 		stopWrites()
-		if s.runFor(2 * maxOutage); m.process == nil || m.process.node.GetStats().IsDiskStalled {
-			issue.Errorf("%s takes no writes %v after its disk was full", m.name, 2*maxOutage)
-		}
+		s.runFor(2 * maxOutage)
+		s.require(m.process != nil && !m.process.node.GetStats().IsDiskStalled, "%s takes no writes %v after its disk was full", m.name, 2*maxOutage)
 		for _, other := range s.nodes {
 			other.disk.SetCapacity(0)
 		}
