@@ -58,7 +58,7 @@ func (s *Session) GetPartitionCount(prefix []byte) int {
 	}
 }
 
-// admitEvents reports whether the watch keeps events. Otherwise source does not advance, and polls for them again
+// admitEvents reports whether the watch keeps events. Otherwise source stops just before them, and polls for them again
 // after a Take. The caller of Take releases what admitEvents has counted.
 func (w *Watch) admitEvents(source *stream, events []*api.Event) bool {
 	if w.proxy == nil || len(events) == 0 {
@@ -78,6 +78,8 @@ func (w *Watch) admitEvents(source *stream, events []*api.Event) bool {
 			return false
 		}
 	}
+	// The owner may already have dropped the other keys' events that precede these.
+	source.advance(events[0].Record.Version - 1)
 	if len(source.events) == 0 {
 		w.deferred = append(w.deferred, deferredStream{source, byteCount})
 	}

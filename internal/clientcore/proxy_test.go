@@ -98,6 +98,24 @@ func TestStalledProxyWatchKeepsFewEventsAndMissesNone(t *testing.T) {
 	}
 }
 
+func TestDeferredStreamNeedsNoHistoryBeforeItsDiscardedEvents(t *testing.T) {
+	h, usage := newHistory(t, 32), &proxyUsage{}
+	h.commitVersion = 1
+	watch := h.session.Watch(WatchOptions{Key: []byte("k"), IsPrefix: true, Proxy: usage.newProxy()}, func() {})
+	h.runUntil("the start", watch.IsStarted)
+	h.commitVersion = 1000 // Other keys have changed while the polls wait.
+	h.writeLargeValues(64)
+	h.advance(2 * longPollWait)
+	expectEqual(t, "whether streams are deferred", len(watch.deferred) > 0, true)
+	h.serve = func(sent attempt) *api.Response {
+		if sent.Operation == api.Operation_OPERATION_WATCH && sent.AfterVersion < 1000 {
+			return &api.Response{Status: api.Status_STATUS_HISTORY_LOST}
+		}
+		return h.serveRead(sent)
+	}
+	expectRecords(t, h.takeEvents(watch, 64), h.records)
+}
+
 func TestUnavailablePartitionsDelayNoDeferredStreamForLong(t *testing.T) {
 	h, usage := newHistory(t, 128), &proxyUsage{}
 	watch := h.session.Watch(WatchOptions{Key: []byte("k"), IsPrefix: true, Proxy: usage.newProxy()}, func() {})

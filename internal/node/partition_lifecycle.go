@@ -62,6 +62,7 @@ func (s *partitionSet) createPartition(id routing.Partition) *partition {
 	p := s.newPartition(id)
 	p.resetCopy(replication.State{})
 	s.addPartition(p)
+	p.setHistoryLimit()
 	return p
 }
 

@@ -5,17 +5,51 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/epochkvtest"
+	"github.com/epochkv/epochkv/internal/routing"
 )
+
+// listBalancedKeys returns keyCount keys under "k/", equally many in each partition of a default test cluster.
+func listBalancedKeys(keyCount int) (keys []string) {
+	const partitionCount = 4
+	counts := map[uint64]int{}
+	for index := 0; len(keys) < keyCount; index++ {
+		key := fmt.Sprint("k/", index)
+		partition := routing.HashKey([]byte(key)) / (1 << 64 / partitionCount)
+		if counts[partition]++; counts[partition] <= keyCount/partitionCount {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+func TestNewCopyHasItsShareOfTheHistory(t *testing.T) {
+	_, e := startCluster(t)
+	page, err := e.store.List(t.Context(), &api.ListRequest{Prefix: "a"})
+	check(t, err)
+	e.expect(200, "", "PUT", "/v1/kv/a", largeValue)
+	time.Sleep(300 * time.Millisecond) // A younger event may exceed the history's budget.
+	e.expect(200, "", "PUT", "/v1/kv/a", "small")
+	watch, err := e.store.Watch(t.Context(), &api.WatchRequest{Key: "a", Prefix: true, Cursor: page.Cursor})
+	check(t, err)
+	for eventCount := 0; eventCount < 2; {
+		response, err := watch.Recv()
+		check(t, err)
+		eventCount += len(response.Events)
+	}
+}
 
 func TestEventsOfStalledPrefixWatchesAreCounted(t *testing.T) {
 	g := startBoundedGateway(t)
+	const putCount = 24
+	putKeys := listBalancedKeys(putCount) // A partition's history holds six of these values.
 	put := func(index int) {
-		_, err := g.store.Put(t.Context(), &api.PutRequest{Key: fmt.Sprint("k/", index), Value: []byte(largeValue[:900_000])})
+		_, err := g.store.Put(t.Context(), &api.PutRequest{Key: putKeys[index], Value: []byte(largeValue[:900_000])})
 		check(t, err)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
@@ -23,7 +57,6 @@ func TestEventsOfStalledPrefixWatchesAreCounted(t *testing.T) {
 	check(t, err)
 	_, err = watch.Recv()
 	check(t, err)
-	const putCount = 24
 	for index := range putCount {
 		put(index)
 	}
