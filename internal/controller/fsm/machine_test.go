@@ -1,6 +1,7 @@
 package fsm
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -107,12 +109,13 @@ func TestProposedDrainIsNotRejectedAfterAnotherNodeFails(t *testing.T) {
 
 func TestNewerFormatIsRejected(t *testing.T) {
 	machine := New(&modelCluster{}, Identity{RootCount: 1}, Policy{}, nil)
+	const version = uint32(ids.MaxClusterVersion) + 1
 	for _, err := range []error{
-		machine.Apply(1, encode(&wire.Command{FormatVersion: 200})),
-		machine.RestoreSnapshot(1, encode(&wire.ControlSnapshot{FormatVersion: 200})),
+		machine.Apply(1, encode(&wire.Command{FormatVersion: version})),
+		machine.RestoreSnapshot(1, encode(&wire.ControlSnapshot{FormatVersion: version})),
 	} {
-		if err == nil || !strings.Contains(err.Error(), "format version 200") {
-			t.Errorf("error %v, expected one that names format version 200", err)
+		if err == nil || !strings.Contains(err.Error(), fmt.Sprint("format version ", version)) {
+			t.Errorf("error %v, expected one that names format version %d", err, version)
 		}
 	}
 }

@@ -136,7 +136,11 @@ func TestSlowReaderIsDisconnectedWithoutBlockingOthers(t *testing.T) {
 		t.Fatal(err)
 	}
 	// A reader that starts before the last reply is queued can keep up with the server.
+	deadline := time.Now().Add(time.Minute)
 	for previousCount, count := -1, 0; count != previousCount || count <= maxQueuedBytes>>20; time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the server handled %d requests in a minute, expected over %d", count, maxQueuedBytes>>20)
+		}
 		server.Call(func() { previousCount, count = count, server.totalRequestCount })
 	}
 	for replyCount := 0; ; replyCount++ {
