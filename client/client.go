@@ -46,7 +46,7 @@ type Config struct {
 	// It does not limit Lock, Campaign or the wait for a watch's events. 0 means DefaultRequestTimeout.
 	RequestTimeout time.Duration
 	// MaxPendingRequests bounds the unfinished operations. Further ones fail with ErrTooManyRequests, except that
-	// renewals may exceed it by a quarter. 0 means DefaultMaxPendingRequests.
+	// renewals may exceed it by a quarter, and those of Lease handles are exempt. 0 means DefaultMaxPendingRequests.
 	MaxPendingRequests int
 	// SingleConnection keeps one connection, to one of Endpoints, whose node forwards every request to its owner.
 	// It saves connections, and works where only Endpoints is reachable. It is off by default because each request

@@ -80,7 +80,7 @@ type TransactionResult struct {
 }
 
 // Commit runs transaction. It fails with ErrConditionFailed, and applies nothing, if a condition is false.
-// If the first false condition is an IfToken, the error also matches ErrLeaseLost.
+// If any IfToken is false, the error also matches ErrLeaseLost.
 // Any option but WithIdempotencyKey is ErrInvalid.
 func (c *Client) Commit(ctx context.Context, transaction *Transaction, options ...Option) (TransactionResult, error) {
 	request := &api.Request{Operation: api.Operation_OPERATION_TRANSACTION, Transaction: &transaction.message}

@@ -31,7 +31,8 @@ func newBackupCommand(g *globals) *cobra.Command {
 		Short: "Copy every key of a running cluster to a file",
 		Long: `Copy every key of a running cluster to FILE, which is replaced only once the backup is complete.
 
-The backup holds every write acknowledged before it began. The keys of one {tag} are from one moment.`,
+The backup holds every write acknowledged before it began. The keys of one {tag} are from one moment,
+except that a lease's value can lack a renewal made during the backup.`,
 		Example: "  epochkv backup /var/backups/epochkv.backup",
 		Args:    requireArguments("FILE"),
 		RunE: func(command *cobra.Command, arguments []string) error {

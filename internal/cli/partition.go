@@ -105,7 +105,8 @@ func newPartitionAcceptLossCommand(g *globals) *cobra.Command {
 		Long: `Restart a partition that has lost two copies from what remains. Acknowledged writes may be missing afterwards.
 
 Each member must be up or declared lost. The command is rejected if the partition can recover without loss.
-Epochs jump by 2^20 and versions by 2^40, so that no earlier version or fencing token is issued again.`,
+Epochs jump by 2^20 and versions by 2^40, so that no earlier version or fencing token is issued again, unless
+the partition has lost more writes than that.`,
 		Args: cobra.ExactArgs(1),
 		RunE: g.withPartitionID(func(command *cobra.Command, client *admin.Client, id uint64) error {
 			partition, err := client.AcceptLoss(command.Context(), id, g.getWait(command))

@@ -22,8 +22,8 @@ func newSafeToStopCommand(g *globals) *cobra.Command {
 		Short: "Check that nodes and controller members can stop together, and lose their disks",
 		Long: `Check that the named nodes and controller members can stop together, and lose their disks.
 
-That is so if each of their partitions has two other copies in sync, and the controller keeps a majority that is up
-to date. At most one controller member passes, and while a partition is changing or a node is draining, at most one
+That is so if no copies differ, each of their partitions has two other copies in sync, and the controller keeps an
+up-to-date majority. At most one controller member passes, and while a partition is changing or a node is draining, at most one
 node. The exit status is then 0, and otherwise 3. The check reserves nothing: let one operator or program at a time
 stop processes.`,
 		Example: "  epochkv safe-to-stop --wait n2 c2 && ssh machine2 reboot",
