@@ -14,13 +14,22 @@ Results were limited to 32 MiB for each partition, and not for the node.
 
 ## Fix
 
-Once a node's copies store 64 MiB together, its owners evict down to a share of that. Evictions are log entries, so a replica relies on the
-owners' nodes having a similar load.
+Once a node's copies store 64 MiB together, its owners evict results down to a share of that, by four size classes, the largest first. The
+outcome itself stays, so the transaction never applies again, and no other write is affected. The partition's limit works in the same way.
+Evictions are log entries, so a replica relies on the owners' nodes having a similar load. Below cluster version 3, which the new effect needs,
+the node's limit rejects large results instead.
 
 ## Test
 
-`TestTransactionResultsAreBoundedForTheWholeNode`.
+`TestTransactionResultsAreBoundedForTheWholeNode` and `TestLargeResultsEvictNoOtherOutcome`.
 
 ## Cost
 
-Under such a load, a retry gets unknown sooner than after 20 s.
+Under such a load, the retry of a transaction with results of the evicted size class is unknown sooner than after 20 s, whoever sent it.
+
+## What failed
+
+The first fix evicted all outcomes up to a version. An independent test of it, by a model, found that one client's large results made other
+clients' retries and resolutions unknown after 3 s.
+
+Rejecting every transaction beyond the budget was worked out on paper. It limits a node to 2.4 MB of results a second, which one client can take.

@@ -35,6 +35,8 @@ type partitionSet struct {
 	transfers   transferSet
 	archiveScan archiveScan
 	scrubber    scrubber
+	// detailSizes is a buffer for getResultLimits.
+	detailSizes []kv.DetailSizes
 
 	// Shards change feed through their evaluators, and maintenanceCount directly.
 	feed kv.Feed

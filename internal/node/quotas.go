@@ -68,28 +68,15 @@ func (s *partitionSet) releaseSparePages() storageUsage {
 }
 
 func (s *partitionSet) getResultLimits(usage storageUsage) kv.ResultLimits {
+	s.detailSizes = s.detailSizes[:0]
+	for _, p := range s.partitionList {
+		s.detailSizes = append(s.detailSizes, p.store.GetDetailSizes())
+	}
 	return kv.ResultLimits{
-		DetailBytes: s.getOutcomeDetailLimit(usage.outcomeDetailBytes),
+		Details: kv.GetDetailLimit(s.detailSizes, maxOutcomeDetailBytes),
 		// No call removes such results, so they must leave half of the quota for data.
 		RejectsLargeKeyedResults: 2*getQuotaUsage(usage.keyedOutcomeBytes-exemptKeyedOutcomeBytes, s.config.MemoryQuotaBytes) > 1,
 	}
-}
-
-// getOutcomeDetailLimit returns 0 if totalBytes is within maxOutcomeDetailBytes. Otherwise the copies that exceed an
-// equal share divide what the others leave.
-func (s *partitionSet) getOutcomeDetailLimit(totalBytes int64) int {
-	if totalBytes <= maxOutcomeDetailBytes {
-		return 0
-	}
-	remainingBytes, largeCount := maxOutcomeDetailBytes, 0
-	for _, p := range s.partitionList {
-		if detailBytes := p.store.OutcomeDetailBytes(); detailBytes > maxOutcomeDetailBytes/len(s.partitionList) {
-			largeCount++
-		} else {
-			remainingBytes -= detailBytes
-		}
-	}
-	return remainingBytes / largeCount
 }
 
 func getQuotaUsage(usedBytes, quotaBytes int64) float64 {

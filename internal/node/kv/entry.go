@@ -34,6 +34,8 @@ const (
 	effectRestartTTL
 	// effectWallTime gives the effects that follow a Unix time in milliseconds. It needs ids.ClusterVersion2.
 	effectWallTime
+	// effectDetailEviction drops the responses, but not the outcomes, up to a version and of a size class. It needs ids.ClusterVersion3.
+	effectDetailEviction
 )
 
 const maxVersion = validation.MaxVersion
@@ -46,8 +48,9 @@ type effect struct {
 	// data is the encoded record, the outcome's detail, or the key of effectRestartTTL.
 	data    []byte
 	outcome outcome
-	// argument is the version of effectEviction, the delta of effectJump, or the time of effectWallTime.
-	argument uint64
+	// argument is the version of an eviction, the delta of effectJump, or the time of effectWallTime.
+	argument    uint64
+	detailClass int
 }
 
 // EncodeVersionJump returns an entry that raises the version to floor if it is lower, and then by delta.
@@ -107,6 +110,10 @@ func (e *effect) decode(reader *codec.Reader, version ids.Version) error {
 	case effectEviction:
 		if e.argument = reader.ReadUvarint(); e.argument >= uint64(version) {
 			return fmt.Errorf("eviction point %d is not below version %d", e.argument, version)
+		}
+	case effectDetailEviction:
+		if e.argument, e.detailClass = reader.ReadUvarint(), int(reader.ReadUint8()); e.detailClass >= detailClassCount {
+			return fmt.Errorf("size class %d is not below %d", e.detailClass, detailClassCount)
 		}
 	case effectJump:
 		delta, floor := reader.ReadUvarint(), version

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 )
 
@@ -21,10 +22,7 @@ func (e *Evaluator) NextMaintenanceEntry(now time.Duration, batchBytes int) []by
 	e.beginCall(now)
 	e.expireListSnapshots()
 	if e.evictionVersion <= e.store.version {
-		if point := e.store.outcomes.chooseEviction(now, e.resultLimits.getDetailBytes()); point != 0 {
-			e.entry = appendArgumentEffect(e.entry, effectEviction, uint64(point))
-			e.evictionVersion = e.getNextVersion()
-		}
+		e.writeEvictions()
 	}
 	if !e.hasBacklog {
 		e.backlogStartedAt = now
@@ -46,6 +44,29 @@ func (e *Evaluator) NextMaintenanceEntry(now time.Duration, batchBytes int) []by
 		return nil
 	}
 	return e.finishEntry()
+}
+
+// writeEvictions adds the evictions that are due to the empty entry.
+func (e *Evaluator) writeEvictions() {
+	outcomes := &e.store.outcomes
+	point := outcomes.chooseEviction(e.now)
+	class, version := outcomes.details.chooseEviction(GetDetailLimit([]DetailSizes{outcomes.details.sizes}, maxOutcomeDetailBytes))
+	if version == 0 && e.clusterVersion >= ids.ClusterVersion3 {
+		class, version = outcomes.details.chooseEviction(e.resultLimits.Details)
+	}
+	switch {
+	case version == 0:
+	case e.clusterVersion >= ids.ClusterVersion3:
+		e.entry = append(appendArgumentEffect(e.entry, effectDetailEviction, uint64(version)), byte(class))
+	default:
+		point = max(point, min(version, outcomes.outcomes.at(min(outcomes.outcomes.length, maxEvictionCount)-1).version))
+	}
+	if point != 0 {
+		e.entry = appendArgumentEffect(e.entry, effectEviction, uint64(point))
+	}
+	if len(e.entry) > 0 {
+		e.evictionVersion = e.getNextVersion()
+	}
 }
 
 // expire removes the record in a slot of the store if its deadline has passed and it is still the tail's.

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -18,7 +17,7 @@ import (
 )
 
 const (
-	// Above either limit, a partition evicts outcomes before api.OutcomeRetention has passed.
+	// Above these limits, a partition evicts outcomes, or its largest details, before api.OutcomeRetention has passed.
 	maxOutcomeCount       = 1 << 19
 	maxOutcomeDetailBytes = 32 << 20
 	// maxEvictionCount bounds the work of applying one eviction.
@@ -102,12 +101,6 @@ func decodeOutcome(reader *codec.Reader, version ids.Version) (decoded outcome, 
 	return decoded, detail, nil
 }
 
-// outcomeDetail is the marshaled response of an outcome with outcomeHasDetail.
-type outcomeDetail struct {
-	version ids.Version
-	data    []byte
-}
-
 // outcomeMark tells that the outcomes up to lastVersion were stored before endTime.
 type outcomeMark struct {
 	lastVersion ids.Version
@@ -117,14 +110,13 @@ type outcomeMark struct {
 // outcomeTable holds outcomes in version order. journal/request-outcomes.md explains the layout.
 type outcomeTable struct {
 	outcomes outcomeQueue
-	details  fifo.Queue[outcomeDetail]
+	details  detailTable
 	marks    fifo.Queue[outcomeMark]
 	// indexed holds the outcomes with outcomeIsIndexed, and all those above indexedAfter and up to indexedThrough.
 	indexed                      map[[2]uint64]ids.Version
 	indexedAfter, indexedThrough ids.Version
 	// scannedCount counts the outcomes that searches have visited since that range last grew.
 	scannedCount int
-	detailBytes  int
 	hash         uint64
 }
 
@@ -133,8 +125,7 @@ func (t *outcomeTable) add(added outcome, detail []byte) {
 	t.outcomes.push(added)
 	t.hash += added.hash(detail)
 	if added.tag&outcomeHasDetail != 0 {
-		t.details.Push(outcomeDetail{version: added.version, data: bytes.Clone(detail)})
-		t.detailBytes += len(detail)
+		t.details.add(added.version, detail)
 	}
 	if added.tag&outcomeIsIndexed != 0 {
 		t.addToIndex(added)
@@ -163,9 +154,8 @@ func (t *outcomeTable) evict(version ids.Version) {
 		evicted := t.outcomes.pop()
 		var detail []byte
 		if evicted.tag&outcomeHasDetail != 0 {
-			detail = t.details.Pop().data
+			detail = t.details.popOldest(evicted.version)
 		}
-		t.detailBytes -= len(detail)
 		t.hash -= evicted.hash(detail)
 		isIndexed := evicted.tag&outcomeIsIndexed != 0 || t.indexedAfter < evicted.version && evicted.version <= t.indexedThrough
 		if isIndexed && t.indexed[evicted.getIdentity()] == evicted.version {
@@ -183,25 +173,30 @@ func (t *outcomeTable) evict(version ids.Version) {
 	}
 }
 
+// evictDetails replaces the details of class up to version by evictedDetail.
+func (t *outcomeTable) evictDetails(class int, version ids.Version) {
+	for {
+		detail, isRemoved := t.details.popThrough(class, version)
+		if !isRemoved {
+			return
+		}
+		stored := t.outcomes.at(t.outcomes.countThrough(detail.version) - 1)
+		t.hash += stored.hash(evictedDetail) - stored.hash(detail.data)
+	}
+}
+
 // getDetail returns the detail of a stored outcome, or nil if it has none.
 func (t *outcomeTable) getDetail(stored outcome) []byte {
 	if stored.tag&outcomeHasDetail == 0 {
 		return nil
 	}
-	return t.details.At(t.details.Search(func(detail *outcomeDetail) bool { return detail.version >= stored.version })).data
+	return t.details.find(stored.version)
 }
 
 // chooseEviction returns the version up to which the next entry should evict outcomes, or 0.
-func (t *outcomeTable) chooseEviction(now time.Duration, maxDetailBytes int) ids.Version {
-	switch {
-	case t.outcomes.length > maxOutcomeCount:
+func (t *outcomeTable) chooseEviction(now time.Duration) ids.Version {
+	if t.outcomes.length > maxOutcomeCount {
 		return t.outcomes.at(maxEvictionCount - 1).version
-	case t.detailBytes > maxDetailBytes:
-		last := t.details.Len() / 16
-		if t.detailBytes > 2*maxDetailBytes {
-			last = t.details.Len() / 2
-		}
-		return min(t.details.At(last).version, t.outcomes.at(min(t.outcomes.length, maxEvictionCount)-1).version)
 	}
 	for t.marks.Len() > 0 && now >= t.marks.At(0).endTime+api.OutcomeRetention+api.MaxSeenVersionAge {
 		if count := t.outcomes.countThrough(t.marks.At(0).lastVersion); count > 0 {
@@ -226,6 +221,5 @@ func (t *outcomeTable) split(children [2]*outcomeTable, chooseChild func(routing
 }
 
 func (t *outcomeTable) getMemoryBytes() int {
-	return t.outcomes.length*int(unsafe.Sizeof(outcome{})) + len(t.indexed)*outcomeIndexEntryBytes +
-		t.details.Len()*int(unsafe.Sizeof(outcomeDetail{})) + t.detailBytes
+	return t.outcomes.length*int(unsafe.Sizeof(outcome{})) + len(t.indexed)*outcomeIndexEntryBytes + t.details.getMemoryBytes()
 }

@@ -1,21 +1,74 @@
 package kv
 
-import "cmp"
+import "github.com/epochkv/epochkv/internal/ids"
 
-// maxSmallResultBytes is the size up to which a transaction's results are retained whatever the ResultLimits.
+// maxSmallResultBytes is the size up to which no ResultLimits reject a transaction for its results.
 const maxSmallResultBytes = 4 << 10
 
 // ResultLimits is a partition's share of its node's memory for the results of transactions. The zero value limits nothing.
 type ResultLimits struct {
-	// DetailBytes, if not 0, is the OutcomeDetailBytes above which outcomes are evicted early.
-	DetailBytes int
+	// Details limits the responses that are stored for request IDs.
+	Details DetailLimit
 	// RejectsLargeKeyedResults rejects a transaction with an idempotency key whose results exceed maxSmallResultBytes.
 	RejectsLargeKeyedResults bool
 }
 
-func (l ResultLimits) getDetailBytes() int {
-	return min(cmp.Or(l.DetailBytes, maxOutcomeDetailBytes), maxOutcomeDetailBytes)
-}
-
 // SetResultLimits applies limits to later calls.
 func (e *Evaluator) SetResultLimits(limits ResultLimits) { e.resultLimits = limits }
+
+// rejectsLargeResults reports whether a write must not store results above maxSmallResultBytes.
+// Below ids.ClusterVersion3, their eviction would take the outcomes of all earlier writes with it.
+func (e *Evaluator) rejectsLargeResults(hasIdempotencyKey bool) bool {
+	if hasIdempotencyKey {
+		return e.resultLimits.RejectsLargeKeyedResults
+	}
+	return e.clusterVersion < ids.ClusterVersion3 && e.resultLimits.Details.isExceededBy(e.store.outcomes.details.sizes)
+}
+
+// DetailSizes holds the bytes of the responses that are stored for request IDs, by size class.
+type DetailSizes [detailClassCount]int
+
+func (s DetailSizes) sumFrom(firstClass int) (sum int) {
+	for _, classBytes := range s[firstClass:] {
+		sum += classBytes
+	}
+	return sum
+}
+
+// DetailLimit bounds the details from firstClass on to maxBytes, and no smaller ones. The zero value limits nothing.
+type DetailLimit struct {
+	firstClass, maxBytes int
+}
+
+func (l DetailLimit) isExceededBy(sizes DetailSizes) bool {
+	return l.maxBytes != 0 && sizes.sumFrom(l.firstClass) > l.maxBytes
+}
+
+// GetDetailLimit returns a limit for each of copies that keeps them within budgetBytes together. It spares the smallest
+// size classes that fit. In the others, the copies above an equal share divide what the rest leave.
+func GetDetailLimit(copies []DetailSizes, budgetBytes int) DetailLimit {
+	for class := range detailClassCount {
+		classBytes := 0
+		for _, sizes := range copies {
+			classBytes += sizes[class]
+		}
+		if classBytes > budgetBytes {
+			return DetailLimit{class, divideDetailBudget(copies, class, budgetBytes)}
+		}
+		budgetBytes -= classBytes
+	}
+	return DetailLimit{}
+}
+
+// divideDetailBudget requires copies to exceed budgetBytes together from firstClass on.
+func divideDetailBudget(copies []DetailSizes, firstClass, budgetBytes int) (shareBytes int) {
+	remainingBytes, largeCount := budgetBytes, 0
+	for _, sizes := range copies {
+		if copyBytes := sizes.sumFrom(firstClass); copyBytes > budgetBytes/len(copies) {
+			largeCount++
+		} else {
+			remainingBytes -= copyBytes
+		}
+	}
+	return max(remainingBytes/largeCount, 1)
+}

@@ -61,7 +61,7 @@ func TestOutcomeMemoryIsBoundedWithoutTheClock(t *testing.T) {
 	for index := range maxOutcomeCount + 1 {
 		table.add(outcome{version: ids.Version(index + 1)}, nil)
 	}
-	table.evict(table.chooseEviction(0, maxOutcomeDetailBytes))
+	table.evict(table.chooseEviction(0))
 	if count := table.outcomes.length; count > maxOutcomeCount || count < maxOutcomeCount/2 {
 		t.Errorf("%d outcomes remain, expected slightly fewer than %d", count, maxOutcomeCount)
 	}
@@ -74,7 +74,7 @@ func TestOutcomeMemoryIsBoundedWithoutTheClock(t *testing.T) {
 			&api.TransactionOperation{Operation: opPut, Key: []byte("{key}other")}), statusOK)
 		owner.advanceClock(0)
 	}
-	if detailBytes := owner.store.outcomes.detailBytes; detailBytes > maxOutcomeDetailBytes {
+	if detailBytes := owner.store.GetDetailSizes().sumFrom(0); detailBytes > maxOutcomeDetailBytes {
 		t.Errorf("outcomes hold %d bytes of results, expected at most %d", detailBytes, maxOutcomeDetailBytes)
 	}
 }

@@ -121,8 +121,8 @@ func (s *Store) RecordMemoryBytes() int64 {
 // KeyedOutcomeBytes estimates the part of RecordMemoryBytes that holds the outcomes of writes with idempotency keys.
 func (s *Store) KeyedOutcomeBytes() int64 { return s.totals.keyedOutcomeBytes }
 
-// OutcomeDetailBytes returns the size of the responses that are stored for request IDs.
-func (s *Store) OutcomeDetailBytes() int { return s.outcomes.detailBytes }
+// GetDetailSizes returns the size of the responses that are stored for request IDs.
+func (s *Store) GetDetailSizes() DetailSizes { return s.outcomes.details.sizes }
 
 // ReleaseSparePages lowers RecordMemoryBytes by the memory that the store keeps for future records.
 func (s *Store) ReleaseSparePages() { s.table.ReleaseSparePages() }
@@ -196,13 +196,8 @@ func (s *Store) applyEffect(applied *effect, now time.Duration) {
 			s.outcomes.add(applied.outcome, applied.data)
 			s.outcomes.markAge(s.version, now)
 		}
-	case effectEviction:
-		point := ids.Version(applied.argument)
-		for _, cursor := range s.cursors {
-			cursor.saveOutcomes(point)
-		}
-		s.outcomes.evict(point)
-		s.evictionPoint = max(s.evictionPoint, point)
+	case effectEviction, effectDetailEviction:
+		s.applyEviction(applied)
 	case effectJump:
 		s.version += ids.Version(applied.argument)
 		s.evictionPoint, s.jumpVersion, s.retentionFloor = s.version, s.version, s.version
@@ -220,6 +215,19 @@ func (s *Store) applyEffect(applied *effect, now time.Duration) {
 			s.table.SetDeadline(slot, getDeadline(&applied.record, now))
 		}
 	}
+}
+
+func (s *Store) applyEviction(eviction *effect) {
+	point := ids.Version(eviction.argument)
+	for _, cursor := range s.cursors {
+		cursor.saveOutcomes(point)
+	}
+	if eviction.kind == effectDetailEviction {
+		s.outcomes.evictDetails(eviction.detailClass, point)
+		return
+	}
+	s.outcomes.evict(point)
+	s.evictionPoint = max(s.evictionPoint, point)
 }
 
 func (s *Store) applyWrite(write *effect, now time.Duration) {

@@ -169,7 +169,7 @@ func TestOneEvictionTakesABoundedNumberOfOutcomes(t *testing.T) {
 		table.markAge(ids.Version(index+1), 0)
 	}
 	for _, expected := range []ids.Version{maxEvictionCount, 2 * maxEvictionCount, 3 * maxEvictionCount, 0} {
-		point := table.chooseEviction(time.Hour, maxOutcomeDetailBytes)
+		point := table.chooseEviction(time.Hour)
 		requireEqual(t, "eviction point", point, expected)
 		table.evict(point)
 	}

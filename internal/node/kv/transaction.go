@@ -43,9 +43,9 @@ func (e *Evaluator) runTransaction(request *api.Request, response *api.Response)
 	case !e.mayGrow && plan.growthBytes > 0:
 		response.Status = api.Status_STATUS_QUOTA_EXCEEDED
 		e.describeFailure(validation.GetFirstKey(transaction), response)
-	case e.resultLimits.RejectsLargeKeyedResults && plan.resultBytes > maxSmallResultBytes && len(request.IdempotencyKey) > 0 && request.IsWrite():
+	case plan.resultBytes > maxSmallResultBytes && request.IsWrite() && e.rejectsLargeResults(len(request.IdempotencyKey) > 0):
 		response.Status = api.Status_STATUS_OVERLOADED
-		response.Message = fmt.Sprintf("the node has no room to keep %d bytes of results for an idempotency key: read large values in a separate call",
+		response.Message = fmt.Sprintf("the node has no room to keep %d bytes of results for a repetition: read large values in a separate call",
 			plan.resultBytes)
 	default:
 		response.Records = e.results.records.getAll()
