@@ -22,7 +22,7 @@ Once it has lost the history, the command pages through a snapshot of the owner,
 
 ## Cost
 
-The replaced records count toward the owner's memory quota. At a quota it keeps none, and the backup depends on the history alone.
+The replaced records take [memory in the owner](bug-backup-snapshot-exceeds-quota.md).
 
 ## What failed
 

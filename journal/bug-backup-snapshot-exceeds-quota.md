@@ -1,4 +1,4 @@
-# A backup takes an owner over its memory quota (open)
+# A backup takes an owner over its memory quota
 
 ## Found by
 
@@ -6,16 +6,21 @@ An independent test of the storage fixes, by a model.
 
 ## Symptom
 
-With 50 MB of large values being overwritten under a quota of 80 MiB, `backup` fails, and 7 to 14 acquisitions get `QUOTA_EXCEEDED`.
+With 50 MB of large values being overwritten under a quota of 80 MiB, `backup` failed, and 7 to 14 acquisitions got `QUOTA_EXCEEDED`.
 
 ## Cause
 
-[The snapshot](bug-backup-fails-beside-large-writes.md) keeps replaced records even of pages that were read, and is dropped only once the node is over the quota.
+[The snapshot](bug-backup-fails-beside-large-writes.md) kept replaced records even of pages that were read, counted toward the quota, and was dropped only once the node was over the quota.
 
 ## Fix
 
-None yet. It should skip those records, and be dropped before the quota.
+A request for a page releases the records before it. The rest count toward no quota. They may take what the memory quota leaves and 64 MiB more,
+beyond which the node drops its largest snapshot.
 
 ## Test
 
-`TestSnapshotKeepsNoRecordOfAnEarlierPage` is an expected failure for the first cause.
+`TestSnapshotKeepsNoRecordOfAnEarlierPage`, `TestReadersOfOneVersionKeepTheirSnapshots` and `TestBackupSnapshotTakesNoQuotaAndIsBounded`.
+
+## Cost
+
+Up to 64 MiB beyond the quota. A backup still fails if, in each of its ten reads of a partition, more than that is replaced ahead of it.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	maxUsageWithSparePages = 0.75
 	// maxOutcomeDetailBytes bounds the responses that all copies together store for request IDs.
 	maxOutcomeDetailBytes = 64 << 20
+	// exemptListSnapshotBytes is the memory that the snapshots of backups may take beyond what the quota leaves.
+	exemptListSnapshotBytes = 64 << 20
 )
 
 // resourceState is the node's use of memory and disk, as of the last call of checkResources.
@@ -36,6 +39,10 @@ func (n *Node) checkResources(now time.Duration, usage storageUsage) {
 	exemptBytes := min(usage.keyedOutcomeBytes, exemptKeyedOutcomeBytes)
 	if getQuotaUsage(usage.recordMemoryBytes-exemptBytes, n.config.MemoryQuotaBytes) > maxUsageWithSparePages {
 		usage = n.partitions.releaseSparePages()
+	}
+	if excessBytes := usage.listSnapshotBytes - exemptListSnapshotBytes; excessBytes > 0 &&
+		getQuotaUsage(usage.recordMemoryBytes-exemptBytes+excessBytes, n.config.MemoryQuotaBytes) > 1 {
+		n.partitions.dropLargestListSnapshots()
 	}
 	r, liveBytes := &n.resources, max(usage.liveBytes-exemptBytes, 0)
 	r.resultLimits = n.partitions.getResultLimits(usage)
@@ -65,6 +72,12 @@ func (s *partitionSet) releaseSparePages() storageUsage {
 		p.store.ReleaseSparePages()
 	}
 	return s.measureStorage()
+}
+
+func (s *partitionSet) dropLargestListSnapshots() {
+	slices.MaxFunc(s.partitionList, func(a, b *partition) int {
+		return cmp.Compare(a.store.ListSnapshotBytes(), b.store.ListSnapshotBytes())
+	}).store.DropListSnapshots()
 }
 
 func (s *partitionSet) getResultLimits(usage storageUsage) kv.ResultLimits {

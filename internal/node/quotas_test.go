@@ -101,3 +101,38 @@ func TestDeletesWithIdempotencyKeysMakeRoomBeyondTheExemptBytes(t *testing.T) {
 		issue.Errorf("put after deletes with idempotency keys: %v, expected OK", status)
 	}
 }
+
+func TestBackupSnapshotTakesNoQuotaAndIsBounded(t *testing.T) {
+	if testing.Short() {
+		t.Skip("replicates 160 MiB")
+	}
+	const keyCount, quotaBytes = 80, 84 << 20
+	c := newCluster(t)
+	owner := c.machines[0]
+	call := func(request *api.Request) *api.Response {
+		sent := c.sendRequest(owner, request, "call")
+		c.settle(c.machines, 10*time.Millisecond)
+		c.sent = nil
+		return sent.response
+	}
+	putValues := func(first, end int) {
+		for index := first; index < end; index++ {
+			call(&api.Request{Operation: api.Operation_OPERATION_PUT, Key: fmt.Append(nil, index), Value: make([]byte, api.MaxValueBytes)})
+		}
+		c.settle(c.machines, settleDuration)
+	}
+	putValues(0, keyCount)
+	owner.node.SetMemoryQuota(quotaBytes)
+	list := &api.Request{Operation: api.Operation_OPERATION_LIST, ListKind: api.ListKind_LIST_KIND_SNAPSHOT, Limit: 1}
+	list.AfterVersion = call(list.CloneVT()).GetVersion()
+	for _, step := range []struct {
+		first, end int
+		expected   api.Status
+	}{{0, 20, api.Status_STATUS_OK}, {20, keyCount, api.Status_STATUS_HISTORY_LOST}} {
+		putValues(step.first, step.end)
+		c.requirePut(c.machines, fmt.Sprint("new", step.end), api.Status_STATUS_OK)
+		if response := call(list.CloneVT()); response == nil || response.Status != step.expected {
+			t.Errorf("page after %d overwrites: status %v, expected %v", step.end, response.GetStatus(), step.expected)
+		}
+	}
+}

@@ -144,7 +144,7 @@ func (s *partitionSet) removeOrphans() {
 // storageUsage is what the node's copies occupy.
 type storageUsage struct {
 	liveBytes, recordMemoryBytes, memoryBytes, snapshotBytes int64
-	keyedOutcomeBytes, largestLiveBytes                      int64
+	keyedOutcomeBytes, listSnapshotBytes, largestLiveBytes   int64
 	// pinnedOffset is the offset of the first log record that a copy needs, or else the log's end.
 	pinnedOffset wal.Offset
 }
@@ -157,6 +157,7 @@ func (s *partitionSet) measureStorage() storageUsage {
 		usage.largestLiveBytes = max(usage.largestLiveBytes, store.LiveBytes())
 		usage.recordMemoryBytes += store.RecordMemoryBytes()
 		usage.keyedOutcomeBytes += store.KeyedOutcomeBytes()
+		usage.listSnapshotBytes += store.ListSnapshotBytes()
 		usage.memoryBytes += store.MemoryBytes()
 		usage.snapshotBytes += p.files.snapshot.byteCount
 		usage.pinnedOffset = min(usage.pinnedOffset, p.files.pinnedOffset)

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"fmt"
 	"iter"
 	"slices"
@@ -12,32 +13,68 @@ import (
 )
 
 // An owner drops a snapshot at its last page, after listSnapshotTimeout without a request, if it is the oldest of more
-// than maxListSnapshotCount, or if it would grow at the quota.
+// than maxListSnapshotCount, or if its node has no memory for the records that it keeps.
 const (
 	listSnapshotTimeout  = 30 * time.Second
 	maxListSnapshotCount = 4
 )
 
-// listSnapshot is the state of the keys at version: the store's records up to that version, and those in replaced.
+// listSnapshot is the state at version of the keys above startAfter: the store's records up to that version, and those
+// in replaced. startAfter is that of the last request, which can be repeated.
 type listSnapshot struct {
-	version  ids.Version
-	replaced *records.Table
-	deadline time.Duration
+	version    ids.Version
+	startAfter []byte
+	replaced   *records.Table
+	deadline   time.Duration
 }
+
+// findListSnapshot returns the index of the snapshot for read, or -1. Several readers can have snapshots of one version.
+// Each takes the most advanced that suits it, which leaves one for each of the others.
+func (e *Evaluator) findListSnapshot(read *query) int {
+	found := -1
+	for index, snapshot := range e.listSnapshots {
+		isSuitable := snapshot.version == read.snapshotVersion && bytes.Compare(snapshot.startAfter, read.startAfter) <= 0
+		if isSuitable && (found < 0 || bytes.Compare(snapshot.startAfter, e.listSnapshots[found].startAfter) > 0) {
+			found = index
+		}
+	}
+	return found
+}
+
+// advance releases the records up to the key startAfter.
+func (s *listSnapshot) advance(startAfter []byte) {
+	s.startAfter = append(s.startAfter[:0], startAfter...)
+	for slot := s.findReadRecord(); slot != records.NoSlot; slot = s.findReadRecord() {
+		s.replaced.Remove(slot)
+	}
+}
+
+func (s *listSnapshot) findReadRecord() records.Slot {
+	for slot := range s.replaced.Ascend(records.Key{}) {
+		if s.hasRead(records.DecodeKey(s.replaced.Get(slot)).Name) {
+			return slot
+		}
+		break
+	}
+	return records.NoSlot
+}
+
+func (s *listSnapshot) hasRead(name []byte) bool { return bytes.Compare(name, s.startAfter) <= 0 }
 
 // listSnapshot answers a LIST of api.ListKind_LIST_KIND_SNAPSHOT.
 func (e *Evaluator) listSnapshot(read *query, response *api.Response) {
-	index := slices.IndexFunc(e.listSnapshots, func(other *listSnapshot) bool { return other.version == read.snapshotVersion })
+	index := e.findListSnapshot(read)
 	if read.snapshotVersion == 0 {
 		e.listSnapshots = slices.Delete(e.listSnapshots, 0, max(len(e.listSnapshots)+1-maxListSnapshotCount, 0))
 		index = len(e.listSnapshots)
 		e.listSnapshots = append(e.listSnapshots, &listSnapshot{version: e.store.version, replaced: records.NewTable()})
 	} else if index < 0 {
 		response.Status = api.Status_STATUS_HISTORY_LOST
-		response.Message = fmt.Sprintf("the owner has no snapshot of version %d; it keeps none at its quota", read.snapshotVersion)
+		response.Message = fmt.Sprintf("the owner has no snapshot of version %d; it drops one that needs too much memory", read.snapshotVersion)
 		return
 	}
 	snapshot := e.listSnapshots[index]
+	snapshot.advance(read.startAfter)
 	snapshot.deadline, response.Version = e.now+listSnapshotTimeout, uint64(snapshot.version)
 	var record records.Record
 	scanLength, pageBytes := 0, 0
@@ -93,26 +130,31 @@ func (e *Evaluator) saveForListSnapshots(encoded []byte) {
 	}
 	var record records.Record
 	record.MustDecode(encoded)
-	e.listSnapshots = slices.DeleteFunc(e.listSnapshots, func(snapshot *listSnapshot) bool {
-		isNeeded := record.Version <= snapshot.version
-		if isNeeded && e.mayGrow {
+	for _, snapshot := range e.listSnapshots {
+		if record.Version <= snapshot.version && !snapshot.hasRead(record.Key.Name) {
 			e.store.table.VerifyValue(&record)
 			snapshot.replaced.Insert(encoded, records.NoDeadline)
 		}
-		return isNeeded && !e.mayGrow
-	})
+	}
 }
 
 func (e *Evaluator) expireListSnapshots() {
 	e.listSnapshots = slices.DeleteFunc(e.listSnapshots, func(snapshot *listSnapshot) bool { return snapshot.deadline <= e.now })
 }
 
-// getListSnapshotBytes returns 0 for a nil evaluator.
-func (e *Evaluator) getListSnapshotBytes() (memoryBytes int) {
-	if e != nil {
-		for _, snapshot := range e.listSnapshots {
-			memoryBytes += snapshot.replaced.MemoryBytes()
+// ListSnapshotBytes returns the memory that an owner keeps for the snapshots of LIST requests.
+func (s *Store) ListSnapshotBytes() (memoryBytes int64) {
+	if s.evaluator != nil {
+		for _, snapshot := range s.evaluator.listSnapshots {
+			memoryBytes += int64(snapshot.replaced.MemoryBytes())
 		}
 	}
 	return memoryBytes
+}
+
+// DropListSnapshots lowers ListSnapshotBytes to 0. The further pages of those snapshots get STATUS_HISTORY_LOST.
+func (s *Store) DropListSnapshots() {
+	if s.evaluator != nil {
+		s.evaluator.listSnapshots = nil
+	}
 }

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func newSnapshotList(previous *api.Response) *api.Request {
@@ -51,7 +51,7 @@ func TestSnapshotPagesShowOneVersion(t *testing.T) {
 func TestSnapshotMemoryIsCountedAndReleased(t *testing.T) {
 	for name, drop := range map[string]func(*testOwner){
 		"timeout": func(owner *testOwner) { owner.advanceClock(listSnapshotTimeout) },
-		"quota":   func(owner *testOwner) { owner.isAtQuota = true; owner.put("8", "") },
+		"memory":  func(owner *testOwner) { owner.store.DropListSnapshots() },
 		"count": func(owner *testOwner) {
 			for range maxListSnapshotCount {
 				owner.call(newSnapshotList(nil), api.Status_STATUS_OK)
@@ -64,9 +64,9 @@ func TestSnapshotMemoryIsCountedAndReleased(t *testing.T) {
 				owner.put(fmt.Sprint(index), value)
 			}
 			page := owner.call(newSnapshotList(nil), api.Status_STATUS_OK)
-			initialBytes := owner.store.RecordMemoryBytes()
+			initialBytes := owner.store.ListSnapshotBytes()
 			owner.put("9", value)
-			requireEqual(t, "replaced value is counted", owner.store.RecordMemoryBytes() >= initialBytes+int64(len(value)), true)
+			requireEqual(t, "replaced value is counted", owner.store.ListSnapshotBytes() >= initialBytes+int64(len(value)), true)
 			drop(owner)
 			owner.call(newSnapshotList(page), api.Status_STATUS_HISTORY_LOST)
 		})
@@ -74,15 +74,44 @@ func TestSnapshotMemoryIsCountedAndReleased(t *testing.T) {
 }
 
 func TestSnapshotKeepsNoRecordOfAnEarlierPage(t *testing.T) {
-	issue := xfail.Mark(t)
 	owner, value := newTestOwner(t), string(make([]byte, 100_000))
 	for index := range 10 {
 		owner.put(fmt.Sprint(index), value)
 	}
-	page := owner.call(newSnapshotList(nil), api.Status_STATUS_OK)
-	owner.call(newSnapshotList(page), api.Status_STATUS_OK)
+	first := owner.call(newSnapshotList(nil), api.Status_STATUS_OK)
+	owner.put("1", value)
+	second := owner.call(newSnapshotList(first), api.Status_STATUS_OK)
 	owner.put("0", value)
-	if memoryBytes := owner.evaluator.getListSnapshotBytes(); memoryBytes >= len(value) {
-		issue.Errorf("the snapshot counts %d bytes toward the quota, expected none for a record that was read", memoryBytes)
+	if memoryBytes := owner.store.ListSnapshotBytes(); memoryBytes >= int64(len(value)) {
+		t.Errorf("the snapshot has %d bytes, expected none for a record that was read", memoryBytes)
+	}
+
+	owner.put("3", "")
+	repeated := owner.call(newSnapshotList(first), api.Status_STATUS_OK)
+	requireEqual(t, "version in the repeated page", repeated.Records[0].Version, second.Records[0].Version)
+	owner.call(newSnapshotList(second), api.Status_STATUS_OK)
+	owner.call(newSnapshotList(first), api.Status_STATUS_HISTORY_LOST)
+}
+
+func TestReadersOfOneVersionKeepTheirSnapshots(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 50 {
+		owner := newTestOwner(t)
+		for index := range 10 {
+			owner.put(fmt.Sprint(index), "old")
+		}
+		var pages []*api.Response
+		for range maxListSnapshotCount {
+			pages = append(pages, owner.call(newSnapshotList(nil), api.Status_STATUS_OK))
+		}
+		listedCount := len(pages) * len(pages[0].Records)
+		for len(pages) > 0 {
+			owner.put(fmt.Sprint(random.IntN(10)), "new")
+			index := random.IntN(len(pages))
+			pages[index] = owner.call(newSnapshotList(pages[index]), api.Status_STATUS_OK)
+			listedCount += len(pages[index].Records)
+			pages = slices.DeleteFunc(pages, func(page *api.Response) bool { return !page.HasMore })
+		}
+		requireEqual(t, "count of listed records", listedCount, 10*maxListSnapshotCount)
 	}
 }

@@ -115,7 +115,7 @@ func (s *Store) RecordCount() int { return s.totals.userCount }
 
 // RecordMemoryBytes returns the part of MemoryBytes that grows with the data: the records and their indexes.
 func (s *Store) RecordMemoryBytes() int64 {
-	return int64(s.table.MemoryBytes()+s.evaluator.getListSnapshotBytes()) + s.split.memoryBytes
+	return int64(s.table.MemoryBytes()) + s.split.memoryBytes
 }
 
 // KeyedOutcomeBytes estimates the part of RecordMemoryBytes that holds the outcomes of writes with idempotency keys.
@@ -127,9 +127,9 @@ func (s *Store) GetDetailSizes() DetailSizes { return s.outcomes.details.sizes }
 // ReleaseSparePages lowers RecordMemoryBytes by the memory that the store keeps for future records.
 func (s *Store) ReleaseSparePages() { s.table.ReleaseSparePages() }
 
-// MemoryBytes returns the memory held by records, indexes, outcomes and history.
+// MemoryBytes returns the memory held by records, indexes, list snapshots, outcomes and history.
 func (s *Store) MemoryBytes() int64 {
-	return s.RecordMemoryBytes() + int64(s.outcomes.getMemoryBytes()+s.history.getMemoryBytes())
+	return s.RecordMemoryBytes() + s.ListSnapshotBytes() + int64(s.outcomes.getMemoryBytes()+s.history.getMemoryBytes())
 }
 
 // SetHistoryLimit sets the memory for watch history. The next Apply drops any excess.
