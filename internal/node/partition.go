@@ -156,9 +156,13 @@ func (p *partition) trimLog(shareBytes int) {
 		shareBytes = max(shareBytes, int(p.store.MemoryBytes()))
 	}
 	if p.copy.Log().Bytes() > shareBytes {
-		// Beyond the size of the data, a snapshot is the shorter catch-up.
-		p.copy.TrimLog(p.store.AppliedIndex(), max(int(p.store.LiveBytes()), p.shard.tuning.MinArchiveBytes))
+		p.copy.TrimLog(p.store.AppliedIndex(), p.getMaxArchiveBytes())
 	}
+}
+
+// getMaxArchiveBytes returns the size beyond which a snapshot is the shorter catch-up.
+func (p *partition) getMaxArchiveBytes() int {
+	return max(int(p.store.LiveBytes()), p.shard.tuning.MinArchiveBytes)
 }
 
 func (p *partition) getSpareBytes() int {

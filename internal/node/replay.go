@@ -2,6 +2,8 @@ package node
 
 import (
 	"fmt"
+	"runtime"
+	"runtime/metrics"
 	"slices"
 
 	"github.com/epochkv/epochkv/internal/ids"
@@ -15,8 +17,14 @@ type entriesRecord struct {
 	entries wire.Append
 }
 
-// maxDecodedRecordCount bounds the entriesRecords in memory, which for small entries are larger than their segment.
-const maxDecodedRecordCount = 32 << 10
+const (
+	// maxDecodedRecordCount bounds the entriesRecords in memory, which for small entries are larger than their segment.
+	maxDecodedRecordCount = 32 << 10
+	// replayBatchBytes is the size from which a batch takes no further record. Its garbage is a few times as much.
+	replayBatchBytes = 2 << 20
+	// replayLogDivisor gives the part of Tuning.LogMemoryBytes that replay keeps in memory, beside the segments that it reads.
+	replayLogDivisor = 16
+)
 
 // loaderIndex finds the loaders that a record concerns.
 type loaderIndex struct {
@@ -90,14 +98,31 @@ func (s *partitionSet) replayLog(loaders []*copyLoader, recovery *wal.Recovery) 
 		return s.runLoaders(current.loaders, (*copyLoader).replayRecords)
 	}
 	err := recovery.Replay(firstOffset, func(records []wal.Record) error {
-		for batch := range slices.Chunk(records, maxDecodedRecordCount) {
-			if err := replayBatch(batch); err != nil {
+		for first, index := 0, 1; index <= len(records); index++ {
+			if index < len(records) && index-first < maxDecodedRecordCount && records[index].Offset-records[first].Offset < replayBatchBytes {
+				continue
+			}
+			if first > 0 {
+				collectExcessGarbage()
+			}
+			if err := replayBatch(records[first:index]); err != nil {
 				return err
 			}
+			first = index
 		}
 		return nil
 	})
 	return current.loaders, err
+}
+
+// collectExcessGarbage runs a collection if the heap exceeds its goal. Replay allocates faster than a concurrent collection
+// ends, and that one counts the new garbage as live, which raises the next goal.
+func collectExcessGarbage() {
+	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+	metrics.Read(samples)
+	if samples[0].Value.Uint64() > samples[1].Value.Uint64() {
+		runtime.GC()
+	}
 }
 
 // replayRecords consumes l.records. It applies their entries in batches, whose cache misses overlap.
@@ -126,13 +151,15 @@ func (l *copyLoader) replayRecords() error {
 	return nil
 }
 
-// trimLog applies Tuning.LogMemoryBytes as a running node does, for copyCount copies of the log.
+// trimLog keeps copyCount copies of the log within replay's budget. The entries that a running node would have in memory
+// stay available to followers in the archive.
 func (l *copyLoader) trimLog(copyCount int) {
-	p, limit := l.partition, l.partition.set.tuning.LogMemoryBytes
+	p, runningLimit := l.partition, l.partition.set.tuning.LogMemoryBytes
+	limit := runningLimit / replayLogDivisor
 	log, shareBytes := p.copy.Log(), l.getShare(limit)/copyCount
 	for int(l.logBytes.Load())+(copyCount-1)*log.Bytes() > limit && log.Bytes() > shareBytes && log.Base().Index < p.store.AppliedIndex() {
 		byteCount := log.Bytes()
-		p.trimLog(shareBytes)
+		p.copy.TrimLog(p.store.AppliedIndex(), p.getMaxArchiveBytes()+runningLimit)
 		l.logBytes.Add(int64(log.Bytes() - byteCount))
 	}
 }

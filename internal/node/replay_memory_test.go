@@ -43,8 +43,8 @@ func TestReplayObeysTheMemoryBudgets(t *testing.T) {
 	c.overwriteKeys(c.machines[:2])
 	replica := c.machines[1]
 	storeBytes, logBytes := replica.recoverClone(node.Tuning{LogMemoryBytes: budgetBytes, HistoryBytes: budgetBytes}).MeasureMemory()
-	if logBytes > budgetBytes {
-		t.Errorf("replay kept %d bytes of entries for an absent member, expected at most %d", logBytes, budgetBytes)
+	if logBytes > budgetBytes/2 {
+		t.Errorf("replay kept %d bytes of entries for an absent member, expected at most %d", logBytes, budgetBytes/2)
 	}
 	if baseBytes, _ := replica.recoverClone(node.Tuning{HistoryBytes: 1}).MeasureMemory(); storeBytes > baseBytes+budgetBytes || baseBytes > 4*budgetBytes {
 		t.Errorf("the store has %d bytes with a history of %d bytes, and %d with none", storeBytes, budgetBytes, baseBytes)

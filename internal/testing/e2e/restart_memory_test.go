@@ -49,7 +49,9 @@ func (c *testCluster) checkRestartMemory() error {
 	earlierBytes := readPeakBytes()
 	c.Kill("n1")
 	c.restart("n1")
-	if restartBytes := readPeakBytes(); restartBytes > earlierBytes+toleranceBytes {
+	restartBytes := readPeakBytes()
+	c.t.Logf("peaks: %d MiB in normal operation, %d MiB in the restart", earlierBytes>>20, restartBytes>>20)
+	if restartBytes > earlierBytes+toleranceBytes {
 		return fmt.Errorf("the restart peaked at %d MiB, and normal operation at %d MiB", restartBytes>>20, earlierBytes>>20)
 	}
 	return nil
