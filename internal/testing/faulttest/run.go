@@ -161,11 +161,22 @@ func (r *run) waitUntil(timeout time.Duration, description string, isDone func()
 
 // waitForSuccess requires that check returns nil within timeout.
 func (r *run) waitForSuccess(timeout time.Duration, check func() error) {
-	start := time.Now()
-	for err := check(); err != nil; err = check() {
-		r.require(time.Since(start) < timeout, "timeout after %v: %v", timeout, err)
-		r.sleep(min(pollInterval+time.Since(start)/50, 10*pollInterval))
+	var err error
+	hasSucceeded := r.waitWithin(timeout, func() bool {
+		err = check()
+		return err == nil
+	})
+	r.require(hasSucceeded, "timeout after %v: %v", timeout, err)
+}
+
+// waitWithin returns true once isDone does, or false after timeout.
+func (r *run) waitWithin(timeout time.Duration, isDone func() bool) bool {
+	for start := time.Now(); !isDone(); r.sleep(min(pollInterval+time.Since(start)/50, 10*pollInterval)) {
+		if time.Since(start) >= timeout {
+			return false
+		}
 	}
+	return true
 }
 
 // close stops everything that the run has started.

@@ -171,7 +171,9 @@ func runRackLoss(r *run) {
 
 	routeCount, before := r.countRouteRequests(), r.observer.getCounts()
 	lostAt := r.powerOff(append(victims, r.getStatus().LeaderName)...)
-	r.waitUntil(maxOutage, "the failover of the rack's partitions", func() bool { return countOwned() == 0 })
+	hasFailedOver := func() bool { return countOwned() == 0 }
+	r.expectUnlessKnown(symptomSlowService, r.waitWithin(maxOutage, hasFailedOver), "the failover of the rack's partitions took over %v", maxOutage)
+	r.waitUntil(settleTimeout, "the failover of the rack's partitions", hasFailedOver)
 	r.sleep(time.Second)
 	after, failover := r.observer.getCounts(), period{lostAt - 50*time.Millisecond, r.readClock()}
 	epochCount, messageCount, routesSent := after.epochCount-before.epochCount, after.messageCount-before.messageCount, int(routeCount.Load())

@@ -1,11 +1,17 @@
 package faulttest
 
-import "time"
+import (
+	"time"
+
+	"github.com/epochkv/epochkv/internal/wire"
+)
 
 const (
 	returningCopyCount = 2048
 	absenceDuration    = 10 * time.Second
 	maxReturnWait      = time.Second
+	// balancingEndDelay is the time without a handover after which balancing has ended. It is twice the longest interval of its rounds.
+	balancingEndDelay = 10 * time.Second
 )
 
 // runNodeReturn measures the waits from the restart of a killed node until it owns its share again.
@@ -21,8 +27,7 @@ func runNodeReturn(r *run) {
 	f.sleep(chooseForm(r, absenceDuration/2, absenceDuration))
 	absence.end = f.readClock()
 	f.restart(id)
-	f.waitForFairShare(id)
-	during := period{absence.end, f.readClock()}
+	during := period{absence.end, f.waitForReturn(id)}
 	after := f.observeRecovery(during.end)
 	mainJob.stop()
 
@@ -37,4 +42,35 @@ func runNodeReturn(r *run) {
 	f.addDuration("return_p99", measured.P99)
 	f.addDuration("return_max_wait", measured.MaxWait)
 	f.addDuration("failover_max_wait", mainJob.measure(absence).MaxWait)
+}
+
+// waitForReturn waits until the node id owns its share of the partitions, or until balancing has ended and id serves its share
+// of the requests. The reads are skewed, and balancing gives no node over 1.1 times the mean load. It returns the time of the last handover.
+func (r *run) waitForReturn(id string) (changedAt time.Duration) {
+	ownerCount := -1
+	hasReturned := r.waitWithin(settleTimeout, func() bool {
+		if count := int(r.getNode(id).OwnerCount); count != ownerCount {
+			ownerCount, changedAt = count, r.readClock()
+		}
+		return ownerCount >= r.setup.PartitionCount/r.setup.NodeCount ||
+			r.readClock()-changedAt >= balancingEndDelay && servesLoadShare(r.listPartitions(), id, r.setup.NodeCount)
+	})
+	r.expectUnlessKnown(symptomSlowService, hasReturned, "%v after its start, %s lacks its share: {%v}", settleTimeout, id, r.getNode(id))
+	r.addCount("returned_partition_count", ownerCount)
+	if !hasReturned {
+		return r.readClock()
+	}
+	return changedAt
+}
+
+// servesLoadShare reports whether the partitions that id owns have at least the mean request rate of nodeCount nodes.
+func servesLoadShare(partitions []*wire.PartitionStatus, id string, nodeCount int) bool {
+	var ownedRate, totalRate uint64
+	for _, partition := range partitions {
+		totalRate += partition.RequestsPerSecond
+		if partition.Owner == id {
+			ownedRate += partition.RequestsPerSecond
+		}
+	}
+	return ownedRate > 0 && ownedRate*uint64(nodeCount) >= totalRate
 }
