@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/storage/vfs"
 	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
@@ -25,13 +26,18 @@ func TestPartitionServesAfterRestartsWhileANodeIsAbsent(t *testing.T) {
 			s.runFor(absenceDuration)
 			other.kill(indefinitely)
 		},
+		"one member reboots, and the other's disk is empty": func(s *simulation, owner, excluded, other *machine) {
+			s.excludeReplica(excluded)
+			owner.cutPower(restartDowntime)
+			other.replaceDisk(vfs.NewMemory(s.random), restartDowntime)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			issue := xfail.Mark(t)
 			runWithTwoSeeds(t, func(s *simulation) {
 				owner, first, second := s.startThreeNodes()
 				if restart(s, owner, first, second); !s.isTargetServed() {
-					issue.Errorf("no service within %v, although two members run with their disks intact", maxOutage)
+					issue.Errorf("no service within %v, although two members run, and an intact disk has every write", maxOutage)
 				}
 			})
 		})
@@ -56,6 +62,11 @@ func TestControllerElectsALeaderAfterRestartsWhileAMemberIsAbsent(t *testing.T) 
 			s.runFor(absenceDuration)
 			members[1].cutPower(restartDowntime)
 		}},
+		"empty disk": {3, func(s *simulation, members []*machine) {
+			members[0].kill(indefinitely)
+			s.runFor(absenceDuration)
+			members[1].replaceDisk(vfs.NewMemory(s.random), restartDowntime)
+		}},
 		"reboot just after the failure": {3, func(_ *simulation, members []*machine) {
 			members[0].cutPower(indefinitely)
 			members[1].reboot()
@@ -78,7 +89,7 @@ func TestControllerElectsALeaderAfterRestartsWhileAMemberIsAbsent(t *testing.T) 
 				s.config.controllerCount = test.controllerCount
 				s.startCluster()
 				if test.restart(s, s.controllers); !s.canFailOver() {
-					issue.Errorf("no failover within %v, although a majority of the controller runs with its disks intact", maxOutage)
+					issue.Errorf("no failover within %v, although a majority of the controller runs", maxOutage)
 				}
 			})
 		})
