@@ -14,7 +14,7 @@ The check before decoding counted a packed list as one element. The node then de
 
 ## Fix
 
-The check counts packed elements, up to the limit of 65,536.
+The check counts packed elements, up to the limit of 65,536. It runs in the server that nodes and controller members share, so a controller decodes no longer list either.
 
 ## Test
 

@@ -86,6 +86,8 @@ type Config struct {
 	FailFast bool
 	// DialsOnlyEndpoints lets a node of Endpoints relay every call, for a caller that cannot reach the controller.
 	DialsOnlyEndpoints bool
+	// IsRelay is set in a node that calls Relay.
+	IsRelay bool
 }
 
 // Client holds no connection between calls. It is safe for concurrent use.
@@ -98,6 +100,8 @@ type Client struct {
 	// relayEndpoints is empty without Config.DialsOnlyEndpoints. relayIndex selects one of them.
 	relayEndpoints []string
 	relayIndex     atomic.Int32
+	// nodeAddress is that of the last node that has answered, or nil.
+	nodeAddress atomic.Pointer[string]
 
 	mutex sync.Mutex
 	// addresses starts with the most promising address.
@@ -107,7 +111,7 @@ type Client struct {
 // New returns a Client. It does no I/O.
 func New(config Config) *Client {
 	c := &Client{
-		dialer:             transport.Dialer{TLS: config.TLS, Rotation: &transport.Rotation{}},
+		dialer:             transport.Dialer{TLS: config.TLS, Rotation: &transport.Rotation{}, IsRelay: config.IsRelay},
 		getPinnedClusterID: config.GetClusterID,
 		failsFast:          config.FailFast,
 		addresses:          slices.Concat(config.Controllers, config.Endpoints),
@@ -146,7 +150,7 @@ func (c *Client) CallMember(ctx context.Context, address string, request *wire.A
 	if err != nil {
 		return nil, err
 	}
-	exchange := c.exchangeInCluster
+	exchange := c.exchangeWithFallback
 	if len(c.relayEndpoints) > 0 {
 		exchange = c.exchangeThroughEndpoint
 	}
@@ -166,6 +170,7 @@ func (c *Client) CallMember(ctx context.Context, address string, request *wire.A
 	case response.Status != api.Status_STATUS_OK:
 		return nil, &RejectedError{Status: response.Status, Reason: response.Message}
 	case len(response.Value) == 0 && len(addresses) > 0:
+		c.nodeAddress.Store(&address)
 		return nil, &RedirectError{Addresses: addresses, IsFromNode: true}
 	}
 	reply := &wire.AdminReply{}

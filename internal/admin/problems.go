@@ -63,6 +63,10 @@ func describeMissingLeader(group *wire.GroupStatus) *wire.Problem {
 	if group != nil && group.ClusterId == 0 {
 		problem.Description = "no cluster is known"
 	}
+	if group.GetLeader() != "" && !isLeadersView(group) {
+		problem.Description = fmt.Sprintf("the controller's leader %s does not answer this command, although %s follows it", group.Leader, group.Name)
+		problem.Remedy = "check that it runs, that this machine reaches it, and that it is below its --max-connections"
+	}
 	if group.GetWaitingFor() != "" {
 		problem.Remedy = fmt.Sprintf("controller %s waits for %s", group.Name, group.WaitingFor)
 	}

@@ -30,7 +30,24 @@ func (c *Client) exchangeThroughEndpoint(ctx context.Context, address string, re
 			return response, err
 		}
 	}
-	endpoint := c.relayEndpoints[c.relayIndex.Load()]
+	return c.exchangeThroughNode(ctx, c.relayEndpoints[c.relayIndex.Load()], address, request)
+}
+
+// exchangeWithFallback is exchange that lets a node relay request if the process at address is at its connection limit.
+func (c *Client) exchangeWithFallback(ctx context.Context, address string, request *api.Request) (*api.Response, error) {
+	response, err := c.exchangeInCluster(ctx, address, request)
+	endpoint := c.nodeAddress.Load()
+	if err != nil || response.CallId != 0 || response.Status != api.Status_STATUS_OVERLOADED || endpoint == nil || *endpoint == address {
+		return response, err
+	}
+	relayed, err := c.exchangeThroughNode(ctx, *endpoint, address, request)
+	if err != nil {
+		return nil, fmt.Errorf("%s; %s", response.Message, err.Error()) // A node that cannot relay has not rejected the call.
+	}
+	return relayed, nil
+}
+
+func (c *Client) exchangeThroughNode(ctx context.Context, endpoint, address string, request *api.Request) (*api.Response, error) {
 	request.Key = []byte(address)
 	response, err := c.exchangeInCluster(ctx, endpoint, request)
 	switch {

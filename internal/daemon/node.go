@@ -102,7 +102,7 @@ func (d *Daemon) newClusterIDGetter(process *node.Node) func() (uint64, error) {
 }
 
 func (d *Daemon) newAdminRelay() node.AdminRelay {
-	var config admin.Config
+	config := admin.Config{IsRelay: true}
 	if d.settings.Security != nil {
 		config.TLS = d.settings.Security.DialTLS
 	}

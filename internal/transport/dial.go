@@ -32,6 +32,8 @@ type Dialer struct {
 	UserTimeout time.Duration
 	// Rotation, if not nil, selects among the IP addresses of a name. Otherwise each dial starts with the resolver's first.
 	Rotation *Rotation
+	// IsRelay declares that a node dials for its own callers, so that a server at its connection limit admits it.
+	IsRelay bool
 	// ConnectLocally, if set, returns a connection to the server at address if that is in this process, and otherwise nil.
 	ConnectLocally func(address string) net.Conn
 

@@ -94,3 +94,23 @@ func TestGatewayServesItsConnectedCallersWhileAllNodesAreFull(t *testing.T) {
 		t.Errorf("status %d on an established connection after a failover, expected 200", status)
 	}
 }
+
+func TestStatusAnswersWhileTheControllerIsAtItsConnectionLimit(t *testing.T) {
+	c := startClusterWithFlags(t, localcluster.Config{Layout: onePartitionLayout}, localcluster.RoleController, "--max-connections=16")
+	// A slot can still belong to a call of the set-up, so the limit must hold twice, around the command.
+	isFull := func() bool {
+		connection, err := transport.Dialer{}.Dial(c.ctx, c.GetProcess("c1").Address)
+		check(t, err)
+		t.Cleanup(func() { connection.Close() })
+		response, err := transport.ReadResponseOrGreeting(frame.NewReader(connection, api.MaxClientFrameBytes))
+		check(t, err)
+		return response.Status == api.Status_STATUS_OVERLOADED
+	}
+	waitUntil(t, "c1 is full before and after status", func() bool {
+		if !isFull() {
+			return false
+		}
+		c.mustRun("status")
+		return isFull()
+	})
+}
