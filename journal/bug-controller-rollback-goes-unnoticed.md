@@ -26,4 +26,5 @@ This detects, and does not repair: nodes order all records by Raft index, which 
 
 ## Cost
 
-One lookup for each reported copy. A frozen partition does not fail over. It needs cluster version 3.
+One lookup for each reported copy. A frozen partition does not fail over. Below cluster version 3, which first ignored the evidence, the flag is only in the leader's memory.
+A new leader then needs the report again.

@@ -14,11 +14,12 @@ Administrative commands printed their results as reads do. Commands of many writ
 
 ## Fix
 
-Every changing command prints through `printWriteResult`, which catches SIGPIPE. `import` and `restore` exit 5 once any write may have applied. So do a drain that was cancelled midway and a move that another change has superseded.
+Every changing command prints through `printWriteResult`, which catches SIGPIPE. `import` and `restore` exit 5 once any write may have applied. So do a drain that was cancelled midway and a move that another change has superseded,
+and `controller remove --lost` once a member may have stored its declaration.
 
 ## Test
 
-`TestChangeWhoseResultIsLostExitsWith5`, `TestWriteIntoAClosedPipeExitsWith5`, `TestInterruptedImportExitsWith5` and `TestInterruptedRestoreContinuesWithTheSameBackupOnly`.
+`TestChangeWhoseResultIsLostExitsWith5`, `TestWriteIntoAClosedPipeExitsWith5`, `TestInterruptedImportExitsWith5`, `TestRejectionAfterAStoredDeclarationIsUnfinished` and `TestInterruptedRestoreContinuesWithTheSameBackupOnly`.
 
 ## Cost
 

@@ -59,16 +59,18 @@ func (c *Client) RemoveController(ctx context.Context, name string, isLost bool,
 		return nil, fmt.Errorf("%w: %q", ErrUnknownController, name)
 	}
 	if isLost {
-		if err := c.declareControllerLost(ctx, group, group.Members[index], wait); err != nil {
-			return nil, err
-		}
+		err = c.declareControllerLost(ctx, group, group.Members[index], wait)
+	} else {
+		err = c.checkRemainingVoters(ctx, group, name)
 	}
-	if !isLost {
-		if err := c.checkRemainingVoters(ctx, group, name); err != nil {
-			return nil, err
-		}
+	if err != nil {
+		return nil, err
 	}
-	return c.changeGroup(ctx, wait, &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_REMOVE, Name: name})
+	group, err = c.changeGroup(ctx, wait, &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_REMOVE, Name: name})
+	if err != nil && isLost {
+		return nil, UnfinishedError{fmt.Errorf("controller %q is declared lost, but its removal has not finished: %w", name, err)}
+	}
+	return group, err
 }
 
 // getLeadersGroup returns the view of a leader that a majority has just confirmed.
@@ -121,9 +123,13 @@ func (c *Client) declareControllerLost(ctx context.Context, group *wire.GroupSta
 	// A declaration cannot be undone, so every survivor checks it before any stores it.
 	for _, operation := range []wire.GroupOperation{wire.GroupOperation_GROUP_OPERATION_CHECK_LOSS, wire.GroupOperation_GROUP_OPERATION_DECLARE_LOST} {
 		request := &wire.GroupRequest{Operation: operation, Name: lost.Name, MemberId: lost.Id}
-		for _, member := range survivors {
+		for index, member := range survivors {
 			if err := c.sendLossRequest(ctx, member, member.Name == group.Leader, request, wait); err != nil {
-				return fmt.Errorf("controller %q: %w", member.Name, err)
+				err = fmt.Errorf("controller %q: %w", member.Name, err)
+				if operation == wire.GroupOperation_GROUP_OPERATION_CHECK_LOSS {
+					return err
+				}
+				return classifyFailure(err, index > 0)
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -50,5 +51,37 @@ func TestOutdatedMemberDoesNotDecideThatAControllerIsUnknown(t *testing.T) {
 	address := startServer(t, newGroupResponse("c1"), newResponse(t, &wire.AdminReply{Status: status}), newGroupResponse("c1"))
 	if _, err := New(Config{Controllers: []string{address}}).RemoveController(t.Context(), "c4", false, Wait{}); err != nil {
 		t.Errorf("error %v, expected the removal of c4, which the leader knows", err)
+	}
+}
+
+func TestRejectionAfterAStoredDeclarationIsUnfinished(t *testing.T) {
+	group := &wire.GroupStatus{ClusterId: 7, Leader: "c1"}
+	success := newResponse(t, &wire.AdminReply{Group: &wire.GroupReply{IsComplete: true, Status: &wire.GroupStatus{}}})
+	rejection := &api.Response{CallId: success.CallId, Status: api.Status_STATUS_INVALID, Message: "rejected"}
+	// Each survivor is asked for its name, to check the loss, and to store it. The removal follows.
+	for name, test := range map[string]struct {
+		leader, follower []*api.Response
+		isUnfinished     bool
+	}{
+		"leader's declaration":   {[]*api.Response{success, success, rejection}, []*api.Response{success}, false},
+		"follower's declaration": {[]*api.Response{success}, []*api.Response{success, success, rejection}, true},
+		"removal":                {[]*api.Response{success}, []*api.Response{success}, true},
+	} {
+		group.Members = []*wire.GroupMemberStatus{
+			{Name: "c1", Address: startServer(t, test.leader...)}, {Name: "c2", Address: startServer(t, test.follower...)},
+			{Name: "c3", Address: startServer(t, success)},
+		}
+		list := newResponse(t, &wire.AdminReply{Group: &wire.GroupReply{IsComplete: true, Status: group}})
+		_, err := New(Config{Controllers: []string{startServer(t, list, rejection)}}).RemoveController(t.Context(), "c3", true, Wait{})
+		if err == nil || errors.As(err, new(UnfinishedError)) != test.isUnfinished {
+			t.Errorf("rejected %s: error %#v, expected UnfinishedError: %v", name, err, test.isUnfinished)
+		}
+	}
+}
+
+func TestStatusDoesNotCallAnUnreachableLeaderAbsent(t *testing.T) {
+	problem := ListProblems(nil, &wire.GroupStatus{ClusterId: 7, Name: "c2", Leader: "c1"})[0]
+	if !strings.Contains(problem.Description, "leader c1") || !strings.Contains(problem.Remedy, "--max-connections") {
+		t.Errorf("problem {%v}, expected one that names the leader c1 and its connection limit", problem)
 	}
 }

@@ -745,7 +745,7 @@ type PartitionRecord struct {
 	// is_rolled_back is set once a node has shown that the controller lost a split or a change of members.
 	// No epoch begins or is activated until one that accepts loss clears it.
 	IsRolledBack bool `protobuf:"varint,6,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
-	// mismatched_members have reported a state hash that differed from that of their owner, and no match since.
+	// mismatched_members have a state hash that the other members have outvoted, and no match with those since.
 	MismatchedMembers []uint32 `protobuf:"varint,7,rep,packed,name=mismatched_members,json=mismatchedMembers,proto3" json:"mismatched_members,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

@@ -43,13 +43,27 @@ func (h *healthTracker) listMismatchedMembers(p *partition) (mismatched []uint32
 	return mismatched
 }
 
-// recordMismatches proposes the present mismatches of p, and returns false if its record has them.
+// listOutliers returns the members whose state was outvoted, and those that match them. The owner is outvoted if both replicas
+// differ from it. The record keeps that result, because the loss of a replica or a copy of the owner changes the count.
+func (h *healthTracker) listOutliers(p *partition) []uint32 {
+	mismatched, active := h.listMismatchedMembers(p), p.Info.Active
+	isOwnerOutvoted := slices.Contains(p.MismatchedMembers, active.GetOwner()) ||
+		len(mismatched) == quorumSize && len(p.MismatchedMembers) < quorumSize
+	if len(mismatched) == 0 || !isOwnerOutvoted {
+		return mismatched
+	}
+	return slices.DeleteFunc(slices.Clone(active.Members), func(id uint32) bool {
+		return id != active.Owner && (h.isRemoved(id) || slices.Contains(mismatched, id))
+	})
+}
+
+// recordMismatches proposes the present outliers of p, and returns false if its record has them.
 func (r *reconciler) recordMismatches(p *partition) bool {
-	mismatched := r.health.listMismatchedMembers(p)
-	if r.clusterVersion < ids.ClusterVersion3 || slices.Equal(mismatched, p.MismatchedMembers) {
+	outliers := r.health.listOutliers(p)
+	if r.clusterVersion < ids.ClusterVersion3 || slices.Equal(outliers, p.MismatchedMembers) {
 		return false
 	}
-	r.proposer.proposeChange(p, &wire.PartitionChange{SetsMismatchedMembers: true, MismatchedMembers: mismatched})
+	r.proposer.proposeChange(p, &wire.PartitionChange{SetsMismatchedMembers: true, MismatchedMembers: outliers})
 	return true
 }
 
@@ -92,17 +106,16 @@ func (c *core) findHashPlanFault(p *partition) string {
 	return "the copies differ: see `epochkv status`"
 }
 
-// describeMismatchRemedy tells how to find and rebuild the copy of p that is wrong. mismatched lists the replicas that differ from the owner.
-func (s *statusReporter) describeMismatchRemedy(p *partition, mismatched []string) string {
+// describeMismatchRemedy tells how to find and rebuild the copy of p that is wrong.
+func (s *statusReporter) describeMismatchRemedy(p *partition) string {
 	if s.health.assessHealth(p).currentCount < placement.CopyCount {
 		return "get three current copies first, by starting the absent member: only its copy can identify the one that differs"
 	}
-	outlier := s.getNode(p.Info.Active.Owner).Info.Name
-	if len(mismatched) == 1 {
-		outlier = mismatched[0]
-	}
+	outliers := s.health.listOutliers(p)
+	outlier := s.getNode(outliers[0]).Info.Name
 	for _, id := range p.Info.Active.Members {
-		if member := s.getNode(id); member.Info.Name != outlier && s.health.findCopy(member, p).GetCopiedIndex() > p.verifiedIndex {
+		if member := s.getNode(id); (member.Info.Name != outlier || len(outliers) > 1) &&
+			s.health.findCopy(member, p).GetCopiedIndex() > p.verifiedIndex {
 			return "the copy on " + member.Info.Name + " was copied from another since all three last agreed, so no majority shows which is wrong: " +
 				"take a backup with each member as the owner, and compare the data; move the partition to a correct member, " +
 				"and only then empty the wrong nodes one at a time, waiting for three current copies after each"

@@ -97,3 +97,30 @@ func TestAbsentReplicasOfADivergedOwnerAreNotReplaced(t *testing.T) {
 	second.kill()
 	c.expectNoEpochChange(10 * time.Minute)
 }
+
+func TestCorrectCopySucceedsADivergedOwnerAfterTheOtherIsLost(t *testing.T) {
+	for _, nodeCount := range []int{3, 4} {
+		c := newCurrentCluster(t, nodeCount)
+		p, owner, correct, lost := c.getMembers()
+		correct.copies[0].HasHashMismatch = true
+		c.run(2 * time.Second)
+		lost.copies[0].HasHashMismatch = true
+		c.run(2 * time.Second)
+		lost.kill()
+		c.mustCall(newRemoval(lost, true, false))
+		c.run(5 * time.Second)
+		// A fourth node has received a copy of the owner, which matches it.
+		for _, n := range c.nodes {
+			if rebuilt := n.findCopy(1); rebuilt != nil && n != correct && n != lost && n != owner {
+				rebuilt.CopiedIndex, rebuilt.HashMatchedIndex = 10, 20
+			}
+		}
+		c.changeLeader()
+		c.run(2 * time.Second)
+		owner.start()
+		c.run(5 * time.Second)
+		if p = c.getPartition(p.Info.Partition); p.Info.Active.Owner != correct.id {
+			t.Errorf("%d nodes: active epoch %v, expected owner %d", nodeCount, p.Info.Active, correct.id)
+		}
+	}
+}

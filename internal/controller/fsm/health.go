@@ -107,8 +107,11 @@ func listsUnreachable(report *wire.Report, peer uint32) bool {
 
 // isSilent reports whether the leader has given up expecting a report from n. That alone does not make n dead.
 func (h *healthTracker) isSilent(n *node) bool {
-	return n.Info.IsRemoved || n.hasLinkFailed ||
-		h.clock.Now()-max(n.heardAt, h.listeningSince) > h.policy.SilenceTimeout
+	return n.Info.IsRemoved || n.hasLinkFailed || h.hasReportTimedOut(n)
+}
+
+func (h *healthTracker) hasReportTimedOut(n *node) bool {
+	return h.clock.Now()-max(n.heardAt, h.listeningSince) > h.policy.SilenceTimeout
 }
 
 // isSending reports whether a process of n has sent a message within SilenceTimeout, even if it cannot be reached.

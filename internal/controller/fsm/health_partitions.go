@@ -34,7 +34,7 @@ func (h *healthTracker) assessHealth(p *partition) partitionHealth {
 		return h.isUpToDate(p, health.report, h.getNode(id))
 	})
 	isUnheardOwner := h.isSilent(h.getNode(active.Owner)) && p.Info.Target == nil && (p.hasServed || p.Info.IsComplete)
-	health.isServing = !p.IsRolledBack && !h.isUnverified(p) && h.isOwnerRegistered(active) &&
+	health.isServing = !p.isFrozen() && !h.isUnverified(p) && h.isOwnerRegistered(active) &&
 		(isUnheardOwner || health.report != nil) && health.currentCount >= quorumSize
 	return health
 }

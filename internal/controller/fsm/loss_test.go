@@ -111,3 +111,25 @@ func TestVersionFloorIsCommittedForEveryPartition(t *testing.T) {
 		t.Errorf("a partition has not recorded version %d", versionFloor)
 	}
 }
+
+func TestLossNeedsForceBesideAMemberThatTheLeaderHasNotHeard(t *testing.T) {
+	c := newSinglePartitionCluster(t, 3)
+	_, owner, emptied, _ := c.getMembers()
+	owner.kill()
+	emptied.restartEmpty()
+	c.run(time.Second)
+	emptied.dropsOutbound = true
+	c.expectRejection(newRemoval(owner, true, false), "--force")
+	c.changeLeader()
+	c.expectRejection(newRemoval(owner, true, false), "--force")
+	c.mustCall(newRemoval(owner, true, true))
+}
+
+func TestNewLeaderAwaitsAReportBeforeALossDespiteALinkFailure(t *testing.T) {
+	c := newSinglePartitionCluster(t, 3)
+	_, owner, _, _ := c.getMembers()
+	c.changeLeader()
+	c.outbox = nil
+	c.leader.HandleLinkFailure(owner.name)
+	c.expectRejection(newRemoval(owner, true, true), "is up")
+}

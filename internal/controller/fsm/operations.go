@@ -85,7 +85,7 @@ func (a *adminHandler) acceptLoss(p *partition) error {
 	}
 	info := p.Info
 	switch {
-	case (p.IsRolledBack || a.isUnverified(p)) && info.Active != nil && !p.isProposed:
+	case (p.isFrozen() || a.isUnverified(p)) && info.Active != nil && !p.isProposed:
 	case info.Target.GetAcceptsLoss() || info.Active.GetAcceptsLoss() && info.Target == nil && a.health.isSettling(p):
 		return nil
 	case info.Active == nil:
@@ -195,7 +195,9 @@ func (a *adminHandler) finishRemovals() {
 }
 
 func (a *adminHandler) checkLosable(n *node, isForced bool) error {
-	if a.health.isAwaited(n) {
+	// A failed link does not end this wait: a new leader's first connection can fail to a node that runs.
+	isAwaited := func(n *node) bool { return n.report == nil && !n.Info.IsRemoved && !a.health.hasReportTimedOut(n) }
+	if isAwaited(n) {
 		return errNotYet
 	}
 	if a.health.canLead(n) && !a.health.isReportedUnreachable(n) {
@@ -205,12 +207,17 @@ func (a *adminHandler) checkLosable(n *node, isForced bool) error {
 		return nil
 	}
 	// A proposed change of another member may be its removal.
-	if p, _ := a.findOtherMember(n, func(_ *partition, other *node) bool { return other.isProposed || a.health.isAwaited(other) }); p != nil {
+	if p, _ := a.findOtherMember(n, func(_ *partition, other *node) bool { return other.isProposed || isAwaited(other) }); p != nil {
 		return errNotYet
 	}
 	if p, other := a.findOtherMember(n, a.health.hasLostCopy); p != nil {
 		return fmt.Errorf("partition %d has already lost its copy on %s, and would be left without a quorum: "+
 			"start %s if at all possible, wait if that copy is being rebuilt, or add --force and accept that acknowledged writes may be lost",
+			p.Info.Partition, other.Info.Name, n.Info.Name)
+	}
+	if p, other := a.findOtherMember(n, func(_ *partition, other *node) bool { return other.report == nil }); p != nil {
+		return fmt.Errorf("partition %d may have lost its copy on %s too, of which the controller's leader has no report: "+
+			"start %[2]s or %s if at all possible, or add --force and accept that acknowledged writes may be lost",
 			p.Info.Partition, other.Info.Name, n.Info.Name)
 	}
 	return nil

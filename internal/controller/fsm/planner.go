@@ -122,7 +122,7 @@ func (r *round) startMove(move placement.Move, reason string) {
 // isIdle reports whether p serves, and an automatic plan may start.
 func (r *round) isIdle(p *partition) bool {
 	return !p.isProposed && p.Plan == nil && p.Info.Target == nil && r.hasPassed(p.retryAt) && r.health.findServingReport(p) != nil &&
-		!r.isUnverified(p) && (r.hasPassed(p.mismatchUntil) && !r.isDiverged(p) || r.hasRemovedMember(p))
+		!p.isFrozen() && !r.isUnverified(p) && (r.hasPassed(p.mismatchUntil) && !r.isDiverged(p) || r.hasRemovedMember(p))
 }
 
 // evictMembers starts to replace lost, missing and draining members. It returns false if it finds no such move.

@@ -109,7 +109,7 @@ func (s *statusReporter) addOutage(list *problemList, p *partition) {
 		names[index] = member.Info.Name
 	}
 	switch {
-	case p.IsRolledBack:
+	case p.isFrozen():
 		list.add(p, "partition_rolled_back", "the controller has lost a committed split or move, so it starts no epoch",
 			"restart no node: take a backup while the owners still run, and restore it into a new cluster")
 	case s.isUnverified(p):
@@ -162,7 +162,7 @@ func (s *statusReporter) addHashMismatch(list *problemList, p *partition) {
 		return
 	}
 	owner := s.getNode(p.Info.Active.Owner).Info.Name
-	remedy := s.describeMismatchRemedy(p, names)
+	remedy := s.describeMismatchRemedy(p)
 	list.add(p, "hash_mismatch", fmt.Sprintf("the state of %s differs from that of the owner %s", strings.Join(names, " and "), owner), remedy)
 }
 

@@ -27,6 +27,9 @@ type rollbackEvidence struct {
 	outdatedRevision uint64
 }
 
+// isFrozen reports whether the record of p is known to lack a split or a change of members.
+func (p *partition) isFrozen() bool { return p.IsRolledBack || p.lostChangeRevision == p.Info.Revision }
+
 // detectRollback compares report with the map. The registry need not have its node or its incarnation.
 func (l *leader) detectRollback(address string, report *wire.Report) {
 	if n := l.findNode(report.Node); n != nil && report.Incarnation > n.Info.Incarnation {
@@ -54,7 +57,9 @@ func (l *leader) detectRollback(address string, report *wire.Report) {
 func (r *reconciler) reconcileRollback(p *partition) bool {
 	switch {
 	case p.IsRolledBack:
-	case p.lostChangeRevision == p.Info.Revision && r.clusterVersion >= ids.ClusterVersion3:
+	case p.isFrozen() && r.clusterVersion < ids.ClusterVersion3:
+		// The record cannot hold the flag yet. It takes no step, so its revision stays, and with it the evidence.
+	case p.isFrozen():
 		r.logger.Error("the map lacks a committed change; the partition is frozen", "partition", p.Info.Partition, "node_address", p.lostChangeWitness)
 		r.proposer.proposeChange(p, &wire.PartitionChange{IsRolledBack: true})
 	case r.isUnverified(p):
@@ -73,7 +78,7 @@ func (a *adminHandler) checkRollbackAcceptable(p *partition) error {
 	switch now := a.clock.Now(); {
 	case a.isUnverified(p) && (a.health.findUnreportedNode() != nil || !a.health.hasPartlyKnownEpoch(p)):
 		return fmt.Errorf("partition %d waits for the nodes' reports: %s", p.Info.Partition, a.status.describeVerificationRemedy(p))
-	case !p.IsRolledBack && !a.isUnverified(p):
+	case !p.isFrozen() && !a.isUnverified(p):
 		return nil
 	case p.lostChangeAt > 0 && now-p.lostChangeAt <= a.policy.SilenceTimeout:
 		return fmt.Errorf("the node at %s has a later copy of partition %d than the controller knows: take a backup, "+

@@ -20,12 +20,17 @@ func (c *modelCluster) takeSnapshot() (rollBack func()) {
 }
 
 func TestPartitionWhoseChangeWasLostBeginsNoEpoch(t *testing.T) {
+	t.Run("current version", func(t *testing.T) { testLostChanges(t, newCurrentCluster) })
+	t.Run("earlier version", func(t *testing.T) { testLostChanges(t, newSinglePartitionCluster) })
+}
+
+func testLostChanges(t *testing.T, newTestCluster func(t *testing.T, nodeCount int) *modelCluster) {
 	for name, newRequest := range map[string]func(*modelCluster, *partition) *wire.AdminRequest{
 		"move":  func(c *modelCluster, p *partition) *wire.AdminRequest { return newMove(p, c.findNonMember(p)) },
 		"split": func(*modelCluster, *partition) *wire.AdminRequest { return wire.NewSplitRequest(1) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCurrentCluster(t, 4)
+			c := newTestCluster(t, 4)
 			rollBack := c.takeSnapshot()
 			c.mustCall(newRequest(c, c.getPartition(1)))
 			c.waitUntilHealthy(5 * time.Second)

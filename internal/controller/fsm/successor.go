@@ -90,9 +90,8 @@ func (s *successorSelector) chooseOwner(p *partition, draft *wire.EpochInfo, fai
 	if len(candidates) == 0 {
 		return nil
 	}
-	// A replica that alone differs from the owner would give wrong answers. If both differ, the owner is the outlier.
-	mismatched := s.health.listMismatchedMembers(p)
-	hasOutlier := !p.hasStalled && len(mismatched) == 1
+	// An outlier would give wrong answers.
+	outliers := s.health.listOutliers(p)
 	// Ranks are compared lexicographically, and the lowest wins.
 	getRank := func(n *node) []int {
 		report := s.health.findCopy(n, p)
@@ -108,7 +107,8 @@ func (s *successorSelector) chooseOwner(p *partition, draft *wire.EpochInfo, fai
 			isBehind = isBehind || last.Index < fetchBase
 		}
 		return []int{
-			countIf(!report.GetHasCopy()), countIf(hasOutlier && mismatched[0] == n.Info.Node), countIf(isBehind), countIf(n == failed), countIf(hasOlderEpoch),
+			countIf(!report.GetHasCopy()), countIf(!p.hasStalled && slices.Contains(outliers, n.Info.Node)),
+			countIf(isBehind), countIf(n == failed), countIf(hasOlderEpoch),
 			countIf(n.report.IsStopping), countIf(!report.GetIsCurrent()), countIf(n.isSlow),
 			countIf(n.Info.Node != p.Info.Active.GetOwner()), countIf(n.IsDraining),
 			countFunc(draft.Members, func(id uint32) bool { return !s.health.canAcknowledge(n, s.getNode(id)) }), n.ownerCount,

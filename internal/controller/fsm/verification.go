@@ -13,7 +13,7 @@ import (
 func (m *Machine) SetUnverifiedRevision(revision uint64) { m.unverifiedRevision = revision }
 
 func (c *core) isUnverified(p *partition) bool {
-	return p.Info.Revision <= c.unverifiedRevision && !p.IsRolledBack
+	return p.Info.Revision <= c.unverifiedRevision && !p.isFrozen()
 }
 
 // reconcileUnverified proposes the verification of p if the reports allow it.
