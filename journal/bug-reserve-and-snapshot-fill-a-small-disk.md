@@ -1,4 +1,4 @@
-# Overwrites of a large partition fill a small disk below its quota (open)
+# Overwrites of a large partition fill a small disk below its quota
 
 ## Found by
 
@@ -12,21 +12,33 @@ renewals waited up to 2.5 s. This is a regression: with 0.2.0 the longest wait i
 
 ## Cause
 
-`getLogLimit` and `checkDiskSpace` give the log the quota less the data or the finished snapshots. Neither counts
+`getLogLimit` and `checkDiskSpace` gave the log the quota less the data or the finished snapshots. Neither counted
 [the reserve](bug-overwrites-fill-the-disk.md), nor the snapshot that is being written beside its predecessor. Each is about as large as the largest copy.
 
 ## Fix
 
-None yet. The next things to try are omitting the watch history from snapshots under disk pressure, and charging the reserve to the quota.
+The log's limit and maximum leave room for both. If the quota is too small for that, snapshots omit the history, and the reserve shrinks
+while a large one is written. It grows again once the predecessor is removed.
+
+Further seeds and leads showed these faults in the same code:
+
+- A new segment took the freed reserve. While the file system is full, new segments have 1 MiB.
+- Compaction of a full disk never ended while uncommitted entries filled a segment. It now ends at the log's end as of the `ENOSPC`,
+  and an owner whose replicas lack space takes at most 4 MiB of them.
+- A crash while `reserve` was created left it empty, which stands for a full file system. It is now renamed into place.
+- Each child of a split counted its ancestor's snapshot.
 
 ## Test
 
-`TestOverwritesOfALargePartitionBelowTheQuotaFillNoDisk`, an expected failure.
+`TestOverwritesOfALargePartitionBelowTheQuotaFillNoDisk`, `TestSparesKeepTheInitialSizeWhileSpaceIsLow`, `TestCrashWhileTheReserveIsCreatedIsNoFullDisk`,
+`TestChildrenCountTheirAncestorsSnapshotOnce`. `TestNodesRecoverFromFullDisks` passes 159 of 160 seeds.
 
 ## Cost
 
-None yet.
+Near the quota, snapshots are more frequent, and each large one also rewrites up to 256 MiB of the reserve.
 
 ## What failed
 
-A larger reserve, with a second segment and room for the growth of all snapshots and their history, broke `TestOverwritesThatOutrunCompactionFillNoDisk`.
+- A larger reserve, with a second segment and room for the growth of all snapshots and their history, broke `TestOverwritesThatOutrunCompactionFillNoDisk`.
+- Still open: a snapshot logs its copy's uncommitted entries again, and they can exceed the reserve (`TestFullDiskHasRoomForUncommittedEntries`).
+  Avoiding that needs the offset of each entry's last record, which the node does not keep.

@@ -121,7 +121,7 @@ func (l *copyLoader) split() (children []*copyLoader) {
 		}
 		child := s.getLoadedPartition(id)
 		child.store, child.copy = stores[index], p.copy.Fork(id, child, child.stopServing)
-		child.files, child.logMarks = p.files, slices.Clone(p.logMarks)
+		child.files, child.logMarks = p.files.inherit(), slices.Clone(p.logMarks)
 		loader := &copyLoader{partition: child, members: members, logBytes: l.logBytes, damage: l.damage}
 		l.logBytes.Add(int64(child.copy.Log().Bytes()))
 		loader.prepareStore()

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	reserveFileName = "reserve"
+	reserveFileName          = "reserve"
+	temporaryReserveFileName = reserveFileName + ".tmp"
 	// reserveStepBytes is the size of one write. A commit can queue behind one in the disk.
 	reserveStepBytes = 256 << 10
 )
@@ -22,6 +23,8 @@ type diskReserve struct {
 	// byteCount is the file's size after the submitted jobs. Only one extension is in flight at a time.
 	byteCount   int64
 	isExtending bool
+	// targetBytes is the size at which the present extension ends.
+	targetBytes int64
 	retryAt     time.Duration
 }
 
@@ -55,8 +58,20 @@ func truncateReserve(directory vfs.FS) error {
 }
 
 func (r *diskReserve) release(e *environment) {
-	r.byteCount, r.retryAt = 0, e.host.Now()+housekeepingInterval
-	e.host.SubmitJob(host.QueueFiles, func() error { return truncateReserve(e.config.FS) }, func(err error) {
+	r.retryAt = e.host.Now() + housekeepingInterval
+	r.submitTruncation(e, 0, func() error { return truncateReserve(e.config.FS) })
+}
+
+// shrink frees the space beyond byteCount, which is above 0.
+func (r *diskReserve) shrink(e *environment, byteCount int64) {
+	if r.targetBytes = 0; byteCount < r.byteCount {
+		r.submitTruncation(e, byteCount, func() error { return vfs.TruncateGradually(e.config.FS, reserveFileName, byteCount) })
+	}
+}
+
+func (r *diskReserve) submitTruncation(e *environment, byteCount int64, truncate func() error) {
+	r.byteCount, r.targetBytes = byteCount, 0
+	e.host.SubmitJob(host.QueueFiles, truncate, func(err error) {
 		if err != nil {
 			e.logger.Warn("cannot truncate file", "file", reserveFileName, "error", err)
 		}
@@ -65,6 +80,7 @@ func (r *diskReserve) release(e *environment) {
 
 // extend takes a step toward targetBytes, and reports whether the file has that size.
 func (r *diskReserve) extend(e *environment, targetBytes int64) (isWhole bool) {
+	r.targetBytes = targetBytes
 	if r.isExtending || r.byteCount >= targetBytes || e.host.Now() < r.retryAt {
 		return !r.isExtending && r.byteCount >= targetBytes
 	}
@@ -73,7 +89,7 @@ func (r *diskReserve) extend(e *environment, targetBytes int64) (isWhole bool) {
 	e.host.SubmitJob(host.QueueFiles, func() error { return writeReserve(e.config.FS, offset, byteCount) }, func(err error) {
 		r.isExtending = false
 		if err == nil {
-			r.extend(e, targetBytes)
+			r.extend(e, r.targetBytes)
 			return
 		}
 		r.byteCount, r.retryAt = min(r.byteCount, offset), e.host.Now()+housekeepingInterval
@@ -85,12 +101,19 @@ func (r *diskReserve) extend(e *environment, targetBytes int64) (isWhole bool) {
 	return false
 }
 
+// writeReserve creates the file under another name, since after a crash an empty one would stand for a full file system.
 func writeReserve(directory vfs.FS, offset, byteCount int64) error {
-	open := directory.Open
-	if offset == 0 {
-		open = directory.Create
+	if offset > 0 {
+		return writeZeros(directory.Open, reserveFileName, offset, byteCount)
 	}
-	file, err := open(reserveFileName)
+	if err := writeZeros(directory.Create, temporaryReserveFileName, 0, byteCount); err != nil {
+		return errors.Join(err, vfs.RemoveIfExists(directory, temporaryReserveFileName))
+	}
+	return directory.Rename(temporaryReserveFileName, reserveFileName)
+}
+
+func writeZeros(open func(name string) (vfs.File, error), name string, offset, byteCount int64) error {
+	file, err := open(name)
 	if err != nil {
 		return err
 	}

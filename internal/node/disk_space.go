@@ -7,6 +7,7 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/storage/vfs"
+	"github.com/epochkv/epochkv/internal/storage/wal"
 )
 
 // logPressure tells how far compaction has fallen behind the log. docs/storage.md states the thresholds.
@@ -28,15 +29,21 @@ type diskSpace struct {
 	// unblockedAt is the last time at which pressure was below pressureBlocking.
 	unblockedAt time.Duration
 	// isFull is set from an ENOSPC until the log is compacted and the reserve is whole again.
-	isFull  bool
-	reserve diskReserve
+	isFull bool
+	// fullOffset is the log's end at the last ENOSPC. Compaction ends there, since each snapshot logs its uncommitted entries again.
+	fullOffset wal.Offset
+	// isQuotaTight is set if the quota has no room for getDiskOverhead beside the data and the log. Snapshots then omit
+	// the history, and a large one takes the space of the reserve.
+	isQuotaTight bool
+	reserve      diskReserve
 }
 
 // load resumes the handling of a full file system, so that no entry takes the reserve's space before the first tick. It blocks.
-func (d *diskSpace) load(e *environment) error {
+func (d *diskSpace) load(e *environment, log *wal.Log) error {
 	isEmpty, err := d.reserve.load(e.config.FS)
 	if isEmpty && e.config.DiskQuotaBytes > 0 {
-		d.isFull, d.pressure = true, pressureBlocking
+		d.isFull, d.fullOffset, d.pressure = true, log.End(), pressureBlocking
+		log.SetSpaceLow(true)
 	}
 	return err
 }
@@ -59,23 +66,31 @@ func (n *Node) checkDiskSpace(now time.Duration, usage storageUsage) {
 		if !d.isFull {
 			n.logger.Warn("the file system is full; the node takes no writes until it has compacted its log and has room")
 		}
-		d.isFull = true
+		d.isFull, d.fullOffset = true, n.log.End()
 		d.reserve.release(n.environment)
 	}
-	logBytes, limitBytes := n.log.DiskBytes(), n.getLogLimit(usage.liveBytes)
-	if d.isFull || logBytes+n.log.SpareBytes()+usage.snapshotBytes > quotaBytes {
+	logBytes, limitBytes := n.log.DiskBytes(), n.getLogLimit(usage)
+	d.isQuotaTight = usage.liveBytes+limitBytes+n.getDiskOverhead(usage) > quotaBytes
+	reserveBytes := n.getReserveBytes(usage.largestLiveBytes)
+	availableBytes := quotaBytes - usage.snapshotBytes - reserveBytes - usage.largestLiveBytes
+	if d.isFull || logBytes+n.log.SpareBytes() > max(availableBytes, limitBytes) {
 		n.log.RemoveSpare(n.host)
 	}
 	_, hasFullSegment := n.log.OldestSegmentEnd()
-	if d.isFull && !hasFullSegment || !d.isFull && 2*logBytes >= n.tuning.MinLogBytes {
-		isWhole := d.reserve.extend(n.environment, min(usage.largestLiveBytes, n.tuning.MinLogBytes)+n.tuning.SegmentBytes)
-		d.isFull = d.isFull && !isWhole
+	switch save := n.partitions.snapshots.save; {
+	case d.isFull:
+		if !hasFullSegment || n.log.Start() >= d.fullOffset {
+			d.isFull = !d.reserve.extend(n.environment, reserveBytes)
+		}
+	case 2*logBytes >= n.tuning.MinLogBytes && (save == nil || !save.usesReserve) && n.partitions.snapshots.removalCount == 0:
+		d.reserve.extend(n.environment, reserveBytes)
 	}
+	n.log.SetSpaceLow(d.isFull)
 	switch {
 	case d.isFull:
 		d.pressure = pressureBlocking
 	case hasFullSegment:
-		d.pressure = getLogPressure(logBytes, limitBytes, quotaBytes-usage.snapshotBytes)
+		d.pressure = getLogPressure(logBytes, limitBytes, availableBytes)
 	default:
 		// Only a further write can end the current segment, and so make it releasable.
 		d.pressure = pressureNone
@@ -83,6 +98,26 @@ func (n *Node) checkDiskSpace(now time.Duration, usage storageUsage) {
 	if d.pressure < pressureBlocking {
 		d.unblockedAt = now
 	}
+}
+
+func (n *Node) getReserveBytes(largestLiveBytes int64) int64 {
+	return min(largestLiveBytes, n.tuning.MinLogBytes) + n.tuning.SegmentBytes
+}
+
+// getDiskOverhead returns the space for the reserve, for a snapshot beside its predecessor, and for the history in both.
+func (n *Node) getDiskOverhead(usage storageUsage) int64 {
+	historyBytes := int64(n.tuning.HistoryBytes + n.tuning.HistoryBytes/4)
+	return n.getReserveBytes(usage.largestLiveBytes) + usage.largestLiveBytes + 2*historyBytes
+}
+
+// shrinkReserve makes room for a snapshot of liveBytes if the quota is tight, and reports whether it has done so.
+func (n *Node) shrinkReserve(liveBytes int64) bool {
+	d := &n.resources.disk
+	if !d.isQuotaTight || liveBytes <= n.tuning.SegmentBytes {
+		return false
+	}
+	d.reserve.shrink(n.environment, max(d.reserve.byteCount-liveBytes, n.tuning.SegmentBytes))
+	return true
 }
 
 // getLogPressure takes the log's size, the size from which it is compacted, and the part of the quota that it may use.
@@ -113,6 +148,14 @@ func (d *diskSpace) shouldReject(request *api.Request) bool {
 	default:
 		return d.isBlocking() || !request.IsRenewal()
 	}
+}
+
+// lacksLogSpace reports whether a serving owner must reject request. It also bounds the entries that cannot commit,
+// since a snapshot logs them again, which must fit into the reserve.
+func (p *partition) lacksLogSpace(request *api.Request) bool {
+	const uncommittedSegmentDivisor = 8
+	return p.shard.node.resources.disk.shouldReject(request) ||
+		int64(p.copy.GetUncommittedBytes()) > p.shard.tuning.SegmentBytes/uncommittedSegmentDivisor && request.IsWrite() && p.lacksDiskSpace()
 }
 
 // lacksDiskSpace reports whether a serving owner commits nothing, because it or every reachable replica takes no entries.

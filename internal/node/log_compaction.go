@@ -13,7 +13,8 @@ const logBytesPerLiveByte = 4
 // requests a snapshot of the copy that pins the oldest one.
 func (n *Node) compactLog(now time.Duration, usage storageUsage) {
 	segmentEnd, hasFullSegment := n.log.OldestSegmentEnd()
-	isOverLimit := n.log.DiskBytes() > n.getLogLimit(usage.liveBytes) || n.resources.disk.isFull
+	disk := &n.resources.disk
+	isOverLimit := n.log.DiskBytes() > n.getLogLimit(usage) || disk.isFull && n.log.Start() < disk.fullOffset
 	switch {
 	case !hasFullSegment || n.log.isReleasing:
 	case usage.pinnedOffset >= segmentEnd:
@@ -38,10 +39,11 @@ func (n *Node) writeCheckpoint() {
 }
 
 // getLogLimit returns the size of the log on disk from which snapshots shorten it. See journal/storage-layout.md.
-func (n *Node) getLogLimit(liveBytes int64) int64 {
+func (n *Node) getLogLimit(usage storageUsage) int64 {
+	liveBytes := usage.liveBytes
 	extendedBytes := min(logBytesPerLiveByte*liveBytes, n.tuning.MaxExtendedLogBytes)
 	if quotaBytes := n.config.DiskQuotaBytes; quotaBytes > 0 {
-		extendedBytes = min(extendedBytes, quotaBytes-liveBytes)
+		extendedBytes = min(extendedBytes, quotaBytes-liveBytes-n.getDiskOverhead(usage))
 	}
 	return max(n.tuning.MinLogBytes, liveBytes, extendedBytes)
 }

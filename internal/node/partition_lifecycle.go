@@ -106,7 +106,7 @@ func (p *partition) fork() {
 	p.splitStore(children[0], children[1])
 	for _, child := range children {
 		child.copy = p.copy.Fork(child.id, child, child.stopServing)
-		child.files, child.clock, child.hasRestoredPromise = p.files, p.clock, p.hasRestoredPromise
+		child.files, child.clock, child.hasRestoredPromise = p.files.inherit(), p.clock, p.hasRestoredPromise
 		child.logMarks = slices.Clone(p.logMarks)
 		child.hasCaughtUp = p.hasCaughtUp
 		s.addPartition(child)

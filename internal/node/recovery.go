@@ -48,7 +48,7 @@ func (n *Node) recoverCopies() error {
 	if err := log.readDamageFile(); err != nil {
 		return err
 	}
-	if err := n.resources.disk.load(n.environment); err != nil {
+	if err := n.resources.disk.load(n.environment, recovery.Log); err != nil {
 		return err
 	}
 	contents, err := decodeManifest(recovery.Selected)

@@ -152,7 +152,7 @@ func (s *shard) serveRequest(source replyAddress, request *api.Request) bool {
 	ticket, rejection := s.admission.Admit(source, request, &admission.Partition{
 		Budget: &p.serving.budget, PendingCount: p.serving.countPending(),
 		UncommittedBytes: p.copy.GetUncommittedBytes(), UnwrittenBytes: s.log.PendingBytes(),
-		LacksLogSpace: s.node.resources.disk.shouldReject(request),
+		LacksLogSpace: p.lacksLogSpace(request),
 	})
 	if rejection.Reason == admission.ReasonNone {
 		p.serving.evaluate(source, ticket, request, rejection)

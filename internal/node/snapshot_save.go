@@ -22,7 +22,9 @@ type snapshotSet struct {
 	fileCount uint64
 	// orphans are the files that no recovered copy refers to.
 	orphans []string
-	jobs    jobMonitor
+	// removalCount is the number of replaced files that still take space.
+	removalCount int
+	jobs         jobMonitor
 }
 
 // snapshotSave is a snapshot on its way to the local disk, after which the copy needs no earlier log record.
@@ -33,6 +35,8 @@ type snapshotSave struct {
 	// files replaces the partition's when the snapshot is durable.
 	files partitionFiles
 	chunk []byte
+	// usesReserve is set if the reserve has shrunk to make room for the snapshot.
+	usesReserve bool
 	// The next chunk is due when no write is in flight, and either the log has written dueLogBytes or dueAt has passed.
 	isWriting   bool
 	dueLogBytes int64
@@ -58,7 +62,8 @@ func (p *partition) startSave() {
 		writer: p.newSnapshotWriter(p.shard.environment, p.copy.Log().GetPosition(index), host.QueueFiles),
 		files:  partitionFiles{replayOffset: s.log.End(), pinnedOffset: unpinned}, dueLogBytes: s.log.writtenBytes.Load(),
 		// A chunk exceeds ChunkBytes by its last record.
-		chunk: make([]byte, 0, s.tuning.ChunkBytes*9/8),
+		chunk:       make([]byte, 0, s.tuning.ChunkBytes*9/8),
+		usesReserve: s.node.shrinkReserve(p.store.LiveBytes()),
 	}
 	p.copy.RewriteEntries(index)
 }
@@ -78,7 +83,7 @@ func (save *snapshotSave) writeDueChunk(now time.Duration) {
 	if save.isWriting || isPaced && logBytes < save.dueLogBytes && now < save.dueAt {
 		return
 	}
-	if !isPaced {
+	if !isPaced || s.node.resources.disk.isQuotaTight {
 		// The reserve has no room for the history, and writes may be waiting for this snapshot.
 		save.cursor.SkipHistory()
 	}

@@ -21,6 +21,8 @@ type snapshotFile struct {
 	name      string
 	position  replication.Position
 	byteCount int64
+	// isInherited is set if the file is an ancestor's, so that other copies may refer to it too.
+	isInherited bool
 }
 
 // partitionFiles locates a copy on disk: a snapshot, and the log records from replayOffset on.
@@ -29,6 +31,12 @@ type partitionFiles struct {
 	replayOffset wal.Offset
 	// pinnedOffset is the offset of the copy's first record from replayOffset on.
 	pinnedOffset wal.Offset
+}
+
+// inherit returns the files of a child of the copy.
+func (f partitionFiles) inherit() partitionFiles {
+	f.snapshot.isInherited = true
+	return f
 }
 
 // AwaitDurable implements replication.Storage.
@@ -113,11 +121,13 @@ func (p *partition) setFiles(files partitionFiles, writeState func()) {
 }
 
 func (s *partitionSet) removeSnapshotLater(name string) {
+	s.snapshots.removalCount++
 	s.log.nodeWriter.runWhenDurable(func() { s.removeSnapshot(name) })
 }
 
 func (s *partitionSet) removeSnapshot(name string) {
 	s.host.SubmitJob(host.QueueFiles, func() error { return vfs.RemoveGradually(s.config.FS, name) }, func(err error) {
+		s.snapshots.removalCount--
 		if err != nil {
 			s.logger.Warn("cannot remove snapshot; the next start tries again", "file", name, "error", err)
 		}
@@ -150,7 +160,7 @@ type storageUsage struct {
 }
 
 func (s *partitionSet) measureStorage() storageUsage {
-	usage := storageUsage{pinnedOffset: s.log.End()}
+	usage, inheritedNames := storageUsage{pinnedOffset: s.log.End()}, map[string]bool{}
 	for _, p := range s.partitionList {
 		store := p.store
 		usage.liveBytes += store.LiveBytes()
@@ -159,7 +169,11 @@ func (s *partitionSet) measureStorage() storageUsage {
 		usage.keyedOutcomeBytes += store.KeyedOutcomeBytes()
 		usage.listSnapshotBytes += store.ListSnapshotBytes()
 		usage.memoryBytes += store.MemoryBytes()
-		usage.snapshotBytes += p.files.snapshot.byteCount
+		if file := p.files.snapshot; !file.isInherited {
+			usage.snapshotBytes += file.byteCount
+		} else if !inheritedNames[file.name] {
+			usage.snapshotBytes, inheritedNames[file.name] = usage.snapshotBytes+file.byteCount, true
+		}
 		usage.pinnedOffset = min(usage.pinnedOffset, p.files.pinnedOffset)
 	}
 	return usage

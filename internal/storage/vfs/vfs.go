@@ -81,15 +81,20 @@ const removalStepBytes = 512 << 10
 // RemoveGradually is like FS.Remove, but frees a large file in steps, between which the disk serves other requests.
 // A file system that discards freed blocks would otherwise delay the log's writes. A crash can leave the file truncated.
 func RemoveGradually(directory FS, name string) error {
+	return errors.Join(TruncateGradually(directory, name, removalStepBytes), directory.Remove(name))
+}
+
+// TruncateGradually shortens a file that exceeds maxBytes to that size, in the steps of RemoveGradually.
+func TruncateGradually(directory FS, name string, maxBytes int64) error {
 	file, err := directory.Open(name)
 	if err != nil {
 		return err
 	}
 	size, err := file.Size()
-	for ; err == nil && size > removalStepBytes; size -= removalStepBytes {
-		err = file.Truncate(size - removalStepBytes)
+	for ; err == nil && size > maxBytes; size -= removalStepBytes {
+		err = file.Truncate(max(size-removalStepBytes, maxBytes))
 	}
-	return errors.Join(err, file.Close(), directory.Remove(name))
+	return errors.Join(err, file.Close())
 }
 
 // RemoveIfExists is like FS.Remove, but a missing file is no error.

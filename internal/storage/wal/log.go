@@ -142,6 +142,9 @@ func (l *Log) SpareBytes() (byteCount int64) {
 	return byteCount
 }
 
+// SetSpaceLow keeps new segments at their initial size while isLow is set, so that they leave room for snapshots.
+func (l *Log) SetSpaceLow(isLow bool) { l.segments.isSpaceLow = isLow }
+
 // RemoveSpare deletes one of the segments that wait for use, unless it is the last.
 func (l *Log) RemoveSpare(h host.Host) {
 	s := &l.segments

@@ -47,6 +47,19 @@ func TestSteadyStateRecyclesSegmentsWithoutGrowingFiles(t *testing.T) {
 	}
 }
 
+func TestSparesKeepTheInitialSizeWhileSpaceIsLow(t *testing.T) {
+	for isLow, expectedBytes := range map[bool]int64{false: 2 * initialSegmentBytes, true: initialSegmentBytes} {
+		m := newModelTest(t, 0)
+		m.options.SegmentBytes = DefaultSegmentBytes
+		m.requireOpen(false)
+		m.log.SetSpaceLow(isLow)
+		m.commit(initialSegmentBytes / 2)
+		if spareBytes := m.log.SpareBytes(); spareBytes != expectedBytes {
+			t.Errorf("isLow %t: the spares have %d bytes, expected %d", isLow, spareBytes, expectedBytes)
+		}
+	}
+}
+
 func TestReleaseOnIdleLogRemovesSegments(t *testing.T) {
 	m := newModelTest(t, 0)
 	m.requireOpen(false)

@@ -44,8 +44,9 @@ func parseSegmentName(name string) (sequence uint64, ok bool) {
 
 // segmentSet moves segments through their states: spare, retained, released, and spare again or removed.
 type segmentSet struct {
-	fs       vfs.FS
-	maxBytes int64
+	fs         vfs.FS
+	maxBytes   int64
+	isSpaceLow bool
 
 	// Each list is in ascending order of sequence. Writes go to the last retained segment.
 	released, retained, spares []*segment
@@ -101,7 +102,11 @@ func (s *segmentSet) maintain(h host.Host, releasedCount int, onResult func(erro
 	}
 	s.released = slices.Delete(s.released, 0, releasedCount)
 	if current := s.getCurrent(); len(s.spares)+s.preparingCount == 0 && 2*current.usedBytes >= current.fileBytes {
-		s.prepareSpare(h, min(2*current.fileBytes, s.maxBytes), s.createZeroFile, onResult)
+		fileBytes := min(2*current.fileBytes, s.maxBytes)
+		if s.isSpaceLow {
+			fileBytes = s.getInitialBytes()
+		}
+		s.prepareSpare(h, fileBytes, s.createZeroFile, onResult)
 	}
 }
 

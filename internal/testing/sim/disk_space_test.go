@@ -100,21 +100,55 @@ func TestFullDiskHasRoomForSnapshotsWithALargeHistory(t *testing.T) {
 
 func TestOverwritesOfALargePartitionBelowTheQuotaFillNoDisk(t *testing.T) {
 	const keyCount, valueBytes = 220, 1000
-	issue := xfail.Mark(t)
 	runWithTwoSeeds(t, func(s *simulation) {
 		stopWrites := s.startSmallDisks(1)
 		stopWrites()
 		for index := range 10 * keyCount {
 			key := fmt.Appendf(nil, "{large}/%d", index%keyCount)
 			s.requireAnswer(s.clients[0], &api.Request{Operation: api.Operation_OPERATION_PUT, Key: key, Value: make([]byte, valueBytes)})
-			if slices.ContainsFunc(s.nodes, func(m *machine) bool { return m.process.node.GetStats().SnapshotFailures > 0 }) {
-				issue.Errorf("a disk has no space for a snapshot after %d writes to %d keys", index+1, keyCount)
-				break
-			}
+			hasFailure := slices.ContainsFunc(s.nodes, func(m *machine) bool { return m.process.node.GetStats().SnapshotFailures > 0 })
+			s.require(!hasFailure, "a disk has no space for a snapshot after %d writes to %d keys", index+1, keyCount)
 		}
 		for _, m := range s.nodes {
 			s.require(!m.process.node.GetStats().IsOverQuota, "%s is over its quota of %d bytes", m.name, testDiskQuotaBytes)
 			m.disk.SetCapacity(0)
 		}
+	})
+}
+
+func TestChildrenCountTheirAncestorsSnapshotOnce(t *testing.T) {
+	runWithTwoSeeds(t, func(s *simulation) {
+		t := &s.config.nodeTuning
+		t.SegmentBytes, t.MinLogBytes, t.AppendBytes, t.ChunkBytes = 32<<10, 256<<10, 16<<10, 16<<10
+		s.config.workerCount = 0
+		m, _, _ := s.startThreeNodes()
+		s.writeBulkRecords(s.addClient(), 2*bulkRecordCount)
+		s.runFor(5 * time.Second)
+		s.splitUntil(4)
+		for range 2 {
+			s.runFor(time.Second)
+			stats := m.process.node.GetStats()
+			s.require(int(stats.DiskBytes) <= m.disk.UsedBytes(), "%s counts %d bytes, but its files have %d", m.name, stats.DiskBytes, m.disk.UsedBytes())
+			m.kill(time.Millisecond)
+		}
+	})
+}
+
+func TestFullDiskHasRoomForUncommittedEntries(t *testing.T) {
+	issue := xfail.MarkIntermittent(t)
+	runWithTwoSeeds(t, func(s *simulation) {
+		stopWrites := s.startSmallDisks(1)
+		owner, first, second := s.getTargetMembers()
+		first.stallDisk(time.Second)
+		second.stallDisk(time.Second)
+		s.waitUntil(maxOutage, "a log near its limit", func() bool { return owner.process.node.GetStats().DiskBytes >= 220<<10 })
+		owner.hasDiskFault = true
+		owner.disk.SetCapacity(owner.disk.UsedBytes())
+		s.runFor(200 * time.Millisecond)
+		stopWrites()
+		if s.runFor(2 * maxOutage); owner.process == nil || owner.process.node.GetStats().IsDiskStalled {
+			issue.Errorf("%s takes no writes %v after its disk was full", owner.name, 2*maxOutage)
+		}
+		owner.disk.SetCapacity(0)
 	})
 }

@@ -52,18 +52,23 @@ func TestFailoverEndsIfOnlyTheSurvivorThatNeedsASnapshotReachesTheController(t *
 	})
 }
 
+// splitUntil splits a single partition into partitionCount, which is a power of two.
+func (s *simulation) splitUntil(partitionCount int) {
+	for count := 1; count < partitionCount; count *= 2 {
+		for _, info := range s.observer.partitions.List() {
+			s.requestChange(wire.NewSplitRequest(info.Partition))
+		}
+		s.waitUntil(settleTimeout, "the splits", func() bool { return len(s.observer.partitions.List()) == 2*count && s.areCopiesCurrent() })
+	}
+}
+
 func TestForwardedCallsFollowAFailoverWithoutASharedMap(t *testing.T) {
 	const partitionCount = 256
 	runWithTwoSeeds(t, func(s *simulation) {
 		c := &s.config
 		c.partitionCount, c.nodeCount, c.rackCount, c.workerCount, c.policy.MaxSharedPartitions = 1, 4, 4, 0, 1
 		s.startCluster()
-		for count := 1; count < partitionCount; count *= 2 {
-			for _, info := range s.observer.partitions.List() {
-				s.requestChange(wire.NewSplitRequest(info.Partition))
-			}
-			s.waitUntil(settleTimeout, "the splits", func() bool { return len(s.observer.partitions.List()) == 2*count && s.areCopiesCurrent() })
-		}
+		s.splitUntil(partitionCount)
 		forwarding := s.addClientWith([]string{s.findOutsider().address}, true)
 		newReads := func() (requests []*api.Request) {
 			for index := range 2 * partitionCount {
