@@ -15,17 +15,21 @@ After `epochkv delete --prefix`, a rival created a new record at once, and led b
 ## Fix
 
 `Create` writes a placeholder without a holder. A candidate replaces it a lease duration after first seeing it, conditional on its version,
-so a further deletion restarts the wait. A candidate that never saw the deleted record assumes its own `LeaseDuration`.
+so a further deletion restarts the wait. A candidate with a shorter `LeaseDuration` than the leader's would still lead early, so each
+term first raises the key's fence to its duration in seconds. The fence outlives the deletion, and a candidate waits for at least that long.
+A restored record has the same wait. Cluster version 1 has no fences, and leaders of earlier adapters raise none.
 
 ## Test
 
-`TestDeletedRecordIsNotCreatedEarly`, `TestNewCandidateDoesNotLeadBesideTheLeaderOfADeletedRecord`.
+`TestDeletedRecordIsNotCreatedEarly`, `TestNewCandidateDoesNotLeadBesideTheLeaderOfADeletedRecord`,
+`TestCandidateWaitsForTheLongerDurationOfADeletedRecord`.
 
 ## Cost
 
-At the first election, and after a deletion, nobody leads for a lease duration.
+At the first election, and after a deletion, nobody leads for the longest lease duration so far. Each term starts with one more write.
+Each election key keeps a fence until `fence reset`.
 
 ## What failed
 
 A wait only in candidates that had seen a record left out those that started after the deletion. A wait without a write misses a creation and a deletion
-between two reads. A fence would outlive the deletion, but it is never collected, and the cluster rejects it at version 1.
+between two reads.

@@ -117,7 +117,7 @@ func getLeaseDuration(record resourcelock.LeaderElectionRecord) time.Duration {
 }
 
 // Create fails if the key exists. Otherwise the key may have been deleted under a leader, so Create writes a record
-// without a holder and returns a Conflict. Update can replace that record after a lease duration.
+// without a holder and returns a Conflict. Update can replace that record after the longest lease duration that a leader has had.
 func (l *Lock) Create(ctx context.Context, record resourcelock.LeaderElectionRecord) error {
 	l.mutex.Lock()
 	delay := max(l.observed.leaseDuration, getLeaseDuration(record))
@@ -154,6 +154,11 @@ func (l *Lock) Update(ctx context.Context, record resourcelock.LeaderElectionRec
 	}
 	if err := l.checkReplacement(observed, record, isLeader); err != nil {
 		return err
+	}
+	if !isLeader && record.HolderIdentity == l.identity {
+		if err := l.checkLongestDuration(ctx, observed, getLeaseDuration(record)); err != nil {
+			return err
+		}
 	}
 	err := l.write(ctx, storedRecord{LeaderElectionRecord: record}, &api.Request{IfVersion: observed.version})
 	if errors.Is(err, client.ErrConditionFailed) {

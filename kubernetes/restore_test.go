@@ -153,6 +153,25 @@ func TestNewCandidateDoesNotLeadBesideTheLeaderOfADeletedRecord(t *testing.T) {
 	check(t, tryAcquire(t, candidate, record))
 }
 
+func TestCandidateWaitsForTheLongerDurationOfADeletedRecord(t *testing.T) {
+	store, ctx, source := epochkvtest.Start(t).Client, t.Context(), &offsetSource{}
+	leader, candidate := kubernetes.NewLock(store, key, "a"), kubernetes.NewLock(store, key, "b")
+	leader.SetClockSource(source)
+	candidate.SetClockSource(source)
+	_ = tryAcquire(t, leader, newLeaderRecord()) // It writes the placeholder.
+	source.offset = time.Hour
+	check(t, tryAcquire(t, leader, newLeaderRecord()))
+	_, err := store.Delete(ctx, key)
+	check(t, err)
+	for _, elapsed := range []time.Duration{0, 2 * time.Second, 50 * time.Minute, time.Hour} {
+		source.offset = time.Hour + elapsed
+		err := tryAcquire(t, candidate, resourcelock.LeaderElectionRecord{HolderIdentity: "b", LeaseDurationSeconds: 1})
+		if isEarly := elapsed < time.Hour; apierrors.IsConflict(err) != isEarly || (err != nil) != isEarly {
+			t.Errorf("acquisition after %v: error %v, expected Conflict %t", elapsed, err, isEarly)
+		}
+	}
+}
+
 func TestTermStartsOnANodeThatRejectsStartsTerm(t *testing.T) {
 	store, _ := startRecordingProxy(t, epochkvtest.Start(t).ListEndpoints()[0], true)
 	check(t, kubernetes.NewLock(store, key, "a").CreateWithoutDelay(t.Context(), newLeaderRecord()))

@@ -1,0 +1,52 @@
+package kubernetes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/routing"
+)
+
+// durationLeaseKey marks the election key's fence, whose token is the longest lease duration of any leader, in seconds.
+// Unlike the record, a fence outlives the deletion of its key.
+const durationLeaseKey = "kubernetes-lease-duration-seconds"
+
+// checkLongestDuration precedes a term with leaseDuration. It returns a Conflict if observed stands for an unknown
+// record, whose leader may have a longer lease duration and still be working.
+func (l *Lock) checkLongestDuration(ctx context.Context, observed observation, leaseDuration time.Duration) error {
+	seconds := uint64(max(leaseDuration/time.Second, 1))
+	_, err := l.store.Commit(ctx, client.NewTransaction().IfFence(l.key, durationLeaseKey, seconds))
+	switch {
+	case errors.Is(err, client.ErrInvalid):
+		return nil // Cluster version 1 has no fences.
+	case !errors.Is(err, client.ErrConditionFailed):
+		return err
+	case !observed.isPlaceholder && !observed.isRestored:
+		return nil
+	}
+	longest, err := l.readLongestDuration(ctx)
+	if remaining := longest - (l.machine.ReadRaw() - observed.seenAt); err == nil && remaining > 0 {
+		return apierrors.NewConflict(getResource(), l.key, fmt.Errorf("a leader with a lease duration of %v may work for another %v", longest, remaining))
+	}
+	return err
+}
+
+// readLongestDuration lists only the key's partition, so that it depends on no other.
+func (l *Lock) readLongestDuration(ctx context.Context) (time.Duration, error) {
+	key := []byte(l.key)
+	page, err := l.store.Do(ctx, &api.Request{
+		Operation: api.Operation_OPERATION_LIST, ListKind: api.ListKind_LIST_KIND_FENCES, Key: key, RouteHash: routing.HashKey(key), Limit: 1,
+	})
+	for _, record := range page.GetRecords() {
+		if string(record.Key) == l.key && string(record.Fence.GetLeaseKey()) == durationLeaseKey {
+			return time.Duration(record.Fence.Token) * time.Second, nil
+		}
+	}
+	return 0, err
+}
