@@ -9,8 +9,8 @@ import (
 // LoadTLS returns a value for Config.TLS from a directory that "epochkv certs issue" has written: ca.crt, tls.crt and
 // tls.key. New connections use the files' current content, so a renewed certificate needs no restart.
 // A Client closes a connection within 3 seconds once its server's certificate has expired or its authority has left ca.crt.
-// The value also suits net/http and gRPC. When those dial an IP address, it accepts any member of the cluster there,
-// because crypto/tls passes only a DNS name to the verification.
+// The value also suits net/http and gRPC. Leave its ClientSessionCache and SessionTicketsDisabled as they are: through
+// them it learns a dialed IP address, which the server's certificate must name.
 func LoadTLS(directory string) (*tls.Config, error) {
 	credentials, err := security.Load(directory, nil)
 	if err != nil {

@@ -1,4 +1,4 @@
-# A net/http or gRPC caller that dials an IP address accepts any member
+# A net/http or gRPC caller that dials an IP address accepted any member
 
 ## Found by
 
@@ -6,7 +6,7 @@ The project's own journal.
 
 ## Symptom
 
-With `LoadTLS`, a call to 127.0.0.1 accepted a member's certificate for 127.0.0.2. The Go client is not affected.
+With `LoadTLS`, a call to 127.0.0.1 accepted a member's certificate for 127.0.0.2. So did a Go client whose `ServerName` was that address.
 
 ## Cause
 
@@ -14,18 +14,20 @@ With `LoadTLS`, a call to 127.0.0.1 accepted a member's certificate for 127.0.0.
 
 ## Fix
 
-None.
+A handshake passes its `ServerName`, also an IP address, to `ClientSessionCache.Get`, and later calls `VerifyConnection` on the same
+goroutine. `LoadTLS` installs a cache that stores no session, and keeps the address under the goroutine's ID. A handshake with neither a
+name nor an address fails.
 
 ## Test
 
-`TestHTTPCallerRejectsAMemberCertificateForAnotherIPAddress`, an expected failure.
+`TestHTTPCallerRejectsAMemberCertificateForAnotherIPAddress`, `TestConcurrentHandshakesVerifyTheirOwnAddresses`.
 
 ## Cost
 
-None.
+A stack trace for each handshake, and a dependence on the order of calls in crypto/tls, which those tests check. A caller that replaces
+the cache cannot dial an IP address.
 
 ## What failed
 
-Three designs were rejected by argument. The standard verification checks the address, but its `RootCAs` cannot change, so running callers
-would fail after a rotation of the authority. Rejecting every IP address breaks all such callers. `ClientSessionCache` sees the address,
-but nothing ties that to one of several concurrent handshakes.
+Two designs were rejected by argument. The standard verification checks the address, but its `RootCAs` cannot change, so running callers
+would fail after a rotation of the authority. Rejecting every IP address breaks all such callers.

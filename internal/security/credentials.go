@@ -188,13 +188,20 @@ func (c *Credentials) NewServerConfig() *tls.Config {
 
 // NewClientConfig returns a configuration that presents the current certificate, and accepts only a member as server.
 func (c *Credentials) NewClientConfig() *tls.Config {
+	addresses := &dialedAddresses{byGoroutine: map[string]dialedAddress{}}
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true,
+		MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true, ClientSessionCache: addresses,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.getMaterial().certificate, nil },
 		// RootCAs cannot change, so verifyServer replaces the standard verification.
 		InsecureSkipVerify: true,
-		VerifyConnection: func(state tls.ConnectionState) error {
-			if err := c.verifyServer(state); err != nil {
+		VerifyConnection: func(state tls.ConnectionState) (err error) {
+			if state.ServerName == "" {
+				state.ServerName, err = addresses.takeAddress()
+			}
+			if err == nil {
+				err = c.verifyServer(state)
+			}
+			if err != nil {
 				return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
 			}
 			return nil

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,6 +61,37 @@ func shakeHands(server, client *Credentials, serverName string) (tls.ConnectionS
 	accepted := tls.Server(serverSocket, server.NewServerConfig())
 	err := errors.Join(accepted.Handshake(), <-clientErr)
 	return accepted.ConnectionState(), err
+}
+
+func TestConcurrentHandshakesVerifyTheirOwnAddresses(t *testing.T) {
+	authority, directory := newAuthority(t), t.TempDir()
+	if err := authority.Issue(directory, Identity{Name: "n1", Role: RoleMember}, []string{"127.0.0.2", "::2"}, time.Hour); err != nil {
+		t.Fatal(err)
+	}
+	member, err := Load(directory, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	shared := member.NewClientConfig()
+	var handshakes sync.WaitGroup
+	for range 8 {
+		for serverName, isValid := range map[string]bool{"127.0.0.2": true, "::2": true, "127.0.0.3": false, "::3": false, "": false} {
+			handshakes.Go(func() {
+				serverSocket, clientSocket := net.Pipe()
+				defer clientSocket.Close()
+				go func() {
+					_ = tls.Server(serverSocket, member.NewServerConfig()).Handshake() // The client reports the result.
+					serverSocket.Close()
+				}()
+				config := shared.Clone()
+				config.ServerName = serverName
+				if err := tls.Client(clientSocket, config).Handshake(); (err == nil) != isValid {
+					t.Errorf("server name %q: error %v, expected success %t", serverName, err, isValid)
+				}
+			})
+		}
+	}
+	handshakes.Wait()
 }
 
 func TestOnlyAMemberOfTheAuthorityMayServe(t *testing.T) {

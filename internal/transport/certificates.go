@@ -23,11 +23,11 @@ func newDialConfig(shared *tls.Config, address string, record *certificateRecord
 	config := shared.Clone()
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(address)
-		if serverName := config.ServerName; shared.VerifyConnection != nil {
-			config.VerifyConnection = func(state tls.ConnectionState) error {
-				state.ServerName = serverName // crypto/tls leaves out an IP address.
-				return shared.VerifyConnection(state)
-			}
+	}
+	if serverName := config.ServerName; shared.VerifyConnection != nil {
+		config.VerifyConnection = func(state tls.ConnectionState) error {
+			state.ServerName = serverName // crypto/tls leaves out an IP address.
+			return shared.VerifyConnection(state)
 		}
 	}
 	record.verifyServer = config.VerifyConnection

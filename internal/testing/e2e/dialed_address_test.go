@@ -12,11 +12,9 @@ import (
 
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/security"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestHTTPCallerRejectsAMemberCertificateForAnotherIPAddress(t *testing.T) {
-	issue := xfail.Mark(t)
 	authority, err := security.CreateAuthority(t.TempDir(), time.Hour)
 	check(t, err)
 	callerDirectory := t.TempDir()
@@ -40,6 +38,6 @@ func TestHTTPCallerRejectsAMemberCertificateForAnotherIPAddress(t *testing.T) {
 	}
 	check(t, callMember("127.0.0.1"))
 	if callMember("127.0.0.2") == nil {
-		issue.Errorf("a call to 127.0.0.1 accepted a certificate for 127.0.0.2")
+		t.Errorf("a call to 127.0.0.1 accepted a certificate for 127.0.0.2")
 	}
 }
