@@ -16,12 +16,23 @@ Each of the two processes covers only for the other.
 
 A kernel timer sends SIGCONT to the supervisor 100 times in each TTL, so a stop does not last.
 
-The other two cases stay open. Without privileges no process may signal another user's. When both are killed, only the kernel can act. Its parent-death signal reaches only the command, a PID namespace needs a user namespace that disables setuid programs, and a cgroup needs delegation and a process that writes `cgroup.kill`. `F_SETSIG` on a pipe can kill a process group when the supervisor dies, but that group holds the calling script, and misses descendants that have left it.
+When both are killed, only the kernel can act. Every 100 ms the supervisor lists its descendants, and makes each the owner of a socket pair
+with `O_ASYNC` and `F_SETSIG` set to SIGKILL. The supervisor's exit closes one socket, and the other then kills its owner.
+
+Two cases stay open: a descendant that the last search has not found, or that is beyond the first 1,024, and a process of another user,
+which no unprivileged process may signal.
 
 ## Test
 
-`TestLockKillsDescendantsAlthoughItAndItsSupervisorAreStopped`. `TestDescendantsEndIfLockAndItsSupervisorAreKilled` is an expected failure.
+`TestLockKillsDescendantsAlthoughItAndItsSupervisorAreStopped`, `TestEstablishedDescendantsEndIfLockAndItsSupervisorAreKilled`.
+`TestDescendantsEndIfLockAndItsSupervisorAreKilled` kills both right after a fork, and is an expected failure.
 
 ## Cost
 
-The supervisor wakes 100 times in each TTL.
+The supervisor wakes 100 times in each TTL. Its searches take at most a fiftieth of a core, and it has two sockets for each descendant.
+
+## What failed
+
+These were rejected by argument. The parent-death signal reaches only the command. A PID namespace needs a user namespace, and that disables
+setuid programs. So does a seccomp filter that reports forks, and `PTRACE_O_EXITKILL`, which also excludes debuggers. A cgroup needs delegation, and a
+process that writes `cgroup.kill`. A process group as the sockets' owner would include the calling script.

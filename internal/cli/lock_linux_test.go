@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -227,8 +228,44 @@ func TestLockKillsDescendantsAlthoughItAndItsSupervisorAreStopped(t *testing.T) 
 	expectNoDescendants()
 }
 
+// waitForDeathSignals returns once supervisor has the sockets that kill count processes at its exit.
+func waitForDeathSignals(t *testing.T, supervisor, count int) {
+	t.Helper()
+	for deadline := time.Now().Add(20 * time.Second); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", supervisor))
+		sockets := slices.DeleteFunc(paths, func(path string) bool {
+			target, _ := os.Readlink(path)
+			return !strings.HasPrefix(target, "socket:")
+		})
+		if len(sockets) > 2*count {
+			time.Sleep(time.Second) // Their targets are set next.
+			return
+		}
+	}
+}
+
+func TestEstablishedDescendantsEndIfLockAndItsSupervisorAreKilled(t *testing.T) {
+	process := newShell(t).startScript(`exec "$0" lock k --ttl 1h -- sh -c 'sleep 40 & (setsid sleep 40 &); echo $PPID; wait'`)
+	supervisor := parsePID(t, process.token)
+	waitForDeathSignals(t, supervisor, 3)
+	sendSignal(t, process.Process.Pid, syscall.SIGSTOP)
+	sendSignal(t, supervisor, syscall.SIGKILL)
+	sendSignal(t, process.Process.Pid, syscall.SIGKILL)
+	process.expectExit(t, -1, "")
+}
+
+func TestNestedLockDeliversASignalOnce(t *testing.T) {
+	// The command goes on for 10 rounds after the first signal, in which a duplicate can arrive.
+	const script = `trap 'echo terminated; step=1' TERM; step=0 round=0; echo ready
+		while [ $round -lt 10 ]; do sleep 0.05 & wait; round=$((round + step)); done`
+	process := newShell(t).startScript(`exec "$0" lock outer -- "$0" lock inner -- setsid sh -c "$1"`, script)
+	sendSignal(t, process.Process.Pid, syscall.SIGTERM)
+	process.expectExit(t, 0, "terminated\n")
+}
+
+// The descendant starts just before the supervisor's death.
 func TestDescendantsEndIfLockAndItsSupervisorAreKilled(t *testing.T) {
-	issue := xfail.Mark(t)
+	issue := xfail.MarkIntermittent(t)
 	s := newShell(t)
 	process := s.startScript(`exec "$0" lock k --ttl 2s -- sh -c 'sleep 40 & echo $PPID; echo $!; wait'`)
 	descendant := parsePID(t, process.readLine(t))

@@ -57,6 +57,7 @@ func (t *processTree) listRoots(listChildren func(pid int) []int) []int {
 }
 
 // signalAll sends number to the tree, except to t.group if skipsGroup is set, and returns the PIDs of the tree.
+// Only SIGKILL reaches the subprocesses of a nested lock, and their descendants.
 // Parents come first, so that a killed script cannot react to the death of its child.
 func (t *processTree) signalAll(number syscall.Signal, skipsGroup bool) []int {
 	listChildren := t.newChildLister()
@@ -68,12 +69,20 @@ func (t *processTree) signalAll(number syscall.Signal, skipsGroup bool) []int {
 			t.signalEach(pids[signalledCount:], number, skipsGroup)
 			signalledCount = len(pids)
 		}
-		pids = append(pids, listChildren(pids[index])...)
+		children := listChildren(pids[index])
 		if number != syscall.SIGKILL {
+			children = slices.DeleteFunc(children, isSubprocess) // A nested lock forwards the signal itself.
 			t.signalEach(pids[index:index+1], number, skipsGroup)
 		}
+		pids = append(pids, children...)
 	}
 	return pids
+}
+
+// isSubprocess reports whether pid runs RunSubprocess.
+func isSubprocess(pid int) bool {
+	name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid)) // It may have exited.
+	return string(name) == supervisorRole+"\n" || string(name) == monitorRole+"\n"
 }
 
 func (t *processTree) signalEach(pids []int, number syscall.Signal, skipsGroup bool) {

@@ -19,6 +19,9 @@ func setProcessName(string) {}
 // resumePeriodically does nothing, because only Linux has timers that can send SIGCONT.
 func resumePeriodically(time.Duration) error { return nil }
 
+// maintainDeathSignals does nothing, because only Linux can select the signal of a socket.
+func maintainDeathSignals(processTree) {}
+
 // chooseGroup puts the command in newGroup.
 func chooseGroup(newGroup int) int { return newGroup }
 

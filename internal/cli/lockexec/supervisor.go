@@ -83,6 +83,7 @@ func (s *supervisor) waitForCommand(updates <-chan *updateMessage) (hasLeaseEnde
 	defer signal.Stop(childExits)
 	sender := startSignalSender(*s.tree)
 	defer sender.stop()
+	go maintainDeathSignals(*s.tree)
 	for {
 		remaining := s.machine.GetTimeUntil(s.Deadline)
 		untilTerminate, untilKill := remaining-s.TTL/terminateFraction, remaining-s.TTL/killFraction
