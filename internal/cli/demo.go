@@ -52,6 +52,7 @@ func newDemoCommand(g *globals) *cobra.Command {
 			if pauseSeconds < 1 || pauseSeconds > 600 {
 				return newUsageError("--pause-seconds %d: expected 1 to 600", pauseSeconds)
 			}
+			defer cancelOnOutputError(command)()
 			d := demo{pauseSeconds: pauseSeconds, progress: command.OutOrStdout()}
 			if g.output == outputJSON {
 				d.progress = command.ErrOrStderr()

@@ -54,6 +54,7 @@ func runDev(command *cobra.Command, config localcluster.Config) error {
 	if err := config.Validate(); err != nil {
 		return withExitStatus(exitUsage, err)
 	}
+	defer cancelOnOutputError(command)()
 	config.OnExit = func(id string, err error) {
 		fmt.Fprintf(command.ErrOrStderr(), "a process has exited: %v\n", cmp.Or(err, fmt.Errorf("%s: exit status 0", id)))
 	}

@@ -7,9 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
-	"os/signal"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -126,7 +123,7 @@ type resultPrinter func(command *cobra.Command, result any, printText func(io.Wr
 
 // printResult writes result as one line of JSON if --output is json. Otherwise it calls printText.
 func (g *globals) printResult(command *cobra.Command, result any, printText func(io.Writer)) error {
-	output := &checkedWriter{writer: command.OutOrStdout()}
+	output := &checkedWriter{writer: interruptibleWriter{command}}
 	if g.output == outputText {
 		printText(output)
 		return output.err
@@ -138,9 +135,7 @@ func (g *globals) printResult(command *cobra.Command, result any, printText func
 
 // printWriteResult is printResult for a write that has applied, so its failure must not cause exitNotApplied.
 func (g *globals) printWriteResult(command *cobra.Command, result any, printText func(io.Writer)) error {
-	brokenPipes := make(chan os.Signal, 1)
-	signal.Notify(brokenPipes, syscall.SIGPIPE) // Otherwise a closed pipe ends the process.
-	defer signal.Stop(brokenPipes)
+	defer catchBrokenPipes()()
 	if err := g.printResult(command, result, printText); err != nil {
 		return withExitStatus(exitUnknown, fmt.Errorf("the request has succeeded, but its result is lost: %w", err))
 	}

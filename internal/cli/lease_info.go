@@ -109,7 +109,7 @@ func printSequence[Item, Output any](
 	g *globals, command *cobra.Command, items iter.Seq2[Item, error],
 	newOutput func(Item) Output, formatText func(Item) string,
 ) error {
-	output := bufio.NewWriter(command.OutOrStdout())
+	output := bufio.NewWriter(interruptibleWriter{command})
 	encoder := json.NewEncoder(output)
 	encoder.SetEscapeHTML(false)
 	for item, err := range items {

@@ -66,7 +66,7 @@ func newRecordOutputs(records []client.Record) []recordOutput {
 
 func printListPages(command *cobra.Command, lister *client.Lister, keysOnly bool) error {
 	defer lister.Close()
-	output := bufio.NewWriter(command.OutOrStdout())
+	output := bufio.NewWriter(interruptibleWriter{command})
 	for {
 		page, err := lister.Next(command.Context())
 		if errors.Is(err, io.EOF) {

@@ -9,9 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/clientcore"
 )
 
-// eventOutput is the JSON form of an event. Only the last event of a batch has a cursor.
+// eventOutput is the JSON form of an event. Only the last event of a batch, or of the output, has a cursor.
 type eventOutput struct {
 	Type string `json:"type"`
 	recordOutput
@@ -31,7 +32,8 @@ failovers, moves and splits with no gap. --timeout limits only its start.
 
 A text line holds the type (put, delete, acquire, renew, release or expire), and then the fields of 'epochkv list'.
 The release of a revoked lease has the further field 'revoked'.
-In JSON, the last event of each batch has a cursor, from which a later watch can resume.`,
+In JSON, the last event of each batch has a cursor, from which a later watch can resume.
+So has the last event of --count, which in JSON includes the further events of the same transaction.`,
 		Example: `  epochkv watch leader --skip-renewals
   cursor=$(epochkv list jobs/ -o json | jq -r .cursor)
   epochkv watch jobs/ --prefix --cursor "$cursor"`,
@@ -82,8 +84,15 @@ func (g *globals) printEvents(command *cobra.Command, watcher *client.Watcher, e
 				recordOutput: newRecordOutput(event.Record, 0),
 				IsRevocation: event.IsRevocation,
 			}
-			if index == len(events)-1 {
+			// No cursor lies between the events of one version.
+			isLastOfBatch := index == len(events)-1
+			hasCursor := isLastOfBatch || events[index+1].Version > event.Version
+			eventCount++
+			isLast := eventLimit > 0 && eventCount >= eventLimit && (hasCursor || g.output == outputText)
+			if isLastOfBatch {
 				line.Cursor = watcher.Cursor()
+			} else if isLast {
+				line.Cursor = clientcore.RewindCursor(watcher.Cursor(), event.Key, event.Version)
 			}
 			err := g.printResult(command, line, func(output io.Writer) {
 				text := line.Type + "\t" + formatRecord(event.Record)
@@ -92,7 +101,7 @@ func (g *globals) printEvents(command *cobra.Command, watcher *client.Watcher, e
 				}
 				fmt.Fprintln(output, text)
 			})
-			if eventCount++; err != nil || eventCount == eventLimit {
+			if err != nil || isLast {
 				return err
 			}
 		}

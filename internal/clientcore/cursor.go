@@ -81,6 +81,18 @@ func (c Cursor) getSortedPositions() []position {
 	})
 }
 
+// RewindCursor returns cursor, which is from Watch.Cursor, with the partition of key at version.
+func RewindCursor(cursor Cursor, key string, version uint64) Cursor {
+	hash := routing.HashKey([]byte(key))
+	cursor.positions = slices.Clone(cursor.positions)
+	for index, p := range cursor.positions {
+		if len(cursor.positions) == 1 || cursor.layout.Range(p.partition).Contains(hash) {
+			cursor.positions[index].version = version
+		}
+	}
+	return cursor
+}
+
 // IsZero reports whether c is the zero Cursor.
 func (c Cursor) IsZero() bool { return len(c.positions) == 0 }
 
