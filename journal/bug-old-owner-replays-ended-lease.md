@@ -15,18 +15,19 @@ Such an owner replays the stored response without looking at the lease. The curr
 
 ## Fix
 
-Before a write that starts a TTL under an idempotency key, the client probes an owner that has sent no greeting. A success whose version the
+Before a write that starts a TTL under an idempotency key, the client probes an owner that has sent no greeting, or is behind a relay. A success whose version the
 probe had already seen is a replay. The client then renews the lease, and reports `LEASE_LOST` if it has ended.
 
-A relayed request stays exposed, because no response tells the release of the owner behind a relay.
+No greeting tells the release of an owner behind a relay. So the client first reads the lease with its times, which only later releases
+report. Such an owner has restarted the TTL itself, and gets no renewal.
 
 ## Test
 
-`TestReplayedAcquisitionOfAnOldOwnerIsConfirmedByARenewal`.
+`TestReplayedAcquisitionOfAnOldOwnerIsConfirmedByARenewal` and `TestReplayedAcquisitionOfAnOldOwnerIsConfirmedThroughARelay`.
 
 ## Cost
 
-One probe for each such write to an owner of 0.1.0, or on a new connection.
+One probe for each such write to an owner of 0.1.0, through a relay, or on a new connection, and one read for each replay.
 
 ## What failed
 

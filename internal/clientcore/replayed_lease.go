@@ -10,9 +10,10 @@ import (
 // So the client does what later owners do: it renews the lease, and reports LEASE_LOST if that fails. It recognizes
 // a replay by a version that the partition had already reached when the call probed it.
 
-// mayGetUncheckedReplay reports whether the call starts a TTL under an idempotency key, at an owner that has sent no greeting.
+// mayGetUncheckedReplay reports whether the call starts a TTL under an idempotency key, at an owner that has sent no greeting
+// or is behind a relay.
 func (c *Call) mayGetUncheckedReplay(target *peer) bool {
-	return c.isKeyed() && c.Request.StartsTTL() && target == c.route.members[0] && target.greeting == nil
+	return c.isKeyed() && c.Request.StartsTTL() && (target != c.route.members[0] || target.greeting == nil)
 }
 
 // runSubcall blocks call during request, and then passes the result to onDone unless call has ended.
@@ -41,9 +42,21 @@ func (c *Call) isUncheckedReplay(response *api.Response) bool {
 		c.mayGetUncheckedReplay(c.target)
 }
 
-// confirmReplay ends call with response once a renewal has restarted the TTL of its lease.
+// confirmReplay ends call with response once the TTL of its lease has restarted. An owner that reports a lease's times has
+// done that already, and a renewal would only change the version.
 func (s *Session) confirmReplay(call *Call, response *api.Response) {
 	call.isInDoubt = true
+	read := &api.Request{Operation: api.Operation_OPERATION_GET, Key: call.Request.Key, KeysOnly: true, WithLeaseTimes: true}
+	s.runSubcall(call, read, func(result Result) {
+		if result.Response.GetLeaseTimes() != nil && result.Response.Epoch == response.Epoch {
+			s.finish(call, response, nil)
+		} else {
+			s.renewReplayedLease(call, response)
+		}
+	})
+}
+
+func (s *Session) renewReplayedLease(call *Call, response *api.Response) {
 	renewal := &api.Request{Operation: api.Operation_OPERATION_LEASE_RENEW, Key: call.Request.Key, Token: response.Token}
 	s.runSubcall(call, renewal, func(result Result) {
 		switch {

@@ -1,11 +1,9 @@
 package clientcore
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestReplayedAcquisitionOfAnOldOwnerIsConfirmedByARenewal(t *testing.T) {
@@ -44,18 +42,33 @@ func TestReplayedAcquisitionOfAnOldOwnerIsConfirmedByARenewal(t *testing.T) {
 }
 
 func TestReplayedAcquisitionOfAnOldOwnerIsConfirmedThroughARelay(t *testing.T) {
-	issue := xfail.Mark(t)
-	h := newHarness(t, 1, Config{SingleConnection: true, Endpoints: []string{"b"}})
-	h.serve = func(sent attempt) *api.Response {
-		if sent.Operation == api.Operation_OPERATION_LEASE_RENEW {
-			return &api.Response{Status: api.Status_STATUS_LEASE_LOST}
-		}
-		return &api.Response{Version: 5, Token: 5}
-	}
-	result := h.do(&api.Request{Operation: api.Operation_OPERATION_LEASE_ACQUIRE, Key: []byte("k"), IdempotencyKey: []byte("once")})
-	if result.Err == nil {
-		issue.Errorf("the repetition returned token %d of an ended lease, expected %v", result.Response.Token, ErrLeaseLost)
-	} else if !errors.Is(result.Err, ErrLeaseLost) {
-		t.Fatal(result.Err)
+	for name, test := range map[string]struct {
+		version       uint64
+		leaseTimes    *api.LeaseTimes
+		renewalStatus api.Status
+		renewalCount  int
+		expected      error
+	}{
+		"ended lease":       {5, nil, api.Status_STATUS_LEASE_LOST, 1, ErrLeaseLost},
+		"current lease":     {5, nil, api.Status_STATUS_OK, 1, nil},
+		"first acquisition": {500, nil, api.Status_STATUS_OK, 0, nil},
+		"later release":     {5, &api.LeaseTimes{}, api.Status_STATUS_OK, 0, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 1, Config{SingleConnection: true, Endpoints: []string{"b"}})
+			h.serve = func(sent attempt) *api.Response {
+				switch sent.Operation {
+				case api.Operation_OPERATION_LEASE_RENEW:
+					return &api.Response{Status: test.renewalStatus}
+				case api.Operation_OPERATION_GET:
+					return &api.Response{LeaseTimes: test.leaseTimes}
+				default:
+					return &api.Response{Version: test.version, Token: test.version}
+				}
+			}
+			result := h.do(&api.Request{Operation: api.Operation_OPERATION_LEASE_ACQUIRE, Key: []byte("k"), IdempotencyKey: []byte("once")})
+			expectError(t, result.Err, test.expected)
+			expectEqual(t, "count of renewals", len(h.getSent(api.Operation_OPERATION_LEASE_RENEW)), test.renewalCount)
+		})
 	}
 }
