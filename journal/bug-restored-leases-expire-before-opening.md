@@ -14,7 +14,7 @@ Lease clocks ran while the cluster awaited its restore and served nobody.
 
 ## Fix
 
-They stand still in that phase.
+They stand still in that phase. A test copy has no such phase: it serves from the start, so each lease keeps others out for its whole TTL.
 
 ## Test
 

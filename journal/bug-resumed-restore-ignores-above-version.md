@@ -14,11 +14,12 @@ A restore kept each record of the earlier attempt, whatever its version.
 
 ## Fix
 
-It writes such a record again. A lease is revoked and acquired again.
+It writes such a record again. A lease is revoked and acquired again. One that expires during those steps, which at first failed the command,
+is written from the backup.
 
 ## Test
 
-`TestResumedRestoreRaisesTheRecordsOfTheEarlierAttempt`.
+`TestResumedRestoreRaisesTheRecordsOfTheEarlierAttempt` and `TestResumedRestoreRaisesALeaseThatEndsMeanwhile`.
 
 ## Cost
 

@@ -180,6 +180,10 @@ type File struct {
 	LongestTTL time.Duration
 	// AboveVersion may be set by the caller. A restore then rewrites what an earlier attempt has written at or below it.
 	AboveVersion uint64
+	// MayOmitIdempotencyKeys may be set by the caller, for a cluster whose release rejects them. A restore then counts
+	// those rejections in OmittedKeyCount.
+	MayOmitIdempotencyKeys bool
+	OmittedKeyCount        int64
 	// predecessors holds the IDs of the clusters that the backup's cluster had replaced.
 	predecessors []uint64
 	file         *os.File

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -140,10 +141,10 @@ func raiseVersions(ctx context.Context, store fanout.Requester, versionFloor uin
 }
 
 func (f *File) writeRecords(ctx context.Context, store fanout.Requester) error {
-	var batch []*api.Request
+	var batch []*api.Record
 	batchBytes := 0
 	err := f.visitRecords(func(record *api.Record) error {
-		batch, batchBytes = append(batch, newCreation(record)), batchBytes+record.SizeVT()
+		batch, batchBytes = append(batch, record), batchBytes+record.SizeVT()
 		if len(batch) < maxBatchLength && batchBytes < maxBatchBytes {
 			return nil
 		}
@@ -179,15 +180,22 @@ func newCreation(record *api.Record) *api.Request {
 }
 
 // writeBatch accepts keys that exist, which an earlier attempt of the restore has written.
-func (f *File) writeBatch(ctx context.Context, store fanout.Requester, batch []*api.Request) error {
+func (f *File) writeBatch(ctx context.Context, store fanout.Requester, batch []*api.Record) error {
+	var omittedKeyCount atomic.Int64
+	defer func() { f.OmittedKeyCount += omittedKeyCount.Load() }()
 	group, ctx := errgroup.WithContext(ctx)
-	for _, request := range batch {
+	for _, record := range batch {
 		group.Go(func() error {
+			request := newCreation(record)
 			response, err := store.Do(ctx, request)
 			if isConflict(err) && request.Transaction == nil && cmp.Or(response.GetToken(), response.GetVersion()) <= f.AboveVersion {
 				err = rewriteRecord(ctx, store, request.Key)
+				if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrLeaseLost) {
+					_, err = store.Do(ctx, newCreation(record)) // The lease has ended meanwhile.
+				}
 			}
-			if request.Operation == api.Operation_OPERATION_IDEMPOTENCY_RESTORE && errors.Is(err, client.ErrInvalid) {
+			if f.MayOmitIdempotencyKeys && request.Operation == api.Operation_OPERATION_IDEMPOTENCY_RESTORE && errors.Is(err, client.ErrInvalid) {
+				omittedKeyCount.Add(1)
 				return nil // The restore is the way back to an earlier release.
 			}
 			if err != nil && !isConflict(err) {

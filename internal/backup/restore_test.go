@@ -2,10 +2,12 @@ package backup
 
 import (
 	"encoding/hex"
+	"errors"
 	"reflect"
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/epochkvtest"
 )
@@ -28,5 +30,44 @@ func TestResumedRestoreRaisesTheRecordsOfTheEarlierAttempt(t *testing.T) {
 	}
 	if restored, expected := listContent(t, target), listContent(t, source); !reflect.DeepEqual(restored, expected) {
 		t.Errorf("restored records %v, expected %v", restored, expected)
+	}
+}
+
+func TestResumedRestoreRaisesALeaseThatEndsMeanwhile(t *testing.T) {
+	source, target := epochkvtest.Start(t).Client, epochkvtest.Start(t).Client
+	execute(t, source, client.OpAcquire("lease", "holder", time.Hour, []byte("value")))
+	file := createAndOpen(t, source)
+	for _, operation := range []api.Operation{api.Operation_OPERATION_GET, api.Operation_OPERATION_LEASE_REVOKE} {
+		check(t, file.writeRecords(t.Context(), target))
+		file.AboveVersion += 1 << 50
+		check(t, raiseVersions(t.Context(), target, file.AboveVersion))
+		check(t, file.writeRecords(t.Context(), interceptor{target, func(request *api.Request) error {
+			if request.Operation != operation {
+				return nil
+			}
+			return target.Batch(t.Context(), client.OpRevoke("lease"))[0].Err
+		}}))
+		if lease, err := target.Get(t.Context(), "lease"); err != nil || lease.Token <= file.AboveVersion {
+			t.Errorf("end before %v: lease %+v, error %v, expected a token above %d", operation, lease, err, file.AboveVersion)
+		}
+	}
+}
+
+func TestOnlyAnEarlierReleaseMayRejectIdempotencyKeys(t *testing.T) {
+	source, target := epochkvtest.Start(t).Client, epochkvtest.Start(t).Client
+	execute(t, source, client.OpPut("key", nil, client.WithIdempotencyKey("once")))
+	file := createAndOpen(t, source)
+	rejecter := interceptor{target, func(request *api.Request) error {
+		if request.Operation == api.Operation_OPERATION_IDEMPOTENCY_RESTORE {
+			return client.ErrInvalid
+		}
+		return nil
+	}}
+	if err := file.writeRecords(t.Context(), rejecter); !errors.Is(err, ErrIncomplete) {
+		t.Errorf("error %v, expected %v", err, ErrIncomplete)
+	}
+	file.MayOmitIdempotencyKeys = true
+	if err := file.writeRecords(t.Context(), rejecter); err != nil || file.OmittedKeyCount != 1 {
+		t.Errorf("earlier release: error %v and %d omitted keys, expected no error and 1", err, file.OmittedKeyCount)
 	}
 }

@@ -83,6 +83,10 @@ func (r *restoreFlags) runRestore(command *cobra.Command, arguments []string) er
 	if err := r.restoreFile(command, controller, file, result); err != nil {
 		return err
 	}
+	if file.OmittedKeyCount > 0 {
+		fmt.Fprintf(command.ErrOrStderr(), "warning: servers before release 0.3.0 have rejected %d idempotency keys, so a repetition of those writes applies again\n",
+			file.OmittedKeyCount)
+	}
 	return printBackup(command, r.printWriteResult, "restored", result)
 }
 
@@ -106,6 +110,7 @@ func (r *restoreFlags) restoreFile(command *cobra.Command, controller *admin.Cli
 
 	hasLeaseDelay := command.Flags().Changed("lease-delay")
 	file.AboveVersion = r.aboveVersion
+	file.MayOmitIdempotencyKeys = ids.ClusterVersion(status.ClusterVersion) < ids.ClusterVersion3
 	versionFloor := max(r.aboveVersion, file.GetVersionFloor(time.Now()))
 	switch phase := status.Restore.GetPhase(); {
 	case phase == wire.RestorePhase_RESTORE_PHASE_NONE && (hasLeaseDelay || len(r.predecessors) > 0):

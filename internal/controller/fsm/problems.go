@@ -183,8 +183,11 @@ func (s *statusReporter) addNodeProblems(list *problemList, n *node) {
 		s.addSlowNodeProblem(list, n)
 	}
 	if s.health.isHeard(n) && n.report.IsOverQuota {
-		list.add(nil, "over_quota", fmt.Sprintf("node %s is over its memory or disk quota, and rejects growth", name),
-			"delete keys, add nodes, or restart it with a higher quota")
+		remedy := "delete keys, add nodes, or restart it with a higher quota"
+		if s.restore.GetPhase() == wire.RestorePhase_RESTORE_PHASE_AWAITED { // No client can delete a key.
+			remedy = "add nodes, or restart it with a higher quota, and then repeat the restore"
+		}
+		list.add(nil, "over_quota", fmt.Sprintf("node %s is over its memory or disk quota, and rejects growth", name), remedy)
 	}
 }
 

@@ -44,3 +44,16 @@ func TestLeaseDelayEndsNoSoonerAndDespiteLeaderRestarts(t *testing.T) {
 	completion.Restore.LeaseDelayMs++
 	c.expectRejection(completion, "already ended")
 }
+
+func TestQuotaRemedyOfAnAwaitedRestoreNeedsNoDelete(t *testing.T) {
+	c := newSinglePartitionCluster(t, 3)
+	for _, m := range []*Machine{c.leader, c.follower} {
+		m.restore = New(c, Identity{RootCount: 1, AwaitsRestore: true}, Policy{}, nil).restore
+	}
+	n := c.nodes[0]
+	n.sequence++
+	report := n.buildReport()
+	report.Sequence, report.IsOverQuota = n.sequence, true
+	n.send(&wire.Envelope{ClusterId: testClusterID, Report: report})
+	c.expectProblem("over_quota", "repeat the restore")
+}
