@@ -31,6 +31,7 @@ func WithToken(token uint64) Option { return Option{hasToken: true, token: token
 
 // WithIdempotencyKey makes a repetition of the write, from any client with the same certificate name and within
 // api.IdempotencyRetention, return the first outcome instead of applying again. An empty key is ErrInvalid.
+// After ErrQuotaExceeded, a later repetition is evaluated again, and can apply.
 //
 // The repetition of a successful acquisition or renewal restarts the TTL. If the lease has ended, it fails with
 // ErrLeaseLost, and Result.Version is the version that the first call wrote.
