@@ -27,3 +27,9 @@ the key, until its outcome expires. Exempting them all would leave the memory un
 ## Cost
 
 Up to 64 MiB beyond the quota. A transaction with an idempotency key and large results can get `OVERLOADED` below the quota.
+
+## What failed
+
+Worked out on paper: no design removes that remainder. An outcome must last for 10 minutes, and can be larger than the deleted record. With finite memory, a client that
+creates and deletes small keys fast enough must therefore have some write rejected. A separate budget for outcomes, or an exemption only for those of
+deletes, changes only when that happens. `TestDeletesWithIdempotencyKeysMakeRoomBeyondTheExemptBytes` is an expected failure.

@@ -64,6 +64,11 @@ func (n *Node) checkResources(now time.Duration, usage storageUsage) {
 			"is_disk_stalled", isStalled, "is_over_quota", isOverQuota, "live_bytes", liveBytes)
 	}
 	r.hasPeerOverQuota = slices.ContainsFunc(n.peers.detector.shared, (*peer).blocksGrowth)
+	for _, p := range n.partitions.partitionList {
+		if mayGrow := n.mayGrow(p.info); mayGrow || p.isInService() {
+			p.store.SetMayGrow(mayGrow)
+		}
+	}
 }
 
 // releaseSparePages returns the usage that remains.

@@ -136,3 +136,32 @@ func TestBackupSnapshotTakesNoQuotaAndIsBounded(t *testing.T) {
 		}
 	}
 }
+
+func TestNewOwnerHasNoFurtherReserve(t *testing.T) {
+	c := newCluster(t)
+	call := func(owner *machine, request *api.Request, expected api.Status) *api.Response {
+		t.Helper()
+		sent := c.sendRequest(owner, request, "call")
+		c.settle(c.machines, 100*time.Millisecond)
+		if sent.response == nil || sent.response.Status != expected {
+			t.Fatalf("%v at %s: response {%v}, expected status %v", request.Operation, owner.name, sent.response, expected)
+		}
+		return sent.response
+	}
+	var renewals []*api.Request
+	for _, key := range []string{"first", "second"} {
+		lease := call(c.machines[0], &api.Request{Operation: api.Operation_OPERATION_LEASE_ACQUIRE, Key: []byte(key)}, api.Status_STATUS_OK)
+		renewals = append(renewals, &api.Request{
+			Operation: api.Operation_OPERATION_LEASE_RENEW, Key: []byte(key), Token: lease.Token, HasValue: true, Value: make([]byte, api.MaxValueBytes),
+		})
+	}
+	c.machines[0].node.SetMemoryQuota(1)
+	c.settle(c.machines, settleDuration)
+	call(c.machines[0], renewals[0], api.Status_STATUS_OK)
+	call(c.machines[0], renewals[1].CloneVT(), api.Status_STATUS_QUOTA_EXCEEDED)
+
+	info := c.partitions.List()[0]
+	c.beginEpoch(info, c.machines[1], c.listMembers(info), false)
+	c.finishChange(info, c.machines)
+	call(c.machines[1], renewals[1], api.Status_STATUS_QUOTA_EXCEEDED)
+}

@@ -56,9 +56,7 @@ type Evaluator struct {
 	source   *feedSource
 	requests requestSampler
 	// monitor is nil until SetLeaseMonitor.
-	monitor LeaseMonitor
-	// reserveEnd is the size of the store up to which hasReserve holds. It is 0 below the quota.
-	reserveEnd    int64
+	monitor       LeaseMonitor
 	listSnapshots []*listSnapshot
 	// mayGrow is the value that the last Evaluate was given.
 	mayGrow bool
@@ -108,7 +106,8 @@ func (e *Evaluator) Close(visit func(CallRef, ids.Version)) {
 // on the Evaluator or its Store. If mayGrow is false, a write that adds bytes gets STATUS_QUOTA_EXCEEDED.
 func (e *Evaluator) Evaluate(request *api.Request, response *api.Response, callRef CallRef, now time.Duration, mayGrow bool) Decision {
 	e.beginCall(now)
-	e.setMayGrow(mayGrow)
+	e.mayGrow = mayGrow
+	e.store.SetMayGrow(mayGrow)
 	if key := validation.GetRoutedKey(request); key != nil {
 		e.requests.observe(key)
 	}
@@ -131,16 +130,17 @@ const (
 	minReserveBytes = 1 << 20
 )
 
-func (e *Evaluator) setMayGrow(mayGrow bool) {
-	if e.mayGrow = mayGrow; mayGrow {
-		e.reserveEnd = 0
-	} else if liveBytes := e.store.LiveBytes(); e.reserveEnd == 0 {
-		e.reserveEnd = liveBytes + max(liveBytes/reserveDivisor, minReserveBytes)
+// SetMayGrow starts the reserve when mayGrow becomes false. Replicas call it too, so that a new owner gets no further one.
+func (s *Store) SetMayGrow(mayGrow bool) {
+	if mayGrow {
+		s.reserveEnd = 0
+	} else if liveBytes := s.LiveBytes(); s.reserveEnd == 0 && !s.IsSplitting() {
+		s.reserveEnd = liveBytes + max(liveBytes/reserveDivisor, minReserveBytes)
 	}
 }
 
 // hasReserve reports whether a renewal may enlarge its value, and a request may store its idempotency key.
-func (e *Evaluator) hasReserve() bool { return e.mayGrow || e.store.LiveBytes() < e.reserveEnd }
+func (e *Evaluator) hasReserve() bool { return e.mayGrow || e.store.LiveBytes() < e.store.reserveEnd }
 
 func (e *Evaluator) evaluateRead(request *api.Request, response *api.Response, callRef CallRef) (isParked bool) {
 	switch request.Operation {

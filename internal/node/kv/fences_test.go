@@ -51,3 +51,17 @@ func TestListOfFencesPassesALeaseWithManyHiddenRecords(t *testing.T) {
 	requireEqual(t, "end of the first page", string(list.StartAfter), "a")
 	requireEqual(t, "fence count of the second page", len(o.call(list, statusOK).Records), 1)
 }
+
+func TestListOfFencesEndsItsScanInsideALockQueue(t *testing.T) {
+	o := newTestOwner(t)
+	for range 2 * minScanLength {
+		o.acquire(opEnqueue, "a")
+	}
+	o.call(newFenceRequest("a", 5), statusOK)
+	list := &api.Request{Operation: opList, ListKind: api.ListKind_LIST_KIND_FENCES, Limit: 2}
+	page := o.call(list, statusOK)
+	requireEqual(t, "first page has the fence, and has not reached the end", len(page.Records) == 1 && page.HasMore, true)
+	list.StartAfter = page.NextStartAfter
+	page = o.call(list, statusOK)
+	requireEqual(t, "second page is empty and ends", len(page.Records) == 0 && !page.HasMore, true)
+}

@@ -123,12 +123,16 @@ func TestClusterVersion1WritesNoNewStoredForm(t *testing.T) {
 
 func TestFilteredListBoundsItsScan(t *testing.T) {
 	o := newTestOwner(t)
-	for index := range minScanLength + 1 {
-		o.put(fmt.Sprintf("job-%03d", index), "")
+	const keyCount = 140_000 // The holder filter examines one key of each leaf of the index.
+	for index := range keyCount {
+		o.put(fmt.Sprintf("job-%06d", index), "")
 	}
 	o.acquireAs("job-last", "a")
 	request := &api.Request{Operation: opList, ListKind: api.ListKind_LIST_KIND_LEASES, Limit: 1}
 	page := o.call(request, statusOK)
+	requireEqual(t, "page of all leases skips the plain keys", len(page.Records) == 1 && !page.HasMore, true)
+	request.Holder = []byte("a")
+	page = o.call(request, statusOK)
 	requireEqual(t, "first page is empty and continues", len(page.Records) == 0 && page.HasMore, true)
 	request.StartAfter = page.NextStartAfter
 	page = o.call(request, statusOK)

@@ -48,16 +48,22 @@ func (e *Evaluator) listRecords(read *query, response *api.Response) {
 	slots := table.Ascend(first)
 	if read.holder != "" {
 		slots = table.AscendHolder(first, []byte(read.holder))
+	} else if read.listKind == api.ListKind_LIST_KIND_LEASES {
+		slots = table.AscendLeases(first)
 	}
 	for record.slot = range slots {
 		record.MustDecode(table.Get(record.slot))
 		if record.Key.Space != first.Space || !bytes.HasPrefix(record.Key.Name, read.key) {
 			break
 		}
-		// The next page starts after a name, so a page never ends among the hidden records of one name.
-		isFull := results.usedCount >= read.limit || pageBytes >= maxPageBytes || scanLength <= 0
-		if isFull && !bytes.Equal(record.Key.Name, lastName) {
-			response.HasMore = true
+		if response.HasMore = results.usedCount >= read.limit || pageBytes >= maxPageBytes || scanLength <= 0; response.HasMore {
+			// The next page starts after a name, so this one needs the fence behind the remaining links of that name.
+			if bytes.Equal(record.Key.Name, lastName) && record.Key.Number <= fenceNumber {
+				if _, encoded := table.Find(getFenceKey(lastName)); encoded != nil {
+					record.MustDecode(encoded)
+					e.addListResult(read, &record, nowMs)
+				}
+			}
 			break
 		}
 		pageBytes += e.addListResult(read, &record, nowMs)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 )
 
@@ -12,7 +13,10 @@ import (
 // api.IdempotencyRetention. It is a binary tree of hidden records, so that a renewal rewrites only one small block.
 // A hash goes into the first block on its path that is not full. A full block is not rewritten, and so expires.
 const (
-	keySetDepth      = 12
+	// Only a block of the last level grows beyond keySetBlockBytes, and then never expires. No lease renews often enough
+	// to reach keySetDepth. An owner below ids.ClusterVersion3 reads only oldKeySetDepth levels.
+	keySetDepth      = 21
+	oldKeySetDepth   = 12
 	keySetHashBytes  = 4
 	keySetBlockBytes = 64 * keySetHashBytes
 )
@@ -25,7 +29,11 @@ func getKeySetBlockKey(name []byte, keyHash uint64, level int) records.Key {
 
 func (e *Evaluator) addToRenewalKeySet(name []byte, keyHash uint64) {
 	var block tailRecord
-	for level := range keySetDepth {
+	depth := keySetDepth
+	if e.clusterVersion < ids.ClusterVersion3 {
+		depth = oldKeySetDepth
+	}
+	for level := range depth {
 		e.lookUp(getKeySetBlockKey(name, keyHash, level), &block)
 		if len(block.Value) < keySetBlockBytes {
 			break

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -40,4 +41,27 @@ func TestOldRenewalAtQuotaNeitherAppliesAgainNorFails(t *testing.T) {
 		t.Logf("%d renewals added at most %d bytes", len(renewals), maxGrowthBytes)
 		requireEqual(t, "growth is within 2 KiB", maxGrowthBytes <= 2048, true)
 	}
+}
+
+func TestFullBlocksOfABusyLeaseExpire(t *testing.T) {
+	const blockHashCount = keySetBlockBytes / keySetHashBytes
+	owner, name := newTestOwner(t), []byte("lease")
+	// Hashes with equal high bits share one path, which they fill as 200 renewals a second fill all paths.
+	add := func(keyHash uint64) {
+		owner.evaluator.beginCall(owner.now)
+		owner.evaluator.addToRenewalKeySet(name, keyHash)
+		owner.log = append(owner.log, bytes.Clone(owner.evaluator.finishEntry()))
+		owner.commit()
+	}
+	const filledHashCount = 13 * blockHashCount
+	for keyHash := range uint64(filledHashCount) {
+		add(keyHash)
+	}
+	owner.advanceClock(api.IdempotencyRetention / 2)
+	add(filledHashCount)
+	requireEqual(t, "has a recent hash", owner.evaluator.isInRenewalKeySet(name, filledHashCount-1), true)
+	owner.advanceClock(api.IdempotencyRetention / 2)
+	owner.advanceClock(api.IdempotencyGracePeriod)
+	requireEqual(t, "has an expired hash", owner.evaluator.isInRenewalKeySet(name, filledHashCount-1), false)
+	requireEqual(t, "has the latest hash", owner.evaluator.isInRenewalKeySet(name, filledHashCount), true)
 }

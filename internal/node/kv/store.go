@@ -77,6 +77,8 @@ type Store struct {
 	cursors     []*Cursor
 	evaluator   *Evaluator
 	isReplaying bool
+	// reserveEnd is the LiveBytes up to which Evaluator.hasReserve holds. It is 0 below the quota, and not replicated.
+	reserveEnd int64
 	// entryTimeMs is the Unix time of the entry that is being applied, or 0.
 	entryTimeMs int64
 	// effects and encoded are buffers for Apply.

@@ -76,7 +76,8 @@ func (s *slabs) getCell(at location) []byte { return (*s.getPage(at))[at.offset:
 func (s *slabs) allocate(recordBytes int) location {
 	class := getClass(recordBytes)
 	if class == largeClass {
-		return s.adoptLargePage(make([]byte, largeHeaderBytes+recordBytes))
+		pageBytes := largeHeaderBytes + recordBytes
+		return s.adoptLargePage(slices.Grow([]byte(nil), pageBytes)[:pageBytes]) // Its capacity shows the allocator's rounding.
 	}
 	if at, hasGap := s.peekGap(class); hasGap {
 		s.gaps[class] = s.gaps[class][:len(s.gaps[class])-1]

@@ -122,3 +122,12 @@ func TestCollectDueReportsASlotAgainAfterItsRenewal(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeRecordCountsWhatTheAllocatorTakes(t *testing.T) {
+	const allocatedBytes = 40 << 10 // Above 32 KiB, Go allocates pages of 8 KiB.
+	table := NewTable()
+	putRecord(table, encodeRecord("key", make([]byte, 32<<10)), NoDeadline)
+	if memoryBytes := table.MemoryBytes(); memoryBytes < allocatedBytes {
+		t.Errorf("MemoryBytes: %d, expected at least %d", memoryBytes, allocatedBytes)
+	}
+}
