@@ -55,13 +55,16 @@ func TestBackupIsAtomicBesideWritesThatOutrunTheHistory(t *testing.T) {
 		}
 		states = append(states, listContent(t, source))
 		value := fmt.Append(nil, len(states))
-		for range 24 {
+		for range 40 { // The history keeps up to 32 MiB of changes, young ones included.
 			execute(t, source, client.OpPut("{t}m2", append(make([]byte, api.MaxValueBytes-len(value)), value...)))
 		}
 		_, err := source.Commit(t.Context(), client.NewTransaction().Put("{t}a", value).Put("{t}z", value).
 			Put(fmt.Sprint("{t}y", len(states)), nil).Delete(fmt.Sprint("{t}y", len(states)-1)))
 		return err
 	}})
+	if len(states) < 2 {
+		t.Fatal("the backup read the partition once, expected it to lose the history")
+	}
 	expectRestoredContent(t, file, epochkvtest.Start(t).Client, states[len(states)-1])
 }
 
