@@ -17,7 +17,7 @@ The reports showed the loss, and the leader ignored what was ahead of its map.
 A report of an unknown child, or of a later epoch on a node that is no participant, commits a flag that freezes the partition. `status` advises a backup and a restore.
 A report of any later revision ends the partition's exclusion. A later incarnation than the registry's gets its own remedy.
 
-This detects, and does not repair: nodes order all records by Raft index, which the rolled-back log issues again. It also needs
+This detects, and repairs [only one lost split](bug-lost-split-stops-a-partition.md): nodes order all records by Raft index, which the rolled-back log issues again. It also needs
 [the report of a node with the evidence](bug-former-members-report-first.md).
 
 ## Test

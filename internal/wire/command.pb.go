@@ -335,8 +335,10 @@ type PartitionChange struct {
 	// If sets_mismatched_members is set, mismatched_members replaces that of the PartitionRecord. It needs cluster version 3.
 	SetsMismatchedMembers bool     `protobuf:"varint,13,opt,name=sets_mismatched_members,json=setsMismatchedMembers,proto3" json:"sets_mismatched_members,omitempty"`
 	MismatchedMembers     []uint32 `protobuf:"varint,14,rep,packed,name=mismatched_members,json=mismatchedMembers,proto3" json:"mismatched_members,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// recovers_split replaces a record that is_rolled_back by its children, which the members already have.
+	RecoversSplit bool `protobuf:"varint,15,opt,name=recovers_split,json=recoversSplit,proto3" json:"recovers_split,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionChange) Reset() {
@@ -465,6 +467,13 @@ func (x *PartitionChange) GetMismatchedMembers() []uint32 {
 		return x.MismatchedMembers
 	}
 	return nil
+}
+
+func (x *PartitionChange) GetRecoversSplit() bool {
+	if x != nil {
+		return x.RecoversSplit
+	}
+	return false
 }
 
 // Plan is an epoch change that begins once the nodes that it needs are in sync with the owner.
@@ -743,7 +752,7 @@ type PartitionRecord struct {
 	// known_version is the base of the version jump of an accepted loss. It follows the committed version in large steps.
 	KnownVersion uint64 `protobuf:"varint,5,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
 	// is_rolled_back is set once a node has shown that the controller lost a split or a change of members.
-	// No epoch begins or is activated until one that accepts loss clears it.
+	// No epoch begins or is activated until one that accepts loss, or recovers_split, clears it.
 	IsRolledBack bool `protobuf:"varint,6,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
 	// mismatched_members have a state hash that the other members have outvoted, and no match with those since.
 	MismatchedMembers []uint32 `protobuf:"varint,7,rep,packed,name=mismatched_members,json=mismatchedMembers,proto3" json:"mismatched_members,omitempty"`
@@ -859,7 +868,7 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"\ais_lost\x18\x05 \x01(\bR\x06isLost\x12\x1b\n" +
 	"\tis_forced\x18\x06 \x01(\bR\bisForced\x12\x1f\n" +
 	"\vis_retiring\x18\a \x01(\bR\n" +
-	"isRetiring\"\xb7\x04\n" +
+	"isRetiring\"\xde\x04\n" +
 	"\x0fPartitionChange\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12-\n" +
@@ -876,7 +885,8 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"\x0eends_exclusion\x18\v \x01(\bR\rendsExclusion\x12$\n" +
 	"\x0eis_rolled_back\x18\f \x01(\bR\fisRolledBack\x126\n" +
 	"\x17sets_mismatched_members\x18\r \x01(\bR\x15setsMismatchedMembers\x12-\n" +
-	"\x12mismatched_members\x18\x0e \x03(\rR\x11mismatchedMembers\"\xa8\x01\n" +
+	"\x12mismatched_members\x18\x0e \x03(\rR\x11mismatchedMembers\x12%\n" +
+	"\x0erecovers_split\x18\x0f \x01(\bR\rrecoversSplit\"\xa8\x01\n" +
 	"\x04Plan\x12\x18\n" +
 	"\alearner\x18\x01 \x01(\rR\alearner\x12\x1a\n" +
 	"\breplaced\x18\x02 \x01(\rR\breplaced\x12\x14\n" +

@@ -138,6 +138,7 @@ func (m *PartitionChange) CloneVT() *PartitionChange {
 	r.EndsExclusion = m.EndsExclusion
 	r.IsRolledBack = m.IsRolledBack
 	r.SetsMismatchedMembers = m.SetsMismatchedMembers
+	r.RecoversSplit = m.RecoversSplit
 	if rhs := m.MismatchedMembers; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -470,6 +471,9 @@ func (this *PartitionChange) EqualVT(that *PartitionChange) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.RecoversSplit != that.RecoversSplit {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -966,6 +970,16 @@ func (m *PartitionChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecoversSplit {
+		i--
+		if m.RecoversSplit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if len(m.MismatchedMembers) > 0 {
 		var pksize2 int
@@ -1608,6 +1622,9 @@ func (m *PartitionChange) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.RecoversSplit {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2825,6 +2842,26 @@ func (m *PartitionChange) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field MismatchedMembers", wireType)
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoversSplit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecoversSplit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4861,6 +4898,26 @@ func (m *PartitionChange) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field MismatchedMembers", wireType)
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoversSplit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecoversSplit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -129,6 +129,9 @@ func (m *Machine) applyPartitionChange(change *wire.PartitionChange) {
 		p.Info.IsComplete = true
 	case change.Exclusion != nil, change.EndsExclusion:
 		p.Info.Exclusion = change.Exclusion
+	case change.RecoversSplit:
+		// The lost epochs have ended any exclusion.
+		p.IsRolledBack, p.Info.Target, p.Info.Exclusion, p.Info.Active.IsSplit = false, nil, nil, true
 	}
 	if p.Info.Active.GetIsSplit() {
 		m.replaceByChildren(p)

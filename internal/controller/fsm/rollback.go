@@ -23,6 +23,8 @@ type rollbackEvidence struct {
 	lostChangeRevision uint64
 	lostChangeWitness  string
 	lostChangeAt       time.Duration
+	// hasLostMove is set once such a node was no participant.
+	hasLostMove bool
 	// outdatedRevision is the last revision of the record that lacked any change.
 	outdatedRevision uint64
 }
@@ -41,9 +43,11 @@ func (l *leader) detectRollback(address string, report *wire.Report) {
 			continue
 		}
 		hasLaterEpoch := copyReport.GetLast().GetEpoch() > p.getLatestEpoch().Number
+		isOutsider := func() bool { return !slices.Contains(replication.ListParticipants(p.Info), report.Node) }
 		switch {
-		case uint64(id) != copyReport.Partition, hasLaterEpoch && !slices.Contains(replication.ListParticipants(p.Info), report.Node):
+		case uint64(id) != copyReport.Partition, hasLaterEpoch && isOutsider():
 			p.lostChangeRevision, p.lostChangeWitness, p.lostChangeAt = p.Info.Revision, address, l.clock.Now()
+			p.hasLostMove = p.hasLostMove || isOutsider()
 		case hasLaterEpoch || copyReport.InfoRevision > p.Info.Revision:
 			p.outdatedRevision = p.Info.Revision
 		default:
@@ -56,6 +60,9 @@ func (l *leader) detectRollback(address string, report *wire.Report) {
 // reconcileRollback proposes what the evidence against the record of p calls for. It returns true if p must take no other step.
 func (r *reconciler) reconcileRollback(p *partition) bool {
 	switch {
+	case p.IsRolledBack && r.canRecoverSplit(p):
+		r.logger.Warn("recovering a lost split from the members' copies", "partition", p.Info.Partition)
+		r.proposer.proposeChange(p, &wire.PartitionChange{RecoversSplit: true})
 	case p.IsRolledBack:
 	case p.isFrozen() && r.clusterVersion < ids.ClusterVersion3:
 		// The record cannot hold the flag yet. It takes no step, so its revision stays, and with it the evidence.
@@ -73,6 +80,30 @@ func (r *reconciler) reconcileRollback(p *partition) bool {
 	return true
 }
 
+// canRecoverSplit reports whether the record of p lacks one split, and no change of members. Its children then lack only
+// epochs among the same members, which the next seal supersedes. The members must have restarted: a node that knows a lost record
+// would ignore the new one, whose revision can be lower.
+func (r *reconciler) canRecoverSplit(p *partition) bool {
+	active, target := p.Info.Active, p.Info.Target
+	if p.hasLostMove || active == nil || target != nil && !target.IsSplit || p.Plan.GetLearner() != 0 {
+		return false
+	}
+	for _, child := range p.getID().Children() {
+		// Every member must have entries of the same lost epoch. One that a move has replaced has none of the later epochs.
+		lastEpoch := r.getNode(active.Owner).copies[child].GetLast().GetEpoch()
+		for _, id := range active.Members {
+			member := r.getNode(id)
+			report := member.copies[child]
+			if !r.health.isHeard(member) || !hasWholeCopy(report) || report.InfoRevision != 0 ||
+				report.GetLast().GetEpoch() != lastEpoch || lastEpoch <= active.Number || lastEpoch < target.GetNumber() {
+				return false
+			}
+		}
+	}
+	// A node that the registry lacks has reported within SilenceTimeout, if it runs and reaches the controller.
+	return r.health.findUnreportedNode() == nil && r.queue.hasElapsed(p, 0, r.policy.SilenceTimeout)
+}
+
 // checkRollbackAcceptable returns nil unless a running node can still serve a later epoch of p than the map has.
 func (a *adminHandler) checkRollbackAcceptable(p *partition) error {
 	switch now := a.clock.Now(); {
@@ -81,8 +112,8 @@ func (a *adminHandler) checkRollbackAcceptable(p *partition) error {
 	case !p.isFrozen() && !a.isUnverified(p):
 		return nil
 	case p.lostChangeAt > 0 && now-p.lostChangeAt <= a.policy.SilenceTimeout:
-		return fmt.Errorf("the node at %s has a later copy of partition %d than the controller knows: take a backup, "+
-			"and then empty every such node", p.lostChangeWitness, p.Info.Partition)
+		return fmt.Errorf("the node at %s has a later copy of partition %d than the controller knows: "+
+			"follow the remedy in `epochkv status` first", p.lostChangeWitness, p.Info.Partition)
 	case now-a.health.listeningSince <= a.policy.SilenceTimeout:
 		return errNotYet
 	default:

@@ -76,14 +76,69 @@ func TestStatusNamesALostRegistration(t *testing.T) {
 	c.expectProblem("node_down", "lost its registration")
 }
 
-func TestPartitionWhoseSplitWasLostServesAfterARestart(t *testing.T) {
-	issue := xfail.Mark(t)
-	c := newCurrentCluster(t, 3)
+// newRolledBackCluster returns a cluster of four nodes whose controller has lost the effects of change.
+func newRolledBackCluster(t *testing.T, change func(*modelCluster)) *modelCluster {
+	c := newCurrentCluster(t, 4)
 	rollBack := c.takeSnapshot()
-	c.mustCall(wire.NewSplitRequest(1))
+	change(c)
 	c.waitUntilHealthy(5 * time.Second)
 	rollBack()
 	c.run(5 * time.Second)
+	return c
+}
+
+func (c *modelCluster) splitPartition(id uint64) {
+	c.mustCall(wire.NewSplitRequest(id))
+	c.waitUntilHealthy(5 * time.Second)
+}
+
+func TestPartitionWhoseSplitWasLostServesAfterARestart(t *testing.T) {
+	c := newRolledBackCluster(t, func(c *modelCluster) { c.splitPartition(1) })
+	_, owner, first, second := c.getMembers()
+	owner.start()
+	first.start()
+	c.expectNoEpochChange(time.Minute)
+	c.expectProblem("partition_rolled_back", "stop all members")
+	second.start()
+	c.waitUntilHealthy(10 * time.Second)
+	if count := c.leader.partitions.Len(); count != 2 {
+		t.Errorf("%d partitions, expected the 2 children", count)
+	}
+}
+
+func TestLostSplitIsNotRecoveredBesideAFurtherChange(t *testing.T) {
+	for name, prepare := range map[string]func(c *modelCluster, member, outsider *modelNode){
+		"a member lacks the last epoch": func(_ *modelCluster, member, _ *modelNode) {
+			member.findCopy(2).Last = &wire.Position{Epoch: member.findCopy(2).Last.Epoch + 1}
+		},
+		"a member has a partial copy": func(_ *modelCluster, member, _ *modelNode) { member.findCopy(3).IsPartial = true },
+		"a child was split":           func(_ *modelCluster, member, _ *modelNode) { member.findCopy(4) },
+		"another node has a child": func(c *modelCluster, _, outsider *modelNode) {
+			outsider.copies = []*modelCopy{{CopyReport: wire.CopyReport{Partition: 2, HasCopy: true}}}
+			c.run(time.Second)
+			outsider.kill()
+		},
+		"another node has not reported": func(c *modelCluster, _, outsider *modelNode) {
+			outsider.kill()
+			c.changeLeader()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newRolledBackCluster(t, func(c *modelCluster) { c.splitPartition(1) })
+			p, owner, first, second := c.getMembers()
+			prepare(c, first, c.findNonMember(p))
+			for _, member := range []*modelNode{owner, first, second} {
+				member.start()
+			}
+			c.expectNoEpochChange(time.Minute)
+			c.expectProblem("partition_rolled_back", "accept-loss")
+		})
+	}
+}
+
+func TestPartitionWhoseMoveWasLostServesAfterARestart(t *testing.T) {
+	issue := xfail.Mark(t)
+	c := newRolledBackCluster(t, func(c *modelCluster) { c.mustCall(newMove(c.getPartition(1), c.findNonMember(c.getPartition(1)))) })
 	c.restartWithVersion(c.leader.clusterVersion, c.nodes...)
 	if c.run(time.Minute); !c.isAllServed() {
 		issue.Errorf("a partition is not served, although its three copies are intact")
