@@ -3,6 +3,7 @@ package controller
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/epochkv/epochkv/internal/storage/vfs"
 )
@@ -29,5 +30,24 @@ func TestOnlyAMajorityOfEmptyDisksMakesTheMapUnverified(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestFinishedReplacementOfADiskIsNoLossAfterAReboot(t *testing.T) {
+	for seed := range uint64(5) {
+		c := newRunningCluster(t, seed, 3)
+		c.commit(3)
+		c.waitForConvergence()
+		followers := c.listOthers(c.findLeader())
+		followers[0].restartWithDisk(vfs.NewMemory(c.random))
+		c.waitForConvergence()
+		c.runFor(10 * time.Second)
+		followers[0].losePower()
+		followers[1].restartWithDisk(vfs.NewMemory(c.random))
+		followers[0].start()
+		c.waitForConvergence()
+		if revision := c.findLeader().member.machine.(*recordingMachine).unverifiedRevision; revision != 0 {
+			t.Errorf("seed %d: unverified revision %d, expected 0: only one disk was lost at a time", seed, revision)
+		}
 	}
 }

@@ -267,6 +267,10 @@ func (m *Member) computeFloor() *wire.RaftPosition {
 
 func (m *Member) clearFloorIfReached() {
 	if state := m.store.state; m.node != nil && !isBelow(m.store.getLastPosition(), state.Floor) {
+		hadLostData := state.HasLostData
 		state.Floor, state.HasLostData, m.recovery = nil, false, nil
+		if hadLostData {
+			m.store.saveState() // An idle controller writes no further record.
+		}
 	}
 }
