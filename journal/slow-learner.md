@@ -44,4 +44,4 @@ The simulator's `slow-learner` did not finish within a minute in 12 of 12 seeds 
 
 ## Limits
 
-Renewals alone can outrun a learner, and so can a disk whose every write takes over 200 ms. Such a change is abandoned and planned again.
+Renewals alone can outrun a learner, and so can, [except in a repair](bug-repair-waits-for-a-quick-write.md), a disk whose every write takes over 200 ms. Such a change is abandoned and planned again.

@@ -19,6 +19,8 @@ const (
 	maxSlowdown = 4
 	// maxSnapshotCount is the number of snapshots after which a catch-up no longer counts as progress.
 	maxSnapshotCount = 3
+	// steadyIntervalLimit is the number of consecutive intervals with a bounded lag after which a learner may replace an absent member.
+	steadyIntervalLimit = 10
 )
 
 // catchUp is an owner's record of a follower that is not nearly in sync.
@@ -28,6 +30,27 @@ type catchUp struct {
 	lowestLag ids.LogIndex
 	// storedBytes is the size of the chunks and entries that it has acknowledged in the present paceInterval.
 	storedBytes int
+	// recentIndexes holds the owner's last index at the end of each of the last intervals, the oldest first.
+	recentIndexes [3]ids.LogIndex
+	// steadyIntervalCount counts the consecutive intervals at whose end it had reached the oldest of them.
+	steadyIntervalCount int
+}
+
+// endInterval records the follower's matchIndex and the owner's lastIndex at the end of a paceInterval.
+func (u *catchUp) endInterval(matchIndex, lastIndex ids.LogIndex) {
+	u.steadyIntervalCount++
+	if oldest := u.recentIndexes[0]; oldest == 0 || matchIndex < oldest {
+		u.steadyIntervalCount = 0
+	}
+	u.storedBytes, u.recentIndexes = 0, [...]ids.LogIndex{u.recentIndexes[1], u.recentIndexes[2], lastIndex}
+}
+
+// isSteadyReplacement reports whether f is a learner that keeps pace while a member is unreachable. If its disk has
+// a latency above inSyncInterval, it comes no nearer, and a third copy is worth the longer epoch change.
+func (c *Copy) isSteadyReplacement(f *follower) bool {
+	return !f.isMember && f.catchUp.steadyIntervalCount >= steadyIntervalLimit && slices.ContainsFunc(c.owner.followers, func(other follower) bool {
+		return other.isMember && !c.config.Peers.IsReachable(other.node)
+	})
 }
 
 // pace is an owner's limit on the rate of writes.
@@ -118,7 +141,7 @@ func (c *Copy) measurePace(now time.Duration) {
 		if c.mayLimitWrites(f) {
 			storedRate = min(storedRate, toRate(f.catchUp.storedBytes))
 		}
-		f.catchUp.storedBytes = 0
+		f.catchUp.endInterval(f.matchIndex, c.log.LastIndex())
 	}
 	p.adjust(toRate(offset-p.measuredOffset), storedRate)
 	p.measuredAt, p.measuredOffset = now, offset

@@ -250,7 +250,7 @@ func (c *Copy) AppendInSyncFollowers(nodes []uint32) []uint32 {
 	}
 	for index := range c.owner.followers {
 		f := &c.owner.followers[index]
-		if f.isCurrent && f.matchIndex >= c.owner.inSyncIndex && c.config.Peers.IsReachable(f.node) {
+		if f.isCurrent && (f.matchIndex >= c.owner.inSyncIndex || c.isSteadyReplacement(f)) && c.config.Peers.IsReachable(f.node) {
 			nodes = append(nodes, uint32(f.node))
 		}
 	}

@@ -62,6 +62,8 @@ type contact struct {
 	hasLostRegistration bool
 	// recovery starts at each report in which a peer or the disk works again.
 	recovery stopwatch
+	// stalledAt is the time of the first of the latest consecutive reports of a stalled disk.
+	stalledAt time.Duration
 	// The node was sent awaitedRevision at awaitedAt. It is lagging if its reports show that it does not receive it.
 	awaitedRevision uint64
 	awaitedAt       time.Duration
@@ -76,6 +78,9 @@ func (h *healthTracker) storeReport(n *node, report *wire.Report) {
 	}
 	if n.report != nil && hasRecovered(n.report, report) {
 		n.recovery = stopwatch{isRunning: true, startedAt: now}
+	}
+	if report.IsDiskStalled && !n.report.GetIsDiskStalled() {
+		n.stalledAt = now
 	}
 	if n.report == nil || report.KnownRevision >= n.awaitedRevision {
 		n.awaitedRevision, n.awaitedAt = h.revision, now

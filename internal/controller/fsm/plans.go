@@ -69,6 +69,10 @@ func (r *reconciler) findPlanFault(p *partition, epoch *wire.EpochInfo) string {
 		if n == nil || r.health.isAwaited(n) {
 			continue
 		}
+		// Waiting out a short stall saves the learner's catch-up, which can take longer than the time between two stalls.
+		if id == plan.Learner && r.isRepair(p) && r.health.isStalled(n) && !r.queue.hasElapsed(p, n.stalledAt, r.policy.ChangeTimeout) {
+			continue
+		}
 		if reason := describe(n); reason != "" {
 			return fmt.Sprintf("%s is %s", n.Info.Name, reason)
 		}

@@ -49,3 +49,21 @@ func TestPostponementDelaysNoGracefulShutdown(t *testing.T) {
 	owner.isStopping = true
 	c.waitUntil(time.Second, "a handover", func() bool { return p.Info.Active.Owner != owner.id })
 }
+
+func TestRepairOutlastsOnlyAShortStallOfItsLearner(t *testing.T) {
+	for stallDuration, expectedCount := range map[time.Duration]uint64{time.Second: 0, 3 * time.Second: 1} {
+		c := newSinglePartitionCluster(t, 4)
+		p, _, lost, _ := c.getMembers()
+		learner := c.findNonMember(p)
+		c.transferTime = 10 * time.Second
+		lost.kill()
+		c.mustCall(newRemoval(lost, true, false))
+		c.run(time.Second)
+		learner.isStalled = true
+		c.run(stallDuration)
+		learner.isStalled = false
+		if c.run(time.Second); c.leader.counters.AbandonedPlans != expectedCount {
+			t.Errorf("%d plans were abandoned in a stall of %v, expected %d", c.leader.counters.AbandonedPlans, stallDuration, expectedCount)
+		}
+	}
+}
