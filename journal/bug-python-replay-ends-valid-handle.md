@@ -1,4 +1,4 @@
-# A replayed transaction ended a valid Python handle
+# A replayed transaction or delete ended a valid Python handle
 
 ## Found by
 
@@ -6,7 +6,7 @@ An independent test of the clients, by a model.
 
 ## Symptom
 
-A repeated `commit` with an idempotency key ended a handle that was acquired after the first call.
+A repeated `commit` or `delete` with an idempotency key ended a handle that was acquired after the first call.
 
 ## Cause
 
@@ -18,7 +18,7 @@ With a caller's idempotency key, a read of the key decides.
 
 ## Test
 
-`test_replayed_absence_ends_only_a_lost_handle`
+`test_replayed_absence_ends_only_a_lost_handle`, `test_replayed_delete_ends_only_a_lost_handle`
 
 ## Cost
 

@@ -234,6 +234,19 @@ def test_handle_ends_before_its_own_delete_is_sent(proxied_client, proxy, key, i
     assert validities == [False]
 
 
+def test_replayed_delete_ends_only_a_lost_handle(client, other_client, key):
+    with pytest.raises(epochkv.NotFoundError):
+        client.delete(key, idempotency_key="first")
+    lease = client.acquire_lease(key, ttl=LONG_TTL)
+    with pytest.raises(epochkv.NotFoundError):
+        client.delete(key, idempotency_key="first")
+    assert lease.is_held()
+    other_client.revoke_lease(key)
+    with pytest.raises(epochkv.NotFoundError):
+        client.delete(key, idempotency_key="second")
+    assert not lease.is_held()
+
+
 def test_replayed_absence_ends_only_a_lost_handle(client, other_client, key):
     transaction = Transaction().if_absent(key).put(key + "state", b"")
     client.commit(transaction, idempotency_key="first")

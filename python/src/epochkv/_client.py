@@ -308,7 +308,7 @@ class Client:
     def _write_key(
         self, method: str, request: KeyWrite, key: str, token: int | None = None, idempotency_key: str | None = None
     ) -> service_pb2.Entry:
-        with self._renewer.detect_loss(key, token):
+        with self._renewer.detect_loss(key, token, may_be_replayed=idempotency_key is not None):
             return send_write(self._transport, method, request, service_pb2.Entry, key, idempotency_key)
 
     def _remove_key(

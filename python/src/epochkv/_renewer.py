@@ -118,13 +118,18 @@ class Renewer:
             lease._end("its own client has sent a delete with its token")
 
     @contextlib.contextmanager
-    def detect_loss(self, key: str, token: int | None = None) -> Iterator[None]:
-        """Surrounds a call on key that carries token, and ends the handle whose loss the call's error shows."""
+    def detect_loss(self, key: str, token: int | None = None, *, may_be_replayed: bool = False) -> Iterator[None]:
+        """Surrounds a call on key that carries token, and ends the handle whose loss the call's error shows.
+
+        With may_be_replayed, the error can be the stored outcome of a call from before the acquisition.
+        """
         lease = self.get_lease(key)  # An absence has no version, so it concerns only a handle older than the call.
         try:
             yield
         except Error as error:
-            if lease and (
+            if lease and may_be_replayed and isinstance(error, NotFoundError):
+                self.verify_leases([lease], is_any_lost=True)
+            elif lease and (
                 isinstance(error, NotFoundError) or (isinstance(error, LeaseLostError) and token == lease.token)
             ):
                 lease._end(str(error))

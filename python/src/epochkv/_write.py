@@ -1,12 +1,21 @@
 """Writes that apply at most once, however often they are retried and however late an attempt arrives."""
 
+import contextlib
 import uuid
 
 from ._clock import Deadline, read_clocks
 from ._cluster import Metadata
 from ._connection import Traffic
 from ._entry import encode_key
-from ._errors import InvalidError, NotAppliedError, OutcomeUnknownError, TooLargeError, reject_empty
+from ._errors import (
+    InvalidError,
+    NotAppliedError,
+    OutcomeUnknownError,
+    OverloadedError,
+    TooLargeError,
+    UnavailableError,
+    reject_empty,
+)
 from ._transport import FINAL_OUTCOMES, Response, Transport, get_traffic
 from .api import service_pb2
 
@@ -25,6 +34,8 @@ KeyWrite = (
 _GRACE_PERIOD_SECONDS = 60
 # This seen version vouches for no time, but still lets the owner return a stored outcome.
 _OLDEST_SEEN_VERSION = 1
+# A release waits this long for its seen version, or for half its timeout if that is shorter.
+_RELEASE_READ_SECONDS = 1.5
 
 
 def send_write(
@@ -44,7 +55,12 @@ def send_write(
     deadline, restore_count = Deadline(read_clocks(), transport.timeout), transport.cluster.restore_count
     seen_version = transport.unknown_writes.get_seen_version(key, request.idempotency_key)
     try:
-        if key is not None and not seen_version:
+        if key is not None and isinstance(request, service_pb2.ReleaseLeaseRequest):
+            # An overloaded node sheds reads but no release, whose token already keeps a late attempt from applying.
+            with contextlib.suppress(OverloadedError, UnavailableError):
+                read_deadline = Deadline(deadline.start, min(transport.timeout / 2, _RELEASE_READ_SECONDS))
+                seen_version = _fetch_seen_version(transport, key, read_deadline, get_traffic(method))
+        elif key is not None and not seen_version:
             seen_version = _fetch_seen_version(transport, key, deadline, get_traffic(method))
             may_be_too_new = deadline.start.get_elapsed() > _GRACE_PERIOD_SECONDS
             if idempotency_key and (may_be_too_new or transport.cluster.restore_count != restore_count):
