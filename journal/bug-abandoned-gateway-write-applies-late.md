@@ -25,9 +25,13 @@ close or the `RST_STREAM` behind it. The timeout of gRPC's pings was 2 hours, so
 A node cannot see a delay in a proxy that keeps its connection open, or a cut that delivers a request and drops its cancellation.
 A pause can also fall between the last check and the send. Such a write has an unknown outcome, and applies at most once.
 
+No default can reject a write that a proxy has held. It has the same bytes and arrival time as one that a caller has just sent, and that one
+must apply. Only the caller can tell them apart: with `if_version`, or by repeating the write with its idempotency key until it has an outcome.
+
 ## Test
 
 `TestResumedGatewayStartsNoAbandonedWrite`, and `TestBacklogAfterSilenceShowsThePeersClose` for the retransmission.
+`TestCallerCanExcludeAWriteThatAProxyDelays` checks both precautions. `TestWriteThatAProxyDelaysDoesNotOverwriteALaterOne` is an expected failure.
 
 ## Cost
 

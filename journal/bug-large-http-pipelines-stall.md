@@ -24,3 +24,9 @@ None yet.
 ## Cost
 
 None yet.
+
+## What failed
+
+`tcpi_rcv_wnd` would replace the estimate by the advertised window, but it is that of the last acknowledgement. On loopback it showed
+93 KiB with 39 KiB unread, and with 59 KiB too, even after `TCP_QUICKACK`. A margin for that leaves a gain of about 30 KiB. From 124 KiB on the window
+is 0, and only reading the peer's whole backlog into memory could show a close behind it. Not waiting would start abandoned writes.

@@ -68,3 +68,18 @@ func TestRejectionOfAHiddenRetryIsUnknown(t *testing.T) {
 	_, err := e.store.Put(ctx, &api.PutRequest{Key: "a", IdempotencyKey: new("put")})
 	expectFailure(t, err, codes.DeadlineExceeded, api.Failure_OUTCOME_UNKNOWN)
 }
+
+func TestCallerCanExcludeAWriteThatAProxyDelays(t *testing.T) {
+	_, e := startCluster(t)
+	entry, err := e.store.Put(t.Context(), &api.PutRequest{Key: "a"})
+	check(t, err)
+	conditional := &api.PutRequest{Key: "a", Value: []byte("earlier"), IfVersion: &entry.Version}
+	repeated := &api.PutRequest{Key: "a", Value: []byte("earlier"), IdempotencyKey: new("first")}
+	_, err = e.store.Put(t.Context(), repeated) // The caller's repetition overtakes the delayed attempt.
+	check(t, err)
+	e.expect(200, "", "PUT", "/v1/kv/a", "later")
+	for _, delayed := range []*api.PutRequest{conditional, repeated} {
+		_, _ = e.store.Put(t.Context(), delayed) // Nobody waits for its result.
+		e.expect(200, "later", "GET", "/v1/kv/a", "")
+	}
+}

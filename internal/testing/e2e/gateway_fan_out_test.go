@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,8 +16,17 @@ func TestGatewayReadsOfOneLargeValueStayWithinTheMemoryBound(t *testing.T) {
 	c.put("key", largestValue)
 	store := c.issue("reader", "--role=client", "--read=key").newStoreClient()
 	request := &api.GetRequest{Key: "key"}
-	runConcurrently(8000, func(int) { _, _ = store.Get(c.ctx, request) }) // A rejection keeps the bound too.
+	var successCount atomic.Int64
+	runConcurrently(8000, func(int) {
+		if _, err := store.Get(c.ctx, request); err == nil { // A rejection keeps the bound too.
+			successCount.Add(1)
+		}
+	})
 	check(t, c.checkMemoryBound())
+	if successCount.Load() == 0 {
+		t.Error("no read has succeeded, expected those that fit the buffers")
+	}
+	check(t, getError(store.Get(c.ctx, request)))
 }
 
 func TestGatewayListsOfAnEmptyPrefixStayWithinTheMemoryBound(t *testing.T) {
