@@ -17,6 +17,8 @@ new records reuse.
 
 The scan continues where it stopped. While every entry is full, their size doubles each 250 ms, up to 1 MiB for the node.
 
+After a restart, all records of idempotency keys share one deadline. In a store alone, with 2 ms added for each commit, a million of them delayed a lease's expiry by 1.7 s.
+
 ## Test
 
 `TestSteadyExpiriesStarveNoLeaseAndBuildNoBacklog`.
