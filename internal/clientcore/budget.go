@@ -29,6 +29,8 @@ const (
 // is limited.
 type retryBudget struct {
 	retries, queries, dials tokenBucket
+	// scopeRetries holds a further bucket for each tenant of a proxy, which no other tenant can empty.
+	scopeRetries map[uint64]*tokenBucket
 	// slowUntil is the time until which the last answer to a call, which was slow, counts as a sign of load.
 	slowUntil time.Duration
 	// routes includes each route whose queue of retries is not empty. timer is set while there are any.
@@ -68,6 +70,21 @@ func (s *Session) spendTokens(b *tokenBucket, count float64) (isSpent bool) {
 	return true
 }
 
+// spendScopeToken pays for a retry from the bucket of scope, unless that is 0.
+func (s *Session) spendScopeToken(scope uint64) (isSpent bool) {
+	b := &s.budget
+	if scope == 0 {
+		return false
+	}
+	if b.scopeRetries == nil {
+		b.scopeRetries = map[uint64]*tokenBucket{}
+	}
+	if b.scopeRetries[scope] == nil {
+		b.scopeRetries[scope] = new(newTokenBucket(baseTokenCount))
+	}
+	return s.spendTokens(b.scopeRetries[scope], 1)
+}
+
 // addOutcomeTokens follows the owner's answer to call.
 func (s *Session) addOutcomeTokens(call *Call) {
 	b := &s.budget
@@ -95,6 +112,10 @@ func (s *Session) getQueryCost() float64 {
 // retryCall dispatches call once the budget has a token for it. Within a route, renewals go first, by deadline, and
 // other calls by their number of attempts.
 func (s *Session) retryCall(call *Call) {
+	if s.spendScopeToken(call.Request.Scope) {
+		s.dispatch(call)
+		return
+	}
 	rank := time.Duration(call.attemptCount)
 	if call.class == classRenewal {
 		rank = call.getCallerDeadline() - noDeadline

@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -193,4 +194,30 @@ func TestProxyListIsNotRewoundIntoTheRecordsOfASplitPartition(t *testing.T) {
 	lister.trimStreams()
 	expectEqual(t, "the right child's record count", len(right.records), 0)
 	expectEqual(t, "the right child's startAfter", string(right.startAfter), "b")
+}
+
+func TestRejectedCallsOfOneScopeDelayNoRetryOfAnother(t *testing.T) {
+	h := newHarness(t, 64, Config{})
+	h.warmUp()
+	isFirstAttempt := true
+	h.serve = func(sent attempt) *api.Response {
+		if sent.Scope == 1 || sent.Scope == 2 && isFirstAttempt {
+			isFirstAttempt = isFirstAttempt && sent.Scope == 1
+			return rejectAll(sent)
+		}
+		return &api.Response{}
+	}
+	newScopedGet := func(key string, scope uint64) *api.Request {
+		request := newGet(key)
+		request.Scope = scope
+		return request
+	}
+	for index := range 2000 {
+		h.start(newScopedGet(fmt.Sprint(index), 1), 0)
+	}
+	h.advance(10 * time.Second)
+	expectAtMost(t, "GET count", len(h.getSent(api.Operation_OPERATION_GET)), 2000+200)
+	startedAt := h.now
+	expectError(t, h.wait(h.start(newScopedGet("k", 2), 15*time.Second)).Err, nil)
+	expectAtMost(t, "wait", h.now-startedAt, 2*minBackoff)
 }

@@ -107,7 +107,7 @@ func (s *Session) resendLostAttempts(route *route) {
 			return
 		}
 		call.hasToken = s.spendTokens(&s.budget.retries, 1)
-		if !call.hasToken {
+		if !call.hasToken && !s.spendScopeToken(call.Request.Scope) {
 			return
 		}
 		s.dispatch(call)
