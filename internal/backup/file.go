@@ -180,10 +180,9 @@ type File struct {
 	LongestTTL time.Duration
 	// AboveVersion may be set by the caller. A restore then rewrites what an earlier attempt has written at or below it.
 	AboveVersion uint64
-	// MayOmitIdempotencyKeys may be set by the caller, for a cluster whose release rejects them. A restore then counts
-	// those rejections in OmittedKeyCount.
-	MayOmitIdempotencyKeys bool
-	OmittedKeyCount        int64
+	// OmittedKeyCount is the number of idempotency keys that servers of an earlier release have rejected in a restore.
+	OmittedKeyCount                  int64
+	mayOmitIdempotencyKeys, hasFence bool
 	// predecessors holds the IDs of the clusters that the backup's cluster had replaced.
 	predecessors []uint64
 	file         *os.File
@@ -248,6 +247,7 @@ func (f *File) verify() error {
 	}
 	return f.visitRecords(func(record *api.Record) error {
 		f.LongestTTL = max(f.LongestTTL, time.Duration(record.TtlMs)*time.Millisecond)
+		f.hasFence = f.hasFence || record.Fence != nil
 		return nil
 	})
 }

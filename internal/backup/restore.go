@@ -15,6 +15,7 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/fanout"
+	"github.com/epochkv/epochkv/internal/ids"
 )
 
 const (
@@ -45,6 +46,15 @@ func (s Summary) GetVersionFloor(now time.Time) uint64 {
 	origin := min(floorOriginMicroseconds, s.StartedAt.UnixMicro())
 	elapsed := max(now.UnixMicro(), s.StartedAt.UnixMicro()) - origin
 	return (s.HighestVersion/floorStep+1)*floorStep + versionJump + uint64(elapsed)
+}
+
+// SetTargetVersion prepares a restore into a cluster at version. It fails if that cluster would reject the backup's fences.
+func (f *File) SetTargetVersion(version ids.ClusterVersion) error {
+	if f.hasFence && version < ids.ClusterVersion2 {
+		return fmt.Errorf("the backup holds a fence, which needs cluster version %d: upgrade every server first", ids.ClusterVersion2)
+	}
+	f.mayOmitIdempotencyKeys = version < ids.ClusterVersion3
+	return nil
 }
 
 // Restore writes the backup's records into store's empty cluster, all of whose later versions exceed versionFloor.
@@ -194,7 +204,7 @@ func (f *File) writeBatch(ctx context.Context, store fanout.Requester, batch []*
 					_, err = store.Do(ctx, newCreation(record)) // The lease has ended meanwhile.
 				}
 			}
-			if f.MayOmitIdempotencyKeys && request.Operation == api.Operation_OPERATION_IDEMPOTENCY_RESTORE && errors.Is(err, client.ErrInvalid) {
+			if f.mayOmitIdempotencyKeys && request.Operation == api.Operation_OPERATION_IDEMPOTENCY_RESTORE && errors.Is(err, client.ErrInvalid) {
 				omittedKeyCount.Add(1)
 				return nil // The restore is the way back to an earlier release.
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/epochkvtest"
+	"github.com/epochkv/epochkv/internal/ids"
 )
 
 func TestResumedRestoreRaisesTheRecordsOfTheEarlierAttempt(t *testing.T) {
@@ -66,8 +67,20 @@ func TestOnlyAnEarlierReleaseMayRejectIdempotencyKeys(t *testing.T) {
 	if err := file.writeRecords(t.Context(), rejecter); !errors.Is(err, ErrIncomplete) {
 		t.Errorf("error %v, expected %v", err, ErrIncomplete)
 	}
-	file.MayOmitIdempotencyKeys = true
+	check(t, file.SetTargetVersion(ids.ClusterVersion2))
 	if err := file.writeRecords(t.Context(), rejecter); err != nil || file.OmittedKeyCount != 1 {
 		t.Errorf("earlier release: error %v and %d omitted keys, expected no error and 1", err, file.OmittedKeyCount)
+	}
+}
+
+func TestOnlyABackupWithAFenceNeedsClusterVersion2(t *testing.T) {
+	source := epochkvtest.Start(t).Client
+	check(t, createAndOpen(t, source).SetTargetVersion(1))
+	_, err := source.Commit(t.Context(), client.NewTransaction().IfFence("key", "lease", 1).Put("key", nil))
+	check(t, err)
+	file := createAndOpen(t, source)
+	check(t, file.SetTargetVersion(ids.ClusterVersion2))
+	if err := file.SetTargetVersion(1); err == nil {
+		t.Error("SetTargetVersion(1): no error, expected one")
 	}
 }

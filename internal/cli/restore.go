@@ -98,6 +98,9 @@ func (r *restoreFlags) restoreFile(command *cobra.Command, controller *admin.Cli
 	if err != nil {
 		return err
 	}
+	if err := file.SetTargetVersion(ids.ClusterVersion(status.ClusterVersion)); err != nil {
+		return err
+	}
 	r.clusterID = clusterIDFlag(status.ClusterId) // The records and the declaration must reach the same cluster.
 	store, err := r.newClient()
 	if err != nil {
@@ -110,7 +113,6 @@ func (r *restoreFlags) restoreFile(command *cobra.Command, controller *admin.Cli
 
 	hasLeaseDelay := command.Flags().Changed("lease-delay")
 	file.AboveVersion = r.aboveVersion
-	file.MayOmitIdempotencyKeys = ids.ClusterVersion(status.ClusterVersion) < ids.ClusterVersion3
 	versionFloor := max(r.aboveVersion, file.GetVersionFloor(time.Now()))
 	switch phase := status.Restore.GetPhase(); {
 	case phase == wire.RestorePhase_RESTORE_PHASE_NONE && (hasLeaseDelay || len(r.predecessors) > 0):
