@@ -33,7 +33,7 @@ With those changes, `run-local DIRECTORY 7m 1` had no violation in 493,537 opera
 
 Only their author has checked these two changes.
 
-- The short `lagging-survivor` writes 8/3 of the data during the pause, instead of 4/3. In 3 of 10 runs the replica had caught up without a
-  snapshot, probably because owners now keep streaming to a paused node. Its limits are unchanged.
+- `lagging-survivor` waits for 1 s between the pause and its writes. In 3 of 10 short runs the replica had caught up without a
+  snapshot, because owners now stream to a paused node until it is unreachable. Its workload and limits are unchanged.
 - The planted bug `replay-consumes-shared-record` survived 2,000 runs once the children of a split shared one replay. `replay-swaps-split-halves`
   replaces it, and `TestReplayLeavesASharedRecordUnchanged` still covers the former fault.

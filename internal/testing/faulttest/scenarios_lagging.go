@@ -63,8 +63,9 @@ func (l laggingRun) failOverWithSnapshots() {
 		l.setDiskFaults(lagging, faultfs.Faults{BufferedBytesPerSecond: l.dataBytes / int(copyTime.Seconds())})
 	}
 	l.pause(lagging)
-	// The entries that are in flight to a paused node reach it later. The short form's excess must cover them too.
-	l.writeRecords(l.dataBytes * chooseForm(l.run, 8, 4) / 3)
+	// Owners stream to a paused node until they find it unreachable, and those entries would reach it later.
+	l.sleep(time.Second)
+	l.writeRecords(l.dataBytes * 4 / 3)
 	if !l.IsShort {
 		copyTime = l.measureCopyTime(filepath.Dir(l.cluster.GetProcess(lagging).DataDirectory))
 	}
