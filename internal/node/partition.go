@@ -141,7 +141,7 @@ func (p *partition) tick(now time.Duration) {
 				p.serving.redirectUnlogged()
 			}
 		}
-		if phase < replication.PhasePrepared {
+		if phase < replication.PhasePrepared || phase == replication.PhaseStalled {
 			// The controller supersedes an epoch change in which it sees no progress.
 			p.shard.node.requestProgressReport(now)
 		}

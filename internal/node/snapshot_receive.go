@@ -35,6 +35,8 @@ type snapshotReceipt struct {
 	spareBuffers        bufferStack
 	heardAt             time.Duration
 	isUrgent, isWriting bool
+	// hasAdvanced is set if chunks have been stored since the last tick.
+	hasAdvanced bool
 	// loader belongs to the writer's queue while isWriting is set.
 	loader *kv.Loader
 	writer *snapshotWriter
@@ -73,6 +75,18 @@ func (s *partitionSet) handleSnapshotChunk(sender ids.Node, incarnation ids.Inca
 		receipt.handleChunk(chunk)
 	default:
 		s.replyToChunk(sender, &wire.SnapshotReply{TransferId: chunk.TransferId, IsQueued: true})
+	}
+}
+
+// countFetchProgress tells the new owners that wait for snapshots which senders have delivered chunks.
+func (s *partitionSet) countFetchProgress() {
+	for _, receipt := range s.transfers.receipts {
+		if receipt.hasAdvanced && receipt.isUrgent {
+			for _, p := range s.partitionList {
+				p.copy.CountFetchProgress(receipt.sender)
+			}
+		}
+		receipt.hasAdvanced = false
 	}
 }
 
@@ -157,6 +171,7 @@ func (r *snapshotReceipt) storeChunks() {
 		}
 		clear(r.window[copy(r.window[:], r.window[len(chunks):]):])
 		r.isWriting, r.storedCount, r.spareBuffers = false, r.storedCount+uint64(len(chunks)), append(r.spareBuffers, chunks...)
+		r.hasAdvanced = true
 		if isLast {
 			r.install()
 			return

@@ -100,6 +100,7 @@ func (s *partitionSet) tickTransfers(now time.Duration) {
 		send.fillWindow()
 	}
 	s.scanArchive()
+	s.countFetchProgress()
 	for _, node := range t.advancedPeers {
 		for _, p := range s.partitionList {
 			p.copy.CountQueueProgress(node)

@@ -76,6 +76,9 @@ func (c *Copy) IsCatchingUpBySnapshot() bool {
 
 // CountStoredChunk records that node has stored another byteCount bytes of a snapshot.
 func (c *Copy) CountStoredChunk(node ids.Node, byteCount int) {
+	if c.owner == nil {
+		return
+	}
 	f := c.owner.findFollower(node)
 	f.catchUp.storedBytes += byteCount
 	c.countProgress(f, true)
@@ -113,9 +116,10 @@ func (c *Copy) CountQueueProgress(node ids.Node) {
 	}
 }
 
-// IsAwaitingQuorum reports whether this node is an owner that can commit nothing until a member has caught up or returned.
+// IsAwaitingQuorum reports whether this node is an owner that can commit nothing until a member has caught up or returned,
+// or has the snapshot for which such an owner waits.
 func (c *Copy) IsAwaitingQuorum() bool {
-	return c.owner != nil && c.owner.phase == PhaseReplicating || c.IsServing() && !c.HasQuorum()
+	return c.owner != nil && c.owner.phase == PhaseReplicating || c.IsServing() && !c.HasQuorum() || c.hasSnapshotFetch()
 }
 
 // mayLimitWrites reports whether f is behind, counts toward no commit, and may stay so at the present rate of writes.

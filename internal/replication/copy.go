@@ -110,6 +110,7 @@ type Copy struct {
 	needsSync  bool
 	syncPoints fifo.Queue[syncPoint]
 
+	snapshotFetch      snapshotFetch
 	sealsWithheldUntil time.Duration
 	// promiseReportAt is the earliest time of the next ReportPromise.
 	promiseReportAt time.Duration

@@ -26,6 +26,8 @@ type adoption struct {
 	fetchedIndex ids.LogIndex
 	// echoRound is 0 until the last fetch has timed out.
 	echoRound uint64
+	// needsSnapshot is set in PhaseStalled if the log of source starts beyond this one.
+	needsSnapshot bool
 }
 
 // GetLatestEpoch returns the latest epoch that the controller had begun at the revision of info.
@@ -175,8 +177,7 @@ func countIf(condition bool) int {
 
 // continueAdoption starts replication if the log contains the best reported entry, and otherwise fetches more.
 func (c *Copy) continueAdoption() {
-	o := c.owner
-	a := &o.adoption
+	a := &c.owner.adoption
 	switch {
 	case a.best.Index >= c.commitIndex && c.log.Contains(a.best):
 		c.startReplication()
@@ -184,12 +185,17 @@ func (c *Copy) continueAdoption() {
 		c.stall()
 	default:
 		c.config.Counters.Fetches++
-		o.requestedAt, a.echoRound = c.config.Peers.Now(), 0
-		outbox := c.config.Peers.GetOutbox(a.source)
-		outbox.Fetches = append(outbox.Fetches, &wire.Fetch{
-			Partition: uint64(c.partition), Epoch: o.epoch.Number, Last: a.best.Encode(), AfterIndex: uint64(a.fetchedIndex),
-		})
+		c.sendFetch(uint64(a.fetchedIndex))
 	}
+}
+
+func (c *Copy) sendFetch(afterIndex uint64) {
+	o, a := c.owner, &c.owner.adoption
+	o.requestedAt, a.echoRound = c.config.Peers.Now(), 0
+	outbox := c.config.Peers.GetOutbox(a.source)
+	outbox.Fetches = append(outbox.Fetches, &wire.Fetch{
+		Partition: uint64(c.partition), Epoch: o.epoch.Number, Last: a.best.Encode(), AfterIndex: afterIndex,
+	})
 }
 
 // repeatFetch follows a timeout. It waits until the source has answered a later message, since the reply may
@@ -224,6 +230,7 @@ func (c *Copy) HandleFetchReply(message *wire.FetchReply) error {
 		last, isMerged := c.mergeEntries(previous, message.Entries)
 		if !isMerged {
 			c.stall()
+			o.adoption.needsSnapshot = previous.Index > o.adoption.fetchedIndex && !c.log.Contains(previous)
 			return nil
 		}
 		c.raiseCopiedIndex(o.adoption.best.Index)

@@ -258,7 +258,11 @@ func (c *Copy) AppendInSyncFollowers(nodes []uint32) []uint32 {
 }
 
 // FindSnapshotReceiver returns a reachable and eligible follower that needs a snapshot, members first, or 0.
+// On a sealed member it returns the new owner that has requested one.
 func (c *Copy) FindSnapshotReceiver(isEligible func(ids.Node) bool) (node ids.Node, isMember bool) {
+	if f := &c.snapshotFetch; c.hasSnapshotFetch() && !f.isSending && c.config.Peers.IsReachable(f.node) && isEligible(f.node) {
+		return f.node, true
+	}
 	if c.owner != nil {
 		for index := range c.owner.followers {
 			if f := &c.owner.followers[index]; f.state == stateNeedsSnapshot && c.config.Peers.IsReachable(f.node) && isEligible(f.node) {
@@ -271,6 +275,10 @@ func (c *Copy) FindSnapshotReceiver(isEligible func(ids.Node) bool) (node ids.No
 
 // StartSnapshot records that the node from FindSnapshotReceiver is being sent a snapshot at index.
 func (c *Copy) StartSnapshot(node ids.Node, index ids.LogIndex) {
+	if c.owner == nil {
+		c.snapshotFetch.isSending = true
+		return
+	}
 	f := c.owner.findFollower(node)
 	f.state, f.sentIndex = stateReceivingSnapshot, index
 	f.catchUp.snapshotCount, f.catchUp.lowestLag = f.catchUp.snapshotCount+1, 0
@@ -281,7 +289,7 @@ func (c *Copy) StartSnapshot(node ids.Node, index ids.LogIndex) {
 func (c *Copy) IsSendingSnapshot(node ids.Node, epoch ids.Epoch) bool {
 	o := c.getOwner(uint64(epoch))
 	if o == nil {
-		return false
+		return c.hasSnapshotFetch() && c.snapshotFetch.isSending && c.snapshotFetch.epoch == epoch
 	}
 	f := o.findFollower(node)
 	return f != nil && f.state == stateReceivingSnapshot
@@ -289,7 +297,11 @@ func (c *Copy) IsSendingSnapshot(node ids.Node, epoch ids.Epoch) bool {
 
 // EndSnapshot resumes replication after a transfer, whether or not node installed the snapshot.
 func (c *Copy) EndSnapshot(node ids.Node, epoch ids.Epoch) {
-	if c.IsSendingSnapshot(node, epoch) {
+	switch {
+	case !c.IsSendingSnapshot(node, epoch):
+	case c.owner == nil:
+		c.snapshotFetch = snapshotFetch{}
+	default:
 		f := c.owner.findFollower(node)
 		c.probe(f, f.sentIndex)
 	}

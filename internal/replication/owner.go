@@ -276,6 +276,10 @@ func (c *Copy) Tick() {
 			c.sendSeals()
 		case PhaseFetching:
 			c.repeatFetch()
+		case PhaseStalled:
+			if o.adoption.needsSnapshot {
+				c.sendFetch(snapshotFetchIndex)
+			}
 		default:
 			o.needsConfirmation = o.neededRound > o.confirmedRound
 		}

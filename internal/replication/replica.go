@@ -90,6 +90,10 @@ func (c *Copy) HandleFetch(from ids.Node, message *wire.Fetch) {
 	reply := &wire.FetchReply{Partition: message.Partition, Epoch: message.Epoch}
 	last := DecodePosition(message.Last)
 	if reply.IsUnavailable = !c.log.Contains(last); !reply.IsUnavailable {
+		if message.AfterIndex == snapshotFetchIndex {
+			c.handleSnapshotFetch(from)
+			return
+		}
 		after := min(max(ids.LogIndex(message.AfterIndex), c.GetArchiveBase()), last.Index)
 		c.releaseLoadedEntries(from, after)
 		entries, _ := c.readEntries(from, after, last.Index)
@@ -112,6 +116,8 @@ func (c *Copy) AcceptSnapshot(chunk *wire.SnapshotChunk) bool {
 	switch {
 	case !c.acceptEpoch(chunk.Epoch):
 		return false
+	case c.owner != nil:
+		return c.isFetchingSnapshot() && position.Index > c.commitIndex && !c.log.Contains(position)
 	case position.Index > c.commitIndex:
 		// A log that contains the position may hold acknowledged entries after it.
 		return !c.log.Contains(position)
@@ -126,6 +132,9 @@ func (c *Copy) InstallSnapshot(position Position) {
 	c.state.IsPartial = c.state.IsPartial || !c.state.HasCopy
 	c.state.HasCopy, c.state.CopiedIndex = true, position.Index
 	c.writeState()
+	if c.isFetchingSnapshot() {
+		c.resumeAdoption()
+	}
 }
 
 // Delete discards the log and keeps the promise.
@@ -140,6 +149,6 @@ func (c *Copy) Delete() {
 
 func (c *Copy) resetLog(base Position) {
 	c.DropArchive()
-	c.log = newLog(base, c.config)
+	c.log, c.snapshotFetch = newLog(base, c.config), snapshotFetch{}
 	c.writtenIndex, c.commitIndex, c.releaseIndex, c.matchIndex = base.Index, base.Index, 0, 0
 }

@@ -39,16 +39,29 @@ func TestFailoverIsBoundedIfASurvivorNeedsALargeSnapshot(t *testing.T) {
 }
 
 func TestFailoverEndsIfOnlyTheSurvivorThatNeedsASnapshotReachesTheController(t *testing.T) {
-	issue := xfail.Mark(t)
 	runWithTwoSeeds(t, func(s *simulation) {
 		owner, lagging, advanced := s.startWithReplicaBehindTheLog()
 		s.cutMachine(advanced, s.controllers, indefinitely)
 		s.runFor(3 * time.Second)
 		owner.kill(indefinitely)
 		s.isolate(&lagging.endpoint, 0)
-		if !s.isTargetServed() {
-			issue.Errorf("no service within %v, although %s has every write and reaches %s", maxOutage, advanced.name, lagging.name)
-		}
+		s.require(s.isTargetServed(), "no service within %v, although %s has every write and reaches %s", maxOutage, advanced.name, lagging.name)
+	})
+}
+
+func TestNewOwnerThatFetchesALongSnapshotIsNotSuperseded(t *testing.T) {
+	const copyTime = 8 * time.Second
+	runWithTwoSeeds(t, func(s *simulation) {
+		owner, lagging, advanced := s.startWithReplicaBehindTheLog()
+		lagging.diskBytesPerSecond = bulkRecordCount * bulkValueBytes / int(copyTime.Seconds())
+		s.cutMachine(advanced, s.controllers, indefinitely)
+		s.runFor(3 * time.Second)
+		owner.kill(indefinitely)
+		s.isolate(&lagging.endpoint, 0)
+		s.waitUntil(2*copyTime, "the failover", func() bool { return s.getOwner(s.getTarget()) == lagging })
+		lagging.diskBytesPerSecond = 0
+		value := s.requireAnswer(s.addClient(), newGetRequest(formatBulkKey(bulkRecordCount-1))).Response.Value
+		s.require(len(value) == bulkValueBytes, "the last record has %d bytes, expected %d", len(value), bulkValueBytes)
 	})
 }
 
