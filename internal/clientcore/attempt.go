@@ -21,7 +21,7 @@ const (
 // dispatch sends the next attempt of call, or files the call where it waits for what it lacks.
 func (s *Session) dispatch(call *Call) {
 	if call.state == stateInFlight {
-		s.abandonAttempt(call)
+		s.supersedeAttempt(call)
 	}
 	call.leaveQueue()
 	if s.isClosed {
@@ -230,6 +230,7 @@ func (s *Session) HandleResponse(address string, response *api.Response) {
 	}
 	switch {
 	case call == nil && isOutcome(response.Status) && len(response.Routes) == 0:
+		s.handleSupersededAnswer(response)
 		s.handleLateOutcome(response)
 	case call == nil:
 		s.handleRoutes(sender, response)

@@ -108,6 +108,8 @@ type progress struct {
 	// attemptCount counts the attempts with the current request ID.
 	attemptCount   int
 	firstAttemptAt time.Duration
+	// supersededCallID is the key of the call in Session.superseded, or 0.
+	supersededCallID uint64
 	// target and dueAt describe the current attempt. dueAt is its send time plus its wait_ms.
 	target       *peer
 	dueAt        time.Duration
@@ -299,6 +301,7 @@ func (s *Session) detach(call *Call) {
 	if call.state == stateInFlight {
 		s.abandonAttempt(call)
 	}
+	s.superseded.remove(call)
 	s.timers.stop(&call.timer)
 	call.leaveQueue()
 	call.leaveSet()

@@ -288,9 +288,9 @@ func (h *harness) expectIdle() {
 	h.t.Helper()
 	h.advance(time.Minute)
 	s := h.session
-	if len(s.timers)+s.attempts.count+len(s.barriers)+len(s.tasks) > 0 {
+	if len(s.timers)+s.attempts.count+len(s.superseded)+len(s.barriers)+len(s.tasks) > 0 {
 		h.t.Fatalf("%d timers, %d attempts, %d barriers and %d tasks remain, expected none",
-			len(s.timers), s.attempts.count, len(s.barriers), len(s.tasks))
+			len(s.timers), s.attempts.count+len(s.superseded), len(s.barriers), len(s.tasks))
 	}
 }
 

@@ -62,6 +62,7 @@ type Session struct {
 	lastSequence uint64
 	lastCallID   uint64
 	attempts     attemptTable
+	superseded   supersededAttempts
 	// attemptsTimer runs checkAttempts, which has passed the call IDs below uncheckedCallID.
 	attemptsTimer   timer
 	uncheckedCallID uint64
@@ -137,9 +138,10 @@ func New(host Host, config Config) *Session {
 		budget: retryBudget{
 			retries: newTokenBucket(baseTokenCount), queries: newTokenBucket(baseTokenCount), dials: newTokenBucket(dialBucketSize),
 		},
-		barriers: map[string]*barrier{},
-		tasks:    map[uint64]func(error){},
-		leases:   leaseIndex{},
+		superseded: supersededAttempts{},
+		barriers:   map[string]*barrier{},
+		tasks:      map[uint64]func(error){},
+		leases:     leaseIndex{},
 	}
 	s.selector = directSelector{s}
 	if config.SingleConnection {

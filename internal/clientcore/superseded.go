@@ -1,0 +1,43 @@
+package clientcore
+
+import "github.com/epochkv/epochkv/api"
+
+// A write that waits for its commit can look lost, because probes and other writes pass it. Its next attempt then waits
+// as long again. All attempts have one request ID, so the success of any is the outcome. A failure covers only its attempt.
+
+// supersededAttempts maps the call ID of an active write's oldest unanswered attempt to that write, if another has replaced it.
+type supersededAttempts map[uint64]*Call
+
+// supersedeAttempt abandons the current attempt of call in favor of another.
+func (s *Session) supersedeAttempt(call *Call) {
+	if call.isWrite && call.Request.WaitMs == 0 && call.supersededCallID == 0 {
+		call.supersededCallID = call.Request.CallId
+		s.superseded[call.supersededCallID] = call
+	}
+	s.abandonAttempt(call)
+}
+
+func (a supersededAttempts) remove(call *Call) {
+	if call.supersededCallID != 0 {
+		delete(a, call.supersededCallID)
+		call.supersededCallID = 0
+	}
+}
+
+// handleSupersededAnswer ends a write if response is the success of its superseded attempt.
+func (s *Session) handleSupersededAnswer(response *api.Response) {
+	call := s.superseded[response.CallId]
+	if call == nil {
+		return
+	}
+	s.superseded.remove(call)
+	// With hasProbed, the success may be a replay that confirmReplay must check.
+	if response.Status != api.Status_STATUS_OK || call.hasProbed || call.route == nil {
+		return
+	}
+	owner := call.route.members[0]
+	s.finish(call, response, nil)
+	if owner.hasHeldCalls() {
+		s.releaseHeldCalls(owner)
+	}
+}
