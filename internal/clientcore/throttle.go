@@ -31,6 +31,8 @@ type throttle struct {
 	pause time.Duration
 	// batchLimit bounds the calls of a batch.
 	batchLimit int
+	// acceptedBatchSize estimates how many calls of a batch the owner accepts. It is 0 if it has rejected none since the pauses began.
+	acceptedBatchSize float64
 	// The last batch left at batchedAt with batchSize calls. The next may leave at openAt.
 	batchedAt, openAt time.Duration
 	batchSize         int
@@ -168,13 +170,28 @@ func (s *Session) adjustThrottle(call *Call, response *api.Response, now time.Du
 	if requested == 0 && t.pause == 0 && owner.window.size == 0 && delay <= overloadLatency {
 		return
 	}
-	t.pause, t.batchLimit = requested, cmp.Or(int(response.BatchLimit), math.MaxInt)
-	if response.Status == api.Status_STATUS_OVERLOADED {
-		t.batchLimit = 1
-	}
+	t.pause = requested
+	t.updateBatchLimit(response)
 	t.openAt = now + t.pause
 	if t.pause > 0 || delay > overloadLatency || owner.window.size != 0 && owner.hasHeldCalls() {
 		s.recordOverload(t.openAt)
+	}
+}
+
+// updateBatchLimit takes a response. An owner can reject calls within the limit that it has named, at the cost of an answer.
+// The limit then follows the calls that it accepts, and grows so slowly that it rejects about one in outcomesPerIncrement.
+func (t *throttle) updateBatchLimit(response *api.Response) {
+	const outcomesPerIncrement = 16
+	t.batchLimit = cmp.Or(int(response.BatchLimit), math.MaxInt)
+	switch {
+	case response.Status == api.Status_STATUS_OVERLOADED:
+		t.batchLimit = 1
+		t.acceptedBatchSize = max(min(cmp.Or(t.acceptedBatchSize, math.MaxInt), float64(t.batchSize))-1, minWindow)
+	case t.pause == 0:
+		t.acceptedBatchSize = 0
+	case t.acceptedBatchSize != 0:
+		t.acceptedBatchSize += 1.0 / outcomesPerIncrement
+		t.batchLimit = min(t.batchLimit, int(t.acceptedBatchSize))
 	}
 }
 

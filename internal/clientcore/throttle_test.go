@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 const (
@@ -121,15 +120,12 @@ func (h *overloadHarness) offer(rate int, duration time.Duration) {
 }
 
 func TestRejectionsOfReadsCauseFewFurtherRequests(t *testing.T) {
-	issue := xfail.Mark(t)
 	runWithOwner(t, "rejects", true, 50*time.Millisecond, func(t *testing.T, h *overloadHarness) {
 		h.offer(2000, 5*time.Second)
 		h.resetOutcomes()
 		earlierCount := len(h.sent)
 		h.offer(2000, 20*time.Second)
-		if sentCount := len(h.sent) - earlierCount; sentCount > 22_000 {
-			issue.Errorf("%d requests for a capacity of 20,000, expected at most 22,000", sentCount)
-		}
+		expectAtMost(t, "request count for a capacity of 20,000", len(h.sent)-earlierCount, 22_000)
 		expectEqual(t, "shed renewals", h.renewals.shedCount, 0)
 		expectAtMost(t, "longest renewal", h.renewals.longestWait, time.Second)
 	})
