@@ -93,6 +93,13 @@ func (s *Session) backOff(call *Call) {
 	s.sleep(call, s.host.Now()+delay/2+time.Duration(s.config.Random.Int64N(int64(delay/2))))
 }
 
+// waitForProbe blocks call until a probe of its partition ends.
+func (s *Session) waitForProbe(call *Call) {
+	call.leaveQueue()
+	s.block(call, &call.route.calls)
+	s.fetchSeenVersion(call.route)
+}
+
 // fetchSeenVersion fetches a seen version for the writes that are blocked on route.
 func (s *Session) fetchSeenVersion(route *route) {
 	if route.isProbing {
@@ -138,8 +145,7 @@ func (s *Session) sendAttempt(call *Call) {
 		s.probeForReplay(call)
 		return
 	case call.needsSeenVersion(now) && !s.hasSeenVersion(call, now):
-		s.block(call, &route.calls)
-		s.fetchSeenVersion(route)
+		s.waitForProbe(call)
 		return
 	case target == owner.relay:
 		s.markStalled(route) // The poll notices when the owner answers again.

@@ -122,6 +122,9 @@ func (s *Session) holdCall(call *Call, now time.Duration) (isHeld bool) {
 	t := &owner.throttles[call.class]
 	switch rank, holdLimit := s.rankCall(call); {
 	case holdLimit == 0:
+	case call.hasStalledRoute(now):
+		s.waitForProbe(call)
+		isHeld = true
 	case now >= holdLimit || t.held.isEmpty() && now >= owner.getOpenTime(call.class, rank, now):
 		t.addToBatch(now)
 	default:
@@ -130,6 +133,14 @@ func (s *Session) holdCall(call *Call, now time.Duration) (isHeld bool) {
 	}
 	s.scheduleRelease(owner, now)
 	return isHeld
+}
+
+// hasStalledRoute reports whether the call, which a throttle can hold, is for a partition that has long owed an outcome, as
+// one without a quorum does. Such calls are the oldest, and would keep the window from the owner's other partitions.
+func (c *Call) hasStalledRoute(now time.Duration) bool {
+	route := c.route
+	return route.failingSince != 0 && now-route.failingSince > backlogAge &&
+		c.class == classNormal && route.members[0].throttles[classNormal].pause == 0
 }
 
 func (p *peer) hasHeldCalls() bool {
@@ -149,6 +160,9 @@ func (s *Session) scheduleRelease(owner *peer, now time.Duration) {
 func (s *Session) releaseHeldCalls(owner *peer) {
 	now := s.host.Now()
 	s.checkCongestion(owner)
+	for held := &owner.throttles[classNormal].held; !held.isEmpty() && held.getFirst().hasStalledRoute(now); {
+		s.waitForProbe(held.getFirst())
+	}
 	for _, class := range [...]callClass{classRenewal, classNormal} {
 		for t := &owner.throttles[class]; now >= owner.getReleaseTime(class, now); {
 			call := t.held.getFirst()

@@ -1,0 +1,44 @@
+package clientcore
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/routing"
+)
+
+func (h *harness) findPartition(key string) routing.Partition {
+	partition, _, _ := h.routes.Find(routing.HashKey([]byte(key)))
+	return partition
+}
+
+// The owner holds the requests for its partitions without a quorum, as a node does, and answers those for one other.
+func TestPartitionsWithoutAQuorumDelayNoCallToAnotherOfTheirOwner(t *testing.T) {
+	h := newHarness(t, 16, Config{})
+	h.warmUp()
+	healthy, hasQuorum := h.findPartition("k"), false
+	h.servesProbes, h.serve = true, func(sent attempt) *api.Response {
+		if !hasQuorum && routing.Partition(sent.Partition) != healthy {
+			return nil
+		}
+		return &api.Response{}
+	}
+	h.session.peers["a"].window.restart(h.now) // As after any call that has waited for backlogAge.
+	var longestWait time.Duration
+	var last *future
+	for index := range 20_000 {
+		if key := fmt.Sprint(index); h.findPartition(key) != healthy {
+			last = h.start(newGet(key), 15*time.Second)
+		}
+		if startedAt := h.now; index%50 == 0 {
+			h.session.Do(newPut("k"), 15*time.Second, func(Result) { longestWait = max(longestWait, h.now-startedAt) })
+		}
+		h.advance(2 * time.Millisecond)
+	}
+	expectAtMost(t, "longest wait for the healthy partition", longestWait, 3*time.Second)
+	hasQuorum = true
+	expectAtMost(t, "wait after the quorum's return", h.measureWait(last), 5*time.Second)
+	h.expectIdle()
+}
