@@ -155,6 +155,10 @@ func (s *Session) acceptResponse(sender *peer, now time.Duration) {
 		if sender.link == linkOpening && s.getSuspicionAge(sender) >= unreachableDelay {
 			s.reconnectedAt = now
 		}
+		if sender.link == linkOpening && s.config.SingleConnection && now-sender.dialedAt >= unreachableDelay {
+			// The calls have waited for this late response, and need as long again.
+			s.contactSelectedAt, s.budget.slowUntil = now, now+throttleLifetime
+		}
 		sender.clearSuspicion()
 		s.schedulePolls(sender, 0)
 		s.endBatchWait(sender, now)
@@ -185,7 +189,7 @@ func (s *Session) checkConnection(p *peer) {
 		return
 	}
 	s.suspectSilent(p)
-	delay := unreachableDelay
+	delay := s.extendIfSlow(p, unreachableDelay)
 	if p.isMember {
 		delay = memberRedialDelay
 	}

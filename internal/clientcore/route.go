@@ -36,6 +36,8 @@ type route struct {
 	isRedirecting bool
 	// sentAt is the time of the last request to the owner that is no long poll.
 	sentAt time.Duration
+	// probedAt is the time of the last probe by which a singleSelector has tested its endpoint.
+	probedAt time.Duration
 	// answeredSentAt is the latest send time of a request with an outcome, and committedSentAt that of a committed write.
 	answeredSentAt, committedSentAt time.Duration
 	// failingSince is the due time of the first attempt since the last outcome that has brought none, or 0.

@@ -95,12 +95,30 @@ func (s singleSelector) selectTarget(*route) *peer { return s.selectContact() }
 
 func (s singleSelector) findPath(route *route, delay time.Duration) {
 	// An endpoint that responds can be cut from the owner, or from the news that the owner has been replaced.
-	if min(delay+minTimeout, s.host.Now()-s.contactSelectedAt) >= 2*unreachableDelay {
+	now, timeout := s.host.Now(), s.extendIfSlow(s.contacts[s.contactIndex], 2*unreachableDelay)
+	if min(delay+minTimeout, now-s.contactSelectedAt) >= timeout {
 		s.leaveContact()
 	}
 	if delay >= 0 || route.isRedirecting {
 		s.sendQuery(s.selectContact(), route, api.Operation_OPERATION_ROUTES)
 	}
+	// An outcome shows that the endpoint reaches the owner, and that the calls only wait for their commits.
+	if contact := s.selectContact(); delay >= unreachableDelay && now-route.probedAt >= unreachableDelay && contact.isResponsive() {
+		route.probedAt = now
+		s.sendQuery(contact, route, api.Operation_OPERATION_PROBE)
+	}
+}
+
+// extendIfSlow returns the time after which the connection to p is replaced: timeout, unless it is the only one and load can
+// explain its delay. Replacing it would discard the answers that are due, and repeat their requests at a node that is as slow.
+func (s *Session) extendIfSlow(p *peer, timeout time.Duration) time.Duration {
+	const slowContactTimeout = 6 * time.Second
+	wasLastAnswerSlow := s.budget.slowUntil != 0 && s.host.Now() < s.budget.slowUntil+slowContactTimeout-throttleLifetime
+	hasOnlyGreeted := p.greeting != nil && p.link == linkOpening
+	if s.config.SingleConnection && (wasLastAnswerSlow || hasOnlyGreeted) {
+		return slowContactTimeout
+	}
+	return timeout
 }
 
 // selectContact returns a node to ask for any route. It keeps its choice while that node may work, to avoid opening connections.
@@ -108,7 +126,7 @@ func (s *Session) selectContact() *peer {
 	now, current := s.host.Now(), s.contacts[s.contactIndex]
 	s.checkConnection(current)
 	hasFailed := current.isDown() && !current.hasLink() && now < current.retryAt
-	if hasFailed || current.isSuspected() && now-max(current.suspectedAt, s.contactSelectedAt) >= unreachableDelay {
+	if hasFailed || current.isSuspected() && now-max(current.suspectedAt, s.contactSelectedAt) >= s.extendIfSlow(current, unreachableDelay) {
 		s.advanceContact()
 	}
 	return s.contacts[s.contactIndex]

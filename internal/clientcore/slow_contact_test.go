@@ -1,0 +1,81 @@
+package clientcore
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+)
+
+// singleConnectionHost closes all other connections when it dials, as package client does. A node greets at once.
+type singleConnectionHost struct {
+	*harness
+	dialCount int
+}
+
+func (h *singleConnectionHost) Send(address string, request *api.Request) {
+	if h.links[address] == nil {
+		h.dialCount++
+		for other := range h.links {
+			h.Disconnect(other)
+			h.schedule(0, func() { h.session.HandleLinkFailure(other, true, errors.New("closed")) })
+		}
+		if link := h.getLink(address); !h.silent[link.node] {
+			h.schedule(roundTrip, func() { h.session.HandleGreeting(address, &api.Greeting{MemberName: link.node}) })
+		}
+	}
+	h.harness.Send(address, request)
+}
+
+func newSingleConnectionHost(t *testing.T, endpoints ...string) *singleConnectionHost {
+	h := &singleConnectionHost{harness: newHarness(t, 1, Config{SingleConnection: true, Endpoints: endpoints})}
+	h.session.host = h
+	h.warmUp()
+	h.dialCount = 0
+	return h
+}
+
+func TestSingleConnectionIsServedByNodesThatAreAllSlow(t *testing.T) {
+	const latency = 3 * time.Second
+	for _, endpoints := range [][]string{{"a", "b", "c"}, {"x", "y", "z"}} {
+		t.Run(fmt.Sprint(endpoints), func(t *testing.T) {
+			h := newSingleConnectionHost(t, endpoints...)
+			h.getLatency = func() time.Duration { return latency }
+			for range 5 {
+				expectError(t, h.do(newPut("k")).Err, nil)
+			}
+			expectAtMost(t, "dial count", h.dialCount, 1)
+		})
+	}
+}
+
+func TestSingleConnectionKeepsAnEndpointWhoseWritesCommitSlowly(t *testing.T) {
+	h := newSingleConnectionHost(t, "a", "b", "c")
+	h.serve = func(sent attempt) *api.Response {
+		if sent.Operation == api.Operation_OPERATION_PROBE {
+			return &api.Response{}
+		}
+		h.schedule(4*time.Second, func() { h.reply(sent, h.commitWrite(sent)) })
+		return nil
+	}
+	first := h.start(newPut("k"), 5*time.Second)
+	for index := 0; !first.isDone; index++ {
+		h.start(newPut(fmt.Sprint(index)), 0)
+		h.advance(100 * time.Millisecond)
+	}
+	expectError(t, first.Err, nil)
+	expectEqual(t, "dial count", h.dialCount, 0)
+}
+
+func TestSingleConnectionLeavesFailedEndpointsOfASlowCluster(t *testing.T) {
+	h := newSingleConnectionHost(t, "a", "b", "c")
+	h.serve = func(attempt) *api.Response { return &api.Response{RetryAfterMs: 500} }
+	expectError(t, h.do(newGet("k")).Err, nil)
+	contactIndex := h.session.contactIndex
+	for offset := range 2 {
+		h.silent[h.session.contacts[(contactIndex+offset)%3].address] = true
+	}
+	expectAtMost(t, "wait", h.measureWait(h.start(newGet("k"), 0)), 9*time.Second)
+}
