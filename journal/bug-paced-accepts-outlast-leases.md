@@ -31,12 +31,22 @@ A node accepts 64 connections for each round instead of 16. These are all runs, 
 
 ## Test
 
-`verify --scenario reconnect-storm-fleet` stays an expected failure. No smaller test shows the rate of accepts.
+`TestBusyNodeAcceptsAReturningFleetInTime`. `verify --scenario reconnect-storm-fleet` stays an expected failure.
 
 ## Cost
 
 Thousands of new connections take more CPU time from the established ones. The short `read-flood` passed its one run with a renewal p99
 of 393 ms, at a measured capacity of 22,000. That of 0.2.0 had 262 ms at 33,000. The machine was shared, so the difference is not explained.
+
+More reads are shed than with 0.2.0. Most are those of the outage, which the [backlog's window](bug-backlog-of-an-outage-ends-leases.md) now holds in the client,
+where 0.2.0 sent them at once. These are all runs of an alternating comparison, with 700,000 calls at 26,000 a second and nodes that were saturated before the outage:
+
+| Build | Failed calls | Lost leases | Longest wait, s |
+|---|---|---|---|
+| 0.2.0 | 69,812; 41,711 | 0; 0 | 14.4; 13.3 |
+| Both changes | 210,982; 251,308 | 0; 0 | 14.7; 15.0 |
+| Only the window | 208,551; 39,174 | 1,428; 0 | 15.5; 15.0 |
+| Only the faster accepts | 114,616; 90,221 | 0; 0 | 14.8; 12.8 |
 
 ## What failed
 

@@ -6,7 +6,7 @@ Most were changed after a failing run. These are their outcomes.
 |---|---|---|
 | Client's throttle | No unused capacity | Restored |
 | | Renewals count when they succeed | Restored. It counts successes within the period: the first form missed 110 that had started before it. |
-| | The owner rejects reads | Expected failure: 92,744 requests for a limit of 22,000. Its successes have a pause, as a node's do. Without one, the client sends 42 million. |
+| | The owner rejects reads | [Restored](bug-rejected-reads-multiply.md), after 92,744 requests for a limit of 22,000. Its successes have a pause, as a node's do. Without one, the client sends 42 million. |
 | Client's first call to a restarted owner | 4 ms and two requests | Expected failure: 11.6 ms |
 | Client's resend | 251 ms | Expected failure: 254 ms. With every random delay at 0, it takes 1.35 s. |
 | Simulated slow and starved nodes | Default policy | Restored beside the other form. It omits the flood on one key, from which balancing by load rightly moves partitions. |
