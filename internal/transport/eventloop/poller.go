@@ -122,7 +122,7 @@ func NewPoller[T any](config PollerConfig, handle func(*Batch[T])) (*Poller[T], 
 			}
 			return nil, err
 		}
-		p.loops = append(p.loops, &streamLoop[T]{loop: loop{selector: selector, config: config}, handle: handle})
+		p.loops = append(p.loops, &streamLoop[T]{loop: loop{selector: selector, config: config, polledAt: readClock()}, handle: handle})
 	}
 	for _, l := range p.loops {
 		p.loopTasks.Go(func() {

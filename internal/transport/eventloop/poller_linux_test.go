@@ -52,22 +52,28 @@ func (c fragmentingConn) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func connectCollector(t *testing.T, poller *Poller[chan []byte], config *tls.Config, random *rand.Rand) (net.Conn, chan []byte) {
+func openSocketPair(t *testing.T) (dialed, accepted net.Conn) {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	dialed, err := net.Dial("tcp", listener.Addr().String())
+	dialed, err = net.Dial("tcp", listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { dialed.Close() })
-	accepted, err := listener.Accept()
+	accepted, err = listener.Accept()
 	if err != nil {
 		t.Fatal(err)
 	}
+	return dialed, accepted
+}
+
+func connectCollector(t *testing.T, poller *Poller[chan []byte], config *tls.Config, random *rand.Rand) (net.Conn, chan []byte) {
+	t.Helper()
+	dialed, accepted := openSocketPair(t)
 	sender, receiver, payloads := net.Conn(fragmentingConn{dialed, random}), transport.NewServerConn(accepted, config), make(chan []byte, 16)
 	if config != nil {
 		secured, handshakeErr := tls.Client(sender, &tls.Config{InsecureSkipVerify: true}), make(chan error)
