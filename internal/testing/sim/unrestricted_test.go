@@ -4,25 +4,38 @@ package sim
 
 import (
 	"cmp"
-	"strings"
+	"regexp"
 	"testing"
+	"time"
 
 	"github.com/epochkv/epochkv/internal/controller/fsm"
+	"github.com/epochkv/epochkv/internal/testing/history"
 	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
+
+// lateServicePattern matches the failures of requireService.
+var lateServicePattern = regexp.MustCompile(`no progress: (service took|\S+ got no answer to .*OPERATION_PUT)`)
+
+// isServingBacklog reports whether the cluster has answered many long-waiting calls within maxOutage, and one in the last second.
+func (s *simulation) isServingBacklog() bool {
+	answered := filter(s.recorder.operations, func(o history.Operation) bool {
+		return o.Kind != history.KindHold && o.Outcome.IsAnswer() && o.Return >= s.now-maxOutage && o.Return-o.Call > time.Second
+	})
+	return len(answered) >= maxBacklogCount && answered[len(answered)-1].Return >= s.now-time.Second
+}
 
 func TestServiceResumesAfterRandomFaultsUnderUnrestrictedLoad(t *testing.T) {
 	t.Parallel()
 	issue := xfail.MarkIntermittent(t)
 	for seed := *firstSeed; seed < *firstSeed+cmp.Or(*seedCount, 100); seed++ {
-		var drawn *config
+		var finished *simulation
 		err := Run(Scenario{run: func(s *simulation) {
-			s.isUnrestricted, drawn = true, &s.config
+			s.isUnrestricted, finished = true, s
 			runRandom(s)
 		}}, seed, nil).Err
 		switch {
 		case err == nil:
-		case strings.Contains(err.Error(), "no progress") && drawn.nodeTuning.AppendBytes <= 128:
+		case lateServicePattern.MatchString(err.Error()) && finished.config.nodeTuning.AppendBytes <= 128 && finished.isServingBacklog():
 			issue.Errorf("seed %d failed %v", seed, err)
 		default:
 			t.Errorf("seed %d failed %v", seed, err)
