@@ -53,6 +53,9 @@ func (s *Session) handleLateOutcome(response *api.Response) {
 	route, overdueCount := sent.route, sent.route.overdue.count
 	s.recordOutcome(sent, response, s.host.Now())
 	s.relaxThrottle(sent, response)
+	if sent.queuedCount == 0 {
+		s.endBatchWait(route.members[0], s.host.Now())
+	}
 	s.resendLostAttempts(route)
 	if route.overdue.count < overdueCount || route.blocked.count > 0 {
 		s.pollAllRoutes(route.members[0])

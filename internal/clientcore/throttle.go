@@ -74,7 +74,8 @@ func (t *throttle) addToBatch(now time.Duration) {
 	t.batchSize++
 }
 
-// endBatchWait follows the first response of a suspected owner. Its last batch may have been lost, or not sent at all.
+// endBatchWait follows the first response of a suspected owner, or the outcome of a query.
+// The last batch may have been lost, or not sent at all.
 func (s *Session) endBatchWait(owner *peer, now time.Duration) {
 	for class := range owner.throttles {
 		t := &owner.throttles[class]

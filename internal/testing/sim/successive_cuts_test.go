@@ -5,13 +5,11 @@ package sim
 import (
 	"cmp"
 	"math/rand/v2"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // lossyHost discards a client's frames during a cut and keeps the connection, as the proxy of `epochkv verify` does.
@@ -86,10 +84,10 @@ func (s *simulation) runCut(probe *client, subset int, isOwner bool, flapCount i
 	s.waitUntilHealthy()
 }
 
-// runSuccessiveCuts follows the full form of `epochkv verify --scenario one-way-cut`. A call that is not resent while
-// its path works meets one cut after another.
-func runSuccessiveCuts(s *simulation, drawInt func(low, high int) int) {
-	const maxWait = 5 * time.Second
+const maxCutWait = 5 * time.Second
+
+// startSuccessiveCuts starts a cluster and its load. probe is idle, and reader only reads.
+func (s *simulation) startSuccessiveCuts() (probe, reader *client) {
 	c := &s.config
 	c.partitionCount, c.clientCount, c.tagCount = 1, 0, 64
 	c.nodeTuning.AppendBytes, c.nodeTuning.LogMemoryBytes, c.nodeTuning.MinLogBytes = 1<<16, 1<<20, 1<<20
@@ -97,6 +95,13 @@ func runSuccessiveCuts(s *simulation, drawInt func(low, high int) int) {
 	probe, caller, reader := s.addLossyClient(), s.addLossyClient(), s.addLossyClient()
 	caller.run(caller.runOpenLoop)
 	reader.run(reader.runOpenReadLoop)
+	return probe, reader
+}
+
+// runSuccessiveCuts follows the full form of `epochkv verify --scenario one-way-cut`. A call that is not resent while
+// its path works meets one cut after another.
+func runSuccessiveCuts(s *simulation, drawInt func(low, high int) int) {
+	probe, _ := s.startSuccessiveCuts()
 	for range 8 {
 		subset := drawInt(1, 255)
 		s.runCut(probe, subset, true, 0, drawInt)
@@ -104,7 +109,7 @@ func runSuccessiveCuts(s *simulation, drawInt func(low, high int) int) {
 		s.runCut(probe, drawInt(1, 255), true, 8, drawInt)
 	}
 	s.stopLoad()
-	s.requireNoFailedCall(maxWait)
+	s.requireNoFailedCall(maxCutWait)
 }
 
 func TestSuccessiveCutsDelayNoCallForLong(t *testing.T) {
@@ -131,24 +136,36 @@ var recordedCuts = []int{
 
 func TestRecordedCutsDelayNoCallForLong(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, Scenario{run: func(s *simulation) {
-		index := -1
-		runSuccessiveCuts(s, func(int, int) int {
-			index++
-			return recordedCuts[index]
-		})
-	}}, cmp.Or(*seedCount, 10))
+	runSeeds(t, Scenario{run: func(s *simulation) { runSuccessiveCuts(s, replayDraws(recordedCuts)) }}, cmp.Or(*seedCount, 10))
 }
 
-// The mark is intermittent because a change of the code changes the seed's schedule.
-func TestCutsOfSeed2732DelayNoCallForLong(t *testing.T) {
-	t.Parallel()
-	issue := xfail.MarkIntermittent(t)
-	switch err := Run(Scenario{run: func(s *simulation) { runSuccessiveCuts(s, s.drawInt) }}, 2732, nil).Err; {
-	case err == nil:
-	case strings.Contains(err.Error(), ": 0 calls failed and the longest took"):
-		issue.Errorf("%v", err)
-	default:
-		t.Error(err)
+// replayDraws returns a replacement for drawInt that returns values in turn.
+func replayDraws(values []int) func(low, high int) int {
+	index := -1
+	return func(int, int) int {
+		index++
+		return values[index]
 	}
+}
+
+// These cuts delayed a reader by 10.6 s. Its owner had asked for a short pause, and each batch was due during a cut.
+// The wait for that batch's response then outlasted the time in which the path worked.
+func TestFlappingCutKeepsNoThrottleClosed(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, Scenario{run: func(s *simulation) {
+		const subset = 184
+		durations := []int{224, 693, 609, 724, 283, 741, 342, 792}
+		probe, reader := s.startSuccessiveCuts()
+		isLost := reader.dropsResponse
+		reader.dropsResponse = func(sender *machine, response *api.Response) bool {
+			if response.CommitVersion != 0 {
+				response.RetryAfterMs = 20
+			}
+			return isLost(sender, response)
+		}
+		s.runFor(time.Second)
+		s.runCut(probe, subset, true, len(durations), replayDraws(durations))
+		s.stopLoad()
+		s.requireNoFailedCall(maxCutWait)
+	}}, cmp.Or(*seedCount, 10))
 }
