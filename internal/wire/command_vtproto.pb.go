@@ -139,6 +139,7 @@ func (m *PartitionChange) CloneVT() *PartitionChange {
 	r.IsRolledBack = m.IsRolledBack
 	r.SetsMismatchedMembers = m.SetsMismatchedMembers
 	r.RecoversSplit = m.RecoversSplit
+	r.MayLackEpoch = m.MayLackEpoch
 	if rhs := m.MismatchedMembers; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -473,6 +474,9 @@ func (this *PartitionChange) EqualVT(that *PartitionChange) bool {
 		}
 	}
 	if this.RecoversSplit != that.RecoversSplit {
+		return false
+	}
+	if this.MayLackEpoch != that.MayLackEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -970,6 +974,18 @@ func (m *PartitionChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayLackEpoch {
+		i--
+		if m.MayLackEpoch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.RecoversSplit {
 		i--
@@ -1625,6 +1641,9 @@ func (m *PartitionChange) SizeVT() (n int) {
 	}
 	if m.RecoversSplit {
 		n += 2
+	}
+	if m.MayLackEpoch {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2862,6 +2881,26 @@ func (m *PartitionChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RecoversSplit = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackEpoch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackEpoch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4918,6 +4957,26 @@ func (m *PartitionChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RecoversSplit = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackEpoch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackEpoch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

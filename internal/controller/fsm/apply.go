@@ -117,6 +117,12 @@ func (m *Machine) applyPartitionChange(change *wire.PartitionChange) {
 	}
 	p.KnownVersion = max(p.KnownVersion, change.KnownVersion)
 	p.IsRolledBack = change.IsRolledBack || p.IsRolledBack && change.Begin == nil
+	if change.IsRolledBack && m.leader != nil {
+		m.logger.Error("the map lacks a committed change; the partition is frozen", "partition", p.Info.Partition, "node_address", p.lostChangeWitness)
+	}
+	if change.MayLackEpoch {
+		p.forgetOwners()
+	}
 	if change.SetsMismatchedMembers {
 		p.MismatchedMembers = change.MismatchedMembers
 	}

@@ -57,6 +57,8 @@ func (r *reconciler) findOwnerFault(p *partition, owner *node) ownerFault {
 	switch {
 	case owner.Info.IsRemoved:
 		return ownerFault{"%s was declared lost", true}
+	case active.OwnerIncarnation == 0:
+		return ownerFault{"the controller may have lost an epoch after that of %s", true}
 	case owner.Info.Incarnation != active.OwnerIncarnation:
 		return ownerFault{"%s restarted", true}
 	case r.health.isCutFromAll(owner, active.Members):

@@ -23,6 +23,8 @@ type healthTracker struct {
 	// listeningSince is the start of the leadership, or the end of this process's last pause.
 	// No timeout counts earlier time.
 	listeningSince time.Duration
+	// reportedRevision is the highest revision in any report. After a rollback it can exceed the controller's.
+	reportedRevision uint64
 }
 
 // nodeHealth is what the leader knows of a node beyond the registry.

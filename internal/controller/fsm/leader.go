@@ -129,6 +129,7 @@ func (l *leader) flush() {
 	l.registrar.placeFirstTime()
 	l.restorer.advanceLeaseDelay()
 	l.queue.drainDirty(l.reconciler.reconcilePartition)
+	l.skipLostRevisions()
 	l.planner.runRoundIfDue()
 	l.models.model = nil
 }

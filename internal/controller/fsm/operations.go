@@ -104,6 +104,7 @@ func (a *adminHandler) acceptLoss(p *partition) error {
 		return fmt.Errorf("partition %d needs two working nodes that reach each other: add nodes, or repair the network", info.Partition)
 	}
 	change := &wire.PartitionChange{Begin: epoch, Reason: "an operator accepted the loss of writes"}
+	change.MayLackEpoch = (p.isFrozen() || a.isUnverified(p)) && a.clusterVersion >= ids.ClusterVersion3
 	if p.Plan != nil {
 		change.AbortReason = change.Reason
 	}

@@ -37,7 +37,9 @@ func (l *leader) detectRollback(address string, report *wire.Report) {
 	if n := l.findNode(report.Node); n != nil && report.Incarnation > n.Info.Incarnation {
 		n.hasLostRegistration = true
 	}
+	l.health.reportedRevision = max(l.health.reportedRevision, report.KnownRevision, report.Incarnation)
 	for _, copyReport := range report.Copies {
+		l.health.reportedRevision = max(l.health.reportedRevision, copyReport.InfoRevision)
 		id, p, exists := l.partitions.FindCovering(routing.Partition(copyReport.Partition))
 		if !exists {
 			continue
@@ -67,17 +69,41 @@ func (r *reconciler) reconcileRollback(p *partition) bool {
 	case p.isFrozen() && r.clusterVersion < ids.ClusterVersion3:
 		// The record cannot hold the flag yet. It takes no step, so its revision stays, and with it the evidence.
 	case p.isFrozen():
-		r.logger.Error("the map lacks a committed change; the partition is frozen", "partition", p.Info.Partition, "node_address", p.lostChangeWitness)
 		r.proposer.proposeChange(p, &wire.PartitionChange{IsRolledBack: true})
 	case r.isUnverified(p):
 		r.reconcileUnverified(p)
-	case p.outdatedRevision == p.Info.Revision && p.Info.Exclusion != nil && p.Info.Target == nil:
+	case p.outdatedRevision == p.Info.Revision && r.mustForgetOwners(p):
+		r.proposer.proposeChange(p, &wire.PartitionChange{MayLackEpoch: true})
+	case p.outdatedRevision == p.Info.Revision && p.Info.Exclusion != nil && p.Info.Target == nil &&
+		(r.clusterVersion < ids.ClusterVersion3 || !r.health.mayLackEpoch(p)):
 		// The exclusion may have ended, so no seal may rely on it.
 		r.proposer.proposeChange(p, &wire.PartitionChange{EndsExclusion: true})
 	default:
 		return false
 	}
 	return true
+}
+
+// mayLackEpoch reports whether, if the controller has lost commands, an epoch after the active one of p can have served.
+func (h *healthTracker) mayLackEpoch(p *partition) bool {
+	return p.Info.Active != nil && (p.Info.Target != nil || h.getHighestPromise(p) > p.Info.Active.Number)
+}
+
+// mustForgetOwners reports whether the record of p, which has lost commands, can still let one reply complete a seal.
+func (r *reconciler) mustForgetOwners(p *partition) bool {
+	return r.clusterVersion >= ids.ClusterVersion3 && r.health.mayLackEpoch(p) && p.Info.Active.OwnerIncarnation != 0
+}
+
+// forgetOwners leaves only the seals that intersect the quorums of every epoch among the members of p. The active epoch's owner
+// and the exclusion say nothing about a later epoch. The exclusion stays, because a seal can already have relied on it.
+func (p *partition) forgetOwners() {
+	p.Info.Active.OwnerIncarnation = 0
+	if p.Info.Target != nil {
+		p.Info.Target.OwnerIncarnation = 0
+	}
+	if p.Info.Exclusion != nil {
+		p.Info.Exclusion = &wire.Exclusion{Member: p.Info.Exclusion.Member}
+	}
 }
 
 // canRecoverSplit reports whether the record of p lacks one split, and no change of members. Its children then lack only
@@ -100,8 +126,7 @@ func (r *reconciler) canRecoverSplit(p *partition) bool {
 			}
 		}
 	}
-	// A node that the registry lacks has reported within SilenceTimeout, if it runs and reaches the controller.
-	return r.health.findUnreportedNode() == nil && r.queue.hasElapsed(p, 0, r.policy.SilenceTimeout)
+	return r.health.hasEveryReport()
 }
 
 // checkRollbackAcceptable returns nil unless a running node can still serve a later epoch of p than the map has.

@@ -1,6 +1,8 @@
 package fsm
 
 import (
+	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -142,5 +144,22 @@ func TestPartitionWhoseMoveWasLostServesAfterARestart(t *testing.T) {
 	c.restartWithVersion(c.leader.clusterVersion, c.nodes...)
 	if c.run(time.Minute); !c.isAllServed() {
 		issue.Errorf("a partition is not served, although its three copies are intact")
+	}
+}
+
+func TestDeposedLeaderLogsNoLostChange(t *testing.T) {
+	c := newCurrentCluster(t, 3)
+	rollBack := c.takeSnapshot()
+	c.splitPartition(1)
+	var output strings.Builder
+	c.leader.logger = slog.New(slog.NewTextHandler(&output, &slog.HandlerOptions{Level: slog.LevelError}))
+	c.holdsProposals = true
+	rollBack()
+	if c.run(2 * time.Second); output.Len() > 0 {
+		t.Errorf("log %q, expected no error before a commit", &output)
+	}
+	c.holdsProposals = false
+	if c.run(time.Second); !strings.Contains(output.String(), "frozen") {
+		t.Errorf("log %q, expected an error after the commit", &output)
 	}
 }

@@ -3,6 +3,7 @@ package fsm
 import (
 	"slices"
 
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -18,15 +19,28 @@ func (c *core) isUnverified(p *partition) bool {
 
 // reconcileUnverified proposes the verification of p if the reports allow it.
 func (r *reconciler) reconcileUnverified(p *partition) {
-	// A node that the registry lacks has reported within SilenceTimeout, if it runs and reaches the controller.
-	if r.health.isUnsealed(p) ||
-		r.queue.hasElapsed(p, 0, r.policy.SilenceTimeout) && r.health.findUnreportedNode() == nil && !r.health.hasPartlyKnownEpoch(p) {
+	if r.health.isUnsealed(p) || r.health.hasEveryReport() && r.revision >= r.health.reportedRevision && !r.health.hasPartlyKnownEpoch(p) {
 		// The end of an exclusion can be among the lost commands.
-		r.proposer.proposeChange(p, &wire.PartitionChange{EndsExclusion: p.Info.Exclusion != nil && p.Info.Target == nil})
+		mayLackEpoch := r.health.mayLackEpoch(p)
+		r.proposer.proposeChange(p, &wire.PartitionChange{MayLackEpoch: mayLackEpoch, EndsExclusion: p.Info.Exclusion != nil && !mayLackEpoch})
 		return
 	}
 	// Only a participant's report marks p as dirty.
 	r.queue.hasReached(p, r.clock.Now()+r.policy.SilenceTimeout)
+}
+
+// skipLostRevisions proposes an empty command while a node knows a higher revision, since it would ignore each record up to that one.
+// It waits for every report, so that the owner of a partition that gets frozen does ignore that record, and serves on.
+func (l *leader) skipLostRevisions() {
+	if l.unverifiedRevision != 0 && l.revision < l.health.reportedRevision && l.health.hasEveryReport() {
+		l.proposer.getCommand()
+	}
+}
+
+// hasEveryReport reports whether every node has reported. One that the registry lacks has done so within SilenceTimeout,
+// if it runs and reaches the controller.
+func (h *healthTracker) hasEveryReport() bool {
+	return h.clock.Now()-h.listeningSince >= h.policy.SilenceTimeout && h.findUnreportedNode() == nil
 }
 
 // isUnsealed reports whether every member of the active epoch has its copy and no later promise. No later epoch then exists.
@@ -48,8 +62,12 @@ func (h *healthTracker) findUnreportedNode() *node {
 }
 
 // hasPartlyKnownEpoch reports whether a member has entries of an epoch that the record of p lacks, and another member's
-// copy has none. That epoch can have other members, which the registry lacks too.
+// copy has none. That epoch can have other members, which the registry lacks too. A target with other members counts
+// likewise if it can have been activated. Below cluster version 3, which lacks forgetOwners, so does any later epoch.
 func (h *healthTracker) hasPartlyKnownEpoch(p *partition) bool {
+	if h.mayLackEpoch(p) && (h.clusterVersion < ids.ClusterVersion3 || h.mayLackMoveActivation(p)) {
+		return true
+	}
 	var lastEpochs []uint64
 	for _, id := range p.getLatestEpoch().Members {
 		if report := h.findCopy(h.getNode(id), p); hasWholeCopy(report) && !h.isRemoved(id) {
@@ -59,13 +77,20 @@ func (h *healthTracker) hasPartlyKnownEpoch(p *partition) bool {
 	return len(slices.Compact(lastEpochs)) > 1
 }
 
+// mayLackMoveActivation reports whether the target of p has a new member, and one of its members has entries of it.
+func (h *healthTracker) mayLackMoveActivation(p *partition) bool {
+	target := p.Info.Target
+	return slices.ContainsFunc(target.GetMembers(), func(id uint32) bool { return !slices.Contains(p.Info.Active.Members, id) }) &&
+		slices.ContainsFunc(target.Members, func(id uint32) bool { return h.findCopy(h.getNode(id), p).GetLast().GetEpoch() >= target.Number })
+}
+
 // describeVerificationRemedy tells how to end the wait of the unverified partition p.
 func (s *statusReporter) describeVerificationRemedy(p *partition) string {
 	if n := s.health.findUnreportedNode(); n != nil {
 		return s.describeRemedy(n)
 	}
 	if s.health.hasPartlyKnownEpoch(p) {
-		return "its copies are from different epochs: take a backup if it still serves; otherwise stop every node that " +
+		return "its copies show an epoch that the controller has lost: take a backup if it still serves; otherwise stop every node that " +
 			"`epochkv node list` omits, and run `epochkv partition accept-loss ID`"
 	}
 	return "wait a moment"

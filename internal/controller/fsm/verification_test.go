@@ -3,6 +3,8 @@ package fsm
 import (
 	"testing"
 	"time"
+
+	"github.com/epochkv/epochkv/internal/wire"
 )
 
 // takeSnapshotForMajorityLoss is takeSnapshot for a loss that the recovering members notice.
@@ -52,4 +54,98 @@ func TestUnverifiedCopiesOfDifferentEpochsNeedAnAcceptedLoss(t *testing.T) {
 	c.expectProblem("partition_unverified", "accept-loss")
 	c.mustCall(newAcceptLoss(c.getPartition(1)))
 	c.waitUntilServed(5 * time.Second)
+}
+
+func TestRecordThatLacksAnEpochPermitsNoSealByOneMember(t *testing.T) {
+	for name, takeSnapshot := range map[string]func(*modelCluster) func(){
+		"empty disks": (*modelCluster).takeSnapshotForMajorityLoss, "old disks": (*modelCluster).takeSnapshot,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCurrentCluster(t, 3)
+			p, formerOwner, owner, replica := c.getMembers()
+			rollBack := takeSnapshot(c)
+			c.mustCall(newMove(p, owner))
+			c.waitUntilHealthy(5 * time.Second)
+			c.cut(formerOwner, owner)
+			c.cut(formerOwner, replica)
+			c.cut(owner, replica)
+			rollBack()
+			c.run(5 * time.Second)
+			if p = c.getPartition(1); c.leader.isOwnerRegistered(p.Info.Active) {
+				t.Fatalf("record %v, expected that the process of %s no longer counts as the owner", p.Info, formerOwner.name)
+			}
+			clear(c.cuts)
+			c.waitUntilHealthy(5 * time.Second)
+		})
+	}
+}
+
+// loseActivation runs request, and then takes the controller back to the state in which it has begun the request's epoch.
+func (c *modelCluster) loseActivation(request *wire.AdminRequest, owner *modelNode) {
+	c.holdsProposals = true
+	c.leader.HandleAdmin(1, 1, request)
+	c.waitUntil(2*time.Second, "the begin of an epoch", func() bool {
+		if command := c.leader.TakeProposal(); command != nil {
+			c.commit(command)
+		}
+		return c.getPartition(1).Info.Target != nil
+	})
+	rollBack := c.takeSnapshotForMajorityLoss()
+	c.holdsProposals = false
+	c.waitUntil(2*time.Second, "the activation", func() bool { return c.getPartition(1).Info.Active.Owner == owner.id })
+	c.run(time.Second)
+	rollBack()
+}
+
+func TestExclusionIsUnconfirmedIfAnActivationWasLost(t *testing.T) {
+	c := newCurrentCluster(t, 3)
+	p, formerOwner, owner, absent := c.getMembers()
+	absent.kill()
+	c.run(time.Second)
+	formerOwner.confirmExclusion(p.Info.Revision)
+	c.loseActivation(newMove(p, owner), owner)
+	formerOwner.kill()
+	absent.restartAfterPowerLoss()
+	c.cut(absent, owner)
+	c.run(time.Second)
+	formerOwner.start()
+	c.cut(absent, formerOwner)
+	c.cut(owner, formerOwner)
+	c.run(5 * time.Second)
+	if p = c.getPartition(1); c.leader.isUnverified(p) || p.Info.Exclusion == nil || p.Info.Exclusion.IsConfirmed {
+		t.Errorf("record %v, expected a verified one whose exclusion remains, but is not confirmed", p.Info)
+	}
+}
+
+func TestMoveWhoseActivationWasLostStaysUnverified(t *testing.T) {
+	c := newCurrentCluster(t, 4)
+	p := c.getPartition(1)
+	c.loseActivation(newMove(p, c.findNonMember(p)), c.findNonMember(p))
+	c.expectNoEpochChange(time.Minute)
+	c.expectProblem("partition_unverified", "backup")
+}
+
+func TestFailoverIsPromptAfterManyLostHandovers(t *testing.T) {
+	c := newCurrentCluster(t, 3)
+	rollBack := c.takeSnapshotForMajorityLoss()
+	for index := range 15 {
+		c.mustCall(newMove(c.getPartition(1), c.nodes[index%3]))
+		c.waitUntilHealthy(5 * time.Second)
+	}
+	rollBack()
+	c.run(4 * time.Second)
+	c.nodes[2].kill()
+	c.run(time.Second)
+	c.waitUntilServed(time.Second)
+}
+
+func TestLostEpochStaysUnverifiedBelowClusterVersion3(t *testing.T) {
+	c := newSinglePartitionCluster(t, 3)
+	p, _, owner, _ := c.getMembers()
+	rollBack := c.takeSnapshotForMajorityLoss()
+	c.mustCall(newMove(p, owner))
+	c.waitUntilHealthy(5 * time.Second)
+	rollBack()
+	c.expectNoEpochChange(time.Minute)
+	c.expectProblem("partition_unverified", "backup")
 }
