@@ -132,12 +132,16 @@ func (s *outboxSet) reserveRelayWindow(node ids.Node, byteCount int) (isReserved
 }
 
 // sendWithinWindow is sendPayload, but omits a large response of a relayed read if the window for its link is full.
+// Other large responses leave the link of the heartbeats once its window is full.
 func (r *responder) sendWithinWindow(destination replyAddress, payload []byte, isRead bool) (isSent bool) {
 	if via := destination.via; via != 0 && len(payload) >= minWindowedRelayBytes {
-		if p := r.peers.find(via); isRead && r.clusterVersion >= ids.ClusterVersion3 && p != nil && p.incarnation == destination.viaIncarnation {
-			return r.peers.sendBulkResponse(p, &wire.Relay{Connection: destination.connection, Payload: payload})
+		p := r.peers.find(via)
+		canUseBulk := r.clusterVersion >= ids.ClusterVersion3 && p != nil && p.incarnation == destination.viaIncarnation
+		isReserved := (!isRead || !canUseBulk) && r.peers.reserveRelayWindow(via, len(payload))
+		if !isReserved && canUseBulk {
+			return r.peers.sendBulkResponse(p, &wire.Relay{Connection: destination.connection, Payload: payload}, isRead)
 		}
-		if !r.peers.reserveRelayWindow(via, len(payload)) && isRead {
+		if !isReserved && isRead {
 			return false
 		}
 	}
@@ -145,12 +149,12 @@ func (r *responder) sendWithinWindow(destination replyAddress, payload []byte, i
 	return true
 }
 
-// sendBulkResponse sends response where it delays no heartbeat, unless maxRelayBytes are in flight there.
+// sendBulkResponse sends response where it delays no heartbeat, unless isRead is set and maxRelayBytes are in flight there.
 // It then sends an empty message, whose echo empties the window even if the earlier ones were lost.
-func (s *outboxSet) sendBulkResponse(p *peer, response *wire.Relay) (isSent bool) {
+func (s *outboxSet) sendBulkResponse(p *peer, response *wire.Relay, isRead bool) (isSent bool) {
 	p.mutex.Lock()
 	message := &wire.PeerMessage{BulkRound: s.lastRound.Add(1)}
-	if isSent = p.bulkWindow.reserve(len(response.Payload), maxRelayBytes, message.BulkRound); isSent {
+	if isSent = p.bulkWindow.reserve(len(response.Payload), maxRelayBytes, message.BulkRound) || !isRead; isSent {
 		message.RelayedResponses = []*wire.Relay{response}
 	}
 	p.mutex.Unlock()
