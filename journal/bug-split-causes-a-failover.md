@@ -22,4 +22,4 @@ Above 512 KiB a job divides them. The children replicate meanwhile, but apply an
 
 ## Cost
 
-None. Calls to the split partition wait as long as before.
+Calls to the split partition wait as long as before. [Concurrent splits](bug-concurrent-splits-lose-leases.md) needed another fix.

@@ -14,7 +14,9 @@ type CopyView struct {
 	// IsProvisional is set while the node serves an epoch that it does not know to be active.
 	IsProvisional           bool
 	AppliedIndex, LastIndex ids.LogIndex
-	// StateHash is the hash of the state at AppliedIndex.
+	// IsSplitting is set until the node has divided the records of the parent.
+	IsSplitting bool
+	// StateHash is the hash of the state at AppliedIndex, or 0 if IsSplitting is set.
 	StateHash uint64
 }
 
@@ -26,11 +28,15 @@ func (n *Node) AppendCopyViews(views []CopyView) []CopyView {
 func (s *partitionSet) appendCopyViews(views []CopyView) []CopyView {
 	for _, p := range s.partitionList {
 		if state := p.copy.GetState(); state.HasCopy {
-			views = append(views, CopyView{
+			view := CopyView{
 				Partition: p.id, Promised: state.Promised, IsCurrent: s.isRegistered() && p.copy.IsCurrent(), IsServing: p.serving != nil,
 				IsProvisional: p.copy.IsServingProvisionally(),
-				AppliedIndex:  p.store.AppliedIndex(), LastIndex: p.copy.Log().LastIndex(), StateHash: p.store.StateHash(),
-			})
+				AppliedIndex:  p.store.AppliedIndex(), LastIndex: p.copy.Log().LastIndex(), IsSplitting: p.store.IsSplitting(),
+			}
+			if !view.IsSplitting { // StateHash would finish the split.
+				view.StateHash = p.store.StateHash()
+			}
+			views = append(views, view)
 		}
 	}
 	return views

@@ -3,7 +3,6 @@ package node
 import (
 	"slices"
 
-	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/replication"
 	"github.com/epochkv/epochkv/internal/routing"
@@ -114,29 +113,6 @@ func (p *partition) fork() {
 	}
 	p.shard.writeStates(children...)
 	s.counters.Forks++
-}
-
-// splitStore leaves the records of a large store to a job, because moving them would delay heartbeats.
-// Until the job ends, the children replicate entries, but apply none, serve no request and start no snapshot.
-func (p *partition) splitStore(left, right *partition) {
-	const maxChunkCount = 4
-	s := p.set
-	if p.store.LiveBytes() <= int64(maxChunkCount*s.tuning.ChunkBytes) && !p.store.IsSplitting() {
-		left.store, right.store = p.store.Split(left.hashes, right.hashes)
-		return
-	}
-	var moveRecords func()
-	left.store, right.store, moveRecords = p.store.BeginSplit(left.hashes, right.hashes)
-	s.host.SubmitJob(host.QueueSplits, func() error { moveRecords(); return nil }, func(error) {
-		for _, child := range []*partition{left, right} {
-			if !child.isRetired {
-				child.store.FinishSplit()
-				child.startServingIfDue()
-				child.markDirty()
-			}
-		}
-		s.releaseHeld(s.host.Now(), true)
-	})
 }
 
 func (p *partition) deleteCopy() {

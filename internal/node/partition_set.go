@@ -35,6 +35,7 @@ type partitionSet struct {
 	transfers   transferSet
 	archiveScan archiveScan
 	scrubber    scrubber
+	splits      splitQueue
 	// detailSizes is a buffer for getResultLimits.
 	detailSizes []kv.DetailSizes
 

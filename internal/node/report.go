@@ -15,6 +15,7 @@ type reportSummary struct {
 	phase              wire.OwnerPhase
 	inSyncCount        int
 	confirmsExclusion  bool
+	isSplitting        bool
 }
 
 // checkReport makes a report due if the copy has changed since the last one.
@@ -22,7 +23,7 @@ func (p *partition) checkReport(inSyncCount int) {
 	state := p.copy.GetState()
 	phase, _ := p.copy.GetPhase()
 	summary := reportSummary{
-		state.Promised, state.HasCopy, p.copy.IsCurrent(), phase, inSyncCount, p.copy.CanConfirmExclusion(),
+		state.Promised, state.HasCopy, p.copy.IsCurrent(), phase, inSyncCount, p.copy.CanConfirmExclusion(), p.store.IsSplitting(),
 	}
 	if summary != p.reported {
 		p.reported = summary
@@ -90,7 +91,7 @@ func (p *partition) updateReport() {
 	}
 	store := p.store
 	r.LiveBytes, r.RecordCount = uint64(store.LiveBytes()), uint64(store.RecordCount())
-	r.CommitVersion = uint64(store.CommitVersion())
+	r.CommitVersion, r.IsSplitting = uint64(store.CommitVersion()), store.IsSplitting()
 }
 
 // measureLoad sets the fields of the report that only balancing reads. elapsed is the time since its last call.

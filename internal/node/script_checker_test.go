@@ -47,6 +47,9 @@ func (c *checker) fail(invariant, format string, arguments ...any) {
 
 func (c *checker) checkCopies(m *machine) {
 	for _, view := range m.node.AppendCopyViews(nil) {
+		if view.IsSplitting {
+			continue
+		}
 		key := [2]uint64{uint64(view.Partition), uint64(view.AppliedIndex)}
 		if hash, isKnown := c.stateHashes[key]; isKnown && hash != view.StateHash {
 			c.fail("index reused", "%s has state hash %x at index %d of partition %d, expected %x", m.name, view.StateHash, view.AppliedIndex, view.Partition, hash)

@@ -894,8 +894,10 @@ type CopyReport struct {
 	CopiedIndex uint64 `protobuf:"varint,21,opt,name=copied_index,json=copiedIndex,proto3" json:"copied_index,omitempty"`
 	// hash_matched_index is the last index at which the state hash equaled that of the owner of promised_epoch, or 0.
 	HashMatchedIndex uint64 `protobuf:"varint,22,opt,name=hash_matched_index,json=hashMatchedIndex,proto3" json:"hash_matched_index,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// is_splitting is set until the node has divided the records of the parent. It cannot serve the partition before that.
+	IsSplitting   bool `protobuf:"varint,23,opt,name=is_splitting,json=isSplitting,proto3" json:"is_splitting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyReport) Reset() {
@@ -1080,6 +1082,13 @@ func (x *CopyReport) GetHashMatchedIndex() uint64 {
 		return x.HashMatchedIndex
 	}
 	return 0
+}
+
+func (x *CopyReport) GetIsSplitting() bool {
+	if x != nil {
+		return x.IsSplitting
+	}
+	return false
 }
 
 // RouteQuery asks any controller member for the partition that covers hash and its successors in hash order.
@@ -1908,7 +1917,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x12sustained_delay_us\x18\x01 \x01(\x04R\x10sustainedDelayUs\x12\"\n" +
 	"\rpeak_delay_us\x18\x02 \x01(\x04R\vpeakDelayUs\x12#\n" +
 	"\ris_overloaded\x18\x03 \x01(\bR\fisOverloaded\x12.\n" +
-	"\x13requests_per_second\x18\x04 \x01(\x04R\x11requestsPerSecond\"\xe8\x06\n" +
+	"\x13requests_per_second\x18\x04 \x01(\x04R\x11requestsPerSecond\"\x8b\a\n" +
 	"\n" +
 	"CopyReport\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12#\n" +
@@ -1938,7 +1947,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
 	"is_partial\x18\x14 \x01(\bR\tisPartial\x12!\n" +
 	"\fcopied_index\x18\x15 \x01(\x04R\vcopiedIndex\x12,\n" +
-	"\x12hash_matched_index\x18\x16 \x01(\x04R\x10hashMatchedIndex\"6\n" +
+	"\x12hash_matched_index\x18\x16 \x01(\x04R\x10hashMatchedIndex\x12!\n" +
+	"\fis_splitting\x18\x17 \x01(\bR\visSplitting\"6\n" +
 	"\n" +
 	"RouteQuery\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x14\n" +

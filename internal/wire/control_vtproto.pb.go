@@ -235,6 +235,7 @@ func (m *CopyReport) CloneVT() *CopyReport {
 	r.IsPartial = m.IsPartial
 	r.CopiedIndex = m.CopiedIndex
 	r.HashMatchedIndex = m.HashMatchedIndex
+	r.IsSplitting = m.IsSplitting
 	if rhs := m.InSyncFollowers; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -868,6 +869,9 @@ func (this *CopyReport) EqualVT(that *CopyReport) bool {
 		return false
 	}
 	if this.HashMatchedIndex != that.HashMatchedIndex {
+		return false
+	}
+	if this.IsSplitting != that.IsSplitting {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1942,6 +1946,18 @@ func (m *CopyReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSplitting {
+		i--
+		if m.IsSplitting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.HashMatchedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HashMatchedIndex))
@@ -3162,6 +3178,9 @@ func (m *CopyReport) SizeVT() (n int) {
 	}
 	if m.HashMatchedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HashMatchedIndex))
+	}
+	if m.IsSplitting {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5782,6 +5801,26 @@ func (m *CopyReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSplitting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSplitting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9958,6 +9997,26 @@ func (m *CopyReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSplitting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSplitting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

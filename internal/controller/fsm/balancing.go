@@ -74,6 +74,13 @@ func (r *round) splitPartitions() bool {
 		totalLoad += p.load
 	}
 	maxLoad := max(r.policy.BusyRequestRate, splitLoadRatio*totalLoad/float64(max(r.countStayingNodes(nil), 1)))
+	unfinishedByNode := map[uint32]bool{}
+	hasUnfinishedSplit := func(id uint32) bool {
+		if _, isKnown := unfinishedByNode[id]; !isKnown {
+			unfinishedByNode[id] = r.health.hasUnfinishedSplit(r.getNode(id))
+		}
+		return unfinishedByNode[id]
+	}
 	splitCount := 0
 	for _, p := range r.allPartitions {
 		if splitCount == maxSplits {
@@ -83,14 +90,21 @@ func (r *round) splitPartitions() bool {
 		if report == nil || !r.isWhole(p) || !r.hasRoomToSplit(p) {
 			continue
 		}
+		var reason string
 		switch {
 		case report.LiveBytes > uint64(r.policy.SplitBytes) && (report.IsDataSplittable || report.IsSplittable):
-			r.proposer.proposePlan(p, &wire.Plan{IsSplit: true, Reason: "split: too large"})
+			reason = "split: too large"
 		case p.load > maxLoad && report.IsSplittable:
-			r.proposer.proposePlan(p, &wire.Plan{IsSplit: true, Reason: "split: too busy"})
+			reason = "split: too busy"
 		default:
 			continue
 		}
+		// A plan that waits would keep p from a repair.
+		if slices.ContainsFunc(p.Info.Active.Members, hasUnfinishedSplit) {
+			r.schedulePlanning(r.now)
+			continue
+		}
+		r.proposer.proposePlan(p, &wire.Plan{IsSplit: true, Reason: reason})
 		splitCount++
 	}
 	return splitCount > 0

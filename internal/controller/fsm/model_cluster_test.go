@@ -20,6 +20,8 @@ const testClusterID = 0xc1
 type modelCluster struct {
 	// transferTime, if set, replaces the constant.
 	transferTime time.Duration
+	// splitDuration is the time in which a node divides the records of one partition.
+	splitDuration time.Duration
 
 	host.Host
 	t                testing.TB

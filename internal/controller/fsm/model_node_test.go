@@ -43,6 +43,8 @@ type modelNode struct {
 	knownNodes    map[uint32]*wire.NodeInfo
 	copies        []*modelCopy
 	brokenAt      map[uint32]time.Duration
+	// splitsEndAt is the time at which the node has divided the records of every fork so far.
+	splitsEndAt time.Duration
 }
 
 type modelCopy struct {
@@ -52,6 +54,8 @@ type modelCopy struct {
 	// begunEpoch is the latest epoch that this incarnation began, and inSyncAt the time at which a follower is in sync.
 	begunEpoch uint64
 	inSyncAt   map[uint32]time.Duration
+	// splitEndsAt is the time at which the node has divided the records of the parent.
+	splitEndsAt time.Duration
 }
 
 func (n *modelNode) start() {
@@ -111,13 +115,14 @@ func (n *modelNode) findCopy(partition uint64) *modelCopy {
 		return parent
 	}
 	n.copies = slices.Delete(n.copies, index, index+1)
+	n.splitsEndAt = max(n.splitsEndAt, n.cluster.now) + n.cluster.splitDuration
 	for _, id := range routing.Partition(parent.Partition).Children() {
 		n.copies = append(n.copies, &modelCopy{
 			CopyReport: wire.CopyReport{
 				Partition: uint64(id), PromisedEpoch: parent.PromisedEpoch, HasCopy: parent.HasCopy, IsCurrent: parent.IsCurrent,
 				Last: parent.Last, OwnerPhase: parent.OwnerPhase, OwnerEpoch: parent.OwnerEpoch,
 			},
-			epoch: parent.epoch, begunEpoch: parent.begunEpoch, inSyncAt: map[uint32]time.Duration{},
+			epoch: parent.epoch, begunEpoch: parent.begunEpoch, inSyncAt: map[uint32]time.Duration{}, splitEndsAt: n.splitsEndAt,
 		})
 	}
 	return n.findCopy(partition)
@@ -287,6 +292,7 @@ func (n *modelNode) buildReport() *wire.Report {
 	}
 	for _, c := range n.copies {
 		load := n.cluster.loads[c.Partition]
+		c.IsSplitting = n.cluster.now < c.splitEndsAt
 		c.LiveBytes, c.RequestsPerSecond, c.IsSplittable = load.liveBytes, load.requestsPerSecond, !load.hasOneKey
 		if c.OwnerPhase != wire.OwnerPhase_OWNER_PHASE_SERVING {
 			c.RequestsPerSecond = 0
@@ -315,7 +321,7 @@ func hasUrgentChange(previous, report *wire.Report) bool {
 	return previous == nil || previous.IsDiskStalled != report.IsDiskStalled || previous.IsStopping != report.IsStopping ||
 		!slices.Equal(previous.UnreachablePeers, report.UnreachablePeers) ||
 		!slices.EqualFunc(previous.Copies, report.Copies, func(a, b *wire.CopyReport) bool {
-			return a.PromisedEpoch == b.PromisedEpoch && a.IsCurrent == b.IsCurrent && a.OwnerPhase == b.OwnerPhase &&
+			return a.PromisedEpoch == b.PromisedEpoch && a.IsCurrent == b.IsCurrent && a.OwnerPhase == b.OwnerPhase && a.IsSplitting == b.IsSplitting &&
 				(a.InfoRevision == 0) == (b.InfoRevision == 0) && slices.Equal(a.InSyncFollowers, b.InSyncFollowers)
 		})
 }

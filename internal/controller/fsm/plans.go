@@ -48,6 +48,10 @@ func (r *reconciler) reconcilePlan(p *partition, report *wire.CopyReport) bool {
 		p.planProgress.changedAt = r.postponedUntil
 		return false
 	}
+	if r.mustAwaitSplit(p, r.getNode(epoch.Owner)) {
+		p.planProgress.changedAt = r.clock.Now()
+		return false
+	}
 	r.proposer.proposeBegin(p, &wire.PartitionChange{Begin: epoch, Reason: p.Plan.Reason})
 	return true
 }

@@ -127,7 +127,7 @@ func (r *reconciler) handOverFromSlow(p *partition) bool {
 	// The owner's own delay can make it report every follower as out of sync, so the copies' positions decide.
 	successor := r.successors.chooseOwner(p, newEpoch(owner, active.Members), owner, func(n *node) bool {
 		return n == owner || !n.isSlow && r.health.describeIneligibility(n) == "" &&
-			r.health.canAcknowledge(owner, n) && r.health.findCopy(n, p).GetIsCurrent()
+			r.health.canAcknowledge(owner, n) && r.health.findCopy(n, p).GetIsCurrent() && !r.health.hasUndividedRecords(p, n)
 	})
 	if successor == nil || successor == owner {
 		return false

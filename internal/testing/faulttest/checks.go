@@ -60,6 +60,9 @@ func (r *run) compareCopies() error {
 		if len(views) != 3 || views[0].AppliedIndex != views[1].AppliedIndex || views[0].AppliedIndex != views[2].AppliedIndex {
 			return fmt.Errorf("partition %d has the copies %+v, expected three at one index", partition, views)
 		}
+		if slices.ContainsFunc(views, func(view node.CopyView) bool { return view.IsSplitting }) {
+			return fmt.Errorf("partition %d has the copies %+v, expected none that is splitting", partition, views)
+		}
 		for _, view := range views[1:] {
 			r.require(view.StateHash == views[0].StateHash, "the copies of partition %d have different state hashes: %+v", partition, views)
 		}

@@ -139,6 +139,10 @@ func (o *observer) checkCopies(p *process) {
 			continue
 		}
 		o.noteCurrentCopy(p.machine, view)
+		if view.IsSplitting {
+			s.require(!view.IsServing, "%s serves partition %d without its records", p.machine.name, view.Partition)
+			continue
+		}
 		if hash := loadOrStore(o.stateHashes, partitionKey{view.Partition, uint64(view.AppliedIndex)}, view.StateHash); hash != view.StateHash {
 			s.fail("%s has state hash %x at index %d of partition %d, expected %x", p.machine.name, view.StateHash, view.AppliedIndex, view.Partition, hash)
 		}
