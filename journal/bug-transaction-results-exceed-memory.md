@@ -27,6 +27,7 @@ read 256 KiB, 20 of 20 resolutions of another client were answered, and none wit
 ## Cost
 
 Under such a load, the retry of a transaction with results of the evicted size class is unknown sooner than after 20 s, whoever sent it.
+That is open: `TestRetryOfALargeTransactionIsAnsweredAboveTheNodeLimit`.
 
 ## What failed
 
@@ -34,3 +35,6 @@ The first fix evicted all outcomes up to a version. An independent test of it, b
 clients' retries and resolutions unknown after 3 s.
 
 Rejecting every transaction beyond the budget was worked out on paper. It limits a node to 2.4 MB of results a second, which one client can take.
+
+A budget that grows with the unused memory quota was also considered only on paper. The owner's node would choose it, so a replica with a
+smaller or fuller quota could run out of memory.

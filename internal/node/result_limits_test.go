@@ -9,7 +9,63 @@ import (
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/node/kv"
 	"github.com/epochkv/epochkv/internal/routing"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
+
+// resultOwner owns partitions that store transaction results, with a node's limits and a clock that does not advance.
+type resultOwner struct {
+	t          *testing.T
+	set        *partitionSet
+	evaluators []*kv.Evaluator
+}
+
+func newResultOwner(t *testing.T, partitionCount int, quotaBytes int64, clusterVersion ids.ClusterVersion) *resultOwner {
+	e := &environment{nodeIdentity: &nodeIdentity{config: Config{MemoryQuotaBytes: quotaBytes}}}
+	o := &resultOwner{t: t, set: &partitionSet{environment: e}}
+	for index := range partitionCount {
+		store := kv.New(routing.Range{Last: math.MaxUint64})
+		o.set.partitionList, o.evaluators = append(o.set.partitionList, &partition{store: store}), append(o.evaluators, store.NewEvaluator(0))
+		o.evaluators[index].SetClusterVersion(clusterVersion)
+	}
+	return o
+}
+
+func (o *resultOwner) measureResults() (usage storageUsage, detailBytes int) {
+	for _, p := range o.set.partitionList {
+		usage.keyedOutcomeBytes += p.store.KeyedOutcomeBytes()
+		for _, classBytes := range p.store.GetDetailSizes() {
+			detailBytes += classBytes
+		}
+	}
+	return usage, detailBytes
+}
+
+// commitLargeRead commits a transaction with api.MaxValueBytes of results, and any eviction that is then due.
+// sequence selects the partition.
+func (o *resultOwner) commitLargeRead(sequence int, idempotencyKey []byte) *api.Request {
+	store, evaluator := o.set.partitionList[sequence%len(o.evaluators)].store, o.evaluators[sequence%len(o.evaluators)]
+	apply := func(entry []byte) {
+		if entry == nil {
+			return
+		}
+		if err := store.Apply(store.AppliedIndex()+1, entry, 0); err != nil {
+			o.t.Fatal(err)
+		}
+	}
+	request := &api.Request{
+		Operation: api.Operation_OPERATION_TRANSACTION, Sequence: uint64(sequence), SeenVersion: uint64(store.CommitVersion()),
+		IdempotencyKey: idempotencyKey,
+		Transaction: &api.Transaction{Operations: []*api.TransactionOperation{
+			{Operation: api.Operation_OPERATION_PUT, Key: []byte("key"), Value: make([]byte, api.MaxValueBytes)},
+			{Operation: api.Operation_OPERATION_GET, Key: []byte("key")},
+		}},
+	}
+	usage, _ := o.measureResults()
+	evaluator.SetResultLimits(o.set.getResultLimits(usage))
+	apply(evaluator.Evaluate(request, new(api.Response), kv.CallRef{}, 0, true).Entry)
+	apply(evaluator.NextMaintenanceEntry(0, maintenanceBytes))
+	return request
+}
 
 func TestTransactionResultsAreBoundedForTheWholeNode(t *testing.T) {
 	const partitionCount, quotaBytes = 4, 32 << 20
@@ -17,50 +73,37 @@ func TestTransactionResultsAreBoundedForTheWholeNode(t *testing.T) {
 		hasIdempotencyKey bool
 		clusterVersion    ids.ClusterVersion
 	}{{false, ids.ClusterVersion2}, {false, ids.ClusterVersion3}, {true, ids.ClusterVersion3}} {
-		e := &environment{nodeIdentity: &nodeIdentity{config: Config{MemoryQuotaBytes: quotaBytes}}}
-		set := &partitionSet{environment: e}
-		var evaluators []*kv.Evaluator
-		for range partitionCount {
-			store := kv.New(routing.Range{Last: math.MaxUint64})
-			set.partitionList, evaluators = append(set.partitionList, &partition{store: store}), append(evaluators, store.NewEvaluator(0))
-		}
-		var usage storageUsage
-		var detailBytes int
-		for index := range 30 * partitionCount {
-			store, evaluator := set.partitionList[index%partitionCount].store, evaluators[index%partitionCount]
-			apply := func(entry []byte) {
-				if entry == nil {
-					return
-				}
-				if err := store.Apply(store.AppliedIndex()+1, entry, 0); err != nil {
-					t.Fatal(err)
-				}
-			}
-			request := &api.Request{
-				Operation: api.Operation_OPERATION_TRANSACTION, Sequence: uint64(index), SeenVersion: uint64(store.CommitVersion()),
-				Transaction: &api.Transaction{Operations: []*api.TransactionOperation{
-					{Operation: api.Operation_OPERATION_PUT, Key: []byte("key"), Value: make([]byte, api.MaxValueBytes)},
-					{Operation: api.Operation_OPERATION_GET, Key: []byte("key")},
-				}},
-			}
+		owner := newResultOwner(t, partitionCount, quotaBytes, test.clusterVersion)
+		for sequence := range 30 * partitionCount {
+			var idempotencyKey []byte
 			if test.hasIdempotencyKey {
-				request.IdempotencyKey = fmt.Append(nil, index)
+				idempotencyKey = fmt.Append(nil, sequence)
 			}
-			evaluator.SetClusterVersion(test.clusterVersion)
-			evaluator.SetResultLimits(set.getResultLimits(usage))
-			apply(evaluator.Evaluate(request, new(api.Response), kv.CallRef{}, 0, true).Entry)
-			apply(evaluator.NextMaintenanceEntry(0, maintenanceBytes))
-			usage, detailBytes = storageUsage{}, 0
-			for _, p := range set.partitionList {
-				usage.keyedOutcomeBytes += p.store.KeyedOutcomeBytes()
-				for _, classBytes := range p.store.GetDetailSizes() {
-					detailBytes += classBytes
-				}
-			}
+			owner.commitLargeRead(sequence, idempotencyKey)
 		}
+		usage, detailBytes := owner.measureResults()
 		if detailBytes > maxOutcomeDetailBytes*9/8 || usage.keyedOutcomeBytes > exemptKeyedOutcomeBytes+quotaBytes*3/4 {
 			t.Errorf("results take %d bytes for request IDs and %d for idempotency keys, expected about %d and %d at most",
 				detailBytes, usage.keyedOutcomeBytes, maxOutcomeDetailBytes, exemptKeyedOutcomeBytes+quotaBytes/2)
 		}
+	}
+}
+
+func TestRetryOfALargeTransactionIsAnsweredAboveTheNodeLimit(t *testing.T) {
+	issue := xfail.Mark(t)
+	// Each partition stores 20 MiB of results, which is within its own limit.
+	const partitionCount, transactionCount = 4, 80
+	owner := newResultOwner(t, partitionCount, 1<<30, ids.ClusterVersion3)
+	retry := owner.commitLargeRead(0, nil)
+	for sequence := 1; sequence < transactionCount; sequence++ {
+		owner.commitLargeRead(sequence, nil)
+	}
+	retry.IsRetry = true
+	var response api.Response
+	if owner.evaluators[0].Evaluate(retry, &response, kv.CallRef{}, 0, true).Entry != nil {
+		t.Fatal("the retry has an entry, expected it to apply nothing")
+	}
+	if response.Status != api.Status_STATUS_OK {
+		issue.Errorf("an immediate retry has status %v, expected OK", response.Status)
 	}
 }

@@ -69,3 +69,16 @@ func TestDetailLimitSparesTheSmallResultsOfABusyPartition(t *testing.T) {
 	requireEqual(t, "limit", limit, DetailLimit{firstClass: 3, maxBytes: 200})
 	requireEqual(t, "the busy partition exceeds the limit", limit.isExceededBy(busy), false)
 }
+
+// A stored cluster in internal/testing/formatcompat would need over 32 MiB of results for such an entry.
+func TestStoredDetailEvictionKeepsItsMeaning(t *testing.T) {
+	store := New(allHashes)
+	for index, detailBytes := range []int{256, 257, 4096, 4097, 65536, 65537, 4097} {
+		requireNoError(t, store.Apply(ids.LogIndex(index+1), nil, 0))
+		store.outcomes.add(outcome{tag: outcomeHasDetail, version: store.CommitVersion()}, make([]byte, detailBytes))
+	}
+	const kind, version, class = 9, 6, 2
+	requireNoError(t, store.Apply(store.AppliedIndex()+1, []byte{kind, version, class}, 0))
+	requireEqual(t, "sizes", store.GetDetailSizes(), DetailSizes{256, 257 + 4096, 4097, 65537})
+	requireEqual(t, "outcome count", store.outcomes.outcomes.length, 7)
+}
