@@ -33,5 +33,6 @@ Three rules can still delay a return beyond 2 minutes. No run showed them, and e
 - A node that counts as slow waits for 30 s, and then needs 50 s for 682 partitions. A relapse doubles the wait.
 - Abandoned handovers double the node's `BalanceDelay`, up to 80 s.
 
-So the timeout is a symptom of the scenario's known issue. So is a late failover in the full `rack-loss`, whose wait was a violation although late calls were not.
+The timeout is still a violation: as a known symptom, it would excuse a controller that returns no partition at all.
+A late failover in the full `rack-loss` is a known symptom, as its late calls were.
 The other scenarios with a known issue have timeouts only in their set-up, and in their final check without load.

@@ -128,7 +128,9 @@ func TestEachTermHasAHigherTokenAlthoughTransitionsRepeat(t *testing.T) {
 	acquire := func(lock *kubernetes.Lock) {
 		t.Helper()
 		if _, _, err := lock.Get(ctx); apierrors.IsNotFound(err) {
-			_ = lock.Create(ctx, resourcelock.LeaderElectionRecord{HolderIdentity: lock.Identity()})
+			if err := lock.Create(ctx, resourcelock.LeaderElectionRecord{HolderIdentity: lock.Identity()}); !apierrors.IsConflict(err) {
+				t.Fatalf("Create of an absent key: error %v, expected Conflict", err)
+			}
 		}
 		if err := lock.Update(ctx, resourcelock.LeaderElectionRecord{HolderIdentity: lock.Identity()}); err != nil || lock.GetToken() <= lastToken {
 			t.Fatalf("acquisition by %s: error %v and token %d, expected one above %d", lock.Identity(), err, lock.GetToken(), lastToken)

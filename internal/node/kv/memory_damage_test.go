@@ -13,14 +13,19 @@ import (
 func TestValueWithAFlippedBitInMemoryIsNotServed(t *testing.T) {
 	key := []byte("key")
 	for _, valueBytes := range []int{10, 100_000} {
-		for _, operation := range []api.Operation{opGet, api.Operation_OPERATION_LIST, api.Operation_OPERATION_LEASE_RENEW} {
-			t.Run(fmt.Sprint(operation, "/", valueBytes), func(t *testing.T) {
+		for name, request := range map[string]*api.Request{
+			"get":           {Operation: opGet, Key: key},
+			"list":          {Operation: opList, Key: key},
+			"snapshot list": newSnapshotList(nil),
+			"transaction":   newTransaction(&api.TransactionOperation{Operation: opGet, Key: key}),
+			"renewal":       {Operation: api.Operation_OPERATION_LEASE_RENEW, Key: key},
+		} {
+			t.Run(fmt.Sprint(name, "/", valueBytes), func(t *testing.T) {
 				owner := newTestOwner(t)
 				grant, _ := owner.submit(&api.Request{
 					Operation: api.Operation_OPERATION_LEASE_ACQUIRE, Key: key, Holder: key, TtlMs: 1000, Value: []byte(strings.Repeat("v", valueBytes)),
 				})
-				request := &api.Request{Operation: operation, Key: key}
-				if request.IsWrite() {
+				if request.Operation == api.Operation_OPERATION_LEASE_RENEW {
 					request.Token = grant.Token
 				}
 				owner.put("other", "commits the lease")

@@ -48,18 +48,14 @@ func runNodeReturn(r *run) {
 // of the requests. The reads are skewed, and balancing gives no node over 1.1 times the mean load. It returns the time of the last handover.
 func (r *run) waitForReturn(id string) (changedAt time.Duration) {
 	ownerCount := -1
-	hasReturned := r.waitWithin(settleTimeout, func() bool {
+	r.waitUntil(settleTimeout, "the return of the partitions or the load of "+id, func() bool {
 		if count := int(r.getNode(id).OwnerCount); count != ownerCount {
 			ownerCount, changedAt = count, r.readClock()
 		}
 		return ownerCount >= r.setup.PartitionCount/r.setup.NodeCount ||
 			r.readClock()-changedAt >= balancingEndDelay && servesLoadShare(r.listPartitions(), id, r.setup.NodeCount)
 	})
-	r.expectUnlessKnown(symptomSlowService, hasReturned, "%v after its start, %s lacks its share: {%v}", settleTimeout, id, r.getNode(id))
 	r.addCount("returned_partition_count", ownerCount)
-	if !hasReturned {
-		return r.readClock()
-	}
 	return changedAt
 }
 

@@ -19,7 +19,8 @@ func listAbsenceMutants() []mutant {
 		newMutant("witness-keeps-shutdown-id",
 			substitution{"controller", "w.shutdownID = 0", ""}),
 		newMutant("marker-skips-witness",
-			substitution{"controller", "if m.isConfirmingMarker() {\n\t\tm.advanceRecovery()", "if !m.store.state.IsRecovering {\nm.resumeWithMarker()"}),
+			substitution{"controller", "if m.isConfirmingMarker() {\n\t\tm.advanceRecovery()",
+				"if !m.store.state.IsRecovering && m.store.state.Shutdown != nil {\nm.resumeWithMarker()\n} else if m.isConfirmingMarker() {\nm.advanceRecovery()"}),
 		newMutant("witness-vouches-for-any-shutdown",
 			substitution{"controller", "reply.ShutdownId == state.Shutdown.Id &&", ""}),
 	}
