@@ -18,7 +18,7 @@ Above 64 MiB of spare capacity on the node, logs and response queues are compact
 
 ## Test
 
-`TestDeletedLargeValuesStayWithinTheMemoryBound`.
+`TestDeletedLargeValuesStayWithinTheMemoryBound` for the buffers, and `TestIdlePartitionsFreeHistoryBeyondTheNodesBudget` for the history.
 
 ## Cost
 

@@ -1,0 +1,38 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/host"
+)
+
+func TestIdlePartitionsFreeHistoryBeyondTheNodesBudget(t *testing.T) {
+	if testing.Short() {
+		t.Skip("replicates 128 MiB")
+	}
+	const splitDepth, keyCount, maxIdleBytes = 6, 128, 68 << 20
+	c := newCluster(t)
+	owner, members := c.machines[0], c.machines[:3]
+	for range splitDepth {
+		for _, info := range c.partitions.List() {
+			c.beginEpoch(info, owner, members, true)
+			c.finishChange(info, members)
+		}
+	}
+	// Each event is young when its partition applies its last entry, so it may exceed the partition's share.
+	for index := range keyCount {
+		key := fmt.Append(nil, index)
+		c.sendRequest(owner, &api.Request{Operation: api.Operation_OPERATION_PUT, Key: key, Value: make([]byte, api.MaxValueBytes)}, "put")
+		c.sendRequest(owner, &api.Request{Operation: api.Operation_OPERATION_DELETE, Key: key}, "delete")
+		c.settle(members, host.TickInterval)
+		c.sent, c.calls[len(c.calls)-2].request.Value = nil, nil
+	}
+	c.settle(members, 3*time.Second)
+	storeBytes, _ := owner.node.MeasureMemory()
+	if storeBytes > maxIdleBytes {
+		t.Errorf("idle partitions without a record keep %d bytes, expected at most %d", storeBytes, maxIdleBytes)
+	}
+}
