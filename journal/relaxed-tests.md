@@ -29,11 +29,26 @@ Most were changed after a failing run. These are their outcomes.
 
 With those changes, `run-local DIRECTORY 7m 1` had no violation in 493,537 operations and 19 episodes.
 
-## Set-ups that later fixes invalidated
+## Tests that later fixes changed
 
-Only their author has checked these two changes.
+A model that wrote none of these changes checked them, mostly by planting the fault that the test is for.
 
-- `lagging-survivor` waits for 1 s between the pause and its writes. In 3 of 10 short runs the replica had caught up without a
-  snapshot, because owners now stream to a paused node until it is unreachable. Its workload and limits are unchanged.
-- The planted bug `replay-consumes-shared-record` survived 2,000 runs once the children of a split shared one replay. `replay-swaps-split-halves`
-  replaces it, and `TestReplayLeavesASharedRecordUnchanged` still covers the former fault.
+| Test | Change | Outcome |
+|---|---|---|
+| `node-return` | A share of the load counts too | Right: [the count was unreachable](bug-returned-node-lacks-its-share.md) |
+| | Its timeout was a known symptom | Restored as a violation. No run had shown that symptom. |
+| Full `rack-loss` | A failover over 10 s is a known symptom | Accepted: the limit is the same, and the short form enforces it |
+| `lagging-survivor` | 1 s between the pause and the writes | Right: entries in flight had made the snapshot needless. Workload and limits are the original ones. |
+| Planted `marker-skips-witness` | It skipped a marker's confirmation too | Narrowed to the witness, and still found |
+| Planted `replay-consumes-shared-record` | `replay-swaps-split-halves` replaces it | Right: children share one replay. `TestReplayLeavesASharedRecordUnchanged` fails with the former fault. |
+| Kubernetes | Set-ups skip the placeholder | As strict, with five planted faults. An ignored result of `Create` is checked again. |
+| Flipped bit in memory | It expects a panic | As strict. It now covers transactions and snapshot lists too. |
+| Stalled prefix watches | Equally many keys in each partition | Right: the others exceeded a partition's history |
+| List snapshots | The node drops them, and not the quota | As strict, together with `TestBackupSnapshotTakesNoQuotaAndIsBounded` |
+| Filtered list | A holder filter | It detects a doubled bound |
+| Seed 2732 | Its cuts are replayed | Stricter: the seed no longer showed the bug |
+| Log extension, replay's budget, backup beside writes, unrestricted load, newer format, slow reader | | As strict, or stricter |
+
+Thirteen fixes had tests that nobody had seen fail. Each was undone, part by part, and a test failed. The trimming of idle history had no test, and
+now has one. Three parts can be undone alone without a failure: either half of the [refresh of routes](bug-forwarding-follows-a-failover-slowly.md),
+since the other suffices, and the size that a [fetch reply](bug-fetches-saturate-the-link.md) reserves in its message, since their window is below the frame limit.
