@@ -93,7 +93,7 @@ func (c *Controller[Source]) Admit(source Source, request *api.Request, partitio
 	var ticket Ticket
 	rejection := c.CheckDelay(request)
 	if !request.IsRenewal() {
-		rejection.RetryAfter = max(rejection.RetryAfter, c.scheduleRequest(source, c.observedAt))
+		rejection.RetryAfter = max(rejection.RetryAfter, c.scheduleRequest(source, c.getRecentTime()))
 	}
 	// The rejection of a GET would cost as much as its answer.
 	if rejection.Reason == ReasonNone || rejection.Reason == ReasonQueueDelay && request.Operation == api.Operation_OPERATION_GET {

@@ -48,6 +48,9 @@ func (s *Shedder) Advance(now time.Duration) {
 	s.tenants.decay()
 }
 
+// getRecentTime returns a time within controlInterval of the present. Relayed requests come without a call of ObserveDelay.
+func (s *Shedder) getRecentTime() time.Duration { return max(s.observedAt, s.advancedAt) }
+
 // IsOverloaded reports whether clients are asked to pause.
 func (s *Shedder) IsOverloaded() bool { return s.others.isActive() }
 
