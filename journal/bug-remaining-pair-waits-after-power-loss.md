@@ -23,7 +23,8 @@ complete a seal if both have a whole copy. `spec/partition.pml` checks this unde
 
 ## Cost
 
-It needs cluster version 3. If one of the two copies is empty or partial, the partition still waits.
+The controller relies on it only from cluster version 3 on, because an earlier owner would not complete that seal. The rule is safe under any confirmed exclusion, so a node checks no version.
+If one of the two copies is empty or partial, the partition still waits.
 
 ## What failed
 

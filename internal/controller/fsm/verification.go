@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/replication"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -19,7 +20,12 @@ func (c *core) isUnverified(p *partition) bool {
 
 // reconcileUnverified proposes the verification of p if the reports allow it.
 func (r *reconciler) reconcileUnverified(p *partition) {
-	if r.health.isUnsealed(p) || r.health.hasEveryReport() && r.revision >= r.health.reportedRevision && !r.health.hasPartlyKnownEpoch(p) {
+	hasAllEvidence := r.health.hasEveryReport() && r.revision >= r.health.reportedRevision
+	if hasAllEvidence && r.health.isTargetUnsealed(p) {
+		r.proposer.proposeChange(p, newActivation(p.Info.Target))
+		return
+	}
+	if r.health.isUnsealed(p) || hasAllEvidence && !r.health.hasPartlyKnownEpoch(p) {
 		// The end of an exclusion can be among the lost commands.
 		mayLackEpoch := r.health.mayLackEpoch(p)
 		r.proposer.proposeChange(p, &wire.PartitionChange{MayLackEpoch: mayLackEpoch, EndsExclusion: p.Info.Exclusion != nil && !mayLackEpoch})
@@ -49,6 +55,18 @@ func (h *healthTracker) isUnsealed(p *partition) bool {
 		report := h.findCopy(h.getNode(id), p)
 		return !hasWholeCopy(report) || report.PromisedEpoch > p.Info.Active.Number
 	})
+}
+
+// isTargetUnsealed reports whether the target of p is prepared or serves, every member of it has its copy, and no participant has
+// a later promise. Only its activation can then be missing.
+func (h *healthTracker) isTargetUnsealed(p *partition) bool {
+	target := p.Info.Target
+	phase := h.findOwnerReport(p, target).GetOwnerPhase()
+	return (phase == wire.OwnerPhase_OWNER_PHASE_PREPARED || phase == wire.OwnerPhase_OWNER_PHASE_SERVING) &&
+		!slices.ContainsFunc(replication.ListParticipants(p.Info), func(id uint32) bool {
+			report := h.findCopy(h.getNode(id), p)
+			return report.GetPromisedEpoch() > target.Number || slices.Contains(target.Members, id) && !hasWholeCopy(report)
+		})
 }
 
 // findUnreportedNode returns a node that is not removed and has sent this leader no report, or nil.

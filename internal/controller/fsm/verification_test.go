@@ -105,6 +105,7 @@ func TestExclusionIsUnconfirmedIfAnActivationWasLost(t *testing.T) {
 	formerOwner.confirmExclusion(p.Info.Revision)
 	c.loseActivation(newMove(p, owner), owner)
 	formerOwner.kill()
+	owner.start()
 	absent.restartAfterPowerLoss()
 	c.cut(absent, owner)
 	c.run(time.Second)
@@ -117,10 +118,21 @@ func TestExclusionIsUnconfirmedIfAnActivationWasLost(t *testing.T) {
 	}
 }
 
+func TestLostActivationIsRepeatedWhileItsOwnerServes(t *testing.T) {
+	c := newCurrentCluster(t, 4)
+	owner := c.findNonMember(c.getPartition(1))
+	c.loseActivation(newMove(c.getPartition(1), owner), owner)
+	c.expectNoEpochChange(5 * time.Second)
+	if c.waitUntilHealthy(time.Second); c.getPartition(1).Info.Active.Owner != owner.id {
+		t.Errorf("record %v, expected the owner %d", c.getPartition(1).Info, owner.id)
+	}
+}
+
 func TestMoveWhoseActivationWasLostStaysUnverified(t *testing.T) {
 	c := newCurrentCluster(t, 4)
-	p := c.getPartition(1)
-	c.loseActivation(newMove(p, c.findNonMember(p)), c.findNonMember(p))
+	owner := c.findNonMember(c.getPartition(1))
+	c.loseActivation(newMove(c.getPartition(1), owner), owner)
+	owner.start()
 	c.expectNoEpochChange(time.Minute)
 	c.expectProblem("partition_unverified", "backup")
 }

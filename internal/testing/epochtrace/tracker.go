@@ -57,6 +57,15 @@ func (r Revision) SupersedesEpoch() bool {
 	return r.BeginsEpoch() && r.Info.Active.GetNumber() < r.Previous.GetTarget().GetNumber()
 }
 
+// isSameEpoch permits one difference: the verification of a record can remove the owner's incarnation.
+func isSameEpoch(a, b *wire.EpochInfo) bool {
+	if a.OwnerIncarnation == 0 || b.OwnerIncarnation == 0 {
+		a = a.CloneVT()
+		a.OwnerIncarnation = b.OwnerIncarnation
+	}
+	return a.EqualVT(b)
+}
+
 // Observe stores a copy of info. It returns an error if info contradicts an earlier one.
 func (t *Tracker) Observe(info *wire.PartitionInfo) (Revision, error) {
 	id := routing.Partition(info.Partition)
@@ -72,10 +81,12 @@ func (t *Tracker) Observe(info *wire.PartitionInfo) (Revision, error) {
 		if epoch == nil {
 			continue
 		}
-		if known := t.epochs[partitionKey{id, epoch.Number}]; known != nil && !known.EqualVT(epoch) {
+		if known := t.epochs[partitionKey{id, epoch.Number}]; known != nil && !isSameEpoch(known, epoch) {
 			return Revision{}, fmt.Errorf("an epoch of partition %d was issued twice: %v and %v", id, known, epoch)
 		}
-		t.epochs[partitionKey{id, epoch.Number}] = epoch
+		if epoch.OwnerIncarnation != 0 || t.epochs[partitionKey{id, epoch.Number}] == nil {
+			t.epochs[partitionKey{id, epoch.Number}] = epoch
+		}
 	}
 	_, previous, _ := t.Partitions.FindCovering(id)
 	isLatest := info.Revision > previous.GetRevision() && t.Partitions.Set(id, info)

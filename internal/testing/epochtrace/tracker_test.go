@@ -51,3 +51,14 @@ func TestOnlyTheLatestRevisionMarksSteps(t *testing.T) {
 		}
 	}
 }
+
+func TestEpochMayLoseItsIncarnationButGetNoOther(t *testing.T) {
+	tracker := NewTracker(1)
+	for index, incarnation := range []uint64{7, 0, 8} {
+		info := newInfo(1, uint64(index+1), 2, 0, 1)
+		info.Active.OwnerIncarnation = incarnation
+		if _, err := tracker.Observe(info); (err != nil) != (incarnation == 8) {
+			t.Errorf("incarnation %d: error %v, expected one only for 8", incarnation, err)
+		}
+	}
+}
