@@ -16,20 +16,22 @@ After `epochkv delete --prefix`, a rival created a new record at once, and led b
 
 `Create` writes a placeholder without a holder. A candidate replaces it a lease duration after first seeing it, conditional on its version,
 so a further deletion restarts the wait. A candidate with a shorter `LeaseDuration` than the leader's would still lead early, so each
-term first raises the key's fence to its duration in seconds. The fence outlives the deletion, and a candidate waits for at least that long.
+term first raises the fence of `KEY/lease-duration` to its duration in seconds. The fence outlives the deletion, and a candidate waits for at least that long, and for its own duration.
 A restored record has the same wait. Cluster version 1 has no fences, and leaders of earlier adapters raise none.
 
 ## Test
 
 `TestDeletedRecordIsNotCreatedEarly`, `TestNewCandidateDoesNotLeadBesideTheLeaderOfADeletedRecord`,
-`TestCandidateWaitsForTheLongerDurationOfADeletedRecord`.
+`TestCandidateWaitsForTheLongerDurationOfADeletedRecord`, `TestPlaceholderOfAShorterDurationDoesNotShortenTheWait`.
 
 ## Cost
 
 At the first election, and after a deletion, nobody leads for the longest lease duration so far. Each term starts with one more write.
-Each election key keeps a fence until `fence reset`.
+The fence stays until `fence reset`. Without a tag it can be in another partition, which a term then needs for its start.
 
 ## What failed
 
 A wait only in candidates that had seen a record left out those that started after the deletion. A wait without a write misses a creation and a deletion
 between two reads.
+
+The first version used the election key's own fence, which programs may use. It also let a candidate with the longest duration wait only for that of the placeholder's creator.

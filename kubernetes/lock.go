@@ -172,6 +172,9 @@ func (l *Lock) Update(ctx context.Context, record resourcelock.LeaderElectionRec
 func (l *Lock) checkReplacement(observed observation, record resourcelock.LeaderElectionRecord, isLeader bool) error {
 	age := l.machine.ReadRaw() - observed.seenAt
 	remaining := observed.leaseDuration - age
+	if observed.isPlaceholder {
+		remaining = max(remaining, getLeaseDuration(record)-age) // Its creator may have a shorter duration.
+	}
 	switch {
 	case observed.isRestored && !isLeader && record.HolderIdentity == "":
 		return apierrors.NewForbidden(getResource(), l.key, fmt.Errorf("%q cannot release the record of a replaced cluster", l.identity))

@@ -1,6 +1,7 @@
 package kubernetes
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,15 +14,18 @@ import (
 	"github.com/epochkv/epochkv/internal/routing"
 )
 
-// durationLeaseKey marks the election key's fence, whose token is the longest lease duration of any leader, in seconds.
-// Unlike the record, a fence outlives the deletion of its key.
-const durationLeaseKey = "kubernetes-lease-duration-seconds"
+// The token of one fence is the longest lease duration of any leader, in seconds. Unlike the record, a fence outlives a deletion.
+const (
+	// durationSuffix follows the election key in the fence's key. The election key's own fence belongs to the program.
+	durationSuffix   = "/lease-duration"
+	durationLeaseKey = "kubernetes-lease-duration-seconds"
+)
 
 // checkLongestDuration precedes a term with leaseDuration. It returns a Conflict if observed stands for an unknown
-// record, whose leader may have a longer lease duration and still be working.
+// record, whose leader may have a longer lease duration and still be working. checkReplacement covers the others.
 func (l *Lock) checkLongestDuration(ctx context.Context, observed observation, leaseDuration time.Duration) error {
 	seconds := uint64(max(leaseDuration/time.Second, 1))
-	_, err := l.store.Commit(ctx, client.NewTransaction().IfFence(l.key, durationLeaseKey, seconds))
+	_, err := l.store.Commit(ctx, client.NewTransaction().IfFence(l.key+durationSuffix, durationLeaseKey, seconds))
 	switch {
 	case errors.Is(err, client.ErrInvalid):
 		return nil // Cluster version 1 has no fences.
@@ -37,14 +41,14 @@ func (l *Lock) checkLongestDuration(ctx context.Context, observed observation, l
 	return err
 }
 
-// readLongestDuration lists only the key's partition, so that it depends on no other.
+// readLongestDuration lists only the fence's partition, so that it depends on no other.
 func (l *Lock) readLongestDuration(ctx context.Context) (time.Duration, error) {
-	key := []byte(l.key)
+	key := []byte(l.key + durationSuffix)
 	page, err := l.store.Do(ctx, &api.Request{
 		Operation: api.Operation_OPERATION_LIST, ListKind: api.ListKind_LIST_KIND_FENCES, Key: key, RouteHash: routing.HashKey(key), Limit: 1,
 	})
 	for _, record := range page.GetRecords() {
-		if string(record.Key) == l.key && string(record.Fence.GetLeaseKey()) == durationLeaseKey {
+		if bytes.Equal(record.Key, key) && string(record.Fence.GetLeaseKey()) == durationLeaseKey {
 			return time.Duration(record.Fence.Token) * time.Second, nil
 		}
 	}

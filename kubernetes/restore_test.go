@@ -172,6 +172,21 @@ func TestCandidateWaitsForTheLongerDurationOfADeletedRecord(t *testing.T) {
 	}
 }
 
+func TestPlaceholderOfAShorterDurationDoesNotShortenTheWait(t *testing.T) {
+	store, source := epochkvtest.Start(t).Client, &offsetSource{}
+	_ = tryAcquire(t, kubernetes.NewLock(store, key, "b"), resourcelock.LeaderElectionRecord{HolderIdentity: "b", LeaseDurationSeconds: 1})
+	candidate := kubernetes.NewLock(store, key, "a")
+	candidate.SetClockSource(source)
+	for _, source.offset = range []time.Duration{0, 50 * time.Minute, time.Hour} {
+		err := tryAcquire(t, candidate, newLeaderRecord())
+		if isEarly := source.offset < time.Hour; apierrors.IsConflict(err) != isEarly || (err != nil) != isEarly {
+			t.Errorf("acquisition after %v: error %v, expected Conflict %t", source.offset, err, isEarly)
+		}
+	}
+	_, err := store.Commit(t.Context(), client.NewTransaction().IfFence(key, key, candidate.GetToken()))
+	check(t, err) // The election key's own fence belongs to the program.
+}
+
 func TestTermStartsOnANodeThatRejectsStartsTerm(t *testing.T) {
 	store, _ := startRecordingProxy(t, epochkvtest.Start(t).ListEndpoints()[0], true)
 	check(t, kubernetes.NewLock(store, key, "a").CreateWithoutDelay(t.Context(), newLeaderRecord()))
