@@ -14,13 +14,17 @@ Only the end of a batch had a cursor.
 
 ## Fix
 
-The last event gets the batch's cursor, with its partition rewound to the event's version. No cursor can divide a version, so JSON
+The last event gets the batch's cursor, with the partitions of the unprinted events rewound to its version. No cursor can divide a version, so JSON
 output includes the remaining events of a transaction.
 
 ## Test
 
-`TestWatchWithCountPrintsACursorThatResumesIt`.
+`TestWatchWithCountPrintsACursorThatResumesIt`, `TestRewoundCursorPrecedesTheUnreadEventsOfBothChildren`.
 
 ## Cost
 
 JSON output can exceed `--count` by those events.
+
+## What failed
+
+Rewinding only the last printed key's partition skipped events if that had split since the batch arrived.

@@ -14,11 +14,11 @@ The outer supervisor signalled every descendant, and the inner `lock` forwarded 
 
 ## Fix
 
-Only SIGKILL descends into the subprocesses of a nested `lock`, which are recognized by name.
+Only SIGKILL, and a signal that a nested `lock` ignores, descend into its subprocesses, which are recognized by name.
 
 ## Test
 
-`TestNestedLockDeliversASignalOnce`.
+`TestNestedLockDeliversASignalOnce`, `TestSignalThatANestedLockIgnoresReachesItsCommand`.
 
 ## Cost
 

@@ -23,8 +23,9 @@ gRPC has then shut down, and the child can start it again.
 
 ## Cost
 
-If such a thread remains, each fork waits for 2 s and the child is still rejected. It is also rejected without `/proc`.
+If such a thread remains, each fork waits for 5 s and the child is still rejected. It is also rejected without `/proc`.
 
 ## What failed
 
 Trusting `close` alone. grpcio 1.71 runs until the garbage collector has freed its objects, and every child hung.
+A wait of 2 s rejected half the children on grpcio 1.51, whose connection attempts outlast their channel by 3 s.

@@ -263,6 +263,14 @@ func TestNestedLockDeliversASignalOnce(t *testing.T) {
 	process.expectExit(t, 0, "terminated\n")
 }
 
+func TestSignalThatANestedLockIgnoresReachesItsCommand(t *testing.T) {
+	// A shell cannot trap a signal that it has inherited as ignored.
+	const script = `"$0" lock outer -- nohup "$0" lock inner -- env --default-signal=HUP sh -c 'echo ready; exec sleep 40'`
+	process := newShell(t).startScript("exec " + script)
+	sendSignal(t, process.Process.Pid, syscall.SIGHUP)
+	process.expectExit(t, 128+int(syscall.SIGHUP), "")
+}
+
 // The descendant starts just before the supervisor's death.
 func TestDescendantsEndIfLockAndItsSupervisorAreKilled(t *testing.T) {
 	issue := xfail.MarkIntermittent(t)

@@ -92,7 +92,11 @@ func (g *globals) printEvents(command *cobra.Command, watcher *client.Watcher, e
 			if isLastOfBatch {
 				line.Cursor = watcher.Cursor()
 			} else if isLast {
-				line.Cursor = clientcore.RewindCursor(watcher.Cursor(), event.Key, event.Version)
+				var unprintedKeys []string
+				for _, unprinted := range events[index+1:] {
+					unprintedKeys = append(unprintedKeys, unprinted.Key)
+				}
+				line.Cursor = clientcore.RewindCursor(watcher.Cursor(), unprintedKeys, event.Version)
 			}
 			err := g.printResult(command, line, func(output io.Writer) {
 				text := line.Type + "\t" + formatRecord(event.Record)

@@ -81,12 +81,13 @@ func (c Cursor) getSortedPositions() []position {
 	})
 }
 
-// RewindCursor returns cursor, which is from Watch.Cursor, with the partition of key at version.
-func RewindCursor(cursor Cursor, key string, version uint64) Cursor {
-	hash := routing.HashKey([]byte(key))
+// RewindCursor returns cursor, which is from Watch.Cursor, with the partitions of keys at version. The keys of one batch
+// can have several partitions, because a split can follow it.
+func RewindCursor(cursor Cursor, keys []string, version uint64) Cursor {
 	cursor.positions = slices.Clone(cursor.positions)
 	for index, p := range cursor.positions {
-		if len(cursor.positions) == 1 || cursor.layout.Range(p.partition).Contains(hash) {
+		isInPartition := func(key string) bool { return cursor.layout.Range(p.partition).Contains(routing.HashKey([]byte(key))) }
+		if len(cursor.positions) == 1 || slices.ContainsFunc(keys, isInPartition) {
 			cursor.positions[index].version = version
 		}
 	}

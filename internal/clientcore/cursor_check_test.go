@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/epochkv/epochkv/internal/routing"
@@ -38,4 +39,17 @@ func TestCursorOfMorePartitionsThanAClusterHasIsRejected(t *testing.T) {
 		text := newPrefixCursor(make([]routing.Partition, count)...).String()
 		expectError(t, new(Cursor).UnmarshalText([]byte(text)), expected)
 	}
+}
+
+func TestRewoundCursorPrecedesTheUnreadEventsOfBothChildren(t *testing.T) {
+	cursor := Cursor{layout: 2, positions: []position{{3, 50}, {4, 40}, {5, 40}}}
+	var keys []string
+	for _, partition := range []routing.Partition{4, 5} {
+		for index := 0; len(keys) <= int(partition-4); index++ {
+			if key := fmt.Sprint(index); cursor.layout.Range(partition).Contains(routing.HashKey([]byte(key))) {
+				keys = append(keys, key)
+			}
+		}
+	}
+	expectEqual(t, "the positions", fmt.Sprint(RewindCursor(cursor, keys, 7).positions), "[{3 50} {4 7} {5 7}]")
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"net"
 	"slices"
@@ -22,7 +23,8 @@ type certificateRecord struct {
 func newDialConfig(shared *tls.Config, address string, record *certificateRecord) *tls.Config {
 	config := shared.Clone()
 	if config.ServerName == "" {
-		config.ServerName, _, _ = net.SplitHostPort(address)
+		host, _, _ := net.SplitHostPort(address)
+		config.ServerName = cmp.Or(host, "localhost") // An address without a host is on this machine.
 	}
 	if serverName := config.ServerName; shared.VerifyConnection != nil {
 		config.VerifyConnection = func(state tls.ConnectionState) error {

@@ -57,7 +57,6 @@ func (t *processTree) listRoots(listChildren func(pid int) []int) []int {
 }
 
 // signalAll sends number to the tree, except to t.group if skipsGroup is set, and returns the PIDs of the tree.
-// Only SIGKILL reaches the subprocesses of a nested lock, and their descendants.
 // Parents come first, so that a killed script cannot react to the death of its child.
 func (t *processTree) signalAll(number syscall.Signal, skipsGroup bool) []int {
 	listChildren := t.newChildLister()
@@ -71,12 +70,22 @@ func (t *processTree) signalAll(number syscall.Signal, skipsGroup bool) []int {
 		}
 		children := listChildren(pids[index])
 		if number != syscall.SIGKILL {
-			children = slices.DeleteFunc(children, isSubprocess) // A nested lock forwards the signal itself.
+			// A nested lock forwards the signal itself, unless it ignores it.
+			children = slices.DeleteFunc(children, func(child int) bool { return isSubprocess(child) && !isIgnored(pids[index], number) })
 			t.signalEach(pids[index:index+1], number, skipsGroup)
 		}
 		pids = append(pids, children...)
 	}
 	return pids
+}
+
+// isIgnored reports whether pid ignores number.
+func isIgnored(pid int, number syscall.Signal) bool {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)) // It may have exited.
+	_, field, _ := strings.Cut(string(status), "\nSigIgn:")
+	var mask uint64
+	_, _ = fmt.Sscanf(field, "%x", &mask) // A missing field ignores nothing.
+	return number > 0 && mask>>(number-1)&1 != 0
 }
 
 // isSubprocess reports whether pid runs RunSubprocess.

@@ -7,7 +7,8 @@ import time
 
 from ._errors import ClosedError
 
-_SHUTDOWN_TIMEOUT_SECONDS = 2.0
+# It exceeds the 3 s for which grpcio 1.51 continues a connection attempt of a closed channel.
+_SHUTDOWN_TIMEOUT_SECONDS = 5.0
 _SHUTDOWN_POLL_SECONDS = 0.02
 # Replaces the claims of closed clients until gRPC has shut down.
 _SHUTDOWN_CLAIM = object()
