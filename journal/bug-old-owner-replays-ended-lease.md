@@ -19,11 +19,12 @@ Before a write that starts a TTL under an idempotency key, the client probes an 
 probe had already seen is a replay. The client then renews the lease, and reports `LEASE_LOST` if it has ended.
 
 No greeting tells the release of an owner behind a relay. So the client first reads the lease with its times, which only later releases
-report. Such an owner has restarted the TTL itself, and gets no renewal.
+report. Such an owner has restarted the TTL itself, and gets no renewal. If another epoch answers the read, or none does, the client repeats the write.
 
 ## Test
 
-`TestReplayedAcquisitionOfAnOldOwnerIsConfirmedByARenewal` and `TestReplayedAcquisitionOfAnOldOwnerIsConfirmedThroughARelay`.
+`TestReplayedAcquisitionOfAnOldOwnerIsConfirmedByARenewal` and `TestReplayedAcquisitionOfAnOldOwnerIsConfirmedThroughARelay`,
+and `TestRelayedReplayIsNotRenewedWithoutEvidenceOfAnOldOwner`.
 
 ## Cost
 
@@ -33,3 +34,6 @@ One probe for each such write to an owner of 0.1.0, through a relay, or on a new
 
 Rejected on paper: a renewal after every such write, which would change the version that a first call returns; and a read, which cannot tell
 the remaining TTL on 0.1.0.
+
+At first the client also renewed if another epoch answered the read. An independent test of that, by a model, found that a repetition during
+a handover then returned an outdated version, so that the holder's next conditional write failed.

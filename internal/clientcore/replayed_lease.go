@@ -43,14 +43,18 @@ func (c *Call) isUncheckedReplay(response *api.Response) bool {
 }
 
 // confirmReplay ends call with response once the TTL of its lease has restarted. An owner that reports a lease's times has
-// done that already, and a renewal would only change the version.
+// done that already, and a renewal would only change the version. If that epoch does not answer the read, the call is repeated.
 func (s *Session) confirmReplay(call *Call, response *api.Response) {
 	call.isInDoubt = true
 	read := &api.Request{Operation: api.Operation_OPERATION_GET, Key: call.Request.Key, KeysOnly: true, WithLeaseTimes: true}
 	s.runSubcall(call, read, func(result Result) {
-		if result.Response.GetLeaseTimes() != nil && result.Response.Epoch == response.Epoch {
+		isAnswered := result.Response != nil && isOutcome(result.Response.Status)
+		switch {
+		case isAnswered && result.Response.Epoch != response.Epoch, result.Response == nil && !errors.Is(result.Err, ErrPermissionDenied):
+			s.dispatch(call)
+		case result.Response.GetLeaseTimes() != nil:
 			s.finish(call, response, nil)
-		} else {
+		default:
 			s.renewReplayedLease(call, response)
 		}
 	})

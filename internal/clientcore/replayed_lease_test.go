@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/routing"
 )
 
 func TestReplayedAcquisitionOfAnOldOwnerIsConfirmedByARenewal(t *testing.T) {
@@ -69,6 +70,34 @@ func TestReplayedAcquisitionOfAnOldOwnerIsConfirmedThroughARelay(t *testing.T) {
 			result := h.do(&api.Request{Operation: api.Operation_OPERATION_LEASE_ACQUIRE, Key: []byte("k"), IdempotencyKey: []byte("once")})
 			expectError(t, result.Err, test.expected)
 			expectEqual(t, "count of renewals", len(h.getSent(api.Operation_OPERATION_LEASE_RENEW)), test.renewalCount)
+		})
+	}
+}
+
+func TestRelayedReplayIsNotRenewedWithoutEvidenceOfAnOldOwner(t *testing.T) {
+	for name, getFirstAnswer := range map[string]func(h *harness, sent attempt) *api.Response{
+		"handover": func(h *harness, sent attempt) *api.Response {
+			h.setRoute(routing.Partition(sent.Partition), sent.Epoch+1, "c", "a", "b")
+			return &api.Response{Status: api.Status_STATUS_REDIRECT}
+		},
+		"read that times out": func(*harness, attempt) *api.Response { return &api.Response{Status: api.Status_STATUS_OVERLOADED} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 1, Config{SingleConnection: true, Endpoints: []string{"b"}})
+			h.serve = func(sent attempt) *api.Response {
+				switch {
+				case sent.Operation != api.Operation_OPERATION_GET:
+					return &api.Response{Version: 5, Token: 5}
+				case len(h.getSent(api.Operation_OPERATION_LEASE_ACQUIRE)) == 1 && sent.Epoch == h.getSent(api.Operation_OPERATION_GET)[0].Epoch:
+					return getFirstAnswer(h, sent)
+				default:
+					return &api.Response{LeaseTimes: &api.LeaseTimes{}}
+				}
+			}
+			request := &api.Request{Operation: api.Operation_OPERATION_LEASE_ACQUIRE, Key: []byte("k"), IdempotencyKey: []byte("once")}
+			expectError(t, h.wait(h.start(request, 2*seenVersionTimeout)).Err, nil)
+			expectEqual(t, "count of renewals", len(h.getSent(api.Operation_OPERATION_LEASE_RENEW)), 0)
+			expectEqual(t, "count of acquisitions", len(h.getSent(api.Operation_OPERATION_LEASE_ACQUIRE)), 2)
 		})
 	}
 }
