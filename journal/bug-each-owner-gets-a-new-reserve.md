@@ -14,12 +14,16 @@ The end of the reserve belonged to one epoch.
 
 ## Fix
 
-Every copy notes it when the partition reaches a quota, and keeps it until there is room.
+Every copy notes it when the partition reaches a quota, and keeps it until there is room. A replica that lags notes it once it has caught up.
 
 ## Test
 
-`TestNewOwnerHasNoFurtherReserve`.
+`TestNewOwnerHasNoFurtherReserve` and `TestReplicaThatCatchesUpAboveAQuotaHasTheReserve`.
 
 ## Cost
 
-None. A copy that has been loaded from a snapshot or split off since then still starts a new reserve.
+None. A copy that has been loaded from a snapshot, has lagged or was split off since then still starts a new reserve.
+
+## What failed
+
+At first a replica that lagged noted it too, from an outdated size. An independent test, by a model, found that it had no reserve as the owner.

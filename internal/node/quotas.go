@@ -65,9 +65,26 @@ func (n *Node) checkResources(now time.Duration, usage storageUsage) {
 	}
 	r.hasPeerOverQuota = slices.ContainsFunc(n.peers.detector.shared, (*peer).blocksGrowth)
 	for _, p := range n.partitions.partitionList {
-		if mayGrow := n.mayGrow(p.info); mayGrow || p.isInService() {
-			p.store.SetMayGrow(mayGrow)
-		}
+		p.updateReserve(n.mayGrow(p.info))
+	}
+}
+
+// updateReserve starts the reserve above a quota once the store has the owner's size, and ends it if mayGrow is set.
+func (p *partition) updateReserve(mayGrow bool) {
+	if p.store.IsSplitting() {
+		p.catchUpIndex = max(p.catchUpIndex, p.copy.CommitIndex())
+	}
+	if mayGrow || p.isInService() && p.hasCaughtUp && p.store.AppliedIndex() >= p.catchUpIndex {
+		p.store.SetMayGrow(mayGrow)
+	}
+}
+
+// resetReserveIfBehind follows the copy's handling of message. Committed entries that it lacked may predate the quota.
+func (p *partition) resetReserveIfBehind(message *wire.Append) {
+	commitIndex := ids.LogIndex(message.CommitIndex)
+	if min(p.copy.Log().LastIndex(), ids.LogIndex(message.PreviousIndex)) < commitIndex && ids.Epoch(message.Epoch) == p.copy.GetState().Promised {
+		p.catchUpIndex = commitIndex
+		p.store.SetMayGrow(true)
 	}
 }
 

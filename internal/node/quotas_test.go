@@ -165,3 +165,34 @@ func TestNewOwnerHasNoFurtherReserve(t *testing.T) {
 	c.finishChange(info, c.machines)
 	call(c.machines[1], renewals[1], api.Status_STATUS_QUOTA_EXCEEDED)
 }
+
+func TestReplicaThatCatchesUpAboveAQuotaHasTheReserve(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		c := newCluster(t)
+		owner, absent := c.machines[0], c.machines[2]
+		lease := c.sendRequest(owner, &api.Request{Operation: api.Operation_OPERATION_LEASE_ACQUIRE, Key: []byte("lease")}, "acquire")
+		c.settle(c.machines, settleDuration)
+		for index := range 3 {
+			c.sendRequest(owner, &api.Request{Operation: api.Operation_OPERATION_PUT, Key: fmt.Append(nil, index), Value: make([]byte, api.MaxValueBytes)}, "put")
+			c.settle(c.machines[:2], 100*time.Millisecond)
+		}
+		owner.node.SetMemoryQuota(1)
+		if isRestarted {
+			absent.start()
+		} else {
+			absent.node.SetMemoryQuota(1)
+			c.settle([]*machine{absent}, 20*time.Millisecond)
+		}
+		c.settle(c.machines, 2*settleDuration)
+
+		info := c.partitions.List()[0]
+		c.beginEpoch(info, absent, c.listMembers(info), false)
+		c.finishChange(info, c.machines)
+		renewal := c.sendRequest(absent, &api.Request{
+			Operation: api.Operation_OPERATION_LEASE_RENEW, Key: []byte("lease"), Token: lease.response.Token, HasValue: true, Value: []byte("x"),
+		}, "renew")
+		if c.settle(c.machines, 100*time.Millisecond); renewal.response == nil || renewal.response.Status != api.Status_STATUS_OK {
+			t.Errorf("isRestarted %t: a renewal that adds 1 byte has response {%v}, expected OK", isRestarted, renewal.response)
+		}
+	}
+}
