@@ -20,6 +20,9 @@ renewals waited up to 2.5 s. This is a regression: with 0.2.0 the longest wait i
 The log's limit and maximum leave room for both. If the quota is too small for that, snapshots omit the history, and the reserve shrinks
 while a large one is written. It grows again once the predecessor is removed.
 
+An independent test of that fix, by a model, still filled disks of 1,000 MiB for good with 295 MiB in one partition: renewals take the log to 1.5 times
+its limit, beside two snapshots. The limit now falls until all of that fits into a file system of which the quota is 60%.
+
 Further seeds and leads showed these faults in the same code:
 
 - A new segment took the freed reserve. While the file system is full, new segments have 1 MiB.
@@ -27,18 +30,21 @@ Further seeds and leads showed these faults in the same code:
   and an owner whose replicas lack space takes at most 4 MiB of them.
 - A crash while `reserve` was created left it empty, which stands for a full file system. It is now renamed into place.
 - Each child of a split counted its ancestor's snapshot.
+- An excluded or recovering replica counted as accepting entries, so leases expired while the other replica's disk was full.
 
 ## Test
 
 `TestOverwritesOfALargePartitionBelowTheQuotaFillNoDisk`, `TestSparesKeepTheInitialSizeWhileSpaceIsLow`, `TestCrashWhileTheReserveIsCreatedIsNoFullDisk`,
-`TestChildrenCountTheirAncestorsSnapshotOnce`. `TestNodesRecoverFromFullDisks` passes 159 of 160 seeds.
+`TestChildrenCountTheirAncestorsSnapshotOnce`, `TestRenewalsBesideACopyNearTheQuotaFillNoDisk`, `TestLeaseClockStopsWhileTheOnlyCountedReplicaLacksDiskSpace`.
+`TestNodesRecoverFromFullDisks` passes 159 of 160 seeds.
 
 ## Cost
 
-Near the quota, snapshots are more frequent, and each large one also rewrites up to 256 MiB of the reserve.
+Near the quota, snapshots are up to four times as frequent, and each large one also rewrites up to 256 MiB of the reserve.
 
 ## What failed
 
 - A larger reserve, with a second segment and room for the growth of all snapshots and their history, broke `TestOverwritesThatOutrunCompactionFillNoDisk`.
+- The limit leaves 64 MiB for writes in flight. In the simulator, whose segments hold only two appends, a catch-up after renewals at 2 MiB/s exceeds that part.
 - Still open: a snapshot logs its copy's uncommitted entries again, and they can exceed the reserve (`TestFullDiskHasRoomForUncommittedEntries`).
   Avoiding that needs the offset of each entry's last record, which the node does not keep.

@@ -8,12 +8,14 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/epochkv/epochkv/internal/node"
 )
 
 // The default quotas leave space for the log, snapshots in progress, and copies taken over from a failed node.
 const (
 	memoryQuotaPercent = 60
-	diskQuotaPercent   = 60
+	diskQuotaPercent   = node.DiskQuotaPercent
 )
 
 // getDefaultMemoryQuota returns a part of the memory that the process may use, or 0 if that is not known.

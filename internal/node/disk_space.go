@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
@@ -158,14 +159,14 @@ func (p *partition) lacksLogSpace(request *api.Request) bool {
 		int64(p.copy.GetUncommittedBytes()) > p.shard.tuning.SegmentBytes/uncommittedSegmentDivisor && request.IsWrite() && p.lacksDiskSpace()
 }
 
-// lacksDiskSpace reports whether a serving owner commits nothing, because it or every reachable replica takes no entries.
+// lacksDiskSpace reports whether a serving owner commits nothing, because it or a replica that its quorum needs takes no entries.
 func (p *partition) lacksDiskSpace() bool {
-	var hasBlockingReplica, hasAcceptingReplica bool
-	for _, member := range p.copy.GetMembers() {
-		if replica := p.shard.peers.find(ids.Node(member)); replica != nil && replica.isReachable {
-			hasBlockingReplica = hasBlockingReplica || replica.lacksDiskSpace
-			hasAcceptingReplica = hasAcceptingReplica || !replica.lacksDiskSpace
-		}
+	peers := p.shard.peers
+	isBlocking := func(member uint32) bool {
+		replica := peers.find(ids.Node(member))
+		return replica != nil && replica.isReachable && replica.lacksDiskSpace
 	}
-	return p.shard.node.resources.disk.isBlocking() || hasBlockingReplica && !hasAcceptingReplica
+	isAvailable := func(member ids.Node) bool { return peers.IsReachable(member) && !isBlocking(uint32(member)) }
+	return p.shard.node.resources.disk.isBlocking() ||
+		slices.ContainsFunc(p.copy.GetMembers(), isBlocking) && !p.copy.HasQuorumAmong(isAvailable)
 }

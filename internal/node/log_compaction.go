@@ -6,8 +6,14 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// logBytesPerLiveByte is the ratio that the log may reach while it is small and the disk has room.
-const logBytesPerLiveByte = 4
+const (
+	// logBytesPerLiveByte is the ratio that the log may reach while it is small and the disk has room.
+	logBytesPerLiveByte = 4
+	// DiskQuotaPercent is the largest part of its file system that Config.DiskQuotaBytes should be.
+	DiskQuotaPercent = 60
+	// maxLogReduction bounds the factor by which a lack of space shortens the log, and so makes snapshots more frequent.
+	maxLogReduction = 4
+)
 
 // compactLog keeps the log on disk within getLogLimit. It frees the segments that no copy needs, and otherwise
 // requests a snapshot of the copy that pins the oldest one.
@@ -40,10 +46,15 @@ func (n *Node) writeCheckpoint() {
 
 // getLogLimit returns the size of the log on disk from which snapshots shorten it. See journal/storage-layout.md.
 func (n *Node) getLogLimit(usage storageUsage) int64 {
-	liveBytes := usage.liveBytes
-	extendedBytes := min(logBytesPerLiveByte*liveBytes, n.tuning.MaxExtendedLogBytes)
-	if quotaBytes := n.config.DiskQuotaBytes; quotaBytes > 0 {
-		extendedBytes = min(extendedBytes, quotaBytes-liveBytes-n.getDiskOverhead(usage))
+	liveBytes, quotaBytes := usage.liveBytes, n.config.DiskQuotaBytes
+	baseBytes, extendedBytes := max(n.tuning.MinLogBytes, liveBytes), min(logBytesPerLiveByte*liveBytes, n.tuning.MaxExtendedLogBytes)
+	if quotaBytes <= 0 {
+		return max(baseBytes, extendedBytes)
 	}
-	return max(n.tuning.MinLogBytes, liveBytes, extendedBytes)
+	limitBytes := max(baseBytes, min(extendedBytes, quotaBytes-liveBytes-n.getDiskOverhead(usage)))
+	// The log takes writes up to 1.5 times its limit. The largest copy's next snapshot must then still fit into the file system,
+	// beside five segments: the current one, a spare one, what remains of the reserve, and two for the writes in flight.
+	snapshotBytes := max(usage.snapshotBytes, usage.contentBytes) + usage.largestSnapshotBytes
+	freeBytes := quotaBytes/DiskQuotaPercent*100 - snapshotBytes - 5*n.tuning.SegmentBytes
+	return min(limitBytes, max(freeBytes/3*2, baseBytes/maxLogReduction))
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/wire"
 )
 
 func TestPartitionWithoutAQuorumFreesTheNodesQueues(t *testing.T) {
@@ -50,16 +51,32 @@ func TestLeaseClockStopsWhileTheOnlyReplicaHasPromisedALaterEpoch(t *testing.T) 
 
 func TestLeaseClockStopsWhileBothReplicasLackDiskSpace(t *testing.T) {
 	c := newCluster(t)
+	c.requireNoExpiryOnFullDisks(c.machines[1:3])
+}
+
+func TestLeaseClockStopsWhileTheOnlyCountedReplicaLacksDiskSpace(t *testing.T) {
+	c := newCluster(t)
+	for _, info := range c.partitions.List() {
+		info.Exclusion = &wire.Exclusion{Member: c.machines[2].number}
+		c.publish(info)
+	}
+	c.notify(c.machines)
+	c.requireNoExpiryOnFullDisks(c.machines[1:2])
+}
+
+// requireNoExpiryOnFullDisks keeps the disks of replicas full for longer than the TTL of a lease.
+func (c *cluster) requireNoExpiryOnFullDisks(replicas []*machine) {
 	owner := c.machines[0]
 	c.sendRequest(owner, &api.Request{Operation: api.Operation_OPERATION_LEASE_ACQUIRE, Key: []byte("x"), Holder: []byte("h"), TtlMs: 3000}, "acquire")
 	c.runSteps("settle A B C")
 	expected := owner.getLastIndex()
 	for range 40 {
-		c.machines[1].node.NoteFullDisk()
-		c.machines[2].node.NoteFullDisk()
+		for _, replica := range replicas {
+			replica.node.NoteFullDisk()
+		}
 		c.settle(c.machines, 100*time.Millisecond)
 	}
 	if actual := owner.getLastIndex(); actual != expected {
-		t.Errorf("the owner's log ends at %d, expected %d: it has appended an expiry in an outage", actual, expected)
+		c.t.Errorf("the owner's log ends at %d, expected %d: it has appended an expiry in an outage", actual, expected)
 	}
 }

@@ -155,6 +155,8 @@ func (s *partitionSet) removeOrphans() {
 type storageUsage struct {
 	liveBytes, recordMemoryBytes, memoryBytes, snapshotBytes int64
 	keyedOutcomeBytes, listSnapshotBytes, largestLiveBytes   int64
+	// contentBytes estimates all snapshots that the copies would save now, and largestSnapshotBytes the largest one.
+	contentBytes, largestSnapshotBytes int64
 	// pinnedOffset is the offset of the first log record that a copy needs, or else the log's end.
 	pinnedOffset wal.Offset
 }
@@ -165,6 +167,12 @@ func (s *partitionSet) measureStorage() storageUsage {
 		store := p.store
 		usage.liveBytes += store.LiveBytes()
 		usage.largestLiveBytes = max(usage.largestLiveBytes, store.LiveBytes())
+		contentBytes := store.LiveBytes()
+		for _, detailBytes := range store.GetDetailSizes() {
+			contentBytes += int64(detailBytes)
+		}
+		usage.contentBytes += contentBytes
+		usage.largestSnapshotBytes = max(usage.largestSnapshotBytes, contentBytes, p.files.snapshot.byteCount)
 		usage.recordMemoryBytes += store.RecordMemoryBytes()
 		usage.keyedOutcomeBytes += store.KeyedOutcomeBytes()
 		usage.listSnapshotBytes += store.ListSnapshotBytes()

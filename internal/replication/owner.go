@@ -179,11 +179,14 @@ func (c *Copy) GetPhase() (phase wire.OwnerPhase, progressCount uint64) {
 }
 
 // HasQuorum reports whether a serving owner can reach enough current replicas to commit.
-func (c *Copy) HasQuorum() bool {
+func (c *Copy) HasQuorum() bool { return c.HasQuorumAmong(c.config.Peers.IsReachable) }
+
+// HasQuorumAmong is HasQuorum for the replicas that isAvailable accepts.
+func (c *Copy) HasQuorumAmong(isAvailable func(ids.Node) bool) bool {
 	return c.IsServing() && getQuorumValue(c.owner, func(member ids.Node) int {
 		f := c.owner.findCountedFollower(member)
 		acceptsEntries := f != nil && f.isCurrent && f.state <= stateProbing && !f.isSuperseded
-		return countIf(member == c.config.Self || acceptsEntries && c.config.Peers.IsReachable(member))
+		return countIf(member == c.config.Self || acceptsEntries && isAvailable(member))
 	}) > 0
 }
 

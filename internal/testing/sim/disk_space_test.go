@@ -116,6 +116,27 @@ func TestOverwritesOfALargePartitionBelowTheQuotaFillNoDisk(t *testing.T) {
 	})
 }
 
+func TestRenewalsBesideACopyNearTheQuotaFillNoDisk(t *testing.T) {
+	const keyCount, valueBytes = 285, 1000
+	runWithTwoSeeds(t, func(s *simulation) {
+		stopWrites := s.startSmallDisks(1)
+		stopWrites()
+		for index := range keyCount {
+			key := fmt.Appendf(nil, "{large}/%d", index)
+			s.requireAnswer(s.clients[0], &api.Request{Operation: api.Operation_OPERATION_PUT, Key: key, Value: make([]byte, valueBytes)})
+		}
+		f := s.newFlood(1)
+		f.startRenewals(valueBytes, 768<<10)
+		s.runFor(3 * time.Second)
+		f.isStopped = true
+		for _, m := range s.nodes {
+			stats := m.process.node.GetStats()
+			s.require(stats.SnapshotFailures == 0 && !stats.IsOverQuota, "%s failed %d snapshots; IsOverQuota is %t", m.name, stats.SnapshotFailures, stats.IsOverQuota)
+		}
+		s.requireService(s.clients[0])
+	})
+}
+
 func TestChildrenCountTheirAncestorsSnapshotOnce(t *testing.T) {
 	runWithTwoSeeds(t, func(s *simulation) {
 		t := &s.config.nodeTuning
