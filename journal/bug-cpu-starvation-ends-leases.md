@@ -10,17 +10,30 @@ Nodes with a fraction of their CPU time, or with too many renewals, lost up to h
 
 ## Cause
 
-Replication became stop-and-wait. The remaining losses probably come from the client, which skips every second renewal and resends slow writes.
+Replication became stop-and-wait. The client also [ignored the late success](bug-late-success-is-ignored.md) of a resent renewal, and
+[left slow nodes](bug-single-connection-leaves-slow-nodes.md) with `SingleConnection`.
+
+The remaining losses are in the first seconds of a fault. A client has no sign of overload yet, so a whole round of renewals is sent, and waits up to 9 s at the nodes.
+In all four traced losses, a renewal had also waited 2 to 3 s in its client, for a silent owner or for a seen version. None was lost to a skipped renewal: that would have queued behind it.
 
 ## Fix
 
-An owner keeps streaming to a replica that acknowledges late. **Partly open:** those two rules of the client are unchanged.
+An owner keeps streaming to a replica that acknowledges late. **Partly open.**
 These are all runs at a fixed load, with three nodes on one core. The builds ran side by side, and a third cluster disturbed the first pair.
 
 | Load | Losses with 0.2.0 | With streaming, and separate retry budgets |
 |---|---|---|
 | 21,000 renewals a second, 30% of the CPU time, 42,000 leases | 123,370, 50 | 0, 0 |
 | 52,000 calls a second, 12% of the CPU time, 60,000 leases | 48,314, 4 | 575, 49 |
+
+These are all runs with the client's fixes, side by side on alternating cores. The last two rows are separate runs.
+
+| Load | Losses before them | With them |
+|---|---|---|
+| 30,000 renewals a second, 30% of the CPU time, 60,000 leases | 10,897, 653, 3 | 3, 0, 5 |
+| 52,000 calls a second, 12% of the CPU time, 60,000 leases | 728, 10, 0 | 17, 5, 1 |
+| 21,000 renewals a second, 30%, 42,000 leases | 0, 0 | 2, 0 |
+| 52,000 calls a second, 20%, 60,000 leases | 0, 0 | 0, 0 |
 
 ## Test
 
@@ -29,4 +42,5 @@ Its one run lost 2 of 29,076 leases at a capacity of 90,000, with 1.03 attempts 
 
 ## What failed
 
-The stress test tried to accept the late answer of a resent write, to send renewals to a silent owner, and not to hold them. None gave a consistent gain.
+Ten simulated seeds with 15% of the CPU time lost 1,349 leases in all. They lost 1,057 if renewals go to a silent owner, but six of them lost more.
+They lost 1,486 with a hold of 1/32 of the TTL, and 1,342 without resending writes. None of these was kept.

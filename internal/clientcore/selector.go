@@ -121,6 +121,19 @@ func (s *Session) extendIfSlow(p *peer, timeout time.Duration) time.Duration {
 	return timeout
 }
 
+// orderEndpoints returns the distinct endpoints in the order in which they are tried. Neighbors by name often share a rack,
+// whose loss would cost a timeout for each. Stepping by the golden ratio separates them, also if the racks alternate.
+func orderEndpoints(endpoints []string) []string {
+	const goldenRatioStep = 0x61c88647
+	sorted := slices.Compact(slices.Sorted(slices.Values(endpoints)))
+	ranks := make(map[string]uint32, len(sorted))
+	for index, address := range sorted {
+		ranks[address] = uint32(index) * goldenRatioStep
+	}
+	slices.SortFunc(sorted, func(a, b string) int { return cmp.Compare(ranks[a], ranks[b]) })
+	return sorted
+}
+
 // selectContact returns a node to ask for any route. It keeps its choice while that node may work, to avoid opening connections.
 func (s *Session) selectContact() *peer {
 	now, current := s.host.Now(), s.contacts[s.contactIndex]

@@ -130,7 +130,7 @@ func New(host Host, config Config) *Session {
 	if len(config.Endpoints) == 0 {
 		panic("session.New: Config.Endpoints is empty")
 	}
-	config.Endpoints = slices.Compact(slices.Sorted(slices.Values(config.Endpoints)))
+	config.Endpoints = orderEndpoints(config.Endpoints)
 	s := &Session{
 		host:     host,
 		config:   config,

@@ -1,0 +1,49 @@
+package clientcore
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+)
+
+const rackedNodeCount, rackCount = 18, 3
+
+// measureRackLoss returns the longest wait of a read, for each endpoint at which a session can be when that one's rack goes silent.
+func measureRackLoss(t *testing.T, isSingleConnection bool, getRack func(node int) int) (longestWait time.Duration) {
+	var endpoints []string
+	for node := range rackedNodeCount {
+		endpoints = append(endpoints, fmt.Sprintf("node%02d", node))
+	}
+	for contactIndex := range endpoints {
+		h := newHarness(t, 1, Config{SingleConnection: isSingleConnection, Endpoints: endpoints})
+		h.session.contactIndex = contactIndex
+		if isSingleConnection {
+			h.session.host = &singleConnectionHost{harness: h}
+			h.serve = func(attempt) *api.Response { return &api.Response{RetryAfterMs: 20} }
+			h.warmUp()
+		}
+		lostRack := getRack(slices.Index(endpoints, h.session.contacts[contactIndex].address))
+		for node, address := range endpoints {
+			h.silent[address] = getRack(node) == lostRack
+		}
+		longestWait = max(longestWait, h.measureWait(h.start(newGet("k"), 0)))
+	}
+	return longestWait
+}
+
+func TestEndpointsOfALostRackDelayNoCallForLong(t *testing.T) {
+	for name, getRack := range map[string]func(node int) int{
+		"consecutive": func(node int) int { return node * rackCount / rackedNodeCount },
+		"alternating": func(node int) int { return node % rackCount },
+	} {
+		t.Run(name+", first route", func(t *testing.T) {
+			expectAtMost(t, "wait", measureRackLoss(t, false, getRack), 2*time.Second)
+		})
+		t.Run(name+", single connection under load", func(t *testing.T) {
+			expectAtMost(t, "wait", measureRackLoss(t, true, getRack), 9*time.Second)
+		})
+	}
+}
