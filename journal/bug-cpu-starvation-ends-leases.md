@@ -14,7 +14,7 @@ Replication became stop-and-wait. The client also [ignored the late success](bug
 [left slow nodes](bug-single-connection-leaves-slow-nodes.md) with `SingleConnection`.
 
 The remaining losses are in the first seconds of a fault. A client has no sign of overload yet, so a whole round of renewals is sent, and waits up to 9 s at the nodes.
-In all four traced losses, a renewal had also waited 2 to 3 s in its client, for a silent owner or for a seen version. None was lost to a skipped renewal: that would have queued behind it.
+In all four traced losses, a renewal had also waited 2 to 3 s in its client, for a silent owner or for a seen version. Three also had a skipped one, which would probably have queued behind it.
 
 ## Fix
 
@@ -42,5 +42,5 @@ Its one run lost 2 of 29,076 leases at a capacity of 90,000, with 1.03 attempts 
 
 ## What failed
 
-Ten simulated seeds with 15% of the CPU time lost 1,349 leases in all. They lost 1,057 if renewals go to a silent owner, but six of them lost more.
+Ten simulated seeds with 15% of the CPU time lost 1,349 leases in all. They lost 1,057 if renewals go to a silent owner, but five of them lost more.
 They lost 1,486 with a hold of 1/32 of the TTL, and 1,342 without resending writes. None of these was kept.
