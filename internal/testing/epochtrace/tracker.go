@@ -20,13 +20,19 @@ type Tracker struct {
 	Partitions *routing.Table[*wire.PartitionInfo]
 	revisions  map[partitionKey]*wire.PartitionInfo
 	epochs     map[partitionKey]*wire.EpochInfo
+	// incarnations is indexed like epochs.
+	incarnations map[partitionKey]incarnationRevisions
 }
+
+// incarnationRevisions holds the highest revision in which an epoch has its owner's incarnation, and the lowest in which it has none, or 0.
+type incarnationRevisions struct{ lastPresent, firstAbsent uint64 }
 
 // NewTracker returns the Tracker of a cluster that is bootstrapped with partitionCount partitions.
 func NewTracker(partitionCount int) *Tracker {
 	return &Tracker{
 		Partitions: routing.NewTable[*wire.PartitionInfo](routing.Layout(partitionCount)),
 		revisions:  map[partitionKey]*wire.PartitionInfo{}, epochs: map[partitionKey]*wire.EpochInfo{},
+		incarnations: map[partitionKey]incarnationRevisions{},
 	}
 }
 
@@ -66,6 +72,24 @@ func isSameEpoch(a, b *wire.EpochInfo) bool {
 	return a.EqualVT(b)
 }
 
+// observeIncarnation returns an error if epoch has its owner's incarnation in a revision after one that removed it.
+// One member's reply could then complete a seal again. Revisions arrive in any order.
+func (t *Tracker) observeIncarnation(info *wire.PartitionInfo, epoch *wire.EpochInfo) error {
+	key := partitionKey{routing.Partition(info.Partition), epoch.Number}
+	revisions := t.incarnations[key]
+	if epoch.OwnerIncarnation != 0 {
+		revisions.lastPresent = max(revisions.lastPresent, info.Revision)
+	} else if revisions.firstAbsent == 0 || info.Revision < revisions.firstAbsent {
+		revisions.firstAbsent = info.Revision
+	}
+	t.incarnations[key] = revisions
+	if revisions.firstAbsent != 0 && revisions.firstAbsent < revisions.lastPresent {
+		return fmt.Errorf("an epoch of partition %d was issued twice: epoch %d has no owner's incarnation in revision %d, but one in revision %d",
+			info.Partition, epoch.Number, revisions.firstAbsent, revisions.lastPresent)
+	}
+	return nil
+}
+
 // Observe stores a copy of info. It returns an error if info contradicts an earlier one.
 func (t *Tracker) Observe(info *wire.PartitionInfo) (Revision, error) {
 	id := routing.Partition(info.Partition)
@@ -83,6 +107,9 @@ func (t *Tracker) Observe(info *wire.PartitionInfo) (Revision, error) {
 		}
 		if known := t.epochs[partitionKey{id, epoch.Number}]; known != nil && !isSameEpoch(known, epoch) {
 			return Revision{}, fmt.Errorf("an epoch of partition %d was issued twice: %v and %v", id, known, epoch)
+		}
+		if err := t.observeIncarnation(info, epoch); err != nil {
+			return Revision{}, err
 		}
 		if epoch.OwnerIncarnation != 0 || t.epochs[partitionKey{id, epoch.Number}] == nil {
 			t.epochs[partitionKey{id, epoch.Number}] = epoch

@@ -62,3 +62,26 @@ func TestEpochMayLoseItsIncarnationButGetNoOther(t *testing.T) {
 		}
 	}
 }
+
+func TestEpochDoesNotRegainItsIncarnation(t *testing.T) {
+	for _, test := range []struct {
+		revisions, incarnations [2]uint64
+		isValid                 bool
+	}{
+		{[2]uint64{1, 2}, [2]uint64{7, 0}, true},
+		{[2]uint64{2, 1}, [2]uint64{0, 7}, true},
+		{[2]uint64{1, 2}, [2]uint64{0, 7}, false},
+		{[2]uint64{2, 1}, [2]uint64{7, 0}, false},
+	} {
+		tracker := NewTracker(1)
+		var err error
+		for index, revision := range test.revisions {
+			info := newInfo(1, revision, 2, 0, 1)
+			info.Active.OwnerIncarnation = test.incarnations[index]
+			_, err = tracker.Observe(info)
+		}
+		if (err == nil) != test.isValid {
+			t.Errorf("%+v: error %v", test, err)
+		}
+	}
+}
