@@ -153,10 +153,12 @@ func (d *Daemon) newGateway(process *node.Node, fallback http.Handler) (http.Han
 		}
 	}
 	var err error
-	if config.Client, err = client.New(clientConfig); err != nil {
-		return nil, nil, err
+	for _, target := range []**client.Client{&config.Client, &config.WatchClient} {
+		if *target, err = client.New(clientConfig); err != nil {
+			return nil, nil, err
+		}
+		d.addCleanup((*target).Close)
 	}
-	d.addCleanup(config.Client.Close)
 	front := gateway.New(config)
 	return front, front.NewGRPCServer(), nil
 }

@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"context"
 	"fmt"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/epochkvtest"
+	"github.com/epochkv/epochkv/internal/daemon/gateway"
 	"github.com/epochkv/epochkv/internal/routing"
 )
 
@@ -118,4 +120,23 @@ func TestConcurrentListsOfManyPartitionsSucceed(t *testing.T) {
 		})
 	}
 	check(t, lists.Wait())
+}
+
+// The closed client stands for one whose responses wait behind a backlog.
+func TestWatchesAndOtherCallsUseDifferentClients(t *testing.T) {
+	cluster := epochkvtest.Start(t)
+	closed := cluster.NewClient()
+	closed.Close()
+	startGateway := func(config gateway.Config) endpoint {
+		server := httptest.NewServer(gateway.New(config))
+		t.Cleanup(server.Close)
+		return endpoint{t: t, url: server.URL}
+	}
+	startGateway(gateway.Config{Client: cluster.Client, WatchClient: closed}).
+		expect(200, "", "POST", "/v1/lease/acquire", `{"key": "a", "holder": "w1", "ttl_ms": 600000}`)
+	response := startGateway(gateway.Config{Client: closed, WatchClient: cluster.Client}).open("GET", "/v1/watch?key=a", nil)
+	defer response.Body.Close()
+	if response.StatusCode != 200 {
+		t.Errorf("the watch has status %d, expected 200", response.StatusCode)
+	}
 }

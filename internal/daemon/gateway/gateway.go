@@ -28,6 +28,8 @@ var (
 type Config struct {
 	// Client forwards the calls. It has every right, so the Gateway authorizes each call first.
 	Client *client.Client
+	// WatchClient, if not nil, replaces Client for watches and observers, so that no other call waits behind their polls.
+	WatchClient *client.Client
 	// Authenticate returns the identity of a call's sender, from the state of its connection, which is nil for plaintext.
 	// If Authenticate is nil, every sender has every right.
 	Authenticate func(state *tls.ConnectionState) (host.Caller, error)
@@ -67,7 +69,10 @@ func New(config Config) *Gateway {
 	}
 	g := &Gateway{config: config, routes: newRoutes(), pools: newCallPools()}
 	g.cluster.getCluster = config.GetCluster
-	g.service = &service{client: config.Client, stopping: config.Stopping, pools: g.pools, buffers: config.Buffers, lists: newListQueue()}
+	g.service = &service{
+		client: config.Client, watchClient: cmp.Or(config.WatchClient, config.Client),
+		stopping: config.Stopping, pools: g.pools, buffers: config.Buffers, lists: newListQueue(),
+	}
 	return g
 }
 

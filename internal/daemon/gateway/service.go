@@ -15,11 +15,12 @@ import (
 // service implements the Store service for both protocols. Its errors are those of package client, or failures.
 type service struct {
 	api.UnimplementedStoreServer
-	client   *client.Client
-	stopping context.Context
-	pools    callPools
-	buffers  *limiter.Buffers
-	lists    *listQueue
+	client      *client.Client
+	watchClient *client.Client
+	stopping    context.Context
+	pools       callPools
+	buffers     *limiter.Buffers
+	lists       *listQueue
 }
 
 // keyedMessage is a message that names a key.

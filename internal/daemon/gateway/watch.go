@@ -78,7 +78,7 @@ func (s *service) startWatch(ctx context.Context, request *api.WatchRequest, pro
 	if err := authorize(ctx, &api.Request{Operation: api.Operation_OPERATION_WATCH, Key: []byte(key), IsPrefix: request.Prefix}); err != nil {
 		return nil, err
 	}
-	watcher, err := s.client.Watch(ctx, key, options)
+	watcher, err := s.watchClient.Watch(ctx, key, options)
 	if errors.Is(err, client.ErrWrongCluster) {
 		// The cursor precedes a restore, so no retry can succeed.
 		return nil, fmt.Errorf("%w: %w", client.ErrHistoryLost, err)
@@ -131,7 +131,7 @@ func (s *service) ObserveLeader(request *api.GetRequest, stream grpc.ServerStrea
 	if err != nil {
 		return err
 	}
-	for leader, err := range s.client.NewElection(key).ObserveForProxy(ctx, s.newStreamProxy(stream)) {
+	for leader, err := range s.watchClient.NewElection(key).ObserveForProxy(ctx, s.newStreamProxy(stream)) {
 		if err == nil {
 			err = stream.Send(newEntry(leader))
 		}
