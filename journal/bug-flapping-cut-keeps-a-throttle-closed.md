@@ -10,7 +10,7 @@ Under successive one-way cuts, a Go client sent no read for 10.4 s, although its
 
 ## Cause
 
-The owner had asked for a pause of 20 ms. Each batch left the throttle during a cut, and was not sent, because the owner was suspected.
+The owner had asked for a pause of 20 ms, probably [without a cause](bug-pause-outlasts-network-delay.md). Each batch left the throttle during a cut, and was not sent, because the owner was suspected.
 The throttle still waited 1 s for its response, which ended in the next cut.
 
 ## Fix
@@ -21,6 +21,7 @@ The outcome of a probe now ends it too, which lowers the longest wait of the new
 ## Test
 
 `TestFlappingCutKeepsNoThrottleClosed` replays the seed's cuts with a constant pause. Without both rules, a third of its seeds wait 7.1 s.
+`TestSuccessiveCutsDelayNoCallForLong` passed 4,800 seeds.
 
 ## Cost
 

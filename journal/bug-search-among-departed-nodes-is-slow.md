@@ -14,8 +14,14 @@ The retry budget pays for one such dial in that time.
 
 ## Fix
 
-**Open; no change was tried.** A client cannot tell this case from an outage of its own network. Faster dials would add to the [storm](bug-paced-accepts-outlast-leases.md) that follows one, which can end leases.
+**Open.** A client cannot tell this case from an outage of its own network. Faster dials would add to the [storm](bug-paced-accepts-outlast-leases.md) that follows one, which can end leases.
 
 ## Test
 
 `TestSurvivorAmongManyDepartedNodesIsFoundInTime` is an expected failure.
+
+## What failed
+
+A dial every 0.8 s passes that test. But a worker then addresses eight nodes that own none of its keys in an outage of 5 s, against a limit of four
+(`TestReconnectingClientAddressesItsOwners`), and the storm's last renewals already come within a second of their deadlines.
+Not tried: returning a dial's tokens if its TCP handshake gets no answer, which the host would have to report.
