@@ -29,14 +29,15 @@ Further seeds and leads showed these faults in the same code:
 - Compaction of a full disk never ended while uncommitted entries filled a segment. It now ends at the log's end as of the `ENOSPC`,
   and an owner whose replicas lack space takes at most 4 MiB of them.
 - A crash while `reserve` was created left it empty, which stands for a full file system. It is now renamed into place.
+- A log write that did not fit ended the process although the reserve was unused. It now frees the reserve, and is repeated once, if at most 8 MiB are unwritten.
 - Each child of a split counted its ancestor's snapshot.
 - An excluded or recovering replica counted as accepting entries, so leases expired while the other replica's disk was full.
 
 ## Test
 
-`TestOverwritesOfALargePartitionBelowTheQuotaFillNoDisk`, `TestSparesKeepTheInitialSizeWhileSpaceIsLow`, `TestCrashWhileTheReserveIsCreatedIsNoFullDisk`,
+`TestOverwritesOfALargePartitionBelowTheQuotaFillNoDisk`, `TestFrameThatDoesNotFitIsWrittenAgainAfterFreeSpace`, `TestSparesKeepTheInitialSizeWhileSpaceIsLow`, `TestCrashWhileTheReserveIsCreatedIsNoFullDisk`,
 `TestChildrenCountTheirAncestorsSnapshotOnce`, `TestRenewalsBesideACopyNearTheQuotaFillNoDisk`, `TestLeaseClockStopsWhileTheOnlyCountedReplicaLacksDiskSpace`.
-`TestNodesRecoverFromFullDisks` passes 159 of 160 seeds.
+`TestNodesRecoverFromFullDisks` passes 198 of 200 seeds.
 
 ## Cost
 
@@ -46,5 +47,7 @@ Near the quota, snapshots are up to four times as frequent, and each large one a
 
 - A larger reserve, with a second segment and room for the growth of all snapshots and their history, broke `TestOverwritesThatOutrunCompactionFillNoDisk`.
 - The limit leaves 64 MiB for writes in flight. In the simulator, whose segments hold only two appends, a catch-up after renewals at 2 MiB/s exceeds that part.
+- Repeating every such write left 10% of the seeds of `TestFullDiskHasRoomForSnapshotsWithALargeHistory` without space for good: the unwritten records took
+  the reserve, whereas an exit discards them. So a node with more of them still exits (`TestFullDiskEndsNoProcessThatCatchesUp`).
 - Still open: a snapshot logs its copy's uncommitted entries again, and they can exceed the reserve (`TestFullDiskHasRoomForUncommittedEntries`).
   Avoiding that needs the offset of each entry's last record, which the node does not keep.

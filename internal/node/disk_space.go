@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
@@ -31,6 +32,8 @@ type diskSpace struct {
 	unblockedAt time.Duration
 	// isFull is set from an ENOSPC until the log is compacted and the reserve is whole again.
 	isFull bool
+	// hasFreedReserve is set from freeReserveForLog until isFull is.
+	hasFreedReserve atomic.Bool
 	// fullOffset is the log's end at the last ENOSPC. Compaction ends there, since each snapshot logs its uncommitted entries again.
 	fullOffset wal.Offset
 	// isQuotaTight is set if the quota has no room for getDiskOverhead beside the data and the log. Snapshots then omit
@@ -56,6 +59,19 @@ func (e *environment) noteDiskError(err error) {
 	}
 }
 
+// freeReserveForLog lets a log write that did not fit use the reserve, unless the unwritten records would take the space
+// of the snapshots. Only a restart discards those. It blocks, and is safe for concurrent use.
+func (n *Node) freeReserveForLog() error {
+	const unwrittenSegmentDivisor = 4
+	n.resources.disk.hasFreedReserve.Store(true)
+	n.noteDiskError(vfs.ErrNoSpace)
+	durableOffset := n.log.markedOffset.Load()
+	if int64(n.log.endOffset.Load()-durableOffset) > n.tuning.SegmentBytes/unwrittenSegmentDivisor {
+		return vfs.ErrNoSpace
+	}
+	return truncateReserve(n.config.FS)
+}
+
 // checkDiskSpace sets the pressure, and maintains the spare segments and the reserve.
 func (n *Node) checkDiskSpace(now time.Duration, usage storageUsage) {
 	d, quotaBytes := &n.resources.disk, n.config.DiskQuotaBytes
@@ -68,6 +84,7 @@ func (n *Node) checkDiskSpace(now time.Duration, usage storageUsage) {
 			n.logger.Warn("the file system is full; the node takes no writes until it has compacted its log and has room")
 		}
 		d.isFull, d.fullOffset = true, n.log.End()
+		d.hasFreedReserve.Store(false)
 		d.reserve.release(n.environment)
 	}
 	logBytes, limitBytes := n.log.DiskBytes(), n.getLogLimit(usage)
@@ -136,10 +153,12 @@ func getLogPressure(logBytes, limitBytes, availableBytes int64) logPressure {
 	}
 }
 
-func (d *diskSpace) isBlocking() bool { return d.pressure == pressureBlocking }
+func (d *diskSpace) isBlocking() bool {
+	return d.pressure == pressureBlocking || d.hasFreedReserve.Load()
+}
 
 func (d *diskSpace) shouldReject(request *api.Request) bool {
-	if d.pressure < pressureRejecting || !request.IsWrite() {
+	if d.pressure < pressureRejecting && !d.isBlocking() || !request.IsWrite() {
 		return false
 	}
 	switch request.Operation {

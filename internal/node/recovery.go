@@ -80,6 +80,7 @@ func (n *Node) recoverLog() (*wal.Recovery, error) {
 	options := wal.Options{SegmentBytes: n.tuning.SegmentBytes, OnFailure: n.log.handleFailure, OnDamage: n.log.createDamageFile}
 	if n.config.DiskQuotaBytes > 0 {
 		options.OnNoSpace = n.noteDiskError
+		options.FreeSpace = n.freeReserveForLog
 	}
 	recovery, err := wal.Recover(n.config.FS, options, isStateRecord)
 	if n.canUseReserve(err) && truncateReserve(n.config.FS) == nil {

@@ -35,6 +35,8 @@ type Options struct {
 	OnDamage func() error
 	// OnNoSpace, if set, is called in place of OnFailure if a spare segment does not fit. Each later write tries again.
 	OnNoSpace func(error)
+	// FreeSpace, if set, is called on the writing thread if a frame does not fit. Unless it fails, the frame is written once more.
+	FreeSpace func() error
 }
 
 // Record is a recovered record.
@@ -242,6 +244,10 @@ func (l *Log) writeFrame() error {
 	w.header.previousChecksum = l.lastChecksum
 	l.lastChecksum = w.header.encode(w.data)
 	_, err := w.file.WriteAt(w.data, w.position)
+	if errors.Is(err, syscall.ENOSPC) && l.options.FreeSpace != nil && l.options.FreeSpace() == nil {
+		// The frame shares no sector, and the file has no other unsynced data, so this replaces all that the failure left.
+		_, err = w.file.WriteAt(w.data, w.position)
+	}
 	if w.fullFile != nil {
 		err = errors.Join(err, w.fullFile.Close())
 	}

@@ -60,6 +60,25 @@ func TestSparesKeepTheInitialSizeWhileSpaceIsLow(t *testing.T) {
 	}
 }
 
+func TestFrameThatDoesNotFitIsWrittenAgainAfterFreeSpace(t *testing.T) {
+	for _, isFreed := range []bool{true, false} {
+		m := newModelTest(t, 0)
+		m.options.FreeSpace = func() error {
+			m.disk.SetFull(!isFreed)
+			return nil
+		}
+		m.requireOpen(false)
+		m.disk.SetFull(true)
+		m.commit(2 * testSegmentBytes)
+		if isDurable := m.log.Durable() == m.log.End(); isDurable != isFreed || m.hasFailed == isFreed {
+			t.Errorf("isFreed %t: isDurable %t, hasFailed %t", isFreed, isDurable, m.hasFailed)
+		}
+		m.disk.SetFull(false)
+		m.disk.PowerLoss()
+		m.requireOpen(false)
+	}
+}
+
 func TestReleaseOnIdleLogRemovesSegments(t *testing.T) {
 	m := newModelTest(t, 0)
 	m.requireOpen(false)

@@ -173,3 +173,21 @@ func TestFullDiskHasRoomForUncommittedEntries(t *testing.T) {
 		owner.disk.SetCapacity(0)
 	})
 }
+
+func TestFullDiskEndsNoProcessThatCatchesUp(t *testing.T) {
+	issue := xfail.MarkIntermittent(t)
+	runWithTwoSeeds(t, func(s *simulation) {
+		stopWrites := s.startSmallDisks(1)
+		_, m, _ := s.getTargetMembers()
+		s.waitUntil(maxOutage, "a reserve", func() bool { return m.process.node.GetStats().DiskBytes >= 180<<10 })
+		process := m.process
+		m.stallDisk(50 * time.Millisecond)
+		m.hasDiskFault = true
+		m.disk.SetCapacity(m.disk.UsedBytes())
+		s.runFor(time.Second)
+		if stopWrites(); m.process != process {
+			issue.Errorf("%s has exited, expected it to wait for space", m.name)
+		}
+		m.disk.SetCapacity(0)
+	})
+}
