@@ -13,8 +13,8 @@ import (
 	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
-// lateServicePattern matches the failures of requireService.
-var lateServicePattern = regexp.MustCompile(`no progress: (service took|\S+ got no answer to .*OPERATION_PUT)`)
+// lateServicePattern matches the failures of requireService and stopLoad.
+var lateServicePattern = regexp.MustCompile(`no progress: (service took|\S+ got no answer to .*OPERATION_PUT|waited \S+ for the workers' last calls)`)
 
 // isServingBacklog reports whether the cluster has answered many long-waiting calls within maxOutage, and one in the last second.
 func (s *simulation) isServingBacklog() bool {
