@@ -14,21 +14,22 @@ An idle cursor advances every 4 s. The new owner's history was shorter than that
 
 ## Fix
 
-Every event raises its record's version or removes the record. Each copy now also keeps the names of recently removed keys, which large
-values do not displace. A cursor below the history continues if no record of the watch is newer, and none was removed since.
+None yet. The watch ends explicitly, and misses nothing silently.
 
 ## Test
 
-`TestIdleWatchSurvivesAFailoverBesideLargeWrites` and `TestWatchBeyondTheHistoryMissesNoEvent`.
+`TestIdleWatchGetsAnEventThatPrecedesItsReturnAfterAFailover` is an expected failure.
 
 ## Cost
 
-4 MiB on a node, and one more copy of its key for each removal.
+None.
 
 ## What failed
 
-The proof fails for a prefix of over 1,024 keys in a partition, beside tens of thousands of removals a second, and if the prefix changes before
-the watcher returns. `TestIdleWatchGetsAnEventThatPrecedesItsReturnAfterAFailover` is an expected failure.
+Each copy kept 4 MiB of names of removed keys, and a cursor below the history continued if none of its up to 1,024 records was newer or removed.
+All 200 watches then survived. But a `SUBSCRIBE` made that check for each pair of prefix and partition, with all shards suspended. In an independent
+test by a model, 256 idle watches of 450,000 keys caused 1,943 epoch changes in 20 s. That was worse than the bug, so the change was undone.
+A second attempt must bound the records that one `SUBSCRIBE` examines. It would still not cover a prefix that changes before the watcher returns.
 
 Checkpoints that follow the use of the history were rejected on paper. They multiply the responses to idle watchers on a busy node, and do not
 cover the writes that the new owner takes while a watcher waits for a silent one.

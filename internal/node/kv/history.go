@@ -202,8 +202,6 @@ type history struct {
 	changes, renewals eventLog
 	// endedLeases serves LEASE_HISTORY. Writes of plain keys do not displace its events.
 	endedLeases eventLog
-	// removals has only the keys of the events that removed a record. No snapshot includes it.
-	removals    eventLog
 	budgetBytes int
 }
 
@@ -220,7 +218,6 @@ func (h *history) trim(now time.Duration, readyCursor ids.Version) {
 	h.renewals.trim(renewalBytes, now, readyCursor)
 	h.changes.trim(h.budgetBytes-renewalBytes, now, readyCursor)
 	h.endedLeases.trim(h.budgetBytes/endedLeaseBudgetDivisor, records.NoDeadline, noCursor)
-	h.removals.trim(h.budgetBytes/removalBudgetDivisor, records.NoDeadline, noCursor)
 }
 
 // pin keeps the present events too, because a poll that is sent again has the cursor with which it began to wait.
@@ -230,12 +227,11 @@ func (h *history) pin(now time.Duration) {
 
 // reset drops all events, and makes floor the oldest valid cursor.
 func (h *history) reset(floor ids.Version) {
-	empty := eventLog{floor: floor}
-	h.changes, h.renewals, h.endedLeases, h.removals = empty, empty, empty, empty
+	h.changes, h.renewals, h.endedLeases = eventLog{floor: floor}, eventLog{floor: floor}, eventLog{floor: floor}
 }
 
 func (h *history) getMemoryBytes() int {
-	return h.changes.totalBytes + h.renewals.totalBytes + h.endedLeases.totalBytes + h.removals.totalBytes
+	return h.changes.totalBytes + h.renewals.totalBytes + h.endedLeases.totalBytes
 }
 
 // getFloor returns the oldest cursor from which no event is missing.

@@ -129,11 +129,7 @@ func (e *Evaluator) answerWatch(read *query, response *api.Response) (isFinal bo
 		after = max(after, e.getUnchangedThrough(read.key, after))
 	}
 	needsRenewals := !read.skipsRenewals && e.store.mayHaveRenewals(read.key, after)
-	floor := e.store.history.getFloor(!needsRenewals)
-	if after < floor && !e.store.mayHaveEvents(read.key, read.isPrefix, after) {
-		after = e.store.version
-	}
-	if after < floor || after > e.tailVersion {
+	if floor := e.store.history.getFloor(!needsRenewals); after < floor || after > e.tailVersion {
 		response.Status = api.Status_STATUS_HISTORY_LOST
 		response.Message = fmt.Sprintf("after_version %d is outside the stored history, from version %d to %d",
 			read.after, floor, e.store.version)

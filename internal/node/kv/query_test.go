@@ -30,8 +30,6 @@ func TestOnlyWatchersThatMayHaveMissedAnEventLoseHistory(t *testing.T) {
 	owner := newTestOwner(t)
 	cursor := owner.put("quiet", "").Version
 	parked := owner.park(newPrefixWatch("quiet", cursor))
-	owner.put("absent", "")
-	owner.call(&api.Request{Operation: opDelete, Key: []byte("absent")}, statusOK)
 	owner.overflowHistory(&api.Request{Operation: opPut, Key: []byte("busy")})
 
 	owner.call(newPrefixWatch("", cursor), statusHistoryLost)

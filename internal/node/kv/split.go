@@ -44,7 +44,6 @@ func (s *Store) BeginSplit(left, right routing.Range) (first, second *Store, mov
 	s.history.changes.split([2]*eventLog{&first.history.changes, &second.history.changes}, chooseChild)
 	s.history.renewals.split([2]*eventLog{&first.history.renewals, &second.history.renewals}, chooseChild)
 	s.history.endedLeases.split([2]*eventLog{&first.history.endedLeases, &second.history.endedLeases}, chooseChild)
-	s.history.removals.split([2]*eventLog{&first.history.removals, &second.history.removals}, chooseChild)
 	s.Close()
 	return first, second, func() { getParts() }
 }

@@ -269,9 +269,6 @@ func (s *Store) applyWrite(write *effect, now time.Duration) {
 	}
 	if record.Key.Space == records.SpaceUser {
 		s.history.add(storedEvent{version: s.version, kind: write.event, encoded: encoded}, now)
-		if record.IsRemoved {
-			s.addRemoval(record.Key.Name, write.event)
-		}
 	}
 	if s.evaluator != nil {
 		s.evaluator.publishWrite(record, write.event)

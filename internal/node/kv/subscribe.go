@@ -114,20 +114,11 @@ func (s *subscription) dropUnserved(allPositions []*api.Positions) {
 // It reads each event log at most once. topics is a scratch index whose groups are empty.
 func (s *feedSource) notifyOfHistory(points []startingPoint, topics *topicIndex[[]startingPoint]) (eventCount int) {
 	store, leases := s.store, leaseFinder{store: s.store}
-	changesAfter, renewalsAfter, removalsAfter := store.version, store.version, store.version
+	changesAfter, renewalsAfter := store.version, store.version
 	for _, point := range points {
 		needsRenewals := !point.member.group.skipsRenewals && leases.mayHaveRenewedLease(point.prefix, point.after)
-		if point.after > store.version {
+		if point.after < store.history.getFloor(!needsRenewals) || point.after > store.version {
 			point.member.notify(s, point.after)
-			continue
-		}
-		if point.after < store.history.getFloor(!needsRenewals) {
-			mayHaveWritten, examinedCount := store.mayHaveWrittenRecord(point.prefix, true, point.after)
-			if eventCount += examinedCount; mayHaveWritten {
-				point.member.notify(s, point.after)
-			} else {
-				removalsAfter = min(removalsAfter, point.after)
-			}
 			continue
 		}
 		changesAfter = min(changesAfter, point.after)
@@ -136,15 +127,14 @@ func (s *feedSource) notifyOfHistory(points []startingPoint, topics *topicIndex[
 		}
 	}
 	changes, renewals := store.history.changes.readAfter(changesAfter), store.history.renewals.readAfter(renewalsAfter)
-	removals := store.history.removals.readAfter(removalsAfter)
-	if !changes.hasEvent() && !renewals.hasEvent() && !removals.hasEvent() {
-		return eventCount
+	if !changes.hasEvent() && !renewals.hasEvent() {
+		return 0
 	}
 	for _, point := range points {
 		group := topics.getOrAdd(point.member.group.topic)
 		*group = append(*group, point)
 	}
-	for _, reader := range [...]*eventReader{&changes, &renewals, &removals} {
+	for _, reader := range [...]*eventReader{&changes, &renewals} {
 		for ; reader.hasEvent(); reader.advance() {
 			event := reader.event
 			eventCount++

@@ -8,7 +8,7 @@ func listSubscriptionMutants() []mutant {
 		newMutant("subscription-skips-history",
 			substitution{"node/kv", "if event.version > point.after {", "if false {"}),
 		newMutant("subscription-ignores-history-floor",
-			substitution{"node/kv", "if point.after < store.history.getFloor(!needsRenewals) {", "if false {"}),
+			substitution{"node/kv", "point.after < store.history.getFloor(!needsRenewals) ||", ""}),
 		newMutant("topic-stays-disarmed",
 			substitution{"node/kv", "m.group.armed.add(source.slot)", "if m.groupIndex == 0 { m.group.armed.add(source.slot) }"}),
 		newMutant("checkpoint-unconfirmed",

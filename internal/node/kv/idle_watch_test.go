@@ -1,0 +1,23 @@
+package kv
+
+import (
+	"testing"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
+)
+
+func TestIdleWatchGetsAnEventThatPrecedesItsReturnAfterAFailover(t *testing.T) {
+	issue := xfail.Mark(t)
+	owner := newTestOwner(t)
+	watch := newPrefixWatch("idle/", owner.put("other", "").Version)
+	owner.park(watch)
+	owner.overflowHistory(&api.Request{Operation: opPut, Key: []byte("busy")})
+	owner.resign() // The watcher gets no response, as in a crash.
+	successor := takeOver(t, owner.store, owner.now)
+	successor.put("idle/key", "")
+	var response api.Response
+	if successor.evaluator.Evaluate(watch, &response, CallRef{}, successor.now, true); len(response.Events) != 1 {
+		issue.Errorf("the watch has status %v and %d events, expected 1 event", response.Status, len(response.Events))
+	}
+}
