@@ -1,6 +1,7 @@
 package fsm
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/epochkv/epochkv/internal/ids"
@@ -20,7 +21,7 @@ func (c *core) isUnverified(p *partition) bool {
 
 // reconcileUnverified proposes the verification of p if the reports allow it.
 func (r *reconciler) reconcileUnverified(p *partition) {
-	hasAllEvidence := r.health.hasEveryReport() && r.revision >= r.health.reportedRevision
+	hasAllEvidence := r.health.hasEveryReport() && r.health.findUnregisteredParticipant(p) == nil && r.revision >= r.health.reportedRevision
 	if hasAllEvidence && r.health.isTargetUnsealed(p) {
 		r.proposer.proposeChange(p, newActivation(p.Info.Target))
 		return
@@ -79,11 +80,26 @@ func (h *healthTracker) findUnreportedNode() *node {
 	return nil
 }
 
+// findUnregisteredParticipant returns a participant of p whose reports the leader discards for a lost registration, or nil.
+func (h *healthTracker) findUnregisteredParticipant(p *partition) *node {
+	for _, id := range replication.ListParticipants(p.Info) {
+		if n := h.getNode(id); !n.Info.IsRemoved && n.report == nil && n.hasLostRegistration {
+			return n
+		}
+	}
+	return nil
+}
+
 // hasPartlyKnownEpoch reports whether a member has entries of an epoch that the record of p lacks, and another member's
 // copy has none. That epoch can have other members, which the registry lacks too. A target with other members counts
-// likewise if it can have been activated. Below cluster version 3, which lacks forgetOwners, so does any later epoch.
+// likewise if it can have been activated, and so does a lost epoch of which a learner has entries. Below cluster version 3, which lacks forgetOwners, so does any later epoch.
 func (h *healthTracker) hasPartlyKnownEpoch(p *partition) bool {
 	if h.mayLackEpoch(p) && (h.clusterVersion < ids.ClusterVersion3 || h.mayLackMoveActivation(p)) {
+		return true
+	}
+	if slices.ContainsFunc(p.Info.Learners, func(id uint32) bool {
+		return h.findCopy(h.getNode(id), p).GetLast().GetEpoch() > p.getLatestEpoch().Number
+	}) {
 		return true
 	}
 	var lastEpochs []uint64
@@ -104,7 +120,7 @@ func (h *healthTracker) mayLackMoveActivation(p *partition) bool {
 
 // describeVerificationRemedy tells how to end the wait of the unverified partition p.
 func (s *statusReporter) describeVerificationRemedy(p *partition) string {
-	if n := s.health.findUnreportedNode(); n != nil {
+	if n := cmp.Or(s.health.findUnreportedNode(), s.health.findUnregisteredParticipant(p)); n != nil {
 		return s.describeRemedy(n)
 	}
 	if s.health.hasPartlyKnownEpoch(p) {

@@ -4,6 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochkv/epochkv/internal/replication"
+	"github.com/epochkv/epochkv/internal/routing"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -160,4 +165,64 @@ func TestLostEpochStaysUnverifiedBelowClusterVersion3(t *testing.T) {
 	rollBack()
 	c.expectNoEpochChange(time.Minute)
 	c.expectProblem("partition_unverified", "backup")
+}
+
+func TestMemberWithALostRegistrationVerifiesNoRecord(t *testing.T) {
+	c := newCurrentCluster(t, 3)
+	_, formerOwner, second, third := c.getMembers()
+	rollBack := c.takeSnapshotForMajorityLoss()
+	c.restartWithVersion(c.leader.clusterVersion, second, third)
+	c.waitUntilHealthy(10 * time.Second)
+	c.cut(formerOwner, second)
+	c.cut(formerOwner, third)
+	c.run(5 * time.Second)
+	rollBack()
+	c.run(time.Minute)
+	if p := c.getPartition(1); !c.leader.isUnverified(p) {
+		t.Fatalf("record %v is verified, although the reports of two members were discarded", p.Info)
+	}
+	c.expectProblem("partition_unverified", "lost its registration")
+	clear(c.cuts)
+	c.restartWithVersion(c.leader.clusterVersion, c.nodes...)
+	c.waitUntilHealthy(20 * time.Second)
+}
+
+func TestLearnerWithEntriesOfALostEpochKeepsTheRecordUnverified(t *testing.T) {
+	c := newCurrentCluster(t, 4)
+	p := c.getPartition(1)
+	learner := c.findNonMember(p)
+	health, laterEpoch := c.leader.leader.health, p.Info.Active.Number+1
+	p.Info.Learners = []uint32{learner.id}
+	defer func() { p.Info.Learners = nil }() // The follower's record has none.
+	for _, id := range replication.ListParticipants(p.Info) {
+		if id == learner.id && health.hasPartlyKnownEpoch(p) {
+			t.Fatal("an epoch that all members know counts as partly known")
+		}
+		report := proto.CloneOf(c.leader.getNode(p.Info.Active.Owner).copies[p.getID()])
+		report.PromisedEpoch, report.Last.Epoch = laterEpoch, laterEpoch
+		c.leader.getNode(id).copies = map[routing.Partition]*wire.CopyReport{p.getID(): report}
+	}
+	if !health.hasPartlyKnownEpoch(p) {
+		t.Error("the learner has entries of a lost epoch, of which it can be a member, but that epoch counts as known")
+	}
+}
+
+func TestNodeThatStartsAfterAMajorityLossGetsAHigherIncarnation(t *testing.T) {
+	issue := xfail.Mark(t)
+	c := newCurrentCluster(t, 3)
+	_, _, _, restarted := c.getMembers()
+	rollBack := c.takeSnapshotForMajorityLoss()
+	for range 5 {
+		restarted.start()
+		c.waitUntilHealthy(10 * time.Second)
+	}
+	lostIncarnation := restarted.incarnation
+	restarted.kill()
+	rollBack()
+	c.run(5 * time.Second)
+	restarted.start()
+	c.waitUntil(5*time.Second, "the registration", func() bool { return restarted.incarnation != 0 })
+	if restarted.incarnation <= lostIncarnation {
+		issue.Errorf("incarnation %d, expected one above the lost %d, which the node's peers know", restarted.incarnation, lostIncarnation)
+	}
 }
