@@ -29,6 +29,7 @@ A restored record has the same wait. Cluster version 1 has no fences, and leader
 At the first election, and after a deletion, nobody leads for the longest lease duration so far. Each term starts with one more write.
 The fence stays until `fence reset`. Without a tag it can be in another partition, which a term then needs for its start.
 Above a quota, no term starts until that fence exists: one without it would be unprotected.
+An independent test by a model showed both. They remain, because two leaders are worse: `TestTermNeedsOnlyThePartitionOfItsKey` is an expected failure.
 
 ## What failed
 
