@@ -48,7 +48,6 @@ A model that wrote none of these changes checked them, mostly by planting the fa
 | Filtered list | A holder filter | It detects a doubled bound |
 | Seed 2732 | Its cuts are replayed | Stricter: the seed no longer showed the bug |
 | Unique epochs | An epoch may lose its owner's incarnation | Right, but the epoch could also regain it unnoticed. That is an error again. |
-| Lost history of an absent key | The key is written and deleted first | Right: an unchanged key has missed nothing. It fails without the log of removals. |
 | Log extension, replay's budget, backup beside writes, unrestricted load, newer format, slow reader | | As strict, or stricter |
 
 Thirteen fixes had tests that nobody had seen fail. Each was undone, part by part, and a test failed. The trimming of idle history had no test, and
