@@ -16,11 +16,11 @@ A backup holds no idempotency records, and the command followed the successor be
 
 A command with an idempotency key exits 5 if its `--cluster-id` names a replaced cluster.
 
-A repetition that names no cluster, or comes from a Go program, still applies again: it equals a new write. The fix left to try is to carry the idempotency records in the backup, as outcomes that are unknown. It matters only if the backup is under 10 minutes old.
+A [Go program's repetition](bug-go-repetition-after-restore.md), and [one that names no cluster](bug-anonymous-repetition-after-restore.md), have their own fixes.
 
 ## Test
 
-`TestRepeatedCommandThatNamesAReplacedClusterIsUnknown`. `TestRepetitionThatNamesNoClusterAppliesOnceAcrossARestore` is an expected failure.
+`TestRepeatedCommandThatNamesAReplacedClusterIsUnknown`.
 
 ## Cost
 

@@ -156,7 +156,7 @@ Test: `TestEachTermHasAHigherTokenAlthoughTransitionsRepeat`.
 
 They followed the limit on TCP segments, which was the first suspect, and caused none of them.
 
-`TestUnreadResponsesRefuseRequestsUntilTheyAreRead` sent requests until the server noticed their backlog: 55 to 187 on a busy machine. It then doubled each one's response, so more than 128
+`TestUnreadResponsesRejectRequestsUntilTheyAreRead` sent requests until the server noticed their backlog: 55 to 187 on a busy machine. It then doubled each one's response, so more than 128
 could pass 64 MiB, where the server rightly closes the connection. Three of 171 runs failed, with 161 to 172 requests. With a fixed 96, none of 379 did.
 
 Under the race detector, the owner in `TestFloodDoesNotCostAnotherTenantItsLeases` was silent for over 500 ms and was failed over. We blamed a lack of processor time, and made CI
@@ -166,7 +166,7 @@ finish marking, and the node's turn waited in a mark assist. The copy now yields
 Before that change and without the race detector, it was 112 ms, and floods of 1 MiB reads on 64 connections delayed another tenant's write by up to 1.5 s; we did not repeat those.
 
 On two cores, the same test got a failed connection instead of a 503. The server sent its refusal right after the TLS handshake, and Go's client discards a response that precedes
-its request. We first made the test read the raw connection, which a review rejected as weaker. The server now waits up to 2 s for a byte. Test: `TestRefusalDoesNotPrecedeTheRequest`.
+its request. We first made the test read the raw connection, which a review rejected as weaker. The server now waits up to 2 s for a byte. Test: `TestRejectionDoesNotPrecedeTheRequest`.
 
 ## A review of the fixes after 0.1.0
 

@@ -92,7 +92,7 @@ A second such review covered three later changes, and tried each unit test again
 
 | Change | Was the test wrong? | Verdict |
 |---|---|---|
-| `TestUnreadResponsesRefuseRequestsUntilTheyAreRead` asks for large responses while it waits for a refusal | Yes: its own reads could drain the backlog first. | As strict. It fails if no request is refused, and if the refusals never end. |
+| `TestUnreadResponsesRejectRequestsUntilTheyAreRead` asks for large responses while it waits for a refusal | Yes: its own reads could drain the backlog first. | As strict. It fails if no request is refused, and if the refusals never end. |
 | `TestBufferShrinksAfterLargeFrame` reads `10*shrinkAfterReads` frames, not 100 | No. The constant had risen from 8 to 256, to save allocations. | **Weaker.** Its bound followed the constant, so it passed with a value of a million. It now has fixed bounds: 256 KiB after one small frame, and 1 KiB after 2,100. |
 | The watch benchmark touches its table and collects garbage before the first change, and gives each watcher a context | Yes: it timed its own set-up, and a lock that separate clients would not share. | As strict: the same interval, all samples, and the same check of each value. Its gain is not the store's, and figures from before it are not comparable. |
 

@@ -6,8 +6,8 @@ One of six machines added 100 ms to its packets, and the cluster's p99 went from
 had two states, and a round trip within 500 ms was healthy. Every fault test checked for service within seconds, and none compared latencies.
 
 TiKV has each store score itself, and evicts the leaders of a store with a high score. Its issue threads gave three requirements:
-balancing must not undo the eviction (tikv/pd#3922), more than one store can be slow (#4882), and the recovery time must count from
-the last symptom, not the first (#9384).
+balancing must not undo the eviction, more than one store can be slow, and the recovery time must count from
+the last symptom, not the first.
 
 ## Design
 
