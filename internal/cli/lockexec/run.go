@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"syscall"
 	"time"
 
@@ -77,6 +78,10 @@ func Run(ctx context.Context, command *exec.Cmd, config Config) (Result, error) 
 	}
 	defer supervisor.stop()
 	if err := monitor.joinGroup(syscall.Getpgrp()); err != nil {
+		monitor.stop()
+		if result, isSignalled := getEarlySignalResult(monitor.ProcessState); isSignalled {
+			return result, nil
+		}
 		return Result{}, fmt.Errorf("moving the signal monitor to process group %d: %w", syscall.Getpgrp(), err)
 	}
 	supervisor.send(startMessage{Path: command.Path, Arguments: command.Args, Group: group, TTL: config.TTL, Deadline: config.readDeadline()})
@@ -84,7 +89,11 @@ func Run(ctx context.Context, command *exec.Cmd, config Config) (Result, error) 
 	report, hasReceivedInterrupt := config.relayEvents(ctx, supervisor, monitor)
 	if report == nil {
 		supervisor.stop()
-		return Result{CleanupErr: tree.killAll()}, fmt.Errorf("the supervisor ended before the command did: %v", supervisor.ProcessState)
+		result, isSignalled := getEarlySignalResult(supervisor.ProcessState)
+		if result.CleanupErr = tree.killAll(); isSignalled {
+			return result, nil
+		}
+		return result, fmt.Errorf("the supervisor ended before the command did: %v", supervisor.ProcessState)
 	}
 	result := Result{Status: report.WaitStatus.ExitStatus()}
 	if report.WaitStatus.Signaled() {
@@ -104,6 +113,19 @@ func Run(ctx context.Context, command *exec.Cmd, config Config) (Result, error) 
 	default:
 		return result, nil
 	}
+}
+
+// getEarlySignalResult reports whether a subprocess has died of one of ListSignals, which it catches before the command starts.
+// It inherits the caller's process group at its fork, so it receives that group's signals until it has changed the group.
+func getEarlySignalResult(state *os.ProcessState) (result Result, isSignalled bool) {
+	if state == nil {
+		return Result{}, false
+	}
+	status := state.Sys().(syscall.WaitStatus)
+	if !status.Signaled() || !slices.Contains(ListSignals(), os.Signal(status.Signal())) {
+		return Result{}, false
+	}
+	return Result{Status: GetSignalStatus(status.Signal()), IsInterrupted: status.Signal() == syscall.SIGINT}, true
 }
 
 // readDeadline reads the clocks first, so that no delay can extend the result.

@@ -17,10 +17,17 @@ import (
 	"github.com/epochkv/epochkv/internal/clock/clocktest"
 )
 
+// terminatedRoleVariable names the subprocess that receives SIGTERM before it handles signals.
+const terminatedRoleVariable = "LOCKEXEC_TEST_TERMINATED_ROLE"
+
 // TestMain runs the subprocesses, in which SIGWINCH simulates a suspend of an hour.
 func TestMain(m *testing.M) {
 	if len(os.Args) < 2 || os.Args[1] != SubprocessArgument {
 		os.Exit(m.Run())
+	}
+	if os.Getenv(terminatedRoleVariable) == os.Args[2] {
+		_ = syscall.Kill(os.Getpid(), syscall.SIGTERM) // A process may always signal itself.
+		time.Sleep(time.Minute)
 	}
 	source, suspends := &clocktest.Source{}, make(chan os.Signal, 1)
 	signal.Notify(suspends, syscall.SIGWINCH)
@@ -121,6 +128,17 @@ func TestGroupSignalBeforeTheCommandExistsIsForwarded(t *testing.T) {
 	config := Config{GetDeadline: func() time.Time { signalGroup(); return time.Now().Add(time.Hour) }, TTL: time.Hour, Signals: signals}
 	if result, err := Run(t.Context(), exec.Command("sleep", "5"), config); err != nil || result.Status != GetSignalStatus(syscall.SIGTERM) {
 		t.Errorf("result %+v and error %v, expected the status of SIGTERM", result, err)
+	}
+}
+
+func TestGroupSignalThatKillsAStartingSubprocessSetsTheStatus(t *testing.T) {
+	for _, role := range []string{monitorRole, supervisorRole} {
+		t.Setenv(terminatedRoleVariable, role)
+		config := Config{GetDeadline: func() time.Time { return time.Now().Add(time.Hour) }, TTL: time.Hour}
+		result, err := Run(t.Context(), exec.Command("true"), config)
+		if expected := (Result{Status: GetSignalStatus(syscall.SIGTERM)}); err != nil || result != expected {
+			t.Errorf("%s: result %+v and error %v, expected %+v", role, result, err, expected)
+		}
 	}
 }
 

@@ -59,6 +59,7 @@ func (m *signalMonitor) readUntilFlush() error {
 	return nil
 }
 
+// stop waits for the monitor's exit. It may be called again.
 func (m *signalMonitor) stop() {
 	_ = m.Process.Kill() // It may have exited.
 	_ = m.Wait()         // It reports the signal.
