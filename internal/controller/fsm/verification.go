@@ -124,8 +124,12 @@ func (s *statusReporter) describeVerificationRemedy(p *partition) string {
 		return s.describeRemedy(n)
 	}
 	if s.health.hasPartlyKnownEpoch(p) {
-		return "its copies show an epoch that the controller has lost: take a backup if it still serves; otherwise stop every node that " +
+		remedy := "its copies show an epoch that the controller has lost: take a backup if it still serves; otherwise stop every node that " +
 			"`epochkv node list` omits, and run `epochkv partition accept-loss ID`"
+		if s.clusterVersion < ids.ClusterVersion3 {
+			remedy += ", but finish the upgrade first: cluster version 3 can recover from a lost handover"
+		}
+		return remedy
 	}
 	return "wait a moment"
 }

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/replication"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/testing/xfail"
@@ -165,6 +166,10 @@ func TestLostEpochStaysUnverifiedBelowClusterVersion3(t *testing.T) {
 	rollBack()
 	c.expectNoEpochChange(time.Minute)
 	c.expectProblem("partition_unverified", "backup")
+	c.expectProblem("partition_unverified", "finish the upgrade")
+	c.restartWithVersion(ids.MaxClusterVersion, c.nodes...)
+	c.expectVersionAfterRaise(ids.MaxClusterVersion, ids.MaxClusterVersion, "every process is upgraded")
+	c.waitUntilHealthy(20 * time.Second)
 }
 
 func TestMemberWithALostRegistrationVerifiesNoRecord(t *testing.T) {
