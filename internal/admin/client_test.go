@@ -17,6 +17,11 @@ import (
 
 // startServer answers each call with the next of responses, repeats the last, and stays silent for a nil one.
 func startServer(t *testing.T, responses ...*api.Response) string {
+	return startServerFunc(t, func(callIndex int) *api.Response { return responses[min(callIndex, len(responses)-1)] })
+}
+
+// startServerFunc answers each call with the result of getResponse, and stays silent if that is nil.
+func startServerFunc(t *testing.T, getResponse func(callIndex int) *api.Response) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -27,12 +32,12 @@ func startServer(t *testing.T, responses ...*api.Response) string {
 		group.Wait()
 	})
 	group.Go(func() {
-		for index := 0; ; index = min(index+1, len(responses)-1) {
+		for index := 0; ; index++ {
 			connection, err := listener.Accept()
 			if err != nil {
 				return
 			}
-			if response := responses[index]; response != nil {
+			if response := getResponse(index); response != nil {
 				_, _ = connection.Write(frame.AppendMessage(nil, response))
 			}
 			for reader := frame.NewReader(connection, api.MaxClientFrameBytes); err == nil; {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -41,12 +42,14 @@ func (c *Client) AddController(ctx context.Context, name, address string, wait W
 var ErrUnknownController = errors.New("no such controller member")
 
 // RemoveController removes a controller member. With isLost it first declares the member lost on each survivor,
-// which needs no leader and can let them elect one.
+// which needs no leader and can let them elect one. Any error but an UnfinishedError means that nothing has changed.
 func (c *Client) RemoveController(ctx context.Context, name string, isLost bool, wait Wait) (*wire.GroupStatus, error) {
-	group, err := c.changeGroup(ctx, wait, &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_LIST})
+	listRequest := &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_LIST}
+	reply, err := c.callWithTimeout(ctx, &wire.AdminRequest{Group: listRequest}, wait.CallTimeout)
 	if err != nil {
 		return nil, err
 	}
+	group := reply.GetGroup().GetStatus()
 	hasName := func(member *wire.GroupMemberStatus) bool { return member.Name == name }
 	if !slices.ContainsFunc(group.GetMembers(), hasName) {
 		// The member that has answered may have missed the addition.
@@ -58,14 +61,17 @@ func (c *Client) RemoveController(ctx context.Context, name string, isLost bool,
 	if index < 0 {
 		return nil, fmt.Errorf("%w: %q", ErrUnknownController, name)
 	}
+	var skipped []*wire.GroupMemberStatus
 	if isLost {
-		err = c.declareControllerLost(ctx, group, group.Members[index], wait)
+		skipped, err = c.declareControllerLost(ctx, group, group.Members[index], wait)
 	} else {
 		err = c.checkRemainingVoters(ctx, group, name)
 	}
 	if err != nil {
 		return nil, err
 	}
+	stopDeclarations := c.startRepeatedDeclarations(ctx, skipped, group.Members[index])
+	defer stopDeclarations()
 	group, err = c.changeGroup(ctx, wait, &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_REMOVE, Name: name})
 	if err != nil && isLost {
 		return nil, UnfinishedError{fmt.Errorf("controller %q is declared lost, but its removal has not finished: %w", name, err)}
@@ -105,13 +111,35 @@ func (c *Client) checkRemainingVoters(ctx context.Context, group *wire.GroupStat
 	return nil
 }
 
-// declareControllerLost skips a survivor that does not answer: it learns of the removal from the leader.
-func (c *Client) declareControllerLost(ctx context.Context, group *wire.GroupStatus, lost *wire.GroupMemberStatus, wait Wait) error {
+// startRepeatedDeclarations declares lost on each of survivors once it answers. One that returns from a reboot would otherwise
+// wait for a report from lost, and the removal may need its vote.
+func (c *Client) startRepeatedDeclarations(ctx context.Context, survivors []*wire.GroupMemberStatus, lost *wire.GroupMemberStatus) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	request := &wire.GroupRequest{Operation: wire.GroupOperation_GROUP_OPERATION_DECLARE_LOST, Name: lost.Name, MemberId: lost.Id}
+	var senders sync.WaitGroup
+	for _, member := range survivors {
+		senders.Go(func() {
+			for sleep(ctx, maxRetryDelay) == nil {
+				if _, err := c.callGroupMember(ctx, member.Address, request); err == nil || errors.As(err, new(*RejectedError)) {
+					return
+				}
+			}
+		})
+	}
+	return func() {
+		cancel()
+		senders.Wait()
+	}
+}
+
+// declareControllerLost returns the survivors that it has skipped because they do not answer.
+func (c *Client) declareControllerLost(ctx context.Context, group *wire.GroupStatus, lost *wire.GroupMemberStatus, wait Wait,
+) (skipped []*wire.GroupMemberStatus, err error) {
 	// After an exchange of addresses, it can answer at another member's.
 	for _, member := range group.Members {
 		reply, _ := c.callGroupMember(ctx, member.Address, &wire.GroupRequest{})
 		if status := reply.GetStatus(); status.GetName() == lost.Name && status.GetClusterId() == group.ClusterId && lost.State != "lost" {
-			return fmt.Errorf("controller %q answers at %s, so it is not lost: stop it first, or remove it without --lost",
+			return nil, fmt.Errorf("controller %q answers at %s, so it is not lost: stop it first, or remove it without --lost",
 				lost.Name, member.Address)
 		}
 	}
@@ -124,32 +152,37 @@ func (c *Client) declareControllerLost(ctx context.Context, group *wire.GroupSta
 	for _, operation := range []wire.GroupOperation{wire.GroupOperation_GROUP_OPERATION_CHECK_LOSS, wire.GroupOperation_GROUP_OPERATION_DECLARE_LOST} {
 		request := &wire.GroupRequest{Operation: operation, Name: lost.Name, MemberId: lost.Id}
 		for index, member := range survivors {
-			if err := c.sendLossRequest(ctx, member, member.Name == group.Leader, request, wait); err != nil {
+			isSkipped, err := c.sendLossRequest(ctx, member, member.Name == group.Leader, request, wait)
+			if err != nil {
 				err = fmt.Errorf("controller %q: %w", member.Name, err)
 				if operation == wire.GroupOperation_GROUP_OPERATION_CHECK_LOSS {
-					return err
+					return nil, err
 				}
-				return classifyFailure(err, index > 0)
+				return nil, classifyFailure(err, index > 0)
+			}
+			if isSkipped && operation == wire.GroupOperation_GROUP_OPERATION_DECLARE_LOST {
+				skipped = append(skipped, member)
 			}
 		}
 	}
-	return nil
+	return skipped, nil
 }
 
 // sendLossRequest sends CHECK_LOSS or DECLARE_LOST to member, and skips a follower that does not answer.
-func (c *Client) sendLossRequest(ctx context.Context, member *wire.GroupMemberStatus, isLeader bool, request *wire.GroupRequest, wait Wait) error {
-	_, err := c.callGroupMember(ctx, member.Address, request)
+func (c *Client) sendLossRequest(ctx context.Context, member *wire.GroupMemberStatus, isLeader bool, request *wire.GroupRequest, wait Wait,
+) (isSkipped bool, err error) {
+	_, err = c.callGroupMember(ctx, member.Address, request)
 	_, isRejected := errors.AsType[*RejectedError](err)
 	isCheck := request.Operation == wire.GroupOperation_GROUP_OPERATION_CHECK_LOSS
 	switch {
 	case isRejected && isCheck && strings.Contains(err.Error(), "unknown group operation"):
-		return nil // A leader of an earlier release checks only when it stores.
+		return false, nil // A leader of an earlier release checks only when it stores.
 	case err == nil || isRejected || isLeader || ctx.Err() != nil:
-		return err
+		return false, err
 	case !isCheck && wait.OnProgress != nil:
 		wait.OnProgress(fmt.Sprintf("skipping controller %s: %v", member.Name, err))
 	}
-	return nil
+	return true, nil
 }
 
 // callGroupMember repeats request on the member at address until it is complete or fails.

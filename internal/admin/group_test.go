@@ -1,9 +1,12 @@
 package admin
 
 import (
+	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -17,7 +20,7 @@ func TestControllerAtAnotherMembersAddressIsNotDeclaredLost(t *testing.T) {
 	group := &wire.GroupStatus{ClusterId: 7, Members: []*wire.GroupMemberStatus{
 		{Name: "c1", Address: startMember("c2")}, {Name: "c2", Address: startMember("c1")},
 	}}
-	err := New(Config{}).declareControllerLost(t.Context(), group, group.Members[0], Wait{})
+	_, err := New(Config{}).declareControllerLost(t.Context(), group, group.Members[0], Wait{})
 	if err == nil || !strings.Contains(err.Error(), `"c1" answers at `+group.Members[1].Address) {
 		t.Errorf("error %v, expected one that names the address at which c1 answers", err)
 	}
@@ -33,7 +36,7 @@ func TestFollowerStoresNoDeclarationThatTheLeaderRejects(t *testing.T) {
 		{Name: "c2", Address: startServer(t, description, newRejection("the leader objects"))},
 		{Name: "c3", Address: startServer(t, description)},
 	}}
-	err := New(Config{}).declareControllerLost(t.Context(), group, group.Members[2], Wait{})
+	_, err := New(Config{}).declareControllerLost(t.Context(), group, group.Members[2], Wait{})
 	if err == nil || !strings.Contains(err.Error(), "the leader objects") {
 		t.Errorf("error %v, expected the leader's rejection before any call to the follower", err)
 	}
@@ -83,5 +86,35 @@ func TestStatusDoesNotCallAnUnreachableLeaderAbsent(t *testing.T) {
 	problem := ListProblems(nil, &wire.GroupStatus{ClusterId: 7, Name: "c2", Leader: "c1"})[0]
 	if !strings.Contains(problem.Description, "leader c1") || !strings.Contains(problem.Remedy, "--max-connections") {
 		t.Errorf("problem {%v}, expected one that names the leader c1 and its connection limit", problem)
+	}
+}
+
+func TestSkippedSurvivorGetsTheDeclarationWhenItReturns(t *testing.T) {
+	group := &wire.GroupStatus{ClusterId: 7}
+	success := newResponse(t, &wire.AdminReply{Group: &wire.GroupReply{IsComplete: true, Status: &wire.GroupStatus{}}})
+	notReady := &api.Response{Status: api.Status_STATUS_OVERLOADED}
+	var isDeclared atomic.Bool
+	// The survivor fails the query of its name, the check, the declaration, and its first repetition.
+	returning := startServerFunc(t, func(callIndex int) *api.Response {
+		if callIndex < 4 {
+			return notReady
+		}
+		isDeclared.Store(true)
+		return success
+	})
+	group.Members = []*wire.GroupMemberStatus{
+		{Name: "c1", Address: startServer(t, success)}, {Name: "c2", Address: returning}, {Name: "c3", Address: startServer(t, notReady)},
+	}
+	list := newResponse(t, &wire.AdminReply{Group: &wire.GroupReply{IsComplete: true, Status: group}})
+	address := startServerFunc(t, func(callIndex int) *api.Response {
+		if callIndex == 0 || isDeclared.Load() {
+			return list
+		}
+		return &api.Response{Status: api.Status_STATUS_REDIRECT} // No leader is elected without the survivor.
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if _, err := New(Config{Controllers: []string{address}}).RemoveController(ctx, "c3", true, Wait{}); err != nil {
+		t.Errorf("error %v, expected the removal once c2 has stored the declaration", err)
 	}
 }

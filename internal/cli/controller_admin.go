@@ -111,8 +111,6 @@ func newGroupCommand(g *globals, command *cobra.Command, change groupChange) *co
 		switch {
 		case errors.Is(err, admin.ErrUnknownController):
 			return withExitStatus(exitNotFound, err)
-		case err != nil && ctx.Err() != nil:
-			return withExitStatus(exitUnknown, err)
 		case err != nil:
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -55,6 +56,15 @@ func TestChangeWhoseResultIsLostExitsWith5(t *testing.T) {
 		s.expectStatus(t.Context(), 5, "", fullOutput, arguments...)
 	}
 	s.expectStatus(t.Context(), 1, "", fullOutput, "partition", "list")
+}
+
+func TestControllerRemovalThatTimesOutBeforeAnyChangeExitsWith1(t *testing.T) {
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer silent.Close()
+	newShell(t).expectStatus(t.Context(), 1, "", io.Discard, "controller", "remove", "c1", "--lost", "--timeout=200ms", "--controllers", silent.Addr().String())
 }
 
 func TestWriteIntoAClosedPipeExitsWith5(t *testing.T) {
