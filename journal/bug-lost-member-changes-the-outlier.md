@@ -22,4 +22,4 @@ The partition's record lists the outvoted members, and those that match them, in
 
 ## Cost
 
-None. Below cluster version 3 there is no such record, and the bug remains.
+None. Below cluster version 3 there is no such record, and the bug remains: `TestCorrectCopySucceedsADivergedOwnerBelowClusterVersion3` is its expected failure.

@@ -25,3 +25,4 @@ That test, `TestRepairOutlastsOnlyAShortStallOfItsLearner` and `TestOnlyAFollowe
 ## Cost
 
 Such a repair holds the partition's requests until the learner has stored the last 3 s. A learner whose disk stays stalled is replaced 2 s later.
+Slower disks remain a known issue: with a simulated latency of 750 ms one of two seeds fails, and with 1.5 s both do (`TestRepairEndsOnALearnerWhoseWritesTakeSeveralSeconds`).

@@ -34,7 +34,8 @@ and a rebooted copy could seal alone if the other remaining disk is known to be 
 
 ## Test
 
-Expected failures: `TestPartitionServesAfterRestartsWhileANodeIsAbsent`, `TestControllerElectsALeaderAfterRestartsWhileAMemberIsAbsent`, `TestChangeWithoutAControllerSurvivesThePreviousOwner`.
+Expected failures: `TestPartitionServesAfterRestartsWhileANodeIsAbsent`, `TestControllerElectsALeaderAfterRestartsWhileAMemberIsAbsent`, `TestChangeWithoutAControllerSurvivesThePreviousOwner`,
+`TestMemberRebootsDuringAGroupChangeWhileAnotherIsAbsent`.
 
 ## Cost
 

@@ -6,7 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
+	"github.com/epochkv/epochkv/internal/wire"
 )
 
 // shutDown ends the process as SIGTERM does.
@@ -149,6 +153,33 @@ func TestWitnessDoesNotVouchAfterAChangeOfTheGroup(t *testing.T) {
 	stopped.start()
 	if c.runUntil(5*time.Second, func() bool { return stopped.member.node != nil }) {
 		t.Error("the member rejoined, expected it to wait for the reports of the changed group")
+	}
+}
+
+func TestMemberRebootsDuringAGroupChangeWhileAnotherIsAbsent(t *testing.T) {
+	issue := xfail.Mark(t)
+	for _, changesGroup := range []bool{false, true} {
+		c := newRunningCluster(t, 1, 3)
+		leader, follower, absent, _ := commitOnTwoMembers(c)
+		c.runFor(absenceTimeout)
+		// Without the follower's acknowledgement, the change is uncommitted at its shutdown.
+		c.isDropped = func(from, to *testHost, message *wire.ConsensusMessage) bool {
+			return from == absent || to == absent || getRaftType(message) == raftpb.MsgAppResp
+		}
+		if changesGroup {
+			leader.callGroup(newAddRequest(c.addHost(newTestPeer(4))))
+		}
+		c.runFor(20 * time.Millisecond)
+		follower.shutDown()
+		follower.losePower()
+		c.isolate(absent)
+		follower.start()
+		if !c.runUntil(20*time.Second, func() bool { return follower.member.node != nil && c.findLeader() != nil }) {
+			if !changesGroup {
+				t.Fatal("no leader after a reboot without a change of the group")
+			}
+			issue.Errorf("no leader, although two of three voters run with their disks: waiting for %s", follower.member.GetStats().WaitingFor)
+		}
 	}
 }
 

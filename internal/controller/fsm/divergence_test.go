@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestMismatchPreventsTheRepairOfTheCopyThatCanDecideIt(t *testing.T) {
@@ -98,29 +100,43 @@ func TestAbsentReplicasOfADivergedOwnerAreNotReplaced(t *testing.T) {
 	c.expectNoEpochChange(10 * time.Minute)
 }
 
+// failOverAfterLossBesideDivergedOwner declares one of two correct replicas lost, and restarts their diverged owner.
+// It returns the IDs of the next owner and of the remaining correct replica.
+func (c *modelCluster) failOverAfterLossBesideDivergedOwner() (ownerID, correctID uint32) {
+	p, owner, correct, lost := c.getMembers()
+	correct.copies[0].HasHashMismatch = true
+	c.run(2 * time.Second)
+	lost.copies[0].HasHashMismatch = true
+	c.run(2 * time.Second)
+	lost.kill()
+	c.mustCall(newRemoval(lost, true, false))
+	c.run(5 * time.Second)
+	// A fourth node has received a copy of the owner, which matches it.
+	for _, n := range c.nodes {
+		if rebuilt := n.findCopy(1); rebuilt != nil && n != correct && n != lost && n != owner {
+			rebuilt.CopiedIndex, rebuilt.HashMatchedIndex = 10, 20
+		}
+	}
+	c.changeLeader()
+	c.run(2 * time.Second)
+	owner.start()
+	c.run(5 * time.Second)
+	return c.getPartition(p.Info.Partition).Info.Active.Owner, correct.id
+}
+
 func TestCorrectCopySucceedsADivergedOwnerAfterTheOtherIsLost(t *testing.T) {
 	for _, nodeCount := range []int{3, 4} {
-		c := newCurrentCluster(t, nodeCount)
-		p, owner, correct, lost := c.getMembers()
-		correct.copies[0].HasHashMismatch = true
-		c.run(2 * time.Second)
-		lost.copies[0].HasHashMismatch = true
-		c.run(2 * time.Second)
-		lost.kill()
-		c.mustCall(newRemoval(lost, true, false))
-		c.run(5 * time.Second)
-		// A fourth node has received a copy of the owner, which matches it.
-		for _, n := range c.nodes {
-			if rebuilt := n.findCopy(1); rebuilt != nil && n != correct && n != lost && n != owner {
-				rebuilt.CopiedIndex, rebuilt.HashMatchedIndex = 10, 20
-			}
+		if ownerID, correctID := newCurrentCluster(t, nodeCount).failOverAfterLossBesideDivergedOwner(); ownerID != correctID {
+			t.Errorf("%d nodes: owner %d, expected %d", nodeCount, ownerID, correctID)
 		}
-		c.changeLeader()
-		c.run(2 * time.Second)
-		owner.start()
-		c.run(5 * time.Second)
-		if p = c.getPartition(p.Info.Partition); p.Info.Active.Owner != correct.id {
-			t.Errorf("%d nodes: active epoch %v, expected owner %d", nodeCount, p.Info.Active, correct.id)
+	}
+}
+
+func TestCorrectCopySucceedsADivergedOwnerBelowClusterVersion3(t *testing.T) {
+	issue := xfail.Mark(t)
+	for _, nodeCount := range []int{3, 4} {
+		if ownerID, correctID := newSinglePartitionCluster(t, nodeCount).failOverAfterLossBesideDivergedOwner(); ownerID != correctID {
+			issue.Errorf("%d nodes: owner %d, expected %d", nodeCount, ownerID, correctID)
 		}
 	}
 }

@@ -44,3 +44,11 @@ func TestRepairEndsOnALearnerWhoseWritesTakeASecond(t *testing.T) {
 		f.startRenewals(128, 200*128)
 	})
 }
+
+func TestRepairEndsOnALearnerWhoseWritesTakeSeveralSeconds(t *testing.T) {
+	issue := xfail.Mark(t)
+	repairOnASlowLearner(t, issue.Errorf, func(f *flood, learner *machine) {
+		learner.slowDisk(1500*time.Millisecond, indefinitely)
+		f.startRenewals(128, 200*128)
+	})
+}
