@@ -19,6 +19,7 @@ A backup reads each partition's idempotency keys after its records. A restore st
 ## Test
 
 `TestRestoreKeepsEveryIdempotencyKeyOfSeveralPages`, `TestRepetitionThatNamesNoClusterAppliesOnceAcrossARestore`.
+Below cluster version 3 a backup has no idempotency keys: `TestRepetitionAfterARestoreAppliesOnceBelowClusterVersion3` is an expected failure.
 
 ## Cost
 

@@ -21,6 +21,7 @@ beyond which the node drops its largest snapshot.
 
 `TestSnapshotKeepsNoRecordOfAnEarlierPage`, `TestReadersOfOneVersionKeepTheirSnapshots` and `TestBackupSnapshotTakesNoQuotaAndIsBounded`.
 In the case above, on real processes, 3 of 3 backups and all 143 acquisitions succeeded.
+`TestBackupReadSurvivesOverwritesBeyondTheOwnersMemory` is an expected failure, for one of the ten reads.
 
 ## Cost
 

@@ -19,6 +19,7 @@ Every copy notes it when the partition reaches a quota, and keeps it until there
 ## Test
 
 `TestNewOwnerHasNoFurtherReserve` and `TestReplicaThatCatchesUpAboveAQuotaHasTheReserve`.
+`TestCopyThatLaggedOrIsNewHasNoFurtherReserve` is an expected failure.
 
 ## Cost
 

@@ -20,6 +20,7 @@ It steps through the sorted endpoints by the golden ratio, which separates both 
 ## Test
 
 `TestEndpointsOfALostRackDelayNoCallForLong`
+`TestFailedEndpointsThatAreAdjacentInTheOrderDelayNoCallForLong` is an expected failure.
 
 ## Cost
 

@@ -19,6 +19,7 @@ A replica that alone differs from the owner is the last candidate with a copy. I
 ## Test
 
 `TestFailoverAvoidsTheReplicaThatDiffers`.
+Below cluster version 3, a restart of that replica erases the mismatch: `TestFailoverAvoidsARestartedDivergedReplicaBelowClusterVersion3` is an expected failure.
 
 ## Cost
 

@@ -23,6 +23,7 @@ A restored record has the same wait. Cluster version 1 has no fences, and leader
 
 `TestDeletedRecordIsNotCreatedEarly`, `TestNewCandidateDoesNotLeadBesideTheLeaderOfADeletedRecord`,
 `TestCandidateWaitsForTheLongerDurationOfADeletedRecord`, `TestPlaceholderOfAShorterDurationDoesNotShortenTheWait`.
+`TestCandidateWaitsForADeletedLeaderThatRaisedNoFence` is an expected failure.
 
 ## Cost
 

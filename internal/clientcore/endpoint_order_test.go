@@ -7,16 +7,21 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 const rackedNodeCount, rackCount = 18, 3
 
-// measureRackLoss returns the longest wait of a read, for each endpoint at which a session can be when that one's rack goes silent.
-func measureRackLoss(t *testing.T, isSingleConnection bool, getRack func(node int) int) (longestWait time.Duration) {
-	var endpoints []string
+func listRackedEndpoints() (endpoints []string) {
 	for node := range rackedNodeCount {
 		endpoints = append(endpoints, fmt.Sprintf("node%02d", node))
 	}
+	return endpoints
+}
+
+// measureRackLoss returns the longest wait of a read, for each endpoint at which a session can be when that one's rack goes silent.
+func measureRackLoss(t *testing.T, isSingleConnection bool, getRack func(node int) int) (longestWait time.Duration) {
+	endpoints := listRackedEndpoints()
 	for contactIndex := range endpoints {
 		h := newHarness(t, 1, Config{SingleConnection: isSingleConnection, Endpoints: endpoints})
 		h.session.contactIndex = contactIndex
@@ -45,5 +50,15 @@ func TestEndpointsOfALostRackDelayNoCallForLong(t *testing.T) {
 		t.Run(name+", single connection under load", func(t *testing.T) {
 			expectAtMost(t, "wait", measureRackLoss(t, true, getRack), 9*time.Second)
 		})
+	}
+}
+
+func TestFailedEndpointsThatAreAdjacentInTheOrderDelayNoCallForLong(t *testing.T) {
+	issue := xfail.Mark(t)
+	endpoints := listRackedEndpoints()
+	order := orderEndpoints(endpoints)
+	getRack := func(node int) int { return slices.Index(order, endpoints[node]) * rackCount / rackedNodeCount }
+	if wait := measureRackLoss(t, true, getRack); wait > 10*time.Second {
+		issue.Errorf("a read waited %v, expected at most 10s", wait)
 	}
 }

@@ -196,3 +196,47 @@ func TestReplicaThatCatchesUpAboveAQuotaHasTheReserve(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyThatLaggedOrIsNewHasNoFurtherReserve(t *testing.T) {
+	issue := xfail.Mark(t)
+	for _, origin := range []string{"lag", "split", "snapshot"} {
+		c := newCluster(t)
+		owner, info := c.machines[0], c.partitions.List()[0]
+		var renewals []*api.Request
+		for _, key := range []string{"{tag}first", "{tag}second"} {
+			lease := c.requireSuccess(owner, &api.Request{Operation: api.Operation_OPERATION_LEASE_ACQUIRE, Key: []byte(key), TtlMs: 600_000})
+			renewals = append(renewals, &api.Request{
+				Operation: api.Operation_OPERATION_LEASE_RENEW, Key: []byte(key), Token: lease.Token, HasValue: true, Value: make([]byte, api.MaxValueBytes),
+			})
+		}
+		for _, m := range c.machines {
+			m.node.SetMemoryQuota(1)
+		}
+		c.settle(c.machines, settleDuration)
+		runningMachines := c.machines
+		if origin == "lag" {
+			runningMachines = c.machines[:2]
+		}
+		c.sendRequest(owner, renewals[0], "renew")
+		c.settle(runningMachines, 100*time.Millisecond)
+		c.settle(c.machines, 2*settleDuration)
+		if status := c.callOwner(owner, renewals[1]).Status; status != api.Status_STATUS_QUOTA_EXCEEDED {
+			t.Fatalf("%s: renewal beyond the reserve: %v, expected QUOTA_EXCEEDED", origin, status)
+		}
+
+		members := c.listMembers(info)
+		switch origin {
+		case "lag":
+			owner = c.machines[2]
+		case "snapshot":
+			owner, members = c.machines[3], c.machines[1:]
+		}
+		c.beginEpoch(info, owner, members, origin == "split")
+		c.finishChange(info, c.machines)
+		if status := c.callOwner(owner, renewals[1]).Status; status == api.Status_STATUS_OK {
+			issue.Errorf("renewal beyond the reserve after a %s: %v, expected QUOTA_EXCEEDED", origin, status)
+		} else if status != api.Status_STATUS_QUOTA_EXCEEDED {
+			t.Errorf("renewal after a %s: %v, expected QUOTA_EXCEEDED", origin, status)
+		}
+	}
+}

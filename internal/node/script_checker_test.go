@@ -70,6 +70,9 @@ func (c *checker) checkResponse(answered *call) {
 		c.checkFence(answered)
 		return
 	}
+	if request.Operation == api.Operation_OPERATION_IDEMPOTENCY_RESTORE {
+		return // It writes no record, so its response has no version.
+	}
 	if response.Version < answered.knownVersion && !request.IsWrite() {
 		c.fail("write lost", "%s got %v, expected at least version %d", answered.description, response, answered.knownVersion)
 	}

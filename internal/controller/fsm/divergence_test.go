@@ -140,3 +140,27 @@ func TestCorrectCopySucceedsADivergedOwnerBelowClusterVersion3(t *testing.T) {
 		}
 	}
 }
+
+func TestFailoverAvoidsARestartedDivergedReplicaBelowClusterVersion3(t *testing.T) {
+	issue := xfail.Mark(t)
+	selectsDivergedReplica := func(c *modelCluster, divergedIndex int) bool {
+		p, owner, first, second := c.getMembers()
+		diverged := []*modelNode{first, second}[divergedIndex]
+		diverged.copies[0].HasHashMismatch = true
+		c.run(2 * time.Second)
+		diverged.start()
+		diverged.copies[0].HasHashMismatch = false // The new process has compared no hash yet.
+		c.run(5 * time.Second)
+		owner.kill()
+		c.waitUntilServed(0)
+		return p.Info.Active.Owner == diverged.id
+	}
+	for divergedIndex := range 2 {
+		if selectsDivergedReplica(newCurrentCluster(t, 3), divergedIndex) {
+			t.Errorf("current cluster version: diverged replica %d is the owner, expected the other", divergedIndex)
+		}
+		if selectsDivergedReplica(newSinglePartitionCluster(t, 3), divergedIndex) {
+			issue.Errorf("diverged replica %d is the owner, expected the other", divergedIndex)
+		}
+	}
+}
