@@ -27,12 +27,14 @@ None.
 
 ## What failed
 
-Three rules can still delay a return beyond 2 minutes. No run showed them, and each protects the clients, so they stay:
+Three rules can still delay a return beyond 2 minutes. Each protects the clients, so they stay:
 
 - An overloaded node gets no more partitions.
 - A node that counts as slow waits for 30 s, and then needs 50 s for 682 partitions. A relapse doubles the wait.
 - Abandoned handovers double the node's `BalanceDelay`, up to 80 s.
 
-The timeout is still a violation: as a known symptom, it would excuse a controller that returns no partition at all.
+A later run of CI, beside other work, showed the second. The node had a delay of 179 ms before it was killed, counted as slow until 63 s after
+its start, and had received 197 partitions at the timeout. So a late return is part of the scenario's expected failure, and a violation without
+`--expect-known-issues`. A node that gets no partition, and has never counted as slow, is always one. The simulator's `node-return` requires the whole share.
 A late failover in the full `rack-loss` is a known symptom, as its late calls were.
 The other scenarios with a known issue have timeouts only in their set-up, and in their final check without load.

@@ -47,15 +47,23 @@ func runNodeReturn(r *run) {
 // waitForReturn waits until the node id owns its share of the partitions, or until balancing has ended and id serves its share
 // of the requests. The reads are skewed, and balancing gives no node over 1.1 times the mean load. It returns the time of the last handover.
 func (r *run) waitForReturn(id string) (changedAt time.Duration) {
-	ownerCount := -1
-	r.waitUntil(settleTimeout, "the return of the partitions or the load of "+id, func() bool {
-		if count := int(r.getNode(id).OwnerCount); count != ownerCount {
+	ownerCount, wasSlow := -1, false
+	hasReturned := r.waitWithin(settleTimeout, func() bool {
+		node := r.getNode(id)
+		wasSlow = wasSlow || node.IsSlow
+		if count := int(node.OwnerCount); count != ownerCount {
 			ownerCount, changedAt = count, r.readClock()
 		}
 		return ownerCount >= r.setup.PartitionCount/r.setup.NodeCount ||
 			r.readClock()-changedAt >= balancingEndDelay && servesLoadShare(r.listPartitions(), id, r.setup.NodeCount)
 	})
 	r.addCount("returned_partition_count", ownerCount)
+	// The known issue is a late return. Only a slow node's probation explains that none has begun.
+	r.require(ownerCount > 0 || wasSlow, "%v after its start, %s owns no partition, and has never counted as slow", settleTimeout, id)
+	r.expectUnlessKnown(symptomSlowService, hasReturned, "%v after its start, %s lacks its share: {%v}", settleTimeout, id, r.getNode(id))
+	if !hasReturned {
+		return r.readClock()
+	}
 	return changedAt
 }
 
