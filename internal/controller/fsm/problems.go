@@ -138,7 +138,8 @@ func (s *statusReporter) addOutage(list *problemList, p *partition) {
 // describeRemedy tells how to get the absent node n back.
 func (s *statusReporter) describeRemedy(n *node) string {
 	if n.hasLostRegistration {
-		return fmt.Sprintf("%s runs, but the controller has lost its registration: take a backup, and then stop all nodes before you start any", n.Info.Name)
+		return fmt.Sprintf("%s has reported, but the controller has lost its registration: take a backup, and then stop all nodes before you start any; "+
+			"if it is gone for good, run `epochkv node remove %[1]s --lost`", n.Info.Name)
 	}
 	if s.health.isSending(n) {
 		return fmt.Sprintf("%s was running within the last %v: check its disk, and that the other members reach it at %s",

@@ -187,6 +187,7 @@ func TestMemberWithALostRegistrationVerifiesNoRecord(t *testing.T) {
 		t.Fatalf("record %v is verified, although the reports of two members were discarded", p.Info)
 	}
 	c.expectProblem("partition_unverified", "lost its registration")
+	c.expectProblem("partition_unverified", "--lost")
 	clear(c.cuts)
 	c.restartWithVersion(c.leader.clusterVersion, c.nodes...)
 	c.waitUntilHealthy(20 * time.Second)
