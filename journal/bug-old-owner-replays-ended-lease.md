@@ -20,11 +20,12 @@ probe had already seen is a replay. The client then renews the lease, and report
 
 No greeting tells the release of an owner behind a relay. So the client first reads the lease with its times, which only later releases
 report. Such an owner has restarted the TTL itself, and gets no renewal. If another epoch answers the read, or none does, the client repeats the write.
+If the read is rejected, the write is unknown.
 
 ## Test
 
-`TestReplayedAcquisitionOfAnOldOwnerIsConfirmedByARenewal` and `TestReplayedAcquisitionOfAnOldOwnerIsConfirmedThroughARelay`,
-and `TestRelayedReplayIsNotRenewedWithoutEvidenceOfAnOldOwner`.
+`TestReplayedAcquisitionOfAnOldOwnerIsConfirmedByARenewal`, `TestReplayedAcquisitionOfAnOldOwnerIsConfirmedThroughARelay`,
+`TestRelayedReplayIsNotRenewedWithoutEvidenceOfAnOldOwner` and `TestRelayedReplayWhoseReadIsRejectedIsUnknown`.
 
 ## Cost
 

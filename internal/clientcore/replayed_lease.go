@@ -48,9 +48,10 @@ func (s *Session) confirmReplay(call *Call, response *api.Response) {
 	call.isInDoubt = true
 	read := &api.Request{Operation: api.Operation_OPERATION_GET, Key: call.Request.Key, KeysOnly: true, WithLeaseTimes: true}
 	s.runSubcall(call, read, func(result Result) {
-		isAnswered := result.Response != nil && isOutcome(result.Response.Status)
 		switch {
-		case isAnswered && result.Response.Epoch != response.Epoch, result.Response == nil && !errors.Is(result.Err, ErrPermissionDenied):
+		case result.Response != nil && !isOutcome(result.Response.Status), errors.Is(result.Err, ErrPermissionDenied):
+			s.fail(call, result.Err)
+		case result.Response == nil || result.Response.Epoch != response.Epoch:
 			s.dispatch(call)
 		case result.Response.GetLeaseTimes() != nil:
 			s.finish(call, response, nil)

@@ -101,3 +101,20 @@ func TestRelayedReplayIsNotRenewedWithoutEvidenceOfAnOldOwner(t *testing.T) {
 		})
 	}
 }
+
+func TestRelayedReplayWhoseReadIsRejectedIsUnknown(t *testing.T) {
+	for _, status := range []api.Status{api.Status_STATUS_PERMISSION_DENIED, api.Status_STATUS_INVALID} {
+		t.Run(status.String(), func(t *testing.T) {
+			h := newHarness(t, 1, Config{SingleConnection: true, Endpoints: []string{"b"}})
+			h.serve = func(sent attempt) *api.Response {
+				if sent.Operation == api.Operation_OPERATION_GET {
+					return &api.Response{Status: status}
+				}
+				return &api.Response{Version: 5, Token: 5}
+			}
+			result := h.do(&api.Request{Operation: api.Operation_OPERATION_LEASE_ACQUIRE, Key: []byte("k"), IdempotencyKey: []byte("once")})
+			expectEqual(t, "count of renewals", len(h.getSent(api.Operation_OPERATION_LEASE_RENEW)), 0)
+			expectError(t, result.Err, ErrUnknown)
+		})
+	}
+}
