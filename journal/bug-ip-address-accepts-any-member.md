@@ -15,12 +15,13 @@ With `LoadTLS`, a call to 127.0.0.1 accepted a member's certificate for 127.0.0.
 ## Fix
 
 A handshake passes its `ServerName`, also an IP address, to `ClientSessionCache.Get`, and later calls `VerifyConnection` on the same
-goroutine. `LoadTLS` installs a cache that stores no session, and keeps the address under the goroutine's ID. A handshake with neither a
-name nor an address fails.
+goroutine. `LoadTLS` installs a cache that stores no session, and keeps the address under the goroutine's ID. A handshake without a
+`ServerName` passes its connection's remote address, and fails if that is no IP address.
 
 ## Test
 
-`TestHTTPCallerRejectsAMemberCertificateForAnotherIPAddress`, `TestConcurrentHandshakesVerifyTheirOwnAddresses`.
+`TestHTTPCallerRejectsAMemberCertificateForAnotherIPAddress`, `TestConcurrentHandshakesVerifyTheirOwnAddresses`,
+`TestHandshakeWithoutAServerNameVerifiesTheRemoteAddress`.
 
 ## Cost
 
@@ -31,3 +32,5 @@ the cache cannot dial an IP address.
 
 Two designs were rejected by argument. The standard verification checks the address, but its `RootCAs` cannot change, so running callers
 would fail after a rotation of the authority. Rejecting every IP address breaks all such callers.
+
+At first the cache did not parse a remote address's port, so `tls.Client` without a `ServerName` always failed. A review, by a model, found that.

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"maps"
+	"net"
 	"net/netip"
 	"runtime"
 	"strings"
@@ -28,8 +29,11 @@ type dialedAddress struct {
 	startedAt time.Time
 }
 
-// Get records serverName if it is an IP address.
+// Get records serverName if it is an IP address. A handshake without a ServerName passes its connection's remote address.
 func (d *dialedAddresses) Get(serverName string) (*tls.ClientSessionState, bool) {
+	if host, _, err := net.SplitHostPort(serverName); err == nil {
+		serverName = host
+	}
 	address, err := netip.ParseAddr(strings.Trim(serverName, "[]"))
 	goroutineID, now := getGoroutineID(), time.Now()
 	d.mutex.Lock()
