@@ -37,4 +37,4 @@ One failover for each such partition, and one field in a command. Below cluster 
 ## What failed
 
 The simulator's rule that an epoch never changes reported the removed incarnation, in seed 1799473553001276 of `random`. It now permits that one change.
-That run lost no disk: a member that joins a new cluster late can take the others' empty disks for a loss.
+That run lost no disk: it showed [another bug](bug-late-member-reports-a-majority-loss.md).

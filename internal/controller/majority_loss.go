@@ -1,5 +1,7 @@
 package controller
 
+import "github.com/epochkv/epochkv/internal/wire"
+
 // If too few voters with intact disks remain to intersect every majority, a recovery continues from a log that can lack
 // commits. The recovering member then stores the end of that log before it votes, and every message carries the value.
 // So each later leader knows which records of the map need the nodes' verification.
@@ -15,10 +17,22 @@ func (m *Member) hasMajorityLoss() bool {
 	return m.store.state.HasLostData && len(voters)-intactCount >= getMajority(len(voters))
 }
 
+// computeUnverifiedIndex returns the end of the logs from which a recovery with floor can continue after a majority loss, or 0 without one.
+func (m *Member) computeUnverifiedIndex(floor *wire.RaftPosition) uint64 {
+	if !m.hasMajorityLoss() {
+		return 0
+	}
+	return max(floor.GetIndex(), m.store.getLastPosition().Index)
+}
+
+// isNewUnverifiedIndex reports whether index covers more records than the stored one. The genesis has no record to verify.
+func (m *Member) isNewUnverifiedIndex(index uint64) bool {
+	return index > max(m.store.state.UnverifiedIndex, genesisIndex)
+}
+
 // raiseUnverifiedIndex records that commits after index may have been lost. Later votes and acknowledgements queue behind the write.
 func (m *Member) raiseUnverifiedIndex(index uint64) {
-	// Every member of a new cluster is empty, and the genesis has no record to verify.
-	if index > max(m.store.state.UnverifiedIndex, genesisIndex) {
+	if m.isNewUnverifiedIndex(index) {
 		m.store.state.UnverifiedIndex = index
 		m.store.saveState()
 		m.machine.SetUnverifiedRevision(index)

@@ -35,6 +35,8 @@ type probeRound struct {
 	pendingGroups []*wire.Group
 	highestTerm   uint64
 	startedAt     time.Duration
+	// confirmsMajorityLoss is set if the replies of the previous round suggested such a loss.
+	confirmsMajorityLoss bool
 }
 
 func (m *Member) startRecovery() {
@@ -213,12 +215,17 @@ func (m *Member) advanceRecovery() {
 		return
 	}
 	state, floor := m.store.state, m.computeFloor()
+	if m.node == nil && !round.confirmsMajorityLoss && m.isNewUnverifiedIndex(m.computeUnverifiedIndex(floor)) {
+		// Every member of a new cluster starts empty, and a reply from that time can precede the entries in another one.
+		m.startProbeRound(round.probe.FenceTerm)
+		m.recovery.confirmsMajorityLoss = true
+		m.tickRecovery()
+		return
+	}
 	if m.node == nil {
 		state.Term, state.Vote, state.Floor, state.IsRecovering = max(state.Term, round.probe.FenceTerm), m.getID(), floor, false
 		state.Shutdown = nil
-		if m.hasMajorityLoss() {
-			m.raiseUnverifiedIndex(floor.GetIndex())
-		}
+		m.raiseUnverifiedIndex(m.computeUnverifiedIndex(floor))
 		m.logger.Info("recovered", "term", state.Term, "floor_term", floor.GetTerm(), "floor_index", floor.GetIndex())
 		// Raft's votes and acknowledgements queue behind this write.
 		m.store.saveState()
@@ -226,6 +233,7 @@ func (m *Member) advanceRecovery() {
 		round.probe.IsRecovering = false
 	} else if isBelow(floor, state.Floor) {
 		state.Floor = floor
+		m.raiseUnverifiedIndex(m.computeUnverifiedIndex(floor))
 	}
 	m.clearFloorIfReached()
 }
