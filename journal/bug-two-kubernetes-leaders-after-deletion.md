@@ -16,7 +16,7 @@ After `epochkv delete --prefix`, a rival created a new record at once, and led b
 
 `Create` writes a placeholder without a holder. A candidate replaces it a lease duration after first seeing it, conditional on its version,
 so a further deletion restarts the wait. A candidate with a shorter `LeaseDuration` than the leader's would still lead early, so each
-term first raises the fence of `KEY/lease-duration` to its duration in seconds. The fence outlives the deletion, and a candidate waits for at least that long, and for its own duration.
+term first raises the fence of `KEY/lease-duration{KEY}` to its duration in seconds. The fence outlives the deletion, and a candidate waits for at least that long, and for its own duration.
 A restored record has the same wait. Cluster version 1 has no fences, and leaders of earlier adapters raise none.
 
 ## Test
@@ -28,9 +28,10 @@ A restored record has the same wait. Cluster version 1 has no fences, and leader
 ## Cost
 
 At the first election, and after a deletion, nobody leads for the longest lease duration so far. Each term starts with one more write.
-The fence stays until `fence reset`. Without a tag it can be in another partition, which a term then needs for its start.
+The fence stays until `fence reset`. A key with a brace or over 2,039 bytes cannot be a tag, and its fence is `KEY/lease-duration`.
+Unless that key has a tag, a term then needs a second partition for its start.
 Above a quota, no term starts until that fence exists: one without it would be unprotected.
-An independent test by a model showed both. They remain, because two leaders are worse: `TestTermNeedsOnlyThePartitionOfItsKey` is an expected failure.
+Both remain, because two leaders are worse: `TestFenceIsInThePartitionOfAKeyThatCannotBeATag` and `TestFirstFenceIsCreatedAboveAQuota` are expected failures.
 
 ## What failed
 
@@ -38,3 +39,4 @@ A wait only in candidates that had seen a record left out those that started aft
 between two reads.
 
 The first version used the election key's own fence, which programs may use. It also let a candidate with the longest duration wait only for that of the placeholder's creator.
+The second had no tag, so an outage of an unrelated partition blocked every takeover, as an independent test by a model showed. `TestTermNeedsOnlyThePartitionOfItsKey` covers that.

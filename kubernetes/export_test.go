@@ -8,6 +8,9 @@ import (
 	"github.com/epochkv/epochkv/internal/clock"
 )
 
+// GetDurationKey returns the key of the fence for an election's key.
+var GetDurationKey = getDurationKey
+
 // SetClockSource replaces the system's clocks.
 func (l *Lock) SetClockSource(source clock.Source) { l.machine = &clock.Machine{Source: source} }
 

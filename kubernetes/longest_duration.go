@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
@@ -21,11 +22,21 @@ const (
 	durationLeaseKey = "kubernetes-lease-duration-seconds"
 )
 
+// getDurationKey returns the key of the fence. It starts with key, so that the same prefix grants access to both, and
+// has key or its tag as its own tag, so that both are in one partition. A key that cannot be a tag gets only the suffix.
+func getDurationKey(key string) string {
+	tagged := key + durationSuffix + "{" + key + "}"
+	if strings.ContainsAny(key, "{}") || len(tagged) > api.MaxKeyBytes {
+		return key + durationSuffix
+	}
+	return tagged
+}
+
 // checkLongestDuration precedes a term with leaseDuration. It returns a Conflict if observed stands for an unknown
 // record, whose leader may have a longer lease duration and still be working. checkReplacement covers the others.
 func (l *Lock) checkLongestDuration(ctx context.Context, observed observation, leaseDuration time.Duration) error {
 	seconds := uint64(max(leaseDuration/time.Second, 1))
-	_, err := l.store.Commit(ctx, client.NewTransaction().IfFence(l.key+durationSuffix, durationLeaseKey, seconds))
+	_, err := l.store.Commit(ctx, client.NewTransaction().IfFence(getDurationKey(l.key), durationLeaseKey, seconds))
 	switch {
 	case errors.Is(err, client.ErrInvalid):
 		return nil // Cluster version 1 has no fences.
@@ -43,7 +54,7 @@ func (l *Lock) checkLongestDuration(ctx context.Context, observed observation, l
 
 // readLongestDuration lists only the fence's partition, so that it depends on no other.
 func (l *Lock) readLongestDuration(ctx context.Context) (time.Duration, error) {
-	key := []byte(l.key + durationSuffix)
+	key := []byte(getDurationKey(l.key))
 	page, err := l.store.Do(ctx, &api.Request{
 		Operation: api.Operation_OPERATION_LIST, ListKind: api.ListKind_LIST_KIND_FENCES, Key: key, RouteHash: routing.HashKey(key), Limit: 1,
 	})
