@@ -245,7 +245,9 @@ func (send *snapshotSend) handleReply(reply *wire.SnapshotReply) {
 		send.partition.copy.CountStoredChunk(send.receiver, len(data))
 		s.transfers.noteProgress(send.receiver)
 	}
-	if reply.IsQueued {
+	// One write of the receiver can outlast the controller's ChangeTimeout, and a new epoch would restart the transfer.
+	// The receiver answers repeated chunks only until snapshotStallTimeout.
+	if reply.IsQueued || send.isUrgent() && len(reply.MissingIndexes) == 0 {
 		s.transfers.noteProgress(send.receiver)
 	}
 	if len(reply.MissingIndexes) > 0 && now-send.repairedAt >= chunkTimeout {

@@ -65,6 +65,18 @@ func TestNewOwnerThatFetchesALongSnapshotIsNotSuperseded(t *testing.T) {
 	})
 }
 
+func TestFailoverEndsIfEachWriteOfASnapshotExceedsTheChangeTimeout(t *testing.T) {
+	const writeSeconds, chunksPerWrite = 4, 8
+	runWithTwoSeeds(t, func(s *simulation) {
+		owner, lagging, advanced := s.startWithReplicaBehindTheLog()
+		lagging.diskBytesPerSecond = chunksPerWrite * s.config.nodeTuning.ChunkBytes / writeSeconds
+		owner.kill(indefinitely)
+		s.isolate(&lagging.endpoint, 0)
+		copyTime := lagging.getTransferTime(bulkRecordCount * bulkValueBytes)
+		s.waitUntil(2*copyTime, "the failover", func() bool { return s.getOwner(s.getTarget()) == advanced })
+	})
+}
+
 // splitUntil splits a single partition into partitionCount, which is a power of two.
 func (s *simulation) splitUntil(partitionCount int) {
 	for count := 1; count < partitionCount; count *= 2 {
