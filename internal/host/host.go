@@ -26,7 +26,7 @@ type Channel uint8
 const (
 	// ChannelMain carries replication and control messages.
 	ChannelMain Channel = iota
-	// ChannelBulk carries snapshots and large relayed responses, so that they do not delay ChannelMain.
+	// ChannelBulk carries snapshots and relayed payloads that are large or numerous, so that they do not delay ChannelMain.
 	ChannelBulk
 	// ChannelDiscovery carries the messages by which a process finds its cluster from configured addresses. They reach
 	// whichever server answers. The other channels reach only the member of the cluster that advertises the address.

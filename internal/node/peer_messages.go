@@ -125,8 +125,13 @@ func (n *Node) handleNodeItems(message *wire.PeerMessage) error {
 	}
 	if message.BulkRound != 0 {
 		n.peers.outboxes.echoBulkRound(sender, message.BulkRound)
-		n.handleRelayedResponses(message)
-		return nil
+		// Only Node sends requests, so their rounds ascend. A shard's response can overtake one with a lower round.
+		if len(message.RelayedRequests) == 0 || message.BulkRound <= sender.relayedBulkRound {
+			n.handleRelayedResponses(message)
+			return nil
+		}
+		sender.relayedBulkRound = message.BulkRound
+		return n.handleRelayedItems(sender.node, message)
 	}
 	// A client's first attempt must not be duplicated. receivedRound cannot tell, since shards raise it too.
 	if message.Round <= sender.relayedRound {

@@ -23,8 +23,8 @@ type peer struct {
 	isOverQuota, isStopping, lacksDiskSpace bool
 	// unavailablePartitions are those that the peer owns but cannot serve, as of its newest message.
 	unavailablePartitions []uint64
-	// relayedRound is the highest round whose relayed items have been handled.
-	relayedRound uint64
+	// relayedRound and relayedBulkRound are the highest rounds whose relayed requests have been handled, on each channel.
+	relayedRound, relayedBulkRound uint64
 	peerHealth
 
 	// mutex guards the remaining fields among the shards.
@@ -32,12 +32,13 @@ type peer struct {
 	// receivedRound is the highest round received from the peer, and requestRate that message's requests_per_second.
 	receivedRound, requestRate uint64
 	// echoedRound is the highest round that the peer has echoed, at echoedAt.
-	echoedRound                       uint64
-	echoedAt, sentAt                  time.Duration
-	timer                             roundTripTimer
-	catchUp, fetchWindow, relayWindow catchUpWindow
-	// bulkWindow is relayWindow, and receivedBulkRound is receivedRound, for host.ChannelBulk.
-	bulkWindow        catchUpWindow
+	echoedRound          uint64
+	echoedAt, sentAt     time.Duration
+	timer                roundTripTimer
+	catchUp, fetchWindow catchUpWindow
+	// mainRelays is for host.ChannelMain, and the other two for host.ChannelBulk.
+	mainRelays, largeRelays, otherRelays relayWindow
+	// receivedBulkRound is receivedRound for host.ChannelBulk.
 	receivedBulkRound uint64
 }
 
@@ -106,7 +107,7 @@ func (s *peerSet) observeIncarnation(p *peer, incarnation ids.Incarnation) {
 		return
 	}
 	p.incarnation, p.receivedRound, p.receivedBulkRound, p.isOverQuota, p.isStopping = incarnation, 0, 0, false, false
-	p.timer, p.requestRate, p.relayedRound = roundTripTimer{}, 0, 0
+	p.timer, p.requestRate, p.relayedRound, p.relayedBulkRound = roundTripTimer{}, 0, 0, 0
 	if p.isShared {
 		s.detector.startMonitoring(p)
 	}
@@ -138,8 +139,9 @@ func (s *outboxSet) observe(p *peer, message *wire.PeerMessage) {
 		}
 		p.catchUp.observeEcho(message.EchoedRound)
 		p.fetchWindow.observeEcho(message.EchoedRound)
-		p.relayWindow.observeEcho(message.EchoedRound)
-		p.bulkWindow.observeEcho(message.EchoedBulkRound)
+		p.mainRelays.observeEcho(message.EchoedRound)
+		p.largeRelays.observeEcho(message.EchoedBulkRound)
+		p.otherRelays.observeEcho(message.EchoedBulkRound)
 	}
 	s.queueDueHeartbeat(p, now)
 	if message.Round <= p.receivedRound {

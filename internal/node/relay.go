@@ -9,9 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/ids"
-	"github.com/epochkv/epochkv/internal/wire"
 )
 
 const (
@@ -19,9 +17,6 @@ const (
 	relayRetention = 10 * time.Second
 	// maxRelayCount bounds the remembered requests for one owner.
 	maxRelayCount = 1 << 16
-	// maxRelayBytes bounds the relayed payloads of at least minWindowedRelayBytes that are in flight to one peer.
-	maxRelayBytes, minWindowedRelayBytes = 8 << 20, 4 << 10
-	relayWindowMessage                   = "the link between the relaying node and the owner is busy"
 )
 
 type relayKey struct{ connection, callID uint64 }
@@ -113,58 +108,4 @@ func (t *relayTable) removeExpired(now time.Duration) {
 // answerLostRelays redirects the calls of takeLostCalls, after the failover if the node expects one.
 func (n *Node) answerLostRelays(failedAddress string) {
 	n.partitions.holdOrRedirect(n.router.relays.takeLostCalls(failedAddress))
-}
-
-// reserveRelayWindow counts a payload for the link to node, which carries heartbeats too. It returns false, and the caller
-// sends nothing, if the payload is large and maxRelayBytes are in flight.
-func (s *outboxSet) reserveRelayWindow(node ids.Node, byteCount int) (isReserved bool) {
-	p := s.find(node)
-	if byteCount < minWindowedRelayBytes || p == nil {
-		return true
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if isReserved = p.relayWindow.reserve(byteCount, maxRelayBytes, s.getNextRound()); !isReserved {
-		// The echo of this message empties the window.
-		s.enqueue(p)
-	}
-	return isReserved
-}
-
-// sendWithinWindow is sendPayload, but omits a large response of a relayed read if the window for its link is full.
-// Other large responses leave the link of the heartbeats once its window is full.
-func (r *responder) sendWithinWindow(destination replyAddress, payload []byte, isRead bool) (isSent bool) {
-	if via := destination.via; via != 0 && len(payload) >= minWindowedRelayBytes {
-		p := r.peers.find(via)
-		canUseBulk := r.clusterVersion >= ids.ClusterVersion3 && p != nil && p.incarnation == destination.viaIncarnation
-		isReserved := (!isRead || !canUseBulk) && r.peers.reserveRelayWindow(via, len(payload))
-		if !isReserved && canUseBulk {
-			return r.peers.sendBulkResponse(p, &wire.Relay{Connection: destination.connection, Payload: payload}, isRead)
-		}
-		if !isReserved && isRead {
-			return false
-		}
-	}
-	r.sendPayload(destination, payload)
-	return true
-}
-
-// sendBulkResponse sends response where it delays no heartbeat, unless isRead is set and maxRelayBytes are in flight there.
-// It then sends an empty message, whose echo empties the window even if the earlier ones were lost.
-func (s *outboxSet) sendBulkResponse(p *peer, response *wire.Relay, isRead bool) (isSent bool) {
-	p.mutex.Lock()
-	message := &wire.PeerMessage{BulkRound: s.lastRound.Add(1)}
-	if isSent = p.bulkWindow.reserve(len(response.Payload), maxRelayBytes, message.BulkRound) || !isRead; isSent {
-		message.RelayedResponses = []*wire.Relay{response}
-	}
-	p.mutex.Unlock()
-	s.send(p, host.ChannelBulk, message)
-	return isSent
-}
-
-func (s *outboxSet) echoBulkRound(p *peer, round uint64) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.receivedBulkRound = max(p.receivedBulkRound, round)
-	s.enqueue(p)
 }

@@ -1,9 +1,11 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -40,54 +42,146 @@ func TestLargeRelayedResponsesShareNoMessageWithHeartbeats(t *testing.T) {
 	}
 }
 
-func TestRelayedWatchResponsesBeyondTheWindowShareNoMessageWithHeartbeats(t *testing.T) {
-	const watchCount, maxMainBytes = 24, 9 << 20
+// relayFixture is a cluster at ids.ClusterVersion3 whose relay forwards requests for one key to the owner.
+type relayFixture struct {
+	*cluster
+	owner, relay *machine
+	key          []byte
+}
+
+func newRelayFixture(t *testing.T) *relayFixture {
 	c := newCluster(t)
-	owner, relay, key := c.machines[0], c.machines[1], []byte("x")
-	owner.node.SetClusterVersion(ids.ClusterVersion3)
-	first := c.sendRequest(owner, &api.Request{Operation: api.Operation_OPERATION_PUT, Key: key}, "put")
-	c.settle(c.machines, settleDuration)
-	var watches []*call
-	for range watchCount {
-		watches = append(watches, c.sendRequest(relay, &api.Request{
-			Operation: api.Operation_OPERATION_WATCH, Key: key, AfterVersion: first.response.Version, WaitMs: 10_000, AllowForwarding: true,
-		}, "watch"))
+	c.machines[0].node.SetClusterVersion(ids.ClusterVersion3)
+	return &relayFixture{cluster: c, owner: c.machines[0], relay: c.machines[1], key: []byte("{x}")}
+}
+
+func (f *relayFixture) sendPut(valueBytes int) *call {
+	return f.sendRequest(f.owner, &api.Request{Operation: api.Operation_OPERATION_PUT, Key: f.key, Value: make([]byte, valueBytes)}, "put")
+}
+
+func (f *relayFixture) commitPut(valueBytes int) (version uint64) {
+	put := f.sendPut(valueBytes)
+	f.settle(f.machines, settleDuration)
+	return put.response.Version
+}
+
+func (f *relayFixture) relayRequests(count int, request *api.Request) (calls []*call) {
+	request.AllowForwarding = true
+	for range count {
+		sent := f.sendRequest(f.relay, request.CloneVT(), request.Operation.String())
 		// The checker compares knownVersion with a response's version, which that of a watch lacks.
-		watches[len(watches)-1].knownVersion = 0
+		sent.knownVersion, calls = 0, append(calls, sent)
 	}
-	c.settle(c.machines, settleDuration)
-	c.sendRequest(owner, &api.Request{Operation: api.Operation_OPERATION_PUT, Key: key, Value: make([]byte, api.MaxValueBytes)}, "put")
-	decodePeerMessage := func(sent message) *wire.PeerMessage {
-		var envelope wire.Envelope
-		if err := envelope.UnmarshalVTUnsafe(sent.payload); err != nil {
-			t.Fatal(err)
-		}
-		return envelope.Peer
-	}
-	// The link of the heartbeats from the owner to the relay delivers nothing, and so empties no window.
-	isHeld := func(sent message) bool {
-		return sent.from == owner.name && sent.to == relay.name && decodePeerMessage(sent).GetRound() != 0
-	}
-	for range 10 * watchCount {
-		for _, m := range c.machines {
+	return calls
+}
+
+// measureStalledLink runs the cluster while no message from sender reaches receiver, and returns the bytes of their
+// relayed payloads on each channel.
+func (f *relayFixture) measureStalledLink(sender, receiver *machine) (mainBytes, bulkBytes int) {
+	for range 1000 {
+		for _, m := range f.machines {
 			m.syncDisk()
 		}
-		c.deliver(func(sent message) bool { return !isHeld(sent) })
+		f.deliver(func(sent message) bool { return sent.from != sender.name || sent.to != receiver.name })
 	}
-	mainBytes := 0
-	for _, sent := range c.inFlight {
-		if !isHeld(sent) {
-			t.Fatalf("a message from %s to %s is still in flight", sent.from, sent.to)
+	for _, sent := range f.inFlight {
+		var envelope wire.Envelope
+		if err := envelope.UnmarshalVTUnsafe(sent.payload); err != nil {
+			f.t.Fatal(err)
 		}
-		for _, response := range decodePeerMessage(sent).GetRelayedResponses() {
-			mainBytes += len(response.Payload)
+		for _, relay := range slices.Concat(envelope.Peer.GetRelayedRequests(), envelope.Peer.GetRelayedResponses()) {
+			if envelope.Peer.Round != 0 {
+				mainBytes += len(relay.Payload)
+			} else {
+				bulkBytes += len(relay.Payload)
+			}
 		}
 	}
-	if mainBytes == 0 || mainBytes > maxMainBytes {
-		t.Errorf("%d bytes of responses are in flight among the heartbeats, expected 1 to %d", mainBytes, maxMainBytes)
+	return mainBytes, bulkBytes
+}
+
+// checkStalledLink checks the result of measureStalledLink, and then delivers all messages, those with requests twice.
+func (f *relayFixture) checkStalledLink(sender, receiver *machine) {
+	const maxMainBytes, maxBulkBytes = 300 << 10, 50 << 20
+	if mainBytes, bulkBytes := f.measureStalledLink(sender, receiver); mainBytes > maxMainBytes || bulkBytes == 0 || bulkBytes > maxBulkBytes {
+		f.t.Errorf("%d relayed bytes are in flight among the heartbeats and %d beside them, expected at most %d and 1 to %d",
+			mainBytes, bulkBytes, maxMainBytes, maxBulkBytes)
 	}
-	c.settle(c.machines, settleDuration)
+	if sender == f.relay {
+		f.inFlight = append(f.inFlight, f.inFlight...)
+	}
+	f.settle(f.machines, settleDuration)
+}
+
+func countStatus(calls []*call, status api.Status) (count int) {
+	for _, sent := range calls {
+		if sent.response != nil && sent.response.Status == status {
+			count++
+		}
+	}
+	return count
+}
+
+func TestManySmallRelayedResponsesLeaveTheLinkOfHeartbeats(t *testing.T) {
+	f := newRelayFixture(t)
+	f.commitPut(3900)
+	reads := f.relayRequests(1000, &api.Request{Operation: api.Operation_OPERATION_GET, Key: f.key})
+	f.checkStalledLink(f.owner, f.relay)
+	if count := countStatus(reads, api.Status_STATUS_OK); count != len(reads) {
+		t.Errorf("%d reads have succeeded, expected %d", count, len(reads))
+	}
+}
+
+func TestRelayedRequestsLeaveTheLinkOfHeartbeatsAndApplyOnce(t *testing.T) {
+	for valueBytes, putCount := range map[int]int{3900: 200, 500_000: 4} {
+		f := newRelayFixture(t)
+		firstVersion := f.commitPut(0)
+		puts := f.relayRequests(putCount, &api.Request{Operation: api.Operation_OPERATION_PUT, Key: f.key, Value: make([]byte, valueBytes), SeenVersion: firstVersion})
+		f.checkStalledLink(f.relay, f.owner)
+		okCount, writeCount := countStatus(puts, api.Status_STATUS_OK), int(f.commitPut(0)-firstVersion-1)
+		if okCount != putCount || writeCount != putCount {
+			t.Errorf("%d puts of %d bytes have succeeded and %d have applied, expected %d", okCount, valueBytes, writeCount, putCount)
+		}
+	}
+}
+
+func TestRelayedTransactionsBeyondTheWindowAreInDoubt(t *testing.T) {
+	const transactionCount, windowCount = 60, 40
+	f := newRelayFixture(t)
+	request := &api.Request{Operation: api.Operation_OPERATION_TRANSACTION, SeenVersion: f.commitPut(api.MaxValueBytes), Transaction: &api.Transaction{
+		Operations: []*api.TransactionOperation{
+			{Operation: api.Operation_OPERATION_GET, Key: f.key}, {Operation: api.Operation_OPERATION_PUT, Key: []byte("{x}/other")},
+		},
+	}}
+	var transactions []*call
+	for range transactionCount {
+		transactions = append(transactions, f.relayRequests(1, request)...)
+		f.measureStalledLink(f.owner, f.relay)
+	}
+	f.checkStalledLink(f.owner, f.relay)
+	okCount, inDoubtCount := countStatus(transactions, api.Status_STATUS_OK), countStatus(transactions, api.Status_STATUS_IN_DOUBT)
+	if okCount != windowCount || inDoubtCount != transactionCount-windowCount {
+		t.Errorf("%d transactions have succeeded and %d are in doubt, expected %d and %d", okCount, inDoubtCount, windowCount, transactionCount-windowCount)
+	}
+}
+
+func TestRelayedWatchesBeyondTheWindowGetTheEventInTheirNextPoll(t *testing.T) {
+	const watchCount, windowCount = 70, 40
+	f := newRelayFixture(t)
+	request := &api.Request{Operation: api.Operation_OPERATION_WATCH, Key: f.key, AfterVersion: f.commitPut(0), WaitMs: 10_000}
+	watches := f.relayRequests(watchCount, request)
+	f.sendRequest(f.owner, &api.Request{Operation: api.Operation_OPERATION_PUT, Key: []byte("{x}/other")}, "put")
+	f.settle(f.machines, settleDuration)
+	put := f.sendPut(api.MaxValueBytes)
+	f.checkStalledLink(f.owner, f.relay)
 	for index, watch := range watches {
+		if index >= windowCount {
+			if request.AfterVersion = watch.response.GetCommitVersion(); request.AfterVersion != put.response.Version-1 {
+				t.Fatalf("watch %d has commit version %d, expected %d", index, request.AfterVersion, put.response.Version-1)
+			}
+			watch = f.relayRequests(1, request)[0]
+			f.settle(f.machines, host.TickInterval)
+		}
 		if events := watch.response.GetEvents(); len(events) != 1 {
 			t.Errorf("watch %d has status %v and %d events, expected one", index, watch.response.GetStatus(), len(events))
 		}

@@ -92,9 +92,7 @@ func (o *ownerState) sendReady(queue *responseQueue, now time.Duration) {
 		if pending.index > appliedIndex || pending.round > confirmedRound {
 			break
 		}
-		if !s.responder.sendWithinWindow(pending.destination, payloads[size:size+pending.size], pending.isUnlogged()) {
-			s.responder.rejectRequest(pending.destination, &api.Request{CallId: pending.callID}, api.Status_STATUS_OVERLOADED, relayWindowMessage)
-		}
+		s.responder.sendWithinWindow(&pending, payloads[size:size+pending.size])
 		count, size = count+1, size+pending.size
 		o.charge(&pending, -1)
 		if pending.isUnlogged() {

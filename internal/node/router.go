@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"iter"
 	"slices"
 	"time"
@@ -53,12 +52,10 @@ func (r *router) redirectRequest(c call, request *api.Request, payload []byte) {
 	routed := r.partitionMap.getRoutedEpoch(info)
 	owner := r.peers.find(ids.Node(routed.GetOwner()))
 	if request.AllowForwarding && c.source.via == 0 && owner != nil && routed.Number == request.Epoch && owner.mayBeReachable() {
-		if !r.peers.reserveRelayWindow(owner.node, len(payload)) {
+		if !r.peers.sendRelayedRequest(owner, c.source.connection, payload) {
 			r.rejectRequest(c.source, request, api.Status_STATUS_OVERLOADED, relayWindowMessage)
 			return
 		}
-		outbox := r.peers.reserveOutbox(owner.node, len(payload))
-		outbox.RelayedRequests = append(outbox.RelayedRequests, &wire.Relay{Connection: c.source.connection, Payload: bytes.Clone(payload)})
 		r.relays.addRequest(owner, c, request, r.host.Now())
 		r.counters.RelayedRequests++
 		return
