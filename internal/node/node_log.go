@@ -24,6 +24,8 @@ type nodeLog struct {
 	onDurable func()
 	// provenIncarnation is the incarnation whose every reported write the recovered log holds, or 0.
 	provenIncarnation uint64
+	// loggedIncarnation is the last incarnation in the recovered log, or 0.
+	loggedIncarnation uint64
 	// hasLostRecords is set if records that were durable are known to be missing from the recovered log.
 	hasLostRecords bool
 	// isReleasing is set while a checkpoint that frees segments is not yet durable.

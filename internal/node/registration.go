@@ -23,7 +23,7 @@ func (n *Node) sendRegistration(now time.Duration) {
 		n.sendToController(&wire.Envelope{Register: &wire.Register{
 			Name: n.config.Name, Rack: n.config.Rack, Machine: n.config.Machine,
 			HttpAddress: n.config.HTTPAddress, Nonce: n.config.Nonce, SupersededIncarnation: n.controller.challenge,
-			MaxClusterVersion: uint32(ids.MaxClusterVersion),
+			MaxClusterVersion: uint32(ids.MaxClusterVersion), LoggedIncarnation: n.log.loggedIncarnation,
 		}})
 	}
 }

@@ -388,6 +388,8 @@ type Register struct {
 	SupersededIncarnation uint64 `protobuf:"varint,6,opt,name=superseded_incarnation,json=supersededIncarnation,proto3" json:"superseded_incarnation,omitempty"`
 	// max_cluster_version is the highest cluster version that the process supports. 0 stands for 1.
 	MaxClusterVersion uint32 `protobuf:"varint,7,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	// logged_incarnation is the last one in the node's data directory, or 0. The controller's log omits it.
+	LoggedIncarnation uint64 `protobuf:"varint,8,opt,name=logged_incarnation,json=loggedIncarnation,proto3" json:"logged_incarnation,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -467,6 +469,13 @@ func (x *Register) GetSupersededIncarnation() uint64 {
 func (x *Register) GetMaxClusterVersion() uint32 {
 	if x != nil {
 		return x.MaxClusterVersion
+	}
+	return 0
+}
+
+func (x *Register) GetLoggedIncarnation() uint64 {
+	if x != nil {
+		return x.LoggedIncarnation
 	}
 	return 0
 }
@@ -1872,7 +1881,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\arestore\x18\x11 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\"E\n" +
 	"\x0fRelayedEnvelope\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"\xec\x01\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\"\x9b\x02\n" +
 	"\bRegister\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x14\n" +
@@ -1880,7 +1889,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\fhttp_address\x18\x04 \x01(\tR\vhttpAddress\x12\x18\n" +
 	"\amachine\x18\x05 \x01(\tR\amachine\x125\n" +
 	"\x16superseded_incarnation\x18\x06 \x01(\x04R\x15supersededIncarnation\x12.\n" +
-	"\x13max_cluster_version\x18\a \x01(\rR\x11maxClusterVersion\"\x97\x02\n" +
+	"\x13max_cluster_version\x18\a \x01(\rR\x11maxClusterVersion\x12-\n" +
+	"\x12logged_incarnation\x18\b \x01(\x04R\x11loggedIncarnation\"\x97\x02\n" +
 	"\rRegisterReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x12\n" +

@@ -92,6 +92,7 @@ func (m *Register) CloneVT() *Register {
 	r.Machine = m.Machine
 	r.SupersededIncarnation = m.SupersededIncarnation
 	r.MaxClusterVersion = m.MaxClusterVersion
+	r.LoggedIncarnation = m.LoggedIncarnation
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -607,6 +608,9 @@ func (this *Register) EqualVT(that *Register) bool {
 		return false
 	}
 	if this.MaxClusterVersion != that.MaxClusterVersion {
+		return false
+	}
+	if this.LoggedIncarnation != that.LoggedIncarnation {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1531,6 +1535,11 @@ func (m *Register) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LoggedIncarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoggedIncarnation))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.MaxClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxClusterVersion))
@@ -2960,6 +2969,9 @@ func (m *Register) SizeVT() (n int) {
 	if m.MaxClusterVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxClusterVersion))
 	}
+	if m.LoggedIncarnation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LoggedIncarnation))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4370,6 +4382,25 @@ func (m *Register) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedIncarnation", wireType)
+			}
+			m.LoggedIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoggedIncarnation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8554,6 +8585,25 @@ func (m *Register) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedIncarnation", wireType)
+			}
+			m.LoggedIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoggedIncarnation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -107,6 +107,10 @@ func (m *Machine) applyPartitionChange(change *wire.PartitionChange) {
 	if !m.canApply(p, change) {
 		return
 	}
+	if change.IsRolledBack {
+		m.freezePartition(p)
+		return
+	}
 	if m.leader != nil {
 		m.publisher.markParticipantsOutdated(p)
 	}
@@ -116,10 +120,7 @@ func (m *Machine) applyPartitionChange(change *wire.PartitionChange) {
 		p.AbortReason = change.AbortReason
 	}
 	p.KnownVersion = max(p.KnownVersion, change.KnownVersion)
-	p.IsRolledBack = change.IsRolledBack || p.IsRolledBack && change.Begin == nil
-	if change.IsRolledBack && m.leader != nil {
-		m.logger.Error("the map lacks a committed change; the partition is frozen", "partition", p.Info.Partition, "node_address", p.lostChangeWitness)
-	}
+	p.IsRolledBack = p.IsRolledBack && change.Begin == nil
 	if change.MayLackEpoch {
 		p.forgetOwners()
 	}
@@ -143,6 +144,14 @@ func (m *Machine) applyPartitionChange(change *wire.PartitionChange) {
 		m.replaceByChildren(p)
 	} else {
 		m.publishPartition(p)
+	}
+}
+
+// freezePartition keeps the revision of p, so that an owner with a lost, later record ignores this one and serves on.
+func (m *Machine) freezePartition(p *partition) {
+	p.IsRolledBack = true
+	if m.leader != nil {
+		m.logger.Error("the map lacks a committed change; the partition is frozen", "partition", p.Info.Partition, "node_address", p.lostChangeWitness)
 	}
 }
 

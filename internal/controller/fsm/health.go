@@ -23,8 +23,10 @@ type healthTracker struct {
 	// listeningSince is the start of the leadership, or the end of this process's last pause.
 	// No timeout counts earlier time.
 	listeningSince time.Duration
-	// reportedRevision is the highest revision in any report. After a rollback it can exceed the controller's.
+	// reportedRevision is the highest revision that any node has sent. After a rollback it can exceed the controller's.
 	reportedRevision uint64
+	// unregisteredAt has the time of the last report, by address, of each process whose node ID the registry lacks.
+	unregisteredAt map[string]time.Duration
 }
 
 // nodeHealth is what the leader knows of a node beyond the registry.

@@ -31,12 +31,12 @@ type leader struct {
 func newLeader(c *core, messenger *messenger, publisher *mapPublisher) *leader {
 	now := c.clock.Now()
 	l := &leader{core: c, messenger: messenger, publisher: publisher, flushedAt: now, hintedAt: now}
-	l.health = &healthTracker{core: c, listeningSince: now}
+	l.health = &healthTracker{core: c, listeningSince: now, unregisteredAt: map[string]time.Duration{}}
 	l.models = &modelBuilder{core: c, health: l.health}
 	l.queue = &reconcileQueue{clock: c.clock, health: l.health}
 	l.proposer = &proposer{core: c, health: l.health}
 	l.registrar = &registrar{
-		core: c, proposer: l.proposer, publisher: publisher, messenger: messenger, proposedNames: map[string]bool{},
+		core: c, health: l.health, proposer: l.proposer, publisher: publisher, messenger: messenger, proposedNames: map[string]bool{},
 	}
 	l.restorer = &restoreDriver{core: c, proposer: l.proposer}
 	l.planner = &planner{
@@ -102,6 +102,7 @@ func (l *leader) handleReport(address string, report *wire.Report) {
 func (l *leader) tick() {
 	l.queue.markExpired()
 	l.admin.finishRemovals()
+	l.health.forgetSilentUnregisteredNodes()
 	if now := l.clock.Now(); now-l.hintedAt >= l.policy.SilenceTimeout {
 		l.hintedAt = now
 		l.hintSilentNodes()

@@ -2,6 +2,8 @@ package fsm
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -96,6 +98,10 @@ func (s *statusReporter) listProblems(unhealthy []partitionHealth) []*wire.Probl
 	}
 	for _, n := range s.nodes {
 		s.addNodeProblems(list, n)
+	}
+	for _, address := range slices.Sorted(maps.Keys(s.health.unregisteredAt)) {
+		list.add(nil, "node_unregistered", fmt.Sprintf("the controller has lost every registration of the node at %s, so no new node can register", address),
+			"take a backup, and then restart each such node")
 	}
 	s.addDegradedPartitions(list, degraded)
 	return list.encode()

@@ -15,6 +15,7 @@ const maxLabelBytes = 300
 // registrar admits node processes on the leader, and places the partitions once enough of them have registered.
 type registrar struct {
 	*core
+	health    *healthTracker
 	proposer  *proposer
 	publisher *mapPublisher
 	messenger *messenger
@@ -35,13 +36,30 @@ func (r *registrar) handleRegister(address string, register *wire.Register) {
 	if r.proposer.command.GetVersionChange() != nil {
 		return
 	}
+	if r.deferAfterRollback(register) {
+		return
+	}
 	register = register.CloneVT()
+	register.LoggedIncarnation = 0
 	for _, label := range listLabels(register) {
 		*label = strings.Clone(*label)
 	}
 	r.proposedNames[register.Name] = true
 	command := r.proposer.getCommand()
 	command.Registrations = append(command.Registrations, &wire.Registration{Register: register, Address: strings.Clone(address)})
+}
+
+// deferAfterRollback returns true while register could get the node ID or the incarnation of a lost registration, or a lower incarnation.
+func (r *registrar) deferAfterRollback(register *wire.Register) bool {
+	n, health := r.nodesByName[register.Name], r.health
+	if n == nil && len(health.unregisteredAt) > 0 {
+		return true
+	}
+	if r.unverifiedRevision == 0 || n != nil && n.Info.Incarnation > r.unverifiedRevision {
+		return false
+	}
+	health.reportedRevision = max(health.reportedRevision, register.LoggedIncarnation)
+	return !health.hasAwaitedReports() || r.revision < health.reportedRevision
 }
 
 func listLabels(register *wire.Register) []*string {

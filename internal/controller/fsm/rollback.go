@@ -2,7 +2,9 @@ package fsm
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/ids"
@@ -34,7 +36,9 @@ func (p *partition) isFrozen() bool { return p.IsRolledBack || p.lostChangeRevis
 
 // detectRollback compares report with the map. The registry need not have its node or its incarnation.
 func (l *leader) detectRollback(address string, report *wire.Report) {
-	if n := l.findNode(report.Node); n != nil && report.Incarnation > n.Info.Incarnation {
+	if n := l.findNode(report.Node); n == nil {
+		l.health.unregisteredAt[strings.Clone(address)] = l.clock.Now()
+	} else if report.Incarnation > n.Info.Incarnation {
 		n.hasLostRegistration = true
 	}
 	l.health.reportedRevision = max(l.health.reportedRevision, report.KnownRevision, report.Incarnation)
@@ -57,6 +61,12 @@ func (l *leader) detectRollback(address string, report *wire.Report) {
 		}
 		l.queue.markDirty(p)
 	}
+}
+
+func (h *healthTracker) forgetSilentUnregisteredNodes() {
+	maps.DeleteFunc(h.unregisteredAt, func(_ string, reportedAt time.Duration) bool {
+		return h.clock.Now()-max(reportedAt, h.listeningSince) > h.policy.SilenceTimeout
+	})
 }
 
 // reconcileRollback proposes what the evidence against the record of p calls for. It returns true if p must take no other step.

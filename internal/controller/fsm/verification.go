@@ -37,17 +37,20 @@ func (r *reconciler) reconcileUnverified(p *partition) {
 }
 
 // skipLostRevisions proposes an empty command while a node knows a higher revision, since it would ignore each record up to that one.
-// It waits for every report, so that the owner of a partition that gets frozen does ignore that record, and serves on.
 func (l *leader) skipLostRevisions() {
-	if l.unverifiedRevision != 0 && l.revision < l.health.reportedRevision && l.health.hasEveryReport() {
+	if l.unverifiedRevision != 0 && l.revision < l.health.reportedRevision {
 		l.proposer.getCommand()
 	}
 }
 
-// hasEveryReport reports whether every node has reported. One that the registry lacks has done so within SilenceTimeout,
-// if it runs and reaches the controller.
+// hasAwaitedReports reports whether each node that runs and reaches the controller has had the time to report.
+func (h *healthTracker) hasAwaitedReports() bool {
+	return h.clock.Now()-h.listeningSince >= h.policy.SilenceTimeout
+}
+
+// hasEveryReport reports whether every registered node has reported, and the others have had the time to.
 func (h *healthTracker) hasEveryReport() bool {
-	return h.clock.Now()-h.listeningSince >= h.policy.SilenceTimeout && h.findUnreportedNode() == nil
+	return h.hasAwaitedReports() && h.findUnreportedNode() == nil
 }
 
 // isUnsealed reports whether every member of the active epoch has its copy and no later promise. No later epoch then exists.

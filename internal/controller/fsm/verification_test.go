@@ -9,7 +9,6 @@ import (
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/replication"
 	"github.com/epochkv/epochkv/internal/routing"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -210,25 +209,5 @@ func TestLearnerWithEntriesOfALostEpochKeepsTheRecordUnverified(t *testing.T) {
 	}
 	if !health.hasPartlyKnownEpoch(p) {
 		t.Error("the learner has entries of a lost epoch, of which it can be a member, but that epoch counts as known")
-	}
-}
-
-func TestNodeThatStartsAfterAMajorityLossGetsAHigherIncarnation(t *testing.T) {
-	issue := xfail.Mark(t)
-	c := newCurrentCluster(t, 3)
-	_, _, _, restarted := c.getMembers()
-	rollBack := c.takeSnapshotForMajorityLoss()
-	for range 5 {
-		restarted.start()
-		c.waitUntilHealthy(10 * time.Second)
-	}
-	lostIncarnation := restarted.incarnation
-	restarted.kill()
-	rollBack()
-	c.run(5 * time.Second)
-	restarted.start()
-	c.waitUntil(5*time.Second, "the registration", func() bool { return restarted.incarnation != 0 })
-	if restarted.incarnation <= lostIncarnation {
-		issue.Errorf("incarnation %d, expected one above the lost %d, which the node's peers know", restarted.incarnation, lostIncarnation)
 	}
 }

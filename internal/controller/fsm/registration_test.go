@@ -1,0 +1,77 @@
+package fsm
+
+import (
+	"testing"
+	"time"
+)
+
+func TestNodeThatStartsAfterAMajorityLossGetsAHigherIncarnation(t *testing.T) {
+	for name, revealLoss := range map[string]func(c *modelCluster, restarted *modelNode, lostIncarnation uint64){
+		"peers report late": func(c *modelCluster, _ *modelNode, _ uint64) {
+			c.run(time.Second)
+			for _, n := range c.nodes {
+				n.dropsOutbound = false
+			}
+		},
+		"only its disk knows": func(_ *modelCluster, restarted *modelNode, lostIncarnation uint64) {
+			restarted.register.LoggedIncarnation = lostIncarnation
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCurrentCluster(t, 3)
+			_, owner, replica, restarted := c.getMembers()
+			rollBack := c.takeSnapshotForMajorityLoss()
+			for range 5 {
+				restarted.start()
+				c.waitUntilHealthy(10 * time.Second)
+			}
+			lostIncarnation := restarted.incarnation
+			owner.dropsOutbound, replica.dropsOutbound = true, true
+			rollBack()
+			restarted.start()
+			revealLoss(c, restarted, lostIncarnation)
+			c.waitUntil(5*time.Second, "the registration", func() bool { return restarted.incarnation != 0 })
+			if restarted.incarnation <= lostIncarnation {
+				t.Errorf("incarnation %d, expected one above the lost %d, which the node's peers know", restarted.incarnation, lostIncarnation)
+			}
+		})
+	}
+}
+
+func TestOwnerIgnoresARecordThatIsFrozenAfterARegistration(t *testing.T) {
+	c := newCurrentCluster(t, 4)
+	p, formerOwner, _, _ := c.getMembers()
+	owner := c.findNonMember(p)
+	rollBack := c.takeSnapshotForMajorityLoss()
+	c.mustCall(newMove(p, owner))
+	c.waitUntilHealthy(5 * time.Second)
+	owner.dropsOutbound = true
+	rollBack()
+	formerOwner.start()
+	c.waitUntil(5*time.Second, "the registration", func() bool { return formerOwner.incarnation != 0 })
+	owner.dropsOutbound = false
+	c.run(5 * time.Second)
+	c.expectProblem("partition_rolled_back", "backup")
+	if ownerCopy := owner.findCopy(1); ownerCopy == nil || ownerCopy.OwnerPhase != phaseServing {
+		t.Errorf("%s has applied the stale record, expected it to serve on", owner.name)
+	}
+}
+
+func TestNodeIDIsNotReusedWhileItsProcessRuns(t *testing.T) {
+	c := newSinglePartitionCluster(t, 3)
+	rollBack := c.takeSnapshotForMajorityLoss()
+	c.addNodes(1, 1)
+	c.run(time.Second)
+	rollBack()
+	c.addNodes(1, 1)
+	unregistered, added := c.nodes[3], c.nodes[4]
+	unregistered.isPaused = true
+	c.run(time.Second)
+	unregistered.isPaused = false
+	if c.run(time.Minute); added.id == unregistered.id {
+		t.Fatalf("%s and %s both have ID %d", unregistered.name, added.name, added.id)
+	}
+	c.expectProblem("node_unregistered", "restart")
+	unregistered.start()
+	c.waitUntil(5*time.Second, "both registrations", func() bool { return unregistered.incarnation != 0 && added.incarnation != 0 })
+}
