@@ -14,7 +14,7 @@ The new owner was the record's learner, so it was no outsider. It had served bef
 
 ## Fix
 
-A record stays unverified if a learner has entries of an epoch that it lacks. The rule only withholds proposals.
+A record with a learner stays unverified if any participant has entries of an epoch that it lacks. The rule only withholds proposals.
 
 ## Test
 
@@ -23,3 +23,7 @@ A record stays unverified if a learner has entries of an epoch that it lacks. Th
 ## Cost
 
 After such a loss, a partition that lacks only a handover during a transfer stays unverified too.
+
+## What failed
+
+The first fix looked only at the learner's entries. A second test lost the write again, once that node was emptied or declared lost.

@@ -22,6 +22,11 @@ func startServer(t *testing.T, responses ...*api.Response) string {
 
 // startServerFunc answers each call with the result of getResponse, and stays silent if that is nil.
 func startServerFunc(t *testing.T, getResponse func(callIndex int) *api.Response) string {
+	return startObservedServer(t, getResponse, func([]byte) {})
+}
+
+// startObservedServer is startServerFunc, and passes each frame that it receives to onFrame.
+func startObservedServer(t *testing.T, getResponse func(callIndex int) *api.Response, onFrame func(payload []byte)) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -41,7 +46,10 @@ func startServerFunc(t *testing.T, getResponse func(callIndex int) *api.Response
 				_, _ = connection.Write(frame.AppendMessage(nil, response))
 			}
 			for reader := frame.NewReader(connection, api.MaxClientFrameBytes); err == nil; {
-				_, err = reader.ReadFrame()
+				var payload []byte
+				if payload, err = reader.ReadFrame(); err == nil {
+					onFrame(payload)
+				}
 			}
 			connection.Close()
 		}

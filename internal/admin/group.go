@@ -206,6 +206,7 @@ func (c *Client) changeGroup(ctx context.Context, wait Wait, groupRequest *wire.
 		if reply.GetGroup().GetIsComplete() {
 			return "", nil
 		}
+		groupRequest.MemberId = reply.GetGroup().GetMemberId()
 		return "waiting for " + reply.GetGroup().GetWaitingFor(), nil
 	})
 	return reply.GetGroup().GetStatus(), err

@@ -131,8 +131,7 @@ func (c *Client) changePartition(ctx context.Context, partition uint64, request 
 // DrainNode moves every copy off node, and returns once it holds none.
 func (c *Client) DrainNode(ctx context.Context, node string, wait Wait) (*wire.NodeStatus, error) {
 	request := wire.NewDrainRequest(node, true)
-	return c.changeNode(ctx, request, &wire.AdminRequest{ListNodes: &wire.ListNodesRequest{Name: node}}, wait,
-		func(status *wire.NodeStatus) bool { return status.CopyCount == 0 })
+	return c.changeNode(ctx, request, node, wait, func(status *wire.NodeStatus) bool { return status.CopyCount == 0 })
 }
 
 // UndrainNode lets node receive copies again.
@@ -147,12 +146,24 @@ func (c *Client) UndrainNode(ctx context.Context, node string) (*wire.NodeStatus
 // RemoveNode returns once the node is removed. Unless removal.IsLost is set, it drains the node first.
 func (c *Client) RemoveNode(ctx context.Context, removal *wire.RemoveNodeRequest, wait Wait) (*wire.NodeStatus, error) {
 	request := &wire.AdminRequest{RemoveNode: removal}
-	return c.changeNode(ctx, request, request, wait, (*wire.NodeStatus).GetIsRemoved)
+	// A repetition of request during the drain would undo its cancellation.
+	status, err := c.changeNode(ctx, request, removal.Name, wait, func(status *wire.NodeStatus) bool {
+		return status.IsRemoved || status.IsDraining && status.CopyCount == 0
+	})
+	if err != nil || status.IsRemoved {
+		return status, err
+	}
+	// Below cluster version 3, the controller does not remove the drained node by itself.
+	if status, err = c.changeNode(ctx, request, removal.Name, wait, (*wire.NodeStatus).GetIsRemoved); err != nil {
+		return nil, classifyFailure(err, true)
+	}
+	return status, nil
 }
 
-func (c *Client) changeNode(ctx context.Context, request, pollRequest *wire.AdminRequest, wait Wait,
+func (c *Client) changeNode(ctx context.Context, request *wire.AdminRequest, node string, wait Wait,
 	isDone func(*wire.NodeStatus) bool,
 ) (*wire.NodeStatus, error) {
+	pollRequest := &wire.AdminRequest{ListNodes: &wire.ListNodesRequest{Name: node}}
 	reply, err := c.poll(ctx, request, pollRequest, wait, func(reply *wire.AdminReply) (string, error) {
 		status, err := getOnly(reply.Nodes)
 		switch {

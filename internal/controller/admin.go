@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -102,6 +103,9 @@ func (m *Member) answerGroupRequest(request *wire.GroupRequest) *api.Response {
 	waitingFor, err := m.runGroupOperation(request)
 	if err == nil {
 		reply := &wire.GroupReply{IsComplete: waitingFor == "", WaitingFor: waitingFor, Status: m.GetGroupStatus()}
+		if request.Name != "" && m.group != nil {
+			reply.MemberId = cmp.Or(findMemberByName(m.group, request.Name).GetId(), m.group.NextId)
+		}
 		return newAdminResponse(&wire.AdminReply{Group: reply})
 	}
 	response := &api.Response{Status: api.Status_STATUS_INVALID, Message: err.Error()}
@@ -131,9 +135,9 @@ func (m *Member) runGroupOperation(request *wire.GroupRequest) (waitingFor strin
 	case !m.view.isLeader:
 		return "", redirectError{m.getLeaderAddress()}
 	case operation == wire.GroupOperation_GROUP_OPERATION_ADD:
-		return m.addMember(Peer{Name: request.Name, Address: request.Address})
+		return m.addMember(Peer{Name: request.Name, Address: request.Address}, request.MemberId)
 	case operation == wire.GroupOperation_GROUP_OPERATION_REMOVE:
-		return m.removeMember(request.Name)
+		return m.removeMember(request.Name, request.MemberId)
 	default:
 		return "", fmt.Errorf("unknown group operation %d", operation)
 	}

@@ -25,12 +25,14 @@ const (
 
 const waitingForCommit = "the group change to commit"
 
-func (m *Member) addMember(peer Peer) (waitingFor string, err error) {
+func (m *Member) addMember(peer Peer, expectedID uint64) (waitingFor string, err error) {
 	if err := peer.Validate(); err != nil {
 		return "", err
 	}
 	existing := findMember(m.group, func(member *wire.GroupMember) bool { return member.Name == peer.Name || member.Address == peer.Address })
 	switch learner := findLearner(m.group); {
+	case expectedID != 0 && isRemoved(m.group, expectedID):
+		return "", fmt.Errorf("controller %q was removed while it was being added", peer.Name)
 	case existing == nil && learner != nil:
 		return "", fmt.Errorf("controller %q is still being added: start it, or remove it, before adding another", learner.Name)
 	case existing == nil && len(m.group.Members) >= maxMemberCount:
@@ -73,9 +75,9 @@ func (m *Member) hasOutdatedBinary(id uint64) bool {
 	return peer != nil && max(peer.maxVersion, ids.ClusterVersion1) < m.machine.GetClusterVersion()
 }
 
-func (m *Member) removeMember(name string) (waitingFor string, err error) {
+func (m *Member) removeMember(name string, expectedID uint64) (waitingFor string, err error) {
 	member := findMemberByName(m.group, name)
-	if member == nil {
+	if member == nil || expectedID != 0 && member.Id != expectedID {
 		return "", nil
 	}
 	// A rejection would not stop the commit.

@@ -229,3 +229,24 @@ func TestFloorCoversCommitsOfThePreviousGroup(t *testing.T) {
 	c.isolate()
 	c.waitForConvergence()
 }
+
+func TestRepeatedGroupChangeDoesNotUndoALaterOne(t *testing.T) {
+	c := newRunningCluster(t, 1, 3)
+	leader, absent := c.findLeader(), &testHost{Peer: newTestPeer(4)}
+	startChange := func(request *wire.GroupRequest) *wire.GroupRequest {
+		_, reply := leader.callGroup(request)
+		request.MemberId = reply.MemberId
+		c.runFor(time.Second)
+		return request
+	}
+	addition := startChange(newAddRequest(absent))
+	removal := startChange(newRemoveRequest(absent))
+	expectRejection(t, leader, addition, "was removed")
+	startChange(newAddRequest(absent))
+	if _, reply := leader.callGroup(removal); !reply.GetIsComplete() {
+		t.Errorf("reply {%v}, expected that the earlier removal is complete", reply)
+	}
+	if c.runFor(time.Second); findMemberByName(leader.member.group, absent.Name) == nil {
+		t.Errorf("group {%v}, expected the second %s", leader.member.group, absent.Name)
+	}
+}

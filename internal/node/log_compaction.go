@@ -38,7 +38,7 @@ func (n *Node) compactLog(now time.Duration, usage storageUsage) {
 // writeCheckpoint logs the node's identity and the state of every copy, so that no earlier state record is needed.
 func (n *Node) writeCheckpoint() {
 	state := &wire.NodeState{
-		ClusterId: n.clusterID, Name: n.config.Name, Incarnation: uint64(n.incarnation), RootCount: uint32(n.layout),
+		ClusterId: n.clusterID, Name: n.config.Name, Incarnation: uint64(n.incarnation), RootCount: uint32(n.layout), Restore: n.restore,
 	}
 	copies := n.partitions.prepareCheckpoint()
 	n.log.appendRecord(&wire.LogRecord{Node: state, Copies: copies})

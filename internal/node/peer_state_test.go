@@ -20,16 +20,28 @@ func TestOwnerLearnsTheClusterVersionFromAPeer(t *testing.T) {
 
 func TestNodeLearnsTheRestorePhaseFromAPeer(t *testing.T) {
 	c := newCluster(t)
-	sendState := func(m *machine, state *wire.RestoreState) {
-		envelope := c.buildMapUpdate(nil, false)
-		envelope.MapUpdate.Restore = state
-		m.receive(encodeMessage(t, envelope))
-	}
-	sendState(c.machines[0], &wire.RestoreState{Phase: wire.RestorePhase_RESTORE_PHASE_AWAITED})
-	sendState(c.machines[1], &wire.RestoreState{Phase: wire.RestorePhase_RESTORE_PHASE_COMPLETE, Revision: 9, PredecessorClusterIds: []uint64{5}})
+	c.machines[0].receiveRestoreState(&wire.RestoreState{Phase: wire.RestorePhase_RESTORE_PHASE_AWAITED})
+	c.machines[1].receiveRestoreState(&wire.RestoreState{Phase: wire.RestorePhase_RESTORE_PHASE_COMPLETE, Revision: 9, PredecessorClusterIds: []uint64{5}})
 	c.runSteps("settle A B C\nsettle A B C\nsettle A B C\nwrite A value=1\nsettle A B C\n")
 	predecessors := c.machines[0].node.GetPredecessorClusterIDs()
 	if response := c.calls[0].response; response == nil || response.Status != api.Status_STATUS_OK || !slices.Equal(predecessors, []uint64{5}) {
 		t.Errorf("response %v and predecessors %v, expected a write and predecessor 5", response, predecessors)
 	}
+}
+
+func TestCompletedRestoreOutlastsARestartAndARollbackOfTheController(t *testing.T) {
+	c := newCluster(t)
+	m := c.machines[1]
+	m.receiveRestoreState(&wire.RestoreState{Phase: wire.RestorePhase_RESTORE_PHASE_COMPLETE, Revision: 9, PredecessorClusterIds: []uint64{5}})
+	c.runSteps("settle A B C\nrestart B\nsettle A B C\n")
+	m.receiveRestoreState(&wire.RestoreState{Phase: wire.RestorePhase_RESTORE_PHASE_AWAITED, Revision: 10})
+	if predecessors := m.node.GetPredecessorClusterIDs(); !slices.Equal(predecessors, []uint64{5}) {
+		t.Errorf("predecessors %v, expected the 5 of the completed restore", predecessors)
+	}
+}
+
+func (m *machine) receiveRestoreState(state *wire.RestoreState) {
+	envelope := m.cluster.buildMapUpdate(nil, false)
+	envelope.MapUpdate.Restore = state
+	m.receive(encodeMessage(m.cluster.t, envelope))
 }

@@ -59,7 +59,7 @@ func (n *Node) recoverCopies() error {
 		if state.Name != n.config.Name {
 			return fmt.Errorf("the data directory belongs to node %q, not to node %q", state.Name, n.config.Name)
 		}
-		n.clusterID, log.loggedIncarnation = state.ClusterId, state.Incarnation
+		n.clusterID, n.restore, log.loggedIncarnation = state.ClusterId, state.Restore.CloneVT(), state.Incarnation
 		n.setLayout(routing.Layout(state.RootCount))
 		if value, isValid := n.config.Marker.Load(); isValid && value.Incarnation == state.Incarnation && uint64(log.Durable()) >= value.Offset {
 			log.provenIncarnation = state.Incarnation

@@ -7,10 +7,15 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// learnRestoreState keeps the newer of state, which can be nil, and the node's own.
+// learnRestoreState keeps the newer of state, which can be nil, and the node's own. It logs each new phase,
+// because a controller that has lost a majority of its disks could otherwise reopen the restore.
 func (n *Node) learnRestoreState(state *wire.RestoreState) {
-	if n.restore == nil || state.GetRevision() > n.restore.Revision {
+	isNewPhase := state.GetPhase() > n.restore.GetPhase()
+	if isNewPhase || state.GetPhase() == n.restore.GetPhase() && state.GetRevision() > n.restore.GetRevision() {
 		n.restore = state
+	}
+	if isNewPhase && n.incarnation != 0 { // A registration writes its own checkpoint.
+		n.writeCheckpoint()
 	}
 }
 

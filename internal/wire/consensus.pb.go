@@ -1248,7 +1248,7 @@ type GroupRequest struct {
 	Address          string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	RootCount        uint32                 `protobuf:"varint,4,opt,name=root_count,json=rootCount,proto3" json:"root_count,omitempty"`
 	InitialNodeCount uint32                 `protobuf:"varint,5,opt,name=initial_node_count,json=initialNodeCount,proto3" json:"initial_node_count,omitempty"`
-	// member_id, if not 0, keeps a delayed DECLARE_LOST from applying to a later member with the same name.
+	// member_id, if not 0, keeps a delayed or repeated request from applying to a later member with the same name.
 	MemberId uint64 `protobuf:"varint,6,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	// awaits_restore accompanies BOOTSTRAP, and is as in Genesis.
 	AwaitsRestore bool `protobuf:"varint,7,opt,name=awaits_restore,json=awaitsRestore,proto3" json:"awaits_restore,omitempty"`
@@ -1339,8 +1339,10 @@ type GroupReply struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	IsComplete bool                   `protobuf:"varint,1,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// waiting_for describes what an incomplete operation needs.
-	WaitingFor    string       `protobuf:"bytes,2,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
-	Status        *GroupStatus `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
+	WaitingFor string       `protobuf:"bytes,2,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	Status     *GroupStatus `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
+	// member_id is that of the member which an ADD or REMOVE concerns. The caller repeats the request with it.
+	MemberId      uint64 `protobuf:"varint,4,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1394,6 +1396,13 @@ func (x *GroupReply) GetStatus() *GroupStatus {
 		return x.Status
 	}
 	return nil
+}
+
+func (x *GroupReply) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
 }
 
 // GroupStatus is one member's view of the group.
@@ -1687,14 +1696,15 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"root_count\x18\x04 \x01(\rR\trootCount\x12,\n" +
 	"\x12initial_node_count\x18\x05 \x01(\rR\x10initialNodeCount\x12\x1b\n" +
 	"\tmember_id\x18\x06 \x01(\x04R\bmemberId\x12%\n" +
-	"\x0eawaits_restore\x18\a \x01(\bR\rawaitsRestore\"\x81\x01\n" +
+	"\x0eawaits_restore\x18\a \x01(\bR\rawaitsRestore\"\x9e\x01\n" +
 	"\n" +
 	"GroupReply\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
 	"isComplete\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
 	"waitingFor\x121\n" +
-	"\x06status\x18\x03 \x01(\v2\x19.epochkv.wire.GroupStatusR\x06status\"\xc8\x01\n" +
+	"\x06status\x18\x03 \x01(\v2\x19.epochkv.wire.GroupStatusR\x06status\x12\x1b\n" +
+	"\tmember_id\x18\x04 \x01(\x04R\bmemberId\"\xc8\x01\n" +
 	"\vGroupStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

@@ -670,8 +670,10 @@ type Report struct {
 	MaxClusterVersion uint32 `protobuf:"varint,12,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	// responsiveness is absent from the reports of version 0.1.0.
 	Responsiveness *Responsiveness `protobuf:"bytes,15,opt,name=responsiveness,proto3" json:"responsiveness,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// restore is the latest state that the node knows, from which the controller recovers a lost one.
+	Restore       *RestoreState `protobuf:"bytes,16,opt,name=restore,proto3" json:"restore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -791,6 +793,13 @@ func (x *Report) GetMaxClusterVersion() uint32 {
 func (x *Report) GetResponsiveness() *Responsiveness {
 	if x != nil {
 		return x.Responsiveness
+	}
+	return nil
+}
+
+func (x *Report) GetRestore() *RestoreState {
+	if x != nil {
+		return x.Restore
 	}
 	return nil
 }
@@ -1905,7 +1914,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"LeaderHint\x12%\n" +
 	"\x0eleader_address\x18\x01 \x01(\tR\rleaderAddress\x121\n" +
 	"\x14controller_addresses\x18\x02 \x03(\tR\x13controllerAddresses\x12%\n" +
-	"\x0eis_unsolicited\x18\x03 \x01(\bR\risUnsolicited\"\x85\x04\n" +
+	"\x0eis_unsolicited\x18\x03 \x01(\bR\risUnsolicited\"\xbb\x04\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
@@ -1922,7 +1931,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	" \x01(\x04R\tdiskBytes\x12\"\n" +
 	"\ris_over_quota\x18\v \x01(\bR\visOverQuota\x12.\n" +
 	"\x13max_cluster_version\x18\f \x01(\rR\x11maxClusterVersion\x12D\n" +
-	"\x0eresponsiveness\x18\x0f \x01(\v2\x1c.epochkv.wire.ResponsivenessR\x0eresponsiveness\"\xb7\x01\n" +
+	"\x0eresponsiveness\x18\x0f \x01(\v2\x1c.epochkv.wire.ResponsivenessR\x0eresponsiveness\x124\n" +
+	"\arestore\x18\x10 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\"\xb7\x01\n" +
 	"\x0eResponsiveness\x12,\n" +
 	"\x12sustained_delay_us\x18\x01 \x01(\x04R\x10sustainedDelayUs\x12\"\n" +
 	"\rpeak_delay_us\x18\x02 \x01(\x04R\vpeakDelayUs\x12#\n" +
@@ -2096,22 +2106,23 @@ var file_internal_wire_control_proto_depIdxs = []int32{
 	18, // 11: epochkv.wire.RegisterReply.restore:type_name -> epochkv.wire.RestoreState
 	9,  // 12: epochkv.wire.Report.copies:type_name -> epochkv.wire.CopyReport
 	8,  // 13: epochkv.wire.Report.responsiveness:type_name -> epochkv.wire.Responsiveness
-	20, // 14: epochkv.wire.CopyReport.last:type_name -> epochkv.wire.Position
-	0,  // 15: epochkv.wire.CopyReport.owner_phase:type_name -> epochkv.wire.OwnerPhase
-	15, // 16: epochkv.wire.PeerRoute.partitions:type_name -> epochkv.wire.PartitionInfo
-	14, // 17: epochkv.wire.PeerRoute.nodes:type_name -> epochkv.wire.NodeInfo
-	15, // 18: epochkv.wire.MapUpdate.partitions:type_name -> epochkv.wire.PartitionInfo
-	14, // 19: epochkv.wire.MapUpdate.nodes:type_name -> epochkv.wire.NodeInfo
-	18, // 20: epochkv.wire.MapUpdate.restore:type_name -> epochkv.wire.RestoreState
-	17, // 21: epochkv.wire.PartitionInfo.active:type_name -> epochkv.wire.EpochInfo
-	17, // 22: epochkv.wire.PartitionInfo.target:type_name -> epochkv.wire.EpochInfo
-	16, // 23: epochkv.wire.PartitionInfo.exclusion:type_name -> epochkv.wire.Exclusion
-	1,  // 24: epochkv.wire.RestoreState.phase:type_name -> epochkv.wire.RestorePhase
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	18, // 14: epochkv.wire.Report.restore:type_name -> epochkv.wire.RestoreState
+	20, // 15: epochkv.wire.CopyReport.last:type_name -> epochkv.wire.Position
+	0,  // 16: epochkv.wire.CopyReport.owner_phase:type_name -> epochkv.wire.OwnerPhase
+	15, // 17: epochkv.wire.PeerRoute.partitions:type_name -> epochkv.wire.PartitionInfo
+	14, // 18: epochkv.wire.PeerRoute.nodes:type_name -> epochkv.wire.NodeInfo
+	15, // 19: epochkv.wire.MapUpdate.partitions:type_name -> epochkv.wire.PartitionInfo
+	14, // 20: epochkv.wire.MapUpdate.nodes:type_name -> epochkv.wire.NodeInfo
+	18, // 21: epochkv.wire.MapUpdate.restore:type_name -> epochkv.wire.RestoreState
+	17, // 22: epochkv.wire.PartitionInfo.active:type_name -> epochkv.wire.EpochInfo
+	17, // 23: epochkv.wire.PartitionInfo.target:type_name -> epochkv.wire.EpochInfo
+	16, // 24: epochkv.wire.PartitionInfo.exclusion:type_name -> epochkv.wire.Exclusion
+	1,  // 25: epochkv.wire.RestoreState.phase:type_name -> epochkv.wire.RestorePhase
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }

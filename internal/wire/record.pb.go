@@ -87,11 +87,13 @@ func (x *LogRecord) GetNode() *NodeState {
 
 // NodeState accompanies the states of all copies, at each start and before each truncation.
 type NodeState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	RootCount     uint32                 `protobuf:"varint,4,opt,name=root_count,json=rootCount,proto3" json:"root_count,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId   uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	RootCount   uint32                 `protobuf:"varint,4,opt,name=root_count,json=rootCount,proto3" json:"root_count,omitempty"`
+	// restore is as in Report. An earlier release may ignore it.
+	Restore       *RestoreState `protobuf:"bytes,5,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +154,13 @@ func (x *NodeState) GetRootCount() uint32 {
 		return x.RootCount
 	}
 	return 0
+}
+
+func (x *NodeState) GetRestore() *RestoreState {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
 }
 
 // CopyState replaces the earlier state of its partition and of that partition's ancestors.
@@ -271,18 +280,19 @@ var File_internal_wire_record_proto protoreflect.FileDescriptor
 
 const file_internal_wire_record_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/record.proto\x12\fepochkv.wire\x1a\x18internal/wire/peer.proto\"\x99\x01\n" +
+	"\x1ainternal/wire/record.proto\x12\fepochkv.wire\x1a\x1binternal/wire/control.proto\x1a\x18internal/wire/peer.proto\"\x99\x01\n" +
 	"\tLogRecord\x12.\n" +
 	"\aentries\x18\x01 \x01(\v2\x14.epochkv.wire.AppendR\aentries\x12/\n" +
 	"\x06copies\x18\x02 \x03(\v2\x17.epochkv.wire.CopyStateR\x06copies\x12+\n" +
-	"\x04node\x18\x03 \x01(\v2\x17.epochkv.wire.NodeStateR\x04node\"\x7f\n" +
+	"\x04node\x18\x03 \x01(\v2\x17.epochkv.wire.NodeStateR\x04node\"\xb5\x01\n" +
 	"\tNodeState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
-	"root_count\x18\x04 \x01(\rR\trootCount\"\xdb\x02\n" +
+	"root_count\x18\x04 \x01(\rR\trootCount\x124\n" +
+	"\arestore\x18\x05 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\"\xdb\x02\n" +
 	"\tCopyState\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12%\n" +
 	"\x0epromised_epoch\x18\x02 \x01(\x04R\rpromisedEpoch\x12\x19\n" +
@@ -310,22 +320,24 @@ func file_internal_wire_record_proto_rawDescGZIP() []byte {
 
 var file_internal_wire_record_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_wire_record_proto_goTypes = []any{
-	(*LogRecord)(nil), // 0: epochkv.wire.LogRecord
-	(*NodeState)(nil), // 1: epochkv.wire.NodeState
-	(*CopyState)(nil), // 2: epochkv.wire.CopyState
-	(*Append)(nil),    // 3: epochkv.wire.Append
-	(*Position)(nil),  // 4: epochkv.wire.Position
+	(*LogRecord)(nil),    // 0: epochkv.wire.LogRecord
+	(*NodeState)(nil),    // 1: epochkv.wire.NodeState
+	(*CopyState)(nil),    // 2: epochkv.wire.CopyState
+	(*Append)(nil),       // 3: epochkv.wire.Append
+	(*RestoreState)(nil), // 4: epochkv.wire.RestoreState
+	(*Position)(nil),     // 5: epochkv.wire.Position
 }
 var file_internal_wire_record_proto_depIdxs = []int32{
 	3, // 0: epochkv.wire.LogRecord.entries:type_name -> epochkv.wire.Append
 	2, // 1: epochkv.wire.LogRecord.copies:type_name -> epochkv.wire.CopyState
 	1, // 2: epochkv.wire.LogRecord.node:type_name -> epochkv.wire.NodeState
-	4, // 3: epochkv.wire.CopyState.snapshot_position:type_name -> epochkv.wire.Position
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 3: epochkv.wire.NodeState.restore:type_name -> epochkv.wire.RestoreState
+	5, // 4: epochkv.wire.CopyState.snapshot_position:type_name -> epochkv.wire.Position
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_record_proto_init() }
@@ -333,6 +345,7 @@ func file_internal_wire_record_proto_init() {
 	if File_internal_wire_record_proto != nil {
 		return
 	}
+	file_internal_wire_control_proto_init()
 	file_internal_wire_peer_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

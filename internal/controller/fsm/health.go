@@ -63,7 +63,9 @@ type contact struct {
 	// hasLinkFailed is set from a failure of the connection to the node until its next report.
 	hasLinkFailed bool
 	// hasLostRegistration is set if a process of the node reports a later incarnation than the registry has.
+	// Its last report came at discardedReportAt.
 	hasLostRegistration bool
+	discardedReportAt   time.Duration
 	// recovery starts at each report in which a peer or the disk works again.
 	recovery stopwatch
 	// stalledAt is the time of the first of the latest consecutive reports of a stalled disk.
@@ -125,7 +127,7 @@ func (h *healthTracker) hasReportTimedOut(n *node) bool {
 
 // isSending reports whether a process of n has sent a message within SilenceTimeout, even if it cannot be reached.
 func (h *healthTracker) isSending(n *node) bool {
-	sentAt := max(n.heardAt, n.registerAt)
+	sentAt := max(n.heardAt, n.registerAt, n.discardedReportAt)
 	return sentAt > 0 && h.clock.Now()-sentAt <= h.policy.SilenceTimeout
 }
 

@@ -38,7 +38,7 @@ func newLeader(c *core, messenger *messenger, publisher *mapPublisher) *leader {
 	l.registrar = &registrar{
 		core: c, health: l.health, proposer: l.proposer, publisher: publisher, messenger: messenger, proposedNames: map[string]bool{},
 	}
-	l.restorer = &restoreDriver{core: c, proposer: l.proposer}
+	l.restorer = &restoreDriver{core: c, health: l.health, proposer: l.proposer}
 	l.planner = &planner{
 		core: c, health: l.health, models: l.models, proposer: l.proposer,
 		plannedAt: now, nextPlanningAt: now, joinedAt: now,
@@ -83,6 +83,7 @@ func (l *leader) endTerm() {
 
 func (l *leader) handleReport(address string, report *wire.Report) {
 	l.detectRollback(address, report)
+	l.restorer.recoverLostState(report.Restore)
 	n := l.findNode(report.Node)
 	switch {
 	case n == nil || report.Incarnation > n.Info.Incarnation:

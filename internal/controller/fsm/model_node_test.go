@@ -35,6 +35,7 @@ type modelNode struct {
 	// dropsInbound drops the controller's messages, and dropsOutbound the node's own.
 	dropsInbound, dropsOutbound bool
 	responsiveness              *wire.Responsiveness
+	restore                     *wire.RestoreState
 
 	knownRevision uint64
 	sequence      uint64
@@ -287,7 +288,7 @@ func (n *modelNode) send(envelope *wire.Envelope) {
 
 func (n *modelNode) buildReport() *wire.Report {
 	report := &wire.Report{
-		MaxClusterVersion: n.maxVersion, Responsiveness: n.responsiveness,
+		MaxClusterVersion: n.maxVersion, Responsiveness: n.responsiveness, Restore: n.restore,
 		Node: n.id, Incarnation: n.incarnation, KnownRevision: n.knownRevision, IsDiskStalled: n.isStalled, IsStopping: n.isStopping,
 	}
 	for _, c := range n.copies {

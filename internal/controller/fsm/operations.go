@@ -201,7 +201,7 @@ func (a *adminHandler) checkLosable(n *node, isForced bool) error {
 	if isAwaited(n) {
 		return errNotYet
 	}
-	if a.health.canLead(n) && !a.health.isReportedUnreachable(n) {
+	if a.health.canLead(n) && !a.health.isReportedUnreachable(n) || n.hasLostRegistration && a.health.isSending(n) {
 		return fmt.Errorf("node %q is up, so it is not lost: remove it without --lost, or stop it first", n.Info.Name)
 	}
 	if isForced {

@@ -144,14 +144,24 @@ func (s *statusReporter) addOutage(list *problemList, p *partition) {
 // describeRemedy tells how to get the absent node n back.
 func (s *statusReporter) describeRemedy(n *node) string {
 	if n.hasLostRegistration {
-		return fmt.Sprintf("%s has reported, but the controller has lost its registration: take a backup, and then stop all nodes before you start any; "+
-			"if it is gone for good, run `epochkv node remove %[1]s --lost`", n.Info.Name)
+		return s.describeLostRegistrationRemedy(n)
 	}
 	if s.health.isSending(n) {
 		return fmt.Sprintf("%s was running within the last %v: check its disk, and that the other members reach it at %s",
 			n.Info.Name, s.policy.SilenceTimeout, n.Info.Address)
 	}
 	return fmt.Sprintf("start or reconnect %s; if its disk is gone for good, run `epochkv node remove %[1]s --lost`", n.Info.Name)
+}
+
+func (s *statusReporter) describeLostRegistrationRemedy(n *node) string {
+	action := "restart it"
+	if s.unverifiedRevision == 0 { // The leader skips no lost incarnation, so no peer may know one.
+		action = "stop all nodes before you start any"
+	}
+	if !s.health.isSending(n) {
+		action += fmt.Sprintf("; if it is gone for good, run `epochkv node remove %s --lost`", n.Info.Name)
+	}
+	return fmt.Sprintf("%s has reported, but the controller has lost its registration: take a backup, and then %s", n.Info.Name, action)
 }
 
 func (s *statusReporter) describeSilenceRemedy(n *node) string {

@@ -21,9 +21,28 @@ const (
 // restoreDriver moves an awaited restore through its phases on the leader.
 type restoreDriver struct {
 	*core
+	health   *healthTracker
 	proposer *proposer
 
 	isRestoreProposed bool
+}
+
+// recoverLostState proposes a node's state, which can be nil, if it has a phase, a checksum or a longer lease delay that the controller has lost.
+func (d *restoreDriver) recoverLostState(reported *wire.RestoreState) {
+	if d.restore == nil || d.isRestoreProposed || reported.GetPhase() < d.restore.Phase {
+		return
+	}
+	isStricter := reported.LeaseDelayMs > d.restore.LeaseDelayMs || len(reported.BackupChecksum) > len(d.restore.BackupChecksum)
+	if reported.Phase > d.restore.Phase || reported.Revision > d.restore.Revision && isStricter {
+		next := reported.CloneVT()
+		next.Revision = d.restore.Revision
+		d.proposeRestore(next)
+	}
+}
+
+// isStateUnsettled reports whether a proposal is pending, or the reports can still show a later state from before a majority loss.
+func (d *restoreDriver) isStateUnsettled() bool {
+	return d.isRestoreProposed || d.unverifiedRevision != 0 && d.restore.Revision <= d.unverifiedRevision && !d.health.hasAwaitedReports()
 }
 
 // advanceRestore executes an operator's request, as the functions in operations.go do.
@@ -35,7 +54,7 @@ func (d *restoreDriver) advanceRestore(request *wire.RestoreRequest) error {
 		return errors.New("backup_checksum is empty")
 	case request.LeaseDelayMs > uint64(api.MaxTTL.Milliseconds()):
 		return fmt.Errorf("lease_delay_ms %d exceeds the maximum TTL of %v", request.LeaseDelayMs, api.MaxTTL)
-	case d.isRestoreProposed:
+	case d.isStateUnsettled():
 		return errNotYet
 	case len(d.restore.BackupChecksum) > 0 && !bytes.Equal(d.restore.BackupChecksum, request.BackupChecksum):
 		return fmt.Errorf("the cluster holds a restore of another backup, with checksum %x", d.restore.BackupChecksum)
@@ -77,7 +96,7 @@ func (c *core) getRemainingLeaseDelay() time.Duration {
 // advanceLeaseDelay proposes the end of the lease delay, or a checkpoint of it, if either is due.
 func (d *restoreDriver) advanceLeaseDelay() {
 	switch {
-	case d.restore.GetPhase() != wire.RestorePhase_RESTORE_PHASE_LEASE_DELAY || d.isRestoreProposed:
+	case d.restore.GetPhase() != wire.RestorePhase_RESTORE_PHASE_LEASE_DELAY || d.isStateUnsettled():
 	case d.getRemainingLeaseDelay() <= 0:
 		next := d.restore.CloneVT()
 		next.Phase = wire.RestorePhase_RESTORE_PHASE_COMPLETE

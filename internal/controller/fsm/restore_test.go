@@ -8,12 +8,17 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-func TestLeaseDelayEndsNoSoonerAndDespiteLeaderRestarts(t *testing.T) {
-	const leaseDelay, restartInterval = time.Minute, 7 * time.Second
+func newClusterAwaitingRestore(t *testing.T) *modelCluster {
 	c := newSinglePartitionCluster(t, 3)
 	for _, m := range []*Machine{c.leader, c.follower} {
 		m.restore = New(c, Identity{RootCount: 1, AwaitsRestore: true}, Policy{}, nil).restore
 	}
+	return c
+}
+
+func TestLeaseDelayEndsNoSoonerAndDespiteLeaderRestarts(t *testing.T) {
+	const leaseDelay, restartInterval = time.Minute, 7 * time.Second
+	c := newClusterAwaitingRestore(t)
 	c.mustCall(&wire.AdminRequest{Restore: &wire.RestoreRequest{BackupChecksum: []byte("a")}})
 	c.changeLeader()
 	c.run(2 * leaseDelay)
@@ -46,14 +51,37 @@ func TestLeaseDelayEndsNoSoonerAndDespiteLeaderRestarts(t *testing.T) {
 }
 
 func TestQuotaRemedyOfAnAwaitedRestoreNeedsNoDelete(t *testing.T) {
-	c := newSinglePartitionCluster(t, 3)
-	for _, m := range []*Machine{c.leader, c.follower} {
-		m.restore = New(c, Identity{RootCount: 1, AwaitsRestore: true}, Policy{}, nil).restore
-	}
+	c := newClusterAwaitingRestore(t)
 	n := c.nodes[0]
 	n.sequence++
 	report := n.buildReport()
 	report.Sequence, report.IsOverQuota = n.sequence, true
 	n.send(&wire.Envelope{ClusterId: testClusterID, Report: report})
 	c.expectProblem("over_quota", "repeat the restore")
+}
+
+func TestLostRestoreStateIsRecoveredFromAReport(t *testing.T) {
+	newCompletion := func(leaseDelay time.Duration) *wire.AdminRequest {
+		return &wire.AdminRequest{Restore: &wire.RestoreRequest{
+			BackupChecksum: []byte("a"), IsWritten: true, PredecessorClusterIds: []uint64{7}, LeaseDelayMs: uint64(leaseDelay.Milliseconds()),
+		}}
+	}
+	for name, isCompletionLost := range map[string]bool{"completion": true, "longer lease delay": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterAwaitingRestore(t)
+			if !isCompletionLost {
+				c.mustCall(newCompletion(time.Second))
+			}
+			rollBack := c.takeSnapshotForMajorityLoss()
+			expected := c.mustCall(newCompletion(time.Hour)).Status.Restore
+			rollBack()
+			c.run(1500 * time.Millisecond)
+			c.nodes[0].restore, c.nodes[0].reportedAt = expected, -time.Hour
+			c.run(time.Minute)
+			state := c.leader.restore.CloneVT()
+			if state.Revision, state.ElapsedMs = expected.Revision, expected.ElapsedMs; !state.EqualVT(expected) {
+				t.Errorf("state {%v}, expected {%v}", state, expected)
+			}
+		})
+	}
 }

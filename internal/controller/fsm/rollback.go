@@ -39,7 +39,7 @@ func (l *leader) detectRollback(address string, report *wire.Report) {
 	if n := l.findNode(report.Node); n == nil {
 		l.health.unregisteredAt[strings.Clone(address)] = l.clock.Now()
 	} else if report.Incarnation > n.Info.Incarnation {
-		n.hasLostRegistration = true
+		n.hasLostRegistration, n.discardedReportAt = true, l.clock.Now()
 	}
 	l.health.reportedRevision = max(l.health.reportedRevision, report.KnownRevision, report.Incarnation)
 	for _, copyReport := range report.Copies {

@@ -95,12 +95,13 @@ func (h *healthTracker) findUnregisteredParticipant(p *partition) *node {
 
 // hasPartlyKnownEpoch reports whether a member has entries of an epoch that the record of p lacks, and another member's
 // copy has none. That epoch can have other members, which the registry lacks too. A target with other members counts
-// likewise if it can have been activated, and so does a lost epoch of which a learner has entries. Below cluster version 3, which lacks forgetOwners, so does any later epoch.
+// likewise if it can have been activated, and so does a lost epoch beside a learner, which can have lost its copy since.
+// Below cluster version 3, which lacks forgetOwners, so does any later epoch.
 func (h *healthTracker) hasPartlyKnownEpoch(p *partition) bool {
 	if h.mayLackEpoch(p) && (h.clusterVersion < ids.ClusterVersion3 || h.mayLackMoveActivation(p)) {
 		return true
 	}
-	if slices.ContainsFunc(p.Info.Learners, func(id uint32) bool {
+	if len(p.Info.Learners) > 0 && slices.ContainsFunc(replication.ListParticipants(p.Info), func(id uint32) bool {
 		return h.findCopy(h.getNode(id), p).GetLast().GetEpoch() > p.getLatestEpoch().Number
 	}) {
 		return true

@@ -1,13 +1,13 @@
 package fsm
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/epochkv/epochkv/internal/ids"
-	"github.com/epochkv/epochkv/internal/replication"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -186,7 +186,14 @@ func TestMemberWithALostRegistrationVerifiesNoRecord(t *testing.T) {
 		t.Fatalf("record %v is verified, although the reports of two members were discarded", p.Info)
 	}
 	c.expectProblem("partition_unverified", "lost its registration")
+	c.expectRejection(newRemoval(second, true, true), "is up")
+	if remedy := c.leader.leader.status.describeVerificationRemedy(c.getPartition(1)); strings.Contains(remedy, "--lost") {
+		t.Errorf("remedy %q, expected no --lost for a node that reports", remedy)
+	}
+	second.dropsOutbound, third.dropsOutbound = true, true
+	c.run(3 * time.Second)
 	c.expectProblem("partition_unverified", "--lost")
+	second.dropsOutbound, third.dropsOutbound = false, false
 	clear(c.cuts)
 	c.restartWithVersion(c.leader.clusterVersion, c.nodes...)
 	c.waitUntilHealthy(20 * time.Second)
@@ -197,16 +204,21 @@ func TestLearnerWithEntriesOfALostEpochKeepsTheRecordUnverified(t *testing.T) {
 	p := c.getPartition(1)
 	learner := c.findNonMember(p)
 	health, laterEpoch := c.leader.leader.health, p.Info.Active.Number+1
+	report := proto.CloneOf(c.leader.getNode(p.Info.Active.Owner).copies[p.getID()])
+	report.PromisedEpoch, report.Last.Epoch = laterEpoch, laterEpoch
+	copies := map[routing.Partition]*wire.CopyReport{p.getID(): report}
+	for _, id := range p.Info.Active.Members {
+		c.leader.getNode(id).copies = copies
+	}
+	if health.hasPartlyKnownEpoch(p) {
+		t.Fatal("without a learner, an epoch that all members know counts as partly known")
+	}
 	p.Info.Learners = []uint32{learner.id}
 	defer func() { p.Info.Learners = nil }() // The follower's record has none.
-	for _, id := range replication.ListParticipants(p.Info) {
-		if id == learner.id && health.hasPartlyKnownEpoch(p) {
-			t.Fatal("an epoch that all members know counts as partly known")
-		}
-		report := proto.CloneOf(c.leader.getNode(p.Info.Active.Owner).copies[p.getID()])
-		report.PromisedEpoch, report.Last.Epoch = laterEpoch, laterEpoch
-		c.leader.getNode(id).copies = map[routing.Partition]*wire.CopyReport{p.getID(): report}
+	if !health.hasPartlyKnownEpoch(p) {
+		t.Error("the learner can have lost its entries of a lost epoch, but that epoch counts as known")
 	}
+	c.leader.getNode(learner.id).copies = copies
 	if !health.hasPartlyKnownEpoch(p) {
 		t.Error("the learner has entries of a lost epoch, of which it can be a member, but that epoch counts as known")
 	}

@@ -1,0 +1,46 @@
+package admin
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// startRecordingClient returns a client whose calls get the next of replies, and a channel of those calls.
+func startRecordingClient(t *testing.T, replies ...*wire.AdminReply) (*Client, <-chan *wire.AdminRequest) {
+	calls := make(chan *wire.AdminRequest, 100)
+	address := startObservedServer(t,
+		func(callIndex int) *api.Response { return newResponse(t, replies[min(callIndex, len(replies)-1)]) },
+		func(payload []byte) {
+			request, call := &api.Request{}, &wire.AdminRequest{}
+			if request.UnmarshalVT(payload) == nil && request.Operation == api.Operation_OPERATION_ADMIN && call.UnmarshalVT(request.Value) == nil {
+				calls <- call
+			}
+		})
+	return New(Config{Controllers: []string{address}}), calls
+}
+
+func TestWaitingNodeRemovalDoesNotRepeatItsRequest(t *testing.T) {
+	client, calls := startRecordingClient(t,
+		&wire.AdminReply{Nodes: []*wire.NodeStatus{{Name: "n4", IsDraining: true, CopyCount: 1}}},
+		&wire.AdminReply{Nodes: []*wire.NodeStatus{{Name: "n4"}}})
+	if _, err := client.RemoveNode(t.Context(), &wire.RemoveNodeRequest{Name: "n4"}, Wait{}); !errors.As(err, new(UnfinishedError)) {
+		t.Fatalf("error %v, expected an UnfinishedError after the end of the drain", err)
+	}
+	if first, second := <-calls, <-calls; first.RemoveNode == nil || second.GetSubject() != "" {
+		t.Errorf("calls {%v} and {%v}, expected the removal and a query", first, second)
+	}
+}
+
+func TestWaitingGroupChangeNamesItsMemberID(t *testing.T) {
+	client, calls := startRecordingClient(t,
+		&wire.AdminReply{Group: &wire.GroupReply{MemberId: 4}}, &wire.AdminReply{Group: &wire.GroupReply{IsComplete: true}})
+	if _, err := client.AddController(t.Context(), "c4", "c4.test:1", Wait{}); err != nil {
+		t.Fatal(err)
+	}
+	if first, second := <-calls, <-calls; first.Group.MemberId != 0 || second.Group.MemberId != 4 {
+		t.Errorf("calls {%v} and {%v}, expected member ID 4 in the second", first, second)
+	}
+}
