@@ -68,8 +68,14 @@ func (w *window) removeAttempt(call *Call) {
 func (w *window) adjust(call *Call, delay, target, now time.Duration) {
 	w.answeredNumber = max(w.answeredNumber, call.attemptNumber)
 	w.inFlightCount = min(w.inFlightCount, w.sentCount-w.answeredNumber)
+	if delay > target+w.externalDelay {
+		// The delay has grown with the queue, so its onset may have been only a stall.
+		w.externalDelay = min(w.externalDelay, targetLatency)
+	}
+	// Beyond targetLatency, the external delay counts as distance. As a part of the target it would slow the growth.
+	distance := max(w.externalDelay-targetLatency, 0)
 	previousSize := w.size
-	w.resize(call.queuedCount, delay, target, now)
+	w.resize(call.queuedCount, delay-distance, target, now)
 	if previousSize != 0 {
 		w.size = min(w.size, previousSize+1)
 	}
@@ -77,7 +83,7 @@ func (w *window) adjust(call *Call, delay, target, now time.Duration) {
 
 // resize scales the queuedCount attempts that have taken delay to those that take target (Little's law).
 func (w *window) resize(queuedCount int, delay, target, now time.Duration) {
-	target += w.externalDelay
+	target += min(w.externalDelay, targetLatency)
 	size := max(int(time.Duration(queuedCount)*target/max(delay, time.Millisecond)), minWindow)
 	switch {
 	case delay <= overloadLatency && (w.size == 0 || now-w.fullAt >= throttleLifetime):
@@ -95,10 +101,13 @@ func (w *window) observeExternalDelay(queuedCount int, delay, pause time.Duratio
 	switch {
 	case pause != 0 || delay < sheddingLatency/2:
 		w.externalDelay = 0
-	case queuedCount <= minWindow:
-		w.externalDelay = min(delay, targetLatency)
-	default:
+	case queuedCount > minWindow:
 		w.externalDelay = min(delay, w.externalDelay)
+	case w.size == 0:
+		w.externalDelay = delay
+	default:
+		// Without this bound, clients that share a queue would keep raising each other's estimates.
+		w.externalDelay = min(delay, max(w.externalDelay, targetLatency))
 	}
 }
 

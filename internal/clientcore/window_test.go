@@ -22,7 +22,9 @@ func newDelayingHarness(t *testing.T, latency time.Duration) *overloadHarness {
 }
 
 func TestDelayThatTheClientDoesNotCauseShedsNoCall(t *testing.T) {
-	for _, latency := range []time.Duration{350 * time.Millisecond, 450 * time.Millisecond, 600 * time.Millisecond} {
+	for _, latency := range []time.Duration{
+		350 * time.Millisecond, 450 * time.Millisecond, 600 * time.Millisecond, 1200 * time.Millisecond, 2 * time.Second,
+	} {
 		for _, rate := range []int{200, 1000} {
 			t.Run(fmt.Sprint(latency, " at ", rate), func(t *testing.T) {
 				h := newDelayingHarness(t, latency)
@@ -31,6 +33,16 @@ func TestDelayThatTheClientDoesNotCauseShedsNoCall(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestStallBeforeAnOverloadDoesNotCountAsDistance(t *testing.T) {
+	runWithOwner(t, "only slow", false, noDeadline, func(t *testing.T, h *overloadHarness) {
+		h.busyUntil = h.now + time.Second
+		h.offer(2000, 10*time.Second)
+		h.resetOutcomes()
+		h.offer(2000, 10*time.Second)
+		expectAtMost(t, "longest renewal", h.renewals.longestWait, time.Second)
+	})
 }
 
 func TestBacklogOfAnOutageLeavesGradually(t *testing.T) {

@@ -51,3 +51,48 @@ func TestNoCallOfABusyClusterFailsInFailoversDuringADrain(t *testing.T) {
 		}
 	})
 }
+
+func TestNoCallOfABusyClusterFailsInARepair(t *testing.T) {
+	issue := xfail.Mark(t)
+	t.Parallel()
+	runSeeds(t, Scenario{run: func(s *simulation) {
+		failedCount, _ := s.runFaultUnderMainJob(0.7, func() {
+			s.nodes[0].cutPower(55 * time.Second)
+			s.runFor(30 * time.Second)
+		})
+		if failedCount > 0 {
+			issue.Errorf("%d calls failed, expected none", failedCount)
+		}
+	}}, 1)
+}
+
+// countFailuresOnLongerPath adds delay to the responses for the only reader of a lightly loaded cluster.
+func (s *simulation) countFailuresOnLongerPath(delay time.Duration) int {
+	const duration = 15 * time.Second
+	f := s.startFleet(10)
+	f.schedulers = f.schedulers[:1]
+	stopMainJob := f.startMainJob(1000, 0.9)
+	s.runFor(3 * time.Second)
+	for _, m := range s.nodes {
+		s.delayLink(&m.endpoint, &f.schedulers[0].endpoint, delay, duration)
+	}
+	s.runFor(duration)
+	stopMainJob()
+	return len(filter(f.calls, func(call *fleetCall) bool { return !call.isSuccessful }))
+}
+
+func TestPathThatGetsASecondLongerFailsNoCall(t *testing.T) {
+	runWithTwoSeeds(t, func(s *simulation) {
+		failedCount := s.countFailuresOnLongerPath(1100 * time.Millisecond)
+		s.require(failedCount == 0, "%d calls failed, expected none", failedCount)
+	})
+}
+
+func TestPathThatGetsMuchLongerFailsNoCall(t *testing.T) {
+	issue := xfail.Mark(t)
+	runWithTwoSeeds(t, func(s *simulation) {
+		if failedCount := s.countFailuresOnLongerPath(1500 * time.Millisecond); failedCount > 0 {
+			issue.Errorf("%d calls failed, expected none", failedCount)
+		}
+	})
+}
