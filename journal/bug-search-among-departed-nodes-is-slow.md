@@ -24,4 +24,5 @@ The retry budget pays for one such dial in that time.
 
 A dial every 0.8 s passes that test. But a worker then addresses eight nodes that own none of its keys in an outage of 5 s, against a limit of four
 (`TestReconnectingClientAddressesItsOwners`), and the storm's last renewals already come within a second of their deadlines.
-Not tried: returning a dial's tokens if its TCP handshake gets no answer, which the host would have to report.
+Returning the tokens of a dial that has timed out passes it too, but only because the test's dials always end after 3 s. With the real client's 10 s for
+later dials, the wait falls from 19.9 s to 12.5 s, and a client has 14 dials pending after an outage of 30 s, instead of 5.
