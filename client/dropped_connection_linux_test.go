@@ -16,8 +16,8 @@ import (
 func dropIncomingPackets(t *testing.T, socket net.Conn) {
 	raw, _ := socket.(*net.TCPConn).SyscallConn() // It fails only for a nil connection.
 	_ = raw.Control(func(descriptor uintptr) {
-		filter := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-		if err := unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, filter); err != nil {
+		// The peer's packets have the default TTL, which is lower. A socket filter would need CAP_NET_ADMIN.
+		if err := unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_MINTTL, 255); err != nil {
 			t.Error(err)
 		}
 	})
