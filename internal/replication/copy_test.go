@@ -24,3 +24,32 @@ func TestReplayLeavesASharedRecordUnchanged(t *testing.T) {
 		}
 	}
 }
+
+// stalledStorage makes nothing durable, while other copies extend its log.
+type stalledStorage struct {
+	Storage
+	waiterCount int
+}
+
+func (s *stalledStorage) AwaitDurable() (offset uint64, isDurable bool) {
+	s.waiterCount++
+	return uint64(s.waiterCount), false
+}
+
+func TestRepeatedAppendsDuringADiskStallTakeBoundedMemory(t *testing.T) {
+	const appendCount, maxWaiterCount = 10_000, 100
+	storage := &stalledStorage{}
+	replica := NewCopy(&Config{Self: 2}, storage, nil, 1, State{Promised: 1, HasCopy: true}, Position{Epoch: 1, Index: 2})
+	for range appendCount {
+		replica.requestAcknowledgement(1, 1)
+		replica.Flush()
+	}
+	if storage.waiterCount > maxWaiterCount {
+		t.Errorf("%d equal acknowledgements wait for the disk, expected at most %d", storage.waiterCount, maxWaiterCount)
+	}
+	replica.requestAcknowledgement(1, 2)
+	replica.Flush()
+	if index := replica.syncPoints.At(replica.syncPoints.Len() - 1).matchIndex; index != 2 {
+		t.Errorf("the last waiting acknowledgement has index %d, expected 2", index)
+	}
+}

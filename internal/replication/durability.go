@@ -5,6 +5,10 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
+// stalledSyncPointCount is the number of waiting syncPoints from which none is added that repeats the last one.
+// Owners repeat their appends and seals for as long as the disk stalls.
+const stalledSyncPointCount = 64
+
 // syncPoint holds what the copy reports once its writes up to offset are durable.
 type syncPoint struct {
 	offset uint64
@@ -20,10 +24,7 @@ type syncPoint struct {
 // Flush logs new entries, and queues the messages that are due.
 func (c *Copy) Flush() {
 	c.WriteEntries()
-	if c.needsSync {
-		point := c.nextSync
-		point.state, point.matchIndex, point.last = c.state, c.matchIndex, c.log.Last()
-		c.nextSync, c.needsSync = syncPoint{}, false
+	if point, isNeeded := c.takeSyncPoint(); isNeeded {
 		offset, isDurable := c.storage.AwaitDurable()
 		point.offset = offset
 		c.syncPoints.Push(point)
@@ -37,6 +38,22 @@ func (c *Copy) Flush() {
 	if c.owner != nil {
 		c.sendToFollowers()
 	}
+}
+
+// takeSyncPoint returns what the copy must report once its writes so far are durable, without the offset.
+func (c *Copy) takeSyncPoint() (point syncPoint, isNeeded bool) {
+	if !c.needsSync {
+		return point, false
+	}
+	point = c.nextSync
+	point.state, point.matchIndex, point.last = c.state, c.matchIndex, c.log.Last()
+	c.nextSync, c.needsSync = syncPoint{}, false
+	if c.syncPoints.Len() < stalledSyncPointCount {
+		return point, true
+	}
+	previous := *c.syncPoints.At(c.syncPoints.Len() - 1)
+	previous.offset = 0
+	return point, point != previous
 }
 
 // HandleDurable reports that all writes up to offset are durable.
