@@ -16,6 +16,8 @@ import (
 const (
 	// maxReceiptCount bounds the transfers that a node receives, unless they are urgent.
 	maxReceiptCount = 8
+	// maxUsageWithReceipts bounds the usage of the memory quota if each store that a transfer replaces counts twice.
+	maxUsageWithReceipts = 1.125
 	// chunkWindowCount is the number of chunks of one transfer that may be unacknowledged.
 	chunkWindowCount = 8
 	// receiptTimeout is the time without a chunk after which a transfer is abandoned.
@@ -63,7 +65,7 @@ func (s *partitionSet) handleSnapshotChunk(sender ids.Node, incarnation ids.Inca
 		receipt.handleChunk(chunk)
 	case chunk.ChunkIndex != 0 || !p.copy.AcceptSnapshot(chunk):
 		s.replyToChunk(sender, &wire.SnapshotReply{TransferId: chunk.TransferId, IsClosed: true})
-	case receipt != nil || len(t.receipts) < maxReceiptCount || chunk.IsUrgent && s.countUrgentReceipts() < maxUrgentCount:
+	case receipt != nil || s.canStartReceipt(p, chunk.IsUrgent):
 		t.abortReceipts(func(other *snapshotReceipt) bool { return other == receipt })
 		receipt = &snapshotReceipt{
 			partition: p, sender: sender, senderIncarnation: incarnation, header: chunk.CloneVT(),
@@ -76,6 +78,20 @@ func (s *partitionSet) handleSnapshotChunk(sender ids.Node, incarnation ids.Inca
 	default:
 		s.replyToChunk(sender, &wire.SnapshotReply{TransferId: chunk.TransferId, IsQueued: true})
 	}
+}
+
+// canStartReceipt reports whether the limits permit a further transfer, for p. One can always run, and one urgent one.
+func (s *partitionSet) canStartReceipt(p *partition, isUrgent bool) bool {
+	receipts, urgentCount := s.transfers.receipts, s.countUrgentReceipts()
+	if len(receipts) == 0 || isUrgent && urgentCount == 0 {
+		return true
+	}
+	replacedBytes := p.store.RecordMemoryBytes()
+	for _, receipt := range receipts {
+		replacedBytes += receipt.partition.store.RecordMemoryBytes()
+	}
+	usage := min(s.node.resources.memoryQuotaUsage, 1) + getQuotaUsage(replacedBytes, s.config.MemoryQuotaBytes)
+	return usage <= maxUsageWithReceipts && (len(receipts) < maxReceiptCount || isUrgent && urgentCount < maxUrgentCount)
 }
 
 // countFetchProgress tells the new owners that wait for snapshots which senders have delivered chunks.

@@ -18,8 +18,8 @@ type config struct {
 	controllerTuning                                      controller.Tuning
 	policy                                                fsm.Policy
 
-	// diskQuotaBytes is that of each node, or 0.
-	diskQuotaBytes int64
+	// diskQuotaBytes and memoryQuotaBytes are those of each node that starts, or 0.
+	diskQuotaBytes, memoryQuotaBytes int64
 
 	// usesReadLeases makes safety depend on the nodes' clocks, which then neither freeze nor jump.
 	usesReadLeases bool
