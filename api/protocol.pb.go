@@ -400,7 +400,10 @@ type Hello struct {
 	// return_address is the advertised address of a dialing member that reads member messages from this connection.
 	ReturnAddress string `protobuf:"bytes,7,opt,name=return_address,json=returnAddress,proto3" json:"return_address,omitempty"`
 	// is_gateway exempts a node's gateway from the limit on client connections. With TLS, only the certificate counts.
-	IsGateway     bool `protobuf:"varint,8,opt,name=is_gateway,json=isGateway,proto3" json:"is_gateway,omitempty"`
+	IsGateway bool `protobuf:"varint,8,opt,name=is_gateway,json=isGateway,proto3" json:"is_gateway,omitempty"`
+	// has_renewals declares that renewals of the client are in progress. A busy node then reads the connection as early
+	// as one that has carried a renewal.
+	HasRenewals   bool `protobuf:"varint,9,opt,name=has_renewals,json=hasRenewals,proto3" json:"has_renewals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,6 +490,13 @@ func (x *Hello) GetReturnAddress() string {
 func (x *Hello) GetIsGateway() bool {
 	if x != nil {
 		return x.IsGateway
+	}
+	return false
+}
+
+func (x *Hello) GetHasRenewals() bool {
+	if x != nil {
+		return x.HasRenewals
 	}
 	return false
 }
@@ -2567,7 +2577,7 @@ var File_api_protocol_proto protoreflect.FileDescriptor
 const file_api_protocol_proto_rawDesc = "" +
 	"\n" +
 	"\x12api/protocol.proto\x12\n" +
-	"epochkv.v1\"\xd8\x02\n" +
+	"epochkv.v1\"\xfb\x02\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1f\n" +
 	"\vmember_name\x18\x02 \x01(\tR\n" +
@@ -2578,7 +2588,8 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\x10expected_address\x18\x06 \x01(\tR\x0fexpectedAddress\x12%\n" +
 	"\x0ereturn_address\x18\a \x01(\tR\rreturnAddress\x12\x1d\n" +
 	"\n" +
-	"is_gateway\x18\b \x01(\bR\tisGateway\"\xad\x02\n" +
+	"is_gateway\x18\b \x01(\bR\tisGateway\x12!\n" +
+	"\fhas_renewals\x18\t \x01(\bR\vhasRenewals\"\xad\x02\n" +
 	"\bGreeting\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1f\n" +
 	"\vmember_name\x18\x02 \x01(\tR\n" +

@@ -34,6 +34,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.ExpectedAddress = m.ExpectedAddress
 	r.ReturnAddress = m.ReturnAddress
 	r.IsGateway = m.IsGateway
+	r.HasRenewals = m.HasRenewals
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -769,6 +770,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.IsGateway != that.IsGateway {
+		return false
+	}
+	if this.HasRenewals != that.HasRenewals {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1823,6 +1827,16 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasRenewals {
+		i--
+		if m.HasRenewals {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.IsGateway {
 		i--
@@ -3898,6 +3912,9 @@ func (m *Hello) SizeVT() (n int) {
 	if m.IsGateway {
 		n += 2
 	}
+	if m.HasRenewals {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4893,6 +4910,26 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsGateway = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRenewals", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRenewals = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10253,6 +10290,26 @@ func (m *Hello) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsGateway = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRenewals", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRenewals = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

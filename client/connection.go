@@ -58,14 +58,14 @@ type connection struct {
 }
 
 // run dials, and then reads until the connection fails, unless a Poller does that.
-func (c *connection) run(ctx context.Context) {
+func (c *connection) run(ctx context.Context, dialer transport.Dialer) {
 	d := c.driver
 	timeout := dialTimeout
 	if d.hasDialTimedOut.Load() {
 		timeout = slowDialTimeout
 	}
 	dialCtx, cancel := context.WithTimeout(ctx, timeout)
-	socket, err := d.dialer.Dial(dialCtx, c.address)
+	socket, err := dialer.Dial(dialCtx, c.address)
 	deadline, _ := dialCtx.Deadline()
 	d.hasDialTimedOut.Store(!time.Now().Before(deadline))
 	cancel()

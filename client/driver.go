@@ -90,7 +90,9 @@ func (d *driver) connect(address string) *connection {
 	target := &connection{driver: d, address: address, cancel: cancel}
 	target.output.Pacer, target.output.SendDelay = &target.pacer, &latency.ClientSend
 	d.connections[address] = target
-	go target.run(ctx)
+	dialer := d.dialer
+	dialer.HasRenewals = d.session.HasRenewals()
+	go target.run(ctx, dialer)
 	return target
 }
 

@@ -138,7 +138,7 @@ func (s *Session) sendAttempt(call *Call) {
 	switch {
 	case isHeld:
 		return
-	case target.isSuspected():
+	case !s.maySend(call, target):
 		s.waitForTarget(call, target.lastError)
 		return
 	case !call.hasProbed && call.mayGetUncheckedReplay(target):

@@ -193,11 +193,17 @@ func (c *Call) getCallerDeadline() time.Duration {
 
 func (s *Session) countCall(call *Call, change int) {
 	s.callCount += change
+	if call.class == classRenewal {
+		s.renewalCount += change
+	}
 	if call.IsSheddable {
 		s.sheddableCount += change
 		s.overload.hasNewCalls = s.overload.hasNewCalls || change > 0
 	}
 }
+
+// HasRenewals reports whether a renewal has started and not ended.
+func (s *Session) HasRenewals() bool { return s.renewalCount > 0 }
 
 // mayHaveUnknownOutcome reports whether giving call up would leave a write unresolved.
 func (c *Call) mayHaveUnknownOutcome() bool {

@@ -93,6 +93,9 @@ func (c *connection) hasLink() bool { return c.link != linkClosed }
 
 func (c *connection) isResponsive() bool { return c.link == linkOpen && c.health == healthGood }
 
+// hasOnlyGreeted reports whether the server has accepted the connection, and has yet to answer its first request.
+func (c *connection) hasOnlyGreeted() bool { return c.link == linkOpening && c.greeting != nil }
+
 func (c *connection) expectResponse(dueAt time.Duration) {
 	if c.responseDueAt == 0 || dueAt < c.responseDueAt {
 		c.responseDueAt = dueAt

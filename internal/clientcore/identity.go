@@ -28,10 +28,10 @@ func (s *Session) checkCluster(expectedID uint64) error {
 	return nil
 }
 
-// isForeign reports whether response comes from a server of another cluster than the session's.
+// isForeign reports whether the sender's greeting or response, which can be nil, shows another cluster than the session's.
 func (s *Session) isForeign(sender *peer, response *api.Response) bool {
-	senderID := cmp.Or(response.ClusterId, sender.greeting.GetClusterId())
-	return response.Status == api.Status_STATUS_WRONG_CLUSTER || senderID != s.clusterID && senderID != 0 && s.clusterID != 0
+	senderID := cmp.Or(response.GetClusterId(), sender.greeting.GetClusterId())
+	return response.GetStatus() == api.Status_STATUS_WRONG_CLUSTER || senderID != s.clusterID && senderID != 0 && s.clusterID != 0
 }
 
 // handleForeignResponse follows the sender's cluster if a restore has declared it the successor of the session's.

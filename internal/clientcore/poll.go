@@ -102,13 +102,31 @@ func (s *Session) pollRoutes(owner *peer) {
 	s.timers.set(&p.timer, nextRoundAt)
 	for _, route := range routes {
 		route.stalledAt = nil
-		if !s.selector.selectTarget(route).isSuspected() {
-			route.blocked.visit(s.dispatch)
-		}
+		s.releaseBlockedCalls(route)
 		if route.overdue.count+route.blocked.count > 0 || route.failingSince != 0 && route.calls.count > 0 {
 			s.markFailing(route, s.host.Now())
 		}
 	}
+}
+
+// releaseBlockedCalls dispatches the blocked calls that the target of route may get.
+func (s *Session) releaseBlockedCalls(route *route) {
+	target := s.selector.selectTarget(route)
+	if target.isSuspected() && !target.hasOnlyGreeted() {
+		return
+	}
+	route.blocked.visit(func(call *Call) {
+		if s.maySend(call, target) {
+			s.dispatch(call)
+		}
+	})
+}
+
+// maySend reports whether the health of target permits an attempt of call. A renewal needs only the expected greeting:
+// a busy node reads a new connection late until that has carried a renewal, so a preceding query would double the wait.
+func (s *Session) maySend(call *Call, target *peer) bool {
+	return !target.isSuspected() || call.class == classRenewal && target.hasOnlyGreeted() &&
+		!s.isForeign(target, nil) && s.checkMember(target, call) == nil
 }
 
 // queryRoute sends the queries that can help the calls on route.
@@ -136,7 +154,7 @@ func (s *Session) queryRoute(route *route) {
 
 // isFailoverQuery reports whether target responds and the connection to owner has failed, which load does not explain.
 func isFailoverQuery(target, owner *peer) bool {
-	return owner.health == healthDown && target.isResponsive()
+	return owner.health == healthDown && !owner.hasOnlyGreeted() && target.isResponsive()
 }
 
 // awaitsFailoverQuery reports whether such a query for route is in flight, and the owner has rejected a new

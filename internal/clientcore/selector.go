@@ -114,8 +114,7 @@ func (s singleSelector) findPath(route *route, delay time.Duration) {
 func (s *Session) extendIfSlow(p *peer, timeout time.Duration) time.Duration {
 	const slowContactTimeout = 6 * time.Second
 	wasLastAnswerSlow := s.budget.slowUntil != 0 && s.host.Now() < s.budget.slowUntil+slowContactTimeout-throttleLifetime
-	hasOnlyGreeted := p.greeting != nil && p.link == linkOpening
-	if s.config.SingleConnection && (wasLastAnswerSlow || hasOnlyGreeted) {
+	if s.config.SingleConnection && (wasLastAnswerSlow || p.hasOnlyGreeted()) {
 		return slowContactTimeout
 	}
 	return timeout

@@ -68,11 +68,13 @@ type Session struct {
 	uncheckedCallID uint64
 	// callCount counts the active calls, sheddableCount those with IsSheddable, and queryCount the calls of sendQuery.
 	callCount, sheddableCount, queryCount int
-	selector                              targetSelector
-	budget                                retryBudget
-	overload                              overloadState
-	renewals                              renewalHistory
-	outcomes                              lostOutcomes
+	// renewalCount counts the active calls of classRenewal.
+	renewalCount int
+	selector     targetSelector
+	budget       retryBudget
+	overload     overloadState
+	renewals     renewalHistory
+	outcomes     lostOutcomes
 	// barriers holds the keys that have unresolved writes.
 	barriers            map[string]*barrier
 	lastBarrierSequence uint64

@@ -16,6 +16,13 @@ type ConnectionPriority struct{ remainingCount uint8 }
 // IsHigh reports whether the connection has priority.
 func (p *ConnectionPriority) IsHigh() bool { return p.remainingCount > 0 }
 
+// ObserveHello takes the first frame of a connection.
+func (p *ConnectionPriority) ObserveHello(hello *api.Hello) {
+	if hello.HasRenewals {
+		p.remainingCount = priorityRequestCount
+	}
+}
+
 // ObserveRequest takes an encoded request whose fields are in order.
 func (p *ConnectionPriority) ObserveRequest(payload []byte) {
 	switch operation := peekOperation(payload); {

@@ -34,6 +34,8 @@ type Dialer struct {
 	Rotation *Rotation
 	// IsRelay declares that a node dials for its own callers, so that a server at its connection limit admits it.
 	IsRelay bool
+	// HasRenewals declares that renewals are in progress, so that a busy server reads the connection with priority.
+	HasRenewals bool
 	// ConnectLocally, if set, returns a connection to the server at address if that is in this process, and otherwise nil.
 	ConnectLocally func(address string) net.Conn
 

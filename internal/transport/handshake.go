@@ -20,7 +20,7 @@ func (d Dialer) NewHello() *api.Hello {
 		ProtocolVersion: max(api.ProtocolVersion, d.MinProtocolVersion), MaxProtocolVersion: api.MaxProtocolVersion,
 		MemberName:         d.MemberName,
 		ExpectedMemberName: d.ExpectedMemberName, ExpectedAddress: d.ExpectedAddress, ExpectedClusterId: d.ExpectedClusterID,
-		ReturnAddress: d.ReturnAddress, IsGateway: d.IsRelay || d.ConnectLocally != nil,
+		ReturnAddress: d.ReturnAddress, IsGateway: d.IsRelay || d.ConnectLocally != nil, HasRenewals: d.HasRenewals,
 	}
 }
 

@@ -136,20 +136,20 @@ func NewPoller[T any](config PollerConfig, handle func(*Batch[T])) (*Poller[T], 
 // Add makes an event loop read conn through reader, which may hold buffered input, and write outbox for TransmitAll.
 // No goroutine may be reading conn. After an error the caller closes it.
 func (p *Poller[T]) Add(conn *transport.Conn, reader *frame.Reader, outbox *transport.Outbox, value T) error {
-	return p.AddTo(p.ChooseLoop(), conn, reader, outbox, value)
+	return p.AddTo(p.ChooseLoop(), false, conn, reader, outbox, value)
 }
 
 // ChooseLoop returns the index of each event loop in turn.
 func (p *Poller[T]) ChooseLoop() int { return int(p.addCount.Add(1) % uint64(len(p.loops))) }
 
-// AddTo is Add with a choice of the event loop.
-func (p *Poller[T]) AddTo(loopIndex int, conn *transport.Conn, reader *frame.Reader, outbox *transport.Outbox, value T) error {
+// AddTo is Add with a choice of the event loop, and of Stream.HasPriority for the first read.
+func (p *Poller[T]) AddTo(loopIndex int, hasPriority bool, conn *transport.Conn, reader *frame.Reader, outbox *transport.Outbox, value T) error {
 	l := p.loops[loopIndex]
 	descriptor, err := conn.Detach()
 	if err != nil {
 		return err
 	}
-	stream := &Stream[T]{Value: value, Reader: reader, loop: l, conn: conn, descriptor: descriptor}
+	stream := &Stream[T]{Value: value, Reader: reader, HasPriority: hasPriority, loop: l, conn: conn, descriptor: descriptor}
 	reader.SetSource(stream)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

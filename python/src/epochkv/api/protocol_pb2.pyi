@@ -137,10 +137,11 @@ class Greeting(_message.Message):
     def __init__(self, protocol_version: _Optional[int] = ..., member_name: _Optional[str] = ..., cluster_id: _Optional[int] = ..., address: _Optional[str] = ..., accepts_datagrams: bool = ..., datagram_offer: _Optional[_Union[DatagramOffer, _Mapping]] = ..., shares_connections: bool = ...) -> None: ...
 
 class Hello(_message.Message):
-    __slots__ = ["expected_address", "expected_cluster_id", "expected_member_name", "is_gateway", "max_protocol_version", "member_name", "protocol_version", "return_address"]
+    __slots__ = ["expected_address", "expected_cluster_id", "expected_member_name", "has_renewals", "is_gateway", "max_protocol_version", "member_name", "protocol_version", "return_address"]
     EXPECTED_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_MEMBER_NAME_FIELD_NUMBER: _ClassVar[int]
+    HAS_RENEWALS_FIELD_NUMBER: _ClassVar[int]
     IS_GATEWAY_FIELD_NUMBER: _ClassVar[int]
     MAX_PROTOCOL_VERSION_FIELD_NUMBER: _ClassVar[int]
     MEMBER_NAME_FIELD_NUMBER: _ClassVar[int]
@@ -149,12 +150,13 @@ class Hello(_message.Message):
     expected_address: str
     expected_cluster_id: int
     expected_member_name: str
+    has_renewals: bool
     is_gateway: bool
     max_protocol_version: int
     member_name: str
     protocol_version: int
     return_address: str
-    def __init__(self, protocol_version: _Optional[int] = ..., member_name: _Optional[str] = ..., max_protocol_version: _Optional[int] = ..., expected_member_name: _Optional[str] = ..., expected_cluster_id: _Optional[int] = ..., expected_address: _Optional[str] = ..., return_address: _Optional[str] = ..., is_gateway: bool = ...) -> None: ...
+    def __init__(self, protocol_version: _Optional[int] = ..., member_name: _Optional[str] = ..., max_protocol_version: _Optional[int] = ..., expected_member_name: _Optional[str] = ..., expected_cluster_id: _Optional[int] = ..., expected_address: _Optional[str] = ..., return_address: _Optional[str] = ..., is_gateway: bool = ..., has_renewals: bool = ...) -> None: ...
 
 class LeaseTimes(_message.Message):
     __slots__ = ["acquired_at_ms", "age_ms", "ended_at_ms", "remaining_ms"]
