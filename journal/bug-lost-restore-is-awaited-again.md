@@ -17,9 +17,11 @@ Only the controller stored the phase of a restore, and no report showed it.
 A node logs each new phase, never returns to an earlier one, and reports its state. The leader commits a reported phase, checksum or longer lease delay that it lacks.
 After a majority loss, it first collects reports for 2 s.
 
+A restore's version floor also changed unverified records, which verified them. It is now rejected beside such a record.
+
 ## Test
 
-`TestLostRestoreStateIsRecoveredFromAReport`, `TestCompletedRestoreOutlastsARestartAndARollbackOfTheController`.
+`TestLostRestoreStateIsRecoveredFromAReport`, `TestCompletedRestoreOutlastsARestartAndARollbackOfTheController`, `TestVersionFloorVerifiesNoRecord`.
 
 ## Cost
 

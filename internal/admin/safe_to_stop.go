@@ -58,14 +58,15 @@ func (c *Client) CheckSafeToStop(ctx context.Context, names []string, callTimeou
 	check := &stopCheck{
 		client: c, names: names, callTimeout: callTimeout, startedAt: time.Now(), revision: reply.Status.GetRevision(),
 	}
-	for {
-		check.unconfirmedName = ""
+	for isFirstPass := true; ; isFirstPass = false {
+		check.unconfirmedName, check.unconfirmedCondition = "", "is up to date"
 		if err := check.checkCluster(ctx); err != nil || check.unconfirmedName == "" {
 			return err
 		}
-		if time.Since(check.startedAt) >= confirmationTimeout {
-			return fmt.Errorf("%w: %s has not shown within %v that it is up to date",
-				ErrUnsafeToStop, check.unconfirmedName, confirmationTimeout)
+		// The first pass makes the controller's followers probe each other.
+		if !isFirstPass && time.Since(check.startedAt) >= confirmationTimeout {
+			return fmt.Errorf("%w: %s has not shown within %v that it %s",
+				ErrUnsafeToStop, check.unconfirmedName, confirmationTimeout, check.unconfirmedCondition)
 		}
 		if err := sleep(ctx, stopPollInterval); err != nil {
 			return err
@@ -82,7 +83,8 @@ type stopCheck struct {
 	startedAt time.Time
 	revision  uint64
 	// unconfirmedName is a process that the last pass has counted on evidence from before startedAt, or empty.
-	unconfirmedName string
+	// unconfirmedCondition is what it has yet to show.
+	unconfirmedName, unconfirmedCondition string
 }
 
 // checkCluster lists the nodes before the partitions, which therefore reflect reports that are at least as new.
@@ -156,10 +158,12 @@ func findMembershipChange(partition *wire.PartitionStatus, nodes map[string]*wir
 func (s *stopCheck) findUnsafeReason(
 	partition *wire.PartitionStatus, nodes map[string]*wire.NodeStatus, maxReportAge time.Duration,
 ) string {
-	var stopping []string
+	var stopping, remaining []string
 	for _, member := range partition.Members {
 		if slices.Contains(s.names, member.Name) {
 			stopping = append(stopping, member.Name)
+		} else {
+			remaining = append(remaining, member.Name)
 		}
 	}
 	switch {
@@ -178,6 +182,8 @@ func (s *stopCheck) findUnsafeReason(
 			return fmt.Sprintf("has a copy on %s, which is %s", member.Name, node.GetState())
 		case !member.IsCurrent || member.LagEntries > 0:
 			return fmt.Sprintf("has a copy on %s that is not in sync", member.Name)
+		case !isStopping && slices.ContainsFunc(remaining, func(name string) bool { return slices.Contains(node.UnreachablePeers, name) }):
+			return fmt.Sprintf("has its other copies on %s, which do not reach each other", strings.Join(remaining, " and "))
 		case time.Duration(node.ReportAgeMs+1)*time.Millisecond > maxReportAge:
 			s.unconfirmedName = member.Name
 		}
@@ -187,34 +193,60 @@ func (s *stopCheck) findUnsafeReason(
 
 // checkGroup asks each remaining voter itself, because the leader notices a failure only after an election timeout.
 func (s *stopCheck) checkGroup(ctx context.Context, group *wire.GroupStatus) error {
-	voterCount, confirmedCount := 0, 0
+	voterCount := 0
+	var confirmed []*wire.GroupStatus
 	var lagging []string
 	for _, member := range group.Members {
 		if member.State == "learner" {
 			continue
 		}
 		voterCount++
-		switch {
-		case slices.Contains(s.names, member.Name) || !isVoting(member) || !s.isFollowing(ctx, member, group):
+		if slices.Contains(s.names, member.Name) || !isVoting(member) {
+			continue
+		}
+		switch view := s.fetchFollowersView(ctx, member, group); {
+		case view == nil:
 		case member.MatchIndex < s.revision:
 			lagging = append(lagging, member.Name)
 		default:
-			confirmedCount++
+			confirmed = append(confirmed, view)
 		}
 	}
-	switch workingCount := confirmedCount + len(lagging); {
+	switch workingCount := len(confirmed) + len(lagging); {
 	case 2*workingCount <= voterCount:
 		return fmt.Errorf("%w: %d of %d controller members would be working, which is no majority",
 			ErrUnsafeToStop, workingCount, voterCount)
-	case 2*confirmedCount <= voterCount:
+	case 2*len(confirmed) <= voterCount:
 		s.unconfirmedName = lagging[0]
+	case 2*s.countLinkedMembers(confirmed) <= voterCount:
+		s.unconfirmedName, s.unconfirmedCondition = confirmed[0].Name, "reaches the other remaining controller members"
 	}
 	return nil
 }
 
-// isFollowing reports whether member answers, and takes part in the term of group's leader.
-func (s *stopCheck) isFollowing(ctx context.Context, member *wire.GroupMemberStatus, group *wire.GroupStatus) bool {
+// fetchFollowersView returns the view of member, or nil unless it answers and takes part in the term of group's leader.
+func (s *stopCheck) fetchFollowersView(ctx context.Context, member *wire.GroupMemberStatus, group *wire.GroupStatus) *wire.GroupStatus {
 	reply, _ := s.client.callGroupMember(ctx, member.Address, &wire.GroupRequest{})
-	own := reply.GetStatus()
-	return own.GetName() == member.Name && own.WaitingFor == "" && own.Term == group.Term
+	if view := reply.GetStatus(); view.GetName() == member.Name && view.WaitingFor == "" && view.Term == group.Term {
+		return view
+	}
+	return nil
+}
+
+// countLinkedMembers returns the highest number of views' members, itself included, with which one of them has exchanged messages since startedAt.
+func (s *stopCheck) countLinkedMembers(views []*wire.GroupStatus) (highestCount int) {
+	elapsedMs := uint64(time.Since(s.startedAt).Milliseconds())
+	hasHeard := func(receiver, sender *wire.GroupStatus) bool {
+		return !slices.ContainsFunc(receiver.Members, func(m *wire.GroupMemberStatus) bool { return m.Name == sender.Name && m.SilenceMs > elapsedMs })
+	}
+	for _, candidate := range views {
+		count := 0
+		for _, other := range views {
+			if hasHeard(candidate, other) && hasHeard(other, candidate) {
+				count++
+			}
+		}
+		highestCount = max(highestCount, count)
+	}
+	return highestCount
 }

@@ -25,6 +25,7 @@ func newHealthyReply() *wire.AdminReply {
 
 func TestSafeToStopCountsDisksThatAreAboutToMatter(t *testing.T) {
 	beginMove := func(reply *wire.AdminReply) { reply.Partitions[0].Change = "drain: copying 240.0 MB to n4" }
+	cutReplicas := func(reply *wire.AdminReply) { reply.Nodes[2].UnreachablePeers = []string{"n2"} }
 	for name, test := range map[string]struct {
 		change   func(*wire.AdminReply)
 		names    []string
@@ -34,6 +35,8 @@ func TestSafeToStopCountsDisksThatAreAboutToMatter(t *testing.T) {
 		"owner during a move":     {beginMove, []string{"n1", "n1"}, nil},
 		"owner and learner":       {beginMove, []string{"n1", "n4"}, ErrUnsafeToStop},
 		"before a drain's move":   {func(reply *wire.AdminReply) { reply.Nodes[2].IsDraining = true }, []string{"n1", "n4"}, ErrUnsafeToStop},
+		"owner beside a cut":      {cutReplicas, []string{"n1"}, ErrUnsafeToStop},
+		"one end of a cut":        {cutReplicas, []string{"n2"}, nil},
 		"two of five controllers": {func(*wire.AdminReply) {}, []string{"c2", "c3"}, ErrUnsafeToStop},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -52,5 +55,26 @@ func TestSafeToStopCountsDisksThatAreAboutToMatter(t *testing.T) {
 				t.Errorf("CheckSafeToStop(%q): error %v, expected %v", test.names, err, test.expected)
 			}
 		})
+	}
+}
+
+func TestControllerLeaderIsUnsafeToStopIfItsFollowersAreCutOff(t *testing.T) {
+	t.Parallel()
+	reply := newHealthyReply()
+	group := reply.Group.Status
+	for _, name := range []string{"c1", "c2", "c3"} {
+		own := &wire.GroupStatus{Name: name}
+		if name == "c2" {
+			own.Members = []*wire.GroupMemberStatus{{Name: "c3", SilenceMs: uint64(time.Hour.Milliseconds())}}
+		}
+		address := startServer(t, newResponse(t, &wire.AdminReply{Group: &wire.GroupReply{IsComplete: true, Status: own}}))
+		group.Members = append(group.Members, &wire.GroupMemberStatus{Name: name, Address: address, State: "follower", MatchIndex: 1})
+	}
+	group.Members[0].State = "leader"
+	client := New(Config{Controllers: []string{startServer(t, newResponse(t, reply))}})
+	for name, expected := range map[string]error{"c1": ErrUnsafeToStop, "c2": nil} {
+		if err := client.CheckSafeToStop(t.Context(), []string{name}, time.Minute); !errors.Is(err, expected) {
+			t.Errorf("CheckSafeToStop(%q): error %v, expected %v", name, err, expected)
+		}
 	}
 }

@@ -121,6 +121,7 @@ func (m *Member) answerGroupRequest(request *wire.GroupRequest) *api.Response {
 func (m *Member) runGroupOperation(request *wire.GroupRequest) (waitingFor string, err error) {
 	switch operation := request.Operation; {
 	case operation == wire.GroupOperation_GROUP_OPERATION_DESCRIBE:
+		m.probeSilentVoters()
 		return "", nil
 	case operation == wire.GroupOperation_GROUP_OPERATION_BOOTSTRAP:
 		return m.bootstrap(request)

@@ -250,3 +250,22 @@ func TestRepeatedGroupChangeDoesNotUndoALaterOne(t *testing.T) {
 		t.Errorf("group {%v}, expected the second %s", leader.member.group, absent.Name)
 	}
 }
+
+func TestDescriptionTestsTheLinkBetweenFollowers(t *testing.T) {
+	c := newRunningCluster(t, 1, 3)
+	leader := c.findLeader()
+	followers := c.listOthers(leader)
+	for _, isCut := range []bool{true, false} {
+		c.isDropped = func(from, to *testHost, _ *wire.ConsensusMessage) bool {
+			return isCut && from != leader && to != leader
+		}
+		c.runFor(time.Second)
+		followers[0].callGroup(&wire.GroupRequest{})
+		c.runFor(250 * time.Millisecond)
+		for _, member := range followers[0].member.GetGroupStatus().Members {
+			if member.Name == followers[1].Name && member.SilenceMs > 250 != isCut {
+				t.Errorf("silence of %d ms; expected over 250: %v", member.SilenceMs, isCut)
+			}
+		}
+	}
+}

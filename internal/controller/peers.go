@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -60,8 +61,19 @@ func (t *peerTable) isLost(id uint64) bool { return slices.Contains(t.store.stat
 
 // wasHeardWithin reports whether the member id is this one, or sent a message within the last period.
 func (t *peerTable) wasHeardWithin(id uint64, period time.Duration) bool {
-	peer := t.find(id)
-	return t.isSelf(id) || (peer != nil && t.clock.Now()-peer.heardAt < period)
+	return t.getSilence(id) < period
+}
+
+// getSilence returns the time since the last message of the member id: 0 for this one, and the maximum if it has sent none.
+func (t *peerTable) getSilence(id uint64) time.Duration {
+	switch peer := t.find(id); {
+	case t.isSelf(id):
+		return 0
+	case peer == nil:
+		return math.MaxInt64
+	default:
+		return t.clock.Now() - peer.heardAt
+	}
 }
 
 // listHeardAddresses returns, in no order, the addresses of the members that sent a message within the last period.

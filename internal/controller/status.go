@@ -87,9 +87,22 @@ func (m *Member) GetGroupStatus() *wire.GroupStatus {
 	for _, member := range m.newestGroup.GetMembers() {
 		status.Members = append(status.Members, &wire.GroupMemberStatus{
 			Id: member.Id, Name: member.Name, Address: member.Address, State: m.describeState(member), MatchIndex: matchIndexes[member.Id],
+			SilenceMs: uint64(m.peers.getSilence(member.Id).Milliseconds()),
 		})
 	}
 	return status
+}
+
+// probeSilentVoters lets a later status show which voters a follower reaches. Followers otherwise exchange no messages.
+func (m *Member) probeSilentVoters() {
+	if m.node == nil || m.view.isLeader || m.isStopping {
+		return
+	}
+	for _, voter := range listVoters(m.newestGroup) {
+		if !m.peers.wasHeardWithin(voter.Id, 2*heartbeatTicks*host.TickInterval) && !m.peers.isLost(voter.Id) {
+			m.send(voter.Address, host.ChannelMain, &wire.ConsensusMessage{Probe: &wire.Probe{}})
+		}
+	}
 }
 
 func (m *Member) describeState(member *wire.GroupMember) string {

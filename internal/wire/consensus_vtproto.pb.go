@@ -449,6 +449,7 @@ func (m *GroupMemberStatus) CloneVT() *GroupMemberStatus {
 	r.State = m.State
 	r.MatchIndex = m.MatchIndex
 	r.Id = m.Id
+	r.SilenceMs = m.SilenceMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1115,6 +1116,9 @@ func (this *GroupMemberStatus) EqualVT(that *GroupMemberStatus) bool {
 		return false
 	}
 	if this.Id != that.Id {
+		return false
+	}
+	if this.SilenceMs != that.SilenceMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2437,6 +2441,11 @@ func (m *GroupMemberStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SilenceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilenceMs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Id != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
 		i--
@@ -2997,6 +3006,9 @@ func (m *GroupMemberStatus) SizeVT() (n int) {
 	}
 	if m.Id != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Id))
+	}
+	if m.SilenceMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilenceMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6411,6 +6423,25 @@ func (m *GroupMemberStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Id |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilenceMs", wireType)
+			}
+			m.SilenceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilenceMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9885,6 +9916,25 @@ func (m *GroupMemberStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Id |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilenceMs", wireType)
+			}
+			m.SilenceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilenceMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

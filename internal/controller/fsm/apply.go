@@ -187,6 +187,7 @@ func (m *Machine) setPlan(p *partition, plan *wire.Plan) {
 		p.Info.Learners = []uint32{plan.Learner}
 	}
 	p.planProgress = progress{changedAt: m.clock.Now()}
+	p.learnerCut.stop()
 }
 
 func (m *Machine) applyBegin(p *partition, change *wire.PartitionChange) {

@@ -40,6 +40,9 @@ func (r *reconciler) reconcilePlan(p *partition, report *wire.CopyReport) bool {
 		r.logger.Warn("abandoning planned change", "partition", p.Info.Partition, "plan", p.Plan.Reason, "reason", fault)
 		return true
 	}
+	if report != nil && r.handOverToReachLearner(p, report) {
+		return true
+	}
 	if report == nil || r.isObstructedByMissingMember(p) || !r.isPlanReady(p, report, epoch) {
 		return false
 	}
@@ -53,6 +56,31 @@ func (r *reconciler) reconcilePlan(p *partition, report *wire.CopyReport) bool {
 		return false
 	}
 	r.proposer.proposeBegin(p, &wire.PartitionChange{Begin: epoch, Reason: p.Plan.Reason})
+	return true
+}
+
+// handOverToReachLearner begins an epoch at a replica that reaches the learner of a repair or drain, and returns true,
+// if the owner does not. The plan continues in that epoch.
+func (r *reconciler) handOverToReachLearner(p *partition, report *wire.CopyReport) bool {
+	active, learner, replaced := p.Info.Active, r.findNode(p.Plan.Learner), r.findNode(p.Plan.Replaced)
+	owner := r.getNode(active.Owner)
+	isEviction := learner != nil && replaced != nil && (replaced.IsDraining || r.isRepair(p))
+	if !isEviction || r.isDiverged(p) || !r.health.isHeard(learner) || !r.health.isCut(owner, learner) {
+		p.learnerCut.stop()
+		return false
+	}
+	if !r.queue.hasElapsed(p, p.learnerCut.start(r.clock.Now()), r.policy.ChangeTimeout) || !r.queue.hasReached(p, r.postponedUntil) {
+		return false
+	}
+	successor := r.successors.chooseOwner(p, newEpoch(owner, active.Members), owner, func(n *node) bool {
+		return r.health.describeFault(n) == "" && r.health.isUpToDate(p, report, n) && !r.health.isCut(n, learner)
+	})
+	if successor == nil {
+		return false
+	}
+	r.proposer.proposeBegin(p, &wire.PartitionChange{
+		Begin: newEpoch(successor, active.Members), Reason: fmt.Sprintf("handover: %s does not reach %s", owner.Info.Name, learner.Info.Name),
+	})
 	return true
 }
 

@@ -118,7 +118,7 @@ func (s *statusReporter) addOutage(list *problemList, p *partition) {
 	case p.isFrozen():
 		list.add(p, "partition_rolled_back", "the controller has lost a committed split or move, so it starts no epoch",
 			"restart no node: take a backup while the owners still run, and restore it into a new cluster. If an owner has stopped, "+
-				"stop all members of the partition, and then start them: that recovers from one lost split. Otherwise restore an earlier backup, "+
+				"stop all members of the partition, and then start them: at cluster version 3, that recovers from one lost split. Otherwise restore an earlier backup, "+
 				"or give up its records: empty the node that `epochkv partition accept-loss ID` names, let it catch up, and repeat")
 	case s.isUnverified(p):
 		list.add(p, "partition_unverified", "a majority of the controller has lost data, so it starts no epoch until the nodes show that no change is missing",

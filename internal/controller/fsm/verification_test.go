@@ -223,3 +223,11 @@ func TestLearnerWithEntriesOfALostEpochKeepsTheRecordUnverified(t *testing.T) {
 		t.Error("the learner has entries of a lost epoch, of which it can be a member, but that epoch counts as known")
 	}
 }
+
+func TestVersionFloorVerifiesNoRecord(t *testing.T) {
+	c := newCurrentCluster(t, 3)
+	c.nodes[0].kill()
+	c.takeSnapshotForMajorityLoss()()
+	c.expectRejection(&wire.AdminRequest{CommitVersionFloor: &wire.CommitVersionFloorRequest{VersionFloor: 1 << 48}}, "partition 1")
+	c.expectProblem("partition_unverified", "--lost")
+}

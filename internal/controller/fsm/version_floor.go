@@ -23,6 +23,9 @@ func (a *adminHandler) commitVersionFloor(versionFloor uint64) (err error) {
 		if p.KnownVersion >= versionFloor {
 			continue
 		}
+		if p.isFrozen() || a.isUnverified(p) { // A change would raise the record's revision, and so verify it.
+			return fmt.Errorf("the controller may have lost a change of partition %d: see `epochkv status`", p.Info.Partition)
+		}
 		if err = errNotYet; !p.isProposed {
 			a.proposer.proposeChange(p, &wire.PartitionChange{KnownVersion: versionFloor})
 		}
