@@ -151,10 +151,10 @@ func (p *partition) tick(now time.Duration) {
 	}
 }
 
-// trimLog shortens a log that exceeds shareBytes. While a snapshot's receiver or a new owner needs the log, it may grow to
-// the size of the data, since trimming it would restart that catch-up or epoch change, for ever if each takes as long.
-func (p *partition) trimLog(shareBytes int) {
-	if p.copy.IsCatchingUpBySnapshot() || p.info.GetTarget() != nil {
+// trimLog shortens a log that exceeds shareBytes. If hasMemory is set, a log that a snapshot's receiver or a new owner needs may
+// grow to the size of the data, since trimming it can restart that catch-up or epoch change, for ever if each takes as long.
+func (p *partition) trimLog(shareBytes int, hasMemory bool) {
+	if hasMemory && (p.copy.IsCatchingUpBySnapshot() || p.info.GetTarget() != nil) {
 		shareBytes = max(shareBytes, int(p.store.MemoryBytes()))
 	}
 	if p.copy.Log().Bytes() > shareBytes {

@@ -85,8 +85,9 @@ func (s *partitionSet) tickPartitions(now time.Duration) {
 		}
 	}
 	if logBytes > s.tuning.LogMemoryBytes {
+		hasMemory := s.hasCatchUpMemory(int64(logBytes - s.tuning.LogMemoryBytes))
 		for _, p := range s.partitionList {
-			p.trimLog(s.tuning.LogMemoryBytes / len(s.partitionList))
+			p.trimLog(s.tuning.LogMemoryBytes/len(s.partitionList), hasMemory)
 		}
 	}
 }

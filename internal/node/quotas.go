@@ -18,6 +18,8 @@ const (
 	exemptKeyedOutcomeBytes = 64 << 20
 	// maxUsageWithSparePages is below the usage at which deploy/alerts.yml warns.
 	maxUsageWithSparePages = 0.75
+	// maxUsageWithCatchUps bounds the usage of the memory quota by the records and by what hasCatchUpMemory counts.
+	maxUsageWithCatchUps = 1.125
 	// maxOutcomeDetailBytes bounds the responses that all copies together store for request IDs.
 	maxOutcomeDetailBytes = 64 << 20
 	// exemptListSnapshotBytes is the memory that the snapshots of backups may take beyond what the quota leaves.
@@ -112,6 +114,18 @@ func (s *partitionSet) getResultLimits(usage storageUsage) kv.ResultLimits {
 		// No call removes such results, so they must leave half of the quota for data.
 		RejectsLargeKeyedResults: 2*getQuotaUsage(usage.keyedOutcomeBytes-exemptKeyedOutcomeBytes, s.config.MemoryQuotaBytes) > 1,
 	}
+}
+
+// hasCatchUpMemory reports whether the catch-up of a copy may take byteCount more bytes. The store of each transfer counts
+// twice: a receiver builds a new one, and a sender saves the records that are overwritten meanwhile.
+func (s *partitionSet) hasCatchUpMemory(byteCount int64) bool {
+	for _, receipt := range s.transfers.receipts {
+		byteCount += receipt.partition.store.RecordMemoryBytes()
+	}
+	for _, send := range s.transfers.sends {
+		byteCount += send.partition.store.RecordMemoryBytes()
+	}
+	return min(s.node.resources.memoryQuotaUsage, 1)+getQuotaUsage(byteCount, s.config.MemoryQuotaBytes) <= maxUsageWithCatchUps
 }
 
 func getQuotaUsage(usedBytes, quotaBytes int64) float64 {

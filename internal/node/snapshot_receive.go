@@ -16,8 +16,6 @@ import (
 const (
 	// maxReceiptCount bounds the transfers that a node receives, unless they are urgent.
 	maxReceiptCount = 8
-	// maxUsageWithReceipts bounds the usage of the memory quota if each store that a transfer replaces counts twice.
-	maxUsageWithReceipts = 1.125
 	// chunkWindowCount is the number of chunks of one transfer that may be unacknowledged.
 	chunkWindowCount = 8
 	// receiptTimeout is the time without a chunk after which a transfer is abandoned.
@@ -86,12 +84,7 @@ func (s *partitionSet) canStartReceipt(p *partition, isUrgent bool) bool {
 	if len(receipts) == 0 || isUrgent && urgentCount == 0 {
 		return true
 	}
-	replacedBytes := p.store.RecordMemoryBytes()
-	for _, receipt := range receipts {
-		replacedBytes += receipt.partition.store.RecordMemoryBytes()
-	}
-	usage := min(s.node.resources.memoryQuotaUsage, 1) + getQuotaUsage(replacedBytes, s.config.MemoryQuotaBytes)
-	return usage <= maxUsageWithReceipts && (len(receipts) < maxReceiptCount || isUrgent && urgentCount < maxUrgentCount)
+	return s.hasCatchUpMemory(p.store.RecordMemoryBytes()) && (len(receipts) < maxReceiptCount || isUrgent && urgentCount < maxUrgentCount)
 }
 
 // countFetchProgress tells the new owners that wait for snapshots which senders have delivered chunks.

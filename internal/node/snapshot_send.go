@@ -138,7 +138,8 @@ func (s *partitionSet) startSends() {
 			continue
 		}
 		sendCount := t.countSends(func(*snapshotSend) bool { return true })
-		hasSlot := urgentCount == 0 && (sendCount < maxLearnerSendCount || isMember && sendCount < 2*maxLearnerSendCount)
+		hasSlot := urgentCount == 0 && (sendCount < maxLearnerSendCount || isMember && sendCount < 2*maxLearnerSendCount) &&
+			(sendCount == 0 || s.hasCatchUpMemory(p.store.RecordMemoryBytes()))
 		if isMember && p.copy.IsAwaitingQuorum() {
 			hasSlot = urgentCount < maxUrgentCount
 		}

@@ -57,3 +57,17 @@ func BenchmarkLogGrowth(b *testing.B) {
 	}
 	b.ReportMetric(longest.Seconds()*1000, "longest-ms")
 }
+
+func TestLongLogHasLittleSpareCapacity(t *testing.T) {
+	log := newLog(Position{}, &Config{MaxAppendBytes: 512 << 10})
+	for range 2000 {
+		log.appendEntry(1, make([]byte, 16_000))
+	}
+	spareBytes := 0
+	for _, full := range log.data.full {
+		spareBytes += full.data.SpareCount()
+	}
+	if spareBytes > log.Bytes()/8 {
+		t.Errorf("the full buffers of a log of %d bytes have %d spare bytes, expected at most an eighth", log.Bytes(), spareBytes)
+	}
+}

@@ -38,7 +38,8 @@ func (s *segments) getFrom(offset int) []byte {
 // extend appends count contiguous bytes with unspecified values, and returns them.
 func (s *segments) extend(count int) []byte {
 	if length := s.tail.data.Len(); length+count > s.maxBytes && length > 0 && s.maxBytes > 0 {
-		s.full, s.tail = append(s.full, s.tail), segment{offset: s.getEnd()}
+		// The clone omits the spare capacity, which can be as large as the data.
+		s.full, s.tail = append(s.full, segment{s.tail.offset, s.tail.data.Clone()}), segment{offset: s.getEnd()}
 	}
 	return s.tail.data.Extend(count)
 }
