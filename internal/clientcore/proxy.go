@@ -15,6 +15,8 @@ const (
 	maxProxyBytes = 4 << 20
 	// uncountedPollCount lets a watch with few events go on while others have used up Proxy.AddPolls.
 	uncountedPollCount = 2
+	// endedStreamsPerPoll is the number of streams without a call that take at most the memory of one poll.
+	endedStreamsPerPoll = 8
 	// deferralTimeout bounds the time for which deferred streams wait for one whose partition is unavailable.
 	deferralTimeout = time.Second
 )
@@ -97,6 +99,8 @@ func (w *Watch) countPolls() {
 		return
 	}
 	if err := w.proxy.AddPolls(pollCount - w.countedPollCount); err != nil {
+		// A burst reaches all watches before the caller can close this one, and would end them all.
+		_ = w.proxy.AddPolls(w.countedPollCount/endedStreamsPerPoll - w.countedPollCount) // Only growth can fail.
 		w.Cancel(err)
 		return
 	}

@@ -185,6 +185,24 @@ func TestProxyWatchCountsItsPolls(t *testing.T) {
 	}
 }
 
+func TestWatchesThatExceedThePollLimitMakeRoomForTheOthers(t *testing.T) {
+	const partitionCount, watchCount = 64, 20
+	h, polls := newHistory(t, partitionCount), &proxyUsage{maxBytes: partitionCount * watchCount / 2}
+	var watches []*Watch
+	for range watchCount {
+		watches = append(watches, &Watch{reader: reader{session: h.session, onReady: func() {}, proxy: &Proxy{AddPolls: polls.newProxy().AddBytes}}})
+	}
+	// A burst notifies all watches of each partition, before the caller of any can close it.
+	for range partitionCount {
+		for _, watch := range watches {
+			watch.streams = append(watch.streams, &stream{})
+			watch.countPolls()
+		}
+	}
+	endedCount := len(slices.DeleteFunc(watches, func(watch *Watch) bool { return watch.Err() == nil }))
+	expectAtMost(t, "ended watches", endedCount, watchCount/2+2)
+}
+
 func TestProxyListIsNotRewoundIntoTheRecordsOfASplitPartition(t *testing.T) {
 	newRecord := func(key string) *api.Record { return &api.Record{Key: []byte(key), Value: make([]byte, maxProxyBytes)} }
 	parent := &stream{position: position{partition: 1}, records: []*api.Record{newRecord("a"), newRecord("b")}, startAfter: []byte("b")}
