@@ -1,4 +1,5 @@
 import contextlib
+import itertools
 import socket
 import threading
 import time
@@ -96,3 +97,45 @@ def test_lock_wait_leaves_a_node_that_reaches_no_owner(cluster, isolated_proxy, 
     isolated_proxy.default_fault = lambda *_: isolated_proxy.test_end.wait()
     with epochkv.Client([isolated_proxy.address, cluster.endpoints[0]]) as waiting_client:
         assert waiting_client.lock(key, timeout=TIMEOUT_SECONDS / 2).is_held()
+
+
+def test_lock_wait_keeps_its_position_on_a_slow_node(cluster, client, proxy, executor, key):
+    probe_times = []
+
+    def delay_probe(forward, _context):
+        time.sleep(1.2)
+        probe_times.append(time.monotonic())
+        return forward()
+
+    proxy.seen_version_fault = delay_probe
+    with epochkv.Client([proxy.address, cluster.endpoints[0]]) as waiting_client:
+        with client.lock(key, ttl=LONG_TTL):
+            waiter = executor.submit(waiting_client.lock, key, ttl=LONG_TTL)
+            wait_until(lambda: probe_times)
+            later_waiter = executor.submit(client.lock, key, ttl=LONG_TTL)
+            wait_until(lambda: len(probe_times) > 1)
+            time.sleep(0.5)
+        wait_until(lambda: waiter.done() or later_waiter.done())
+        assert not later_waiter.done()
+        waiter.result().release()
+        later_waiter.result(TIMEOUT_SECONDS).release()
+
+
+def reject_after_start(forward, context):
+    yield next(forward())
+    reject_call(context, Failure.OVERLOADED)
+
+
+def test_watch_leaves_a_node_that_stays_overloaded(cluster, client, proxy, executor, key):
+    proxy.default_fault = reject_after_start
+    with epochkv.Client([proxy.address, cluster.endpoints[0]]) as watcher:
+        event = executor.submit(next, watcher.watch(key))
+        assert client.put(key, b"") == event.result(TIMEOUT_SECONDS / 2).entry.version
+
+
+def test_watch_backs_off_although_each_attempt_starts(proxied_client, proxy, executor, key):
+    proxy.default_fault = reject_after_start
+    with proxied_client.watch(key) as watch:
+        executor.submit(next, watch, None)
+        wait_until(lambda: len(proxy.call_times) > 6)
+    assert max(later - earlier for earlier, later in itertools.pairwise(proxy.call_times)) > 0.3

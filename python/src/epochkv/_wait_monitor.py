@@ -15,6 +15,8 @@ if TYPE_CHECKING:
     from ._transport import Transport
 
 _CHECK_INTERVAL_SECONDS = 2.0
+# A move costs lock waiters their positions, so the first probe waits for a node that is only slow.
+_FIRST_PROBE_TIMEOUT_SECONDS = 4.0
 _PROBE_TIMEOUT_SECONDS = 1.0
 _MAX_KEY_BYTES = 4096
 
@@ -67,17 +69,17 @@ class WaitMonitor:
         endpoints = self._transport.endpoints
         key = (wait.key + uuid.uuid4().hex.encode())[:_MAX_KEY_BYTES] if wait.is_prefix else wait.key
         suspect = endpoints.get_connection(Traffic.OTHERS, wait.connection.endpoint_index)
-        if self._probe_key(suspect, key) is not False:
+        if self._probe_key(suspect, key, _FIRST_PROBE_TIMEOUT_SECONDS) is not False:
             return
         other = endpoints.get_connection(Traffic.OTHERS)
         # The second probe of the suspect rules out a failover of the partition that has ended meanwhile.
         if other is not suspect and self._probe_key(other, key) and self._probe_key(suspect, key) is False:
             wait.connection.reset_channel()
 
-    def _probe_key(self, connection: Connection, key: bytes) -> bool | None:
+    def _probe_key(self, connection: Connection, key: bytes, timeout: float = _PROBE_TIMEOUT_SECONDS) -> bool | None:
         """Reports whether the node reaches the owner of key, or returns None if its answer does not tell."""
         request = service_pb2.GetRequest(key_bytes=key)
-        failure = self._transport.try_read(connection, "GetSeenVersion", request, _PROBE_TIMEOUT_SECONDS)
+        failure = self._transport.try_read(connection, "GetSeenVersion", request, timeout)
         if failure is None:
             return True
         return False if failure.needs_failover and not failure.is_unimplemented else None

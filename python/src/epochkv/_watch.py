@@ -2,21 +2,27 @@
 
 import collections
 import contextlib
+import dataclasses
 import math
 import threading
+import time
 from typing import Self
 
 import grpc
 
 from ._clock import Deadline, read_clocks
-from ._connection import Traffic
+from ._connection import Connection, Traffic
 from ._entry import Entry, Event, EventType, decode_entry, encode_key
-from ._errors import UnavailableError
+from ._errors import OverloadedError, UnavailableError
 from ._failure import FailedAttempt
 from ._process import is_forked
 from ._renewer import Renewer
+from ._retry import get_backoff
 from ._transport import ATTEMPT_ERRORS, SERVICE_PATH, Transport, get_call_error
 from .api import service_pb2
+
+# A stream's rejections count as consecutive if they are at most this far apart.
+_MAX_REJECTION_INTERVAL_SECONDS = 30.0
 
 
 class _Stream:
@@ -39,6 +45,8 @@ class _Stream:
         self._closed = threading.Event()
         self._call: grpc.Call | None = None
         self._last_failure = "no response"
+        self._rejection_count = 0
+        self._rejection_time = -math.inf
 
     def close(self) -> None:
         """Ends the iteration. Any thread may call it."""
@@ -58,12 +66,26 @@ class _Stream:
     def __iter__(self) -> Self:
         return self
 
-    def _open_call(self) -> grpc.Call:
+    def _record_rejection(self, attempt: FailedAttempt) -> FailedAttempt:
+        """Adds a backoff that a response does not reset, since a node can start each call and then reject it."""
+        now = time.monotonic()
+        is_consecutive = now - self._rejection_time <= _MAX_REJECTION_INTERVAL_SECONDS
+        self._rejection_count, self._rejection_time = self._rejection_count + 1 if is_consecutive else 1, now
+        return dataclasses.replace(attempt, pushback=max(attempt.pushback, get_backoff(self._rejection_count)))
+
+    def _select_connection(self, *, is_rejected: bool) -> Connection:
+        """Tries the endpoints in turn from the second rejection on, because each node has its own limits on watches."""
+        endpoints = self._transport.endpoints
+        selected_index = endpoints.get_connection(Traffic.WAITS).endpoint_index
+        offset = self._rejection_count - 1 if is_rejected else 0
+        return endpoints.get_connection(Traffic.WAITS, (selected_index + offset) % endpoints.count)
+
+    def _open_call(self, *, is_rejected: bool) -> grpc.Call:
         with self._mutex:
             if self._closed.is_set():
                 raise StopIteration
             if self._call is None:
-                self._connection = self._transport.endpoints.get_connection(Traffic.WAITS)
+                self._connection = self._select_connection(is_rejected=is_rejected)
                 self._metadata = self._transport.cluster.build_metadata()
                 send = self._connection.channel.unary_stream(self._path)
                 try:
@@ -75,10 +97,10 @@ class _Stream:
 
     def _receive_response(self) -> bytes:
         """Raises StopIteration once the stream is closed."""
-        retries, may_retry = self._transport.start_retries(self._closed), True
+        retries, may_retry, is_rejected = self._transport.start_retries(self._closed), True, False
         while may_retry:
             try:
-                call = self._open_call()
+                call = self._open_call(is_rejected=is_rejected)
                 is_prefix = isinstance(self._request, service_pb2.WatchRequest) and self._request.prefix
                 with self._transport.waits.track_wait(self._connection, self._request.key_bytes, is_prefix=is_prefix):
                     response = next(call, None)
@@ -96,6 +118,8 @@ class _Stream:
                 if self._call is not None:
                     self._call.cancel()
                 self._call, self._last_failure = None, str(attempt.error)
+            if is_rejected := isinstance(attempt.error, OverloadedError):
+                attempt = self._record_rejection(attempt)
             may_retry = retries.wait_for_retry(attempt, Deadline(read_clocks(), math.inf))
         raise get_call_error(attempt.error, may_have_applied=False)
 
