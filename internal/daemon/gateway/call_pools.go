@@ -58,15 +58,16 @@ func (r reservation) release() {
 
 // callPools keeps calls that wait indefinitely from displacing others, and all of them from displacing renewals.
 type callPools struct {
-	renewals, waiting, others *callPool
-	polls                     *limiter.Pool
+	renewals, waiting, withdrawals, others *callPool
+	polls                                  *limiter.Pool
 }
 
 func newCallPools() callPools {
 	return callPools{
-		renewals: newCallPool("unfinished renewals", maxCallBytes/4),
-		waiting:  newCallPool("watches, observers and waits for locks", maxCallBytes/4),
-		others:   newCallPool("unfinished calls", maxCallBytes),
+		renewals:    newCallPool("unfinished renewals", maxCallBytes/4),
+		waiting:     newCallPool("watches, observers and waits for locks", maxCallBytes/4),
+		withdrawals: newCallPool("withdrawals of waiters", maxCallBytes/8),
+		others:      newCallPool("unfinished calls", maxCallBytes),
 		polls: &limiter.Pool{
 			Unit: "watched partitions with recent events", MaxTotal: maxPollCount, MaxPerIdentity: maxPollCount - maxPollCount/4,
 		},

@@ -2,10 +2,13 @@ package gateway_test
 
 import (
 	"context"
+	"errors"
+	"math"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
@@ -45,4 +48,35 @@ func TestRepeatedLockKeepsItsPositionInTheQueue(t *testing.T) {
 	check(t, err)
 	_, err = other.store.Lock(ctx, request)
 	expectFailure(t, err, codes.FailedPrecondition, api.Failure_LEASE_LOST)
+}
+
+func TestNamedWaiterThatEndsDuringAnOutageLeavesTheQueue(t *testing.T) {
+	cluster, e := startCluster(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := cluster.Client.Lock(ctx, "lock", client.LeaseOptions{TTL: 10 * time.Minute})
+	check(t, err)
+	waitContext, endWait := context.WithCancel(metadata.AppendToOutgoingContext(ctx, "epochkv-waiter", "a"))
+	defer endWait()
+	go func() { _, _ = e.store.Lock(waitContext, &api.LockRequest{Key: "lock", Holder: "a", TtlMs: 600000}) }() // It is cancelled.
+	var outcome *api.Response
+	for ; outcome.GetTicket() == 0; time.Sleep(10 * time.Millisecond) {
+		check(t, ctx.Err())
+		outcome, _ = cluster.Client.Do(ctx, &api.Request{ // It fails until the waiter is in the queue.
+			Operation: api.Operation_OPERATION_LOCK_ENQUEUE, Key: []byte("lock"), Holder: []byte("a"), TtlMs: 600000,
+			IdempotencyKey: []byte("epochkv-waiter/a"), SeenVersion: math.MaxInt64,
+		})
+	}
+	cluster.KillNode("n2")
+	cluster.KillNode("n3")
+	endWait()
+	time.Sleep(1500 * time.Millisecond)
+	cluster.RestartNode("n2")
+	cluster.RestartNode("n3")
+	for ; err == nil; time.Sleep(10 * time.Millisecond) {
+		_, err = cluster.Client.Do(ctx, &api.Request{Operation: api.Operation_OPERATION_LOCK_WAIT, Key: []byte("lock"), Ticket: outcome.Ticket})
+	}
+	if !errors.Is(err, client.ErrLeaseLost) {
+		t.Errorf("the poll of the departed waiter's ticket: error %v, expected ErrLeaseLost", err)
+	}
 }

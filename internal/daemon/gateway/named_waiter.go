@@ -19,6 +19,8 @@ const (
 	// waiterKeyPrefix turns a waiter's name into the idempotency key under which the owner stores its ticket.
 	waiterKeyPrefix   = "epochkv-waiter/"
 	withdrawalTimeout = time.Second
+	// withdrawalOverheadBytes estimates the memory of a withdrawal's goroutine and call.
+	withdrawalOverheadBytes = 8 << 10
 )
 
 // waitForGrant runs request, a LOCK_ENQUEUE, under the waiterHeader and withdrawnWaiterHeader of the call of ctx.
@@ -36,11 +38,28 @@ func (s *service) waitForGrant(ctx context.Context, request *api.Request) (token
 	request.IdempotencyKey = []byte(waiterKeyPrefix + names[0])
 	token, err := s.client.WaitForGrant(ctx, request)
 	if err != nil {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawalTimeout)
-		defer cancel()
-		s.withdrawWaiter(ctx, request, names[0])
+		s.withdrawEndedWaiter(ctx, request.CloneVT(), names[0])
 	}
 	return token, err
+}
+
+// withdrawEndedWaiter waits for at most withdrawalTimeout. If the partition is unavailable, the withdrawal goes on in the
+// background until the waiter has expired, as far as its pool has room.
+func (s *service) withdrawEndedWaiter(ctx context.Context, request *api.Request, name string) {
+	timeout, release := withdrawalTimeout, func() {}
+	if reserved, err := s.pools.withdrawals.reserveCall(ctx, request.SizeVT()+withdrawalOverheadBytes); err == nil {
+		timeout, release = timeout+min(toDuration(request.TtlMs), api.IdempotencyRetention), reserved.release
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	go func() {
+		defer cancel()
+		defer release()
+		s.withdrawWaiter(ctx, request, name)
+	}()
+	select {
+	case <-ctx.Done():
+	case <-time.After(withdrawalTimeout):
+	}
 }
 
 // withdrawWaiter ends the ticket or the lease that request has got under name. If it fails, either one expires.
