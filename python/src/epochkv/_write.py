@@ -12,6 +12,7 @@ from ._errors import (
     NotAppliedError,
     OutcomeUnknownError,
     OverloadedError,
+    QuotaExceededError,
     TooLargeError,
     UnavailableError,
     reject_empty,
@@ -72,6 +73,10 @@ def send_write(
             transport.unknown_writes.add_write(key, idempotency_key, seen_version)
         raise
     except NotAppliedError as error:
+        if isinstance(error, QuotaExceededError) and seen_version:
+            # The owner has stored the rejection, and repeats it for every attempt with this or an older seen version.
+            transport.unknown_writes.remove_write(key, request.idempotency_key)
+            raise
         if idempotency_key is None or isinstance(error, (*FINAL_OUTCOMES, InvalidError, TooLargeError)):
             raise
         raise OutcomeUnknownError(f"an earlier call with this idempotency_key may have applied: {error}") from error
