@@ -31,6 +31,8 @@ type arrival struct {
 	monitor      pacedconn.Monitor
 	// isSequential is set for HTTP/1.1, which reads no further request until this one ends.
 	isSequential bool
+	// counted is nil unless the protocol is gRPC.
+	counted *countedConn
 }
 
 // newArrival describes the request that has just been read from the connection of monitor.
@@ -46,7 +48,7 @@ func (a arrival) checkWrite(ctx context.Context, request *api.Request) error {
 	}
 	// A renewal without a value overwrites nothing, and usually follows a silence.
 	if request.Operation != api.Operation_OPERATION_LEASE_RENEW || request.HasValue {
-		a.monitor.WaitForBacklog(ctx, min(timeout, maxUncheckedSilence), a.isSequential)
+		a.monitor.WaitForBacklog(ctx, min(timeout, maxUncheckedSilence), a.isSequential, a.counted.newPeerProbe())
 	}
 	switch {
 	case time.Since(a.earliestTime) >= timeout: // After a pause, the timer of ctx may not have fired yet.
@@ -84,7 +86,10 @@ type streamStartKey struct{}
 
 // recordArrival is a tap.ServerInHandle. Unlike an interceptor, it runs before the connection is read again.
 func recordArrival(ctx context.Context, _ *tap.Info) (context.Context, error) {
-	return context.WithValue(ctx, streamStartKey{}, streamStart{newArrival(getConnectionInfo(ctx).monitor), time.Now()}), nil
+	connection := getConnectionInfo(ctx)
+	arrival := newArrival(connection.monitor)
+	arrival.counted = connection.counted
+	return context.WithValue(ctx, streamStartKey{}, streamStart{arrival, time.Now()}), nil
 }
 
 func getStreamStart(ctx context.Context) streamStart {

@@ -16,10 +16,10 @@ import (
 
 // The framing of HTTP/2 (RFC 9113).
 const (
-	prefaceBytes                                           = 24
-	frameHeaderBytes                                       = 9
-	dataFrame, headersFrame, resetFrame, continuationFrame = 0, 1, 3, 9
-	endStreamFlag                                          = 1
+	prefaceBytes                                                      = 24
+	frameHeaderBytes                                                  = 9
+	dataFrame, headersFrame, resetFrame, pingFrame, continuationFrame = 0, 1, 3, 6, 9
+	endStreamFlag, ackFlag, endHeadersFlag                            = 1, 1, 4
 )
 
 const (
@@ -34,7 +34,7 @@ const (
 
 type frameHeader struct {
 	length, streamID uint32
-	kind             byte
+	kind, flags      byte
 	// isLast is set if the frame ends its stream in its direction.
 	isLast bool
 }
@@ -56,7 +56,7 @@ func (s *frameScanner) scanFrames(data []byte, visit func(frameHeader)) {
 		}
 		length, kind, flags := binary.BigEndian.Uint32(s.header[:])>>8, s.header[3], s.header[4]
 		visit(frameHeader{
-			length: length, streamID: binary.BigEndian.Uint32(s.header[5:]) &^ (1 << 31), kind: kind,
+			length: length, streamID: binary.BigEndian.Uint32(s.header[5:]) &^ (1 << 31), kind: kind, flags: flags,
 			isLast: kind == resetFrame || (kind == dataFrame || kind == headersFrame) && flags&endStreamFlag != 0,
 		})
 		s.headerBytes, s.skipBytes = 0, int(length)
@@ -71,6 +71,8 @@ type countedConn struct {
 	// input replaces gRPC's read buffer, so that received is never ahead of the frame that gRPC handles.
 	input *bufio.Reader
 	turn  readTurn
+	// writeMutex orders the output of gRPC and of sendPingLocked.
+	writeMutex sync.Mutex
 
 	mutex               sync.Mutex
 	received, sent      frameScanner
@@ -79,6 +81,7 @@ type countedConn struct {
 	streams map[uint32]*countedStream
 	// lastStream is the stream that has started last, or nil.
 	lastStream *countedStream
+	pings      pingState
 }
 
 func newCountedConn(connection net.Conn, buffers *limiter.Buffers, input *pacedconn.Queue, identity string) *countedConn {
@@ -107,6 +110,8 @@ func (c *countedConn) Read(buffer []byte) (int, error) {
 }
 
 func (c *countedConn) Write(data []byte) (int, error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
 	c.countFrames(&c.sent, data, c.countSentLocked)
 	return c.Conn.Write(data)
 }
@@ -131,6 +136,7 @@ func (c *countedConn) countFrames(scanner *frameScanner, data []byte, count func
 
 func (c *countedConn) countReceivedLocked(frame frameHeader) {
 	c.turn.frameCount++
+	c.pings.recordReceived(frame)
 	stream, overheadBytes := c.streams[frame.streamID], frameOverheadBytes
 	if frame.kind == headersFrame && stream == nil {
 		stream, overheadBytes = &countedStream{connection: c, id: frame.streamID, hasEnded: c.streams == nil}, streamOverheadBytes
@@ -151,6 +157,7 @@ func (c *countedConn) countReceivedLocked(frame frameHeader) {
 }
 
 func (c *countedConn) countSentLocked(frame frameHeader) {
+	c.pings.recordSent(frame)
 	switch stream := c.streams[frame.streamID]; {
 	case stream == nil:
 	case frame.isLast:

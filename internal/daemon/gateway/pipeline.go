@@ -90,7 +90,7 @@ func (p *pipeline) receiveCalls() error {
 			return err
 		}
 		sender := getSender(p.stream.Context())
-		sender.arrival = newArrival(sender.arrival.monitor)
+		sender.arrival.earliestTime = sender.arrival.monitor.GetArrivalTime()
 		timeout := min(cmp.Or(toDuration(message.TimeoutMs), client.DefaultRequestTimeout), client.DefaultRequestTimeout)
 		for index, call := range message.Requests {
 			if index%callsPerWait == callsPerWait-1 {

@@ -14,7 +14,9 @@ type Monitor interface {
 	// have retransmitted it, so WaitForBacklog waits until the reader has taken what the peer has queued behind it.
 	// isSequential is for a protocol like HTTP/1.1, whose reader stops during a request, and which cancels only by a
 	// close. It is then enough that the socket has received the backlog.
-	WaitForBacklog(ctx context.Context, minSilence time.Duration, isSequential bool)
+	// probePeer, if not nil, runs after each round trip that has brought input. It reports whether the reader has the
+	// answer to a message that was sent during this wait. Later input is new, so one more round trip ends the wait.
+	WaitForBacklog(ctx context.Context, minSilence time.Duration, isSequential bool, probePeer func() bool)
 	// HasHungUp reports whether the peer has closed the connection, even if Read has not yet reached the end.
 	HasHungUp() bool
 }
@@ -38,6 +40,6 @@ func FindLayer[Layer any](connection net.Conn) (Layer, bool) {
 
 type nullMonitor struct{}
 
-func (nullMonitor) GetArrivalTime() time.Time                           { return time.Now() }
-func (nullMonitor) WaitForBacklog(context.Context, time.Duration, bool) {}
-func (nullMonitor) HasHungUp() bool                                     { return false }
+func (nullMonitor) GetArrivalTime() time.Time                                        { return time.Now() }
+func (nullMonitor) WaitForBacklog(context.Context, time.Duration, bool, func() bool) {}
+func (nullMonitor) HasHungUp() bool                                                  { return false }

@@ -136,7 +136,7 @@ func (c *conn) HasHungUp() bool {
 }
 
 // WaitForBacklog implements Monitor.
-func (c *conn) WaitForBacklog(ctx context.Context, minSilence time.Duration, isSequential bool) {
+func (c *conn) WaitForBacklog(ctx context.Context, minSilence time.Duration, isSequential bool, probePeer func() bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	silence := c.age.silence
@@ -144,6 +144,7 @@ func (c *conn) WaitForBacklog(ctx context.Context, minSilence time.Duration, isS
 		return
 	}
 	roundTrip := time.Duration(getTCPInfo(c.descriptor).Min_rtt) * time.Microsecond
+	isPeerCurrent := false
 	for startedAt, roundCount := time.Now(), 0; roundCount < maxBacklogRoundCount && time.Since(startedAt) < maxBacklogWait; {
 		readCount, unreadBytes := c.age.readCount, getUnreadBytes(c.descriptor)
 		// The peer sends no more until it has the acknowledgement, which the kernel would delay.
@@ -158,11 +159,16 @@ func (c *conn) WaitForBacklog(ctx context.Context, minSilence time.Duration, isS
 			return
 		}
 		isIdle := !c.pollInputLocked() && c.isReaderWaiting || isSequential && hasReceiveSpace(c.descriptor)
-		if isIdle && c.age.readCount == readCount && getUnreadBytes(c.descriptor) == unreadBytes || c.hasHungUp {
+		if isIdle && c.age.readCount == readCount && getUnreadBytes(c.descriptor) == unreadBytes || c.hasHungUp || isPeerCurrent && isIdle {
 			break
 		}
 		if isIdle {
 			roundCount++
+		}
+		if probePeer != nil {
+			c.mutex.Unlock()
+			isPeerCurrent = probePeer()
+			c.mutex.Lock()
 		}
 	}
 	if c.age.silence == silence {

@@ -1,6 +1,7 @@
 package pacedconn
 
 import (
+	"context"
 	"io"
 	"testing"
 	"time"
@@ -51,7 +52,7 @@ func TestBacklogAfterSilenceShowsThePeersClose(t *testing.T) {
 		closed <- time.Now()
 	})
 	startedAt := time.Now()
-	accepted.WaitForBacklog(t.Context(), silence, false)
+	accepted.WaitForBacklog(t.Context(), silence, false, nil)
 	if hasHungUp := accepted.HasHungUp(); !hasHungUp && (<-closed).Sub(startedAt) < maxBacklogWait/2 {
 		t.Error("HasHungUp is false after WaitForBacklog, expected true")
 	}
@@ -71,7 +72,7 @@ func TestSequentialBacklogNeedsNoReaderUnlessTheWindowIsFull(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		startedAt := time.Now()
-		accepted.WaitForBacklog(t.Context(), silence, true)
+		accepted.WaitForBacklog(t.Context(), silence, true, nil)
 		return time.Since(startedAt)
 	}
 	if wait := min(measureWait(1000), measureWait(1000), measureWait(1000)); wait >= maxBacklogWait {
@@ -79,6 +80,38 @@ func TestSequentialBacklogNeedsNoReaderUnlessTheWindowIsFull(t *testing.T) {
 	}
 	if wait := measureWait(16 << 20); wait < maxBacklogWait {
 		t.Errorf("the wait with a full window is %v, expected %v", wait, maxBacklogWait)
+	}
+}
+
+// roundContext runs onRound in each round trip of WaitForBacklog, which calls Done without its mutex.
+type roundContext struct {
+	context.Context
+	onRound func()
+}
+
+func (c roundContext) Done() <-chan struct{} {
+	c.onRound()
+	return c.Context.Done()
+}
+
+func TestInputAfterAnAnsweredProbeIsNoBacklog(t *testing.T) {
+	const silence, answerRound = 10 * time.Millisecond, 2
+	queue, _ := newTestQueue()
+	accepted, dialed := openConnection(t, startPoller(t, queue, false))
+	transferCount := 0
+	transferByte := func() {
+		transferCount++
+		_, err := dialed.Write([]byte("x"))
+		check(t, err)
+		_, err = accepted.Read(make([]byte, 1))
+		check(t, err)
+	}
+	time.Sleep(5 * silence)
+	transferByte()
+	startedAt := time.Now()
+	accepted.WaitForBacklog(roundContext{t.Context(), transferByte}, silence, true, func() bool { return transferCount > answerRound })
+	if roundCount := transferCount - 1; roundCount != answerRound+1 && time.Since(startedAt) < maxBacklogWait {
+		t.Errorf("the wait has %d round trips, expected %d", roundCount, answerRound+1)
 	}
 }
 
@@ -95,7 +128,7 @@ func TestLargeSequentialBacklogThatHasArrivedCausesNoLongWait(t *testing.T) {
 	_, err = accepted.Read(make([]byte, 1))
 	check(t, err)
 	startedAt := time.Now()
-	accepted.WaitForBacklog(t.Context(), silence, true)
+	accepted.WaitForBacklog(t.Context(), silence, true, nil)
 	if wait := time.Since(startedAt); wait >= maxBacklogWait {
 		issue.Errorf("the wait with %d unread bytes is %v, expected less than %v", getUnreadBytes(accepted.descriptor), wait, maxBacklogWait)
 	}
