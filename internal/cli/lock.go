@@ -15,6 +15,7 @@ import (
 
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/cli/lockexec"
+	"github.com/epochkv/epochkv/internal/clientcore"
 	"github.com/epochkv/epochkv/internal/clock"
 )
 
@@ -118,7 +119,7 @@ func (g *globals) runLocked(command *cobra.Command, flags lockFlags, key string,
 	select {
 	case received := <-signals:
 		result = lockexec.Result{Status: lockexec.GetSignalStatus(received.(syscall.Signal)), IsInterrupted: received == os.Interrupt}
-		if !errors.Is(err, client.ErrUnknown) {
+		if !mayHoldLock(err) {
 			err = nil
 		}
 	default:
@@ -172,10 +173,19 @@ func takeLock(ctx context.Context, store *client.Client, key string, flags lockF
 		defer cancel()
 	}
 	lease, err := store.Lock(ctx, key, flags.options)
-	if errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, client.ErrUnknown) {
-		return nil, fmt.Errorf("%w: key %q was not free within --wait %v", client.ErrLeaseHeld, key, flags.wait)
+	return lease, convertWaitError(err, key, flags.wait)
+}
+
+func convertWaitError(err error, key string, wait time.Duration) error {
+	if errors.Is(err, context.DeadlineExceeded) && !mayHoldLock(err) {
+		return fmt.Errorf("%w: key %q was not free within --wait %v", client.ErrLeaseHeld, key, wait)
 	}
-	return lease, err
+	return err
+}
+
+// mayHoldLock reports whether an acquisition that has failed with err can have left a lease or a waiter.
+func mayHoldLock(err error) bool {
+	return errors.Is(err, client.ErrUnknown) && !errors.Is(err, clientcore.ErrGrantEnded)
 }
 
 // runUnderLease runs arguments until they exit or lease ends.

@@ -281,11 +281,14 @@ func (a *Acquisition) checkCancellation(cancellation Result, onDone func(Result)
 	})
 }
 
+// ErrGrantEnded is part of the unknown outcome of an Acquisition that has left neither a lease nor a waiter.
+var ErrGrantEnded = errors.New("the lease may have been granted, and has ended")
+
 func (a *Acquisition) finish(lease *Lease, result Result) {
 	a.session.timers.stop(&a.timer)
 	delete(a.session.tasks, a.taskID)
 	if a.mayHaveHeld && result.Err != nil && !errors.Is(result.Err, ErrUnknown) {
-		result = Result{Err: &UnknownError{Cause: fmt.Errorf("%w; the lease may have been granted, and has ended", result.Err)}}
+		result = Result{Err: &UnknownError{Cause: fmt.Errorf("%w; %w", result.Err, ErrGrantEnded)}}
 	}
 	if onDone := a.onDone; onDone != nil {
 		a.onDone = nil
