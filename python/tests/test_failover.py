@@ -139,3 +139,8 @@ def test_watch_backs_off_although_each_attempt_starts(proxied_client, proxy, exe
         executor.submit(next, watch, None)
         wait_until(lambda: len(proxy.call_times) > 6)
     assert max(later - earlier for earlier, later in itertools.pairwise(proxy.call_times)) > 0.3
+
+
+def test_lock_wait_leaves_a_node_whose_reads_time_out(cluster, isolated_proxy, key):
+    isolated_proxy.seen_version_fault = lambda *_: isolated_proxy.test_end.wait()
+    test_lock_wait_leaves_a_node_that_reaches_no_owner(cluster, isolated_proxy, key)
