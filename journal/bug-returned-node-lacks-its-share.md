@@ -38,3 +38,6 @@ its start, and had received 197 partitions at the timeout. So a late return is p
 `--expect-known-issues`. A node that gets no partition, and has never counted as slow, is always one. The simulator's `node-return` requires the whole share.
 A late failover in the full `rack-loss` is a known symptom, as its late calls were.
 The other scenarios with a known issue have timeouts only in their set-up, and in their final check without load.
+
+We later suspected that a node's own catch-up marks it as slow. Four returns on three shared cores, at 3,000 to 50,000 offered operations a second, marked no node,
+not even one that refilled an empty disk. So the rule is unchanged.

@@ -109,6 +109,9 @@ func (f *faultInjector) heal() {
 		f.runFor(time.Second)
 	}
 	f.waitForConvergence()
+	if index := f.findLeader().member.store.state.UnverifiedIndex; index != 0 {
+		f.t.Errorf("unverified index %d, expected 0: only one member has lost data", index)
+	}
 }
 
 func TestMembersAgreeUnderRandomFaults(t *testing.T) {
