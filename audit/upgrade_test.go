@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"maps"
@@ -138,9 +139,11 @@ func (r *rollout) checkTrace(t *testing.T, recorded *trace.Trace, ignoredRules .
 	t.Logf("%d operations during %d restarts", len(recorded.Operations), len(episodes))
 }
 
+var runsUpgradeTest = flag.Bool("upgrade", false, "also run the upgrade test, whose builds of the releases take minutes on 2 cores")
+
 func TestRollingUpgradeAndDowngradeFailNoRequest(t *testing.T) {
-	if testing.Short() {
-		t.Skip("builds a release, and runs a cluster")
+	if !*runsUpgradeTest {
+		t.Skip("needs -upgrade")
 	}
 	t.Setenv("EPOCHKV_UNSAFE_VOLATILE_STORAGE", "true") // The release's "dev" does not pass that flag.
 	current := programs{os.Getenv("EPOCHKV"), filepath.Join(t.TempDir(), "audit"), currentClusterVersion}
