@@ -24,8 +24,10 @@ gRPC has then shut down, and the child can start it again.
 ## Cost
 
 If such a thread remains, each fork waits for 5 s and the child is still rejected. It is also rejected without `/proc`.
+That includes another library's thread, so `test_unrelated_native_thread_does_not_prevent_a_client_after_a_fork` is an expected failure.
 
 ## What failed
 
 Trusting `close` alone. grpcio 1.71 runs until the garbage collector has freed its objects, and every child hung.
 A wait of 2 s rejected half the children on grpcio 1.51, whose connection attempts outlast their channel by 3 s.
+Recognizing gRPC's threads by name was rejected without a trial: a missed name would turn the error into a hang.

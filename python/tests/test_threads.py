@@ -6,6 +6,7 @@ import pytest
 
 import epochkv
 from cluster import TIMEOUT_SECONDS
+from known_issues import KnownIssueError, expected_failure
 
 
 def run_script(source, *arguments):
@@ -96,6 +97,15 @@ print(os.wait()[1])
 
 def test_child_can_create_a_client_after_the_parent_has_closed_its_own(cluster):
     assert run_script(CLIENT_AFTER_CLOSE_AND_FORK, cluster.endpoints[0]) == "None\n0\n"
+
+
+@expected_failure()
+def test_unrelated_native_thread_does_not_prevent_a_client_after_a_fork(cluster):
+    # Like a thread of a C library, this one is unknown to the threading module.
+    start_thread = "import _thread; _thread.start_new_thread(signal.pause, ())\n"
+    script = CLIENT_AFTER_CLOSE_AND_FORK.replace("if os.fork()", start_thread + "if os.fork()").replace("= 20", "= 2")
+    if (output := run_script(script, cluster.endpoints[0])) != "None\n0\n":
+        raise KnownIssueError(f"output {output!r}, expected the child's result and exit status 0")
 
 
 def test_renewals_share_no_connection_with_waits_or_values(proxied_client, proxy, key):
