@@ -58,13 +58,13 @@ func (c *Client) CheckSafeToStop(ctx context.Context, names []string, callTimeou
 	check := &stopCheck{
 		client: c, names: names, callTimeout: callTimeout, startedAt: time.Now(), revision: reply.Status.GetRevision(),
 	}
-	for isFirstPass := true; ; isFirstPass = false {
+	for {
+		isLastPass := time.Since(check.startedAt) >= confirmationTimeout // A slow pass can end long after its evidence.
 		check.unconfirmedName, check.unconfirmedCondition = "", "is up to date"
 		if err := check.checkCluster(ctx); err != nil || check.unconfirmedName == "" {
 			return err
 		}
-		// The first pass makes the controller's followers probe each other.
-		if !isFirstPass && time.Since(check.startedAt) >= confirmationTimeout {
+		if isLastPass {
 			return fmt.Errorf("%w: %s has not shown within %v that it %s",
 				ErrUnsafeToStop, check.unconfirmedName, confirmationTimeout, check.unconfirmedCondition)
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -76,5 +77,22 @@ func TestControllerLeaderIsUnsafeToStopIfItsFollowersAreCutOff(t *testing.T) {
 		if err := client.CheckSafeToStop(t.Context(), []string{name}, time.Minute); !errors.Is(err, expected) {
 			t.Errorf("CheckSafeToStop(%q): error %v, expected %v", name, err, expected)
 		}
+	}
+}
+
+func TestSlowCallsDoNotMakeAStopUnsafe(t *testing.T) {
+	t.Parallel()
+	reply := newHealthyReply()
+	reply.Group.Status.Members = []*wire.GroupMemberStatus{{Name: "c1", State: "leader", MatchIndex: 1}}
+	reply.Nodes[1].ReportAgeMs = 900
+	response := newResponse(t, reply)
+	address := startServerFunc(t, func(callIndex int) *api.Response {
+		if callIndex >= 4 && callIndex < 7 { // Three timeouts make the second pass outlast confirmationTimeout.
+			return nil
+		}
+		return response
+	})
+	if err := New(Config{Controllers: []string{address}}).CheckSafeToStop(t.Context(), []string{"n1"}, time.Minute); err != nil {
+		t.Errorf("error %v, expected none: every node reports each second", err)
 	}
 }
