@@ -14,16 +14,17 @@ Both commands polled by repeating their request. The fencing token orders only t
 
 ## Fix
 
-`node remove` polls the node's status, and repeats its request only once it has seen the node drained. A change of the group is repeated with the member's ID, which is never reused.
+`node remove` polls the node's status, which shows whether the removal is still intended. Only below cluster version 3 does it repeat its request, once it has seen the node drained. A change of the group is repeated with the member's ID, which is never reused.
 
 ## Test
 
-`TestWaitingNodeRemovalDoesNotRepeatItsRequest`, `TestWaitingGroupChangeNamesItsMemberID`, `TestRepeatedGroupChangeDoesNotUndoALaterOne`.
+`TestWaitingNodeRemovalDoesNotRepeatItsRequest`, `TestWaitingNodeRemovalTellsALaterDrainFromItsOwn`, `TestWaitingGroupChangeNamesItsMemberID`, `TestRepeatedGroupChangeDoesNotUndoALaterOne`.
 
 ## Cost
 
-One field in a reply. The second fix needs an upgraded leader.
+Two fields in replies. The second fix needs an upgraded leader.
 
 ## What failed
 
-A flag that marks a repetition would be atomic, but controllers of 0.2.0 reject unknown fields in a request. So an `undrain` within 100 ms of the drain's end can still lose to the removal.
+A flag that marks a repetition would be atomic, but controllers of 0.2.0 reject unknown fields in a request. The first fix always repeated the request after the drain,
+which a second test defeated with `undrain` and `drain` between two polls. Below cluster version 3, which stores no intent, a cancellation must still last for one poll, or 100 ms.

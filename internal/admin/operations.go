@@ -146,12 +146,17 @@ func (c *Client) UndrainNode(ctx context.Context, node string) (*wire.NodeStatus
 // RemoveNode returns once the node is removed. Unless removal.IsLost is set, it drains the node first.
 func (c *Client) RemoveNode(ctx context.Context, removal *wire.RemoveNodeRequest, wait Wait) (*wire.NodeStatus, error) {
 	request := &wire.AdminRequest{RemoveNode: removal}
+	wasRetiring := false
 	// A repetition of request during the drain would undo its cancellation.
 	status, err := c.changeNode(ctx, request, removal.Name, wait, func(status *wire.NodeStatus) bool {
-		return status.IsRemoved || status.IsDraining && status.CopyCount == 0
+		wasRetiring = wasRetiring || status.IsRetiring
+		return status.IsRemoved || status.IsDraining && !status.IsRetiring && (wasRetiring || status.CopyCount == 0)
 	})
 	if err != nil || status.IsRemoved {
 		return status, err
+	}
+	if wasRetiring {
+		return nil, UnfinishedError{fmt.Errorf("the removal of node %q was cancelled, and moved copies stay moved", status.Name)}
 	}
 	// Below cluster version 3, the controller does not remove the drained node by itself.
 	if status, err = c.changeNode(ctx, request, removal.Name, wait, (*wire.NodeStatus).GetIsRemoved); err != nil {

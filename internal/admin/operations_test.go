@@ -44,3 +44,13 @@ func TestWaitingGroupChangeNamesItsMemberID(t *testing.T) {
 		t.Errorf("calls {%v} and {%v}, expected member ID 4 in the second", first, second)
 	}
 }
+
+func TestWaitingNodeRemovalTellsALaterDrainFromItsOwn(t *testing.T) {
+	client, _ := startRecordingClient(t,
+		&wire.AdminReply{Nodes: []*wire.NodeStatus{{Name: "n4", IsDraining: true, IsRetiring: true, CopyCount: 1}}},
+		&wire.AdminReply{Nodes: []*wire.NodeStatus{{Name: "n4", IsDraining: true}}},
+		&wire.AdminReply{Nodes: []*wire.NodeStatus{{Name: "n4", IsRemoved: true}}})
+	if _, err := client.RemoveNode(t.Context(), &wire.RemoveNodeRequest{Name: "n4"}, Wait{}); !errors.As(err, new(UnfinishedError)) {
+		t.Errorf("error %v, expected an UnfinishedError after the cancellation", err)
+	}
+}

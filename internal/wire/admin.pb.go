@@ -1160,7 +1160,9 @@ type NodeStatus struct {
 	ReportAgeMs      uint64   `protobuf:"varint,15,opt,name=report_age_ms,json=reportAgeMs,proto3" json:"report_age_ms,omitempty"`
 	UnreachablePeers []string `protobuf:"bytes,16,rep,name=unreachable_peers,json=unreachablePeers,proto3" json:"unreachable_peers,omitempty"`
 	// is_slow is set from the detection that the node is slower than its peers until the end of its probation.
-	IsSlow        bool `protobuf:"varint,17,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	IsSlow bool `protobuf:"varint,17,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	// is_retiring is set if the controller removes the node once it is drained, which needs cluster version 3.
+	IsRetiring    bool `protobuf:"varint,18,opt,name=is_retiring,json=isRetiring,proto3" json:"is_retiring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1310,6 +1312,13 @@ func (x *NodeStatus) GetUnreachablePeers() []string {
 func (x *NodeStatus) GetIsSlow() bool {
 	if x != nil {
 		return x.IsSlow
+	}
+	return false
+}
+
+func (x *NodeStatus) GetIsRetiring() bool {
+	if x != nil {
+		return x.IsRetiring
 	}
 	return false
 }
@@ -1620,7 +1629,7 @@ const file_internal_wire_admin_proto_rawDesc = "" +
 	"\x0eprevious_owner\x18\x03 \x01(\tR\rpreviousOwner\x12\x14\n" +
 	"\x05owner\x18\x04 \x01(\tR\x05owner\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x15\n" +
-	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\"\x93\x04\n" +
+	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\"\xb4\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1645,7 +1654,9 @@ const file_internal_wire_admin_proto_rawDesc = "" +
 	"\ris_over_quota\x18\x0e \x01(\bR\visOverQuota\x12\"\n" +
 	"\rreport_age_ms\x18\x0f \x01(\x04R\vreportAgeMs\x12+\n" +
 	"\x11unreachable_peers\x18\x10 \x03(\tR\x10unreachablePeers\x12\x17\n" +
-	"\ais_slow\x18\x11 \x01(\bR\x06isSlow\"\xc2\x03\n" +
+	"\ais_slow\x18\x11 \x01(\bR\x06isSlow\x12\x1f\n" +
+	"\vis_retiring\x18\x12 \x01(\bR\n" +
+	"isRetiring\"\xc2\x03\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +

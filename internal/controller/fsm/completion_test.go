@@ -86,7 +86,9 @@ func TestRemovalFinishesWithoutItsCaller(t *testing.T) {
 func TestUndrainCancelsARemoval(t *testing.T) {
 	c := newCurrentCluster(t, 4)
 	_, _, n, _ := c.getMembers()
-	c.mustCall(newRemoval(n, false, false))
+	if status := c.mustCall(newRemoval(n, false, false)).Nodes[0]; !status.IsRetiring {
+		t.Errorf("status {%v}, expected is_retiring", status)
+	}
 	c.mustCall(newDrain(n, false))
 	c.mustCall(newDrain(n, true))
 	if c.run(time.Minute); c.leader.isRemoved(n.id) {

@@ -98,7 +98,7 @@ func (s *statusReporter) newNodesReply(nodes ...*node) *wire.AdminReply {
 		status := &wire.NodeStatus{
 			Name: n.Info.Name, Rack: n.Rack, Machine: n.Machine, Address: n.Info.Address, HttpAddress: n.HttpAddress,
 			Incarnation: n.Info.Incarnation, State: s.health.describeNodeState(n),
-			IsDraining: n.IsDraining, IsRemoved: n.Info.IsRemoved,
+			IsDraining: n.IsDraining, IsRetiring: n.IsRetiring, IsRemoved: n.Info.IsRemoved,
 			OwnerCount:  uint32(countFunc(n.partitions, func(p *partition) bool { return p.Info.Active.GetOwner() == n.Info.Node })),
 			CopyCount:   uint32(len(n.partitions)),
 			MemoryBytes: n.report.GetMemoryBytes(), DiskBytes: n.report.GetDiskBytes(), IsOverQuota: n.report.GetIsOverQuota(),
