@@ -25,8 +25,22 @@ func dropIncomingPackets(t *testing.T, socket net.Conn) {
 
 func TestDroppedConnectionIsReplacedWhileOtherResponsesArrive(t *testing.T) {
 	t.Parallel()
+	expectDroppedConnectionToBeReplaced(t, Config{})
+}
+
+func TestDroppedConnectionOfAPollerIsReplaced(t *testing.T) {
+	t.Parallel()
+	poller, err := NewPoller(1, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(poller.Close)
+	expectDroppedConnectionToBeReplaced(t, Config{Poller: poller})
+}
+
+func expectDroppedConnectionToBeReplaced(t *testing.T, config Config) {
 	sockets, once := make(chan net.Conn, 1), sync.Once{}
-	store := startEchoNode(t, Config{}, func(socket net.Conn, _ *api.Request) bool {
+	store := startEchoNode(t, config, func(socket net.Conn, _ *api.Request) bool {
 		once.Do(func() { sockets <- socket })
 		return true
 	})

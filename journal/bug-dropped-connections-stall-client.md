@@ -19,9 +19,11 @@ suspicion, so only the latter applied to them.
 From a connection's first response on, `TCP_USER_TIMEOUT` is 4 s. A slow or paused node's kernel still acknowledges data, so this
 does not mistake load for loss. For a proxy that acknowledges and discards, the redial follows after 7 s.
 
+At first, clients with a `Poller` kept the 10 s: the option was set on the descriptor that the event loop had already replaced.
+
 ## Test
 
-`TestDroppedConnectionIsReplacedWhileOtherResponsesArrive`, `TestDroppedConnectionsAreReplacedWithinTheFailoverBound`
+`TestDroppedConnectionIsReplacedWhileOtherResponsesArrive`, `TestDroppedConnectionOfAPollerIsReplaced`, `TestDroppedConnectionsAreReplacedWithinTheFailoverBound`
 
 ## Cost
 

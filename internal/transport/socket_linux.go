@@ -39,11 +39,16 @@ func newSocketControl(userTimeout time.Duration) func(network, address string, s
 	}
 }
 
-// SetUserTimeout gives an accepted connection the equivalent of Dialer.UserTimeout.
-func SetUserTimeout(connection net.Conn, userTimeout time.Duration) {
-	if plain, isTCP := connection.(*net.TCPConn); isTCP {
-		raw, _ := plain.SyscallConn()                  // It fails only for a nil connection.
-		_ = newSocketControl(userTimeout)("", "", raw) // It fails only for a closed one.
+// setUserTimeout does nothing if the socket is closed, or is not TCP.
+func (s *socket) setUserTimeout(userTimeout time.Duration) {
+	milliseconds := int(userTimeout.Milliseconds())
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isDetached {
+		_ = unix.SetsockoptInt(s.descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, milliseconds)
+	} else if plain, isTCP := s.Conn.(*net.TCPConn); isTCP {
+		raw, _ := plain.SyscallConn() // It fails only for a nil connection.
+		_ = setTCPOption(raw, unix.TCP_USER_TIMEOUT, milliseconds)
 	}
 }
 

@@ -21,5 +21,5 @@ func (*socket) measurePath() pathState { return pathState{} }
 
 func ReplaceLocalBBR(net.Conn) {}
 
-// SetUserTimeout does nothing, because only Linux has TCP_USER_TIMEOUT.
-func SetUserTimeout(net.Conn, time.Duration) {}
+// setUserTimeout does nothing, because only Linux has TCP_USER_TIMEOUT.
+func (*socket) setUserTimeout(time.Duration) {}

@@ -2,5 +2,5 @@ package transport
 
 import "time"
 
-// SetUserTimeout replaces Dialer.UserTimeout.
-func (c *Conn) SetUserTimeout(userTimeout time.Duration) { SetUserTimeout(c.socket.Conn, userTimeout) }
+// SetUserTimeout replaces Dialer.UserTimeout, or gives an accepted connection its equivalent.
+func (c *Conn) SetUserTimeout(userTimeout time.Duration) { c.socket.setUserTimeout(userTimeout) }

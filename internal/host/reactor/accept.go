@@ -104,7 +104,7 @@ func (s *Server) serveConnection(socket net.Conn, removePending func()) {
 		removePending()
 	}
 	if accepted.sharedLink != nil {
-		transport.SetUserTimeout(socket, linkUserTimeout)
+		conn.SetUserTimeout(linkUserTimeout)
 	} else if err == nil {
 		accepted.output.Transmit()
 	}
