@@ -14,6 +14,10 @@ const (
 	// harm if the path has only become longer.
 	initialRateShare = 0.5
 	minRateShare     = 0.2
+	// A round trip becomes the base once it has stayed above the target, and within maxSteadySpread, for steadyIntervalCount
+	// intervals. A queue would have drained under the limit, or overflowed and caused retransmissions after 200 ms.
+	maxSteadySpread     = 150 * time.Millisecond
+	steadyIntervalCount = 50
 	// rateGain is the limit's largest increase within one pause. The largest decrease is three times as large.
 	rateGain = 0.08
 	// newClientBatchCount is the number of batches that cost as many packets as a client's first connections.
@@ -29,6 +33,9 @@ type packetSchedule[Source comparable] struct {
 	// An interval's network delay is its minRoundTrip less baseRoundTrip, which follows the lowest one.
 	// recentDelay is the moving average of those delays.
 	minRoundTrip, baseRoundTrip, recentDelay time.Duration
+	// The minRoundTrip of the last steadyCount intervals was above the target, and from minSteady to maxSteady.
+	minSteady, maxSteady time.Duration
+	steadyCount          int
 	// The rates are in batches a second. rateLimit is 0 while there is none.
 	rate, peakRate, rateLimit float64
 	// The reservations of batches end at reservedUntil, and those of new clients at newClientsUntil.
@@ -47,6 +54,7 @@ func (p *packetSchedule[Source]) observeRoundTrip(now, roundTrip, queueDelay tim
 	if elapsed < controlInterval {
 		return
 	}
+	p.adoptSteadyRoundTrip()
 	const baseDriftDivisor = 2000
 	p.baseRoundTrip = min(p.baseRoundTrip+elapsed/baseDriftDivisor, p.minRoundTrip)
 	networkDelay := max(p.minRoundTrip-p.baseRoundTrip-queueDelay, 0)
@@ -66,6 +74,16 @@ func (p *packetSchedule[Source]) observeRoundTrip(now, roundTrip, queueDelay tim
 			gain = max(3*gain, rateGain/2) // The cause has probably ended.
 		}
 		p.rateLimit = max(p.rateLimit*(1+gain*max(1-load, -3)), minRateShare*p.peakRate)
+	}
+}
+
+// adoptSteadyRoundTrip raises baseRoundTrip if the path has become longer. It is called at the end of each interval.
+func (p *packetSchedule[Source]) adoptSteadyRoundTrip() {
+	p.minSteady, p.maxSteady = min(p.minSteady, p.minRoundTrip), max(p.maxSteady, p.minRoundTrip)
+	if p.minSteady-p.baseRoundTrip < targetNetworkDelay || p.maxSteady-p.minSteady >= maxSteadySpread || p.rateLimit == 0 {
+		p.minSteady, p.maxSteady, p.steadyCount = p.minRoundTrip, p.minRoundTrip, 0
+	} else if p.steadyCount++; p.steadyCount == steadyIntervalCount {
+		p.baseRoundTrip, p.recentDelay, p.reservedUntil = p.minSteady, 0, 0
 	}
 }
 

@@ -7,13 +7,12 @@ import (
 	"github.com/epochkv/epochkv/api"
 )
 
-// A host reports no queue delay for the requests that another node relays.
-func TestPacketPauseEndsOnANodeThatGetsOnlyRelayedRequests(t *testing.T) {
+// newReadLoad returns a function that admits reads for duration, each confirmed after roundTrip, and returns the last pause.
+func newReadLoad() func(duration, roundTrip time.Duration) time.Duration {
 	const period = 10 * time.Millisecond
 	c := NewLedger[int](Limits{MaxPendingCount: 800, MaxPendingBytes: 8000}).NewController()
 	now := time.Second
-	// readFor returns the last pause.
-	readFor := func(duration, roundTrip time.Duration) time.Duration {
+	return func(duration, roundTrip time.Duration) time.Duration {
 		var rejection Rejection
 		for source := range int(duration / period) {
 			now += period
@@ -23,6 +22,29 @@ func TestPacketPauseEndsOnANodeThatGetsOnlyRelayedRequests(t *testing.T) {
 		}
 		return rejection.RetryAfter
 	}
+}
+
+func TestPacketPauseEndsIfThePathHasOnlyBecomeLonger(t *testing.T) {
+	readFor := newReadLoad()
+	readFor(time.Second, time.Millisecond)
+	if pause := readFor(10*time.Second, 100*time.Millisecond); pause.Milliseconds() > 0 {
+		t.Errorf("the pause after 10 s with a constant round trip is %v, expected none", pause)
+	}
+}
+
+func TestPacketPauseLastsWhileTheNetworkDelayVaries(t *testing.T) {
+	readFor := newReadLoad()
+	readFor(time.Second, time.Millisecond)
+	for second := range 20 {
+		if pause := readFor(time.Second, time.Duration(150+second%2*200)*time.Millisecond); pause <= 0 {
+			t.Fatalf("the pause after %d s is %v, expected one", second+1, pause)
+		}
+	}
+}
+
+// A host reports no queue delay for the requests that another node relays.
+func TestPacketPauseEndsOnANodeThatGetsOnlyRelayedRequests(t *testing.T) {
+	readFor := newReadLoad()
 	readFor(time.Second, time.Millisecond)
 	if pause := readFor(time.Second, 4*targetNetworkDelay); pause <= 0 {
 		t.Fatalf("the pause during the network's delay is %v, expected one", pause)
