@@ -15,7 +15,7 @@ import (
 const (
 	// maxWriteDelay bounds the time from a write's arrival to its start, whatever its timeout.
 	// It is far below api.IdempotencyRetention, so that the outcome of a repetition that has overtaken it still exists.
-	maxWriteDelay = time.Minute
+	maxWriteDelay = min(time.Minute, pacedconn.MaxProbeWait)
 	// maxUncheckedSilence bounds the silence of a connection after which a write starts without WaitForBacklog.
 	maxUncheckedSilence = time.Second
 )

@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// backlogDuration is the time for which a delay or a silence also applies to later input. That input can have
+	// backlogDuration is the time for which a delay also applies to later input. That input can have
 	// waited at the sender, behind a full window or a lost segment.
 	backlogDuration = 250 * time.Millisecond
-	// maxBacklogRoundCount bounds the round trips of WaitForBacklog. TCP's slow start doubles its window in each.
+	// maxBacklogRoundCount bounds the round trips of WaitForBacklog without a probe. TCP's slow start doubles its window in each.
 	maxBacklogRoundCount = 16
 	// maxBacklogWait bounds WaitForBacklog on a connection whose reader is never idle.
 	maxBacklogWait  = time.Second
@@ -46,9 +46,13 @@ type inputAge struct {
 	markedBytes int
 	markedAt    time.Time
 	// readAt is the time of the last read that returned input, or that of the handshake.
-	readAt         time.Time
-	readCount      int
-	delay, silence recentMaximum
+	readAt    time.Time
+	readCount int
+	delay     recentMaximum
+	// silence is the longest time between two reads since WaitForBacklog has last seen the end of a backlog.
+	silence time.Duration
+	// needsProbe is set during a backlog of several round trips, in which a gap can be a further loss.
+	needsProbe bool
 }
 
 // startAccepted initializes a for a socket that can have waited in its listener's queue.
@@ -82,7 +86,7 @@ func (a *inputAge) recordRead(descriptor, byteCount int, isEmpty bool, startedAt
 		now := time.Now()
 		a.delay.addValue(now.Sub(a.unreadSince), now)
 		// Only the wall clock counts a suspend.
-		a.silence.addValue(max(now.Sub(a.readAt), now.Round(0).Sub(a.readAt)), now)
+		a.silence = max(a.silence, now.Sub(a.readAt), now.Round(0).Sub(a.readAt))
 		a.readAt = now
 		a.readCount++
 	}
@@ -139,13 +143,12 @@ func (c *conn) HasHungUp() bool {
 func (c *conn) WaitForBacklog(ctx context.Context, minSilence time.Duration, isSequential bool, probePeer func() bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	silence := c.age.silence
-	if silence.value < minSilence {
+	if c.age.silence < minSilence {
 		return
 	}
 	roundTrip := time.Duration(getTCPInfo(c.descriptor).Min_rtt) * time.Microsecond
 	isPeerCurrent := false
-	for startedAt, roundCount := time.Now(), 0; roundCount < maxBacklogRoundCount && time.Since(startedAt) < maxBacklogWait; {
+	for startedAt, roundCount := time.Now(), 0; time.Since(startedAt) < MaxProbeWait; {
 		readCount, unreadBytes := c.age.readCount, getUnreadBytes(c.descriptor)
 		// The peer sends no more until it has the acknowledgement, which the kernel would delay.
 		_ = unix.SetsockoptInt(c.descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) // It fails if the socket is closed.
@@ -159,20 +162,22 @@ func (c *conn) WaitForBacklog(ctx context.Context, minSilence time.Duration, isS
 			return
 		}
 		isIdle := !c.pollInputLocked() && c.isReaderWaiting || isSequential && hasReceiveSpace(c.descriptor)
-		if isIdle && c.age.readCount == readCount && getUnreadBytes(c.descriptor) == unreadBytes || c.hasHungUp || isPeerCurrent && isIdle {
-			break
-		}
+		isQuiet := isIdle && c.age.readCount == readCount && getUnreadBytes(c.descriptor) == unreadBytes
+		isOverdue := time.Since(startedAt) >= maxBacklogWait
 		if isIdle {
 			roundCount++
 		}
-		if probePeer != nil {
+		switch {
+		case c.hasHungUp, isQuiet && !c.age.needsProbe, isPeerCurrent && (isIdle || isOverdue),
+			probePeer == nil && (isOverdue || roundCount == maxBacklogRoundCount):
+			c.age.silence, c.age.needsProbe = 0, false
+			return
+		case probePeer != nil:
+			c.age.needsProbe = true
 			c.mutex.Unlock()
 			isPeerCurrent = probePeer()
 			c.mutex.Lock()
 		}
-	}
-	if c.age.silence == silence {
-		c.age.silence = recentMaximum{}
 	}
 }
 

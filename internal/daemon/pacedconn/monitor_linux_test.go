@@ -3,6 +3,7 @@ package pacedconn
 import (
 	"context"
 	"io"
+	"sync"
 	"testing"
 	"time"
 
@@ -112,6 +113,30 @@ func TestInputAfterAnAnsweredProbeIsNoBacklog(t *testing.T) {
 	accepted.WaitForBacklog(roundContext{t.Context(), transferByte}, silence, true, func() bool { return transferCount > answerRound })
 	if roundCount := transferCount - 1; roundCount != answerRound+1 && time.Since(startedAt) < maxBacklogWait {
 		t.Errorf("the wait has %d round trips, expected %d", roundCount, answerRound+1)
+	}
+}
+
+func TestLongBacklogLastsUntilTheProbeIsAnswered(t *testing.T) {
+	const silence = 200 * time.Millisecond
+	queue, _ := newTestQueue()
+	accepted, dialed := openConnection(t, startPoller(t, queue, false))
+	time.Sleep(2 * silence)
+	// Half of the input stays unread, so that the first round trip is not idle.
+	for startedAt := time.Now(); time.Since(startedAt) < 2*backlogDuration; time.Sleep(10 * time.Millisecond) {
+		_, err := dialed.Write([]byte("xx"))
+		check(t, err)
+		_, err = accepted.Read(make([]byte, 1))
+		check(t, err)
+	}
+	startReader := sync.OnceFunc(func() { go func() { _, _ = io.Copy(io.Discard, accepted) }() }) // The close ends it.
+	startedAt, isAnswered := time.Now(), false
+	accepted.WaitForBacklog(t.Context(), silence, false, func() bool {
+		startReader()
+		isAnswered = time.Since(startedAt) > maxBacklogWait+silence
+		return isAnswered
+	})
+	if !isAnswered {
+		t.Errorf("the wait has ended after %v, expected it to last until the answer", time.Since(startedAt))
 	}
 }
 
