@@ -8,7 +8,7 @@ import pytest
 
 import epochkv
 from cluster import TIMEOUT_SECONDS, wait_until
-from epochkv import _retry
+from epochkv import _retry, _wait_monitor
 from epochkv.api.service_pb2 import Failure
 from proxy import reject_call
 
@@ -144,3 +144,19 @@ def test_watch_backs_off_although_each_attempt_starts(proxied_client, proxy, exe
 def test_lock_wait_leaves_a_node_whose_reads_time_out(cluster, isolated_proxy, key):
     isolated_proxy.seen_version_fault = lambda *_: isolated_proxy.test_end.wait()
     test_lock_wait_leaves_a_node_that_reaches_no_owner(cluster, isolated_proxy, key)
+
+
+def test_one_check_leaves_several_isolated_endpoints(cluster, isolated_proxy, key, monkeypatch):
+    checked_waits, check_wait = [], _wait_monitor.WaitMonitor._check_wait
+
+    def record_check(monitor, wait):
+        checked_waits.append(wait)
+        check_wait(monitor, wait)
+
+    monkeypatch.setattr(_wait_monitor.WaitMonitor, "_check_wait", record_check)
+    # A busy machine can delay the working endpoint.
+    monkeypatch.setattr(_wait_monitor.WaitMonitor._probe_key, "__defaults__", (TIMEOUT_SECONDS,))
+    isolated_proxy.default_fault = lambda *_: isolated_proxy.test_end.wait()
+    with epochkv.Client([isolated_proxy.address] * 3 + [cluster.endpoints[0]]) as waiting_client:
+        waiting_client.lock(key, timeout=TIMEOUT_SECONDS / 2)
+    assert sum(wait.connection.address == isolated_proxy.address for wait in checked_waits) == 1

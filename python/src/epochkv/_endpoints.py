@@ -40,6 +40,12 @@ class Endpoints:
         """endpoint_index defaults to that of the selected endpoint."""
         return self._connections[traffic][self._selected_index if endpoint_index is None else endpoint_index]
 
+    def select_endpoint(self, connection: Connection) -> None:
+        """Selects the endpoint of connection, which has just answered. That also ends a search."""
+        with self._mutex:
+            self._selected_index = connection.endpoint_index
+            self.get_connection(self._last_failure[0].traffic).record_answer()
+
     def fail_over(self, connection: Connection) -> None:
         """Leaves the endpoint of connection, unless a concurrent call has done that."""
         with self._mutex:

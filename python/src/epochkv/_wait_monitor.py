@@ -1,6 +1,7 @@
 """The check that the node of a silent watch or lock wait can still reach the key's owner."""
 
 import contextlib
+import queue
 import random
 import threading
 import time
@@ -18,6 +19,7 @@ _CHECK_INTERVAL_SECONDS = 2.0
 # A move costs lock waiters their positions, so the first probe waits for a node that is only slow.
 _FIRST_PROBE_TIMEOUT_SECONDS = 4.0
 _PROBE_TIMEOUT_SECONDS = 1.0
+_MAX_PROBE_COUNT = 6
 _MAX_KEY_BYTES = 4096
 
 
@@ -71,10 +73,33 @@ class WaitMonitor:
         suspect = endpoints.get_connection(Traffic.OTHERS, wait.connection.endpoint_index)
         if self._probe_key(suspect, key, _FIRST_PROBE_TIMEOUT_SECONDS) is not False:
             return
-        other = endpoints.get_connection(Traffic.OTHERS)
+        other = self._find_working_connection(suspect, key)
         # The second probe of the suspect rules out a failover of the partition that has ended meanwhile.
-        if other is not suspect and self._probe_key(other, key) and self._probe_key(suspect, key) is False:
+        if other is not None and self._probe_key(suspect, key) is False:
+            endpoints.select_endpoint(other)
             wait.connection.reset_channel()
+
+    def _find_working_connection(self, suspect: Connection, key: bytes) -> Connection | None:
+        """Probes several endpoints at once, since a whole rack can be cut off, and returns the first that reads key."""
+        endpoints = self._transport.endpoints
+        others = [endpoints.get_connection(Traffic.OTHERS, index) for index in range(endpoints.count)]
+        others.remove(suspect)
+        random.shuffle(others)
+        results: queue.SimpleQueue[Connection | None] = queue.SimpleQueue()
+
+        def run_probe(connection: Connection) -> None:
+            result = None
+            try:
+                result = connection if self._probe_key(connection, key) else None
+            finally:
+                results.put(result)
+
+        probe_count = 0
+        with contextlib.suppress(RuntimeError):  # The next check tries again.
+            for other in others[:_MAX_PROBE_COUNT]:
+                threading.Thread(target=run_probe, args=(other,), name="epochkv-probe", daemon=True).start()
+                probe_count += 1
+        return next(filter(None, (results.get() for _ in range(probe_count))), None)
 
     def _probe_key(self, connection: Connection, key: bytes, timeout: float = _PROBE_TIMEOUT_SECONDS) -> bool | None:
         """Reports whether the node reaches the owner of key, or returns None if its answer does not tell."""
