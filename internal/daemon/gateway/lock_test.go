@@ -80,3 +80,23 @@ func TestNamedWaiterThatEndsDuringAnOutageLeavesTheQueue(t *testing.T) {
 		t.Errorf("the poll of the departed waiter's ticket: error %v, expected ErrLeaseLost", err)
 	}
 }
+
+// If two calls shared a grant, the failure of one would release it while the caller of the other holds it.
+func TestRepetitionOfANamedWaiterNeitherSharesNorEndsItsGrant(t *testing.T) {
+	cluster, e := startCluster(t)
+	ctx := metadata.AppendToOutgoingContext(t.Context(), "epochkv-waiter", "a")
+	_, err := e.store.Lock(ctx, &api.LockRequest{Key: "claimed", Holder: "a", TtlMs: 600000})
+	check(t, err)
+	// This leaves the state of a call whose claim of its name has expired.
+	_, err = cluster.Client.Do(t.Context(), &api.Request{
+		Operation: api.Operation_OPERATION_LOCK_ENQUEUE, Key: []byte("unclaimed"), Holder: []byte("a"), TtlMs: 600000,
+		IdempotencyKey: []byte("epochkv-waiter/a"),
+	})
+	check(t, err)
+	for _, key := range []string{"claimed", "unclaimed"} {
+		_, err = newEndpoint(t, cluster.GetHTTPAddress("n2")).store.Lock(ctx, &api.LockRequest{Key: key, Holder: "a", TtlMs: 600000})
+		expectFailure(t, err, codes.DeadlineExceeded, api.Failure_OUTCOME_UNKNOWN)
+		_, err = cluster.Client.Get(t.Context(), key)
+		check(t, err)
+	}
+}

@@ -1,13 +1,18 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
-	"math"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/metadata"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/client"
 )
 
 const (
@@ -18,10 +23,14 @@ const (
 	maxWithdrawalCount    = 4
 	// waiterKeyPrefix turns a waiter's name into the idempotency key under which the owner stores its ticket.
 	waiterKeyPrefix   = "epochkv-waiter/"
+	claimKeyPrefix    = "epochkv-claim/"
 	withdrawalTimeout = time.Second
 	// withdrawalOverheadBytes estimates the memory of a withdrawal's goroutine and call.
 	withdrawalOverheadBytes = 8 << 10
 )
+
+var errRepeatedWaiter = fmt.Errorf("%w: another call has had this %s: send a new name, and list this one in %s",
+	client.ErrUnknown, waiterHeader, withdrawnWaiterHeader)
 
 // waitForGrant runs request, a LOCK_ENQUEUE, under the waiterHeader and withdrawnWaiterHeader of the call of ctx.
 func (s *service) waitForGrant(ctx context.Context, request *api.Request) (token uint64, _ error) {
@@ -35,12 +44,41 @@ func (s *service) waitForGrant(ctx context.Context, request *api.Request) (token
 	for _, name := range earlierNames {
 		s.withdrawWaiter(ctx, request, name)
 	}
+	claimVersion, err := s.claimWaiterName(ctx, request, names[0])
+	if err != nil {
+		return 0, err
+	}
 	request.IdempotencyKey = []byte(waiterKeyPrefix + names[0])
-	token, err := s.client.WaitForGrant(ctx, request)
+	outcome, err := s.client.Do(ctx, request.CloneVT())
+	if err == nil {
+		if cmp.Or(outcome.Ticket, outcome.Token) <= claimVersion { // A waiter can outlast its claim.
+			return 0, errRepeatedWaiter
+		}
+		token, err = s.client.WaitForGrant(ctx, request)
+	}
 	if err != nil {
 		s.withdrawEndedWaiter(ctx, request.CloneVT(), names[0])
 	}
 	return token, err
+}
+
+// claimWaiterName succeeds for only one call with name, which a proxy can repeat. If two shared a ticket, the withdrawal
+// of one would end the lease of the other. It returns a version that precedes the ticket of this call.
+func (s *service) claimWaiterName(ctx context.Context, request *api.Request, name string) (version uint64, _ error) {
+	// No key has this version, so the delete only stores an outcome, whose fingerprint rejects another random version.
+	const minUnreachedVersion = 1 << 63
+	outcome, err := s.client.Do(ctx, &api.Request{
+		Operation: api.Operation_OPERATION_DELETE, Key: request.Key, Scope: request.Scope,
+		IfVersion: minUnreachedVersion | rand.Uint64(), IdempotencyKey: []byte(claimKeyPrefix + name),
+	})
+	switch {
+	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrConditionFailed), errors.Is(err, client.ErrLeaseHeld):
+		return outcome.GetCommitVersion(), nil
+	case errors.Is(err, client.ErrInvalid) && strings.Contains(err.Error(), "was used for a different request"):
+		return 0, errRepeatedWaiter
+	default:
+		return 0, err
+	}
 }
 
 // withdrawEndedWaiter waits for at most withdrawalTimeout. If the partition is unavailable, the withdrawal goes on in the
@@ -64,10 +102,9 @@ func (s *service) withdrawEndedWaiter(ctx context.Context, request *api.Request,
 
 // withdrawWaiter ends the ticket or the lease that request has got under name. If it fails, either one expires.
 func (s *service) withdrawWaiter(ctx context.Context, request *api.Request, name string) {
-	lookup := request.CloneVT()
-	// With a seen version that no partition has reached, the owner returns a stored outcome, and applies nothing new.
-	lookup.IdempotencyKey, lookup.SeenVersion = []byte(waiterKeyPrefix+name), math.MaxInt64
-	outcome, err := s.client.Do(ctx, lookup)
+	outcome, err := s.client.Do(ctx, &api.Request{
+		Operation: api.Operation_OPERATION_RESOLVE, Key: request.Key, Scope: request.Scope, IdempotencyKey: []byte(waiterKeyPrefix + name),
+	})
 	if err != nil {
 		return
 	}
