@@ -11,6 +11,8 @@ import (
 const (
 	// unreachableDelay is the time by which an answer is overdue before another path is tried. A failover ends sooner.
 	unreachableDelay = time.Second
+	// conclusiveSuspicionAge is the age from which the slow answers of other nodes no longer explain a suspicion.
+	conclusiveSuspicionAge = 3 * time.Second
 	// promptAnswerLifetime outlasts the time between two rounds of a poll, whose own answers then sustain it.
 	promptAnswerLifetime = maxPollInterval + minTimeout/2
 	// maxHoldTime is the time for which a node holds a request while it expects a new route.
@@ -210,7 +212,7 @@ func (s *Session) admitQuery(target, owner *peer, isNeeded bool) bool {
 	case !target.hasLink() && !isNeeded:
 		target.isDialCharged = s.spendTokens(&s.budget.dials, s.scaleCost(dialTokenCount))
 		return target.isDialCharged
-	case !target.hasLink(), s.areAnswersPrompt(), owner.poll.isCoveringAll && isFailoverQuery(target, owner):
+	case !target.hasLink(), s.isLoadExcluded(owner), owner.poll.isCoveringAll && isFailoverQuery(target, owner):
 		return true
 	case (target.isSuspected() || target.queryCallID != 0) && now-max(target.queriedAt, target.suspectedAt) < unreachableDelay:
 		return false
@@ -232,6 +234,27 @@ func (s *Session) recordAnswer(latency time.Duration, isImmediate bool, pause ti
 	default:
 		s.promptUntil = now + lifetime
 	}
+}
+
+// isLoadExcluded reports whether the answers of other nodes show that load does not explain a delay of owner.
+// Over a long path, or with slow commits, no answer is prompt. An owner that has greeted is reachable, and only busy.
+func (s *Session) isLoadExcluded(owner *peer) bool {
+	if s.areAnswersPrompt() {
+		return true
+	}
+	if s.config.SingleConnection || owner.hasOnlyGreeted() || s.getSuspicionAge(owner) < conclusiveSuspicionAge {
+		return false
+	}
+	hasRecentResponse := false
+	for _, p := range s.contacts {
+		if p.isResponsive() && s.host.Now()-p.heardAt < throttleLifetime {
+			if p.throttles[classNormal].pause != 0 || p.throttles[classRenewal].pause != 0 {
+				return false
+			}
+			hasRecentResponse = true
+		}
+	}
+	return hasRecentResponse
 }
 
 func (s *Session) areAnswersPrompt() bool {

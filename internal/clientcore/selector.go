@@ -53,7 +53,7 @@ func (s directSelector) findPath(route *route, delay time.Duration) {
 		s.sendQuery(slices.MinFunc(s.contacts, compareQueryTimes), route, api.Operation_OPERATION_ROUTES)
 	}
 	isProbeDue := s.host.Now()-owner.poll.relayProbedAt >= min(max(delay/2, minTimeout), maxQueryInterval)
-	if owner.isSuspected() && (isUnreachable || owner.relay != nil) && isProbeDue && s.areAnswersPrompt() {
+	if owner.isSuspected() && (isUnreachable || owner.relay != nil) && isProbeDue && s.isLoadExcluded(owner) {
 		owner.poll.relayProbedAt = s.host.Now()
 		for _, replica := range route.members[1:] {
 			s.sendQuery(replica, route, api.Operation_OPERATION_PROBE)
