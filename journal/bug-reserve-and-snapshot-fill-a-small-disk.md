@@ -51,3 +51,4 @@ Near the quota, snapshots are up to four times as frequent, and each large one a
   the reserve, whereas an exit discards them. So a node with more of them still exits (`TestFullDiskEndsNoProcessThatCatchesUp`).
 - Still open: a snapshot logs its copy's uncommitted entries again, and they can exceed the reserve (`TestFullDiskHasRoomForUncommittedEntries`).
   Avoiding that needs the offset of each entry's last record, which the node does not keep.
+- Still open, with no attempt: a node without a reserve exits when another program fills its file system (`TestFullDiskEndsNoProcessWithoutAReserve`).

@@ -174,6 +174,22 @@ func TestFullDiskHasRoomForUncommittedEntries(t *testing.T) {
 	})
 }
 
+func TestFullDiskEndsNoProcessWithoutAReserve(t *testing.T) {
+	issue := xfail.Mark(t)
+	runWithTwoSeeds(t, func(s *simulation) {
+		stopWrites := s.startSmallDisks(1)
+		_, m, _ := s.getTargetMembers()
+		process := m.process
+		m.hasDiskFault = true
+		m.disk.SetCapacity(m.disk.UsedBytes())
+		s.runFor(time.Second)
+		if stopWrites(); m.process != process {
+			issue.Errorf("%s has exited, expected it to wait for space", m.name)
+		}
+		m.disk.SetCapacity(0)
+	})
+}
+
 func TestFullDiskEndsNoProcessThatCatchesUp(t *testing.T) {
 	issue := xfail.MarkIntermittent(t)
 	runWithTwoSeeds(t, func(s *simulation) {
