@@ -14,11 +14,11 @@ A node gave up the withdrawal of a [named waiter](bug-python-waiters-of-dead-nod
 
 ## Fix
 
-The withdrawal goes on in the background for the TTL, up to 10 minutes. The call still waits only 1 s for it.
+The withdrawal goes on in the background for the TTL, up to 10 minutes. The call still waits only 1 s for it, and not at all after its timeout, so that its answer precedes the gRPC deadline.
 
 ## Test
 
-`TestNamedWaiterThatEndsDuringAnOutageLeavesTheQueue`
+`TestNamedWaiterThatEndsDuringAnOutageLeavesTheQueue`, `TestNamedWaiterIsAnsweredBeforeItsDeadlineDuringAnOutage`.
 
 ## Cost
 

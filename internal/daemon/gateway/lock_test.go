@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"math"
+	"strconv"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
@@ -98,5 +100,32 @@ func TestRepetitionOfANamedWaiterNeitherSharesNorEndsItsGrant(t *testing.T) {
 		expectFailure(t, err, codes.DeadlineExceeded, api.Failure_OUTCOME_UNKNOWN)
 		_, err = cluster.Client.Get(t.Context(), key)
 		check(t, err)
+	}
+}
+
+func TestNamedWaiterIsAnsweredBeforeItsDeadlineDuringAnOutage(t *testing.T) {
+	const callCount = 8 // A busy machine can delay some of the answers.
+	cluster, e := startCluster(t)
+	_, err := cluster.Client.Lock(t.Context(), "lock", client.LeaseOptions{TTL: 10 * time.Minute})
+	check(t, err)
+	detailCounts := make(chan int)
+	for index := range callCount {
+		go func() {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(1200+200*index)*time.Millisecond)
+			defer cancel()
+			ctx = metadata.AppendToOutgoingContext(ctx, "epochkv-waiter", strconv.Itoa(index))
+			_, err := e.store.Lock(ctx, &api.LockRequest{Key: "lock", Holder: "a"})
+			detailCounts <- len(status.Convert(err).Details())
+		}()
+	}
+	time.Sleep(500 * time.Millisecond)
+	cluster.KillNode("n2")
+	cluster.KillNode("n3")
+	answerCount := 0
+	for range callCount {
+		answerCount += <-detailCounts
+	}
+	if answerCount == 0 {
+		t.Errorf("all %d calls have reached their deadline, expected the node's failure", callCount)
 	}
 }

@@ -55,6 +55,7 @@ func (s *service) waitForGrant(ctx context.Context, request *api.Request) (token
 			return 0, errRepeatedWaiter
 		}
 		token, err = s.client.WaitForGrant(ctx, request)
+		err = coverEarlierAttempts(err) // The first LOCK_ENQUEUE has applied.
 	}
 	if err != nil {
 		s.withdrawEndedWaiter(ctx, request.CloneVT(), names[0])
@@ -81,19 +82,23 @@ func (s *service) claimWaiterName(ctx context.Context, request *api.Request, nam
 	}
 }
 
-// withdrawEndedWaiter waits for at most withdrawalTimeout. If the partition is unavailable, the withdrawal goes on in the
+// withdrawEndedWaiter waits for at most withdrawalTimeout, and not after the deadline of ctx. The withdrawal goes on in the
 // background until the waiter has expired, as far as its pool has room.
 func (s *service) withdrawEndedWaiter(ctx context.Context, request *api.Request, name string) {
 	timeout, release := withdrawalTimeout, func() {}
 	if reserved, err := s.pools.withdrawals.reserveCall(ctx, request.SizeVT()+withdrawalOverheadBytes); err == nil {
 		timeout, release = timeout+min(toDuration(request.TtlMs), api.IdempotencyRetention), reserved.release
 	}
+	isAnswerDue := errors.Is(ctx.Err(), context.DeadlineExceeded)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	go func() {
 		defer cancel()
 		defer release()
 		s.withdrawWaiter(ctx, request, name)
 	}()
+	if isAnswerDue {
+		return
+	}
 	select {
 	case <-ctx.Done():
 	case <-time.After(withdrawalTimeout):
