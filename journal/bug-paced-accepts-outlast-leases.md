@@ -28,6 +28,7 @@ A node accepts 64 connections for each round instead of 16. These are all runs, 
 | With the fix | 36,000 | 0 | 12.1 |
 
 **Partly open.** The margin is only 3 to 4 s, and a generator with few cores still saturates on its dials.
+[A second cause](bug-new-connections-delay-renewals.md) was fixed later.
 
 ## Test
 
