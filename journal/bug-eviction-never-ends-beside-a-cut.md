@@ -14,11 +14,11 @@ Only the owner sends a copy, and no rule looked at its link to the learner.
 
 ## Fix
 
-After 2 s of such a cut, the owner hands the partition to an in-sync replica that reaches the learner. The plan continues there. A diverged partition is not handed over.
+In a repair that has no other candidate, after 2 s of such a cut, the owner hands the partition to an in-sync replica that reaches the learner. The plan continues there. A diverged partition is not handed over.
 
 ## Test
 
-`TestEvictionEndsIfTheOwnerCannotReachTheOnlySpareNode`.
+`TestRepairEndsIfTheOwnerCannotReachTheOnlySpareNode`, `TestRepairPrefersASpareNodeThatTheOwnerReaches`. `TestDrainEndsIfTheOwnerCannotReachTheOnlySpareNode` is an expected failure.
 
 ## Cost
 
@@ -26,4 +26,6 @@ One handover.
 
 ## What failed
 
-Nothing.
+The first fix handed over in every drain and repair. A second test showed two regressions. A copy went to the cut-off node although others were free, so the owner's crash was an outage.
+After a drain, balancing returned the partition to its former owner, a repair put the copy back on the drained node, and that repeated without end.
+So a drain waits again, with three connected copies.

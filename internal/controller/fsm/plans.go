@@ -59,17 +59,22 @@ func (r *reconciler) reconcilePlan(p *partition, report *wire.CopyReport) bool {
 	return true
 }
 
-// handOverToReachLearner begins an epoch at a replica that reaches the learner of a repair or drain, and returns true,
-// if the owner does not. The plan continues in that epoch.
+// handOverToReachLearner begins an epoch at a replica that reaches the learner of a repair, and returns true,
+// if the owner does not. The plan continues in that epoch. Two of its members then cannot reach each other,
+// which is better only than a missing copy. So a drain waits, and so does a repair that has another candidate.
 func (r *reconciler) handOverToReachLearner(p *partition, report *wire.CopyReport) bool {
-	active, learner, replaced := p.Info.Active, r.findNode(p.Plan.Learner), r.findNode(p.Plan.Replaced)
+	active, learner := p.Info.Active, r.findNode(p.Plan.Learner)
 	owner := r.getNode(active.Owner)
-	isEviction := learner != nil && replaced != nil && (replaced.IsDraining || r.isRepair(p))
-	if !isEviction || r.isDiverged(p) || !r.health.isHeard(learner) || !r.health.isCut(owner, learner) {
+	if learner == nil || !r.isRepair(p) || r.isDiverged(p) || !r.health.isHeard(learner) || !r.health.isCut(owner, learner) {
 		p.learnerCut.stop()
 		return false
 	}
 	if !r.queue.hasElapsed(p, p.learnerCut.start(r.clock.Now()), r.policy.ChangeTimeout) || !r.queue.hasReached(p, r.postponedUntil) {
+		return false
+	}
+	if slices.ContainsFunc(r.nodes, func(n *node) bool {
+		return n != learner && !slices.Contains(active.Members, n.Info.Node) && r.health.canReceive(n) && !r.health.isCut(owner, n)
+	}) {
 		return false
 	}
 	successor := r.successors.chooseOwner(p, newEpoch(owner, active.Members), owner, func(n *node) bool {

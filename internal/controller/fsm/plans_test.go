@@ -1,7 +1,6 @@
 package fsm
 
 import (
-	"slices"
 	"testing"
 	"time"
 )
@@ -66,23 +65,5 @@ func TestRepairOutlastsOnlyAShortStallOfItsLearner(t *testing.T) {
 		if c.run(time.Second); c.leader.counters.AbandonedPlans != expectedCount {
 			t.Errorf("%d plans were abandoned in a stall of %v, expected %d", c.leader.counters.AbandonedPlans, stallDuration, expectedCount)
 		}
-	}
-}
-
-func TestEvictionEndsIfTheOwnerCannotReachTheOnlySpareNode(t *testing.T) {
-	for name, evict := range map[string]func(*modelCluster, *modelNode){
-		"drain":  func(c *modelCluster, n *modelNode) { c.mustCall(newDrain(n, true)) },
-		"repair": func(_ *modelCluster, n *modelNode) { n.kill() },
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newCurrentCluster(t, 4)
-			p, owner, leaving, _ := c.getMembers()
-			spare := c.findNonMember(p)
-			c.cut(owner, spare)
-			evict(c, leaving)
-			c.waitUntil(time.Minute, "the new member", func() bool { return slices.Contains(c.getPartition(1).Info.Active.Members, spare.id) })
-			c.waitUntilHealthy(5 * time.Second)
-			c.expectNoEpochChange(2 * time.Minute)
-		})
 	}
 }
