@@ -13,7 +13,7 @@ import (
 // These bound the relayed payloads in flight to one peer. See journal/bug-relays-displace-heartbeats.md.
 const (
 	minLargeRelayBytes = 4 << 10
-	// maxMainRelayBytes bounds the small payloads on host.ChannelMain, where they delay heartbeats.
+	// maxMainRelayBytes bounds the payloads on host.ChannelMain, where they delay heartbeats.
 	maxMainRelayBytes = 256 << 10
 	// maxLargeRelayBytes bounds the large requests and the large responses of reads.
 	maxLargeRelayBytes = 8 << 20
@@ -105,7 +105,7 @@ func (s *outboxSet) reserveMainWindow(p *peer, byteCount int) (isReserved bool) 
 	maxBytes := maxMainRelayBytes
 	switch isLarge, hasBulkRelays := byteCount >= minLargeRelayBytes, s.clusterVersion >= ids.ClusterVersion3; {
 	case isLarge && hasBulkRelays:
-		return false
+		maxBytes -= byteCount // It must fit whole. host.ChannelBulk is no substitute where only p can dial.
 	case isLarge:
 		maxBytes = maxLargeRelayBytes
 	case !hasBulkRelays:

@@ -7,6 +7,7 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -142,6 +143,35 @@ func TestRelayedRequestsLeaveTheLinkOfHeartbeatsAndApplyOnce(t *testing.T) {
 		if okCount != putCount || writeCount != putCount {
 			t.Errorf("%d puts of %d bytes have succeeded and %d have applied, expected %d", okCount, valueBytes, writeCount, putCount)
 		}
+	}
+}
+
+// relayPutWithoutBulkLink relays a put of valueBytes, and discards all messages of host.ChannelBulk.
+func (f *relayFixture) relayPutWithoutBulkLink(valueBytes int) (hasSucceeded bool) {
+	request := &api.Request{Operation: api.Operation_OPERATION_PUT, Key: f.key, Value: make([]byte, valueBytes), SeenVersion: f.commitPut(0)}
+	puts := f.relayRequests(1, request)
+	f.measureStalledLink(f.relay, f.owner)
+	f.inFlight = slices.DeleteFunc(f.inFlight, func(sent message) bool {
+		var envelope wire.Envelope
+		return envelope.UnmarshalVTUnsafe(sent.payload) == nil && envelope.Peer.GetBulkRound() != 0
+	})
+	f.settle(f.machines, settleDuration)
+	return countStatus(puts, api.Status_STATUS_OK) == 1
+}
+
+func TestRelayedRequestWithinTheMainWindowNeedsNoBulkLink(t *testing.T) {
+	for _, valueBytes := range []int{5000, 200_000} {
+		if !newRelayFixture(t).relayPutWithoutBulkLink(valueBytes) {
+			t.Errorf("the put of %d bytes has not succeeded", valueBytes)
+		}
+	}
+}
+
+func TestRelayedRequestBeyondTheMainWindowNeedsNoBulkLink(t *testing.T) {
+	const valueBytes = 500_000
+	issue := xfail.Mark(t)
+	if !newRelayFixture(t).relayPutWithoutBulkLink(valueBytes) {
+		issue.Errorf("the put of %d bytes has not succeeded", valueBytes)
 	}
 }
 
