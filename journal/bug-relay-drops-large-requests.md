@@ -15,7 +15,7 @@ Small requests still passed on the shared connection, so the clients kept that r
 
 ## Fix
 
-Every payload that fits in the 256 KiB of the shared connection takes it. **Open** for the others: a node does not learn that its connection for snapshots has failed.
+Every request that fits in the 256 KiB of the shared connection takes it. **Open** for the others, and for responses from 4 KiB on: a node does not learn that its connection for snapshots has failed.
 
 ## Test
 
@@ -23,8 +23,8 @@ Every payload that fits in the 256 KiB of the shared connection takes it. **Open
 
 ## Cost
 
-Small payloads share their window with larger ones.
+Small payloads share their window with larger requests.
 
 ## What failed
 
-Nothing else was tried.
+With the same rule for responses, 150 clients that read 50,000 bytes at 300 Mbit/s caused 15 failovers in one run, against none in two without it.

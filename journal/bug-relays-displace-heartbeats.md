@@ -14,7 +14,7 @@ Relayed payloads had no limit on the link that carries heartbeats, which drops a
 
 ## Fix
 
-From cluster version 3 on, payloads share that link only up to 256 KiB in flight to each peer. All others take the connection
+From cluster version 3 on, only requests, and responses below 4 KiB, share that link, up to 256 KiB in flight to each peer. All others take the connection
 for snapshots, where a round of their own keeps a request from being duplicated. There, large requests and reads have a window of 8 MiB, and
 the rest one of 40 MiB. Beyond it, a request or read gets `OVERLOADED`, a logged write `IN_DOUBT`, and a woken watch an empty page.
 

@@ -58,7 +58,7 @@ func (w *relayWindow) observeEcho(round uint64) {
 // sendRelayedRequest returns false, and sends nothing, if the window for the request's payload is full.
 func (s *outboxSet) sendRelayedRequest(owner *peer, connection uint64, payload []byte) (isSent bool) {
 	relay := &wire.Relay{Connection: connection, Payload: payload}
-	if !s.reserveMainWindow(owner, len(payload)) {
+	if !s.reserveMainWindow(owner, len(payload), true) {
 		return s.sendBulkRelay(owner, &wire.PeerMessage{RelayedRequests: []*wire.Relay{relay}}, len(payload), true)
 	}
 	relay.Payload = bytes.Clone(payload)
@@ -72,7 +72,7 @@ func (s *outboxSet) sendRelayedRequest(owner *peer, connection uint64, payload [
 func (r *responder) sendWithinWindow(pending *pendingResponse, payload []byte) {
 	destination, isRead := pending.destination, pending.isUnlogged()
 	if destination.via == 0 || r.peers.GetIncarnation(destination.via) != destination.viaIncarnation ||
-		r.peers.reserveMainWindow(r.peers.find(destination.via), len(payload)) || !isRead && r.clusterVersion < ids.ClusterVersion3 {
+		r.peers.reserveMainWindow(r.peers.find(destination.via), len(payload), false) || !isRead && r.clusterVersion < ids.ClusterVersion3 {
 		r.sendPayload(destination, payload)
 		return
 	}
@@ -101,9 +101,11 @@ func newRetryResponse(pending *pendingResponse, payload []byte) *api.Response {
 }
 
 // reserveMainWindow reports whether a payload of byteCount may take host.ChannelMain, and counts it if so.
-func (s *outboxSet) reserveMainWindow(p *peer, byteCount int) (isReserved bool) {
+func (s *outboxSet) reserveMainWindow(p *peer, byteCount int, isRequest bool) (isReserved bool) {
 	maxBytes := maxMainRelayBytes
 	switch isLarge, hasBulkRelays := byteCount >= minLargeRelayBytes, s.clusterVersion >= ids.ClusterVersion3; {
+	case isLarge && hasBulkRelays && !isRequest:
+		return false
 	case isLarge && hasBulkRelays:
 		maxBytes -= byteCount // It must fit whole. host.ChannelBulk is no substitute where only p can dial.
 	case isLarge:
