@@ -18,8 +18,14 @@ A silence counts until a wait has seen the backlog's end. Once a round has broug
 
 ## Test
 
-`TestLongBacklogLastsUntilTheProbeIsAnswered`
+`TestLongBacklogLastsUntilTheProbeIsAnswered`, `TestSilenceEndsAlthoughEachWaitIsCancelled`, `TestSilenceDuringAWaitNeedsAnotherWait`
 
 ## Cost
 
 The first write after a silence waits even if reads have preceded it. On an overloaded node, a gRPC write can wait over 1 s for that answer.
+
+## What failed
+
+At first a wait ended with its call. If every timeout was under four round trips, the silence never ended, and all writes of the connection failed. One wait now continues in the background.
+
+A wait also ended a silence that had begun during it, whose backlog can follow the answer to the ping. That silence now needs its own wait.

@@ -51,8 +51,13 @@ type inputAge struct {
 	delay     recentMaximum
 	// silence is the longest time between two reads since WaitForBacklog has last seen the end of a backlog.
 	silence time.Duration
+	// silenceCount counts the silences of at least minSilence, which is that of the latest wait.
+	silenceCount int
+	minSilence   time.Duration
 	// needsProbe is set during a backlog of several round trips, in which a gap can be a further loss.
 	needsProbe bool
+	// hasBackgroundWait is set while the goroutine of continueWaitLocked runs.
+	hasBackgroundWait bool
 }
 
 // startAccepted initializes a for a socket that can have waited in its listener's queue.
@@ -86,7 +91,11 @@ func (a *inputAge) recordRead(descriptor, byteCount int, isEmpty bool, startedAt
 		now := time.Now()
 		a.delay.addValue(now.Sub(a.unreadSince), now)
 		// Only the wall clock counts a suspend.
-		a.silence = max(a.silence, now.Sub(a.readAt), now.Round(0).Sub(a.readAt))
+		silence := max(now.Sub(a.readAt), now.Round(0).Sub(a.readAt))
+		a.silence = max(a.silence, silence)
+		if silence >= a.minSilence {
+			a.silenceCount++
+		}
 		a.readAt = now
 		a.readCount++
 	}
@@ -146,6 +155,12 @@ func (c *conn) WaitForBacklog(ctx context.Context, minSilence time.Duration, isS
 	if c.age.silence < minSilence {
 		return
 	}
+	c.age.minSilence = minSilence
+	c.waitForBacklogLocked(ctx, c.age.silenceCount, isSequential, probePeer)
+}
+
+// waitForBacklogLocked waits for the backlogs of the first silenceCount silences. It releases the mutex during each round trip.
+func (c *conn) waitForBacklogLocked(ctx context.Context, silenceCount int, isSequential bool, probePeer func() bool) {
 	roundTrip := time.Duration(getTCPInfo(c.descriptor).Min_rtt) * time.Microsecond
 	isPeerCurrent := false
 	for startedAt, roundCount := time.Now(), 0; time.Since(startedAt) < MaxProbeWait; {
@@ -159,6 +174,7 @@ func (c *conn) WaitForBacklog(ctx context.Context, minSilence time.Duration, isS
 		}
 		c.mutex.Lock()
 		if ctx.Err() != nil {
+			c.continueWaitLocked(ctx, silenceCount, isSequential, probePeer)
 			return
 		}
 		isIdle := !c.pollInputLocked() && c.isReaderWaiting || isSequential && hasReceiveSpace(c.descriptor)
@@ -170,7 +186,9 @@ func (c *conn) WaitForBacklog(ctx context.Context, minSilence time.Duration, isS
 		switch {
 		case c.hasHungUp, isQuiet && !c.age.needsProbe, isPeerCurrent && (isIdle || isOverdue),
 			probePeer == nil && (isOverdue || roundCount == maxBacklogRoundCount):
-			c.age.silence, c.age.needsProbe = 0, false
+			if c.age.silenceCount == silenceCount { // The backlog of a later silence can follow the answer to the probe.
+				c.age.silence, c.age.needsProbe = 0, false
+			}
 			return
 		case probePeer != nil:
 			c.age.needsProbe = true
@@ -181,10 +199,24 @@ func (c *conn) WaitForBacklog(ctx context.Context, minSilence time.Duration, isS
 	}
 }
 
+// continueWaitLocked runs a wait beyond the end of ctx. If every timeout is shorter than a wait, nothing else ends the silence.
+func (c *conn) continueWaitLocked(ctx context.Context, silenceCount int, isSequential bool, probePeer func() bool) {
+	if c.age.hasBackgroundWait {
+		return
+	}
+	c.age.hasBackgroundWait = true
+	go func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.waitForBacklogLocked(context.WithoutCancel(ctx), silenceCount, isSequential, probePeer)
+		c.age.hasBackgroundWait = false
+	}()
+}
+
 // pollInputLocked reports whether the socket has input, and updates hasHungUp without waiting for the Poller.
 func (c *conn) pollInputLocked() bool {
 	sockets := []unix.PollFd{{Fd: int32(c.descriptor), Events: unix.POLLIN | unix.POLLRDHUP}}
 	_, err := unix.Poll(sockets, 0)
-	c.hasHungUp = c.hasHungUp || sockets[0].Revents&(unix.POLLRDHUP|unix.POLLHUP|unix.POLLERR) != 0
+	c.hasHungUp = c.hasHungUp || c.isClosed || sockets[0].Revents&(unix.POLLRDHUP|unix.POLLHUP|unix.POLLERR) != 0
 	return err != nil || sockets[0].Revents != 0
 }

@@ -95,6 +95,47 @@ func (c roundContext) Done() <-chan struct{} {
 	return c.Context.Done()
 }
 
+func sendAndReadByte(t *testing.T, sender io.Writer, receiver io.Reader) {
+	_, err := sender.Write([]byte("x"))
+	check(t, err)
+	_, err = receiver.Read(make([]byte, 1))
+	check(t, err)
+}
+
+func TestSilenceDuringAWaitNeedsAnotherWait(t *testing.T) {
+	const silence = 10 * time.Millisecond
+	queue, _ := newTestQueue()
+	accepted, dialed := openConnection(t, startPoller(t, queue, false))
+	sendAfterSilence := func() {
+		time.Sleep(5 * silence)
+		sendAndReadByte(t, dialed, accepted)
+	}
+	sendAfterSilence()
+	accepted.WaitForBacklog(roundContext{t.Context(), sync.OnceFunc(sendAfterSilence)}, silence, true, func() bool { return true })
+	hasWaited := false
+	accepted.WaitForBacklog(roundContext{t.Context(), func() { hasWaited = true }}, silence, true, func() bool { return true })
+	if !hasWaited {
+		t.Error("WaitForBacklog has returned at once, expected a wait for the backlog of the second silence")
+	}
+}
+
+func TestSilenceEndsAlthoughEachWaitIsCancelled(t *testing.T) {
+	const silence, timeout = 10 * time.Millisecond, 10 * time.Second
+	queue, _ := newTestQueue()
+	accepted, dialed := openConnection(t, startPoller(t, queue, false))
+	time.Sleep(5 * silence)
+	sendAndReadByte(t, dialed, accepted)
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	for startedAt, hasWaited := time.Now(), true; hasWaited; time.Sleep(silence) {
+		if time.Since(startedAt) > timeout {
+			t.Fatalf("WaitForBacklog still waits after %v, expected the silence to have ended", timeout)
+		}
+		hasWaited = false
+		accepted.WaitForBacklog(roundContext{cancelled, func() { hasWaited = true }}, silence, true, func() bool { return true })
+	}
+}
+
 func TestInputAfterAnAnsweredProbeIsNoBacklog(t *testing.T) {
 	const silence, answerRound = 10 * time.Millisecond, 2
 	queue, _ := newTestQueue()
@@ -102,10 +143,7 @@ func TestInputAfterAnAnsweredProbeIsNoBacklog(t *testing.T) {
 	transferCount := 0
 	transferByte := func() {
 		transferCount++
-		_, err := dialed.Write([]byte("x"))
-		check(t, err)
-		_, err = accepted.Read(make([]byte, 1))
-		check(t, err)
+		sendAndReadByte(t, dialed, accepted)
 	}
 	time.Sleep(5 * silence)
 	transferByte()
