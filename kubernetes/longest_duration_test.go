@@ -34,7 +34,10 @@ func TestTermNeedsOnlyThePartitionOfItsKey(t *testing.T) {
 				return // The key's own partition has no quorum.
 			}
 			source.offset = time.Hour
-			if err := lock.Update(ctx, newLeaderRecord()); err != nil {
+			// A failover can have taken nearly all of the timeout of ctx.
+			updateCtx, cancelUpdate := context.WithTimeout(t.Context(), 15*time.Second)
+			defer cancelUpdate()
+			if err := lock.Update(updateCtx, newLeaderRecord()); err != nil {
 				t.Errorf("no term starts on %s, whose partition serves: %v", lock.Describe(), err)
 			}
 		})
