@@ -27,7 +27,7 @@ A process that is down blocks the change, because it may return with either bina
 
 ## The test
 
-`go test ./audit -run RollingUpgrade` builds 0.1.0 from the history. It upgrades six of seven servers, rolls them back, upgrades all,
+`go test ./audit -run RollingUpgrade -upgrade` builds 0.1.0 from the history. It upgrades six of seven servers, rolls them back, upgrades all,
 and restarts all at version 2: once under 0.1.0's clients and commands, and once under today's. The first run had 26 restarts and
 about 28,500 operations in each half, a longest wait of 109 ms, and no violation. Both records go to 0.1.0's checker, since today's has
 rules that 0.1.0's servers break.
