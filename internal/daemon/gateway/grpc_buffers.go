@@ -112,8 +112,9 @@ func (c *countedConn) Read(buffer []byte) (int, error) {
 func (c *countedConn) Write(data []byte) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	c.countFrames(&c.sent, data, c.countSentLocked)
-	return c.Conn.Write(data)
+	output := c.prepareOutput(data)
+	count, err := c.Conn.Write(output)
+	return max(count-len(output)+len(data), 0), err
 }
 
 func (c *countedConn) Close() error {
