@@ -18,7 +18,7 @@ Otherwise gRPC's next write to the socket includes the ping, at its first frame 
 
 ## Test
 
-`TestPeerProbeSendsItsPingIfEveryWriteEndsInsideAFrame`
+`TestPingIsSentAtTheNextFrameBoundaryOfBusyOutput`
 
 ## Cost
 

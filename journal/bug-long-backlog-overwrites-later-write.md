@@ -14,11 +14,11 @@ The cancellations are at the end of the backlog. [The wait for it](bug-abandoned
 
 ## Fix
 
-A silence counts until a wait has seen the backlog's end. Once a round has brought input, only [the answer to a ping](bug-new-calls-delay-a-grpc-write.md) shows that end for gRPC. Without it, the write fails at its timeout.
+A silence counts until a wait has seen the backlog's end. Only [the answer to a ping](bug-new-calls-delay-a-grpc-write.md) shows that end for gRPC. Without it, the write fails at its timeout.
 
 ## Test
 
-`TestLongBacklogLastsUntilTheProbeIsAnswered`, `TestSilenceEndsAlthoughEachWaitIsCancelled`, `TestSilenceDuringAWaitNeedsAnotherWait`
+`TestSilenceLastsUntilItIsTaken`, `TestGRPCWriteAfterASilenceNeedsTheAnswerToANewPing`, `TestSilenceDuringAWaitNeedsAnotherWait`
 
 ## Cost
 
@@ -26,6 +26,6 @@ The first write after a silence waits even if reads have preceded it. On an over
 
 ## What failed
 
-At first a wait ended with its call. If every timeout was under four round trips, the silence never ended, and all writes of the connection failed. One wait now continues in the background.
+At first [a wait ended with its call](bug-short-deadline-writes-never-recover.md).
 
 A wait also ended a silence that had begun during it, whose backlog can follow the answer to the ping. That silence now needs its own wait.

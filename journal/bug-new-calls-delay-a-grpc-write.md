@@ -14,15 +14,15 @@ On an idle channel with a round trip of 30 ms, a put beside a get every 10 ms to
 
 ## Fix
 
-If the first round brings input, the node sends a ping, whose answer is behind all that TCP has queued. One more round lets a cancellation arrive that the answer has overtaken in the library. That put now takes 0.16 s.
+The node sends a ping, whose answer is behind all that TCP has queued. [A second ping](bug-gap-in-a-backlog-starts-abandoned-writes.md) lets a cancellation arrive that the answer has overtaken in the library.
 
 ## Test
 
-`TestInputAfterAnAnsweredProbeIsNoBacklog`, `TestPeerProbeNeedsTheAnswerToANewPingBetweenFrames`.
+`TestAnswerBehindOtherCallsOrASilenceNeedsASecondPing`
 
 ## Cost
 
-Such a write waits for three rounds of 1.25 round trips and 2 ms.
+Such a write waits for two round trips.
 
 ## What failed
 

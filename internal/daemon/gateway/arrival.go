@@ -15,8 +15,8 @@ import (
 const (
 	// maxWriteDelay bounds the time from a write's arrival to its start, whatever its timeout.
 	// It is far below api.IdempotencyRetention, so that the outcome of a repetition that has overtaken it still exists.
-	maxWriteDelay = min(time.Minute, pacedconn.MaxProbeWait)
-	// maxUncheckedSilence bounds the silence of a connection after which a write starts without WaitForBacklog.
+	maxWriteDelay = time.Minute
+	// maxUncheckedSilence bounds the silence of a connection after which a write starts without a wait for the backlog.
 	maxUncheckedSilence = time.Second
 )
 
@@ -48,7 +48,11 @@ func (a arrival) checkWrite(ctx context.Context, request *api.Request) error {
 	}
 	// A renewal without a value overwrites nothing, and usually follows a silence.
 	if request.Operation != api.Operation_OPERATION_LEASE_RENEW || request.HasValue {
-		a.monitor.WaitForBacklog(ctx, min(timeout, maxUncheckedSilence), a.isSequential, a.counted.newPeerProbe())
+		if minSilence := min(timeout, maxUncheckedSilence); a.counted != nil {
+			a.counted.waitForBacklogs(ctx, a.earliestTime.Add(timeout), minSilence, a.monitor.TakeSilence)
+		} else {
+			a.monitor.WaitForBacklog(ctx, minSilence, a.isSequential)
+		}
 	}
 	switch {
 	case time.Since(a.earliestTime) >= timeout: // After a pause, the timer of ctx may not have fired yet.

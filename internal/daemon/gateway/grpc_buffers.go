@@ -71,7 +71,7 @@ type countedConn struct {
 	// input replaces gRPC's read buffer, so that received is never ahead of the frame that gRPC handles.
 	input *bufio.Reader
 	turn  readTurn
-	// writeMutex orders the output of gRPC and of sendPingLocked.
+	// writeMutex orders the output of gRPC and of requestPingLocked.
 	writeMutex sync.Mutex
 
 	mutex               sync.Mutex
@@ -137,7 +137,7 @@ func (c *countedConn) countFrames(scanner *frameScanner, data []byte, count func
 
 func (c *countedConn) countReceivedLocked(frame frameHeader) {
 	c.turn.frameCount++
-	c.pings.recordReceived(frame)
+	c.updateBacklogsLocked(frame)
 	stream, overheadBytes := c.streams[frame.streamID], frameOverheadBytes
 	if frame.kind == headersFrame && stream == nil {
 		stream, overheadBytes = &countedStream{connection: c, id: frame.streamID, hasEnded: c.streams == nil}, streamOverheadBytes

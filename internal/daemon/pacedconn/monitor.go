@@ -6,9 +6,6 @@ import (
 	"time"
 )
 
-// MaxProbeWait bounds WaitForBacklog if its probe gets no answer. The input must then count as abandoned.
-const MaxProbeWait = time.Minute
-
 // Monitor reports what the kernel shows about the age of a connection's input. It is safe for concurrent use.
 type Monitor interface {
 	// GetArrivalTime returns the earliest time at which the input of the last Read can have reached the socket.
@@ -17,9 +14,10 @@ type Monitor interface {
 	// have retransmitted it, so WaitForBacklog waits until the reader has taken what the peer has queued behind it.
 	// isSequential is for a protocol like HTTP/1.1, whose reader stops during a request, and which cancels only by a
 	// close. It is then enough that the socket has received the backlog.
-	// probePeer, if not nil, runs after each round trip once one has brought input. It reports whether the reader has the
-	// answer to a message that was sent during this wait. Only the round trip after that answer then ends the wait.
-	WaitForBacklog(ctx context.Context, minSilence time.Duration, isSequential bool, probePeer func() bool)
+	WaitForBacklog(ctx context.Context, minSilence time.Duration, isSequential bool)
+	// TakeSilence replaces WaitForBacklog for a protocol that can detect the end of a backlog. It returns the longest time
+	// between two reads, and resets it. If that is less than minSilence, it returns 0 and resets nothing.
+	TakeSilence(minSilence time.Duration) time.Duration
 	// HasHungUp reports whether the peer has closed the connection, even if Read has not yet reached the end.
 	HasHungUp() bool
 }
@@ -43,6 +41,7 @@ func FindLayer[Layer any](connection net.Conn) (Layer, bool) {
 
 type nullMonitor struct{}
 
-func (nullMonitor) GetArrivalTime() time.Time                                        { return time.Now() }
-func (nullMonitor) WaitForBacklog(context.Context, time.Duration, bool, func() bool) {}
-func (nullMonitor) HasHungUp() bool                                                  { return false }
+func (nullMonitor) GetArrivalTime() time.Time                           { return time.Now() }
+func (nullMonitor) WaitForBacklog(context.Context, time.Duration, bool) {}
+func (nullMonitor) TakeSilence(time.Duration) time.Duration             { return 0 }
+func (nullMonitor) HasHungUp() bool                                     { return false }

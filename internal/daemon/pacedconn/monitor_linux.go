@@ -11,7 +11,7 @@ const (
 	// backlogDuration is the time for which a delay also applies to later input. That input can have
 	// waited at the sender, behind a full window or a lost segment.
 	backlogDuration = 250 * time.Millisecond
-	// maxBacklogRoundCount bounds the round trips of WaitForBacklog without a probe. TCP's slow start doubles its window in each.
+	// maxBacklogRoundCount bounds the round trips of WaitForBacklog. TCP's slow start doubles its window in each.
 	maxBacklogRoundCount = 16
 	// maxBacklogWait bounds WaitForBacklog on a connection whose reader is never idle.
 	maxBacklogWait  = time.Second
@@ -49,13 +49,11 @@ type inputAge struct {
 	readAt    time.Time
 	readCount int
 	delay     recentMaximum
-	// silence is the longest time between two reads since WaitForBacklog has last seen the end of a backlog.
+	// silence is the longest time between two reads since WaitForBacklog or TakeSilence has last reset it.
 	silence time.Duration
 	// silenceCount counts the silences of at least minSilence, which is that of the latest wait.
 	silenceCount int
 	minSilence   time.Duration
-	// needsProbe is set during a backlog of several round trips, in which a gap can be a further loss.
-	needsProbe bool
 	// hasBackgroundWait is set while the goroutine of continueWaitLocked runs.
 	hasBackgroundWait bool
 }
@@ -148,23 +146,34 @@ func (c *conn) HasHungUp() bool {
 	return c.hasHungUp
 }
 
+// TakeSilence implements Monitor.
+func (c *conn) TakeSilence(minSilence time.Duration) (silence time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.age.silence >= minSilence {
+		silence, c.age.silence = c.age.silence, 0
+	}
+	return silence
+}
+
 // WaitForBacklog implements Monitor.
-func (c *conn) WaitForBacklog(ctx context.Context, minSilence time.Duration, isSequential bool, probePeer func() bool) {
+func (c *conn) WaitForBacklog(ctx context.Context, minSilence time.Duration, isSequential bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.age.silence < minSilence {
 		return
 	}
 	c.age.minSilence = minSilence
-	c.waitForBacklogLocked(ctx, c.age.silenceCount, isSequential, probePeer)
+	c.waitForBacklogLocked(ctx, c.age.silenceCount, isSequential)
 }
 
 // waitForBacklogLocked waits for the backlogs of the first silenceCount silences. It releases the mutex during each round trip.
-func (c *conn) waitForBacklogLocked(ctx context.Context, silenceCount int, isSequential bool, probePeer func() bool) {
+func (c *conn) waitForBacklogLocked(ctx context.Context, silenceCount int, isSequential bool) {
 	roundTrip := time.Duration(getTCPInfo(c.descriptor).Min_rtt) * time.Microsecond
-	isPeerCurrent := false
-	for startedAt, roundCount := time.Now(), 0; time.Since(startedAt) < MaxProbeWait; {
+	for startedAt, roundCount := time.Now(), 0; ; {
 		readCount, unreadBytes := c.age.readCount, getUnreadBytes(c.descriptor)
+		// With F-RTO, the peer follows its first retransmission with new segments, which are not yet readable.
+		outOfOrderCount := getTCPInfo(c.descriptor).Rcv_ooopack
 		// The peer sends no more until it has the acknowledgement, which the kernel would delay.
 		_ = unix.SetsockoptInt(c.descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) // It fails if the socket is closed.
 		c.mutex.Unlock()
@@ -174,33 +183,27 @@ func (c *conn) waitForBacklogLocked(ctx context.Context, silenceCount int, isSeq
 		}
 		c.mutex.Lock()
 		if ctx.Err() != nil {
-			c.continueWaitLocked(ctx, silenceCount, isSequential, probePeer)
+			c.continueWaitLocked(ctx, silenceCount, isSequential)
 			return
 		}
 		isIdle := !c.pollInputLocked() && c.isReaderWaiting || isSequential && hasReceiveSpace(c.descriptor)
-		isQuiet := isIdle && c.age.readCount == readCount && getUnreadBytes(c.descriptor) == unreadBytes
+		isQuiet := isIdle && c.age.readCount == readCount && getUnreadBytes(c.descriptor) == unreadBytes &&
+			getTCPInfo(c.descriptor).Rcv_ooopack == outOfOrderCount
 		isOverdue := time.Since(startedAt) >= maxBacklogWait
 		if isIdle {
 			roundCount++
 		}
-		switch {
-		case c.hasHungUp, isQuiet && !c.age.needsProbe, isPeerCurrent && (isIdle || isOverdue),
-			probePeer == nil && (isOverdue || roundCount == maxBacklogRoundCount):
-			if c.age.silenceCount == silenceCount { // The backlog of a later silence can follow the answer to the probe.
-				c.age.silence, c.age.needsProbe = 0, false
+		if c.hasHungUp || isQuiet || isOverdue || roundCount == maxBacklogRoundCount {
+			if c.age.silenceCount == silenceCount { // A later silence needs its own wait.
+				c.age.silence = 0
 			}
 			return
-		case probePeer != nil:
-			c.age.needsProbe = true
-			c.mutex.Unlock()
-			isPeerCurrent = probePeer()
-			c.mutex.Lock()
 		}
 	}
 }
 
 // continueWaitLocked runs a wait beyond the end of ctx. If every timeout is shorter than a wait, nothing else ends the silence.
-func (c *conn) continueWaitLocked(ctx context.Context, silenceCount int, isSequential bool, probePeer func() bool) {
+func (c *conn) continueWaitLocked(ctx context.Context, silenceCount int, isSequential bool) {
 	if c.age.hasBackgroundWait {
 		return
 	}
@@ -208,7 +211,7 @@ func (c *conn) continueWaitLocked(ctx context.Context, silenceCount int, isSeque
 	go func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.waitForBacklogLocked(context.WithoutCancel(ctx), silenceCount, isSequential, probePeer)
+		c.waitForBacklogLocked(context.WithoutCancel(ctx), silenceCount, isSequential)
 		c.age.hasBackgroundWait = false
 	}()
 }

@@ -53,7 +53,7 @@ func TestBacklogAfterSilenceShowsThePeersClose(t *testing.T) {
 		closed <- time.Now()
 	})
 	startedAt := time.Now()
-	accepted.WaitForBacklog(t.Context(), silence, false, nil)
+	accepted.WaitForBacklog(t.Context(), silence, false)
 	if hasHungUp := accepted.HasHungUp(); !hasHungUp && (<-closed).Sub(startedAt) < maxBacklogWait/2 {
 		t.Error("HasHungUp is false after WaitForBacklog, expected true")
 	}
@@ -73,7 +73,7 @@ func TestSequentialBacklogNeedsNoReaderUnlessTheWindowIsFull(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		startedAt := time.Now()
-		accepted.WaitForBacklog(t.Context(), silence, true, nil)
+		accepted.WaitForBacklog(t.Context(), silence, true)
 		return time.Since(startedAt)
 	}
 	if wait := min(measureWait(1000), measureWait(1000), measureWait(1000)); wait >= maxBacklogWait {
@@ -111,9 +111,9 @@ func TestSilenceDuringAWaitNeedsAnotherWait(t *testing.T) {
 		sendAndReadByte(t, dialed, accepted)
 	}
 	sendAfterSilence()
-	accepted.WaitForBacklog(roundContext{t.Context(), sync.OnceFunc(sendAfterSilence)}, silence, true, func() bool { return true })
+	accepted.WaitForBacklog(roundContext{t.Context(), sync.OnceFunc(sendAfterSilence)}, silence, true)
 	hasWaited := false
-	accepted.WaitForBacklog(roundContext{t.Context(), func() { hasWaited = true }}, silence, true, func() bool { return true })
+	accepted.WaitForBacklog(roundContext{t.Context(), func() { hasWaited = true }}, silence, true)
 	if !hasWaited {
 		t.Error("WaitForBacklog has returned at once, expected a wait for the backlog of the second silence")
 	}
@@ -132,49 +132,72 @@ func TestSilenceEndsAlthoughEachWaitIsCancelled(t *testing.T) {
 			t.Fatalf("WaitForBacklog still waits after %v, expected the silence to have ended", timeout)
 		}
 		hasWaited = false
-		accepted.WaitForBacklog(roundContext{cancelled, func() { hasWaited = true }}, silence, true, func() bool { return true })
+		accepted.WaitForBacklog(roundContext{cancelled, func() { hasWaited = true }}, silence, true)
 	}
 }
 
-func TestInputAfterAnAnsweredProbeIsNoBacklog(t *testing.T) {
-	const silence, answerRound = 10 * time.Millisecond, 2
+func TestSilenceLastsUntilItIsTaken(t *testing.T) {
 	queue, _ := newTestQueue()
 	accepted, dialed := openConnection(t, startPoller(t, queue, false))
-	transferCount := 0
-	transferByte := func() {
-		transferCount++
-		sendAndReadByte(t, dialed, accepted)
+	accepted.mutex.Lock()
+	accepted.age.readAt = time.Now().Add(-time.Hour)
+	accepted.mutex.Unlock()
+	sendAndReadByte(t, dialed, accepted)
+	time.Sleep(2 * backlogDuration)
+	sendAndReadByte(t, dialed, accepted)
+	first, second, third := accepted.TakeSilence(2*time.Hour), accepted.TakeSilence(time.Hour), accepted.TakeSilence(time.Hour)
+	if first != 0 || second < time.Hour || third != 0 {
+		t.Errorf("TakeSilence returned %v, %v and %v, expected 0, at least 1h and 0", first, second, third)
+	}
+}
+
+func TestSequentialBacklogShowsACloseOnALongerPath(t *testing.T) {
+	const silence, laterRoundTrip = 10 * time.Millisecond, 200 * time.Millisecond
+	issue := xfail.MarkIntermittent(t)
+	queue, _ := newTestQueue()
+	accepted, dialed := openConnection(t, startPoller(t, queue, false))
+	time.Sleep(5 * silence)
+	sendAndReadByte(t, dialed, accepted)
+	defer time.AfterFunc(laterRoundTrip, func() { dialed.Close() }).Stop()
+	accepted.WaitForBacklog(t.Context(), silence, true)
+	if !accepted.HasHungUp() {
+		issue.Errorf("HasHungUp is false, expected WaitForBacklog to see a close %v after the input", laterRoundTrip)
+	}
+}
+
+func TestRoundTripWithAnOutOfOrderSegmentEndsNoBacklog(t *testing.T) {
+	const silence, droppedBytes = 10 * time.Millisecond, 1000
+	queue, _ := newTestQueue()
+	accepted, dialed := openConnection(t, startPoller(t, queue, false))
+	dropLargeSegments := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_LEN},
+		{Code: unix.BPF_JMP | unix.BPF_JGE | unix.BPF_K, K: droppedBytes, Jt: 1},
+		{Code: unix.BPF_RET | unix.BPF_K, K: droppedBytes},
+		{Code: unix.BPF_RET | unix.BPF_K},
+	}
+	program := &unix.SockFprog{Len: uint16(len(dropLargeSegments)), Filter: &dropLargeSegments[0]}
+	if err := unix.SetsockoptSockFprog(accepted.descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, program); err != nil {
+		t.Skipf("SO_ATTACH_FILTER failed: %v", err)
 	}
 	time.Sleep(5 * silence)
-	transferByte()
-	startedAt := time.Now()
-	accepted.WaitForBacklog(roundContext{t.Context(), transferByte}, silence, true, func() bool { return transferCount > answerRound })
-	if roundCount := transferCount - 1; roundCount != answerRound+1 && time.Since(startedAt) < maxBacklogWait {
-		t.Errorf("the wait has %d round trips, expected %d", roundCount, answerRound+1)
+	sendAndReadByte(t, dialed, accepted)
+	startedAt, roundCount, hasGap := time.Now(), 0, false
+	accepted.WaitForBacklog(roundContext{t.Context(), func() {
+		if roundCount++; roundCount > 1 {
+			return
+		}
+		for _, byteCount := range []int{droppedBytes, 1} {
+			_, err := dialed.Write(make([]byte, byteCount))
+			check(t, err)
+		}
+		time.Sleep(silence)
+		hasGap = getTCPInfo(accepted.descriptor).Rcv_ooopack > 0
+	}}, silence, true)
+	if !hasGap {
+		t.Skip("the kernel has reported no out-of-order segment")
 	}
-}
-
-func TestLongBacklogLastsUntilTheProbeIsAnswered(t *testing.T) {
-	const silence = 200 * time.Millisecond
-	queue, _ := newTestQueue()
-	accepted, dialed := openConnection(t, startPoller(t, queue, false))
-	time.Sleep(2 * silence)
-	// Half of the input stays unread, so that the first round trip is not idle.
-	for startedAt := time.Now(); time.Since(startedAt) < 2*backlogDuration; time.Sleep(10 * time.Millisecond) {
-		_, err := dialed.Write([]byte("xx"))
-		check(t, err)
-		_, err = accepted.Read(make([]byte, 1))
-		check(t, err)
-	}
-	startReader := sync.OnceFunc(func() { go func() { _, _ = io.Copy(io.Discard, accepted) }() }) // The close ends it.
-	startedAt, isAnswered := time.Now(), false
-	accepted.WaitForBacklog(t.Context(), silence, false, func() bool {
-		startReader()
-		isAnswered = time.Since(startedAt) > maxBacklogWait+silence
-		return isAnswered
-	})
-	if !isAnswered {
-		t.Errorf("the wait has ended after %v, expected it to last until the answer", time.Since(startedAt))
+	if roundCount < 2 && time.Since(startedAt) < maxBacklogWait {
+		t.Errorf("the wait has %d round trips, expected at least 2", roundCount)
 	}
 }
 
@@ -191,7 +214,7 @@ func TestLargeSequentialBacklogThatHasArrivedCausesNoLongWait(t *testing.T) {
 	_, err = accepted.Read(make([]byte, 1))
 	check(t, err)
 	startedAt := time.Now()
-	accepted.WaitForBacklog(t.Context(), silence, true, nil)
+	accepted.WaitForBacklog(t.Context(), silence, true)
 	if wait := time.Since(startedAt); wait >= maxBacklogWait {
 		issue.Errorf("the wait with %d unread bytes is %v, expected less than %v", getUnreadBytes(accepted.descriptor), wait, maxBacklogWait)
 	}
