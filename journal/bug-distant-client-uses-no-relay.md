@@ -23,6 +23,8 @@ Slow answers suffice once the owner has been suspected for 3 s, unless it has gr
 ## Cost
 
 In that state, queries about the owner do not come from the retry budget. A client still seeks no relay while another node asks it for pauses.
+That part is open: in the expected failure `TestClientThatIsAskedForPausesFindsARelay`, calls wait for the whole cut of 30 s.
+The condition keeps probes and relayed requests off an overloaded cluster. Its removal needs overload runs on real processes, and was not tried.
 
 ## What failed
 

@@ -25,7 +25,7 @@ A queue would have drained, or caused retransmissions. In both cases the longest
 ## Cost
 
 A standing queue that neither drains nor delays every confirmation of an interval by a retransmission now counts as distance. A real packet limit was not tested.
-Calls can still be shed for 8 s after the rise.
+Calls can still be shed for 8 s after the rise. [A rise by 60 to 80 ms](bug-slightly-longer-path-throttles-clients.md) is not covered.
 
 ## What failed
 

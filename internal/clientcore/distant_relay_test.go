@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestBusyClientWithSlowAnswersFindsARelay(t *testing.T) {
@@ -15,30 +16,47 @@ func TestBusyClientWithSlowAnswersFindsARelay(t *testing.T) {
 		"slow commits": {roundTrip, 400 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := newHarness(t, 16, Config{})
-			for _, partition := range h.layout.Roots()[8:] {
-				h.setRoute(partition, 1, "b", "c", "a")
-			}
-			h.getLatency = func() time.Duration { return test.pathLatency }
-			h.serve = func(sent attempt) *api.Response {
-				if !sent.IsWrite() {
-					return &api.Response{}
-				}
-				h.schedule(test.commitLatency, func() { h.reply(sent, h.commitWrite(sent)) })
-				return nil
-			}
-			var longestWait time.Duration
-			for index := range 2000 {
-				h.silent["a"] = index >= 500
-				startedAt := h.now
-				h.session.Do(newPut(fmt.Sprint(index)), 0, func(result Result) {
-					expectError(t, result.Err, nil)
-					longestWait = max(longestWait, h.now-startedAt)
-				})
-				h.advance(20 * time.Millisecond)
-			}
-			h.runUntil("the end of all calls", func() bool { return h.session.callCount == 0 })
-			expectAtMost(t, "longest wait", longestWait, 10*time.Second)
+			expectAtMost(t, "longest wait", measureWaitDuringCut(t, test.pathLatency, test.commitLatency, 0), 10*time.Second)
 		})
 	}
+}
+
+func TestClientThatIsAskedForPausesFindsARelay(t *testing.T) {
+	issue := xfail.Mark(t)
+	if wait := measureWaitDuringCut(t, roundTrip, 0, 20); wait > 10*time.Second {
+		issue.Errorf("the longest wait is %v, expected at most 10s", wait)
+	}
+}
+
+// measureWaitDuringCut returns the longest wait of a busy client that is cut from one of two owners for 30 s.
+// The response to each write asks for a pause of retryAfterMs.
+func measureWaitDuringCut(t *testing.T, pathLatency, commitLatency time.Duration, retryAfterMs uint32) time.Duration {
+	h := newHarness(t, 16, Config{})
+	for _, partition := range h.layout.Roots()[8:] {
+		h.setRoute(partition, 1, "b", "c", "a")
+	}
+	h.getLatency = func() time.Duration { return pathLatency }
+	h.serve = func(sent attempt) *api.Response {
+		if !sent.IsWrite() {
+			return &api.Response{}
+		}
+		h.schedule(commitLatency, func() {
+			response := h.commitWrite(sent)
+			response.RetryAfterMs = retryAfterMs
+			h.reply(sent, response)
+		})
+		return nil
+	}
+	var longestWait time.Duration
+	for index := range 2000 {
+		h.silent["a"] = index >= 500
+		startedAt := h.now
+		h.session.Do(newPut(fmt.Sprint(index)), 0, func(result Result) {
+			expectError(t, result.Err, nil)
+			longestWait = max(longestWait, h.now-startedAt)
+		})
+		h.advance(20 * time.Millisecond)
+	}
+	h.runUntil("the end of all calls", func() bool { return h.session.callCount == 0 })
+	return longestWait
 }

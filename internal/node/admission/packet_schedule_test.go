@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // newReadLoad returns a function that admits reads for duration, each confirmed after roundTrip, and returns the last pause.
@@ -29,6 +30,20 @@ func TestPacketPauseEndsIfThePathHasOnlyBecomeLonger(t *testing.T) {
 	readFor(time.Second, time.Millisecond)
 	if pause := readFor(10*time.Second, 100*time.Millisecond); pause.Milliseconds() > 0 {
 		t.Errorf("the pause after 10 s with a constant round trip is %v, expected none", pause)
+	}
+}
+
+// The path grows by 70 ms. The pacing of writes adds a varying delay, so round trips are on both sides of targetNetworkDelay.
+func TestPacketPauseEndsIfThePathGrowsByLessThanTheTargetDelay(t *testing.T) {
+	issue := xfail.Mark(t)
+	readFor := newReadLoad()
+	readFor(time.Second, time.Millisecond)
+	var pause time.Duration
+	for index := range 50 {
+		pause = readFor(200*time.Millisecond, time.Duration(71+index%4*15)*time.Millisecond)
+	}
+	if pause.Milliseconds() > 0 {
+		issue.Errorf("the pause after 10 s with round trips of 71 to 116 ms is %v, expected none", pause)
 	}
 }
 
