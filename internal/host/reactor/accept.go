@@ -132,7 +132,9 @@ func (s *Server) serveConnection(socket net.Conn, removePending func()) {
 		s.config.Logger.Warn("cannot poll a connection", "remote_address", socket.RemoteAddr(), "error", err)
 	}
 	conn.Close()
-	s.removeConnection(accepted)
+	if accepted.id != 0 {
+		s.removeConnection(accepted)
+	}
 }
 
 // shakeHands authenticates a connection and reads its Hello.
@@ -207,6 +209,10 @@ func (s *Server) admit(accepted *connection, hello *api.Hello, reader *frame.Rea
 	if accepted.isMember && !accepted.identity.IsMember {
 		return rejection{api.Status_STATUS_PERMISSION_DENIED,
 			fmt.Errorf("the certificate does not permit messages as member %q", hello.MemberName)}
+	}
+	if !accepted.isMember {
+		s.admissionMutex.Lock()
+		defer s.admissionMutex.Unlock()
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

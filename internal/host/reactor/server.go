@@ -171,6 +171,9 @@ type Server struct {
 	linkMutex sync.Mutex
 	links     map[linkKey]*link
 
+	// admissionMutex lets only one new client wait for mutex. An event loop would otherwise wait behind all of them for
+	// each connection that it removes.
+	admissionMutex sync.Mutex
 	// mutex guards the fields below.
 	mutex          sync.RWMutex
 	connections    map[host.Connection]*connection
