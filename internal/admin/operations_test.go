@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -52,5 +53,17 @@ func TestWaitingNodeRemovalTellsALaterDrainFromItsOwn(t *testing.T) {
 		&wire.AdminReply{Nodes: []*wire.NodeStatus{{Name: "n4", IsRemoved: true}}})
 	if _, err := client.RemoveNode(t.Context(), &wire.RemoveNodeRequest{Name: "n4"}, Wait{}); !errors.As(err, new(UnfinishedError)) {
 		t.Errorf("error %v, expected an UnfinishedError after the cancellation", err)
+	}
+}
+
+func TestWaitingNodeRemovalTellsALaterDrainFromItsOwnBelowClusterVersion3(t *testing.T) {
+	issue := xfail.Mark(t)
+	// An undrain and a drain precede the second reply. Without is_retiring, no field shows them.
+	client, _ := startRecordingClient(t,
+		&wire.AdminReply{Nodes: []*wire.NodeStatus{{Name: "n4", IsDraining: true, CopyCount: 1}}},
+		&wire.AdminReply{Nodes: []*wire.NodeStatus{{Name: "n4", IsDraining: true}}},
+		&wire.AdminReply{Nodes: []*wire.NodeStatus{{Name: "n4", IsRemoved: true}}})
+	if status, _ := client.RemoveNode(t.Context(), &wire.RemoveNodeRequest{Name: "n4"}, Wait{}); status.GetIsRemoved() {
+		issue.Errorf("RemoveNode repeated its request after the cancellation, and removed the node")
 	}
 }
