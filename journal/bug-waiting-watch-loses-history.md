@@ -16,13 +16,13 @@ needed it.
 ## Fix
 
 The history keeps the events that woken watchers have yet to read, for 5 s more, and up to 64 MiB beyond its budget. An event that needs 16
-MiB of responses keeps the earlier events too.
+MiB of responses keeps the earlier events too. Each poll that reads one of them restarts the 5 s, for up to a minute.
 
 A poll that its client sends again is a new one. It still gets `HISTORY_LOST` if its cursor had left the history before the event.
 
 ## Test
 
-`TestWokenWatcherKeepsItsEventBeyondTheHistoryLimit` and `TestLargeEventForManyWatchersKeepsTheirEarlierCursorsValid`.
+`TestWokenWatcherKeepsItsEventBeyondTheHistoryLimit`, `TestLargeEventForManyWatchersKeepsTheirEarlierCursorsValid` and `TestPollsForALargeEventExtendItsPinUpToALimit`.
 
 ## Cost
 
@@ -32,3 +32,5 @@ That memory.
 
 Keeping only the waking event still lost 700 to 3,000 watchers. Their responses came after the poll's deadline, so their clients polled
 again, with cursors from up to 2 s before the event.
+
+A fixed 5 s lost 603 of 1,000 relayed watchers of a 1 MiB put at 1 Gbit/s. Beyond [the relay's window](bug-relays-displace-heartbeats.md), they have to poll again.

@@ -26,6 +26,8 @@ const (
 	// because a client sends its poll again if the response is late.
 	pinDuration    = 5 * time.Second
 	maxPinnedBytes = 64 << 20
+	// maxPinDuration bounds the time for which polls can extend a pin.
+	maxPinDuration = time.Minute
 	// From minSlowResponseBytes of responses to woken watchers on, some can be late.
 	minSlowResponseBytes = 16 << 20
 	noCursor             = ^ids.Version(0)
@@ -203,6 +205,9 @@ type history struct {
 	// endedLeases serves LEASE_HISTORY. Writes of plain keys do not displace its events.
 	endedLeases eventLog
 	budgetBytes int
+	// pinnedVersion and pinnedAt are the arguments of the last call of pin.
+	pinnedVersion ids.Version
+	pinnedAt      time.Duration
 }
 
 func (h *history) add(event storedEvent, now time.Duration) {
@@ -221,8 +226,17 @@ func (h *history) trim(now time.Duration, readyCursor ids.Version) {
 }
 
 // pin keeps the present events too, because a poll that is sent again has the cursor with which it began to wait.
-func (h *history) pin(now time.Duration) {
-	h.changes.pinnedUntil, h.renewals.pinnedUntil = now+pinDuration, now+pinDuration
+func (h *history) pin(version ids.Version, now time.Duration) {
+	h.pinnedVersion, h.pinnedAt = version, now
+	h.extendPin(version, now)
+}
+
+// extendPin follows a poll whose first event has version. If that event is pinned, the responses of other watchers
+// may have been omitted or lost, and their next polls need it too.
+func (h *history) extendPin(version ids.Version, now time.Duration) {
+	if version <= h.pinnedVersion && now+pinDuration <= h.pinnedAt+maxPinDuration {
+		h.changes.pinnedUntil, h.renewals.pinnedUntil = now+pinDuration, now+pinDuration
+	}
 }
 
 // reset drops all events, and makes floor the oldest valid cursor.

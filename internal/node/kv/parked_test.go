@@ -110,3 +110,18 @@ func TestLargeEventForManyWatchersKeepsTheirEarlierCursorsValid(t *testing.T) {
 	owner.put("other", "")
 	requireEqual(t, "event count of a repeated poll", len(owner.call(newPrefixWatch("key", 0), statusOK).Events), 1)
 }
+
+func TestPollsForALargeEventExtendItsPinUpToALimit(t *testing.T) {
+	owner := newTestOwner(t)
+	for range 20 {
+		owner.park(newPrefixWatch("key", 0))
+	}
+	pinnedAt := owner.now
+	owner.put("key", string(make([]byte, api.MaxValueBytes)))
+	for owner.takeReady(); owner.now < pinnedAt+maxPinDuration; owner.now += time.Second {
+		owner.put("other", "")
+		requireEqual(t, "event count", len(owner.call(newPrefixWatch("key", 0), statusOK).Events), 1)
+	}
+	owner.put("other", "")
+	owner.call(newPrefixWatch("key", 0), api.Status_STATUS_HISTORY_LOST)
+}

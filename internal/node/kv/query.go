@@ -137,7 +137,11 @@ func (e *Evaluator) answerWatch(read *query, response *api.Response) (isFinal bo
 	}
 	e.dependency = after
 	e.collectEvents(read, after, needsRenewals, response)
-	return len(response.Events) > 0
+	if len(response.Events) == 0 {
+		return false
+	}
+	e.store.history.extendPin(ids.Version(response.Events[0].Record.Version), e.now)
+	return true
 }
 
 // getUnchangedThrough returns the commit version if the key name exists and has had no event above after, or else 0.

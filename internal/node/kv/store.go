@@ -170,7 +170,7 @@ func (s *Store) Apply(index ids.LogIndex, entry []byte, now time.Duration) error
 	if s.evaluator != nil {
 		s.evaluator.dropApplied()
 		if s.evaluator.parked.ready.Len()*len(entry) >= minSlowResponseBytes {
-			s.history.pin(now)
+			s.history.pin(s.version, now)
 		}
 	}
 	s.TrimHistory(now)
