@@ -29,3 +29,5 @@ One handover.
 The first fix handed over in every drain and repair. A second test showed two regressions. A copy went to the cut-off node although others were free, so the owner's crash was an outage.
 After a drain, balancing returned the partition to its former owner, a repair put the copy back on the drained node, and that repeated without end.
 So a drain waits again, with three connected copies.
+
+A slow successor handed the partition back at once, in an endless loop. It now keeps it until the repair ends: `TestSlowReplicaThatAloneReachesTheLearnerCausesNoHandoverLoop`.

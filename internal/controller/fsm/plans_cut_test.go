@@ -46,3 +46,19 @@ func TestDrainEndsIfTheOwnerCannotReachTheOnlySpareNode(t *testing.T) {
 		issue.Errorf("%s is still a member, although the other replica reaches the spare node", leaving.name)
 	}
 }
+
+func TestSlowReplicaThatAloneReachesTheLearnerCausesNoHandoverLoop(t *testing.T) {
+	c := newCurrentCluster(t, 4)
+	p, owner, failed, slow := c.getMembers()
+	slow.setSpeed(delayed, 1000)
+	c.run(c.leader.policy.PinDuration)
+	c.leader.getNode(slow.id).slowness = slowness{isSlow: true, detectedAt: c.leader.clock.Now()}
+	spare, firstEpoch := c.findNonMember(p), p.Info.Active.Number
+	c.cut(owner, spare)
+	failed.kill()
+	c.run(3 * time.Minute)
+	if epochCount := p.Info.Active.Number - firstEpoch; !spare.isActiveMember() || epochCount > 4 {
+		t.Fatalf("members %v after %d epochs, expected node %d after at most 4", p.Info.Active.Members, epochCount, spare.id)
+	}
+	c.expectNoEpochChange(2 * time.Minute)
+}

@@ -124,8 +124,12 @@ func (r *reconciler) handOverFromSlow(p *partition) bool {
 	if !owner.isSlow || p.pinnedUntil-r.policy.PinDuration >= owner.detectedAt || !r.queue.hasReached(p, r.postponedUntil) {
 		return false
 	}
+	learner := r.findNode(p.Plan.GetLearner())
 	// The owner's own delay can make it report every follower as out of sync, so the copies' positions decide.
 	successor := r.successors.chooseOwner(p, newEpoch(owner, active.Members), owner, func(n *node) bool {
+		if n != owner && learner != nil && r.isRepair(p) && r.health.isCut(n, learner) && !r.health.isCut(owner, learner) {
+			return false // handOverToReachLearner would reverse the handover.
+		}
 		return n == owner || !n.isSlow && r.health.describeIneligibility(n) == "" &&
 			r.health.canAcknowledge(owner, n) && r.health.findCopy(n, p).GetIsCurrent() && !r.health.hasUndividedRecords(p, n)
 	})
