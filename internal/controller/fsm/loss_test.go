@@ -133,3 +133,15 @@ func TestNewLeaderAwaitsAReportBeforeALossDespiteALinkFailure(t *testing.T) {
 	c.leader.HandleLinkFailure(owner.name)
 	c.expectRejection(newRemoval(owner, true, true), "is up")
 }
+
+func TestRepeatedAcceptLossSucceedsWithoutAChange(t *testing.T) {
+	c := newSinglePartitionCluster(t, 3)
+	p := c.getPartition(1)
+	c.acceptLossOfAllCopies(p)
+	epoch := p.Info.Active.Number
+	c.run(5 * time.Second)
+	c.mustCall(newAcceptLoss(p))
+	if c.run(5 * time.Second); p.Info.Active.Number != epoch {
+		t.Errorf("epoch %d after the repetition, expected %d", p.Info.Active.Number, epoch)
+	}
+}

@@ -92,6 +92,8 @@ func (a *adminHandler) acceptLoss(p *partition) error {
 		return fmt.Errorf("partition %d has never served, so it has lost nothing", info.Partition)
 	case p.isProposed || slices.ContainsFunc(info.Active.Members, func(id uint32) bool { return a.health.isAwaited(a.getNode(id)) }):
 		return errNotYet
+	case info.Active.AcceptsLoss && a.health.assessHealth(p).isServing: // The reply to the first call can have been lost.
+		return nil
 	case a.health.assessHealth(p).isServing || a.successors.canAnyMemberSeal(p):
 		return fmt.Errorf("partition %d has lost no acknowledged write, and needs no accept-loss: see `epochkv status`", info.Partition)
 	}
