@@ -115,18 +115,22 @@ func (g *globals) runLocked(command *cobra.Command, flags lockFlags, key string,
 	lease, err := takeLock(waitCtx, store, key, flags)
 	stopWait()
 
-	var result lockexec.Result
+	// Only the context has a signal that precedes CatchSignals.
+	cause, _ := errors.AsType[signalError](context.Cause(command.Context()))
+	received := cause.signal
 	select {
-	case received := <-signals:
+	case received = <-signals:
+	default:
+	}
+	var result lockexec.Result
+	if received != nil {
 		result = lockexec.Result{Status: lockexec.GetSignalStatus(received.(syscall.Signal)), IsInterrupted: received == os.Interrupt}
 		if !mayHoldLock(err) {
 			err = nil
 		}
-	default:
-		if err == nil {
-			config := lockexec.Config{GetDeadline: lease.Deadline, TTL: flags.options.TTL, Signals: signals}
-			result, err = runUnderLease(command, store, lease, config, arguments)
-		}
+	} else if err == nil {
+		config := lockexec.Config{GetDeadline: lease.Deadline, TTL: flags.options.TTL, Signals: signals}
+		result, err = runUnderLease(command, store, lease, config, arguments)
 	}
 	if result.CleanupErr != nil {
 		fmt.Fprintf(command.ErrOrStderr(), "epochkv: not releasing %q: %v\n", key, result.CleanupErr)

@@ -101,3 +101,27 @@ func TestLockGroupEndsBeforeNextHolderIfSupervisorIsStoppedOrKilled(t *testing.T
 		})
 	}
 }
+
+// The delay converges on the time at which lock starts to catch signals.
+func TestSignalDuringTheStartOfLockGivesItsStatus(t *testing.T) {
+	s := newShell(t)
+	s.run(0, "", "lease", "acquire", "k", "--holder", "other", "--ttl", "1h")
+	delay := 5 * time.Millisecond
+	for range 100 {
+		command := exec.CommandContext(t.Context(), os.Args[0], "lock", "k", "--", "true")
+		command.Env = append(os.Environ(), "EPOCHKV_ENDPOINTS="+s.environment["EPOCHKV_ENDPOINTS"], "GORACE=atexit_sleep_ms=0")
+		if err := command.Start(); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(delay)
+		(&lockProcess{Cmd: command}).signal(t, syscall.SIGTERM)
+		switch err := command.Wait(); command.ProcessState.ExitCode() {
+		case -1:
+			delay += delay / 10
+		case 128 + int(syscall.SIGTERM):
+			delay -= delay / 10
+		default:
+			t.Fatalf("SIGTERM after %v: %v, expected status 143", delay, err)
+		}
+	}
+}

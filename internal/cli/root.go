@@ -67,6 +67,13 @@ func withHeapHeadroom(command *cobra.Command) *cobra.Command {
 	return command
 }
 
+// signalError is the cause of a context that a signal has cancelled. That of signal.NotifyContext hides the signal.
+type signalError struct{ signal os.Signal }
+
+func (e signalError) Error() string { return e.signal.String() + " signal received" }
+
+func (signalError) Unwrap() error { return context.Canceled }
+
 // Main runs the process's command line and returns its exit status.
 // The first SIGINT or SIGTERM cancels the command's context, and a second one ends the process.
 func Main() int {
@@ -77,9 +84,15 @@ func Main() int {
 	} else {
 		signals = append(signals, os.Interrupt)
 	}
-	ctx, stop := signal.NotifyContext(context.Background(), signals...)
-	defer stop()
-	context.AfterFunc(ctx, stop)
+	received := make(chan os.Signal, 1)
+	signal.Notify(received, signals...)
+	defer signal.Stop(received)
+	ctx, cancel := context.WithCancelCause(context.Background())
+	defer cancel(nil)
+	go func() {
+		cancel(signalError{<-received})
+		signal.Stop(received)
+	}()
 	return Run(ctx, os.Args[1:], os.LookupEnv, os.Stdin, os.Stdout, os.Stderr)
 }
 
