@@ -9,6 +9,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/epochkv/epochkv/api"
 )
 
 const (
@@ -37,6 +39,9 @@ func (g *Gateway) admitStream(ctx context.Context, info *tap.Info) (context.Cont
 		release = func() { pool.Release(name, byteCount) }
 	}
 	stream := connection.counted.adoptStream(strings.HasPrefix(info.FullMethodName, reflectionMethodPrefix), release)
+	if strings.TrimPrefix(info.FullMethodName, "/") == api.Store_Pipeline_FullMethodName[1:] { // gRPC can accept a path without the slash.
+		stream.recordMessageArrivals(connection.monitor)
+	}
 	return recordArrival(context.WithValue(ctx, countedStreamKey{}, stream), info)
 }
 

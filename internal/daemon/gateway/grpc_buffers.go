@@ -82,6 +82,8 @@ type countedConn struct {
 	// lastStream is the stream that has started last, or nil.
 	lastStream *countedStream
 	pings      pingState
+	// frameArrivals takes the payload of the current received frame, or is nil.
+	frameArrivals *messageArrivals
 }
 
 func newCountedConn(connection net.Conn, buffers *limiter.Buffers, input *pacedconn.Queue, identity string) *countedConn {
@@ -105,7 +107,7 @@ func (r turnReader) Read(buffer []byte) (int, error) {
 
 func (c *countedConn) Read(buffer []byte) (int, error) {
 	count, err := c.input.Read(buffer)
-	c.countFrames(&c.received, buffer[:count], c.countReceivedLocked)
+	c.scanInput(buffer[:count])
 	return count, err
 }
 
@@ -129,10 +131,19 @@ func (c *countedConn) Close() error {
 	return c.Conn.Close()
 }
 
-func (c *countedConn) countFrames(scanner *frameScanner, data []byte, count func(frameHeader)) {
+func (c *countedConn) scanInput(data []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	scanner.scanFrames(data, count)
+	for len(data) > 0 {
+		count := min(len(data), c.received.skipBytes)
+		if count == 0 {
+			count = min(len(data), frameHeaderBytes-c.received.headerBytes)
+		} else if c.frameArrivals != nil {
+			c.frameArrivals.scanPayload(data[:count])
+		}
+		c.received.scanFrames(data[:count], c.countReceivedLocked)
+		data = data[count:]
+	}
 }
 
 func (c *countedConn) countReceivedLocked(frame frameHeader) {
@@ -144,6 +155,11 @@ func (c *countedConn) countReceivedLocked(frame frameHeader) {
 		if c.lastStream = stream; !stream.hasEnded {
 			c.streams[frame.streamID] = stream
 		}
+	}
+	c.frameArrivals = nil
+	if frame.kind == dataFrame && stream != nil && stream.arrivals != nil {
+		c.frameArrivals = stream.arrivals
+		c.frameArrivals.startFrame(frame)
 	}
 	switch {
 	case stream == nil || stream.hasEnded:
@@ -192,6 +208,8 @@ type countedStream struct {
 	mayQueueInput             bool
 	isInputComplete, hasEnded bool
 	onEnd                     func()
+	// arrivals is nil unless the method is Pipeline.
+	arrivals *messageArrivals
 }
 
 func (s *countedStream) endLocked() {

@@ -86,11 +86,13 @@ func (p *pipeline) receiveCalls() error {
 		if len(message.Requests) == 0 {
 			return newInvalidError("requests is empty")
 		}
+		sender := getSender(p.stream.Context())
+		if sender.arrival.earliestTime, err = p.responses.takeArrivalTime(); err != nil {
+			return err
+		}
 		if err := p.addUnfinished(len(message.Requests)); err != nil {
 			return err
 		}
-		sender := getSender(p.stream.Context())
-		sender.arrival.earliestTime = sender.arrival.monitor.GetArrivalTime()
 		timeout := min(cmp.Or(toDuration(message.TimeoutMs), client.DefaultRequestTimeout), client.DefaultRequestTimeout)
 		for index, call := range message.Requests {
 			if index%callsPerWait == callsPerWait-1 {

@@ -2,15 +2,19 @@ package gateway_test
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/daemon/gateway"
+	"github.com/epochkv/epochkv/internal/host"
 )
 
 // readResults returns the remaining results of stream by ID, and the error that has ended it.
@@ -90,5 +94,45 @@ func TestPipelineFinishesStartedCallsAtShutdown(t *testing.T) {
 	expectFailure(t, err, codes.Aborted, api.Failure_UNAVAILABLE)
 	if len(first.Results)+len(results) != 2 {
 		t.Fatalf("results %v and %v, expected one for each call", first, results)
+	}
+}
+
+// blockingCaller authorizes each request once released is closed.
+type blockingCaller struct {
+	host.Caller
+	released <-chan struct{}
+}
+
+func (c blockingCaller) Authorize(*api.Request) error {
+	<-c.released
+	return nil
+}
+
+func TestPipelineMessageExpiresBehindAWaitingCall(t *testing.T) {
+	const timeoutMs = 100
+	blocked, release := context.WithCancel(t.Context())
+	defer release()
+	e := startFakeCluster(t, gateway.Config{Authenticate: func(*tls.ConnectionState) (host.Caller, error) {
+		return blockingCaller{released: blocked.Done()}, nil
+	}})
+	stream, err := e.store.Pipeline(t.Context())
+	check(t, err)
+	for id := range uint64(2) {
+		check(t, stream.Send(&api.PipelineRequest{TimeoutMs: timeoutMs, Requests: []*api.PipelineRequest_Call{
+			{Id: id, Renew: &api.RenewLeaseRequest{Key: "silent", Token: 1, Value: []byte("old")}},
+		}}))
+	}
+	check(t, stream.CloseSend())
+	for range 3 { // gRPC alternates between streams, so each round trip follows at least one more frame of stream.
+		_, err = e.runPipeline()
+		expectFailure(t, err, codes.InvalidArgument, api.Failure_INVALID)
+	}
+	time.Sleep(timeoutMs * time.Millisecond)
+	release()
+	results, err := readResults(stream)
+	for id := range uint64(2) {
+		if !strings.Contains(results[id].GetError().GetMessage(), "before the node could start it") {
+			t.Errorf("result %d is %v (stream error %v), expected a call that has not started", id, results[id], err)
+		}
 	}
 }
