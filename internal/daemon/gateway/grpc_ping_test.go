@@ -171,3 +171,17 @@ func TestPingIsSentAtTheNextFrameBoundaryOfBusyOutput(t *testing.T) {
 		}
 	}
 }
+
+func TestPingStaysPendingWhileEachWriteEndsInsideAFrame(t *testing.T) {
+	headerBlock := slices.Concat(encodeFrame(headersFrame, 0), encodeFrame(continuationFrame, endHeadersFlag))
+	runAfterSilence(t, func(f *backlogFixture) {
+		f.sendOutput(headerBlock[:1])
+		result := f.startWrite(time.Minute)
+		for offset := 1; offset < len(headerBlock); offset++ {
+			f.checkWaiting(result, headerBlock[:offset])
+			f.sendOutput(headerBlock[offset : offset+1])
+		}
+		f.checkWaiting(result, headerBlock, testPing)
+		f.checkAnswerStartsWrite(result)
+	})
+}
