@@ -62,3 +62,20 @@ func TestSlowReplicaThatAloneReachesTheLearnerCausesNoHandoverLoop(t *testing.T)
 	}
 	c.expectNoEpochChange(2 * time.Minute)
 }
+
+func TestRepairFindsTheSpareNodeThatTheOwnerReachesBesideTwoCuts(t *testing.T) {
+	issue := xfail.Mark(t)
+	for reachableIndex := range 3 {
+		c := newCurrentCluster(t, 6)
+		_, owner, failed, _ := c.getMembers()
+		for index, spare := range slices.DeleteFunc(slices.Clone(c.nodes), (*modelNode).isActiveMember) {
+			if index != reachableIndex {
+				c.cut(owner, spare)
+			}
+		}
+		failed.kill()
+		if c.run(5 * time.Minute); failed.isActiveMember() {
+			issue.Errorf("%s is still a member, although the owner reaches spare node %d", failed.name, reachableIndex)
+		}
+	}
+}
