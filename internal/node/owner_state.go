@@ -153,6 +153,10 @@ func (o *ownerState) evaluate(source replyAddress, ticket admission.Ticket, requ
 	default:
 		if request.Operation == api.Operation_OPERATION_GET {
 			response.ReadReplicas = o.spreader.mask
+			if pending.destination.via != 0 && o.confirming.relayedReadBytes+o.committing.relayedReadBytes >= maxQueuedRelayBytes &&
+				response.SizeVT() >= minLargeRelayBytes {
+				response = &api.Response{Status: api.Status_STATUS_OVERLOADED, Message: relayWindowMessage}
+			}
 		}
 		o.queueRead(pending, response, decision.WaitIndex)
 	}

@@ -17,6 +17,8 @@ const (
 	maxMainRelayBytes = 256 << 10
 	// maxLargeRelayBytes bounds the large requests and the large responses of reads.
 	maxLargeRelayBytes = 8 << 20
+	// maxQueuedRelayBytes bounds the large responses to relayed reads that a partition encodes before they reach a window.
+	maxQueuedRelayBytes = maxLargeRelayBytes * 3 / 2
 	// maxOtherRelayBytes bounds all other payloads. The host's queue of 64 MiB then still has room for snapshot chunks.
 	maxOtherRelayBytes = 40 << 20
 	// minOmittedRelayBytes is the size below which the substitute for a response would save little.

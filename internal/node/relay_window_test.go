@@ -217,3 +217,20 @@ func TestRelayedWatchesBeyondTheWindowGetTheEventInTheirNextPoll(t *testing.T) {
 		}
 	}
 }
+
+func TestOwnerEncodesFewRelayedValuesBeyondTheWindow(t *testing.T) {
+	const readCount, maxEncodedCount = 40, 12
+	f := newRelayFixture(t)
+	f.sendPut(api.MaxValueBytes)
+	f.settle(f.machines, settleDuration)
+	for range 2 {
+		earlierCount := f.owner.node.GetStats().Responses[api.Status_STATUS_OK]
+		for range readCount {
+			f.sendRequest(f.relay, &api.Request{Operation: api.Operation_OPERATION_GET, Key: f.key, AllowForwarding: true}, "get")
+		}
+		f.settle(f.machines, settleDuration)
+		if count := f.owner.node.GetStats().Responses[api.Status_STATUS_OK] - earlierCount; count == 0 || count > maxEncodedCount {
+			t.Errorf("the owner has encoded %d values, expected 1 to %d", count, maxEncodedCount)
+		}
+	}
+}

@@ -38,6 +38,16 @@ type responseQueue struct {
 	payloads  fifo.Queue[byte]
 	// unloggedCount is the number of responses for which isUnlogged holds.
 	unloggedCount int
+	// relayedReadBytes is the sum of getRelayedReadBytes over the responses.
+	relayedReadBytes int
+}
+
+// getRelayedReadBytes returns the size of a large unlogged response for a relay, and 0 for any other.
+func (r *pendingResponse) getRelayedReadBytes() int {
+	if r.destination.via == 0 || !r.isUnlogged() || r.size < minLargeRelayBytes {
+		return 0
+	}
+	return r.size
 }
 
 // getOldestQueuedAt returns now for an empty queue.
@@ -74,6 +84,7 @@ func (o *ownerState) queueResponse(queue *responseQueue, pending pendingResponse
 	}
 	encodeResponse(response, queue.payloads.Extend(pending.size))
 	queue.responses.Push(pending)
+	queue.relayedReadBytes += pending.getRelayedReadBytes()
 	if pending.isUnlogged() {
 		queue.unloggedCount++
 	}
@@ -94,6 +105,7 @@ func (o *ownerState) sendReady(queue *responseQueue, now time.Duration) {
 		}
 		s.responder.sendWithinWindow(&pending, payloads[size:size+pending.size])
 		count, size = count+1, size+pending.size
+		queue.relayedReadBytes -= pending.getRelayedReadBytes()
 		o.charge(&pending, -1)
 		if pending.isUnlogged() {
 			queue.unloggedCount--
