@@ -22,6 +22,8 @@ const (
 	splitLoadRatio = 1.25
 )
 
+const diversityReason = "restoring rack diversity"
+
 // balance starts the first kind of improvement that has a move: splits, diversity, copies, owners, and then load.
 func (r *round) balance() {
 	// Nodes that join together get their shares together, so that no copy moves twice.
@@ -32,8 +34,10 @@ func (r *round) balance() {
 	if slices.ContainsFunc(r.allPartitions, func(p *partition) bool { return p.isProposed && p.Info.IsComplete }) || r.splitPartitions() {
 		return
 	}
+	// The model assumes that every plan succeeds. Moves that offset a plan across a cut would be reversed after each attempt.
+	isRestoringDiversity := slices.ContainsFunc(r.allPartitions, func(p *partition) bool { return p.Plan.GetReason() == diversityReason })
 	model := r.models.buildModel(r.allPartitions, r.isStable, r.isWhole)
-	if !r.health.hasMassFailure() && (r.startMoves(model.RestoreDiversity(r.policy.MaxTransfers), "restoring rack diversity") ||
+	if !r.health.hasMassFailure() && (r.startMoves(model.RestoreDiversity(r.policy.MaxTransfers), diversityReason) || isRestoringDiversity ||
 		r.startMoves(model.BalanceCopies(r.policy.MaxTransfers), "balancing copies")) {
 		return
 	}

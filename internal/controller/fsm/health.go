@@ -66,6 +66,7 @@ type contact struct {
 	// Its last report came at discardedReportAt.
 	hasLostRegistration bool
 	discardedReportAt   time.Duration
+	retainedCuts        retainedCuts
 	// recovery starts at each report in which a peer or the disk works again.
 	recovery stopwatch
 	// stalledAt is the time of the first of the latest consecutive reports of a stalled disk.
@@ -79,6 +80,7 @@ type contact struct {
 func (h *healthTracker) storeReport(n *node, report *wire.Report) {
 	now := h.clock.Now()
 	slices.Sort(report.UnreachablePeers)
+	h.updateRetainedCuts(n, report)
 	if h.isSilent(n) || n.isLagging || h.isStalled(n) || h.isIsolated(n) {
 		n.disturbedAt = now
 	}
@@ -272,5 +274,9 @@ func (h *healthTracker) canReceive(n *node) bool { return !n.IsDraining && h.can
 
 // canReceiveRepair reports whether n may be given a copy that no other node can take.
 func (h *healthTracker) canReceiveRepair(n *node) bool {
-	return h.describeFault(n) == "" && !n.report.IsOverQuota && n.avoidedUntil <= h.clock.Now() && !h.isIsolated(n)
+	return n.avoidedUntil <= h.clock.Now() && h.canHoldCopy(n)
+}
+
+func (h *healthTracker) canHoldCopy(n *node) bool {
+	return h.describeFault(n) == "" && !n.report.IsOverQuota && !h.isIsolated(n)
 }

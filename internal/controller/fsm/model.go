@@ -37,15 +37,15 @@ func (b *modelBuilder) buildModel(partitions []*partition, isEligible func(*node
 			IsMovable: isMovable(p), IsPinned: p.pinnedUntil > b.clock.Now() || p.hasReplicaReads,
 		}
 	}
-	return placement.NewCluster(b.describeNodes(isEligible), descriptions)
+	return placement.NewCluster(b.health.describeNodes(isEligible), descriptions)
 }
 
-func (c *core) describeNodes(isEligible func(*node) bool) []placement.Node {
-	nodes := make([]placement.Node, len(c.nodes))
-	for index, n := range c.nodes {
+func (h *healthTracker) describeNodes(isEligible func(*node) bool) []placement.Node {
+	nodes := make([]placement.Node, len(h.nodes))
+	for index, n := range h.nodes {
 		nodes[index] = placement.Node{
-			ID: ids.Node(n.Info.Node), Rack: n.Rack, Machine: n.Machine, IsEligible: isEligible(n), OwnerLimit: c.getOwnerLimit(n),
-			ReplicaLoad: n.replicaLoad, IsBusy: n.isBusy,
+			ID: ids.Node(n.Info.Node), Rack: n.Rack, Machine: n.Machine, IsEligible: isEligible(n), OwnerLimit: h.getOwnerLimit(n),
+			ReplicaLoad: n.replicaLoad, IsBusy: n.isBusy, CutPeers: h.listCutPeers(n),
 		}
 	}
 	return nodes

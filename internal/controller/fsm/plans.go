@@ -35,12 +35,10 @@ func (r *reconciler) reconcilePlan(p *partition, report *wire.CopyReport) bool {
 	p.planProgress.observe(report, r.clock.Now())
 	epoch := r.getPlannedEpoch(p)
 	if fault := r.findPlanFault(p, epoch); fault != "" {
-		r.noteAbort(p)
-		r.proposer.proposeChange(p, &wire.PartitionChange{AbortReason: fault})
-		r.logger.Warn("abandoning planned change", "partition", p.Info.Partition, "plan", p.Plan.Reason, "reason", fault)
+		r.abandonPlan(p, fault)
 		return true
 	}
-	if report != nil && r.handOverToReachLearner(p, report) {
+	if report != nil && r.reconcileLearnerCut(p, report, r.getNode(epoch.Owner)) {
 		return true
 	}
 	if report == nil || r.isObstructedByMissingMember(p) || !r.isPlanReady(p, report, epoch) {
@@ -59,26 +57,41 @@ func (r *reconciler) reconcilePlan(p *partition, report *wire.CopyReport) bool {
 	return true
 }
 
-// handOverToReachLearner begins an epoch at a replica that reaches the learner of a repair, and returns true,
-// if the owner does not. The plan continues in that epoch. Two of its members then cannot reach each other,
-// which is better only than a missing copy. So a drain waits, and so does a repair that has another candidate.
-func (r *reconciler) handOverToReachLearner(p *partition, report *wire.CopyReport) bool {
-	active, learner := p.Info.Active, r.findNode(p.Plan.Learner)
-	owner := r.getNode(active.Owner)
-	if learner == nil || !r.isRepair(p) || r.isDiverged(p) || !r.health.isHeard(learner) || !r.health.isCut(owner, learner) {
+func (r *reconciler) abandonPlan(p *partition, fault string) {
+	r.noteAbort(p)
+	r.proposer.proposeChange(p, &wire.PartitionChange{AbortReason: fault})
+	r.logger.Warn("abandoning planned change", "partition", p.Info.Partition, "plan", p.Plan.Reason, "reason", fault)
+}
+
+// reconcileLearnerCut abandons the plan of p or changes its sender, and returns true, if the owner or plannedOwner does not reach the learner.
+// A handover can leave two members that do not reach each other, so it is only for an eviction that has no other candidate.
+func (r *reconciler) reconcileLearnerCut(p *partition, report *wire.CopyReport, plannedOwner *node) bool {
+	owner, learner := r.getNode(p.Info.Active.Owner), r.findNode(p.Plan.Learner)
+	if learner == nil || !r.health.isHeard(learner) || !r.health.isCut(owner, learner) && !r.health.isCut(plannedOwner, learner) {
 		p.learnerCut.stop()
 		return false
 	}
-	if !r.queue.hasElapsed(p, p.learnerCut.start(r.clock.Now()), r.policy.ChangeTimeout) || !r.queue.hasReached(p, r.postponedUntil) {
+	stalledAt := max(p.learnerCut.start(r.clock.Now()), p.planProgress.changedAt)
+	switch {
+	case !r.queue.hasElapsed(p, stalledAt, r.policy.ChangeTimeout):
+		return false
+	case r.health.isCut(owner, learner) && (r.isRepair(p) || r.isDrain(p)) && !r.health.hasOtherCandidate(p, owner):
+		return !r.isDiverged(p) && r.queue.hasReached(p, r.postponedUntil) && r.handOverToReachLearner(p, report)
+	case p.Plan.IsRequested:
 		return false
 	}
-	if slices.ContainsFunc(r.nodes, func(n *node) bool {
-		return n != learner && !slices.Contains(active.Members, n.Info.Node) && r.health.canReceive(n) && !r.health.isCut(owner, n)
-	}) {
-		return false
-	}
+	r.abandonPlan(p, "the present or the planned owner does not reach "+learner.Info.Name)
+	return true
+}
+
+// handOverToReachLearner begins an epoch at a staying replica that reaches the learner, and returns false if there is none.
+// The plan continues in that epoch. A drain waits rather than give a slow node the partition.
+func (r *reconciler) handOverToReachLearner(p *partition, report *wire.CopyReport) bool {
+	active := p.Info.Active
+	owner, learner := r.getNode(active.Owner), r.getNode(p.Plan.Learner)
 	successor := r.successors.chooseOwner(p, newEpoch(owner, active.Members), owner, func(n *node) bool {
-		return r.health.describeFault(n) == "" && r.health.isUpToDate(p, report, n) && !r.health.isCut(n, learner)
+		return n.Info.Node != p.Plan.Replaced && (!n.isSlow || r.isRepair(p)) &&
+			r.health.describeFault(n) == "" && r.health.isUpToDate(p, report, n) && !r.health.isCut(n, learner)
 	})
 	if successor == nil {
 		return false
@@ -133,6 +146,12 @@ func (r *reconciler) isObstructedByMissingMember(p *partition) bool {
 func (r *reconciler) isRepair(p *partition) bool {
 	replaced := r.findNode(p.Plan.Replaced)
 	return replaced != nil && !r.health.canAcknowledge(r.getNode(p.Info.Active.Owner), replaced)
+}
+
+// isDrain reports whether the plan of p is automatic, and replaces a draining member.
+func (r *reconciler) isDrain(p *partition) bool {
+	replaced := r.findNode(p.Plan.Replaced)
+	return replaced != nil && replaced.IsDraining && !p.Plan.IsRequested
 }
 
 // isPlanReady reports whether epoch can be activated at once, and leaves no fewer in-sync copies than there are.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochkv/epochkv/internal/testing/xfail"
+	"github.com/epochkv/epochkv/internal/ids"
 )
 
 func (n *modelNode) isActiveMember() bool {
@@ -37,14 +37,14 @@ func TestRepairPrefersASpareNodeThatTheOwnerReaches(t *testing.T) {
 }
 
 func TestDrainEndsIfTheOwnerCannotReachTheOnlySpareNode(t *testing.T) {
-	issue := xfail.Mark(t)
 	c := newCurrentCluster(t, 4)
 	p, owner, leaving, _ := c.getMembers()
 	c.cut(owner, c.findNonMember(p))
 	c.mustCall(newDrain(leaving, true))
 	if c.run(2 * time.Minute); leaving.isActiveMember() {
-		issue.Errorf("%s is still a member, although the other replica reaches the spare node", leaving.name)
+		t.Errorf("%s is still a member, although the other replica reaches the spare node", leaving.name)
 	}
+	c.expectNoEpochChange(2 * time.Minute)
 }
 
 func TestSlowReplicaThatAloneReachesTheLearnerCausesNoHandoverLoop(t *testing.T) {
@@ -64,7 +64,6 @@ func TestSlowReplicaThatAloneReachesTheLearnerCausesNoHandoverLoop(t *testing.T)
 }
 
 func TestRepairFindsTheSpareNodeThatTheOwnerReachesBesideTwoCuts(t *testing.T) {
-	issue := xfail.Mark(t)
 	for reachableIndex := range 3 {
 		c := newCurrentCluster(t, 6)
 		_, owner, failed, _ := c.getMembers()
@@ -75,7 +74,97 @@ func TestRepairFindsTheSpareNodeThatTheOwnerReachesBesideTwoCuts(t *testing.T) {
 		}
 		failed.kill()
 		if c.run(5 * time.Minute); failed.isActiveMember() {
-			issue.Errorf("%s is still a member, although the owner reaches spare node %d", failed.name, reachableIndex)
+			t.Errorf("%s is still a member, although the owner reaches spare node %d", failed.name, reachableIndex)
 		}
 	}
+}
+
+// newBalancingCluster returns a cluster that has 8 partitions, and has balanced them.
+func newBalancingCluster(t *testing.T, nodeCount, rackCount int) *modelCluster {
+	c := newCluster(t, clusterShape{nodeCount: nodeCount, rackCount: rackCount, partitionCount: 8})
+	c.restartWithVersion(ids.MaxClusterVersion, c.nodes...)
+	c.run(30 * time.Second)
+	return c
+}
+
+func TestBalancingDoesNotReverseADrainBesideACut(t *testing.T) {
+	for _, shape := range []struct{ nodeCount, rackCount, drainedIndex int }{{4, 1, 0}, {4, 1, 1}, {7, 3, 5}} {
+		c := newBalancingCluster(t, shape.nodeCount, shape.rackCount)
+		drained := c.nodes[shape.drainedIndex]
+		c.cut(c.nodes[2], c.nodes[shape.nodeCount-1])
+		c.mustCall(newDrain(drained, true))
+		c.run(3 * time.Minute)
+		if copyCount, stats := len(c.leader.getNode(drained.id).partitions), c.leader.GetStats(); copyCount+stats.DegradedPartitionCount > 0 {
+			t.Errorf("%+v: %d copies on %s and %d degraded partitions, expected none", shape, copyCount, drained.name, stats.DegradedPartitionCount)
+		}
+		// A later attempt to restore diversity can succeed.
+		epochSum := c.sumEpochs()
+		if c.run(5 * time.Minute); c.sumEpochs() > epochSum+1 {
+			t.Errorf("%+v: %d epochs after the drain, expected at most 1", shape, c.sumEpochs()-epochSum)
+		}
+	}
+}
+
+func TestBalancingSeldomRetriesACutLinkAndResumesWhenItHeals(t *testing.T) {
+	c := newBalancingCluster(t, 3, 1)
+	c.addNodes(1, 1)
+	added := c.nodes[3]
+	for _, n := range c.nodes[:3] {
+		c.cut(n, added)
+	}
+	changingSeconds := 0
+	for range 180 {
+		c.run(time.Second)
+		changingSeconds += countIf(c.leader.GetStats().ChangingPartitionCount > 0)
+	}
+	if changingSeconds > 15 {
+		t.Errorf("partitions were changing for %d s of 180, expected at most 15", changingSeconds)
+	}
+	clear(c.cuts)
+	c.run(2 * time.Minute)
+	if copyCount := len(c.leader.getNode(added.id).partitions); copyCount != 6 {
+		t.Errorf("%s has %d copies, expected 6", added.name, copyCount)
+	}
+}
+
+func TestShortCutKeepsTheLearner(t *testing.T) {
+	c := newCurrentCluster(t, 5)
+	p, owner, leaving, _ := c.getMembers()
+	c.transferTime = 10 * time.Second
+	c.mustCall(newDrain(leaving, true))
+	c.run(3 * time.Second)
+	c.cut(owner, c.nodesByID[p.Plan.Learner])
+	c.run(2 * time.Second)
+	clear(c.cuts)
+	c.waitUntil(6*time.Second, "the end of the first transfer", func() bool { return !leaving.isActiveMember() })
+}
+
+func TestOwnerThatBecomesSlowInARepairHandsOverIfAnotherSpareNodeExists(t *testing.T) {
+	c := newCurrentCluster(t, 5)
+	p, owner, failed, fast := c.getMembers()
+	owner.setSpeed(delayed, 1000)
+	c.run(c.leader.policy.PinDuration)
+	c.transferTime = 20 * time.Second
+	failed.kill()
+	c.waitUntil(time.Minute, "a learner", func() bool { return p.Plan.GetLearner() != 0 })
+	cutOff := c.nodesByID[p.Plan.Learner]
+	c.cut(fast, cutOff)
+	c.run(time.Second)
+	c.leader.getNode(owner.id).slowness = slowness{isSlow: true, detectedAt: c.now}
+	c.waitUntil(5*time.Second, "the handover", func() bool { return p.Info.Active.Owner == fast.id })
+	if c.run(40 * time.Second); failed.isActiveMember() || cutOff.isActiveMember() || p.Info.Active.Owner != fast.id {
+		t.Errorf("epoch {%v}, expected owner %d, and neither %d nor %d", p.Info.Active, fast.id, failed.id, cutOff.id)
+	}
+}
+
+func TestDrainOfAnOwnerSkipsASpareNodeThatNoReplicaReaches(t *testing.T) {
+	c := newCurrentCluster(t, 5)
+	_, owner, first, second := c.getMembers()
+	spares := slices.DeleteFunc(slices.Clone(c.nodes), (*modelNode).isActiveMember)
+	c.transferTime = 5 * time.Second
+	c.cut(owner, spares[0])
+	c.cut(first, spares[1])
+	c.cut(second, spares[1])
+	c.mustCall(newDrain(owner, true))
+	c.waitUntil(time.Minute, "the end of the drain", func() bool { return !owner.isActiveMember() && spares[0].isActiveMember() })
 }

@@ -66,7 +66,7 @@ type attempts struct {
 	// outage runs while an epoch must be replaced, and no successor exists among its members.
 	outage       stopwatch
 	attemptCount int
-	// learnerCut runs while the owner does not reach the learner of a repair.
+	// learnerCut runs while the present or the planned owner does not reach the learner.
 	learnerCut stopwatch
 	// hasStalled is set once a new owner was unable to fetch the log.
 	hasStalled bool

@@ -140,7 +140,7 @@ func (r *registrar) placeFirstTime() {
 		return
 	}
 	r.isPlacementProposed = true
-	nodes := r.describeNodes(func(n *node) bool { return !n.Info.IsRemoved && !n.IsDraining })
+	nodes := r.health.describeNodes(func(n *node) bool { return !n.Info.IsRemoved && !n.IsDraining })
 	command := r.proposer.getCommand()
 	for _, placed := range placement.PlaceInitial(nodes, r.layout.Roots()) {
 		members := []uint32{uint32(placed.Members[0]), uint32(placed.Members[1]), uint32(placed.Members[2])}

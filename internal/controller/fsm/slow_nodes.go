@@ -125,9 +125,12 @@ func (r *reconciler) handOverFromSlow(p *partition) bool {
 		return false
 	}
 	learner := r.findNode(p.Plan.GetLearner())
+	// Such an owner was the last resort. The expiry of a retained cut must not interrupt its transfer.
+	wasSlowAtActivation := p.epochProgress.changedAt > owner.detectedAt
 	// The owner's own delay can make it report every follower as out of sync, so the copies' positions decide.
 	successor := r.successors.chooseOwner(p, newEpoch(owner, active.Members), owner, func(n *node) bool {
-		if n != owner && learner != nil && r.isRepair(p) && r.health.isCut(n, learner) && !r.health.isCut(owner, learner) {
+		if n != owner && learner != nil && r.isRepair(p) && r.health.isCut(n, learner) && !r.health.isCut(owner, learner) &&
+			(wasSlowAtActivation || !r.health.hasOtherCandidate(p, n)) {
 			return false // handOverToReachLearner would reverse the handover.
 		}
 		return n == owner || !n.isSlow && r.health.describeIneligibility(n) == "" &&

@@ -28,6 +28,8 @@ type Node struct {
 	ReplicaLoad float64
 	// IsBusy is set if the node has had too much load for long enough that it may shed some.
 	IsBusy bool
+	// CutPeers lists, in ascending order, the running nodes that this one is known not to reach.
+	CutPeers []ids.Node
 }
 
 // Partition describes where a partition is, or will be once its current change is done.
@@ -214,11 +216,13 @@ func (c *Cluster) moveCopy(p *partition, from, to *node) Move {
 	return move
 }
 
-// findLeastOwner returns the eligible member that owns the fewest partitions. members[0] is eligible, and wins a tie.
+// findLeastOwner returns the eligible member that has the fewest cuts to the others, and then owns the fewest partitions.
+// members[0] is eligible, and wins a tie.
 func findLeastOwner(members [CopyCount]*node) *node {
 	best := members[0]
 	for _, member := range members[1:] {
-		if member.IsEligible && member.ownerCount < best.ownerCount {
+		cutDifference := countCuts(member, members[:]...) - countCuts(best, members[:]...)
+		if member.IsEligible && cmp.Or(cutDifference, member.ownerCount-best.ownerCount) < 0 {
 			best = member
 		}
 	}

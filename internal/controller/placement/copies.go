@@ -52,7 +52,8 @@ func chooseCopy(source, destination *node) *partition {
 	bestScore := math.MaxInt
 	for _, p := range source.partitions {
 		kept := p.getOtherMembers(source)
-		if !p.canBalance() || p.hasMember(destination) || getConflict(destination, kept[:]) > getConflict(source, kept[:]) {
+		if !p.canBalance() || p.hasMember(destination) || !p.canBalanceTo(destination) ||
+			getConflict(destination, kept[:]) > getConflict(source, kept[:]) {
 			continue
 		}
 		score := 0

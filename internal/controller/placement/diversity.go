@@ -50,23 +50,24 @@ func (c *Cluster) getMinConflict(memberCount int) int {
 	return countPairs(c.rackCount) + machineConflict*countPairs(c.machineCount)
 }
 
-// findMember returns the best eligible node to join kept, other than excluded, or nil. It minimizes the conflict,
-// then the copy count, then the number of kept members for which being a peer differs from prefersPeers.
-func (c *Cluster) findMember(kept []*node, excluded *node, prefersPeers bool) *node {
+// findMember returns the best eligible node to join kept, other than excluded, or nil. It minimizes, in this order:
+// the cuts to requiredPeers, the conflict, the cuts to kept, the copy count, and the number of kept members for which
+// being a peer differs from prefersPeers.
+func (c *Cluster) findMember(kept []*node, excluded *node, prefersPeers bool, requiredPeers ...*node) *node {
 	peers := make([][]*node, len(kept))
 	for index, member := range kept {
 		peers[index] = member.listPeers()
 	}
 	var best *node
-	var bestScore [3]int
+	var bestScore [5]int
 	consider := func(n *node) {
 		if !n.IsEligible || n == excluded || slices.Contains(kept, n) {
 			return
 		}
-		score := [3]int{getConflict(n, kept), n.copyCount, 0}
+		score := [5]int{countCuts(n, requiredPeers...), getConflict(n, kept), countCuts(n, kept...), n.copyCount, 0}
 		for _, list := range peers {
 			if containsPeer(list, n) != prefersPeers {
-				score[2]++
+				score[4]++
 			}
 		}
 		if best == nil || slices.Compare(score[:], bestScore[:]) < 0 {
@@ -78,7 +79,7 @@ func (c *Cluster) findMember(kept []*node, excluded *node, prefersPeers bool) *n
 	c.eligible.Scan(func(n *node) bool {
 		consider(n)
 		scannedCount++
-		return best == nil || bestScore[0] > minConflict || scannedCount < candidateCount
+		return best == nil || slices.Compare(bestScore[:3], []int{0, minConflict, 0}) > 0 || scannedCount < candidateCount
 	})
 	if prefersPeers {
 		for _, peer := range slices.Concat(peers...) {
@@ -89,10 +90,11 @@ func (c *Cluster) findMember(kept []*node, excluded *node, prefersPeers bool) *n
 }
 
 // Replace moves the copy of a partition off the member from. It returns false if no node can take it.
+// A node that the owner does not reach is the last candidate.
 func (c *Cluster) Replace(id routing.Partition, from ids.Node) (Move, bool) {
 	p, source := c.partitionByID[id], c.nodesByID[from]
 	kept := p.getOtherMembers(source)
-	destination := c.findMember(kept[:], source, true)
+	destination := c.findMember(kept[:], source, true, p.members[0])
 	if destination == nil {
 		return Move{}, false
 	}
@@ -151,8 +153,8 @@ func (c *Cluster) findDiverseReplacement(p *partition) (from, to *node) {
 		if getConflict(member, kept[:]) == 0 || p.IsPinned && member == p.members[0] {
 			continue
 		}
-		candidate := c.findMember(kept[:], member, true)
-		if candidate == nil {
+		candidate := c.findMember(kept[:], member, true, p.members[:]...)
+		if candidate == nil || !p.canBalanceTo(candidate) {
 			continue
 		}
 		conflict := p.getConflictAfter(member, candidate)

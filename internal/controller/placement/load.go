@@ -63,7 +63,7 @@ func findBestHandover(busy *node, limits loadLimits) (best *partition, receiver 
 		for _, replica := range p.members[1:] {
 			newLoad := replica.load + p.Load
 			gain := p.Load * (busy.load - newLoad)
-			if replica.IsEligible && replica.mayOwnMore() && newLoad <= maxReceiverShare*busy.load && gain > bestGain {
+			if p.canBalanceTo(replica) && replica.mayOwnMore() && newLoad <= maxReceiverShare*busy.load && gain > bestGain {
 				best, receiver, bestGain = p, replica, gain
 			}
 		}

@@ -52,7 +52,7 @@ func findOwnerChain(
 			}
 			for _, replica := range p.members[1:] {
 				_, isVisited := arrivals[replica]
-				if isVisited || !replica.IsEligible || isDeadEnd[replica] || !limits.hasRoom(replica, p) {
+				if isVisited || !p.canBalanceTo(replica) || isDeadEnd[replica] || !limits.hasRoom(replica, p) {
 					continue
 				}
 				arrivals[replica] = p
