@@ -79,6 +79,7 @@ func (s *partitionSet) tickPartitions(now time.Duration) {
 		logBytes += p.copy.Log().Bytes()
 		spareBytes += p.getSpareBytes()
 	}
+	s.trimPinnedHistory(now)
 	if spareBytes > maxSpareBytes {
 		for _, p := range s.partitionList {
 			p.compactBuffers()
@@ -90,6 +91,14 @@ func (s *partitionSet) tickPartitions(now time.Duration) {
 			p.trimLog(s.tuning.LogMemoryBytes/len(s.partitionList), hasMemory)
 		}
 	}
+}
+
+func (s *partitionSet) trimPinnedHistory(now time.Duration) {
+	var budget kv.PinBudget
+	for _, p := range s.partitionList {
+		budget.AddStore(p.store, p.clock.read(now))
+	}
+	budget.TrimHistories()
 }
 
 func (s *partitionSet) runHousekeeping(elapsed time.Duration) {

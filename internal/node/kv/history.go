@@ -61,7 +61,7 @@ type eventLog struct {
 	floor      ids.Version
 	totalBytes int
 	spare      []byte
-	// droppedCount counts the blocks that trim has dropped.
+	// droppedCount counts the calls of dropOldestBlock.
 	droppedCount int
 	// pinnedUntil is the time before which the log may exceed its budget by maxPinnedBytes.
 	pinnedUntil time.Duration
@@ -118,17 +118,21 @@ func (l *eventLog) trim(budgetBytes int, now time.Duration, readyCursor ids.Vers
 		if now < l.pinnedUntil && excessBytes <= maxPinnedBytes {
 			return
 		}
-		dropped := l.blocks.Pop()
-		l.floor = dropped.lastVersion
-		l.droppedCount++
-		l.totalBytes -= cap(dropped.data)
-		switch {
-		case cap(dropped.data) != historyBlockBytes:
-		case l.spare == nil:
-			l.spare = dropped.data[:0]
-		default:
-			historyBlockPool.Put((*[historyBlockBytes]byte)(dropped.data[:historyBlockBytes]))
-		}
+		l.dropOldestBlock()
+	}
+}
+
+func (l *eventLog) dropOldestBlock() {
+	dropped := l.blocks.Pop()
+	l.floor = dropped.lastVersion
+	l.droppedCount++
+	l.totalBytes -= cap(dropped.data)
+	switch {
+	case cap(dropped.data) != historyBlockBytes:
+	case l.spare == nil:
+		l.spare = dropped.data[:0]
+	default:
+		historyBlockPool.Put((*[historyBlockBytes]byte)(dropped.data[:historyBlockBytes]))
 	}
 }
 
@@ -218,10 +222,15 @@ func (h *history) add(event storedEvent, now time.Duration) {
 	}
 }
 
+func (h *history) divideBudget() (changeBytes, renewalBytes int) {
+	renewalBytes = h.budgetBytes / renewalBudgetDivisor
+	return h.budgetBytes - renewalBytes, renewalBytes
+}
+
 func (h *history) trim(now time.Duration, readyCursor ids.Version) {
-	renewalBytes := h.budgetBytes / renewalBudgetDivisor
+	changeBytes, renewalBytes := h.divideBudget()
 	h.renewals.trim(renewalBytes, now, readyCursor)
-	h.changes.trim(h.budgetBytes-renewalBytes, now, readyCursor)
+	h.changes.trim(changeBytes, now, readyCursor)
 	h.endedLeases.trim(h.budgetBytes/endedLeaseBudgetDivisor, records.NoDeadline, noCursor)
 }
 

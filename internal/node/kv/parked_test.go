@@ -125,3 +125,27 @@ func TestPollsForALargeEventExtendItsPinUpToALimit(t *testing.T) {
 	owner.put("other", "")
 	owner.call(newPrefixWatch("key", 0), api.Status_STATUS_HISTORY_LOST)
 }
+
+func TestPinBudgetDropsTheOldestEventsOfAllStores(t *testing.T) {
+	const storeCount, eventCount, valueBytes, watcherCount = 3, 30, 1_000_000, 20
+	var budget PinBudget
+	var owners []*testOwner
+	for index := range storeCount {
+		owner := newTestOwner(t)
+		owner.store.SetHistoryLimit(0)
+		owner.now += time.Duration(storeCount-index) * time.Hour // Lease clocks have no common origin.
+		for range watcherCount {
+			owner.park(newPrefixWatch("key", 0))
+		}
+		for range eventCount {
+			owner.put("key", string(make([]byte, valueBytes)))
+		}
+		owner.now += time.Duration(storeCount-index) * time.Second
+		budget.AddStore(owner.store, owner.now)
+		owners = append(owners, owner)
+	}
+	budget.TrimHistories()
+	for index, expectedCount := range []int{maxPinnedBytes/valueBytes - 2*eventCount, eventCount, eventCount} {
+		requireEqual(t, fmt.Sprint("event count of store ", index), owners[index].store.history.changes.blocks.Len(), expectedCount)
+	}
+}
