@@ -27,4 +27,4 @@ All relays share those 12 MiB.
 
 ## What failed
 
-Nothing. Direct reads and relayed lists can still grow the queue that far.
+It left [the same stall](bug-large-reads-cause-failover.md) for direct reads and relayed lists.

@@ -16,7 +16,6 @@ func (o *ownerState) redirectUnlogged() {
 			continue
 		}
 		var kept responseQueue
-		payloads := queue.payloads.Items()
 		for _, pending := range queue.responses.Items() {
 			if pending.isUnlogged() {
 				o.charge(&pending, -1)
@@ -25,9 +24,9 @@ func (o *ownerState) redirectUnlogged() {
 				})
 			} else {
 				kept.responses.Push(pending)
-				copy(kept.payloads.Extend(pending.size), payloads)
+				copy(kept.allocatePayload(pending.size), queue.getOldestPayload(pending.size))
 			}
-			payloads = payloads[pending.size:]
+			queue.dropOldestPayload(pending.size)
 		}
 		*queue = kept
 	}

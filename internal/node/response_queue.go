@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/memory/bufferpool"
 	"github.com/epochkv/epochkv/internal/memory/fifo"
 	"github.com/epochkv/epochkv/internal/node/admission"
 )
@@ -15,6 +16,8 @@ const (
 	// delays the next request.
 	responsePrefetchCount = 4
 	responsePrefetchBytes = 384
+	// From minSeparatePayloadBytes on, a response has a buffer of its own, which the queue's growth does not copy.
+	minSeparatePayloadBytes = 2 << 10
 )
 
 // pendingResponse is a response that was decided when its request arrived, and may not be sent yet.
@@ -35,7 +38,9 @@ type pendingResponse struct {
 // responseQueue holds encoded responses whose indexes and rounds do not fall.
 type responseQueue struct {
 	responses fifo.Queue[pendingResponse]
-	payloads  fifo.Queue[byte]
+	// payloads holds the responses below minSeparatePayloadBytes, and separatePayloads the others.
+	payloads         fifo.Queue[byte]
+	separatePayloads fifo.Queue[*[]byte]
 	// unloggedCount is the number of responses for which isUnlogged holds.
 	unloggedCount int
 	// relayedReadBytes is the sum of getRelayedReadBytes over the responses.
@@ -56,6 +61,31 @@ func (q *responseQueue) getOldestQueuedAt(now time.Duration) time.Duration {
 		return pending[0].queuedAt
 	}
 	return now
+}
+
+func (q *responseQueue) allocatePayload(byteCount int) []byte {
+	if byteCount < minSeparatePayloadBytes {
+		return q.payloads.Extend(byteCount)
+	}
+	buffer := bufferpool.Take(byteCount)
+	q.separatePayloads.Push(buffer)
+	return (*buffer)[:byteCount]
+}
+
+// getOldestPayload takes the size of the oldest response. The result is valid until dropOldestPayload.
+func (q *responseQueue) getOldestPayload(byteCount int) []byte {
+	if byteCount < minSeparatePayloadBytes {
+		return q.payloads.Items()[:byteCount]
+	}
+	return (**q.separatePayloads.At(0))[:byteCount]
+}
+
+func (q *responseQueue) dropOldestPayload(byteCount int) {
+	if byteCount < minSeparatePayloadBytes {
+		q.payloads.Drop(byteCount)
+	} else {
+		bufferpool.Release(q.separatePayloads.Pop())
+	}
 }
 
 // queueRead holds an unlogged response until a replica has confirmed the epoch and waitIndex has committed.
@@ -82,7 +112,7 @@ func (o *ownerState) queueResponse(queue *responseQueue, pending pendingResponse
 	if pending.size > api.MaxClientFrameBytes {
 		panic(fmt.Sprintf("response of %d bytes to call %d exceeds the frame limit", pending.size, pending.callID))
 	}
-	encodeResponse(response, queue.payloads.Extend(pending.size))
+	encodeResponse(response, queue.allocatePayload(pending.size))
 	queue.responses.Push(pending)
 	queue.relayedReadBytes += pending.getRelayedReadBytes()
 	if pending.isUnlogged() {
@@ -98,13 +128,14 @@ func (o *ownerState) queueResponse(queue *responseQueue, pending pendingResponse
 func (o *ownerState) sendReady(queue *responseQueue, now time.Duration) {
 	p, s := o.partition, o.partition.shard
 	appliedIndex, confirmedRound := p.store.AppliedIndex(), p.copy.GetConfirmedRound()
-	payloads, count, size := queue.payloads.Items(), 0, 0
+	count := 0
 	for _, pending := range queue.responses.Items() {
 		if pending.index > appliedIndex || pending.round > confirmedRound {
 			break
 		}
-		s.responder.sendWithinWindow(&pending, payloads[size:size+pending.size])
-		count, size = count+1, size+pending.size
+		s.responder.sendWithinWindow(&pending, queue.getOldestPayload(pending.size))
+		queue.dropOldestPayload(pending.size)
+		count++
 		queue.relayedReadBytes -= pending.getRelayedReadBytes()
 		o.charge(&pending, -1)
 		if pending.isUnlogged() {
@@ -120,7 +151,6 @@ func (o *ownerState) sendReady(queue *responseQueue, now time.Duration) {
 		s.admission.ObserveConfirmation(now, now-queue.responses.At(count-1).queuedAt)
 	}
 	queue.responses.Drop(count)
-	queue.payloads.Drop(size)
 }
 
 // charge adds pending to the usage of the node and of its account if sign is 1, and subtracts it if sign is -1.
@@ -139,5 +169,6 @@ func (o *ownerState) shrinkBuffers() {
 	for _, queue := range []*responseQueue{&o.confirming, &o.committing} {
 		queue.responses.Shrink()
 		queue.payloads.Shrink()
+		queue.separatePayloads.Shrink()
 	}
 }

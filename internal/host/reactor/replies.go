@@ -2,11 +2,13 @@ package reactor
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/latency"
+	"github.com/epochkv/epochkv/internal/memory/bufferpool"
 	"github.com/epochkv/epochkv/internal/memory/freelist"
 	"github.com/epochkv/epochkv/internal/memory/prefetch"
 	"github.com/epochkv/epochkv/internal/transport"
@@ -14,8 +16,8 @@ import (
 )
 
 const (
-	// maxRunBytes bounds the frames that an outbox takes unchecked.
-	maxRunBytes = 4 << 20
+	// maxBatchBytes bounds replyBatch.frames, whose growth copies it, and so the frames that an outbox takes unchecked.
+	maxBatchBytes = 1 << 20
 	// inlineReplyCount is the number of connections that are cheaper to write than to hand to their event loop.
 	inlineReplyCount = 4
 )
@@ -26,6 +28,8 @@ type replyBatch struct {
 	server *Server
 	frames []byte
 	runs   []replyRun
+	// hasOverflow is set if a run has an overflow.
+	hasOverflow bool
 	// sampledAt is the time of the first reply, if the batch is sampled.
 	sampledAt time.Time
 }
@@ -36,6 +40,8 @@ type replyRun struct {
 	client *connection
 	id     host.Connection
 	end    int
+	// overflow, if not nil, is the run's only frame, for which replyBatch.frames had no room.
+	overflow *[]byte
 }
 
 var spareReplyBatches freelist.List[replyBatch]
@@ -55,7 +61,13 @@ func (s *Server) addReply(pending *effects, id host.Connection, payload []byte) 
 		}
 	}
 	b := *slot
-	if count := len(b.runs); count == 0 || b.runs[count-1].id != id || len(b.frames) > maxRunBytes {
+	if len(b.frames)+len(payload) > maxBatchBytes {
+		buffer := bufferpool.Take(frame.HeaderBytes + len(payload))
+		*buffer = frame.AppendPayload(*buffer, payload)
+		b.runs, b.hasOverflow = append(b.runs, replyRun{id: id, end: len(b.frames), overflow: buffer}), true
+		return
+	}
+	if count := len(b.runs); count == 0 || b.runs[count-1].id != id || b.runs[count-1].overflow != nil {
 		b.runs = append(b.runs, replyRun{id: id})
 	}
 	b.frames = frame.AppendPayload(b.frames, payload)
@@ -70,6 +82,8 @@ type replyQueue struct {
 	runMutex  sync.Mutex
 	running   []*replyBatch
 	datagrams datagramReplies
+	// overflowCount counts the waiting and running batches with hasOverflow.
+	overflowCount atomic.Int32
 }
 
 // Run implements eventloop.Task. It moves all waiting replies to their outboxes.
@@ -80,7 +94,11 @@ func (q *replyQueue) Run(due *[]*transport.Outbox) (hasMoreWork bool) {
 	q.running, q.waiting = q.waiting, q.running[:0]
 	q.mutex.Unlock()
 	for _, b := range q.running {
+		hasOverflow := b.hasOverflow
 		*due = b.moveToOutboxes(*due, &q.datagrams)
+		if hasOverflow {
+			q.overflowCount.Add(-1)
+		}
 	}
 	q.datagrams.sendPackets()
 	clear(q.running)
@@ -94,6 +112,9 @@ func (s *Server) queueReplies(pending *effects) {
 			q := &s.replyQueues[loopIndex]
 			pending.replies[loopIndex] = nil
 			pending.queuedRunCounts[loopIndex] += len(b.runs)
+			if b.hasOverflow {
+				q.overflowCount.Add(1)
+			}
 			q.mutex.Lock()
 			q.waiting = append(q.waiting, b)
 			q.mutex.Unlock()
@@ -102,11 +123,12 @@ func (s *Server) queueReplies(pending *effects) {
 }
 
 // sendReplies writes a few replies itself, unless it has more iterations to run, and otherwise leaves them to their loops.
+// The caller may be the members' loop, which must neither copy large batches nor wait for a Run that does.
 func (s *Server) sendReplies(pending *effects) {
 	for loopIndex, runCount := range pending.queuedRunCounts {
 		switch q := &s.replyQueues[loopIndex]; {
 		case runCount == 0:
-		case s.clientPoller == nil || runCount <= inlineReplyCount && !s.isPaced():
+		case s.clientPoller == nil || runCount <= inlineReplyCount && !s.isPaced() && q.overflowCount.Load() == 0:
 			q.Run(&pending.clients)
 		default:
 			s.clientPoller.Post(loopIndex, q)
@@ -127,21 +149,13 @@ func (b *replyBatch) moveToOutboxes(due []*transport.Outbox, datagrams *datagram
 	b.server.mutex.RUnlock()
 	start := 0
 	for _, run := range b.runs {
-		frames := b.frames[start:run.end]
+		if run.overflow == nil {
+			due = b.server.addClientFrames(due, run.client, b.frames[start:run.end], datagrams)
+		} else {
+			due = b.server.addClientFrames(due, run.client, *run.overflow, datagrams)
+			bufferpool.Release(run.overflow)
+		}
 		start = run.end
-		if run.client == nil {
-			continue
-		}
-		frames = datagrams.takeResponses(run.client, frames)
-		if len(frames) == 0 {
-			continue
-		}
-		if run.client.output.AddFrames(frames) {
-			due = append(due, &run.client.output)
-		}
-		if run.client.output.GetUnsentBytes() >= minBacklogBytes {
-			b.server.backlog.measure(run.client)
-		}
 	}
 	if !b.sampledAt.IsZero() {
 		latency.Response.Add(time.Since(b.sampledAt))
@@ -150,5 +164,23 @@ func (b *replyBatch) moveToOutboxes(due []*transport.Outbox, datagrams *datagram
 	clear(b.runs)
 	*b = replyBatch{frames: b.frames[:0], runs: b.runs[:0]}
 	spareReplyBatches.Put(b, cap(b.frames)+cap(b.runs)*int(unsafe.Sizeof(replyRun{})))
+	return due
+}
+
+// addClientFrames copies frames for client, which may be nil, and appends its outbox to due if that needs a transmission.
+func (s *Server) addClientFrames(due []*transport.Outbox, client *connection, frames []byte, datagrams *datagramReplies) []*transport.Outbox {
+	if client == nil {
+		return due
+	}
+	frames = datagrams.takeResponses(client, frames)
+	if len(frames) == 0 {
+		return due
+	}
+	if client.output.AddFrames(frames) {
+		due = append(due, &client.output)
+	}
+	if client.output.GetUnsentBytes() >= minBacklogBytes {
+		s.backlog.measure(client)
+	}
 	return due
 }
