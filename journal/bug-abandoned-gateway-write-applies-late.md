@@ -28,9 +28,11 @@ A pause can also fall between the last check and the send. Such a write has an u
 No default can reject a write that a proxy has held. It has the same bytes and arrival time as one that a caller has just sent, and that one
 must apply. Only the caller can tell them apart: with `if_version`, or by repeating the write with its idempotency key until it has an outcome.
 
+[One rule](abandoned-writes.md) has since replaced the wait after a silence.
+
 ## Test
 
-`TestResumedGatewayStartsNoAbandonedWrite`, and `TestBacklogAfterSilenceShowsThePeersClose` for the retransmission.
+`TestResumedGatewayStartsNoAbandonedWrite`, and `TestHTTPWriteDoesNotStartIfItsCallersCloseIsLost` for the retransmission.
 `TestCallerCanExcludeAWriteThatAProxyDelays` checks both precautions. `TestWriteThatAProxyDelaysDoesNotOverwriteALaterOne` is an expected failure.
 
 ## Cost

@@ -18,9 +18,11 @@ For gRPC, only the answer to a ping that was sent after a silence ends its backl
 
 For HTTP, a round trip with an out-of-order segment does not end the wait.
 
+[One rule](abandoned-writes.md) has since replaced the wait after a silence.
+
 ## Test
 
-`TestGRPCWriteAfterASilenceNeedsTheAnswerToANewPing`, `TestAnswerBehindOtherCallsOrASilenceNeedsASecondPing`, `TestRoundTripWithAnOutOfOrderSegmentEndsNoBacklog`
+`TestGRPCWriteAfterASilenceNeedsTheAnswerToANewPing`, `TestAnswerBehindAFullSocketOrASilenceNeedsASecondPing`
 
 ## Cost
 
@@ -28,4 +30,4 @@ After a silence, a gRPC write does not start while its client is paused or recei
 
 ## What failed
 
-HTTP stays open for a longer path or a further loss (`TestSequentialBacklogShowsACloseOnALongerPath`). HTTP/1.1 has no ping, and `net/http` gives a handler none for HTTP/2. A longer wait was rejected without a trial: it delays every write after a silence, and a longer gap defeats it.
+HTTP stayed open for [a longer path or a further loss](bug-lost-close-starts-abandoned-http-write.md). HTTP/1.1 has no ping, and `net/http` gives a handler none for HTTP/2. A longer wait was rejected without a trial: it delays every write after a silence, and a longer gap defeats it.

@@ -1,4 +1,4 @@
-# Large HTTP pipelines stall after a silence (open)
+# Large HTTP pipelines stalled after a silence
 
 ## Found by
 
@@ -15,15 +15,15 @@ of the receive buffer, so `WaitForBacklog` waits for `maxBacklogWait`, even if a
 
 ## Fix
 
-None yet.
+[A probe](abandoned-writes.md) replaces the wait. A closed socket answers it with a reset, which no window delays.
 
 ## Test
 
-`TestLargeSequentialBacklogThatHasArrivedCausesNoLongWait`, an expected failure. It is marked as intermittent, since it depends on the kernel's buffers and clock.
+`TestLargeHTTPPipelineAfterASilenceHasNoLongWait`, `TestFullWindowCountsAsAnAcknowledgement`
 
 ## Cost
 
-None yet.
+None.
 
 ## What failed
 

@@ -16,9 +16,11 @@ The cancellations are at the end of the backlog. [The wait for it](bug-abandoned
 
 A silence counts until a wait has seen the backlog's end. Only [the answer to a ping](bug-new-calls-delay-a-grpc-write.md) shows that end for gRPC. Without it, the write fails at its timeout.
 
+[One rule](abandoned-writes.md) has since replaced the wait after a silence.
+
 ## Test
 
-`TestSilenceLastsUntilItIsTaken`, `TestGRPCWriteAfterASilenceNeedsTheAnswerToANewPing`, `TestSilenceDuringAWaitNeedsAnotherWait`
+`TestGRPCWriteAfterASilenceNeedsTheAnswerToANewPing`
 
 ## Cost
 

@@ -16,9 +16,11 @@ On an idle channel with a round trip of 30 ms, a put beside a get every 10 ms to
 
 The node sends a ping, whose answer is behind all that TCP has queued. [A second ping](bug-gap-in-a-backlog-starts-abandoned-writes.md) lets a cancellation arrive that the answer has overtaken in the library.
 
+[One rule](abandoned-writes.md) has since replaced the wait after a silence.
+
 ## Test
 
-`TestAnswerBehindOtherCallsOrASilenceNeedsASecondPing`
+`TestAnswerBehindAFullSocketOrASilenceNeedsASecondPing`
 
 ## Cost
 

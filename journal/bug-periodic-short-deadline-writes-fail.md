@@ -1,4 +1,4 @@
-# A periodic gRPC writer with a short deadline fails every time
+# A periodic gRPC writer with a short deadline failed every time
 
 ## Found by
 
@@ -14,16 +14,16 @@ Each burst follows a silence, so it [waits for two pings](bug-long-backlog-overw
 
 ## Fix
 
-None: the bug is open. Without the wait, abandoned writes would overwrite later ones, which is worse.
+Under [one rule](abandoned-writes.md), a burst below 8 KiB needs one ping. A deadline under four round trips starts periodic pings, and later writes need no wait. The trial has no failure. With a round trip of 60 ms and a deadline of 100 ms, the first of 12 writes fails, instead of all.
 
 ## Test
 
-`TestGRPCWritesAfterAnIdlePeriodMeetAShortDeadline`, an expected failure. It shows the cause in `checkWrite` with a fake clock and connection, not the symptom on a network.
+`TestGRPCWritesAfterAnIdlePeriodMeetAShortDeadline`, `TestScheduledPingsAreBounded`. `TestFirstWriteAfterAnIdlePeriodNeedsOneRoundTrip` is an expected failure.
 
 ## Cost
 
-None.
+Up to 40 pings a second on such a connection, and 5,000 on a node.
 
 ## What failed
 
-No fix was tried, for lack of time to test one.
+The first write stays open, and with HTTP each one after an idle period: [nothing proves its age](abandoned-writes.md#what-no-rule-can-do).

@@ -1,4 +1,4 @@
-# `Pipeline` renewals that are sent during a cut apply after it
+# `Pipeline` renewals that were sent during a cut applied after it
 
 ## Found by
 
@@ -14,16 +14,16 @@ The timeout counts from the arrival. A message has no send time and no cancellat
 
 ## Fix
 
-None: the bug is open. It probably needs a new protocol field. The manual recommends `if_version`.
+A connection with a `Pipeline` has [periodic pings](abandoned-writes.md). The timeout of a renewal with a value counts from the last one that was answered before it. Its wait for a ping now ends at that timeout, not after a minute.
 
 ## Test
 
-`TestPipelineWriteThatExpiresDuringACutDoesNotStart`, an expected failure. It shows the cause in `checkWrite` with a fake clock and connection, not the symptom on a network.
+`TestPipelineWriteThatExpiresDuringACutDoesNotStart`, `TestPipelineWriteOnAnIdleStreamStartsWithAnyTimeout`, `TestPipelineWriteWaitsForAtMostItsTimeout`. `TestWriteOfAPipelineThatOpensDuringACutDoesNotStart` is an expected failure.
 
 ## Cost
 
-None.
+At least one ping a second on each such connection. A renewal can lose half of its timeout, and fails with "try again" if its client has left a ping unanswered for longer than the rest.
 
 ## What failed
 
-No fix was tried, for lack of time to test one.
+Deducting the whole bound would reject the first renewal on each idle channel, and each one with a timeout below the ping interval, so those stay open. So does a message that waits in the client's library, where answers overtake it. A field with a time of the node was rejected without a trial: it protects only callers that set it, as `if_version` already does.

@@ -17,9 +17,11 @@ After a second of silence on their connection, they waited for 1 s. With a timeo
 HTTP/1.1 cancels only by a close, which the socket shows without a reader. Its wait ends when a round trip has brought no input
 to a socket that has room for more.
 
+[One rule](abandoned-writes.md) has since replaced the wait after a silence.
+
 ## Test
 
-`TestSequentialBacklogNeedsNoReaderUnlessTheWindowIsFull`
+`TestLargeHTTPPipelineAfterASilenceHasNoLongWait`
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# After a short cut, timed-out gRPC writes overwrite later ones
+# After a short cut, timed-out gRPC writes overwrote later ones
 
 ## Found by
 
@@ -14,16 +14,16 @@ A silence below both the timeout and 1 s causes no wait, but TCP's slow start ad
 
 ## Fix
 
-None: the bug is open. A threshold of 200 ms would extend [the failures of periodic writers](bug-periodic-short-deadline-writes-fail.md), unless it also required evidence of a loss.
+Under [one rule](abandoned-writes.md), the last answered ping before a request bounds its age, whatever the gaps in the input. The same trial overwrites 0 of 100.
 
 ## Test
 
-`TestGRPCWriteAfterAShortCutWaitsForItsCancellation`, an expected failure. It shows the cause in `checkWrite` with a fake clock and connection, not the symptom on a network.
+`TestGRPCWriteAfterAShortCutWaitsForItsCancellation`
 
 ## Cost
 
-None.
+Reads no longer spare a later write its wait. A connection with writes has a ping after each half of their timeout, at most 500 ms.
 
 ## What failed
 
-No fix was tried, for lack of time to test one.
+A lower threshold for the silence was rejected without a trial: a slow uplink delays a write without any silence.

@@ -16,9 +16,11 @@ In [an unreleased fix](bug-long-backlog-overwrites-later-write.md), only a compl
 
 The connection keeps the number of each silence's ping. The answer ends the backlog, whether or not a write still waits. For HTTP, one wait continues in the background.
 
+[One rule](abandoned-writes.md) has since replaced the wait after a silence.
+
 ## Test
 
-`TestGRPCBacklogEndsAlthoughNoWriteStillWaits`, `TestSilenceEndsAlthoughEachWaitIsCancelled`
+`TestGRPCBacklogEndsAlthoughNoWriteStillWaits`
 
 ## Cost
 

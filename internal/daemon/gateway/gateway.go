@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochkv/epochkv/client"
@@ -56,6 +57,8 @@ type Gateway struct {
 	routes  map[string]route
 	pools   callPools
 	cluster clusterChecker
+	// frequentPingerCount is shared by the pingSchedule of each gRPC connection.
+	frequentPingerCount atomic.Int64
 }
 
 // New returns a Gateway. It holds no resources of its own.
@@ -97,8 +100,7 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	connection := getHTTPConnection(request.Context())
-	arrival := newArrival(pacedconn.FindMonitor(connection))
-	arrival.isSequential = request.ProtoMajor == 1
+	arrival := newArrival(pacedconn.FindMonitor(connection), getHTTPProber(request.Context()))
 	ctx := g.withSender(request.Context(), request.TLS, pacedconn.FindClassifier(connection), arrival)
 	err := g.serveAPI(ctx, writer, request)
 	if mayBeProxyRetry(request) {

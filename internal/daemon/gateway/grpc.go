@@ -6,6 +6,7 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -63,7 +64,7 @@ var storeMethodPrefix = "/" + api.Store_ServiceDesc.ServiceName + "/"
 // Its listener must return plaintext connections, or TLS connections whose handshake is complete.
 func (g *Gateway) NewGRPCServer() *grpc.Server {
 	server := grpc.NewServer(
-		grpc.Creds(establishedCredentials{insecure.NewCredentials(), g.config.Buffers, g.config.Shedder.queue}),
+		grpc.Creds(establishedCredentials{insecure.NewCredentials(), g.config.Buffers, g.config.Shedder.queue, &g.frequentPingerCount}),
 		grpc.ForceServerCodecV2(storeCodec{encoding.GetCodecV2(protocodec.Name)}),
 		grpc.MaxHeaderListSize(maxMetadataBytes),
 		grpc.ReadBufferSize(0), // countedConn has the buffer.
@@ -88,8 +89,9 @@ func (g *Gateway) NewGRPCServer() *grpc.Server {
 // establishedCredentials describes a connection whose TLS handshake, if any, took place before gRPC received it.
 type establishedCredentials struct {
 	credentials.TransportCredentials
-	buffers *limiter.Buffers
-	input   *pacedconn.Queue
+	buffers             *limiter.Buffers
+	input               *pacedconn.Queue
+	frequentPingerCount *atomic.Int64
 }
 
 // connectionInfo is the credentials.AuthInfo of every connection.
@@ -108,7 +110,7 @@ func (c establishedCredentials) ServerHandshake(connection net.Conn) (net.Conn, 
 	if secured, isSecured := connection.(*tls.Conn); isSecured {
 		state = new(secured.ConnectionState())
 	}
-	counted := newCountedConn(connection, c.buffers, c.input, getCertificateName(state))
+	counted := newCountedConn(connection, c.buffers, c.input, c.frequentPingerCount, getCertificateName(state))
 	return counted, &connectionInfo{
 		state, counted, pacedconn.FindClassifier(connection), pacedconn.FindMonitor(connection),
 	}, nil
@@ -128,6 +130,7 @@ func (g *Gateway) interceptUnary(ctx context.Context, request any, info *grpc.Un
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = deadline.Sub(started.readAt)
 		timeout = max(timeout-min(timeout/10, maxDeadlineMargin), time.Nanosecond)
+		started.arrival.timeout = timeout
 	}
 	ctx, cancel := withCallTimeout(g.withSender(ctx, connection.state, connection.classifier, started.arrival), timeout)
 	defer cancel()

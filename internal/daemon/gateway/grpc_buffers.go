@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
@@ -82,16 +83,21 @@ type countedConn struct {
 	// lastStream is the stream that has started last, or nil.
 	lastStream *countedStream
 	pings      pingState
+	schedule   pingSchedule
 	// frameArrivals takes the payload of the current received frame, or is nil.
 	frameArrivals *messageArrivals
 }
 
-func newCountedConn(connection net.Conn, buffers *limiter.Buffers, input *pacedconn.Queue, identity string) *countedConn {
+func newCountedConn(connection net.Conn, buffers *limiter.Buffers, input *pacedconn.Queue, frequentPingerCount *atomic.Int64,
+	identity string,
+) *countedConn {
 	abort := func() { connection.Close() }
 	c := &countedConn{
 		Conn: connection, turn: readTurn{queue: input, connection: pacedconn.FindClassifier(connection)},
 		received: frameScanner{skipBytes: prefaceBytes}, streams: map[uint32]*countedStream{},
 		requests: buffers.NewMultiplexedAccount(identity, abort), responses: buffers.NewMultiplexedAccount(identity, abort),
+		pings:    pingState{confirmedAt: pacedconn.FindMonitor(connection).GetHandshakeTime()},
+		schedule: pingSchedule{frequentPingerCount: frequentPingerCount},
 	}
 	c.input = bufio.NewReaderSize(turnReader{c}, limiter.UncountedBytes)
 	return c
@@ -148,7 +154,7 @@ func (c *countedConn) scanInput(data []byte) {
 
 func (c *countedConn) countReceivedLocked(frame frameHeader) {
 	c.turn.frameCount++
-	c.updateBacklogsLocked(frame)
+	c.pings.recordReceived(frame)
 	stream, overheadBytes := c.streams[frame.streamID], frameOverheadBytes
 	if frame.kind == headersFrame && stream == nil {
 		stream, overheadBytes = &countedStream{connection: c, id: frame.streamID, hasEnded: c.streams == nil}, streamOverheadBytes
@@ -215,6 +221,9 @@ type countedStream struct {
 func (s *countedStream) endLocked() {
 	c := s.connection
 	s.hasEnded = true
+	if s.arrivals != nil {
+		c.schedule.pipelineCount--
+	}
 	delete(c.streams, s.id)
 	c.requests.ClearStream(&s.request)
 	c.responses.ClearStream(&s.response)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -35,24 +36,40 @@ type backlogFixture struct {
 	t          *testing.T
 	socket     bufferedConn
 	connection *countedConn
-	silence    time.Duration
 }
 
-// runAfterSilence runs test on a connection whose input has just ended a silence of maxUncheckedSilence.
+const testRoundTrip = 100 * time.Millisecond
+
+// runAfterSilence runs test on a connection that has been idle for 2 s.
 func runAfterSilence(t *testing.T, test func(*backlogFixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &backlogFixture{Monitor: pacedconn.FindMonitor(nil), t: t, silence: maxUncheckedSilence}
-		f.connection = newCountedConn(&f.socket, limiter.NewBuffers(0), pacedconn.NewQueue(nil), "")
+		f := &backlogFixture{Monitor: pacedconn.FindMonitor(nil), t: t}
+		f.connection = newCountedConn(&f.socket, limiter.NewBuffers(0), pacedconn.NewQueue(nil), new(atomic.Int64), "")
 		f.receiveInput(make([]byte, prefaceBytes))
+		time.Sleep(2 * time.Second)
 		test(f)
 	})
 }
 
-func (f *backlogFixture) TakeSilence(minSilence time.Duration) (silence time.Duration) {
-	if f.silence >= minSilence {
-		silence, f.silence = f.silence, 0
+func (*backlogFixture) GetRoundTrip() time.Duration { return testRoundTrip }
+
+// answerPings answers each ping after testRoundTrip, for duration. It returns the number of answers.
+func (f *backlogFixture) answerPings(duration time.Duration) (answerCount int) {
+	const step = 10 * time.Millisecond
+	for range duration / step {
+		time.Sleep(step)
+		synctest.Wait()
+		f.connection.mutex.Lock()
+		unanswered := f.connection.pings.unanswered
+		f.connection.mutex.Unlock()
+		for _, ping := range unanswered {
+			if time.Since(ping.sentAt) >= testRoundTrip {
+				f.receiveInput(testPingAnswer)
+				answerCount++
+			}
+		}
 	}
-	return silence
+	return answerCount
 }
 
 func (f *backlogFixture) receiveInput(data []byte) {
@@ -75,7 +92,9 @@ func (f *backlogFixture) startWrite(timeout time.Duration) chan error {
 	go func() {
 		ctx, cancel := context.WithTimeout(f.t.Context(), timeout)
 		defer cancel()
-		result <- arrival{earliestTime: time.Now(), monitor: f, counted: f.connection}.checkWrite(ctx, &api.Request{})
+		a := newArrival(f, f.connection)
+		a.timeout = timeout
+		result <- a.checkWrite(ctx, &api.Request{})
 	}()
 	synctest.Wait()
 	return result
@@ -102,6 +121,7 @@ var testPing, testPingAnswer = encodeFrame(pingFrame, 0), encodeFrame(pingFrame,
 func TestGRPCWriteAfterASilenceNeedsTheAnswerToANewPing(t *testing.T) {
 	runAfterSilence(t, func(f *backlogFixture) {
 		f.sendOutput(testPing)
+		time.Sleep(2 * time.Second)
 		first := f.startWrite(time.Hour)
 		f.receiveInput(slices.Concat(testPingAnswer, testPing))
 		time.Sleep(maxWriteDelay / 2)
@@ -111,6 +131,8 @@ func TestGRPCWriteAfterASilenceNeedsTheAnswerToANewPing(t *testing.T) {
 			f.t.Fatalf("checkWrite returned %v without an answer, expected %v", err, errCallExpired)
 		}
 		f.checkWaiting(second, testPing, testPing)
+		f.receiveInput(testPingAnswer) // It is a minute old.
+		f.checkWaiting(second, testPing, testPing, testPing)
 		f.checkAnswerStartsWrite(second)
 	})
 }
@@ -125,35 +147,93 @@ func TestGRPCBacklogEndsAlthoughNoWriteStillWaits(t *testing.T) {
 	})
 }
 
-func TestAnswerBehindOtherCallsOrASilenceNeedsASecondPing(t *testing.T) {
-	for _, precedeAnswer := range []func(*backlogFixture){
-		func(f *backlogFixture) { f.receiveInput([]byte{3: dataFrame, frameHeaderBytes - 1: 1}) },
-		func(f *backlogFixture) { f.silence = maxUncheckedSilence },
-	} {
+func TestAnswerBehindAFullSocketOrASilenceNeedsASecondPing(t *testing.T) {
+	receiveCalls := func(f *backlogFixture) {
+		f.receiveInput(bytes.Repeat(encodeDataFrame(make([]byte, 128), 0), minFullSocketBytes/128))
+	}
+	for index, precedeAnswer := range []func(*backlogFixture){receiveCalls, func(*backlogFixture) { time.Sleep(2 * time.Second) }} {
 		runAfterSilence(t, func(f *backlogFixture) {
 			result := f.startWrite(time.Minute)
 			precedeAnswer(f)
 			f.receiveInput(testPingAnswer)
 			f.checkWaiting(result, testPing, testPing)
-			precedeAnswer(f)
+			if index == 0 {
+				receiveCalls(f) // Further calls need no third ping.
+			}
 			f.checkAnswerStartsWrite(result)
 		})
 	}
 }
 
-func TestBacklogsBeyondTheLimitShareTheLatestPing(t *testing.T) {
+// startWriteAfterCut starts a write that arrives cutDuration after a completed one.
+func (f *backlogFixture) startWriteAfterCut(cutDuration, timeout time.Duration) chan error {
+	f.checkAnswerStartsWrite(f.startWrite(time.Minute))
+	time.Sleep(cutDuration)
+	f.socket.output.Reset()
+	return f.startWrite(timeout)
+}
+
+func TestGRPCWriteAfterAShortCutWaitsForItsCancellation(t *testing.T) {
 	runAfterSilence(t, func(f *backlogFixture) {
-		var result chan error
-		for range maxBacklogCount + 1 {
-			f.silence = maxUncheckedSilence
-			result = f.startWrite(time.Minute)
+		if err := <-f.startWriteAfterCut(600*time.Millisecond, time.Second); err != nil {
+			f.t.Fatalf("checkWrite returned %v within the timeout, expected nil", err)
 		}
-		if count := len(f.connection.pings.backlogs); count != maxBacklogCount {
-			f.t.Fatalf("%d backlogs, expected %d", count, maxBacklogCount)
-		}
-		f.receiveInput(bytes.Repeat(testPingAnswer, maxBacklogCount))
-		f.checkWaiting(result, bytes.Repeat(testPing, maxBacklogCount+1))
+		time.Sleep(400 * time.Millisecond)
+		result := f.startWrite(time.Second)
+		f.checkWaiting(result, testPing)
+		f.receiveInput(testPingAnswer) // The peer has queued it before the timeout.
+		f.checkWaiting(result, testPing, testPing)
 		f.checkAnswerStartsWrite(result)
+	})
+}
+
+func TestWriteStartsAlthoughEveryAnswerIsSlow(t *testing.T) {
+	runAfterSilence(t, func(f *backlogFixture) {
+		time.Sleep(time.Minute)
+		result := f.startWrite(10 * time.Second)
+		for range 3 {
+			time.Sleep(2 * time.Second)
+			f.receiveInput(testPingAnswer)
+		}
+		time.Sleep(2 * time.Second)
+		f.checkAnswerStartsWrite(result)
+	})
+}
+
+func TestGRPCWritesAfterAnIdlePeriodMeetAShortDeadline(t *testing.T) {
+	runAfterSilence(t, func(f *backlogFixture) {
+		const timeout = testRoundTrip * 5 / 2
+		result := f.startWrite(timeout)
+		f.receiveInput(encodeDataFrame(nil, 0)) // The next call of the burst.
+		if f.answerPings(testRoundTrip); len(result) == 0 || <-result != nil {
+			f.t.Fatal("the first write has not started after one round trip")
+		}
+		for index := range 60 {
+			f.answerPings(1310 * time.Millisecond)
+			if result := f.startWrite(timeout); len(result) == 0 || <-result != nil {
+				f.t.Fatalf("later write %d has not started at once", index)
+			}
+		}
+		f.answerPings(frequentPingDuration + time.Second)
+		if pingCount, pingerCount := f.answerPings(2*time.Second), f.connection.schedule.frequentPingerCount.Load(); pingCount > 0 || pingerCount != 0 {
+			f.t.Fatalf("%d pings and frequentPingerCount %d after frequentPingDuration, expected 0 and 0", pingCount, pingerCount)
+		}
+	})
+}
+
+func TestScheduledPingsAreBounded(t *testing.T) {
+	runAfterSilence(t, func(f *backlogFixture) {
+		f.connection.schedule.frequentPingerCount.Store(maxFrequentPingRate/2 - 1)
+		f.openPipeline()
+		f.connection.requestFrequentPings(time.Millisecond)
+		if count := f.answerPings(10*time.Second + testRoundTrip); count != 20 {
+			f.t.Fatalf("%d pings in 10 s, expected the connection's share of 20", count)
+		}
+		time.Sleep(time.Hour)
+		f.receiveInput([]byte{3: resetFrame, frameHeaderBytes - 1: 1})
+		if count := f.answerPings(10 * time.Second); count != maxUnansweredPingCount {
+			f.t.Fatalf("%d pings without an answer or after the Pipeline's end, expected %d", count, maxUnansweredPingCount)
+		}
 	})
 }
 

@@ -111,6 +111,7 @@ func (g *Gateway) serveAPI(ctx context.Context, writer http.ResponseWriter, requ
 			return newInvalidError("timeout %q is not a positive duration such as 2s", query.Get("timeout"))
 		}
 		query.Del("timeout")
+		getSender(ctx).arrival.timeout = timeout
 	}
 	ctx, cancel := withCallTimeout(ctx, timeout)
 	defer cancel()

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"sync"
 
+	"github.com/epochkv/epochkv/internal/daemon/pacedconn"
 	"github.com/epochkv/epochkv/internal/limiter"
 	"github.com/epochkv/epochkv/internal/transport"
 )
@@ -46,7 +47,7 @@ func (l countingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &headerCounter{Conn: connection}
+	c := &headerCounter{Conn: connection, prober: httpProber{output: connection, monitor: pacedconn.FindMonitor(connection)}}
 	if secured, isSecured := connection.(*tls.Conn); isSecured {
 		c.state = new(secured.ConnectionState())
 	}
@@ -60,6 +61,7 @@ type headerCounter struct {
 	// state is nil for plaintext. Otherwise the handshake is complete.
 	state   *tls.ConnectionState
 	account *limiter.Account
+	prober  httpProber
 
 	mutex sync.Mutex
 	// parsedBytes estimates the memory of the input since the end of the last request, until isInHandler.
@@ -92,7 +94,7 @@ func (c *headerCounter) Write(data []byte) (int, error) {
 	if hasFailed {
 		return 0, net.ErrClosed
 	}
-	return c.Conn.Write(data)
+	return c.prober.writeResponse(data)
 }
 
 func (c *headerCounter) reserveParsedBytes() (isReserved bool) {
@@ -121,6 +123,7 @@ func encodeRejection(result *failure) []byte {
 }
 
 func (c *headerCounter) startRequest(request *http.Request) {
+	c.prober.startRequest()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isInHandler = true

@@ -46,8 +46,8 @@ func serveFakeOwner(connection net.Conn) {
 	}
 }
 
-// startFakeCluster returns a gateway in front of serveFakeOwner.
-func startFakeCluster(t *testing.T, config gateway.Config) endpoint {
+// startFakeOwner returns a client of serveFakeOwner.
+func startFakeOwner(t *testing.T) *client.Client {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
@@ -57,8 +57,15 @@ func startFakeCluster(t *testing.T, config gateway.Config) endpoint {
 			go serveFakeOwner(connection)
 		}
 	}()
-	config.Client, err = client.New(client.Config{Endpoints: []string{listener.Addr().String()}})
+	ownerClient, err := client.New(client.Config{Endpoints: []string{listener.Addr().String()}})
 	check(t, err)
+	return ownerClient
+}
+
+// startFakeCluster returns a gateway in front of serveFakeOwner.
+func startFakeCluster(t *testing.T, config gateway.Config) endpoint {
+	t.Helper()
+	config.Client = startFakeOwner(t)
 	return startGateway(t, config)
 }
 

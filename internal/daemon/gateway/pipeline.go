@@ -86,8 +86,8 @@ func (p *pipeline) receiveCalls() error {
 		if len(message.Requests) == 0 {
 			return newInvalidError("requests is empty")
 		}
-		sender := getSender(p.stream.Context())
-		if sender.arrival.earliestTime, err = p.responses.takeArrivalTime(); err != nil {
+		arrived, err := p.responses.takeArrival()
+		if err != nil {
 			return err
 		}
 		if err := p.addUnfinished(len(message.Requests)); err != nil {
@@ -98,7 +98,7 @@ func (p *pipeline) receiveCalls() error {
 			if index%callsPerWait == callsPerWait-1 {
 				waitForNextTurn(p.stream.Context(), call.Renew != nil)
 			}
-			if err := p.startCall(call, sender.arrival.earliestTime.Add(timeout)); err != nil {
+			if err := p.startCall(call, arrived, timeout); err != nil {
 				p.finishCall(call.Id, nil, err)
 			}
 		}
@@ -115,7 +115,7 @@ func (p *pipeline) addUnfinished(callCount int) error {
 }
 
 // startCall leads to finishCall unless it returns an error.
-func (p *pipeline) startCall(call *api.PipelineRequest_Call, deadline time.Time) error {
+func (p *pipeline) startCall(call *api.PipelineRequest_Call, arrived arrivalGroup, timeout time.Duration) error {
 	if (call.Get == nil) == (call.Renew == nil) {
 		return newInvalidError("call %d must set exactly one of get and renew", call.Id)
 	}
@@ -125,10 +125,12 @@ func (p *pipeline) startCall(call *api.PipelineRequest_Call, deadline time.Time)
 	} else {
 		pool, forwarded = p.service.pools.renewals, newRenewalCall(call.Renew)
 	}
+	a := &getSender(ctx).arrival
+	p.responses.setCallArrival(a, arrived, timeout, forwarded.request.HasValue)
 	if err := forwarded.prepareRequest(ctx); err != nil {
 		return err
 	}
-	timeout := time.Until(deadline)
+	timeout -= time.Since(a.earliestTime)
 	if timeout <= 0 {
 		return errCallExpired
 	}

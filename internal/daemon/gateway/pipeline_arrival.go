@@ -16,16 +16,26 @@ const (
 	arrivalResolution = time.Millisecond
 )
 
-// arrivalGroup describes consecutive messages, none of which has arrived before earliestTime.
+// arrivalGroup describes consecutive messages, none of which has arrived before earliestTime or was sent before sentAfter.
 type arrivalGroup struct {
-	earliestTime time.Time
+	earliestTime, sentAfter time.Time
+	// pingDelay is the age at earliestTime of the oldest unanswered ping, or 0.
+	pingDelay    time.Duration
 	messageCount int
+}
+
+// getTimeoutStart returns the time from which timeout counts for a write in g, which no cancellation can follow.
+// That is sentAfter, except that a write whose connection shows no delay keeps half of its timeout.
+func (g arrivalGroup) getTimeoutStart(timeout, roundTrip time.Duration) time.Time {
+	observedDelay := max(g.pingDelay-getAnswerTimeout(roundTrip), 0)
+	return g.earliestTime.Add(-min(max(g.earliestTime.Sub(g.sentAfter), 0), observedDelay+timeout/2))
 }
 
 // messageArrivals records when each message of one stream begins to arrive. gRPC buffers messages while the handler
 // waits, up to the stream's window, and keeps no times. The mutex of the countedConn guards all fields.
 type messageArrivals struct {
 	monitor pacedconn.Monitor
+	pings   *pingState
 	// groups holds the messages that the handler has not received, oldest first.
 	groups []arrivalGroup
 
@@ -66,29 +76,47 @@ func (m *messageArrivals) scanPayload(data []byte) {
 func (m *messageArrivals) addMessage() {
 	arrivalTime := m.monitor.GetArrivalTime()
 	if len(m.groups) == 0 || arrivalTime.Sub(m.groups[len(m.groups)-1].earliestTime) >= arrivalResolution {
-		m.groups = append(m.groups, arrivalGroup{earliestTime: arrivalTime})
+		group := arrivalGroup{earliestTime: arrivalTime, sentAfter: m.pings.confirmedAt}
+		if len(m.pings.unanswered) > 0 {
+			group.pingDelay = arrivalTime.Sub(m.pings.unanswered[0].sentAt)
+		}
+		m.groups = append(m.groups, group)
 	}
 	m.groups[len(m.groups)-1].messageCount++
 }
 
-// recordMessageArrivals enables takeArrivalTime. It must precede the stream's first DATA frame.
+// recordMessageArrivals enables takeArrival. It must precede the stream's first DATA frame.
 func (s *countedStream) recordMessageArrivals(monitor pacedconn.Monitor) {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
-	s.arrivals = &messageArrivals{monitor: monitor}
+	s.arrivals = &messageArrivals{monitor: monitor, pings: &s.connection.pings}
+	if !s.hasEnded {
+		s.connection.schedule.pipelineCount++
+		s.connection.updatePingTimerLocked()
+	}
 }
 
-// takeArrivalTime must follow each received message. It returns the earliest time at which that can have reached the socket.
-func (s *countedStream) takeArrivalTime() (time.Time, error) {
+// takeArrival must follow each received message. It returns the group of that message.
+func (s *countedStream) takeArrival() (arrivalGroup, error) {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	m := s.arrivals
 	if len(m.groups) == 0 { // Only a message that follows the stream's end has no record.
-		return time.Time{}, errCallerGone
+		return arrivalGroup{}, errCallerGone
 	}
 	oldest := &m.groups[0]
 	if oldest.messageCount--; oldest.messageCount == 0 {
 		m.groups = m.groups[1:]
 	}
-	return oldest.earliestTime, nil
+	return *oldest, nil
+}
+
+// setCallArrival makes a describe a call in a message of group. hasValue is set for a renewal with a value.
+func (s *countedStream) setCallArrival(a *arrival, group arrivalGroup, timeout time.Duration, hasValue bool) {
+	a.earliestTime, a.timeout = group.earliestTime, timeout
+	if hasValue {
+		a.earliestTime = group.getTimeoutStart(timeout, a.getRoundTrip())
+		s.connection.requestFrequentPings(max(timeout/4, answerMargin))
+	}
+	a.sentAfter = a.earliestTime
 }

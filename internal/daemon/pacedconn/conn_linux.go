@@ -29,6 +29,7 @@ type conn struct {
 	Classifier
 	poller                      *Poller
 	localAddress, remoteAddress net.Addr
+	handshakeAt                 time.Time
 	// countedPeriod belongs to the Poller's goroutine.
 	countedPeriod int64
 	// writeMutex keeps concurrent writes from interleaving while they wait for the socket.
@@ -44,11 +45,12 @@ type conn struct {
 	// allowedBytes is what Read may still take from the socket. While it is 0, input that isQueued waits in the Queue.
 	allowedBytes int
 	isQueued     bool
-	// hasHungUp makes Read go on after a short read, because epoll reports the end of the stream only once.
-	hasHungUp bool
-	age       inputAge
-	// isReaderWaiting is set while Read blocks, so its caller has processed all earlier input.
-	isReaderWaiting bool
+	// mayHaveHungUp makes Read go on after a short read, because epoll reports the end of the stream only once.
+	// The event can be that of a closed socket with the same descriptor.
+	mayHaveHungUp bool
+	age           inputAge
+	// sentAt precedes the latest send. acknowledgedAt is the latest result of GetAcknowledgedTime.
+	sentAt, acknowledgedAt time.Time
 	// heldOutput has been accepted by Write, but not yet by the socket.
 	heldOutput       []byte
 	isFlushScheduled bool
@@ -143,7 +145,7 @@ func (c *conn) handleEvents(events uint32, earliestTime time.Time) (needsQueuing
 		c.sendHeldLocked()
 	}
 	c.writing.changed.Broadcast()
-	c.hasHungUp = c.hasHungUp || events&hangUpEvents != 0
+	c.mayHaveHungUp = c.mayHaveHungUp || events&hangUpEvents != 0
 	needsQueuing = events&(unix.EPOLLIN|hangUpEvents) != 0 && c.allowedBytes == 0 && !c.isQueued
 	if needsQueuing {
 		c.isQueued = true
@@ -182,14 +184,12 @@ func (c *conn) readReleased(buffer []byte) (count int, needsQueuing bool, err er
 			return 0, false, err
 		}
 		if c.allowedBytes == 0 {
-			c.isReaderWaiting = true
 			c.reading.changed.Wait()
-			c.isReaderWaiting = false
 			continue
 		}
 		maxCount, startedAt := min(len(buffer), c.allowedBytes), time.Now()
 		count, err = transport.ReceiveAvailable(c.descriptor, buffer[:maxCount])
-		isEmpty := errors.Is(err, frame.ErrWouldBlock) || err == nil && count < maxCount && !c.hasHungUp
+		isEmpty := errors.Is(err, frame.ErrWouldBlock) || err == nil && count < maxCount && !c.mayHaveHungUp
 		c.age.recordRead(c.descriptor, count, isEmpty, startedAt)
 		if isEmpty {
 			c.allowedBytes = 0 // The socket is empty, so epoll reports its next input.
@@ -241,6 +241,7 @@ func (c *conn) sendLocked(data []byte) (int, error) {
 	if len(data) == 0 {
 		return 0, nil
 	}
+	startedAt := time.Now()
 	count := transport.SendAvailable(c.descriptor, data)
 	for count < len(data) { // Only this slower call tells a full socket from a failed one.
 		moreCount, err := unix.SendmsgN(c.descriptor, data[count:], nil, nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
@@ -251,6 +252,9 @@ func (c *conn) sendLocked(data []byte) (int, error) {
 			return count, os.NewSyscallError("sendmsg", err)
 		}
 		count += moreCount
+	}
+	if count > 0 {
+		c.sentAt = startedAt
 	}
 	return count, nil
 }

@@ -10,14 +10,15 @@ import (
 type Monitor interface {
 	// GetArrivalTime returns the earliest time at which the input of the last Read can have reached the socket.
 	GetArrivalTime() time.Time
-	// WaitForBacklog returns at once unless the input has just ended a silence of at least minSilence. TCP may then
-	// have retransmitted it, so WaitForBacklog waits until the reader has taken what the peer has queued behind it.
-	// isSequential is for a protocol like HTTP/1.1, whose reader stops during a request, and which cancels only by a
-	// close. It is then enough that the socket has received the backlog.
-	WaitForBacklog(ctx context.Context, minSilence time.Duration, isSequential bool)
-	// TakeSilence replaces WaitForBacklog for a protocol that can detect the end of a backlog. It returns the longest time
-	// between two reads, and resets it. If that is less than minSilence, it returns 0 and resets nothing.
-	TakeSilence(minSilence time.Duration) time.Duration
+	// GetRoundTrip returns the shortest recent round-trip time.
+	GetRoundTrip() time.Duration
+	// GetHandshakeTime returns a time that precedes the peer's first send.
+	GetHandshakeTime() time.Time
+	// GetAcknowledgedTime returns the send time of the latest output that the peer is known to have acknowledged.
+	// The peer's socket was still open then, because a closed one answers with a reset.
+	GetAcknowledgedTime() time.Time
+	// WaitForAcknowledgement returns once the peer has acknowledged all output or has hung up, or ctx has ended.
+	WaitForAcknowledgement(ctx context.Context)
 	// HasHungUp reports whether the peer has closed the connection, even if Read has not yet reached the end.
 	HasHungUp() bool
 }
@@ -41,7 +42,9 @@ func FindLayer[Layer any](connection net.Conn) (Layer, bool) {
 
 type nullMonitor struct{}
 
-func (nullMonitor) GetArrivalTime() time.Time                           { return time.Now() }
-func (nullMonitor) WaitForBacklog(context.Context, time.Duration, bool) {}
-func (nullMonitor) TakeSilence(time.Duration) time.Duration             { return 0 }
-func (nullMonitor) HasHungUp() bool                                     { return false }
+func (nullMonitor) GetArrivalTime() time.Time              { return time.Now() }
+func (nullMonitor) GetRoundTrip() time.Duration            { return 0 }
+func (nullMonitor) GetHandshakeTime() time.Time            { return time.Now() }
+func (nullMonitor) GetAcknowledgedTime() time.Time         { return time.Now() }
+func (nullMonitor) WaitForAcknowledgement(context.Context) {}
+func (nullMonitor) HasHungUp() bool                        { return false }

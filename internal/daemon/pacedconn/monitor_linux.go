@@ -11,11 +11,8 @@ const (
 	// backlogDuration is the time for which a delay also applies to later input. That input can have
 	// waited at the sender, behind a full window or a lost segment.
 	backlogDuration = 250 * time.Millisecond
-	// maxBacklogRoundCount bounds the round trips of WaitForBacklog. TCP's slow start doubles its window in each.
-	maxBacklogRoundCount = 16
-	// maxBacklogWait bounds WaitForBacklog on a connection whose reader is never idle.
-	maxBacklogWait  = time.Second
-	roundTripMargin = 2 * time.Millisecond
+	// WaitForAcknowledgement polls, because epoll reports no acknowledgement. The interval is an eighth of the wait so far.
+	minPollInterval, maxPollInterval = 100 * time.Microsecond, 25 * time.Millisecond
 )
 
 // recentMaximum is the longest duration that was added in the last backlogDuration.
@@ -46,25 +43,21 @@ type inputAge struct {
 	markedBytes int
 	markedAt    time.Time
 	// readAt is the time of the last read that returned input, or that of the handshake.
-	readAt    time.Time
-	readCount int
-	delay     recentMaximum
-	// silence is the longest time between two reads since WaitForBacklog or TakeSilence has last reset it.
-	silence time.Duration
-	// silenceCount counts the silences of at least minSilence, which is that of the latest wait.
-	silenceCount int
-	minSilence   time.Duration
-	// hasBackgroundWait is set while the goroutine of continueWaitLocked runs.
-	hasBackgroundWait bool
+	readAt time.Time
+	delay  recentMaximum
 }
 
-// startAccepted initializes a for a socket that can have waited in its listener's queue.
-func (a *inputAge) startAccepted(descriptor int) {
-	now := time.Now()
+// recordHandshake initializes the times of a socket that can have waited in its listener's queue.
+func (c *conn) recordHandshake() {
+	now, info := time.Now(), getTCPInfo(c.descriptor)
 	// Until a socket has sent data, the kernel counts this time from the handshake.
-	a.readAt = now.Add(-time.Duration(getTCPInfo(descriptor).Last_data_sent) * time.Millisecond)
-	a.unreadSince = a.readAt
-	a.markUnread(descriptor, now)
+	c.age.readAt = now.Add(-time.Duration(info.Last_data_sent) * time.Millisecond)
+	c.age.unreadSince = c.age.readAt
+	c.age.markUnread(c.descriptor, now)
+	// The peer can have received the first SYN-ACK. Its retransmissions follow after 1 s, and the interval doubles.
+	retransmissionDuration := time.Second<<min(info.Total_retrans, 8) - time.Second
+	c.handshakeAt = c.age.readAt.Add(-time.Duration(info.Rtt)*time.Microsecond - retransmissionDuration)
+	c.sentAt, c.acknowledgedAt = c.handshakeAt, c.handshakeAt
 }
 
 // recordAbsence notes that all unread input has arrived after emptyAt.
@@ -88,14 +81,7 @@ func (a *inputAge) recordRead(descriptor, byteCount int, isEmpty bool, startedAt
 	if byteCount > 0 {
 		now := time.Now()
 		a.delay.addValue(now.Sub(a.unreadSince), now)
-		// Only the wall clock counts a suspend.
-		silence := max(now.Sub(a.readAt), now.Round(0).Sub(a.readAt))
-		a.silence = max(a.silence, silence)
-		if silence >= a.minSilence {
-			a.silenceCount++
-		}
 		a.readAt = now
-		a.readCount++
 	}
 	switch {
 	case isEmpty:
@@ -119,19 +105,6 @@ func getTCPInfo(descriptor int) *unix.TCPInfo {
 	return info
 }
 
-// getUnreadBytes returns 0 for a closed socket.
-func getUnreadBytes(descriptor int) int {
-	byteCount, _ := unix.IoctlGetInt(descriptor, unix.SIOCINQ)
-	return byteCount
-}
-
-// hasReceiveSpace reports whether the unread input is too small to fill the window, behind which a close could wait.
-// The kernel can reserve half of the buffer for its own overhead.
-func hasReceiveSpace(descriptor int) bool {
-	bufferBytes, err := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF)
-	return err == nil && getUnreadBytes(descriptor) < bufferBytes/4
-}
-
 // GetArrivalTime implements Monitor.
 func (c *conn) GetArrivalTime() time.Time {
 	c.mutex.Lock()
@@ -139,87 +112,64 @@ func (c *conn) GetArrivalTime() time.Time {
 	return c.age.readAt.Add(-c.age.delay.value)
 }
 
+// GetRoundTrip implements Monitor.
+func (c *conn) GetRoundTrip() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	info := getTCPInfo(c.descriptor)
+	return time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond // Without a sample, only Rtt is 0.
+}
+
+// GetHandshakeTime implements Monitor.
+func (c *conn) GetHandshakeTime() time.Time { return c.handshakeAt }
+
+// GetAcknowledgedTime implements Monitor.
+func (c *conn) GetAcknowledgedTime() time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.pollAcknowledgementLocked()
+	return c.acknowledgedAt
+}
+
+func (c *conn) pollAcknowledgementLocked() {
+	var acknowledgedAt time.Time
+	switch info := getTCPInfo(c.descriptor); {
+	case info.State != unix.BPF_TCP_ESTABLISHED || info.Unacked > 0:
+	case info.Notsent_bytes == 0:
+		acknowledgedAt = c.sentAt
+	case info.Snd_wnd < info.Snd_mss: // The peer has unread input, so it would send only resets after a close.
+		acknowledgedAt = time.Now().Add(-time.Duration(info.Last_ack_recv) * time.Millisecond)
+	}
+	if acknowledgedAt.After(c.acknowledgedAt) {
+		c.acknowledgedAt = acknowledgedAt
+	}
+}
+
+// WaitForAcknowledgement implements Monitor.
+func (c *conn) WaitForAcknowledgement(ctx context.Context) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for startedAt := time.Now(); ctx.Err() == nil; c.mutex.Lock() {
+		c.sendHeldLocked()
+		c.pollAcknowledgementLocked()
+		isAcknowledged := len(c.heldOutput) == 0 && !c.acknowledgedAt.Before(c.sentAt)
+		if c.pollHangUpLocked() || isAcknowledged {
+			return
+		}
+		c.mutex.Unlock()
+		time.Sleep(min(max(time.Since(startedAt)/8, minPollInterval), maxPollInterval))
+	}
+}
+
 // HasHungUp implements Monitor.
 func (c *conn) HasHungUp() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.hasHungUp
+	return c.mayHaveHungUp && c.pollHangUpLocked()
 }
 
-// TakeSilence implements Monitor.
-func (c *conn) TakeSilence(minSilence time.Duration) (silence time.Duration) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.age.silence >= minSilence {
-		silence, c.age.silence = c.age.silence, 0
-	}
-	return silence
-}
-
-// WaitForBacklog implements Monitor.
-func (c *conn) WaitForBacklog(ctx context.Context, minSilence time.Duration, isSequential bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.age.silence < minSilence {
-		return
-	}
-	c.age.minSilence = minSilence
-	c.waitForBacklogLocked(ctx, c.age.silenceCount, isSequential)
-}
-
-// waitForBacklogLocked waits for the backlogs of the first silenceCount silences. It releases the mutex during each round trip.
-func (c *conn) waitForBacklogLocked(ctx context.Context, silenceCount int, isSequential bool) {
-	roundTrip := time.Duration(getTCPInfo(c.descriptor).Min_rtt) * time.Microsecond
-	for startedAt, roundCount := time.Now(), 0; ; {
-		readCount, unreadBytes := c.age.readCount, getUnreadBytes(c.descriptor)
-		// With F-RTO, the peer follows its first retransmission with new segments, which are not yet readable.
-		outOfOrderCount := getTCPInfo(c.descriptor).Rcv_ooopack
-		// The peer sends no more until it has the acknowledgement, which the kernel would delay.
-		_ = unix.SetsockoptInt(c.descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) // It fails if the socket is closed.
-		c.mutex.Unlock()
-		select {
-		case <-time.After(min(roundTrip+roundTrip/4, maxBacklogWait) + roundTripMargin):
-		case <-ctx.Done():
-		}
-		c.mutex.Lock()
-		if ctx.Err() != nil {
-			c.continueWaitLocked(ctx, silenceCount, isSequential)
-			return
-		}
-		isIdle := !c.pollInputLocked() && c.isReaderWaiting || isSequential && hasReceiveSpace(c.descriptor)
-		isQuiet := isIdle && c.age.readCount == readCount && getUnreadBytes(c.descriptor) == unreadBytes &&
-			getTCPInfo(c.descriptor).Rcv_ooopack == outOfOrderCount
-		isOverdue := time.Since(startedAt) >= maxBacklogWait
-		if isIdle {
-			roundCount++
-		}
-		if c.hasHungUp || isQuiet || isOverdue || roundCount == maxBacklogRoundCount {
-			if c.age.silenceCount == silenceCount { // A later silence needs its own wait.
-				c.age.silence = 0
-			}
-			return
-		}
-	}
-}
-
-// continueWaitLocked runs a wait beyond the end of ctx. If every timeout is shorter than a wait, nothing else ends the silence.
-func (c *conn) continueWaitLocked(ctx context.Context, silenceCount int, isSequential bool) {
-	if c.age.hasBackgroundWait {
-		return
-	}
-	c.age.hasBackgroundWait = true
-	go func() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.waitForBacklogLocked(context.WithoutCancel(ctx), silenceCount, isSequential)
-		c.age.hasBackgroundWait = false
-	}()
-}
-
-// pollInputLocked reports whether the socket has input, and updates hasHungUp without waiting for the Poller.
-func (c *conn) pollInputLocked() bool {
-	sockets := []unix.PollFd{{Fd: int32(c.descriptor), Events: unix.POLLIN | unix.POLLRDHUP}}
-	_, err := unix.Poll(sockets, 0)
-	c.hasHungUp = c.hasHungUp || c.isClosed || sockets[0].Revents&(unix.POLLRDHUP|unix.POLLHUP|unix.POLLERR) != 0
-	return err != nil || sockets[0].Revents != 0
+func (c *conn) pollHangUpLocked() bool {
+	hasHungUp := c.isClosed || getTCPInfo(c.descriptor).State != unix.BPF_TCP_ESTABLISHED
+	c.mayHaveHungUp = c.mayHaveHungUp || hasHungUp
+	return hasHungUp
 }

@@ -177,7 +177,7 @@ func (p *Poller) adoptConnection(accepted *net.TCPConn) (net.Conn, error) {
 	if err != nil || duplicateErr != nil {
 		return nil, errors.Join(err, duplicateErr)
 	}
-	c.age.startAccepted(c.descriptor)
+	c.recordHandshake()
 	if err := p.addConnection(c); err != nil {
 		_ = unix.Close(c.descriptor)
 		return nil, err
