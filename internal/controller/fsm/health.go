@@ -226,6 +226,11 @@ func (h *healthTracker) getRepairDelay() time.Duration {
 	return h.policy.RepairDelay
 }
 
+// isMember reports whether n is more than a learner in any partition. Only then must a peer be monitoring it.
+func (n *node) isMember() bool {
+	return slices.ContainsFunc(n.partitions, func(p *partition) bool { return slices.Contains(p.getServingEpoch().Members, n.Info.Node) })
+}
+
 // describeNodeState returns the value of NodeStatus.State.
 func (h *healthTracker) describeNodeState(n *node) string {
 	switch {
@@ -233,7 +238,7 @@ func (h *healthTracker) describeNodeState(n *node) string {
 		return "lost"
 	case n.Info.IsRemoved:
 		return "removed"
-	case h.isReportedUnreachable(n) || h.isSilent(n) && (len(n.partitions) == 0 || h.isIsolated(n)):
+	case h.isReportedUnreachable(n) || h.isSilent(n) && (!n.isMember() || h.isIsolated(n)):
 		return "down"
 	case h.isSilent(n):
 		return "silent"

@@ -231,3 +231,16 @@ func TestVersionFloorVerifiesNoRecord(t *testing.T) {
 	c.expectRejection(&wire.AdminRequest{CommitVersionFloor: &wire.CommitVersionFloorRequest{VersionFloor: 1 << 48}}, "partition 1")
 	c.expectProblem("partition_unverified", "--lost")
 }
+
+func TestDeadLearnerOfAnUnverifiedRecordIsDown(t *testing.T) {
+	c := newCurrentCluster(t, 4)
+	p := c.getPartition(1)
+	learner := c.findNonMember(p)
+	c.mustCall(newMove(p, learner))
+	rollBack := c.takeSnapshotForMajorityLoss()
+	c.run(5 * time.Second)
+	rollBack()
+	learner.kill()
+	c.run(5 * time.Second)
+	c.expectProblem("node_down", learner.name)
+}
