@@ -28,3 +28,6 @@ A new administrative call, which a restore skips if a controller of an earlier r
 ## What failed
 
 Adding 2^40 to the base of every loss after the first. It can jump by 2^41, which a later restore does not pass.
+
+Below cluster version 3, the first fix ignored every rejection of the floor. On real processes, a restore thus went on after the controller's loss of a majority.
+It now ignores only the answers of 0.1.0 and 0.2.0 to an unknown call: `TestOnlyAnEarlierReleaseMayRejectTheVersionFloor`.

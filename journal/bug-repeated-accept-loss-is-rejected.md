@@ -14,16 +14,17 @@ The controller recognized a repetition only while the new epoch was starting.
 
 ## Fix
 
-The call succeeds without a change while the epoch that accepted the loss serves. After a further epoch, it is still rejected.
+The command reads the epoch first. After a rejection it reads it again, and goes on if it has jumped.
+The controller takes a call for a repetition only while that epoch starts, and its owner's process is registered.
 
 ## Test
 
-`TestRepeatedAcceptLossSucceedsWithoutAChange`
+`TestRejectedRepetitionOfAnAppliedAcceptLossSucceeds`, `TestAcceptLossIsRejectedAfterALaterRecoverableLoss`, `TestSecondLossIsAcceptedIfTheCallPrecedesTheReports`.
 
 ## Cost
 
-None.
+One or two more calls.
 
 ## What failed
 
-Nothing.
+The first fix let every call succeed while that epoch served. A second test got exit status 0 after a later, recoverable loss.

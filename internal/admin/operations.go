@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -96,12 +98,39 @@ func (c *Client) SplitPartition(ctx context.Context, partition uint64, wait Wait
 
 // AcceptLoss restarts partition from what its remaining members hold, and returns once it serves.
 func (c *Client) AcceptLoss(ctx context.Context, partition uint64, wait Wait) (*wire.PartitionStatus, error) {
+	firstEpoch, err := c.getEpoch(ctx, partition, wait)
+	if err != nil {
+		return nil, err
+	}
 	request := &wire.AdminRequest{AcceptLoss: &wire.AcceptLossRequest{Partition: partition}}
-	result, err := c.changePartition(ctx, partition, request, wait, func([]*wire.PartitionStatus) bool { return true })
+	hasSucceeded := func([]*wire.PartitionStatus) bool { return true }
+	result, err := c.changePartition(ctx, partition, request, wait, hasSucceeded)
+	if _, isRejected := errors.AsType[*RejectedError](err); isRejected {
+		// The rejected attempt can have followed one that has applied, and whose reply was lost.
+		epoch, queryErr := c.getEpoch(ctx, partition, wait)
+		if queryErr != nil {
+			return nil, UnfinishedError{errors.Join(err, queryErr)}
+		}
+		if epoch > firstEpoch+ids.LossEpochJump {
+			result, err = c.changePartition(ctx, partition, newListPartitionsRequest(partition), wait, hasSucceeded)
+			if err != nil {
+				return nil, UnfinishedError{err}
+			}
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
 	return getOnly(result)
+}
+
+// getEpoch returns the highest active epoch of partition or its descendants.
+func (c *Client) getEpoch(ctx context.Context, partition uint64, wait Wait) (epoch uint64, err error) {
+	reply, err := c.callWithTimeout(ctx, newListPartitionsRequest(partition), wait.CallTimeout)
+	for _, status := range reply.GetPartitions() {
+		epoch = max(epoch, status.Epoch)
+	}
+	return epoch, err
 }
 
 // changePartition sends request, and polls until hasSucceeded accepts the serving partitions or the change is abandoned.
@@ -194,10 +223,21 @@ func (c *Client) AdvanceRestore(ctx context.Context, request *wire.RestoreReques
 }
 
 // CommitVersionFloor returns once the controller has recorded that every partition may have reached versionFloor.
-func (c *Client) CommitVersionFloor(ctx context.Context, versionFloor uint64, wait Wait) error {
+// It does nothing if the leader runs a release that lacks the call, which only a clusterVersion below 3 allows.
+func (c *Client) CommitVersionFloor(ctx context.Context, clusterVersion ids.ClusterVersion, versionFloor uint64, wait Wait) error {
 	request := &wire.AdminRequest{CommitVersionFloor: &wire.CommitVersionFloorRequest{VersionFloor: versionFloor}}
 	_, err := c.callWithTimeout(ctx, request, wait.CallTimeout)
+	if clusterVersion < ids.ClusterVersion3 && isUnknownCall(err) {
+		return nil
+	}
 	return err
+}
+
+// isUnknownCall reports whether err is the answer of release 0.1.0 or 0.2.0 to a call that it lacks.
+func isUnknownCall(err error) bool {
+	rejection, isRejected := errors.AsType[*RejectedError](err)
+	return isRejected && (strings.HasPrefix(rejection.Reason, "the request names no call") ||
+		strings.HasPrefix(rejection.Reason, "decode the administrative call"))
 }
 
 // poll sends request, and then pollRequest, until describeProgress returns an empty description or an error.

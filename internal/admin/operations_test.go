@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -65,5 +66,39 @@ func TestWaitingNodeRemovalTellsALaterDrainFromItsOwnBelowClusterVersion3(t *tes
 		&wire.AdminReply{Nodes: []*wire.NodeStatus{{Name: "n4", IsRemoved: true}}})
 	if status, _ := client.RemoveNode(t.Context(), &wire.RemoveNodeRequest{Name: "n4"}, Wait{}); status.GetIsRemoved() {
 		issue.Errorf("RemoveNode repeated its request after the cancellation, and removed the node")
+	}
+}
+
+func TestRejectedRepetitionOfAnAppliedAcceptLossSucceeds(t *testing.T) {
+	for laterEpoch, isApplied := range map[uint64]bool{1<<20 + 3: false, 1<<20 + 5: false, 2<<20 + 4: true} {
+		responses := []*api.Response{
+			newPartitionResponse(t, &wire.PartitionStatus{Partition: 1, Epoch: 1<<20 + 3}),
+			{Status: api.Status_STATUS_INVALID, Message: "partition 1 has lost no acknowledged write"},
+			newPartitionResponse(t, &wire.PartitionStatus{Partition: 1, Epoch: laterEpoch, IsServing: true}),
+		}
+		address := startObservedServer(t, func(callIndex int) *api.Response { return responses[min(callIndex, 2)].CloneVT() }, func([]byte) {})
+		_, err := New(Config{Controllers: []string{address}}).AcceptLoss(t.Context(), 1, Wait{})
+		if (err == nil) != isApplied || errors.As(err, new(UnfinishedError)) {
+			t.Errorf("epoch %d: error %v, expected a definite result with applied=%v", laterEpoch, err, isApplied)
+		}
+	}
+}
+
+func TestOnlyAnEarlierReleaseMayRejectTheVersionFloor(t *testing.T) {
+	for reason, isIgnored := range map[string]bool{
+		"the request names no call that this controller knows":                       true,
+		"decode the administrative call: unknown field":                              true,
+		"the controller may have lost a change of partition 1: see `epochkv status`": false,
+	} {
+		address := startObservedServer(t, func(int) *api.Response {
+			return &api.Response{Status: api.Status_STATUS_INVALID, Message: reason}
+		}, func([]byte) {})
+		client := New(Config{Controllers: []string{address}})
+		for _, version := range []ids.ClusterVersion{ids.ClusterVersion2, ids.ClusterVersion3} {
+			isSuccess := isIgnored && version < ids.ClusterVersion3
+			if err := client.CommitVersionFloor(t.Context(), version, 1<<48, Wait{}); (err == nil) != isSuccess {
+				t.Errorf("%q at cluster version %d: error %v, expected success=%v", reason, version, err, isSuccess)
+			}
+		}
 	}
 }

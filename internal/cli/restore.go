@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"time"
 
@@ -98,7 +97,8 @@ func (r *restoreFlags) restoreFile(command *cobra.Command, controller *admin.Cli
 	if err != nil {
 		return err
 	}
-	if err := file.SetTargetVersion(ids.ClusterVersion(status.ClusterVersion)); err != nil {
+	clusterVersion := ids.ClusterVersion(status.ClusterVersion)
+	if err := file.SetTargetVersion(clusterVersion); err != nil {
 		return err
 	}
 	r.clusterID = clusterIDFlag(status.ClusterId) // The records and the declaration must reach the same cluster.
@@ -122,13 +122,13 @@ func (r *restoreFlags) restoreFile(command *cobra.Command, controller *admin.Cli
 		if err := file.CheckTarget(command.Context(), store); err != nil {
 			return err
 		}
-		if err := r.commitVersionFloor(command, controller, status, versionFloor); err != nil {
+		if err := controller.CommitVersionFloor(command.Context(), clusterVersion, versionFloor, r.getWait(command)); err != nil {
 			return err
 		}
 		return file.Restore(command.Context(), store, versionFloor)
 	case phase == wire.RestorePhase_RESTORE_PHASE_AWAITED:
 		result.VersionFloor = versionFloor
-		if err := r.commitVersionFloor(command, controller, status, versionFloor); err != nil {
+		if err := controller.CommitVersionFloor(command.Context(), clusterVersion, versionFloor, r.getWait(command)); err != nil {
 			return err
 		}
 		if err := file.WriteAwaited(command.Context(), store, call, versionFloor); err != nil {
@@ -144,15 +144,6 @@ func (r *restoreFlags) restoreFile(command *cobra.Command, controller *admin.Cli
 	err = file.DeclareSuccessor(call, r.predecessors, *result.LeaseDelayMs)
 	if err != nil && result.VersionFloor != 0 {
 		return fmt.Errorf("%w: %w", backup.ErrIncomplete, err)
-	}
-	return err
-}
-
-// commitVersionFloor tells the controller versionFloor before any partition uses it. An earlier release rejects the call.
-func (r *restoreFlags) commitVersionFloor(command *cobra.Command, controller *admin.Client, status *wire.ClusterStatus, versionFloor uint64) error {
-	err := controller.CommitVersionFloor(command.Context(), versionFloor, r.getWait(command))
-	if _, isRejected := errors.AsType[*admin.RejectedError](err); isRejected && ids.ClusterVersion(status.ClusterVersion) < ids.ClusterVersion3 {
-		return nil
 	}
 	return err
 }

@@ -134,14 +134,34 @@ func TestNewLeaderAwaitsAReportBeforeALossDespiteALinkFailure(t *testing.T) {
 	c.expectRejection(newRemoval(owner, true, true), "is up")
 }
 
-func TestRepeatedAcceptLossSucceedsWithoutAChange(t *testing.T) {
+func TestAcceptLossIsRejectedAfterALaterRecoverableLoss(t *testing.T) {
 	c := newSinglePartitionCluster(t, 3)
-	p := c.getPartition(1)
-	c.acceptLossOfAllCopies(p)
+	c.acceptLossOfAllCopies(c.getPartition(1))
+	p, _, replica, _ := c.getMembers()
 	epoch := p.Info.Active.Number
-	c.run(5 * time.Second)
 	c.mustCall(newAcceptLoss(p))
+	c.run(5 * time.Second)
+	replica.restartEmpty()
+	c.run(time.Second)
+	c.expectRejection(newAcceptLoss(p), "needs no accept-loss")
 	if c.run(5 * time.Second); p.Info.Active.Number != epoch {
-		t.Errorf("epoch %d after the repetition, expected %d", p.Info.Active.Number, epoch)
+		t.Errorf("epoch %d after the repetitions, expected %d", p.Info.Active.Number, epoch)
+	}
+}
+
+func TestSecondLossIsAcceptedIfTheCallPrecedesTheReports(t *testing.T) {
+	for _, delay := range []time.Duration{0, 5 * time.Second} {
+		c := newSinglePartitionCluster(t, 3)
+		c.acceptLossOfAllCopies(c.getPartition(1))
+		c.run(delay)
+		for _, n := range c.nodes {
+			n.restartEmpty()
+		}
+		c.settle()
+		if delay > 0 {
+			c.changeLeader()
+		}
+		c.mustCall(newAcceptLoss(c.getPartition(1)))
+		c.waitUntilHealthy(5 * time.Second)
 	}
 }

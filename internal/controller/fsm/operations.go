@@ -86,14 +86,14 @@ func (a *adminHandler) acceptLoss(p *partition) error {
 	info := p.Info
 	switch {
 	case (p.isFrozen() || a.isUnverified(p)) && info.Active != nil && !p.isProposed:
-	case info.Target.GetAcceptsLoss() || info.Active.GetAcceptsLoss() && info.Target == nil && a.health.isSettling(p):
+	case info.Target.GetAcceptsLoss():
 		return nil
 	case info.Active == nil:
 		return fmt.Errorf("partition %d has never served, so it has lost nothing", info.Partition)
 	case p.isProposed || slices.ContainsFunc(info.Active.Members, func(id uint32) bool { return a.health.isAwaited(a.getNode(id)) }):
 		return errNotYet
-	case info.Active.AcceptsLoss && a.health.assessHealth(p).isServing: // The reply to the first call can have been lost.
-		return nil
+	case info.Active.AcceptsLoss && info.Target == nil && a.isOwnerRegistered(info.Active) && a.health.isSettling(p):
+		return nil // The client recognizes a later repetition.
 	case a.health.assessHealth(p).isServing || a.successors.canAnyMemberSeal(p):
 		return fmt.Errorf("partition %d has lost no acknowledged write, and needs no accept-loss: see `epochkv status`", info.Partition)
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -259,8 +260,8 @@ func TestAcceptLossIsTheLastResort(t *testing.T) {
 	c.expectProblem("partition_lost", "accept-loss")
 	c.mustCall(newAcceptLoss(p))
 	c.waitUntilHealthy(2 * time.Second)
-	if p.Info.ResetEpoch <= lossEpochJump || p.Info.Active.Number < p.Info.ResetEpoch {
-		t.Fatalf("%v, expected a reset epoch above %d", p.Info, lossEpochJump)
+	if p.Info.ResetEpoch <= ids.LossEpochJump || p.Info.Active.Number < p.Info.ResetEpoch {
+		t.Fatalf("%v, expected a reset epoch above %d", p.Info, ids.LossEpochJump)
 	}
 }
 

@@ -3,6 +3,7 @@ package fsm
 import (
 	"cmp"
 
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -47,7 +48,7 @@ func (b *proposer) proposeBegin(p *partition, change *wire.PartitionChange) {
 	epoch := change.Begin
 	epoch.Number = max(p.getLatestEpoch().Number, b.health.getHighestPromise(p)) + 1
 	if epoch.AcceptsLoss && !p.Info.Target.GetAcceptsLoss() {
-		epoch.Number += lossEpochJump
+		epoch.Number += ids.LossEpochJump
 		change.KnownVersion, p.verifiedIndex = b.health.getHighestCommitVersion(p), 0
 	}
 	if epoch.AcceptsLoss {

@@ -11,8 +11,6 @@ import (
 const (
 	// maxImmediateAttempts is the number of epochs in a row that may begin without a timeout, or rely on a silent member.
 	maxImmediateAttempts = 3
-	// lossEpochJump separates an epoch that accepts loss from any that the lost copies can have promised.
-	lossEpochJump = 1 << 20
 	// knownVersionStep is the distance at which the controller records a partition's version.
 	// It is far below the jump of an accepted loss.
 	knownVersionStep = 1 << 32
