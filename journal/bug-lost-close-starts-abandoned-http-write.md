@@ -24,6 +24,8 @@ The node sends the response's first byte as [a probe](abandoned-writes.md), and 
 
 Without `?timeout=`, a write takes another round trip after 200 ms of idle time, instead of a second. The client's kernel can delay its acknowledgement, by 40 ms on Linux. The early byte restarts a client's timeout for one read.
 
+On a saturated node, most requests are old enough for a probe. With 3,200 connections on three cores that the clients shared, it completed about 10% fewer puts. With 6,400, 24% failed instead of 9%, shed for lack of CPU time.
+
 ## What failed
 
-Nothing.
+Ignoring the delay of the poll for the acknowledgement did not measurably lower that cost.

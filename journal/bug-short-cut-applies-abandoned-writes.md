@@ -22,7 +22,7 @@ Under [one rule](abandoned-writes.md), the last answered ping before a request b
 
 ## Cost
 
-Reads no longer spare a later write its wait. A connection with writes has a ping after each half of their timeout, at most 500 ms.
+Reads no longer spare a later write its wait. A connection with writes has a ping after each half of their timeout, at most 500 ms. Saturated nodes completed 0 to 7% fewer puts in four pairs of runs.
 
 ## What failed
 
