@@ -14,7 +14,8 @@ const (
 	// paceInterval is the period over which an owner compares the two rates.
 	paceInterval = time.Second
 	// slowIntervalLimit is the number of consecutive intervals in which a follower hardly gains before writes are limited.
-	slowIntervalLimit = 2
+	// A slow disk acknowledges whole windows, so two intervals can overstate its rate by half.
+	slowIntervalLimit = 3
 	// maxSlowdown is the ratio of the two rates beyond which the owner does not wait for a follower.
 	maxSlowdown = 4
 	// maxSnapshotCount is the number of snapshots after which a catch-up no longer counts as progress.
