@@ -37,7 +37,7 @@ Further seeds and leads showed these faults in the same code:
 
 `TestOverwritesOfALargePartitionBelowTheQuotaFillNoDisk`, `TestFrameThatDoesNotFitIsWrittenAgainAfterFreeSpace`, `TestSparesKeepTheInitialSizeWhileSpaceIsLow`, `TestCrashWhileTheReserveIsCreatedIsNoFullDisk`,
 `TestChildrenCountTheirAncestorsSnapshotOnce`, `TestRenewalsBesideACopyNearTheQuotaFillNoDisk`, `TestLeaseClockStopsWhileTheOnlyCountedReplicaLacksDiskSpace`.
-`TestNodesRecoverFromFullDisks` passes 198 of 200 seeds.
+`TestNodesRecoverFromFullDisks` passed 198 of 200 seeds; the others showed [a further bug](bug-spare-segment-takes-the-reserve.md).
 
 ## Cost
 
@@ -51,4 +51,5 @@ Near the quota, snapshots are up to four times as frequent, and each large one a
   the reserve, whereas an exit discards them. So a node with more of them still exits (`TestFullDiskEndsNoProcessThatCatchesUp`).
 - Still open: a snapshot logs its copy's uncommitted entries again, and they can exceed the reserve (`TestFullDiskHasRoomForUncommittedEntries`).
   Avoiding that needs the offset of each entry's last record, which the node does not keep.
-- Still open, with no attempt: a node without a reserve exits when another program fills its file system (`TestFullDiskEndsNoProcessWithoutAReserve`).
+- Still open: a node without a reserve exits when another program fills its file system (`TestFullDiskEndsNoProcessWithoutAReserve`).
+  With a reserve from the first start, it still exited in 4 of 20 seeds, against 16. That was not kept, since each new node would write 32 MiB, also those of `dev` and of tests.

@@ -85,6 +85,7 @@ func (n *Node) checkDiskSpace(now time.Duration, usage storageUsage) {
 		}
 		d.isFull, d.fullOffset = true, n.log.End()
 		d.hasFreedReserve.Store(false)
+		n.log.SetSpaceLow(true)
 		d.reserve.release(n.environment)
 	}
 	logBytes, limitBytes := n.log.DiskBytes(), n.getLogLimit(usage)
@@ -99,11 +100,11 @@ func (n *Node) checkDiskSpace(now time.Duration, usage storageUsage) {
 	case d.isFull:
 		if !hasFullSegment || n.log.Start() >= d.fullOffset {
 			d.isFull = !d.reserve.extend(n.environment, reserveBytes)
+			n.log.SetSpaceLow(d.isFull)
 		}
 	case 2*logBytes >= n.tuning.MinLogBytes && (save == nil || !save.usesReserve) && n.partitions.snapshots.removalCount == 0:
 		d.reserve.extend(n.environment, reserveBytes)
 	}
-	n.log.SetSpaceLow(d.isFull)
 	switch {
 	case d.isFull:
 		d.pressure = pressureBlocking

@@ -144,8 +144,9 @@ func (l *Log) SpareBytes() (byteCount int64) {
 	return byteCount
 }
 
-// SetSpaceLow keeps new segments at their initial size while isLow is set, so that they leave room for snapshots.
-func (l *Log) SetSpaceLow(isLow bool) { l.segments.isSpaceLow = isLow }
+// SetSpaceLow keeps new segments small while isLow is set, so that they leave room for snapshots. That includes one
+// which is being prepared. The log sets it itself before it calls Options.FreeSpace.
+func (l *Log) SetSpaceLow(isLow bool) { l.segments.isSpaceLow.Store(isLow) }
 
 // RemoveSpare deletes one of the segments that wait for use, unless it is the last.
 func (l *Log) RemoveSpare(h host.Host) {
@@ -244,7 +245,7 @@ func (l *Log) writeFrame() error {
 	w.header.previousChecksum = l.lastChecksum
 	l.lastChecksum = w.header.encode(w.data)
 	_, err := w.file.WriteAt(w.data, w.position)
-	if errors.Is(err, syscall.ENOSPC) && l.options.FreeSpace != nil && l.options.FreeSpace() == nil {
+	if errors.Is(err, syscall.ENOSPC) && l.options.FreeSpace != nil && l.freeSpace() == nil {
 		// The frame shares no sector, and the file has no other unsynced data, so this replaces all that the failure left.
 		_, err = w.file.WriteAt(w.data, w.position)
 	}
@@ -255,6 +256,11 @@ func (l *Log) writeFrame() error {
 		return fmt.Errorf("write log at offset %d: %w", w.header.offset, err)
 	}
 	return nil
+}
+
+func (l *Log) freeSpace() error {
+	l.SetSpaceLow(true)
+	return l.options.FreeSpace()
 }
 
 // handleFileResult takes the result of a job that prepares or removes a segment, and so touches no record.

@@ -60,6 +60,30 @@ func TestSparesKeepTheInitialSizeWhileSpaceIsLow(t *testing.T) {
 	}
 }
 
+func TestQueuedSpareLeavesTheSpaceOfFreeSpace(t *testing.T) {
+	m := newModelTest(t, 0)
+	m.options.SegmentBytes = DefaultSegmentBytes
+	m.options.FreeSpace = func() error {
+		m.disk.SetFull(false)
+		return nil
+	}
+	m.requireOpen(false)
+	// The first write queues the job for a spare, and the second exceeds the segment.
+	for _, isFull := range []bool{false, true} {
+		m.disk.SetFull(isFull)
+		m.appendRecord(initialSegmentBytes * 3 / 4)
+		m.flush()
+		m.host.runJob(host.QueueLog)
+	}
+	m.host.runAllJobs()
+	if spareBytes := m.log.SpareBytes(); spareBytes != initialSegmentBytes {
+		t.Errorf("the spares have %d bytes, expected %d", spareBytes, initialSegmentBytes)
+	}
+	m.commit(initialSegmentBytes)
+	m.disk.PowerLoss()
+	m.requireOpen(false)
+}
+
 func TestFrameThatDoesNotFitIsWrittenAgainAfterFreeSpace(t *testing.T) {
 	for _, isFreed := range []bool{true, false} {
 		m := newModelTest(t, 0)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/epochkv/epochkv/internal/host"
@@ -16,6 +17,8 @@ const (
 	segmentPrefix = "wal-"
 	// initialSegmentBytes is the size of the segment that Open pre-writes. It is small so that a start is quick.
 	initialSegmentBytes = 1 << 20
+	// lowSpaceDivisor gives the part of Options.SegmentBytes that a new segment has while space is low.
+	lowSpaceDivisor = 32
 	// zeroFillBytes is the size of one pre-write. A commit can queue behind one in the disk.
 	zeroFillBytes = 256 << 10
 	// maxSpareCount bounds the segments that wait for reuse. One round of snapshots can release most of the log.
@@ -44,9 +47,10 @@ func parseSegmentName(name string) (sequence uint64, ok bool) {
 
 // segmentSet moves segments through their states: spare, retained, released, and spare again or removed.
 type segmentSet struct {
-	fs         vfs.FS
-	maxBytes   int64
-	isSpaceLow bool
+	fs       vfs.FS
+	maxBytes int64
+	// isSpaceLow is also accessed by disk jobs.
+	isSpaceLow atomic.Bool
 
 	// Each list is in ascending order of sequence. Writes go to the last retained segment.
 	released, retained, spares []*segment
@@ -102,11 +106,7 @@ func (s *segmentSet) maintain(h host.Host, releasedCount int, onResult func(erro
 	}
 	s.released = slices.Delete(s.released, 0, releasedCount)
 	if current := s.getCurrent(); len(s.spares)+s.preparingCount == 0 && 2*current.usedBytes >= current.fileBytes {
-		fileBytes := min(2*current.fileBytes, s.maxBytes)
-		if s.isSpaceLow {
-			fileBytes = s.getInitialBytes()
-		}
-		s.prepareSpare(h, fileBytes, s.createZeroFile, onResult)
+		s.prepareSpare(h, min(2*current.fileBytes, s.maxBytes), s.createZeroFile, onResult)
 	}
 }
 
@@ -158,6 +158,10 @@ func (s *segmentSet) createZeroFile(target *segment) error {
 	}
 	zeros := vfs.AllocateAligned(int(min(target.fileBytes, zeroFillBytes)), s.fs.SectorBytes())
 	for position := int64(0); position < target.fileBytes && err == nil; position += zeroFillBytes {
+		if s.isSpaceLow.Load() {
+			lowBytes := roundUp(int(s.maxBytes/lowSpaceDivisor), s.fs.SectorBytes())
+			target.fileBytes = min(target.fileBytes, position+int64(lowBytes))
+		}
 		_, err = file.WriteAt(zeros[:min(zeroFillBytes, target.fileBytes-position)], position)
 	}
 	if err = errors.Join(err, file.Close()); errors.Is(err, syscall.ENOSPC) {

@@ -175,7 +175,7 @@ func TestFullDiskHasRoomForUncommittedEntries(t *testing.T) {
 }
 
 func TestFullDiskEndsNoProcessWithoutAReserve(t *testing.T) {
-	issue := xfail.Mark(t)
+	issue := xfail.MarkIntermittent(t)
 	runWithTwoSeeds(t, func(s *simulation) {
 		stopWrites := s.startSmallDisks(1)
 		_, m, _ := s.getTargetMembers()
