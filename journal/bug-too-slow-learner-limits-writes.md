@@ -23,7 +23,7 @@ A limit needs three consecutive seconds.
 
 ## Cost
 
-A limit starts a second later.
+A limit starts a second later. The move of `verify --scenario slow-learner --short` takes 10 to 14 s, against 8 to 11 s.
 
 ## What failed
 
