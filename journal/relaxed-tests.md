@@ -15,7 +15,7 @@ Most were changed after a failing run. These are their outcomes.
 | Random simulator | Unbounded bursts and the smallest window | Restored in a second test, as an expected failure: in 1 of 1,500 seeds, service took 11.4 s. The window alone passed 1,500. |
 | | No name for any node | Wrong: a client whose nodes have all been replaced has no address. In the second test, the name leads to new nodes only then. |
 | | No restart of stranded nodes | Unchanged: neither side has the other's address. None of 1,500 seeds needed it. |
-| `empty-disk` | No time between two outages | Wrong: together they outlast the TTL, and 2 of 3 runs lost leases. The second now begins once every holder has renewed, which must take at most 1 s. |
+| `empty-disk` | No time between two outages | Wrong: together they outlast the TTL, and 2 of 3 runs lost leases. The second now begins once every holder has renewed, which must take at most 1 s. [That limit](bug-client-notices-a-returned-owner-late.md) is an expected failure. |
 | Hot keys | Gets | Not restored. Two trials passed, after 65 and 11 s, where puts take 11 s. Replicas share the reads, so the handover probably depends on chance. |
 | Pace | Sequential requests after concurrent ones | Restored after each round. They start after 20 ms, the longest that a pace lasts. |
 | Unread responses | No cap | Unchanged. Without it, the test reached the limit at which a server must close the connection. |

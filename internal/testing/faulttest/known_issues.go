@@ -13,6 +13,8 @@ const (
 	symptomNewEpoch
 	// symptomGeneratorLag is a load generator that falls behind its schedule.
 	symptomGeneratorLag
+	// symptomLateRenewal is a holder that renews over 1 s after an outage, but keeps its lease.
+	symptomLateRenewal
 )
 
 // knownIssue holds the symptoms that some runs of a scenario's two forms show. The README lists each such scenario.
@@ -34,6 +36,8 @@ var knownIssues = map[string]knownIssue{
 	"reconnect-storm-fleet": {full: overloadSymptoms | symptomGeneratorLag},
 	"slow-node":             {full: symptomSlowService},
 	"rack-loss":             {full: symptomSlowService},
+	"empty-disk":            {full: symptomLateRenewal},
+	"old-disk":              {full: symptomLateRenewal},
 }
 
 // HasKnownIssue reports whether a form of the scenario is an expected failure under Options.ExpectsKnownIssues.

@@ -47,7 +47,10 @@ func (r *run) runDiskLoss(isOld bool) {
 	r.start(r.newSetup(1))
 	for _, isVictimOwner := range chooseForm(r, []bool{r.random.IntN(2) == 0}, []bool{false, true}) {
 		// Two outages outlast a TTL. The second begins as soon as every holder has renewed, which must take at most 1 s.
-		r.waitForSuccess(time.Second, func() error { return r.load.checkRemainingValidity(maxOutage + 2*time.Second) })
+		servedAt := time.Now()
+		r.waitForSuccess(maxOutage, func() error { return r.load.checkRemainingValidity(maxOutage + 2*time.Second) })
+		delay := time.Since(servedAt)
+		r.expectUnlessKnown(symptomLateRenewal, delay <= time.Second, "the holders renewed %v after the outage, expected at most 1s", delay)
 		_, victim, lagging := r.drawMembers(r.getTarget())
 		witness := exclude(r.listNodes(), victim, lagging)[0]
 		replaceDisk := r.prepareDisk(victim, isOld)
