@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -135,13 +136,9 @@ func (c *Client) startRepeatedDeclarations(ctx context.Context, survivors []*wir
 // declareControllerLost returns the survivors that it has skipped because they do not answer.
 func (c *Client) declareControllerLost(ctx context.Context, group *wire.GroupStatus, lost *wire.GroupMemberStatus, wait Wait,
 ) (skipped []*wire.GroupMemberStatus, err error) {
-	// After an exchange of addresses, it can answer at another member's.
-	for _, member := range group.Members {
-		reply, _ := c.callGroupMember(ctx, member.Address, &wire.GroupRequest{})
-		if status := reply.GetStatus(); status.GetName() == lost.Name && status.GetClusterId() == group.ClusterId && lost.State != "lost" {
-			return nil, fmt.Errorf("controller %q answers at %s, so it is not lost: stop it first, or remove it without --lost",
-				lost.Name, member.Address)
-		}
+	silent, err := c.probeMembersBeforeLoss(ctx, group, lost)
+	if err != nil {
+		return nil, err
 	}
 	// Only the leader hears every member, so it goes first.
 	survivors := slices.DeleteFunc(slices.Clone(group.Members), func(member *wire.GroupMemberStatus) bool { return member == lost })
@@ -152,7 +149,7 @@ func (c *Client) declareControllerLost(ctx context.Context, group *wire.GroupSta
 	for _, operation := range []wire.GroupOperation{wire.GroupOperation_GROUP_OPERATION_CHECK_LOSS, wire.GroupOperation_GROUP_OPERATION_DECLARE_LOST} {
 		request := &wire.GroupRequest{Operation: operation, Name: lost.Name, MemberId: lost.Id}
 		for index, member := range survivors {
-			isSkipped, err := c.sendLossRequest(ctx, member, member.Name == group.Leader, request, wait)
+			isSkipped, err := c.sendLossRequest(ctx, member, member.Name == group.Leader, slices.Contains(silent, member), request, wait)
 			if err != nil {
 				err = fmt.Errorf("controller %q: %w", member.Name, err)
 				if operation == wire.GroupOperation_GROUP_OPERATION_CHECK_LOSS {
@@ -168,10 +165,35 @@ func (c *Client) declareControllerLost(ctx context.Context, group *wire.GroupSta
 	return skipped, nil
 }
 
-// sendLossRequest sends CHECK_LOSS or DECLARE_LOST to member, and skips a follower that does not answer.
-func (c *Client) sendLossRequest(ctx context.Context, member *wire.GroupMemberStatus, isLeader bool, request *wire.GroupRequest, wait Wait,
+// probeMembersBeforeLoss returns the members whose call has timed out, or an error if lost answers.
+// After an exchange of addresses, it can answer at another member's.
+func (c *Client) probeMembersBeforeLoss(ctx context.Context, group *wire.GroupStatus, lost *wire.GroupMemberStatus,
+) (silent []*wire.GroupMemberStatus, err error) {
+	replies, failures := make([]*wire.GroupReply, len(group.Members)), make([]error, len(group.Members))
+	var probes sync.WaitGroup
+	for index, member := range group.Members {
+		probes.Go(func() { replies[index], failures[index] = c.callGroupMember(ctx, member.Address, &wire.GroupRequest{}) })
+	}
+	probes.Wait()
+	for index, member := range group.Members {
+		if status := replies[index].GetStatus(); status.GetName() == lost.Name && status.GetClusterId() == group.ClusterId && lost.State != "lost" {
+			return nil, fmt.Errorf("controller %q answers at %s, so it is not lost: stop it first, or remove it without --lost",
+				lost.Name, member.Address)
+		}
+		if failure, isNetworkError := errors.AsType[net.Error](failures[index]); isNetworkError && failure.Timeout() {
+			silent = append(silent, member)
+		}
+	}
+	return silent, nil
+}
+
+// sendLossRequest sends CHECK_LOSS or DECLARE_LOST to member, and skips a follower that does not answer, or was silent before.
+func (c *Client) sendLossRequest(ctx context.Context, member *wire.GroupMemberStatus, isLeader, wasSilent bool, request *wire.GroupRequest, wait Wait,
 ) (isSkipped bool, err error) {
-	_, err = c.callGroupMember(ctx, member.Address, request)
+	err = fmt.Errorf("no answer within %v", attemptTimeout)
+	if isLeader || !wasSilent {
+		_, err = c.callGroupMember(ctx, member.Address, request)
+	}
 	_, isRejected := errors.AsType[*RejectedError](err)
 	isCheck := request.Operation == wire.GroupOperation_GROUP_OPERATION_CHECK_LOSS
 	switch {

@@ -118,3 +118,18 @@ func TestSkippedSurvivorGetsTheDeclarationWhenItReturns(t *testing.T) {
 		t.Errorf("error %v, expected the removal once c2 has stored the declaration", err)
 	}
 }
+
+func TestLostRemovalWaitsOnlyOnceForSilentMembers(t *testing.T) {
+	t.Parallel()
+	success := newResponse(t, &wire.AdminReply{Group: &wire.GroupReply{IsComplete: true, Status: &wire.GroupStatus{}}})
+	group := &wire.GroupStatus{ClusterId: 7, Leader: "c1"}
+	for name, response := range map[string]*api.Response{"c1": success, "c2": success, "c3": success, "c4": nil, "c5": nil} {
+		group.Members = append(group.Members, &wire.GroupMemberStatus{Name: name, Address: startServer(t, response)})
+	}
+	address := startServer(t, newResponse(t, &wire.AdminReply{Group: &wire.GroupReply{IsComplete: true, Status: group}}))
+	ctx, cancel := context.WithTimeout(t.Context(), 3*attemptTimeout)
+	defer cancel()
+	if _, err := New(Config{Controllers: []string{address}}).RemoveController(ctx, "c5", true, Wait{}); err != nil {
+		t.Errorf("error %v, expected the removal within %v", err, 3*attemptTimeout)
+	}
+}

@@ -46,7 +46,12 @@ func (c *Client) WaitUntilSafeToStop(ctx context.Context, names []string, wait W
 // named nodes and controller members. Each process that it counts has given evidence of that since the call began.
 // callTimeout, if positive, bounds each call to the controller.
 func (c *Client) CheckSafeToStop(ctx context.Context, names []string, callTimeout time.Duration) error {
-	reply, err := c.callWithTimeout(ctx, &wire.AdminRequest{GetStatus: &wire.GetStatusRequest{}}, callTimeout)
+	reply, err := c.callWithTimeout(ctx, &wire.AdminRequest{ProbeLog: &wire.ProbeLogRequest{}}, callTimeout)
+	revision := reply.GetStatus().GetRevision() + 1
+	if isUnknownCall(err) {
+		reply, err = c.callWithTimeout(ctx, &wire.AdminRequest{GetStatus: &wire.GetStatusRequest{}}, callTimeout)
+		revision = reply.GetStatus().GetRevision()
+	}
 	if err != nil {
 		return err
 	}
@@ -56,7 +61,7 @@ func (c *Client) CheckSafeToStop(ctx context.Context, names []string, callTimeou
 		}
 	}
 	check := &stopCheck{
-		client: c, names: names, callTimeout: callTimeout, startedAt: time.Now(), revision: reply.Status.GetRevision(),
+		client: c, names: names, callTimeout: callTimeout, startedAt: time.Now(), revision: revision,
 	}
 	for {
 		isLastPass := time.Since(check.startedAt) >= confirmationTimeout // A slow pass can end long after its evidence.
@@ -79,7 +84,7 @@ type stopCheck struct {
 	client      *Client
 	names       []string
 	callTimeout time.Duration
-	// revision is the controller's at startedAt.
+	// revision is that of the command proposed at startedAt, or the last one of a leader before release 0.3.0.
 	startedAt time.Time
 	revision  uint64
 	// unconfirmedName is a process that the last pass has counted on evidence from before startedAt, or empty.
@@ -130,6 +135,9 @@ func (s *stopCheck) checkCluster(ctx context.Context) error {
 		}
 	}
 	if len(stoppingControllers) == 0 {
+		if !hasCommitted(group, s.revision) {
+			s.unconfirmedName, s.unconfirmedCondition = "the controller", "can commit a handover"
+		}
 		return nil
 	}
 	err := s.checkGroup(ctx, group)
@@ -139,6 +147,12 @@ func (s *stopCheck) checkCluster(ctx context.Context) error {
 			ErrUnsafeToStop, strings.Join(stoppingControllers, " and "))
 	}
 	return err
+}
+
+// hasCommitted reports whether a majority of the voters in the leader's view group has stored the entry at index.
+func hasCommitted(group *wire.GroupStatus, index uint64) bool {
+	voters := slices.DeleteFunc(slices.Clone(group.Members), func(m *wire.GroupMemberStatus) bool { return m.State == "learner" })
+	return 2*len(slices.DeleteFunc(voters, func(m *wire.GroupMemberStatus) bool { return m.MatchIndex < index })) > len(voters)
 }
 
 // findMembershipChange says why partition is about to get other members, which may be two of the named nodes, or returns "".
@@ -217,7 +231,7 @@ func (s *stopCheck) checkGroup(ctx context.Context, group *wire.GroupStatus) err
 		return fmt.Errorf("%w: %d of %d controller members would be working, which is no majority",
 			ErrUnsafeToStop, workingCount, voterCount)
 	case 2*len(confirmed) <= voterCount:
-		s.unconfirmedName = lagging[0]
+		s.unconfirmedName, s.unconfirmedCondition = lagging[0], "is up to date, and that its disk works"
 	case 2*s.countLinkedMembers(confirmed) <= voterCount:
 		s.unconfirmedName, s.unconfirmedCondition = confirmed[0].Name, "reaches the other remaining controller members"
 	}

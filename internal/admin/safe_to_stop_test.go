@@ -96,3 +96,40 @@ func TestSlowCallsDoNotMakeAStopUnsafe(t *testing.T) {
 		t.Errorf("error %v, expected none: every node reports each second", err)
 	}
 }
+
+func TestControllerMemberCountsOnlyIfItStoresANewEntry(t *testing.T) {
+	for name, test := range map[string]struct {
+		stopping         string
+		matchIndexes     []uint64
+		isEarlierRelease bool
+		expected         error
+	}{
+		"beside a stalled disk":    {"c2", []uint64{8, 8, 7}, false, ErrUnsafeToStop},
+		"with a stalled disk":      {"c3", []uint64{8, 8, 7}, false, nil},
+		"node beside one":          {"n4", []uint64{8, 8, 7}, false, nil},
+		"node beside two":          {"n1", []uint64{8, 7, 7}, false, ErrUnsafeToStop},
+		"leader without the probe": {"c2", []uint64{7, 7, 7}, true, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			reply := newHealthyReply()
+			reply.Status = &wire.ClusterStatus{Revision: 7}
+			group := reply.Group.Status
+			for index, member := range []string{"c1", "c2", "c3"} {
+				own := &wire.AdminReply{Group: &wire.GroupReply{IsComplete: true, Status: &wire.GroupStatus{Name: member}}}
+				group.Members = append(group.Members, &wire.GroupMemberStatus{
+					Name: member, Address: startServer(t, newResponse(t, own)), State: "follower", MatchIndex: test.matchIndexes[index],
+				})
+			}
+			group.Members[0].State = "leader"
+			responses := []*api.Response{newResponse(t, reply), newResponse(t, reply)}
+			if test.isEarlierRelease {
+				responses[0] = &api.Response{Status: api.Status_STATUS_INVALID, Message: "decode the administrative call: unknown field"}
+			}
+			client := New(Config{Controllers: []string{startServer(t, responses...)}})
+			if err := client.CheckSafeToStop(t.Context(), []string{test.stopping}, time.Minute); !errors.Is(err, test.expected) {
+				t.Errorf("CheckSafeToStop(%q): error %v, expected %v", test.stopping, err, test.expected)
+			}
+		})
+	}
+}

@@ -37,6 +37,7 @@ type AdminRequest struct {
 	RemoveNode         *RemoveNodeRequest         `protobuf:"bytes,9,opt,name=remove_node,json=removeNode,proto3" json:"remove_node,omitempty"`
 	Restore            *RestoreRequest            `protobuf:"bytes,15,opt,name=restore,proto3" json:"restore,omitempty"`
 	CommitVersionFloor *CommitVersionFloorRequest `protobuf:"bytes,16,opt,name=commit_version_floor,json=commitVersionFloor,proto3" json:"commit_version_floor,omitempty"`
+	ProbeLog           *ProbeLogRequest           `protobuf:"bytes,17,opt,name=probe_log,json=probeLog,proto3" json:"probe_log,omitempty"`
 	Group              *GroupRequest              `protobuf:"bytes,20,opt,name=group,proto3" json:"group,omitempty"`
 	// A change with is_fenced is executed only if this leader has issued fencing_token, and has executed no change of the
 	// same node, partition or member under a higher one. So a delayed attempt cannot undo a later change.
@@ -149,6 +150,13 @@ func (x *AdminRequest) GetRestore() *RestoreRequest {
 func (x *AdminRequest) GetCommitVersionFloor() *CommitVersionFloorRequest {
 	if x != nil {
 		return x.CommitVersionFloor
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetProbeLog() *ProbeLogRequest {
+	if x != nil {
+		return x.ProbeLog
 	}
 	return nil
 }
@@ -288,6 +296,43 @@ func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 	return file_internal_wire_admin_proto_rawDescGZIP(), []int{2}
 }
 
+// ProbeLogRequest returns the status, and proposes an empty command after its revision. Only a write shows that a member's disk works.
+type ProbeLogRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeLogRequest) Reset() {
+	*x = ProbeLogRequest{}
+	mi := &file_internal_wire_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeLogRequest) ProtoMessage() {}
+
+func (x *ProbeLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeLogRequest.ProtoReflect.Descriptor instead.
+func (*ProbeLogRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_admin_proto_rawDescGZIP(), []int{3}
+}
+
 type ListNodesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// name selects one node. Empty selects all, removed ones included.
@@ -298,7 +343,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_internal_wire_admin_proto_msgTypes[3]
+	mi := &file_internal_wire_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +355,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_admin_proto_msgTypes[3]
+	mi := &file_internal_wire_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +368,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_admin_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListNodesRequest) GetName() string {
@@ -343,7 +388,7 @@ type ListPartitionsRequest struct {
 
 func (x *ListPartitionsRequest) Reset() {
 	*x = ListPartitionsRequest{}
-	mi := &file_internal_wire_admin_proto_msgTypes[4]
+	mi := &file_internal_wire_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +400,7 @@ func (x *ListPartitionsRequest) String() string {
 func (*ListPartitionsRequest) ProtoMessage() {}
 
 func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_admin_proto_msgTypes[4]
+	mi := &file_internal_wire_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +413,7 @@ func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_admin_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListPartitionsRequest) GetPartition() uint64 {
@@ -387,7 +432,7 @@ type LocatePartitionRequest struct {
 
 func (x *LocatePartitionRequest) Reset() {
 	*x = LocatePartitionRequest{}
-	mi := &file_internal_wire_admin_proto_msgTypes[5]
+	mi := &file_internal_wire_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +444,7 @@ func (x *LocatePartitionRequest) String() string {
 func (*LocatePartitionRequest) ProtoMessage() {}
 
 func (x *LocatePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_admin_proto_msgTypes[5]
+	mi := &file_internal_wire_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +457,7 @@ func (x *LocatePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocatePartitionRequest.ProtoReflect.Descriptor instead.
 func (*LocatePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_admin_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LocatePartitionRequest) GetHash() uint64 {
@@ -433,7 +478,7 @@ type MovePartitionRequest struct {
 
 func (x *MovePartitionRequest) Reset() {
 	*x = MovePartitionRequest{}
-	mi := &file_internal_wire_admin_proto_msgTypes[6]
+	mi := &file_internal_wire_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +490,7 @@ func (x *MovePartitionRequest) String() string {
 func (*MovePartitionRequest) ProtoMessage() {}
 
 func (x *MovePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_admin_proto_msgTypes[6]
+	mi := &file_internal_wire_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +503,7 @@ func (x *MovePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovePartitionRequest.ProtoReflect.Descriptor instead.
 func (*MovePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_admin_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MovePartitionRequest) GetPartition() uint64 {
@@ -484,7 +529,7 @@ type SplitPartitionRequest struct {
 
 func (x *SplitPartitionRequest) Reset() {
 	*x = SplitPartitionRequest{}
-	mi := &file_internal_wire_admin_proto_msgTypes[7]
+	mi := &file_internal_wire_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +541,7 @@ func (x *SplitPartitionRequest) String() string {
 func (*SplitPartitionRequest) ProtoMessage() {}
 
 func (x *SplitPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_admin_proto_msgTypes[7]
+	mi := &file_internal_wire_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +554,7 @@ func (x *SplitPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitPartitionRequest.ProtoReflect.Descriptor instead.
 func (*SplitPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_admin_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SplitPartitionRequest) GetPartition() uint64 {
@@ -529,7 +574,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_internal_wire_admin_proto_msgTypes[8]
+	mi := &file_internal_wire_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +586,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_admin_proto_msgTypes[8]
+	mi := &file_internal_wire_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +599,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_admin_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AcceptLossRequest) GetPartition() uint64 {
@@ -575,7 +620,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_internal_wire_admin_proto_msgTypes[9]
+	mi := &file_internal_wire_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +632,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_admin_proto_msgTypes[9]
+	mi := &file_internal_wire_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +645,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_admin_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -632,7 +677,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_internal_wire_admin_proto_msgTypes[10]
+	mi := &file_internal_wire_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +689,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_admin_proto_msgTypes[10]
+	mi := &file_internal_wire_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +702,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_admin_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -695,7 +740,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_internal_wire_admin_proto_msgTypes[11]
+	mi := &file_internal_wire_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +752,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_admin_proto_msgTypes[11]
+	mi := &file_internal_wire_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +765,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_admin_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RestoreRequest) GetBackupChecksum() []byte {
@@ -761,7 +806,7 @@ type CommitVersionFloorRequest struct {
 
 func (x *CommitVersionFloorRequest) Reset() {
 	*x = CommitVersionFloorRequest{}
-	mi := &file_internal_wire_admin_proto_msgTypes[12]
+	mi := &file_internal_wire_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +818,7 @@ func (x *CommitVersionFloorRequest) String() string {
 func (*CommitVersionFloorRequest) ProtoMessage() {}
 
 func (x *CommitVersionFloorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_admin_proto_msgTypes[12]
+	mi := &file_internal_wire_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +831,7 @@ func (x *CommitVersionFloorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitVersionFloorRequest.ProtoReflect.Descriptor instead.
 func (*CommitVersionFloorRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_admin_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CommitVersionFloorRequest) GetVersionFloor() uint64 {
@@ -831,7 +876,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_internal_wire_admin_proto_msgTypes[13]
+	mi := &file_internal_wire_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +888,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_admin_proto_msgTypes[13]
+	mi := &file_internal_wire_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +901,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_admin_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -1005,7 +1050,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_internal_wire_admin_proto_msgTypes[14]
+	mi := &file_internal_wire_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1062,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_admin_proto_msgTypes[14]
+	mi := &file_internal_wire_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1075,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_internal_wire_admin_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Problem) GetCode() string {
@@ -1069,7 +1114,7 @@ type EpochChange struct {
 
 func (x *EpochChange) Reset() {
 	*x = EpochChange{}
-	mi := &file_internal_wire_admin_proto_msgTypes[15]
+	mi := &file_internal_wire_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1126,7 @@ func (x *EpochChange) String() string {
 func (*EpochChange) ProtoMessage() {}
 
 func (x *EpochChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_admin_proto_msgTypes[15]
+	mi := &file_internal_wire_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1139,7 @@ func (x *EpochChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochChange.ProtoReflect.Descriptor instead.
 func (*EpochChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_admin_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EpochChange) GetPartition() uint64 {
@@ -1169,7 +1214,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_wire_admin_proto_msgTypes[16]
+	mi := &file_internal_wire_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1226,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_admin_proto_msgTypes[16]
+	mi := &file_internal_wire_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1239,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_admin_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -1348,7 +1393,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_internal_wire_admin_proto_msgTypes[17]
+	mi := &file_internal_wire_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1405,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_admin_proto_msgTypes[17]
+	mi := &file_internal_wire_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1418,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_admin_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PartitionStatus) GetPartition() uint64 {
@@ -1480,7 +1525,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_internal_wire_admin_proto_msgTypes[18]
+	mi := &file_internal_wire_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1537,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_admin_proto_msgTypes[18]
+	mi := &file_internal_wire_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1550,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_admin_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -1533,7 +1578,7 @@ var File_internal_wire_admin_proto protoreflect.FileDescriptor
 
 const file_internal_wire_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/admin.proto\x12\fepochkv.wire\x1a\x1dinternal/wire/consensus.proto\x1a\x1binternal/wire/control.proto\"\x8e\a\n" +
+	"\x19internal/wire/admin.proto\x12\fepochkv.wire\x1a\x1dinternal/wire/consensus.proto\x1a\x1binternal/wire/control.proto\"\xca\a\n" +
 	"\fAdminRequest\x12=\n" +
 	"\n" +
 	"get_status\x18\x01 \x01(\v2\x1e.epochkv.wire.GetStatusRequestR\tgetStatus\x12=\n" +
@@ -1550,7 +1595,8 @@ const file_internal_wire_admin_proto_rawDesc = "" +
 	"\vremove_node\x18\t \x01(\v2\x1f.epochkv.wire.RemoveNodeRequestR\n" +
 	"removeNode\x126\n" +
 	"\arestore\x18\x0f \x01(\v2\x1c.epochkv.wire.RestoreRequestR\arestore\x12Y\n" +
-	"\x14commit_version_floor\x18\x10 \x01(\v2'.epochkv.wire.CommitVersionFloorRequestR\x12commitVersionFloor\x120\n" +
+	"\x14commit_version_floor\x18\x10 \x01(\v2'.epochkv.wire.CommitVersionFloorRequestR\x12commitVersionFloor\x12:\n" +
+	"\tprobe_log\x18\x11 \x01(\v2\x1d.epochkv.wire.ProbeLogRequestR\bprobeLog\x120\n" +
 	"\x05group\x18\x14 \x01(\v2\x1a.epochkv.wire.GroupRequestR\x05group\x12\x1b\n" +
 	"\tis_fenced\x18\x15 \x01(\bR\bisFenced\x12#\n" +
 	"\rfencing_token\x18\x16 \x01(\x06R\ffencingToken\"\x85\x02\n" +
@@ -1563,7 +1609,8 @@ const file_internal_wire_admin_proto_rawDesc = "" +
 	"partitions\x12.\n" +
 	"\x05group\x18\x14 \x01(\v2\x18.epochkv.wire.GroupReplyR\x05group\x12#\n" +
 	"\rfencing_token\x18\x16 \x01(\x06R\ffencingToken\"\x12\n" +
-	"\x10GetStatusRequest\"&\n" +
+	"\x10GetStatusRequest\"\x11\n" +
+	"\x0fProbeLogRequest\"&\n" +
 	"\x10ListNodesRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"5\n" +
 	"\x15ListPartitionsRequest\x12\x1c\n" +
@@ -1694,57 +1741,59 @@ func file_internal_wire_admin_proto_rawDescGZIP() []byte {
 	return file_internal_wire_admin_proto_rawDescData
 }
 
-var file_internal_wire_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_wire_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_wire_admin_proto_goTypes = []any{
 	(*AdminRequest)(nil),              // 0: epochkv.wire.AdminRequest
 	(*AdminReply)(nil),                // 1: epochkv.wire.AdminReply
 	(*GetStatusRequest)(nil),          // 2: epochkv.wire.GetStatusRequest
-	(*ListNodesRequest)(nil),          // 3: epochkv.wire.ListNodesRequest
-	(*ListPartitionsRequest)(nil),     // 4: epochkv.wire.ListPartitionsRequest
-	(*LocatePartitionRequest)(nil),    // 5: epochkv.wire.LocatePartitionRequest
-	(*MovePartitionRequest)(nil),      // 6: epochkv.wire.MovePartitionRequest
-	(*SplitPartitionRequest)(nil),     // 7: epochkv.wire.SplitPartitionRequest
-	(*AcceptLossRequest)(nil),         // 8: epochkv.wire.AcceptLossRequest
-	(*DrainNodeRequest)(nil),          // 9: epochkv.wire.DrainNodeRequest
-	(*RemoveNodeRequest)(nil),         // 10: epochkv.wire.RemoveNodeRequest
-	(*RestoreRequest)(nil),            // 11: epochkv.wire.RestoreRequest
-	(*CommitVersionFloorRequest)(nil), // 12: epochkv.wire.CommitVersionFloorRequest
-	(*ClusterStatus)(nil),             // 13: epochkv.wire.ClusterStatus
-	(*Problem)(nil),                   // 14: epochkv.wire.Problem
-	(*EpochChange)(nil),               // 15: epochkv.wire.EpochChange
-	(*NodeStatus)(nil),                // 16: epochkv.wire.NodeStatus
-	(*PartitionStatus)(nil),           // 17: epochkv.wire.PartitionStatus
-	(*MemberStatus)(nil),              // 18: epochkv.wire.MemberStatus
-	(*GroupRequest)(nil),              // 19: epochkv.wire.GroupRequest
-	(*GroupReply)(nil),                // 20: epochkv.wire.GroupReply
-	(*RestoreState)(nil),              // 21: epochkv.wire.RestoreState
+	(*ProbeLogRequest)(nil),           // 3: epochkv.wire.ProbeLogRequest
+	(*ListNodesRequest)(nil),          // 4: epochkv.wire.ListNodesRequest
+	(*ListPartitionsRequest)(nil),     // 5: epochkv.wire.ListPartitionsRequest
+	(*LocatePartitionRequest)(nil),    // 6: epochkv.wire.LocatePartitionRequest
+	(*MovePartitionRequest)(nil),      // 7: epochkv.wire.MovePartitionRequest
+	(*SplitPartitionRequest)(nil),     // 8: epochkv.wire.SplitPartitionRequest
+	(*AcceptLossRequest)(nil),         // 9: epochkv.wire.AcceptLossRequest
+	(*DrainNodeRequest)(nil),          // 10: epochkv.wire.DrainNodeRequest
+	(*RemoveNodeRequest)(nil),         // 11: epochkv.wire.RemoveNodeRequest
+	(*RestoreRequest)(nil),            // 12: epochkv.wire.RestoreRequest
+	(*CommitVersionFloorRequest)(nil), // 13: epochkv.wire.CommitVersionFloorRequest
+	(*ClusterStatus)(nil),             // 14: epochkv.wire.ClusterStatus
+	(*Problem)(nil),                   // 15: epochkv.wire.Problem
+	(*EpochChange)(nil),               // 16: epochkv.wire.EpochChange
+	(*NodeStatus)(nil),                // 17: epochkv.wire.NodeStatus
+	(*PartitionStatus)(nil),           // 18: epochkv.wire.PartitionStatus
+	(*MemberStatus)(nil),              // 19: epochkv.wire.MemberStatus
+	(*GroupRequest)(nil),              // 20: epochkv.wire.GroupRequest
+	(*GroupReply)(nil),                // 21: epochkv.wire.GroupReply
+	(*RestoreState)(nil),              // 22: epochkv.wire.RestoreState
 }
 var file_internal_wire_admin_proto_depIdxs = []int32{
 	2,  // 0: epochkv.wire.AdminRequest.get_status:type_name -> epochkv.wire.GetStatusRequest
-	3,  // 1: epochkv.wire.AdminRequest.list_nodes:type_name -> epochkv.wire.ListNodesRequest
-	4,  // 2: epochkv.wire.AdminRequest.list_partitions:type_name -> epochkv.wire.ListPartitionsRequest
-	5,  // 3: epochkv.wire.AdminRequest.locate_partition:type_name -> epochkv.wire.LocatePartitionRequest
-	6,  // 4: epochkv.wire.AdminRequest.move_partition:type_name -> epochkv.wire.MovePartitionRequest
-	7,  // 5: epochkv.wire.AdminRequest.split_partition:type_name -> epochkv.wire.SplitPartitionRequest
-	8,  // 6: epochkv.wire.AdminRequest.accept_loss:type_name -> epochkv.wire.AcceptLossRequest
-	9,  // 7: epochkv.wire.AdminRequest.drain_node:type_name -> epochkv.wire.DrainNodeRequest
-	10, // 8: epochkv.wire.AdminRequest.remove_node:type_name -> epochkv.wire.RemoveNodeRequest
-	11, // 9: epochkv.wire.AdminRequest.restore:type_name -> epochkv.wire.RestoreRequest
-	12, // 10: epochkv.wire.AdminRequest.commit_version_floor:type_name -> epochkv.wire.CommitVersionFloorRequest
-	19, // 11: epochkv.wire.AdminRequest.group:type_name -> epochkv.wire.GroupRequest
-	13, // 12: epochkv.wire.AdminReply.status:type_name -> epochkv.wire.ClusterStatus
-	16, // 13: epochkv.wire.AdminReply.nodes:type_name -> epochkv.wire.NodeStatus
-	17, // 14: epochkv.wire.AdminReply.partitions:type_name -> epochkv.wire.PartitionStatus
-	20, // 15: epochkv.wire.AdminReply.group:type_name -> epochkv.wire.GroupReply
-	14, // 16: epochkv.wire.ClusterStatus.problems:type_name -> epochkv.wire.Problem
-	15, // 17: epochkv.wire.ClusterStatus.recent_changes:type_name -> epochkv.wire.EpochChange
-	21, // 18: epochkv.wire.ClusterStatus.restore:type_name -> epochkv.wire.RestoreState
-	18, // 19: epochkv.wire.PartitionStatus.members:type_name -> epochkv.wire.MemberStatus
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	4,  // 1: epochkv.wire.AdminRequest.list_nodes:type_name -> epochkv.wire.ListNodesRequest
+	5,  // 2: epochkv.wire.AdminRequest.list_partitions:type_name -> epochkv.wire.ListPartitionsRequest
+	6,  // 3: epochkv.wire.AdminRequest.locate_partition:type_name -> epochkv.wire.LocatePartitionRequest
+	7,  // 4: epochkv.wire.AdminRequest.move_partition:type_name -> epochkv.wire.MovePartitionRequest
+	8,  // 5: epochkv.wire.AdminRequest.split_partition:type_name -> epochkv.wire.SplitPartitionRequest
+	9,  // 6: epochkv.wire.AdminRequest.accept_loss:type_name -> epochkv.wire.AcceptLossRequest
+	10, // 7: epochkv.wire.AdminRequest.drain_node:type_name -> epochkv.wire.DrainNodeRequest
+	11, // 8: epochkv.wire.AdminRequest.remove_node:type_name -> epochkv.wire.RemoveNodeRequest
+	12, // 9: epochkv.wire.AdminRequest.restore:type_name -> epochkv.wire.RestoreRequest
+	13, // 10: epochkv.wire.AdminRequest.commit_version_floor:type_name -> epochkv.wire.CommitVersionFloorRequest
+	3,  // 11: epochkv.wire.AdminRequest.probe_log:type_name -> epochkv.wire.ProbeLogRequest
+	20, // 12: epochkv.wire.AdminRequest.group:type_name -> epochkv.wire.GroupRequest
+	14, // 13: epochkv.wire.AdminReply.status:type_name -> epochkv.wire.ClusterStatus
+	17, // 14: epochkv.wire.AdminReply.nodes:type_name -> epochkv.wire.NodeStatus
+	18, // 15: epochkv.wire.AdminReply.partitions:type_name -> epochkv.wire.PartitionStatus
+	21, // 16: epochkv.wire.AdminReply.group:type_name -> epochkv.wire.GroupReply
+	15, // 17: epochkv.wire.ClusterStatus.problems:type_name -> epochkv.wire.Problem
+	16, // 18: epochkv.wire.ClusterStatus.recent_changes:type_name -> epochkv.wire.EpochChange
+	22, // 19: epochkv.wire.ClusterStatus.restore:type_name -> epochkv.wire.RestoreState
+	19, // 20: epochkv.wire.PartitionStatus.members:type_name -> epochkv.wire.MemberStatus
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_admin_proto_init() }
@@ -1760,7 +1809,7 @@ func file_internal_wire_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_admin_proto_rawDesc), len(file_internal_wire_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

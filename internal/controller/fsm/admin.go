@@ -91,6 +91,9 @@ func (a *adminHandler) executeCall(request *wire.AdminRequest) (*wire.AdminReply
 	switch {
 	case request.GetStatus != nil:
 		return &wire.AdminReply{Status: a.status.getClusterStatus()}, nil
+	case request.ProbeLog != nil:
+		a.proposer.getCommand()
+		return &wire.AdminReply{Status: a.status.getClusterStatus()}, nil
 	case request.Restore != nil:
 		if err := a.restorer.advanceRestore(request.Restore); err != nil {
 			return nil, err

@@ -270,3 +270,11 @@ func TestPlannedOwnerIsAMemberAfterTheMembersChanged(t *testing.T) {
 		t.Fatalf("planned epoch %v, expected an owner among its members", epoch)
 	}
 }
+
+func TestLogProbeCommitsOneCommandAfterItsRevision(t *testing.T) {
+	c := newCurrentCluster(t, 3)
+	revision := c.mustCall(&wire.AdminRequest{ProbeLog: &wire.ProbeLogRequest{}}).Status.Revision
+	if c.expectNoEpochChange(time.Second); c.index != revision+1 {
+		t.Errorf("last index %d, expected %d", c.index, revision+1)
+	}
+}
