@@ -1,9 +1,11 @@
 package security
 
 import (
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/pem"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -78,5 +80,29 @@ func TestReloadRejectsAnExpiredIntermediate(t *testing.T) {
 		if remaining := time.Until(server.GetExpiry()); remaining != time.Hour {
 			t.Errorf("expiry in %v after the reload, expected the earlier chain's 1h", remaining)
 		}
+	})
+}
+
+func TestConnectionOutlastsARenewalOfItsAuthority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authority := newAuthority(t)
+		server := issue(t, authority, Identity{Name: "n1", Role: RoleMember}, time.Hour)
+		state, err := shakeHands(server, issue(t, authority, Identity{Name: "n2", Role: RoleMember}, time.Hour), "server")
+		check(t, err)
+		template := *authority.pair.Leaf
+		renewAuthority := func() {
+			template.NotAfter = time.Now().Add(time.Minute)
+			encoded, err := x509.CreateCertificate(rand.Reader, &template, &template, template.PublicKey, authority.pair.PrivateKey)
+			check(t, err)
+			check(t, os.WriteFile(filepath.Join(server.directory, AuthorityFile), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), 0o600))
+			time.Sleep(reloadInterval)
+		}
+		renewAuthority()
+		expectError(t, "after the renewal", server.CheckChains(state.VerifiedChains), "")
+		time.Sleep(time.Minute)
+		expectError(t, "after its expiry", server.CheckChains(state.VerifiedChains), "no longer in ca.crt")
+		template.ExcludedDNSDomains = []string{"server"}
+		renewAuthority()
+		expectError(t, "with a new constraint", server.CheckChains(state.VerifiedChains), "no longer in ca.crt")
 	})
 }

@@ -57,6 +57,8 @@ type material struct {
 	serverConfig *tls.Config
 	// serverChains maps the serverKey of each member that authorities have verified to its chain.
 	serverChains sync.Map
+	// clientChains maps the hash of each certificate that earlier files had verified, and authorities also has, to its chain.
+	clientChains sync.Map
 }
 
 type serverKey struct {
@@ -216,10 +218,8 @@ func (c *Credentials) verifyServer(state tls.ConnectionState) error {
 	if chain, exists := current.serverChains.Load(key); exists && checkChain(chain.([]*x509.Certificate), current.roots) == nil {
 		return nil
 	}
-	options := x509.VerifyOptions{DNSName: state.ServerName, Roots: current.authorities, Intermediates: x509.NewCertPool()}
-	for _, intermediate := range state.PeerCertificates[1:] {
-		options.Intermediates.AddCert(intermediate)
-	}
+	options := current.newVerifyOptions(state.PeerCertificates[1:])
+	options.DNSName = state.ServerName
 	chains, err := leaf.Verify(options)
 	if err != nil {
 		return err
@@ -274,13 +274,36 @@ func (c *Credentials) GetScopeName(scope uint64) string {
 // CheckChains returns an error if each of the chains that a handshake has verified has since lost its authority,
 // or has a certificate that has expired.
 func (c *Credentials) CheckChains(chains [][]*x509.Certificate) error {
-	err, roots := errNoVerifiedChain, c.getMaterial().roots
+	err, current := errNoVerifiedChain, c.getMaterial()
 	for _, chain := range chains {
-		if err = checkChain(chain, roots); err == nil {
-			break
+		if err = checkChain(chain, current.roots); err == nil || current.verifiesClient(chain) {
+			return nil
 		}
 	}
 	return err
+}
+
+// verifiesClient reports whether a new handshake would accept the client of chain, as after the renewal of its root with the same key.
+func (m *material) verifiesClient(chain []*x509.Certificate) bool {
+	key := sha256.Sum256(chain[0].Raw)
+	if verified, exists := m.clientChains.Load(key); exists && checkChain(verified.([]*x509.Certificate), m.roots) == nil {
+		return true
+	}
+	options := m.newVerifyOptions(chain[:len(chain)-1])
+	options.KeyUsages = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
+	chains, err := chain[0].Verify(options)
+	if err == nil {
+		m.clientChains.Store(key, chains[0])
+	}
+	return err == nil
+}
+
+func (m *material) newVerifyOptions(intermediates []*x509.Certificate) x509.VerifyOptions {
+	options := x509.VerifyOptions{Roots: m.authorities, Intermediates: x509.NewCertPool()}
+	for _, intermediate := range intermediates {
+		options.Intermediates.AddCert(intermediate)
+	}
+	return options
 }
 
 func checkChain(chain, roots []*x509.Certificate) error {
