@@ -160,6 +160,9 @@ func (f *serverFlags) run(command *cobra.Command, g *globals, start func() (*dae
 	default:
 		return newUsageError("--log-format %q: expected text or json", f.logFormat)
 	}
+	if f.settings.EventLoopCount < 0 {
+		return newUsageError("--event-loops %d: expected at least 0", f.settings.EventLoopCount)
+	}
 	// By default, a write to a standard error whose reader has exited would end the process.
 	signal.Ignore(syscall.SIGPIPE)
 	logger, queue := daemon.NewQueuedLogger(command.ErrOrStderr(), newHandler)

@@ -65,3 +65,14 @@ func TestControllerServesAndExitsWhileItsLogIsBlocked(t *testing.T) {
 		t.Errorf("the controller has not exited after %v", serverExitTimeout)
 	}
 }
+
+func TestNodeRejectsANegativeEventLoopCount(t *testing.T) {
+	arguments := []string{
+		"node", "--id", "n1", "--data-dir", t.TempDir(), "--unsafe-volatile-storage", "--marker-dir", t.TempDir(),
+		"--listen", "127.0.0.1:0", "--controllers", "127.0.0.1:1", "--event-loops", "-1",
+	}
+	var output bytes.Buffer
+	if status := cli.Run(t.Context(), arguments, lookUpNoVariable, nil, &output, &output); !strings.Contains(output.String(), "--event-loops -1") {
+		t.Errorf("status %d with %q, expected a rejection of --event-loops", status, output.String())
+	}
+}
