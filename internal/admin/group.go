@@ -66,7 +66,7 @@ func (c *Client) RemoveController(ctx context.Context, name string, isLost bool,
 	if isLost {
 		skipped, err = c.declareControllerLost(ctx, group, group.Members[index], wait)
 	} else {
-		err = c.checkRemainingVoters(ctx, group, name)
+		err = c.checkRemainingVoters(ctx, group, name, wait)
 	}
 	if err != nil {
 		return nil, err
@@ -90,12 +90,13 @@ func (c *Client) getLeadersGroup(ctx context.Context, wait Wait) (*wire.GroupSta
 	return reply.GetStatus(), err
 }
 
-// checkRemainingVoters asks the voters other than removedName until a majority has answered.
+// checkRemainingVoters asks the voters other than removedName until a majority has answered, and then checks their disks.
 // The leader's own check counts a failed member for one more election timeout.
-func (c *Client) checkRemainingVoters(ctx context.Context, group *wire.GroupStatus, removedName string) error {
-	voters := slices.DeleteFunc(slices.Clone(group.Members), func(m *wire.GroupMemberStatus) bool {
-		return m.Name == removedName || m.State == "learner"
-	})
+func (c *Client) checkRemainingVoters(ctx context.Context, group *wire.GroupStatus, removedName string, wait Wait) error {
+	voters := listVoters(group, removedName)
+	if len(voters) == 0 {
+		return nil // The leader rejects the removal.
+	}
 	var silent []string
 	for index, voter := range voters {
 		reply, _ := c.callGroupMember(ctx, voter.Address, &wire.GroupRequest{})
@@ -109,7 +110,7 @@ func (c *Client) checkRemainingVoters(ctx context.Context, group *wire.GroupStat
 			return fmt.Errorf("removing controller %q would leave no working majority: no answer from %q", removedName, silent)
 		}
 	}
-	return nil
+	return c.checkRemainingDisks(ctx, removedName, wait)
 }
 
 // startRepeatedDeclarations declares lost on each of survivors once it answers. One that returns from a reboot would otherwise

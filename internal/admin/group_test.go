@@ -133,3 +133,20 @@ func TestLostRemovalWaitsOnlyOnceForSilentMembers(t *testing.T) {
 		t.Errorf("error %v, expected the removal within %v", err, 3*attemptTimeout)
 	}
 }
+
+func TestRemovalNeedsAMajorityOfWorkingDisks(t *testing.T) {
+	t.Parallel()
+	group := &wire.GroupStatus{Name: "c1", Leader: "c1"}
+	for name, matchIndex := range map[string]uint64{"c1": 8, "c2": 8, "c3": 7} {
+		own := &wire.AdminReply{Group: &wire.GroupReply{IsComplete: true, Status: &wire.GroupStatus{Name: name}}}
+		group.Members = append(group.Members, &wire.GroupMemberStatus{Name: name, Address: startServer(t, newResponse(t, own)), MatchIndex: matchIndex})
+	}
+	reply := &wire.AdminReply{Group: &wire.GroupReply{IsComplete: true, Status: group}}
+	reply.Status = &wire.ClusterStatus{Revision: 7, LeaderAddress: startServer(t, newResponse(t, reply))}
+	client := New(Config{Controllers: []string{startServer(t, newResponse(t, reply))}})
+	for name, isAccepted := range map[string]bool{"c2": false, "c3": true} {
+		if _, err := client.RemoveController(t.Context(), name, false, Wait{}); (err == nil) != isAccepted || errors.As(err, new(UnfinishedError)) {
+			t.Errorf("removal of %s beside the stalled c3: error %v, expected accepted=%v", name, err, isAccepted)
+		}
+	}
+}

@@ -46,16 +46,11 @@ func (c *Client) WaitUntilSafeToStop(ctx context.Context, names []string, wait W
 // named nodes and controller members. Each process that it counts has given evidence of that since the call began.
 // callTimeout, if positive, bounds each call to the controller.
 func (c *Client) CheckSafeToStop(ctx context.Context, names []string, callTimeout time.Duration) error {
-	reply, err := c.callWithTimeout(ctx, &wire.AdminRequest{ProbeLog: &wire.ProbeLogRequest{}}, callTimeout)
-	revision := reply.GetStatus().GetRevision() + 1
-	if isUnknownCall(err) {
-		reply, err = c.callWithTimeout(ctx, &wire.AdminRequest{GetStatus: &wire.GetStatusRequest{}}, callTimeout)
-		revision = reply.GetStatus().GetRevision()
-	}
+	status, revision, err := c.probeLog(ctx, callTimeout)
 	if err != nil {
 		return err
 	}
-	for _, problem := range reply.Status.GetProblems() {
+	for _, problem := range status.GetProblems() {
 		if problem.Code == "hash_mismatch" {
 			return fmt.Errorf("%w: %s", ErrUnsafeToStop, problem.Description)
 		}
@@ -135,7 +130,7 @@ func (s *stopCheck) checkCluster(ctx context.Context) error {
 		}
 	}
 	if len(stoppingControllers) == 0 {
-		if !hasCommitted(group, s.revision) {
+		if !isStoredOnMajority(listVoters(group, ""), s.revision) {
 			s.unconfirmedName, s.unconfirmedCondition = "the controller", "can commit a handover"
 		}
 		return nil
@@ -147,12 +142,6 @@ func (s *stopCheck) checkCluster(ctx context.Context) error {
 			ErrUnsafeToStop, strings.Join(stoppingControllers, " and "))
 	}
 	return err
-}
-
-// hasCommitted reports whether a majority of the voters in the leader's view group has stored the entry at index.
-func hasCommitted(group *wire.GroupStatus, index uint64) bool {
-	voters := slices.DeleteFunc(slices.Clone(group.Members), func(m *wire.GroupMemberStatus) bool { return m.State == "learner" })
-	return 2*len(slices.DeleteFunc(voters, func(m *wire.GroupMemberStatus) bool { return m.MatchIndex < index })) > len(voters)
 }
 
 // findMembershipChange says why partition is about to get other members, which may be two of the named nodes, or returns "".
