@@ -27,3 +27,5 @@ None.
 ## What failed
 
 Nothing.
+
+A later test got the same advice from a new leader, before the node's first report was due: `TestRemedyAwaitsTheFirstReportOfANode`.

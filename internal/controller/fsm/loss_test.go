@@ -165,3 +165,16 @@ func TestSecondLossIsAcceptedIfTheCallPrecedesTheReports(t *testing.T) {
 		c.waitUntilHealthy(5 * time.Second)
 	}
 }
+
+func TestSecondOfTwoConcurrentDrainsCountsOnlyWorkingNodes(t *testing.T) {
+	c := newCurrentCluster(t, 5)
+	c.nodes[4].kill()
+	c.run(3 * time.Second)
+	c.responses = nil
+	c.leader.HandleAdmin(1, 1, newDrain(c.nodes[0], true))
+	c.leader.HandleAdmin(1, 2, newDrain(c.nodes[1], true))
+	c.waitUntil(time.Second, "both responses", func() bool { return len(c.responses) == 2 })
+	if c.responses[0].Status != api.Status_STATUS_OK || c.responses[1].Status != api.Status_STATUS_INVALID {
+		t.Errorf("responses %v, expected a success and a rejection", c.responses)
+	}
+}

@@ -147,11 +147,13 @@ func (a *adminHandler) checkDrainable(n *node) error {
 
 // checkWorkingNodes returns nil if enough other nodes work, or if n is of no use anyway: it is silent, and holds no copy.
 func (a *adminHandler) checkWorkingNodes(n *node) error {
-	count := countFunc(a.nodes, func(other *node) bool { return other != n && !other.IsDraining && a.health.isHeard(other) })
+	count := countFunc(a.nodes, func(other *node) bool {
+		return other != n && !other.IsDraining && !other.isProposed && a.health.isHeard(other)
+	})
 	switch {
 	case count >= placement.CopyCount || len(n.partitions) == 0 && a.health.isSilent(n):
 		return nil
-	case slices.ContainsFunc(a.nodes, a.health.isAwaited):
+	case slices.ContainsFunc(a.nodes, func(other *node) bool { return other.isProposed || a.health.isAwaited(other) }):
 		return errNotYet
 	default:
 		return fmt.Errorf("without node %q, %d nodes would be up for the %d copies of each partition: start or add a node first",

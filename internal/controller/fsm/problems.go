@@ -150,6 +150,9 @@ func (s *statusReporter) describeRemedy(n *node) string {
 		return fmt.Sprintf("%s was running within the last %v: check its disk, and that the other members reach it at %s",
 			n.Info.Name, s.policy.SilenceTimeout, n.Info.Address)
 	}
+	if s.health.isAwaited(n) {
+		return fmt.Sprintf("wait a moment: %s has yet to report to the controller's new leader", n.Info.Name)
+	}
 	return fmt.Sprintf("start or reconnect %s; if its disk is gone for good, run `epochkv node remove %[1]s --lost`", n.Info.Name)
 }
 

@@ -20,3 +20,13 @@ func TestStatusDoesNotAdviseDeclaringRunningNodesLost(t *testing.T) {
 	}
 	c.expectProblem("partition_waiting", "reach it at n")
 }
+
+func TestRemedyAwaitsTheFirstReportOfANode(t *testing.T) {
+	c := newCurrentCluster(t, 3)
+	c.takeSnapshotForMajorityLoss()()
+	c.nodes[0].dropsOutbound = true
+	c.run(time.Second)
+	c.expectProblem("partition_unverified", "wait a moment")
+	c.run(2 * time.Second)
+	c.expectProblem("partition_unverified", "--lost")
+}
