@@ -110,9 +110,17 @@ func (d *failureDetector) tick(now time.Duration) {
 }
 
 func (d *failureDetector) listUnreachable() []uint32 {
+	return d.listPeers(func(p *peer) bool { return !p.isReachable })
+}
+
+func (d *failureDetector) listStalled() []uint32 {
+	return d.listPeers(func(p *peer) bool { return p.isReachable && p.isDiskStalled })
+}
+
+func (d *failureDetector) listPeers(isMatch func(*peer) bool) []uint32 {
 	var nodes []uint32
 	for _, p := range d.shared {
-		if !p.isReachable {
+		if isMatch(p) {
 			nodes = append(nodes, uint32(p.node))
 		}
 	}

@@ -168,6 +168,6 @@ func (n *Node) fillStatus(message *wire.PeerMessage) {
 	message.IsOverQuota, message.IsStopping = n.resources.isOverQuota, n.isStopping
 	message.GrantsReadLeases, message.ClusterVersion = n.config.UsesReadLeases, uint32(n.clusterVersion)
 	message.RequestsPerSecond = max(n.peers.delays.getRequestRate(), 1)
-	message.LacksDiskSpace = n.resources.disk.isBlocking()
+	message.LacksDiskSpace, message.IsDiskStalled = n.resources.disk.isBlocking(), n.resources.isDiskStalled
 	message.UnavailablePartitions = n.partitions.unavailablePartitions
 }

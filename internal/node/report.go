@@ -50,7 +50,7 @@ func (n *Node) sendReport(now time.Duration) {
 	l.hasReportedStopping = n.isStopping
 	report := &wire.Report{
 		Node: uint32(n.self), Incarnation: uint64(n.incarnation), Sequence: l.sequence,
-		KnownRevision: l.knownRevision, UnreachablePeers: n.peers.detector.listUnreachable(),
+		KnownRevision: l.knownRevision, UnreachablePeers: n.peers.detector.listUnreachable(), StalledPeers: n.peers.detector.listStalled(),
 		IsDiskStalled: n.resources.isDiskStalled, IsStopping: n.isStopping, IsOverQuota: n.resources.isOverQuota,
 		MaxClusterVersion: uint32(ids.MaxClusterVersion),
 		MemoryBytes:       uint64(n.resources.memoryBytes), DiskBytes: uint64(n.resources.diskBytes),

@@ -671,7 +671,9 @@ type Report struct {
 	// responsiveness is absent from the reports of version 0.1.0.
 	Responsiveness *Responsiveness `protobuf:"bytes,15,opt,name=responsiveness,proto3" json:"responsiveness,omitempty"`
 	// restore is the latest state that the node knows, from which the controller recovers a lost one.
-	Restore       *RestoreState `protobuf:"bytes,16,opt,name=restore,proto3" json:"restore,omitempty"`
+	Restore *RestoreState `protobuf:"bytes,16,opt,name=restore,proto3" json:"restore,omitempty"`
+	// stalled_peers are reachable, share a partition with the node, and say that their disks are stalled.
+	StalledPeers  []uint32 `protobuf:"varint,17,rep,packed,name=stalled_peers,json=stalledPeers,proto3" json:"stalled_peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -800,6 +802,13 @@ func (x *Report) GetResponsiveness() *Responsiveness {
 func (x *Report) GetRestore() *RestoreState {
 	if x != nil {
 		return x.Restore
+	}
+	return nil
+}
+
+func (x *Report) GetStalledPeers() []uint32 {
+	if x != nil {
+		return x.StalledPeers
 	}
 	return nil
 }
@@ -1914,7 +1923,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"LeaderHint\x12%\n" +
 	"\x0eleader_address\x18\x01 \x01(\tR\rleaderAddress\x121\n" +
 	"\x14controller_addresses\x18\x02 \x03(\tR\x13controllerAddresses\x12%\n" +
-	"\x0eis_unsolicited\x18\x03 \x01(\bR\risUnsolicited\"\xbb\x04\n" +
+	"\x0eis_unsolicited\x18\x03 \x01(\bR\risUnsolicited\"\xe0\x04\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
@@ -1932,7 +1941,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\ris_over_quota\x18\v \x01(\bR\visOverQuota\x12.\n" +
 	"\x13max_cluster_version\x18\f \x01(\rR\x11maxClusterVersion\x12D\n" +
 	"\x0eresponsiveness\x18\x0f \x01(\v2\x1c.epochkv.wire.ResponsivenessR\x0eresponsiveness\x124\n" +
-	"\arestore\x18\x10 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\"\xb7\x01\n" +
+	"\arestore\x18\x10 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x12#\n" +
+	"\rstalled_peers\x18\x11 \x03(\rR\fstalledPeers\"\xb7\x01\n" +
 	"\x0eResponsiveness\x12,\n" +
 	"\x12sustained_delay_us\x18\x01 \x01(\x04R\x10sustainedDelayUs\x12\"\n" +
 	"\rpeak_delay_us\x18\x02 \x01(\x04R\vpeakDelayUs\x12#\n" +

@@ -130,8 +130,10 @@ type PeerMessage struct {
 	EchoedBulkRound uint64 `protobuf:"varint,46,opt,name=echoed_bulk_round,json=echoedBulkRound,proto3" json:"echoed_bulk_round,omitempty"`
 	// lacks_disk_space is set while the sender drops all entries for that reason.
 	LacksDiskSpace bool `protobuf:"varint,47,opt,name=lacks_disk_space,json=lacksDiskSpace,proto3" json:"lacks_disk_space,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// is_disk_stalled is as in Report. The receiver passes it on, since the sender may not reach the controller.
+	IsDiskStalled bool `protobuf:"varint,48,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -384,6 +386,13 @@ func (x *PeerMessage) GetEchoedBulkRound() uint64 {
 func (x *PeerMessage) GetLacksDiskSpace() bool {
 	if x != nil {
 		return x.LacksDiskSpace
+	}
+	return false
+}
+
+func (x *PeerMessage) GetIsDiskStalled() bool {
+	if x != nil {
+		return x.IsDiskStalled
 	}
 	return false
 }
@@ -1172,7 +1181,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x18internal/wire/peer.proto\x12\fepochkv.wire\"6\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x98\v\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc0\v\n" +
 	"\vPeerMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12)\n" +
 	"\x10from_incarnation\x18\x02 \x01(\x04R\x0ffromIncarnation\x12\x0e\n" +
@@ -1209,7 +1218,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"bulk_round\x18- \x01(\x04R\tbulkRound\x12*\n" +
 	"\x11echoed_bulk_round\x18. \x01(\x04R\x0fechoedBulkRound\x12(\n" +
-	"\x10lacks_disk_space\x18/ \x01(\bR\x0elacksDiskSpace\"\xec\x02\n" +
+	"\x10lacks_disk_space\x18/ \x01(\bR\x0elacksDiskSpace\x12&\n" +
+	"\x0fis_disk_stalled\x180 \x01(\bR\risDiskStalled\"\xec\x02\n" +
 	"\x06Append\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +

@@ -63,6 +63,7 @@ func (m *PeerMessage) CloneVT() *PeerMessage {
 	r.BulkRound = m.BulkRound
 	r.EchoedBulkRound = m.EchoedBulkRound
 	r.LacksDiskSpace = m.LacksDiskSpace
+	r.IsDiskStalled = m.IsDiskStalled
 	if rhs := m.Appends; rhs != nil {
 		tmpContainer := make([]*Append, len(rhs))
 		for k, v := range rhs {
@@ -660,6 +661,9 @@ func (this *PeerMessage) EqualVT(that *PeerMessage) bool {
 	if this.LacksDiskSpace != that.LacksDiskSpace {
 		return false
 	}
+	if this.IsDiskStalled != that.IsDiskStalled {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1054,6 +1058,18 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDiskStalled {
+		i--
+		if m.IsDiskStalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.LacksDiskSpace {
 		i--
@@ -2370,6 +2386,9 @@ func (m *PeerMessage) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoedBulkRound))
 	}
 	if m.LacksDiskSpace {
+		n += 3
+	}
+	if m.IsDiskStalled {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3883,6 +3902,26 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksDiskSpace = bool(v != 0)
+		case 48:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskStalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6797,6 +6836,26 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LacksDiskSpace = bool(v != 0)
+		case 48:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskStalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

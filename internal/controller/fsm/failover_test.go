@@ -288,3 +288,13 @@ func TestFirstPlacementReplacesANodeThatDies(t *testing.T) {
 	last.isPaused = false
 	c.waitUntilHealthy(3 * time.Second)
 }
+
+func TestFailoverEndsIfAStepOutlastsChangeTimeout(t *testing.T) {
+	for delay, timeout := range map[time.Duration]time.Duration{2400 * time.Millisecond: 5 * time.Second, 6 * time.Second: 13 * time.Second} {
+		c := newCurrentCluster(t, 3)
+		_, owner, _, _ := c.getMembers()
+		c.activationDelay = delay
+		owner.kill()
+		c.waitUntilServed(timeout)
+	}
+}

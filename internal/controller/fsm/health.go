@@ -71,6 +71,8 @@ type contact struct {
 	recovery stopwatch
 	// stalledAt is the time of the first of the latest consecutive reports of a stalled disk.
 	stalledAt time.Duration
+	// peerStallExpiresAt is the time until which a peer's report of that stall counts.
+	peerStallExpiresAt time.Duration
 	// The node was sent awaitedRevision at awaitedAt. It is lagging if its reports show that it does not receive it.
 	awaitedRevision uint64
 	awaitedAt       time.Duration
@@ -89,6 +91,11 @@ func (h *healthTracker) storeReport(n *node, report *wire.Report) {
 	}
 	if report.IsDiskStalled && !n.report.GetIsDiskStalled() {
 		n.stalledAt = now
+	}
+	for _, id := range report.StalledPeers {
+		if peer := h.findNode(id); peer != nil {
+			peer.peerStallExpiresAt = now + h.policy.SilenceTimeout
+		}
 	}
 	if n.report == nil || report.KnownRevision >= n.awaitedRevision {
 		n.awaitedRevision, n.awaitedAt = h.revision, now
@@ -144,7 +151,13 @@ func (h *healthTracker) canLead(n *node) bool {
 	return h.isHeard(n) && !n.isLagging && !n.report.IsDiskStalled
 }
 
-func (h *healthTracker) isStalled(n *node) bool { return h.isHeard(n) && n.report.IsDiskStalled }
+// isStalled reports whether the disk of n is stalled, according to n or, if it is silent, to a peer.
+func (h *healthTracker) isStalled(n *node) bool {
+	if h.isSilent(n) {
+		return h.clock.Now() < n.peerStallExpiresAt
+	}
+	return n.report.GetIsDiskStalled()
+}
 
 // reportsUnreachable reports whether n currently says that it cannot reach peer.
 func (h *healthTracker) reportsUnreachable(n, peer *node) bool {

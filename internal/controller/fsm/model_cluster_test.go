@@ -20,6 +20,8 @@ const testClusterID = 0xc1
 type modelCluster struct {
 	// transferTime, if set, replaces the constant.
 	transferTime time.Duration
+	// activationDelay is the time for which a new owner waits for the members' disks, without any progress.
+	activationDelay time.Duration
 	// splitDuration is the time in which a node divides the records of one partition.
 	splitDuration time.Duration
 

@@ -54,6 +54,7 @@ type modelCopy struct {
 	epoch, previous *wire.EpochInfo
 	// begunEpoch is the latest epoch that this incarnation began, and inSyncAt the time at which a follower is in sync.
 	begunEpoch uint64
+	begunAt    time.Duration
 	inSyncAt   map[uint32]time.Duration
 	// splitEndsAt is the time at which the node has divided the records of the parent.
 	splitEndsAt time.Duration
@@ -185,6 +186,7 @@ func (n *modelNode) applyInfo(info *wire.PartitionInfo) {
 	}
 	if target.GetOwner() == n.id && target.OwnerIncarnation == n.incarnation && target.Number > c.begunEpoch && c.promise(target.Number) {
 		c.OwnerPhase, c.OwnerEpoch, c.begunEpoch = phaseSealing, target.Number, target.Number
+		c.begunAt = n.cluster.now
 		c.epoch, c.previous, c.inSyncAt = target, active, map[uint32]time.Duration{}
 	}
 }
@@ -244,7 +246,7 @@ func (n *modelNode) replicate(c *modelCopy) {
 		other.HasCopy, other.IsCurrent, other.Last = true, true, c.Last
 		c.InSyncFollowers = append(c.InSyncFollowers, id)
 	}
-	if c.OwnerPhase != phaseReplicating {
+	if c.OwnerPhase != phaseReplicating || now < c.begunAt+n.cluster.activationDelay {
 		return
 	}
 	isDurable := func(id uint32) bool { return id == n.id && !n.isStalled || slices.Contains(c.InSyncFollowers, id) }

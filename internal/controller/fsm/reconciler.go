@@ -11,6 +11,8 @@ import (
 const (
 	// maxImmediateAttempts is the number of epochs in a row that may begin without a timeout, or rely on a silent member.
 	maxImmediateAttempts = 3
+	// maxTimeoutDoublings lets a step wait for several writes of a disk that is too fast to count as stalled.
+	maxTimeoutDoublings = 2
 	// knownVersionStep is the distance at which the controller records a partition's version.
 	// It is far below the jump of an accepted loss.
 	knownVersionStep = 1 << 32
@@ -64,6 +66,8 @@ type attempts struct {
 	// outage runs while an epoch must be replaced, and no successor exists among its members.
 	outage       stopwatch
 	attemptCount int
+	// timeoutCount counts the epochs that have timed out although the reports showed no obstacle.
+	timeoutCount int
 	// learnerCut runs while the present or the planned owner does not reach the learner.
 	learnerCut stopwatch
 	// hasStalled is set once a new owner was unable to fetch the log.
@@ -139,12 +143,16 @@ func (r *reconciler) reconcileTarget(p *partition) {
 	p.epochProgress.observe(report, r.clock.Now())
 	p.hasStalled = p.hasStalled || report.GetOwnerPhase() == wire.OwnerPhase_OWNER_PHASE_STALLED
 	fault := r.findTargetFault(p, report)
+	timeout, mayBeSlow := r.policy.ChangeTimeout, fault == "" && report != nil && r.successors.canActivate(p, r.getNode(target.Owner), target)
+	if mayBeSlow {
+		timeout <<= min(p.timeoutCount, maxTimeoutDoublings)
+	}
 	if fault == "" || p.attemptCount >= maxImmediateAttempts {
-		if !r.queue.hasElapsed(p, p.epochProgress.changedAt, r.policy.ChangeTimeout) {
+		if !r.queue.hasElapsed(p, p.epochProgress.changedAt, timeout) {
 			return
 		}
 		if fault == "" {
-			fault = fmt.Sprintf("it made no progress for %v", r.policy.ChangeTimeout)
+			fault = fmt.Sprintf("it made no progress for %v", timeout)
 		}
 	}
 	epoch := r.chooseSuccessor(p, r.getNode(target.Owner), target.AcceptsLoss)
@@ -156,6 +164,7 @@ func (r *reconciler) reconcileTarget(p *partition) {
 		change.AbortReason = fault
 		r.noteAbort(p)
 	}
+	p.timeoutCount += countIf(mayBeSlow)
 	r.counters.Supersessions++
 	r.proposer.proposeBegin(p, change)
 }

@@ -44,6 +44,7 @@ func ListScenarios() []Scenario {
 		{"power-loss", runPowerLoss},
 		{"bad-disk", runBadDisk},
 		{"stalled-disk", runStalledDisk},
+		{"silent-stalled-owner", runSilentStalledOwner},
 		{"one-way-cut", runOneWayCut},
 		{"address-swap", runAddressSwap},
 		{"controller-outage", runControllerOutage},

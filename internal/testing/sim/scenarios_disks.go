@@ -180,6 +180,15 @@ func (s *simulation) damageFiles(prefix string, countDamage func(*process) uint6
 	s.waitUntilHealthy()
 }
 
+func runSilentStalledOwner(s *simulation) {
+	s.config.partitionCount = 1
+	s.startCluster()
+	owner, _, _ := s.getTargetMembers()
+	s.cutLinks([]*endpoint{&owner.endpoint}, getEndpoints(s.controllers), indefinitely)
+	s.waitForNextEpoch(func() { owner.stallDisk(2 * maxOutage) })
+	s.requireService(s.clients[0])
+}
+
 func runStalledDisk(s *simulation) {
 	s.config.partitionCount, s.config.leaseTTL = 1, 3*time.Second
 	s.startCluster()
