@@ -229,6 +229,7 @@ func TestVersionFloorVerifiesNoRecord(t *testing.T) {
 	c.nodes[0].kill()
 	c.takeSnapshotForMajorityLoss()()
 	c.expectRejection(&wire.AdminRequest{CommitVersionFloor: &wire.CommitVersionFloorRequest{VersionFloor: 1 << 48}}, "partition 1")
+	c.run(3 * time.Second)
 	c.expectProblem("partition_unverified", "--lost")
 }
 
