@@ -75,7 +75,8 @@ func (s *Settings) checkListenAddress(flag, address string) (net.IP, error) {
 // checkRemoteAddress requires an address that can be dialed.
 func checkRemoteAddress(flag, address string) error {
 	name, port, err := net.SplitHostPort(address)
-	if err != nil || name == "" || port == "" || port == "0" || net.ParseIP(name).IsUnspecified() {
+	portNumber, _ := net.LookupPort("tcp", port) // It is 0 after an error.
+	if err != nil || name == "" || portNumber == 0 || net.ParseIP(name).IsUnspecified() {
 		return newSettingsError("%s %q: expected the host:port that others dial", flag, address)
 	}
 	return nil
