@@ -34,3 +34,8 @@ Keeping only the waking event still lost 700 to 3,000 watchers. Their responses 
 again, with cursors from up to 2 s before the event.
 
 A fixed 5 s lost 603 of 1,000 relayed watchers of a 1 MiB put at 1 Gbit/s. Beyond [the relay's window](bug-relays-displace-heartbeats.md), they have to poll again.
+
+Still open: only the owner knows of the watchers, so a replica keeps such an event for 250 ms (`TestWokenWatchersGetALargeEventFromTheNextOwner`).
+1,000 direct watchers of 1 MiB filled HTB's default queue at 1 Gbit/s. In 3 of 3 runs the owner counted as slow and handed over, and 365 to 439 watchers got
+`HISTORY_LOST`. In a run with a queue of 1 MiB, neither happened. Pinning every large event on every copy was rejected on paper: unwatched writes would then
+displace watched ones from [the node's 64 MiB](bug-pinned-history-exceeds-memory.md), and no poll extends a replica's pin. The owner would have to replicate its pins.

@@ -21,3 +21,19 @@ func TestIdleWatchGetsAnEventThatPrecedesItsReturnAfterAFailover(t *testing.T) {
 		issue.Errorf("the watch has status %v and %d events, expected 1 event", response.Status, len(response.Events))
 	}
 }
+
+func TestWokenWatchersGetALargeEventFromTheNextOwner(t *testing.T) {
+	issue := xfail.Mark(t)
+	owner, replica, watch := newTestOwner(t), New(allHashes), newPrefixWatch("key", 0)
+	for range 100 {
+		owner.park(watch)
+	}
+	owner.put("key", string(make([]byte, api.MaxValueBytes)))
+	owner.applyThrough(replica, owner.getTailIndex())
+	successor := takeOver(t, replica, owner.now+2*historyGracePeriod)
+	successor.put("other", "")
+	var response api.Response
+	if successor.evaluator.Evaluate(watch, &response, CallRef{}, successor.now, true); len(response.Events) != 1 {
+		issue.Errorf("the watch has status %v and %d events, expected 1 event", response.Status, len(response.Events))
+	}
+}
