@@ -128,7 +128,7 @@ func (e *Evaluator) answerWatch(read *query, response *api.Response) (isFinal bo
 	if !read.isPrefix && after >= e.store.jumpVersion {
 		after = max(after, e.getUnchangedThrough(read.key, after))
 	}
-	needsRenewals := !read.skipsRenewals && e.store.mayHaveRenewals(read.key, after)
+	needsRenewals := !read.skipsRenewals && e.store.mayHaveRenewals(read.key, read.isPrefix, after)
 	if floor := e.store.history.getFloor(!needsRenewals); after < floor || after > e.tailVersion {
 		response.Status = api.Status_STATUS_HISTORY_LOST
 		response.Message = fmt.Sprintf("after_version %d is outside the stored history, from version %d to %d",

@@ -31,9 +31,9 @@ func (f *leaseFinder) isInGap(prefix []byte) bool {
 		(f.gapEnd == nil || bytes.Compare(prefix, f.gapEnd) < 0 && !bytes.HasPrefix(f.gapEnd, prefix))
 }
 
-// mayHaveRenewedLease returns false only if no lease that exists under prefix has been renewed above after.
-func (f *leaseFinder) mayHaveRenewedLease(prefix []byte, after ids.Version) bool {
-	if f.isInGap(prefix) || f.store.history.renewals.getLastVersion() <= after {
+// mayHaveRenewedLease returns false only if no existing lease of name, which is a prefix with isPrefix, has been renewed above after.
+func (f *leaseFinder) mayHaveRenewedLease(name []byte, isPrefix bool, after ids.Version) bool {
+	if f.isInGap(name) || f.store.history.renewals.getLastVersion() <= after {
 		return false
 	}
 	var record records.Record
@@ -42,9 +42,9 @@ func (f *leaseFinder) mayHaveRenewedLease(prefix []byte, after ids.Version) bool
 	if after < f.store.history.renewals.floor && after >= f.store.history.changes.floor {
 		maxCount = maxExaminedLeaseCountAfterGap
 	}
-	for slot := range f.store.table.AscendLeases(records.Key{Name: prefix}) {
+	for slot := range f.store.table.AscendLeases(records.Key{Name: name}) {
 		record.MustDecode(f.store.table.Get(slot))
-		if !bytes.HasPrefix(record.Key.Name, prefix) {
+		if !isMatch(record.Key.Name, name, isPrefix) {
 			nextKey = record.Key.Name
 			break
 		}
@@ -53,23 +53,23 @@ func (f *leaseFinder) mayHaveRenewedLease(prefix []byte, after ids.Version) bool
 		}
 		examinedCount++
 	}
-	f.hasGap, f.gapStart, f.gapEnd = examinedCount == 0, prefix, nextKey
+	f.hasGap, f.gapStart, f.gapEnd = examinedCount == 0, name, nextKey
 	return false
 }
 
-// mayHaveRenewals returns false only if no key under prefix has been renewed above after, or if after is below the
+// mayHaveRenewals returns false only if no matching key has been renewed above after, or if after is below the
 // floor of the changes.
-func (s *Store) mayHaveRenewals(prefix []byte, after ids.Version) bool {
+func (s *Store) mayHaveRenewals(name []byte, isPrefix bool, after ids.Version) bool {
 	leases := leaseFinder{store: s}
-	if leases.mayHaveRenewedLease(prefix, after) {
+	if leases.mayHaveRenewedLease(name, isPrefix, after) {
 		return true
 	}
 	if s.history.renewals.getLastVersion() <= after {
 		return false
 	}
-	for reader := s.history.changes.readMatching(prefix, true, after); reader.hasEvent(); reader.advance() {
+	for reader := s.history.changes.readMatching(name, isPrefix, after); reader.hasEvent(); reader.advance() {
 		mayEndLease := reader.event.kind != api.EventType_EVENT_TYPE_PUT && reader.event.kind != api.EventType_EVENT_TYPE_DELETE
-		if mayEndLease && bytes.HasPrefix(records.DecodeKey(reader.event.encoded).Name, prefix) {
+		if mayEndLease && isMatch(records.DecodeKey(reader.event.encoded).Name, name, isPrefix) {
 			return true
 		}
 	}

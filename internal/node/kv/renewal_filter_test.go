@@ -37,3 +37,24 @@ func TestRenewalsOfOtherKeysDoNotEndTheWatchOfALargePrefix(t *testing.T) {
 	renewOuterLease()
 	owner.call(watch, statusHistoryLost)
 }
+
+func TestRenewalsOfLongerKeysDoNotEndTheWatchOfOneKey(t *testing.T) {
+	owner := newTestOwner(t)
+	longer, released := owner.enqueue("job/10"), owner.enqueue("job/11")
+	renewLongerKey := func() {
+		owner.overflowHistory(&api.Request{Operation: opRenew, Key: []byte("job/10"), Token: longer.Token})
+	}
+	watch := &api.Request{Operation: opWatch, Key: []byte("job/1"), AfterVersion: released.Version}
+	owner.call(&api.Request{Operation: opRelease, Key: []byte("job/11"), Token: released.Token}, statusOK)
+	renewLongerKey()
+	requireEqual(t, "event count", len(owner.call(watch, statusOK).Events), 0)
+
+	own := owner.enqueue("job/1")
+	watch.AfterVersion = own.Version
+	owner.call(&api.Request{Operation: opRenew, Key: watch.Key, Token: own.Token}, statusOK)
+	requireEqual(t, "event count after its own renewal", len(owner.call(watch, statusOK).Events), 1)
+	renewLongerKey()
+	owner.call(watch, statusHistoryLost)
+	owner.call(&api.Request{Operation: opRelease, Key: watch.Key, Token: own.Token}, statusOK)
+	owner.call(watch, statusHistoryLost)
+}

@@ -116,7 +116,7 @@ func (s *feedSource) notifyOfHistory(points []startingPoint, topics *topicIndex[
 	store, leases := s.store, leaseFinder{store: s.store}
 	changesAfter, renewalsAfter := store.version, store.version
 	for _, point := range points {
-		needsRenewals := !point.member.group.skipsRenewals && leases.mayHaveRenewedLease(point.prefix, point.after)
+		needsRenewals := !point.member.group.skipsRenewals && leases.mayHaveRenewedLease(point.prefix, true, point.after)
 		if point.after < store.history.getFloor(!needsRenewals) || point.after > store.version {
 			point.member.notify(s, point.after)
 			continue
