@@ -14,7 +14,7 @@ The client tried one endpoint at a time, for up to 3 s each.
 
 ## Fix
 
-While the next endpoint is silent, a random other one gets a health check every 0.2 s, and the first that answers is selected.
+After a failure, a random other endpoint gets [a probe](bug-python-leases-end-on-isolated-rack.md) every 0.2 s, and the first that answers is selected.
 
 ## Test
 

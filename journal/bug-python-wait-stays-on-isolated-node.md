@@ -23,4 +23,4 @@ An outage of the partition itself moves nothing, so waiters keep their order.
 
 ## Cost
 
-One read every 2 s for a client that waits and has several endpoints. A node that is cut off from few of the waits' partitions is found later.
+One read every 2 s for a client that waits. A node that is cut off from few of the waits' partitions is found later.

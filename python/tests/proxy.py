@@ -32,7 +32,7 @@ def drop_response(forward, context):
 class Proxy(grpc.GenericRpcHandler):
     """Each call runs the next element of faults, or default_fault once none is left.
 
-    GetSeenVersion runs seen_version_fault instead, and a health check is only counted.
+    GetSeenVersion runs seen_version_fault instead, and a health check is counted and succeeds.
     """
 
     def __init__(self, node_address, port=0):
@@ -54,7 +54,7 @@ class Proxy(grpc.GenericRpcHandler):
     def service(self, details):
         if details.method.endswith("Health/Check"):
             self.health_check_count += 1
-            return None
+            return grpc.unary_unary_rpc_method_handler(lambda *_: b"")
         is_stream = details.method.endswith("/Watch")
         send = (self._channel.unary_stream if is_stream else self._channel.unary_unary)(details.method)
 

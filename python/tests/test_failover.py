@@ -10,7 +10,7 @@ import epochkv
 from cluster import TIMEOUT_SECONDS, wait_until
 from epochkv import _retry, _wait_monitor
 from epochkv.api.service_pb2 import Failure
-from proxy import reject_call
+from proxy import Proxy, reject_call
 
 LONG_TTL = 3600
 
@@ -155,8 +155,73 @@ def test_one_check_leaves_several_isolated_endpoints(cluster, isolated_proxy, ke
 
     monkeypatch.setattr(_wait_monitor.WaitMonitor, "_check_wait", record_check)
     # A busy machine can delay the working endpoint.
-    monkeypatch.setattr(_wait_monitor.WaitMonitor._probe_key, "__defaults__", (TIMEOUT_SECONDS,))
+    monkeypatch.setattr(_wait_monitor, "_PROBE_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
     isolated_proxy.default_fault = lambda *_: isolated_proxy.test_end.wait()
     with epochkv.Client([isolated_proxy.address] * 3 + [cluster.endpoints[0]]) as waiting_client:
         waiting_client.lock(key, timeout=TIMEOUT_SECONDS / 2)
     assert sum(wait.connection.address == isolated_proxy.address for wait in checked_waits) == 1
+
+
+def reject_as_unavailable(_forward, context):
+    reject_call(context, Failure.UNAVAILABLE)
+
+
+def test_lock_timeout_selects_no_isolated_endpoint(cluster, client, isolated_proxy, key):
+    isolated_proxy.default_fault = lambda *_: isolated_proxy.test_end.wait()
+    endpoints = [cluster.endpoints[0]] + [isolated_proxy.address] * 3
+    with client.lock(key, ttl=LONG_TTL), epochkv.Client(endpoints) as waiter:
+        with pytest.raises(epochkv.UnavailableError):
+            waiter.lock(key, timeout=0.5)
+        isolated_proxy.default_fault = lambda _, context: reject_call(context, Failure.INVALID)
+        assert waiter.lock(key + "free").is_held()
+
+
+def test_unavailable_partition_selects_no_isolated_endpoint(cluster, isolated_proxy, key):
+    isolated_proxy.default_fault = lambda _, context: reject_call(context, Failure.UNAVAILABLE, pushback_ms=-1)
+    with (
+        contextlib.closing(Proxy(cluster.endpoints[0])) as working_proxy,
+        epochkv.Client([working_proxy.address, isolated_proxy.address]) as client,
+    ):
+        working_proxy.faults = [isolated_proxy.default_fault]
+        working_proxy.seen_version_fault = reject_as_unavailable
+        with pytest.raises(epochkv.UnavailableError):
+            client.get("unavailable")
+        assert client.lock(key).is_held()
+
+
+@pytest.mark.parametrize("is_renewal", [False, True])
+def test_call_skips_adjacent_isolated_endpoints(cluster, client, proxy, key, is_renewal):
+    isolated_count = 8
+
+    def reject_late(forward, context):
+        time.sleep(0.5)
+        reject_as_unavailable(forward, context)
+
+    with epochkv.Client([proxy.address] * isolated_count + cluster.endpoints * 6, timeout=60) as moving_client:
+        if is_renewal:
+            moving_client.lock(key, ttl=12)
+        proxy.call_times.clear()
+        proxy.default_fault, proxy.seen_version_fault = reject_late, reject_as_unavailable
+        if is_renewal:
+            version = client.get(key).version
+            wait_until(lambda: client.get(key).version > version)
+        else:
+            moving_client.get(key)
+    assert len(proxy.call_times) < isolated_count
+
+
+@pytest.mark.parametrize("method", ["get", "acquire_lease", "lock"])
+def test_call_leaves_an_isolated_node_behind_a_load_balancer(isolated_proxy, executor, key, method):
+    peers = []
+
+    def isolate_first_connection(forward, context):
+        peers.append(context.peer())
+        if context.peer() != peers[0]:
+            return forward()
+        if context.time_remaining() > LONG_TTL:  # A wait without a deadline gets no error.
+            isolated_proxy.test_end.wait()
+        return reject_as_unavailable(forward, context)
+
+    isolated_proxy.default_fault = isolated_proxy.seen_version_fault = isolate_first_connection
+    with epochkv.Client(isolated_proxy.address) as client:
+        executor.submit(getattr(client, method), key).result(TIMEOUT_SECONDS / 2)

@@ -10,6 +10,7 @@ import time
 import grpc
 
 _HEALTH_CHECK_PATH = "/grpc.health.v1.Health/Check"
+_UNANSWERED_CODES = (grpc.StatusCode.DEADLINE_EXCEEDED, grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.CANCELLED)
 _CHANNEL_OPTIONS = (
     ("grpc.max_receive_message_length", -1),
     # A failure's trailers can hold a key of 4 KiB several times.
@@ -49,8 +50,9 @@ class Connection:
         self.endpoint_index = endpoint_index
         self.traffic = traffic
         self.answer_time = -math.inf
-        """The time.monotonic() of the last successful call or probe."""
+        """The time.monotonic() of the last answer that came from a key's owner."""
         self._tls = tls
+        self._probe_mutex = threading.Lock()
         self._probe: threading.Thread | None = None
         self.channel = self._open_channel()
 
@@ -63,31 +65,29 @@ class Connection:
         ctypes.pythonapi.Py_IncRef(ctypes.py_object(self.channel))
         self.channel = self._open_channel()
 
-    def reset_channel(self) -> None:
-        """Fails every call in progress."""
-        channel, self.channel = self.channel, self._open_channel()
-        channel.close()
+    def is_responsive(self, timeout: float) -> bool:
+        """Reports whether a health check, which needs no other node, gets any answer within timeout."""
+        try:
+            self.channel.unary_unary(_HEALTH_CHECK_PATH)(b"", timeout)
+        except (grpc.RpcError, ValueError) as error:
+            return isinstance(error, grpc.RpcError) and error.code() not in _UNANSWERED_CODES
+        return True
 
-    def is_probing(self) -> bool:
-        return self._probe is not None and self._probe.is_alive()
-
-    def start_probe(self, timeout: float | None = None) -> None:
-        """Keeps a call pending until the channel is connected or closed. Callers must not overlap.
+    def start_probe(self) -> None:
+        """Keeps a call pending until the channel is connected or closed.
 
         A disconnected channel fails other calls at once. Without a pending call, grpcio 1.51 polls its sockets only
         every 5 s, so that each connection attempt can time out first.
         """
-        if not self.is_probing():
-            self._probe = threading.Thread(
-                target=self._check_health, args=(timeout,), name="epochkv-probe", daemon=True
-            )
-            with contextlib.suppress(RuntimeError):  # The next failure starts another.
-                self._probe.start()
+        with self._probe_mutex:
+            if self._probe is None or not self._probe.is_alive():
+                self._probe = threading.Thread(target=self._check_health, name="epochkv-probe", daemon=True)
+                with contextlib.suppress(RuntimeError):  # The next failure starts another.
+                    self._probe.start()
 
-    def _check_health(self, timeout: float | None) -> None:
+    def _check_health(self) -> None:
         with contextlib.suppress(grpc.RpcError, ValueError):  # gRPC raises ValueError for a closed channel.
-            self.channel.unary_unary(_HEALTH_CHECK_PATH)(b"", timeout, wait_for_ready=True)
-            self.record_answer()
+            self.channel.unary_unary(_HEALTH_CHECK_PATH)(b"", wait_for_ready=True)
 
     def _open_channel(self) -> grpc.Channel:
         if self._tls is None:

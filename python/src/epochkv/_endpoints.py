@@ -1,38 +1,40 @@
 """The choice of the endpoint that gets a client's calls."""
 
 import contextlib
-import random
+import math
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import grpc
 
 from ._connection import Connection, Traffic
 
-# While the endpoint after a failed one is silent, another gets a probe at each interval.
-_SEARCH_INTERVAL_SECONDS = 0.2
-_SEARCH_SECONDS = 3.0
-
 
 class Endpoints:
-    """Selects one endpoint at a time: after a failure the next, or any that answers sooner, as after a rack's loss."""
+    """Holds the connections, and the selected endpoint, at which each call starts.
+
+    Only a success changes the selection: a failure can be due to the key's partition, or be the timeout of a lock wait.
+    """
 
     def __init__(self, addresses: Sequence[str], tls: grpc.ChannelCredentials | None) -> None:
         self._connections = {
             traffic: [Connection(address, tls, index, traffic) for index, address in enumerate(addresses)]
             for traffic in Traffic
         }
+        self._spare_connections: set[Connection] = set()
+        self._tls = tls
         self.count = len(addresses)
-        self._mutex = threading.Lock()
+        # A signal handler can call close during another close.
+        self._mutex = threading.RLock()
         self._selected_index = 0
-        self._last_failure = (self.get_connection(Traffic.OTHERS), 0.0)
-        self._is_searching = False
         self.closed = threading.Event()
 
     def close(self) -> None:
-        self.closed.set()
-        for connections in self._connections.values():
+        with self._mutex:
+            self.closed.set()
+            spare_connections = list(self._spare_connections)
+        for connections in (*self._connections.values(), spare_connections):
             for connection in connections:
                 connection.channel.close()
 
@@ -41,44 +43,57 @@ class Endpoints:
         return self._connections[traffic][self._selected_index if endpoint_index is None else endpoint_index]
 
     def select_endpoint(self, connection: Connection) -> None:
-        """Selects the endpoint of connection, which has just answered. That also ends a search."""
-        with self._mutex:
-            self._selected_index = connection.endpoint_index
-            self.get_connection(self._last_failure[0].traffic).record_answer()
+        """Selects the endpoint of connection, which has just served a key that another endpoint has not."""
+        self._selected_index = connection.endpoint_index
 
-    def fail_over(self, connection: Connection) -> None:
-        """Leaves the endpoint of connection, unless a concurrent call has done that."""
+    @contextlib.contextmanager
+    def open_spare_connection(self, original: Connection) -> Iterator[Connection]:
+        """Yields a new connection to the endpoint of original. A load balancer can assign it to another node."""
         with self._mutex:
-            connection.start_probe()
-            if connection.endpoint_index != self._selected_index:
-                return
-            self._selected_index = (self._selected_index + 1) % self.count
-            self._last_failure = (connection, time.monotonic())
-            if self.count > 2 and not self._is_searching:
-                with contextlib.suppress(RuntimeError):  # The calls still try the endpoints in order.
-                    threading.Thread(target=self._search_endpoint, name="epochkv-search", daemon=True).start()
-                    self._is_searching = True
-
-    def _search_endpoint(self) -> None:
-        while not self.closed.wait(_SEARCH_INTERVAL_SECONDS):
+            spare = Connection(original.address, self._tls, original.endpoint_index, original.traffic)
+            self._spare_connections.add(spare)
+            if self.closed.is_set():
+                spare.channel.close()
+        try:
+            yield spare
+        finally:
+            spare.channel.close()
             with self._mutex:
-                self._is_searching = self._continue_search()
-                if not self._is_searching:
-                    return
+                self._spare_connections.remove(spare)
 
-    def _continue_search(self) -> bool:
-        """Selects an endpoint that has answered since the last failure, or probes another and returns True."""
-        failed, failure_time = self._last_failure
-        selected = self.get_connection(failed.traffic)
-        others = [other for other in self._connections[failed.traffic] if other not in (failed, selected)]
-        for connection in (selected, *others):
-            if connection.answer_time > failure_time:
-                self._selected_index = connection.endpoint_index
-                return False
-        if time.monotonic() - failure_time > _SEARCH_SECONDS:
-            return False
-        # A call can be slow on a working node, so that node gets the first probe alone.
-        if selected.is_probing():
-            random.choice([other for other in others if not other.is_probing()] or others).start_probe(_SEARCH_SECONDS)
-        selected.start_probe(_SEARCH_SECONDS)
-        return True
+    def replace_channel(self, connection: Connection, spare: Connection) -> None:
+        """Gives connection the channel of spare, and fails every call in progress on its previous channel."""
+        with self._mutex:
+            if not self.closed.is_set():
+                connection.channel, spare.channel = spare.channel, connection.channel
+        spare.channel.close()
+
+
+class Route:
+    """Chooses the connection for each attempt of one call."""
+
+    def __init__(self, endpoints: Endpoints, traffic: Traffic) -> None:
+        self._endpoints = endpoints
+        self._traffic = traffic
+        self._failure_times: dict[Connection, float] = {}
+        self._last_failed_connection: Connection | None = None
+
+    def choose_connection(self) -> Connection:
+        """Prefers the selected endpoint. After a failure there, the others take turns until it serves any call."""
+        endpoints, selected = self._endpoints, self._endpoints.get_connection(self._traffic)
+        if selected is not self._last_failed_connection and selected.answer_time >= self._get_failure_time(selected):
+            return selected
+        indexes = ((selected.endpoint_index + offset) % endpoints.count for offset in range(endpoints.count))
+        return min((endpoints.get_connection(self._traffic, index) for index in indexes), key=self._get_failure_time)
+
+    def record_failure(self, connection: Connection) -> None:
+        self._failure_times[connection] = time.monotonic()
+        self._last_failed_connection = connection
+
+    def record_success(self, connection: Connection) -> None:
+        connection.record_answer()
+        if self._endpoints.get_connection(self._traffic) in self._failure_times:
+            self._endpoints.select_endpoint(connection)
+
+    def _get_failure_time(self, connection: Connection) -> float:
+        return self._failure_times.get(connection, -math.inf)

@@ -6,6 +6,7 @@ import uuid
 from ._clock import Deadline, read_clocks
 from ._cluster import Metadata
 from ._connection import Traffic
+from ._endpoints import Route
 from ._errors import LeaseLostError, UnavailableError
 from ._failure import FailedAttempt
 from ._transport import ATTEMPT_ERRORS, Transport, encode_request, get_call_error
@@ -22,7 +23,7 @@ class LockWait:
 
     def __init__(self, transport: Transport, request: service_pb2.LockRequest, deadline: Deadline) -> None:
         self._transport = transport
-        self._key = request.key_bytes
+        self._request = request
         self._payload = encode_request(request)
         self._deadline = deadline
         self._earlier_ids: collections.deque[str] = collections.deque(maxlen=_MAX_WITHDRAWAL_COUNT)
@@ -31,17 +32,20 @@ class LockWait:
         """Gives up any earlier grant. A grant whose response is lost has no holder, so no outcome is unknown."""
         transport = self._transport
         retries = transport.start_retries(transport.closed)
+        route = Route(transport.endpoints, Traffic.WAITS)
         while True:
-            connection, start_time = transport.endpoints.get_connection(Traffic.WAITS), read_clocks()
+            connection, start_time = route.choose_connection(), read_clocks()
             waiter_id = uuid.uuid4().hex
             metadata = self._build_metadata(waiter_id)
             try:
-                with transport.waits.track_wait(connection, self._key):
+                with transport.waits.track_wait(connection, self._request):
                     timeout = self._deadline.get_remaining()
                     response, _ = transport.send_attempt(connection, "Lock", self._payload, timeout, metadata)
             except ATTEMPT_ERRORS as error:
-                attempt = transport.record_failure(connection, metadata, error)
+                attempt = transport.classify_failure(connection, metadata, error)
+                transport.fail_over(route, connection, attempt, self._request)
             else:
+                route.record_success(connection)
                 retries.record_success()
                 self._earlier_ids.append(waiter_id)
                 return service_pb2.Entry.FromString(response)

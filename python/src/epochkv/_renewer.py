@@ -5,13 +5,15 @@ import contextlib
 import functools
 import heapq
 import math
+import random
 import threading
 import weakref
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from ._clock import Deadline, Instant, read_clocks
 from ._connection import Traffic
+from ._endpoints import Route
 from ._entry import Entry, decode_entry, encode_key
 from ._errors import ClosedError, ConditionFailedError, Error, LeaseLostError, NotFoundError
 from ._failure import FailedAttempt, decode_failure, get_pushback
@@ -49,6 +51,8 @@ class _Timer:
     lease: Lease = field(compare=False)
     is_renewal: bool = field(compare=False)
     failure_count: int = field(compare=False, default=0)
+    route: Route | None = field(compare=False, default=None)
+    """The route of the batch in which the renewal has failed."""
 
 
 class Renewer:
@@ -169,14 +173,14 @@ class Renewer:
         boot_time -= boot_time % (lease.ttl / _BATCH_INTERVALS_PER_TTL)
         self._add_timer(_Timer(boot_time, lease, is_renewal=True))
 
-    def _schedule_retries(self, batch: list[_Timer], pushback: float) -> None:
+    def _schedule_retries(self, batch: list[_Timer], route: Route, pushback: float) -> None:
         now = read_clocks().boot
         backoff = get_backoff(1 + min((timer.failure_count for timer in batch), default=0))
         for timer in batch:
             interval = timer.lease.ttl / _RENEWALS_PER_TTL
             # If the server forbids a retry, the next regular renewal follows.
             delay = pushback + min(backoff, interval / 2) if pushback < math.inf else interval
-            self._add_timer(_Timer(now + delay, timer.lease, is_renewal=True, failure_count=timer.failure_count + 1))
+            self._add_timer(replace(timer, boot_time=now + delay, failure_count=timer.failure_count + 1, route=route))
 
     def _wait_for_timers(self) -> list[_Timer]:
         with self._condition:
@@ -189,42 +193,48 @@ class Renewer:
 
     def _run_timers(self) -> None:
         while not self._is_closed:
-            renewals = []
+            renewals_by_route: dict[Route | None, list[_Timer]] = {}
             for timer in self._wait_for_timers():
                 if not timer.lease.is_held():
                     continue
                 if timer.is_renewal:
-                    renewals.append(timer)
+                    renewals_by_route.setdefault(timer.route, []).append(timer)
                 else:
                     self._schedule_deadline(timer.lease)
-            for index in range(0, len(renewals), _MAX_BATCH_SIZE):
-                self._senders.submit_job(
-                    functools.partial(self._renew_batch, renewals[index : index + _MAX_BATCH_SIZE])
-                )
+            for renewals in renewals_by_route.values():
+                for index in range(0, len(renewals), _MAX_BATCH_SIZE):
+                    self._senders.submit_job(
+                        functools.partial(self._renew_batch, renewals[index : index + _MAX_BATCH_SIZE])
+                    )
 
     def _renew_batch(self, batch: list[_Timer]) -> None:
+        route = batch[0].route or Route(self._transport.endpoints, Traffic.LEASES)
         try:
-            self._send_batch(batch)
+            self._send_batch(batch, route)
         except Exception:
             logger.exception("the renewal of %d leases failed", len(batch))
-            self._schedule_retries(batch, 0)
+            self._schedule_retries(batch, route, 0)
 
-    def _send_batch(self, batch: list[_Timer]) -> None:
+    def _send_batch(self, batch: list[_Timer], route: Route) -> None:
         batch = [timer for timer in batch if timer.lease.is_held()]  # It can have waited for a thread.
         if not batch:
             return
         request = service_pb2.BatchRenewRequest(requests=[timer.lease._build_renewal() for timer in batch])
         timeout = min(self._transport.timeout, min(timer.lease.ttl for timer in batch) / _RENEWALS_PER_TTL)
-        connection, send_time = self._transport.endpoints.get_connection(Traffic.LEASES), read_clocks()
+        connection, send_time = route.choose_connection(), read_clocks()
         metadata = self._transport.cluster.build_metadata()
         try:
             payload, call = self._transport.send_attempt(
                 connection, "BatchRenew", request.SerializeToString(), timeout, metadata
             )
         except ATTEMPT_ERRORS as error:
-            self._schedule_retries(batch, self._transport.record_failure(connection, metadata, error).pushback)
+            attempt = self._transport.classify_failure(connection, metadata, error)
+            self._transport.fail_over(route, connection, attempt, random.choice(request.requests))
+            self._schedule_retries(batch, route, attempt.pushback)
             return
         response = service_pb2.BatchResponse.FromString(payload)
+        if any(result.HasField("entry") for result in response.results):
+            route.record_success(connection)
         failed_timers = []
         for timer, result in zip(batch, response.results, strict=True):
             if result.HasField("entry"):
@@ -235,5 +245,6 @@ class Renewer:
             else:
                 failed_timers.append(timer)
                 # The node may be cut off from the key's owner.
-                self._transport.fail_over(connection, FailedAttempt(decode_failure(result.error), 0))
-        self._schedule_retries(failed_timers, get_pushback(call))
+                attempt = FailedAttempt(decode_failure(result.error), 0)
+                self._transport.fail_over(route, connection, attempt, timer.lease._build_renewal())
+        self._schedule_retries(failed_timers, route, get_pushback(call))

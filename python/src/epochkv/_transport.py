@@ -12,12 +12,14 @@ from . import _errors
 from ._clock import Deadline, read_clocks
 from ._cluster import ClusterPin, Metadata
 from ._connection import Connection, Traffic
-from ._endpoints import Endpoints
+from ._endpoints import Endpoints, Route
 from ._failure import FailedAttempt, decode_rpc_error
 from ._process import check_process, claim_process, release_process
 from ._retry import Retries, RetryBudget
+from ._search import EndpointSearch, choose_probe_key
 from ._unknown_writes import UnknownWrites
 from ._wait_monitor import WaitMonitor
+from .api import service_pb2
 
 Response = TypeVar("Response", bound=Message)
 
@@ -48,7 +50,7 @@ def encode_request(request: Message) -> bytes:
 
 
 class Transport:
-    """Sends every call to one endpoint, and moves to another when an attempt fails there."""
+    """Sends every call to one endpoint, and moves to another that serves a key for which an attempt has failed."""
 
     def __init__(
         self, addresses: Sequence[str], tls: grpc.ChannelCredentials | None, timeout: float, cluster: ClusterPin
@@ -59,6 +61,7 @@ class Transport:
         self.unknown_writes = UnknownWrites()
         self.endpoints = Endpoints(addresses, tls)
         self.closed = self.endpoints.closed
+        self.search = EndpointSearch(self)
         self.waits = WaitMonitor(self)
         self._budget = RetryBudget()
 
@@ -71,8 +74,8 @@ class Transport:
         check_process()
         return Retries(self._budget, cancelled)
 
-    def record_failure(self, connection: Connection, metadata: Metadata, error: Exception) -> FailedAttempt:
-        """Classifies one of ATTEMPT_ERRORS for an attempt with metadata, and fails over if the node is at fault."""
+    def classify_failure(self, connection: Connection, metadata: Metadata, error: Exception) -> FailedAttempt:
+        """Classifies one of ATTEMPT_ERRORS for an attempt with metadata."""
         if isinstance(error, grpc.RpcError):
             try:
                 self.cluster.check_response(metadata, error.trailing_metadata())
@@ -88,31 +91,42 @@ class Transport:
             attempt = FailedAttempt(_errors.UnavailableError(f"{connection.address}: the channel was reset"), 0)
         else:
             raise error
-        if not attempt.is_unimplemented:
-            self.fail_over(connection, attempt)
         return attempt
 
-    def fail_over(self, connection: Connection, attempt: FailedAttempt) -> None:
+    def fail_over(self, route: Route, connection: Connection, attempt: FailedAttempt, request: Message) -> None:
+        """If the node can be at fault, moves route off connection, and seeks an endpoint that serves request's key."""
         if attempt.needs_failover:
-            self.endpoints.fail_over(connection)
+            route.record_failure(connection)
+            connection.start_probe()
+            self.search.start_search(connection.traffic, choose_probe_key(request))
 
     def send_attempt(
         self, connection: Connection, method: str, payload: bytes, timeout: float, metadata: Metadata
     ) -> tuple[bytes, grpc.Call]:
-        """Raises one of ATTEMPT_ERRORS, which the caller must pass to record_failure."""
+        """Raises one of ATTEMPT_ERRORS, which the caller must pass to classify_failure."""
         send = connection.channel.unary_unary(SERVICE_PATH + method)
         response, call = send.with_call(payload, timeout if timeout < _MAX_ATTEMPT_TIMEOUT_SECONDS else None, metadata)
         self.cluster.check_response(metadata, call.initial_metadata())
-        connection.record_answer()
         return response, call
 
-    def try_read(self, connection: Connection, method: str, request: Message, timeout: float) -> FailedAttempt | None:
-        """Makes one attempt, and returns None if it succeeds."""
-        metadata = self.cluster.build_metadata()
-        try:
-            self.send_attempt(connection, method, encode_request(request), timeout, metadata)
-        except ATTEMPT_ERRORS as error:
-            return self.record_failure(connection, metadata, error)
+    def probe_key(self, connection: Connection, key: bytes, timeout: float) -> bool | None:
+        """Reports whether the node reaches the owner of key, or returns None if its answer does not tell."""
+        payload = encode_request(service_pb2.GetRequest(key_bytes=key))
+        for method in ("GetSeenVersion", "Get"):  # The first transfers no value, but 0.2.0 lacks it.
+            metadata = self.cluster.build_metadata()
+            try:
+                self.send_attempt(connection, method, payload, timeout, metadata)
+            except ATTEMPT_ERRORS as error:
+                attempt = self.classify_failure(connection, metadata, error)
+                if attempt.is_unimplemented:
+                    continue
+                if attempt.needs_failover:
+                    connection.start_probe()
+                    return False
+                if not isinstance(attempt.error, _errors.NotFoundError):
+                    return None
+            connection.record_answer()
+            return True
         return None
 
     def call(
@@ -139,24 +153,25 @@ class Transport:
         attempt_timeout = _FIRST_ATTEMPT_TIMEOUT_SECONDS if is_idempotent else math.inf
         retries, may_have_applied, may_retry = self.start_retries(self.closed), False, True
         restore_count = self.cluster.restore_count
+        route = Route(self.endpoints, traffic or get_traffic(method))
         while may_retry:
-            connection = self.endpoints.get_connection(traffic or get_traffic(method))
+            connection = route.choose_connection()
             timeout = min(attempt_timeout, deadline.get_remaining())
             attempt_start, metadata = read_clocks(), self.cluster.build_metadata() + headers
             try:
                 response, _ = self.send_attempt(connection, method, payload, timeout, metadata)
             except ATTEMPT_ERRORS as error:
-                attempt = self.record_failure(connection, metadata, error)
+                attempt = self.classify_failure(connection, metadata, error)
             else:
+                route.record_success(connection)
                 retries.record_success()
                 return response_type.FromString(response)
             if isinstance(attempt.error, FINAL_OUTCOMES):
-                connection.record_answer()
+                route.record_success(connection)
                 retries.record_success()
             if attempt.is_unimplemented and is_optional:
                 return response_type()
-            if attempt.is_unimplemented:
-                self.fail_over(connection, attempt)
+            self.fail_over(route, connection, attempt, request)
             may_have_applied |= is_write and attempt.may_have_applied
             if may_have_applied and self.cluster.restore_count != restore_count:
                 # The successor can have the write, but not its idempotency key.

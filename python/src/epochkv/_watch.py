@@ -12,6 +12,7 @@ import grpc
 
 from ._clock import Deadline, read_clocks
 from ._connection import Connection, Traffic
+from ._endpoints import Route
 from ._entry import Entry, Event, EventType, decode_entry, encode_key
 from ._errors import OverloadedError, UnavailableError
 from ._failure import FailedAttempt
@@ -73,19 +74,19 @@ class _Stream:
         self._rejection_count, self._rejection_time = self._rejection_count + 1 if is_consecutive else 1, now
         return dataclasses.replace(attempt, pushback=max(attempt.pushback, get_backoff(self._rejection_count)))
 
-    def _select_connection(self, *, is_rejected: bool) -> Connection:
+    def _select_connection(self, route: Route, *, is_rejected: bool) -> Connection:
         """Tries the endpoints in turn from the second rejection on, because each node has its own limits on watches."""
         endpoints = self._transport.endpoints
-        selected_index = endpoints.get_connection(Traffic.WAITS).endpoint_index
+        selected_index = route.choose_connection().endpoint_index
         offset = self._rejection_count - 1 if is_rejected else 0
         return endpoints.get_connection(Traffic.WAITS, (selected_index + offset) % endpoints.count)
 
-    def _open_call(self, *, is_rejected: bool) -> grpc.Call:
+    def _open_call(self, route: Route, *, is_rejected: bool) -> grpc.Call:
         with self._mutex:
             if self._closed.is_set():
                 raise StopIteration
             if self._call is None:
-                self._connection = self._select_connection(is_rejected=is_rejected)
+                self._connection = self._select_connection(route, is_rejected=is_rejected)
                 self._metadata = self._transport.cluster.build_metadata()
                 send = self._connection.channel.unary_stream(self._path)
                 try:
@@ -98,22 +99,23 @@ class _Stream:
     def _receive_response(self) -> bytes:
         """Raises StopIteration once the stream is closed."""
         retries, may_retry, is_rejected = self._transport.start_retries(self._closed), True, False
+        route = Route(self._transport.endpoints, Traffic.WAITS)
         while may_retry:
             try:
-                call = self._open_call(is_rejected=is_rejected)
-                is_prefix = isinstance(self._request, service_pb2.WatchRequest) and self._request.prefix
-                with self._transport.waits.track_wait(self._connection, self._request.key_bytes, is_prefix=is_prefix):
+                call = self._open_call(route, is_rejected=is_rejected)
+                with self._transport.waits.track_wait(self._connection, self._request):
                     response = next(call, None)
                 if response is not None:
                     self._transport.cluster.check_response(self._metadata, call.initial_metadata())
-                    self._connection.record_answer()
+                    route.record_success(self._connection)
                     retries.record_success()
                     return bytes(response)
                 attempt = FailedAttempt(UnavailableError("the server ended the stream"), 0)
             except ATTEMPT_ERRORS as error:
                 if self._closed.is_set():
                     raise StopIteration from None
-                attempt = self._transport.record_failure(self._connection, self._metadata, error)
+                attempt = self._transport.classify_failure(self._connection, self._metadata, error)
+                self._transport.fail_over(route, self._connection, attempt, self._request)
             with self._mutex:
                 if self._call is not None:
                     self._call.cancel()
