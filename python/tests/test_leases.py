@@ -1,7 +1,9 @@
 import contextlib
+import gc
 import itertools
 import threading
 import time
+import weakref
 
 import pytest
 
@@ -256,3 +258,12 @@ def test_replayed_absence_ends_only_a_lost_handle(client, other_client, key):
     other_client.revoke_lease(key)
     client.commit(transaction, idempotency_key="second")
     assert not lease.is_held()
+
+
+def test_released_handles_are_freed_before_their_ttl(client, key):
+    handles = weakref.WeakSet()
+    for _ in range(20):
+        with client.acquire_lease(key, ttl=3600) as lease:
+            handles.add(lease)
+    gc.collect()
+    assert len(handles) <= 2

@@ -27,6 +27,8 @@ from .api import service_pb2
 _MAX_BATCH_SIZE = 256
 _MAX_CONCURRENT_BATCH_COUNT = 64
 _RENEWALS_PER_TTL = 4
+# A valid handle has two timers. Those of ended handles are removed once they are the majority.
+_MAX_TIMERS_PER_LEASE = 4
 _VERIFICATION_SECONDS = 5.0
 # Renewal times are rounded down to this fraction of the TTL, so that leases share batches.
 _BATCH_INTERVALS_PER_TTL = 16
@@ -100,6 +102,9 @@ class Renewer:
         with self._condition:
             if self._leases.get(lease.key) is lease:
                 del self._leases[lease.key]
+            if len(self._timers) > _MAX_TIMERS_PER_LEASE * len(self._leases):
+                self._timers = [timer for timer in self._timers if not timer.lease._ended.is_set()]
+                heapq.heapify(self._timers)
 
     def get_lease(self, key: str) -> Lease | None:
         return self._leases.get(key)
