@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -127,5 +128,17 @@ func TestNamedWaiterIsAnsweredBeforeItsDeadlineDuringAnOutage(t *testing.T) {
 	}
 	if answerCount == 0 {
 		t.Errorf("all %d calls have reached their deadline, expected the node's failure", callCount)
+	}
+}
+
+func TestTimeoutOfANamedWaiterDoesNotReportItAsQueued(t *testing.T) {
+	cluster, e := startCluster(t)
+	_, err := cluster.Client.Lock(t.Context(), "lock", client.LeaseOptions{TTL: 10 * time.Minute})
+	check(t, err)
+	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(t.Context(), "epochkv-waiter", "a"), time.Second)
+	defer cancel()
+	_, err = e.store.Lock(ctx, &api.LockRequest{Key: "lock", Holder: "a"})
+	if err == nil || strings.Contains(err.Error(), "stays in the queue") {
+		t.Errorf("error %v, expected a timeout that reports no remaining waiter", err)
 	}
 }

@@ -56,6 +56,9 @@ func (s *service) waitForGrant(ctx context.Context, request *api.Request) (token
 		}
 		token, err = s.client.WaitForGrant(ctx, request)
 		err = coverEarlierAttempts(err) // The first LOCK_ENQUEUE has applied.
+		if ctx.Err() != nil && errors.Is(err, client.ErrUnknown) {
+			err = fmt.Errorf("%w: %s; the node withdraws the waiter", client.ErrUnknown, context.Cause(ctx).Error())
+		}
 	}
 	if err != nil {
 		s.withdrawEndedWaiter(ctx, request.CloneVT(), names[0])
