@@ -39,3 +39,16 @@ func TestSilentReadsOfABatchDoNotBlockItsOthers(t *testing.T) {
 	}
 	group.Wait()
 }
+
+func TestBatchWithASilentElementLeavesTimeForALongRoundTrip(t *testing.T) {
+	const roundTrip = 200 * time.Millisecond
+	e := startFakeCluster(t, gateway.Config{})
+	deadline := time.Now().Add(4 * time.Second)
+	ctx, cancel := context.WithDeadline(t.Context(), deadline)
+	defer cancel()
+	_, err := e.store.BatchRenew(ctx, &api.BatchRenewRequest{Requests: []*api.RenewLeaseRequest{{Key: "silent", Token: 1}}})
+	check(t, err)
+	if remaining := time.Until(deadline); remaining < roundTrip {
+		t.Errorf("the response arrived %v before the deadline, expected at least %v", remaining, roundTrip)
+	}
+}

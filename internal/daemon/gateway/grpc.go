@@ -35,9 +35,11 @@ const (
 	// pushbackTrailer replaces the backoff of a gRPC client's retry policy.
 	pushbackTrailer = "grpc-retry-pushback-ms"
 	// maxDeadlineMargin bounds the part of a call's time that is kept for the answer.
-	maxDeadlineMargin  = 100 * time.Millisecond
-	healthPollInterval = time.Second
-	prefaceTimeout     = 10 * time.Second
+	maxDeadlineMargin = 100 * time.Millisecond
+	// maxBatchDeadlineMargin is larger, because a late answer also loses the results of the elements that succeeded.
+	maxBatchDeadlineMargin = time.Second
+	healthPollInterval     = time.Second
+	prefaceTimeout         = 10 * time.Second
 	// minPingInterval lets clients use keepalive pings to find a dead node. gRPC's default would disconnect them.
 	minPingInterval = time.Second
 	// pingTimeout closes a silent connection long before api.IdempotencyRetention, after which a write that TCP still
@@ -121,6 +123,14 @@ func getConnectionInfo(ctx context.Context) *connectionInfo {
 	return sender.AuthInfo.(*connectionInfo)
 }
 
+// getDeadlineMargin returns the part of timeout that a call of the method at path keeps for its answer.
+func getDeadlineMargin(path string, timeout time.Duration) time.Duration {
+	if path == api.Store_BatchRenew_FullMethodName || path == api.Store_BatchGet_FullMethodName {
+		return min(timeout/4, maxBatchDeadlineMargin)
+	}
+	return min(timeout/10, maxDeadlineMargin)
+}
+
 // interceptUnary ends a call shortly before its deadline, so that the caller learns whether its write can have applied.
 func (g *Gateway) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	connection := getConnectionInfo(ctx)
@@ -129,7 +139,7 @@ func (g *Gateway) interceptUnary(ctx context.Context, request any, info *grpc.Un
 	timeout := g.getDefaultTimeout(pool)
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = deadline.Sub(started.readAt)
-		timeout = max(timeout-min(timeout/10, maxDeadlineMargin), time.Nanosecond)
+		timeout = max(timeout-getDeadlineMargin(info.FullMethod, timeout), time.Nanosecond)
 		started.arrival.timeout = timeout
 	}
 	ctx, cancel := withCallTimeout(g.withSender(ctx, connection.state, connection.classifier, started.arrival), timeout)
