@@ -14,17 +14,17 @@ It sought a relay only while other answers were prompt, so that an overload caus
 
 ## Fix
 
-Slow answers suffice once the owner has been suspected for 3 s, unless it has greeted a new connection, or a responding node asks for pauses.
+Slow answers suffice once the owner has been suspected for 3 s, unless it has greeted a new connection.
+If a responding node asks for pauses, the client only probes the two replicas every 3 s, and its other queries still come from the retry budget.
 
 ## Test
 
 `TestBusyClientWithSlowAnswersFindsARelay`, with long paths and with slow commits. Its waits fell from over 31 s to between 4.5 and 6.6 s.
+In `TestClientThatIsAskedForPausesFindsARelay`, they fell from the whole cut of 30 s to between 3.5 and 6.5 s.
 
 ## Cost
 
-In that state, queries about the owner do not come from the retry budget. A client still seeks no relay while another node asks it for pauses.
-That part is open: in the expected failure `TestClientThatIsAskedForPausesFindsARelay`, calls wait for the whole cut of 30 s.
-The condition keeps probes and relayed requests off an overloaded cluster. Its removal needs overload runs on real processes, and was not tried.
+In that state, queries about the owner do not come from the retry budget. An overloaded owner that is silent for that long gets two probes from each of its clients every 3 s.
 
 ## What failed
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestBusyClientWithSlowAnswersFindsARelay(t *testing.T) {
@@ -22,9 +21,8 @@ func TestBusyClientWithSlowAnswersFindsARelay(t *testing.T) {
 }
 
 func TestClientThatIsAskedForPausesFindsARelay(t *testing.T) {
-	issue := xfail.Mark(t)
-	if wait := measureWaitDuringCut(t, roundTrip, 0, 20); wait > 10*time.Second {
-		issue.Errorf("the longest wait is %v, expected at most 10s", wait)
+	for _, retryAfterMs := range []uint32{20, 200, 1000} {
+		expectAtMost(t, fmt.Sprint("longest wait with retryAfterMs ", retryAfterMs), measureWaitDuringCut(t, roundTrip, 0, retryAfterMs), 10*time.Second)
 	}
 }
 

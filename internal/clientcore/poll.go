@@ -170,13 +170,16 @@ func (s *Session) awaitsFailoverQuery(route *route) bool {
 // sendQuery sends target a ROUTES or a PROBE for route that belongs to no call, unless admitQuery rejects it.
 // The answer to a ROUTES may have a newer epoch. That to a PROBE shows a path to the owner.
 func (s *Session) sendQuery(target *peer, route *route, operation api.Operation) {
-	now, isOwner := s.host.Now(), target == route.members[0]
+	owner := route.members[0]
 	s.queryCount++
-	isAdmitted := s.admitQuery(target, route.members[0],
-		isOwner || s.config.SingleConnection || operation == api.Operation_OPERATION_PROBE)
-	if !isAdmitted {
-		return
+	if s.admitQuery(target, owner, target == owner || s.config.SingleConnection || operation == api.Operation_OPERATION_PROBE) {
+		s.transmitQuery(target, route, operation)
 	}
+}
+
+// transmitQuery is sendQuery for a caller that limits the rate itself.
+func (s *Session) transmitQuery(target *peer, route *route, operation api.Operation) {
+	now, isOwner := s.host.Now(), target == route.members[0]
 	request := &api.Request{Operation: operation, ClusterId: s.clusterID, Partition: uint64(route.partition), Epoch: route.epoch}
 	if operation == api.Operation_OPERATION_ROUTES {
 		request.RouteHash, request.Limit = s.layout.Range(route.partition).First, 1
@@ -237,24 +240,22 @@ func (s *Session) recordAnswer(latency time.Duration, isImmediate bool, pause ti
 }
 
 // isLoadExcluded reports whether the answers of other nodes show that load does not explain a delay of owner.
-// Over a long path, or with slow commits, no answer is prompt. An owner that has greeted is reachable, and only busy.
+// Over a long path, or with slow commits, no answer is prompt.
 func (s *Session) isLoadExcluded(owner *peer) bool {
-	if s.areAnswersPrompt() {
-		return true
-	}
-	if s.config.SingleConnection || owner.hasOnlyGreeted() || s.getSuspicionAge(owner) < conclusiveSuspicionAge {
-		return false
-	}
-	hasRecentResponse := false
-	for _, p := range s.contacts {
-		if p.isResponsive() && s.host.Now()-p.heardAt < throttleLifetime {
-			if p.throttles[classNormal].pause != 0 || p.throttles[classRenewal].pause != 0 {
-				return false
-			}
-			hasRecentResponse = true
-		}
-	}
-	return hasRecentResponse
+	return s.areAnswersPrompt() || s.isSuspicionConclusive(owner) && !slices.ContainsFunc(s.contacts, func(p *peer) bool {
+		return s.hasRecentResponse(p) && (p.throttles[classNormal].pause != 0 || p.throttles[classRenewal].pause != 0)
+	})
+}
+
+// isSuspicionConclusive reports whether owner has been suspected for conclusiveSuspicionAge while another node responds.
+// An owner that has greeted is reachable, and only busy.
+func (s *Session) isSuspicionConclusive(owner *peer) bool {
+	return !s.config.SingleConnection && !owner.hasOnlyGreeted() && s.getSuspicionAge(owner) >= conclusiveSuspicionAge &&
+		slices.ContainsFunc(s.contacts, s.hasRecentResponse)
+}
+
+func (s *Session) hasRecentResponse(p *peer) bool {
+	return p.isResponsive() && s.host.Now()-p.heardAt < throttleLifetime
 }
 
 func (s *Session) areAnswersPrompt() bool {

@@ -52,12 +52,29 @@ func (s directSelector) findPath(route *route, delay time.Duration) {
 	if isUnreachable && owner.poll.count%anyNodePeriod == 0 && (owner.isSuspected() || route.isRedirecting) {
 		s.sendQuery(slices.MinFunc(s.contacts, compareQueryTimes), route, api.Operation_OPERATION_ROUTES)
 	}
-	isProbeDue := s.host.Now()-owner.poll.relayProbedAt >= min(max(delay/2, minTimeout), maxQueryInterval)
-	if owner.isSuspected() && (isUnreachable || owner.relay != nil) && isProbeDue && s.isLoadExcluded(owner) {
-		owner.poll.relayProbedAt = s.host.Now()
-		for _, replica := range route.members[1:] {
-			s.sendQuery(replica, route, api.Operation_OPERATION_PROBE)
-		}
+	if owner.isSuspected() && (isUnreachable || owner.relay != nil) {
+		s.probeRelays(route, delay)
+	}
+}
+
+// probeRelays tests whether the replicas of route, which is overdue by delay, reach its suspected owner.
+func (s directSelector) probeRelays(route *route, delay time.Duration) {
+	now, owner := s.host.Now(), route.members[0]
+	interval, sendProbe := min(max(delay/2, minTimeout), maxQueryInterval), s.sendQuery
+	switch {
+	case s.isLoadExcluded(owner):
+	case delay >= unreachableDelay && s.isSuspicionConclusive(owner):
+		// Under load, the queries to the silent owner take all tokens of the retry budget.
+		interval, sendProbe = conclusiveSuspicionAge, s.transmitQuery
+	default:
+		return
+	}
+	if now-owner.poll.relayProbedAt < interval {
+		return
+	}
+	owner.poll.relayProbedAt = now
+	for _, replica := range route.members[1:] {
+		sendProbe(replica, route, api.Operation_OPERATION_PROBE)
 	}
 }
 
