@@ -15,6 +15,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/daemon/gateway"
 )
 
 func TestRepeatedLockReturnsTheSameLease(t *testing.T) {
@@ -82,6 +83,16 @@ func TestNamedWaiterThatEndsDuringAnOutageLeavesTheQueue(t *testing.T) {
 	if !errors.Is(err, client.ErrLeaseLost) {
 		t.Errorf("the poll of the departed waiter's ticket: error %v, expected ErrLeaseLost", err)
 	}
+}
+
+func TestNamedWaiterWithoutADeadlineOutlastsTheRequestTimeout(t *testing.T) {
+	cluster, _ := startCluster(t)
+	store, err := client.New(client.Config{Endpoints: cluster.ListEndpoints(), RequestTimeout: time.Nanosecond})
+	check(t, err)
+	e := startGateway(t, gateway.Config{Client: store})
+	ctx := metadata.AppendToOutgoingContext(t.Context(), "epochkv-waiter", "a")
+	_, err = e.store.Lock(ctx, &api.LockRequest{Key: "lock", Holder: "a", TtlMs: 600000})
+	check(t, err)
 }
 
 // If two calls shared a grant, the failure of one would release it while the caller of the other holds it.

@@ -27,6 +27,8 @@ const (
 	withdrawalTimeout = time.Second
 	// withdrawalOverheadBytes estimates the memory of a withdrawal's goroutine and call.
 	withdrawalOverheadBytes = 8 << 10
+	// unlimitedWaitTimeout keeps the client from applying its RequestTimeout to the requests of a Lock without a deadline.
+	unlimitedWaitTimeout = 100 * 365 * 24 * time.Hour
 )
 
 var errRepeatedWaiter = fmt.Errorf("%w: another call has had this %s: send a new name, and list this one in %s",
@@ -41,6 +43,8 @@ func (s *service) waitForGrant(ctx context.Context, request *api.Request) (token
 	if len(names) != 1 || names[0] == "" || len(earlierNames) > maxWithdrawalCount || len(request.IdempotencyKey) > 0 {
 		return 0, newInvalidError("expected one %s, at most %d of %s, and no idempotency_key", waiterHeader, maxWithdrawalCount, withdrawnWaiterHeader)
 	}
+	ctx, cancel := context.WithTimeout(ctx, unlimitedWaitTimeout)
+	defer cancel()
 	for _, name := range earlierNames {
 		s.withdrawWaiter(ctx, request, name)
 	}
