@@ -14,7 +14,7 @@ The timeout counts from the arrival. A message has no send time and no cancellat
 
 ## Fix
 
-A connection with a `Pipeline` has [periodic pings](abandoned-writes.md). The timeout of a renewal with a value counts from the last one that was answered before it. Its wait for a ping now ends at that timeout, not after a minute.
+A connection with a `Pipeline` has [periodic pings](abandoned-writes.md). After a TCP retransmission timeout, the timeout of a renewal with a value counts from the last one that was answered before it. Its wait for a ping now ends at that timeout, not after a minute.
 
 ## Test
 
@@ -22,8 +22,8 @@ A connection with a `Pipeline` has [periodic pings](abandoned-writes.md). The ti
 
 ## Cost
 
-At least one ping a second on each such connection. A renewal can lose half of its timeout, and fails with "try again" if its client has left a ping unanswered for longer than the rest.
+Up to 1,000 pings a second on a node. Without that bound, 800 idle connections took 28% of a core; with it they take 12 to 14% on a busy machine, and 2% in 0.2.0. With 10,000, a cut of 10 s can go unnoticed.
 
 ## What failed
 
-Deducting the whole bound would reject the first renewal on each idle channel, and each one with a timeout below the ping interval, so those stay open. So does a message that waits in the client's library, where answers overtake it. A field with a time of the node was rejected without a trial: it protects only callers that set it, as `if_version` already does.
+Deducting the whole bound would reject the first renewal on each idle channel, and each one with a timeout below the ping interval, so those stay open, as does [a delay without a retransmission timeout](bug-blocking-pipeline-client-loses-its-lease.md). So does a message that waits in the client's library, where answers overtake it. A field with a time of the node was rejected without a trial: it protects only callers that set it, as `if_version` already does.

@@ -23,7 +23,7 @@ const (
 	maxUnseenCancellationAge = time.Second
 	// assumedTimeout, plus a round trip, replaces the timeout of a caller that states none. It is TCP's shortest retransmission timeout.
 	assumedTimeout = 200 * time.Millisecond
-	// maxRoundTrip bounds the measured round-trip time, whose only sample can include a network cut.
+	// maxRoundTrip bounds the measured round-trip time, whose samples can include a network cut.
 	maxRoundTrip = 400 * time.Millisecond
 )
 
@@ -111,6 +111,7 @@ func (a arrival) waitForConfirmation(ctx context.Context, deadline time.Time) er
 		if err != nil {
 			return err
 		}
+		roundTrip = a.getRoundTrip() // The answer can be its first sample.
 	}
 }
 
@@ -141,7 +142,7 @@ type streamStartKey struct{}
 // recordArrival is a tap.ServerInHandle. Unlike an interceptor, it runs before the connection is read again.
 func recordArrival(ctx context.Context, _ *tap.Info) (context.Context, error) {
 	connection := getConnectionInfo(ctx)
-	arrival := newArrival(connection.monitor, connection.counted)
+	arrival := newArrival(connection.counted.monitor, connection.counted)
 	return context.WithValue(ctx, streamStartKey{}, streamStart{arrival, time.Now()}), nil
 }
 

@@ -11,7 +11,6 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/epochkv/epochkv/client"
@@ -57,8 +56,8 @@ type Gateway struct {
 	routes  map[string]route
 	pools   callPools
 	cluster clusterChecker
-	// frequentPingerCount is shared by the pingSchedule of each gRPC connection.
-	frequentPingerCount atomic.Int64
+	// pingers is shared by the pingSchedule of each gRPC connection.
+	pingers pingerCounts
 }
 
 // New returns a Gateway. It holds no resources of its own.

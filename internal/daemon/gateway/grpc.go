@@ -6,7 +6,6 @@ import (
 	"net"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -66,7 +65,7 @@ var storeMethodPrefix = "/" + api.Store_ServiceDesc.ServiceName + "/"
 // Its listener must return plaintext connections, or TLS connections whose handshake is complete.
 func (g *Gateway) NewGRPCServer() *grpc.Server {
 	server := grpc.NewServer(
-		grpc.Creds(establishedCredentials{insecure.NewCredentials(), g.config.Buffers, g.config.Shedder.queue, &g.frequentPingerCount}),
+		grpc.Creds(establishedCredentials{insecure.NewCredentials(), g.config.Buffers, g.config.Shedder.queue, &g.pingers}),
 		grpc.ForceServerCodecV2(storeCodec{encoding.GetCodecV2(protocodec.Name)}),
 		grpc.MaxHeaderListSize(maxMetadataBytes),
 		grpc.ReadBufferSize(0), // countedConn has the buffer.
@@ -91,9 +90,9 @@ func (g *Gateway) NewGRPCServer() *grpc.Server {
 // establishedCredentials describes a connection whose TLS handshake, if any, took place before gRPC received it.
 type establishedCredentials struct {
 	credentials.TransportCredentials
-	buffers             *limiter.Buffers
-	input               *pacedconn.Queue
-	frequentPingerCount *atomic.Int64
+	buffers *limiter.Buffers
+	input   *pacedconn.Queue
+	pingers *pingerCounts
 }
 
 // connectionInfo is the credentials.AuthInfo of every connection.
@@ -102,7 +101,6 @@ type connectionInfo struct {
 	state      *tls.ConnectionState
 	counted    *countedConn
 	classifier *pacedconn.Classifier
-	monitor    pacedconn.Monitor
 }
 
 func (*connectionInfo) AuthType() string { return "established" }
@@ -112,10 +110,8 @@ func (c establishedCredentials) ServerHandshake(connection net.Conn) (net.Conn, 
 	if secured, isSecured := connection.(*tls.Conn); isSecured {
 		state = new(secured.ConnectionState())
 	}
-	counted := newCountedConn(connection, c.buffers, c.input, c.frequentPingerCount, getCertificateName(state))
-	return counted, &connectionInfo{
-		state, counted, pacedconn.FindClassifier(connection), pacedconn.FindMonitor(connection),
-	}, nil
+	counted := newCountedConn(connection, c.buffers, c.input, c.pingers, getCertificateName(state))
+	return counted, &connectionInfo{state, counted, pacedconn.FindClassifier(connection)}, nil
 }
 
 func getConnectionInfo(ctx context.Context) *connectionInfo {

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"net"
 	"sync"
-	"sync/atomic"
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
@@ -70,8 +69,9 @@ func (s *frameScanner) scanFrames(data []byte, visit func(frameHeader)) {
 type countedConn struct {
 	net.Conn
 	// input replaces gRPC's read buffer, so that received is never ahead of the frame that gRPC handles.
-	input *bufio.Reader
-	turn  readTurn
+	input   *bufio.Reader
+	turn    readTurn
+	monitor pacedconn.Monitor
 	// writeMutex orders the output of gRPC and of requestPingLocked.
 	writeMutex sync.Mutex
 
@@ -88,17 +88,15 @@ type countedConn struct {
 	frameArrivals *messageArrivals
 }
 
-func newCountedConn(connection net.Conn, buffers *limiter.Buffers, input *pacedconn.Queue, frequentPingerCount *atomic.Int64,
-	identity string,
-) *countedConn {
+func newCountedConn(connection net.Conn, buffers *limiter.Buffers, input *pacedconn.Queue, pingers *pingerCounts, identity string) *countedConn {
 	abort := func() { connection.Close() }
 	c := &countedConn{
 		Conn: connection, turn: readTurn{queue: input, connection: pacedconn.FindClassifier(connection)},
 		received: frameScanner{skipBytes: prefaceBytes}, streams: map[uint32]*countedStream{},
 		requests: buffers.NewMultiplexedAccount(identity, abort), responses: buffers.NewMultiplexedAccount(identity, abort),
-		pings:    pingState{confirmedAt: pacedconn.FindMonitor(connection).GetHandshakeTime()},
-		schedule: pingSchedule{frequentPingerCount: frequentPingerCount},
+		monitor: pacedconn.FindMonitor(connection), schedule: pingSchedule{pingers: pingers},
 	}
+	c.pings.confirmedAt = c.monitor.GetHandshakeTime()
 	c.input = bufio.NewReaderSize(turnReader{c}, limiter.UncountedBytes)
 	return c
 }
@@ -222,7 +220,7 @@ func (s *countedStream) endLocked() {
 	c := s.connection
 	s.hasEnded = true
 	if s.arrivals != nil {
-		c.schedule.pipelineCount--
+		c.schedule.removePipeline()
 	}
 	delete(c.streams, s.id)
 	c.requests.ClearStream(&s.request)

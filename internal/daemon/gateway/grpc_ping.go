@@ -32,6 +32,8 @@ type pingState struct {
 	receivedBytes      int64
 	lastAnsweredSentAt time.Time
 	confirmedAt        time.Time
+	// timedOutAt is the time of the latest poll that has shown a retransmission timeout.
+	timedOutAt time.Time
 	// answered is closed by the next answer. It is nil if no write has waited for that.
 	answered chan struct{}
 }

@@ -26,6 +26,21 @@ func TestWriteOfAPipelineThatOpensDuringACutDoesNotStart(t *testing.T) {
 	})
 }
 
+func TestPipelineWriteThatExpiresInAShortCutDoesNotStart(t *testing.T) {
+	issue := xfail.Mark(t)
+	runAfterSilence(t, func(f *backlogFixture) {
+		const timeout = 300 * time.Millisecond
+		stream := f.openPipeline()
+		f.connection.limitPipelinePingInterval(timeout / 4)
+		f.answerPings(time.Second)
+		f.setCut(true)
+		time.Sleep(timeout)
+		if f.receiveRenewal(stream, timeout) == nil {
+			issue.Errorf("a write has started after a cut as long as its timeout of %v, expected an error", timeout)
+		}
+	})
+}
+
 func TestFirstWriteAfterAnIdlePeriodNeedsOneRoundTrip(t *testing.T) {
 	issue := xfail.Mark(t)
 	runAfterSilence(t, func(f *backlogFixture) {

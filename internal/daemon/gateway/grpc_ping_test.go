@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,6 +35,8 @@ type backlogFixture struct {
 	t          *testing.T
 	socket     bufferedConn
 	connection *countedConn
+	// isCut makes pings time out in TCP. The mutex of connection guards it.
+	isCut bool
 }
 
 const testRoundTrip = 100 * time.Millisecond
@@ -44,7 +45,8 @@ const testRoundTrip = 100 * time.Millisecond
 func runAfterSilence(t *testing.T, test func(*backlogFixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &backlogFixture{Monitor: pacedconn.FindMonitor(nil), t: t}
-		f.connection = newCountedConn(&f.socket, limiter.NewBuffers(0), pacedconn.NewQueue(nil), new(atomic.Int64), "")
+		f.connection = newCountedConn(&f.socket, limiter.NewBuffers(0), pacedconn.NewQueue(nil), new(pingerCounts), "")
+		f.connection.monitor = f
 		f.receiveInput(make([]byte, prefaceBytes))
 		time.Sleep(2 * time.Second)
 		test(f)
@@ -52,6 +54,18 @@ func runAfterSilence(t *testing.T, test func(*backlogFixture)) {
 }
 
 func (*backlogFixture) GetRoundTrip() time.Duration { return testRoundTrip }
+
+// PollRetransmissionTimeout reports a timeout once a ping and its tail loss probe have been lost.
+func (f *backlogFixture) PollRetransmissionTimeout() bool {
+	pings := &f.connection.pings
+	return f.isCut && (pings.isRequested || len(pings.unanswered) > 0 && time.Since(pings.unanswered[0].sentAt) >= 2*(assumedTimeout+testRoundTrip))
+}
+
+func (f *backlogFixture) setCut(isCut bool) {
+	f.connection.mutex.Lock()
+	defer f.connection.mutex.Unlock()
+	f.isCut = isCut
+}
 
 // answerPings answers each ping after testRoundTrip, for duration. It returns the number of answers.
 func (f *backlogFixture) answerPings(duration time.Duration) (answerCount int) {
@@ -215,15 +229,15 @@ func TestGRPCWritesAfterAnIdlePeriodMeetAShortDeadline(t *testing.T) {
 			}
 		}
 		f.answerPings(frequentPingDuration + time.Second)
-		if pingCount, pingerCount := f.answerPings(2*time.Second), f.connection.schedule.frequentPingerCount.Load(); pingCount > 0 || pingerCount != 0 {
-			f.t.Fatalf("%d pings and frequentPingerCount %d after frequentPingDuration, expected 0 and 0", pingCount, pingerCount)
+		if pingCount, pingerCount := f.answerPings(2*time.Second), f.connection.schedule.pingers.frequent.Load(); pingCount > 0 || pingerCount != 0 {
+			f.t.Fatalf("%d pings and pingerCount %d after frequentPingDuration, expected 0 and 0", pingCount, pingerCount)
 		}
 	})
 }
 
 func TestScheduledPingsAreBounded(t *testing.T) {
 	runAfterSilence(t, func(f *backlogFixture) {
-		f.connection.schedule.frequentPingerCount.Store(maxFrequentPingRate/2 - 1)
+		f.connection.schedule.pingers.frequent.Store(maxFrequentPingRate/2 - 1)
 		f.openPipeline()
 		f.connection.requestFrequentPings(time.Millisecond)
 		if count := f.answerPings(10*time.Second + testRoundTrip); count != 20 {

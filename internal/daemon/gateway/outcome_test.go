@@ -72,13 +72,18 @@ func startFakeCluster(t *testing.T, config gateway.Config) endpoint {
 // startGateway serves a gateway on one port for each protocol. The end of the test closes config.Client.
 func startGateway(t *testing.T, config gateway.Config) endpoint {
 	t.Helper()
+	return startWrappedGateway(t, config, func(listener net.Listener) net.Listener { return listener })
+}
+
+func startWrappedGateway(t *testing.T, config gateway.Config, wrapGRPCListener func(net.Listener) net.Listener) endpoint {
+	t.Helper()
 	front := gateway.New(config)
 	httpServer, grpcServer := httptest.NewUnstartedServer(front), front.NewGRPCServer()
 	httpServer.Config.ConnContext = gateway.WithConnection
 	httpServer.Start()
 	grpcListener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
-	go func() { _ = grpcServer.Serve(grpcListener) }()
+	go func() { _ = grpcServer.Serve(wrapGRPCListener(grpcListener)) }()
 	t.Cleanup(func() {
 		config.Client.Close()
 		grpcServer.Stop()

@@ -19,16 +19,7 @@ const (
 // arrivalGroup describes consecutive messages, none of which has arrived before earliestTime or was sent before sentAfter.
 type arrivalGroup struct {
 	earliestTime, sentAfter time.Time
-	// pingDelay is the age at earliestTime of the oldest unanswered ping, or 0.
-	pingDelay    time.Duration
-	messageCount int
-}
-
-// getTimeoutStart returns the time from which timeout counts for a write in g, which no cancellation can follow.
-// That is sentAfter, except that a write whose connection shows no delay keeps half of its timeout.
-func (g arrivalGroup) getTimeoutStart(timeout, roundTrip time.Duration) time.Time {
-	observedDelay := max(g.pingDelay-getAnswerTimeout(roundTrip), 0)
-	return g.earliestTime.Add(-min(max(g.earliestTime.Sub(g.sentAfter), 0), observedDelay+timeout/2))
+	messageCount            int
 }
 
 // messageArrivals records when each message of one stream begins to arrive. gRPC buffers messages while the handler
@@ -76,23 +67,18 @@ func (m *messageArrivals) scanPayload(data []byte) {
 func (m *messageArrivals) addMessage() {
 	arrivalTime := m.monitor.GetArrivalTime()
 	if len(m.groups) == 0 || arrivalTime.Sub(m.groups[len(m.groups)-1].earliestTime) >= arrivalResolution {
-		group := arrivalGroup{earliestTime: arrivalTime, sentAfter: m.pings.confirmedAt}
-		if len(m.pings.unanswered) > 0 {
-			group.pingDelay = arrivalTime.Sub(m.pings.unanswered[0].sentAt)
-		}
-		m.groups = append(m.groups, group)
+		m.groups = append(m.groups, arrivalGroup{earliestTime: arrivalTime, sentAfter: m.pings.confirmedAt})
 	}
 	m.groups[len(m.groups)-1].messageCount++
 }
 
 // recordMessageArrivals enables takeArrival. It must precede the stream's first DATA frame.
-func (s *countedStream) recordMessageArrivals(monitor pacedconn.Monitor) {
+func (s *countedStream) recordMessageArrivals() {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
-	s.arrivals = &messageArrivals{monitor: monitor, pings: &s.connection.pings}
+	s.arrivals = &messageArrivals{monitor: s.connection.monitor, pings: &s.connection.pings}
 	if !s.hasEnded {
-		s.connection.schedule.pipelineCount++
-		s.connection.updatePingTimerLocked()
+		s.connection.addPipelineLocked()
 	}
 }
 
@@ -115,8 +101,12 @@ func (s *countedStream) takeArrival() (arrivalGroup, error) {
 func (s *countedStream) setCallArrival(a *arrival, group arrivalGroup, timeout time.Duration, hasValue bool) {
 	a.earliestTime, a.timeout = group.earliestTime, timeout
 	if hasValue {
-		a.earliestTime = group.getTimeoutStart(timeout, a.getRoundTrip())
-		s.connection.requestFrequentPings(max(timeout/4, answerMargin))
+		// No cancellation follows a message, so only sentAfter bounds its delay in a network cut. An unanswered ping
+		// does not show a cut: a blocking client reads its socket only during a call.
+		if s.connection.hasTimedOutSince(group.sentAfter) && group.sentAfter.Before(a.earliestTime) {
+			a.earliestTime = group.sentAfter
+		}
+		s.connection.limitPipelinePingInterval(max(timeout/4, answerMargin))
 	}
 	a.sentAfter = a.earliestTime
 }

@@ -22,7 +22,7 @@ func encodeDataFrame(payload []byte, padBytes byte) []byte {
 func (f *backlogFixture) openPipeline() *countedStream {
 	f.receiveInput([]byte{3: headersFrame, 4: endHeadersFlag, frameHeaderBytes - 1: 1})
 	stream := f.connection.adoptStream(false, func() {})
-	stream.recordMessageArrivals(f)
+	stream.recordMessageArrivals()
 	return stream
 }
 
@@ -79,6 +79,7 @@ func TestPipelineWriteThatExpiresDuringACutDoesNotStart(t *testing.T) {
 				f.answerPings(2 * maxPingInterval)
 				earlierErr := f.receiveRenewal(stream, earlierTimeout)
 				f.answerPings(idleDuration)
+				f.setCut(true)
 				time.Sleep(cutDuration)
 				arrivedAt := time.Now()
 				if err := f.receiveRenewal(stream, timeout); earlierErr != nil || !errors.Is(err, errCallExpired) || time.Since(arrivedAt) > 0 {
@@ -88,6 +89,51 @@ func TestPipelineWriteThatExpiresDuringACutDoesNotStart(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestPipelineWriteExpiresInACutThatBlocksThePing(t *testing.T) {
+	runAfterSilence(t, func(f *backlogFixture) {
+		stream, frame := f.openPipeline(), encodeFrame(dataFrame, 0)
+		f.answerPings(maxPingInterval * 3 / 2)
+		f.setCut(true)
+		f.sendOutput(frame[:1])
+		time.Sleep(10 * time.Second)
+		f.setCut(false)
+		f.sendOutput(frame[1:])
+		time.AfterFunc(testRoundTrip, func() { f.connection.scanInput(testPingAnswer) })
+		expiredErr := f.receiveRenewal(stream, 5*time.Second)
+		f.answerPings(2 * testRoundTrip)
+		if err := f.receiveRenewal(stream, 5*time.Second); !errors.Is(expiredErr, errCallExpired) || err != nil {
+			f.t.Fatalf("checkWrite returned %v before the ping's answer and %v after it, expected %v and nil", expiredErr, err, errCallExpired)
+		}
+	})
+}
+
+func TestPipelineWriteOfABlockingClientStarts(t *testing.T) {
+	runAfterSilence(t, func(f *backlogFixture) {
+		const pingCount = 4
+		stream := f.openPipeline()
+		time.Sleep(pingCount*maxPingInterval + testRoundTrip)
+		time.AfterFunc(time.Millisecond, func() { f.connection.scanInput(bytes.Repeat(testPingAnswer, pingCount)) })
+		if err := f.receiveRenewal(stream, time.Second); err != nil {
+			f.t.Fatalf("checkWrite returned %v, expected nil", err)
+		}
+	})
+}
+
+func TestPipelinePingsShareOneRate(t *testing.T) {
+	runAfterSilence(t, func(f *backlogFixture) {
+		const otherCount = 10*maxPipelinePingRate - 1
+		pingerCount := &f.connection.schedule.pingers.pipeline
+		pingerCount.Store(otherCount)
+		f.openPipeline()
+		f.connection.limitPipelinePingInterval(answerMargin)
+		pingCount := f.answerPings(time.Minute + time.Second)
+		f.receiveInput([]byte{3: resetFrame, frameHeaderBytes - 1: 1})
+		if pingCount != 6 || pingerCount.Load() != otherCount {
+			f.t.Fatalf("%d pings in a minute and pingerCount %d after the reset, expected 6 and %d", pingCount, pingerCount.Load(), otherCount)
+		}
+	})
 }
 
 func TestPipelineWriteOnAnIdleStreamStartsWithAnyTimeout(t *testing.T) {

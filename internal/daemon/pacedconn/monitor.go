@@ -10,8 +10,12 @@ import (
 type Monitor interface {
 	// GetArrivalTime returns the earliest time at which the input of the last Read can have reached the socket.
 	GetArrivalTime() time.Time
-	// GetRoundTrip returns the shortest recent round-trip time.
+	// GetRoundTrip returns a low estimate of the round-trip time. It is 0 until the peer has acknowledged output,
+	// because the handshake's sample can include a network cut.
 	GetRoundTrip() time.Duration
+	// PollRetransmissionTimeout reports whether TCP is recovering from a timeout. Since Linux 6.7, it also reports
+	// a recovery that has begun and ended since the previous call.
+	PollRetransmissionTimeout() bool
 	// GetHandshakeTime returns a time that precedes the peer's first send.
 	GetHandshakeTime() time.Time
 	// GetAcknowledgedTime returns the send time of the latest output that the peer is known to have acknowledged.
@@ -47,4 +51,5 @@ func (nullMonitor) GetRoundTrip() time.Duration            { return 0 }
 func (nullMonitor) GetHandshakeTime() time.Time            { return time.Now() }
 func (nullMonitor) GetAcknowledgedTime() time.Time         { return time.Now() }
 func (nullMonitor) WaitForAcknowledgement(context.Context) {}
+func (nullMonitor) PollRetransmissionTimeout() bool        { return false }
 func (nullMonitor) HasHungUp() bool                        { return false }

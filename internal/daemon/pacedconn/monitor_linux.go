@@ -11,6 +11,8 @@ const (
 	// backlogDuration is the time for which a delay also applies to later input. That input can have
 	// waited at the sender, behind a full window or a lost segment.
 	backlogDuration = 250 * time.Millisecond
+	// acknowledgementDelay is the part of a round-trip sample that a Linux peer can add.
+	acknowledgementDelay = 40 * time.Millisecond
 	// WaitForAcknowledgement polls, because epoll reports no acknowledgement. The interval is an eighth of the wait so far.
 	minPollInterval, maxPollInterval = 100 * time.Microsecond, 25 * time.Millisecond
 )
@@ -116,8 +118,26 @@ func (c *conn) GetArrivalTime() time.Time {
 func (c *conn) GetRoundTrip() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	info := getTCPInfo(c.descriptor)
-	return time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond // Without a sample, only Rtt is 0.
+	return estimateRoundTrip(getTCPInfo(c.descriptor))
+}
+
+func estimateRoundTrip(info *unix.TCPInfo) time.Duration {
+	if info.Bytes_acked == 0 {
+		return 0
+	}
+	// Min_rtt follows a longer path only after 300 s. One slow sample adds twice as much to Rttvar as to Rtt.
+	sustained := (time.Duration(info.Rtt)-time.Duration(info.Rttvar)/2)*time.Microsecond - acknowledgementDelay
+	return max(time.Duration(min(info.Min_rtt, info.Rtt))*time.Microsecond, sustained) // Without a sample, only Rtt is 0.
+}
+
+// PollRetransmissionTimeout implements Monitor.
+func (c *conn) PollRetransmissionTimeout() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	info, previousCount := getTCPInfo(c.descriptor), c.timeoutCount
+	c.timeoutCount = info.Total_rto
+	// Probes replace retransmissions at a full window. A reachable peer can ignore one, while the next is in transit.
+	return info.Retransmits > 0 || info.Probes > 2 || info.Total_rto != previousCount
 }
 
 // GetHandshakeTime implements Monitor.

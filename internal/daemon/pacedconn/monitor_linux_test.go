@@ -3,6 +3,7 @@ package pacedconn
 import (
 	"context"
 	"io"
+	"net"
 	"testing"
 	"time"
 
@@ -79,5 +80,68 @@ func TestFullWindowCountsAsAnAcknowledgement(t *testing.T) {
 	queue, _ := newTestQueue()
 	if accepted, _ := openConnection(t, startPoller(t, queue, false)); !isOutputAcknowledged(t, accepted, 16<<20) {
 		t.Error("no acknowledgement from a peer that does not read, expected one")
+	}
+}
+
+// acceptAfterDelay returns a connection without Multipath TCP that has waited in its listener's queue since dialedAt.
+func acceptAfterDelay(t *testing.T, delay time.Duration) (accepted *conn, dialedAt time.Time) {
+	var config net.ListenConfig
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(t.Context(), "tcp", "127.0.0.1:0")
+	check(t, err)
+	defer listener.Close()
+	dialed, err := net.Dial("tcp", listener.Addr().String())
+	check(t, err)
+	t.Cleanup(func() { dialed.Close() })
+	dialedAt = time.Now()
+	time.Sleep(delay)
+	queue, _ := newTestQueue()
+	connection, err := startPoller(t, queue, false).WrapListener(listener).Accept()
+	check(t, err)
+	return connection.(*conn), dialedAt
+}
+
+func TestHandshakeTimePrecedesTheAccept(t *testing.T) {
+	const delay = 400 * time.Millisecond
+	accepted, dialedAt := acceptAfterDelay(t, delay)
+	if excess := accepted.GetHandshakeTime().Sub(dialedAt); excess > delay/2 {
+		t.Errorf("the handshake time is %v after the dial, expected at most %v", excess, delay/2)
+	}
+}
+
+func TestRoundTripExcludesTheHandshake(t *testing.T) {
+	accepted, _ := acceptAfterDelay(t, 0)
+	if initial := accepted.GetRoundTrip(); initial != 0 || !isOutputAcknowledged(t, accepted, 1) || accepted.GetRoundTrip() == 0 {
+		t.Errorf("GetRoundTrip returned %v before any output and %v after it, expected 0 and more", initial, accepted.GetRoundTrip())
+	}
+}
+
+func TestRoundTripFollowsALongerPathButNoSingleSample(t *testing.T) {
+	for expected, info := range map[time.Duration]*unix.TCPInfo{
+		2 * time.Millisecond:   {Bytes_acked: 1, Min_rtt: 2000, Rtt: 127_000, Rttvar: 250_000}, // One sample of 1 s.
+		175 * time.Millisecond: {Bytes_acked: 1, Min_rtt: 2000, Rtt: 220_000, Rttvar: 10_000},
+	} {
+		if actual := estimateRoundTrip(info); actual != expected {
+			t.Errorf("Rtt %d, Rttvar %d: the estimate is %v, expected %v", info.Rtt, info.Rttvar, actual, expected)
+		}
+	}
+}
+
+func TestOnlyLostSegmentsCauseARetransmissionTimeout(t *testing.T) {
+	accepted, _ := acceptAfterDelay(t, 0)
+	if !isOutputAcknowledged(t, accepted, 1) || accepted.PollRetransmissionTimeout() {
+		t.Fatal("output that the peer has not read has timed out, expected an acknowledgement")
+	}
+	dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	if err := unix.SetsockoptSockFprog(accepted.descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll); err != nil {
+		t.Skipf("SO_ATTACH_FILTER failed: %v", err)
+	}
+	check(t, accepted.SetWriteDeadline(time.Time{}))
+	_, err := accepted.Write([]byte{0})
+	check(t, err)
+	for startedAt := time.Now(); !accepted.PollRetransmissionTimeout(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(startedAt) > 30*time.Second {
+			t.Fatal("no timeout after 30s without an acknowledgement, expected one")
+		}
 	}
 }
