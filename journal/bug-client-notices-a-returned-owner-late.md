@@ -7,7 +7,7 @@
 **Cause.** The scenario's proxy discards frames, so the client's last query gets no late answer, as it would from TCP.
 After 4 s of silence, queries to the owner and probes through replicas are 2 s apart, plus a poll of up to 500 ms. 0.2.0 has the same limit.
 
-**Open.** Both scenarios keep the limit of 1 s as an expected failure. A lost lease, or a wait of over 10 s, still fails them.
+**Open.** Both scenarios keep the limit of 1 s as an expected failure. A lost lease, or a wait of over 3 s, still fails them.
 
 **What failed.** A query after every timeout, while other nodes answer promptly. Clients that reconnect together are in that state too:
 `TestReconnectingClientAddressesItsOwners` counted 106 queries, where it allows 90. Such storms cost leases, and this delay is within the promised 10 s.

@@ -48,7 +48,7 @@ func (r *run) runDiskLoss(isOld bool) {
 	for _, isVictimOwner := range chooseForm(r, []bool{r.random.IntN(2) == 0}, []bool{false, true}) {
 		// Two outages outlast a TTL. The second begins as soon as every holder has renewed, which must take at most 1 s.
 		servedAt := time.Now()
-		r.waitForSuccess(maxOutage, func() error { return r.load.checkRemainingValidity(maxOutage + 2*time.Second) })
+		r.waitForSuccess(3*time.Second, func() error { return r.load.checkRemainingValidity(maxOutage + 2*time.Second) })
 		delay := time.Since(servedAt)
 		r.expectUnlessKnown(symptomLateRenewal, delay <= time.Second, "the holders renewed %v after the outage, expected at most 1s", delay)
 		_, victim, lagging := r.drawMembers(r.getTarget())
