@@ -13,6 +13,8 @@ const (
 	maxIterationRequestCount = 512
 	// maxRequestDuration also ends it, because the cost of a request depends on the data.
 	maxRequestDuration = 50 * time.Millisecond
+	// requestsPerClockRead divides prefetchCount. It is small, because a short request can cause a log entry of 4 MiB.
+	requestsPerClockRead = 4
 	// maxEffectDelay is the time after which a thread starts no further strand with frames, and performs its effects.
 	maxEffectDelay = maxRoundInterval
 )
@@ -53,7 +55,7 @@ func (s *Server) runIterations(minWait time.Duration) (hasBacklog bool) {
 
 // runIteration passes the strand its members' messages, then its calls, then some of its requests, and flushes it.
 func (t *strand) runIteration(pending *effects) {
-	s := t.server
+	s, startedAt := t.server, time.Now()
 	t.takeInput()
 	t.now, t.effects = s.clock.Now(), pending
 	if t.isProcess() {
@@ -68,7 +70,7 @@ func (t *strand) runIteration(pending *effects) {
 		}
 	}
 	clear(t.taken.calls)
-	t.handleRequests()
+	t.handleRequests(startedAt)
 	if !s.isStopped.Load() {
 		t.target.Flush()
 	}
@@ -95,17 +97,19 @@ func (t *strand) takeInput() {
 	}
 }
 
-func (t *strand) handleRequests() {
+// handleRequests measures from startedAt, because all strands share the mutex of the server's clock.
+func (t *strand) handleRequests(startedAt time.Time) {
 	requests := t.taken.requests
 	end := min(t.nextRequestIndex+maxIterationRequestCount, len(requests))
-	for t.nextRequestIndex < end {
-		group := requests[t.nextRequestIndex:min(t.nextRequestIndex+prefetchCount, end)]
-		t.nextRequestIndex += len(group)
-		if !t.server.isStopped.Load() {
-			t.announceRequests(group, requests[t.nextRequestIndex:end])
+	for announcedEnd := t.nextRequestIndex; t.nextRequestIndex < end; {
+		start := t.nextRequestIndex
+		if start == announcedEnd && !t.server.isStopped.Load() {
+			announcedEnd = min(start+prefetchCount, end)
+			t.announceRequests(requests[start:announcedEnd], requests[announcedEnd:end])
 		}
-		t.handleFrames(group)
-		if t.nextRequestIndex < end && t.server.clock.Now()-t.now >= maxRequestDuration {
+		t.nextRequestIndex = min(start+requestsPerClockRead, end)
+		t.handleFrames(requests[start:t.nextRequestIndex])
+		if t.nextRequestIndex < end && time.Since(startedAt) >= maxRequestDuration {
 			end = t.nextRequestIndex
 		}
 	}
