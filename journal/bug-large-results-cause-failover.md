@@ -29,3 +29,6 @@ One reading of the clock, and one atomic addition, for each 4 pipelined requests
 ## What failed
 
 [The fix for large reads](bug-large-reads-cause-failover.md) did not cover it.
+
+With the shorter iterations, `TestUnreadResponsesRejectRequestsUntilTheyAreRead` failed 3 of 111 runs under the race detector: its client read as fast as the
+server answered, so no backlog remained. It now reads nothing until the request that must be rejected has been answered.

@@ -6,42 +6,60 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/transport"
+	"github.com/epochkv/epochkv/internal/transport/frame"
 )
+
+const backlogValueBytes = 1 << 20
 
 // createBacklog requests 24 MiB of responses on the server's first connection, reads none, and waits until that is noticed.
 // The count is fixed, so that twice those bytes stay below the limit at which the connection is closed.
-func createBacklog(t *testing.T, server testServer, client testClient) {
+func createBacklog(t *testing.T, server testServer, client testClient) *connection {
 	t.Helper()
-	for range 96 {
-		client.send(t, &api.Request{CallId: 1, Limit: 256 << 10})
+	const requestCount = 24
+	var requests []byte // They share one write, so that the backlog rejects none of them.
+	for range requestCount {
+		requests = frame.AppendMessage(requests, &api.Request{CallId: 1, Limit: backlogValueBytes})
 	}
-	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		server.mutex.Lock()
-		isBacklogged := server.connections[1] != nil && server.connections[1].isBacklogged.Load()
-		server.mutex.Unlock()
-		if isBacklogged {
-			return
+	if _, err := client.Write(requests); err != nil {
+		t.Fatal(err)
+	}
+	waitForCondition(t, "all requests are handled", func() (isHandled bool) {
+		server.Call(func() { isHandled = server.totalRequestCount == requestCount && server.requestCount == 0 })
+		return isHandled
+	})
+	server.replyTasks.Wait()
+	server.mutex.RLock()
+	accepted := server.connections[1]
+	server.mutex.RUnlock()
+	waitForCondition(t, "the connection is backlogged", accepted.isBacklogged.Load)
+	return accepted
+}
+
+func waitForCondition(t *testing.T, description string, isMet func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !isMet(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout of %v while waiting until %s", testTimeout, description)
 		}
 	}
-	t.Fatalf("the connection is not backlogged after %v", testTimeout)
 }
 
 func TestUnreadResponsesRejectRequestsUntilTheyAreRead(t *testing.T) {
 	server := startServer(t, anyPort, Config{MaxUnsentBytes: 64 << 20})
 	slow := dialClient(t, transport.Dialer{}, server.address)
-	createBacklog(t, server, slow)
+	accepted := createBacklog(t, server, slow)
 	other := dialClient(t, transport.Dialer{}, server.address)
 	other.send(t, &api.Request{})
 	if response, err := other.receive(); err != nil || response.Status != api.Status_STATUS_OK {
 		t.Fatalf("other connection: response %v, error %v, expected STATUS_OK", response, err)
 	}
+	// A read before the server has answered call 2 could end the backlog first. The outbox counts whole frames.
+	slow.send(t, &api.Request{CallId: 2})
+	largeFrameBytes := frame.HeaderBytes + (&api.Response{CallId: 1, Value: make([]byte, backlogValueBytes)}).SizeVT()
+	waitForCondition(t, "call 2 is answered", func() bool { return accepted.output.GetUnsentBytes()%largeFrameBytes != 0 })
 	for index, expected := range []api.Status{api.Status_STATUS_OVERLOADED, api.Status_STATUS_OK} {
 		for callID := uint64(2 + index); ; {
-			request := &api.Request{CallId: callID}
-			if expected == api.Status_STATUS_OVERLOADED {
-				request.Limit = 512 << 10 // Each accepted request adds more to the backlog than the next read takes.
-			}
-			slow.send(t, request)
+			slow.send(t, &api.Request{CallId: 3})
 			response, err := slow.receive()
 			if err != nil {
 				t.Fatalf("waiting for %v: %v", expected, err)
