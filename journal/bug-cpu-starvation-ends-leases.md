@@ -44,3 +44,15 @@ Its one run lost 2 of 29,076 leases at a capacity of 90,000, with 1.03 attempts 
 
 Ten simulated seeds with 15% of the CPU time lost 1,349 leases in all. They lost 1,057 if renewals go to a silent owner, but five of them lost more.
 They lost 1,486 with a hold of 1/32 of the TTL, and 1,342 without resending writes. None of these was kept.
+
+In later traces with a TTL of 8 s, a typical lost lease had one skipped renewal. The next waited up to 1 s in its client, and 3 s for its answer.
+The first pause arrived about 3 s after the first slow answer, because it is drawn at a renewal's admission and leaves after its commit.
+Three changes aimed at that. Together they lost fewer leases only where the cluster was overloaded before the fault, and otherwise failed more calls, so none was kept.
+These are the losses of all their runs, in pairs side by side, with 30% of the CPU time.
+
+| Variant | 38,000 renewals a second | 31,000 |
+|---|---|---|
+| Unchanged | 130,687; 106,117; 29,947 | 0; 1,255; 0; 0 |
+| The pause is drawn after the commit | 76,033; 13,589; 112,961 | |
+| That, and its level jumps to the queue delay | 28,351; 85,666 | |
+| Both, and the wait for a commit counts as queue delay | 17,411; 11,747 | 0; 19; 0; 3,536 |

@@ -66,6 +66,17 @@ func TestNoCallOfABusyClusterFailsInARepair(t *testing.T) {
 	}}, 1)
 }
 
+func TestShortLackOfCPUTimeFailsNoCall(t *testing.T) {
+	runWithTwoSeeds(t, func(s *simulation) {
+		failedCount, lostCount := s.runFaultUnderMainJob(0.7, func() {
+			s.limitCPU(0.3 * floodedSpeed)
+			s.runFor(1500 * time.Millisecond)
+			s.limitCPU(floodedSpeed)
+		})
+		s.require(failedCount == 0 && lostCount == 0, "%d calls failed and %d leases were lost, expected none", failedCount, lostCount)
+	})
+}
+
 // countFailuresOnLongerPath adds delay to the responses for the only reader of a lightly loaded cluster.
 func (s *simulation) countFailuresOnLongerPath(delay time.Duration) int {
 	const duration = 15 * time.Second
