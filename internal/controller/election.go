@@ -34,6 +34,8 @@ const (
 const (
 	// diskStallTimeout is the age of a write at which a leader yields to a follower that has made more entries durable.
 	diskStallTimeout = 500 * time.Millisecond
+	// neededDiskStallTimeout replaces it if the other active voters are no majority. The follower may still reach one.
+	neededDiskStallTimeout = 4 * time.Second
 	// A snapshot is sent again after snapshotTimeout plus the time that it needs at 5 MB/s.
 	snapshotTimeout        = time.Second
 	snapshotTimeoutPerByte = 200 * time.Nanosecond
@@ -91,12 +93,27 @@ func (m *Member) tickLeader() {
 	for _, id := range lostSnapshotIDs {
 		m.node.ReportSnapshot(id, raft.SnapshotFailure)
 	}
-	if m.view.isLeader && m.store.getOldestWriteAge() >= diskStallTimeout {
+	if m.view.isLeader && m.isDiskStalled() {
 		m.transferLeadership(ownMatch + 1)
 	}
 	m.detectCommitStall()
 	m.detectSilentMembers()
 	m.promoteLearner()
+}
+
+// isDiskStalled reports whether the leader's oldest write justifies an election.
+func (m *Member) isDiskStalled() bool {
+	writeAge := m.store.getOldestWriteAge()
+	if writeAge < diskStallTimeout {
+		return false
+	}
+	voters, activeCount := listVoters(m.group), 0
+	for _, voter := range voters {
+		if voter.Id != m.getID() && m.peers.isActive(voter.Id) {
+			activeCount++
+		}
+	}
+	return activeCount >= getMajority(len(voters)) || writeAge >= neededDiskStallTimeout
 }
 
 func (m *Member) detectCommitStall() {

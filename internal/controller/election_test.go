@@ -135,3 +135,19 @@ func TestPreVoteBoundsTheCandidatesTerm(t *testing.T) {
 		t.Errorf("term %d after a pre-vote for term %d, expected %d", actual, term+10, term+9)
 	}
 }
+
+func TestSlowLeaderStaysIfEveryMajorityNeedsIt(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := newRunningCluster(t, seed, 3)
+		c.runFor(time.Second)
+		leader := c.findLeader()
+		c.listOthers(leader)[0].kill()
+		c.runFor(time.Second)
+		term := leader.member.getTerm()
+		leader.diskStalledUntil = c.now + 1500*time.Millisecond
+		c.commit(1)
+		if c.runFor(time.Second); leader.member.getTerm() != term {
+			t.Errorf("term %d after a slow write, expected %d", leader.member.getTerm(), term)
+		}
+	})
+}

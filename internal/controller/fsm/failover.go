@@ -72,9 +72,32 @@ func (r *reconciler) findOwnerFault(p *partition, owner *node) ownerFault {
 	case !p.hasServed && !p.Info.IsComplete && r.queue.hasElapsed(p, p.epochProgress.changedAt, r.policy.ChangeTimeout):
 		// The owner may be cut off from the controller, and then never learns that its epoch is active.
 		return ownerFault{"%s did not confirm that it serves", true}
+	case r.isRepairBlockedBySilence(p, owner):
+		return ownerFault{"%s does not report, and a repair is due", true}
 	default:
 		return ownerFault{}
 	}
+}
+
+// isRepairBlockedBySilence reports whether the silent owner of p, which learns of no plan, is all that prevents a due repair.
+func (r *reconciler) isRepairBlockedBySilence(p *partition, owner *node) bool {
+	members := p.Info.Active.Members
+	if !r.health.isSilent(owner) || r.isDiverged(p) {
+		return false
+	}
+	index := slices.IndexFunc(members, func(id uint32) bool {
+		member := r.getNode(id)
+		return member != owner && r.health.isCutFromAll(member, members)
+	})
+	if index < 0 {
+		p.missingMember = 0
+		return false
+	}
+	if p.missingMember != members[index] {
+		p.missingMember, p.missingAt = members[index], r.clock.Now()
+	}
+	return r.queue.hasElapsed(p, p.missingAt, r.health.getRepairDelay()) && r.queue.hasReached(p, r.postponedUntil) &&
+		slices.ContainsFunc(r.nodes, func(n *node) bool { return !slices.Contains(members, n.Info.Node) && r.health.canReceive(n) })
 }
 
 // areReplicasCertain reports whether the replicas themselves miss the owner, and are not just recovering from a fault

@@ -168,3 +168,19 @@ func TestDrainOfAnOwnerSkipsASpareNodeThatNoReplicaReaches(t *testing.T) {
 	c.mustCall(newDrain(owner, true))
 	c.waitUntil(time.Minute, "the end of the drain", func() bool { return !owner.isActiveMember() && spares[0].isActiveMember() })
 }
+
+func TestSilentOwnerIsReplacedOnlyIfARepairCanFollow(t *testing.T) {
+	c := newCurrentCluster(t, 7)
+	_, owner, failed, _ := c.getMembers()
+	owner.dropsOutbound = true
+	c.expectNoEpochChange(time.Minute)
+	failed.kill()
+	c.expectNoEpochChange(25 * time.Second)
+	c.waitUntil(15*time.Second, "the repair", func() bool { return !failed.isActiveMember() })
+
+	c = newCurrentCluster(t, 3)
+	_, owner, failed, _ = c.getMembers()
+	owner.dropsOutbound = true
+	failed.kill()
+	c.expectNoEpochChange(6 * time.Minute)
+}

@@ -1,0 +1,29 @@
+# A controller leader with a slow disk yielded although every majority needed it
+
+## Found by
+
+An independent test of the core, by a model.
+
+## Symptom
+
+With one member down and writes of 1.9 s, a failover took over 19 s.
+
+## Cause
+
+The leader yielded after 500 ms, and the election waited for the same disk.
+
+## Fix
+
+If the other active voters are no majority, it yields only after 4 s. The longest wait is then 10.3 s, about five such writes, and no lease ends.
+
+## Test
+
+`TestSlowLeaderStaysIfEveryMajorityNeedsIt`
+
+## Cost
+
+A stalled leader that is also cut from a voter yields 3.5 s later. Writes of over 2 s still cause the election.
+
+## What failed
+
+A timeout of 2 s changed nothing on real processes: the age of a write includes its wait for the previous one.
