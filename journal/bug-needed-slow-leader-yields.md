@@ -18,7 +18,8 @@ If the other active voters are no majority, it yields only after 4 s. The longes
 
 ## Test
 
-`TestSlowLeaderStaysIfEveryMajorityNeedsIt`
+`TestSlowLeaderStaysIfEveryMajorityNeedsIt`. `TestLeaderWhoseWritesTakeSeveralSecondsStaysIfEveryMajorityNeedsIt` is an expected failure:
+a leader cannot tell a dead voter from one that only its follower reaches, so it must yield in the end.
 
 ## Cost
 

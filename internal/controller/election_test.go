@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -136,18 +137,31 @@ func TestPreVoteBoundsTheCandidatesTerm(t *testing.T) {
 	}
 }
 
+// countElectionsInAStall stalls the leader's disk for duration, while one of three members is down.
+func countElectionsInAStall(t *testing.T, seed uint64, duration time.Duration) uint64 {
+	c := newRunningCluster(t, seed, 3)
+	c.runFor(time.Second)
+	leader := c.findLeader()
+	c.listOthers(leader)[0].kill()
+	c.runFor(time.Second)
+	term := leader.member.getTerm()
+	leader.diskStalledUntil = c.now + duration
+	c.commit(1)
+	c.runFor(time.Second)
+	return leader.member.getTerm() - term
+}
+
 func TestSlowLeaderStaysIfEveryMajorityNeedsIt(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
-		c := newRunningCluster(t, seed, 3)
-		c.runFor(time.Second)
-		leader := c.findLeader()
-		c.listOthers(leader)[0].kill()
-		c.runFor(time.Second)
-		term := leader.member.getTerm()
-		leader.diskStalledUntil = c.now + 1500*time.Millisecond
-		c.commit(1)
-		if c.runFor(time.Second); leader.member.getTerm() != term {
-			t.Errorf("term %d after a slow write, expected %d", leader.member.getTerm(), term)
+		if count := countElectionsInAStall(t, seed, 3*time.Second); count > 0 {
+			t.Errorf("%d elections after a slow write, expected none", count)
 		}
 	})
+}
+
+func TestLeaderWhoseWritesTakeSeveralSecondsStaysIfEveryMajorityNeedsIt(t *testing.T) {
+	issue := xfail.Mark(t)
+	if count := countElectionsInAStall(t, 1, 5*time.Second); count > 0 {
+		issue.Errorf("%d elections after a slow write, expected none", count)
+	}
 }
