@@ -239,6 +239,7 @@ func (s *Session) HandleResponse(address string, response *api.Response) {
 		s.handleSupersededAnswer(response)
 		s.handleLateOutcome(response)
 	case call == nil:
+		s.handleSupersededRedirect(response)
 		s.handleRoutes(sender, response)
 	case response.CallId != call.getExpectedCallID():
 		call.repetition.earlyResponses = append(call.repetition.earlyResponses, response.CloneVT())
@@ -334,6 +335,8 @@ func (s *Session) handleOutcome(call *Call, response *api.Response, now time.Dur
 	switch {
 	case response.IsRepeated && call.OnRepeat != nil && call.Request.RepeatCount > 0:
 		s.followRepetition(call, response)
+	case response.Status == api.Status_STATUS_HISTORY_LOST && call.repetition.isOutdated:
+		s.dispatch(call)
 	case call.isUncheckedReplay(response):
 		s.confirmReplay(call, response)
 	default:

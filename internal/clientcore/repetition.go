@@ -14,6 +14,8 @@ type repetition struct {
 	count uint64
 	// earlyResponses have overtaken the one that is expected.
 	earlyResponses []*api.Response
+	// isOutdated is true if a REDIRECT has advanced the after_version of the call beyond that of this attempt.
+	isOutdated bool
 }
 
 func (c *Call) getExpectedCallID() uint64 {

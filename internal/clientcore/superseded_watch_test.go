@@ -1,0 +1,55 @@
+package clientcore
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
+)
+
+// runWatchHandover returns the error of a poll that another call's redirect moves to a new owner, whose history starts
+// after the poll's version. The old owner's response with responseIndex redirects the poll itself after delay.
+func runWatchHandover(t *testing.T, delay time.Duration, responseIndex uint64) error {
+	const quietVersion = 100
+	h := newHarness(t, 1, Config{})
+	h.warmUp()
+	h.serve = serveNothing
+	h.start(newGet("other"), 0)
+	watch := h.start(&api.Request{Operation: api.Operation_OPERATION_WATCH, Key: []byte("k"), AfterVersion: 1, WaitMs: 2000}, 0)
+	h.advance(10 * time.Millisecond)
+	h.setRoute(1, 2, "b", "c", "a")
+	h.serve = func(sent attempt) *api.Response {
+		if sent.Operation == api.Operation_OPERATION_WATCH && sent.AfterVersion < quietVersion {
+			return &api.Response{Status: api.Status_STATUS_HISTORY_LOST}
+		}
+		return &api.Response{}
+	}
+	read, polled := h.sent[0], h.sent[1]
+	h.reply(read, h.answer(read))
+	h.advance(delay)
+	redirect := h.answer(polled)
+	redirect.CommitVersion = quietVersion
+	polled.CallId += responseIndex * api.RepeatCallIDStep
+	h.reply(polled, redirect)
+	h.expectIdle()
+	return h.wait(watch).Err
+}
+
+func TestRedirectOfASupersededAttemptAdvancesItsWatch(t *testing.T) {
+	expectError(t, runWatchHandover(t, 0, 0), nil)
+}
+
+func TestRedirectAfterAMissedResponseDoesNotAdvanceItsWatch(t *testing.T) {
+	expectError(t, runWatchHandover(t, 0, 1), ErrHistoryLost)
+}
+
+func TestWatchSurvivesAHandoverWhoseRedirectArrivesLate(t *testing.T) {
+	issue := xfail.Mark(t)
+	if err := runWatchHandover(t, 10*roundTrip, 0); errors.Is(err, ErrHistoryLost) {
+		issue.Errorf("error %v, expected none", err)
+	} else {
+		expectError(t, err, nil)
+	}
+}
