@@ -55,12 +55,10 @@ func dialIdleConnection(t *testing.T, listener net.Listener, beforeRequest func(
 	return connection, statuses
 }
 
-// dropFINSegments applies to the connections that listener accepts later.
-func dropFINSegments(t *testing.T, listener *net.TCPListener) {
-	const flagsOffset, finFlag = 13, 1
+// dropSegments applies to the connections that listener accepts later. condition must skip one instruction to drop a segment.
+func dropSegments(t *testing.T, listener *net.TCPListener, load, condition unix.SockFilter) {
 	filter := []unix.SockFilter{
-		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: flagsOffset},
-		{Code: unix.BPF_JMP | unix.BPF_JSET | unix.BPF_K, K: finFlag, Jt: 1},
+		load, condition,
 		{Code: unix.BPF_RET | unix.BPF_K, K: 1 << 20},
 		{Code: unix.BPF_RET | unix.BPF_K},
 	}
@@ -80,15 +78,31 @@ func encodePut(valueBytes int) string {
 
 func TestHTTPWriteDoesNotStartIfItsCallersCloseIsLost(t *testing.T) {
 	t.Parallel()
+	const flagsOffset, finFlag = 13, 1
+	checkAbandonedWrite(t, 0, unix.SockFilter{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: flagsOffset},
+		unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JSET | unix.BPF_K, K: finFlag, Jt: 1})
+}
+
+func TestHTTPWriteDoesNotStartIfItsCallersCloseArrivesOutOfOrder(t *testing.T) {
+	t.Parallel()
+	const droppedBytes = 1000
+	checkAbandonedWrite(t, droppedBytes, unix.SockFilter{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_LEN},
+		unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JGE | unix.BPF_K, K: droppedBytes, Jt: 1})
+}
+
+// checkAbandonedWrite sends a write, a segment of laterBytes and a close through the filter of dropSegments.
+func checkAbandonedWrite(t *testing.T, laterBytes int, load, condition unix.SockFilter) {
 	var config net.ListenConfig
 	config.SetMultipathTCP(false) // Its sockets take no filter.
 	listener, err := config.Listen(t.Context(), "tcp", "127.0.0.1:0")
 	check(t, err)
 	defer listener.Close()
-	dropFINSegments(t, listener.(*net.TCPListener))
+	dropSegments(t, listener.(*net.TCPListener), load, condition)
 	closed := make(chan struct{})
 	connection, statuses := dialIdleConnection(t, listener, func() { <-closed })
 	_, err = io.WriteString(connection, encodePut(1))
+	check(t, err)
+	_, err = connection.Write(make([]byte, laterBytes))
 	check(t, err)
 	check(t, connection.Close())
 	close(closed)
