@@ -6,7 +6,7 @@ The scenario `node-return`. A trace of each shedding decision, by a model, found
 
 ## Symptom
 
-In a node's return at 58,000 calls a second, two of three runs shed 7,888 and 10,173 calls, whose timeout was 15 s.
+In a node's return at 58,000 calls a second, two of five runs shed 7,888 and 10,173 calls, whose timeout was 15 s.
 
 ## Cause
 
@@ -24,7 +24,7 @@ That failed 103,797 and 69,443 of a million calls, and now 0 and 0.
 
 | Calls a second | Before | After |
 |---|---|---|
-| 58,000 | 7,888; 0; 10,173 | Not run |
+| 58,000 | 7,888; 0; 10,173; 0; 0 | 0; 0, alternating with the last two |
 | 66,000, at which the generator lagged by 0.9 to 3.7 s | 65,542; 81,786; 245,565 | 30,863; 205,167; 56,299 |
 | 85,000, an overload before the fault | 323,397; 249,582 | Not run |
 
