@@ -30,5 +30,6 @@ That passed both tests and the simulator. These are single runs with eight nodes
 |---|---|---|---|---|
 | 100 clients are cut from seven endpoints | 17 | 0 | 319 | 391 |
 | 2,000 clients are cut from all for 5 s | 985 | 1,852 | 4,626 | 34,574 |
+| The same, without the builds | 0 | 951 | 6,885 | 23,965 |
 
 Probing only while the current endpoint responds promptly was not tried.
