@@ -15,14 +15,15 @@ grew for a second, which counted as an overload. Clients still shed reads when t
 
 ## Fix
 
-Calls other than renewals are shed only once a throttle has held an excess for 3 s without a break. Renewals are skipped as soon as before.
+**Open.** An attempt shed calls other than renewals only once a throttle had held an excess for 3 s without a break.
+It was undone: it weakened the promise of quick rejections, needed a looser limit in a test, and showed no gain in a node's return.
 
 Three nodes on one core served 40,000 calls a second, and three times had 30% of their CPU time for 1.5 s.
-That failed 103,797 and 69,443 of a million calls, and now 0 and 0.
+That failed 103,797 and 69,443 of a million calls, and with the attempt 0 and 0.
 
-**Partly open.** These are all runs of a node's return, with the calls that failed from the restart on. They are too few to show a gain. No lease ended.
+These are all runs of a node's return, with the calls that failed from the restart on. They are too few to show a gain. No lease ended.
 
-| Calls a second | Before | After |
+| Calls a second | Without the attempt | With it |
 |---|---|---|
 | 58,000 | 7,888; 0; 10,173; 0; 0 | 0; 0, alternating with the last two |
 | 66,000, at which the generator lagged by 0.9 to 3.7 s | 65,542; 81,786; 245,565 | 30,863; 205,167; 56,299 |
@@ -33,13 +34,13 @@ where the window is full and needs seconds to grow.
 
 ## Test
 
-`TestRepeatedShortOverloadsShedNoCall`, `TestShortLackOfCPUTimeFailsNoCall`. The simulator's four overload scenarios pass 12 seeds each, and the short `read-flood` its one run.
+`TestShortLackOfCPUTimeFailsNoCall` is an expected failure. With the attempt it passed, the simulator's four overload scenarios passed 12 seeds each, and the short `read-flood` its one run.
 With 15% of the CPU time, three pairs of real runs lost no lease, and about as many calls failed as before.
 
 ## Cost
 
-At the onset of a lasting overload, reads wait about 2 s longer before they fail. `TestPauseOnSuccessFormsBatchesAndShedsTheirExcess` therefore
-allows the reads of its first 3 s to wait 3 s instead of 2 s. In the runs on one core, the longest wait rose from 3.7 s to 4.0 and 4.3 s.
+With the attempt, reads waited about 2 s longer at the onset of a lasting overload before they failed. `TestPauseOnSuccessFormsBatchesAndShedsTheirExcess` therefore
+had to allow the reads of its first 3 s to wait 3 s instead of 2 s. In the runs on one core, the longest wait rose from 3.7 s to 4.0 and 4.3 s.
 At 66,000 calls a second it was 3.5 to 8.1 s, against 3.2 to 4.6 s.
 
 ## What failed

@@ -13,9 +13,6 @@ const (
 	backlogInterval = 250 * time.Millisecond
 	// maxGrowthCount is the number of checks at which the backlog may have a new peak before calls are shed.
 	maxGrowthCount = 3
-	// maxExcessCheckCount is the number of consecutive checks at which a throttle may hold an excess of classNormal.
-	// A node's queue of one second, as in a handover, and the pauses that outlast it leave an excess that the node then serves.
-	maxExcessCheckCount = 12
 	// Above lightBacklog a peak must exceed the last by an eighth, and a check without a new call cancels one.
 	lightBacklog = 128
 )
@@ -44,10 +41,6 @@ type overloadState struct {
 	peakBacklog, lastBacklog, growthCount int
 	// riseCount counts the consecutive checks at which the backlog has exceeded lastBacklog.
 	riseCount int
-	// excessCheckCount counts the consecutive checks at which a throttle has held an excess of classNormal.
-	excessCheckCount int
-	// shedsNormalCalls is set from maxExcessCheckCount until the overload ends. Renewals are shed sooner, which protects the leases.
-	shedsNormalCalls bool
 	// hasNewCalls is true if a sheddable call has started since the last check.
 	hasNewCalls bool
 }
@@ -70,7 +63,7 @@ func (s *Session) checkBacklog() {
 	o, now := &s.overload, s.host.Now()
 	hasHeldCalls := slices.ContainsFunc(s.contacts, (*peer).hasHeldCalls)
 	if now >= o.endsAt+throttleLifetime && (!hasHeldCalls || now < s.promptUntil) {
-		o.peakBacklog, o.growthCount, o.excessCheckCount, o.shedsNormalCalls = 0, 0, 0, false
+		o.peakBacklog, o.growthCount = 0, 0
 		return
 	}
 	s.timers.set(&o.timer, now+backlogInterval)
@@ -95,26 +88,14 @@ func (s *Session) checkBacklog() {
 		o.growthCount = max(o.growthCount-1, 0)
 	}
 	o.hasNewCalls, o.lastBacklog = false, s.sheddableCount
-	if slices.ContainsFunc(s.contacts, func(p *peer) bool { return p.getExcessCount(classNormal) > 0 }) {
-		o.excessCheckCount++
-	} else {
-		o.excessCheckCount = 0
-	}
 	if !o.isShedding() {
 		return
 	}
-	o.shedsNormalCalls = o.shedsNormalCalls || o.excessCheckCount > maxExcessCheckCount
 	for _, owner := range s.contacts {
-		if o.shedsNormalCalls {
-			s.shedCalls(owner, classNormal)
+		for class := range classCount {
+			s.shedCalls(owner, class)
 		}
-		s.shedCalls(owner, classRenewal)
 	}
-}
-
-// getExcessCount returns the number of held calls of class beyond those that are retained. It can be negative.
-func (p *peer) getExcessCount(class callClass) int {
-	return len(p.throttles[class].held.entries) - p.getRetainedCount(class)
 }
 
 // getRetainedCount returns the number of held calls of class that are not shed. Unless the owner asks for fewer,
@@ -135,7 +116,7 @@ func (p *peer) getRetainedCount(class callClass) int {
 // shedCalls fails the held calls that are older than their class allows, except those for which the next batch has room.
 func (s *Session) shedCalls(owner *peer, class callClass) {
 	t := &owner.throttles[class]
-	excessCount := owner.getExcessCount(class)
+	excessCount := len(t.held.entries) - owner.getRetainedCount(class)
 	if excessCount <= 0 {
 		return
 	}

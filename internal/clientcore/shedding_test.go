@@ -44,22 +44,3 @@ func TestRepeatedBatchesWaitAndSucceedUnderLongPauses(t *testing.T) {
 	}
 	expectEqual(t, "successful reads", h.reads.successCount, 120)
 }
-
-func TestRepeatedShortOverloadsShedNoCall(t *testing.T) {
-	runWithBothOwners(t, func(t *testing.T, h *overloadHarness) {
-		offerReads := func(rate int, duration time.Duration) {
-			for end := h.now + duration; h.now < end; h.advance(time.Second / time.Duration(rate)) {
-				h.startRead()
-			}
-		}
-		offerReads(2000, 10*time.Second)
-		expectEqual(t, "a long overload sheds reads", h.reads.shedCount > 0, true)
-		offerReads(500, 5*time.Second)
-		h.resetOutcomes()
-		for range 3 {
-			offerReads(2000, 1600*time.Millisecond)
-			offerReads(100, 8*time.Second)
-		}
-		expectEqual(t, "shed reads", h.reads.shedCount, 0)
-	})
-}

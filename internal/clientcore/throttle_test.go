@@ -392,11 +392,7 @@ func TestPauseOnSuccessFormsBatchesAndShedsTheirExcess(t *testing.T) {
 		h := &overloadHarness{harness: newRejectingHarness(t)}
 		h.resetOutcomes()
 		h.serve = func(attempt) *api.Response { return &api.Response{RetryAfterMs: 1000, BatchLimit: batchLimit} }
-		onsetReads := h.reads
-		for index := range 600 {
-			if index == 60 {
-				h.resetOutcomes()
-			}
+		for range 600 {
 			h.startRead()
 			h.advance(50 * time.Millisecond)
 		}
@@ -406,8 +402,7 @@ func TestPauseOnSuccessFormsBatchesAndShedsTheirExcess(t *testing.T) {
 		}
 		h.expectIdle()
 		expectEqual(t, "batch count in 30 s", len(sendTimes), 30)
-		expectAtMost(t, "longest read of the first 3 s", onsetReads.longestWait, 3*time.Second)
 		expectAtMost(t, "longest read", h.reads.longestWait, 2*time.Second)
-		expectEqual(t, "shed reads, in hundreds", (onsetReads.shedCount+h.reads.shedCount)/100, map[uint32]int{0: 0, 5: 4}[batchLimit])
+		expectEqual(t, "shed reads, in hundreds", h.reads.shedCount/100, map[uint32]int{0: 0, 5: 4}[batchLimit])
 	}
 }
