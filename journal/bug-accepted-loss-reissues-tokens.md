@@ -2,7 +2,7 @@
 
 ## Found by
 
-The project's own review.
+The project's own review. An independent test of mixed releases, by a model, found it again with the `restore` of 0.2.0.
 
 ## Symptom
 
@@ -17,13 +17,18 @@ The controller learned of a jump only from the owner's next report. If every cop
 `restore` commits its version floor in the controller before it raises any version, also for a test copy.
 The activation of an epoch that accepts loss commits its jump, and that epoch serves nothing earlier.
 
+Earlier commands commit no floor. At cluster version 3, an owner therefore answers `RAISE_VERSION` with `OVERLOADED`, and requests the floor in its reports,
+until the controller confirms it. Below that version, only the current command is safe.
+
 ## Test
 
-`TestAcceptedLossPassesAnUnreportedEarlierOne`, `TestVersionFloorIsCommittedForEveryPartition`, `TestRestoreCommitsItsVersionFloorFirst`.
+`TestAcceptedLossPassesAnUnreportedEarlierOne`, `TestVersionFloorIsCommittedForEveryPartition`, `TestRestoreCommitsItsVersionFloorFirst`,
+`TestAcceptedLossPassesAVersionThatOnlyTheOwnerWasSent`.
 
 ## Cost
 
 A new administrative call, which a restore skips if a controller of an earlier release rejects it.
+One field each in reports and map updates. `RAISE_VERSION` needs the controller, and a retry at each node.
 
 ## What failed
 

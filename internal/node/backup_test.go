@@ -95,3 +95,18 @@ func TestBackupReadSurvivesOverwritesBeyondTheOwnersMemory(t *testing.T) {
 		t.Errorf("second page: %v, expected OK", status)
 	}
 }
+
+// The scripted controller confirms no version floor.
+func TestVersionRaiseWaitsForTheControllerBelowClusterVersion3(t *testing.T) {
+	issue := xfail.Mark(t)
+	for version, reportError := range map[ids.ClusterVersion]func(string, ...any){ids.ClusterVersion2: issue.Errorf, ids.ClusterVersion3: t.Errorf} {
+		c := newCluster(t)
+		c.clusterVersion = uint32(version)
+		c.notify(c.machines)
+		c.settle(c.machines, settleDuration)
+		response := c.callOwner(c.machines[0], &api.Request{Operation: api.Operation_OPERATION_RAISE_VERSION, AfterVersion: 1 << 50})
+		if response.Status != api.Status_STATUS_OVERLOADED {
+			reportError("cluster version %d: %v, expected OVERLOADED", version, response.Status)
+		}
+	}
+}

@@ -36,6 +36,8 @@ type nodeIdentity struct {
 	clusterVersion ids.ClusterVersion
 	// restore is nil unless the cluster was bootstrapped to await one.
 	restore *wire.RestoreState
+	// committedVersionFloor is the highest that the controller has confirmed. requestedVersionFloor is higher, or 0.
+	committedVersionFloor, requestedVersionFloor uint64
 
 	isStopped atomic.Bool
 	// hasSpaceError is set if a disk job has failed with ENOSPC since the last checkDiskSpace.

@@ -22,6 +22,7 @@ func (n *Node) handleMapUpdate(update *wire.MapUpdate) error {
 	}
 	n.clusterVersion = max(n.clusterVersion, ids.ClusterVersion(update.ClusterVersion))
 	n.learnRestoreState(update.Restore)
+	n.learnVersionFloor(update.CommittedVersionFloor)
 	n.controller.handleMapUpdate(update, n.host.Now())
 	for _, info := range update.Nodes {
 		if ids.Node(info.Node) != n.self {

@@ -54,7 +54,7 @@ func (n *Node) sendReport(now time.Duration) {
 		IsDiskStalled: n.resources.isDiskStalled, IsStopping: n.isStopping, IsOverQuota: n.resources.isOverQuota,
 		MaxClusterVersion: uint32(ids.MaxClusterVersion),
 		MemoryBytes:       uint64(n.resources.memoryBytes), DiskBytes: uint64(n.resources.diskBytes),
-		Responsiveness: n.peers.delays.buildReport(now), Restore: n.restore,
+		Responsiveness: n.peers.delays.buildReport(now), Restore: n.restore, RequestedVersionFloor: n.requestedVersionFloor,
 	}
 	report.Copies = n.partitions.listCopyReports()
 	n.sendToController(&wire.Envelope{Report: report})

@@ -146,6 +146,12 @@ func (s *shard) serveRequest(source replyAddress, request *api.Request) bool {
 			"the backup command of release 0.1.0 would omit this cluster's fences: upgrade it")
 		return true
 	}
+	if s.needsVersionFloor(request) {
+		versionFloor := request.AfterVersion
+		s.postToNode(func() { s.node.requestVersionFloor(versionFloor) })
+		s.responder.rejectRequest(source, request, api.Status_STATUS_OVERLOADED, "the controller has not yet recorded after_version")
+		return true
+	}
 	if request.Operation == api.Operation_OPERATION_GET {
 		p.serving.spreader.readCount++
 	}

@@ -673,9 +673,11 @@ type Report struct {
 	// restore is the latest state that the node knows, from which the controller recovers a lost one.
 	Restore *RestoreState `protobuf:"bytes,16,opt,name=restore,proto3" json:"restore,omitempty"`
 	// stalled_peers are reachable, share a partition with the node, and say that their disks are stalled.
-	StalledPeers  []uint32 `protobuf:"varint,17,rep,packed,name=stalled_peers,json=stalledPeers,proto3" json:"stalled_peers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StalledPeers []uint32 `protobuf:"varint,17,rep,packed,name=stalled_peers,json=stalledPeers,proto3" json:"stalled_peers,omitempty"`
+	// requested_version_floor, unless 0, acts as a CommitVersionFloorRequest. A RAISE_VERSION at the node needs it.
+	RequestedVersionFloor uint64 `protobuf:"varint,18,opt,name=requested_version_floor,json=requestedVersionFloor,proto3" json:"requested_version_floor,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -811,6 +813,13 @@ func (x *Report) GetStalledPeers() []uint32 {
 		return x.StalledPeers
 	}
 	return nil
+}
+
+func (x *Report) GetRequestedVersionFloor() uint64 {
+	if x != nil {
+		return x.RequestedVersionFloor
+	}
+	return 0
 }
 
 // Responsiveness describes a node's delays: round trips to its median peer, its pauses, and its queue under overload.
@@ -1307,9 +1316,11 @@ type MapUpdate struct {
 	ClusterVersion uint32        `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Restore        *RestoreState `protobuf:"bytes,10,opt,name=restore,proto3" json:"restore,omitempty"`
 	// recipient, unless 0, is the node for which the changes were selected. Another node may have taken its address.
-	Recipient     uint32 `protobuf:"varint,11,opt,name=recipient,proto3" json:"recipient,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Recipient uint32 `protobuf:"varint,11,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	// committed_version_floor repeats the requested_version_floor of a Report, once every partition has recorded it.
+	CommittedVersionFloor uint64 `protobuf:"varint,12,opt,name=committed_version_floor,json=committedVersionFloor,proto3" json:"committed_version_floor,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *MapUpdate) Reset() {
@@ -1415,6 +1426,13 @@ func (x *MapUpdate) GetRestore() *RestoreState {
 func (x *MapUpdate) GetRecipient() uint32 {
 	if x != nil {
 		return x.Recipient
+	}
+	return 0
+}
+
+func (x *MapUpdate) GetCommittedVersionFloor() uint64 {
+	if x != nil {
+		return x.CommittedVersionFloor
 	}
 	return 0
 }
@@ -1923,7 +1941,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"LeaderHint\x12%\n" +
 	"\x0eleader_address\x18\x01 \x01(\tR\rleaderAddress\x121\n" +
 	"\x14controller_addresses\x18\x02 \x03(\tR\x13controllerAddresses\x12%\n" +
-	"\x0eis_unsolicited\x18\x03 \x01(\bR\risUnsolicited\"\xe0\x04\n" +
+	"\x0eis_unsolicited\x18\x03 \x01(\bR\risUnsolicited\"\x98\x05\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
@@ -1942,7 +1960,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\f \x01(\rR\x11maxClusterVersion\x12D\n" +
 	"\x0eresponsiveness\x18\x0f \x01(\v2\x1c.epochkv.wire.ResponsivenessR\x0eresponsiveness\x124\n" +
 	"\arestore\x18\x10 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x12#\n" +
-	"\rstalled_peers\x18\x11 \x03(\rR\fstalledPeers\"\xb7\x01\n" +
+	"\rstalled_peers\x18\x11 \x03(\rR\fstalledPeers\x126\n" +
+	"\x17requested_version_floor\x18\x12 \x01(\x04R\x15requestedVersionFloor\"\xb7\x01\n" +
 	"\x0eResponsiveness\x12,\n" +
 	"\x12sustained_delay_us\x18\x01 \x01(\x04R\x10sustainedDelayUs\x12\"\n" +
 	"\rpeak_delay_us\x18\x02 \x01(\x04R\vpeakDelayUs\x12#\n" +
@@ -1992,7 +2011,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"partitions\x18\x01 \x03(\v2\x1b.epochkv.wire.PartitionInfoR\n" +
 	"partitions\x12,\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x16.epochkv.wire.NodeInfoR\x05nodes\x12*\n" +
-	"\x11is_target_serving\x18\x03 \x01(\bR\x0fisTargetServing\"\xd8\x03\n" +
+	"\x11is_target_serving\x18\x03 \x01(\bR\x0fisTargetServing\"\x90\x04\n" +
 	"\tMapUpdate\x12#\n" +
 	"\rfrom_revision\x18\x01 \x01(\x04R\ffromRevision\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12;\n" +
@@ -2007,7 +2026,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\x124\n" +
 	"\arestore\x18\n" +
 	" \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x12\x1c\n" +
-	"\trecipient\x18\v \x01(\rR\trecipient\"\xa9\x01\n" +
+	"\trecipient\x18\v \x01(\rR\trecipient\x126\n" +
+	"\x17committed_version_floor\x18\f \x01(\x04R\x15committedVersionFloor\"\xa9\x01\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +

@@ -168,6 +168,7 @@ func (m *Report) CloneVT() *Report {
 	r.MaxClusterVersion = m.MaxClusterVersion
 	r.Responsiveness = m.Responsiveness.CloneVT()
 	r.Restore = m.Restore.CloneVT()
+	r.RequestedVersionFloor = m.RequestedVersionFloor
 	if rhs := m.UnreachablePeers; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -339,6 +340,7 @@ func (m *MapUpdate) CloneVT() *MapUpdate {
 	r.ClusterVersion = m.ClusterVersion
 	r.Restore = m.Restore.CloneVT()
 	r.Recipient = m.Recipient
+	r.CommittedVersionFloor = m.CommittedVersionFloor
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]*PartitionInfo, len(rhs))
 		for k, v := range rhs {
@@ -777,6 +779,9 @@ func (this *Report) EqualVT(that *Report) bool {
 			return false
 		}
 	}
+	if this.RequestedVersionFloor != that.RequestedVersionFloor {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1074,6 +1079,9 @@ func (this *MapUpdate) EqualVT(that *MapUpdate) bool {
 		return false
 	}
 	if this.Recipient != that.Recipient {
+		return false
+	}
+	if this.CommittedVersionFloor != that.CommittedVersionFloor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1776,6 +1784,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequestedVersionFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestedVersionFloor))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.StalledPeers) > 0 {
 		var pksize2 int
 		for _, num := range m.StalledPeers {
@@ -2385,6 +2400,11 @@ func (m *MapUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CommittedVersionFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedVersionFloor))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.Recipient != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Recipient))
@@ -3151,6 +3171,9 @@ func (m *Report) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.RequestedVersionFloor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestedVersionFloor))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3366,6 +3389,9 @@ func (m *MapUpdate) SizeVT() (n int) {
 	}
 	if m.Recipient != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Recipient))
+	}
+	if m.CommittedVersionFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommittedVersionFloor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5329,6 +5355,25 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StalledPeers", wireType)
 			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedVersionFloor", wireType)
+			}
+			m.RequestedVersionFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestedVersionFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6654,6 +6699,25 @@ func (m *MapUpdate) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Recipient |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommittedVersionFloor", wireType)
+			}
+			m.CommittedVersionFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommittedVersionFloor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9656,6 +9720,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StalledPeers", wireType)
 			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedVersionFloor", wireType)
+			}
+			m.RequestedVersionFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestedVersionFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10985,6 +11068,25 @@ func (m *MapUpdate) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Recipient |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommittedVersionFloor", wireType)
+			}
+			m.CommittedVersionFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommittedVersionFloor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

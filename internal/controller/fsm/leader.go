@@ -97,7 +97,11 @@ func (l *leader) handleReport(address string, report *wire.Report) {
 	l.counters.Reports++
 	l.health.storeReport(n, report)
 	l.queue.markDirty(n.partitions...)
-	l.publisher.sendUpdate(n, l.publisher.buildUpdate(n, min(report.KnownRevision, l.revision)))
+	update := l.publisher.buildUpdate(n, min(report.KnownRevision, l.revision))
+	if versionFloor := report.RequestedVersionFloor; versionFloor != 0 && l.admin.commitVersionFloor(versionFloor) == nil {
+		update.CommittedVersionFloor = versionFloor // Until then, each report repeats the request.
+	}
+	l.publisher.sendUpdate(n, update)
 }
 
 func (l *leader) tick() {

@@ -170,23 +170,28 @@ func TestAcceptedLossFencesTheLostWrites(t *testing.T) {
 
 func TestLossOfEveryCopyReissuesNoVersionOfARestoredCluster(t *testing.T) {
 	c := startClusterWithLayout(t, localcluster.Layout{ControllerCount: 1, NodeCount: 3, RackCount: 3, PartitionCount: 1})
-	path, nodes := filepath.Join(t.TempDir(), "backup"), []string{"n1", "n2", "n3"}
+	path := filepath.Join(t.TempDir(), "backup")
 	c.mustRun("backup", path)
 	c.mustRun("restore", path, "--above-version", fmt.Sprint(1<<50))
 	lost := c.createLostState()
 	c.mustRun("partition", "split", "1") // This takes reports from the owner, which tell the controller of the new versions.
 	partition, err := c.Admin().LocatePartition(c.ctx, []byte(stateKey))
 	check(t, err)
+	c.acceptLossOfAllCopies(partition.Partition)
+	c.expectFenced(lost, client.ErrHistoryLost)
+}
 
+// acceptLossOfAllCopies restarts the three nodes with empty disks, and accepts the loss of partition, which holds stateKey.
+func (c *testCluster) acceptLossOfAllCopies(partition uint64) {
+	nodes := []string{"n1", "n2", "n3"}
 	c.Kill(nodes...)
 	for _, id := range nodes {
-		check(t, os.RemoveAll(c.GetProcess(id).DataDirectory))
+		check(c.t, os.RemoveAll(c.GetProcess(id).DataDirectory))
 	}
 	c.restart(nodes...)
-	c.runUntilAccepted("partition", "accept-loss", fmt.Sprint(partition.Partition))
+	c.runUntilAccepted("partition", "accept-loss", fmt.Sprint(partition))
 	// The read also gives the client a version after the jump. Without one, a retried write has an unknown outcome.
 	if _, err := c.client.Get(c.ctx, stateKey); !errors.Is(err, client.ErrNotFound) {
-		t.Errorf("Get(%q): error %v, expected %v", stateKey, err, client.ErrNotFound)
+		c.t.Errorf("Get(%q): error %v, expected %v", stateKey, err, client.ErrNotFound)
 	}
-	c.expectFenced(lost, client.ErrHistoryLost)
 }
