@@ -9,6 +9,8 @@ import pytest
 import epochkv
 from cluster import TIMEOUT_SECONDS, wait_until
 from epochkv import _retry, _wait_monitor
+from epochkv._connection import Traffic
+from epochkv._endpoints import Endpoints, Route
 from epochkv.api.service_pb2 import Failure
 from proxy import Proxy, reject_call
 
@@ -225,3 +227,17 @@ def test_call_leaves_an_isolated_node_behind_a_load_balancer(isolated_proxy, exe
     isolated_proxy.default_fault = isolated_proxy.seen_version_fault = isolate_first_connection
     with epochkv.Client(isolated_proxy.address) as client:
         executor.submit(getattr(client, method), key).result(TIMEOUT_SECONDS / 2)
+
+
+def test_wait_prefers_an_endpoint_that_was_selected_after_its_failure_there():
+    with contextlib.closing(Endpoints(["127.0.0.1:0"] * 4, None)) as endpoints:
+        route = Route(endpoints, Traffic.WAITS)
+        for _ in range(endpoints.count):
+            route.record_failure(route.choose_connection())
+        isolated_connection = route.choose_connection()
+        endpoints.select_endpoint(endpoints.get_connection(Traffic.OTHERS, 3))
+        route.record_failure(isolated_connection)
+        for expected_index in (3, 1, 2, 0):
+            connection = route.choose_connection()
+            assert connection.endpoint_index == expected_index
+            route.record_failure(connection)

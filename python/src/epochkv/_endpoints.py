@@ -28,6 +28,8 @@ class Endpoints:
         # A signal handler can call close during another close.
         self._mutex = threading.RLock()
         self._selected_index = 0
+        self.selection_time = -math.inf
+        """The time.monotonic() of the last select_endpoint."""
         self.closed = threading.Event()
 
     def close(self) -> None:
@@ -45,6 +47,7 @@ class Endpoints:
     def select_endpoint(self, connection: Connection) -> None:
         """Selects the endpoint of connection, which has just served a key that another endpoint has not."""
         self._selected_index = connection.endpoint_index
+        self.selection_time = time.monotonic()
 
     @contextlib.contextmanager
     def open_spare_connection(self, original: Connection) -> Iterator[Connection]:
@@ -81,7 +84,9 @@ class Route:
     def choose_connection(self) -> Connection:
         """Prefers the selected endpoint. After a failure there, the others take turns until it serves any call."""
         endpoints, selected = self._endpoints, self._endpoints.get_connection(self._traffic)
-        if selected is not self._last_failed_connection and selected.answer_time >= self._get_failure_time(selected):
+        # The answer that has selected the endpoint can have arrived on the connection of another Traffic.
+        answer_time = max(selected.answer_time, endpoints.selection_time)
+        if selected is not self._last_failed_connection and answer_time >= self._get_failure_time(selected):
             return selected
         indexes = ((selected.endpoint_index + offset) % endpoints.count for offset in range(endpoints.count))
         return min((endpoints.get_connection(self._traffic, index) for index in indexes), key=self._get_failure_time)
