@@ -5,7 +5,8 @@ import threading
 import pytest
 
 import epochkv
-from cluster import TIMEOUT_SECONDS
+from cluster import TIMEOUT_SECONDS, wait_until
+from epochkv import _renewer
 from known_issues import KnownIssueError, expected_failure
 
 
@@ -115,3 +116,29 @@ def test_renewals_share_no_connection_with_waits_or_values(proxied_client, proxy
         other_client.get(key)
         peers = [proxy.peers_by_method[method] for method in ("RenewLease", "Watch", "Put", "Get")]
     assert len(set(peers)) == len(peers)
+
+
+@pytest.fixture
+def blocked_batches(monkeypatch):
+    """Lists the batches of renewals, each of which blocks its thread until the test ends."""
+    batches, test_end = [], threading.Event()
+
+    def block_batch(_self, batch, _route):
+        batches.append(batch)
+        test_end.wait()
+
+    monkeypatch.setattr(_renewer.Renewer, "_send_batch", block_batch)
+    yield batches
+    test_end.set()
+
+
+def test_blocked_batches_delay_no_other_batch(client, executor, key, blocked_batches, monkeypatch):
+    monkeypatch.setattr(_renewer, "_MAX_BATCH_SIZE", 1)
+    monkeypatch.setattr(_renewer, "_RENEWALS_PER_TTL", 3600)
+    leases = list(executor.map(lambda index: client.acquire_lease(f"{key}{index}", ttl=3600), range(150)))
+    wait_until(lambda: len(blocked_batches) == len(leases))
+
+
+def test_leases_with_different_ttls_share_renewal_times(client, executor, key):
+    list(executor.map(lambda index: client.acquire_lease(f"{key}{index}", ttl=3000 + index), range(50)))
+    assert 1 <= len({timer.boot_time for timer in client._renewer._timers if timer.is_renewal}) <= 2

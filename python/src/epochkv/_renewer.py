@@ -25,12 +25,11 @@ from ._workers import WorkerPool, logger
 from .api import service_pb2
 
 _MAX_BATCH_SIZE = 256
-_MAX_CONCURRENT_BATCH_COUNT = 64
 _RENEWALS_PER_TTL = 4
 # A valid handle has two timers. Those of ended handles are removed once they are the majority.
 _MAX_TIMERS_PER_LEASE = 4
 _VERIFICATION_SECONDS = 5.0
-# Renewal times are rounded down to this fraction of the TTL, so that leases share batches.
+# Renewal times are rounded down by at most this fraction of the TTL, so that leases share batches.
 _BATCH_INTERVALS_PER_TTL = 16
 # Timed waits stop during a suspend, so the thread reads the clocks at least this often.
 _MAX_WAIT_SECONDS = 0.05
@@ -67,7 +66,8 @@ class Renewer:
         self._timers: list[_Timer] = []
         self._is_closed = False
         # Batches are blocking calls, because grpcio starts a thread for futures, and hangs for good if that fails.
-        self._senders = WorkerPool("epochkv-renewals", _MAX_CONCURRENT_BATCH_COUNT)
+        # With a limit on threads, the batches of an unavailable partition would delay all others.
+        self._senders = WorkerPool("epochkv-renewals", math.inf)
         self.callbacks = WorkerPool("epochkv-callbacks", 1)
         _callback_pools.add(self.callbacks)
         self._thread = threading.Thread(target=self._run_timers, name="epochkv-renewer", daemon=True)
@@ -175,7 +175,8 @@ class Renewer:
 
     def _schedule_renewal(self, lease: Lease, send_time: Instant) -> None:
         boot_time = send_time.boot + lease.ttl / _RENEWALS_PER_TTL
-        boot_time -= boot_time % (lease.ttl / _BATCH_INTERVALS_PER_TTL)
+        # With a power of two, different TTLs share batches too, which bounds the number of threads.
+        boot_time -= boot_time % 2.0 ** math.floor(math.log2(lease.ttl / _BATCH_INTERVALS_PER_TTL))
         self._add_timer(_Timer(boot_time, lease, is_renewal=True))
 
     def _schedule_retries(self, batch: list[_Timer], route: Route, pushback: float) -> None:

@@ -14,7 +14,7 @@ _IDLE_SECONDS = 1.0
 class WorkerPool:
     """Unlike a ThreadPoolExecutor, it works after the main thread has returned, and while no thread can start."""
 
-    def __init__(self, name: str, max_thread_count: int) -> None:
+    def __init__(self, name: str, max_thread_count: float) -> None:
         self._name = name
         self._max_thread_count = max_thread_count
         self._condition = threading.Condition()
