@@ -8,7 +8,7 @@ import pytest
 
 import epochkv
 from cluster import TIMEOUT_SECONDS, wait_until
-from epochkv import _retry, _wait_monitor
+from epochkv import _retry, _search, _wait_monitor
 from epochkv._connection import Traffic
 from epochkv._endpoints import Endpoints, Route
 from epochkv.api.service_pb2 import Failure
@@ -241,3 +241,17 @@ def test_wait_prefers_an_endpoint_that_was_selected_after_its_failure_there():
             connection = route.choose_connection()
             assert connection.endpoint_index == expected_index
             route.record_failure(connection)
+
+
+def test_search_for_other_traffic_does_not_suppress_that_for_leases(client, monkeypatch):
+    searches = []
+
+    def block_search(_self, traffic, _key):
+        searches.append(traffic)
+        client._transport.closed.wait()
+
+    monkeypatch.setattr(_search.EndpointSearch, "_select_working_connection", block_search)
+    client._transport.search.start_search(Traffic.OTHERS, b"key")
+    wait_until(lambda: searches)
+    client._transport.search.start_search(Traffic.LEASES, b"key")
+    wait_until(lambda: Traffic.LEASES in searches)

@@ -40,11 +40,12 @@ class EndpointSearch:
     def __init__(self, transport: "Transport") -> None:
         self._transport = transport
         self._endpoints = transport.endpoints
-        self._running_lock = threading.Lock()
+        # Behind a load balancer, a search replaces only the connection of its own Traffic.
+        self._running_locks = {traffic: threading.Lock() for traffic in Traffic}
 
     def start_search(self, traffic: Traffic, key: bytes) -> None:
-        """Selects, in the background, the first endpoint that reads key. Does nothing during another search."""
-        if not self._running_lock.locked():
+        """Selects, in the background, the first endpoint that reads key, unless traffic already has a search."""
+        if not self._running_locks[traffic].locked():
             with contextlib.suppress(RuntimeError):  # Each call still tries the endpoints in order.
                 threading.Thread(
                     target=self._run_search, args=(traffic, key), name="epochkv-search", daemon=True
@@ -93,11 +94,11 @@ class EndpointSearch:
         return next(filter(None, (results.get() for _ in range(probe_count))), None)
 
     def _run_search(self, traffic: Traffic, key: bytes) -> None:
-        if self._running_lock.acquire(blocking=False):
+        if self._running_locks[traffic].acquire(blocking=False):
             try:
                 self._select_working_connection(traffic, key)
             finally:
-                self._running_lock.release()
+                self._running_locks[traffic].release()
 
     def _select_working_connection(self, traffic: Traffic, key: bytes) -> None:
         suspect = self.choose_suspect(self._endpoints.get_connection(traffic), _SEARCH_INTERVAL_SECONDS)
