@@ -12,6 +12,7 @@ from epochkv import _retry, _search, _wait_monitor
 from epochkv._connection import Traffic
 from epochkv._endpoints import Endpoints, Route
 from epochkv.api.service_pb2 import Failure
+from known_issues import KnownIssueError, expected_failure
 from proxy import Proxy, reject_call
 
 LONG_TTL = 3600
@@ -255,3 +256,23 @@ def test_search_for_other_traffic_does_not_suppress_that_for_leases(client, monk
     wait_until(lambda: searches)
     client._transport.search.start_search(Traffic.LEASES, b"key")
     wait_until(lambda: Traffic.LEASES in searches)
+
+
+@expected_failure()
+def test_lock_leaves_an_isolated_node_behind_a_load_balancer_within_10_seconds(proxied_client, proxy, key):
+    def isolate_old_connections(forward, context):
+        if context.peer() not in old_peers:
+            return forward()
+        wait_until(lambda: not context.is_active())
+        return reject_as_unavailable(forward, context)
+
+    # This lock does not start the WaitMonitor, so that its phase is the same in each measurement.
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(proxied_client._transport.waits, "track_wait", lambda *_: contextlib.nullcontext())
+        proxied_client.lock(key).release()
+    old_peers = set(proxy.peers_by_method.values())
+    proxy.default_fault = proxy.seen_version_fault = isolate_old_connections
+    start_time = time.monotonic()
+    proxied_client.lock(key, ttl=LONG_TTL, timeout=TIMEOUT_SECONDS)
+    if (latency := time.monotonic() - start_time) > 10:
+        raise KnownIssueError(f"lock took {latency:.1f} s, expected at most 10 s")
