@@ -24,3 +24,4 @@ Each batch gets a thread. Renewal times are rounded to a power of two, so TTLs w
 ## Cost
 
 In an outage, a client can have a thread for each such time, and one more for every 256 leases. Leases with equal TTLs can need up to twice as many batches.
+A [late answer to a batch](bug-late-batch-ends-healthy-leases.md), as from a node of 0.2.0, now more often affects leases with other TTLs.
