@@ -87,10 +87,15 @@ func (r *reconciler) isRepairBlockedBySilence(p *partition, owner *node) bool {
 	}
 	index := slices.IndexFunc(members, func(id uint32) bool {
 		member := r.getNode(id)
-		return member != owner && r.health.isCutFromAll(member, members)
+		// Unlike canAcknowledge, this does not count a member that is only silent too.
+		return member != owner &&
+			(r.health.isCutFromAll(member, members) || r.health.isStalled(member) || r.health.reportsUnreachable(member, owner))
 	})
 	if index < 0 {
-		p.missingMember = 0
+		// Only the owner's next report can refute its last one.
+		if !slices.Contains(owner.report.GetUnreachablePeers(), p.missingMember) {
+			p.missingMember = 0
+		}
 		return false
 	}
 	if p.missingMember != members[index] {

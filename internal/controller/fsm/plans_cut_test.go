@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func (n *modelNode) isActiveMember() bool {
@@ -183,4 +184,52 @@ func TestSilentOwnerIsReplacedOnlyIfARepairCanFollow(t *testing.T) {
 	owner.dropsOutbound = true
 	failed.kill()
 	c.expectNoEpochChange(6 * time.Minute)
+}
+
+func TestSilenceOfTheOwnerDoesNotPostponeARepair(t *testing.T) {
+	for name, injectFault := range map[string]func(owner, replica *modelNode){
+		"stalled disk": func(_, replica *modelNode) { replica.isStalled = true },
+		"cut link":     func(owner, replica *modelNode) { owner.cluster.cut(owner, replica) },
+	} {
+		for _, silence := range []time.Duration{4 * time.Second, 20 * time.Second} {
+			c := newCurrentCluster(t, 7)
+			p, owner, failed, _ := c.getMembers()
+			firstEpoch := p.Info.Active.Number
+			injectFault(owner, failed)
+			for round := range 2 {
+				owner.dropsOutbound = true
+				c.run(silence)
+				owner.dropsOutbound = false
+				c.run(20*time.Second - silence)
+				if hasChanged := p.Info.Active.Number != firstEpoch; hasChanged != (round == 1) {
+					t.Errorf("%s, silences of %v: new epoch after round %d: %t, expected one after 30 s", name, silence, round, hasChanged)
+				}
+			}
+			if p.missingMember != 0 {
+				t.Errorf("%s, silences of %v: member %d is missing after 40 s, expected none", name, silence, p.missingMember)
+			}
+		}
+	}
+}
+
+func TestSilentOwnerStaysBesideAWorkingReplica(t *testing.T) {
+	c := newCurrentCluster(t, 7)
+	_, owner, replica, _ := c.getMembers()
+	owner.dropsOutbound = true
+	for range 6 {
+		replica.isStalled = !replica.isStalled
+		c.expectNoEpochChange(20 * time.Second)
+	}
+	replica.dropsOutbound = true
+	c.expectNoEpochChange(6 * time.Minute)
+}
+
+func TestHandoverReconnectsACutReplicaWithoutASpareNode(t *testing.T) {
+	issue := xfail.Mark(t)
+	c := newCurrentCluster(t, 3)
+	p, owner, cutOff, linked := c.getMembers()
+	c.cut(owner, cutOff)
+	if c.run(10 * time.Minute); p.Info.Active.Owner != linked.id {
+		issue.Errorf("owner %d lacks member %d, expected owner %d, which reaches both others", p.Info.Active.Owner, p.missingMember, linked.id)
+	}
 }
