@@ -793,8 +793,11 @@ type Request struct {
 	// is_fenceless_backup makes a LIST INVALID if the partition has a fence. The node that receives the request sets it
 	// for the backup command of release 0.1.0, which would omit the fences.
 	IsFencelessBackup bool `protobuf:"varint,50,opt,name=is_fenceless_backup,json=isFencelessBackup,proto3" json:"is_fenceless_backup,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// is_version_floor_committed tells the owner that the controller has recorded the after_version of a RAISE_VERSION.
+	// It needs cluster version 3.
+	IsVersionFloorCommitted bool `protobuf:"varint,51,opt,name=is_version_floor_committed,json=isVersionFloorCommitted,proto3" json:"is_version_floor_committed,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -1117,6 +1120,13 @@ func (x *Request) GetIdempotencyHash() uint64 {
 func (x *Request) GetIsFencelessBackup() bool {
 	if x != nil {
 		return x.IsFencelessBackup
+	}
+	return false
+}
+
+func (x *Request) GetIsVersionFloorCommitted() bool {
+	if x != nil {
+		return x.IsVersionFloorCommitted
 	}
 	return false
 }
@@ -2609,7 +2619,7 @@ const file_api_protocol_proto_rawDesc = "" +
 	"client_spi\x18\x01 \x01(\rR\tclientSpi\x12\x1d\n" +
 	"\n" +
 	"server_spi\x18\x02 \x01(\rR\tserverSpi\x12\x12\n" +
-	"\x04seed\x18\x03 \x01(\fR\x04seed\"\xa2\v\n" +
+	"\x04seed\x18\x03 \x01(\fR\x04seed\"\xdf\v\n" +
 	"\aRequest\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x15.epochkv.v1.OperationR\toperation\x12\x1d\n" +
@@ -2660,7 +2670,8 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\vstarts_term\x18( \x01(\bR\n" +
 	"startsTerm\x12)\n" +
 	"\x10idempotency_hash\x181 \x01(\x06R\x0fidempotencyHash\x12.\n" +
-	"\x13is_fenceless_backup\x182 \x01(\bR\x11isFencelessBackupJ\x04\bd\x10eJ\x04\be\x10f\"\xbf\t\n" +
+	"\x13is_fenceless_backup\x182 \x01(\bR\x11isFencelessBackup\x12;\n" +
+	"\x1ais_version_floor_committed\x183 \x01(\bR\x17isVersionFloorCommittedJ\x04\bd\x10eJ\x04\be\x10f\"\xbf\t\n" +
 	"\bResponse\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12*\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x12.epochkv.v1.StatusR\x06status\x12\x14\n" +

@@ -159,6 +159,7 @@ func (m *Request) CloneVT() *Request {
 	r.StartsTerm = m.StartsTerm
 	r.IdempotencyHash = m.IdempotencyHash
 	r.IsFencelessBackup = m.IsFencelessBackup
+	r.IsVersionFloorCommitted = m.IsVersionFloorCommitted
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1011,6 +1012,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.IsFencelessBackup != that.IsFencelessBackup {
+		return false
+	}
+	if this.IsVersionFloorCommitted != that.IsVersionFloorCommitted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2113,6 +2117,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsVersionFloorCommitted {
+		i--
+		if m.IsVersionFloorCommitted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.IsFencelessBackup {
 		i--
@@ -4129,6 +4145,9 @@ func (m *Request) SizeVT() (n int) {
 		n += 10
 	}
 	if m.IsFencelessBackup {
+		n += 3
+	}
+	if m.IsVersionFloorCommitted {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6334,6 +6353,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFencelessBackup = bool(v != 0)
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsVersionFloorCommitted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsVersionFloorCommitted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11703,6 +11742,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsFencelessBackup = bool(v != 0)
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsVersionFloorCommitted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsVersionFloorCommitted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,12 +23,12 @@ until the controller confirms it. Below that version, only the current command i
 ## Test
 
 `TestAcceptedLossPassesAnUnreportedEarlierOne`, `TestVersionFloorIsCommittedForEveryPartition`, `TestRestoreCommitsItsVersionFloorFirst`,
-`TestAcceptedLossPassesAVersionThatOnlyTheOwnerWasSent`.
+`TestAcceptedLossPassesAVersionThatOnlyTheOwnerWasSent`, `TestVersionRaiseToACommittedFloorNeedsNoController`.
 
 ## Cost
 
 A new administrative call, which a restore skips if a controller of an earlier release rejects it.
-One field each in reports and map updates. `RAISE_VERSION` needs the controller, and a retry at each node.
+One field each in requests, reports and map updates. An earlier command's `RAISE_VERSION` needs the controller, and a retry at each node.
 
 ## What failed
 
@@ -36,3 +36,6 @@ Adding 2^40 to the base of every loss after the first. It can jump by 2^41, whic
 
 Below cluster version 3, the first fix ignored every rejection of the floor. On real processes, a restore thus went on after the controller's loss of a majority.
 It now ignores only the answers of 0.1.0 and 0.2.0 to an unknown call: `TestOnlyAnEarlierReleaseMayRejectTheVersionFloor`.
+
+At first the owner asked the controller for the current command too. An independent test showed that `restore` then failed
+beside an owner that was cut from the controller. The command now states in its request that the floor is committed.

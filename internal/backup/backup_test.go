@@ -124,7 +124,7 @@ func TestBackupSurvivesEventsBetweenPages(t *testing.T) {
 			cluster.KillNode(cluster.GetOwner("{t}a"))
 		},
 		"lost history": func(t *testing.T, cluster *epochkvtest.Cluster) {
-			check(t, raiseVersions(t.Context(), cluster.Client, 1000))
+			check(t, new(File).raiseVersions(t.Context(), cluster.Client, 1000))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -180,6 +180,8 @@ type File struct {
 	LongestTTL time.Duration
 	// AboveVersion may be set by the caller. A restore then rewrites what an earlier attempt has written at or below it.
 	AboveVersion uint64
+	// IsVersionFloorCommitted sets that field of each RAISE_VERSION, so that no owner has to reach the controller.
+	IsVersionFloorCommitted bool
 	// OmittedKeyCount is the number of idempotency keys that servers of an earlier release have rejected in a restore.
 	OmittedKeyCount                  int64
 	mayOmitIdempotencyKeys, hasFence bool

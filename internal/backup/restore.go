@@ -63,7 +63,7 @@ func (f *File) Restore(ctx context.Context, store *client.Client, versionFloor u
 	if err := f.CheckTarget(ctx, store); err != nil {
 		return err
 	}
-	if err := raiseVersions(ctx, store, versionFloor); err != nil {
+	if err := f.raiseVersions(ctx, store, versionFloor); err != nil {
 		return err
 	}
 	// Without the lock, a paused restore could bring back a key that a client has deleted after another has completed.
@@ -139,9 +139,11 @@ func checkTarget(ctx context.Context, store *client.Client, checksum string) (is
 	return false, err
 }
 
-func raiseVersions(ctx context.Context, store fanout.Requester, versionFloor uint64) error {
+func (f *File) raiseVersions(ctx context.Context, store fanout.Requester, versionFloor uint64) error {
 	_, err := fanout.VisitPartitions(ctx, store, 1, func(send fanout.Sender) error {
-		_, err := send(&api.Request{Operation: api.Operation_OPERATION_RAISE_VERSION, AfterVersion: versionFloor})
+		_, err := send(&api.Request{
+			Operation: api.Operation_OPERATION_RAISE_VERSION, AfterVersion: versionFloor, IsVersionFloorCommitted: f.IsVersionFloorCommitted,
+		})
 		return err
 	})
 	if err != nil {

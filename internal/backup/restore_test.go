@@ -41,7 +41,7 @@ func TestResumedRestoreRaisesALeaseThatEndsMeanwhile(t *testing.T) {
 	for _, operation := range []api.Operation{api.Operation_OPERATION_GET, api.Operation_OPERATION_LEASE_REVOKE} {
 		check(t, file.writeRecords(t.Context(), target))
 		file.AboveVersion += 1 << 50
-		check(t, raiseVersions(t.Context(), target, file.AboveVersion))
+		check(t, new(File).raiseVersions(t.Context(), target, file.AboveVersion))
 		check(t, file.writeRecords(t.Context(), interceptor{target, func(request *api.Request) error {
 			if request.Operation != operation {
 				return nil

@@ -27,7 +27,7 @@ func (f *File) WriteAwaited(ctx context.Context, store fanout.Requester, call Re
 		return err
 	}
 	store = restoreRequester{store}
-	if err := raiseVersions(ctx, store, versionFloor); err != nil {
+	if err := f.raiseVersions(ctx, store, versionFloor); err != nil {
 		return err
 	}
 	return f.writeRecords(ctx, store)

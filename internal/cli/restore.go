@@ -114,6 +114,11 @@ func (r *restoreFlags) restoreFile(command *cobra.Command, controller *admin.Cli
 	hasLeaseDelay := command.Flags().Changed("lease-delay")
 	file.AboveVersion = r.aboveVersion
 	versionFloor := max(r.aboveVersion, file.GetVersionFloor(time.Now()))
+	commitVersionFloor := func() error {
+		err := controller.CommitVersionFloor(command.Context(), clusterVersion, versionFloor, r.getWait(command))
+		file.IsVersionFloorCommitted = err == nil && clusterVersion >= ids.ClusterVersion3 // Earlier nodes reject the field.
+		return err
+	}
 	switch phase := status.Restore.GetPhase(); {
 	case phase == wire.RestorePhase_RESTORE_PHASE_NONE && (hasLeaseDelay || len(r.predecessors) > 0):
 		return newUsageError("--lease-delay and --also-replaces need a cluster that was bootstrapped with --await-restore")
@@ -122,13 +127,13 @@ func (r *restoreFlags) restoreFile(command *cobra.Command, controller *admin.Cli
 		if err := file.CheckTarget(command.Context(), store); err != nil {
 			return err
 		}
-		if err := controller.CommitVersionFloor(command.Context(), clusterVersion, versionFloor, r.getWait(command)); err != nil {
+		if err := commitVersionFloor(); err != nil {
 			return err
 		}
 		return file.Restore(command.Context(), store, versionFloor)
 	case phase == wire.RestorePhase_RESTORE_PHASE_AWAITED:
 		result.VersionFloor = versionFloor
-		if err := controller.CommitVersionFloor(command.Context(), clusterVersion, versionFloor, r.getWait(command)); err != nil {
+		if err := commitVersionFloor(); err != nil {
 			return err
 		}
 		if err := file.WriteAwaited(command.Context(), store, call, versionFloor); err != nil {

@@ -110,3 +110,12 @@ func TestVersionRaiseWaitsForTheControllerBelowClusterVersion3(t *testing.T) {
 		}
 	}
 }
+
+func TestVersionRaiseToACommittedFloorNeedsNoController(t *testing.T) {
+	c := newCluster(t)
+	c.machines[0].node.SetClusterVersion(ids.ClusterVersion3)
+	request := &api.Request{Operation: api.Operation_OPERATION_RAISE_VERSION, AfterVersion: 1 << 50, IsVersionFloorCommitted: true}
+	if response := c.callOwner(c.machines[0], request); response.Status != api.Status_STATUS_OK || response.Version < request.AfterVersion {
+		t.Errorf("response {%v}, expected OK and a version of at least %d", response, request.AfterVersion)
+	}
+}

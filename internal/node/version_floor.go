@@ -9,7 +9,7 @@ import (
 // The restore of 0.1.0 and 0.2.0 does not tell the controller. Below cluster version 3, the leader may never confirm a floor.
 func (e *environment) needsVersionFloor(request *api.Request) bool {
 	return request.Operation == api.Operation_OPERATION_RAISE_VERSION && e.clusterVersion >= ids.ClusterVersion3 &&
-		request.AfterVersion > e.committedVersionFloor
+		!request.IsVersionFloorCommitted && request.AfterVersion > e.committedVersionFloor
 }
 
 // requestVersionFloor makes the reports ask for versionFloor until the controller has committed it.

@@ -211,7 +211,7 @@ class Record(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., version: _Optional[int] = ..., token: _Optional[int] = ..., holder: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ..., lease_times: _Optional[_Union[LeaseTimes, _Mapping]] = ..., fence: _Optional[_Union[Fence, _Mapping]] = ..., idempotency_hash: _Optional[int] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ["accepts_route_notices", "after_version", "allow_forwarding", "allow_replica", "call_id", "client_id", "cluster_id", "epoch", "has_value", "holder", "idempotency_hash", "idempotency_key", "if_absent", "if_version", "is_fenceless_backup", "is_prefix", "is_restore", "is_retry", "key", "keys_only", "limit", "list_kind", "operation", "other_route_hashes", "partition", "repeat_count", "route_hash", "scope", "seen_version", "sequence", "skip_renewals", "start_after", "starts_term", "subscription", "ticket", "timeout_ms", "token", "transaction", "ttl_ms", "value", "wait_ms", "with_lease_times"]
+    __slots__ = ["accepts_route_notices", "after_version", "allow_forwarding", "allow_replica", "call_id", "client_id", "cluster_id", "epoch", "has_value", "holder", "idempotency_hash", "idempotency_key", "if_absent", "if_version", "is_fenceless_backup", "is_prefix", "is_restore", "is_retry", "is_version_floor_committed", "key", "keys_only", "limit", "list_kind", "operation", "other_route_hashes", "partition", "repeat_count", "route_hash", "scope", "seen_version", "sequence", "skip_renewals", "start_after", "starts_term", "subscription", "ticket", "timeout_ms", "token", "transaction", "ttl_ms", "value", "wait_ms", "with_lease_times"]
     ACCEPTS_ROUTE_NOTICES_FIELD_NUMBER: _ClassVar[int]
     AFTER_VERSION_FIELD_NUMBER: _ClassVar[int]
     ALLOW_FORWARDING_FIELD_NUMBER: _ClassVar[int]
@@ -230,6 +230,7 @@ class Request(_message.Message):
     IS_PREFIX_FIELD_NUMBER: _ClassVar[int]
     IS_RESTORE_FIELD_NUMBER: _ClassVar[int]
     IS_RETRY_FIELD_NUMBER: _ClassVar[int]
+    IS_VERSION_FLOOR_COMMITTED_FIELD_NUMBER: _ClassVar[int]
     KEYS_ONLY_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
@@ -272,6 +273,7 @@ class Request(_message.Message):
     is_prefix: bool
     is_restore: bool
     is_retry: bool
+    is_version_floor_committed: bool
     key: bytes
     keys_only: bool
     limit: int
@@ -296,7 +298,7 @@ class Request(_message.Message):
     value: bytes
     wait_ms: int
     with_lease_times: bool
-    def __init__(self, call_id: _Optional[int] = ..., operation: _Optional[_Union[Operation, str]] = ..., cluster_id: _Optional[int] = ..., partition: _Optional[int] = ..., epoch: _Optional[int] = ..., key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., client_id: _Optional[int] = ..., sequence: _Optional[int] = ..., seen_version: _Optional[int] = ..., is_retry: bool = ..., token: _Optional[int] = ..., if_version: _Optional[int] = ..., if_absent: bool = ..., has_value: bool = ..., holder: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ..., ticket: _Optional[int] = ..., wait_ms: _Optional[int] = ..., transaction: _Optional[_Union[Transaction, _Mapping]] = ..., start_after: _Optional[bytes] = ..., limit: _Optional[int] = ..., keys_only: bool = ..., is_prefix: bool = ..., after_version: _Optional[int] = ..., skip_renewals: bool = ..., route_hash: _Optional[int] = ..., allow_forwarding: bool = ..., idempotency_key: _Optional[bytes] = ..., scope: _Optional[int] = ..., repeat_count: _Optional[int] = ..., is_restore: bool = ..., timeout_ms: _Optional[int] = ..., subscription: _Optional[_Union[Subscription, _Mapping]] = ..., list_kind: _Optional[_Union[ListKind, str]] = ..., with_lease_times: bool = ..., accepts_route_notices: bool = ..., allow_replica: bool = ..., other_route_hashes: _Optional[_Iterable[int]] = ..., starts_term: bool = ..., idempotency_hash: _Optional[int] = ..., is_fenceless_backup: bool = ...) -> None: ...
+    def __init__(self, call_id: _Optional[int] = ..., operation: _Optional[_Union[Operation, str]] = ..., cluster_id: _Optional[int] = ..., partition: _Optional[int] = ..., epoch: _Optional[int] = ..., key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., client_id: _Optional[int] = ..., sequence: _Optional[int] = ..., seen_version: _Optional[int] = ..., is_retry: bool = ..., token: _Optional[int] = ..., if_version: _Optional[int] = ..., if_absent: bool = ..., has_value: bool = ..., holder: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ..., ticket: _Optional[int] = ..., wait_ms: _Optional[int] = ..., transaction: _Optional[_Union[Transaction, _Mapping]] = ..., start_after: _Optional[bytes] = ..., limit: _Optional[int] = ..., keys_only: bool = ..., is_prefix: bool = ..., after_version: _Optional[int] = ..., skip_renewals: bool = ..., route_hash: _Optional[int] = ..., allow_forwarding: bool = ..., idempotency_key: _Optional[bytes] = ..., scope: _Optional[int] = ..., repeat_count: _Optional[int] = ..., is_restore: bool = ..., timeout_ms: _Optional[int] = ..., subscription: _Optional[_Union[Subscription, _Mapping]] = ..., list_kind: _Optional[_Union[ListKind, str]] = ..., with_lease_times: bool = ..., accepts_route_notices: bool = ..., allow_replica: bool = ..., other_route_hashes: _Optional[_Iterable[int]] = ..., starts_term: bool = ..., idempotency_hash: _Optional[int] = ..., is_fenceless_backup: bool = ..., is_version_floor_committed: bool = ...) -> None: ...
 
 class Response(_message.Message):
     __slots__ = ["batch_limit", "call_id", "cluster_id", "commit_version", "epoch", "events", "failed_condition", "failed_token_conditions", "greeting", "has_more", "holder", "is_repeated", "is_seen_version_stale", "lease_times", "message", "next_start_after", "predecessor_cluster_ids", "read_replicas", "records", "retry_after_ms", "root_count", "route_changes", "routes", "status", "subscription_update", "ticket", "token", "traffic", "ttl_ms", "value", "version"]
