@@ -26,4 +26,6 @@ A new administrative call, and one log entry for each check. A leader of an earl
 
 ## What failed
 
-Nothing.
+As an independent test showed, the check counted a learner that had not started as a voter, because its state is `unreachable`,
+and so refused a safe stop. The group's status now has `is_learner`: `TestStatusIdentifiesALearnerThatIsUnreachable`,
+`TestSafeToStopCountsDisksThatAreAboutToMatter`.

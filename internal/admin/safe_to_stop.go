@@ -200,7 +200,7 @@ func (s *stopCheck) checkGroup(ctx context.Context, group *wire.GroupStatus) err
 	var confirmed []*wire.GroupStatus
 	var lagging []string
 	for _, member := range group.Members {
-		if member.State == "learner" {
+		if isLearner(member) {
 			continue
 		}
 		voterCount++

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,6 +28,15 @@ func newHealthyReply() *wire.AdminReply {
 func TestSafeToStopCountsDisksThatAreAboutToMatter(t *testing.T) {
 	beginMove := func(reply *wire.AdminReply) { reply.Partitions[0].Change = "drain: copying 240.0 MB to n4" }
 	cutReplicas := func(reply *wire.AdminReply) { reply.Nodes[2].UnreachablePeers = []string{"n2"} }
+	// c5 is a learner that has not started.
+	keepWorkingVoters := func(workingCount int) func(*wire.AdminReply) {
+		return func(reply *wire.AdminReply) {
+			for _, member := range reply.Group.Status.Members[workingCount:] {
+				member.State, member.MatchIndex, member.IsLearner = "unreachable", 0, member.Name == "c5"
+			}
+			reply.Group.Status.Members = slices.Delete(reply.Group.Status.Members, 3, 4)
+		}
+	}
 	for name, test := range map[string]struct {
 		change   func(*wire.AdminReply)
 		names    []string
@@ -38,6 +48,9 @@ func TestSafeToStopCountsDisksThatAreAboutToMatter(t *testing.T) {
 		"before a drain's move":   {func(reply *wire.AdminReply) { reply.Nodes[2].IsDraining = true }, []string{"n1", "n4"}, ErrUnsafeToStop},
 		"owner beside a cut":      {cutReplicas, []string{"n1"}, ErrUnsafeToStop},
 		"one end of a cut":        {cutReplicas, []string{"n2"}, nil},
+		"voter beside a learner":  {keepWorkingVoters(3), []string{"c3"}, nil},
+		"node beside a learner":   {keepWorkingVoters(2), []string{"n1"}, nil},
+		"one of two voters":       {keepWorkingVoters(2), []string{"c2"}, ErrUnsafeToStop},
 		"two of five controllers": {func(*wire.AdminReply) {}, []string{"c2", "c3"}, ErrUnsafeToStop},
 	} {
 		t.Run(name, func(t *testing.T) {

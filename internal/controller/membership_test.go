@@ -269,3 +269,13 @@ func TestDescriptionTestsTheLinkBetweenFollowers(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusIdentifiesALearnerThatIsUnreachable(t *testing.T) {
+	c := newRunningCluster(t, 1, 3)
+	c.findLeader().callGroup(newAddRequest(c.addHost(newTestPeer(4))))
+	c.runFor(3 * time.Second)
+	members := c.findLeader().member.GetGroupStatus().Members
+	if len(members) != 4 || members[0].IsLearner || !members[3].IsLearner || members[3].State != "unreachable" {
+		t.Errorf("members %v, expected three voters and an unreachable learner", members)
+	}
+}

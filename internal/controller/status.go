@@ -87,7 +87,7 @@ func (m *Member) GetGroupStatus() *wire.GroupStatus {
 	for _, member := range m.newestGroup.GetMembers() {
 		status.Members = append(status.Members, &wire.GroupMemberStatus{
 			Id: member.Id, Name: member.Name, Address: member.Address, State: m.describeState(member), MatchIndex: matchIndexes[member.Id],
-			SilenceMs: uint64(m.peers.getSilence(member.Id).Milliseconds()),
+			SilenceMs: uint64(m.peers.getSilence(member.Id).Milliseconds()), IsLearner: member.IsLearner,
 		})
 	}
 	return status

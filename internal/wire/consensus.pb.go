@@ -1505,7 +1505,9 @@ type GroupMemberStatus struct {
 	MatchIndex uint64 `protobuf:"varint,4,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
 	Id         uint64 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
 	// silence_ms is the time since the member's last message to the reporting one. Releases before 0.3.0 omit it.
-	SilenceMs     uint64 `protobuf:"varint,6,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
+	SilenceMs uint64 `protobuf:"varint,6,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
+	// is_learner is set if the member has no vote, whatever its state. Releases before 0.3.0 omit it.
+	IsLearner     bool `protobuf:"varint,7,opt,name=is_learner,json=isLearner,proto3" json:"is_learner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1580,6 +1582,13 @@ func (x *GroupMemberStatus) GetSilenceMs() uint64 {
 		return x.SilenceMs
 	}
 	return 0
+}
+
+func (x *GroupMemberStatus) GetIsLearner() bool {
+	if x != nil {
+		return x.IsLearner
+	}
+	return false
 }
 
 var File_internal_wire_consensus_proto protoreflect.FileDescriptor
@@ -1722,7 +1731,7 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x129\n" +
 	"\amembers\x18\x05 \x03(\v2\x1f.epochkv.wire.GroupMemberStatusR\amembers\x12\x1f\n" +
 	"\vwaiting_for\x18\x06 \x01(\tR\n" +
-	"waitingFor\"\xa7\x01\n" +
+	"waitingFor\"\xc6\x01\n" +
 	"\x11GroupMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -1731,7 +1740,9 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"matchIndex\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
-	"silence_ms\x18\x06 \x01(\x04R\tsilenceMs*\xde\x01\n" +
+	"silence_ms\x18\x06 \x01(\x04R\tsilenceMs\x12\x1d\n" +
+	"\n" +
+	"is_learner\x18\a \x01(\bR\tisLearner*\xde\x01\n" +
 	"\x0eGroupOperation\x12\x1c\n" +
 	"\x18GROUP_OPERATION_DESCRIBE\x10\x00\x12\x1d\n" +
 	"\x19GROUP_OPERATION_BOOTSTRAP\x10\x01\x12\x17\n" +

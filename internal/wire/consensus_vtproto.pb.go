@@ -450,6 +450,7 @@ func (m *GroupMemberStatus) CloneVT() *GroupMemberStatus {
 	r.MatchIndex = m.MatchIndex
 	r.Id = m.Id
 	r.SilenceMs = m.SilenceMs
+	r.IsLearner = m.IsLearner
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1119,6 +1120,9 @@ func (this *GroupMemberStatus) EqualVT(that *GroupMemberStatus) bool {
 		return false
 	}
 	if this.SilenceMs != that.SilenceMs {
+		return false
+	}
+	if this.IsLearner != that.IsLearner {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2441,6 +2445,16 @@ func (m *GroupMemberStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLearner {
+		i--
+		if m.IsLearner {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.SilenceMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilenceMs))
 		i--
@@ -3009,6 +3023,9 @@ func (m *GroupMemberStatus) SizeVT() (n int) {
 	}
 	if m.SilenceMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilenceMs))
+	}
+	if m.IsLearner {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6446,6 +6463,26 @@ func (m *GroupMemberStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLearner", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLearner = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9939,6 +9976,26 @@ func (m *GroupMemberStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLearner", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLearner = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
