@@ -23,3 +23,12 @@ While the reports predict that the epoch can be activated, each timeout doubles 
 ## Cost
 
 The first attempt is still lost. An obstacle that no report shows can delay the second by 4 s, and later ones by 8 s.
+
+## What failed
+
+The bound of 10 s is still broken, which is open: `TestFailoverIsBoundedIfASurvivorsWritesTakeSeconds`. In another independent test, calls waited
+10.1 s with writes of 1.2 s, and 22 to 24 s with writes of 2.3 s, which ended up to 12 of 32 leases. With 1.2 s on all nodes, a drain had not ended after 100 s.
+The timeout doubles only after a lost attempt, and each activation resets it.
+
+A longer first timeout was considered, but not tried: it would delay every failover that meets an obstacle which no report shows.
+A fix needs the members to report that an epoch waits for a running write.

@@ -41,3 +41,6 @@ func (n *Node) NoteFullDisk() {
 	n.config.DiskQuotaBytes = 1 << 40
 	n.hasSpaceError.Store(true)
 }
+
+// IsDiskStalled returns that field of the node's next report.
+func (n *Node) IsDiskStalled() bool { return n.resources.isDiskStalled }

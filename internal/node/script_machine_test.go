@@ -29,6 +29,8 @@ type machine struct {
 	backup   *vfs.Memory
 	marker   restartmarker.Memory
 	diskJobs []func()
+	// isDiskStalled keeps syncDisk from running diskJobs.
+	isDiskStalled bool
 	// stopCause is the error with which the node has stopped itself.
 	stopCause error
 	mayStop   bool
@@ -89,7 +91,7 @@ func (m *machine) receive(payload []byte) {
 
 // syncDisk completes all disk writes, and reports whether there were any.
 func (m *machine) syncDisk() (hasWritten bool) {
-	for len(m.diskJobs) > 0 && m.isRunning() {
+	for len(m.diskJobs) > 0 && m.isRunning() && !m.isDiskStalled {
 		m.finishDiskJob()
 		hasWritten = true
 	}

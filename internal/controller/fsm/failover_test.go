@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -297,4 +298,16 @@ func TestFailoverEndsIfAStepOutlastsChangeTimeout(t *testing.T) {
 		owner.kill()
 		c.waitUntilServed(timeout)
 	}
+}
+
+func TestFailoverIsBoundedIfASurvivorsWritesTakeSeconds(t *testing.T) {
+	issue := xfail.Mark(t)
+	c := newCurrentCluster(t, 3)
+	_, owner, _, _ := c.getMembers()
+	c.activationDelay = 2 * 2300 * time.Millisecond // The running write, and that of the start entry.
+	owner.kill()
+	if c.run(10 * time.Second); !c.isAllServed() {
+		issue.Errorf("no service after 10 s, although an activation takes %v", c.activationDelay)
+	}
+	c.waitUntilServed(10 * time.Second)
 }

@@ -1,0 +1,26 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
+)
+
+// safe-to-stop knows of a node's disk only from its reports.
+func TestIdleNodeReportsItsStalledDisk(t *testing.T) {
+	issue := xfail.Mark(t)
+	c := newCluster(t)
+	c.settle(c.machines, 8*time.Second)
+	replica := c.machines[2]
+	replica.isDiskStalled = true
+	defer func() { replica.isDiskStalled = false }()
+	if c.settle(c.machines, 12*time.Second); !replica.node.IsDiskStalled() {
+		issue.Errorf("is_disk_stalled is false after 12 s without a write, expected true")
+	}
+	c.callOwner(c.machines[0], &api.Request{Operation: api.Operation_OPERATION_PUT, Key: []byte("key"), ClientId: 1, Sequence: 1})
+	if c.settle(c.machines, 12*time.Second); !replica.node.IsDiskStalled() {
+		t.Error("is_disk_stalled is false 12 s after a write, expected true")
+	}
+}
