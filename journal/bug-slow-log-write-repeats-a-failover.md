@@ -30,5 +30,6 @@ The bound of 10 s is still broken, which is open: `TestFailoverIsBoundedIfASurvi
 10.1 s with writes of 1.2 s, and 22 to 24 s with writes of 2.3 s, which ended up to 12 of 32 leases. With 1.2 s on all nodes, a drain had not ended after 100 s.
 The timeout doubles only after a lost attempt, and each activation resets it.
 
-A longer first timeout was considered, but not tried: it would delay every failover that meets an obstacle which no report shows.
+A first timeout of 8 s gave 10.7 s and no lost lease in one run with writes of 2.3 s. It was not kept: it delays every failover
+that meets an obstacle which no report shows, and fails `TestSilentMemberIsReliedOnOnlyAFewTimes`.
 A fix needs the members to report that an epoch waits for a running write.
