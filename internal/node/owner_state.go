@@ -38,7 +38,7 @@ type ownerState struct {
 	// feedRound is the round whose confirmation the feed awaits, or 0.
 	feedRound uint64
 	// visitReady is queueWoken, bound once.
-	visitReady func(kv.CallRef, *api.Response, ids.LogIndex)
+	visitReady func(kv.CallRef, *api.Response, ids.LogIndex, ids.Version)
 }
 
 func (p *partition) startServingIfDue() (hasStarted bool) {
@@ -89,7 +89,7 @@ func (p *partition) stopServing() {
 	}
 	for _, queue := range []*responseQueue{&o.committing, &o.confirming} {
 		for _, pending := range queue.responses.Items() {
-			c := call{source: pending.destination, callID: pending.callID, status: api.Status_STATUS_REDIRECT}
+			c := call{source: pending.destination, callID: pending.callID, status: api.Status_STATUS_REDIRECT, watchedVersion: pending.watchedVersion}
 			if pending.round == 0 {
 				c.status = api.Status_STATUS_IN_DOUBT
 			}
@@ -169,14 +169,14 @@ func (o *ownerState) updateEvaluator() {
 	o.evaluator.SetResultLimits(s.node.resources.resultLimits)
 }
 
-func (o *ownerState) queueWoken(callRef kv.CallRef, response *api.Response, waitIndex ids.LogIndex) {
+func (o *ownerState) queueWoken(callRef kv.CallRef, response *api.Response, waitIndex ids.LogIndex, watchedVersion ids.Version) {
 	s := o.partition.shard
 	// A repeated watch keeps its CallRef. Its response is small, and not worth the cache misses of finding its account.
 	ticket := s.admission.GetSharedTicket()
 	if !response.IsRepeated {
 		ticket = s.releaseParkedCall(callRef)
 	}
-	pending := pendingResponse{destination: getReplyAddress(callRef), callID: callRef.CallID, ticket: ticket, isWoken: true}
+	pending := pendingResponse{destination: getReplyAddress(callRef), callID: callRef.CallID, ticket: ticket, isWoken: true, watchedVersion: watchedVersion}
 	o.queueRead(pending, response, waitIndex)
 }
 

@@ -33,6 +33,8 @@ type pendingResponse struct {
 	ticket     admission.Ticket
 	entryBytes int32
 	isWoken    bool
+	// watchedVersion is the cursor of a woken WATCH before this response, for a REDIRECT that replaces it.
+	watchedVersion ids.Version
 }
 
 // responseQueue holds encoded responses whose indexes and rounds do not fall.

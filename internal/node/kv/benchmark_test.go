@@ -234,7 +234,7 @@ func BenchmarkWake10000(b *testing.B) {
 			f.evaluate(store)
 		}
 		f.renewRandom()
-		f.stores[0].evaluator.TakeReady(f.now, math.MaxInt, func(CallRef, *api.Response, ids.LogIndex) {})
+		f.stores[0].evaluator.TakeReady(f.now, math.MaxInt, func(CallRef, *api.Response, ids.LogIndex, ids.Version) {})
 	}
 }
 

@@ -152,7 +152,7 @@ func (o *testOwner) park(request *api.Request) uint64 {
 // takeReady returns the responses to woken requests by CallID.
 func (o *testOwner) takeReady() map[uint64]*api.Response {
 	responses := make(map[uint64]*api.Response)
-	o.evaluator.TakeReady(o.now, math.MaxInt, func(callRef CallRef, response *api.Response, _ ids.LogIndex) {
+	o.evaluator.TakeReady(o.now, math.MaxInt, func(callRef CallRef, response *api.Response, _ ids.LogIndex, _ ids.Version) {
 		responses[callRef.CallID] = proto.CloneOf(response)
 	})
 	return responses

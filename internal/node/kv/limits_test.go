@@ -42,7 +42,7 @@ func TestTakeReadyStopsAtItsByteLimit(t *testing.T) {
 	var counts []int
 	for _, maxBytes := range []int{0, 1, 1500, 5000} {
 		count := 0
-		owner.evaluator.TakeReady(owner.now, maxBytes, func(CallRef, *api.Response, ids.LogIndex) { count++ })
+		owner.evaluator.TakeReady(owner.now, maxBytes, func(CallRef, *api.Response, ids.LogIndex, ids.Version) { count++ })
 		counts = append(counts, count)
 	}
 	requireEqual(t, "responses of each call", fmt.Sprint(counts), "[0 1 2 2]")

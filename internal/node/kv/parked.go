@@ -47,6 +47,14 @@ func (r *parkedRequest) hasSameAnswer(other *parkedRequest) bool {
 	return r.group != nil && r.group == other.group && r.after == other.after && r.limit == other.limit && r.omitsValues == other.omitsValues
 }
 
+// getWatchedVersion returns the version up to which a WATCH has missed no event, and 0 for any other operation.
+func (r *parkedRequest) getWatchedVersion() ids.Version {
+	if r.operation != api.Operation_OPERATION_WATCH {
+		return 0
+	}
+	return r.after
+}
+
 // mayRepeat reports whether a ready request has a repetition left, and has not reached its deadline.
 func (r *parkedRequest) mayRepeat() bool { return r.repeatCount > 0 && r.heapIndex != noIndex }
 
@@ -199,11 +207,8 @@ func (p *parkedSet) visitAll(applied ids.Version, visit func(CallRef, ids.Versio
 	p.wakeLists(^ids.Version(0))
 	for p.ready.Len() > 0 {
 		request := p.ready.Pop()
-		if p.remove(request); request.operation == api.Operation_OPERATION_WATCH {
-			visit(request.callRef, request.after)
-		} else {
-			visit(request.callRef, 0)
-		}
+		p.remove(request)
+		visit(request.callRef, request.getWatchedVersion())
 	}
 }
 

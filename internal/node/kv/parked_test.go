@@ -71,7 +71,7 @@ func TestWatchersOnOneConnectionAreAnsweredTogether(t *testing.T) {
 	}
 	owner.put("key", "")
 	var connections []uint64
-	owner.evaluator.TakeReady(owner.now, math.MaxInt, func(callRef CallRef, _ *api.Response, _ ids.LogIndex) {
+	owner.evaluator.TakeReady(owner.now, math.MaxInt, func(callRef CallRef, _ *api.Response, _ ids.LogIndex, _ ids.Version) {
 		connections = append(connections, callRef.Connection)
 	})
 	requireEqual(t, "connections", fmt.Sprint(connections), "[1 1 2 2]")

@@ -88,9 +88,10 @@ func (e *Evaluator) answer(read *query, response *api.Response) (isFinal bool) {
 
 // TakeReady visits the response to each parked request that Apply has woken or whose wait has ended.
 // A response is valid during its visit, and must be sent as for a Decision with that wait index.
+// The version is the one that Close would have visited, and so is below every event of a WATCH response.
 // With is_repeated the request stays parked, and otherwise its CallRef has ended.
 // It leaves the rest to a later call once the responses reach maxBytes, and takes O(1) time when there is none.
-func (e *Evaluator) TakeReady(now time.Duration, maxBytes int, visit func(CallRef, *api.Response, ids.LogIndex)) {
+func (e *Evaluator) TakeReady(now time.Duration, maxBytes int, visit func(CallRef, *api.Response, ids.LogIndex, ids.Version)) {
 	e.parked.wakeExpired(now, e.store.version)
 	if e.parked.ready.Len() == 0 || maxBytes <= 0 {
 		return
@@ -109,7 +110,7 @@ func (e *Evaluator) TakeReady(now time.Duration, maxBytes int, visit func(CallRe
 		}
 		maxBytes -= responseBytes
 		response.IsRepeated = request.mayRepeat() && len(response.Events) > 0 && !response.HasMore && responseBytes <= maxRepeatedBytes
-		visit(request.callRef, response, waitIndex)
+		visit(request.callRef, response, waitIndex, request.getWatchedVersion())
 		if response.IsRepeated {
 			request.repeat(ids.Version(response.CommitVersion))
 		} else {
