@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/testing/xfail"
@@ -46,6 +48,29 @@ func TestFirstWriteAfterAnIdlePeriodNeedsOneRoundTrip(t *testing.T) {
 	runAfterSilence(t, func(f *backlogFixture) {
 		if err := <-f.startWrite(testRoundTrip * 3 / 2); err != nil {
 			issue.Errorf("checkWrite returned %v, expected nil without the answer to a ping", err)
+		}
+	})
+}
+
+func TestProbeWaitKeepsTheOrderOfCloseLockCalls(t *testing.T) {
+	issue := xfail.Mark(t)
+	synctest.Test(t, func(t *testing.T) {
+		var order lockOrder
+		enqueued, answeredAt := make(chan int), time.Now().Add(testRoundTrip)
+		for index, ownerDelay := range []time.Duration{3 * time.Millisecond, 0} {
+			go func() {
+				remove, _ := order.prepareInOrder(t.Context(), lockOrderKey{}, func(context.Context) error {
+					time.Sleep(time.Until(answeredAt))
+					return nil
+				})
+				defer remove()
+				time.Sleep(ownerDelay)
+				enqueued <- index
+			}()
+			time.Sleep(4 * time.Millisecond)
+		}
+		if first, second := <-enqueued, <-enqueued; first > second {
+			issue.Errorf("a delay of 3ms has reordered calls that arrived 4ms apart, expected their arrival order")
 		}
 	})
 }

@@ -21,6 +21,8 @@ type service struct {
 	pools       callPools
 	buffers     *limiter.Buffers
 	lists       *listQueue
+
+	lockOrder lockOrder
 }
 
 // keyedMessage is a message that names a key.
@@ -115,7 +117,10 @@ func (s *service) Lock(ctx context.Context, request *api.LockRequest) (*api.Entr
 	call := newKeyCall(request, nil, &api.Request{
 		Operation: api.Operation_OPERATION_LOCK_ENQUEUE, Holder: []byte(request.Holder), Value: request.Value, TtlMs: ttlMs,
 	})
-	if err := call.prepareRequest(ctx); err != nil {
+	key, _ := getKey(request) // prepareRequest returns this error.
+	remove, err := s.lockOrder.prepareInOrder(ctx, lockOrderKey{getSender(ctx).connection, key}, call.prepareRequest)
+	defer remove()
+	if err != nil {
 		return nil, err
 	}
 	if request.Holder == "" {
