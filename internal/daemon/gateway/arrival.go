@@ -94,18 +94,22 @@ func (a arrival) waitForConfirmation(ctx context.Context, deadline time.Time) er
 	startedAt, roundTrip := time.Now(), a.getRoundTrip()
 	timeout := cmp.Or(a.timeout, assumedTimeout+roundTrip)
 	a.prober.scheduleProbes(timeout, roundTrip)
-	for {
+	for hasWaited := false; ; hasWaited = true {
 		// maxAge grows during the wait, so that the fourth answer suffices if all are equally slow.
 		maxAge := getAnswerTimeout(roundTrip) + time.Since(startedAt)/4
 		if getAge(a.sentAfter) < timeout {
 			maxAge += maxUnseenCancellationAge
 		}
 		confirmedAt := a.prober.getConfirmedTime()
-		if getAge(confirmedAt) <= maxAge {
+		if age := getAge(confirmedAt); age <= maxAge {
+			// The request's way to the node has taken half a round trip of its caller's timeout.
+			// roundTrip can stem from a queue that has emptied, and age bounds the current one.
+			if hasWaited && time.Until(deadline) <= min(roundTrip, age)/2 {
+				return errCallExpired
+			}
 			return nil
 		}
-		// The request's way to the node has taken half a round trip of its caller's timeout.
-		waitContext, cancel := context.WithDeadlineCause(ctx, deadline.Add(-roundTrip/2), errCallExpired)
+		waitContext, cancel := context.WithDeadlineCause(ctx, deadline, errCallExpired)
 		err := cmp.Or(a.prober.waitForAnswer(waitContext, confirmedAt), context.Cause(waitContext))
 		cancel()
 		if err != nil {

@@ -33,7 +33,8 @@ type pingState struct {
 	lastAnsweredSentAt time.Time
 	confirmedAt        time.Time
 	// timedOutAt is the time of the latest poll that has shown a retransmission timeout.
-	timedOutAt time.Time
+	timedOutAt       time.Time
+	isBackoffLimited bool
 	// answered is closed by the next answer. It is nil if no write has waited for that.
 	answered chan struct{}
 }

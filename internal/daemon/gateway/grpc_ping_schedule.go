@@ -97,8 +97,14 @@ func (c *countedConn) hasTimedOutSince(startTime time.Time) bool {
 }
 
 func (c *countedConn) pollTimeoutLocked() {
-	if c.monitor.PollRetransmissionTimeout() {
+	hasTimedOut := c.monitor.PollRetransmissionTimeout()
+	if hasTimedOut {
 		c.pings.timedOutAt = time.Now()
+	}
+	// After a network cut, all output waits for the next retransmission of a lost ping.
+	if hasTimedOut != c.pings.isBackoffLimited {
+		c.pings.isBackoffLimited = hasTimedOut
+		c.monitor.LimitBackoff(hasTimedOut)
 	}
 }
 

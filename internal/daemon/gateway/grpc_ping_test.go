@@ -37,6 +37,8 @@ type backlogFixture struct {
 	connection *countedConn
 	// isCut makes pings time out in TCP. The mutex of connection guards it.
 	isCut bool
+	// isBackoffLimited is the last argument of LimitBackoff, under the same mutex.
+	isBackoffLimited bool
 }
 
 const testRoundTrip = 100 * time.Millisecond
@@ -277,5 +279,37 @@ func TestPingStaysPendingWhileEachWriteEndsInsideAFrame(t *testing.T) {
 		}
 		f.checkWaiting(result, headerBlock, testPing)
 		f.checkAnswerStartsWrite(result)
+	})
+}
+
+func TestWriteStartsIfItsProbeIsFasterThanTheEstimatedRoundTrip(t *testing.T) {
+	const timeout = testRoundTrip * 3 / 10
+	for answerDelay, expected := range map[time.Duration]error{timeout / 2: nil, timeout * 3 / 4: errCallExpired} {
+		runAfterSilence(t, func(f *backlogFixture) {
+			result := f.startWrite(timeout)
+			time.Sleep(answerDelay)
+			f.receiveInput(testPingAnswer)
+			if err := <-result; !errors.Is(err, expected) {
+				f.t.Fatalf("answerDelay %v: checkWrite returned %v, expected %v", answerDelay, err, expected)
+			}
+		})
+	}
+}
+
+func (f *backlogFixture) LimitBackoff(isLimited bool) { f.isBackoffLimited = isLimited }
+
+func TestBackoffIsLimitedOnlyWhilePingsTimeOut(t *testing.T) {
+	runAfterSilence(t, func(f *backlogFixture) {
+		f.openPipeline()
+		for _, isCut := range []bool{false, true, false} {
+			f.setCut(isCut)
+			time.Sleep(3 * maxPingInterval)
+			f.connection.mutex.Lock()
+			isLimited := f.isBackoffLimited
+			f.connection.mutex.Unlock()
+			if isLimited != isCut {
+				f.t.Fatalf("isBackoffLimited is %v, expected %v", isLimited, isCut)
+			}
+		}
 	})
 }

@@ -51,6 +51,7 @@ type conn struct {
 	age           inputAge
 	// sentAt precedes the latest send. acknowledgedAt is the latest result of GetAcknowledgedTime.
 	sentAt, acknowledgedAt time.Time
+	stall                  outputStall
 	// timeoutCount is the kernel's count at the last PollRetransmissionTimeout.
 	timeoutCount uint16
 	// heldOutput has been accepted by Write, but not yet by the socket.

@@ -15,7 +15,10 @@ type Monitor interface {
 	GetRoundTrip() time.Duration
 	// PollRetransmissionTimeout reports whether TCP is recovering from a timeout. Since Linux 6.7, it also reports
 	// a recovery that has begun and ended since the previous call.
+	// Output that has had no acknowledgement for about half a second counts as a timeout too.
 	PollRetransmissionTimeout() bool
+	// LimitBackoff sets whether TCP retransmits at least every 2 s. It has no effect before Linux 6.15.
+	LimitBackoff(isLimited bool)
 	// GetHandshakeTime returns a time that precedes the peer's first send.
 	GetHandshakeTime() time.Time
 	// GetAcknowledgedTime returns the send time of the latest output that the peer is known to have acknowledged.
@@ -51,5 +54,6 @@ func (nullMonitor) GetRoundTrip() time.Duration            { return 0 }
 func (nullMonitor) GetHandshakeTime() time.Time            { return time.Now() }
 func (nullMonitor) GetAcknowledgedTime() time.Time         { return time.Now() }
 func (nullMonitor) WaitForAcknowledgement(context.Context) {}
+func (nullMonitor) LimitBackoff(bool)                      {}
 func (nullMonitor) PollRetransmissionTimeout() bool        { return false }
 func (nullMonitor) HasHungUp() bool                        { return false }

@@ -13,6 +13,8 @@ const (
 	backlogDuration = 250 * time.Millisecond
 	// acknowledgementDelay is the part of a round-trip sample that a Linux peer can add.
 	acknowledgementDelay = 40 * time.Millisecond
+	// stallTimeout, plus two round trips, is the time without an acknowledgement after which output counts as lost.
+	stallTimeout = 500 * time.Millisecond
 	// WaitForAcknowledgement polls, because epoll reports no acknowledgement. The interval is an eighth of the wait so far.
 	minPollInterval, maxPollInterval = 100 * time.Microsecond, 25 * time.Millisecond
 )
@@ -136,8 +138,52 @@ func (c *conn) PollRetransmissionTimeout() bool {
 	defer c.mutex.Unlock()
 	info, previousCount := getTCPInfo(c.descriptor), c.timeoutCount
 	c.timeoutCount = info.Total_rto
-	// Probes replace retransmissions at a full window. A reachable peer can ignore one, while the next is in transit.
-	return info.Retransmits > 0 || info.Probes > 2 || info.Total_rto != previousCount
+	return c.stall.pollTimeout(info, time.Now()) || isRecovering(info) || info.Total_rto != previousCount
+}
+
+// outputStall replaces TCP's own timeout if the round-trip samples of an earlier cut have raised that to seconds.
+type outputStall struct {
+	// unacknowledgedSince follows the send of the byte after acknowledgedBytes. It is zero if no output is in flight.
+	unacknowledgedSince time.Time
+	acknowledgedBytes   uint64
+}
+
+func (s *outputStall) pollTimeout(info *unix.TCPInfo, now time.Time) bool {
+	if info.Unacked == 0 {
+		*s = outputStall{}
+		return false
+	}
+	if s.unacknowledgedSince.IsZero() || s.acknowledgedBytes != info.Bytes_acked {
+		*s = outputStall{now.Add(-time.Duration(min(info.Last_data_sent, info.Last_ack_recv)) * time.Millisecond), info.Bytes_acked}
+	}
+	return now.Sub(s.unacknowledgedSince) > stallTimeout+2*time.Duration(info.Min_rtt)*time.Microsecond
+}
+
+func isRecovering(info *unix.TCPInfo) bool {
+	// Probes replace retransmissions if the host itself cannot send, as without a route.
+	hasSendFailed := info.Probes > 0 && info.Notsent_bytes > 0 && info.Snd_wnd >= info.Snd_mss
+	// So they do at a full window. A reachable peer can ignore one of those, while the next is in transit.
+	return info.Retransmits > 0 || hasSendFailed || info.Probes > 2
+}
+
+// LimitBackoff implements Monitor.
+func (c *conn) LimitBackoff(isLimited bool) {
+	const (
+		tcpRTOMaxOption              = 44 // TCP_RTO_MAX_MS
+		defaultLimitMs, shortLimitMs = 120_000, 2000
+		// Linux derives the time after which it aborts a connection from the limit. This is that of defaultLimitMs.
+		defaultAbortMs = 924_600
+	)
+	limitMs, userTimeoutMs := defaultLimitMs, 0
+	if isLimited {
+		limitMs, userTimeoutMs = shortLimitMs, defaultAbortMs
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isClosed {
+		_ = unix.SetsockoptInt(c.descriptor, unix.IPPROTO_TCP, tcpRTOMaxOption, limitMs) // It fails before Linux 6.15.
+		_ = unix.SetsockoptInt(c.descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, userTimeoutMs)
+	}
 }
 
 // GetHandshakeTime implements Monitor.

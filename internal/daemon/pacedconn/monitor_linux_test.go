@@ -145,3 +145,35 @@ func TestOnlyLostSegmentsCauseARetransmissionTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestFailedSendCountsAsARetransmissionTimeout(t *testing.T) {
+	for info, expected := range map[unix.TCPInfo]bool{
+		{Probes: 1, Notsent_bytes: 17, Snd_wnd: 65535, Snd_mss: 1448}: true,
+		{Probes: 2, Notsent_bytes: 17, Snd_mss: 1448}:                 false, // A full window.
+		{Probes: 1, Snd_wnd: 65535, Snd_mss: 1448}:                    false, // A keepalive.
+	} {
+		if isRecovering(&info) != expected {
+			t.Errorf("Probes %d, Notsent_bytes %d, Snd_wnd %d: expected isRecovering to return %v", info.Probes, info.Notsent_bytes, info.Snd_wnd, expected)
+		}
+	}
+}
+
+func TestUnacknowledgedOutputTimesOutWithoutARetransmission(t *testing.T) {
+	var stall outputStall
+	now := time.Now()
+	for index, poll := range []struct {
+		info     unix.TCPInfo
+		expected bool
+	}{
+		{unix.TCPInfo{Unacked: 1, Last_ack_recv: 5000}, false},
+		{unix.TCPInfo{Unacked: 2}, true},
+		{unix.TCPInfo{Unacked: 2, Bytes_acked: 17}, false},
+		{unix.TCPInfo{Bytes_acked: 51, Last_data_sent: 1000, Last_ack_recv: 1000}, false},
+		{unix.TCPInfo{Unacked: 1, Bytes_acked: 51, Last_data_sent: 1000, Last_ack_recv: 2000}, true},
+	} {
+		now = now.Add(time.Second)
+		if stall.pollTimeout(&poll.info, now) != poll.expected {
+			t.Errorf("poll %d: expected pollTimeout to return %v", index, poll.expected)
+		}
+	}
+}
