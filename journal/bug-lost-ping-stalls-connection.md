@@ -18,7 +18,7 @@ While a poll shows a timeout, `TCP_RTO_MAX_MS` is 2 s. Kernels before Linux 6.15
 
 ## Test
 
-`TestBackoffIsLimitedOnlyWhilePingsTimeOut`
+`TestBackoffIsLimitedOnlyWhilePingsTimeOut`, and `TestKernelLimitsTheBackoffOfALostPing`, an expected failure on older kernels.
 
 ## Cost
 

@@ -13,6 +13,8 @@ const (
 	backlogDuration = 250 * time.Millisecond
 	// acknowledgementDelay is the part of a round-trip sample that a Linux peer can add.
 	acknowledgementDelay = 40 * time.Millisecond
+	// tcpRTOMaxOption is TCP_RTO_MAX_MS.
+	tcpRTOMaxOption = 44
 	// stallTimeout, plus two round trips, is the time without an acknowledgement after which output counts as lost.
 	stallTimeout = 500 * time.Millisecond
 	// WaitForAcknowledgement polls, because epoll reports no acknowledgement. The interval is an eighth of the wait so far.
@@ -169,7 +171,6 @@ func isRecovering(info *unix.TCPInfo) bool {
 // LimitBackoff implements Monitor.
 func (c *conn) LimitBackoff(isLimited bool) {
 	const (
-		tcpRTOMaxOption              = 44 // TCP_RTO_MAX_MS
 		defaultLimitMs, shortLimitMs = 120_000, 2000
 		// Linux derives the time after which it aborts a connection from the limit. This is that of defaultLimitMs.
 		defaultAbortMs = 924_600

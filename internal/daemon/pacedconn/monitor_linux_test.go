@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestArrivalTimeAdvancesOnASocketThatIsNeverEmpty(t *testing.T) {
@@ -175,5 +177,16 @@ func TestUnacknowledgedOutputTimesOutWithoutARetransmission(t *testing.T) {
 		if stall.pollTimeout(&poll.info, now) != poll.expected {
 			t.Errorf("poll %d: expected pollTimeout to return %v", index, poll.expected)
 		}
+	}
+}
+
+func TestKernelLimitsTheBackoffOfALostPing(t *testing.T) {
+	issue := xfail.MarkIntermittent(t) // It passes since Linux 6.15.
+	accepted, _ := acceptAfterDelay(t, 0)
+	accepted.LimitBackoff(true)
+	if limitMs, err := unix.GetsockoptInt(accepted.descriptor, unix.IPPROTO_TCP, tcpRTOMaxOption); err != nil {
+		issue.Errorf("reading TCP_RTO_MAX_MS has failed with %v, expected a limit", err)
+	} else if limitMs != 2000 {
+		t.Errorf("TCP_RTO_MAX_MS is %d, expected 2000", limitMs)
 	}
 }
