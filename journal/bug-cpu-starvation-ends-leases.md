@@ -56,3 +56,6 @@ These are the losses of all their runs, in pairs side by side, with 30% of the C
 | The pause is drawn after the commit | 76,033; 13,589; 112,961 | |
 | That, and its level jumps to the queue delay | 28,351; 85,666 | |
 | Both, and the wait for a commit counts as queue delay | 17,411; 11,747 | 0; 19; 0; 3,536 |
+
+Three runs of the full `renewal-overload` on 6 and 12 cores lost no lease, but failed their own check that the fault is an overload.
+The nodes served nearly all renewals at 1.5 times the measured capacity, probably because that measurement also limits the p99. Those runs prove nothing.

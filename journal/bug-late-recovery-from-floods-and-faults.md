@@ -23,7 +23,8 @@ The [backlog of an outage](bug-backlog-of-an-outage-ends-leases.md) may explain 
 
 ## Fix
 
-**Open.** The full `rack-loss`, the audit and the full-size cluster were not run again.
+**Open.** One full `rack-loss` on 12 cores passed, with a wait of 1.7 s. One on 6 shared cores waited 70 s, and did not restore three copies within 2 minutes.
+An audit of 15 minutes on one machine, without a background load, had no violation in 985,708 operations. The full-size cluster was not run again.
 
 ## Test
 
