@@ -230,6 +230,12 @@ func (c *Client) CommitVersionFloor(ctx context.Context, clusterVersion ids.Clus
 	if clusterVersion < ids.ClusterVersion3 && isUnknownCall(err) {
 		return nil
 	}
+	if err != nil && !errors.As(err, new(*RejectedError)) { // A leader does not answer this call before the first placement.
+		reply, _ := c.callWithTimeout(ctx, &wire.AdminRequest{GetStatus: &wire.GetStatusRequest{}}, attemptTimeout)
+		if status := reply.GetStatus(); status != nil && status.PartitionCount == 0 {
+			return fmt.Errorf("the partitions are not placed yet, see `epochkv status`: %w", context.DeadlineExceeded)
+		}
+	}
 	return err
 }
 

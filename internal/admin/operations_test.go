@@ -2,11 +2,15 @@ package admin
 
 import (
 	"errors"
+	"net"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/testing/xfail"
+	"github.com/epochkv/epochkv/internal/transport/frame"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -100,5 +104,34 @@ func TestOnlyAnEarlierReleaseMayRejectTheVersionFloor(t *testing.T) {
 				t.Errorf("%q at cluster version %d: error %v, expected success=%v", reason, version, err, isSuccess)
 			}
 		}
+	}
+}
+
+func TestVersionFloorTimeoutNamesTheMissingPlacement(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	statusFrame := frame.AppendMessage(nil, newResponse(t, &wire.AdminReply{Status: &wire.ClusterStatus{NodeCount: 3}}))
+	answerOnlyStatus := func(connection net.Conn) {
+		defer connection.Close()
+		reader := frame.NewReader(connection, api.MaxClientFrameBytes)
+		for payload, err := reader.ReadFrame(); err == nil; payload, err = reader.ReadFrame() {
+			request, call := &api.Request{}, &wire.AdminRequest{}
+			if request.UnmarshalVT(payload) == nil && call.UnmarshalVT(request.Value) == nil && call.GetStatus != nil {
+				_, _ = connection.Write(statusFrame)
+			}
+		}
+	}
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			go answerOnlyStatus(connection)
+		}
+	}()
+	client := New(Config{Controllers: []string{listener.Addr().String()}})
+	err = client.CommitVersionFloor(t.Context(), ids.ClusterVersion3, 1<<48, Wait{CallTimeout: 2 * time.Second})
+	if err == nil || errors.Is(err, ErrNoLeader) || !strings.Contains(err.Error(), "not placed") {
+		t.Errorf("error %v, expected one that names the missing placement", err)
 	}
 }

@@ -233,3 +233,31 @@ func TestHandoverReconnectsACutReplicaWithoutASpareNode(t *testing.T) {
 		issue.Errorf("owner %d lacks member %d, expected owner %d, which reaches both others", p.Info.Active.Owner, p.missingMember, linked.id)
 	}
 }
+
+func TestSilentReplicaThatIsCutFromItsSilentOwnerIsReplaced(t *testing.T) {
+	issue := xfail.Mark(t)
+	c := newCurrentCluster(t, 7)
+	_, owner, cutOff, _ := c.getMembers()
+	c.cut(owner, cutOff)
+	owner.dropsOutbound, cutOff.dropsOutbound = true, true
+	if c.run(6 * time.Minute); owner.isActiveMember() && cutOff.isActiveMember() {
+		issue.Errorf("nodes %d and %d are members after 6 minutes, expected a repair after 30 s", owner.id, cutOff.id)
+	}
+	owner.dropsOutbound = false
+	c.waitUntil(time.Minute, "the repair", func() bool { return !cutOff.isActiveMember() })
+}
+
+func TestStalledReplicaIsReplacedBesideTwoSilentMembers(t *testing.T) {
+	issue := xfail.Mark(t)
+	c := newCurrentCluster(t, 7)
+	p, owner, stalled, silent := c.getMembers()
+	owner.dropsOutbound, silent.dropsOutbound, stalled.isStalled = true, true, true
+	if c.run(6 * time.Minute); stalled.isActiveMember() {
+		issue.Errorf("node %d is a member after 6 minutes, expected a repair after 30 s", stalled.id)
+	}
+	if !c.leader.leader.health.assessHealth(p).isServing {
+		issue.Errorf("isServing is false, expected true: owner %d reaches replica %d", owner.id, silent.id)
+	}
+	owner.dropsOutbound = false
+	c.waitUntil(time.Minute, "the repair", func() bool { return !stalled.isActiveMember() })
+}

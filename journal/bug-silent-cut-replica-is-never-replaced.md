@@ -1,0 +1,26 @@
+# A silent replica that is cut from its silent owner is never replaced
+
+## Found by
+
+An independent test of the controller, by a model.
+
+## Symptom
+
+With the owner and a replica cut from the controller and from each other, no repair began in 85 s, although `status` announced one after 30 s.
+Writes continued on two copies, and none was lost. Release 0.2.0 does the same.
+
+## Cause
+
+`isRepairBlockedBySilence` finds no missing member: the third member reaches both others, and neither of those can report their cut.
+
+## Fix
+
+None: the bug is open.
+
+## Test
+
+`TestSilentReplicaThatIsCutFromItsSilentOwnerIsReplaced`, an expected failure.
+
+## What failed
+
+No fix was tried, for lack of time. A fix must tell this case from two silent members that reach each other, which need no failover.

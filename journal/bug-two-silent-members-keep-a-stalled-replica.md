@@ -1,0 +1,26 @@
+# A stalled replica is never replaced beside two silent members
+
+## Found by
+
+An independent test of the controller, by a model.
+
+## Symptom
+
+With the owner and a replica cut from the controller only, the other replica's stalled disk caused no repair. Writes continued, and none was lost,
+but `status` said "not serving: too few current copies". Release 0.2.0 does the same.
+
+## Cause
+
+From the code: no member passes `canLead`, and `isCut` takes two silent nodes to be cut from each other.
+
+## Fix
+
+None: the bug is open.
+
+## Test
+
+`TestStalledReplicaIsReplacedBesideTwoSilentMembers`, an expected failure.
+
+## What failed
+
+No fix was tried, for lack of time. The controller hears no member that could lead the repair.
