@@ -190,3 +190,15 @@ func TestKernelLimitsTheBackoffOfALostPing(t *testing.T) {
 		t.Errorf("TCP_RTO_MAX_MS is %d, expected 2000", limitMs)
 	}
 }
+
+// Removing a route needs privileges, so the test derives the abort timeout from the socket's option.
+func TestLimitedBackoffToleratesThreeMinutesOfFailedSends(t *testing.T) {
+	issue := xfail.MarkIntermittent(t) // It passes before Linux 6.15.
+	accepted, _ := acceptAfterDelay(t, 0)
+	accepted.LimitBackoff(true)
+	const maxProbeCount = 15 // The default of tcp_retries2.
+	limitMs, err := unix.GetsockoptInt(accepted.descriptor, unix.IPPROTO_TCP, tcpRTOMaxOption)
+	if abortTimeout := maxProbeCount * time.Duration(limitMs) * time.Millisecond; err == nil && abortTimeout < 3*time.Minute {
+		issue.Errorf("%d probes take at most %v, expected at least 3m", maxProbeCount, abortTimeout)
+	}
+}
