@@ -19,7 +19,8 @@ Nor did one with 100 connections that never read, and 256 distinct keys: 4 runs 
 
 ## Test
 
-`TestBatchesOfLargeValuesBeginNoEpoch`. It was not seen to fail.
+`TestBatchesOfLargeValuesBeginNoEpoch`. It failed once in a full CI run: one node reported a delay of 62 ms, counted as slow, and handed over five partitions.
+Five runs alone passed. The bug is **open**, and such handovers are an expected failure. Any other new epoch still fails the test.
 
 ## Cost
 

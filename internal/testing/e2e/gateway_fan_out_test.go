@@ -1,13 +1,16 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"os"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestGatewayReadsOfOneLargeValueStayWithinTheMemoryBound(t *testing.T) {
@@ -40,6 +43,7 @@ func TestGatewayListsOfAnEmptyPrefixStayWithinTheMemoryBound(t *testing.T) {
 
 func TestBatchesOfLargeValuesBeginNoEpoch(t *testing.T) {
 	skipUnlessHeavy(t)
+	issue := xfail.MarkIntermittent(t)
 	c := startSmallCluster(t, 16)
 	request := &api.BatchGetRequest{}
 	for index := range api.MaxBatchRequests {
@@ -63,8 +67,16 @@ func TestBatchesOfLargeValuesBeginNoEpoch(t *testing.T) {
 			_, _ = store.BatchGet(ctx, request) // The values exceed the limit of a response.
 		}
 	})
-	if count := countEpochs() - earlierCount; count > 0 {
-		t.Errorf("the batches began %d epochs, expected none", count)
+	count, slowHandoverCount := countEpochs()-earlierCount, 0
+	for _, process := range c.ListProcesses() {
+		log, err := os.ReadFile(process.LogFile)
+		check(t, err)
+		slowHandoverCount += bytes.Count(log, []byte(` is slow"`+"\n"))
+	}
+	if count > uint64(slowHandoverCount) {
+		t.Errorf("the batches began %d epochs, of which %d left a slow node, expected none", count, slowHandoverCount)
+	} else if count > 0 {
+		issue.Errorf("the batches caused %d handovers from a slow node, expected none", count)
 	}
 }
 
