@@ -14,7 +14,7 @@ Not established. At the time, each batch started all of its reads at once. Batch
 
 ## Fix
 
-No further change: the symptom no longer appears. In repeated runs of that load for 10 s on four cores, no epoch began.
+None was tried, and the symptom is rare. In repeated runs of that load for 10 s on four cores, no epoch began.
 Nor did one with 100 connections that never read, and 256 distinct keys: 4 runs of 3 bursts, on three cores and on one, with at most 728 MiB resident.
 
 ## Test
