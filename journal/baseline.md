@@ -5,7 +5,7 @@
 | Baseline, before any work on speed | `4dddc0e` |
 | 0.1.0, the first release | `c0cf13a` |
 | 0.2.0 | `af0bca7` |
-| 0.3.0 | Not released yet: the head of `main` |
+| 0.3.0 | The head of `main` |
 
 The first working version is commit `4dddc0e8a847b394c8c47993b86bb76d53b44aec`. It has the whole architecture, with a
 goroutine for each connection and no work on speed. Later versions are measured against it with today's generator:

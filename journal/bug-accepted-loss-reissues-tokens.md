@@ -24,6 +24,7 @@ until the controller confirms it. Below that version, only the current command i
 
 `TestAcceptedLossPassesAnUnreportedEarlierOne`, `TestVersionFloorIsCommittedForEveryPartition`, `TestRestoreCommitsItsVersionFloorFirst`,
 `TestAcceptedLossPassesAVersionThatOnlyTheOwnerWasSent`, `TestVersionRaiseToACommittedFloorNeedsNoController`.
+`TestVersionRaiseWaitsForTheControllerBelowClusterVersion3` is an expected failure.
 
 ## Cost
 

@@ -32,6 +32,7 @@ Clients and owners of earlier releases keep the fault: nothing in their requests
 ## Test
 
 `TestAttemptThatOutlivesItsOutcomeAppliesNothing`, and the others in `internal/node/kv/retention_test.go`.
+`TestLateAttemptWithoutASeenVersionAppliesOnce` is an expected failure.
 
 ## Cost
 

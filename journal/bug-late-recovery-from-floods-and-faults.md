@@ -28,7 +28,7 @@ An audit of 15 minutes on one machine, without a background load, had no violati
 
 ## Test
 
-The flood scenarios and `rack-loss` are expected failures.
+The scenarios `read-flood`, `read-flood-grpc`, `read-flood-http`, `load-curve` and `rack-loss` are expected failures.
 
 ## What failed
 

@@ -25,4 +25,4 @@ to a socket that has room for more.
 
 ## Cost
 
-Pipelined requests that fill a quarter of the receive buffer, 32 KiB by default, still wait for 1 s: a close can be behind a full window.
+None. Pipelines of over 32 KiB needed [another fix](bug-large-http-pipelines-stall.md).

@@ -23,6 +23,7 @@ No fix exists for a proxy that leaves no trace: its repetition has the same byte
 ## Test
 
 `TestProxiedWriteNeedsAnIdempotencyKey`, `TestUnkeyedGRPCRetryIsUnknown` and `TestRejectionOfAHiddenRetryIsUnknown`.
+`TestWriteThatATracelessProxyRepeatsAppliesOnce` is an expected failure.
 
 ## Cost
 

@@ -22,4 +22,4 @@ Such a child gets `ClosedError` with the remedy, and its `close` leaves the pare
 
 ## Cost
 
-A process must fork before its first client, or spawn.
+A process must fork before its first client or [after closing its last](bug-python-rejects-fork-after-close.md), or spawn.

@@ -23,7 +23,7 @@ leads to a retry. `wait_until_ended` watches the deadline itself. A watch that c
 
 ## Cost
 
-One thread for each batch in flight, up to 64. A replaced channel is never freed.
+One thread for each batch in flight. A replaced channel is never freed.
 
 ## What failed
 

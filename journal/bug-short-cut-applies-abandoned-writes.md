@@ -18,7 +18,8 @@ Under [one rule](abandoned-writes.md), the last answered ping before a request b
 
 ## Test
 
-`TestGRPCWriteAfterAShortCutWaitsForItsCancellation`
+`TestGRPCWriteAfterAShortCutWaitsForItsCancellation`. `TestWriteThatIsCancelledInAShortCutDoesNotStart` is an expected failure: a write whose
+timeout has not passed accepts a probe that is a second older. Without that tolerance, [most writes would take another round trip](abandoned-writes.md#what-no-rule-can-do).
 
 ## Cost
 

@@ -20,7 +20,7 @@ No fix exists for a stub that was generated from the earlier schema: it sends th
 
 ## Test
 
-`TestZeroRestrictionIsRejectedAtAnyDepth`
+`TestZeroRestrictionIsRejectedAtAnyDepth`. `TestZeroTokenOfAnEarlierStubIsRejected` is an expected failure.
 
 ## Cost
 

@@ -91,7 +91,7 @@ So UDP saves about a tenth of the nodes' CPU time, far less than TCP's share of 
 
 ## Independent review
 
-A reviewer who had written none of the code read it, and checked its system calls against the man pages. This was no cryptographic audit.
+A model that had written none of the code read it, and checked its system calls against the man pages. This was no cryptographic audit.
 The review found no way to a wrong answer, a second delivery of a request, or a request without the connection's rights.
 
 It found three holes in the limits, all open only to an authenticated client that ignores the protocol. The reactor handles `DatagramControl`

@@ -4,10 +4,15 @@ Most were changed after a failing run. These are their outcomes.
 
 | Test | Earlier form | Outcome |
 |---|---|---|
+| `cpu-starvation`, `renewal-overload`, the three read floods, `node-return` | Part of `--scenario all`, and so of CI | Restored, as expected failures |
+| Short `cpu-starvation` | A TTL of 8 s | Restored. It [loses leases](bug-cpu-starvation-ends-leases.md), as an expected failure. |
+| `reconnect-storm-fleet` | p99 within twice its earlier value; a limit on the generator's lag | Both restored. The full form is [an expected failure](bug-new-connections-delay-renewals.md). |
+| Overload scenarios | Only a low goodput shows an overload | Restored. The full `renewal-overload` [has failed that check](bug-cpu-starvation-ends-leases.md). |
+| | A warm-up of 1 s | Restored for the checked jobs. The trials of capacity keep the longer one: the set-up would lower the capacity, and so every load. |
 | Client's throttle | No unused capacity | Restored |
 | | Renewals count when they succeed | Restored. It counts successes within the period: the first form missed 110 that had started before it. |
 | | The owner rejects reads | [Restored](bug-rejected-reads-multiply.md), after 92,744 requests for a limit of 22,000. Its successes have a pause, as a node's do. Without one, the client sends 42 million. |
-| Client's first call to a restarted owner | 4 ms and two requests | Expected failure: 11.6 ms |
+| Client's first call to a restarted owner | 4 ms and two requests | [Expected failure](bug-first-call-to-a-restarted-owner-is-late.md): 11.6 ms |
 | Client's resend | 251 ms | Expected failure: 254 ms. With every random delay at 0, it takes 1.35 s. |
 | Simulated slow and starved nodes | Default policy | Restored beside the other form. It omits the flood on one key, from which balancing by load rightly moves partitions. |
 | Simulated `owner-pause` | 8 s | Restored for half of the slow seeds. In 3 of 150 seeds, 8 s are too short for the set-up, so the others keep 16 s. |
@@ -28,6 +33,19 @@ Most were changed after a failing run. These are their outcomes.
 | Watches after a move | They resume | [Fixed](bug-move-ends-a-watch.md) |
 
 With those changes, `run-local DIRECTORY 7m 1` had no violation in 493,537 operations and 19 episodes.
+
+## Promises that had been narrowed
+
+| Exception in the manual | Outcome |
+|---|---|
+| A controller member returns to an old disk with its old marker | [Fixed](bug-controller-returns-to-old-marker.md), except for a backup of both |
+| No leader if the leader's disk loses data in a promotion | [Fixed](bug-no-leader-after-a-promotion.md) |
+| No leader if a stopped member's witness fails | [Open](bug-controller-waits-for-failed-witness.md): no rule is safe |
+| No bound on a failover if a survivor needs a snapshot | It [now ends](bug-new-owner-cannot-fetch-a-snapshot.md) whichever survivor reaches the controller. The 10 s are an expected failure. |
+| A lack of CPU time can end leases | [Partly fixed](bug-cpu-starvation-ends-leases.md) |
+| So can a flood under a packet limit; new connections wait for seconds in a flood | [Open](bug-late-recovery-from-floods-and-faults.md), as expected failures |
+| In an overload, a renewal is unknown before its timeout | [Fixed](bug-renewal-unknown-before-timeout.md), and the exception is removed |
+| A move can end a watch | [Fixed](bug-move-ends-a-watch.md) from cluster version 3 on, and the exception is removed |
 
 ## Tests that later fixes changed
 
