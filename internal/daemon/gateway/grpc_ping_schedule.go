@@ -102,13 +102,16 @@ func (c *countedConn) pollTimeoutLocked() {
 		c.pings.timedOutAt = time.Now()
 	}
 	// After a network cut, all output waits for the next retransmission of a lost ping.
-	if hasTimedOut != c.pings.isBackoffLimited {
+	if hasTimedOut || c.pings.isBackoffLimited {
 		c.pings.isBackoffLimited = hasTimedOut
 		c.monitor.LimitBackoff(hasTimedOut)
 	}
 }
 
+func (s *pingSchedule) needsPings() bool { return s.pipelineCount != 0 || s.frequentInterval != 0 }
+
 // updatePingTimerLocked schedules the next ping, if one is needed and none is due earlier.
+// After the last ping, it schedules polls until the limit on the backoff has ended.
 func (c *countedConn) updatePingTimerLocked() {
 	s, interval := &c.schedule, time.Duration(math.MaxInt64)
 	if s.pipelineCount != 0 {
@@ -116,8 +119,12 @@ func (c *countedConn) updatePingTimerLocked() {
 	}
 	if s.frequentInterval != 0 {
 		interval = min(interval, max(s.frequentInterval, time.Duration(s.pingers.frequent.Load())*time.Second/maxFrequentPingRate))
-	} else if s.pipelineCount == 0 {
-		return
+	}
+	if !s.needsPings() {
+		if !c.pings.isBackoffLimited || c.streams == nil {
+			return
+		}
+		interval = maxPingInterval
 	}
 	if dueAt := time.Now().Add(interval); s.timer == nil || dueAt.Before(s.dueAt) && s.timer.Stop() {
 		s.timer, s.dueAt = time.AfterFunc(interval, c.sendScheduledPing), dueAt
@@ -134,7 +141,7 @@ func (c *countedConn) sendScheduledPing() {
 		s.frequentInterval = 0
 		s.pingers.frequent.Add(-1)
 	}
-	if c.updatePingTimerLocked(); s.timer != nil {
+	if c.updatePingTimerLocked(); s.needsPings() {
 		c.requestPingLocked(maxUnansweredPingCount)
 	}
 }

@@ -298,18 +298,37 @@ func TestWriteStartsIfItsProbeIsFasterThanTheEstimatedRoundTrip(t *testing.T) {
 
 func (f *backlogFixture) LimitBackoff(isLimited bool) { f.isBackoffLimited = isLimited }
 
+// checkBackoffLimit sets isCut, and expects the limit to follow it.
+func (f *backlogFixture) checkBackoffLimit(isCut bool) {
+	f.setCut(isCut)
+	time.Sleep(3 * maxPingInterval)
+	f.connection.mutex.Lock()
+	defer f.connection.mutex.Unlock()
+	if f.isBackoffLimited != isCut {
+		f.t.Errorf("isBackoffLimited is %v, expected %v", f.isBackoffLimited, isCut)
+	}
+}
+
 func TestBackoffIsLimitedOnlyWhilePingsTimeOut(t *testing.T) {
 	runAfterSilence(t, func(f *backlogFixture) {
 		f.openPipeline()
 		for _, isCut := range []bool{false, true, false} {
-			f.setCut(isCut)
-			time.Sleep(3 * maxPingInterval)
-			f.connection.mutex.Lock()
-			isLimited := f.isBackoffLimited
-			f.connection.mutex.Unlock()
-			if isLimited != isCut {
-				f.t.Fatalf("isBackoffLimited is %v, expected %v", isLimited, isCut)
-			}
+			f.checkBackoffLimit(isCut)
+		}
+	})
+}
+
+func TestBackoffLimitEndsAfterTheLastPipeline(t *testing.T) {
+	runAfterSilence(t, func(f *backlogFixture) {
+		f.openPipeline()
+		f.checkBackoffLimit(true)
+		f.receiveInput([]byte{3: resetFrame, frameHeaderBytes - 1: 1})
+		expectedBytes := f.socket.output.Len()
+		f.checkBackoffLimit(true)
+		f.checkBackoffLimit(false)
+		synctest.Wait()
+		if hasTimer := f.connection.schedule.timer != nil; hasTimer || f.socket.output.Len() != expectedBytes {
+			f.t.Errorf("hasTimer is %v after %d bytes of output, expected false and %d", hasTimer, f.socket.output.Len(), expectedBytes)
 		}
 	})
 }

@@ -17,7 +17,8 @@ type Monitor interface {
 	// a recovery that has begun and ended since the previous call.
 	// Output that has had no acknowledgement for about half a second counts as a timeout too.
 	PollRetransmissionTimeout() bool
-	// LimitBackoff sets whether TCP retransmits at least every 2 s. It has no effect before Linux 6.15.
+	// LimitBackoff sets whether TCP retransmits at least every 2 s, which needs Linux 6.15. If a send has failed on the
+	// host itself, LimitBackoff(true) retries it once instead. The caller must repeat that call until it removes the limit.
 	LimitBackoff(isLimited bool)
 	// GetHandshakeTime returns a time that precedes the peer's first send.
 	GetHandshakeTime() time.Time

@@ -175,16 +175,22 @@ func (c *conn) LimitBackoff(isLimited bool) {
 		// Linux derives the time after which it aborts a connection from the limit. This is that of defaultLimitMs.
 		defaultAbortMs = 924_600
 	)
-	limitMs, userTimeoutMs := defaultLimitMs, 0
-	if isLimited {
-		limitMs, userTimeoutMs = shortLimitMs, defaultAbortMs
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.isClosed {
-		_ = unix.SetsockoptInt(c.descriptor, unix.IPPROTO_TCP, tcpRTOMaxOption, limitMs) // It fails before Linux 6.15.
-		_ = unix.SetsockoptInt(c.descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, userTimeoutMs)
+	if c.isClosed {
+		return
 	}
+	limitMs, userTimeoutMs := defaultLimitMs, 0
+	if isLimited {
+		// Setting TCP_NODELAY again retries a failed send, which does not count as a probe.
+		_ = unix.SetsockoptInt(c.descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
+		// The limit would apply to probes too, and Linux aborts after 15 of them, whatever TCP_USER_TIMEOUT is.
+		if info := getTCPInfo(c.descriptor); info.Unacked > 0 || info.Notsent_bytes == 0 {
+			limitMs, userTimeoutMs = shortLimitMs, defaultAbortMs
+		}
+	}
+	_ = unix.SetsockoptInt(c.descriptor, unix.IPPROTO_TCP, tcpRTOMaxOption, limitMs) // It fails before Linux 6.15.
+	_ = unix.SetsockoptInt(c.descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, userTimeoutMs)
 }
 
 // GetHandshakeTime implements Monitor.

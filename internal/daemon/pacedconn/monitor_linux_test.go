@@ -3,6 +3,7 @@ package pacedconn
 import (
 	"context"
 	"io"
+	"math"
 	"net"
 	"testing"
 	"time"
@@ -141,6 +142,10 @@ func TestOnlyLostSegmentsCauseARetransmissionTimeout(t *testing.T) {
 	check(t, accepted.SetWriteDeadline(time.Time{}))
 	_, err := accepted.Write([]byte{0})
 	check(t, err)
+	waitForRetransmissionTimeout(t, accepted)
+}
+
+func waitForRetransmissionTimeout(t *testing.T, accepted *conn) {
 	for startedAt := time.Now(); !accepted.PollRetransmissionTimeout(); time.Sleep(10 * time.Millisecond) {
 		if time.Since(startedAt) > 30*time.Second {
 			t.Fatal("no timeout after 30s without an acknowledgement, expected one")
@@ -191,14 +196,40 @@ func TestKernelLimitsTheBackoffOfALostPing(t *testing.T) {
 	}
 }
 
-// Removing a route needs privileges, so the test derives the abort timeout from the socket's option.
-func TestLimitedBackoffToleratesThreeMinutesOfFailedSends(t *testing.T) {
-	issue := xfail.MarkIntermittent(t) // It passes before Linux 6.15.
+// acceptWithFailedSend returns a connection whose backoff was limited before a send failed.
+func acceptWithFailedSend(t *testing.T) *conn {
 	accepted, _ := acceptAfterDelay(t, 0)
 	accepted.LimitBackoff(true)
-	const maxProbeCount = 15 // The default of tcp_retries2.
+	// No interface has this index, so the socket has no route.
+	if err := unix.SetsockoptInt(accepted.descriptor, unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, math.MaxInt32); err != nil {
+		t.Skipf("SO_BINDTOIFINDEX failed: %v", err)
+	}
+	_, err := accepted.Write([]byte{0})
+	check(t, err)
+	waitForRetransmissionTimeout(t, accepted)
+	return accepted
+}
+
+func TestLimitBackoffRetriesAFailedSend(t *testing.T) {
+	const callCount = 20
+	accepted := acceptWithFailedSend(t)
+	for range callCount {
+		accepted.LimitBackoff(true)
+	}
+	if attemptCount := getTCPInfo(accepted.descriptor).Data_segs_out; attemptCount <= callCount {
+		t.Errorf("%d sends were attempted, expected more than %d", attemptCount, callCount)
+	}
+}
+
+func TestLimitedBackoffToleratesThreeMinutesOfFailedSends(t *testing.T) {
+	accepted := acceptWithFailedSend(t)
+	accepted.LimitBackoff(true)
+	const maxProbeCount = 15 // The default of tcp_retries2, after which Linux aborts the connection.
 	limitMs, err := unix.GetsockoptInt(accepted.descriptor, unix.IPPROTO_TCP, tcpRTOMaxOption)
-	if abortTimeout := maxProbeCount * time.Duration(limitMs) * time.Millisecond; err == nil && abortTimeout < 3*time.Minute {
-		issue.Errorf("%d probes take at most %v, expected at least 3m", maxProbeCount, abortTimeout)
+	if err != nil {
+		t.Skipf("reading TCP_RTO_MAX_MS failed: %v", err)
+	}
+	if abortTimeout := maxProbeCount * time.Duration(limitMs) * time.Millisecond; abortTimeout < 3*time.Minute {
+		t.Errorf("%d probes take at most %v, expected at least 3m", maxProbeCount, abortTimeout)
 	}
 }
