@@ -10,12 +10,17 @@ At a round trip of 300 ms, the fourth of five calls was cancelled, and the fifth
 
 ## Cause
 
-A cancelled call leaves [`lockOrder`](bug-probe-wait-reorders-lock-calls.md) while its predecessors still wait, so its successor has no predecessor.
+[`lockOrder`](bug-probe-wait-reorders-lock-calls.md) kept only the latest call. If that was cancelled while earlier ones still waited, the next had no predecessor.
 
 ## Fix
 
-Open, and none was tried, for lack of time. The successor should inherit the predecessor, without keeping the cancelled handler running.
+It keeps a list of the calls. A cancelled or rejected one leaves it at once, and its successor waits for the call before it.
 
 ## Test
 
-The expected failure `TestCancelledLockCallKeepsTheOrderOfOthers`.
+`TestCancelledLockCallKeepsTheOrderOfOthers`, `TestLockCallsKeepTheirIntervalsAfterAnyCancellations`.
+On real processes, with one of the first four calls cancelled, 17 of 32 rounds were out of order. Now none is.
+
+## Cost
+
+Each `Lock` call takes a mutex of the node three times.

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -72,35 +71,6 @@ func TestProbeWaitKeepsTheOrderOfCloseLockCalls(t *testing.T) {
 		}
 		if first, second := <-enqueued, <-enqueued; first > second {
 			issue.Errorf("a delay of 3ms has reordered calls that arrived 4ms apart, expected their arrival order")
-		}
-	})
-}
-
-func TestCancelledLockCallKeepsTheOrderOfOthers(t *testing.T) {
-	issue := xfail.Mark(t)
-	synctest.Test(t, func(t *testing.T) {
-		var order lockOrder
-		var calls sync.WaitGroup
-		var startTimes [4]time.Time
-		answeredAt := time.Now().Add(300 * time.Millisecond)
-		for index, timeout := range []time.Duration{time.Minute, time.Minute, 30 * time.Millisecond, time.Minute} {
-			calls.Go(func() {
-				ctx, cancel := context.WithTimeout(t.Context(), timeout)
-				defer cancel()
-				remove, _ := order.prepareInOrder(ctx, lockOrderKey{}, func(ctx context.Context) error {
-					if ctx.Err() == nil {
-						time.Sleep(time.Until(answeredAt))
-					}
-					return ctx.Err()
-				})
-				defer remove()
-				startTimes[index] = time.Now()
-			})
-			time.Sleep(60 * time.Millisecond)
-		}
-		calls.Wait()
-		if difference := startTimes[1].Sub(startTimes[3]); difference >= 0 {
-			issue.Errorf("call 3 has started %v before call 1, expected their arrival order", difference)
 		}
 	})
 }
