@@ -60,7 +60,7 @@ func (c *Client) CheckSafeToStop(ctx context.Context, names []string, callTimeou
 	}
 	for {
 		isLastPass := time.Since(check.startedAt) >= confirmationTimeout // A slow pass can end long after its evidence.
-		check.unconfirmedName, check.unconfirmedCondition = "", "is up to date"
+		check.unconfirmedName = ""
 		if err := check.checkCluster(ctx); err != nil || check.unconfirmedName == "" {
 			return err
 		}
@@ -188,7 +188,9 @@ func (s *stopCheck) findUnsafeReason(
 		case !isStopping && slices.ContainsFunc(remaining, func(name string) bool { return slices.Contains(node.UnreachablePeers, name) }):
 			return fmt.Sprintf("has its other copies on %s, which do not reach each other", strings.Join(remaining, " and "))
 		case time.Duration(node.ReportAgeMs+1)*time.Millisecond > maxReportAge:
-			s.unconfirmedName = member.Name
+			s.unconfirmedName, s.unconfirmedCondition = member.Name, "is up to date"
+		case !isStopping && node.ProbedRevision != nil && node.GetProbedRevision() < s.revision:
+			s.unconfirmedName, s.unconfirmedCondition = member.Name, "can write to its disk"
 		}
 	}
 	return ""

@@ -28,6 +28,9 @@ func newHealthyReply() *wire.AdminReply {
 func TestSafeToStopCountsDisksThatAreAboutToMatter(t *testing.T) {
 	beginMove := func(reply *wire.AdminReply) { reply.Partitions[0].Change = "drain: copying 240.0 MB to n4" }
 	cutReplicas := func(reply *wire.AdminReply) { reply.Nodes[2].UnreachablePeers = []string{"n2"} }
+	stallReplica := func(reply *wire.AdminReply) {
+		reply.Nodes[0].ProbedRevision, reply.Nodes[2].ProbedRevision = new(uint64(1)), new(uint64(0))
+	}
 	// c5 is a learner that has not started.
 	keepWorkingVoters := func(workingCount int) func(*wire.AdminReply) {
 		return func(reply *wire.AdminReply) {
@@ -48,6 +51,8 @@ func TestSafeToStopCountsDisksThatAreAboutToMatter(t *testing.T) {
 		"before a drain's move":   {func(reply *wire.AdminReply) { reply.Nodes[2].IsDraining = true }, []string{"n1", "n4"}, ErrUnsafeToStop},
 		"owner beside a cut":      {cutReplicas, []string{"n1"}, ErrUnsafeToStop},
 		"one end of a cut":        {cutReplicas, []string{"n2"}, nil},
+		"beside a stalled disk":   {stallReplica, []string{"n2"}, ErrUnsafeToStop},
+		"stalled disk":            {stallReplica, []string{"n3"}, nil},
 		"voter beside a learner":  {keepWorkingVoters(3), []string{"c3"}, nil},
 		"node beside a learner":   {keepWorkingVoters(2), []string{"n1"}, nil},
 		"one of two voters":       {keepWorkingVoters(2), []string{"c2"}, ErrUnsafeToStop},

@@ -24,6 +24,9 @@ func (n *Node) handleMapUpdate(update *wire.MapUpdate) error {
 	n.learnRestoreState(update.Restore)
 	n.learnVersionFloor(update.CommittedVersionFloor)
 	n.controller.handleMapUpdate(update, n.host.Now())
+	if update.RequestsDiskProbe {
+		n.probeDisk(update.Revision)
+	}
 	for _, info := range update.Nodes {
 		if ids.Node(info.Node) != n.self {
 			n.peers.update(info)

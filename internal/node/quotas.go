@@ -34,6 +34,7 @@ type resourceState struct {
 	isOverQuota, hasPeerOverQuota    bool
 	resultLimits                     kv.ResultLimits
 	disk                             diskSpace
+	probe                            diskProbe
 }
 
 // checkResources compares usage with the quotas, and detects a stalled disk.

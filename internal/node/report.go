@@ -55,6 +55,7 @@ func (n *Node) sendReport(now time.Duration) {
 		MaxClusterVersion: uint32(ids.MaxClusterVersion),
 		MemoryBytes:       uint64(n.resources.memoryBytes), DiskBytes: uint64(n.resources.diskBytes),
 		Responsiveness: n.peers.delays.buildReport(now), Restore: n.restore, RequestedVersionFloor: n.requestedVersionFloor,
+		ProbedRevision: new(n.resources.probe.revision),
 	}
 	report.Copies = n.partitions.listCopyReports()
 	n.sendToController(&wire.Envelope{Report: report})

@@ -297,6 +297,7 @@ func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 }
 
 // ProbeLogRequest returns the status, and proposes an empty command after its revision. Only a write shows that a member's disk works.
+// The leader also requests a disk probe from each node until its probed_revision exceeds that revision.
 type ProbeLogRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1207,9 +1208,11 @@ type NodeStatus struct {
 	// is_slow is set from the detection that the node is slower than its peers until the end of its probation.
 	IsSlow bool `protobuf:"varint,17,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
 	// is_retiring is set if the controller removes the node once it is drained, which needs cluster version 3.
-	IsRetiring    bool `protobuf:"varint,18,opt,name=is_retiring,json=isRetiring,proto3" json:"is_retiring,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRetiring bool `protobuf:"varint,18,opt,name=is_retiring,json=isRetiring,proto3" json:"is_retiring,omitempty"`
+	// probed_revision is as in Report: the node has completed a log write that began after this revision.
+	ProbedRevision *uint64 `protobuf:"varint,19,opt,name=probed_revision,json=probedRevision,proto3,oneof" json:"probed_revision,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1366,6 +1369,13 @@ func (x *NodeStatus) GetIsRetiring() bool {
 		return x.IsRetiring
 	}
 	return false
+}
+
+func (x *NodeStatus) GetProbedRevision() uint64 {
+	if x != nil && x.ProbedRevision != nil {
+		return *x.ProbedRevision
+	}
+	return 0
 }
 
 type PartitionStatus struct {
@@ -1676,7 +1686,7 @@ const file_internal_wire_admin_proto_rawDesc = "" +
 	"\x0eprevious_owner\x18\x03 \x01(\tR\rpreviousOwner\x12\x14\n" +
 	"\x05owner\x18\x04 \x01(\tR\x05owner\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x15\n" +
-	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\"\xb4\x04\n" +
+	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\"\xf6\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1703,7 +1713,9 @@ const file_internal_wire_admin_proto_rawDesc = "" +
 	"\x11unreachable_peers\x18\x10 \x03(\tR\x10unreachablePeers\x12\x17\n" +
 	"\ais_slow\x18\x11 \x01(\bR\x06isSlow\x12\x1f\n" +
 	"\vis_retiring\x18\x12 \x01(\bR\n" +
-	"isRetiring\"\xc2\x03\n" +
+	"isRetiring\x12,\n" +
+	"\x0fprobed_revision\x18\x13 \x01(\x04H\x00R\x0eprobedRevision\x88\x01\x01B\x12\n" +
+	"\x10_probed_revision\"\xc2\x03\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -1803,6 +1815,7 @@ func file_internal_wire_admin_proto_init() {
 	}
 	file_internal_wire_consensus_proto_init()
 	file_internal_wire_control_proto_init()
+	file_internal_wire_admin_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

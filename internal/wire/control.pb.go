@@ -676,8 +676,10 @@ type Report struct {
 	StalledPeers []uint32 `protobuf:"varint,17,rep,packed,name=stalled_peers,json=stalledPeers,proto3" json:"stalled_peers,omitempty"`
 	// requested_version_floor, unless 0, acts as a CommitVersionFloorRequest. A RAISE_VERSION at the node needs it.
 	RequestedVersionFloor uint64 `protobuf:"varint,18,opt,name=requested_version_floor,json=requestedVersionFloor,proto3" json:"requested_version_floor,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// probed_revision is that of the last MapUpdate whose requests_disk_probe the node has fulfilled. Nodes before 0.3.0 omit it.
+	ProbedRevision *uint64 `protobuf:"varint,19,opt,name=probed_revision,json=probedRevision,proto3,oneof" json:"probed_revision,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -818,6 +820,13 @@ func (x *Report) GetStalledPeers() []uint32 {
 func (x *Report) GetRequestedVersionFloor() uint64 {
 	if x != nil {
 		return x.RequestedVersionFloor
+	}
+	return 0
+}
+
+func (x *Report) GetProbedRevision() uint64 {
+	if x != nil && x.ProbedRevision != nil {
+		return *x.ProbedRevision
 	}
 	return 0
 }
@@ -1319,8 +1328,10 @@ type MapUpdate struct {
 	Recipient uint32 `protobuf:"varint,11,opt,name=recipient,proto3" json:"recipient,omitempty"`
 	// committed_version_floor repeats the requested_version_floor of a Report, once every partition has recorded it.
 	CommittedVersionFloor uint64 `protobuf:"varint,12,opt,name=committed_version_floor,json=committedVersionFloor,proto3" json:"committed_version_floor,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// requests_disk_probe makes the node append an empty record to its log, and report once that is durable.
+	RequestsDiskProbe bool `protobuf:"varint,13,opt,name=requests_disk_probe,json=requestsDiskProbe,proto3" json:"requests_disk_probe,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MapUpdate) Reset() {
@@ -1435,6 +1446,13 @@ func (x *MapUpdate) GetCommittedVersionFloor() uint64 {
 		return x.CommittedVersionFloor
 	}
 	return 0
+}
+
+func (x *MapUpdate) GetRequestsDiskProbe() bool {
+	if x != nil {
+		return x.RequestsDiskProbe
+	}
+	return false
 }
 
 type NodeInfo struct {
@@ -1941,7 +1959,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"LeaderHint\x12%\n" +
 	"\x0eleader_address\x18\x01 \x01(\tR\rleaderAddress\x121\n" +
 	"\x14controller_addresses\x18\x02 \x03(\tR\x13controllerAddresses\x12%\n" +
-	"\x0eis_unsolicited\x18\x03 \x01(\bR\risUnsolicited\"\x98\x05\n" +
+	"\x0eis_unsolicited\x18\x03 \x01(\bR\risUnsolicited\"\xda\x05\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
@@ -1961,7 +1979,9 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x0eresponsiveness\x18\x0f \x01(\v2\x1c.epochkv.wire.ResponsivenessR\x0eresponsiveness\x124\n" +
 	"\arestore\x18\x10 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x12#\n" +
 	"\rstalled_peers\x18\x11 \x03(\rR\fstalledPeers\x126\n" +
-	"\x17requested_version_floor\x18\x12 \x01(\x04R\x15requestedVersionFloor\"\xb7\x01\n" +
+	"\x17requested_version_floor\x18\x12 \x01(\x04R\x15requestedVersionFloor\x12,\n" +
+	"\x0fprobed_revision\x18\x13 \x01(\x04H\x00R\x0eprobedRevision\x88\x01\x01B\x12\n" +
+	"\x10_probed_revision\"\xb7\x01\n" +
 	"\x0eResponsiveness\x12,\n" +
 	"\x12sustained_delay_us\x18\x01 \x01(\x04R\x10sustainedDelayUs\x12\"\n" +
 	"\rpeak_delay_us\x18\x02 \x01(\x04R\vpeakDelayUs\x12#\n" +
@@ -2011,7 +2031,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"partitions\x18\x01 \x03(\v2\x1b.epochkv.wire.PartitionInfoR\n" +
 	"partitions\x12,\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x16.epochkv.wire.NodeInfoR\x05nodes\x12*\n" +
-	"\x11is_target_serving\x18\x03 \x01(\bR\x0fisTargetServing\"\x90\x04\n" +
+	"\x11is_target_serving\x18\x03 \x01(\bR\x0fisTargetServing\"\xc0\x04\n" +
 	"\tMapUpdate\x12#\n" +
 	"\rfrom_revision\x18\x01 \x01(\x04R\ffromRevision\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12;\n" +
@@ -2027,7 +2047,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\arestore\x18\n" +
 	" \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x12\x1c\n" +
 	"\trecipient\x18\v \x01(\rR\trecipient\x126\n" +
-	"\x17committed_version_floor\x18\f \x01(\x04R\x15committedVersionFloor\"\xa9\x01\n" +
+	"\x17committed_version_floor\x18\f \x01(\x04R\x15committedVersionFloor\x12.\n" +
+	"\x13requests_disk_probe\x18\r \x01(\bR\x11requestsDiskProbe\"\xa9\x01\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
@@ -2161,6 +2182,7 @@ func file_internal_wire_control_proto_init() {
 		return
 	}
 	file_internal_wire_peer_proto_init()
+	file_internal_wire_control_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

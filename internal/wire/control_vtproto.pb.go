@@ -186,6 +186,10 @@ func (m *Report) CloneVT() *Report {
 		copy(tmpContainer, rhs)
 		r.StalledPeers = tmpContainer
 	}
+	if rhs := m.ProbedRevision; rhs != nil {
+		tmpVal := *rhs
+		r.ProbedRevision = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -341,6 +345,7 @@ func (m *MapUpdate) CloneVT() *MapUpdate {
 	r.Restore = m.Restore.CloneVT()
 	r.Recipient = m.Recipient
 	r.CommittedVersionFloor = m.CommittedVersionFloor
+	r.RequestsDiskProbe = m.RequestsDiskProbe
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]*PartitionInfo, len(rhs))
 		for k, v := range rhs {
@@ -782,6 +787,9 @@ func (this *Report) EqualVT(that *Report) bool {
 	if this.RequestedVersionFloor != that.RequestedVersionFloor {
 		return false
 	}
+	if p, q := this.ProbedRevision, that.ProbedRevision; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1082,6 +1090,9 @@ func (this *MapUpdate) EqualVT(that *MapUpdate) bool {
 		return false
 	}
 	if this.CommittedVersionFloor != that.CommittedVersionFloor {
+		return false
+	}
+	if this.RequestsDiskProbe != that.RequestsDiskProbe {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1784,6 +1795,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProbedRevision != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ProbedRevision))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.RequestedVersionFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestedVersionFloor))
 		i--
@@ -2400,6 +2418,16 @@ func (m *MapUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequestsDiskProbe {
+		i--
+		if m.RequestsDiskProbe {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.CommittedVersionFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedVersionFloor))
@@ -3174,6 +3202,9 @@ func (m *Report) SizeVT() (n int) {
 	if m.RequestedVersionFloor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestedVersionFloor))
 	}
+	if m.ProbedRevision != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ProbedRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3392,6 +3423,9 @@ func (m *MapUpdate) SizeVT() (n int) {
 	}
 	if m.CommittedVersionFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommittedVersionFloor))
+	}
+	if m.RequestsDiskProbe {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5374,6 +5408,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbedRevision", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ProbedRevision = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6722,6 +6776,26 @@ func (m *MapUpdate) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsDiskProbe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequestsDiskProbe = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9739,6 +9813,26 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbedRevision", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ProbedRevision = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11091,6 +11185,26 @@ func (m *MapUpdate) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsDiskProbe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequestsDiskProbe = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

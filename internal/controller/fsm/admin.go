@@ -39,6 +39,8 @@ type adminHandler struct {
 	messenger  *messenger
 
 	waitingCalls []adminCall
+	// probeRevision is the first revision after the last ProbeLogRequest, or 0.
+	probeRevision uint64
 }
 
 // handleCall answers call, now or after a commit.
@@ -93,6 +95,7 @@ func (a *adminHandler) executeCall(request *wire.AdminRequest) (*wire.AdminReply
 		return &wire.AdminReply{Status: a.status.getClusterStatus()}, nil
 	case request.ProbeLog != nil:
 		a.proposer.getCommand()
+		a.probeRevision = a.revision + 1
 		return &wire.AdminReply{Status: a.status.getClusterStatus()}, nil
 	case request.Restore != nil:
 		if err := a.restorer.advanceRestore(request.Restore); err != nil {

@@ -101,6 +101,7 @@ func (l *leader) handleReport(address string, report *wire.Report) {
 	if versionFloor := report.RequestedVersionFloor; versionFloor != 0 && l.admin.commitVersionFloor(versionFloor) == nil {
 		update.CommittedVersionFloor = versionFloor // Until then, each report repeats the request.
 	}
+	update.RequestsDiskProbe = report.GetProbedRevision() < min(l.admin.probeRevision, l.revision)
 	l.publisher.sendUpdate(n, update)
 }
 

@@ -105,6 +105,7 @@ func (s *statusReporter) newNodesReply(nodes ...*node) *wire.AdminReply {
 		}
 		if n.report != nil {
 			status.ReportAgeMs = uint64((s.clock.Now() - n.heardAt).Milliseconds())
+			status.ProbedRevision = n.report.ProbedRevision
 		}
 		if s.health.isHeard(n) {
 			status.UnreachablePeers, status.IsSlow = s.listNames(n.report.UnreachablePeers), n.isSlow
