@@ -23,7 +23,7 @@ until the controller confirms it. Below that version, only the current command i
 ## Test
 
 `TestAcceptedLossPassesAnUnreportedEarlierOne`, `TestVersionFloorIsCommittedForEveryPartition`, `TestRestoreCommitsItsVersionFloorFirst`,
-`TestAcceptedLossPassesAVersionThatOnlyTheOwnerWasSent`, `TestVersionRaiseToACommittedFloorNeedsNoController`.
+`TestAcceptedLossPassesAVersionThatOnlyTheOwnerWasSent`, `TestAcceptedLossPassesAVersionRaisedDuringAControllerOutage`, `TestVersionRaiseToACommittedFloorNeedsNoController`.
 `TestVersionRaiseWaitsForTheControllerBelowClusterVersion3` is an expected failure.
 
 ## Cost
