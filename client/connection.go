@@ -99,10 +99,9 @@ func (c *connection) fail(err error) {
 		err = fmt.Errorf("%w: %w", ErrPermissionDenied, explained)
 	}
 	isDenied := errors.Is(err, ErrPermissionDenied)
-	if c.socket != nil || isDenied {
-		if errors.Is(err, io.EOF) {
-			err = errors.New("closed by the node")
-		}
+	if errors.Is(err, io.EOF) { // No call's error may match io.EOF, which is the regular end of a list.
+		err = fmt.Errorf("connection to %s: closed by the node", c.address)
+	} else if c.socket != nil || isDenied {
 		err = fmt.Errorf("connection to %s: %w", c.address, err)
 	}
 	d := c.driver
