@@ -6,7 +6,7 @@ A review of changed test limits, by a model.
 
 ## Symptom
 
-After an idle owner had closed its connection, the next read took 11.6 ms. Its four round trips take 4 ms.
+After an idle owner had closed its connection, the next read took 11.6 ms, for a limit of 4 ms.
 
 ## Cause
 
