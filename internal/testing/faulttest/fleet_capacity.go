@@ -11,6 +11,7 @@ const (
 	// fullGoodputShare allows for the answers that cross the ends of a period.
 	fullGoodputShare = 0.97
 	minCapacity      = 200
+	trialRateStep    = 1.5
 	// leasesPerTrialWorker is low, so that a trial's set-up is quick, and the expiry of its leases disturbs no later job.
 	leasesPerTrialWorker = 4
 )
@@ -18,7 +19,6 @@ const (
 // measureCapacity returns the highest rate that the cluster sustains with no failure and p99 within maxSustainedP99.
 // It searches from initialRate. duringTrial, if not nil, is called with each trial's duration, and can inject a fault.
 func (f *fleet) measureCapacity(initialRate, readShare float64, duringTrial func(time.Duration)) float64 {
-	const step = 1.5
 	sustained, excessive := 0.0, math.Inf(1)
 	for rate := initialRate; excessive > chooseForm(f.run, 1.25, 1.06)*sustained; {
 		f.require(rate >= minCapacity, "the cluster does not sustain %.0f operations a second", excessive)
@@ -31,9 +31,9 @@ func (f *fleet) measureCapacity(initialRate, readShare float64, duringTrial func
 		}
 		switch {
 		case sustained == 0:
-			rate /= step
+			rate /= trialRateStep
 		case math.IsInf(excessive, 1):
-			rate *= step
+			rate *= trialRateStep
 		default:
 			rate = math.Sqrt(sustained * excessive)
 		}
@@ -42,12 +42,35 @@ func (f *fleet) measureCapacity(initialRate, readShare float64, duringTrial func
 	return sustained
 }
 
+// measureRenewalThroughput returns the highest goodput of renewals at any latency, and at least sustainedRate.
+// Batches grow with the queues, so it can be several times the result of measureCapacity.
+func (f *fleet) measureRenewalThroughput(sustainedRate float64, duringTrial func(time.Duration)) float64 {
+	// The goodput is that of a trial's second half, in which the queues are already filled.
+	const trialDuration = 10 * time.Second
+	throughput := sustainedRate
+	// Goodput still rises after the first failures, so the search ends only at a rate well above it.
+	for rate := sustainedRate; rate < trialRateStep*throughput; {
+		rate *= trialRateStep
+		trial := f.runTrialJob(rate, 0, trialDuration, duringTrial)
+		end := trial.getPeriod().end
+		throughput = max(throughput, trial.measure(period{end - trialDuration/2, end}).Goodput)
+	}
+	f.addFigure("throughput_per_second", throughput)
+	return throughput
+}
+
 func (f *fleet) runTrial(rate, readShare float64, duringTrial func(time.Duration)) (isSustained bool) {
+	trial := f.runTrialJob(rate, readShare, chooseForm(f.run, time.Second, 4*time.Second), duringTrial)
+	return trial.isSustained(trial.getPeriod(), chooseForm(f.run, 0.9, fullGoodputShare))
+}
+
+// runTrialJob returns once the job has ended and the cluster is healthy.
+func (f *fleet) runTrialJob(rate, readShare float64, duration time.Duration, duringTrial func(time.Duration)) *job {
 	spec := f.newJobSpec(rate, readShare)
 	spec.name, spec.isTrial, spec.leaseCount, spec.ttl = "capacity trial", true, leasesPerTrialWorker*spec.workerCount, 0
 	// The set-up is an overload too, whose effects would lower the capacity, and so every load that is derived from it.
 	spec.warmup = chooseForm(f.run, time.Second, recoveryDelay)
-	spec.duration = chooseForm(f.run, time.Second, 4*time.Second)
+	spec.duration = duration
 	if f.interfaceName != interfaceNative {
 		spec.leaseCount = spec.workerCount // One lease opens such a worker's only connection.
 	}
@@ -58,7 +81,7 @@ func (f *fleet) runTrial(rate, readShare float64, duringTrial func(time.Duration
 	trial.wait()
 	f.waitForSuccess(settleTimeout, f.checkStatus)
 	f.addEvent("the trial had the result %+v", trial.measure(trial.getPeriod()))
-	return trial.isSustained(trial.getPeriod(), chooseForm(f.run, 0.9, fullGoodputShare))
+	return trial
 }
 
 // isSustained reports whether j, which has ended, had no failure, p99 within maxSustainedP99, and minGoodputShare of its rate.

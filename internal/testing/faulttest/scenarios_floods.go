@@ -149,7 +149,11 @@ func runCPUStarvation(r *run) {
 func runRenewalOverload(r *run) {
 	f := r.startFleet(newFleetSetup())
 	limitCPU := func(duration time.Duration) period { return f.throttle(0.3, quotaCycle/4, duration, f.listNodes()...) }
-	capacity := f.measureCapacity(initialRates[interfaceNative]/9, 0, func(duration time.Duration) { limitCPU(duration) })
+	duringTrial := func(duration time.Duration) { limitCPU(duration) }
+	capacity := f.measureCapacity(initialRates[interfaceNative]/9, 0, duringTrial)
+	if !f.IsShort {
+		capacity = f.measureRenewalThroughput(capacity, duringTrial)
+	}
 	renewals := f.startJob(f.newJobSpec(1.5*capacity, 0))
 	before := f.observeBaseline()
 	during := limitCPU(chooseForm(r, 3*f.ttl/2, 3*f.ttl))
