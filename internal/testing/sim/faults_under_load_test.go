@@ -3,6 +3,8 @@
 package sim
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -79,6 +81,36 @@ func TestShortLackOfCPUTimeFailsNoCall(t *testing.T) {
 			issue.Errorf("%d calls failed, expected none", failedCount)
 		}
 	})
+}
+
+// The nodes are near their limits of CPU time and packets, as in journal/full-size.md. None of them has a fault.
+func TestBusyFullSizeClusterRecoversFromAClientOutage(t *testing.T) {
+	const nodeCount, speed, packetsPerSecond, callsPerSecond = 48, 0.25, 250, 1700
+	issue := xfail.MarkIntermittent(t)
+	t.Parallel()
+	runSeeds(t, Scenario{run: func(s *simulation) {
+		f := s.startFleetOnNodes(nodeCount, speed, fsm.Policy{})
+		s.limitPackets(packetsPerSecond)
+		stopMainJob := f.startMainJob(callsPerSecond, mainJobReadShare)
+		before := f.runPeriod(3 * time.Second)
+		s.runFor(2 * time.Second)
+		s.require(!before.hasFailure(), "the cluster does not sustain the load before the outage: %v", before)
+		beginCount := s.observer.beginCount
+		s.disconnectClients(slices.Concat(f.workers, f.schedulers), 5*time.Second)
+		outageEnd := s.now
+		s.runFor(20 * time.Second)
+		stopMainJob()
+
+		var maxWait time.Duration
+		for _, call := range f.calls {
+			maxWait = max(maxWait, call.end-max(call.start, outageEnd))
+		}
+		epochCount, lostCount := s.observer.beginCount-beginCount, s.counters["fleet.lost_leases"]
+		if maxWait > maxOutage || epochCount > 0 || lostCount > 0 {
+			issue.Errorf("after the outage a call waited %v, %d epochs began and %d leases were lost, expected at most %v, 0 and 0",
+				maxWait, epochCount, lostCount, maxOutage)
+		}
+	}}, cmp.Or(*seedCount, 1))
 }
 
 // countFailuresOnLongerPath adds delay to the responses for the only reader of a lightly loaded cluster.

@@ -67,14 +67,19 @@ func runReconnectStorm(s *simulation) {
 	s.startCluster()
 	s.acquireLeases(s.config.clientCount)
 	s.runFor(s.drawDuration(time.Second, s.config.leaseTTL/2))
+	s.disconnectClients(s.clients, outage)
+	s.requireLeasesHeld()
+	s.requireNoFailedCall(maxOutage)
+}
+
+// disconnectClients resets the connections of clients, and cuts off every client for outage. It returns after that time.
+func (s *simulation) disconnectClients(clients []*client, outage time.Duration) {
 	s.cutLinks(s.listEndpoints()[len(s.machines):], getEndpoints(s.machines), outage)
-	for _, c := range s.clients {
+	for _, c := range clients {
 		s.require(len(c.connections) > 0, "%s has no connection to lose", c.name)
 		c.resetConnections()
 	}
 	s.runFor(outage)
-	s.requireLeasesHeld()
-	s.requireNoFailedCall(maxOutage)
 }
 
 func runIsolatedHolder(s *simulation) {

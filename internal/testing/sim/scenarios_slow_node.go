@@ -94,8 +94,12 @@ const unreachableRequestRate = 1e9
 const floodedSpeed, floodedCapacity = 3, 5000
 
 func (s *simulation) startBalancedFleet(speed float64, policy fsm.Policy) *fleet {
+	return s.startFleetOnNodes(6, speed, policy)
+}
+
+func (s *simulation) startFleetOnNodes(nodeCount int, speed float64, policy fsm.Policy) *fleet {
 	c := &s.config
-	c.nodeCount, c.rackCount, c.partitionCount, c.workerCount = 6, 6, 30, 0
+	c.nodeCount, c.rackCount, c.partitionCount, c.workerCount = nodeCount, min(nodeCount, 8), 5*nodeCount, 0
 	c.nodeTuning, c.policy = node.Tuning{RecoveryWorkerCount: 1, SegmentBytes: 1 << 20}, policy
 	s.startCluster()
 	s.limitCPU(speed)
