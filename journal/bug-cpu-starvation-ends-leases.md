@@ -59,3 +59,20 @@ These are the losses of all their runs, in pairs side by side, with 30% of the C
 
 Three runs of the full `renewal-overload` on 6 and 12 cores lost no lease, but failed their own check that the fault is an overload.
 The nodes served nearly all renewals at 1.5 times the measured capacity, probably because that measurement also limits the p99. Those runs prove nothing.
+
+## A real overload of renewals
+
+Batches grow with the queues, so the nodes serve three to six times the rate at which p99 stays within 500 ms. The full `renewal-overload` now goes on from that rate
+until a trial offers 1.5 times the highest goodput, and its load is 1.5 times that goodput. So it is never below the earlier load. The checks and the short form are unchanged.
+
+These are all its runs, on 6 cores of a shared machine. Each passed the check for an overload, and had no violation. Rates are renewals a second.
+
+| The search ends at a trial that | Within 500 ms | Highest goodput | Load | Served in the fault | Lost leases | Recovery |
+|---|---|---|---|---|---|---|
+| Serves under 90%; not kept | 7,761 | 14,157 | 21,236 | 86% | 0 | In time |
+| Offers 1.5 times the goodput | 6,337 | 20,118 | 30,178 | 54% | 0 | 4 calls failed: an expected failure |
+| The same | 4,225 | 23,670 | 35,504 | 53% | 0 | In time |
+| The same | 6,667 | 21,921 | 32,882 | 51% | 0 | In time |
+
+The first search ended too early: the nodes served nearly the whole load in the second half of the fault. A run now takes about 5 minutes, of which the new trials take 1.5.
+One run of the short form served 94% of its load, and lost no lease.

@@ -29,6 +29,7 @@ An audit of 15 minutes on one machine, without a background load, had no violati
 ## Test
 
 The scenarios `read-flood`, `read-flood-grpc`, `read-flood-http`, `load-curve` and `rack-loss` are expected failures.
+So is `TestBusyFullSizeClusterRecoversFromAClientOutage`, on [48 simulated nodes](full-size.md#in-the-simulator).
 
 ## What failed
 

@@ -64,6 +64,21 @@ start, so 47 generators flooded, and the flood has no merged result. Its set-up 
 - Partitions changed owners outside any fault, in the seconds of the first two rows' worst p99. We suspect the placement by load, which stops only while most nodes are saturated.
 - The faults have not run at 520,000 ops/s, nor the steady load three times for 60 s. The scaling curve and the 1,000 machines are still those of 0.1.0.
 
+## In the simulator
+
+`TestBusyFullSizeClusterRecoversFromAClientOutage` is an expected failure that takes about 10 s. It has 48 nodes near their limits of CPU time and packets, with 165 clients and a p99 of 190 to 290 ms.
+All clients are then cut off for 5 s. Seeds 1 to 10 ran on two builds. In all 20 runs a call waited about 15 s after the outage, which is its timeout, and no lease was lost.
+Seven began 2 to 6 epochs, although no node had a fault. In the traced one, an owner was unreachable from both replicas a second after the clients' return.
+Without the outage, seeds 1 to 5 pass on both builds.
+
+Another 47 runs had 6 to 48 nodes, various limits, uniform or skewed reads, and steady load followed by that outage, a doubled load, both or neither.
+
+- The outage began 21 to 128 epochs in each run with a packet limit, and none without one. The doubled load alone began none in its two runs.
+- No owner changed under steady load, so the suspicion above is unconfirmed. That load lasted only 6 to 12 s, which may be too short for the placement by load.
+- One run lost a lease, 1 of 2,192. So no test shows the lost leases.
+
+The simulator has far fewer connections than the real run, so its waits may have another cause.
+
 ## The same faults on release 0.1.0
 
 These single runs had 520,000 ops/s, on other machines of the same kind. No lease was lost, and no history had a violation.
