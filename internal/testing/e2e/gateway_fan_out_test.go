@@ -1,10 +1,10 @@
 package e2e
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"os"
+	"regexp"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -53,13 +53,10 @@ func TestBatchesOfLargeValuesBeginNoEpoch(t *testing.T) {
 		}
 		request.Requests = append(request.Requests, &api.GetRequest{Key: key})
 	}
-	countEpochs := func() (count uint64) {
-		for _, partition := range c.listPartitions() {
-			count += partition.Epoch
-		}
-		return count
+	store, earlierEpochs := c.issue("reader", "--role=client", "--read=key/").newStoreClient(), map[uint64]uint64{}
+	for _, partition := range c.listPartitions() {
+		earlierEpochs[partition.Partition] = partition.Epoch
 	}
-	store, earlierCount := c.issue("reader", "--role=client", "--read=key/").newStoreClient(), countEpochs()
 	ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
 	defer cancel()
 	runConcurrently(100, func(int) {
@@ -67,16 +64,18 @@ func TestBatchesOfLargeValuesBeginNoEpoch(t *testing.T) {
 			_, _ = store.BatchGet(ctx, request) // The values exceed the limit of a response.
 		}
 	})
-	count, slowHandoverCount := countEpochs()-earlierCount, 0
-	for _, process := range c.ListProcesses() {
-		log, err := os.ReadFile(process.LogFile)
-		check(t, err)
-		slowHandoverCount += bytes.Count(log, []byte(` is slow"`+"\n"))
-	}
-	if count > uint64(slowHandoverCount) {
-		t.Errorf("the batches began %d epochs, of which %d left a slow node, expected none", count, slowHandoverCount)
-	} else if count > 0 {
-		issue.Errorf("the batches caused %d handovers from a slow node, expected none", count)
+	partitions := c.listPartitions()
+	log, err := os.ReadFile(c.GetProcess("c1").LogFile)
+	check(t, err)
+	for _, partition := range partitions {
+		for epoch := earlierEpochs[partition.Partition] + 1; epoch <= partition.Epoch; epoch++ {
+			pattern := fmt.Sprintf(` partition=%d epoch=%d owner=\S+ reason="handover: \S+ is slow"`, partition.Partition, epoch)
+			if regexp.MustCompile(pattern).Match(log) {
+				issue.Errorf("partition %d left a slow node in epoch %d, expected no handover", partition.Partition, epoch)
+			} else {
+				t.Errorf("partition %d began epoch %d without a slow node, expected no new epoch", partition.Partition, epoch)
+			}
+		}
 	}
 }
 
