@@ -976,7 +976,7 @@ func (x *WatchRequest) GetMarkRevocations() bool {
 
 type WatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// events is empty in the first response, and in the one that follows each 30 seconds without a change.
+	// events is empty in the first response, and in those that only report the cursor, at least every 30 seconds.
 	Events []*WatchResponse_Change `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	// cursor resumes the watch after these events, on any node.
 	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`

@@ -130,7 +130,10 @@ func TestHTTPWatchStreamsLinesUntilShutdown(t *testing.T) {
 		t.Fatalf("events %v, expected the put of jobs/1", events)
 	}
 	cluster.KillNode("n1")
-	if lines.Scan(); !strings.HasPrefix(lines.Text(), `{"error":{"reason":"UNAVAILABLE"`) {
+	if lines.Scan(); strings.HasPrefix(lines.Text(), `{"cursor"`) { // It is sent only if it has advanced.
+		lines.Scan()
+	}
+	if !strings.HasPrefix(lines.Text(), `{"error":{"reason":"UNAVAILABLE"`) {
 		t.Fatalf("last line %q, expected an error", lines.Text())
 	}
 }

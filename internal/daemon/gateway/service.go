@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -22,7 +23,8 @@ type service struct {
 	buffers     *limiter.Buffers
 	lists       *listQueue
 
-	lockOrder lockOrder
+	lockOrder  lockOrder
+	watchCount atomic.Int64
 }
 
 // keyedMessage is a message that names a key.

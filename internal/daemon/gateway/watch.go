@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"time"
 
 	"google.golang.org/grpc"
@@ -13,8 +14,14 @@ import (
 	"github.com/epochkv/epochkv/internal/limiter"
 )
 
-// progressInterval is the silence after which a watch sends its cursor, which also keeps proxies from closing it.
-const progressInterval = 30 * time.Second
+const (
+	// progressInterval is the silence after which a watch sends its cursor, which also keeps proxies from closing it.
+	progressInterval = 30 * time.Second
+	// minCursorInterval replaces it for a cursor that has advanced, because the previous one can leave the history.
+	minCursorInterval = 2 * time.Second
+	// maxCursorRate bounds the cursors per second that all watches together check before their progressInterval.
+	maxCursorRate = 250
+)
 
 // cursorExpansion estimates the memory of a starting watch for each byte of its cursor.
 const cursorExpansion = 8
@@ -49,12 +56,12 @@ func (s *service) Watch(request *api.WatchRequest, stream grpc.ServerStreamingSe
 		return err
 	}
 	defer watcher.Close()
-	sender := watchSender{watcher: watcher, stream: stream, marksRevocations: request.MarkRevocations}
+	sender := watchSender{watcher: watcher, stream: stream, hashSeed: maphash.MakeSeed(), marksRevocations: request.MarkRevocations}
+	s.watchCount.Add(1)
+	defer s.watchCount.Add(-1)
 	for err == nil {
-		if time.Since(sender.sentAt) >= progressInterval {
-			err = sender.send(nil)
-		} else {
-			err = sender.forwardEvents(ctx)
+		if err = sender.sendProgress(); err == nil {
+			err = sender.forwardEvents(ctx, max(minCursorInterval, time.Duration(s.watchCount.Load())*time.Second/maxCursorRate))
 		}
 	}
 	return err
@@ -91,24 +98,36 @@ type watchSender struct {
 	watcher *client.Watcher
 	stream  grpc.ServerStreamingServer[api.WatchResponse]
 	sentAt  time.Time
+	// sentCursorHash stands for the latest response's cursor, which can have many kilobytes.
+	sentCursorHash uint64
+	hashSeed       maphash.Seed
 	// marksRevocations is optional, because a JSON decoder with an earlier schema would reject the field.
 	marksRevocations bool
 }
 
-func (s *watchSender) send(events []client.Event) error {
-	response := &api.WatchResponse{Cursor: s.watcher.Cursor().String()}
+// sendProgress sends the cursor if it has changed, or if progressInterval has passed.
+func (s *watchSender) sendProgress() error {
+	cursor := s.watcher.Cursor().String()
+	if maphash.String(s.hashSeed, cursor) == s.sentCursorHash && time.Since(s.sentAt) < progressInterval {
+		return nil
+	}
+	return s.send(nil, cursor)
+}
+
+func (s *watchSender) send(events []client.Event, cursor string) error {
+	response := &api.WatchResponse{Cursor: cursor}
 	for _, event := range events {
 		response.Events = append(response.Events, &api.WatchResponse_Change{
 			Type: event.Type, Entry: newEntry(event.Record), IsRevocation: event.IsRevocation && s.marksRevocations,
 		})
 	}
-	s.sentAt = time.Now()
+	s.sentAt, s.sentCursorHash = time.Now(), maphash.String(s.hashSeed, cursor)
 	return s.stream.Send(response)
 }
 
 // forwardEvents returns nil at the earliest time at which a progress response can be due, so that events need no timer.
-func (s *watchSender) forwardEvents(ctx context.Context) error {
-	intervalContext, cancel := context.WithDeadline(ctx, s.sentAt.Add(progressInterval))
+func (s *watchSender) forwardEvents(ctx context.Context, cursorInterval time.Duration) error {
+	intervalContext, cancel := context.WithTimeout(ctx, min(cursorInterval, progressInterval-time.Since(s.sentAt)))
 	defer cancel()
 	for {
 		events, err := s.watcher.Next(intervalContext)
@@ -116,7 +135,9 @@ func (s *watchSender) forwardEvents(ctx context.Context) error {
 			return nil
 		}
 		if err == nil {
-			err = s.send(events)
+			err = s.send(events, s.watcher.Cursor().String())
+		} else if errors.Is(context.Cause(ctx), errShuttingDown) {
+			_ = s.sendProgress() // The caller needs err even if this fails.
 		}
 		if err != nil {
 			return err

@@ -55,7 +55,9 @@ func TestGatewayWatchesOfOneTenantDelayNoOtherTenant(t *testing.T) {
 	if _, err = watch.Recv(); err == nil {
 		<-time.After(time.Second)
 		c.put("{t}other", "value")
-		_, err = watch.Recv()
+		for response := new(api.WatchResponse); err == nil && len(response.Events) == 0; {
+			response, err = watch.Recv()
+		}
 	}
 	if err != nil && ctx.Err() != nil {
 		t.Errorf("the only watch of another tenant had no event within 10 s")
