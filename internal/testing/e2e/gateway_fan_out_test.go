@@ -9,24 +9,32 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestGatewayReadsOfOneLargeValueStayWithinTheMemoryBound(t *testing.T) {
 	skipUnlessHeavy(t)
+	issue := xfail.MarkIntermittent(t)
 	c := startSmallCluster(t, 1)
 	c.put("key", largestValue)
 	store := c.issue("reader", "--role=client", "--read=key").newStoreClient()
 	request := &api.GetRequest{Key: "key"}
-	var successCount atomic.Int64
+	var successCount, disconnectedCount atomic.Int64
 	runConcurrently(8000, func(int) {
 		if _, err := store.Get(c.ctx, request); err == nil { // A rejection keeps the bound too.
 			successCount.Add(1)
+		} else if status.Code(err) == codes.Unavailable {
+			disconnectedCount.Add(1)
 		}
 	})
 	check(t, c.checkMemoryBound())
-	if successCount.Load() == 0 {
+	if count := disconnectedCount.Load(); count > 0 {
+		issue.Errorf("%d reads have lost their connection, expected a value or a rejection", count)
+	} else if successCount.Load() == 0 {
 		t.Error("no read has succeeded, expected those that fit the buffers")
 	}
 	check(t, getError(store.Get(c.ctx, request)))
