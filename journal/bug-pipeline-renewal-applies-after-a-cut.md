@@ -26,4 +26,8 @@ Up to 1,000 pings a second on a node. Without that bound, 800 idle connections t
 
 ## What failed
 
-Deducting the whole bound would reject the first renewal on each idle channel, and each one with a timeout below the ping interval, so those stay open, as does [a delay without a retransmission timeout](bug-blocking-pipeline-client-loses-its-lease.md). So does a message that waits in the client's library, where answers overtake it. A field with a time of the node was rejected without a trial: it protects only callers that set it, as `if_version` already does.
+Deducting the whole bound, with or without a retransmission timeout, was tried and discarded. It passed the expected failure and `TestPipelineWriteThatExpiresInAShortCutDoesNotStart`,
+but rejected renewals without a fault in three tests, among them those of a blocking client and of an idle stream. That ends healthy leases.
+
+No rule separates the cases on a connection that had no probe during the cut: a retransmitted message has the same bytes and arrival time as one that was just sent,
+which must apply. So a stream that opens during a cut stays open as a bug, as does [a delay without a retransmission timeout](bug-blocking-pipeline-client-loses-its-lease.md). So does a message that waits in the client's library, where answers overtake it. A field with a time of the node was rejected without a trial: it protects only callers that set it, as `if_version` already does.

@@ -28,3 +28,7 @@ Reads no longer spare a later write its wait. A connection with writes has a pin
 ## What failed
 
 A lower threshold for the silence was rejected without a trial: a slow uplink delays a write without any silence.
+
+Removing the second of tolerance was tried, and discarded. It passed the expected failure, but failed four other tests, in which writes expired without a fault,
+among them renewals on an idle `Pipeline`. Behind a TCP proxy with a round trip of 300 ms, each put of a steady writer took 1.5 s instead of 0.3 s, so shorter timeouts would always fail.
+The rest of the window cannot be closed: until a cancellation can have arrived, the node receives the same bytes whether or not the caller has sent one.
