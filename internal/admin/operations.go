@@ -214,12 +214,13 @@ func (c *Client) changeNode(ctx context.Context, request *wire.AdminRequest, nod
 	return reply.Nodes[0], nil
 }
 
-// AdvanceRestore begins or completes the restore that the cluster awaits.
-func (c *Client) AdvanceRestore(ctx context.Context, request *wire.RestoreRequest, wait Wait) error {
-	if _, err := c.callWithTimeout(ctx, &wire.AdminRequest{Restore: request}, wait.CallTimeout); err != nil {
-		return classifyFailure(err, false)
+// AdvanceRestore begins or completes the restore that the cluster awaits, and returns its new state.
+func (c *Client) AdvanceRestore(ctx context.Context, request *wire.RestoreRequest, wait Wait) (*wire.RestoreState, error) {
+	reply, err := c.callWithTimeout(ctx, &wire.AdminRequest{Restore: request}, wait.CallTimeout)
+	if err != nil {
+		return nil, classifyFailure(err, false)
 	}
-	return nil
+	return reply.GetStatus().GetRestore(), nil
 }
 
 // CommitVersionFloor returns once the controller has recorded that every partition may have reached versionFloor.

@@ -108,7 +108,11 @@ func (r *restoreFlags) restoreFile(command *cobra.Command, controller *admin.Cli
 	}
 	defer store.Close()
 	call := func(request *wire.RestoreRequest) error {
-		return controller.AdvanceRestore(command.Context(), request, r.getWait(command))
+		// Earlier controllers reject the field.
+		request.KeepsLongerDelay = clusterVersion >= ids.ClusterVersion3 && status.Restore.GetPhase() == wire.RestorePhase_RESTORE_PHASE_AWAITED
+		state, err := controller.AdvanceRestore(command.Context(), request, r.getWait(command))
+		result.LeaseDelayMs = new(state.GetLeaseDelayMs())
+		return err
 	}
 
 	hasLeaseDelay := command.Flags().Changed("lease-delay")
@@ -145,8 +149,7 @@ func (r *restoreFlags) restoreFile(command *cobra.Command, controller *admin.Cli
 	if !hasLeaseDelay {
 		r.leaseDelay = cmp.Or(file.LongestTTL, api.DefaultTTL) // A lock that was free during the backup can be held now.
 	}
-	result.LeaseDelayMs = new(uint64((r.leaseDelay + time.Millisecond - 1).Milliseconds()))
-	err = file.DeclareSuccessor(call, r.predecessors, *result.LeaseDelayMs)
+	err = file.DeclareSuccessor(call, r.predecessors, uint64((r.leaseDelay + time.Millisecond - 1).Milliseconds()))
 	if err != nil && result.VersionFloor != 0 {
 		return fmt.Errorf("%w: %w", backup.ErrIncomplete, err)
 	}

@@ -735,8 +735,10 @@ type RestoreRequest struct {
 	IsWritten             bool     `protobuf:"varint,2,opt,name=is_written,json=isWritten,proto3" json:"is_written,omitempty"`
 	PredecessorClusterIds []uint64 `protobuf:"fixed64,3,rep,packed,name=predecessor_cluster_ids,json=predecessorClusterIds,proto3" json:"predecessor_cluster_ids,omitempty"`
 	LeaseDelayMs          uint64   `protobuf:"varint,4,opt,name=lease_delay_ms,json=leaseDelayMs,proto3" json:"lease_delay_ms,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// keeps_longer_delay is set by a command that found the restore awaited. An overlapping one can have completed it since.
+	KeepsLongerDelay bool `protobuf:"varint,5,opt,name=keeps_longer_delay,json=keepsLongerDelay,proto3" json:"keeps_longer_delay,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RestoreRequest) Reset() {
@@ -795,6 +797,13 @@ func (x *RestoreRequest) GetLeaseDelayMs() uint64 {
 		return x.LeaseDelayMs
 	}
 	return 0
+}
+
+func (x *RestoreRequest) GetKeepsLongerDelay() bool {
+	if x != nil {
+		return x.KeepsLongerDelay
+	}
+	return false
 }
 
 // CommitVersionFloorRequest precedes a RAISE_VERSION to version_floor. It makes any later accepted loss start above it.
@@ -1641,13 +1650,14 @@ const file_internal_wire_admin_proto_rawDesc = "" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\ais_lost\x18\x02 \x01(\bR\x06isLost\x12\x1b\n" +
-	"\tis_forced\x18\x03 \x01(\bR\bisForced\"\xb6\x01\n" +
+	"\tis_forced\x18\x03 \x01(\bR\bisForced\"\xe4\x01\n" +
 	"\x0eRestoreRequest\x12'\n" +
 	"\x0fbackup_checksum\x18\x01 \x01(\fR\x0ebackupChecksum\x12\x1d\n" +
 	"\n" +
 	"is_written\x18\x02 \x01(\bR\tisWritten\x126\n" +
 	"\x17predecessor_cluster_ids\x18\x03 \x03(\x06R\x15predecessorClusterIds\x12$\n" +
-	"\x0elease_delay_ms\x18\x04 \x01(\x04R\fleaseDelayMs\"@\n" +
+	"\x0elease_delay_ms\x18\x04 \x01(\x04R\fleaseDelayMs\x12,\n" +
+	"\x12keeps_longer_delay\x18\x05 \x01(\bR\x10keepsLongerDelay\"@\n" +
 	"\x19CommitVersionFloorRequest\x12#\n" +
 	"\rversion_floor\x18\x01 \x01(\x04R\fversionFloor\"\xc2\x06\n" +
 	"\rClusterStatus\x12\x1d\n" +

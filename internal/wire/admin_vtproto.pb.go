@@ -264,6 +264,7 @@ func (m *RestoreRequest) CloneVT() *RestoreRequest {
 	r := new(RestoreRequest)
 	r.IsWritten = m.IsWritten
 	r.LeaseDelayMs = m.LeaseDelayMs
+	r.KeepsLongerDelay = m.KeepsLongerDelay
 	if rhs := m.BackupChecksum; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -828,6 +829,9 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 		}
 	}
 	if this.LeaseDelayMs != that.LeaseDelayMs {
+		return false
+	}
+	if this.KeepsLongerDelay != that.KeepsLongerDelay {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1918,6 +1922,16 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepsLongerDelay {
+		i--
+		if m.KeepsLongerDelay {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.LeaseDelayMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseDelayMs))
 		i--
@@ -2893,6 +2907,9 @@ func (m *RestoreRequest) SizeVT() (n int) {
 	}
 	if m.LeaseDelayMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaseDelayMs))
+	}
+	if m.KeepsLongerDelay {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4883,6 +4900,26 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsLongerDelay", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsLongerDelay = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8496,6 +8533,26 @@ func (m *RestoreRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsLongerDelay", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsLongerDelay = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

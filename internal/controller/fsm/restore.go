@@ -65,7 +65,9 @@ func (d *restoreDriver) advanceRestore(request *wire.RestoreRequest) error {
 	next.BackupChecksum = request.BackupChecksum
 	if request.IsWritten {
 		next.Phase = max(next.Phase, wire.RestorePhase_RESTORE_PHASE_LEASE_DELAY)
-		next.LeaseDelayMs = request.LeaseDelayMs
+		if !request.KeepsLongerDelay || request.LeaseDelayMs > next.LeaseDelayMs {
+			next.LeaseDelayMs = request.LeaseDelayMs
+		}
 		predecessors := slices.Concat(next.PredecessorClusterIds, request.PredecessorClusterIds)
 		slices.Sort(predecessors)
 		next.PredecessorClusterIds = slices.Compact(predecessors)

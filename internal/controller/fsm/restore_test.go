@@ -85,3 +85,16 @@ func TestLostRestoreStateIsRecoveredFromAReport(t *testing.T) {
 		})
 	}
 }
+
+func TestOverlappingRestoreKeepsTheLongerLeaseDelay(t *testing.T) {
+	c := newClusterAwaitingRestore(t)
+	for _, step := range []struct {
+		keepsLongerDelay        bool
+		requestedMs, expectedMs uint64
+	}{{true, 3000, 3000}, {true, 600000, 600000}, {true, 3000, 600000}, {false, 5000, 5000}} {
+		request := &wire.RestoreRequest{BackupChecksum: []byte("a"), IsWritten: true, LeaseDelayMs: step.requestedMs, KeepsLongerDelay: step.keepsLongerDelay}
+		if delayMs := c.mustCall(&wire.AdminRequest{Restore: request}).Status.Restore.LeaseDelayMs; delayMs != step.expectedMs {
+			t.Errorf("lease_delay_ms %d after {%v}, expected %d", delayMs, request, step.expectedMs)
+		}
+	}
+}
