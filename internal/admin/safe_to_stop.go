@@ -50,13 +50,16 @@ func (c *Client) CheckSafeToStop(ctx context.Context, names []string, callTimeou
 	if err != nil {
 		return err
 	}
-	for _, problem := range status.GetProblems() {
-		if problem.Code == "hash_mismatch" {
-			return fmt.Errorf("%w: %s", ErrUnsafeToStop, problem.Description)
-		}
-	}
 	check := &stopCheck{
 		client: c, names: names, callTimeout: callTimeout, startedAt: time.Now(), revision: revision,
+	}
+	for _, problem := range status.GetProblems() {
+		switch problem.Code {
+		case "hash_mismatch":
+			return fmt.Errorf("%w: %s", ErrUnsafeToStop, problem.Description)
+		case "partition_rolled_back", "partition_unverified":
+			check.mapProblem = problem
+		}
 	}
 	for {
 		isLastPass := time.Since(check.startedAt) >= confirmationTimeout // A slow pass can end long after its evidence.
@@ -82,6 +85,8 @@ type stopCheck struct {
 	// revision is that of the command proposed at startedAt, or the last one of a leader before release 0.3.0.
 	startedAt time.Time
 	revision  uint64
+	// mapProblem is set if the map may lack a move, so that any node can be an owner that no failover replaces.
+	mapProblem *wire.Problem
 	// unconfirmedName is a process that the last pass has counted on evidence from before startedAt, or empty.
 	// unconfirmedCondition is what it has yet to show.
 	unconfirmedName, unconfirmedCondition string
@@ -119,6 +124,9 @@ func (s *stopCheck) checkCluster(ctx context.Context) error {
 		if nodes[name] != nil {
 			stoppingNodes = append(stoppingNodes, name)
 		}
+	}
+	if s.mapProblem != nil && len(stoppingNodes) > 0 {
+		return fmt.Errorf("%w: %s", ErrUnsafeToStop, s.mapProblem.Description)
 	}
 	for _, partition := range replies[1].Partitions {
 		reason := s.findUnsafeReason(partition, nodes, requestedAt.Sub(s.startedAt))

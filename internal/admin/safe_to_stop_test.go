@@ -31,6 +31,11 @@ func TestSafeToStopCountsDisksThatAreAboutToMatter(t *testing.T) {
 	stallReplica := func(reply *wire.AdminReply) {
 		reply.Nodes[0].ProbedRevision, reply.Nodes[2].ProbedRevision = new(uint64(1)), new(uint64(0))
 	}
+	setProblem := func(code string) func(*wire.AdminReply) {
+		return func(reply *wire.AdminReply) {
+			reply.Status = &wire.ClusterStatus{Problems: []*wire.Problem{{Code: code}}}
+		}
+	}
 	// c5 is a learner that has not started.
 	keepWorkingVoters := func(workingCount int) func(*wire.AdminReply) {
 		return func(reply *wire.AdminReply) {
@@ -53,6 +58,9 @@ func TestSafeToStopCountsDisksThatAreAboutToMatter(t *testing.T) {
 		"one end of a cut":        {cutReplicas, []string{"n2"}, nil},
 		"beside a stalled disk":   {stallReplica, []string{"n2"}, ErrUnsafeToStop},
 		"stalled disk":            {stallReplica, []string{"n3"}, nil},
+		"spare after a rollback":  {setProblem("partition_rolled_back"), []string{"n4"}, ErrUnsafeToStop},
+		"unverified spare":        {setProblem("partition_unverified"), []string{"n4"}, ErrUnsafeToStop},
+		"voter after a rollback":  {setProblem("partition_rolled_back"), []string{"c2"}, nil},
 		"voter beside a learner":  {keepWorkingVoters(3), []string{"c3"}, nil},
 		"node beside a learner":   {keepWorkingVoters(2), []string{"n1"}, nil},
 		"one of two voters":       {keepWorkingVoters(2), []string{"c2"}, ErrUnsafeToStop},

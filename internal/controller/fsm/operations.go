@@ -142,7 +142,20 @@ func (a *adminHandler) checkDrainable(n *node) error {
 		return fmt.Errorf("without node %q, %d nodes would remain for the %d copies of each partition: add a node first",
 			n.Info.Name, count, placement.CopyCount)
 	}
-	return a.checkWorkingNodes(n)
+	return a.checkDispensable(n)
+}
+
+// checkDispensable returns nil if checkWorkingNodes does, and the map is known to list every copy of n.
+func (a *adminHandler) checkDispensable(n *node) error {
+	if err := a.checkWorkingNodes(n); err != nil {
+		return err
+	}
+	for _, p := range a.partitions.List() {
+		if p.isFrozen() || a.isUnverified(p) {
+			return fmt.Errorf("the controller may have lost a move of partition %d to node %q: see `epochkv status`", p.Info.Partition, n.Info.Name)
+		}
+	}
+	return nil
 }
 
 // checkWorkingNodes returns nil if enough other nodes work, or if n is of no use anyway: it is silent, and holds no copy.
@@ -184,7 +197,7 @@ func (a *adminHandler) removeNode(n *node, request *wire.RemoveNodeRequest) erro
 }
 
 func (a *adminHandler) removeDrainedNode(n *node) error {
-	if err := a.checkWorkingNodes(n); err != nil {
+	if err := a.checkDispensable(n); err != nil {
 		return err
 	}
 	return a.proposer.proposeNodeChange(n, &wire.NodeChange{IsRemoved: true})

@@ -163,3 +163,13 @@ func TestDeposedLeaderLogsNoLostChange(t *testing.T) {
 		t.Errorf("log %q, expected an error after the commit", &output)
 	}
 }
+
+func TestOwnerOfALostMoveIsNeitherDrainedNorRemoved(t *testing.T) {
+	var owner *modelNode
+	c := newRolledBackCluster(t, func(c *modelCluster) {
+		owner = c.findNonMember(c.getPartition(1))
+		c.mustCall(newMove(c.getPartition(1), owner))
+	})
+	c.expectRejection(newDrain(owner, true), "may have lost a move")
+	c.expectRejection(newRemoval(owner, false, false), "may have lost a move")
+}
