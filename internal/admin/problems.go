@@ -12,10 +12,10 @@ func IsHealthy(status *wire.ClusterStatus, group *wire.GroupStatus) bool {
 	return status.GetIsHealthy() && IsGroupHealthy(group)
 }
 
-// IsGroupHealthy reports whether group is the leader's view, and every member votes in it.
+// IsGroupHealthy reports whether group is the leader's view, and every member votes in it and has a working disk.
 func IsGroupHealthy(group *wire.GroupStatus) bool {
 	return isLeadersView(group) &&
-		!slices.ContainsFunc(group.Members, func(member *wire.GroupMemberStatus) bool { return !isVoting(member) })
+		!slices.ContainsFunc(group.Members, func(member *wire.GroupMemberStatus) bool { return !isVoting(member) || member.IsDiskStalled })
 }
 
 func isLeadersView(group *wire.GroupStatus) bool { return group != nil && group.Name == group.Leader }
@@ -43,6 +43,11 @@ func ListProblems(status *wire.ClusterStatus, group *wire.GroupStatus) []*wire.P
 			problems = append(problems, &wire.Problem{
 				Code: "controller_down", Description: fmt.Sprintf("controller %s is %s", member.Name, member.State),
 				Remedy: fmt.Sprintf("start it, or replace it with `epochkv controller remove %s` and `epochkv controller add`", member.Name),
+			})
+		case member.IsDiskStalled && member.State != "unknown":
+			problems = append(problems, &wire.Problem{
+				Code: "disk_stalled", Description: fmt.Sprintf("the disk of controller %s does not complete writes", member.Name),
+				Remedy: "check the disk; replace the member if it does not recover",
 			})
 		case isLeadersView(group) && !isVoting(member):
 			problems = append(problems, &wire.Problem{

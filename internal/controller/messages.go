@@ -35,6 +35,7 @@ func (m *Member) send(address string, channel host.Channel, message *wire.Consen
 	message.MaxClusterVersion = uint32(ids.MaxClusterVersion)
 	message.Generations, message.LostIds = m.store.state.Generations, m.store.state.LostIds
 	message.UnverifiedIndex = m.store.state.UnverifiedIndex
+	message.IsDiskStalled = m.peers.hasStalledDisk(message.From)
 	m.host.Send(address, channel, &wire.Envelope{
 		ClusterId: m.GetClusterID(), ReplyAddress: m.config.Address, Consensus: mustSucceed(message.MarshalVT()),
 	})

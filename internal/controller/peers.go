@@ -29,13 +29,14 @@ type peerState struct {
 	// lostIDs are the members that it ignored at its last message.
 	lostIDs []uint64
 	// maxVersion is the highest cluster version that the member supported in its last message.
-	maxVersion ids.ClusterVersion
+	maxVersion    ids.ClusterVersion
+	isDiskStalled bool
 }
 
 // peerTable records the other members' messages, and tells from them which members work.
 type peerTable struct {
 	clock interface{ Now() time.Duration }
-	// store is only read, for the member's own ID and those of the lost members.
+	// store is only read, for the member's own ID and pending writes, and the IDs of the lost members.
 	store *store
 	byID  map[uint64]*peerState
 }
@@ -52,12 +53,22 @@ func (t *peerTable) recordMessage(address string, message *wire.ConsensusMessage
 	}
 	peer.address, peer.heardAt, peer.knownCommit = address, t.clock.Now(), message.Committed
 	peer.maxVersion, peer.lostIDs = ids.ClusterVersion(message.MaxClusterVersion), message.LostIds
+	peer.isDiskStalled = message.IsDiskStalled
 	return peer
 }
 
 func (t *peerTable) isSelf(id uint64) bool { return id == t.store.state.Membership.GetId() }
 
 func (t *peerTable) isLost(id uint64) bool { return slices.Contains(t.store.state.LostIds, id) }
+
+// hasStalledDisk reports whether the member id is known to have a write that has waited for reportedStallTimeout.
+func (t *peerTable) hasStalledDisk(id uint64) bool {
+	if t.isSelf(id) {
+		return t.store.getOldestWriteAge() >= reportedStallTimeout
+	}
+	peer := t.find(id)
+	return peer != nil && peer.isDiskStalled
+}
 
 // wasHeardWithin reports whether the member id is this one, or sent a message within the last period.
 func (t *peerTable) wasHeardWithin(id uint64, period time.Duration) bool {

@@ -2,10 +2,12 @@ package controller
 
 import (
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/epochkv/epochkv/internal/admin"
 	"github.com/epochkv/epochkv/internal/storage/vfs"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -29,4 +31,20 @@ func TestEmptiedMemberIsNotReadyUntilItHasTheLog(t *testing.T) {
 	}
 	c.isolate()
 	c.waitUntil("the member to be ready", func() bool { return emptied.member.GetStats().CheckReady() == nil })
+}
+
+func TestMemberWithAStalledDiskIsNeitherReadyNorHealthy(t *testing.T) {
+	c := newRunningCluster(t, 1, 3)
+	leader := c.findLeader()
+	stalled := c.listOthers(leader)[0]
+	stalled.diskStalledUntil = c.now + 8*time.Second
+	c.commit(1)
+	for _, isStalled := range []bool{false, true, false} {
+		c.runFor(3 * time.Second)
+		err, group := stalled.member.GetStats().CheckReady(), leader.member.GetGroupStatus()
+		problems := admin.ListProblems(&wire.ClusterStatus{}, group)
+		if (err != nil) != isStalled || admin.IsGroupHealthy(group) == isStalled || (len(problems) > 0) != isStalled {
+			t.Errorf("at %v: readiness error %v, group {%v}, problems %v; expected a stall: %t", c.now, err, group, problems, isStalled)
+		}
+	}
 }

@@ -16,6 +16,9 @@ import (
 
 const lostMemberRemedy = "; if a member is gone for good, run `epochkv controller remove ID --lost`"
 
+// reportedStallTimeout is the age of a write from which a member is neither ready nor healthy. It affects no election.
+const reportedStallTimeout = 4 * time.Second
+
 // Stats holds a member's metrics. The counts start at 0 with each process.
 type Stats struct {
 	// ClusterID is 0 while the member belongs to no cluster.
@@ -45,9 +48,11 @@ type Stats struct {
 	Control fsm.Stats
 }
 
-// CheckReady returns an error unless the member votes, has caught up and knows a leader.
+// CheckReady returns an error unless the member votes, has a working disk, has caught up and knows a leader.
 func (s Stats) CheckReady() error {
 	switch {
+	case s.OldestWriteAge >= reportedStallTimeout:
+		return fmt.Errorf("the disk is stalled: a write has waited for %v", s.OldestWriteAge.Round(time.Second))
 	case s.WaitingFor != "":
 		return errors.New("waiting for " + s.WaitingFor)
 	case !s.HasLeader:
@@ -88,6 +93,7 @@ func (m *Member) GetGroupStatus() *wire.GroupStatus {
 		status.Members = append(status.Members, &wire.GroupMemberStatus{
 			Id: member.Id, Name: member.Name, Address: member.Address, State: m.describeState(member), MatchIndex: matchIndexes[member.Id],
 			SilenceMs: uint64(m.peers.getSilence(member.Id).Milliseconds()), IsLearner: member.IsLearner,
+			IsDiskStalled: m.peers.hasStalledDisk(member.Id),
 		})
 	}
 	return status

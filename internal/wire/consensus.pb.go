@@ -448,8 +448,10 @@ type ConsensusMessage struct {
 	Generations     []*MemberGeneration `protobuf:"bytes,7,rep,name=generations,proto3" json:"generations,omitempty"`
 	LostIds         []uint64            `protobuf:"varint,8,rep,packed,name=lost_ids,json=lostIds,proto3" json:"lost_ids,omitempty"`
 	UnverifiedIndex uint64              `protobuf:"varint,9,opt,name=unverified_index,json=unverifiedIndex,proto3" json:"unverified_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// is_disk_stalled is only for GroupMemberStatus.
+	IsDiskStalled bool `protobuf:"varint,10,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConsensusMessage) Reset() {
@@ -543,6 +545,13 @@ func (x *ConsensusMessage) GetUnverifiedIndex() uint64 {
 		return x.UnverifiedIndex
 	}
 	return 0
+}
+
+func (x *ConsensusMessage) GetIsDiskStalled() bool {
+	if x != nil {
+		return x.IsDiskStalled
+	}
+	return false
 }
 
 // MemberGeneration counts the starts of a member that no marker vouched for.
@@ -1507,7 +1516,9 @@ type GroupMemberStatus struct {
 	// silence_ms is the time since the member's last message to the reporting one. Releases before 0.3.0 omit it.
 	SilenceMs uint64 `protobuf:"varint,6,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
 	// is_learner is set if the member has no vote, whatever its state. Releases before 0.3.0 omit it.
-	IsLearner     bool `protobuf:"varint,7,opt,name=is_learner,json=isLearner,proto3" json:"is_learner,omitempty"`
+	IsLearner bool `protobuf:"varint,7,opt,name=is_learner,json=isLearner,proto3" json:"is_learner,omitempty"`
+	// is_disk_stalled is set if a write of the member had waited for 4 s at its last message. Releases before 0.3.0 omit it.
+	IsDiskStalled bool `protobuf:"varint,8,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1591,6 +1602,13 @@ func (x *GroupMemberStatus) GetIsLearner() bool {
 	return false
 }
 
+func (x *GroupMemberStatus) GetIsDiskStalled() bool {
+	if x != nil {
+		return x.IsDiskStalled
+	}
+	return false
+}
+
 var File_internal_wire_consensus_proto protoreflect.FileDescriptor
 
 const file_internal_wire_consensus_proto_rawDesc = "" +
@@ -1624,7 +1642,7 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"Membership\x12/\n" +
 	"\agenesis\x18\x01 \x01(\v2\x15.epochkv.wire.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"\x92\x03\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"\xba\x03\n" +
 	"\x10ConsensusMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12)\n" +
@@ -1635,7 +1653,9 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\x06 \x01(\rR\x11maxClusterVersion\x12@\n" +
 	"\vgenerations\x18\a \x03(\v2\x1e.epochkv.wire.MemberGenerationR\vgenerations\x12\x19\n" +
 	"\blost_ids\x18\b \x03(\x04R\alostIds\x12)\n" +
-	"\x10unverified_index\x18\t \x01(\x04R\x0funverifiedIndex\"B\n" +
+	"\x10unverified_index\x18\t \x01(\x04R\x0funverifiedIndex\x12&\n" +
+	"\x0fis_disk_stalled\x18\n" +
+	" \x01(\bR\risDiskStalled\"B\n" +
 	"\x10MemberGeneration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1731,7 +1751,7 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x129\n" +
 	"\amembers\x18\x05 \x03(\v2\x1f.epochkv.wire.GroupMemberStatusR\amembers\x12\x1f\n" +
 	"\vwaiting_for\x18\x06 \x01(\tR\n" +
-	"waitingFor\"\xc6\x01\n" +
+	"waitingFor\"\xee\x01\n" +
 	"\x11GroupMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -1742,7 +1762,8 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\n" +
 	"silence_ms\x18\x06 \x01(\x04R\tsilenceMs\x12\x1d\n" +
 	"\n" +
-	"is_learner\x18\a \x01(\bR\tisLearner*\xde\x01\n" +
+	"is_learner\x18\a \x01(\bR\tisLearner\x12&\n" +
+	"\x0fis_disk_stalled\x18\b \x01(\bR\risDiskStalled*\xde\x01\n" +
 	"\x0eGroupOperation\x12\x1c\n" +
 	"\x18GROUP_OPERATION_DESCRIBE\x10\x00\x12\x1d\n" +
 	"\x19GROUP_OPERATION_BOOTSTRAP\x10\x01\x12\x17\n" +

@@ -137,6 +137,7 @@ func (m *ConsensusMessage) CloneVT() *ConsensusMessage {
 	r.Committed = m.Committed.CloneVT()
 	r.MaxClusterVersion = m.MaxClusterVersion
 	r.UnverifiedIndex = m.UnverifiedIndex
+	r.IsDiskStalled = m.IsDiskStalled
 	if rhs := m.Raft; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -451,6 +452,7 @@ func (m *GroupMemberStatus) CloneVT() *GroupMemberStatus {
 	r.Id = m.Id
 	r.SilenceMs = m.SilenceMs
 	r.IsLearner = m.IsLearner
+	r.IsDiskStalled = m.IsDiskStalled
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -664,6 +666,9 @@ func (this *ConsensusMessage) EqualVT(that *ConsensusMessage) bool {
 		}
 	}
 	if this.UnverifiedIndex != that.UnverifiedIndex {
+		return false
+	}
+	if this.IsDiskStalled != that.IsDiskStalled {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1125,6 +1130,9 @@ func (this *GroupMemberStatus) EqualVT(that *GroupMemberStatus) bool {
 	if this.IsLearner != that.IsLearner {
 		return false
 	}
+	if this.IsDiskStalled != that.IsDiskStalled {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1463,6 +1471,16 @@ func (m *ConsensusMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDiskStalled {
+		i--
+		if m.IsDiskStalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.UnverifiedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnverifiedIndex))
@@ -2445,6 +2463,16 @@ func (m *GroupMemberStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDiskStalled {
+		i--
+		if m.IsDiskStalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.IsLearner {
 		i--
 		if m.IsLearner {
@@ -2653,6 +2681,9 @@ func (m *ConsensusMessage) SizeVT() (n int) {
 	}
 	if m.UnverifiedIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnverifiedIndex))
+	}
+	if m.IsDiskStalled {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3025,6 +3056,9 @@ func (m *GroupMemberStatus) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilenceMs))
 	}
 	if m.IsLearner {
+		n += 2
+	}
+	if m.IsDiskStalled {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4083,6 +4117,26 @@ func (m *ConsensusMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskStalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6483,6 +6537,26 @@ func (m *GroupMemberStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLearner = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskStalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7566,6 +7640,26 @@ func (m *ConsensusMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskStalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9996,6 +10090,26 @@ func (m *GroupMemberStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLearner = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskStalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,26 @@
+# A controller member with a stalled disk counted as healthy and ready
+
+## Found by
+
+An independent test of the operator's tools, by a model.
+
+## Symptom
+
+A follower's write had waited for 10 s. `status` was healthy and `/readyz` gave 200, but the leader's failure left no leader.
+
+## Cause
+
+Both looked only at messages, and such a member answers heartbeats.
+
+## Fix
+
+A member whose oldest write has waited for 4 s is not ready, and says so in its messages. `status` then reports `disk_stalled`. No election depends on that.
+A stall shows only once the member has something to write, which `safe-to-stop` causes.
+
+## Test
+
+`TestMemberWithAStalledDiskIsNeitherReadyNorHealthy`.
+
+## Cost
+
+One field each in the members' messages and in their status.
