@@ -71,6 +71,7 @@ func StartNode(settings NodeSettings) (*Daemon, error) {
 				ReadWallClock:    time.Now,
 				RelayAdmin:       d.newAdminRelay(),
 				GetScopeName:     getScopeName,
+				HandoverTimeout:  d.settings.ShutdownTimeout + time.Second, // Run ends the handover first, with a warning.
 			}, h)
 			return process, err
 		},

@@ -32,6 +32,8 @@ type Config struct {
 	// MemoryQuotaBytes and DiskQuotaBytes are the usage above which growth is rejected. 0 means no quota.
 	MemoryQuotaBytes, DiskQuotaBytes int64
 	ClientLimits                     admission.ClientLimits
+	// HandoverTimeout bounds the wait for new owners in a graceful exit.
+	HandoverTimeout time.Duration
 	// UsesReadLeases lets an owner answer reads for a short time after a replica's confirmation, which saves each read
 	// a round trip. It is off by default: if the owner's monotonic clock stops while it is paused, as in a frozen VM,
 	// it answers with stale data afterwards. It also delays the failover of a killed owner by up to readLeaseDuration.

@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -15,8 +16,8 @@ import (
 )
 
 const (
-	// handoverTimeout bounds the wait for new owners in a graceful exit.
-	handoverTimeout = 5 * time.Second
+	// defaultHandoverTimeout is the default of Config.HandoverTimeout.
+	defaultHandoverTimeout = 5 * time.Second
 	// housekeepingInterval is the period of the work that needs no prompt reaction.
 	housekeepingInterval = time.Second
 	// A node visits its partitions at every tick, but skips one for each copiesPerTick that it holds.
@@ -237,7 +238,7 @@ func (n *Node) Shutdown() {
 	if !n.isRegistered() {
 		n.stop(nil)
 	} else if !n.isStopping {
-		n.isStopping, n.stopDeadline = true, n.host.Now()+handoverTimeout
+		n.isStopping, n.stopDeadline = true, n.host.Now()+cmp.Or(n.config.HandoverTimeout, defaultHandoverTimeout)
 		n.requestReport()
 		n.partitions.beginHandover()
 	}
