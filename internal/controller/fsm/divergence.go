@@ -21,6 +21,9 @@ type hashComparisons struct {
 	verifiedIndex uint64
 	// mismatchUntil is the time until which a reported mismatch counts.
 	mismatchUntil time.Duration
+	// lastOutliers holds the last result of listOutliers that named any, less the members that have matched since. Below cluster
+	// version 3 nothing else outlasts a member's restart. A node before 0.3.0 reports no match, so it may only order successors.
+	lastOutliers []uint32
 }
 
 // listMismatchedMembers returns the members whose state differs from the owner's. The record stands in for a member
@@ -84,6 +87,12 @@ func (h *healthTracker) observeHashComparisons(p *partition) {
 		}
 	}
 	p.verifiedIndex = max(p.verifiedIndex, matchedIndex)
+	p.lastOutliers = slices.DeleteFunc(p.lastOutliers, func(id uint32) bool {
+		return matchedIndex > 0 || !slices.Contains(active.Members, id) || h.findCopy(h.getNode(id), p).GetHashMatchedIndex() > 0
+	})
+	if outliers := h.listOutliers(p); len(outliers) > 0 && h.clusterVersion < ids.ClusterVersion3 {
+		p.lastOutliers = outliers
+	}
 }
 
 // isDiverged reports whether the copies of p differ. Each may then be the only correct one, or decide which one is.

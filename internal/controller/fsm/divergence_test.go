@@ -141,25 +141,36 @@ func TestCorrectCopySucceedsADivergedOwnerBelowClusterVersion3(t *testing.T) {
 	}
 }
 
+// selectsRestartedDivergedReplica restarts a diverged replica, calls afterRestart, and reports whether a failover selects that replica.
+func (c *modelCluster) selectsRestartedDivergedReplica(divergedIndex int, afterRestart func(*modelCluster)) bool {
+	p, owner, first, second := c.getMembers()
+	diverged := []*modelNode{first, second}[divergedIndex]
+	diverged.copies[0].HasHashMismatch = true
+	c.run(2 * time.Second)
+	diverged.start()
+	diverged.copies[0].HasHashMismatch = false // The new process has compared no hash yet.
+	afterRestart(c)
+	c.run(5 * time.Second)
+	owner.kill()
+	c.waitUntilServed(0)
+	return c.getPartition(p.Info.Partition).Info.Active.Owner == diverged.id
+}
+
+func TestLeaderRemembersARestartedDivergedReplicaBelowClusterVersion3(t *testing.T) {
+	for divergedIndex := range 2 {
+		if newSinglePartitionCluster(t, 3).selectsRestartedDivergedReplica(divergedIndex, func(*modelCluster) {}) {
+			t.Errorf("diverged replica %d is the owner, expected the other", divergedIndex)
+		}
+	}
+}
+
 func TestFailoverAvoidsARestartedDivergedReplicaBelowClusterVersion3(t *testing.T) {
 	issue := xfail.Mark(t)
-	selectsDivergedReplica := func(c *modelCluster, divergedIndex int) bool {
-		p, owner, first, second := c.getMembers()
-		diverged := []*modelNode{first, second}[divergedIndex]
-		diverged.copies[0].HasHashMismatch = true
-		c.run(2 * time.Second)
-		diverged.start()
-		diverged.copies[0].HasHashMismatch = false // The new process has compared no hash yet.
-		c.run(5 * time.Second)
-		owner.kill()
-		c.waitUntilServed(0)
-		return p.Info.Active.Owner == diverged.id
-	}
 	for divergedIndex := range 2 {
-		if selectsDivergedReplica(newCurrentCluster(t, 3), divergedIndex) {
+		if newCurrentCluster(t, 3).selectsRestartedDivergedReplica(divergedIndex, (*modelCluster).changeLeader) {
 			t.Errorf("current cluster version: diverged replica %d is the owner, expected the other", divergedIndex)
 		}
-		if selectsDivergedReplica(newSinglePartitionCluster(t, 3), divergedIndex) {
+		if newSinglePartitionCluster(t, 3).selectsRestartedDivergedReplica(divergedIndex, (*modelCluster).changeLeader) {
 			issue.Errorf("diverged replica %d is the owner, expected the other", divergedIndex)
 		}
 	}

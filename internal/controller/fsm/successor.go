@@ -108,8 +108,8 @@ func (s *successorSelector) chooseOwner(p *partition, draft *wire.EpochInfo, fai
 		}
 		return []int{
 			countIf(!report.GetHasCopy()), countIf(!p.hasStalled && slices.Contains(outliers, n.Info.Node)),
-			countIf(isBehind), countIf(n == failed), countIf(hasOlderEpoch),
-			countIf(n.report.IsStopping), countIf(!report.GetIsCurrent()), countIf(s.health.hasUndividedRecords(p, n)), countIf(n.isSlow),
+			countIf(isBehind), countIf(n == failed), countIf(hasOlderEpoch), countIf(n.report.IsStopping),
+			countIf(slices.Contains(p.lastOutliers, n.Info.Node)), countIf(!report.GetIsCurrent()), countIf(s.health.hasUndividedRecords(p, n)), countIf(n.isSlow),
 			countIf(n.Info.Node != p.Info.Active.GetOwner()), countIf(n.IsDraining),
 			countFunc(draft.Members, func(id uint32) bool { return !s.health.canAcknowledge(n, s.getNode(id)) }), n.ownerCount,
 		}
