@@ -40,3 +40,6 @@ It now ignores only the answers of 0.1.0 and 0.2.0 to an unknown call: `TestOnly
 
 At first the owner asked the controller for the current command too. An independent test showed that `restore` then failed
 beside an owner that was cut from the controller. The command now states in its request that the floor is committed.
+
+No complete fix exists for an earlier command below cluster version 3. An owner of 0.2.0 acknowledges its raise at once, without asking the controller.
+A newer owner cannot always wait either, since a leader of 0.2.0 confirms no floor.

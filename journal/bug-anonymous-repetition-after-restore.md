@@ -28,3 +28,6 @@ A backup has one more record, and a restore one more write, for each idempotency
 ## What failed
 
 Making callers name their cluster protected only those that did.
+
+No complete fix exists below cluster version 3. A node of 0.2.0 can own any partition, and has no request that lists or restores idempotency keys.
+Saving those of the newer owners would make the file unreadable for the release to which such a cluster may still return.

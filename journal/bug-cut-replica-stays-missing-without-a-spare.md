@@ -22,4 +22,6 @@ None: the bug is open.
 
 ## What failed
 
-No fix was tried, for lack of time. Balancing and the handover from a slow owner must not reverse the new handover.
+A handover to the third member, after a cut of `RepairDelay`, passed this test and the controller's others. But with three nodes it gives that member every partition,
+and balancing moves none back across a cut. In the simulator, with limited CPU time, goodput then fell from 2,000 to 1,080 calls a second, and p99 rose from 11 ms to 15 s.
+The same cluster served all calls after the loss of a node. So the attempt was discarded. A bound on the load at the handover would not cover a later rise.

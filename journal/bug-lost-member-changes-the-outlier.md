@@ -23,3 +23,8 @@ The partition's record lists the outvoted members, and those that match them, in
 ## Cost
 
 None. Below cluster version 3 there is no such record, and the bug remains: `TestCorrectCopySucceedsADivergedOwnerBelowClusterVersion3` is its expected failure.
+
+## What failed
+
+No complete fix exists below cluster version 3. After the loss, the reports are the same whether the owner or the remaining replica has diverged, so only a record can tell.
+A controller member of 0.2.0 would omit that record from its state and snapshots, and as the leader it ignores mismatches when it selects a successor.

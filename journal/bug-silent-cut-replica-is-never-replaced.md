@@ -23,4 +23,5 @@ None: the bug is open.
 
 ## What failed
 
-No fix was tried, for lack of time. A fix must tell this case from two silent members that reach each other, which need no failover.
+Counting a silent replica as missing also failed over from two silent members that reach each other, which `TestSilentOwnerStaysBesideAWorkingReplica` rejects.
+The controller gets the same reports in both cases. A fix needs the third member to pass on its peers' views of each other.

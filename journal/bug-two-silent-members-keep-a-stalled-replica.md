@@ -23,4 +23,6 @@ None: the bug is open.
 
 ## What failed
 
-No fix was tried, for lack of time. The controller hears no member that could lead the repair.
+Making `isCut` false for two silent members that the third reaches changed neither result: no member passes `canLead`, and `isCurrent` counts no silent replica.
+An activation needs the new owner's report, and the only member that reports cannot write. Nor does any report show whether the two others reach each other,
+so `status` could only guess. A fix needs nodes to relay their peers' reports.
