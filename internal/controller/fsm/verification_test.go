@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/routing"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -45,7 +46,8 @@ func TestUnverifiedPartitionWaitsForASilentNode(t *testing.T) {
 	c.waitUntilHealthy(10 * time.Second)
 }
 
-func TestUnverifiedCopiesOfDifferentEpochsNeedAnAcceptedLoss(t *testing.T) {
+// newClusterWithLostFailover returns a restarted cluster whose former owner has no entry of the lost epoch.
+func newClusterWithLostFailover(t *testing.T) *modelCluster {
 	c := newCurrentCluster(t, 3)
 	rollBack := c.takeSnapshotForMajorityLoss()
 	c.nodes[c.getPartition(1).Info.Active.Owner-1].kill()
@@ -55,6 +57,19 @@ func TestUnverifiedCopiesOfDifferentEpochsNeedAnAcceptedLoss(t *testing.T) {
 	}
 	rollBack()
 	c.restartWithVersion(c.leader.clusterVersion, c.nodes...)
+	return c
+}
+
+func TestPartitionWhoseFailoverWasLostServesAfterARestart(t *testing.T) {
+	issue := xfail.Mark(t)
+	c := newClusterWithLostFailover(t)
+	if c.run(time.Minute); !c.isAllServed() {
+		issue.Errorf("record %v does not serve after a minute, expected a failover among its three copies", c.getPartition(1).Info)
+	}
+}
+
+func TestUnverifiedCopiesOfDifferentEpochsNeedAnAcceptedLoss(t *testing.T) {
+	c := newClusterWithLostFailover(t)
 	c.expectNoEpochChange(time.Minute)
 	c.expectProblem("partition_unverified", "accept-loss")
 	c.mustCall(newAcceptLoss(c.getPartition(1)))
