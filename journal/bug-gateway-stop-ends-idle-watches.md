@@ -14,13 +14,21 @@ The gateway sent an idle watch's cursor only every 30 s, and not at its shutdown
 
 ## Fix
 
-It sends a cursor that has advanced every 2 s, and before the error of a shutdown. Above 500 watches the interval grows, up to 30 s, so that a node
-checks at most 250 further cursors a second. After a crash, that interval adds to [the age of an idle cursor](bug-crash-ends-idle-watches.md).
+It sends the cursor before the error of a shutdown.
+
+Still open: that cursor is [up to 4 s old](bug-crash-ends-idle-watches.md), so 4 MB of puts a second to one partition ended 15 of 16 watches.
+A wait for the next poll was not tried. After a crash, the cursor is up to 30 s older.
 
 ## Test
 
-`TestIdleWatchSendsItsAdvancedCursor`, `TestOneOfManyWatchesSendsItsCursorAtShutdown`. The original case passes on real processes.
+`TestIdleWatchSendsItsCursorAtShutdown`. The original case passes on real processes.
+`TestCursorAtShutdownFollowsTheLatestWrite` and `TestIdleWatchSendsItsAdvancedCursor` are expected failures.
 
 ## Cost
 
-Up to 250 more responses a second on a node, and one for each watch at its shutdown.
+One response for each watch at a shutdown.
+
+## What failed
+
+Sending an advanced cursor every 2 s. One was then lost early in every network cut, and [TCP's backoff](bug-lost-ping-stalls-connection.md) stalled the connection.
+In an independent test by a model, a renewal took 13 s after a cut of 16 s, and 4 of 4 holders passed their deadline. The change was undone.

@@ -19,9 +19,10 @@ responses to the node's own gateway are. At the bound, the largest buffer is clo
 
 ## Test
 
-The closed connection is an intermittent expected failure of that test. An exceeded memory bound still fails it.
+The closed connection is an intermittent expected failure of that test. An exceeded memory bound still fails it,
+as in 1 of 10 runs while two shared four cores: 695 MiB against 688.
 
 ## What failed
 
 Rejecting reads at their headers while their connection has over 8 MiB of partly received requests. That kept a connection with 6,000 incomplete calls,
-but it is another cause: 8 of 30 runs still had no successful read. In 2 of 45 runs with that change, a node also exceeded the memory bound. It was discarded.
+but it is another cause: 8 of 30 runs still had no successful read. It was discarded.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -23,8 +22,7 @@ type service struct {
 	buffers     *limiter.Buffers
 	lists       *listQueue
 
-	lockOrder  lockOrder
-	watchCount atomic.Int64
+	lockOrder lockOrder
 }
 
 // keyedMessage is a message that names a key.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"time"
 
 	"google.golang.org/grpc"
@@ -14,14 +13,8 @@ import (
 	"github.com/epochkv/epochkv/internal/limiter"
 )
 
-const (
-	// progressInterval is the silence after which a watch sends its cursor, which also keeps proxies from closing it.
-	progressInterval = 30 * time.Second
-	// minCursorInterval replaces it for a cursor that has advanced, because the previous one can leave the history.
-	minCursorInterval = 2 * time.Second
-	// maxCursorRate bounds the cursors per second that all watches together check before their progressInterval.
-	maxCursorRate = 250
-)
+// progressInterval is the silence after which a watch sends its cursor, which also keeps proxies from closing it.
+const progressInterval = 30 * time.Second
 
 // cursorExpansion estimates the memory of a starting watch for each byte of its cursor.
 const cursorExpansion = 8
@@ -56,12 +49,12 @@ func (s *service) Watch(request *api.WatchRequest, stream grpc.ServerStreamingSe
 		return err
 	}
 	defer watcher.Close()
-	sender := watchSender{watcher: watcher, stream: stream, hashSeed: maphash.MakeSeed(), marksRevocations: request.MarkRevocations}
-	s.watchCount.Add(1)
-	defer s.watchCount.Add(-1)
+	sender := watchSender{watcher: watcher, stream: stream, marksRevocations: request.MarkRevocations}
 	for err == nil {
-		if err = sender.sendProgress(); err == nil {
-			err = sender.forwardEvents(ctx, max(minCursorInterval, time.Duration(s.watchCount.Load())*time.Second/maxCursorRate))
+		if time.Since(sender.sentAt) >= progressInterval {
+			err = sender.send(nil)
+		} else {
+			err = sender.forwardEvents(ctx)
 		}
 	}
 	return err
@@ -98,36 +91,24 @@ type watchSender struct {
 	watcher *client.Watcher
 	stream  grpc.ServerStreamingServer[api.WatchResponse]
 	sentAt  time.Time
-	// sentCursorHash stands for the latest response's cursor, which can have many kilobytes.
-	sentCursorHash uint64
-	hashSeed       maphash.Seed
 	// marksRevocations is optional, because a JSON decoder with an earlier schema would reject the field.
 	marksRevocations bool
 }
 
-// sendProgress sends the cursor if it has changed, or if progressInterval has passed.
-func (s *watchSender) sendProgress() error {
-	cursor := s.watcher.Cursor().String()
-	if maphash.String(s.hashSeed, cursor) == s.sentCursorHash && time.Since(s.sentAt) < progressInterval {
-		return nil
-	}
-	return s.send(nil, cursor)
-}
-
-func (s *watchSender) send(events []client.Event, cursor string) error {
-	response := &api.WatchResponse{Cursor: cursor}
+func (s *watchSender) send(events []client.Event) error {
+	response := &api.WatchResponse{Cursor: s.watcher.Cursor().String()}
 	for _, event := range events {
 		response.Events = append(response.Events, &api.WatchResponse_Change{
 			Type: event.Type, Entry: newEntry(event.Record), IsRevocation: event.IsRevocation && s.marksRevocations,
 		})
 	}
-	s.sentAt, s.sentCursorHash = time.Now(), maphash.String(s.hashSeed, cursor)
+	s.sentAt = time.Now()
 	return s.stream.Send(response)
 }
 
 // forwardEvents returns nil at the earliest time at which a progress response can be due, so that events need no timer.
-func (s *watchSender) forwardEvents(ctx context.Context, cursorInterval time.Duration) error {
-	intervalContext, cancel := context.WithTimeout(ctx, min(cursorInterval, progressInterval-time.Since(s.sentAt)))
+func (s *watchSender) forwardEvents(ctx context.Context) error {
+	intervalContext, cancel := context.WithDeadline(ctx, s.sentAt.Add(progressInterval))
 	defer cancel()
 	for {
 		events, err := s.watcher.Next(intervalContext)
@@ -135,9 +116,9 @@ func (s *watchSender) forwardEvents(ctx context.Context, cursorInterval time.Dur
 			return nil
 		}
 		if err == nil {
-			err = s.send(events, s.watcher.Cursor().String())
+			err = s.send(events)
 		} else if errors.Is(context.Cause(ctx), errShuttingDown) {
-			_ = s.sendProgress() // The caller needs err even if this fails.
+			_ = s.send(nil) // The previous cursor can have left the history. The caller needs err even if this fails.
 		}
 		if err != nil {
 			return err

@@ -2,65 +2,65 @@ package gateway_test
 
 import (
 	"context"
-	"net"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/epochkvtest"
 	"github.com/epochkv/epochkv/internal/daemon/gateway"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
-// checkCursorAdvances writes beside an idle watch, calls trigger, and expects a response with a new cursor.
-// Such writes displace the history, so the first cursor may not resume the watch after the loss of its node.
-func (e endpoint) checkCursorAdvances(trigger func()) (watch api.Store_WatchClient, cursor string) {
-	ctx, cancel := context.WithTimeout(e.t.Context(), 25*time.Second) // Any cursor is sent after 30 s.
-	e.t.Cleanup(cancel)
+// cursorTimeout exceeds two polls of a watch, each of which advances its cursor.
+const cursorTimeout = 6 * time.Second
+
+// runIdleWatch writes beside an idle watch, and shuts its gateway down after shutdownDelay. It reads for at most timeout,
+// and reports whether the cursor has advanced. Such writes displace the history that the first cursor needs.
+func runIdleWatch(t *testing.T, shutdownDelay, timeout time.Duration) (hasAdvanced bool, _ error) {
+	stopping, stop := context.WithCancel(t.Context())
+	e := startGateway(t, gateway.Config{Client: epochkvtest.Start(t).Client, Stopping: stopping})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
 	watch, err := e.store.Watch(ctx, &api.WatchRequest{Key: "{a}idle"})
-	check(e.t, err)
+	check(t, err)
 	first, err := watch.Recv()
-	check(e.t, err)
+	check(t, err)
 	_, err = e.store.Put(ctx, &api.PutRequest{Key: "{a}other"})
-	check(e.t, err)
-	trigger()
-	second, err := watch.Recv()
-	if check(e.t, err); len(second.Events) > 0 || second.Cursor == first.Cursor {
-		e.t.Fatalf("the second response is {%v}, expected only a new cursor", second)
+	check(t, err)
+	defer time.AfterFunc(shutdownDelay, stop).Stop()
+	defer time.AfterFunc(timeout, cancel).Stop()
+	for {
+		response, err := watch.Recv()
+		if err != nil {
+			return hasAdvanced, err
+		}
+		hasAdvanced = response.Cursor != "" && response.Cursor != first.Cursor
 	}
-	return watch, second.Cursor
+}
+
+func TestIdleWatchSendsItsCursorAtShutdown(t *testing.T) {
+	hasAdvanced, err := runIdleWatch(t, cursorTimeout, time.Minute)
+	if expectFailure(t, err, codes.Aborted, api.Failure_UNAVAILABLE); !hasAdvanced {
+		t.Error("the watch has ended with its first cursor, expected a later one")
+	}
+}
+
+func TestCursorAtShutdownFollowsTheLatestWrite(t *testing.T) {
+	issue := xfail.MarkIntermittent(t) // A poll can end between the write and the shutdown.
+	hasAdvanced, err := runIdleWatch(t, 0, time.Minute)
+	if expectFailure(t, err, codes.Aborted, api.Failure_UNAVAILABLE); !hasAdvanced {
+		issue.Errorf("the last cursor precedes the write, expected it to follow")
+	}
 }
 
 func TestIdleWatchSendsItsAdvancedCursor(t *testing.T) {
-	_, e := startCluster(t)
-	_, cursor := e.checkCursorAdvances(func() {})
-	entry, err := e.store.Put(t.Context(), &api.PutRequest{Key: "{a}idle"})
-	check(t, err)
-	resumed, err := e.store.Watch(t.Context(), &api.WatchRequest{Key: "{a}idle", Cursor: cursor})
-	var response *api.WatchResponse
-	for err == nil && len(response.GetEvents()) == 0 {
-		response, err = resumed.Recv()
+	issue := xfail.Mark(t)
+	if hasAdvanced, err := runIdleWatch(t, time.Minute, cursorTimeout); status.Code(err) != codes.Canceled {
+		t.Errorf("the watch has ended with %v, expected its cancellation", err)
+	} else if !hasAdvanced {
+		issue.Errorf("no new cursor within %v of a write, expected one", cursorTimeout)
 	}
-	if check(t, err); response.Events[0].Entry.Version != entry.Version {
-		t.Errorf("the resumed watch has sent {%v}, expected version %d", response, entry.Version)
-	}
-}
-
-func TestOneOfManyWatchesSendsItsCursorAtShutdown(t *testing.T) {
-	stopping, stop := context.WithCancel(t.Context())
-	front := gateway.New(gateway.Config{Client: epochkvtest.Start(t).Client, Stopping: stopping})
-	front.SetWatchCount(10_000) // No cursor is then sent before 30 s.
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	server := front.NewGRPCServer()
-	defer server.Stop()
-	go func() { _ = server.Serve(listener) }()
-	e := newEndpoint(t, listener.Addr().String())
-	watch, _ := e.checkCursorAdvances(func() {
-		time.Sleep(6 * time.Second) // A poll ends after about 2 s.
-		stop()
-	})
-	_, err = watch.Recv()
-	expectFailure(t, err, codes.Aborted, api.Failure_UNAVAILABLE)
 }
