@@ -7,7 +7,7 @@ Most were changed after a failing run. These are their outcomes.
 | `cpu-starvation`, `renewal-overload`, the three read floods, `node-return` | Part of `--scenario all`, and so of CI | Restored, as expected failures |
 | Short `cpu-starvation` | A TTL of 8 s | Restored. It [loses leases](bug-cpu-starvation-ends-leases.md), as an expected failure. |
 | `reconnect-storm-fleet` | p99 within twice its earlier value; a limit on the generator's lag | Both restored. The full form is [an expected failure](bug-new-connections-delay-renewals.md). |
-| Overload scenarios | Only a low goodput shows an overload | Restored. The full `renewal-overload` [has failed that check](bug-cpu-starvation-ends-leases.md). |
+| Overload scenarios | Only a low goodput shows an overload | Restored. The full `renewal-overload` failed that check, and [now has a higher load](bug-cpu-starvation-ends-leases.md). |
 | | A warm-up of 1 s | Restored for the checked jobs. The trials of capacity keep the longer one: the set-up would lower the capacity, and so every load. |
 | Client's throttle | No unused capacity | Restored |
 | | Renewals count when they succeed | Restored. It counts successes within the period: the first form missed 110 that had started before it. |
