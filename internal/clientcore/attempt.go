@@ -337,6 +337,10 @@ func (s *Session) handleOutcome(call *Call, response *api.Response, now time.Dur
 		s.followRepetition(call, response)
 	case response.Status == api.Status_STATUS_HISTORY_LOST && call.repetition.isOutdated:
 		s.dispatch(call)
+	case response.Status == api.Status_STATUS_HISTORY_LOST && call.supersededCallID != 0 && now < call.redirectDeadline:
+		// The old owner's REDIRECT may still advance after_version into the new owner's history.
+		s.block(call, &route.calls)
+		s.setCallTimer(call, call.redirectDeadline)
 	case call.isUncheckedReplay(response):
 		s.confirmReplay(call, response)
 	default:

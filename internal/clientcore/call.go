@@ -28,7 +28,7 @@ type callState uint8
 
 const (
 	stateIdle callState = iota
-	// stateBlocked waits for a route, a seen version, a connection or the resolution of an earlier write.
+	// stateBlocked waits for a route, a seen version, a connection, a REDIRECT or the resolution of an earlier write.
 	stateBlocked
 	// stateQueued waits for a throttle or the retry budget.
 	stateQueued
@@ -110,6 +110,8 @@ type progress struct {
 	firstAttemptAt time.Duration
 	// supersededCallID is the key of the call in Session.superseded, or 0.
 	supersededCallID uint64
+	// redirectDeadline ends the wait for the REDIRECT of a WATCH's superseded attempt.
+	redirectDeadline time.Duration
 	// target and dueAt describe the current attempt. dueAt is its send time plus its wait_ms.
 	target       *peer
 	dueAt        time.Duration

@@ -18,6 +18,7 @@ func (s *Session) supersedeAttempt(call *Call) {
 	if call.Request.Operation == api.Operation_OPERATION_WATCH {
 		s.superseded.remove(call)
 		call.supersededCallID = call.getExpectedCallID()
+		call.redirectDeadline = s.host.Now() + s.getTimeout(call.target)
 		s.superseded[call.supersededCallID] = call
 	}
 	s.abandonAttempt(call)
@@ -58,5 +59,8 @@ func (s *Session) handleSupersededRedirect(response *api.Response) {
 	s.superseded.remove(call)
 	if response.CommitVersion > call.Request.AfterVersion {
 		call.Request.AfterVersion, call.repetition.isOutdated = response.CommitVersion, true
+	}
+	if call.state == stateBlocked {
+		s.setCallTimer(call, s.host.Now())
 	}
 }

@@ -1,12 +1,10 @@
 package clientcore
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // runWatchHandover returns the error of a poll that another call's redirect moves to a new owner, whose history starts
@@ -46,10 +44,13 @@ func TestRedirectAfterAMissedResponseDoesNotAdvanceItsWatch(t *testing.T) {
 }
 
 func TestWatchSurvivesAHandoverWhoseRedirectArrivesLate(t *testing.T) {
-	issue := xfail.Mark(t)
-	if err := runWatchHandover(t, 10*roundTrip, 0); errors.Is(err, ErrHistoryLost) {
-		issue.Errorf("error %v, expected none", err)
-	} else {
-		expectError(t, err, nil)
-	}
+	expectError(t, runWatchHandover(t, 10*roundTrip, 0), nil)
+}
+
+func TestLateRedirectAfterAMissedResponseDoesNotAdvanceItsWatch(t *testing.T) {
+	expectError(t, runWatchHandover(t, 10*roundTrip, 1), ErrHistoryLost)
+}
+
+func TestWatchAwaitsARedirectOnlyForTheTimeoutOfItsOldOwner(t *testing.T) {
+	expectError(t, runWatchHandover(t, 2*minTimeout, 0), ErrHistoryLost)
 }
