@@ -1,4 +1,4 @@
-# Behind a load balancer, a Python `lock` of a free key takes 11 s
+# Behind a load balancer, a Python `lock` of a free key took 11 s
 
 ## Found by
 
@@ -6,23 +6,23 @@ An independent test of the clients, by a model.
 
 ## Symptom
 
-After one node's isolation, `lock` takes 10.9 s. With the nodes as endpoints, it takes 6.8 s.
+After one node's isolation, `lock` took 10.9 s. With the nodes as endpoints, it took 6.8 s.
 
 ## Cause
 
-Each connection detects the isolation by itself: that for waits in 7 s, and then that for leases, at the first renewal, in 4 s.
+Each connection detected the isolation by itself: that for waits in 7 s, and then that for leases, at the first renewal, in 4 s.
 
 ## Fix
 
-None. The bug is open.
+If a check of the waits lasts 2 s while a `lock` waits, the search for the connection for leases starts, with its usual probes. Both detections then overlap, and the test takes 7.3 s.
 
 ## Test
 
-`test_lock_leaves_an_isolated_node_behind_a_load_balancer_within_10_seconds`, an expected failure.
+`test_lock_leaves_an_isolated_node_behind_a_load_balancer_within_10_seconds`
 
 ## Cost
 
-None.
+A timer thread for each such check. While a lock waits in a partition's outage, the client opens a few more connections for probes in each check.
 
 ## What failed
 

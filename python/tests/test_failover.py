@@ -12,7 +12,6 @@ from epochkv import _retry, _search, _wait_monitor
 from epochkv._connection import Traffic
 from epochkv._endpoints import Endpoints, Route
 from epochkv.api.service_pb2 import Failure
-from known_issues import KnownIssueError, expected_failure
 from proxy import Proxy, reject_call
 
 LONG_TTL = 3600
@@ -258,7 +257,6 @@ def test_search_for_other_traffic_does_not_suppress_that_for_leases(client, monk
     wait_until(lambda: Traffic.LEASES in searches)
 
 
-@expected_failure()
 def test_lock_leaves_an_isolated_node_behind_a_load_balancer_within_10_seconds(proxied_client, proxy, key):
     def isolate_old_connections(forward, context):
         if context.peer() not in old_peers:
@@ -274,5 +272,5 @@ def test_lock_leaves_an_isolated_node_behind_a_load_balancer_within_10_seconds(p
     proxy.default_fault = proxy.seen_version_fault = isolate_old_connections
     start_time = time.monotonic()
     proxied_client.lock(key, ttl=LONG_TTL, timeout=TIMEOUT_SECONDS)
-    if (latency := time.monotonic() - start_time) > 10:
-        raise KnownIssueError(f"lock took {latency:.1f} s, expected at most 10 s")
+    latency = time.monotonic() - start_time
+    assert latency <= 10, f"lock took {latency:.1f} s, expected at most 10 s"

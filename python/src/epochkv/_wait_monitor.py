@@ -11,6 +11,7 @@ from google.protobuf.message import Message
 
 from ._connection import Connection, Traffic
 from ._search import choose_probe_key
+from .api import service_pb2
 
 if TYPE_CHECKING:
     from ._transport import Transport
@@ -21,6 +22,7 @@ _MIN_SILENCE_SECONDS = 1.0
 _FIRST_PROBE_TIMEOUT_SECONDS = 4.0
 _PROBE_TIMEOUT_SECONDS = 1.0
 _MAX_PROBE_COUNT = 6
+_LEASE_SEARCH_DELAY_SECONDS = 2.0
 
 
 class _Wait(NamedTuple):
@@ -62,9 +64,27 @@ class WaitMonitor:
             if not waits:
                 return
             silent_waits = [wait for wait in waits if time.monotonic() - wait.start_time > _MIN_SILENCE_SECONDS]
+            has_lock_wait = any(isinstance(wait.request, service_pb2.LockRequest) for wait in waits)
             random.shuffle(silent_waits)
             for wait in {wait.connection: wait for wait in silent_waits}.values():
-                self._check_wait(wait)
+                with self._schedule_lease_search(wait) if has_lock_wait else contextlib.nullcontext():
+                    self._check_wait(wait)
+
+    @contextlib.contextmanager
+    def _schedule_lease_search(self, wait: _Wait) -> Iterator[None]:
+        """Surrounds the check of wait. If that is slow, it also checks the connection for a lock's first renewal.
+
+        A load balancer can have assigned both connections to the same isolated node.
+        """
+        arguments = (Traffic.LEASES, choose_probe_key(wait.request))
+        timer = threading.Timer(_LEASE_SEARCH_DELAY_SECONDS, self._transport.search.start_search, arguments)
+        timer.name, timer.daemon = "epochkv-search", True
+        with contextlib.suppress(RuntimeError):  # A failed renewal starts the search too.
+            timer.start()
+        try:
+            yield
+        finally:
+            timer.cancel()
 
     def _check_wait(self, wait: _Wait) -> None:
         transport, endpoints, search = self._transport, self._transport.endpoints, self._transport.search
