@@ -12,6 +12,7 @@ from epochkv import _retry, _search, _wait_monitor
 from epochkv._connection import Traffic
 from epochkv._endpoints import Endpoints, Route
 from epochkv.api.service_pb2 import Failure
+from known_issues import KnownIssueError, expected_failure
 from proxy import Proxy, reject_call
 
 LONG_TTL = 3600
@@ -274,3 +275,17 @@ def test_lock_leaves_an_isolated_node_behind_a_load_balancer_within_10_seconds(p
     proxied_client.lock(key, ttl=LONG_TTL, timeout=TIMEOUT_SECONDS)
     latency = time.monotonic() - start_time
     assert latency <= 10, f"lock took {latency:.1f} s, expected at most 10 s"
+
+
+@expected_failure()
+def test_list_succeeds_if_its_response_takes_half_the_timeout(proxy, key):
+    def delay_response(forward, _context):
+        time.sleep(2.5)
+        return forward()
+
+    proxy.default_fault = delay_response
+    with epochkv.Client(proxy.address, timeout=5) as slow_client:
+        try:
+            assert not slow_client.list_prefix(key).entries
+        except epochkv.UnavailableError as error:
+            raise KnownIssueError(f"a response after 2.5 s missed the timeout of 5 s: {error}") from error
