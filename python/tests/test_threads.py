@@ -142,3 +142,21 @@ def test_blocked_batches_delay_no_other_batch(client, executor, key, blocked_bat
 def test_leases_with_different_ttls_share_renewal_times(client, executor, key):
     list(executor.map(lambda index: client.acquire_lease(f"{key}{index}", ttl=3000 + index), range(50)))
     assert 1 <= len({timer.boot_time for timer in client._renewer._timers if timer.is_renewal}) <= 2
+
+
+WATCH_AFTER_INTERRUPT = """
+import contextlib, signal, sys, threading, epochkv
+
+client = epochkv.Client(sys.argv[1])
+watch = client.watch(sys.argv[2])
+signal.signal(signal.SIGALRM, signal.default_int_handler)
+with contextlib.suppress(KeyboardInterrupt):
+    signal.alarm(1)
+    next(watch)
+threading.Timer(0.5, client.put, (sys.argv[2], b"value")).start()
+print(next(watch).entry.value)
+"""
+
+
+def test_watch_continues_after_an_interrupted_next(cluster, key):
+    assert run_script(WATCH_AFTER_INTERRUPT, cluster.endpoints[0], key) == "b'value'\n"

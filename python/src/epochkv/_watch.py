@@ -96,6 +96,12 @@ class _Stream:
                     raise
             return self._call
 
+    def _discard_call(self) -> None:
+        with self._mutex:
+            call, self._call = self._call, None
+            if call is not None:
+                call.cancel()
+
     def _receive_response(self) -> bytes:
         """Raises StopIteration once the stream is closed."""
         retries, may_retry, is_rejected = self._transport.start_retries(self._closed), True, False
@@ -116,10 +122,12 @@ class _Stream:
                     raise StopIteration from None
                 attempt = self._transport.classify_failure(self._connection, self._metadata, error)
                 self._transport.fail_over(route, self._connection, attempt, self._request)
-            with self._mutex:
-                if self._call is not None:
-                    self._call.cancel()
-                self._call, self._last_failure = None, str(attempt.error)
+            except BaseException:
+                # After a signal handler's exception, the call has a pending receive, or has lost a response.
+                self._discard_call()
+                raise
+            self._discard_call()
+            self._last_failure = str(attempt.error)
             if is_rejected := isinstance(attempt.error, OverloadedError):
                 attempt = self._record_rejection(attempt)
             may_retry = retries.wait_for_retry(attempt, Deadline(read_clocks(), math.inf))
