@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/routing"
 )
 
 func TestBusyClientWithSlowAnswersFindsARelay(t *testing.T) {
@@ -57,4 +58,24 @@ func measureWaitDuringCut(t *testing.T, pathLatency, commitLatency time.Duration
 	}
 	h.runUntil("the end of all calls", func() bool { return h.session.callCount == 0 })
 	return longestWait
+}
+
+func TestShortCallsToDifferentPartitionsFindARelay(t *testing.T) {
+	h := newHarness(t, 64, Config{})
+	probePartition := func(partition routing.Partition) error {
+		request := &api.Request{Operation: api.Operation_OPERATION_PROBE, Partition: uint64(partition)}
+		return h.wait(h.start(request, 200*time.Millisecond)).Err
+	}
+	for _, partition := range h.layout.Roots() {
+		expectError(t, probePartition(partition), nil)
+	}
+	h.silent["a"] = true
+	cutAt := h.now
+	for _, partition := range h.layout.Roots() {
+		if probePartition(partition) == nil {
+			break
+		}
+		h.advance(800 * time.Millisecond)
+	}
+	expectAtMost(t, "time to the first success", h.now-cutAt, 5*time.Second)
 }

@@ -54,6 +54,9 @@ func (s directSelector) findPath(route *route, delay time.Duration) {
 	}
 	if owner.isSuspected() && (isUnreachable || owner.relay != nil) {
 		s.probeRelays(route, delay)
+	} else if suspicionAge := s.getSuspicionAge(owner); owner.isSuspected() && suspicionAge >= unreachableDelay {
+		// Calls with short timeouts can each use another route, so that none is overdue for long.
+		s.probeRelays(route, suspicionAge)
 	}
 }
 
