@@ -9,6 +9,7 @@ import (
 )
 
 // Errors to test with errors.Is. Test ErrUnknown first: every other failed write has not applied and never will.
+// If a repeated acquisition or renewal fails with ErrLeaseLost and a version, the earlier call had applied.
 var (
 	// ErrUnknown reports a write that may have applied, or may still apply. Client.Resolve finds out.
 	// The error also matches its cause, such as context.DeadlineExceeded.
