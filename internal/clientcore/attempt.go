@@ -170,7 +170,10 @@ func (s *Session) sendAttempt(call *Call) {
 	request.TimeoutMs = call.getRemainingMilliseconds(now)
 	call.attemptCount, call.isAdmitted = call.attemptCount+1, false
 	call.state, call.target, call.repetition = stateInFlight, target, repetition{}
-	call.dueAt = now + time.Duration(request.WaitMs)*time.Millisecond
+	call.dueAt = now
+	if request.Operation != api.Operation_OPERATION_SUBSCRIBE { // Its wait_ms applies from the second response on.
+		call.dueAt += time.Duration(request.WaitMs) * time.Millisecond
+	}
 	s.lastCallID = s.attempts.findFreeID(s.lastCallID + 1)
 	request.CallId = s.lastCallID
 	s.attempts.add(request.CallId, call)
@@ -184,6 +187,15 @@ func (s *Session) sendAttempt(call *Call) {
 	s.transmit(target, request, call.dueAt)
 	s.recordPayload(owner, target, request)
 	s.setAttemptTimer(call)
+}
+
+// getHoldTime returns the time after dueAt for which a healthy owner may hold the outcome. The first response of a
+// SUBSCRIBE waits for the confirmation of other partitions than its own.
+func (c *Call) getHoldTime() time.Duration {
+	if c.Request.Operation == api.Operation_OPERATION_SUBSCRIBE && c.repetition.count == 0 {
+		return maxHoldTime
+	}
+	return 0
 }
 
 // getRemainingMilliseconds returns the timeout_ms of an attempt at now.
@@ -256,7 +268,7 @@ func (s *Session) handleAnswer(call *Call, response *api.Response, now time.Dura
 	}
 	// A relay's rejection is late because it has waited for the owner, which says nothing about load.
 	if latency := now - call.dueAt; latency < minTimeout || call.target == owner || isOutcome(response.Status) || response.GetPause() > 0 {
-		s.recordAnswer(latency, isOutcome(response.Status), response.GetPause())
+		s.recordAnswer(latency, isOutcome(response.Status) && call.getHoldTime() == 0, response.GetPause())
 	}
 	s.endAttempt(call, response.Status == api.Status_STATUS_IN_DOUBT)
 	switch {

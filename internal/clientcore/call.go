@@ -112,7 +112,7 @@ type progress struct {
 	supersededCallID uint64
 	// redirectDeadline ends the wait for the REDIRECT of a WATCH's superseded attempt.
 	redirectDeadline time.Duration
-	// target and dueAt describe the current attempt. dueAt is its send time plus its wait_ms.
+	// target and dueAt describe the current attempt. dueAt is its send time plus the wait_ms of its next response.
 	target       *peer
 	dueAt        time.Duration
 	repetition   repetition
@@ -256,7 +256,7 @@ func (s *Session) findLastError(call *Call) error {
 // fail ends call without an outcome from the owner.
 func (s *Session) fail(call *Call, cause error) {
 	isAbandoned := call.state == stateAbandoned
-	if call.state == stateInFlight && call.dueAt < s.host.Now() {
+	if call.state == stateInFlight && call.dueAt+call.getHoldTime() < s.host.Now() {
 		s.markFailing(call.route, call.dueAt)
 	}
 	s.detach(call)

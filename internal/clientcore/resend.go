@@ -95,7 +95,7 @@ func (s *Session) findExpiredAttempt(route *route, target *peer) *Call {
 	if call.isWrite && call.target == target && route.committedSentAt <= call.dueAt {
 		estimator = &route.members[0].writeLatency
 	}
-	if s.host.Now()-call.dueAt < estimator.getTimeout() {
+	if s.host.Now()-call.dueAt < call.getHoldTime()+estimator.getTimeout() {
 		return nil
 	}
 	return call
