@@ -116,9 +116,16 @@ func getLeaseDuration(record resourcelock.LeaderElectionRecord) time.Duration {
 	return time.Duration(record.LeaseDurationSeconds) * time.Second
 }
 
+// raiseLeaseDuration makes record last at least a second. The elector truncates a shorter LeaseDuration to 0,
+// with which any candidate could replace a working leader.
+func raiseLeaseDuration(record *resourcelock.LeaderElectionRecord) {
+	record.LeaseDurationSeconds = max(record.LeaseDurationSeconds, 1)
+}
+
 // Create fails if the key exists. Otherwise the key may have been deleted under a leader, so Create writes a record
 // without a holder and returns a Conflict. Update can replace that record after the longest lease duration that a leader has had.
 func (l *Lock) Create(ctx context.Context, record resourcelock.LeaderElectionRecord) error {
+	raiseLeaseDuration(&record)
 	l.mutex.Lock()
 	delay := max(l.observed.leaseDuration, getLeaseDuration(record))
 	l.endTermLocked(client.ErrLeaseLost)
@@ -146,6 +153,7 @@ func (l *Lock) createRecord(ctx context.Context, record storedRecord) error {
 // It never releases another candidate's record, and takes one over only after its lease duration. After a restore
 // it starts no term during the cluster's lease delay, nor within a lease duration of first reading a restored record.
 func (l *Lock) Update(ctx context.Context, record resourcelock.LeaderElectionRecord) error {
+	raiseLeaseDuration(&record)
 	l.mutex.Lock()
 	observed, isLeader := l.observed, l.isTermValidLocked()
 	l.mutex.Unlock()

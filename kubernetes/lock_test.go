@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/epochkvtest"
+	"github.com/epochkv/epochkv/internal/clock/clocktest"
 	"github.com/epochkv/epochkv/kubernetes"
 )
 
@@ -124,6 +125,9 @@ func TestErrorsAreThoseOfTheAPIServer(t *testing.T) {
 func TestEachTermHasAHigherTokenAlthoughTransitionsRepeat(t *testing.T) {
 	store, ctx := epochkvtest.Start(t).Client, t.Context()
 	first, second := kubernetes.NewLock(store, key, "a"), kubernetes.NewLock(store, key, "b")
+	source := &manualSource{}
+	first.SetClockSource(source)
+	second.SetClockSource(source)
 	var lastToken uint64
 	acquire := func(lock *kubernetes.Lock) {
 		t.Helper()
@@ -132,6 +136,7 @@ func TestEachTermHasAHigherTokenAlthoughTransitionsRepeat(t *testing.T) {
 				t.Fatalf("Create of an absent key: error %v, expected Conflict", err)
 			}
 		}
+		source.elapsed += time.Second
 		if err := lock.Update(ctx, resourcelock.LeaderElectionRecord{HolderIdentity: lock.Identity()}); err != nil || lock.GetToken() <= lastToken {
 			t.Fatalf("acquisition by %s: error %v and token %d, expected one above %d", lock.Identity(), err, lock.GetToken(), lastToken)
 		}
@@ -199,3 +204,32 @@ func TestUpdateDoesNotOverwriteValidRecordOfAnotherHolder(t *testing.T) {
 		t.Errorf("Update within the lease duration: error %v, expected Conflict", err)
 	}
 }
+
+// The elector truncates a LeaseDuration below one second to 0.
+func TestLeaderWithASubsecondLeaseDurationIsNotReplacedAtOnce(t *testing.T) {
+	store, source := epochkvtest.Start(t).Client, &manualSource{}
+	leader, rival := kubernetes.NewLock(store, key, "a"), kubernetes.NewLock(store, key, "b")
+	leader.SetClockSource(source)
+	rival.SetClockSource(source)
+	record := resourcelock.LeaderElectionRecord{HolderIdentity: "a"}
+	for _, write := range []func(context.Context, resourcelock.LeaderElectionRecord) error{leader.Create, leader.Update} {
+		if err := write(t.Context(), record); !apierrors.IsConflict(err) {
+			t.Errorf("acquisition of an absent key: error %v, expected Conflict", err)
+		}
+	}
+	source.elapsed += time.Second
+	if err := leader.Update(t.Context(), record); err != nil {
+		t.Fatal(err)
+	}
+	if err := tryAcquire(t, rival, resourcelock.LeaderElectionRecord{HolderIdentity: "b"}); !apierrors.IsConflict(err) {
+		t.Errorf("acquisition beside a leader: error %v, expected Conflict", err)
+	}
+}
+
+// manualSource has a raw clock that only the test advances.
+type manualSource struct {
+	clocktest.Source
+	elapsed time.Duration
+}
+
+func (s *manualSource) ReadRaw() time.Duration { return s.elapsed }
