@@ -67,12 +67,13 @@ func (c *Client) removeListed(ctx context.Context, lister *Lister, remove func(R
 			}
 			return result, nil
 		}
-		if err == nil {
-			operations := make([]Operation, len(page))
-			for index, record := range page {
+		for err == nil && len(page) > 0 {
+			// Half of MaxPendingRequests remains for concurrent calls.
+			operations := make([]Operation, min(len(page), max(c.maxPending/2, 1)))
+			for index, record := range page[:len(operations)] {
 				operations[index], lastKey = remove(record), record.Key
 			}
-			err = result.addOutcomes(c.Batch(ctx, operations...))
+			page, err = page[len(operations):], result.addOutcomes(c.Batch(ctx, operations...))
 		}
 		if unknown, isUnknown := errors.AsType[*UnknownError](err); isUnknown {
 			err = &UnknownError{Cause: unknown.Cause} // The WriteID of one key would not resolve the call.
