@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/epochkvtest"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestAnswerThatShowsAnAbsenceEndsTheLease(t *testing.T) {
@@ -19,6 +20,10 @@ func TestAnswerThatShowsAnAbsenceEndsTheLease(t *testing.T) {
 		"IfVersion": func(key string) error { return getError(store.Put(ctx, key, nil, client.IfVersion(1<<60))) },
 		"IfAbsent": func(key string) error {
 			return getError(store.Commit(ctx, client.NewTransaction().IfAbsent(key).Put(key+"/other", nil)))
+		},
+		"IfAbsent before a write to a lease": func(key string) error {
+			_, _ = other.TryLock(ctx, key+"/other", client.LeaseOptions{TTL: time.Hour})
+			return getError(store.Commit(ctx, client.NewTransaction().IfAbsent(key).Delete(key+"/other")))
 		},
 		"IfAbsent before a false condition": func(key string) error {
 			return getError(store.Commit(ctx, client.NewTransaction().IfAbsent(key).IfVersion(key+"/other", 1<<60)))
@@ -64,4 +69,52 @@ func TestSuccessorsFenceEndsTheLease(t *testing.T) {
 	expectSuccess(expectSuccess(other.TryLock(ctx, "lock", options))(t).PutFenced(ctx, "output", nil))(t)
 	expectError(t, getError(lease.PutFenced(ctx, "output", nil)), client.ErrConditionFailed)
 	expectError(t, lease.Err(), client.ErrLeaseLost)
+}
+
+func TestListOfItsHolderEndsTheLease(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := epochkvtest.Start(t), t.Context()
+	lease := expectSuccess(cluster.Client.TryLock(ctx, "lock", client.LeaseOptions{Holder: "worker", TTL: time.Hour}))(t)
+	for _, expected := range []error{nil, client.ErrLeaseLost} {
+		for _, err := range cluster.Client.ListLeases(ctx, "lock", "worker", client.ListOptions{}) {
+			expectError(t, err, nil)
+			expectSuccess(cluster.NewClient().RevokeLease(ctx, "lock"))(t)
+		}
+		expectError(t, lease.Err(), expected)
+	}
+}
+
+func TestTransactionThatMeetsTheSuccessorEndsTheLease(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := epochkvtest.Start(t), t.Context()
+	store, other, options := cluster.Client, cluster.NewClient(), client.LeaseOptions{TTL: time.Hour}
+	lease := expectSuccess(store.TryLock(ctx, "{t}a", options))(t)
+	expectSuccess(other.TryLock(ctx, "{t}b", options))(t)
+	write := client.NewTransaction().Get("{t}b").Put("{t}a", nil)
+	for _, transaction := range []*client.Transaction{
+		write,
+		client.NewTransaction().Put("{t}b", nil).Put("{t}a", nil),
+		client.NewTransaction().IfToken("{t}a", lease.Token()).Put("{t}a", nil).Put("{t}b", nil),
+	} {
+		expectError(t, getError(store.Commit(ctx, transaction)), client.ErrLeaseHeld)
+		expectError(t, lease.Err(), nil)
+	}
+	expectSuccess(other.RevokeLease(ctx, "{t}a"))(t)
+	expectSuccess(other.TryLock(ctx, "{t}a", options))(t)
+	expectError(t, getError(store.Commit(ctx, write)), client.ErrLeaseHeld)
+	expectError(t, lease.Err(), client.ErrLeaseLost)
+}
+
+func TestTransactionOfSeveralKeysThatMeetsTheSuccessorEndsTheLease(t *testing.T) {
+	t.Parallel()
+	issue := xfail.Mark(t)
+	cluster, ctx, options := epochkvtest.Start(t), t.Context(), client.LeaseOptions{TTL: time.Hour}
+	lease, other := expectSuccess(cluster.Client.TryLock(ctx, "{t}lock", options))(t), cluster.NewClient()
+	expectSuccess(other.RevokeLease(ctx, lease.Key()))(t)
+	expectSuccess(other.TryLock(ctx, lease.Key(), options))(t)
+	transaction := client.NewTransaction().Put("{t}output", nil).Put(lease.Key(), nil)
+	expectError(t, getError(cluster.Client.Commit(ctx, transaction)), client.ErrLeaseHeld)
+	if lease.Err() == nil {
+		issue.Errorf("Err() is nil, expected %v", client.ErrLeaseLost)
+	}
 }

@@ -178,7 +178,9 @@ func (a *Acquisition) handleConfirmation(result Result) {
 	case s.host.Now()-result.FirstAttemptAt > a.options.TTL/2:
 		a.confirm() // Too little of the TTL is left to be useful.
 	default:
-		a.finish(s.newLease(a.options.Key, a.options.TTL, a.token, result.FirstAttemptAt), result)
+		lease := s.newLease(a.options.Key, a.options.TTL, a.token, result.FirstAttemptAt)
+		lease.holder = string(a.options.Holder)
+		a.finish(lease, result)
 	}
 }
 

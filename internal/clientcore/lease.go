@@ -24,6 +24,7 @@ type Lease struct {
 	session   *Session
 	taskID    uint64
 	key       []byte
+	holder    string
 	clusterID uint64
 	token     uint64
 	ttl       time.Duration

@@ -21,7 +21,7 @@ func (x leaseIndex) observeAbsences(call *Call, response *api.Response) {
 	}
 	trueConditions := request.Transaction.GetConditions()
 	switch response.Status {
-	case api.Status_STATUS_OK:
+	case api.Status_STATUS_OK, api.Status_STATUS_LEASE_HELD: // All conditions are true.
 	case api.Status_STATUS_NOT_FOUND:
 		if request.Operation == api.Operation_OPERATION_DELETE || request.Operation == api.Operation_OPERATION_LEASE_REVOKE {
 			endHandles(request.Key)
@@ -47,12 +47,13 @@ func (x leaseIndex) observeAbsences(call *Call, response *api.Response) {
 
 // listCovered returns the handles whose keys a list with options returns unless their leases end.
 func (x leaseIndex) listCovered(options ListOptions) (covered []*Lease) {
-	if options.Kind == api.ListKind_LIST_KIND_FENCES || len(options.Holder) > 0 {
+	if options.Kind == api.ListKind_LIST_KIND_FENCES {
 		return nil
 	}
 	for _, list := range x {
 		for lease := list.first; lease != nil; lease = lease.next {
-			if bytes.HasPrefix(lease.key, options.Prefix) && bytes.Compare(lease.key, options.StartAfter) > 0 {
+			isHolderListed := len(options.Holder) == 0 || string(options.Holder) == lease.holder
+			if isHolderListed && bytes.HasPrefix(lease.key, options.Prefix) && bytes.Compare(lease.key, options.StartAfter) > 0 {
 				covered = append(covered, lease)
 			}
 		}

@@ -92,7 +92,9 @@ func (x leaseIndex) observeAnswer(request *api.Request, response *api.Response) 
 		if !request.IsWrite() {
 			x.observeState(request.Key, response.CommitVersion, 0)
 		}
-	case api.Status_STATUS_CONDITION_FAILED, api.Status_STATUS_LEASE_HELD:
+	case api.Status_STATUS_LEASE_HELD:
+		x.observeState(findUnguardedKey(request), response.Token, response.Token)
+	case api.Status_STATUS_CONDITION_FAILED:
 		key := request.Key
 		if condition := findFailedCondition(request, response); condition != nil {
 			key = condition.Key
@@ -185,6 +187,21 @@ func findFailedCondition(request *api.Request, response *api.Response) *api.Cond
 		return nil
 	}
 	return conditions[response.FailedCondition]
+}
+
+// findUnguardedKey returns the key that request writes without a token, or nil if there are several.
+func findUnguardedKey(request *api.Request) []byte {
+	key := request.Key
+	for _, operation := range request.Transaction.GetOperations() {
+		if operation.Operation == api.Operation_OPERATION_GET || operation.Token != 0 {
+			continue
+		}
+		if len(key) > 0 && !bytes.Equal(key, operation.Key) {
+			return nil
+		}
+		key = operation.Key
+	}
+	return key
 }
 
 // addLeaseLoss makes err match ErrLeaseLost too, if response reports a false token condition.

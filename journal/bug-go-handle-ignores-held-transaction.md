@@ -1,0 +1,32 @@
+# A Go handle stayed valid after a transaction or a holder's list showed its loss
+
+## Found by
+
+A review of the code, by a model.
+
+## Symptom
+
+After a revocation, `Err` was nil until the next renewal, although `ListLeases` for the handle's holder lacked the key, or a transaction
+had failed with `ErrLeaseHeld` at the successor's lease or after a true `IfAbsent` of the key.
+
+## Cause
+
+A handle did not store its holder. A transaction's `LEASE_HELD` names its key only in the message.
+
+## Fix
+
+A holder's list ends that holder's handles that it skips. `LEASE_HELD` shows that all conditions are true, and describes
+the key that the request writes without a token, if there is only one.
+
+## Test
+
+`TestListOfItsHolderEndsTheLease`, `TestTransactionThatMeetsTheSuccessorEndsTheLease`, `TestAnswerThatShowsAnAbsenceEndsTheLease`
+
+## Cost
+
+Each handle stores its holder, and a holder's list scans the client's handles.
+
+## Still open
+
+With several such keys, the client would need the failed operation's index, for which the response has no field. A guess could end a valid handle.
+`TestTransactionOfSeveralKeysThatMeetsTheSuccessorEndsTheLease` is an expected failure.
