@@ -19,6 +19,7 @@ Every message carries all known generations. A start with a valid marker first h
 If it hears of a higher generation, it recovers. `spec/controller.pml` checks this under `OLD_MARKER`.
 
 A backup of a directory together with its marker, from the member's present generation, is still not detected: it equals a process that has crashed.
+`TestDirectoryThatIsRestoredWithItsMarkerLosesNoCommit` is the expected failure.
 
 ## Test
 

@@ -23,3 +23,4 @@ A batch with an unanswered element ended at most 100 ms before its gRPC deadline
 ## Cost
 
 A batch's elements have that much less time. The answer is still late if the round trip exceeds 1 s or a sixteenth of the TTL, and from a node of 0.2.0.
+`test_unavailable_partition_ends_no_other_lease_with_a_long_round_trip` is the expected failure, with a TTL of 8 s and a round trip of 0.8 s. At 0.2 s it passes.

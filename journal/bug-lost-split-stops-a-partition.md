@@ -34,3 +34,6 @@ One field in a command of cluster version 3.
 
 A lost move stays frozen: no report names the members of a lost epoch, and a former member or a learner has a copy too.
 Several lost splits stay frozen as well, since each would need its own check. `TestPartitionWhoseMoveWasLostServesAfterARestart` is the expected failure.
+
+If both disks return as old images, the members [do not detect the loss](bug-former-members-report-first.md). While the present members of a partition are cut off, its former ones then serve beside the owner.
+`TestFormerMembersDoNotServeAfterARollbackToOldImages` is the expected failure. It models the images as a rollback that leaves the map verified.

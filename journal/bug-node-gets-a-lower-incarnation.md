@@ -35,3 +35,4 @@ That wait, and one field in `Register`.
 The skip alone made the owner of a lost move delete its copy, which the third test shows.
 The ID of a stopped node can still pass to another, which its peers take for a restart with an empty disk. Nothing is skipped if the members do not detect their loss.
 In one run of that reuse on real processes, after three lost moves to the stopped node, every key kept its last value through a rolling restart.
+`TestNodeIDOfAStoppedNodeIsNotReusedAfterAMajorityLoss` is the expected failure for the reuse.

@@ -1,0 +1,49 @@
+package clientcore
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
+)
+
+// slowHandshakeHost is a singleConnectionHost whose new connections deliver nothing for handshakeDuration.
+type slowHandshakeHost struct {
+	*singleConnectionHost
+	handshakeDuration, handshakeEndsAt time.Duration
+}
+
+func (h *slowHandshakeHost) Send(address string, request *api.Request) {
+	if h.links[address] == nil {
+		h.handshakeEndsAt = h.now + h.handshakeDuration
+	}
+	// A node that is silent at the dial greets only with its first response.
+	h.silent[address] = true
+	h.singleConnectionHost.Send(address, request)
+	h.silent[address] = false
+}
+
+func TestSingleConnectionKeepsAnEndpointWhoseHandshakeIsSlow(t *testing.T) {
+	testSingleConnectionHandshake(t, 1500*time.Millisecond, xfail.Mark(t).Errorf)
+}
+
+func TestSingleConnectionKeepsAnEndpointWhoseHandshakeTakesASecond(t *testing.T) {
+	testSingleConnectionHandshake(t, time.Second, t.Errorf)
+}
+
+func testSingleConnectionHandshake(t *testing.T, handshakeDuration time.Duration, reportRedial func(string, ...any)) {
+	h := &slowHandshakeHost{singleConnectionHost: newSingleConnectionHost(t, "x", "y", "z"), handshakeDuration: handshakeDuration}
+	h.session.host = h
+	h.getLatency = func() time.Duration { return max(h.handshakeEndsAt-h.now, 0) + roundTrip }
+	contact := h.session.contacts[h.session.contactIndex].address
+	h.Disconnect(contact)
+	h.session.HandleLinkFailure(contact, true, errors.New("connection reset"))
+	err := h.do(newGet("k")).Err
+	if h.dialCount > 1 {
+		reportRedial("%d dials with handshakes of %v, expected 1; the call's error: %v", h.dialCount, handshakeDuration, err)
+		return
+	}
+	expectError(t, err, nil)
+}
