@@ -24,5 +24,4 @@ A released binary cannot change, so the node refuses it. It recognizes the comma
 
 A 0.1.0 program that lists a whole partition in pages of exactly 10,000 gets the same rejection. So does a partition with over 4,096 lock waiters and stored renewals, because the search for a fence is bounded.
 
-An owner of an earlier release rejects such a request if a newer node has forwarded it, even without a fence, because it does not know `is_fenceless_backup`.
-An independent test of the operator's tools, by a model, found that. The field stays: that owner makes no check, so its fences would be omitted silently.
+During an upgrade, [a forwarded request fails](bug-forwarded-old-backup-is-rejected.md) even without a fence.

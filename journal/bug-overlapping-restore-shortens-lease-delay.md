@@ -15,7 +15,6 @@ The command checked the phase only at its start. The controller took each later 
 ## Fix
 
 A command that found the restore awaited sets `keeps_longer_delay`, and the controller then never lowers the delay. The command prints the resulting one.
-A completion by a command of 0.2.0 equals its deliberate change, so it can still lower the delay. So can any below cluster version 3, since a controller of 0.2.0 rejects the field.
 
 ## Test
 
@@ -24,3 +23,14 @@ A completion by a command of 0.2.0 equals its deliberate change, so it can still
 ## Cost
 
 One field in an administrative call.
+
+## Still open
+
+The expected failure `TestOverlappingRestoreOfAnEarlierReleaseKeepsTheLongerLeaseDelay` sends the calls of both remaining cases.
+
+- **A command of 0.2.0.** Its completion equals its deliberate change of the delay. A controller that ignored it would break that release's `--lease-delay 0`.
+- **Below cluster version 3.** A controller of 0.2.0 rejects the field, and has no conditional write of the delay. The command with the shorter delay cannot see
+  what it has overwritten, and the other can have exited by then.
+
+Tried and discarded: the command read the status again just before its completion, and sent the longer delay. Both commands read before either completion was committed.
+With two simultaneous commands and servers of 0.2.0, both succeeded and left the shorter delay in 11 of 25 runs, and in 8 of 25 without that change.

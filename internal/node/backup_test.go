@@ -8,6 +8,7 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/testing/xfail"
+	"github.com/epochkv/epochkv/internal/wire"
 )
 
 // callOwner returns the response of owner to a copy of request.
@@ -117,5 +118,32 @@ func TestVersionRaiseToACommittedFloorNeedsNoController(t *testing.T) {
 	request := &api.Request{Operation: api.Operation_OPERATION_RAISE_VERSION, AfterVersion: 1 << 50, IsVersionFloorCommitted: true}
 	if response := c.callOwner(c.machines[0], request); response.Status != api.Status_STATUS_OK || response.Version < request.AfterVersion {
 		t.Errorf("response {%v}, expected OK and a version of at least %d", response, request.AfterVersion)
+	}
+}
+
+// Below cluster version 3 the owner can be of 0.2.0, which rejects a request with an unknown field.
+func TestForwardedFencelessBackupIsValidForAnEarlierOwner(t *testing.T) {
+	issue := xfail.Mark(t)
+	c := newCluster(t)
+	relay, relayedCount := c.machines[1], 0
+	relay.node.SetClusterVersion(ids.ClusterVersion2)
+	c.sendRequest(relay, &api.Request{Operation: api.Operation_OPERATION_LIST, Limit: 10_000, AllowForwarding: true, IsFencelessBackup: true}, "list")
+	for _, sent := range c.inFlight {
+		var envelope wire.Envelope
+		if err := envelope.UnmarshalVT(sent.payload); err != nil {
+			t.Fatal(err)
+		}
+		for _, relayed := range envelope.Peer.GetRelayedRequests() {
+			var request api.Request
+			if err := request.UnmarshalVT(relayed.Payload); err != nil {
+				t.Fatal(err)
+			}
+			if relayedCount++; request.IsFencelessBackup {
+				issue.Errorf("the relayed request {%v} has is_fenceless_backup, expected only fields of 0.2.0", &request)
+			}
+		}
+	}
+	if relayedCount != 1 {
+		t.Errorf("%d relayed requests, expected 1", relayedCount)
 	}
 }

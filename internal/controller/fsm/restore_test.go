@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -96,5 +97,19 @@ func TestOverlappingRestoreKeepsTheLongerLeaseDelay(t *testing.T) {
 		if delayMs := c.mustCall(&wire.AdminRequest{Restore: request}).Status.Restore.LeaseDelayMs; delayMs != step.expectedMs {
 			t.Errorf("lease_delay_ms %d after {%v}, expected %d", delayMs, request, step.expectedMs)
 		}
+	}
+}
+
+// These are the calls of two commands of 0.2.0, or of any two below cluster version 3.
+func TestOverlappingRestoreOfAnEarlierReleaseKeepsTheLongerLeaseDelay(t *testing.T) {
+	const statedMs, defaultMs = 600000, 3000
+	issue := xfail.Mark(t)
+	c := newClusterAwaitingRestore(t)
+	for _, request := range []*wire.RestoreRequest{{}, {}, {IsWritten: true, LeaseDelayMs: statedMs}, {IsWritten: true, LeaseDelayMs: defaultMs}} {
+		request.BackupChecksum = []byte("a")
+		c.mustCall(&wire.AdminRequest{Restore: request})
+	}
+	if c.run(2 * defaultMs * time.Millisecond); c.leader.restore.Phase == wire.RestorePhase_RESTORE_PHASE_COMPLETE {
+		issue.Errorf("the lease delay has ended within %d ms, expected %d ms", 2*defaultMs, statedMs)
 	}
 }
