@@ -17,7 +17,7 @@ The choice of a successor ignored hash mismatches.
 A replica that alone differs from the owner is the last candidate with a copy. It is selected only if no other member can take over.
 
 Below cluster version 3, a restart of that replica erases its mismatch. The leader therefore remembers the last outliers, and prefers an equally advanced member to them.
-That memory blocks nothing, because a cured node of 0.2.0 reports no match that could clear it.
+That memory blocks only [balancing](bug-restarted-diverged-replica-becomes-owner.md), because a cured node of 0.2.0 reports no match that could clear it.
 
 ## Test
 

@@ -66,9 +66,9 @@ func (r *round) isStable(n *node) bool {
 	return r.health.canReceive(n) && !n.isSlow && r.hasPassed(n.disturbedAt+r.policy.BalanceDelay<<n.flapCount)
 }
 
-// isWhole reports whether p is idle and has all its members.
+// isWhole reports whether p is idle and has all its members, none of which was an outlier at its last comparison.
 func (r *round) isWhole(p *partition) bool {
-	return r.isIdle(p) && p.Info.IsComplete && p.missingMember == 0
+	return r.isIdle(p) && p.Info.IsComplete && p.missingMember == 0 && len(p.lastOutliers) == 0
 }
 
 // splitPartitions starts to split partitions that are too large or too busy, and returns false if there is none.

@@ -22,7 +22,7 @@ type hashComparisons struct {
 	// mismatchUntil is the time until which a reported mismatch counts.
 	mismatchUntil time.Duration
 	// lastOutliers holds the last result of listOutliers that named any, less the members that have matched since. Below cluster
-	// version 3 nothing else outlasts a member's restart. A node before 0.3.0 reports no match, so it may only order successors.
+	// version 3 nothing else outlasts a member's restart. A node before 0.3.0 reports no match, so it must block no failover, repair or drain.
 	lastOutliers []uint32
 }
 
@@ -72,7 +72,7 @@ func (r *reconciler) recordMismatches(p *partition) bool {
 
 // observeHashComparisons updates the hashComparisons of p, which has no target.
 func (h *healthTracker) observeHashComparisons(p *partition) {
-	active, matchedIndex := p.Info.Active, uint64(math.MaxUint64)
+	active, matchedIndex, hasMismatch := p.Info.Active, uint64(math.MaxUint64), false
 	for _, id := range active.Members {
 		member := h.getNode(id)
 		switch report := h.findCopy(member, p); {
@@ -80,7 +80,7 @@ func (h *healthTracker) observeHashComparisons(p *partition) {
 		case report.GetPromisedEpoch() != active.Number:
 			matchedIndex = 0
 		default:
-			matchedIndex = min(matchedIndex, report.HashMatchedIndex)
+			matchedIndex, hasMismatch = min(matchedIndex, report.HashMatchedIndex), hasMismatch || report.HasHashMismatch
 			if report.HasHashMismatch && h.isHeard(member) {
 				p.mismatchUntil = h.clock.Now() + mismatchMemory
 			}
@@ -88,7 +88,9 @@ func (h *healthTracker) observeHashComparisons(p *partition) {
 	}
 	p.verifiedIndex = max(p.verifiedIndex, matchedIndex)
 	p.lastOutliers = slices.DeleteFunc(p.lastOutliers, func(id uint32) bool {
-		return matchedIndex > 0 || !slices.Contains(active.Members, id) || h.findCopy(h.getNode(id), p).GetHashMatchedIndex() > 0
+		report := h.findCopy(h.getNode(id), p) // If it has a mismatch, its match preceded that.
+		return matchedIndex > 0 && !hasMismatch || !slices.Contains(active.Members, id) ||
+			report.GetHashMatchedIndex() > 0 && !report.HasHashMismatch
 	})
 	if outliers := h.listOutliers(p); len(outliers) > 0 && h.clusterVersion < ids.ClusterVersion3 {
 		p.lastOutliers = outliers

@@ -175,3 +175,47 @@ func TestFailoverAvoidsARestartedDivergedReplicaBelowClusterVersion3(t *testing.
 		}
 	}
 }
+
+func TestMatchBeforeAMismatchDoesNotClearAnOutlier(t *testing.T) {
+	for divergedIndex := range 2 {
+		c := newSinglePartitionCluster(t, 3)
+		p, owner, first, second := c.getMembers()
+		diverged := []*modelNode{first, second}[divergedIndex]
+		first.copies[0].HashMatchedIndex, second.copies[0].HashMatchedIndex = 9, 9
+		c.restartAfterMismatch(diverged, 2*time.Second)
+		c.run(2 * time.Second)
+		owner.kill()
+		if c.waitUntilServed(0); p.Info.Active.Owner == diverged.id {
+			t.Errorf("diverged replica %d is the owner, expected the other", divergedIndex)
+		}
+	}
+}
+
+// restartAfterMismatch reports a mismatch for each copy of diverged, and then stops that node for downtime.
+func (c *modelCluster) restartAfterMismatch(diverged *modelNode, downtime time.Duration) {
+	for _, report := range diverged.copies {
+		report.HasHashMismatch = true
+	}
+	c.run(2 * time.Second)
+	diverged.kill()
+	c.run(downtime)
+	diverged.start()
+	for _, report := range diverged.copies {
+		report.HasHashMismatch, report.HashMatchedIndex = false, 0
+	}
+}
+
+func TestBalancingWaitsUntilAnOutlierMatches(t *testing.T) {
+	c := newCluster(t, clusterShape{nodeCount: 3, rackCount: 3, partitionCount: 6})
+	diverged := c.nodes[2]
+	diverged.kill()
+	c.waitUntilServed(0)
+	diverged.start()
+	c.restartAfterMismatch(diverged, mismatchMemory)
+	c.expectNoEpochChange(5 * time.Minute)
+	for _, report := range diverged.copies {
+		report.HashMatchedIndex = 10
+	}
+	c.run(time.Minute)
+	c.expectEvenNodes()
+}
