@@ -24,3 +24,8 @@ A stall shows only once the member has something to write, which `safe-to-stop` 
 ## Cost
 
 One field each in the members' messages and in their status.
+
+## Still open
+
+A second test, also by a model, found an idle member healthy and ready 12 s into a stall. The expected failure is `TestIdleMemberWithAStalledDiskIsNotReady`.
+By the code, an idle node's `/readyz` has the same gap. A fix needs periodic writes on every idle process, and none was tried.
