@@ -16,13 +16,16 @@ The command checked the phase only at its start. The controller took each later 
 
 A command that found the restore awaited sets `keeps_longer_delay`, and the controller then never lowers the delay. The command prints the resulting one.
 
+A second test, also by a model, found that a stated delay was still lost if the other restore completed while its command was writing. That command exited with 5, and a lease was granted 9 s into
+a hold of 600 s. The command now sends a stated delay before its first write.
+
 ## Test
 
-`TestOverlappingRestoreKeepsTheLongerLeaseDelay`.
+`TestOverlappingRestoreKeepsTheLongerLeaseDelay`, `TestStatedLeaseDelayAppliesIfAnotherRestoreCompletesFirst`.
 
 ## Cost
 
-One field in an administrative call.
+One field in an administrative call. The delay that an interrupted restore has stated can be shortened only after the completion.
 
 ## Still open
 

@@ -89,6 +89,10 @@ func (r *restoreFlags) runRestore(command *cobra.Command, arguments []string) er
 	return printBackup(command, r.printWriteResult, "restored", result)
 }
 
+func (r *restoreFlags) getLeaseDelayMs() uint64 {
+	return uint64((r.leaseDelay + time.Millisecond - 1).Milliseconds())
+}
+
 // restoreFile takes the steps that the cluster's restore phase leaves, and adds them to result.
 func (r *restoreFlags) restoreFile(command *cobra.Command, controller *admin.Client, file *backup.File, result *backupOutput) error {
 	statusContext, cancel := r.withTimeout(command)
@@ -110,6 +114,9 @@ func (r *restoreFlags) restoreFile(command *cobra.Command, controller *admin.Cli
 	call := func(request *wire.RestoreRequest) error {
 		// Earlier controllers reject the field.
 		request.KeepsLongerDelay = clusterVersion >= ids.ClusterVersion3 && status.Restore.GetPhase() == wire.RestorePhase_RESTORE_PHASE_AWAITED
+		if request.KeepsLongerDelay { // An overlapping restore can complete while this one still writes.
+			request.LeaseDelayMs = r.getLeaseDelayMs()
+		}
 		state, err := controller.AdvanceRestore(command.Context(), request, r.getWait(command))
 		result.LeaseDelayMs = new(state.GetLeaseDelayMs())
 		return err
@@ -149,7 +156,7 @@ func (r *restoreFlags) restoreFile(command *cobra.Command, controller *admin.Cli
 	if !hasLeaseDelay {
 		r.leaseDelay = cmp.Or(file.LongestTTL, api.DefaultTTL) // A lock that was free during the backup can be held now.
 	}
-	err = file.DeclareSuccessor(call, r.predecessors, uint64((r.leaseDelay + time.Millisecond - 1).Milliseconds()))
+	err = file.DeclareSuccessor(call, r.predecessors, r.getLeaseDelayMs())
 	if err != nil && result.VersionFloor != 0 {
 		return fmt.Errorf("%w: %w", backup.ErrIncomplete, err)
 	}

@@ -63,9 +63,12 @@ func (d *restoreDriver) advanceRestore(request *wire.RestoreRequest) error {
 	}
 	next := d.restore.CloneVT()
 	next.BackupChecksum = request.BackupChecksum
+	if request.KeepsLongerDelay {
+		next.LeaseDelayMs = max(next.LeaseDelayMs, request.LeaseDelayMs)
+	}
 	if request.IsWritten {
 		next.Phase = max(next.Phase, wire.RestorePhase_RESTORE_PHASE_LEASE_DELAY)
-		if !request.KeepsLongerDelay || request.LeaseDelayMs > next.LeaseDelayMs {
+		if !request.KeepsLongerDelay {
 			next.LeaseDelayMs = request.LeaseDelayMs
 		}
 		predecessors := slices.Concat(next.PredecessorClusterIds, request.PredecessorClusterIds)

@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -26,4 +27,17 @@ func TestLeaseDelayHoldsBackAWriteThatStartsATerm(t *testing.T) {
 	restored.mustRun("restore", path, "--lease-delay=0")
 	_, err := restored.client.Do(restored.ctx, request)
 	check(t, err)
+}
+
+func TestStatedLeaseDelayAppliesIfAnotherRestoreCompletesFirst(t *testing.T) {
+	old := startClusterWithLayout(t, localcluster.Layout{ControllerCount: 1, NodeCount: 3, RackCount: 3, PartitionCount: 1})
+	path, endpoints := old.createBackup(), old.getEndpointsFlag()
+	restored := old.replaceByAwaitingCluster()
+	restored.Kill("n2", "n3")
+	expectFailure(t, 5, "incomplete", "", "restore", path, "--lease-delay=150m", "--timeout=3s", endpoints)
+	restored.restart("n2", "n3")
+	restored.mustRun("restore", path)
+	if output, _ := runCommand(t, "", "status", endpoints); !strings.Contains(output, "for another 2h") {
+		t.Errorf("status %q, expected the first command's lease delay", output)
+	}
 }
