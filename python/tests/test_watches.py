@@ -64,3 +64,28 @@ def test_cache_lists_again_after_lost_history(client, proxied_client, proxy, key
         assert cache.wait_until(lambda entries: set(entries) == {key + "b"}, TIMEOUT_SECONDS)
         client.delete(key + "b")
         assert cache.wait_until(lambda entries: not entries, TIMEOUT_SECONDS)
+
+
+def interrupt_decoding(stream, monkeypatch):
+    def raise_interrupt(_entry):
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch:
+        patch.setattr("epochkv._watch.decode_entry", raise_interrupt)
+        with pytest.raises(KeyboardInterrupt):
+            next(stream)
+
+
+def test_watch_skips_no_event_after_interrupted_decoding(client, key, monkeypatch):
+    with client.watch(key) as watch:
+        client.put(key, b"a")
+        interrupt_decoding(watch, monkeypatch)
+        client.put(key, b"b")
+        assert next(watch).entry.value == b"a"
+        assert next(watch).entry.value == b"b"
+
+
+def test_observer_reports_the_state_after_interrupted_decoding(client, executor, key, monkeypatch):
+    with client.acquire_lease(key) as lease, client.observe_leader(key) as observer:
+        interrupt_decoding(observer, monkeypatch)
+        assert executor.submit(next, observer).result(TIMEOUT_SECONDS).token == lease.token

@@ -45,6 +45,8 @@ class _Stream:
         self._mutex = threading.Lock()
         self._closed = threading.Event()
         self._call: grpc.Call | None = None
+        # True from the wait for a response until the subclass has stored it. An exception in between leaves it set.
+        self._is_response_pending = False
         self._last_failure = "no response"
         self._rejection_count = 0
         self._rejection_time = -math.inf
@@ -103,7 +105,10 @@ class _Stream:
                 call.cancel()
 
     def _receive_response(self) -> bytes:
-        """Raises StopIteration once the stream is closed."""
+        """Raises StopIteration once the stream is closed. The caller clears _is_response_pending."""
+        if self._is_response_pending:
+            self._discard_call()  # A new call repeats the lost response.
+        self._is_response_pending = True
         retries, may_retry, is_rejected = self._transport.start_retries(self._closed), True, False
         route = Route(self._transport.endpoints, Traffic.WAITS)
         while may_retry:
@@ -151,7 +156,10 @@ class Watch(_Stream):
     def __next__(self) -> Event:
         while not self._events:
             self._receive_events()
-        return self._events.popleft()
+        # CPython can run a signal handler after a call such as popleft(), but not between del and return.
+        event = self._events[0]
+        del self._events[0]
+        return event
 
     def _wait_for_start(self) -> None:
         timeout = self._transport.timeout
@@ -168,11 +176,13 @@ class Watch(_Stream):
 
     def _receive_events(self) -> None:
         response = service_pb2.WatchResponse.FromString(self._receive_response())
+        events: collections.deque[Event] = collections.deque()
         for change in response.events:
             event = Event(EventType(change.type), decode_entry(change.entry), change.is_revocation)
             self._renewer.observe_entry(event.entry, is_removal=event.is_removal)
-            self._events.append(event)
-        self._previous_cursor, self._watch_request.cursor = self._watch_request.cursor, response.cursor
+            events.append(event)
+        self._previous_cursor = self._watch_request.cursor
+        self._events, self._watch_request.cursor, self._is_response_pending = events, response.cursor, False
 
 
 class LeaderObserver(_Stream):
@@ -188,11 +198,12 @@ class LeaderObserver(_Stream):
         while True:
             entry = decode_entry(service_pb2.Entry.FromString(self._receive_response()))
             self._renewer.observe_entry(entry)
-            previous_state, self._last_state = self._last_state, (entry.token, entry.value)
             lease = self._renewer.get_lease(entry.key)
             if lease and lease.token == entry.token:
                 self._earlier_lease = lease
             elif lease and lease is self._earlier_lease:
                 lease._end("an observer found another leader or none")
+            previous_state, self._last_state = self._last_state, (entry.token, entry.value)
+            self._is_response_pending = False
             if self._last_state != previous_state:  # A resumed stream starts with the current state.
                 return entry if entry.token else None
