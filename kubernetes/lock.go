@@ -175,10 +175,16 @@ func (l *Lock) Update(ctx context.Context, record resourcelock.LeaderElectionRec
 	return err
 }
 
+// getEffectiveAge returns the age of observed for a comparison with a record's lease duration. It deducts a second,
+// because the elector truncates its LeaseDuration to whole seconds in the record, but can work for all of it.
+func (l *Lock) getEffectiveAge(observed observation) time.Duration {
+	return l.machine.ReadRaw() - observed.seenAt - time.Second
+}
+
 // checkReplacement returns an error if record may not replace observed. The version does not show that: an elector
 // reads the record before it releases, but decides by an earlier one whether it leads.
 func (l *Lock) checkReplacement(observed observation, record resourcelock.LeaderElectionRecord, isLeader bool) error {
-	age := l.machine.ReadRaw() - observed.seenAt
+	age := l.getEffectiveAge(observed)
 	remaining := observed.leaseDuration - age
 	if observed.isPlaceholder {
 		remaining = max(remaining, getLeaseDuration(record)-age) // Its creator may have a shorter duration.

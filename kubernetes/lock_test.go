@@ -2,6 +2,7 @@ package kubernetes_test
 
 import (
 	"context"
+	"encoding/json"
 	"testing"
 	"time"
 
@@ -136,7 +137,7 @@ func TestEachTermHasAHigherTokenAlthoughTransitionsRepeat(t *testing.T) {
 				t.Fatalf("Create of an absent key: error %v, expected Conflict", err)
 			}
 		}
-		source.elapsed += time.Second
+		source.elapsed += 2 * time.Second
 		if err := lock.Update(ctx, resourcelock.LeaderElectionRecord{HolderIdentity: lock.Identity()}); err != nil || lock.GetToken() <= lastToken {
 			t.Fatalf("acquisition by %s: error %v and token %d, expected one above %d", lock.Identity(), err, lock.GetToken(), lastToken)
 		}
@@ -217,12 +218,43 @@ func TestLeaderWithASubsecondLeaseDurationIsNotReplacedAtOnce(t *testing.T) {
 			t.Errorf("acquisition of an absent key: error %v, expected Conflict", err)
 		}
 	}
-	source.elapsed += time.Second
+	source.elapsed += 2 * time.Second
 	if err := leader.Update(t.Context(), record); err != nil {
 		t.Fatal(err)
 	}
 	if err := tryAcquire(t, rival, resourcelock.LeaderElectionRecord{HolderIdentity: "b"}); !apierrors.IsConflict(err) {
 		t.Errorf("acquisition beside a leader: error %v, expected Conflict", err)
+	}
+}
+
+// A record has only the whole seconds of a LeaseDuration. An adapter before 0.3.0 can store 0.
+func TestCandidateWaitsForTheTruncatedFractionOfALeaseDuration(t *testing.T) {
+	store := epochkvtest.Start(t).Client
+	for name, test := range map[string]struct {
+		seconds   int
+		isDeleted bool
+	}{"zero": {0, false}, "one": {1, false}, "deleted": {1, true}, "deleted-longer": {5, true}} {
+		leader, rival, source := kubernetes.NewLock(store, name, "a"), kubernetes.NewLock(store, name, "b"), &manualSource{}
+		rival.SetClockSource(source)
+		record := resourcelock.LeaderElectionRecord{HolderIdentity: "a", LeaseDurationSeconds: test.seconds}
+		value, err := json.Marshal(record)
+		check(t, err)
+		_, err = store.Put(t.Context(), name, value)
+		check(t, err)
+		if test.isDeleted {
+			check(t, tryAcquire(t, leader, record))
+			_, err = store.Delete(t.Context(), name)
+			check(t, err)
+		}
+		record = resourcelock.LeaderElectionRecord{HolderIdentity: "b", LeaseDurationSeconds: 1}
+		expiry := time.Duration(test.seconds+1) * time.Second
+		for _, source.elapsed = range []time.Duration{0, expiry - time.Millisecond} {
+			if err := tryAcquire(t, rival, record); !apierrors.IsConflict(err) {
+				t.Errorf("acquisition of %q after %v: error %v, expected Conflict", name, source.elapsed, err)
+			}
+		}
+		source.elapsed = expiry
+		check(t, tryAcquire(t, rival, record))
 	}
 }
 

@@ -46,7 +46,7 @@ func (l *Lock) checkLongestDuration(ctx context.Context, observed observation, l
 		return nil
 	}
 	longest, err := l.readLongestDuration(ctx)
-	if remaining := longest - (l.machine.ReadRaw() - observed.seenAt); err == nil && remaining > 0 {
+	if remaining := longest - l.getEffectiveAge(observed); err == nil && remaining > 0 {
 		return apierrors.NewConflict(getResource(), l.key, fmt.Errorf("a leader with a lease duration of %v may work for another %v", longest, remaining))
 	}
 	return err

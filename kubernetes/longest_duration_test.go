@@ -33,7 +33,7 @@ func TestTermNeedsOnlyThePartitionOfItsKey(t *testing.T) {
 			if !apierrors.IsConflict(lock.Create(ctx, newLeaderRecord())) {
 				return // The key's own partition has no quorum.
 			}
-			source.offset = time.Hour
+			source.offset = takeoverDelay
 			// A failover can have taken nearly all of the timeout of ctx.
 			updateCtx, cancelUpdate := context.WithTimeout(t.Context(), 15*time.Second)
 			defer cancelUpdate()

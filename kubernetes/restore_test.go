@@ -19,6 +19,9 @@ import (
 	"github.com/epochkv/epochkv/kubernetes"
 )
 
+// takeoverDelay is the duration of newLeaderRecord, and a second for the fraction that an elector may have truncated.
+const takeoverDelay = time.Hour + time.Second
+
 // A leader that is newer than the backup can still be working, whoever the restored record names.
 func TestRecordOfAnotherClusterIsNotTakenOverEarly(t *testing.T) {
 	for name, record := range map[string]resourcelock.LeaderElectionRecord{"own": newLeaderRecord(), "released": {LeaseDurationSeconds: 1}} {
@@ -43,7 +46,7 @@ func TestRecordOfAnotherClusterIsNotTakenOverEarly(t *testing.T) {
 			if err := lock.Update(ctx, resourcelock.LeaderElectionRecord{}); !apierrors.IsForbidden(err) {
 				t.Errorf("release: error %v, expected Forbidden", err)
 			}
-			source.offset = time.Hour
+			source.offset = takeoverDelay
 			check(t, lock.Update(ctx, newLeaderRecord()))
 		})
 	}
@@ -116,9 +119,9 @@ func TestDeletedRecordIsNotCreatedEarly(t *testing.T) {
 	check(t, err)
 	_, err = store.Delete(ctx, key)
 	check(t, err)
-	for _, source.offset = range []time.Duration{30 * time.Minute, 89 * time.Minute, 90 * time.Minute} {
+	for _, source.offset = range []time.Duration{30 * time.Minute, 89 * time.Minute, 30*time.Minute + takeoverDelay} {
 		err := tryAcquire(t, rival, resourcelock.LeaderElectionRecord{HolderIdentity: "b", LeaseDurationSeconds: 1})
-		if isEarly := source.offset < 90*time.Minute; apierrors.IsConflict(err) != isEarly || (err != nil) != isEarly {
+		if isEarly := source.offset < 30*time.Minute+takeoverDelay; apierrors.IsConflict(err) != isEarly || (err != nil) != isEarly {
 			t.Errorf("acquisition after %v: error %v, expected Conflict %t", source.offset, err, isEarly)
 		}
 	}
@@ -149,7 +152,7 @@ func TestNewCandidateDoesNotLeadBesideTheLeaderOfADeletedRecord(t *testing.T) {
 			t.Errorf("release by %s: error %v, expected Forbidden", record.HolderIdentity, err)
 		}
 	}
-	source.offset = time.Hour
+	source.offset = takeoverDelay
 	check(t, tryAcquire(t, candidate, record))
 }
 
@@ -159,14 +162,14 @@ func TestCandidateWaitsForTheLongerDurationOfADeletedRecord(t *testing.T) {
 	leader.SetClockSource(source)
 	candidate.SetClockSource(source)
 	_ = tryAcquire(t, leader, newLeaderRecord()) // It writes the placeholder.
-	source.offset = time.Hour
+	source.offset = takeoverDelay
 	check(t, tryAcquire(t, leader, newLeaderRecord()))
 	_, err := store.Delete(ctx, key)
 	check(t, err)
-	for _, elapsed := range []time.Duration{0, 2 * time.Second, 50 * time.Minute, time.Hour} {
-		source.offset = time.Hour + elapsed
+	for _, elapsed := range []time.Duration{0, 2 * time.Second, 50 * time.Minute, takeoverDelay} {
+		source.offset = takeoverDelay + elapsed
 		err := tryAcquire(t, candidate, resourcelock.LeaderElectionRecord{HolderIdentity: "b", LeaseDurationSeconds: 1})
-		if isEarly := elapsed < time.Hour; apierrors.IsConflict(err) != isEarly || (err != nil) != isEarly {
+		if isEarly := elapsed < takeoverDelay; apierrors.IsConflict(err) != isEarly || (err != nil) != isEarly {
 			t.Errorf("acquisition after %v: error %v, expected Conflict %t", elapsed, err, isEarly)
 		}
 	}
@@ -177,9 +180,9 @@ func TestPlaceholderOfAShorterDurationDoesNotShortenTheWait(t *testing.T) {
 	_ = tryAcquire(t, kubernetes.NewLock(store, key, "b"), resourcelock.LeaderElectionRecord{HolderIdentity: "b", LeaseDurationSeconds: 1})
 	candidate := kubernetes.NewLock(store, key, "a")
 	candidate.SetClockSource(source)
-	for _, source.offset = range []time.Duration{0, 50 * time.Minute, time.Hour} {
+	for _, source.offset = range []time.Duration{0, 50 * time.Minute, takeoverDelay} {
 		err := tryAcquire(t, candidate, newLeaderRecord())
-		if isEarly := source.offset < time.Hour; apierrors.IsConflict(err) != isEarly || (err != nil) != isEarly {
+		if isEarly := source.offset < takeoverDelay; apierrors.IsConflict(err) != isEarly || (err != nil) != isEarly {
 			t.Errorf("acquisition after %v: error %v, expected Conflict %t", source.offset, err, isEarly)
 		}
 	}
