@@ -25,3 +25,4 @@ A candidate waits one second more than the record states, which exceeds the true
 
 A takeover without a release, and the first election, take 1 s longer. The adapter does not learn the fraction, so `LimitToTerm` still rounds down:
 it ends a healthy leader's work if `RetryPeriod` exceeds the whole seconds.
+That remains open: `TestTermLastsForTheFractionOfItsLeaseDuration`. Rounding up was not tried, because a candidate of an earlier release waits only the whole seconds.
