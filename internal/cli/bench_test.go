@@ -45,7 +45,7 @@ func TestBenchInSeveralProcessesRecordsAHistoryThatPassesCheck(t *testing.T) {
 	s := newShell(t)
 	historyPath, resultPath := filepath.Join(t.TempDir(), "history"), filepath.Join(t.TempDir(), "result")
 	result := runProcessForNumbers(t, "bench", "--endpoints", s.environment["EPOCHKV_ENDPOINTS"], "--leases", "240", "--records", "10",
-		"--rate", "500", "--duration", "1s", "--warmup", "0s", "--processes", "2", "--history", historyPath, "--result", resultPath)
+		"--rate", "500", "--duration", "5s", "--warmup", "0s", "--processes", "2", "--history", historyPath, "--result", resultPath)
 	expectNumbers(t, result, map[string]float64{"error_count": 0, "unknown_count": 0, "wrong_count": 0, "lease_loss_count": 0, "process_count": 2})
 	for _, name := range []string{"ops_per_second", "write_p99_ms", "read_p99_ms", "max_wait_ms"} {
 		if result[name] <= 0 {
