@@ -28,4 +28,4 @@ One field each in the members' messages and in their status.
 ## Still open
 
 A second test, also by a model, found an idle member healthy and ready 12 s into a stall. The expected failure is `TestIdleMemberWithAStalledDiskIsNotReady`.
-By the code, an idle node's `/readyz` has the same gap. A fix needs periodic writes on every idle process, and none was tried.
+An idle node has the same gap: `TestIdleNodeReportsItsStalledDiskWithoutAProbe`. A fix needs periodic writes on every idle process, and none was tried.

@@ -66,6 +66,13 @@ A model that wrote none of these changes checked them, mostly by planting the fa
 | Filtered list | A holder filter | It detects a doubled bound |
 | Seed 2732 | Its cuts are replayed | Stricter: the seed no longer showed the bug |
 | Unique epochs | An epoch may lose its owner's incarnation | Right, but the epoch could also regain it unnoticed. That is an error again. |
+| Full `renewal-overload` | Its load follows the highest goodput | As strict: the load is never lower |
+| Failed sends | A send fails before the socket is read | As strict |
+| Epochs under large batches | Each epoch is matched to its reason | Stricter |
+| Burst of large gRPC reads | A closed connection is a known symptom | Weaker, and valid only as [an open bug's](bug-large-reads-close-their-connection.md) expected failure |
+| Idle node's stalled disk | The test sends a probe | Less strict. The case without a probe is an expected failure again. |
+| Cursor at shutdown | It no longer resumed a watch | Less strict, and restored |
+| Kubernetes terms | A manual clock replaces a duration of 0 | As strict |
 | Log extension, replay's budget, backup beside writes, unrestricted load, newer format, slow reader | | As strict, or stricter |
 
 Thirteen fixes had tests that nobody had seen fail. Each was undone, part by part, and a test failed. The trimming of idle history had no test, and

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // safe-to-stop knows of a node's disk only from its reports.
@@ -28,5 +29,17 @@ func TestIdleNodeReportsItsStalledDisk(t *testing.T) {
 			t.Errorf("is_disk_stalled is false 3 s after a %s, expected true", name)
 		}
 		replica.isDiskStalled = false
+	}
+}
+
+func TestIdleNodeReportsItsStalledDiskWithoutAProbe(t *testing.T) {
+	issue := xfail.Mark(t)
+	c := newCluster(t)
+	c.settle(c.machines, 8*time.Second)
+	replica := c.machines[2]
+	replica.isDiskStalled = true
+	defer func() { replica.isDiskStalled = false }()
+	if c.settle(c.machines, 12*time.Second); !replica.node.IsDiskStalled() {
+		issue.Errorf("is_disk_stalled is false after 12 s without a write, expected true")
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/epochkvtest"
 	"github.com/epochkv/epochkv/internal/daemon/gateway"
 	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
@@ -21,7 +20,8 @@ const cursorTimeout = 6 * time.Second
 // and reports whether the cursor has advanced. Such writes displace the history that the first cursor needs.
 func runIdleWatch(t *testing.T, shutdownDelay, timeout time.Duration) (hasAdvanced bool, _ error) {
 	stopping, stop := context.WithCancel(t.Context())
-	e := startGateway(t, gateway.Config{Client: epochkvtest.Start(t).Client, Stopping: stopping})
+	cluster, other := startCluster(t)
+	e := startGateway(t, gateway.Config{Client: cluster.Client, Stopping: stopping})
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	watch, err := e.store.Watch(ctx, &api.WatchRequest{Key: "{a}idle"})
@@ -32,12 +32,29 @@ func runIdleWatch(t *testing.T, shutdownDelay, timeout time.Duration) (hasAdvanc
 	check(t, err)
 	defer time.AfterFunc(shutdownDelay, stop).Stop()
 	defer time.AfterFunc(timeout, cancel).Stop()
-	for {
+	for cursor := first.Cursor; ; {
 		response, err := watch.Recv()
 		if err != nil {
-			return hasAdvanced, err
+			other.checkCursorResumes("{a}idle", cursor)
+			return cursor != first.Cursor, err
 		}
-		hasAdvanced = response.Cursor != "" && response.Cursor != first.Cursor
+		if cursor = response.Cursor; cursor == "" || len(response.Events) > 0 {
+			t.Fatalf("the watch has sent {%v}, expected only a cursor", response)
+		}
+	}
+}
+
+// checkCursorResumes writes key, and expects that event from a watch that then starts at cursor.
+func (e endpoint) checkCursorResumes(key, cursor string) {
+	entry, err := e.store.Put(e.t.Context(), &api.PutRequest{Key: key})
+	check(e.t, err)
+	resumed, err := e.store.Watch(e.t.Context(), &api.WatchRequest{Key: key, Cursor: cursor})
+	var response *api.WatchResponse
+	for err == nil && len(response.GetEvents()) == 0 {
+		response, err = resumed.Recv()
+	}
+	if check(e.t, err); response.Events[0].Entry.Version != entry.Version {
+		e.t.Errorf("the resumed watch has sent {%v}, expected version %d", response, entry.Version)
 	}
 }
 
