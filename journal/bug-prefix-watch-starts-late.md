@@ -31,3 +31,7 @@ A node that takes over 250 ms for that response, and sends no other, is suspecte
 
 A subscription visits the owners in turn, and each search for a relay takes 1.3 s, so 8 unreachable owners exceed 10 s.
 Parallel searches were not tried. `TestPrefixWatchStartsInTimeIfManyOwnersNeedARelay` is an expected failure.
+
+The same cause needs no fault. In an independent test of watches by a model, `Watch` on 48 healthy nodes timed out after 15 s over a round trip
+of 250 ms, and took 6.7 s over one of 100 ms. No fix was tried. `TestPrefixWatchStartsInTimeOnManyDistantOwners` is an expected failure,
+and `TestPrefixWatchStartsInTimeOnManyNearbyOwners` is its control.

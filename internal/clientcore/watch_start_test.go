@@ -27,6 +27,11 @@ func measureWatchStart(t *testing.T, ownerCount int, hasFailedOver bool) time.Du
 			h.setRoute(partition, 2, "b", "c")
 		}
 	}
+	return h.measurePrefixWatchStart()
+}
+
+// measurePrefixWatchStart returns the time that a prefix watch takes to start if each SUBSCRIBE covers one partition.
+func (h *harness) measurePrefixWatchStart() time.Duration {
 	h.serve = func(sent attempt) *api.Response {
 		if sent.Operation == api.Operation_OPERATION_WATCH {
 			return nil
@@ -57,6 +62,29 @@ func TestPrefixWatchStartsInTimeIfManyOwnersNeedARelay(t *testing.T) {
 	if duration > limit {
 		issue.Errorf("the watch started after %v, expected at most %v", duration, limit)
 	}
+}
+
+// testWatchStartOnHealthyOwners calls report if a prefix watch starts late on owners that respond after roundTripTime.
+func testWatchStartOnHealthyOwners(t *testing.T, roundTripTime time.Duration, report func(string, ...any)) {
+	const ownerCount, limit = 48, 10 * time.Second
+	h := newHarness(t, ownerCount, Config{})
+	for _, partition := range h.layout.Roots() {
+		h.setRoute(partition, 1, fmt.Sprint("owner", partition), "b", "c")
+	}
+	h.getLatency = func() time.Duration { return roundTripTime }
+	duration := h.measurePrefixWatchStart()
+	expectAtMost(t, "time for each owner", duration/ownerCount, 2*roundTripTime)
+	if duration > limit {
+		report("the watch started after %v at a round-trip time of %v, expected at most %v", duration, roundTripTime, limit)
+	}
+}
+
+func TestPrefixWatchStartsInTimeOnManyNearbyOwners(t *testing.T) {
+	testWatchStartOnHealthyOwners(t, 100*time.Millisecond, t.Errorf)
+}
+
+func TestPrefixWatchStartsInTimeOnManyDistantOwners(t *testing.T) {
+	testWatchStartOnHealthyOwners(t, 250*time.Millisecond, xfail.Mark(t).Errorf)
 }
 
 // A node holds the first response while it cannot confirm the epoch of one of the partitions.
