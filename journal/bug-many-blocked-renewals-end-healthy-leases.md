@@ -26,6 +26,7 @@ before they are sent. The outcome of any renewal in that partition ends this. Th
 
 The callers of those renewals retry instead of waiting, so a Python client can notice the partition's return up to 1.3 s later. With 28,000 such leases it uses
 most of a core until they end, instead of 60%. Over 8,192 further renewals within the first second still fill the pool, until their timeout.
+That is the expected failure `TestBurstAtAStalledPartitionLeavesAProxyRoomForOtherRenewals`.
 
 ## What failed
 

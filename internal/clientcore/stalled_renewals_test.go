@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func (h *harness) startProxiedRenewal(key string) *future {
@@ -54,4 +55,16 @@ func TestProxiedRenewalsWithinTheLimitWaitForAStalledPartition(t *testing.T) {
 	h.startProxiedRenewal("k")
 	h.startProxiedRenewal("k")
 	expectEqual(t, "unfinished renewals", h.session.renewalCount, maxWaitingRenewalCount)
+}
+
+func TestBurstAtAStalledPartitionLeavesAProxyRoomForOtherRenewals(t *testing.T) {
+	issue := xfail.Mark(t)
+	const poolSize = 2 * maxWaitingRenewalCount
+	h, _ := newStalledHarness(t, 0)
+	for range poolSize {
+		h.startProxiedRenewal("k")
+	}
+	if h.advance(2 * stalledRenewalInterval); h.session.renewalCount >= poolSize {
+		issue.Errorf("%d renewals are unfinished, expected fewer than the pool's size", h.session.renewalCount)
+	}
 }
