@@ -113,5 +113,5 @@ func (p *partition) compareStateHash() {
 		p.matchedHashAt = replication.Position{Epoch: p.expectedHashEpoch, Index: p.expectedHashIndex}
 	}
 	p.shard.counters.HashComparisons++
-	p.hasHashMismatch, p.expectedHashIndex = actual != p.expectedHash, 0
+	p.hasHashMismatch, p.comparedHashEpoch, p.expectedHashIndex = actual != p.expectedHash, p.expectedHashEpoch, 0
 }

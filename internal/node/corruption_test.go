@@ -70,3 +70,17 @@ func TestNodeWithACorruptRecordStopsAndRestartsFromItsDisk(t *testing.T) {
 		t.Errorf("after a restart the read got {%v}, and the node stopped with %v", response, owner.stopCause)
 	}
 }
+
+func TestMismatchIsReportedOnlyInItsEpoch(t *testing.T) {
+	c := newCluster(t)
+	replica := c.machines[2].node
+	if replica.CompareWithWrongHash(); !replica.ListCopyReports()[0].HasHashMismatch {
+		t.Fatal("has_hash_mismatch is false after a mismatch, expected true")
+	}
+	c.beginEpoch(c.partitions.List()[0], c.machines[1], c.machines[:3], false)
+	c.notify(c.machines[:3])
+	c.deliverBetween("B", "C")
+	if report := replica.ListCopyReports()[0]; report.PromisedEpoch != 2 || report.HasHashMismatch {
+		t.Errorf("report {%v}, expected promised_epoch 2 without a mismatch", report)
+	}
+}

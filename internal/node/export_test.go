@@ -44,3 +44,9 @@ func (n *Node) NoteFullDisk() {
 
 // IsDiskStalled returns that field of the node's next report.
 func (n *Node) IsDiskStalled() bool { return n.resources.isDiskStalled }
+
+// CompareWithWrongHash acts as if the owner of the first partition had sent a different state hash.
+func (n *Node) CompareWithWrongHash() {
+	p := n.partitions.partitionList[0]
+	p.expectStateHash(p.store.AppliedIndex(), p.store.StateHash()+1)
+}

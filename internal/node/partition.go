@@ -50,7 +50,9 @@ type partition struct {
 	expectedHashEpoch ids.Epoch
 	expectedHashIndex ids.LogIndex
 	expectedHash      uint64
+	// hasHashMismatch is the result of the last comparison, which was with the owner of comparedHashEpoch.
 	hasHashMismatch   bool
+	comparedHashEpoch ids.Epoch
 	// matchedHashAt has the owner's epoch and the index of the last comparison that found equal hashes.
 	matchedHashAt replication.Position
 

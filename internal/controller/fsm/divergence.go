@@ -39,7 +39,8 @@ func (h *healthTracker) listMismatchedMembers(p *partition) (mismatched []uint32
 		}
 		report := h.findCopy(member, p)
 		hasMatched := report.GetHashMatchedIndex() > 0 && report.PromisedEpoch == active.Number
-		if report.GetHasHashMismatch() && h.isHeard(member) || isRecorded && (!hasMatched || report.HasHashMismatch) {
+		hasMismatch := report.GetHasHashMismatch() && report.PromisedEpoch >= active.Number // An earlier one concerns another owner.
+		if hasMismatch && h.isHeard(member) || isRecorded && (!hasMatched || hasMismatch) {
 			mismatched = append(mismatched, id)
 		}
 	}

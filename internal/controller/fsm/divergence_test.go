@@ -219,3 +219,36 @@ func TestBalancingWaitsUntilAnOutlierMatches(t *testing.T) {
 	c.run(time.Minute)
 	c.expectEvenNodes()
 }
+
+// blamesCorrectCopyAfterFailover fails over from an outvoted owner, and reports whether another member is an outlier
+// while the third member's report still has the mismatch, with a promised_epoch that is epochLag below the active one.
+func (c *modelCluster) blamesCorrectCopyAfterFailover(epochLag uint64) bool {
+	p, owner, successor, replica := c.getMembers()
+	successor.copies[0].HasHashMismatch, replica.copies[0].HasHashMismatch = true, true
+	c.run(2 * time.Second)
+	owner.kill()
+	successor.copies[0].HasHashMismatch, replica.copies[0].HasHashMismatch = false, false
+	if c.waitUntilServed(0); p.Info.Active.Owner == replica.id {
+		successor, replica = replica, successor
+	}
+	health := c.leader.leader.health
+	report := health.findCopy(health.getNode(replica.id), p)
+	report.HasHashMismatch, report.PromisedEpoch = true, p.Info.Active.Number-epochLag
+	health.getNode(replica.id).hasHashMismatch = true
+	outliers := health.listOutliers(p)
+	return slices.Contains(outliers, successor.id) || slices.Contains(outliers, replica.id)
+}
+
+func TestMismatchWithThePreviousOwnerBlamesNoCorrectCopy(t *testing.T) {
+	if newCurrentCluster(t, 3).blamesCorrectCopyAfterFailover(1) {
+		t.Error("a correct copy is an outlier, expected only the previous owner")
+	}
+}
+
+// A node before 0.3.0 reports its last mismatch in later epochs too.
+func TestMismatchWithThePreviousOwnerBlamesNoCorrectCopyBelowClusterVersion3(t *testing.T) {
+	issue := xfail.Mark(t)
+	if newSinglePartitionCluster(t, 3).blamesCorrectCopyAfterFailover(0) {
+		issue.Errorf("a correct copy is an outlier, expected only the previous owner")
+	}
+}

@@ -1,0 +1,27 @@
+# After a diverged owner stopped, the controller blamed the correct copies
+
+## Found by
+
+An independent test of the fixes for diverged copies, by a model, with an edited log that had valid checksums.
+
+## Symptom
+
+`status` advised emptying both correct nodes. Once the diverged node had returned, the next handover selected it, and it served wrong values.
+
+## Cause
+
+A replica kept reporting its mismatch with the previous owner until its next comparison. Together with the recorded outlier, that outvoted the new owner, and the record kept the result.
+
+## Fix
+
+A node reports a mismatch only in the epoch of that comparison, as it does a match. The controller ignores one in a report from an earlier epoch.
+Nodes before 0.3.0 still report it in the new epoch, and their reports do not show which owner it concerns.
+
+## Test
+
+`TestMismatchIsReportedOnlyInItsEpoch`, `TestMismatchWithThePreviousOwnerBlamesNoCorrectCopy`.
+The expected failure is `TestMismatchWithThePreviousOwnerBlamesNoCorrectCopyBelowClusterVersion3`.
+
+## Cost
+
+Between an epoch change and the next comparison, only the controller knows of a diverged replica, as after that replica's restart.
