@@ -225,6 +225,12 @@ func TestLeaderWithASubsecondLeaseDurationIsNotReplacedAtOnce(t *testing.T) {
 	if err := tryAcquire(t, rival, resourcelock.LeaderElectionRecord{HolderIdentity: "b"}); !apierrors.IsConflict(err) {
 		t.Errorf("acquisition beside a leader: error %v, expected Conflict", err)
 	}
+	// An adapter before 0.3.0 waits only for the stored duration.
+	stored, _, err := rival.Get(t.Context())
+	check(t, err)
+	if stored.LeaseDurationSeconds != 1 {
+		t.Errorf("stored LeaseDurationSeconds %d, expected 1", stored.LeaseDurationSeconds)
+	}
 }
 
 // A record has only the whole seconds of a LeaseDuration. An adapter before 0.3.0 can store 0.
