@@ -160,3 +160,40 @@ print(next(watch).entry.value)
 
 def test_watch_continues_after_an_interrupted_next(cluster, key):
     assert run_script(WATCH_AFTER_INTERRUPT, cluster.endpoints[0], key) == "b'value'\n"
+
+
+NEW_WATCH_AFTER_INTERRUPTED_UNLOCK = """
+import concurrent.futures, os, sys, threading, epochkv
+
+def interrupt_unlock(frame, _event, _argument):
+    # CPython can run a signal handler at the entry of any Python function. _next is grpcio's.
+    if frame.f_code is threading.Condition.__exit__.__code__ and frame.f_back.f_code.co_name == "_next":
+        raise KeyboardInterrupt
+
+def receive_from_new_watch():
+    with client.watch(key) as new_watch:
+        client.put(key, b"second")
+        return next(new_watch).entry.value
+
+client, key = epochkv.Client(sys.argv[1], timeout=30), sys.argv[2]
+watch = client.watch(key)
+client.put(key, b"first")
+sys.settrace(interrupt_unlock)
+try:
+    next(watch)
+except KeyboardInterrupt:
+    print("interrupted")
+sys.settrace(None)
+future = concurrent.futures.ThreadPoolExecutor().submit(receive_from_new_watch)
+concurrent.futures.wait([future], timeout=3)
+print(future.result() if future.done() else "blocked", flush=True)
+os._exit(0)  # A normal exit would join the blocked thread.
+"""
+
+
+@expected_failure()
+def test_interrupted_next_blocks_no_other_watch(cluster, key):
+    output = run_script(NEW_WATCH_AFTER_INTERRUPTED_UNLOCK, cluster.endpoints[0], key)
+    if output == "interrupted\nblocked\n":
+        raise KnownIssueError("a new watch is blocked for 3 s after an interrupted next, expected its event")
+    assert output == "interrupted\nb'second'\n"
