@@ -1,4 +1,4 @@
-# Over 20,000 blocked renewals ended Python leases in partitions that served
+# Over 20,000 blocked renewals end Python leases in partitions that serve
 
 ## Found by
 
@@ -15,19 +15,17 @@ Each blocked renewal held one of the tenant's 16,384 calls in the gateway's pool
 
 ## Fix
 
-While a gateway has over 8,192 unfinished renewals, a partition that has answered none for 1 s gets one new renewal a second. The others are rejected with `OVERLOADED`
-before they are sent. The outcome of any renewal in that partition ends this. The same run lost no lease, even with a TTL of 20 s instead of 60 s for the other leases.
+**Open.** A rejection would have to apply only while other partitions answer that gateway. That was not tried.
 
 ## Test
 
-`TestStalledPartitionLeavesAProxyRoomForOtherRenewals`, `TestProxiedRenewalsWithinTheLimitWaitForAStalledPartition`
-
-## Cost
-
-The callers of those renewals retry instead of waiting, so a Python client can notice the partition's return up to 1.3 s later. With 28,000 such leases it uses
-most of a core until they end, instead of 60%. Over 8,192 further renewals within the first second still fill the pool, until their timeout.
-That is the expected failure `TestBurstAtAStalledPartitionLeavesAProxyRoomForOtherRenewals`.
+`TestStalledPartitionLeavesAProxyRoomForOtherRenewals` is an expected failure.
 
 ## What failed
 
-Measuring the stall from the route's last outcome of any kind. Other answers reset that time, and the retries then filled the pool within the next second.
+Beyond 8,192 unfinished renewals, a partition that had answered none for 1 s got one new renewal a second, and its others got `OVERLOADED`. The same run then lost no lease.
+
+But every partition of an isolated gateway is such a partition, and Python leaves no endpoint for that answer. Another independent test, by a model, isolated a gateway
+with 12,500 leases: 3 of 25 Python clients lost theirs, against none before. With 15,000 it was 5, twice. That takes one fault instead of a lost quorum, so the change was undone.
+
+An earlier form measured the stall from the route's last outcome of any kind. Other answers reset that time, and the retries then filled the pool within the next second.

@@ -73,6 +73,8 @@ A model that wrote none of these changes checked them, mostly by planting the fa
 | Idle node's stalled disk | The test sends a probe | Less strict. The case without a probe is an expected failure again. |
 | Cursor at shutdown | It no longer resumed a watch | Less strict, and restored |
 | Kubernetes terms | A manual clock replaces a duration of 0 | As strict |
+| Kubernetes takeovers | The clock advances 1 s more | Right: the early conflicts are still checked |
+| `bench` in several processes | It measures for 5 s instead of 1 s | Slightly weaker, after [a failure whose cause is unconfirmed](bug-bench-test-measures-no-answer.md). Accepted: it injects no fault. |
 | Log extension, replay's budget, backup beside writes, unrestricted load, newer format, slow reader | | As strict, or stricter |
 
 Thirteen fixes had tests that nobody had seen fail. Each was undone, part by part, and a test failed. The trimming of idle history had no test, and

@@ -176,10 +176,6 @@ func (s *Session) Start(call *Call) {
 	if !hasKey {
 		call.hash, call.partition = request.RouteHash, routing.Partition(request.Partition)
 	}
-	if err := s.admitRenewal(call, now); err != nil {
-		s.finish(call, nil, err)
-		return
-	}
 	isFollower := s.coalesceRead(call)
 	if !isFollower {
 		s.dispatch(call)
@@ -293,9 +289,6 @@ func (s *Session) finish(call *Call, response *api.Response, err error) {
 	result := Result{Err: err, Response: response, FirstAttemptAt: call.firstAttemptAt}
 	if call.route != nil {
 		result.Partition = call.route.partition
-		if call.class == classRenewal && response != nil && isOutcome(response.Status) {
-			call.route.renewalStall = renewalStall{}
-		}
 	}
 	if response != nil {
 		response.ClusterId, result.Err = s.clusterID, addLeaseLoss(err, call.Request, response)

@@ -42,7 +42,6 @@ type route struct {
 	answeredSentAt, committedSentAt time.Duration
 	// failingSince is the due time of the first attempt since the last outcome that has brought none, or 0.
 	failingSince time.Duration
-	renewalStall renewalStall
 	// query is the last ROUTES request for a newer epoch, or nil.
 	query *sentRequest
 	// stalledAt is the peer whose poll has the route, or nil.
