@@ -14,8 +14,8 @@ A replica kept reporting its mismatch with the previous owner until its next com
 
 ## Fix
 
-A node reports a mismatch only in the epoch of that comparison, as it does a match. The controller ignores one in a report from an earlier epoch.
-Nodes before 0.3.0 still report it in the new epoch, and their reports do not show which owner it concerns.
+From cluster version 3 on, a node reports a mismatch only in the epoch of that comparison, as it does a match. The controller ignores one in a report from an earlier epoch.
+Below that version, the bug is open.
 
 ## Test
 
@@ -25,3 +25,8 @@ The expected failure is `TestMismatchWithThePreviousOwnerBlamesNoCorrectCopyBelo
 ## Cost
 
 Between an epoch change and the next comparison, only the controller knows of a diverged replica, as after that replica's restart.
+
+## What failed
+
+The same rule at every cluster version. Below version 3 no record replaces the report, so a second failover within 5 s selected a diverged replica.
+Another independent test, by a model, showed that in 3 of 3 runs.

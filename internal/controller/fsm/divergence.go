@@ -39,7 +39,8 @@ func (h *healthTracker) listMismatchedMembers(p *partition) (mismatched []uint32
 		}
 		report := h.findCopy(member, p)
 		hasMatched := report.GetHashMatchedIndex() > 0 && report.PromisedEpoch == active.Number
-		hasMismatch := report.GetHasHashMismatch() && report.PromisedEpoch >= active.Number // An earlier one concerns another owner.
+		// A mismatch of an earlier epoch concerns another owner, so it counts only while the cluster version permits no record.
+		hasMismatch := report.GetHasHashMismatch() && (report.PromisedEpoch >= active.Number || h.clusterVersion < ids.ClusterVersion3)
 		if hasMismatch && h.isHeard(member) || isRecorded && (!hasMatched || hasMismatch) {
 			mismatched = append(mismatched, id)
 		}

@@ -245,7 +245,7 @@ func TestMismatchWithThePreviousOwnerBlamesNoCorrectCopy(t *testing.T) {
 	}
 }
 
-// A node before 0.3.0 reports its last mismatch in later epochs too.
+// Below cluster version 3, a node reports its last mismatch in later epochs too.
 func TestMismatchWithThePreviousOwnerBlamesNoCorrectCopyBelowClusterVersion3(t *testing.T) {
 	issue := xfail.Mark(t)
 	if newSinglePartitionCluster(t, 3).blamesCorrectCopyAfterFailover(0) {
