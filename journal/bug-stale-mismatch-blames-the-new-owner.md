@@ -30,3 +30,9 @@ Between an epoch change and the next comparison, only the controller knows of a 
 
 The same rule at every cluster version. Below version 3 no record replaces the report, so a second failover within 5 s selected a diverged replica.
 Another independent test, by a model, showed that in 3 of 3 runs.
+
+## Still open after an upgrade
+
+A third independent test, by a model, upgraded a diverged owner last. In 8 of 14 runs, `status` then blamed its correct successor at version 3, and that node's restart led to wrong reads.
+By the code, the controller records a report that was built at version 2. No run showed it if the owner stayed stopped for 7 s. No fix was tried.
+`TestMismatchFromBeforeClusterVersion3BlamesNoCorrectCopy` is the expected failure. It models that report, and not the upgrade.

@@ -252,3 +252,11 @@ func TestMismatchWithThePreviousOwnerBlamesNoCorrectCopyBelowClusterVersion3(t *
 		issue.Errorf("a correct copy is an outlier, expected only the previous owner")
 	}
 }
+
+// Such a report can be a node's latest when the cluster version rises.
+func TestMismatchFromBeforeClusterVersion3BlamesNoCorrectCopy(t *testing.T) {
+	issue := xfail.Mark(t)
+	if newCurrentCluster(t, 3).blamesCorrectCopyAfterFailover(0) {
+		issue.Errorf("a correct copy is an outlier, expected only the previous owner")
+	}
+}
