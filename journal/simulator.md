@@ -66,7 +66,7 @@ transfer that outlasts the retained log restarts for ever.
 
 ## Independent review of the changed tests
 
-A model that wrote neither the code nor the tests reviewed every committed change to `internal/testing/sim`, `internal/testing/faulttest` and `internal/testing/history`
+A model that wrote neither the code nor the tests reviewed every committed change to `internal/testing/sim`, `internal/harness/faulttest` and `internal/harness/history`
 up to commit 9c108b6. It asked whether the old test was wrong, and whether the new one is as strict. It could not see changes made before a file's first commit.
 
 | Change | Was the test wrong? | Verdict |

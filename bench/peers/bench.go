@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/testing/loadgen"
-	"github.com/epochkv/epochkv/internal/testing/loadgen/launch"
+	"github.com/epochkv/epochkv/internal/harness/loadgen"
+	"github.com/epochkv/epochkv/internal/harness/loadgen/launch"
 )
 
 // etcdTTL never ends a worker's belief in its lease, because the keys do not expire. It also spares etcd the set-up's renewals.

@@ -15,8 +15,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/epochkv/epochkv/client"
-	"github.com/epochkv/epochkv/internal/testing/history"
-	"github.com/epochkv/epochkv/internal/testing/loadgen"
+	"github.com/epochkv/epochkv/internal/harness/history"
+	"github.com/epochkv/epochkv/internal/harness/loadgen"
 )
 
 // maxInFlightCount bounds the calls of one process that etcd has at a time. Further ones wait, which counts as their

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/epochkv/epochkv/internal/testing/loadgen"
-	"github.com/epochkv/epochkv/internal/testing/loadgen/launch"
+	"github.com/epochkv/epochkv/internal/harness/loadgen"
+	"github.com/epochkv/epochkv/internal/harness/loadgen/launch"
 )
 
 const benchHelp = `Acquire leases, then renew and read them at a fixed rate, and check every answer.

@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/epochkv/epochkv/client"
-	"github.com/epochkv/epochkv/internal/testing/loadgen"
-	"github.com/epochkv/epochkv/internal/testing/loadgen/gatewaydriver"
-	"github.com/epochkv/epochkv/internal/testing/loadgen/launch"
+	"github.com/epochkv/epochkv/internal/harness/loadgen"
+	"github.com/epochkv/epochkv/internal/harness/loadgen/gatewaydriver"
+	"github.com/epochkv/epochkv/internal/harness/loadgen/launch"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 

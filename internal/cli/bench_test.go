@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochkv/epochkv/internal/testing/history"
+	"github.com/epochkv/epochkv/internal/harness/history"
 )
 
 // runProcessForNumbers runs epochkv as a process, and returns the numbers of its JSON output.

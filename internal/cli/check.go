@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/epochkv/epochkv/internal/testing/history"
+	"github.com/epochkv/epochkv/internal/harness/history"
 )
 
 const checkHelp = `Merge the histories of one run, and check them against every promise: linearizability, rising versions,

@@ -15,9 +15,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochkv/epochkv/client"
-	"github.com/epochkv/epochkv/internal/testing/history"
-	"github.com/epochkv/epochkv/internal/testing/loadgen"
-	"github.com/epochkv/epochkv/internal/testing/localcluster"
+	"github.com/epochkv/epochkv/internal/harness/history"
+	"github.com/epochkv/epochkv/internal/harness/loadgen"
+	"github.com/epochkv/epochkv/internal/harness/localcluster"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/epochkv/epochkv/internal/harness/localcluster"
 	"github.com/epochkv/epochkv/internal/security"
-	"github.com/epochkv/epochkv/internal/testing/localcluster"
 )
 
 const (

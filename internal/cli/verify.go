@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/epochkv/epochkv/internal/testing/faulttest"
-	"github.com/epochkv/epochkv/internal/testing/faulttest/child"
-	"github.com/epochkv/epochkv/internal/testing/faulttest/report"
+	"github.com/epochkv/epochkv/internal/harness/faulttest"
+	"github.com/epochkv/epochkv/internal/harness/faulttest/child"
+	"github.com/epochkv/epochkv/internal/harness/faulttest/report"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/epochkv/epochkv/internal/testing/localcluster"
+	"github.com/epochkv/epochkv/internal/harness/localcluster"
 )
 
 func TestNodesFindTheControllerThroughAliases(t *testing.T) {

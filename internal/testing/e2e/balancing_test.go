@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/epochkv/epochkv/client"
-	"github.com/epochkv/epochkv/internal/testing/localcluster"
+	"github.com/epochkv/epochkv/internal/harness/localcluster"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 

@@ -15,7 +15,7 @@ import (
 
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/admin"
-	"github.com/epochkv/epochkv/internal/testing/localcluster"
+	"github.com/epochkv/epochkv/internal/harness/localcluster"
 )
 
 // startLoadBalancer returns the address of a TCP proxy that passes its connection number index to chooseBackend(index).

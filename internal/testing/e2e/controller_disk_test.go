@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/epochkv/epochkv/internal/admin"
-	"github.com/epochkv/epochkv/internal/testing/localcluster"
+	"github.com/epochkv/epochkv/internal/harness/localcluster"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 

@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/epochkv/epochkv/internal/testing/localcluster"
+	"github.com/epochkv/epochkv/internal/harness/localcluster"
 )
 
 // startDev runs the dev command until it is ready. Its temporary directory, if any, is in temporaryParent.

@@ -10,9 +10,9 @@ import (
 	"testing"
 
 	"github.com/epochkv/epochkv/internal/admin"
+	"github.com/epochkv/epochkv/internal/harness/localcluster"
 	"github.com/epochkv/epochkv/internal/storage/vfs"
 	"github.com/epochkv/epochkv/internal/storage/wal"
-	"github.com/epochkv/epochkv/internal/testing/localcluster"
 )
 
 // fetch returns the body that the process id serves at path, or "" if it does not answer.

@@ -17,7 +17,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/testing/localcluster"
+	"github.com/epochkv/epochkv/internal/harness/localcluster"
 )
 
 // httpConnection sends requests without waiting for their responses.

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/epochkv/epochkv/internal/testing/loadgen/launch"
-	"github.com/epochkv/epochkv/internal/testing/localcluster"
+	"github.com/epochkv/epochkv/internal/harness/loadgen/launch"
+	"github.com/epochkv/epochkv/internal/harness/localcluster"
 )
 
 var runsHeavyTests = flag.Bool("heavy", false, "also run the tests that need several cores or gigabytes")

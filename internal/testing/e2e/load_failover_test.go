@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/harness/localcluster"
 	"github.com/epochkv/epochkv/internal/routing"
-	"github.com/epochkv/epochkv/internal/testing/localcluster"
 )
 
 func TestSplitOfManyRecordsCausesNoFailover(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/cli/clitest"
+	"github.com/epochkv/epochkv/internal/harness/localcluster"
 	"github.com/epochkv/epochkv/internal/security"
-	"github.com/epochkv/epochkv/internal/testing/localcluster"
 )
 
 const testTimeout = 2 * time.Minute

@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/epochkv/epochkv/internal/harness/localcluster"
 	"github.com/epochkv/epochkv/internal/storage/vfs"
-	"github.com/epochkv/epochkv/internal/testing/localcluster"
 )
 
 func hashDataFiles(t *testing.T, directory string) map[string][sha256.Size]byte {

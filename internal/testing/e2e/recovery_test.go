@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/client"
-	"github.com/epochkv/epochkv/internal/testing/localcluster"
+	"github.com/epochkv/epochkv/internal/harness/localcluster"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/epochkv/epochkv/client"
-	"github.com/epochkv/epochkv/internal/testing/loadgen/launch"
-	"github.com/epochkv/epochkv/internal/testing/localcluster"
+	"github.com/epochkv/epochkv/internal/harness/loadgen/launch"
+	"github.com/epochkv/epochkv/internal/harness/localcluster"
 )
 
 func startPartitionedCluster(t *testing.T, partitionCount int) *testCluster {

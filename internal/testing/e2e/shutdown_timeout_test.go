@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochkv/epochkv/internal/testing/localcluster"
+	"github.com/epochkv/epochkv/internal/harness/localcluster"
 )
 
 // The outage is shorter than the default --shutdown-timeout of 15 s.

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/testing/localcluster"
+	"github.com/epochkv/epochkv/internal/harness/localcluster"
 )
 
 // Only the controller's rejection names version_floor, so it shows that the controller is asked before any partition.

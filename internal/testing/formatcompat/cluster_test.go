@@ -15,8 +15,8 @@ import (
 	"github.com/epochkv/epochkv/internal/admin"
 	"github.com/epochkv/epochkv/internal/controller"
 	"github.com/epochkv/epochkv/internal/daemon"
+	"github.com/epochkv/epochkv/internal/harness/localcluster"
 	"github.com/epochkv/epochkv/internal/node"
-	"github.com/epochkv/epochkv/internal/testing/localcluster"
 )
 
 const (

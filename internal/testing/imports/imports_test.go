@@ -24,15 +24,19 @@ var rules = []struct {
 }{
 	{
 		name: "the client depends on no server package", field: "Deps", packages: `client|api`,
-		forbidden: `internal/(node|replication|storage|controller|daemon|testing)(/.*)?`,
+		forbidden: `internal/(node|replication|storage|controller|daemon|harness|testing)(/.*)?`,
 	},
 	{
 		name: "frames depend on no connection", field: "Deps", packages: `internal/(host|transport/frame)`,
 		forbidden: `internal/transport(/eventloop)?`,
 	},
 	{
-		name: "the product imports no test tool", field: "Imports", packages: `(api|client|cmd|examples|internal)(/.*)?`,
-		exempt: `internal/(cli|testing)(/.*)?`, forbidden: `internal/testing(/.*)?`,
+		name: "the binary links no test package", field: "Deps", packages: `cmd/epochkv`,
+		forbidden: `internal/testing(/.*)?`,
+	},
+	{
+		name: "only the commands import the harness", field: "Imports", packages: `(api|client|cmd|examples|internal)(/.*)?`,
+		exempt: `internal/(cli|harness|testing)(/.*)?`, forbidden: `internal/(harness|testing)(/.*)?`,
 	},
 	{
 		name: "the deterministic cores import no sockets", field: "Imports",

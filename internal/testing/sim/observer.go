@@ -1,9 +1,9 @@
 package sim
 
 import (
+	"github.com/epochkv/epochkv/internal/harness/epochtrace"
 	"github.com/epochkv/epochkv/internal/node"
 	"github.com/epochkv/epochkv/internal/routing"
-	"github.com/epochkv/epochkv/internal/testing/epochtrace"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 

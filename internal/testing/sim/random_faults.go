@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/testing/epochtrace"
+	"github.com/epochkv/epochkv/internal/harness/epochtrace"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 

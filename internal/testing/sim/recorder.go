@@ -6,7 +6,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore"
-	"github.com/epochkv/epochkv/internal/testing/history"
+	"github.com/epochkv/epochkv/internal/harness/history"
 )
 
 // recorder builds the history of all clients, in the simulation's time.

@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
+	"github.com/epochkv/epochkv/internal/harness/epochtrace"
 	"github.com/epochkv/epochkv/internal/storage/vfs"
-	"github.com/epochkv/epochkv/internal/testing/epochtrace"
 )
 
 // absenceDuration is the time after which a failed member counts as having been down for a while.

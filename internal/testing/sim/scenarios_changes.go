@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
+	"github.com/epochkv/epochkv/internal/harness/epochtrace"
 	"github.com/epochkv/epochkv/internal/routing"
-	"github.com/epochkv/epochkv/internal/testing/epochtrace"
 )
 
 // maxPlannedWait bounds a request's wait when no process has failed.

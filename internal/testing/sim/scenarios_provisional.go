@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochkv/epochkv/internal/testing/epochtrace"
+	"github.com/epochkv/epochkv/internal/harness/epochtrace"
 )
 
 // maxInterruptedWait bounds a request's wait when only the controller fails, during a planned change.

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/epochkv/epochkv/internal/testing/epochtrace"
+	"github.com/epochkv/epochkv/internal/harness/epochtrace"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/controller/fsm"
+	"github.com/epochkv/epochkv/internal/harness/history"
 	"github.com/epochkv/epochkv/internal/node"
-	"github.com/epochkv/epochkv/internal/testing/history"
 )
 
 // slowNodeReactionTime is the time after which a slow node must no longer delay the clients.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore"
-	"github.com/epochkv/epochkv/internal/testing/epochtrace"
+	"github.com/epochkv/epochkv/internal/harness/epochtrace"
 )
 
 func TestOutageWithOnlyASealedReplicaCountsTowardNoTTL(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/controller/fsm"
-	"github.com/epochkv/epochkv/internal/testing/history"
+	"github.com/epochkv/epochkv/internal/harness/history"
 	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 

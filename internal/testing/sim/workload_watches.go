@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/clientcore"
-	"github.com/epochkv/epochkv/internal/testing/history"
+	"github.com/epochkv/epochkv/internal/harness/history"
 )
 
 // watcher follows a prefix, and starts again if its history is lost.

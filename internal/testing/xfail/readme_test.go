@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/epochkv/epochkv/internal/testing/faulttest"
+	"github.com/epochkv/epochkv/internal/harness/faulttest"
 )
 
 var (
