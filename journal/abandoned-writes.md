@@ -16,7 +16,7 @@ The limit grows during a wait, so that a path whose every answer is slow still s
 |---|---|---|
 | gRPC | A ping | At a full socket, gRPC's C core writes an answer before its queued cancellations. An answer behind 8 KiB therefore confirms only the previous ping. |
 | HTTP/1 | Any output. A closed socket answers with a reset, and an open one with an acknowledgement. Every response starts with `HTTP/1.`, which gives seven probes that no client can tell from a slow response. | A full window takes no probe, but only an open socket advertises one. Without this case, 3,000 pipelined writes of a client that read only after its last send deadlocked. |
-| `Pipeline` | Periodic pings | A message has no cancellation, so only the second fact helps. It applies only after a retransmission timeout, because [a blocking client answers late](bug-blocking-pipeline-client-loses-its-lease.md). |
+| `Pipeline` | Periodic pings | A message has no cancellation, so only the second fact helps. It applies only after a retransmission timeout, because [a blocking client answers late](bugs/blocking-pipeline-client-loses-its-lease.md). |
 
 The node serves no HTTP/2 other than gRPC.
 

@@ -18,7 +18,7 @@ The options were compared by reasoning, and the last was built.
 | A flag in each partition's state | A new entry form and snapshot field. No single moment at which the cluster opens. |
 | A phase in the controller's state | Nodes learn it late. That is harmless, because each later phase permits clients more. |
 
-The phase is in the reply to a node's registration, so no process serves without one. Nodes stored nothing at first, which [was a bug](bug-lost-restore-is-awaited-again.md).
+The phase is in the reply to a node's registration, so no process serves without one. Nodes stored nothing at first, which [was a bug](bugs/lost-restore-is-awaited-again.md).
 
 The restore's requests carry `is_restore`. The administrator role could not identify them, because a plaintext cluster has no roles.
 After the completion that flag is rejected, so that a second `restore` process cannot bring back a deleted key. Other requests get

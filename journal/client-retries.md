@@ -221,4 +221,4 @@ A trace then showed no retry at all for 2.5 s. Retries left a reserve for one di
 overload's calls timed out, the reserve rose from about 2 tokens to 17, and the bucket needed three seconds to reach it. With a constant
 reserve, all 600 seeds pass.
 
-Retries, queries and dials have since got [separate buckets](bug-retry-budget-starves-recovery.md), which need no reserve.
+Retries, queries and dials have since got [separate buckets](bugs/retry-budget-starves-recovery.md), which need no reserve.

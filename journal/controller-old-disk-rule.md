@@ -111,4 +111,4 @@ it is appended would mix two variants of Raft. Holding proposals during a promot
 
 Instead a leader delays its appends to a learner until its own write is durable. A delay cannot affect safety. Afterwards each entry on the learner
 either is on its leader's disk, or came with a commit index that covers the promotion. If this leader's disk is old too, that is not enough, so it also
-[withholds the promotion](bug-no-leader-after-a-promotion.md) until that has committed.
+[withholds the promotion](bugs/no-leader-after-a-promotion.md) until that has committed.

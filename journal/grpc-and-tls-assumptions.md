@@ -32,7 +32,7 @@ row has a test that failed before the fix. "Holds" rests on reading, unless the 
 |---|---|---|
 | `VerifyConnection` runs despite `InsecureSkipVerify`, and on resumption | `Config.VerifyConnection` | Holds. Servers also issue no session tickets. |
 | A client always has `PeerCertificates[0]` | `ConnectionState` | Holds. |
-| `VerifyConnection` gets the dialed host | `Config.ServerName` | Not for an IP address. Our dialer supplies it, and [the session cache](bug-ip-address-accepts-any-member.md) does for net/http and gRPC. |
+| `VerifyConnection` gets the dialed host | `Config.ServerName` | Not for an IP address. Our dialer supplies it, and [the session cache](bugs/ip-address-accepts-any-member.md) does for net/http and gRPC. |
 | Refusing each call is enough after a certificate's expiry | A certificate is sent only in the handshake | **Fixed.** A client with a renewed certificate stayed denied on its open connection, and a watch went on. The server now closes the connection. |
 | Only the leaf can expire during a connection | Each certificate has its own `NotAfter` | **Fixed.** The whole chain is checked. |
 | A reload checks what the start checks | Our own code | **Fixed.** A server accepted a client's certificate as its own. |

@@ -72,7 +72,7 @@ and begins another only if its owner restarts or falls silent.
 ## Limits
 
 - Reading the archive costs all that the node logged meanwhile, also for other partitions.
-- A fetch could not transfer a snapshot. That is [fixed](bug-new-owner-cannot-fetch-a-snapshot.md).
+- A fetch could not transfer a snapshot. That is [fixed](bugs/new-owner-cannot-fetch-a-snapshot.md).
 
 ## A profile of the snapshot case
 

@@ -37,7 +37,7 @@ A handoff and an enqueue together, evaluated and applied (`BenchmarkLockHandoff`
 
 A handoff removes the expired waiters before the first live one. Merely skipping them would leave a free lock with a queue,
 and a new owner, whose clock differs, could find one of them alive and never grant to it. The removals of one entry are
-bounded by 1 MiB. Beyond that the lease [stays until the rest are dropped](bug-lock-goes-to-expired-waiter.md).
+bounded by 1 MiB. Beyond that the lease [stays until the rest are dropped](bugs/lock-goes-to-expired-waiter.md).
 
 ## Two versions in one handoff
 

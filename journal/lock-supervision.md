@@ -51,7 +51,7 @@ alternately to `lock` and to its group, the command received 200. A preempted ha
 
 A first version also kept an inherited ignored SIGINT ignored, like SIGHUP under `nohup`. Its test failed because the supervisor
 had reinstalled the handler. It was then dropped, not repaired: scripts start background commands with SIGINT ignored, and
-`lock ... & kill -INT $!` works in 0.1.0. [That was a bug](bug-background-lock-dies-of-interrupt.md).
+`lock ... & kill -INT $!` works in 0.1.0. [That was a bug](bugs/background-lock-dies-of-interrupt.md).
 
 ## Revocation
 

@@ -37,4 +37,4 @@ An entry's size is now the node's budget divided by the number of its partitions
 | **16 KiB for the node** | 734, 700, 609, 595, 656 ms | 12.0, 9.5, 10.7, 11.4, 12.6 ms |
 
 A limit on the number of entries was rejected without a trial: partitions that cannot commit would hold it, and stop the
-expiries of the others. The removal from the ordered index is unchanged. The size [grows with a lasting backlog](bug-expiries-starve.md).
+expiries of the others. The removal from the ordered index is unchanged. The size [grows with a lasting backlog](bugs/expiries-starve.md).

@@ -37,7 +37,7 @@ a twentieth of a single call's cost.
 
 - A table of every call against a revoked lease showed four answers that left the handle valid. Three are fixed: a list without the key, an
   observer's first "no leader", and a transaction that wrote the key without a token. An absence has no version, so it ends only a handle that existed before the
-  call was sent. The fourth, a transaction's `LEASE_HELD`, names no token, and [needs a read](bug-python-handle-ignores-loss.md).
+  call was sent. The fourth, a transaction's `LEASE_HELD`, names no token, and [needs a read](bugs/python-handle-ignores-loss.md).
 - Eight faults were planted by hand, one at a time. Tests failed at once without the idempotency key, the persistent unknown outcome, the budget, the pushback, the larger of the two clocks,
   and the count from the send.
 - Wrong guess: that the paused-node test covered keepalive pings. It passed without them. The probable cause is that gRPC shares one connection

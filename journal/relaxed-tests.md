@@ -5,14 +5,14 @@ Most were changed after a failing run. These are their outcomes.
 | Test | Earlier form | Outcome |
 |---|---|---|
 | `cpu-starvation`, `renewal-overload`, the three read floods, `node-return` | Part of `--scenario all`, and so of CI | Restored, as expected failures |
-| Short `cpu-starvation` | A TTL of 8 s | Restored. It [loses leases](bug-cpu-starvation-ends-leases.md), as an expected failure. |
-| `reconnect-storm-fleet` | p99 within twice its earlier value; a limit on the generator's lag | Both restored. The full form is [an expected failure](bug-new-connections-delay-renewals.md). |
-| Overload scenarios | Only a low goodput shows an overload | Restored. The full `renewal-overload` failed that check, and [now has a higher load](bug-cpu-starvation-ends-leases.md). |
+| Short `cpu-starvation` | A TTL of 8 s | Restored. It [loses leases](bugs/cpu-starvation-ends-leases.md), as an expected failure. |
+| `reconnect-storm-fleet` | p99 within twice its earlier value; a limit on the generator's lag | Both restored. The full form is [an expected failure](bugs/new-connections-delay-renewals.md). |
+| Overload scenarios | Only a low goodput shows an overload | Restored. The full `renewal-overload` failed that check, and [now has a higher load](bugs/cpu-starvation-ends-leases.md). |
 | | A warm-up of 1 s | Restored for the checked jobs. The trials of capacity keep the longer one: the set-up would lower the capacity, and so every load. |
 | Client's throttle | No unused capacity | Restored |
 | | Renewals count when they succeed | Restored. It counts successes within the period: the first form missed 110 that had started before it. |
-| | The owner rejects reads | [Restored](bug-rejected-reads-multiply.md), after 92,744 requests for a limit of 22,000. Its successes have a pause, as a node's do. Without one, the client sends 42 million. |
-| Client's first call to a restarted owner | 4 ms and two requests | [Expected failure](bug-first-call-to-a-restarted-owner-is-late.md): 11.6 ms |
+| | The owner rejects reads | [Restored](bugs/rejected-reads-multiply.md), after 92,744 requests for a limit of 22,000. Its successes have a pause, as a node's do. Without one, the client sends 42 million. |
+| Client's first call to a restarted owner | 4 ms and two requests | [Expected failure](bugs/first-call-to-a-restarted-owner-is-late.md): 11.6 ms |
 | Client's resend | 251 ms | Expected failure: 254 ms. With every random delay at 0, it takes 1.35 s. |
 | Simulated slow and starved nodes | Default policy | Restored beside the other form. It omits the flood on one key, from which balancing by load rightly moves partitions. |
 | Simulated `owner-pause` | 8 s | Restored for half of the slow seeds. In 3 of 150 seeds, 8 s are too short for the set-up, so the others keep 16 s. |
@@ -20,7 +20,7 @@ Most were changed after a failing run. These are their outcomes.
 | Random simulator | Unbounded bursts and the smallest window | Restored in a second test, as an expected failure: in 1 of 1,500 seeds, service took 11.4 s. The window alone passed 1,500. |
 | | No name for any node | Wrong: a client whose nodes have all been replaced has no address. In the second test, the name leads to new nodes only then. |
 | | No restart of stranded nodes | Unchanged: neither side has the other's address. None of 1,500 seeds needed it. |
-| `empty-disk` | No time between two outages | Wrong: together they outlast the TTL, and 2 of 3 runs lost leases. The second now begins once every holder has renewed, which must take at most 1 s. [That limit](bug-client-notices-a-returned-owner-late.md) is an expected failure. |
+| `empty-disk` | No time between two outages | Wrong: together they outlast the TTL, and 2 of 3 runs lost leases. The second now begins once every holder has renewed, which must take at most 1 s. [That limit](bugs/client-notices-a-returned-owner-late.md) is an expected failure. |
 | Hot keys | Gets | Not restored. Two trials passed, after 65 and 11 s, where puts take 11 s. Replicas share the reads, so the handover probably depends on chance. |
 | Pace | Sequential requests after concurrent ones | Restored after each round. They start after 20 ms, the longest that a pace lasts. |
 | Unread responses | No cap | Unchanged. Without it, the test reached the limit at which a server must close the connection. |
@@ -30,7 +30,7 @@ Most were changed after a failing run. These are their outcomes.
 | Audit, streams | No exemption | Narrowed: it ends when the stream delivers a later write. A stream cannot outlive its node. |
 | Audit, recovery | A fault ends at the process's start; expiry counts from an episode's end | Unchanged. `run-local` does the first. A TTL counts only serving time, so the second was wrong. |
 | Audit, three exemptions | Those of promise 5 | Open: the fault log cannot decide them |
-| Watches after a move | They resume | [Fixed](bug-move-ends-a-watch.md) |
+| Watches after a move | They resume | [Fixed](bugs/move-ends-a-watch.md) |
 
 With those changes, `run-local DIRECTORY 7m 1` had no violation in 493,537 operations and 19 episodes.
 
@@ -38,14 +38,14 @@ With those changes, `run-local DIRECTORY 7m 1` had no violation in 493,537 opera
 
 | Exception in the manual | Outcome |
 |---|---|
-| A controller member returns to an old disk with its old marker | [Fixed](bug-controller-returns-to-old-marker.md), except for a backup of both |
-| No leader if the leader's disk loses data in a promotion | [Fixed](bug-no-leader-after-a-promotion.md) |
-| No leader if a stopped member's witness fails | [Open](bug-controller-waits-for-failed-witness.md): no rule is safe |
-| No bound on a failover if a survivor needs a snapshot | It [now ends](bug-new-owner-cannot-fetch-a-snapshot.md) whichever survivor reaches the controller. The 10 s are an expected failure. |
-| A lack of CPU time can end leases | [Partly fixed](bug-cpu-starvation-ends-leases.md) |
-| So can a flood under a packet limit; new connections wait for seconds in a flood | [Open](bug-late-recovery-from-floods-and-faults.md), as expected failures |
-| In an overload, a renewal is unknown before its timeout | [Fixed](bug-renewal-unknown-before-timeout.md), and the exception is removed |
-| A move can end a watch | [Fixed](bug-move-ends-a-watch.md) from cluster version 3 on, and the exception is removed |
+| A controller member returns to an old disk with its old marker | [Fixed](bugs/controller-returns-to-old-marker.md), except for a backup of both |
+| No leader if the leader's disk loses data in a promotion | [Fixed](bugs/no-leader-after-a-promotion.md) |
+| No leader if a stopped member's witness fails | [Open](bugs/controller-waits-for-failed-witness.md): no rule is safe |
+| No bound on a failover if a survivor needs a snapshot | It [now ends](bugs/new-owner-cannot-fetch-a-snapshot.md) whichever survivor reaches the controller. The 10 s are an expected failure. |
+| A lack of CPU time can end leases | [Partly fixed](bugs/cpu-starvation-ends-leases.md) |
+| So can a flood under a packet limit; new connections wait for seconds in a flood | [Open](bugs/late-recovery-from-floods-and-faults.md), as expected failures |
+| In an overload, a renewal is unknown before its timeout | [Fixed](bugs/renewal-unknown-before-timeout.md), and the exception is removed |
+| A move can end a watch | [Fixed](bugs/move-ends-a-watch.md) from cluster version 3 on, and the exception is removed |
 
 ## Tests that later fixes changed
 
@@ -53,7 +53,7 @@ A model that wrote none of these changes checked them, mostly by planting the fa
 
 | Test | Change | Outcome |
 |---|---|---|
-| `node-return` | A share of the load counts too | Right: [the count was unreachable](bug-returned-node-lacks-its-share.md) |
+| `node-return` | A share of the load counts too | Right: [the count was unreachable](bugs/returned-node-lacks-its-share.md) |
 | | Its timeout was a known symptom | Restored as a violation. No run had shown that symptom. |
 | Full `rack-loss` | A failover over 10 s is a known symptom | Accepted: the limit is the same, and the short form enforces it |
 | `lagging-survivor` | 1 s between the pause and the writes | Right: entries in flight had made the snapshot needless. Workload and limits are the original ones. |
@@ -69,14 +69,14 @@ A model that wrote none of these changes checked them, mostly by planting the fa
 | Full `renewal-overload` | Its load follows the highest goodput | As strict: the load is never lower |
 | Failed sends | A send fails before the socket is read | As strict |
 | Epochs under large batches | Each epoch is matched to its reason | Stricter |
-| Burst of large gRPC reads | A closed connection is a known symptom | Weaker, and valid only as [an open bug's](bug-large-reads-close-their-connection.md) expected failure |
+| Burst of large gRPC reads | A closed connection is a known symptom | Weaker, and valid only as [an open bug's](bugs/large-reads-close-their-connection.md) expected failure |
 | Idle node's stalled disk | The test sends a probe | Less strict. The case without a probe is an expected failure again. |
 | Cursor at shutdown | It no longer resumed a watch | Less strict, and restored |
 | Kubernetes terms | A manual clock replaces a duration of 0 | As strict |
 | Kubernetes takeovers | The clock advances 1 s more | Right: the early conflicts are still checked |
-| `bench` in several processes | It measures for 5 s instead of 1 s | Slightly weaker, after [a failure whose cause is unconfirmed](bug-bench-test-measures-no-answer.md). Accepted: it injects no fault. |
+| `bench` in several processes | It measures for 5 s instead of 1 s | Slightly weaker, after [a failure whose cause is unconfirmed](bugs/bench-test-measures-no-answer.md). Accepted: it injects no fault. |
 | Log extension, replay's budget, backup beside writes, unrestricted load, newer format, slow reader | | As strict, or stricter |
 
 Thirteen fixes had tests that nobody had seen fail. Each was undone, part by part, and a test failed. The trimming of idle history had no test, and
-now has one. Three parts can be undone alone without a failure: either half of the [refresh of routes](bug-forwarding-follows-a-failover-slowly.md),
-since the other suffices, and the size that a [fetch reply](bug-fetches-saturate-the-link.md) reserves in its message, since their window is below the frame limit.
+now has one. Three parts can be undone alone without a failure: either half of the [refresh of routes](bugs/forwarding-follows-a-failover-slowly.md),
+since the other suffices, and the size that a [fetch reply](bugs/fetches-saturate-the-link.md) reserves in its message, since their window is below the frame limit.

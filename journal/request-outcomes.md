@@ -26,7 +26,7 @@ and which must match too) and the version. Failures and transactions also keep t
 - **The search is therefore bounded from above too.** A single-key first attempt stores an outcome only if it wrote its
   key, so the outcome cannot be newer than the key's version. The search then takes 130 ns in the same benchmark
   (`BenchmarkRetrySearch`). Transactions, lock operations, `RESOLVE` and absent keys search the whole range, until
-  [the searches index it](bug-retries-scan-all-outcomes.md).
+  [the searches index it](bugs/retries-scan-all-outcomes.md).
 
 ## Eviction
 

@@ -14,7 +14,7 @@ log, and then got another snapshot. Each chunk counted as progress, so the contr
 | Only abandon the change | A repair under heavy writes would never end. |
 | Refuse part of the heaviest clients' writes, and abandon what that cannot save | Chosen |
 
-Each second the owner compares its appended bytes with those that the learner has stored. After [three seconds](bug-too-slow-learner-limits-writes.md) in which the writes exceed three quarters of that, it
+Each second the owner compares its appended bytes with those that the learner has stored. After [three seconds](bugs/too-slow-learner-limits-writes.md) in which the writes exceed three quarters of that, it
 admits half of the learner's rate, by the [ranks](overload-fairness.md) of the write window. Renewals are exempt. The first snapshot is not measured, since its own rate
 limit says nothing about the entries after it. A recovering member is treated alike from its second snapshot on.
 
@@ -44,4 +44,4 @@ The simulator's `slow-learner` did not finish within a minute in 12 of 12 seeds 
 
 ## Limits
 
-Renewals alone can outrun a learner, and so can, [except in a repair](bug-repair-waits-for-a-quick-write.md), a disk whose every write takes over 200 ms. Such a change is abandoned and planned again.
+Renewals alone can outrun a learner, and so can, [except in a repair](bugs/repair-waits-for-a-quick-write.md), a disk whose every write takes over 200 ms. Such a change is abandoned and planned again.

@@ -11,7 +11,7 @@ A watch is a long poll with a version as its cursor. A stream would need a buffe
 still need a cursor to resume. With polls, a watcher that stops reading has no state on the server.
 
 - **Every copy keeps the history**, in recycled 4 KB blocks, so a cursor survives a failover. A split divides it.
-- **Snapshots include it**, from cluster version 3 on. Omitting it [ended watches after a move](bug-move-ends-a-watch.md).
+- **Snapshots include it**, from cluster version 3 on. Omitting it [ended watches after a move](bugs/move-ends-a-watch.md).
 - **Renewals have their own log**, with a quarter of the budget, and displace nothing else.
 - **A waiting watcher's cursor advances** to just before the event that wakes it, so unrelated writes cannot expire it. A
   watch of one unchanged key needs no history at all.

@@ -10,7 +10,7 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// These bound the relayed payloads in flight to one peer. See journal/bug-relays-displace-heartbeats.md.
+// These bound the relayed payloads in flight to one peer. See journal/bugs/relays-displace-heartbeats.md.
 const (
 	minLargeRelayBytes = 4 << 10
 	// maxMainRelayBytes bounds the payloads on host.ChannelMain, where they delay heartbeats.

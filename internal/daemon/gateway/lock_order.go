@@ -13,7 +13,7 @@ import (
 const maxLockStartInterval = 50 * time.Millisecond
 
 // lockOrder keeps the arrival order of a connection's Lock calls for one key if they wait for the same probe.
-// See journal/bug-probe-wait-reorders-lock-calls.md.
+// See journal/bugs/probe-wait-reorders-lock-calls.md.
 type lockOrder struct {
 	mutex sync.Mutex
 	// starts holds the *lockStart of each call in arrival order, until its preparation fails or it returns.

@@ -9,7 +9,7 @@ import (
 )
 
 // A segment is segmentBlockCount consecutive blocks of an eventLog. The first search of a complete segment sorts its
-// events by name, so that later searches skip the blocks without a match. See journal/bug-watches-scan-the-history.md.
+// events by name, so that later searches skip the blocks without a match. See journal/bugs/watches-scan-the-history.md.
 const (
 	segmentBlockCount = 16
 	allBlocksMask     = 1<<segmentBlockCount - 1

@@ -12,7 +12,7 @@ import (
 // A retained record is a hidden record that holds outcomes of writes with idempotency keys. After
 // api.IdempotencyRetention it is written again, with a new version, for api.IdempotencyGracePeriod. Its removal raises the
 // retention floor to that version. So a seen_version from before that second write either finds the record or is below
-// the floor, however late its attempt arrives. See journal/bug-late-attempt-applies-twice.md.
+// the floor, however late its attempt arrives. See journal/bugs/late-attempt-applies-twice.md.
 
 // isRetained reports whether the record with key and deadline is a retained record.
 func isRetained(key records.Key, deadline time.Duration) bool {
