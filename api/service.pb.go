@@ -1,4 +1,4 @@
-// The gRPC and HTTP interface, which every node serves. docs/http-and-grpc.md describes its errors and retry rules.
+// The gRPC and HTTP interface, which every node serves. docs/guide/http-and-grpc.md describes its errors and retry rules.
 //
 // A key is any 1 to 4,096 bytes. A field `key` holds a key that is valid UTF-8, and `key_bytes` holds any key.
 // A request sets one of the two. A response sets `key` if it can. The same holds for `prefix` and `prefix_bytes`.

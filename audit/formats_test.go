@@ -26,7 +26,7 @@ func hasBothVersions(message string, highestVersion int) bool {
 	return regexp.MustCompile(fmt.Sprintf(`version %d\b.*\s%d\b`, laterVersion, highestVersion)).MatchString(message)
 }
 
-// raiseLogVersion rewrites the first frame of a segment, as docs/storage.md describes it.
+// raiseLogVersion rewrites the first frame of a segment, as docs/internals/storage.md describes it.
 func raiseLogVersion(content []byte) {
 	const headerBytes = 44
 	binary.LittleEndian.PutUint32(content[4:], laterVersion)

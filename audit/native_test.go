@@ -13,7 +13,7 @@ import (
 	"github.com/epochkv/epochkv/api"
 )
 
-// nativeConnection speaks the protocol of docs/protocol.md, and retries nothing.
+// nativeConnection speaks the protocol of docs/internals/protocol.md, and retries nothing.
 type nativeConnection struct {
 	net.Conn
 	t *testing.T

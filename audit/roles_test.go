@@ -15,7 +15,7 @@ import (
 	"github.com/epochkv/epochkv/client"
 )
 
-// rights is what docs/security.md grants to an identity.
+// rights is what docs/operations/security.md grants to an identity.
 type rights struct {
 	readable, writable          []string
 	isAdministrator, mayMonitor bool

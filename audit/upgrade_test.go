@@ -74,7 +74,7 @@ func (r *rollout) runCurrentCommand(t *testing.T, output any, arguments ...strin
 	return command.Run(ctx, output, arguments...)
 }
 
-// restartServer follows docs/upgrades.md to run server with binary.
+// restartServer follows docs/operations/upgrades.md to run server with binary.
 func (r *rollout) restartServer(t *testing.T, server *process, binary string) {
 	time.Sleep(500 * time.Millisecond) // Each combination of versions serves requests.
 	requireSuccess(t, r.runCurrentCommand(t, nil, "safe-to-stop", "--wait", server.ID))

@@ -1,4 +1,4 @@
-# Prometheus alert rules. docs/monitoring.md has the scrape configuration, which must use the job name epochkv.
+# Prometheus alert rules. docs/operations/monitoring.md has the scrape configuration, which must use the job name epochkv.
 groups:
   - name: epochkv
     rules:
@@ -8,7 +8,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Partitions are not serving.
-          runbook: docs/runbooks.md#epochkvpartitionsunavailable
+          runbook: docs/operations/runbooks.md#epochkvpartitionsunavailable
 
       - alert: EpochkvNoControllerLeader
         expr: count by (cluster) (up{job="epochkv"}) unless count by (cluster) (epochkv_controller_leader == 1)
@@ -16,7 +16,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The controller has no leader, so no partition can fail over.
-          runbook: docs/runbooks.md#epochkvnocontrollerleader
+          runbook: docs/operations/runbooks.md#epochkvnocontrollerleader
 
       - alert: EpochkvWaitingForNode
         expr: max by (cluster) (epochkv_cluster_waiting_partitions) > 0
@@ -24,7 +24,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Partitions wait for an absent node. Start it or, if it is gone for good, run `epochkv node remove ID --lost`.
-          runbook: docs/runbooks.md#epochkvwaitingfornode
+          runbook: docs/operations/runbooks.md#epochkvwaitingfornode
 
       - alert: EpochkvWaitingForControllerMember
         expr: epochkv_controller_recovering == 1
@@ -34,14 +34,14 @@ groups:
           summary: >-
             A restarted controller member waits for an absent one. Start that one or, if it is gone for good,
             run `epochkv controller remove ID --lost`.
-          runbook: docs/runbooks.md#epochkvwaitingforcontrollermember
+          runbook: docs/operations/runbooks.md#epochkvwaitingforcontrollermember
 
       - alert: EpochkvStateHashMismatch
         expr: epochkv_mismatched_copies > 0
         labels: {severity: critical}
         annotations:
           summary: A copy differs from its owner at the same log index.
-          runbook: docs/runbooks.md#epochkvstatehashmismatch
+          runbook: docs/operations/runbooks.md#epochkvstatehashmismatch
 
       - alert: EpochkvOverQuota
         expr: epochkv_over_quota == 1
@@ -49,7 +49,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A node is over its quota, and its partitions reject growth.
-          runbook: docs/runbooks.md#epochkvoverquota
+          runbook: docs/operations/runbooks.md#epochkvoverquota
 
       - alert: EpochkvPartitionsDegraded
         expr: max by (cluster) (epochkv_cluster_degraded_partitions) > 0
@@ -57,7 +57,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Partitions have only two current copies.
-          runbook: docs/runbooks.md#epochkvpartitionsdegraded
+          runbook: docs/operations/runbooks.md#epochkvpartitionsdegraded
 
       - alert: EpochkvProcessDown
         expr: up{job="epochkv"} == 0
@@ -65,7 +65,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A process cannot be scraped.
-          runbook: docs/runbooks.md#epochkvprocessdown
+          runbook: docs/operations/runbooks.md#epochkvprocessdown
 
       - alert: EpochkvNodesMissing
         expr: max by (cluster) (epochkv_cluster_nodes - epochkv_cluster_up_nodes) > 0
@@ -73,7 +73,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Registered nodes do not report to the controller.
-          runbook: docs/runbooks.md#epochkvnodesmissing
+          runbook: docs/operations/runbooks.md#epochkvnodesmissing
 
       - alert: EpochkvControllerMemberNotReady
         expr: epochkv_controller_ready == 0
@@ -81,7 +81,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A controller member is recovering or knows no leader.
-          runbook: docs/runbooks.md#epochkvcontrollermembernotready
+          runbook: docs/operations/runbooks.md#epochkvcontrollermembernotready
 
       - alert: EpochkvFrequentFailovers
         expr: sum by (cluster) (increase(epochkv_controller_failovers_total[5m])) > 0
@@ -89,7 +89,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Partitions have kept failing over for 15 minutes.
-          runbook: docs/runbooks.md#epochkvfrequentfailovers
+          runbook: docs/operations/runbooks.md#epochkvfrequentfailovers
 
       - alert: EpochkvNodeSlow
         expr: max by (cluster) (max_over_time(epochkv_cluster_slow_nodes[2m])) > 0
@@ -97,7 +97,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A node is slower than its peers, and has handed over its partitions.
-          runbook: docs/runbooks.md#epochkvnodeslow
+          runbook: docs/operations/runbooks.md#epochkvnodeslow
 
       - alert: EpochkvDiskStalled
         expr: epochkv_disk_stalled == 1 or epochkv_controller_pending_write_age_seconds > 2
@@ -105,7 +105,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A disk does not complete writes.
-          runbook: docs/runbooks.md#epochkvdiskstalled
+          runbook: docs/operations/runbooks.md#epochkvdiskstalled
 
       - alert: EpochkvSlowLogWrites
         expr: histogram_quantile(0.99, rate(epochkv_log_write_duration_seconds_bucket[5m])) > 0.032
@@ -113,7 +113,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The p99 of a node's log writes is above 32 ms.
-          runbook: docs/runbooks.md#epochkvslowlogwrites
+          runbook: docs/operations/runbooks.md#epochkvslowlogwrites
 
       - alert: EpochkvSlowRequests
         expr: histogram_quantile(0.99, rate(epochkv_request_duration_seconds_bucket[5m])) > 0.064
@@ -121,7 +121,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The p99 of a node's requests is above 64 ms.
-          runbook: docs/runbooks.md#epochkvslowrequests
+          runbook: docs/operations/runbooks.md#epochkvslowrequests
 
       - alert: EpochkvOverloaded
         expr: |
@@ -131,7 +131,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A node rejects over 1% of its requests as overload.
-          runbook: docs/runbooks.md#epochkvoverloaded
+          runbook: docs/operations/runbooks.md#epochkvoverloaded
 
       - alert: EpochkvLeasesEnding
         expr: sum by (cluster) (rate(epochkv_lease_expiries_total[5m]) + rate(epochkv_lease_revocations_total[5m])) > 0
@@ -139,7 +139,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Leases keep expiring or being revoked.
-          runbook: docs/runbooks.md#epochkvleasesending
+          runbook: docs/operations/runbooks.md#epochkvleasesending
 
       - alert: EpochkvRenewalsLate
         expr: >-
@@ -149,7 +149,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Over 1% of renewals arrive in the last quarter of the TTL.
-          runbook: docs/runbooks.md#epochkvrenewalslate
+          runbook: docs/operations/runbooks.md#epochkvrenewalslate
 
       - alert: EpochkvQuotaNearlyFull
         expr: epochkv_memory_quota_usage_ratio > 0.8 or epochkv_disk_quota_usage_ratio > 0.8
@@ -157,7 +157,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A node has used over 80% of a quota.
-          runbook: docs/runbooks.md#epochkvquotanearlyfull
+          runbook: docs/operations/runbooks.md#epochkvquotanearlyfull
 
       - alert: EpochkvSnapshotsFailing
         expr: increase(epochkv_snapshot_failures_total[2m]) > 0
@@ -165,14 +165,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A node cannot write snapshots, so its log keeps growing.
-          runbook: docs/runbooks.md#epochkvsnapshotsfailing
+          runbook: docs/operations/runbooks.md#epochkvsnapshotsfailing
 
       - alert: EpochkvDataDamaged
         expr: epochkv_damaged_at_start > 0 and time() - process_start_time_seconds < 3600
         labels: {severity: warning}
         annotations:
           summary: A node found damaged files when it started.
-          runbook: docs/runbooks.md#epochkvdatadamaged
+          runbook: docs/operations/runbooks.md#epochkvdatadamaged
 
       - alert: EpochkvFileDescriptorsLow
         expr: process_open_fds{job="epochkv"} / process_max_fds > 0.8
@@ -180,11 +180,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A process has used over 80% of its file descriptors.
-          runbook: docs/runbooks.md#epochkvfiledescriptorslow
+          runbook: docs/operations/runbooks.md#epochkvfiledescriptorslow
 
       - alert: EpochkvCertificateExpiring
         expr: epochkv_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}
         annotations:
           summary: A process's certificate expires within 14 days.
-          runbook: docs/runbooks.md#epochkvcertificateexpiring
+          runbook: docs/operations/runbooks.md#epochkvcertificateexpiring

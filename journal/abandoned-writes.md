@@ -10,7 +10,7 @@ connection has one, and a slow backlog has none.
 A probe that was sent at time T, once answered, proves two things. Every cancellation from before T has arrived, and every request behind the answer was sent after T.
 
 A write starts only if T is recent. If the second fact shows that its timeout has not passed, T may be a second older, so a steady writer never waits.
-The limit grows during a wait, so that a path whose every answer is slow still serves writes. [The manual](../docs/http-and-grpc.md#retries) has the values.
+The limit grows during a wait, so that a path whose every answer is slow still serves writes. [The manual](../docs/guide/http-and-grpc.md#retries) has the values.
 
 | Protocol | Probe | Exception |
 |---|---|---|

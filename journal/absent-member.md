@@ -23,7 +23,7 @@ scenario requires service only after every fault has ended. No scenario kept one
 | The controller records the absence in one step | The owner has not heard, and commits with the absent member: `MUTANT_SEAL_BEFORE_CONFIRMATION`. |
 | **The controller requests an exclusion, and the owner confirms it** | **No violation** |
 
-[docs/architecture.md](../docs/architecture.md#absent-members) has the steps. After the confirmation, every commit of the epoch is on
+[docs/internals/architecture.md](../docs/internals/architecture.md#absent-members) has the steps. After the confirmation, every commit of the epoch is on
 both other members, and every read needs both. So a `current` copy on either has every commit, and its promise stops the old owner.
 Each condition has a counterexample:
 

@@ -7,7 +7,7 @@ no packet, and takes three: request, response and acknowledgement. On virtual ma
 
 ## The design
 
-[protocol.md](../docs/protocol.md#datagrams) has the rules. These were the choices; only the chosen sides were built.
+[protocol.md](../docs/internals/protocol.md#datagrams) has the rules. These were the choices; only the chosen sides were built.
 
 | Choice | Alternative | Reason |
 |---|---|---|

@@ -58,7 +58,7 @@ A floor of 1,000 requests/s remains, at which the random error of a one-second c
 
 ## Measurements
 
-Nine storage machines and nine generators, each a 4-core guest behind the tunnel of [docs/scale.md](../docs/scale.md), over TCP. 96 partitions, 112,500 leases,
+Nine storage machines and nine generators, each a 4-core guest behind the tunnel of [docs/reference/scale.md](../docs/reference/scale.md), over TCP. 96 partitions, 112,500 leases,
 7,500 workers and 400 schedulers. `--skew 1.4` gives the first key 2.2 times a node's mean load, near the 2.5 of 48 nodes.
 The code was b458192 with temporary switches. Each figure is one run of 8 s, after 14 s of warm-up on a new cluster. No operation failed.
 One further run was lost, because the script's `bootstrap` preceded the controller's start.

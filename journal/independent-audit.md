@@ -67,7 +67,7 @@ In the last two runs, a failed disk was `chattr +i` on its files. Each machine l
 |---|---|
 | After an operator's move, a partition kept two copies in one rack for minutes. Two losses of that rack stopped it for 17 and 40 s. | Fixed: the move's pin had blocked diversity. |
 | The controller lost its majority during an automatic handover, and later during a move. The partitions waited 30 and 34 s, and the load lost 938 and 299 leases. | Postponing changes only narrowed it. Fixed by [provisional service](provisional-service.md): in 11 outages during bursts, the longest wait was 0.75 s. |
-| On `abe0b8b`, `node remove` found no leader for 12 s, although three of five members were healthy. Repeated with a killed owner, that was two defects, each without a failover for the whole cut of 20 s: a leader that the surviving copies cannot reach, and a leader whose majority includes a stalled disk. | [Fixed](../docs/controller.md#partial-cuts). Eight variants failed before, and wait at most 1.8 s now. |
+| On `abe0b8b`, `node remove` found no leader for 12 s, although three of five members were healthy. Repeated with a killed owner, that was two defects, each without a failover for the whole cut of 20 s: a leader that the surviving copies cannot reach, and a leader whose majority includes a stalled disk. | [Fixed](../docs/operations/controller.md#partial-cuts). Eight variants failed before, and wait at most 1.8 s now. |
 | One of 100,000 simulator seeds on `cc30813` placed no partition. A node that was drained before the first placement did not count as registered. | Fixed |
 | A watch cursor from before a move to a node without a copy gets `HISTORY_LOST`, if the partition had a write in between. | Documented |
 | Deletes do not always make room under a quota at once: a put can be refused just after them. It succeeded within 22 ms in 40 trials. | The documentation and its test were changed to "within a second"; the system is unchanged. |
@@ -140,7 +140,7 @@ The recorder now uses TCP keepalive.
 [The audit](../audit/README.md) uses only public interfaces and default settings. It found **no violation in 2,456,871 operations** of commit `d6dd523`, during
 31 minutes of faults on 16 AMD EPYC virtual machines: 5 controller members and 9 nodes in 3 racks, with one core each, and 2 recorders with two.
 Their network was tunneled through those cores, with an MTU of 60,000. `epochkv bench` added 4,000 operations a second, outside the record.
-It got no wrong answer, and 93 errors at unrecorded times; the first was a [rejection of a growing backlog](../docs/limits.md#a-lack-of-cpu-time).
+It got no wrong answer, and 93 errors at unrecorded times; the first was a [rejection of a growing backlog](../docs/reference/limits.md#a-lack-of-cpu-time).
 
 The faults were those of `audit plan --seed 30264 --duration 23.5m --controllers 5 --nodes 9 --recorders 2`, and two
 [partial cuts of the controller's leader](../audit/README.md#on-separate-machines): 160 in 59 episodes. An operator meanwhile requested 1,195 moves, 109 splits and 18 drains.
@@ -166,7 +166,7 @@ The faults were those of `audit plan --seed 30264 --duration 23.5m --controllers
 | Upgrades | A rolling upgrade from `5d39168` and back, on one machine |
 | Backup, accepted loss, roles, certificates, tenants, quotas, size limits, exit statuses, `epochkv lock` | `go test ./audit`, on one machine |
 
-The checker rejected each of ten violations that were written into this record. At the same commit, 100,000 new seeds of the [simulator](../docs/simulator.md) pass, and all 48 mutants are killed.
+The checker rejected each of ten violations that were written into this record. At the same commit, 100,000 new seeds of the [simulator](../docs/internals/simulator.md) pass, and all 48 mutants are killed.
 
 One change to the servers is later than this audit: `b7aba4d` makes them wait for the request before they reject an HTTP connection.
 

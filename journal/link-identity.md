@@ -14,7 +14,7 @@ the documented rotation of the authority failed 24 links and began 8 epochs on 3
 its server again at all.
 
 The checks missed the first because the simulator and the fault proxy mapped an address to one process for good. The second was
-known: docs/security.md advised a rolling restart, and no test rotated an authority under load.
+known: docs/operations/security.md advised a rolling restart, and no test rotated an authority under load.
 
 ## Negotiating the version
 

@@ -5,7 +5,7 @@ All runs here used `taskset -c 0-30 bench/run --binary FILE` on 32-core guests, 
 
 ## The series
 
-The [published series](../docs/performance.md#the-main-job) alternated 0.1.0 (`c0cf13a`) with `dff924a`, for 60 s after a warm-up of 5 s.
+The [published series](../docs/reference/performance.md#the-main-job) alternated 0.1.0 (`c0cf13a`) with `dff924a`, for 60 s after a warm-up of 5 s.
 The rule of `bench/series` excluded none of the 18 runs. `tls` is encrypted `fleet`, and `batched` had 10 clients.
 
 | Medians: 0.1.0; 0.2.0; ratio | `fleet` | `tls` | `batched` |

@@ -102,7 +102,7 @@ the pace and the window had too much steal time to show anything. Two such clien
 
 ## Runs of 60 s
 
-The [published series](../docs/performance.md#the-main-job) alternated 0.1.0 (`c0cf13a`) with 0.2.0 at `5732777`, each with its own generator:
+The [published series](../docs/reference/performance.md#the-main-job) alternated 0.1.0 (`c0cf13a`) with 0.2.0 at `5732777`, each with its own generator:
 `fleet` at 520,000/s and `batched` at 1,100,000/s, and etcd at 10,000/s for 20 s with 120,000 leases. The rule for a valid run was fixed beforehand:
 steal time under 1%, and generator lag p99 under 2 ms. The host was busy at first, so the rule excluded 7 of the 15 runs. Latencies are in ms.
 

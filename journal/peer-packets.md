@@ -3,7 +3,7 @@
 ## Problem
 
 At 11,000 ops/s for each node, a read's median was 3 to 6 times that of an echo to the same machines, although it needs two round trips.
-No metric covered the client's queues, the links or the responses. [Now they do](../docs/monitoring.md#stages-of-a-request).
+No metric covered the client's queues, the links or the responses. [Now they do](../docs/operations/monitoring.md#stages-of-a-request).
 
 All runs used 4-core guests behind a tunnel, as many generators as storage machines, 400 schedulers and Zipf 0.99. They preceded the
 datagram path. The generators checked each answer, and the runs in the tables had no check of their histories.

@@ -1,6 +1,6 @@
 # What broke at each size
 
-[docs/scale.md](../docs/scale.md) has the machines and the current figures. No run found a wrong answer. The failures were feedback
+[docs/reference/scale.md](../docs/reference/scale.md) has the machines and the current figures. No run found a wrong answer. The failures were feedback
 loops and stalls that need thousands of clients or nodes. The histories of most trials on 6 to 18 machines, of the first rack run, and of
 two later diagnostic runs at full size (a steady one, and the collapse at the connection limit) had only the generator's own checks.
 
@@ -170,7 +170,7 @@ Half of an idle node's CPU time is the Go runtime's monitor thread, which polls 
 
 ## The commits behind the published figures
 
-| Figures of 0.1.0 in [docs/scale.md](../docs/scale.md) and [full-size.md](full-size.md) | Commit |
+| Figures of 0.1.0 in [docs/reference/scale.md](../docs/reference/scale.md) and [full-size.md](full-size.md) | Commit |
 |---|---|
 | 48 nodes: steady load, reconnect storm, rolling restart, rack loss | `d03d6c3` |
 | 48 nodes: paused owner, split and move | `cec3993` |

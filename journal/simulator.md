@@ -3,7 +3,7 @@
 ## Problem
 
 The dangerous bugs of this store need several faults in a row, each within milliseconds of a protocol step. Tests on real processes
-reach a few such sequences a minute and cannot replay them. `docs/simulator.md` describes what we built; `bugs-found.md` lists what it found.
+reach a few such sequences a minute and cannot replay them. `docs/internals/simulator.md` describes what we built; `bugs-found.md` lists what it found.
 
 ## Decisions
 

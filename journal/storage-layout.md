@@ -3,7 +3,7 @@
 ## Problem
 
 A node holds tens of partitions, all in memory, and each takes small durable writes all the time. The disk must make them durable with
-the fewest syncs, bound the time of a restart, and never turn damage into a wrong answer. `docs/storage.md` has the formats.
+the fewest syncs, bound the time of a restart, and never turn damage into a wrong answer. `docs/internals/storage.md` has the formats.
 
 ## One log for the node, which is also the manifest
 

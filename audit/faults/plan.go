@@ -1,4 +1,4 @@
-// Package faults draws random plans of faults that stay within the assumptions of docs/guarantees.md.
+// Package faults draws random plans of faults that stay within the assumptions of docs/guide/guarantees.md.
 //
 // A plan names machines and actions. audit/README.md defines the actions, and a script of the environment runs them.
 package faults

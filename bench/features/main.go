@@ -1,5 +1,5 @@
 // Features measures lease expiry, watches, lists, and single operations on each interface, against a real cluster.
-// It checks every answer. docs/benchmarking.md has the method.
+// It checks every answer. docs/internals/benchmarking.md has the method.
 //
 //	go run ./bench/features [FLAGS] [idle|interfaces|throughput|watch|watch-prefix|watch-keys|watch-grpc|expiry|list]...
 package main

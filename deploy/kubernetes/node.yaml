@@ -1,4 +1,4 @@
-# UNTESTED: this manifest has never been applied. docs/deployment.md has the steps.
+# UNTESTED: this manifest has never been applied. docs/operations/deployment.md has the steps.
 apiVersion: v1
 kind: Service
 metadata: {name: node, namespace: epochkv}

@@ -1,5 +1,5 @@
 // Package backup copies a running cluster's records to a file, and from a file into an empty cluster.
-// docs/backup.md states the guarantees and the format.
+// docs/operations/backup.md states the guarantees and the format.
 package backup
 
 import (

@@ -23,7 +23,7 @@ the new cluster starts to serve, and the old one's running clients follow it. It
 A restore into any other cluster makes a copy, which no client of the old cluster follows.
 
 A damaged FILE is rejected before anything is written. To continue an interrupted restore, repeat the command.
-Every key gets a new version, above any that the old cluster issued; docs/backup.md says when that needs
+Every key gets a new version, above any that the old cluster issued; docs/operations/backup.md says when that needs
 --above-version. A lease gets a token that nobody holds, and so keeps others out for one TTL.`
 
 // restoreFlags holds the flags of `epochkv restore`.

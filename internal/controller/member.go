@@ -1,5 +1,5 @@
 // Package controller runs one member of the controller's Raft group, which replicates a fsm.Machine.
-// docs/controller.md describes its life cycle and its safety rules.
+// docs/operations/controller.md describes its life cycle and its safety rules.
 package controller
 
 import (

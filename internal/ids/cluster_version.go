@@ -7,9 +7,9 @@ type ClusterVersion uint32
 const (
 	// ClusterVersion1 is the version of release 0.1.0, whose messages carry 0 in its place.
 	ClusterVersion1 ClusterVersion = 1
-	// ClusterVersion2 is the version of release 0.2.0. docs/upgrades.md lists what it enables.
+	// ClusterVersion2 is the version of release 0.2.0. docs/operations/upgrades.md lists what it enables.
 	ClusterVersion2 ClusterVersion = 2
-	// ClusterVersion3 is the version of release 0.3.0. docs/upgrades.md lists what it enables.
+	// ClusterVersion3 is the version of release 0.3.0. docs/operations/upgrades.md lists what it enables.
 	ClusterVersion3 ClusterVersion = 3
 	// MaxClusterVersion is the highest version that this binary supports, and the version of a new cluster.
 	MaxClusterVersion = ClusterVersion3

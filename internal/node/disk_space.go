@@ -12,7 +12,7 @@ import (
 	"github.com/epochkv/epochkv/internal/storage/wal"
 )
 
-// logPressure tells how far compaction has fallen behind the log. docs/storage.md states the thresholds.
+// logPressure tells how far compaction has fallen behind the log. docs/internals/storage.md states the thresholds.
 type logPressure uint8
 
 const (

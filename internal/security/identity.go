@@ -1,5 +1,5 @@
 // Package security implements mutual TLS: identities and their rights, certificates that reload, and a certificate
-// authority. docs/security.md describes the model.
+// authority. docs/operations/security.md describes the model.
 package security
 
 import (

@@ -58,7 +58,7 @@ func TestAlertsDashboardAndManualNameOnlyExportedMetrics(t *testing.T) {
 	for _, name := range findAll(t, `(?m)^(?:# TYPE )?(\w+)`, scrapeAll()) {
 		exported[name] = true
 	}
-	for _, path := range []string{"deploy/alerts.yml", "deploy/dashboard.json", "docs/monitoring.md", "docs/runbooks.md", "docs/sizing.md"} {
+	for _, path := range []string{"deploy/alerts.yml", "deploy/dashboard.json", "docs/operations/monitoring.md", "docs/operations/runbooks.md", "docs/operations/sizing.md"} {
 		for _, name := range findAll(t, `\b((?:epochkv|process|go)_\w+)`, readFile(t, path)) {
 			if !exported[name] {
 				t.Errorf("%s names %s, which is not exported", path, name)
@@ -71,10 +71,10 @@ func TestAlertsDashboardAndManualNameOnlyExportedMetrics(t *testing.T) {
 }
 
 func TestEveryMetricIsDocumented(t *testing.T) {
-	manual := readFile(t, "docs/monitoring.md")
+	manual := readFile(t, "docs/operations/monitoring.md")
 	for _, name := range findAll(t, `# TYPE (epochkv_\w+)`, scrapeAll()) {
 		if !strings.Contains(manual, "`"+name+"`") {
-			t.Errorf("docs/monitoring.md lacks %s", name)
+			t.Errorf("docs/operations/monitoring.md lacks %s", name)
 		}
 	}
 }
@@ -83,7 +83,7 @@ func TestEveryAlertHasRunbookAndRuleTest(t *testing.T) {
 	rules := readFile(t, "deploy/alerts.yml")
 	for _, name := range findAll(t, `alert: (\w+)`, rules) {
 		for path, expected := range map[string]string{
-			"docs/runbooks.md": "\n## " + name + "\n", "deploy/alerts_test.yml": `"` + name + `"`, "deploy/alerts.yml": "#" + strings.ToLower(name) + "\n",
+			"docs/operations/runbooks.md": "\n## " + name + "\n", "deploy/alerts_test.yml": `"` + name + `"`, "deploy/alerts.yml": "#" + strings.ToLower(name) + "\n",
 		} {
 			if !strings.Contains(readFile(t, path), expected) {
 				t.Errorf("%s lacks %q", path, expected)

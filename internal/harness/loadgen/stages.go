@@ -8,7 +8,7 @@ import (
 	"github.com/epochkv/epochkv/internal/latency"
 )
 
-// The stages that nodes measure. docs/monitoring.md defines all stages.
+// The stages that nodes measure. docs/operations/monitoring.md defines all stages.
 const (
 	StageNodeInput     = "node_input"
 	StageConfirmation  = "confirmation"

@@ -24,7 +24,7 @@ func (r *modelRecord) describe(key string) *api.Record {
 	return &api.Record{Key: []byte(key), Value: []byte(r.value), Version: r.version, Token: r.token, Holder: []byte(r.holder), TtlMs: r.ttlMs}
 }
 
-// model is a direct implementation of docs/protocol.md. Its state is the tail's.
+// model is a direct implementation of docs/internals/protocol.md. Its state is the tail's.
 type model struct {
 	records map[string]modelRecord
 	queues  map[string][]modelRecord

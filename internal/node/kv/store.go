@@ -2,7 +2,7 @@
 // watch history. It has no I/O, goroutines or clock.
 //
 // The owner's Evaluator turns a request into a log entry of effects. Every copy's Store applies those effects,
-// and evaluates nothing. docs/protocol.md specifies the operations.
+// and evaluates nothing. docs/internals/protocol.md specifies the operations.
 //
 // Every now parameter is the copy's lease clock: monotonic, stopped while the partition does not serve,
 // and never replicated. A Store, its Evaluator and its Cursors must be used by one goroutine at a time.

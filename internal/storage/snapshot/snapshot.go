@@ -1,5 +1,5 @@
 // Package snapshot writes and reads files of checksummed chunks. All calls block on the disk.
-// docs/storage.md describes the format.
+// docs/internals/storage.md describes the format.
 package snapshot
 
 import (

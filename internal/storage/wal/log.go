@@ -1,5 +1,5 @@
 // Package wal is a write-ahead log with group commit into pre-written, recycled segments.
-// docs/storage.md describes the format and the recovery.
+// docs/internals/storage.md describes the format and the recovery.
 package wal
 
 import (

@@ -92,7 +92,7 @@ func (c *testCluster) waitForProblems(remedy string) {
 	})
 }
 
-// The steps of the repair are those of EpochkvStateHashMismatch in docs/runbooks.md.
+// The steps of the repair are those of EpochkvStateHashMismatch in docs/operations/runbooks.md.
 func TestDivergedCopyIsReportedAndCured(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the test waits for three periods of the hash comparison")

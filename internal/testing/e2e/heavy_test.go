@@ -24,7 +24,7 @@ func skipUnlessHeavy(t *testing.T) {
 
 const (
 	smallQuotaBytes, smallBufferBytes = 64 << 20, 64 << 20
-	// smallMemoryBoundBytes is the bound of docs/limits.md for the nodes of startSmallCluster.
+	// smallMemoryBoundBytes is the bound of docs/reference/limits.md for the nodes of startSmallCluster.
 	smallMemoryBoundBytes = smallQuotaBytes*5/4 + 512<<20 + smallBufferBytes*3/2
 )
 

@@ -1,5 +1,5 @@
 // Package sim runs the production nodes, controller members and client core on a simulated network, disks and clocks,
-// injects faults, and checks every promise. A seed determines a run completely. docs/simulator.md explains its use.
+// injects faults, and checks every promise. A seed determines a run completely. docs/internals/simulator.md explains its use.
 package sim
 
 import (

@@ -5,6 +5,6 @@
 // have been lost. The server's replay window filters the repeated requests, so each arrives exactly once for as long
 // as the stream works. The layers above see a connection that can reorder frames, and repeat a response.
 //
-// ClientSession and ServerSession have no sockets or clocks, so the simulator runs them too. docs/protocol.md has the
+// ClientSession and ServerSession have no sockets or clocks, so the simulator runs them too. docs/internals/protocol.md has the
 // formats, and journal/datagram-path.md the measurements.
 package datagram
