@@ -853,7 +853,7 @@ var File_internal_wire_command_proto protoreflect.FileDescriptor
 
 const file_internal_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/command.proto\x12\fepochkv.wire\x1a\x1binternal/wire/control.proto\"\xf5\x02\n" +
+	"\x1binternal/wire/command.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1binternal/wire/restore.proto\"\xf5\x02\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12@\n" +
 	"\rregistrations\x18\x02 \x03(\v2\x1a.epochkv.wire.RegistrationR\rregistrations\x12;\n" +
@@ -992,7 +992,9 @@ func file_internal_wire_command_proto_init() {
 	if File_internal_wire_command_proto != nil {
 		return
 	}
-	file_internal_wire_control_proto_init()
+	file_internal_wire_map_proto_init()
+	file_internal_wire_registration_proto_init()
+	file_internal_wire_restore_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -280,7 +280,7 @@ var File_internal_wire_record_proto protoreflect.FileDescriptor
 
 const file_internal_wire_record_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/record.proto\x12\fepochkv.wire\x1a\x1binternal/wire/control.proto\x1a\x18internal/wire/peer.proto\"\x99\x01\n" +
+	"\x1ainternal/wire/record.proto\x12\fepochkv.wire\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\"\x99\x01\n" +
 	"\tLogRecord\x12.\n" +
 	"\aentries\x18\x01 \x01(\v2\x14.epochkv.wire.AppendR\aentries\x12/\n" +
 	"\x06copies\x18\x02 \x03(\v2\x17.epochkv.wire.CopyStateR\x06copies\x12+\n" +
@@ -345,8 +345,8 @@ func file_internal_wire_record_proto_init() {
 	if File_internal_wire_record_proto != nil {
 		return
 	}
-	file_internal_wire_control_proto_init()
-	file_internal_wire_peer_proto_init()
+	file_internal_wire_replication_proto_init()
+	file_internal_wire_restore_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
