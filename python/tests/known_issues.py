@@ -1,4 +1,4 @@
-"""Marks the tests of open bugs as expected failures. The README lists each such test under "Known issues"."""
+"""Marks the tests of open bugs as expected failures. docs/known-issues.md lists each such test."""
 
 import pytest
 

@@ -17,7 +17,7 @@ const (
 	symptomLateRenewal
 )
 
-// knownIssue holds the symptoms that some runs of a scenario's two forms show. The README lists each such scenario.
+// knownIssue holds the symptoms that some runs of a scenario's two forms show. docs/known-issues.md lists each such scenario.
 type knownIssue struct{ short, full symptoms }
 
 const (

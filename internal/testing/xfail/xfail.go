@@ -1,4 +1,4 @@
-// Package xfail marks the tests of open bugs as expected failures. The README lists each such test under "Known issues".
+// Package xfail marks the tests of open bugs as expected failures. docs/known-issues.md lists each such test.
 //
 // A marked test asserts the promised behavior. It reports the bug's symptom through its Issue, and every other failure through t.
 package xfail
@@ -41,7 +41,7 @@ func mark(t testing.TB, isIntermittent bool) *Issue {
 		case isIntermittent:
 			issue.report("XPASS")
 		case os.Getenv(disableVariable) == "":
-			t.Error("the expected failure did not occur: remove the test's mark, and its known issue in README.md")
+			t.Error("the expected failure did not occur: remove the test's mark, and its known issue in docs/known-issues.md")
 		}
 	})
 	return issue

@@ -18,7 +18,6 @@ var (
 		".go": regexp.MustCompile(`(?m)^func (\w+)\(.*\n(?:(?:\t.*)?\n)*?\t.*\bxfail\.Mark`),
 		".py": regexp.MustCompile(`(?m)^@expected_failure.*\n(?:.+\n)*?def (\w+)`),
 	}
-	sectionPattern  = regexp.MustCompile(`(?s)\n## Known issues\n(.*?)\n## `)
 	testNamePattern = regexp.MustCompile("`(Test\\w+|test_\\w+|verify --scenario [\\w-]+)`")
 )
 
@@ -48,23 +47,22 @@ func listMarkedTests(t *testing.T, repository fs.FS) (names []string) {
 	return names
 }
 
-func TestReadmeListsExactlyTheMarkedTests(t *testing.T) {
+func TestKnownIssuesPageListsExactlyTheMarkedTests(t *testing.T) {
 	repository := os.DirFS("../../..")
-	readme, err := fs.ReadFile(repository, "README.md")
-	section := sectionPattern.Find(readme)
-	if section == nil {
-		t.Fatalf("README.md has no section of known issues: read error %v", err)
+	page, err := fs.ReadFile(repository, "docs/known-issues.md")
+	if err != nil {
+		t.Fatal(err)
 	}
 	var listedNames []string
 	markedNames := listMarkedTests(t, repository)
-	for _, match := range testNamePattern.FindAllStringSubmatch(string(section), -1) {
+	for _, match := range testNamePattern.FindAllStringSubmatch(string(page), -1) {
 		if listedNames = append(listedNames, match[1]); !slices.Contains(markedNames, match[1]) {
-			t.Errorf("README.md lists %s, which is not marked as an expected failure", match[1])
+			t.Errorf("docs/known-issues.md lists %s, which is not marked as an expected failure", match[1])
 		}
 	}
 	for _, name := range markedNames {
 		if !slices.Contains(listedNames, name) {
-			t.Errorf("%s is marked as an expected failure, but README.md has no known issue with it", name)
+			t.Errorf("%s is marked as an expected failure, but docs/known-issues.md has no known issue with it", name)
 		}
 	}
 }
