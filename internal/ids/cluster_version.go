@@ -11,6 +11,8 @@ const (
 	ClusterVersion2 ClusterVersion = 2
 	// ClusterVersion3 is the version of release 0.3.0. docs/operations/upgrades.md lists what it enables.
 	ClusterVersion3 ClusterVersion = 3
+	// ClusterVersion4 is the version of this release. docs/operations/upgrades.md lists what it enables.
+	ClusterVersion4 ClusterVersion = 4
 	// MaxClusterVersion is the highest version that this binary supports, and the version of a new cluster.
-	MaxClusterVersion = ClusterVersion3
+	MaxClusterVersion = ClusterVersion4
 )
