@@ -67,7 +67,10 @@ type Evaluator struct {
 	// dependency is the highest version on which the response depends.
 	dependency ids.Version
 	entry      []byte
-	results    resultPool
+	// current and query are arguments of an operation's handlers, and would otherwise escape to the heap.
+	current tailRecord
+	query   query
+	results resultPool
 	// freedLocks holds the keys with waiters whose leases the entry has ended, until handOffLocks grants them.
 	freedLocks [][]byte
 }
@@ -141,23 +144,6 @@ func (s *Store) SetMayGrow(mayGrow bool) {
 
 // hasReserve reports whether a renewal may enlarge its value, and a request may store its idempotency key.
 func (e *Evaluator) hasReserve() bool { return e.mayGrow || e.store.LiveBytes() < e.store.reserveEnd }
-
-func (e *Evaluator) evaluateRead(request *api.Request, response *api.Response, callRef CallRef) (isParked bool) {
-	switch request.Operation {
-	case api.Operation_OPERATION_GET:
-		e.get(request, response)
-	case api.Operation_OPERATION_TRANSACTION:
-		e.runTransaction(request, response)
-	case api.Operation_OPERATION_LIST, api.Operation_OPERATION_WATCH, api.Operation_OPERATION_LOCK_WAIT,
-		api.Operation_OPERATION_LEASE_HISTORY:
-		return e.answerOrPark(request, response, callRef)
-	case api.Operation_OPERATION_PROBE:
-	default:
-		response.Status = api.Status_STATUS_INVALID
-		response.Message = fmt.Sprintf("operation %v is not addressed to a partition", request.Operation)
-	}
-	return false
-}
 
 func (e *Evaluator) beginCall(now time.Duration) {
 	e.now, e.dependency, e.hasWallTime = now, 0, false

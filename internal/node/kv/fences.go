@@ -85,10 +85,10 @@ func (e *Evaluator) raiseFences(conditions []*api.Condition) {
 	}
 }
 
-func (e *Evaluator) resetFence(name []byte) api.Status {
-	if token, _ := e.getFence(name); token == 0 {
+func (e *Evaluator) resetFence(request *api.Request, _ *tailRecord, _ *api.Response) api.Status {
+	if token, _ := e.getFence(request.Key); token == 0 {
 		return api.Status_STATUS_NOT_FOUND
 	}
-	e.remove(getFenceKey(name))
+	e.remove(getFenceKey(request.Key))
 	return api.Status_STATUS_OK
 }

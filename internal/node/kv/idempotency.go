@@ -74,7 +74,7 @@ func (e *Evaluator) loadKeyedOutcome(request *api.Request, key records.Key, resp
 // The record's value is the marshaled response, and its token is the request's fingerprint, or 0 for a RESOLVE.
 // Its holder is the key of the lock if the response has the ticket of a waiter.
 func (e *Evaluator) executeWithIdempotencyKey(request *api.Request, key records.Key, fingerprint uint64, hasRecord bool, response *api.Response) {
-	if !e.hasReserve() && !isBoundedByRecordCount(request.Operation) {
+	if !e.hasReserve() && !getOperation(request.Operation).isBoundedByRecordCount {
 		rejectIdempotencyKey(response)
 		return
 	}
@@ -96,18 +96,6 @@ func (e *Evaluator) executeWithIdempotencyKey(request *api.Request, key records.
 		e.writeRetained(&record)
 	default:
 		rejectIdempotencyKey(response)
-	}
-}
-
-// isBoundedByRecordCount reports whether the successes of operation keep at most one hidden record for each existing
-// record, and so need no reserve. A failure of such an operation has no effect.
-func isBoundedByRecordCount(operation api.Operation) bool {
-	switch operation {
-	case api.Operation_OPERATION_LEASE_RENEW, api.Operation_OPERATION_LEASE_RELEASE,
-		api.Operation_OPERATION_LEASE_REVOKE, api.Operation_OPERATION_DELETE:
-		return true
-	default:
-		return false
 	}
 }
 

@@ -42,54 +42,6 @@ func (s *Store) answerGet(record *records.Record, isKeysOnly bool, response *api
 	}
 }
 
-// execute evaluates a write that has no stored outcome. STATUS_OVERLOADED is no outcome, and must not be stored.
-func (e *Evaluator) execute(request *api.Request, response *api.Response) {
-	if !e.prepareRequestHandoffs(request) {
-		response.Status, response.Message = api.Status_STATUS_OVERLOADED, "the owner is dropping the expired waiters of the lock"
-		return
-	}
-	switch request.Operation {
-	case api.Operation_OPERATION_RESOLVE:
-		response.Status = api.Status_STATUS_NEVER_APPLIED
-	case api.Operation_OPERATION_TRANSACTION:
-		e.runTransaction(request, response)
-	default:
-		var current tailRecord
-		e.lookUp(records.Key{Name: request.Key}, &current)
-		response.Status = e.executeOnKey(request, &current, response)
-		if response.Status != api.Status_STATUS_OK {
-			e.describeFailure(request.Key, response)
-		}
-	}
-	if response.Status == api.Status_STATUS_OK {
-		response.Version = uint64(e.getNextVersion())
-	}
-}
-
-// executeOnKey evaluates a single-key write, where current is the state of its key.
-func (e *Evaluator) executeOnKey(request *api.Request, current *tailRecord, response *api.Response) api.Status {
-	switch request.Operation {
-	case api.Operation_OPERATION_PUT:
-		return e.put(request, current, response)
-	case api.Operation_OPERATION_DELETE, api.Operation_OPERATION_LEASE_RELEASE:
-		return e.delete(request, current)
-	case api.Operation_OPERATION_LEASE_ACQUIRE, api.Operation_OPERATION_LOCK_ENQUEUE:
-		return e.acquire(request, current, response)
-	case api.Operation_OPERATION_LEASE_RENEW:
-		return e.renew(request, current, response)
-	case api.Operation_OPERATION_LEASE_REVOKE:
-		return e.revoke(request, current)
-	case api.Operation_OPERATION_FENCE_RESET:
-		return e.resetFence(request.Key)
-	case api.Operation_OPERATION_LOCK_REFRESH:
-		return e.refreshTicket(request, current, response)
-	case api.Operation_OPERATION_LOCK_CANCEL:
-		return e.cancelTicket(request, current, response)
-	default:
-		panic(fmt.Sprintf("operation %v is not a single-key write", request.Operation))
-	}
-}
-
 // describeFailure adds the state of the key name, without its value, to the response to a failed write.
 func (e *Evaluator) describeFailure(name []byte, response *api.Response) {
 	if response.Status == api.Status_STATUS_QUOTA_EXCEEDED {
@@ -146,7 +98,7 @@ func (e *Evaluator) put(request *api.Request, current *tailRecord, response *api
 	return api.Status_STATUS_OK
 }
 
-func (e *Evaluator) delete(request *api.Request, current *tailRecord) api.Status {
+func (e *Evaluator) delete(request *api.Request, current *tailRecord, _ *api.Response) api.Status {
 	if status := checkWrite(request, current); status != api.Status_STATUS_OK {
 		return status
 	}

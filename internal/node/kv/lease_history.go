@@ -54,8 +54,8 @@ func (l *eventLog) findNewest(key records.Key, count int) (found []storedEvent) 
 }
 
 // answerLeaseHistory reads the committed state.
-func (e *Evaluator) answerLeaseHistory(name []byte, response *api.Response) {
-	key, log := records.Key{Name: name}, &e.store.history.endedLeases
+func (e *Evaluator) answerLeaseHistory(read *query, response *api.Response) (isFinal bool) {
+	key, log := records.Key{Name: read.key}, &e.store.history.endedLeases
 	ended := log.findNewest(key, api.MaxLeaseHistoryLength+1)
 	response.HasMore = log.floor != 0 || len(ended) > api.MaxLeaseHistoryLength
 
@@ -79,4 +79,5 @@ func (e *Evaluator) answerLeaseHistory(name []byte, response *api.Response) {
 		result.Value, result.LeaseTimes = nil, times
 	}
 	response.Events = e.results.events.getAll()
+	return true
 }

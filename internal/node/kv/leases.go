@@ -91,7 +91,7 @@ func (e *Evaluator) restartTTL(lease *records.Record) {
 	e.pending.add(lease, e.getNextVersion()) // A pending record does not expire.
 }
 
-func (e *Evaluator) revoke(request *api.Request, current *tailRecord) api.Status {
+func (e *Evaluator) revoke(request *api.Request, current *tailRecord, _ *api.Response) api.Status {
 	switch {
 	case !current.exists():
 		return api.Status_STATUS_NOT_FOUND

@@ -17,7 +17,7 @@ const (
 )
 
 // answerList reads the committed state.
-func (e *Evaluator) answerList(read *query, response *api.Response) {
+func (e *Evaluator) answerList(read *query, response *api.Response) (isFinal bool) {
 	switch read.listKind {
 	case api.ListKind_LIST_KIND_SNAPSHOT:
 		e.listSnapshot(read, response)
@@ -26,6 +26,7 @@ func (e *Evaluator) answerList(read *query, response *api.Response) {
 	default:
 		e.listRecords(read, response)
 	}
+	return true
 }
 
 func (e *Evaluator) listRecords(read *query, response *api.Response) {

@@ -139,24 +139,19 @@ func (e *Evaluator) prepareHandoffs(names ...[]byte) (isReady bool) {
 	return true
 }
 
-// prepareRequestHandoffs is prepareHandoffs for the keys whose leases request can end.
-func (e *Evaluator) prepareRequestHandoffs(request *api.Request) (isReady bool) {
-	switch request.Operation {
-	case api.Operation_OPERATION_PUT, api.Operation_OPERATION_LEASE_RENEW, api.Operation_OPERATION_LOCK_REFRESH,
-		api.Operation_OPERATION_FENCE_RESET, api.Operation_OPERATION_RESOLVE:
-		return true
-	case api.Operation_OPERATION_TRANSACTION:
-		var names [][]byte
-		for _, operation := range request.Transaction.Operations {
-			// A transaction deletes a key with a token at most once.
-			if operation.Operation == api.Operation_OPERATION_DELETE && operation.Token != 0 {
-				names = append(names, operation.Key)
-			}
+func (e *Evaluator) prepareKeyHandoff(request *api.Request) (isReady bool) {
+	return e.prepareHandoffs(request.Key)
+}
+
+func (e *Evaluator) prepareTransactionHandoffs(request *api.Request) (isReady bool) {
+	var names [][]byte
+	for _, operation := range request.Transaction.Operations {
+		// A transaction deletes a key with a token at most once.
+		if operation.Operation == api.Operation_OPERATION_DELETE && operation.Token != 0 {
+			names = append(names, operation.Key)
 		}
-		return e.prepareHandoffs(names...)
-	default:
-		return e.prepareHandoffs(request.Key)
 	}
+	return e.prepareHandoffs(names...)
 }
 
 // getHandoffBytes returns an upper bound on the size of the lease that grantToFirstWaiter would store.

@@ -41,7 +41,9 @@ type query struct {
 }
 
 func (e *Evaluator) answerOrPark(request *api.Request, response *api.Response, callRef CallRef) (isParked bool) {
-	read := query{
+	read := &e.query
+	defer func() { e.query = query{} }()
+	*read = query{
 		operation: request.Operation, key: request.Key, startAfter: request.StartAfter,
 		after: ids.Version(request.AfterVersion), lockTicket: request.Ticket, limit: int(min(request.Limit, maxPageLength)),
 		isPrefix: request.IsPrefix, omitsValues: request.KeysOnly, skipsRenewals: request.SkipRenewals,
@@ -54,17 +56,17 @@ func (e *Evaluator) answerOrPark(request *api.Request, response *api.Response, c
 	if read.readsCommittedState() {
 		read.after, read.snapshotVersion, read.startAfterHash = e.tailVersion, read.after, request.IdempotencyHash
 	}
-	if e.answer(&read, response) || wait == 0 && !read.readsCommittedState() {
+	if e.answer(read, response) || wait == 0 && !read.readsCommittedState() {
 		return false
 	}
-	if !e.parked.hasCapacity(&read) {
+	if !e.parked.hasCapacity(read) {
 		*response = api.Response{
 			Status:  api.Status_STATUS_OVERLOADED,
 			Message: fmt.Sprintf("the partition already has %d waiting requests", e.parked.count),
 		}
 		return false
 	}
-	e.parked.add(&read, callRef, e.now+wait)
+	e.parked.add(read, callRef, e.now+wait)
 	return true
 }
 
@@ -73,17 +75,7 @@ func (e *Evaluator) answer(read *query, response *api.Response) (isFinal bool) {
 	if read.readsCommittedState() && e.store.version < read.after {
 		return false
 	}
-	switch read.operation {
-	case api.Operation_OPERATION_WATCH:
-		return e.answerWatch(read, response)
-	case api.Operation_OPERATION_LOCK_WAIT:
-		return e.answerLockWait(read, response)
-	case api.Operation_OPERATION_LEASE_HISTORY:
-		e.answerLeaseHistory(read.key, response)
-	default:
-		e.answerList(read, response)
-	}
-	return true
+	return getOperation(read.operation).query(e, read, response)
 }
 
 // TakeReady visits the response to each parked request that Apply has woken or whose wait has ended.
@@ -119,10 +111,7 @@ func (e *Evaluator) TakeReady(now time.Duration, maxBytes int, visit func(CallRe
 	}
 }
 
-// readsCommittedState reports whether the query ignores pending entries, and so first waits for those that precede it.
-func (q *query) readsCommittedState() bool {
-	return q.operation == api.Operation_OPERATION_LIST || q.operation == api.Operation_OPERATION_LEASE_HISTORY
-}
+func (q *query) readsCommittedState() bool { return getOperation(q.operation).readsCommittedState }
 
 func (e *Evaluator) answerWatch(read *query, response *api.Response) (isFinal bool) {
 	after := read.after

@@ -12,11 +12,9 @@ import (
 
 // evaluateWrite evaluates a write at most once, however many attempts it has.
 func (e *Evaluator) evaluateWrite(request *api.Request, response *api.Response) {
-	switch {
-	case request.Operation == api.Operation_OPERATION_RAISE_VERSION:
-		e.raiseVersion(ids.Version(request.AfterVersion), response)
-	case request.Operation == api.Operation_OPERATION_IDEMPOTENCY_RESTORE:
-		e.restoreIdempotencyKey(request, response)
+	switch operation := getOperation(request.Operation); {
+	case operation.writeIdempotently != nil:
+		operation.writeIdempotently(e, request, response)
 	case len(request.IdempotencyKey) > 0:
 		e.evaluateWithIdempotencyKey(request, response)
 	default:
@@ -24,9 +22,13 @@ func (e *Evaluator) evaluateWrite(request *api.Request, response *api.Response) 
 	}
 }
 
-// raiseVersion needs no outcome, because repeating it changes nothing.
-func (e *Evaluator) raiseVersion(after ids.Version, response *api.Response) {
-	if after > e.tailVersion {
+// resolve evaluates a RESOLVE that has found no outcome. Storing its own stops every later attempt.
+func (e *Evaluator) resolve(_ *api.Request, response *api.Response) {
+	response.Status = api.Status_STATUS_NEVER_APPLIED
+}
+
+func (e *Evaluator) raiseVersion(request *api.Request, response *api.Response) {
+	if after := ids.Version(request.AfterVersion); after > e.tailVersion {
 		e.entry = appendArgumentEffect(e.entry, effectJump, uint64(after-e.tailVersion))
 		e.tailVersion = after
 		e.pendingRetentionFloor = e.getNextVersion()
@@ -71,11 +73,8 @@ func (e *Evaluator) evaluateWithRequestID(request *api.Request, response *api.Re
 }
 
 // getSearchLimit returns a version above which the first attempt of request has stored no outcome.
-// The first attempt of a single-key write stores one only together with a write of that key.
 func (e *Evaluator) getSearchLimit(request *api.Request) ids.Version {
-	switch request.Operation {
-	case api.Operation_OPERATION_PUT, api.Operation_OPERATION_DELETE, api.Operation_OPERATION_LEASE_ACQUIRE,
-		api.Operation_OPERATION_LEASE_RENEW, api.Operation_OPERATION_LEASE_RELEASE, api.Operation_OPERATION_LEASE_REVOKE:
+	if getOperation(request.Operation).storesOutcomeWithKey {
 		var current tailRecord
 		if e.lookUp(records.Key{Name: request.Key}, &current); current.exists() {
 			return current.Version
