@@ -47,11 +47,11 @@ func TestMemberThatRanElsewhereRecoversDespiteItsMarker(t *testing.T) {
 
 func TestMemberThatResumedElsewhereWithAWitnessRecoversDespiteItsMarker(t *testing.T) {
 	c := newRunningCluster(t, 1, 3)
-	moved, witness, _ := shutDownWithWitness(c, false)
+	moved, attestor, _ := shutDownWithAttestor(c, false)
 	returnToOwnDisk := moved.runElsewhere(moved.disk.Clone())
 	c.commit(3)
-	witness.kill()
-	witness.start()
+	attestor.kill()
+	attestor.start()
 	returnToOwnDisk()
 	c.expectNoCommit("the directory lacks acknowledged entries, and a voter is absent")
 	c.isolate()

@@ -212,10 +212,10 @@ func TestFloorCoversCommitsOfThePreviousGroup(t *testing.T) {
 	added.start()
 	c.waitForPromotionProposal()
 	leader := c.findLeader()
-	witness, stale := c.listOthers(leader)[0], c.listOthers(leader)[1]
+	attestor, stale := c.listOthers(leader)[0], c.listOthers(leader)[1]
 	c.isDropped = func(_, to *testHost, _ *wire.ConsensusMessage) bool { return to == leader }
 	c.runFor(20 * time.Millisecond)
-	c.isDropped = func(_, to *testHost, _ *wire.ConsensusMessage) bool { return to != witness }
+	c.isDropped = func(_, to *testHost, _ *wire.ConsensusMessage) bool { return to != attestor }
 	c.proposeCommand()
 	c.runFor(20 * time.Millisecond)
 	c.isolate(stale, added)
@@ -224,7 +224,7 @@ func TestFloorCoversCommitsOfThePreviousGroup(t *testing.T) {
 	c.isDropped = func(from, _ *testHost, message *wire.ConsensusMessage) bool {
 		return from == leader && message.Raft != nil
 	}
-	witness.restartWithDisk(vfs.NewMemory(c.random))
+	attestor.restartWithDisk(vfs.NewMemory(c.random))
 	c.expectNoCommit("only the leader, which is cut off, has the last commit")
 	c.isolate()
 	c.waitForConvergence()

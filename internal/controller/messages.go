@@ -97,7 +97,7 @@ func (m *Member) handlePeerMessage(address string, message *wire.ConsensusMessag
 	switch {
 	case message.Probe != nil:
 		peer.isRecovering = message.Probe.IsRecovering
-		peer.witness.handleProbe(message.Probe)
+		peer.attestor.handleProbe(message.Probe)
 		m.handleProbe(address, message.From, message.Probe)
 		if message.Probe.RequestsRelay {
 			m.relayProbe(message.From, message.Probe.Round)

@@ -23,7 +23,7 @@ type peerState struct {
 	snapshotDeadline time.Duration
 	// stableAt is the time from which a failure of the member postpones planned changes.
 	stableAt time.Duration
-	witness  witnessState
+	attestor shutdownAttestor
 	// relayedRound is the last round that the member asked this one to relay, or 0.
 	relayedRound uint64
 	// lostIDs are the members that it ignored at its last message.

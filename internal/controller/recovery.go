@@ -93,7 +93,7 @@ func (m *Member) handleProbe(address string, from uint64, probe *wire.Probe) {
 	m.processReady()
 	m.store.enqueue(&write{onDurable: func() {
 		reply := m.buildProbeReply(probe.Round)
-		m.addWitnessFields(reply, from)
+		m.addAttestation(reply, from)
 		m.send(address, host.ChannelMain, &wire.ConsensusMessage{ProbeReply: reply})
 	}})
 }

@@ -21,13 +21,13 @@ func getRaftType(message *wire.ConsensusMessage) raftpb.MessageType {
 }
 
 // commitOnTwoMembers commits commands that only the leader and witness hold. It returns witness's disk from before.
-func commitOnTwoMembers(c *testCluster) (leader, witness, stale *testHost, oldDisk *vfs.Memory) {
+func commitOnTwoMembers(c *testCluster) (leader, attestor, stale *testHost, oldDisk *vfs.Memory) {
 	leader = c.findLeader()
-	witness, stale = c.listOthers(leader)[0], c.listOthers(leader)[1]
-	oldDisk = witness.disk.Clone()
+	attestor, stale = c.listOthers(leader)[0], c.listOthers(leader)[1]
+	oldDisk = attestor.disk.Clone()
 	c.isolate(stale)
 	c.commit(3)
-	return leader, witness, stale, oldDisk
+	return leader, attestor, stale, oldDisk
 }
 
 func TestMemberThatForgotACommitWaitsForTheOtherCopy(t *testing.T) {
@@ -45,11 +45,11 @@ func TestMemberThatForgotACommitWaitsForTheOtherCopy(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newRunningCluster(t, 1, 3)
-			leader, witness, stale, oldDisk := commitOnTwoMembers(c)
+			leader, attestor, stale, oldDisk := commitOnTwoMembers(c)
 			c.isolate(leader)
-			witness.restartWithDisk(damage(witness.disk, oldDisk))
+			attestor.restartWithDisk(damage(attestor.disk, oldDisk))
 			c.expectNoCommit("the only copy of a commit is cut off")
-			expectState(t, stale, witness, "recovering")
+			expectState(t, stale, attestor, "recovering")
 			c.isolate()
 			c.waitForConvergence()
 		})
@@ -58,16 +58,16 @@ func TestMemberThatForgotACommitWaitsForTheOtherCopy(t *testing.T) {
 
 func TestRecoveredMemberSupportsNoCandidateBelowItsFloor(t *testing.T) {
 	c := newRunningCluster(t, 1, 3)
-	leader, witness, _, oldDisk := commitOnTwoMembers(c)
+	leader, attestor, _, oldDisk := commitOnTwoMembers(c)
 	c.isDropped = func(from, _ *testHost, message *wire.ConsensusMessage) bool {
 		return from == leader && message.Raft != nil
 	}
-	witness.restartWithDisk(oldDisk)
-	c.waitUntil("the end of the recovery", func() bool { return witness.member.node != nil })
+	attestor.restartWithDisk(oldDisk)
+	c.waitUntil("the end of the recovery", func() bool { return attestor.member.node != nil })
 	c.expectNoCommit("both reachable members lack a commit")
 
-	witness.kill()
-	witness.start()
+	attestor.kill()
+	attestor.start()
 	c.expectNoCommit("the floor must survive a restart")
 	c.isolate()
 	c.waitForConvergence()
@@ -85,9 +85,9 @@ func TestRecoveringMemberDoesNotFollowAStaleLeader(t *testing.T) {
 	c.commit(3)
 
 	leader := c.findLeader()
-	witness := c.listOthers(staleLeader, leader)[0]
+	attestor := c.listOthers(staleLeader, leader)[0]
 	c.isolate(leader)
-	witness.restartWithDisk(oldDisks[witness])
+	attestor.restartWithDisk(oldDisks[attestor])
 	c.expectNoCommit("the stale leader's only follower has an old disk")
 	c.isolate()
 	c.waitForConvergence()

@@ -6,6 +6,9 @@ import (
 	"slices"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/controller/health"
+	"github.com/epochkv/epochkv/internal/controller/planner"
+	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -13,10 +16,6 @@ import (
 
 // maxWaitingCalls bounds the administrative calls that wait for a commit.
 const maxWaitingCalls = 256
-
-// errNotYet makes a call wait. Calls are idempotent, so a waiting one is executed again in each Flush
-// until it finds its effect applied, or is rejected.
-var errNotYet = errors.New("the call waits for a commit or a report")
 
 var errNotPlaced = errors.New("the partitions are not placed yet: see `epochkv status`")
 
@@ -30,13 +29,11 @@ type adminCall struct {
 // adminHandler executes administrative calls on the leader.
 type adminHandler struct {
 	*core
-	health     *healthTracker
-	models     *modelBuilder
-	successors *successorSelector
-	proposer   *proposer
-	restorer   *restoreDriver
-	status     *statusReporter
-	messenger  *messenger
+	health    *health.View
+	planner   *planner.Planner
+	proposer  *planner.Proposer
+	status    *statusReporter
+	messenger *messenger
 
 	waitingCalls []adminCall
 	// probeRevision is the first revision after the last ProbeLogRequest, or 0.
@@ -54,7 +51,7 @@ func (a *adminHandler) handleCall(call adminCall) {
 		// Decoding a copy also detaches the strings from the caller's buffer.
 		request := call.request
 		call.request = &wire.AdminRequest{}
-		if err := call.request.UnmarshalVT(encode(request)); err != nil {
+		if err := call.request.UnmarshalVT(state.Encode(request)); err != nil {
 			panic(fmt.Sprintf("decoding the encoding of %v: %v", request, err))
 		}
 		a.waitingCalls = append(a.waitingCalls, call)
@@ -79,12 +76,12 @@ func (a *adminHandler) tryCall(call adminCall, earlier []adminCall) bool {
 	}
 	reply, err := a.executeCall(call.request)
 	switch {
-	case errors.Is(err, errNotYet):
+	case errors.Is(err, planner.ErrNotYet):
 		return false
 	case err != nil:
 		a.messenger.reply(call, &api.Response{Status: api.Status_STATUS_INVALID, Message: err.Error()})
 	default:
-		a.messenger.reply(call, &api.Response{Value: encode(reply)})
+		a.messenger.reply(call, &api.Response{Value: state.Encode(reply)})
 	}
 	return true
 }
@@ -94,37 +91,37 @@ func (a *adminHandler) executeCall(request *wire.AdminRequest) (*wire.AdminReply
 	case request.GetStatus != nil:
 		return &wire.AdminReply{Status: a.status.getClusterStatus()}, nil
 	case request.ProbeLog != nil:
-		a.proposer.getCommand()
-		a.probeRevision = a.revision + 1
+		a.proposer.GetCommand()
+		a.probeRevision = a.Revision + 1
 		return &wire.AdminReply{Status: a.status.getClusterStatus()}, nil
 	case request.Restore != nil:
-		if err := a.restorer.advanceRestore(request.Restore); err != nil {
+		if err := a.planner.Restorer.AdvanceRestore(request.Restore); err != nil {
 			return nil, err
 		}
 		return &wire.AdminReply{Status: a.status.getClusterStatus()}, nil
 	case request.CommitVersionFloor != nil:
 		return &wire.AdminReply{}, a.commitVersionFloor(request.CommitVersionFloor.VersionFloor)
 	case request.ListNodes != nil && request.ListNodes.Name == "":
-		return a.status.newNodesReply(a.nodes...), nil
+		return a.status.newNodesReply(a.Nodes...), nil
 	case request.ListNodes != nil:
-		return a.callOnNode(request.ListNodes.Name, func(*node) error { return nil })
+		return a.callOnNode(request.ListNodes.Name, func(*state.Node) error { return nil })
 	case request.DrainNode != nil:
-		return a.callOnNode(request.DrainNode.Name, func(n *node) error { return a.setDraining(n, request.DrainNode.IsDraining) })
+		return a.callOnNode(request.DrainNode.Name, func(n *state.Node) error { return a.setDraining(n, request.DrainNode.IsDraining) })
 	case request.RemoveNode != nil:
-		return a.callOnNode(request.RemoveNode.Name, func(n *node) error { return a.removeNode(n, request.RemoveNode) })
+		return a.callOnNode(request.RemoveNode.Name, func(n *state.Node) error { return a.removeNode(n, request.RemoveNode) })
 	case request.ListPartitions != nil && request.ListPartitions.Partition == 0:
-		return a.status.newPartitionsReply(a.partitions.List()...), nil
+		return a.status.newPartitionsReply(a.Partitions.List()...), nil
 	case request.ListPartitions != nil:
-		return a.callOnPartition(request.ListPartitions.Partition, func(*partition) error { return nil }, true)
+		return a.callOnPartition(request.ListPartitions.Partition, func(*state.Partition) error { return nil }, true)
 	case request.LocatePartition != nil:
-		_, p, exists := a.partitions.Find(request.LocatePartition.Hash)
+		_, p, exists := a.Partitions.Find(request.LocatePartition.Hash)
 		if !exists {
 			return nil, errNotPlaced
 		}
 		return a.status.newPartitionsReply(p), nil
 	case request.MovePartition != nil:
 		move := request.MovePartition
-		return a.callOnPartition(move.Partition, func(p *partition) error { return a.movePartition(p, move.Node) }, false)
+		return a.callOnPartition(move.Partition, func(p *state.Partition) error { return a.movePartition(p, move.Node) }, false)
 	case request.SplitPartition != nil:
 		return a.callOnPartition(request.SplitPartition.Partition, a.splitPartition, true)
 	case request.AcceptLoss != nil:
@@ -134,14 +131,14 @@ func (a *adminHandler) executeCall(request *wire.AdminRequest) (*wire.AdminReply
 	}
 }
 
-func (a *adminHandler) findNamedNode(name string) (*node, error) {
-	if n := a.nodesByName[name]; n != nil {
+func (a *adminHandler) findNamedNode(name string) (*state.Node, error) {
+	if n := a.NodesByName[name]; n != nil {
 		return n, nil
 	}
 	return nil, fmt.Errorf("node %q is not registered: see `epochkv node list`", name)
 }
 
-func (a *adminHandler) callOnNode(name string, execute func(*node) error) (*wire.AdminReply, error) {
+func (a *adminHandler) callOnNode(name string, execute func(*state.Node) error) (*wire.AdminReply, error) {
 	n, err := a.findNamedNode(name)
 	if err == nil {
 		err = execute(n)
@@ -153,10 +150,10 @@ func (a *adminHandler) callOnNode(name string, execute func(*node) error) (*wire
 }
 
 // callOnPartition executes a call on partition id. If it was split and acceptsSplit is set, it returns the descendants.
-func (a *adminHandler) callOnPartition(id uint64, execute func(*partition) error, acceptsSplit bool) (*wire.AdminReply, error) {
-	partitions := a.partitions.AppendDescendants(nil, routing.Partition(id))
+func (a *adminHandler) callOnPartition(id uint64, execute func(*state.Partition) error, acceptsSplit bool) (*wire.AdminReply, error) {
+	partitions := a.Partitions.AppendDescendants(nil, routing.Partition(id))
 	switch {
-	case a.partitions.Len() == 0:
+	case a.Partitions.Len() == 0:
 		return nil, errNotPlaced
 	case len(partitions) == 0:
 		return nil, fmt.Errorf("partition %d does not exist: see `epochkv partition list`", id)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -21,8 +22,8 @@ func (c *modelCluster) expectVersionAfterRaise(groupVersion, expected ids.Cluste
 	c.t.Helper()
 	c.leader.RaiseClusterVersion(groupVersion)
 	c.settle()
-	if c.follower.clusterVersion != expected {
-		c.t.Fatalf("%s: cluster version %d, expected %d", situation, c.follower.clusterVersion, expected)
+	if c.follower.ClusterVersion != expected {
+		c.t.Fatalf("%s: cluster version %d, expected %d", situation, c.follower.ClusterVersion, expected)
 	}
 }
 
@@ -42,9 +43,9 @@ func TestClusterVersionRisesOnceEveryProcessSupportsIt(t *testing.T) {
 	if rejection := c.nodes[0].rejection; !strings.Contains(rejection, "version 2") {
 		t.Errorf("a downgraded node was told %q, expected a rejection that names version 2", rejection)
 	}
-	c.commit(encode(&wire.Command{Registrations: []*wire.Registration{{Register: &wire.Register{Name: "n9"}, Address: "n9"}}}))
-	if len(c.leader.nodes) != 3 {
-		t.Errorf("%d nodes after a version 1 registration that was proposed before the change, expected 3", len(c.leader.nodes))
+	c.commit(state.Encode(&wire.Command{Registrations: []*wire.Registration{{Register: &wire.Register{Name: "n9"}, Address: "n9"}}}))
+	if len(c.leader.Nodes) != 3 {
+		t.Errorf("%d nodes after a version 1 registration that was proposed before the change, expected 3", len(c.leader.Nodes))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -24,8 +25,8 @@ func TestRegistrationCausesNoCommandOfAnUnreachedVersion(t *testing.T) {
 		steps[1]()
 		proposal, command := c.leader.TakeProposal(), &wire.Command{}
 		c.requireNoError(command.UnmarshalVT(proposal))
-		if c.commit(proposal); ids.ClusterVersion(command.FormatVersion) > c.leader.clusterVersion {
-			t.Errorf("command %v has committed, and the cluster version is %d", command, c.leader.clusterVersion)
+		if c.commit(proposal); ids.ClusterVersion(command.FormatVersion) > c.leader.ClusterVersion {
+			t.Errorf("command %v has committed, and the cluster version is %d", command, c.leader.ClusterVersion)
 		}
 	}
 }
@@ -36,7 +37,7 @@ func TestNewClusterVersionIsPushedToEveryNode(t *testing.T) {
 	c.leader.RaiseClusterVersion(ids.ClusterVersion2)
 	c.commit(c.leader.TakeProposal())
 	c.leader.Flush()
-	count := countFunc(c.outbox, func(sent sentMessage) bool {
+	count := state.CountFunc(c.outbox, func(sent sentMessage) bool {
 		return c.decodeEnvelope(sent.payload).GetMapUpdate().GetClusterVersion() == uint32(ids.ClusterVersion2)
 	})
 	if count != len(c.nodes) {
@@ -66,8 +67,8 @@ func TestSurvivorsThatSharedNoPartitionRepairEachOther(t *testing.T) {
 		c.mustCall(newRemoval(n, true, true))
 	}
 	c.run(10 * time.Second)
-	for _, p := range c.leader.partitions.List() {
-		if c.leader.isOwnerRegistered(p.Info.Active) {
+	for _, p := range c.leader.Partitions.List() {
+		if c.leader.IsOwnerRegistered(p.Info.Active) {
 			continue
 		}
 		c.mustCall(newAcceptLoss(p))
@@ -80,7 +81,7 @@ func TestRemovalFinishesWithoutItsCaller(t *testing.T) {
 	_, _, removed, _ := c.getMembers()
 	c.mustCall(newRemoval(removed, false, false))
 	c.changeLeader()
-	c.waitUntil(10*time.Second, "the removal", func() bool { return c.leader.isRemoved(removed.id) })
+	c.waitUntil(10*time.Second, "the removal", func() bool { return c.leader.IsRemoved(removed.id) })
 }
 
 func TestUndrainCancelsARemoval(t *testing.T) {
@@ -91,7 +92,7 @@ func TestUndrainCancelsARemoval(t *testing.T) {
 	}
 	c.mustCall(newDrain(n, false))
 	c.mustCall(newDrain(n, true))
-	if c.run(time.Minute); c.leader.isRemoved(n.id) {
+	if c.run(time.Minute); c.leader.IsRemoved(n.id) {
 		t.Errorf("%s is removed, expected only a drain", n.name)
 	}
 }

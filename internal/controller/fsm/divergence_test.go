@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/controller/planner"
 	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
@@ -211,7 +212,7 @@ func TestBalancingWaitsUntilAnOutlierMatches(t *testing.T) {
 	diverged.kill()
 	c.waitUntilServed(0)
 	diverged.start()
-	c.restartAfterMismatch(diverged, mismatchMemory)
+	c.restartAfterMismatch(diverged, planner.MismatchMemory)
 	c.expectNoEpochChange(5 * time.Minute)
 	for _, report := range diverged.copies {
 		report.HashMatchedIndex = 10
@@ -232,10 +233,10 @@ func (c *modelCluster) blamesCorrectCopyAfterFailover(epochLag uint64) bool {
 		successor, replica = replica, successor
 	}
 	health := c.leader.leader.health
-	report := health.findCopy(health.getNode(replica.id), p)
+	report := health.FindCopy(health.GetNode(replica.id), p)
 	report.HasHashMismatch, report.PromisedEpoch = true, p.Info.Active.Number-epochLag
-	health.getNode(replica.id).hasHashMismatch = true
-	outliers := health.listOutliers(p)
+	health.GetHealth(health.GetNode(replica.id)).HasHashMismatch = true
+	outliers := health.ListOutliers(p)
 	return slices.Contains(outliers, successor.id) || slices.Contains(outliers, replica.id)
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -85,6 +86,6 @@ func TestExclusionOutlastsTheLeaderAndTheOwner(t *testing.T) {
 	c.expectExclusion(confirmed, "the failover has begun")
 
 	end := &wire.PartitionChange{Partition: p.Info.Partition, Revision: p.Info.Revision, EndsExclusion: true}
-	c.commit(encode(&wire.Command{PartitionChanges: []*wire.PartitionChange{end}}))
+	c.commit(state.Encode(&wire.Command{PartitionChanges: []*wire.PartitionChange{end}}))
 	c.expectExclusion(confirmed, "a seal may rely on it")
 }

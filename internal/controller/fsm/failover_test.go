@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/controller/planner"
+	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -18,9 +20,9 @@ func TestKilledOwnerIsReplacedWithoutDelay(t *testing.T) {
 	c := newCluster(t, clusterShape{nodeCount: 3, rackCount: 3, partitionCount: 18})
 	c.nodes[0].kill()
 	c.waitUntilServed(0)
-	for _, n := range c.leader.nodes[1:] {
-		if n.ownerCount != 9 {
-			t.Errorf("%s owns %d partitions, expected 9", n.Info.Name, n.ownerCount)
+	for _, n := range c.leader.Nodes[1:] {
+		if c.leader.leader.planner.GetPlanning(n).OwnerCount != 9 {
+			t.Errorf("%s owns %d partitions, expected 9", n.Info.Name, c.leader.leader.planner.GetPlanning(n).OwnerCount)
 		}
 	}
 }
@@ -114,8 +116,8 @@ func TestEveryCutConverges(t *testing.T) {
 		hasOwnerQuorum := c.isLinked(owner, first) || c.isLinked(owner, second)
 		canFailOver := c.isLinked(first, second) && (!first.dropsInbound && !first.dropsOutbound || !second.dropsInbound && !second.dropsOutbound)
 		c.run(8 * time.Second)
-		description := fmt.Sprintf("mask %09b, epoch %d", mask, p.getLatestEpoch().Number)
-		if hasOwnerQuorum && !owner.dropsOutbound && p.getLatestEpoch().Number != 1 {
+		description := fmt.Sprintf("mask %09b, epoch %d", mask, p.GetLatestEpoch().Number)
+		if hasOwnerQuorum && !owner.dropsOutbound && p.GetLatestEpoch().Number != 1 {
 			t.Errorf("%s: an owner that reports its quorum was replaced", description)
 		}
 		if (hasOwnerQuorum || canFailOver) && !c.isServed(p) {
@@ -151,8 +153,8 @@ func TestSilentMemberIsReliedOnOnlyAFewTimes(t *testing.T) {
 	first.dropsOutbound, first.findCopy(p.Info.Partition).IsCurrent = true, false
 	owner.kill()
 	c.run(10 * time.Second)
-	if number := p.getLatestEpoch().Number; number != 1+maxImmediateAttempts {
-		t.Fatalf("epoch %d has begun, expected %d", number, 1+maxImmediateAttempts)
+	if number := p.GetLatestEpoch().Number; number != 1+planner.MaxImmediateAttempts {
+		t.Fatalf("epoch %d has begun, expected %d", number, 1+planner.MaxImmediateAttempts)
 	}
 	c.expectNoEpochChange(10 * time.Second)
 	owner.start()
@@ -179,7 +181,7 @@ func TestFailoverPrefersTheAdvancedReplica(t *testing.T) {
 	for _, test := range []struct {
 		lead, expectedEpoch uint64
 		failsFetches        bool
-	}{{lead: inSyncEntries + 1, expectedEpoch: 2}, {lead: 1, expectedEpoch: 3, failsFetches: true}} {
+	}{{lead: planner.InSyncEntries + 1, expectedEpoch: 2}, {lead: 1, expectedEpoch: 3, failsFetches: true}} {
 		c := newSinglePartitionCluster(t, 3)
 		p, owner, _, _ := c.getMembers()
 		// Among equals, the first in the list of members would win.
@@ -198,7 +200,7 @@ func TestFailoverPrefersTheAdvancedReplica(t *testing.T) {
 func TestOwnerThatMissesItsActivationIsReplaced(t *testing.T) {
 	c := newSinglePartitionCluster(t, 3)
 	p, _, first, _ := c.getMembers()
-	c.commit(encode(&wire.Command{PartitionChanges: []*wire.PartitionChange{{
+	c.commit(state.Encode(&wire.Command{PartitionChanges: []*wire.PartitionChange{{
 		Partition: p.Info.Partition, Revision: p.Info.Revision,
 		Begin: &wire.EpochInfo{Number: 2, Owner: first.id, OwnerIncarnation: first.incarnation, Members: p.Info.Active.Members},
 	}}}))
@@ -254,7 +256,7 @@ func TestStoppingNodeHandsOverAndGetsItsShareBack(t *testing.T) {
 	n := c.nodes[0]
 	n.isStopping = true
 	c.settle()
-	if count := c.leader.getNode(n.id).ownerCount; count != 0 || !c.isAllServed() {
+	if count := c.leader.leader.planner.GetPlanning(c.leader.GetNode(n.id)).OwnerCount; count != 0 || !c.isAllServed() {
 		t.Fatalf("the stopping node owns %d partitions, expected 0 and all served", count)
 	}
 	c.expectNoEpochChange(10 * time.Second)

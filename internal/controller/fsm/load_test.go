@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -13,23 +14,23 @@ const coldRate = 600
 // newEvenlyLoadedCluster returns 12 nodes that own 10 partitions each, all with coldRate requests a second.
 func newEvenlyLoadedCluster(t *testing.T) *modelCluster {
 	c := newCluster(t, clusterShape{nodeCount: 12, rackCount: 6, partitionCount: 120})
-	for _, p := range c.leader.partitions.List() {
+	for _, p := range c.leader.Partitions.List() {
 		c.setRate(p, coldRate)
 	}
 	c.expectNoEpochChange(time.Minute)
 	return c
 }
 
-func (c *modelCluster) setRate(p *partition, requestsPerSecond uint64) {
+func (c *modelCluster) setRate(p *state.Partition, requestsPerSecond uint64) {
 	c.loads[p.Info.Partition] = modelLoad{requestsPerSecond: requestsPerSecond, hasOneKey: true}
 }
 
 func TestHotKeysOwnerGivesAwayItsOtherPartitions(t *testing.T) {
 	c := newEvenlyLoadedCluster(t)
-	hot := c.leader.partitions.List()[0]
+	hot := c.leader.Partitions.List()[0]
 	c.setRate(hot, 15*coldRate)
 	c.run(15 * time.Second)
-	if count := c.leader.getNode(hot.Info.Active.Owner).ownerCount; count > 2 || hot.Info.Active.Number != 1 {
+	if count := c.leader.leader.planner.GetPlanning(c.leader.GetNode(hot.Info.Active.Owner)).OwnerCount; count > 2 || hot.Info.Active.Number != 1 {
 		t.Fatalf("the hot partition has epoch %d, and its owner %d partitions; expected 1 and at most 2", hot.Info.Active.Number, count)
 	}
 	c.run(15 * time.Second)
@@ -42,7 +43,7 @@ func TestHotKeysOwnerGivesAwayItsOtherPartitions(t *testing.T) {
 
 func TestNoiseAndBurstsMoveNothing(t *testing.T) {
 	c, random := newEvenlyLoadedCluster(t), rand.New(rand.NewPCG(1, 2))
-	partitions := c.leader.partitions.List()
+	partitions := c.leader.Partitions.List()
 	for second := range 120 {
 		for _, p := range partitions {
 			c.setRate(p, coldRate/2+random.Uint64N(coldRate))
@@ -59,6 +60,6 @@ func TestClusterWideOverloadMovesNothing(t *testing.T) {
 	for _, n := range c.nodes[:7] {
 		n.responsiveness = &wire.Responsiveness{IsOverloaded: true}
 	}
-	c.setRate(c.leader.partitions.List()[0], 15*coldRate)
+	c.setRate(c.leader.Partitions.List()[0], 15*coldRate)
 	c.expectNoEpochChange(2 * time.Minute)
 }

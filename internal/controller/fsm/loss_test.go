@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -51,8 +52,8 @@ func TestSecondOfTwoConcurrentLossesNeedsForce(t *testing.T) {
 	c.leader.HandleAdmin(1, 1, newRemoval(owner, true, false))
 	c.leader.HandleAdmin(1, 2, newRemoval(first, true, false))
 	c.waitUntil(time.Second, "both responses", func() bool { return len(c.responses) == 2 })
-	if c.leader.removedCount != 1 || c.responses[1].Status != api.Status_STATUS_INVALID {
-		t.Errorf("%d nodes are removed after responses %v, expected 1 and a rejection", c.leader.removedCount, c.responses)
+	if c.leader.RemovedCount != 1 || c.responses[1].Status != api.Status_STATUS_INVALID {
+		t.Errorf("%d nodes are removed after responses %v, expected 1 and a rejection", c.leader.RemovedCount, c.responses)
 	}
 }
 
@@ -63,8 +64,8 @@ func TestApplySkipsAnUnforcedSecondLoss(t *testing.T) {
 	for _, n := range []*modelNode{owner, first} {
 		command.NodeChanges = append(command.NodeChanges, &wire.NodeChange{Node: n.id, Incarnation: n.incarnation, IsRemoved: true, IsLost: true})
 	}
-	if c.commit(encode(command)); c.leader.removedCount != 1 {
-		t.Errorf("%d nodes are removed, expected 1", c.leader.removedCount)
+	if c.commit(state.Encode(command)); c.leader.RemovedCount != 1 {
+		t.Errorf("%d nodes are removed, expected 1", c.leader.RemovedCount)
 	}
 	first.kill()
 	c.mustCall(newRemoval(first, true, true))
@@ -82,7 +83,7 @@ func TestStatusAdvisesNoRestoreIfTheRemainingCopyHasEveryWrite(t *testing.T) {
 }
 
 // acceptLossOfAllCopies empties every disk, and returns the version from which the epoch that accepts the loss jumps.
-func (c *modelCluster) acceptLossOfAllCopies(p *partition) uint64 {
+func (c *modelCluster) acceptLossOfAllCopies(p *state.Partition) uint64 {
 	for _, n := range c.nodes {
 		n.restartEmpty()
 	}
@@ -107,7 +108,7 @@ func TestVersionFloorIsCommittedForEveryPartition(t *testing.T) {
 	c.expectRejection(&wire.AdminRequest{CommitVersionFloor: &wire.CommitVersionFloorRequest{VersionFloor: 1 << 63}}, "the limit")
 	c.mustCall(&wire.AdminRequest{CommitVersionFloor: &wire.CommitVersionFloorRequest{VersionFloor: versionFloor}})
 	c.changeLeader()
-	if slices.ContainsFunc(c.leader.partitions.List(), func(p *partition) bool { return p.KnownVersion != versionFloor }) {
+	if slices.ContainsFunc(c.leader.Partitions.List(), func(p *state.Partition) bool { return p.KnownVersion != versionFloor }) {
 		t.Errorf("a partition has not recorded version %d", versionFloor)
 	}
 }

@@ -1,5 +1,6 @@
-// Package fsm is the controller's deterministic logic. Every member applies the replicated commands to the node
-// registry and the partition map. The leader also keeps the nodes' reports, and derives the next commands from them.
+// Package fsm connects the controller's deterministic logic. Every member applies the replicated commands to the
+// state. The leader also passes the nodes' reports to the health view, proposes the planner's commands, publishes
+// the map and answers operators.
 //
 // Safety rests only on the preconditions that Apply checks. Reports are hints: a stale one can waste an epoch number,
 // but the nodes' own seal decides what an epoch may serve.
@@ -10,37 +11,26 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/controller/policy"
+	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/host"
-	"github.com/epochkv/epochkv/internal/ids"
-	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// Identity is fixed when a cluster is bootstrapped.
-type Identity struct {
-	ClusterID uint64
-	RootCount uint32
-	// InitialNodeCount is the number of registered nodes, at least 3, at which the partitions are first placed.
-	InitialNodeCount int
-	// InitialVersion is the cluster version at bootstrap. 0 stands for 1.
-	InitialVersion ids.ClusterVersion
-	// AwaitsRestore makes the cluster serve no client until a restore completes.
-	AwaitsRestore bool
-}
-
-type clock interface{ Now() time.Duration }
+type (
+	// Identity is fixed when a cluster is bootstrapped.
+	Identity = state.Identity
+	// Policy holds the controller's timing and limits.
+	Policy = policy.Policy
+)
 
 // core is what the parts of a Machine share: the settings, the counters and the replicated state.
 type core struct {
-	clock    clock
-	identity Identity
-	policy   Policy
+	*state.State
+	clock    state.Clock
+	policy   *policy.Policy
 	logger   *slog.Logger
 	counters Counters
-	state
-	recentChanges []recentChange
-	// unverifiedRevision is the revision up to which a partition's record can lack committed changes.
-	unverifiedRevision uint64
 }
 
 // Machine is one controller member's state. It applies commands, and passes all other input to its parts.
@@ -54,21 +44,16 @@ type Machine struct {
 }
 
 // New returns a follower with an empty registry.
-func New(h host.Host, identity Identity, policy Policy, logger *slog.Logger) *Machine {
+func New(h host.Host, identity state.Identity, policy policy.Policy, logger *slog.Logger) *Machine {
 	if logger == nil {
 		logger = slog.New(slog.DiscardHandler)
 	}
+	policy = policy.WithDefaults()
 	m := &Machine{
-		core: &core{
-			clock: h, identity: identity, policy: policy.WithDefaults(), logger: logger,
-			state: newState(routing.Layout(identity.RootCount), identity.InitialVersion),
-		},
+		core:      &core{State: state.New(h, identity, &policy, logger), clock: h, policy: &policy, logger: logger},
 		messenger: &messenger{host: h, clusterID: identity.ClusterID, relayAddresses: map[string]string{}},
 	}
 	m.publisher = &mapPublisher{core: m.core, messenger: m.messenger}
-	if identity.AwaitsRestore {
-		m.restore = &wire.RestoreState{Phase: wire.RestorePhase_RESTORE_PHASE_AWAITED}
-	}
 	return m
 }
 
@@ -95,14 +80,14 @@ func (m *Machine) SetGroup(isLeader bool, leaderAddress string, controllerAddres
 // Learners still catch up. Failovers, and handovers from a node that is stopping, are not affected.
 func (m *Machine) PostponePlans(deadline time.Duration) {
 	if m.leader != nil {
-		m.leader.reconciler.postponedUntil = deadline
+		m.leader.planner.PostponePlans(deadline)
 	}
 }
 
 // HandleEnvelope receives a node's Register, Report or RouteQuery. It keeps a Report, which the caller must not reuse.
 func (m *Machine) HandleEnvelope(envelope *wire.Envelope) {
 	address := envelope.ReplyAddress
-	isOwnCluster := envelope.ClusterId == m.identity.ClusterID
+	isOwnCluster := envelope.ClusterId == m.Identity.ClusterID
 	switch {
 	case envelope.Relayed != nil && isOwnCluster:
 		m.messenger.relayToNode(envelope.Relayed)
@@ -135,9 +120,8 @@ func (m *Machine) HandleAdmin(connection host.Connection, callID uint64, request
 
 // HandleLinkFailure makes the node at address silent until its next report.
 func (m *Machine) HandleLinkFailure(address string) {
-	if n := m.nodesByAddress[address]; n != nil && m.leader != nil && !n.hasLinkFailed {
-		n.hasLinkFailed = true
-		m.leader.queue.markDirty(n.partitions...)
+	if n := m.NodesByAddress[address]; n != nil && m.leader != nil && m.leader.health.StoreLinkFailure(n) {
+		m.leader.planner.Queue.MarkDirty(n.Partitions...)
 	}
 }
 
@@ -160,7 +144,7 @@ func (m *Machine) TakeProposal() []byte {
 	if m.leader == nil {
 		return nil
 	}
-	return m.leader.proposer.takeCommand()
+	return m.leader.planner.Proposer.TakeCommand()
 }
 
 // GetStats visits every partition on the leader.
@@ -172,10 +156,8 @@ func (m *Machine) GetStats() Stats {
 	return stats
 }
 
-func encode(message interface{ MarshalVT() ([]byte, error) }) []byte {
-	data, err := message.MarshalVT()
-	if err != nil {
-		panic(err) // The generated encoders fail only for a wrong buffer size.
-	}
-	return data
+// RestoreSnapshot replaces the replicated state by that at the Raft index, and makes the machine a follower.
+func (m *Machine) RestoreSnapshot(index uint64, data []byte) error {
+	m.SetGroup(false, m.messenger.leaderAddress, m.messenger.controllerAddresses)
+	return m.State.RestoreSnapshot(index, data)
 }

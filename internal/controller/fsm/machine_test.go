@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/controller/policy"
+	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -31,13 +33,13 @@ func TestDelayedRegisterSupersedesNoLiveProcess(t *testing.T) {
 		delayed = append(delayed, n.register.CloneVT(), &wire.Register{Name: n.name, Nonce: 999, SupersededIncarnation: n.incarnation})
 		previous := n.incarnation
 		n.start()
-		if c.settle(); c.leader.getNode(n.id).PreviousIncarnation != previous {
-			t.Fatalf("%v, expected previous incarnation %d", c.leader.getNode(n.id).NodeRecord, previous)
+		if c.settle(); c.leader.GetNode(n.id).PreviousIncarnation != previous {
+			t.Fatalf("%v, expected previous incarnation %d", c.leader.GetNode(n.id).NodeRecord, previous)
 		}
 	}
 	for _, register := range append(delayed, n.register) {
 		c.deliver(&wire.Envelope{Register: register, ReplyAddress: n.name})
-		c.commit(encode(&wire.Command{Registrations: []*wire.Registration{{Register: register, Address: n.name}}}))
+		c.commit(state.Encode(&wire.Command{Registrations: []*wire.Registration{{Register: register, Address: n.name}}}))
 		if c.run(time.Second); !n.isRunning {
 			t.Fatalf("the delayed %v superseded incarnation %d", register, n.incarnation)
 		}
@@ -88,7 +90,7 @@ func TestChangeWaitsForAnEarlierOneOfItsSubject(t *testing.T) {
 	c.leader.HandleAdmin(1, 1, newDrain(c.nodes[0], true))
 	c.leader.HandleAdmin(1, 2, newDrain(c.nodes[0], false))
 	c.waitUntil(5*time.Second, "both responses", func() bool { return len(c.responses) == 2 })
-	if c.leader.getNode(c.nodes[0].id).IsDraining {
+	if c.leader.GetNode(c.nodes[0].id).IsDraining {
 		t.Errorf("%s is draining after a drain and its cancellation", c.nodes[0].name)
 	}
 }
@@ -102,17 +104,17 @@ func TestProposedDrainIsNotRejectedAfterAnotherNodeFails(t *testing.T) {
 	c.run(100 * time.Millisecond)
 	c.holdsProposals = false
 	c.run(time.Second)
-	if rejection, isDraining := c.responses[0].Message, c.leader.getNode(drained.id).IsDraining; rejection != "" || !isDraining {
+	if rejection, isDraining := c.responses[0].Message, c.leader.GetNode(drained.id).IsDraining; rejection != "" || !isDraining {
 		t.Errorf("rejection %q and IsDraining %t, expected a drain without a rejection", rejection, isDraining)
 	}
 }
 
 func TestNewerFormatIsRejected(t *testing.T) {
-	machine := New(&modelCluster{}, Identity{RootCount: 1}, Policy{}, nil)
+	machine := New(&modelCluster{}, state.Identity{RootCount: 1}, policy.Policy{}, nil)
 	const version = uint32(ids.MaxClusterVersion) + 1
 	for _, err := range []error{
-		machine.Apply(1, encode(&wire.Command{FormatVersion: version})),
-		machine.RestoreSnapshot(1, encode(&wire.ControlSnapshot{FormatVersion: version})),
+		machine.Apply(1, state.Encode(&wire.Command{FormatVersion: version})),
+		machine.RestoreSnapshot(1, state.Encode(&wire.ControlSnapshot{FormatVersion: version})),
 	} {
 		if err == nil || !strings.Contains(err.Error(), fmt.Sprint("format version ", version)) {
 			t.Errorf("error %v, expected one that names format version %d", err, version)
@@ -125,7 +127,7 @@ func TestApplySkipsChangesWhosePreconditionFails(t *testing.T) {
 	p, owner, _, _ := c.getMembers()
 	apply := func(change *wire.PartitionChange) (isApplied bool) {
 		change.Partition = 1
-		c.commit(encode(&wire.Command{PartitionChanges: []*wire.PartitionChange{change}}))
+		c.commit(state.Encode(&wire.Command{PartitionChanges: []*wire.PartitionChange{change}}))
 		return p.Info.Revision == c.index
 	}
 	newTarget := func(number uint64) *wire.EpochInfo {
@@ -147,11 +149,11 @@ func TestApplySkipsChangesWhosePreconditionFails(t *testing.T) {
 			t.Errorf("%v was applied", change)
 		}
 	}
-	c.commit(encode(&wire.Command{NodeChanges: []*wire.NodeChange{{Node: owner.id, Incarnation: owner.incarnation, IsRemoved: true}}}))
-	if c.leader.removedCount != 0 {
+	c.commit(state.Encode(&wire.Command{NodeChanges: []*wire.NodeChange{{Node: owner.id, Incarnation: owner.incarnation, IsRemoved: true}}}))
+	if c.leader.RemovedCount != 0 {
 		t.Errorf("a node that holds a copy was removed")
 	}
-	c.commit(encode(&wire.Command{Registrations: []*wire.Registration{
+	c.commit(state.Encode(&wire.Command{Registrations: []*wire.Registration{
 		{Register: &wire.Register{Name: owner.name, Nonce: 999, SupersededIncarnation: owner.incarnation}},
 	}}))
 	if apply(&wire.PartitionChange{Revision: p.Info.Revision, ActivatedEpoch: 3}) {
@@ -178,7 +180,7 @@ func TestFollowerRedirectsAllButRouteQueries(t *testing.T) {
 	}
 }
 
-func TestLargeMapIsSentOnlyInPart(t *testing.T) { requirePartialMaps(t, maxSharedPartitions+1) }
+func TestLargeMapIsSentOnlyInPart(t *testing.T) { requirePartialMaps(t, policy.MaxSharedPartitions+1) }
 
 func TestMapIsSentOnlyInPartToManyNodes(t *testing.T) { requirePartialMaps(t, 1024) }
 
@@ -215,7 +217,7 @@ func TestNodeCatchesUpOnMissedUpdates(t *testing.T) {
 	if info := n.knownNodes[c.nodes[5].id]; n.knownRevision != c.index || info.Incarnation != c.nodes[5].incarnation {
 		t.Fatalf("n1 knows revision %d and %v, expected revision %d and incarnation %d", n.knownRevision, info, c.index, c.nodes[5].incarnation)
 	}
-	if count := len(c.leader.changes); count > 2*(6+12)+1 {
+	if count := len(c.leader.Changes); count > 2*(6+12)+1 {
 		t.Fatalf("the change log holds %d entries for 6 nodes and 12 partitions", count)
 	}
 }
@@ -266,7 +268,7 @@ func TestPlannedOwnerIsAMemberAfterTheMembersChanged(t *testing.T) {
 	learner := c.findNonMember(p).id
 	p.Plan = &wire.Plan{Owner: learner, Learner: learner, Replaced: formerMember}
 	defer func() { p.Plan = nil }()
-	if epoch := c.leader.getPlannedEpoch(p); !slices.Contains(epoch.Members, epoch.Owner) {
+	if epoch := c.leader.leader.planner.GetPlannedEpoch(p); !slices.Contains(epoch.Members, epoch.Owner) {
 		t.Fatalf("planned epoch %v, expected an owner among its members", epoch)
 	}
 }

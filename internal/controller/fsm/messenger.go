@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -45,7 +46,7 @@ func (m *messenger) trackRelay(envelope *wire.Envelope) {
 func (m *messenger) send(address string, envelope *wire.Envelope) {
 	envelope.ClusterId = m.clusterID
 	if m.relayAddresses[address] != "" {
-		relayed := &wire.RelayedEnvelope{Address: address, Payload: encode(envelope)}
+		relayed := &wire.RelayedEnvelope{Address: address, Payload: state.Encode(envelope)}
 		address, envelope = m.relayAddresses[address], &wire.Envelope{ClusterId: envelope.ClusterId, Relayed: relayed}
 	}
 	m.host.Send(address, host.ChannelMain, envelope)
@@ -65,7 +66,7 @@ func (m *messenger) sendLeaderHint(address string) {
 	m.send(address, &wire.Envelope{LeaderHint: m.newLeaderHint()})
 }
 
-func (m *messenger) sendUnsolicitedHint(n *node) {
+func (m *messenger) sendUnsolicitedHint(n *state.Node) {
 	hint := m.newLeaderHint()
 	hint.IsUnsolicited = true
 	m.send(n.Info.Address, &wire.Envelope{LeaderHint: hint})
@@ -87,5 +88,5 @@ func (m *messenger) redirectCall(call adminCall) {
 
 func (m *messenger) reply(call adminCall, response *api.Response) {
 	response.CallId, response.ClusterId = call.callID, m.clusterID
-	m.host.Reply(call.connection, encode(response))
+	m.host.Reply(call.connection, state.Encode(response))
 }

@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/controller/planner"
+	"github.com/epochkv/epochkv/internal/controller/policy"
+	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -62,7 +65,7 @@ type sentMessage struct {
 
 type clusterShape struct {
 	nodeCount, rackCount, partitionCount int
-	policy                               Policy
+	policy                               policy.Policy
 }
 
 // newCluster returns a healthy cluster, in which balancing has found nothing to do.
@@ -78,7 +81,7 @@ func newUnstartedCluster(t testing.TB, shape clusterShape) *modelCluster {
 		t: t, now: time.Minute, nodesByName: map[string]*modelNode{}, nodesByID: map[uint32]*modelNode{},
 		cuts: map[[2]*modelNode]bool{}, loads: map[uint64]modelLoad{},
 	}
-	identity := Identity{ClusterID: testClusterID, RootCount: uint32(shape.partitionCount), InitialNodeCount: shape.nodeCount}
+	identity := state.Identity{ClusterID: testClusterID, RootCount: uint32(shape.partitionCount), InitialNodeCount: shape.nodeCount}
 	c.leader, c.follower = New(c, identity, shape.policy, nil), New(c, identity, shape.policy, nil)
 	c.leader.SetGroup(true, "leader", nil)
 	c.addNodes(shape.nodeCount, shape.rackCount)
@@ -97,7 +100,7 @@ func (c *modelCluster) addNodes(count, rackCount int) {
 func (c *modelCluster) Now() time.Duration { return c.now }
 
 func (c *modelCluster) Send(address string, _ host.Channel, message host.Message) {
-	payload := encode(message.(*wire.Envelope))
+	payload := state.Encode(message.(*wire.Envelope))
 	c.outbox = append(c.outbox, sentMessage{address, payload})
 	c.sentBytes, c.sentCount = c.sentBytes+len(payload), c.sentCount+1
 }
@@ -130,7 +133,7 @@ func (c *modelCluster) decodeEnvelope(payload []byte) *wire.Envelope {
 }
 
 func (c *modelCluster) deliver(envelope *wire.Envelope) {
-	payload := encode(envelope)
+	payload := state.Encode(envelope)
 	c.measure(func() { c.leader.HandleEnvelope(c.decodeEnvelope(payload)) })
 	c.hasInput = true
 }
@@ -214,7 +217,7 @@ func (c *modelCluster) isLinked(a, b *modelNode) bool {
 func (c *modelCluster) cut(a, b *modelNode) { c.cuts[[2]*modelNode{a, b}] = true }
 
 // isServed reports whether the nodes, whatever the controller believes, can commit a write to p.
-func (c *modelCluster) isServed(p *partition) bool {
+func (c *modelCluster) isServed(p *state.Partition) bool {
 	if p.Info.Active == nil {
 		return false
 	}
@@ -223,14 +226,14 @@ func (c *modelCluster) isServed(p *partition) bool {
 	if !owner.isActive() || ownerCopy == nil || ownerCopy.OwnerPhase != phaseServing {
 		return false
 	}
-	return countFunc(p.Info.Active.Members, func(id uint32) bool {
+	return state.CountFunc(p.Info.Active.Members, func(id uint32) bool {
 		other := owner.reach(ownerCopy, id)
 		return other != nil && other.IsCurrent
 	}) >= 2
 }
 
 func (c *modelCluster) isAllServed() bool {
-	return !slices.ContainsFunc(c.leader.partitions.List(), func(p *partition) bool { return !c.isServed(p) })
+	return !slices.ContainsFunc(c.leader.Partitions.List(), func(p *state.Partition) bool { return !c.isServed(p) })
 }
 
 // changeLeader elects the follower, restored from its own snapshot. Uncommitted proposals are lost.
@@ -249,8 +252,8 @@ func (c *modelCluster) checkFollower() {
 	}
 }
 
-func (c *modelCluster) getPartition(id uint64) *partition {
-	p, exists := c.leader.partitions.Get(routing.Partition(id))
+func (c *modelCluster) getPartition(id uint64) *state.Partition {
+	p, exists := c.leader.Partitions.Get(routing.Partition(id))
 	if !exists {
 		c.t.Helper()
 		c.t.Fatalf("partition %d does not exist", id)
@@ -259,20 +262,20 @@ func (c *modelCluster) getPartition(id uint64) *partition {
 }
 
 // getMembers returns the first partition, its owner and its replicas.
-func (c *modelCluster) getMembers() (p *partition, owner, first, second *modelNode) {
-	p = c.leader.partitions.List()[0]
-	members := toPlacementMembers(p.Info.Active.Owner, p.Info.Active.Members)
+func (c *modelCluster) getMembers() (p *state.Partition, owner, first, second *modelNode) {
+	p = c.leader.Partitions.List()[0]
+	members := planner.ToPlacementMembers(p.Info.Active.Owner, p.Info.Active.Members)
 	return p, c.nodesByID[uint32(members[0])], c.nodesByID[uint32(members[1])], c.nodesByID[uint32(members[2])]
 }
 
-func (c *modelCluster) findNonMember(p *partition) *modelNode {
+func (c *modelCluster) findNonMember(p *state.Partition) *modelNode {
 	return c.nodes[slices.IndexFunc(c.nodes, func(n *modelNode) bool { return !slices.Contains(p.Info.Active.Members, n.id) })]
 }
 
 // sumEpochs rises with each begun epoch.
 func (c *modelCluster) sumEpochs() (sum uint64) {
-	for _, p := range c.leader.partitions.List() {
-		sum += p.getLatestEpoch().Number
+	for _, p := range c.leader.Partitions.List() {
+		sum += p.GetLatestEpoch().Number
 	}
 	return sum
 }
@@ -284,7 +287,7 @@ func (c *modelCluster) expectNoEpochChange(duration time.Duration) {
 	c.run(duration)
 	if after := c.sumEpochs(); after != before {
 		c.t.Fatalf("%d epochs began within %v, expected none; the last change: %v",
-			after-before, duration, c.leader.recentChanges[len(c.leader.recentChanges)-1].EpochChange)
+			after-before, duration, c.leader.RecentChanges[len(c.leader.RecentChanges)-1].EpochChange)
 	}
 }
 
@@ -324,11 +327,11 @@ func (c *modelCluster) expectProblem(code, remedy string) {
 	}
 }
 
-func newMove(p *partition, n *modelNode) *wire.AdminRequest {
+func newMove(p *state.Partition, n *modelNode) *wire.AdminRequest {
 	return wire.NewMoveRequest(p.Info.Partition, n.name)
 }
 
-func newAcceptLoss(p *partition) *wire.AdminRequest {
+func newAcceptLoss(p *state.Partition) *wire.AdminRequest {
 	return &wire.AdminRequest{AcceptLoss: &wire.AcceptLossRequest{Partition: p.Info.Partition}}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/replication"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -104,7 +105,7 @@ func (c *modelCopy) promise(epoch uint64) bool {
 
 func (n *modelNode) isActive() bool { return n.isRunning && !n.isPaused }
 
-// findCopy returns the copy of partition, forking an ancestor's first, or nil.
+// FindCopy returns the copy of partition, forking an ancestor's first, or nil.
 func (n *modelNode) findCopy(partition uint64) *modelCopy {
 	index := slices.IndexFunc(n.copies, func(c *modelCopy) bool {
 		return routing.Partition(c.Partition).Covers(routing.Partition(partition))
@@ -210,7 +211,7 @@ func (n *modelNode) seal(c *modelCopy) {
 		if slices.Contains(c.epoch.LostNodes, id) {
 			replyCount++
 		} else if other := n.reach(c, id); other != nil {
-			replyCount, copyCount, currentCount = replyCount+1, copyCount+countIf(other.HasCopy), currentCount+countIf(other.IsCurrent)
+			replyCount, copyCount, currentCount = replyCount+1, copyCount+state.CountIf(other.HasCopy), currentCount+state.CountIf(other.IsCurrent)
 			hasOwner = hasOwner || id == c.previous.Owner && n.cluster.nodesByID[id].incarnation == c.previous.OwnerIncarnation
 			if replication.DecodePosition(other.Last).IsAfter(replication.DecodePosition(best)) {
 				best = other.Last
@@ -250,7 +251,7 @@ func (n *modelNode) replicate(c *modelCopy) {
 		return
 	}
 	isDurable := func(id uint32) bool { return id == n.id && !n.isStalled || slices.Contains(c.InSyncFollowers, id) }
-	if countFunc(c.epoch.Members, isDurable) >= 2 && !slices.ContainsFunc(c.epoch.Members, func(id uint32) bool {
+	if state.CountFunc(c.epoch.Members, isDurable) >= 2 && !slices.ContainsFunc(c.epoch.Members, func(id uint32) bool {
 		return !isDurable(id) && !slices.Contains(c.previous.GetMembers(), id)
 	}) {
 		c.OwnerPhase = phasePrepared

@@ -5,15 +5,17 @@ import (
 	"slices"
 
 	"github.com/epochkv/epochkv/internal/controller/placement"
+	"github.com/epochkv/epochkv/internal/controller/planner"
+	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
 // The functions in this file execute an operator's requests. Each returns nil once the request is in effect,
-// errNotYet while it waits, and otherwise the reason for rejecting it.
+// ErrNotYet while it waits, and otherwise the reason for rejecting it.
 
-func (a *adminHandler) movePartition(p *partition, name string) error {
+func (a *adminHandler) movePartition(p *state.Partition, name string) error {
 	destination, err := a.findNamedNode(name)
 	if err != nil {
 		return err
@@ -26,107 +28,101 @@ func (a *adminHandler) movePartition(p *partition, name string) error {
 		return err
 	}
 	active := p.Info.Active
-	switch reason := a.health.describeIneligibility(destination); {
+	switch reason := a.health.DescribeIneligibility(destination); {
 	case active.Owner == id && p.Plan.GetOwner() == 0:
 		return nil
-	case a.health.isAwaited(destination):
-		return errNotYet
+	case a.health.IsAwaited(destination):
+		return planner.ErrNotYet
 	case reason != "":
 		return fmt.Errorf("node %q cannot take partition %d: it is %s", name, p.Info.Partition, reason)
 	}
 	plan := &wire.Plan{Owner: id, IsRequested: true, Reason: "operator's move to " + name}
 	if !slices.Contains(active.Members, id) {
-		if destination.report.IsOverQuota {
+		if a.health.GetReport(destination).IsOverQuota {
 			return fmt.Errorf("node %q cannot take partition %d: it is over its quota", name, p.Info.Partition)
 		}
-		plan.Learner, plan.Replaced = id, p.missingMember
+		plan.Learner, plan.Replaced = id, a.planner.GetProgress(p).MissingMember
 		if plan.Replaced == 0 {
-			plan.Replaced = uint32(a.models.getModel().ChooseReplaced(toPlacementMembers(active.Owner, active.Members), ids.Node(id)))
+			plan.Replaced = uint32(a.planner.Models.GetModel().ChooseReplaced(planner.ToPlacementMembers(active.Owner, active.Members), ids.Node(id)))
 		}
 	}
-	a.proposer.proposePlan(p, plan)
-	return errNotYet
+	a.proposer.ProposePlan(p, plan)
+	return planner.ErrNotYet
 }
 
-func (a *adminHandler) splitPartition(p *partition) error {
+func (a *adminHandler) splitPartition(p *state.Partition) error {
 	if p.Plan.GetIsSplit() {
 		return nil
 	}
 	if err := a.checkPlannable(p); err != nil {
 		return err
 	}
-	if !a.hasRoomToSplit(p) {
+	if !a.planner.HasRoomToSplit(p) {
 		return fmt.Errorf("partition %d cannot be split: the limits are %d partitions and %d successive splits",
-			p.Info.Partition, maxPartitions, routing.MaxDepth)
+			p.Info.Partition, planner.MaxPartitions, routing.MaxDepth)
 	}
-	a.proposer.proposePlan(p, &wire.Plan{IsSplit: true, IsRequested: true, Reason: "operator's split"})
-	return errNotYet
+	a.proposer.ProposePlan(p, &wire.Plan{IsSplit: true, IsRequested: true, Reason: "operator's split"})
+	return planner.ErrNotYet
 }
 
 // checkPlannable returns nil if an operator's plan may start. It replaces an automatic plan, but no other operator's.
-func (a *adminHandler) checkPlannable(p *partition) error {
+func (a *adminHandler) checkPlannable(p *state.Partition) error {
 	switch {
-	case p.isProposed:
-		return errNotYet
+	case a.planner.GetProgress(p).IsProposed:
+		return planner.ErrNotYet
 	case p.Plan.GetIsRequested():
 		return fmt.Errorf("partition %d is busy with another change (%s)", p.Info.Partition, a.status.describeChange(p))
-	case p.Info.Target == nil && a.health.assessHealth(p).isServing:
+	case p.Info.Target == nil && a.planner.AssessHealth(p).IsServing:
 		return nil
-	case a.health.isSettling(p):
-		return errNotYet
+	case a.planner.IsSettling(p):
+		return planner.ErrNotYet
 	default:
 		return fmt.Errorf("partition %d has no working quorum: see `epochkv status`", p.Info.Partition)
 	}
 }
 
-func (a *adminHandler) acceptLoss(p *partition) error {
+func (a *adminHandler) acceptLoss(p *state.Partition) error {
 	if err := a.checkRollbackAcceptable(p); err != nil {
 		return err
 	}
 	info := p.Info
 	switch {
-	case (p.isFrozen() || a.isUnverified(p)) && info.Active != nil && !p.isProposed:
+	case (a.health.IsFrozen(p) || a.health.IsUnverified(p)) && info.Active != nil && !a.planner.GetProgress(p).IsProposed:
 	case info.Target.GetAcceptsLoss():
 		return nil
 	case info.Active == nil:
 		return fmt.Errorf("partition %d has never served, so it has lost nothing", info.Partition)
-	case p.isProposed || slices.ContainsFunc(info.Active.Members, func(id uint32) bool { return a.health.isAwaited(a.getNode(id)) }):
-		return errNotYet
-	case info.Active.AcceptsLoss && info.Target == nil && a.isOwnerRegistered(info.Active) && a.health.isSettling(p):
+	case a.planner.GetProgress(p).IsProposed ||
+		slices.ContainsFunc(info.Active.Members, func(id uint32) bool { return a.health.IsAwaited(a.GetNode(id)) }):
+		return planner.ErrNotYet
+	case info.Active.AcceptsLoss && info.Target == nil && a.IsOwnerRegistered(info.Active) && a.planner.IsSettling(p):
 		return nil // The client recognizes a later repetition.
-	case a.health.assessHealth(p).isServing || a.successors.canAnyMemberSeal(p):
+	case a.planner.AssessHealth(p).IsServing || a.planner.Successors.CanAnyMemberSeal(p):
 		return fmt.Errorf("partition %d has lost no acknowledged write, and needs no accept-loss: see `epochkv status`", info.Partition)
 	}
-	if absent := a.health.listAbsentMembers(p); len(absent) > 0 {
+	if absent := a.health.ListAbsentMembers(p); len(absent) > 0 {
 		return fmt.Errorf("partition %d waits for %s, which may hold its writes: start it, or run `epochkv node remove %[2]s --lost`",
 			info.Partition, absent[0].Info.Name)
 	}
-	epoch := a.successors.chooseRecoveryEpoch(p, nil, true)
+	epoch := a.planner.Successors.ChooseRecoveryEpoch(p, nil, true)
 	if epoch == nil {
 		return fmt.Errorf("partition %d needs two working nodes that reach each other: add nodes, or repair the network", info.Partition)
 	}
 	change := &wire.PartitionChange{Begin: epoch, Reason: "an operator accepted the loss of writes"}
-	change.MayLackEpoch = (p.isFrozen() || a.isUnverified(p)) && a.clusterVersion >= ids.ClusterVersion3
+	change.MayLackEpoch = (a.health.IsFrozen(p) || a.health.IsUnverified(p)) && a.ClusterVersion >= ids.ClusterVersion3
 	if p.Plan != nil {
 		change.AbortReason = change.Reason
 	}
-	a.proposer.proposeBegin(p, change)
-	return errNotYet
+	a.proposer.ProposeBegin(p, change)
+	return planner.ErrNotYet
 }
 
-func (s *successorSelector) canAnyMemberSeal(p *partition) bool {
-	return slices.ContainsFunc(p.Info.Active.Members, func(id uint32) bool {
-		member := s.getNode(id)
-		return s.health.canLead(member) && s.canSeal(p, member, false)
-	})
-}
-
-func (a *adminHandler) setDraining(n *node, isDraining bool) error {
+func (a *adminHandler) setDraining(n *state.Node, isDraining bool) error {
 	switch {
 	case n.Info.IsRemoved:
 		return fmt.Errorf("node %q was removed", n.Info.Name)
-	case n.isProposed:
-		return errNotYet
+	case a.planner.GetPlanning(n).IsProposed:
+		return planner.ErrNotYet
 	case n.IsDraining == isDraining:
 		return nil
 	case isDraining:
@@ -134,11 +130,11 @@ func (a *adminHandler) setDraining(n *node, isDraining bool) error {
 			return err
 		}
 	}
-	return a.proposer.proposeNodeChange(n, &wire.NodeChange{IsDraining: isDraining})
+	return a.proposer.ProposeNodeChange(n, &wire.NodeChange{IsDraining: isDraining})
 }
 
-func (a *adminHandler) checkDrainable(n *node) error {
-	if count := a.countStayingNodes(n); count < placement.CopyCount {
+func (a *adminHandler) checkDrainable(n *state.Node) error {
+	if count := a.CountStayingNodes(n); count < placement.CopyCount {
 		return fmt.Errorf("without node %q, %d nodes would remain for the %d copies of each partition: add a node first",
 			n.Info.Name, count, placement.CopyCount)
 	}
@@ -146,12 +142,12 @@ func (a *adminHandler) checkDrainable(n *node) error {
 }
 
 // checkDispensable returns nil if checkWorkingNodes does, and the map is known to list every copy of n.
-func (a *adminHandler) checkDispensable(n *node) error {
+func (a *adminHandler) checkDispensable(n *state.Node) error {
 	if err := a.checkWorkingNodes(n); err != nil {
 		return err
 	}
-	for _, p := range a.partitions.List() {
-		if p.isFrozen() || a.isUnverified(p) {
+	for _, p := range a.Partitions.List() {
+		if a.health.IsFrozen(p) || a.health.IsUnverified(p) {
 			return fmt.Errorf("the controller may have lost a move of partition %d to node %q: see `epochkv status`", p.Info.Partition, n.Info.Name)
 		}
 	}
@@ -159,100 +155,91 @@ func (a *adminHandler) checkDispensable(n *node) error {
 }
 
 // checkWorkingNodes returns nil if enough other nodes work, or if n is of no use anyway: it is silent, and holds no copy.
-func (a *adminHandler) checkWorkingNodes(n *node) error {
-	count := countFunc(a.nodes, func(other *node) bool {
-		return other != n && !other.IsDraining && !other.isProposed && a.health.isHeard(other)
+func (a *adminHandler) checkWorkingNodes(n *state.Node) error {
+	count := state.CountFunc(a.Nodes, func(other *state.Node) bool {
+		return other != n && !other.IsDraining && !a.planner.GetPlanning(other).IsProposed && a.health.HasRecentReport(other)
 	})
 	switch {
-	case count >= placement.CopyCount || len(n.partitions) == 0 && a.health.isSilent(n):
+	case count >= placement.CopyCount || len(n.Partitions) == 0 && a.health.IsSilent(n):
 		return nil
-	case slices.ContainsFunc(a.nodes, func(other *node) bool { return other.isProposed || a.health.isAwaited(other) }):
-		return errNotYet
+	case slices.ContainsFunc(a.Nodes, func(other *state.Node) bool {
+		return a.planner.GetPlanning(other).IsProposed || a.health.IsAwaited(other)
+	}):
+		return planner.ErrNotYet
 	default:
 		return fmt.Errorf("without node %q, %d nodes would be up for the %d copies of each partition: start or add a node first",
 			n.Info.Name, count, placement.CopyCount)
 	}
 }
 
-func (a *adminHandler) removeNode(n *node, request *wire.RemoveNodeRequest) error {
+func (a *adminHandler) removeNode(n *state.Node, request *wire.RemoveNodeRequest) error {
 	switch {
 	case n.Info.IsRemoved:
 		return nil
-	case n.isProposed:
-		return errNotYet
+	case a.planner.GetPlanning(n).IsProposed:
+		return planner.ErrNotYet
 	case request.IsLost:
 		if err := a.checkLosable(n, request.IsForced); err != nil {
 			return err
 		}
-		return a.proposer.proposeNodeChange(n, &wire.NodeChange{IsRemoved: true, IsLost: true, IsForced: request.IsForced})
-	case n.IsDraining && len(n.partitions) == 0:
+		return a.proposer.ProposeNodeChange(n, &wire.NodeChange{IsRemoved: true, IsLost: true, IsForced: request.IsForced})
+	case n.IsDraining && len(n.Partitions) == 0:
 		return a.removeDrainedNode(n)
-	case a.clusterVersion < ids.ClusterVersion3 || n.IsRetiring:
+	case a.ClusterVersion < ids.ClusterVersion3 || n.IsRetiring:
 		return a.setDraining(n, true)
 	}
 	if err := a.checkDrainable(n); err != nil {
 		return err
 	}
-	return a.proposer.proposeNodeChange(n, &wire.NodeChange{IsDraining: true, IsRetiring: true})
+	return a.proposer.ProposeNodeChange(n, &wire.NodeChange{IsDraining: true, IsRetiring: true})
 }
 
-func (a *adminHandler) removeDrainedNode(n *node) error {
+func (a *adminHandler) removeDrainedNode(n *state.Node) error {
 	if err := a.checkDispensable(n); err != nil {
 		return err
 	}
-	return a.proposer.proposeNodeChange(n, &wire.NodeChange{IsRemoved: true})
+	return a.proposer.ProposeNodeChange(n, &wire.NodeChange{IsRemoved: true})
 }
 
 // finishRemovals removes the retiring nodes that hold no copy, whether or not the operator's command still waits.
 func (a *adminHandler) finishRemovals() {
-	for _, n := range a.nodes {
-		if n.IsRetiring && !n.isProposed && len(n.partitions) == 0 {
+	for _, n := range a.Nodes {
+		if n.IsRetiring && !a.planner.GetPlanning(n).IsProposed && len(n.Partitions) == 0 {
 			_ = a.removeDrainedNode(n) // A later call tries again.
 		}
 	}
 }
 
-func (a *adminHandler) checkLosable(n *node, isForced bool) error {
+func (a *adminHandler) checkLosable(n *state.Node, isForced bool) error {
 	// A failed link does not end this wait: a new leader's first connection can fail to a node that runs.
-	isAwaited := func(n *node) bool { return n.report == nil && !n.Info.IsRemoved && !a.health.hasReportTimedOut(n) }
-	if isAwaited(n) {
-		return errNotYet
+	isAwaited := func(n *state.Node) bool {
+		return a.health.GetReport(n) == nil && !n.Info.IsRemoved && !a.health.HasReportTimedOut(n)
 	}
-	if a.health.canLead(n) && !a.health.isReportedUnreachable(n) || n.hasLostRegistration && a.health.isSending(n) {
+	if isAwaited(n) {
+		return planner.ErrNotYet
+	}
+	if a.health.CanLead(n) && !a.health.IsReportedUnreachable(n) || a.health.GetHealth(n).HasLostRegistration &&
+		a.health.IsSending(n) {
 		return fmt.Errorf("node %q is up, so it is not lost: remove it without --lost, or stop it first", n.Info.Name)
 	}
 	if isForced {
 		return nil
 	}
 	// A proposed change of another member may be its removal.
-	if p, _ := a.findOtherMember(n, func(_ *partition, other *node) bool { return other.isProposed || isAwaited(other) }); p != nil {
-		return errNotYet
+	if p, _ := a.FindOtherMember(n, func(_ *state.Partition, other *state.Node) bool {
+		return a.planner.GetPlanning(other).IsProposed || isAwaited(other)
+	}); p != nil {
+		return planner.ErrNotYet
 	}
-	if p, other := a.findOtherMember(n, a.health.hasLostCopy); p != nil {
+	if p, other := a.FindOtherMember(n, a.health.HasLostCopy); p != nil {
 		return fmt.Errorf("partition %d has already lost its copy on %s, and would be left without a quorum: "+
 			"start %s if at all possible, wait if that copy is being rebuilt, or add --force and accept that acknowledged writes may be lost",
 			p.Info.Partition, other.Info.Name, n.Info.Name)
 	}
-	if p, other := a.findOtherMember(n, func(_ *partition, other *node) bool { return other.report == nil }); p != nil {
+	if p, other := a.FindOtherMember(n, func(_ *state.Partition, other *state.Node) bool { return a.health.GetReport(other) == nil }); p != nil {
 		return fmt.Errorf("partition %d may have lost its copy on %s too, of which the controller's leader has no report: "+
 			"start %[2]s or %s if at all possible, or add --force and accept that acknowledged writes may be lost",
 			p.Info.Partition, other.Info.Name, n.Info.Name)
 	}
 	return nil
-}
-
-// findOtherMember returns a partition with n in its active epoch, and another member of it that isMatch accepts, or nil.
-func (s *state) findOtherMember(n *node, isMatch func(*partition, *node) bool) (*partition, *node) {
-	for _, p := range n.partitions {
-		members := p.Info.Active.GetMembers()
-		if !slices.Contains(members, n.Info.Node) {
-			continue
-		}
-		for _, id := range members {
-			if other := s.getNode(id); other != n && isMatch(p, other) {
-				return p, other
-			}
-		}
-	}
-	return nil, nil
 }

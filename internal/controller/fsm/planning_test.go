@@ -6,13 +6,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/controller/policy"
+	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
 func (c *modelCluster) expectDiverseRacks() {
 	c.t.Helper()
-	for _, p := range c.leader.partitions.List() {
+	for _, p := range c.leader.Partitions.List() {
 		racks := map[string]bool{}
 		for _, id := range p.Info.Active.Members {
 			racks[c.nodesByID[id].rack] = true
@@ -27,9 +29,9 @@ func (c *modelCluster) expectDiverseRacks() {
 func (c *modelCluster) expectEvenNodes() {
 	c.t.Helper()
 	var copyCounts, ownerCounts []int
-	for _, n := range c.leader.nodes {
+	for _, n := range c.leader.Nodes {
 		if c.nodesByID[n.Info.Node].isActive() && !n.IsDraining {
-			copyCounts, ownerCounts = append(copyCounts, len(n.partitions)), append(ownerCounts, n.ownerCount)
+			copyCounts, ownerCounts = append(copyCounts, len(n.Partitions)), append(ownerCounts, c.leader.leader.planner.GetPlanning(n).OwnerCount)
 		}
 	}
 	if slices.Max(copyCounts)-slices.Min(copyCounts) > 1 || slices.Max(ownerCounts)-slices.Min(ownerCounts) > 1 {
@@ -47,8 +49,8 @@ func TestGrowthMovesTheMinimum(t *testing.T) {
 		}
 		for range 300 {
 			c.run(tickInterval)
-			for _, n := range c.leader.nodes {
-				if count := countFunc(n.partitions, func(p *partition) bool { return p.Plan.GetLearner() == n.Info.Node }); count > 2 {
+			for _, n := range c.leader.Nodes {
+				if count := state.CountFunc(n.Partitions, func(p *state.Partition) bool { return p.Plan.GetLearner() == n.Info.Node }); count > 2 {
 					t.Fatalf("%s is a learner of %d partitions, expected at most 2", n.Info.Name, count)
 				}
 			}
@@ -112,7 +114,7 @@ func TestMoveReplacesOneMemberAndStays(t *testing.T) {
 	if active := p.Info.Active; active.Owner != destination.id || active.Number != 2 {
 		t.Fatalf("active epoch %v, expected epoch 2 with owner %d", active, destination.id)
 	}
-	if holderCount := countFunc(c.nodes, func(n *modelNode) bool { return n.findCopy(p.Info.Partition) != nil }); holderCount != 3 {
+	if holderCount := state.CountFunc(c.nodes, func(n *modelNode) bool { return n.findCopy(p.Info.Partition) != nil }); holderCount != 3 {
 		t.Fatalf("%d nodes hold a copy, expected 3", holderCount)
 	}
 }
@@ -196,7 +198,7 @@ func TestAutomaticSplit(t *testing.T) {
 			}
 			c.loads[16] = test.load
 			c.run(2 * time.Minute)
-			if count := c.leader.partitions.Len(); count != test.expectedCount || count == 16 && c.sumEpochs() != 16 {
+			if count := c.leader.Partitions.Len(); count != test.expectedCount || count == 16 && c.sumEpochs() != 16 {
 				t.Fatalf("%d partitions with epochs that sum to %d, expected %d", count, c.sumEpochs(), test.expectedCount)
 			}
 		})
@@ -205,8 +207,8 @@ func TestAutomaticSplit(t *testing.T) {
 
 func TestBusyPartitionsAreSpreadOnce(t *testing.T) {
 	c := newCluster(t, clusterShape{nodeCount: 3, rackCount: 3, partitionCount: 9})
-	var busy []*partition
-	for _, p := range c.leader.partitions.List() {
+	var busy []*state.Partition
+	for _, p := range c.leader.Partitions.List() {
 		if p.Info.Active.Owner == 1 {
 			busy, c.loads[p.Info.Partition] = append(busy, p), modelLoad{requestsPerSecond: 100_000, hasOneKey: true}
 		}
@@ -240,7 +242,7 @@ func TestConcurrentDrainsKeepThreeNodes(t *testing.T) {
 	c.leader.HandleAdmin(1, 1, newDrain(c.nodes[0], true))
 	c.leader.HandleAdmin(1, 2, newDrain(c.nodes[1], true))
 	c.settle()
-	if count := c.leader.countStayingNodes(nil); count != 3 || len(c.responses) != 2 || c.responses[1].Message == "" {
+	if count := c.leader.CountStayingNodes(nil); count != 3 || len(c.responses) != 2 || c.responses[1].Message == "" {
 		t.Fatalf("%d nodes stay, with responses %v; expected 3, and the second call rejected", count, c.responses)
 	}
 }
@@ -268,7 +270,7 @@ func TestAcceptLossIsTheLastResort(t *testing.T) {
 func TestRandomFaultsEndInAHealthyEvenCluster(t *testing.T) {
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		c := newCluster(t, clusterShape{nodeCount: 6, rackCount: 3, partitionCount: 4, policy: Policy{
+		c := newCluster(t, clusterShape{nodeCount: 6, rackCount: 3, partitionCount: 4, policy: policy.Policy{
 			RepairDelay: 2 * time.Second, BalanceDelay: 500 * time.Millisecond, PinDuration: time.Second,
 		}})
 		c.t = &seededTest{t, seed}
@@ -305,7 +307,7 @@ func (t *seededTest) Fatalf(format string, arguments ...any) {
 
 func (c *modelCluster) injectFault(random *rand.Rand) {
 	n, other := c.nodes[random.IntN(len(c.nodes))], c.nodes[random.IntN(len(c.nodes))]
-	partitions := c.leader.partitions.List()
+	partitions := c.leader.Partitions.List()
 	p := partitions[random.IntN(len(partitions))]
 	faults := []func(){
 		n.kill, n.start, n.start, n.restartAfterPowerLoss, c.changeLeader,

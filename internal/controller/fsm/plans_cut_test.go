@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/controller/health"
+	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
@@ -53,7 +55,7 @@ func TestSlowReplicaThatAloneReachesTheLearnerCausesNoHandoverLoop(t *testing.T)
 	p, owner, failed, slow := c.getMembers()
 	slow.setSpeed(delayed, 1000)
 	c.run(c.leader.policy.PinDuration)
-	c.leader.getNode(slow.id).slowness = slowness{isSlow: true, detectedAt: c.leader.clock.Now()}
+	c.leader.leader.health.GetHealth(c.leader.GetNode(slow.id)).Slowness = health.Slowness{IsSlow: true, DetectedAt: c.leader.clock.Now()}
 	spare, firstEpoch := c.findNonMember(p), p.Info.Active.Number
 	c.cut(owner, spare)
 	failed.kill()
@@ -95,7 +97,7 @@ func TestBalancingDoesNotReverseADrainBesideACut(t *testing.T) {
 		c.cut(c.nodes[2], c.nodes[shape.nodeCount-1])
 		c.mustCall(newDrain(drained, true))
 		c.run(3 * time.Minute)
-		if copyCount, stats := len(c.leader.getNode(drained.id).partitions), c.leader.GetStats(); copyCount+stats.DegradedPartitionCount > 0 {
+		if copyCount, stats := len(c.leader.GetNode(drained.id).Partitions), c.leader.GetStats(); copyCount+stats.DegradedPartitionCount > 0 {
 			t.Errorf("%+v: %d copies on %s and %d degraded partitions, expected none", shape, copyCount, drained.name, stats.DegradedPartitionCount)
 		}
 		// A later attempt to restore diversity can succeed.
@@ -116,14 +118,14 @@ func TestBalancingSeldomRetriesACutLinkAndResumesWhenItHeals(t *testing.T) {
 	changingSeconds := 0
 	for range 180 {
 		c.run(time.Second)
-		changingSeconds += countIf(c.leader.GetStats().ChangingPartitionCount > 0)
+		changingSeconds += state.CountIf(c.leader.GetStats().ChangingPartitionCount > 0)
 	}
 	if changingSeconds > 15 {
 		t.Errorf("partitions were changing for %d s of 180, expected at most 15", changingSeconds)
 	}
 	clear(c.cuts)
 	c.run(2 * time.Minute)
-	if copyCount := len(c.leader.getNode(added.id).partitions); copyCount != 6 {
+	if copyCount := len(c.leader.GetNode(added.id).Partitions); copyCount != 6 {
 		t.Errorf("%s has %d copies, expected 6", added.name, copyCount)
 	}
 }
@@ -151,7 +153,7 @@ func TestOwnerThatBecomesSlowInARepairHandsOverIfAnotherSpareNodeExists(t *testi
 	cutOff := c.nodesByID[p.Plan.Learner]
 	c.cut(fast, cutOff)
 	c.run(time.Second)
-	c.leader.getNode(owner.id).slowness = slowness{isSlow: true, detectedAt: c.now}
+	c.leader.leader.health.GetHealth(c.leader.GetNode(owner.id)).Slowness = health.Slowness{IsSlow: true, DetectedAt: c.now}
 	c.waitUntil(5*time.Second, "the handover", func() bool { return p.Info.Active.Owner == fast.id })
 	if c.run(40 * time.Second); failed.isActiveMember() || cutOff.isActiveMember() || p.Info.Active.Owner != fast.id {
 		t.Errorf("epoch {%v}, expected owner %d, and neither %d nor %d", p.Info.Active, fast.id, failed.id, cutOff.id)
@@ -205,8 +207,8 @@ func TestSilenceOfTheOwnerDoesNotPostponeARepair(t *testing.T) {
 					t.Errorf("%s, silences of %v: new epoch after round %d: %t, expected one after 30 s", name, silence, round, hasChanged)
 				}
 			}
-			if p.missingMember != 0 {
-				t.Errorf("%s, silences of %v: member %d is missing after 40 s, expected none", name, silence, p.missingMember)
+			if c.leader.leader.planner.GetProgress(p).MissingMember != 0 {
+				t.Errorf("%s, silences of %v: member %d is missing after 40 s, expected none", name, silence, c.leader.leader.planner.GetProgress(p).MissingMember)
 			}
 		}
 	}
@@ -230,7 +232,7 @@ func TestHandoverReconnectsACutReplicaWithoutASpareNode(t *testing.T) {
 	p, owner, cutOff, linked := c.getMembers()
 	c.cut(owner, cutOff)
 	if c.run(10 * time.Minute); p.Info.Active.Owner != linked.id {
-		issue.Errorf("owner %d lacks member %d, expected owner %d, which reaches both others", p.Info.Active.Owner, p.missingMember, linked.id)
+		issue.Errorf("owner %d lacks member %d, expected owner %d, which reaches both others", p.Info.Active.Owner, c.leader.leader.planner.GetProgress(p).MissingMember, linked.id)
 	}
 }
 
@@ -255,7 +257,7 @@ func TestStalledReplicaIsReplacedBesideTwoSilentMembers(t *testing.T) {
 	if c.run(6 * time.Minute); stalled.isActiveMember() {
 		issue.Errorf("node %d is a member after 6 minutes, expected a repair after 30 s", stalled.id)
 	}
-	if !c.leader.leader.health.assessHealth(p).isServing {
+	if !c.leader.leader.planner.AssessHealth(p).IsServing {
 		issue.Errorf("isServing is false, expected true: owner %d reaches replica %d", owner.id, silent.id)
 	}
 	owner.dropsOutbound = false

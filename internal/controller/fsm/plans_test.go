@@ -3,16 +3,18 @@ package fsm
 import (
 	"testing"
 	"time"
+
+	"github.com/epochkv/epochkv/internal/controller/state"
 )
 
 func TestPostponedPlansBeginAtTheDeadline(t *testing.T) {
 	const delay = 40 * time.Second // It exceeds PlanTimeout and RepairDelay.
-	for name, startChange := range map[string]func(c *modelCluster, p *partition, replica *modelNode){
-		"handover":        func(c *modelCluster, p *partition, replica *modelNode) { c.mustCall(newMove(p, replica)) },
-		"move":            func(c *modelCluster, p *partition, _ *modelNode) { c.mustCall(newMove(p, c.findNonMember(p))) },
-		"drain":           func(c *modelCluster, _ *partition, replica *modelNode) { c.mustCall(newDrain(replica, true)) },
-		"repair":          func(_ *modelCluster, _ *partition, replica *modelNode) { replica.kill() },
-		"automatic split": func(c *modelCluster, _ *partition, _ *modelNode) { c.loads[1] = modelLoad{liveBytes: 300e6} },
+	for name, startChange := range map[string]func(c *modelCluster, p *state.Partition, replica *modelNode){
+		"handover":        func(c *modelCluster, p *state.Partition, replica *modelNode) { c.mustCall(newMove(p, replica)) },
+		"move":            func(c *modelCluster, p *state.Partition, _ *modelNode) { c.mustCall(newMove(p, c.findNonMember(p))) },
+		"drain":           func(c *modelCluster, _ *state.Partition, replica *modelNode) { c.mustCall(newDrain(replica, true)) },
+		"repair":          func(_ *modelCluster, _ *state.Partition, replica *modelNode) { replica.kill() },
+		"automatic split": func(c *modelCluster, _ *state.Partition, _ *modelNode) { c.loads[1] = modelLoad{liveBytes: 300e6} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newSinglePartitionCluster(t, 4)

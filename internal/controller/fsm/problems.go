@@ -7,7 +7,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/controller/health"
 	"github.com/epochkv/epochkv/internal/controller/placement"
+	"github.com/epochkv/epochkv/internal/controller/policy"
+	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -31,7 +34,7 @@ type problemEntry struct {
 }
 
 // add records a problem of p, or of no partition if p is nil.
-func (l *problemList) add(p *partition, code, description, remedy string) {
+func (l *problemList) add(p *state.Partition, code, description, remedy string) {
 	key := [2]string{description, remedy}
 	entry := l.entryByText[key]
 	if entry == nil {
@@ -54,7 +57,8 @@ func (l *problemList) encode() []*wire.Problem {
 			Code: entry.code, Description: describePartitions(entry.partitions) + entry.description, Remedy: entry.remedy,
 		})
 		listedCounts[entry.code]++
-		if omittedCount := l.countsByCode[entry.code] - maxProblemsPerCode; omittedCount > 0 && listedCounts[entry.code] == maxProblemsPerCode {
+		if omittedCount := l.countsByCode[entry.code] - maxProblemsPerCode; omittedCount > 0 &&
+			listedCounts[entry.code] == maxProblemsPerCode {
 			problems = append(problems, &wire.Problem{
 				Code: entry.code, Description: fmt.Sprintf("%d more problems of this kind", omittedCount),
 				Remedy: "see `epochkv node list` and `epochkv partition list`",
@@ -77,29 +81,29 @@ func describePartitions(ids []string) string {
 	}
 }
 
-func (s *statusReporter) listProblems(unhealthy []partitionHealth) []*wire.Problem {
+func (s *statusReporter) listProblems(unhealthy []health.Partition) []*wire.Problem {
 	list := &problemList{entryByText: map[[2]string]*problemEntry{}, countsByCode: map[string]int{}}
-	if requiredCount := s.getRequiredNodeCount(); s.partitions.Len() == 0 {
+	if requiredCount := s.GetRequiredNodeCount(); s.Partitions.Len() == 0 {
 		list.add(nil, "not_placed",
-			fmt.Sprintf("%d of the %d nodes that the first placement needs have registered", requiredCount-s.countMissingNodes(), requiredCount),
+			fmt.Sprintf("%d of the %d nodes that the first placement needs have registered", requiredCount-s.CountMissingNodes(), requiredCount),
 			"start the others with `epochkv node`")
 	}
 	s.addRestoreProblem(list)
-	var degraded []*partition
+	var degraded []*state.Partition
 	for _, health := range unhealthy {
-		if !health.isServing {
-			s.addOutage(list, health.partition)
-		} else if health.isDegraded() {
-			degraded = append(degraded, health.partition)
+		if !health.IsServing {
+			s.addOutage(list, health.Partition)
+		} else if health.IsDegraded() {
+			degraded = append(degraded, health.Partition)
 		}
 	}
 	for _, health := range unhealthy {
-		s.addHashMismatch(list, health.partition)
+		s.addHashMismatch(list, health.Partition)
 	}
-	for _, n := range s.nodes {
+	for _, n := range s.Nodes {
 		s.addNodeProblems(list, n)
 	}
-	for _, address := range slices.Sorted(maps.Keys(s.health.unregisteredAt)) {
+	for _, address := range slices.Sorted(maps.Keys(s.health.UnregisteredAt)) {
 		list.add(nil, "node_unregistered", fmt.Sprintf("the controller has lost every registration of the node at %s, so no new node can register", address),
 			"take a backup, and then restart each such node")
 	}
@@ -108,31 +112,32 @@ func (s *statusReporter) listProblems(unhealthy []partitionHealth) []*wire.Probl
 }
 
 // addOutage explains why p does not serve.
-func (s *statusReporter) addOutage(list *problemList, p *partition) {
-	absent := s.health.listAbsentMembers(p)
+func (s *statusReporter) addOutage(list *problemList, p *state.Partition) {
+	absent := s.health.ListAbsentMembers(p)
 	names := make([]string, len(absent))
 	for index, member := range absent {
 		names[index] = member.Info.Name
 	}
 	switch {
-	case p.isFrozen():
+	case s.health.IsFrozen(p):
 		list.add(p, "partition_rolled_back", "the controller has lost a committed split or move, so it starts no epoch",
 			"restart no node: take a backup while the owners still run, and restore it into a new cluster. If an owner has stopped, "+
 				"stop all members of the partition, and then start them: at cluster version 3, that recovers from one lost split. Otherwise restore an earlier backup, "+
 				"or give up its records: empty the node that `epochkv partition accept-loss ID` names, let it catch up, and repeat")
-	case s.isUnverified(p):
+	case s.health.IsUnverified(p):
 		list.add(p, "partition_unverified", "a majority of the controller has lost data, so it starts no epoch until the nodes show that no change is missing",
 			s.describeVerificationRemedy(p))
-	case p.isProposed || s.health.isSettling(p) || p.suspicion.isRunning:
+	case s.planner.GetProgress(p).IsProposed || s.planner.IsSettling(p) || s.planner.GetProgress(p).Suspicion.IsRunning:
 		list.add(p, "partition_changing", "not serving while an epoch starts", "wait a moment")
 	case len(absent) > 0:
 		list.add(p, "partition_waiting",
 			fmt.Sprintf("not serving: too few current copies without %s", strings.Join(names, " and ")),
 			s.describeRemedy(absent[0]))
-	case p.Info.Active != nil && countFunc(p.Info.Active.Members, s.isRemoved) >= quorumSize && s.successors.canAnyMemberSeal(p):
+	case p.Info.Active != nil && state.CountFunc(p.Info.Active.Members, s.IsRemoved) >= health.QuorumSize &&
+		s.planner.Successors.CanAnyMemberSeal(p):
 		list.add(p, "partition_no_quorum", "not serving: the remaining copy has every write, but no other node can take a second",
 			"add a node; if one is running, `epochkv node list` shows its state and its unreachable peers")
-	case p.Info.Active != nil && s.health.hasLostWrites(p) && !s.successors.canAnyMemberSeal(p):
+	case p.Info.Active != nil && s.health.HasLostWrites(p) && !s.planner.Successors.CanAnyMemberSeal(p):
 		list.add(p, "partition_lost", "not serving: two copies are lost, so acknowledged writes may be missing",
 			"restore a backup, or continue from what remains with `epochkv partition accept-loss ID`")
 	default:
@@ -142,57 +147,57 @@ func (s *statusReporter) addOutage(list *problemList, p *partition) {
 }
 
 // describeRemedy tells how to get the absent node n back.
-func (s *statusReporter) describeRemedy(n *node) string {
-	if n.hasLostRegistration {
+func (s *statusReporter) describeRemedy(n *state.Node) string {
+	if s.health.GetHealth(n).HasLostRegistration {
 		return s.describeLostRegistrationRemedy(n)
 	}
-	if s.health.isSending(n) {
+	if s.health.IsSending(n) {
 		return fmt.Sprintf("%s was running within the last %v: check its disk, and that the other members reach it at %s",
 			n.Info.Name, s.policy.SilenceTimeout, n.Info.Address)
 	}
-	if s.health.isAwaited(n) {
+	if s.health.IsAwaited(n) {
 		return fmt.Sprintf("wait a moment: %s has yet to report to the controller's new leader", n.Info.Name)
 	}
 	return fmt.Sprintf("start or reconnect %s; if its disk is gone for good, run `epochkv node remove %[1]s --lost`", n.Info.Name)
 }
 
-func (s *statusReporter) describeLostRegistrationRemedy(n *node) string {
+func (s *statusReporter) describeLostRegistrationRemedy(n *state.Node) string {
 	action := "restart it"
-	if s.unverifiedRevision == 0 { // The leader skips no lost incarnation, so no peer may know one.
+	if s.UnverifiedRevision == 0 { // The leader skips no lost incarnation, so no peer may know one.
 		action = "stop all nodes before you start any"
 	}
-	if !s.health.isSending(n) {
+	if !s.health.IsSending(n) {
 		action += fmt.Sprintf("; if it is gone for good, run `epochkv node remove %s --lost`", n.Info.Name)
 	}
 	return fmt.Sprintf("%s has reported, but the controller has lost its registration: take a backup, and then %s", n.Info.Name, action)
 }
 
-func (s *statusReporter) describeSilenceRemedy(n *node) string {
-	if n.hasLostRegistration {
+func (s *statusReporter) describeSilenceRemedy(n *state.Node) string {
+	if s.health.GetHealth(n).HasLostRegistration {
 		return s.describeRemedy(n)
 	}
 	return "repair the network between it and the controller's leader"
 }
 
 // addHashMismatch names the copy of p that differs from both others, if there is a mismatch.
-func (s *statusReporter) addHashMismatch(list *problemList, p *partition) {
+func (s *statusReporter) addHashMismatch(list *problemList, p *state.Partition) {
 	var names []string
-	for _, id := range s.health.listMismatchedMembers(p) {
-		names = append(names, s.getNode(id).Info.Name)
+	for _, id := range s.health.ListMismatchedMembers(p) {
+		names = append(names, s.GetNode(id).Info.Name)
 	}
 	if len(names) == 0 {
 		return
 	}
-	owner := s.getNode(p.Info.Active.Owner).Info.Name
+	owner := s.GetNode(p.Info.Active.Owner).Info.Name
 	remedy := s.describeMismatchRemedy(p)
 	list.add(p, "hash_mismatch", fmt.Sprintf("the state of %s differs from that of the owner %s", strings.Join(names, " and "), owner), remedy)
 }
 
-func (s *statusReporter) addNodeProblems(list *problemList, n *node) {
+func (s *statusReporter) addNodeProblems(list *problemList, n *state.Node) {
 	name := n.Info.Name
-	switch s.health.describeNodeState(n) {
+	switch s.health.DescribeNodeState(n) {
 	case "down":
-		list.add(nil, "node_down", fmt.Sprintf("node %s is down, and holds %d copies", name, len(n.partitions)),
+		list.add(nil, "node_down", fmt.Sprintf("node %s is down, and holds %d copies", name, len(n.Partitions)),
 			s.describeRemedy(n))
 	case "silent":
 		list.add(nil, "node_silent", fmt.Sprintf("node %s does not report to the controller, but its peers reach it", name),
@@ -201,38 +206,38 @@ func (s *statusReporter) addNodeProblems(list *problemList, n *node) {
 		list.add(nil, "disk_stalled", fmt.Sprintf("the disk of node %s does not complete writes", name),
 			fmt.Sprintf("check the disk; run `epochkv node drain %s` if it does not recover", name))
 	}
-	if s.health.isHeard(n) && n.isSlow {
+	if s.health.HasRecentReport(n) && s.health.GetHealth(n).IsSlow {
 		s.addSlowNodeProblem(list, n)
 	}
-	if s.health.isHeard(n) && n.report.IsOverQuota {
+	if s.health.HasRecentReport(n) && s.health.GetReport(n).IsOverQuota {
 		remedy := "delete keys, add nodes, or restart it with a higher quota"
-		if s.restore.GetPhase() == wire.RestorePhase_RESTORE_PHASE_AWAITED { // No client can delete a key.
+		if s.Restore.GetPhase() == wire.RestorePhase_RESTORE_PHASE_AWAITED { // No client can delete a key.
 			remedy = "add nodes, or restart it with a higher quota, and then repeat the restore"
 		}
 		list.add(nil, "over_quota", fmt.Sprintf("node %s is over its memory or disk quota, and rejects growth", name), remedy)
 	}
 }
 
-func (s *statusReporter) addDegradedPartitions(list *problemList, partitions []*partition) {
+func (s *statusReporter) addDegradedPartitions(list *problemList, partitions []*state.Partition) {
 	if len(partitions) == 0 {
 		return
 	}
 	missingRemedy := fmt.Sprintf("none needed: a missing copy is rebuilt elsewhere after %v", s.policy.RepairDelay)
-	hasSpareNode := countFunc(s.nodes, s.health.canReceive) >= placement.CopyCount
+	hasSpareNode := state.CountFunc(s.Nodes, s.planner.CanReceive) >= placement.CopyCount
 	if !hasSpareNode {
 		missingRemedy = "start the missing node or add one: no other node can take the copy"
-	} else if s.health.hasMassFailure() {
+	} else if s.health.HasMassFailure() {
 		missingRemedy = fmt.Sprintf("over a third of the nodes are silent, so repair waits %v: apply the remedy for each node",
-			massFailureFactor*s.policy.RepairDelay)
+			policy.MassFailureFactor*s.policy.RepairDelay)
 	}
 	for _, p := range partitions {
 		switch {
 		case p.Plan.GetLearner() != 0:
 			list.add(p, "partition_degraded", "two current copies, and a third is being built", "wait")
-		case p.missingMember != 0 && hasSpareNode && s.isDiverged(p):
+		case s.planner.GetProgress(p).MissingMember != 0 && hasSpareNode && s.planner.IsDiverged(p):
 			list.add(p, "partition_degraded", "two current copies that differ, and the third is missing",
 				"start the missing node; its copy is rebuilt elsewhere only once it is declared lost")
-		case p.missingMember != 0:
+		case s.planner.GetProgress(p).MissingMember != 0:
 			list.add(p, "partition_degraded", "two current copies, and the third is missing", missingRemedy)
 		default:
 			list.add(p, "partition_degraded", "two current copies, and the third is catching up", "wait")
@@ -241,14 +246,24 @@ func (s *statusReporter) addDegradedPartitions(list *problemList, partitions []*
 }
 
 func (s *statusReporter) addRestoreProblem(list *problemList) {
-	switch s.restore.GetPhase() {
+	switch s.Restore.GetPhase() {
 	case wire.RestorePhase_RESTORE_PHASE_AWAITED:
 		list.add(nil, "awaiting_restore", "the cluster serves no client until a restore completes",
 			"run `epochkv restore FILE`, or repeat it if it was interrupted")
 	case wire.RestorePhase_RESTORE_PHASE_LEASE_DELAY:
 		list.add(nil, "lease_delay",
 			fmt.Sprintf("no lease is granted for another %v, because holders in the replaced cluster may still act",
-				max(s.getRemainingLeaseDelay(), 0).Round(time.Second)),
+				max(s.GetRemainingLeaseDelay(), 0).Round(time.Second)),
 			"wait, or state another time with `epochkv restore FILE --lease-delay DURATION`")
 	}
+}
+
+func (s *statusReporter) addSlowNodeProblem(list *problemList, n *state.Node) {
+	name := n.Info.Name
+	remedy := fmt.Sprintf("check its network, CPU limit and swapping; run `epochkv node drain %s` if that lasts", name)
+	if !s.health.IsDelayed(n) {
+		remedy = fmt.Sprintf("it has recovered, and gets partitions again in %v",
+			max(s.health.GetProbationEnd(n)-s.clock.Now(), 0).Round(time.Second))
+	}
+	list.add(nil, "node_slow", fmt.Sprintf("node %s is slower than its peers, with delays of %v", name, s.health.GetHealth(n).Delay), remedy)
 }

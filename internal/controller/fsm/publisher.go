@@ -3,14 +3,15 @@ package fsm
 import (
 	"math"
 
+	"github.com/epochkv/epochkv/internal/controller/health"
+	"github.com/epochkv/epochkv/internal/controller/policy"
+	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/replication"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
 const (
-	// maxSharedPartitions is the default of Policy.MaxSharedPartitions. It also bounds a RouteQuery's answer.
-	maxSharedPartitions = 2048
 	// maxSharedRoutes bounds nodes times partitions, with which the cost of sending everyone the whole map grows.
 	maxSharedRoutes = 1 << 17
 )
@@ -20,12 +21,22 @@ type mapPublisher struct {
 	*core
 	messenger *messenger
 	pendingUpdates
+	// health is nil on a follower.
+	health     *health.View
+	recipients state.NodeTable[recipient]
+}
+
+// recipient is what the leader has sent to a node.
+type recipient struct {
+	// sentRevision is the revision of the last MapUpdate.
+	sentRevision uint64
+	isOutdated   bool
 }
 
 // pendingUpdates describes the MapUpdates that the leader sends in the next Flush.
 type pendingUpdates struct {
 	// outdated holds the receivers, unless isEveryNodeOutdated is set.
-	outdated            []*node
+	outdated            []*state.Node
 	isEveryNodeOutdated bool
 	// hasNewRestorePhase and hasNewClusterVersion make the updates due even if the map is unchanged.
 	hasNewRestorePhase, hasNewClusterVersion bool
@@ -33,42 +44,42 @@ type pendingUpdates struct {
 
 // updateBuilder collects a MapUpdate without repeats.
 type updateBuilder struct {
-	state        *state
+	state        *state.State
 	update       *wire.MapUpdate
-	hasNode      map[*node]bool
-	hasPartition map[*partition]bool
+	hasNode      map[*state.Node]bool
+	hasPartition map[*state.Partition]bool
 }
 
 func (m *mapPublisher) newUpdateBuilder(fromRevision uint64) *updateBuilder {
 	return &updateBuilder{
-		state: &m.state,
+		state: m.State,
 		update: &wire.MapUpdate{
-			FromRevision: fromRevision, Revision: m.revision,
-			ControllerAddresses: m.messenger.controllerAddresses, ClusterVersion: uint32(m.clusterVersion), Restore: m.restore,
+			FromRevision: fromRevision, Revision: m.Revision,
+			ControllerAddresses: m.messenger.controllerAddresses, ClusterVersion: uint32(m.ClusterVersion), Restore: m.Restore,
 		},
-		hasNode: map[*node]bool{}, hasPartition: map[*partition]bool{},
+		hasNode: map[*state.Node]bool{}, hasPartition: map[*state.Partition]bool{},
 	}
 }
 
-func (b *updateBuilder) addNode(n *node) {
+func (b *updateBuilder) addNode(n *state.Node) {
 	if !b.hasNode[n] {
 		b.hasNode[n] = true
 		b.update.Nodes = append(b.update.Nodes, n.Info)
 	}
 }
 
-func (b *updateBuilder) addPartition(p *partition) {
+func (b *updateBuilder) addPartition(p *state.Partition) {
 	if b.hasPartition[p] {
 		return
 	}
 	b.hasPartition[p] = true
 	b.update.Partitions = append(b.update.Partitions, p.Info)
 	for _, id := range replication.ListParticipants(p.Info) {
-		b.addNode(b.state.getNode(id))
+		b.addNode(b.state.GetNode(id))
 	}
 }
 
-func (b *updateBuilder) addNodeIfChanged(n *node) {
+func (b *updateBuilder) addNodeIfChanged(n *state.Node) {
 	if n.Info.Revision > b.update.FromRevision {
 		b.addNode(n)
 	}
@@ -76,27 +87,27 @@ func (b *updateBuilder) addNodeIfChanged(n *node) {
 
 // addAllChanges adds every changed partition, and every changed node that a route can name.
 func (b *updateBuilder) addAllChanges() {
-	for _, entry := range b.state.listChangesAfter(b.update.FromRevision) {
+	for _, entry := range b.state.ListChangesAfter(b.update.FromRevision) {
 		switch {
-		case entry.isOutdated():
-		case entry.partition != nil:
-			b.addPartition(entry.partition)
-		case len(entry.node.partitions) > 0 || entry.node.Info.IsRemoved:
-			b.addNode(entry.node)
+		case entry.IsOutdated():
+		case entry.Partition != nil:
+			b.addPartition(entry.Partition)
+		case len(entry.Node.Partitions) > 0 || entry.Node.Info.IsRemoved:
+			b.addNode(entry.Node)
 		}
 	}
 }
 
 // addOwnChanges adds the changed partitions in which n takes part, and its changed peers.
-func (b *updateBuilder) addOwnChanges(n *node) {
-	for _, p := range n.partitions {
+func (b *updateBuilder) addOwnChanges(n *state.Node) {
+	for _, p := range n.Partitions {
 		if p.Info.Revision > b.update.FromRevision {
 			b.addPartition(p)
 			continue
 		}
 		for _, ids := range [...][]uint32{p.Info.Active.GetMembers(), p.Info.Target.GetMembers(), p.Info.Learners} {
 			for _, id := range ids {
-				b.addNodeIfChanged(b.state.getNode(id))
+				b.addNodeIfChanged(b.state.GetNode(id))
 			}
 		}
 	}
@@ -104,9 +115,9 @@ func (b *updateBuilder) addOwnChanges(n *node) {
 
 // addReportedChanges adds the partitions, or their descendants, of which report shows outdated information.
 func (b *updateBuilder) addReportedChanges(report *wire.Report) {
-	var buffer [2]*partition
+	var buffer [2]*state.Partition
 	for _, copyReport := range report.GetCopies() {
-		for _, p := range b.state.partitions.AppendDescendants(buffer[:0], routing.Partition(copyReport.Partition)) {
+		for _, p := range b.state.Partitions.AppendDescendants(buffer[:0], routing.Partition(copyReport.Partition)) {
 			if p.Info.Revision > copyReport.InfoRevision {
 				b.addPartition(p)
 			}
@@ -115,12 +126,12 @@ func (b *updateBuilder) addReportedChanges(report *wire.Report) {
 }
 
 func (m *mapPublisher) isMapShared() bool {
-	partitionCount := max(int(m.layout), m.partitions.Len())
-	return partitionCount <= m.policy.MaxSharedPartitions && partitionCount*len(m.nodes) <= maxSharedRoutes
+	partitionCount := max(int(m.Layout), m.Partitions.Len())
+	return partitionCount <= m.policy.MaxSharedPartitions && partitionCount*len(m.Nodes) <= maxSharedRoutes
 }
 
 // buildUpdate returns the changes after fromRevision that concern n.
-func (m *mapPublisher) buildUpdate(n *node, fromRevision uint64) *wire.MapUpdate {
+func (m *mapPublisher) buildUpdate(n *state.Node, fromRevision uint64) *wire.MapUpdate {
 	builder := m.newUpdateBuilder(fromRevision)
 	builder.addNodeIfChanged(n)
 	if m.isMapShared() {
@@ -129,38 +140,38 @@ func (m *mapPublisher) buildUpdate(n *node, fromRevision uint64) *wire.MapUpdate
 	} else {
 		builder.addOwnChanges(n)
 	}
-	builder.addReportedChanges(n.report)
+	builder.addReportedChanges(m.health.GetReport(n))
 	return builder.update
 }
 
-func (m *mapPublisher) sendUpdate(n *node, update *wire.MapUpdate) {
-	n.sentRevision, update.Recipient = m.revision, n.Info.Node
+func (m *mapPublisher) sendUpdate(n *state.Node, update *wire.MapUpdate) {
+	m.recipients.Get(n).sentRevision, update.Recipient = m.Revision, n.Info.Node
 	m.counters.MapUpdates++
 	m.messenger.send(n.Info.Address, &wire.Envelope{MapUpdate: update})
 }
 
 // sendOwnRecord tells a superseded or removed process at address what the registry holds for n.
-func (m *mapPublisher) sendOwnRecord(address string, n *node) {
+func (m *mapPublisher) sendOwnRecord(address string, n *state.Node) {
 	builder := m.newUpdateBuilder(0)
 	builder.update.IsQueryReply = true
 	builder.addNode(n)
 	m.messenger.send(address, &wire.Envelope{MapUpdate: builder.update})
 }
 
-func (m *mapPublisher) markOutdated(n *node) {
-	if !n.isOutdated {
-		n.isOutdated = true
+func (m *mapPublisher) markOutdated(n *state.Node) {
+	if !m.recipients.Get(n).isOutdated {
+		m.recipients.Get(n).isOutdated = true
 		m.outdated = append(m.outdated, n)
 	}
 }
 
-func (m *mapPublisher) markParticipantsOutdated(p *partition) {
+func (m *mapPublisher) markParticipantsOutdated(p *state.Partition) {
 	if m.isMapShared() {
 		m.isEveryNodeOutdated = true
 		return
 	}
 	for _, id := range replication.ListParticipants(p.Info) {
-		m.markOutdated(m.getNode(id))
+		m.markOutdated(m.GetNode(id))
 	}
 }
 
@@ -168,14 +179,16 @@ func (m *mapPublisher) markParticipantsOutdated(p *partition) {
 func (m *mapPublisher) pushUpdates() {
 	receivers := m.outdated
 	if m.isEveryNodeOutdated {
-		receivers = m.nodes
+		receivers = m.Nodes
 	}
 	for _, n := range receivers {
-		n.isOutdated = false
-		if n.sentRevision == m.revision || n.Info.IsRemoved && n.Info.Revision <= n.sentRevision {
+		m.recipients.Get(n).isOutdated = false
+		if m.recipients.Get(n).sentRevision == m.Revision || n.Info.IsRemoved &&
+			n.Info.Revision <= m.recipients.Get(n).sentRevision {
 			continue
 		}
-		if update := m.buildUpdate(n, n.sentRevision); len(update.Nodes) > 0 || m.hasNewRestorePhase || m.hasNewClusterVersion {
+		if update := m.buildUpdate(n, m.recipients.Get(n).sentRevision); len(update.Nodes) > 0 ||
+			m.hasNewRestorePhase || m.hasNewClusterVersion {
 			update.IsUnsolicited = true
 			m.sendUpdate(n, update)
 		}
@@ -187,21 +200,21 @@ func (m *mapPublisher) answerRouteQuery(address string, query *wire.RouteQuery) 
 	builder := m.newUpdateBuilder(0)
 	builder.update.IsQueryReply = true
 	hash := query.Hash
-	for range min(max(query.Limit, 1), maxSharedPartitions) {
-		id, p, exists := m.partitions.Find(hash)
+	for range min(max(query.Limit, 1), policy.MaxSharedPartitions) {
+		id, p, exists := m.Partitions.Find(hash)
 		if !exists {
 			break
 		}
 		builder.addPartition(p)
-		if m.layout.Depth(id) > 0 {
+		if m.Layout.Depth(id) > 0 {
 			// A node that learns of one child drops the parent's route, and passes that on to its peers.
 			for _, childID := range id.Parent().Children() {
-				if child, exists := m.partitions.Get(childID); exists {
+				if child, exists := m.Partitions.Get(childID); exists {
 					builder.addPartition(child)
 				}
 			}
 		}
-		last := m.layout.Range(id).Last
+		last := m.Layout.Range(id).Last
 		if last == math.MaxUint64 {
 			break
 		}

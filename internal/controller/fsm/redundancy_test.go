@@ -22,8 +22,8 @@ func TestStatusIsHealthyOnlyWithThreeEqualCopiesInSync(t *testing.T) {
 			_, owner, first, second := c.getMembers()
 			ownerReport, replicaReport := owner.lastReport.CloneVT(), first.lastReport.CloneVT()
 			damage(ownerReport.Copies[0], replicaReport.Copies[0], second.id)
-			c.leader.leader.health.storeReport(c.leader.getNode(owner.id), ownerReport)
-			c.leader.leader.health.storeReport(c.leader.getNode(first.id), replicaReport)
+			c.leader.leader.health.StoreReport(c.leader.GetNode(owner.id), ownerReport)
+			c.leader.leader.health.StoreReport(c.leader.GetNode(first.id), replicaReport)
 			if status := c.leader.leader.status.getClusterStatus(); status.IsHealthy || len(status.Problems) != 1 {
 				t.Errorf("healthy %v with problems %v, expected false with one problem", status.IsHealthy, status.Problems)
 			}

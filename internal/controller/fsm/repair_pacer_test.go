@@ -3,11 +3,13 @@ package fsm
 import (
 	"testing"
 	"time"
+
+	"github.com/epochkv/epochkv/internal/controller/policy"
 )
 
 func TestRepairsAreSpreadOverAQuarterOfTheDelay(t *testing.T) {
 	for _, partitionCount := range []int{512, 1024} {
-		c := newCluster(t, clusterShape{nodeCount: 48, rackCount: 8, partitionCount: partitionCount, policy: Policy{DisablesBalancing: true}})
+		c := newCluster(t, clusterShape{nodeCount: 48, rackCount: 8, partitionCount: partitionCount, policy: policy.Policy{DisablesBalancing: true}})
 		lostCount := 0
 		for index := 0; index < len(c.nodes); index += 8 {
 			lostCount += len(c.nodes[index].copies)

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/controller/policy"
+	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -12,7 +14,7 @@ import (
 func newClusterAwaitingRestore(t *testing.T) *modelCluster {
 	c := newSinglePartitionCluster(t, 3)
 	for _, m := range []*Machine{c.leader, c.follower} {
-		m.restore = New(c, Identity{RootCount: 1, AwaitsRestore: true}, Policy{}, nil).restore
+		m.Restore = New(c, state.Identity{RootCount: 1, AwaitsRestore: true}, policy.Policy{}, nil).Restore
 	}
 	return c
 }
@@ -38,7 +40,7 @@ func TestLeaseDelayEndsNoSoonerAndDespiteLeaderRestarts(t *testing.T) {
 			restartedAt = c.now
 			c.changeLeader()
 		}
-		return c.leader.restore.Phase == wire.RestorePhase_RESTORE_PHASE_COMPLETE
+		return c.leader.Restore.Phase == wire.RestorePhase_RESTORE_PHASE_COMPLETE
 	})
 	if elapsed := c.now - completedAt; elapsed < leaseDelay {
 		t.Errorf("the lease delay ended after %v, expected at least %v", elapsed, leaseDelay)
@@ -79,7 +81,7 @@ func TestLostRestoreStateIsRecoveredFromAReport(t *testing.T) {
 			c.run(1500 * time.Millisecond)
 			c.nodes[0].restore, c.nodes[0].reportedAt = expected, -time.Hour
 			c.run(time.Minute)
-			state := c.leader.restore.CloneVT()
+			state := c.leader.Restore.CloneVT()
 			if state.Revision, state.ElapsedMs = expected.Revision, expected.ElapsedMs; !state.EqualVT(expected) {
 				t.Errorf("state {%v}, expected {%v}", state, expected)
 			}
@@ -109,7 +111,7 @@ func TestOverlappingRestoreOfAnEarlierReleaseKeepsTheLongerLeaseDelay(t *testing
 		request.BackupChecksum = []byte("a")
 		c.mustCall(&wire.AdminRequest{Restore: request})
 	}
-	if c.run(2 * defaultMs * time.Millisecond); c.leader.restore.Phase == wire.RestorePhase_RESTORE_PHASE_COMPLETE {
+	if c.run(2 * defaultMs * time.Millisecond); c.leader.Restore.Phase == wire.RestorePhase_RESTORE_PHASE_COMPLETE {
 		issue.Errorf("the lease delay has ended within %d ms, expected %d ms", 2*defaultMs, statedMs)
 	}
 }

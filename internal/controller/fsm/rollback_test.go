@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -27,9 +28,9 @@ func TestPartitionWhoseChangeWasLostBeginsNoEpoch(t *testing.T) {
 }
 
 func testLostChanges(t *testing.T, newTestCluster func(t *testing.T, nodeCount int) *modelCluster) {
-	for name, newRequest := range map[string]func(*modelCluster, *partition) *wire.AdminRequest{
-		"move":  func(c *modelCluster, p *partition) *wire.AdminRequest { return newMove(p, c.findNonMember(p)) },
-		"split": func(*modelCluster, *partition) *wire.AdminRequest { return wire.NewSplitRequest(1) },
+	for name, newRequest := range map[string]func(*modelCluster, *state.Partition) *wire.AdminRequest{
+		"move":  func(c *modelCluster, p *state.Partition) *wire.AdminRequest { return newMove(p, c.findNonMember(p)) },
+		"split": func(*modelCluster, *state.Partition) *wire.AdminRequest { return wire.NewSplitRequest(1) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t, 4)
@@ -103,7 +104,7 @@ func TestPartitionWhoseSplitWasLostServesAfterARestart(t *testing.T) {
 	c.expectProblem("partition_rolled_back", "stop all members")
 	second.start()
 	c.waitUntilHealthy(10 * time.Second)
-	if count := c.leader.partitions.Len(); count != 2 {
+	if count := c.leader.Partitions.Len(); count != 2 {
 		t.Errorf("%d partitions, expected the 2 children", count)
 	}
 }
@@ -141,7 +142,7 @@ func TestLostSplitIsNotRecoveredBesideAFurtherChange(t *testing.T) {
 func TestPartitionWhoseMoveWasLostServesAfterARestart(t *testing.T) {
 	issue := xfail.Mark(t)
 	c := newRolledBackCluster(t, func(c *modelCluster) { c.mustCall(newMove(c.getPartition(1), c.findNonMember(c.getPartition(1)))) })
-	c.restartWithVersion(c.leader.clusterVersion, c.nodes...)
+	c.restartWithVersion(c.leader.ClusterVersion, c.nodes...)
 	if c.run(time.Minute); !c.isAllServed() {
 		issue.Errorf("a partition is not served, although its three copies are intact")
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -23,8 +24,8 @@ func newLoadedCluster(t *testing.T) *modelCluster {
 	return c
 }
 
-func (n *modelNode) listOwned() (owned []*partition) {
-	for _, p := range n.cluster.leader.partitions.List() {
+func (n *modelNode) listOwned() (owned []*state.Partition) {
+	for _, p := range n.cluster.leader.Partitions.List() {
 		if p.Info.Active.Owner == n.id {
 			owned = append(owned, p)
 		}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/controller/policy"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -15,7 +16,7 @@ const (
 )
 
 func newSlowlySplittingCluster(t *testing.T) *modelCluster {
-	c := newCluster(t, clusterShape{nodeCount: 3, rackCount: 3, partitionCount: pacedPartitionCount, policy: Policy{RepairDelay: time.Hour}})
+	c := newCluster(t, clusterShape{nodeCount: 3, rackCount: 3, partitionCount: pacedPartitionCount, policy: policy.Policy{RepairDelay: time.Hour}})
 	c.splitDuration = pacedSplitDuration
 	return c
 }
@@ -23,7 +24,7 @@ func newSlowlySplittingCluster(t *testing.T) *modelCluster {
 // expectSplitWaitsWithin fails if the owner of a partition needs longer than maxWait to divide its records.
 func (c *modelCluster) expectSplitWaitsWithin(maxWait time.Duration) {
 	c.t.Helper()
-	for _, p := range c.leader.partitions.List() {
+	for _, p := range c.leader.Partitions.List() {
 		owner := c.nodesByID[p.Info.Active.Owner]
 		if wait := owner.findCopy(p.Info.Partition).splitEndsAt - c.now; wait > maxWait {
 			c.t.Fatalf("partition %d waits %v for its records on %s, expected at most %v", p.Info.Partition, wait, owner.name, maxWait)
@@ -32,7 +33,7 @@ func (c *modelCluster) expectSplitWaitsWithin(maxWait time.Duration) {
 }
 
 func (c *modelCluster) requestAllSplits() {
-	for _, p := range c.leader.partitions.List() {
+	for _, p := range c.leader.Partitions.List() {
 		c.leader.HandleAdmin(1, p.Info.Partition, wire.NewSplitRequest(p.Info.Partition))
 	}
 }
@@ -41,14 +42,14 @@ func (c *modelCluster) waitUntilAllSplit() {
 	c.t.Helper()
 	c.waitUntil(pacedSplitsTimeout, "every partition to be split", func() bool {
 		c.expectSplitWaitsWithin(pacedSplitDuration)
-		return c.leader.partitions.Len() == 2*pacedPartitionCount
+		return c.leader.Partitions.Len() == 2*pacedPartitionCount
 	})
 }
 
 func TestConcurrentSplitsDoNotQueueOnANode(t *testing.T) {
 	t.Run("automatic", func(t *testing.T) {
 		c := newSlowlySplittingCluster(t)
-		for _, p := range c.leader.partitions.List() {
+		for _, p := range c.leader.Partitions.List() {
 			c.loads[p.Info.Partition] = modelLoad{liveBytes: 300e6}
 		}
 		c.waitUntilAllSplit()

@@ -5,15 +5,18 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/epochkv/epochkv/internal/controller/health"
+	"github.com/epochkv/epochkv/internal/controller/planner"
+	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
 // Counters counts events since the process started. Registrations, Activations and Splits count on every member,
 // and the others on the leader.
 type Counters struct {
-	Registrations, Activations, Splits              uint64
-	Reports, MapUpdates                             uint64
-	Failovers, Supersessions, Plans, AbandonedPlans uint64
+	state.ApplyCounters
+	planner.Counters
+	Reports, MapUpdates uint64
 }
 
 // Stats is a summary for metrics. Only the leader knows the fields after PartitionCount.
@@ -35,39 +38,41 @@ type Stats struct {
 
 // getReplicatedStats returns the fields that every member knows.
 func (c *core) getReplicatedStats() Stats {
+	counters := c.counters
+	counters.ApplyCounters = c.ApplyCounters
 	return Stats{
-		Counters: c.counters, Revision: c.revision,
-		NodeCount: len(c.nodes) - c.removedCount, PartitionCount: c.partitions.Len(),
+		Counters: counters, Revision: c.Revision,
+		NodeCount: len(c.Nodes) - c.RemovedCount, PartitionCount: c.Partitions.Len(),
 	}
 }
 
 // statusReporter describes the cluster to operators and to metrics.
 type statusReporter struct {
 	*core
-	health     *healthTracker
-	successors *successorSelector
-	messenger  *messenger
+	health    *health.View
+	planner   *planner.Planner
+	messenger *messenger
 }
 
 // surveyPartitions also returns the partitions that have a problem.
-func (s *statusReporter) surveyPartitions() (stats Stats, unhealthy []partitionHealth) {
+func (s *statusReporter) surveyPartitions() (stats Stats, unhealthy []health.Partition) {
 	stats = s.getReplicatedStats()
 	stats.IsLeader = true
-	stats.UpNodeCount = countFunc(s.nodes, s.health.isHeard)
-	stats.SlowNodeCount = countFunc(s.nodes, func(n *node) bool { return s.health.isHeard(n) && n.isSlow })
-	for _, p := range s.partitions.List() {
-		health, hasMismatch := s.health.assessHealth(p), len(s.health.listMismatchedMembers(p)) > 0
-		if !health.isServing || health.isDegraded() || hasMismatch {
+	stats.UpNodeCount = state.CountFunc(s.Nodes, s.health.HasRecentReport)
+	stats.SlowNodeCount = state.CountFunc(s.Nodes, func(n *state.Node) bool { return s.health.HasRecentReport(n) && s.health.GetHealth(n).IsSlow })
+	for _, p := range s.Partitions.List() {
+		health, hasMismatch := s.planner.AssessHealth(p), len(s.health.ListMismatchedMembers(p)) > 0
+		if !health.IsServing || health.IsDegraded() || hasMismatch {
 			unhealthy = append(unhealthy, health)
 		}
-		stats.ServingPartitionCount += countIf(health.isServing)
-		stats.WaitingPartitionCount += countIf(!health.isServing && len(s.health.listAbsentMembers(p)) > 0)
-		stats.DegradedPartitionCount += countIf(health.isDegraded())
-		stats.ChangingPartitionCount += countIf(p.Plan != nil || p.Info.Target != nil)
-		stats.HashMismatchCount += countIf(hasMismatch)
-		stats.LiveBytes += health.report.GetLiveBytes()
-		stats.RecordCount += health.report.GetRecordCount()
-		stats.RequestsPerSecond += s.health.sumRequestRates(p)
+		stats.ServingPartitionCount += state.CountIf(health.IsServing)
+		stats.WaitingPartitionCount += state.CountIf(!health.IsServing && len(s.health.ListAbsentMembers(p)) > 0)
+		stats.DegradedPartitionCount += state.CountIf(health.IsDegraded())
+		stats.ChangingPartitionCount += state.CountIf(p.Plan != nil || p.Info.Target != nil)
+		stats.HashMismatchCount += state.CountIf(hasMismatch)
+		stats.LiveBytes += health.Report.GetLiveBytes()
+		stats.RecordCount += health.Report.GetRecordCount()
+		stats.RequestsPerSecond += s.health.SumRequestRates(p)
 	}
 	return stats, unhealthy
 }
@@ -75,7 +80,7 @@ func (s *statusReporter) surveyPartitions() (stats Stats, unhealthy []partitionH
 func (s *statusReporter) getClusterStatus() *wire.ClusterStatus {
 	stats, unhealthy := s.surveyPartitions()
 	status := &wire.ClusterStatus{
-		ClusterId: s.identity.ClusterID, Revision: s.revision, ClusterVersion: uint32(s.clusterVersion),
+		ClusterId: s.Identity.ClusterID, Revision: s.Revision, ClusterVersion: uint32(s.ClusterVersion),
 		IsHealthy:  stats.PartitionCount > 0 && len(unhealthy) == 0,
 		LeaderName: s.messenger.memberName, LeaderAddress: s.messenger.leaderAddress,
 		ControllerAddresses: s.messenger.controllerAddresses,
@@ -83,69 +88,59 @@ func (s *statusReporter) getClusterStatus() *wire.ClusterStatus {
 		PartitionCount: uint32(stats.PartitionCount), ServingPartitionCount: uint32(stats.ServingPartitionCount),
 		DegradedPartitionCount: uint32(stats.DegradedPartitionCount), ChangingPartitionCount: uint32(stats.ChangingPartitionCount),
 		LiveBytes: stats.LiveBytes, RecordCount: stats.RecordCount, RequestsPerSecond: stats.RequestsPerSecond,
-		Problems: s.listProblems(unhealthy), Restore: s.restore,
+		Problems: s.listProblems(unhealthy), Restore: s.Restore,
 	}
-	for _, change := range slices.Backward(s.recentChanges) {
-		change.AgeMs = uint64((s.clock.Now() - change.appliedAt).Milliseconds())
+	for _, change := range slices.Backward(s.RecentChanges) {
+		change.AgeMs = uint64((s.clock.Now() - change.AppliedAt).Milliseconds())
 		status.RecentChanges = append(status.RecentChanges, change.EpochChange)
 	}
 	return status
 }
 
-func (s *statusReporter) newNodesReply(nodes ...*node) *wire.AdminReply {
+func (s *statusReporter) newNodesReply(nodes ...*state.Node) *wire.AdminReply {
 	reply := &wire.AdminReply{}
 	for _, n := range nodes {
 		status := &wire.NodeStatus{
 			Name: n.Info.Name, Rack: n.Rack, Machine: n.Machine, Address: n.Info.Address, HttpAddress: n.HttpAddress,
-			Incarnation: n.Info.Incarnation, State: s.health.describeNodeState(n),
+			Incarnation: n.Info.Incarnation, State: s.health.DescribeNodeState(n),
 			IsDraining: n.IsDraining, IsRetiring: n.IsRetiring, IsRemoved: n.Info.IsRemoved,
-			OwnerCount:  uint32(countFunc(n.partitions, func(p *partition) bool { return p.Info.Active.GetOwner() == n.Info.Node })),
-			CopyCount:   uint32(len(n.partitions)),
-			MemoryBytes: n.report.GetMemoryBytes(), DiskBytes: n.report.GetDiskBytes(), IsOverQuota: n.report.GetIsOverQuota(),
+			OwnerCount:  uint32(state.CountFunc(n.Partitions, func(p *state.Partition) bool { return p.Info.Active.GetOwner() == n.Info.Node })),
+			CopyCount:   uint32(len(n.Partitions)),
+			MemoryBytes: s.health.GetReport(n).GetMemoryBytes(), DiskBytes: s.health.GetReport(n).GetDiskBytes(), IsOverQuota: s.health.GetReport(n).GetIsOverQuota(),
 		}
-		if n.report != nil {
-			status.ReportAgeMs = uint64((s.clock.Now() - n.heardAt).Milliseconds())
-			status.ProbedRevision = n.report.ProbedRevision
+		if s.health.GetReport(n) != nil {
+			status.ReportAgeMs = uint64((s.clock.Now() - s.health.GetHealth(n).HeardAt).Milliseconds())
+			status.ProbedRevision = s.health.GetReport(n).ProbedRevision
 		}
-		if s.health.isHeard(n) {
-			status.UnreachablePeers, status.IsSlow = s.listNames(n.report.UnreachablePeers), n.isSlow
+		if s.health.HasRecentReport(n) {
+			status.UnreachablePeers, status.IsSlow = s.ListNames(s.health.GetReport(n).UnreachablePeers), s.health.GetHealth(n).IsSlow
 		}
 		reply.Nodes = append(reply.Nodes, status)
 	}
 	return reply
 }
 
-func (s *state) listNames(ids []uint32) []string {
-	var names []string
-	for _, id := range ids {
-		if n := s.findNode(id); n != nil {
-			names = append(names, n.Info.Name)
-		}
-	}
-	return names
-}
-
-func (s *statusReporter) newPartitionsReply(partitions ...*partition) *wire.AdminReply {
+func (s *statusReporter) newPartitionsReply(partitions ...*state.Partition) *wire.AdminReply {
 	reply := &wire.AdminReply{}
 	for _, p := range partitions {
-		hashes, report := s.layout.Range(p.getID()), s.health.findServingReport(p)
+		hashes, report := s.Layout.Range(p.GetID()), s.health.FindServingReport(p)
 		status := &wire.PartitionStatus{
 			Partition: p.Info.Partition, Epoch: p.Info.Active.GetNumber(), FirstHash: hashes.First, LastHash: hashes.Last,
-			IsServing: s.health.assessHealth(p).isServing, Change: s.describeChange(p), AbortReason: p.AbortReason,
-			LiveBytes: report.GetLiveBytes(), RecordCount: report.GetRecordCount(), RequestsPerSecond: s.health.sumRequestRates(p),
+			IsServing: s.planner.AssessHealth(p).IsServing, Change: s.describeChange(p), AbortReason: p.AbortReason,
+			LiveBytes: report.GetLiveBytes(), RecordCount: report.GetRecordCount(), RequestsPerSecond: s.health.SumRequestRates(p),
 		}
 		if p.Info.Active != nil {
-			status.Owner = s.getNode(p.Info.Active.Owner).Info.Name
+			status.Owner = s.GetNode(p.Info.Active.Owner).Info.Name
 		}
 		if exclusion := p.Info.Exclusion; exclusion.GetIsConfirmed() {
-			status.ExcludedMember = s.getNode(exclusion.Member).Info.Name
+			status.ExcludedMember = s.GetNode(exclusion.Member).Info.Name
 		}
-		epoch, lastIndex := p.getServingEpoch(), report.GetLast().GetIndex()
-		for _, id := range toPlacementMembers(epoch.Owner, epoch.Members) {
-			member := s.getNode(uint32(id))
-			memberStatus := &wire.MemberStatus{Name: member.Info.Name, IsCurrent: s.health.isUpToDate(p, report, member)}
-			if report != nil && !s.health.isInSync(p, report, member) {
-				memberStatus.LagEntries = lastIndex - min(lastIndex, s.health.findCopy(member, p).GetLast().GetIndex())
+		epoch, lastIndex := p.GetServingEpoch(), report.GetLast().GetIndex()
+		for _, id := range planner.ToPlacementMembers(epoch.Owner, epoch.Members) {
+			member := s.GetNode(uint32(id))
+			memberStatus := &wire.MemberStatus{Name: member.Info.Name, IsCurrent: s.health.IsUpToDate(p, report, member)}
+			if report != nil && !s.health.IsInSync(p, report, member) {
+				memberStatus.LagEntries = lastIndex - min(lastIndex, s.health.FindCopy(member, p).GetLast().GetIndex())
 			}
 			status.Members = append(status.Members, memberStatus)
 		}
@@ -155,20 +150,20 @@ func (s *statusReporter) newPartitionsReply(partitions ...*partition) *wire.Admi
 }
 
 // describeChange returns the progress of the target or plan of p, or "".
-func (s *statusReporter) describeChange(p *partition) string {
+func (s *statusReporter) describeChange(p *state.Partition) string {
 	if target := p.Info.Target; target != nil {
 		phase := "starting"
-		if report := s.health.findOwnerReport(p, target); report != nil {
+		if report := s.health.FindOwnerReport(p, target); report != nil {
 			phase = strings.ToLower(strings.TrimPrefix(report.OwnerPhase.String(), "OWNER_PHASE_"))
 		}
-		return fmt.Sprintf("%s: epoch %d on %s is %s", p.Reason, target.Number, s.getNode(target.Owner).Info.Name, phase)
+		return fmt.Sprintf("%s: epoch %d on %s is %s", p.Reason, target.Number, s.GetNode(target.Owner).Info.Name, phase)
 	}
 	switch {
 	case p.Plan == nil:
 		return ""
 	case p.Plan.Learner != 0:
 		return fmt.Sprintf("%s: copying %.1f MB to %s",
-			p.Plan.Reason, float64(s.health.findServingReport(p).GetLiveBytes())/1e6, s.getNode(p.Plan.Learner).Info.Name)
+			p.Plan.Reason, float64(s.health.FindServingReport(p).GetLiveBytes())/1e6, s.GetNode(p.Plan.Learner).Info.Name)
 	default:
 		return p.Plan.Reason + ": waiting for in-sync copies"
 	}

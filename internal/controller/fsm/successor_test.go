@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/controller/planner"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -43,11 +44,11 @@ func TestSilentMemberIsReliedOnAgainAfterTheSealingOwnerRestarts(t *testing.T) {
 func TestSupersededOwnerIsPreferredToALaggingMember(t *testing.T) {
 	c := newSinglePartitionCluster(t, 3)
 	p, owner, advanced, _ := c.getMembers()
-	advanced.findCopy(p.Info.Partition).Last = &wire.Position{Epoch: 1, Index: 10 * inSyncEntries}
+	advanced.findCopy(p.Info.Partition).Last = &wire.Position{Epoch: 1, Index: 10 * planner.InSyncEntries}
 	c.holdsProposals = true
 	owner.kill()
 	c.settle()
-	if epoch := c.leader.leader.reconciler.successors.chooseRecoveryEpoch(p, c.leader.getNode(advanced.id), false); epoch.GetOwner() != advanced.id {
+	if epoch := c.leader.leader.planner.Successors.ChooseRecoveryEpoch(p, c.leader.GetNode(advanced.id), false); epoch.GetOwner() != advanced.id {
 		t.Errorf("the next epoch is %v, expected owner %d", epoch, advanced.id)
 	}
 }

@@ -27,7 +27,7 @@ func TestUnsealedPartitionIsVerifiedByItsMembers(t *testing.T) {
 	c := newCurrentCluster(t, 4)
 	c.findNonMember(c.getPartition(1)).kill()
 	c.takeSnapshotForMajorityLoss()()
-	if c.run(5 * time.Second); c.leader.isUnverified(c.getPartition(1)) {
+	if c.run(5 * time.Second); c.leader.leader.health.IsUnverified(c.getPartition(1)) {
 		t.Error("the partition is unverified, although no member has promised a later epoch")
 	}
 }
@@ -56,7 +56,7 @@ func newClusterWithLostFailover(t *testing.T) *modelCluster {
 		n.kill()
 	}
 	rollBack()
-	c.restartWithVersion(c.leader.clusterVersion, c.nodes...)
+	c.restartWithVersion(c.leader.ClusterVersion, c.nodes...)
 	return c
 }
 
@@ -91,7 +91,7 @@ func TestRecordThatLacksAnEpochPermitsNoSealByOneMember(t *testing.T) {
 			c.cut(owner, replica)
 			rollBack()
 			c.run(5 * time.Second)
-			if p = c.getPartition(1); c.leader.isOwnerRegistered(p.Info.Active) {
+			if p = c.getPartition(1); c.leader.IsOwnerRegistered(p.Info.Active) {
 				t.Fatalf("record %v, expected that the process of %s no longer counts as the owner", p.Info, formerOwner.name)
 			}
 			clear(c.cuts)
@@ -133,7 +133,7 @@ func TestExclusionIsUnconfirmedIfAnActivationWasLost(t *testing.T) {
 	c.cut(absent, formerOwner)
 	c.cut(owner, formerOwner)
 	c.run(5 * time.Second)
-	if p = c.getPartition(1); c.leader.isUnverified(p) || p.Info.Exclusion == nil || p.Info.Exclusion.IsConfirmed {
+	if p = c.getPartition(1); c.leader.leader.health.IsUnverified(p) || p.Info.Exclusion == nil || p.Info.Exclusion.IsConfirmed {
 		t.Errorf("record %v, expected a verified one whose exclusion remains, but is not confirmed", p.Info)
 	}
 }
@@ -190,14 +190,14 @@ func TestMemberWithALostRegistrationVerifiesNoRecord(t *testing.T) {
 	c := newCurrentCluster(t, 3)
 	_, formerOwner, second, third := c.getMembers()
 	rollBack := c.takeSnapshotForMajorityLoss()
-	c.restartWithVersion(c.leader.clusterVersion, second, third)
+	c.restartWithVersion(c.leader.ClusterVersion, second, third)
 	c.waitUntilHealthy(10 * time.Second)
 	c.cut(formerOwner, second)
 	c.cut(formerOwner, third)
 	c.run(5 * time.Second)
 	rollBack()
 	c.run(time.Minute)
-	if p := c.getPartition(1); !c.leader.isUnverified(p) {
+	if p := c.getPartition(1); !c.leader.leader.health.IsUnverified(p) {
 		t.Fatalf("record %v is verified, although the reports of two members were discarded", p.Info)
 	}
 	c.expectProblem("partition_unverified", "lost its registration")
@@ -210,7 +210,7 @@ func TestMemberWithALostRegistrationVerifiesNoRecord(t *testing.T) {
 	c.expectProblem("partition_unverified", "--lost")
 	second.dropsOutbound, third.dropsOutbound = false, false
 	clear(c.cuts)
-	c.restartWithVersion(c.leader.clusterVersion, c.nodes...)
+	c.restartWithVersion(c.leader.ClusterVersion, c.nodes...)
 	c.waitUntilHealthy(20 * time.Second)
 }
 
@@ -219,22 +219,22 @@ func TestLearnerWithEntriesOfALostEpochKeepsTheRecordUnverified(t *testing.T) {
 	p := c.getPartition(1)
 	learner := c.findNonMember(p)
 	health, laterEpoch := c.leader.leader.health, p.Info.Active.Number+1
-	report := proto.CloneOf(c.leader.getNode(p.Info.Active.Owner).copies[p.getID()])
+	report := proto.CloneOf(c.leader.leader.health.GetHealth(c.leader.GetNode(p.Info.Active.Owner)).Copies[p.GetID()])
 	report.PromisedEpoch, report.Last.Epoch = laterEpoch, laterEpoch
-	copies := map[routing.Partition]*wire.CopyReport{p.getID(): report}
+	copies := map[routing.Partition]*wire.CopyReport{p.GetID(): report}
 	for _, id := range p.Info.Active.Members {
-		c.leader.getNode(id).copies = copies
+		c.leader.leader.health.GetHealth(c.leader.GetNode(id)).Copies = copies
 	}
-	if health.hasPartlyKnownEpoch(p) {
+	if health.HasPartlyKnownEpoch(p) {
 		t.Fatal("without a learner, an epoch that all members know counts as partly known")
 	}
 	p.Info.Learners = []uint32{learner.id}
 	defer func() { p.Info.Learners = nil }() // The follower's record has none.
-	if !health.hasPartlyKnownEpoch(p) {
+	if !health.HasPartlyKnownEpoch(p) {
 		t.Error("the learner can have lost its entries of a lost epoch, but that epoch counts as known")
 	}
-	c.leader.getNode(learner.id).copies = copies
-	if !health.hasPartlyKnownEpoch(p) {
+	c.leader.leader.health.GetHealth(c.leader.GetNode(learner.id)).Copies = copies
+	if !health.HasPartlyKnownEpoch(p) {
 		t.Error("the learner has entries of a lost epoch, of which it can be a member, but that epoch counts as known")
 	}
 }

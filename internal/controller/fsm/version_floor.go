@@ -3,7 +3,7 @@ package fsm
 import (
 	"fmt"
 
-	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/controller/planner"
 	"github.com/epochkv/epochkv/internal/validation"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -16,36 +16,19 @@ func (a *adminHandler) commitVersionFloor(versionFloor uint64) (err error) {
 	if versionFloor > validation.MaxVersion {
 		return fmt.Errorf("version_floor is %d, the limit is %d", versionFloor, uint64(validation.MaxVersion))
 	}
-	if a.partitions.Len() == 0 {
-		return errNotYet
+	if a.Partitions.Len() == 0 {
+		return planner.ErrNotYet
 	}
-	for _, p := range a.partitions.List() {
+	for _, p := range a.Partitions.List() {
 		if p.KnownVersion >= versionFloor {
 			continue
 		}
-		if p.isFrozen() || a.isUnverified(p) { // A change would raise the record's revision, and so verify it.
+		if a.health.IsFrozen(p) || a.health.IsUnverified(p) { // A change would raise the record's revision, and so verify it.
 			return fmt.Errorf("the controller may have lost a change of partition %d: see `epochkv status`", p.Info.Partition)
 		}
-		if err = errNotYet; !p.isProposed {
-			a.proposer.proposeChange(p, &wire.PartitionChange{KnownVersion: versionFloor})
+		if err = planner.ErrNotYet; !a.planner.GetProgress(p).IsProposed {
+			a.proposer.ProposeChange(p, &wire.PartitionChange{KnownVersion: versionFloor})
 		}
 	}
 	return err
-}
-
-// getHighestCommitVersion returns the highest version of p that a member has reported.
-func (h *healthTracker) getHighestCommitVersion(p *partition) (version uint64) {
-	for _, id := range p.Info.Active.Members {
-		version = max(version, h.findCopy(h.getNode(id), p).GetCommitVersion())
-	}
-	return version
-}
-
-// newActivation returns the change that activates target. It commits the version jump, before which target serves nothing.
-func newActivation(target *wire.EpochInfo) *wire.PartitionChange {
-	change := &wire.PartitionChange{ActivatedEpoch: target.Number}
-	if target.AcceptsLoss {
-		change.KnownVersion = target.KnownVersion + ids.LossVersionJump
-	}
-	return change
 }

@@ -39,6 +39,18 @@ var rules = []struct {
 		exempt: `internal/(cli|harness|testing)(/.*)?`, forbidden: `internal/(harness|testing)(/.*)?`,
 	},
 	{
+		name: "the controller's replicated state depends on no report or decision", field: "Deps",
+		packages: `internal/controller/(state|policy|placement)`, forbidden: `internal/controller(/(health|planner|fsm))?`,
+	},
+	{
+		name: "the controller's health view depends on no decision", field: "Deps",
+		packages: `internal/controller/health`, forbidden: `internal/controller(/(planner|fsm))?`,
+	},
+	{
+		name: "only the controller's leader sends messages", field: "Imports",
+		packages: `internal/controller/(state|health|planner)`, forbidden: `internal/(host|controller|controller/fsm)`,
+	},
+	{
 		name: "the deterministic cores import no sockets", field: "Imports",
 		packages: `internal/(clientcore|controller|node|replication|routing|validation)(/.*)?`,
 		forbidden: `net|net/(http|rpc)(/.*)?|crypto/tls|syscall|golang.org/x/sys/.*|google.golang.org/grpc(/.*)?|` +

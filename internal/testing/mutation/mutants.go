@@ -83,15 +83,15 @@ func listEpochChangeMutants() []mutant {
 		newScriptedMutant("declared-lost-node-counts",
 			substitution{"replication", "!= self && !slices.Contains(target.LostNodes, member)", "!= self"}).withoutSimulator(),
 		newMutant("activate-superseded-epoch",
-			insertAfter("controller/fsm", "type partition struct {", "\nsuperseded *wire.EpochInfo"),
-			insertAfter("controller/fsm", "target := change.Begin", "\np.superseded = p.Info.Target"),
-			substitution{"controller/fsm", "case change.Begin != nil:\n\t\tm.applyBegin(", `case change.ActivatedEpoch != 0 && change.ActivatedEpoch == p.superseded.GetNumber():
-				p.Info.Active, p.superseded = p.superseded, nil
-				case change.Begin != nil: m.applyBegin(`},
-			insertAfter("controller/fsm", "return change.ActivatedEpoch ==", " p.superseded.GetNumber() || change.ActivatedEpoch =="),
-			insertAfter("controller/fsm", "reconcileTarget(p *partition) {", `
-				if r.health.findOwnerReport(p, p.superseded).GetOwnerPhase() == wire.OwnerPhase_OWNER_PHASE_PREPARED && !p.superseded.IsSplit {
-					r.proposer.proposeChange(p, &wire.PartitionChange{ActivatedEpoch: p.superseded.Number})
+			insertAfter("controller/state", "type Partition struct {", "\nSuperseded *wire.EpochInfo"),
+			insertAfter("controller/state", "target := change.Begin", "\np.Superseded = p.Info.Target"),
+			substitution{"controller/state", "case change.Begin != nil:\n\t\ts.applyBegin(", `case change.ActivatedEpoch != 0 && change.ActivatedEpoch == p.Superseded.GetNumber():
+				p.Info.Active, p.Superseded = p.Superseded, nil
+				case change.Begin != nil: s.applyBegin(`},
+			insertAfter("controller/state", "return change.ActivatedEpoch ==", " p.Superseded.GetNumber() || change.ActivatedEpoch =="),
+			insertAfter("controller/planner", "reconcileTarget(p *state.Partition) {", `
+				if r.health.FindOwnerReport(p, p.Superseded).GetOwnerPhase() == wire.OwnerPhase_OWNER_PHASE_PREPARED && !p.Superseded.IsSplit {
+					r.proposer.ProposeChange(p, &wire.PartitionChange{ActivatedEpoch: p.Superseded.Number})
 					return
 				}`)),
 	}

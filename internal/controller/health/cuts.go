@@ -1,0 +1,68 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/controller/state"
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/replication"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// A node monitors only the peers with which it shares a partition, so the end of a plan can end the evidence of a cut.
+// The leader retains that evidence for placement. No failover uses it.
+
+// cutRetentionFactor is the multiple of BalanceDelay after which placement tries a node's unmonitored links again.
+const cutRetentionFactor = 12
+
+// retainedCuts lists the running peers that a node did not reach when it stopped monitoring them.
+// They expire together, so that a repair tries every candidate before it repeats one.
+type retainedCuts struct {
+	peers     []uint32
+	expiresAt time.Duration
+}
+
+// updateRetainedCuts compares report, whose UnreachablePeers are sorted, with the previous one of n.
+func (h *View) updateRetainedCuts(n *state.Node, report *wire.Report) {
+	now, cuts := h.clock.Now(), &h.GetHealth(n).retainedCuts
+	if now >= cuts.expiresAt {
+		cuts.peers = nil
+	}
+	for _, id := range h.GetReport(n).GetUnreachablePeers() {
+		switch peer := h.FindNode(id); {
+		case peer == nil || listsUnreachable(report, id) || !h.HasRecentReport(peer):
+		case slices.ContainsFunc(n.Partitions, func(p *state.Partition) bool { return slices.Contains(replication.ListParticipants(p.Info), id) }):
+			cuts.peers = slices.DeleteFunc(cuts.peers, func(other uint32) bool { return other == id })
+		case !slices.Contains(cuts.peers, id):
+			cuts.peers, cuts.expiresAt = append(cuts.peers, id), now+cutRetentionFactor*h.policy.BalanceDelay
+		}
+	}
+}
+
+// ListCutPeers returns, in ascending order, the running peers that n is known not to reach.
+func (h *View) ListCutPeers(n *state.Node) (peers []ids.Node) {
+	for _, id := range slices.Concat(h.GetReport(n).GetUnreachablePeers(), h.GetHealth(n).retainedCuts.peers) {
+		if peer := h.FindNode(id); peer != nil && h.HasRecentReport(n) && h.HasRecentReport(peer) {
+			peers = append(peers, ids.Node(id))
+		}
+	}
+	slices.Sort(peers)
+	return peers
+}
+
+// hasKnownCut is IsCut with the retained evidence.
+func (h *View) hasKnownCut(a, b *state.Node) bool {
+	return h.IsCut(a, b) || slices.Contains(h.GetHealth(a).retainedCuts.peers, b.Info.Node) ||
+		slices.Contains(h.GetHealth(b).retainedCuts.peers, a.Info.Node)
+}
+
+// HasOtherCandidate reports whether another node can be the learner of the plan of p. It needs links to sender and
+// to a member that stays. A node that is only avoided after a failed transfer counts.
+func (h *View) HasOtherCandidate(p *state.Partition, sender *state.Node) bool {
+	participants := replication.ListParticipants(p.Info)
+	return slices.ContainsFunc(h.Nodes, func(n *state.Node) bool {
+		return !slices.Contains(participants, n.Info.Node) && !n.IsDraining && h.CanHoldCopy(n) && !h.hasKnownCut(sender, n) &&
+			slices.ContainsFunc(p.Info.Active.Members, func(id uint32) bool { return id != p.Plan.Replaced && !h.hasKnownCut(h.GetNode(id), n) })
+	})
+}

@@ -1,0 +1,105 @@
+package health
+
+import (
+	"time"
+
+	"github.com/epochkv/epochkv/internal/controller/state"
+)
+
+// A slow node keeps its copies, which delay no quorum, but hands over what it owns. See journal/slow-node.md.
+
+const (
+	// slowDelayRatio is the least ratio of a slow node's sustained delay to the peak delay of a fast one.
+	slowDelayRatio = 3
+	// unprovenLoadRatio is the request rate, relative to one that was served without delay, above which load explains a delay.
+	unprovenLoadRatio = 1.25
+	// starvedLoadRatio is the request rate, relative to that of the fast nodes, below which load explains no overload.
+	starvedLoadRatio = 0.75
+	// probationFactor is the multiple of BalanceDelay for which a slow node must have no delay.
+	probationFactor = 6
+	// relapseMemory is the time after a probation within which another detection doubles the next one.
+	relapseMemory = time.Hour
+	// MaxRampStepCount is the number of doublings after which a returning node may own any number of partitions.
+	MaxRampStepCount = 16
+)
+
+// Slowness is the leader's judgment of a node's speed. It outlasts a restart of the node, as most causes do.
+type Slowness struct {
+	// IsSlow is set from DetectedAt until the end of the probation, at ClearedAt.
+	IsSlow                bool
+	DetectedAt, ClearedAt time.Duration
+	// Delay is the sustained delay at delayedAt, from which the probation runs.
+	Delay, delayedAt time.Duration
+	relapseCount     int
+	// provenRate is the highest request rate in a report without a delay. It decays over Policy.LoadWindow.
+	provenRate float64
+}
+
+// assessSpeed updates the slowness of n from its new report, which has come elapsed after the previous one.
+func (h *View) assessSpeed(n *state.Node, elapsed time.Duration) {
+	now, delay := h.clock.Now(), h.GetSustainedDelay(n).Round(time.Millisecond)
+	switch {
+	case h.GetHealth(n).IsSlow && h.IsDelayed(n):
+		h.GetHealth(n).Delay, h.GetHealth(n).delayedAt = delay, now
+	case h.GetHealth(n).IsSlow && now >= h.GetProbationEnd(n):
+		h.GetHealth(n).IsSlow, h.GetHealth(n).ClearedAt = false, now
+		h.logger.Info("node is no longer slow", "node", n.Info.Name)
+	case h.IsDelayed(n) && !h.policy.DisablesBalancing && h.isOutlier(n):
+		relapseCount := 0
+		if h.GetHealth(n).ClearedAt != 0 && now-h.GetHealth(n).ClearedAt < relapseMemory {
+			relapseCount = min(h.GetHealth(n).relapseCount+1, MaxFlapCount)
+		}
+		h.GetHealth(n).Slowness = Slowness{IsSlow: true, DetectedAt: now, Delay: delay, delayedAt: now, relapseCount: relapseCount}
+		h.logger.Warn("node is slow", "node", n.Info.Name, "delay", delay, "requests_per_second", h.getRequestRate(n))
+	case h.isFasterThan(n, h.policy.SlowNodeDelay):
+		h.GetHealth(n).provenRate = max(h.getRequestRate(n), h.GetHealth(n).provenRate*(1-float64(elapsed)/float64(h.policy.LoadWindow)))
+	}
+}
+
+func (h *View) getRequestRate(n *state.Node) float64 {
+	return float64(h.GetReport(n).GetResponsiveness().GetRequestsPerSecond())
+}
+
+// GetSustainedDelay returns the round-trip time that n last reported.
+func (h *View) GetSustainedDelay(n *state.Node) time.Duration {
+	return time.Duration(h.GetReport(n).GetResponsiveness().GetSustainedDelayUs()) * time.Microsecond
+}
+
+// IsDelayed reports whether the sustained delay of n is at least Policy.SlowNodeDelay.
+func (h *View) IsDelayed(n *state.Node) bool {
+	return h.GetSustainedDelay(n) >= h.policy.SlowNodeDelay
+}
+
+// isFasterThan reports whether n has spare CPU time, and no recent round trip has taken as long as delay.
+func (h *View) isFasterThan(n *state.Node, delay time.Duration) bool {
+	measured := h.GetReport(n).GetResponsiveness()
+	return measured != nil && h.HasRecentReport(n) && !h.GetHealth(n).IsSlow && !measured.IsOverloaded &&
+		time.Duration(measured.PeakDelayUs)*time.Microsecond < delay
+}
+
+// isOutlier reports whether two thirds of the nodes lack the delay of n, and its load does not explain that.
+func (h *View) isOutlier(n *state.Node) bool {
+	fastDelay := max(h.GetSustainedDelay(n), h.policy.SlowNodeDelay) / slowDelayRatio
+	isOverloaded := h.GetReport(n).Responsiveness.IsOverloaded
+	fastCount, totalRate := 0, 0.0
+	for _, other := range h.Nodes {
+		// An overload has a queue delay so long that a saturated peer, which can take no more load, is within fastDelay.
+		mayBeSaturated := isOverloaded && h.IsDelayed(other)
+		if h.isFasterThan(other, fastDelay) && !mayBeSaturated {
+			fastCount, totalRate = fastCount+1, totalRate+h.getRequestRate(other)
+		}
+	}
+	if 3*fastCount < 2*(len(h.Nodes)-h.RemovedCount) {
+		return false
+	}
+	meanRate := totalRate / float64(fastCount)
+	if isOverloaded {
+		return h.getRequestRate(n) < starvedLoadRatio*meanRate
+	}
+	return h.getRequestRate(n) <= unprovenLoadRatio*max(meanRate, h.GetHealth(n).provenRate)
+}
+
+// GetProbationEnd returns the time at which the slow node n stops counting as slow, unless it is delayed again.
+func (h *View) GetProbationEnd(n *state.Node) time.Duration {
+	return h.GetHealth(n).delayedAt + probationFactor*h.policy.BalanceDelay<<h.GetHealth(n).relapseCount
+}

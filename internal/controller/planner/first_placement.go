@@ -1,0 +1,25 @@
+package planner
+
+import (
+	"github.com/epochkv/epochkv/internal/controller/placement"
+	"github.com/epochkv/epochkv/internal/controller/state"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// placeFirstTime proposes the first epoch of every root partition, in one command, once enough nodes have registered.
+func (r *balancer) placeFirstTime() {
+	if r.Partitions.Len() > 0 || r.isPlacementProposed || r.CountMissingNodes() > 0 {
+		return
+	}
+	r.isPlacementProposed = true
+	nodes := r.describeNodes(func(n *state.Node) bool { return !n.Info.IsRemoved && !n.IsDraining })
+	command := r.proposer.GetCommand()
+	for _, placed := range placement.PlaceInitial(nodes, r.Layout.Roots()) {
+		members := []uint32{uint32(placed.Members[0]), uint32(placed.Members[1]), uint32(placed.Members[2])}
+		epoch := state.NewEpoch(r.GetNode(members[0]), members)
+		epoch.Number = 1
+		command.PartitionChanges = append(command.PartitionChanges,
+			&wire.PartitionChange{Partition: uint64(placed.ID), Begin: epoch, Reason: "first placement"})
+	}
+	r.logger.Info("placing partitions", "partitions", r.Identity.RootCount, "nodes", len(nodes))
+}

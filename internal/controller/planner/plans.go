@@ -1,0 +1,203 @@
+package planner
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/epochkv/epochkv/internal/controller/health"
+	"github.com/epochkv/epochkv/internal/controller/state"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// reconcilePlan begins or abandons the plan of p, and returns false if it does neither.
+// report is that of the serving owner, or nil.
+func (r *reconciler) reconcilePlan(p *state.Partition, report *wire.CopyReport) bool {
+	r.GetProgress(p).planProgress.observe(report, r.clock.Now())
+	epoch := r.GetPlannedEpoch(p)
+	if fault := r.findPlanFault(p, epoch); fault != "" {
+		r.abandonPlan(p, fault)
+		return true
+	}
+	if report != nil && r.reconcileLearnerCut(p, report, r.GetNode(epoch.Owner)) {
+		return true
+	}
+	if report == nil || r.isObstructedByMissingMember(p) || !r.isPlanReady(p, report, epoch) {
+		return false
+	}
+	if !r.queue.hasReached(p, r.postponedUntil) && r.AssessHealth(p).IsServing {
+		// The wait does not count toward PlanTimeout.
+		r.GetProgress(p).planProgress.changedAt = r.postponedUntil
+		return false
+	}
+	if r.mustAwaitSplit(p, r.GetNode(epoch.Owner)) {
+		r.GetProgress(p).planProgress.changedAt = r.clock.Now()
+		return false
+	}
+	r.proposer.ProposeBegin(p, &wire.PartitionChange{Begin: epoch, Reason: p.Plan.Reason})
+	return true
+}
+
+func (r *reconciler) abandonPlan(p *state.Partition, fault string) {
+	r.noteAbort(p)
+	r.proposer.ProposeChange(p, &wire.PartitionChange{AbortReason: fault})
+	r.logger.Warn("abandoning planned change", "partition", p.Info.Partition, "plan", p.Plan.Reason, "reason", fault)
+}
+
+// reconcileLearnerCut abandons the plan of p or changes its sender, and returns true, if the owner or plannedOwner does not reach the learner.
+// A handover can leave two members that do not reach each other, so it is only for an eviction that has no other candidate.
+func (r *reconciler) reconcileLearnerCut(p *state.Partition, report *wire.CopyReport, plannedOwner *state.Node) bool {
+	owner, learner := r.GetNode(p.Info.Active.Owner), r.FindNode(p.Plan.Learner)
+	if learner == nil || !r.health.HasRecentReport(learner) || !r.health.IsCut(owner, learner) &&
+		!r.health.IsCut(plannedOwner, learner) {
+		r.GetProgress(p).learnerCut.Stop()
+		return false
+	}
+	stalledAt := max(r.GetProgress(p).learnerCut.Start(r.clock.Now()), r.GetProgress(p).planProgress.changedAt)
+	switch {
+	case !r.queue.hasElapsed(p, stalledAt, r.policy.ChangeTimeout):
+		return false
+	case r.health.IsCut(owner, learner) && (r.isRepair(p) || r.isDrain(p)) && !r.health.HasOtherCandidate(p, owner):
+		return !r.IsDiverged(p) && r.queue.hasReached(p, r.postponedUntil) && r.handOverToReachLearner(p, report)
+	case p.Plan.IsRequested:
+		return false
+	}
+	r.abandonPlan(p, "the present or the planned owner does not reach "+learner.Info.Name)
+	return true
+}
+
+// handOverToReachLearner begins an epoch at a staying replica that reaches the learner, and returns false if there is none.
+// The plan continues in that epoch. A drain waits rather than give a slow node the partition.
+func (r *reconciler) handOverToReachLearner(p *state.Partition, report *wire.CopyReport) bool {
+	active := p.Info.Active
+	owner, learner := r.GetNode(active.Owner), r.GetNode(p.Plan.Learner)
+	successor := r.successors.chooseOwner(p, state.NewEpoch(owner, active.Members), owner, func(n *state.Node) bool {
+		return n.Info.Node != p.Plan.Replaced && (!r.health.GetHealth(n).IsSlow || r.isRepair(p)) &&
+			r.health.DescribeFault(n) == "" && r.health.IsUpToDate(p, report, n) && !r.health.IsCut(n, learner)
+	})
+	if successor == nil {
+		return false
+	}
+	r.proposer.ProposeBegin(p, &wire.PartitionChange{
+		Begin: state.NewEpoch(successor, active.Members), Reason: fmt.Sprintf("handover: %s does not reach %s", owner.Info.Name, learner.Info.Name),
+	})
+	return true
+}
+
+func (r *reconciler) findPlanFault(p *state.Partition, epoch *wire.EpochInfo) string {
+	plan := p.Plan
+	if !state.IsPlanFulfilled(plan, epoch) {
+		return "the members changed"
+	}
+	if fault := r.findHashPlanFault(p); fault != "" {
+		return fault
+	}
+	describe := r.health.DescribeIneligibility
+	if r.isRepair(p) {
+		describe = r.health.DescribeFault
+	}
+	for _, id := range [...]uint32{plan.Learner, plan.Owner} {
+		n := r.FindNode(id)
+		if n == nil || r.health.IsAwaited(n) {
+			continue
+		}
+		// Waiting out a short stall saves the learner's catch-up, which can take longer than the time between two stalls.
+		if id == plan.Learner && r.isRepair(p) && r.health.IsStalled(n) &&
+			!r.queue.hasElapsed(p, r.health.GetHealth(n).StalledAt, r.policy.ChangeTimeout) {
+			continue
+		}
+		if reason := describe(n); reason != "" {
+			return fmt.Sprintf("%s is %s", n.Info.Name, reason)
+		}
+	}
+	// Waiting out a short absence saves the learner's catch-up.
+	if r.isObstructedByMissingMember(p) && r.queue.hasElapsed(p, r.GetProgress(p).missingAt, r.policy.ChangeTimeout) {
+		return fmt.Sprintf("the member %s is missing", r.GetNode(r.GetProgress(p).MissingMember).Info.Name)
+	}
+	if r.queue.hasElapsed(p, r.GetProgress(p).planProgress.changedAt, r.policy.PlanTimeout) {
+		return fmt.Sprintf("it made no progress for %v", r.policy.PlanTimeout)
+	}
+	return ""
+}
+
+// isObstructedByMissingMember reports whether the plan of p would replace a member that works while another does not.
+func (r *reconciler) isObstructedByMissingMember(p *state.Partition) bool {
+	return r.GetProgress(p).MissingMember != 0 && p.Plan.Learner != 0 &&
+		r.GetProgress(p).MissingMember != p.Plan.Replaced && !r.isRepair(p)
+}
+
+// isRepair reports whether the plan of p replaces a member that does not work.
+func (r *reconciler) isRepair(p *state.Partition) bool {
+	replaced := r.FindNode(p.Plan.Replaced)
+	return replaced != nil && !r.health.CanAcknowledge(r.GetNode(p.Info.Active.Owner), replaced)
+}
+
+// isDrain reports whether the plan of p is automatic, and replaces a draining member.
+func (r *reconciler) isDrain(p *state.Partition) bool {
+	replaced := r.FindNode(p.Plan.Replaced)
+	return replaced != nil && replaced.IsDraining && !p.Plan.IsRequested
+}
+
+// isPlanReady reports whether epoch can be activated at once, and leaves no fewer in-sync copies than there are.
+func (r *reconciler) isPlanReady(p *state.Partition, report *wire.CopyReport, epoch *wire.EpochInfo) bool {
+	isInSync := func(id uint32) bool { return r.health.IsInSync(p, report, r.GetNode(id)) }
+	requiredCount := health.QuorumSize
+	if plan := p.Plan; plan.Learner != 0 {
+		if !isInSync(plan.Learner) {
+			return false
+		}
+		requiredCount = max(requiredCount, state.CountFunc(p.Info.Active.Members, isInSync))
+	}
+	return isInSync(epoch.Owner) && state.CountFunc(epoch.Members, isInSync) >= requiredCount &&
+		r.successors.canActivate(p, r.GetNode(epoch.Owner), epoch)
+}
+
+// noteAbort keeps the next round from repeating the plan of p.
+func (r *reconciler) noteAbort(p *state.Partition) {
+	now := r.clock.Now()
+	r.GetProgress(p).retryAt = now + r.policy.BalanceDelay
+	if learner := r.FindNode(p.Plan.Learner); learner != nil {
+		r.GetPlanning(learner).avoidedUntil = r.GetProgress(p).retryAt + r.policy.BalanceDelay
+	}
+	if owner := r.FindNode(p.Plan.Owner); owner != nil {
+		r.noteFailure(owner)
+	}
+	r.counters.AbandonedPlans++
+}
+
+// trackMissingMember keeps the time since which the serving owner of p has lacked one member.
+func (r *reconciler) trackMissingMember(p *state.Partition) {
+	now, owner := r.clock.Now(), r.GetNode(p.Info.Active.Owner)
+	missing := uint32(0)
+	for _, id := range p.Info.Active.Members {
+		if id != owner.Info.Node && !r.health.CanAcknowledge(owner, r.GetNode(id)) &&
+			(missing == 0 || id == r.GetProgress(p).MissingMember) {
+			missing = id
+		}
+	}
+	if missing != r.GetProgress(p).MissingMember {
+		r.GetProgress(p).MissingMember, r.GetProgress(p).missingAt = missing, now
+		r.balancer.schedulePlanning(now)
+	}
+}
+
+// GetPlannedEpoch returns the epoch, without its number, that fulfills the plan of p.
+func (c *planning) GetPlannedEpoch(p *state.Partition) *wire.EpochInfo {
+	plan, active := p.Plan, p.Info.Active
+	members := slices.Clone(active.Members)
+	if index := slices.Index(members, plan.Replaced); index >= 0 && !slices.Contains(members, plan.Learner) {
+		members[index] = plan.Learner
+	}
+	owner := cmp.Or(plan.Owner, active.Owner)
+	if !slices.Contains(members, owner) {
+		// A failover has made the replaced member the owner.
+		owner = plan.Learner
+	}
+	if !slices.Contains(members, owner) {
+		// The members have changed, so that reconcilePlan abandons the plan.
+		owner = active.Owner
+	}
+	epoch := state.NewEpoch(c.GetNode(owner), members)
+	epoch.IsSplit = plan.IsSplit
+	return epoch
+}

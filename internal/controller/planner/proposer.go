@@ -1,0 +1,84 @@
+package planner
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/epochkv/epochkv/internal/controller/state"
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// Proposer batches the leader's decisions into the next Raft command.
+type Proposer struct {
+	*planning
+
+	// Command is nil while there is nothing to propose.
+	Command           *wire.Command
+	IsVersionProposed bool
+}
+
+// TakeCommand returns the encoded command and starts a new one, or returns nil.
+func (b *Proposer) TakeCommand() []byte {
+	command := b.Command
+	if command == nil {
+		return nil
+	}
+	b.Command = nil
+	return state.Encode(command)
+}
+
+// GetCommand returns the next proposal, to which the caller adds an element.
+func (b *Proposer) GetCommand() *wire.Command {
+	if b.Command == nil {
+		b.Command = &wire.Command{FormatVersion: uint32(b.ClusterVersion)}
+	}
+	return b.Command
+}
+
+// ProposeChange proposes a change of p, which is not reconciled again until that change has been applied or skipped.
+func (b *Proposer) ProposeChange(p *state.Partition, change *wire.PartitionChange) {
+	change.Partition, change.Revision = p.Info.Partition, p.Info.Revision
+	b.GetProgress(p).IsProposed = true
+	command := b.GetCommand()
+	command.PartitionChanges = append(command.PartitionChanges, change)
+}
+
+// ProposeBegin numbers the epoch that change begins, and proposes it.
+func (b *Proposer) ProposeBegin(p *state.Partition, change *wire.PartitionChange) {
+	epoch := change.Begin
+	epoch.Number = max(p.GetLatestEpoch().Number, b.health.GetHighestPromise(p)) + 1
+	if epoch.AcceptsLoss && !p.Info.Target.GetAcceptsLoss() {
+		epoch.Number += ids.LossEpochJump
+		change.KnownVersion, b.GetProgress(p).VerifiedIndex = b.health.GetHighestCommitVersion(p), 0
+	}
+	if epoch.AcceptsLoss {
+		epoch.FirstLossEpoch = cmp.Or(p.Info.Target.GetFirstLossEpoch(), epoch.Number)
+	}
+	b.GetProgress(p).attemptCount++
+	b.GetProgress(p).Suspicion.Stop()
+	b.countOwner(p, epoch.Owner)
+	b.ProposeChange(p, change)
+	b.logger.Info("beginning epoch", "partition", p.Info.Partition, "epoch", epoch.Number,
+		"owner", b.GetNode(epoch.Owner).Info.Name, "reason", change.Reason)
+}
+
+// ProposePlan proposes plan for p.
+func (b *Proposer) ProposePlan(p *state.Partition, plan *wire.Plan) {
+	b.counters.Plans++
+	b.ProposeChange(p, &wire.PartitionChange{Plan: plan})
+}
+
+// ProposeNodeChange sets n.IsProposed. Calls on n wait while it is set, because a rejection would not stop the commit.
+func (b *Proposer) ProposeNodeChange(n *state.Node, change *wire.NodeChange) error {
+	b.GetPlanning(n).IsProposed = true
+	change.Node, change.Incarnation = n.Info.Node, n.Info.Incarnation
+	command := b.GetCommand()
+	command.NodeChanges = append(command.NodeChanges, change)
+	b.logger.Info("changing node", "node", n.Info.Name, "draining", change.IsDraining, "removed", change.IsRemoved, "lost", change.IsLost)
+	return ErrNotYet
+}
+
+// ErrNotYet makes an administrative call wait. Calls are idempotent, so a waiting one is executed again in each Flush
+// until it finds its effect applied, or is rejected.
+var ErrNotYet = errors.New("the call waits for a commit or a report")

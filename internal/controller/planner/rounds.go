@@ -1,0 +1,204 @@
+package planner
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/controller/placement"
+	"github.com/epochkv/epochkv/internal/controller/state"
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// partitionsPerPlanningInterval keeps planning, which visits every partition, to a bounded share of the leader's time.
+const partitionsPerPlanningInterval = 8192
+
+// drainReason is the reason of the only kind of eviction that is no repair.
+const drainReason = "drain of %s"
+
+// balancer gives partitions their plans for repair, drain, splits and balancing. The reconciler executes them.
+type balancer struct {
+	*planning
+	models   *ModelBuilder
+	proposer *Proposer
+
+	plannedAt, nextPlanningAt time.Duration
+	repairPacer               repairPacer
+	// joinedAt is the time at which the last new node registered.
+	joinedAt            time.Duration
+	isPlacementProposed bool
+}
+
+// round is one pass of repair and balancing. It is the only work that visits every partition.
+type round struct {
+	*balancer
+	now           time.Duration
+	allPartitions []*state.Partition
+	// sentCounts and receivedCounts count each node's transfers, and transferCount all of them.
+	sentCounts, receivedCounts map[uint32]int
+	transferCount              int
+}
+
+// eviction is a member that must be replaced.
+type eviction struct {
+	partition *state.Partition
+	member    *state.Node
+	reason    string
+	// workingCount is the number of members that work. The lowest goes first.
+	workingCount int
+}
+
+func (e eviction) isRepair() bool { return e.reason != drainReason }
+
+// schedulePlanning makes a round run no later than at, or than PlanningInterval after the last.
+func (b *balancer) schedulePlanning(at time.Duration) {
+	b.nextPlanningAt = min(b.nextPlanningAt, at)
+}
+
+func (b *balancer) runRoundIfDue() {
+	interval := b.policy.PlanningInterval * time.Duration(1+b.Partitions.Len()/partitionsPerPlanningInterval)
+	if b.clock.Now() >= max(b.nextPlanningAt, b.plannedAt+interval) {
+		b.runPlanningRound()
+	}
+}
+
+func (b *balancer) runPlanningRound() {
+	r := &round{
+		balancer: b, now: b.clock.Now(), allPartitions: b.Partitions.List(),
+		sentCounts: map[uint32]int{}, receivedCounts: map[uint32]int{},
+	}
+	r.smoothLoads(r.now - b.plannedAt)
+	b.plannedAt, b.nextPlanningAt = r.now, r.now+b.policy.BalanceDelay
+	r.markBusyNodes()
+	r.countRunningTransfers()
+	if !r.evictMembers() && !b.policy.DisablesBalancing && len(r.allPartitions) > 0 {
+		r.balance()
+	}
+}
+
+// hasPassed reports whether deadline has passed. If not, it schedules a round for that moment.
+func (r *round) hasPassed(deadline time.Duration) bool {
+	if deadline > r.now {
+		r.schedulePlanning(deadline)
+	}
+	return deadline <= r.now
+}
+
+func (r *round) countRunningTransfers() {
+	for _, p := range r.allPartitions {
+		if p.Plan.GetLearner() != 0 && p.Info.Target == nil {
+			r.countTransfer(p, p.Plan.Learner)
+		}
+	}
+}
+
+func (r *round) countTransfer(p *state.Partition, learner uint32) {
+	r.sentCounts[p.Info.Active.Owner]++
+	r.receivedCounts[learner]++
+	r.transferCount++
+}
+
+func (r *round) canSend(p *state.Partition) bool {
+	return r.transferCount < r.policy.MaxTransfers && r.sentCounts[p.Info.Active.Owner] < r.policy.MaxTransfersPerNode
+}
+
+// startMove proposes move unless that would exceed a limit on transfers. A later round then plans it again.
+func (r *round) startMove(move placement.Move, reason string) {
+	p, _ := r.Partitions.Get(move.Partition)
+	plan := &wire.Plan{Learner: uint32(move.To), Replaced: uint32(move.From), Owner: uint32(move.Owner), Reason: reason}
+	if plan.Learner != 0 {
+		if !r.canSend(p) || r.receivedCounts[plan.Learner] >= r.policy.MaxTransfersPerNode {
+			return
+		}
+		r.countTransfer(p, plan.Learner)
+	}
+	r.proposer.ProposePlan(p, plan)
+}
+
+// isIdle reports whether p serves, and an automatic plan may start.
+func (r *round) isIdle(p *state.Partition) bool {
+	return !r.GetProgress(p).IsProposed && p.Plan == nil && p.Info.Target == nil &&
+		r.hasPassed(r.GetProgress(p).retryAt) && r.health.FindServingReport(p) != nil &&
+		!r.health.IsFrozen(p) && !r.health.IsUnverified(p) &&
+		(r.hasPassed(r.GetProgress(p).mismatchUntil) && !r.IsDiverged(p) || r.HasRemovedMember(p))
+}
+
+// evictMembers starts to replace lost, missing and draining members. It returns false if it finds no such move.
+func (r *round) evictMembers() (hasMoves bool) {
+	evictions := r.listEvictions()
+	r.repairPacer.setBacklog(state.CountFunc(evictions, eviction.isRepair))
+	if len(evictions) == 0 {
+		return false
+	}
+	hasMoves, unplaced := r.startEvictions(r.spreadRepairs(evictions), r.CanReceive)
+	// A third copy matters more than a drain, which resumes once another node can take the copy.
+	repairs := slices.DeleteFunc(unplaced, func(e eviction) bool { return !e.isRepair() })
+	if len(repairs) == 0 {
+		return hasMoves
+	}
+	hasRepairs, _ := r.startEvictions(repairs, r.canReceiveRepair)
+	return hasMoves || hasRepairs
+}
+
+// startEvictions moves copies to eligible nodes, and returns the evictions for which none is a candidate.
+func (r *round) startEvictions(evictions []eviction, isEligible func(*state.Node) bool) (hasMoves bool, unplaced []eviction) {
+	model := r.models.buildModel(r.allPartitions, isEligible, func(*state.Partition) bool { return false })
+	for _, e := range evictions {
+		if !r.canSend(e.partition) {
+			continue
+		}
+		if e.isRepair() && !r.hasPassed(r.repairPacer.readyAt) {
+			return true, unplaced
+		}
+		move, exists := model.Replace(e.partition.GetID(), ids.Node(e.member.Info.Node))
+		if !exists {
+			unplaced = append(unplaced, e)
+			continue
+		}
+		r.startMove(move, fmt.Sprintf(e.reason, e.member.Info.Name))
+		if e.isRepair() && r.GetProgress(e.partition).IsProposed {
+			r.repairPacer.countStart(r.now, r.policy)
+		}
+		hasMoves = true
+	}
+	return hasMoves, unplaced
+}
+
+// listEvictions returns the evictions that are due, the partitions at most risk first.
+func (r *round) listEvictions() []eviction {
+	delay := r.health.GetRepairDelay()
+	var evictions []eviction
+	for _, p := range r.allPartitions {
+		if !r.isIdle(p) {
+			continue
+		}
+		if member, reason := r.findEvictedMember(p, delay); member != nil {
+			owner := r.GetNode(p.Info.Active.Owner)
+			workingCount := state.CountFunc(p.Info.Active.Members, func(id uint32) bool {
+				return r.health.CanAcknowledge(owner, r.GetNode(id))
+			})
+			evictions = append(evictions, eviction{p, member, reason, workingCount})
+		}
+	}
+	slices.SortStableFunc(evictions, func(a, b eviction) int { return cmp.Compare(a.workingCount, b.workingCount) })
+	return evictions
+}
+
+// findEvictedMember returns the member of p to replace, or nil, and a reason that takes the member's name.
+func (r *round) findEvictedMember(p *state.Partition, delay time.Duration) (*state.Node, string) {
+	var draining *state.Node
+	for _, id := range p.Info.Active.Members {
+		switch member := r.GetNode(id); {
+		case member.Info.IsRemoved:
+			return member, "repair: %s was declared lost"
+		case member.IsDraining && (r.GetProgress(p).MissingMember == 0 || r.GetProgress(p).MissingMember == id):
+			draining = member
+		}
+	}
+	if r.GetProgress(p).MissingMember != 0 && r.hasPassed(r.GetProgress(p).missingAt+delay) {
+		return r.GetNode(r.GetProgress(p).MissingMember), "repair: %s is missing"
+	}
+	return draining, drainReason
+}

@@ -1,0 +1,194 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/epochkv/epochkv/internal/controller/health"
+	"github.com/epochkv/epochkv/internal/controller/placement"
+	"github.com/epochkv/epochkv/internal/controller/state"
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/replication"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+const (
+	// InSyncEntries is the distance within which logs count as equally advanced: the new owner fetches it in one round trip.
+	InSyncEntries = 2000
+)
+
+// SuccessorSelector predicts from the reports which epochs can be activated, and selects the best.
+type SuccessorSelector struct {
+	*planning
+	models *ModelBuilder
+}
+
+// ChooseRecoveryEpoch returns an epoch that the reports show can be activated, without its number, or nil.
+// It makes failed the owner only if no other member qualifies, or the others lack too much of its log.
+func (s *SuccessorSelector) ChooseRecoveryEpoch(p *state.Partition, failed *state.Node, acceptsLoss bool) *wire.EpochInfo {
+	draft := &wire.EpochInfo{Members: s.chooseRecoveryMembers(p), AcceptsLoss: acceptsLoss}
+	owner := s.chooseOwner(p, draft, failed, func(*state.Node) bool { return true })
+	if owner == nil {
+		return nil
+	}
+	epoch := state.NewEpoch(owner, draft.Members)
+	epoch.AcceptsLoss = acceptsLoss
+	return epoch
+}
+
+// chooseRepairEpoch returns an epoch in which a new member replaces one that the active owner lacks, or nil.
+// That owner's process has every write, and completes the seal alone.
+func (s *SuccessorSelector) chooseRepairEpoch(p *state.Partition) *wire.EpochInfo {
+	active := p.Info.Active
+	owner, members := s.GetNode(active.Owner), slices.Clone(active.Members)
+	index := slices.IndexFunc(members, func(id uint32) bool {
+		return id != active.Owner && !s.health.CanAcknowledge(owner, s.GetNode(id)) && (!s.IsDiverged(p) || s.IsRemoved(id))
+	})
+	if index < 0 || !s.IsOwnerRegistered(active) || !s.health.CanLead(owner) {
+		return nil
+	}
+	members[index] = uint32(s.models.findReplacement(members, members[index]))
+	if epoch := state.NewEpoch(owner, members); members[index] != 0 && s.canActivate(p, owner, epoch) {
+		return epoch
+	}
+	return nil
+}
+
+// chooseRecoveryMembers returns the active members. It replaces only those without which no epoch can be activated:
+// all but one of the lost ones or, before the first activation, every silent one.
+func (s *SuccessorSelector) chooseRecoveryMembers(p *state.Partition) []uint32 {
+	members := slices.Clone(p.GetServingEpoch().Members)
+	isGone, toleratedCount := s.IsRemoved, 1
+	if p.Info.Active == nil {
+		isGone, toleratedCount = func(id uint32) bool { return s.health.IsSilent(s.GetNode(id)) }, 0
+	}
+	for state.CountFunc(members, isGone) > toleratedCount {
+		index := slices.IndexFunc(members, isGone)
+		replacement := s.models.findReplacement(members, members[index])
+		if replacement == 0 {
+			break
+		}
+		members[index] = uint32(replacement)
+	}
+	return members
+}
+
+// chooseOwner returns the best of the accepted members of draft that can activate it, or nil.
+func (s *SuccessorSelector) chooseOwner(p *state.Partition, draft *wire.EpochInfo, failed *state.Node, isAccepted func(*state.Node) bool) *state.Node {
+	var candidates []*state.Node
+	var mostAdvanced replication.Position
+	// fetchBase is the index after which the most advanced member has its log in memory.
+	var fetchBase ids.LogIndex
+	for _, id := range draft.Members {
+		if n := s.GetNode(id); s.canActivate(p, n, draft) && isAccepted(n) {
+			candidates = append(candidates, n)
+			report := s.health.FindCopy(n, p)
+			if last := replication.DecodePosition(report.GetLast()); last.IsAfter(mostAdvanced) {
+				mostAdvanced, fetchBase = last, ids.LogIndex(report.GetLogBaseIndex())
+			}
+		}
+	}
+	if len(candidates) == 0 {
+		return nil
+	}
+	// An outlier would give wrong answers.
+	outliers := s.health.ListOutliers(p)
+	// Ranks are compared lexicographically, and the lowest wins.
+	getRank := func(n *state.Node) []int {
+		report := s.health.FindCopy(n, p)
+		last, tolerance := replication.DecodePosition(report.GetLast()), ids.LogIndex(InSyncEntries)
+		if s.GetProgress(p).hasStalled || draft.AcceptsLoss {
+			tolerance = 0
+		}
+		// The start entry of a superseded epoch puts its owner a whole epoch ahead, but by only one entry.
+		hasOlderEpoch := last.Epoch < mostAdvanced.Epoch
+		isBehind := last.Index+tolerance < mostAdvanced.Index || hasOlderEpoch && tolerance == 0
+		// Reports differ in age while an owner serves, so its own account of a member takes precedence.
+		if serving := s.health.FindServingReport(p); serving == nil || !slices.Contains(serving.InSyncFollowers, n.Info.Node) {
+			isBehind = isBehind || last.Index < fetchBase
+		}
+		return []int{
+			state.CountIf(!report.GetHasCopy()), state.CountIf(!s.GetProgress(p).hasStalled &&
+				slices.Contains(outliers, n.Info.Node)),
+			state.CountIf(isBehind), state.CountIf(n == failed), state.CountIf(hasOlderEpoch), state.CountIf(s.health.GetReport(n).IsStopping),
+			state.CountIf(slices.Contains(s.GetProgress(p).lastOutliers, n.Info.Node)), state.CountIf(!report.GetIsCurrent()), state.CountIf(s.health.HasUndividedRecords(p, n)), state.CountIf(s.health.GetHealth(n).IsSlow),
+			state.CountIf(n.Info.Node != p.Info.Active.GetOwner()), state.CountIf(n.IsDraining),
+			state.CountFunc(draft.Members, func(id uint32) bool { return !s.health.CanAcknowledge(n, s.GetNode(id)) }), s.GetPlanning(n).OwnerCount,
+		}
+	}
+	return slices.MinFunc(candidates, func(a, b *state.Node) int { return slices.Compare(getRank(a), getRank(b)) })
+}
+
+// canActivate reports whether owner can seal the active epoch of p and replicate to the members of draft.
+func (s *SuccessorSelector) canActivate(p *state.Partition, owner *state.Node, draft *wire.EpochInfo) bool {
+	if !s.health.CanLead(owner) || p.Info.Active != nil && !s.canSeal(p, owner, draft.AcceptsLoss) {
+		return false
+	}
+	durableCount := 0
+	for _, id := range draft.Members {
+		if member := s.GetNode(id); s.health.CanAcknowledge(owner, member) {
+			durableCount++
+		} else if !slices.Contains(p.Info.Active.GetMembers(), id) {
+			return false
+		}
+	}
+	return durableCount >= health.QuorumSize
+}
+
+// canSeal predicts from the reports whether the replies that owner can get complete the seal of the active epoch.
+func (s *SuccessorSelector) canSeal(p *state.Partition, owner *state.Node, acceptsLoss bool) bool {
+	active := p.Info.Active
+	replyCount, copyCount, remainingCopyCount, currentCount, lostCount := 0, 0, 0, 0, 0
+	for _, id := range active.Members {
+		member := s.GetNode(id)
+		lostCount += state.CountIf(member.Info.IsRemoved)
+		reply := s.predictSealReply(p, owner, member)
+		if reply == nil {
+			continue
+		}
+		if id == active.Owner && s.IsOwnerRegistered(active) {
+			return true
+		}
+		if replication.IsInEveryQuorum(p.Info.Exclusion, ids.Node(id)) {
+			// An owner of an earlier release does not complete a seal with two recovering copies.
+			remainingCopyCount += state.CountIf(health.HasWholeCopy(reply) && s.ClusterVersion >= ids.ClusterVersion3)
+			if reply.IsCurrent || remainingCopyCount >= health.QuorumSize {
+				return true
+			}
+		}
+		replyCount++
+		copyCount += state.CountIf(health.HasWholeCopy(reply))
+		currentCount += state.CountIf(reply.IsCurrent)
+	}
+	hasAllReplies := replyCount+lostCount == placement.CopyCount
+	return currentCount >= health.QuorumSize || hasAllReplies && (copyCount >= health.QuorumSize || acceptsLoss)
+}
+
+// predictSealReply returns the state that member would report to owner's seal, or nil if it is not expected to reply.
+func (s *SuccessorSelector) predictSealReply(p *state.Partition, owner, member *state.Node) *wire.CopyReport {
+	isSilent := s.health.IsSilent(member)
+	if !s.health.CanAcknowledge(owner, member) || isSilent && s.areAttemptsExhausted(p) {
+		return nil
+	}
+	if isSilent {
+		// Only the controller cannot reach the member. Its last report is outdated, and only a seal reveals its state.
+		return &wire.CopyReport{HasCopy: true, IsCurrent: true}
+	}
+	if report := s.health.FindCopy(member, p); report.GetInfoRevision() != 0 {
+		return report
+	}
+	return nil
+}
+
+// areAttemptsExhausted reports whether several epochs have begun in vain, and the owner of the last one is still trying.
+func (s *SuccessorSelector) areAttemptsExhausted(p *state.Partition) bool {
+	return s.GetProgress(p).attemptCount >= MaxImmediateAttempts && s.health.FindOwnerReport(p, p.Info.Target) != nil &&
+		s.health.HasRecentReport(s.GetNode(p.Info.Target.Owner))
+}
+
+// CanAnyMemberSeal reports whether a member of p is expected to complete a seal that loses no write.
+func (s *SuccessorSelector) CanAnyMemberSeal(p *state.Partition) bool {
+	return slices.ContainsFunc(p.Info.Active.Members, func(id uint32) bool {
+		member := s.GetNode(id)
+		return s.health.CanLead(member) && s.canSeal(p, member, false)
+	})
+}
