@@ -33,7 +33,7 @@ type Hello struct {
 	// max_protocol_version is the highest version that the dialer speaks. 0 stands for protocol_version.
 	MaxProtocolVersion uint32 `protobuf:"varint,3,opt,name=max_protocol_version,json=maxProtocolVersion,proto3" json:"max_protocol_version,omitempty"`
 	// A server that is not expected_member_name, or is in another cluster than expected_cluster_id, rejects the
-	// connection with WRONG_SERVER and handles none of its frames. Each is optional, and needs version 2.
+	// connection with WRONG_SERVER and handles none of its frames. Each is optional.
 	ExpectedMemberName string `protobuf:"bytes,4,opt,name=expected_member_name,json=expectedMemberName,proto3" json:"expected_member_name,omitempty"`
 	ExpectedClusterId  uint64 `protobuf:"fixed64,5,opt,name=expected_cluster_id,json=expectedClusterId,proto3" json:"expected_cluster_id,omitempty"`
 	// expected_address is, likewise, the address that the server must advertise.
@@ -142,7 +142,7 @@ func (x *Hello) GetHasRenewals() bool {
 	return false
 }
 
-// Greeting is a server's answer to Hello, from version 2 on.
+// Greeting is a server's answer to Hello.
 type Greeting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// protocol_version is the highest version that both sides speak.

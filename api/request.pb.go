@@ -35,7 +35,7 @@ const (
 	// SNAPSHOT returns all keys as they were at one version. The first page has it in version, and the requests for the
 	// others pass it as after_version. They get HISTORY_LOST if the owner has dropped the snapshot.
 	ListKind_LIST_KIND_SNAPSHOT ListKind = 3
-	// IDEMPOTENCY_KEYS returns the routing key and the idempotency_hash of each stored outcome, from cluster version 3 on.
+	// IDEMPOTENCY_KEYS returns the routing key and the idempotency_hash of each stored outcome.
 	// The next page follows the last of them, which it passes as start_after and idempotency_hash.
 	ListKind_LIST_KIND_IDEMPOTENCY_KEYS ListKind = 4
 )
@@ -157,11 +157,7 @@ type Request struct {
 	StartsTerm bool `protobuf:"varint,40,opt,name=starts_term,json=startsTerm,proto3" json:"starts_term,omitempty"`
 	// idempotency_hash identifies an idempotency key and its scope.
 	IdempotencyHash uint64 `protobuf:"fixed64,49,opt,name=idempotency_hash,json=idempotencyHash,proto3" json:"idempotency_hash,omitempty"`
-	// is_fenceless_backup makes a LIST INVALID if the partition has a fence. The node that receives the request sets it
-	// for the backup command of release 0.1.0, which would omit the fences.
-	IsFencelessBackup bool `protobuf:"varint,50,opt,name=is_fenceless_backup,json=isFencelessBackup,proto3" json:"is_fenceless_backup,omitempty"`
 	// is_version_floor_committed tells the owner that the controller has recorded the after_version of a RAISE_VERSION.
-	// It needs cluster version 3.
 	IsVersionFloorCommitted bool `protobuf:"varint,51,opt,name=is_version_floor_committed,json=isVersionFloorCommitted,proto3" json:"is_version_floor_committed,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
@@ -484,13 +480,6 @@ func (x *Request) GetIdempotencyHash() uint64 {
 	return 0
 }
 
-func (x *Request) GetIsFencelessBackup() bool {
-	if x != nil {
-		return x.IsFencelessBackup
-	}
-	return false
-}
-
 func (x *Request) GetIsVersionFloorCommitted() bool {
 	if x != nil {
 		return x.IsVersionFloorCommitted
@@ -809,7 +798,7 @@ var File_api_request_proto protoreflect.FileDescriptor
 const file_api_request_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/request.proto\x12\n" +
-	"epochkv.v1\x1a\x14api/connection.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x16api/subscription.proto\x1a\x11api/traffic.proto\"\xdf\v\n" +
+	"epochkv.v1\x1a\x14api/connection.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x16api/subscription.proto\x1a\x11api/traffic.proto\"\xb5\v\n" +
 	"\aRequest\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x15.epochkv.v1.OperationR\toperation\x12\x1d\n" +
@@ -859,9 +848,8 @@ const file_api_request_proto_rawDesc = "" +
 	"\x12other_route_hashes\x18' \x03(\x06R\x10otherRouteHashes\x12\x1f\n" +
 	"\vstarts_term\x18( \x01(\bR\n" +
 	"startsTerm\x12)\n" +
-	"\x10idempotency_hash\x181 \x01(\x06R\x0fidempotencyHash\x12.\n" +
-	"\x13is_fenceless_backup\x182 \x01(\bR\x11isFencelessBackup\x12;\n" +
-	"\x1ais_version_floor_committed\x183 \x01(\bR\x17isVersionFloorCommittedJ\x04\bd\x10eJ\x04\be\x10f\"\xbf\t\n" +
+	"\x10idempotency_hash\x181 \x01(\x06R\x0fidempotencyHash\x12;\n" +
+	"\x1ais_version_floor_committed\x183 \x01(\bR\x17isVersionFloorCommittedJ\x04\bd\x10eJ\x04\be\x10fJ\x04\b2\x103\"\xbf\t\n" +
 	"\bResponse\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12*\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x12.epochkv.v1.StatusR\x06status\x12\x14\n" +

@@ -61,7 +61,6 @@ func (m *Request) CloneVT() *Request {
 	r.AllowReplica = m.AllowReplica
 	r.StartsTerm = m.StartsTerm
 	r.IdempotencyHash = m.IdempotencyHash
-	r.IsFencelessBackup = m.IsFencelessBackup
 	r.IsVersionFloorCommitted = m.IsVersionFloorCommitted
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -324,9 +323,6 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.IdempotencyHash != that.IdempotencyHash {
 		return false
 	}
-	if this.IsFencelessBackup != that.IsFencelessBackup {
-		return false
-	}
 	if this.IsVersionFloorCommitted != that.IsVersionFloorCommitted {
 		return false
 	}
@@ -544,18 +540,6 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x98
-	}
-	if m.IsFencelessBackup {
-		i--
-		if m.IsFencelessBackup {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0x90
 	}
 	if m.IdempotencyHash != 0 {
 		i -= 8
@@ -1350,9 +1334,6 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.IdempotencyHash != 0 {
 		n += 10
-	}
-	if m.IsFencelessBackup {
-		n += 3
 	}
 	if m.IsVersionFloorCommitted {
 		n += 3
@@ -2403,26 +2384,6 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			}
 			m.IdempotencyHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 50:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsFencelessBackup", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsFencelessBackup = bool(v != 0)
 		case 51:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsVersionFloorCommitted", wireType)
@@ -4279,26 +4240,6 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.IdempotencyHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 50:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsFencelessBackup", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsFencelessBackup = bool(v != 0)
 		case 51:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsVersionFloorCommitted", wireType)

@@ -69,7 +69,10 @@ func (n *nativeConnection) readResponse() (*api.Response, error) {
 	if _, err := io.ReadFull(n, payload); err != nil {
 		return nil, err
 	}
-	return response, proto.Unmarshal(payload, response)
+	if err := proto.Unmarshal(payload, response); err != nil || response.Greeting == nil {
+		return response, err
+	}
+	return n.readResponse()
 }
 
 // requireStatus sends request, and returns the next response, which must have the expected status.

@@ -14,7 +14,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"time"
 
@@ -221,7 +220,7 @@ func (l *Lock) write(ctx context.Context, record storedRecord, request *api.Requ
 		ctx, cancel = context.WithTimeout(ctx, validity) // A later success would start a term that has already ended.
 		defer cancel()
 	}
-	result, err := l.sendWrite(ctx, request)
+	result, err := l.store.Do(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -241,16 +240,6 @@ func (l *Lock) write(ctx context.Context, record storedRecord, request *api.Requ
 	}
 	l.isTermOpen, l.isLeading, l.deadline = true, true, sentAt.Add(validity)
 	return nil
-}
-
-// sendWrite repeats request without starts_term if a node from before 0.3.0 rejects that field, which it knows only by number.
-func (l *Lock) sendWrite(ctx context.Context, request *api.Request) (*api.Response, error) {
-	result, err := l.store.Do(ctx, request.CloneVT())
-	if errors.Is(err, client.ErrInvalid) && strings.Contains(err.Error(), "field number 40,") {
-		request.StartsTerm = false
-		return l.store.Do(ctx, request)
-	}
-	return result, err
 }
 
 // prepareWrite puts record into request. It ends the term unless record continues it, because a rival can lead before

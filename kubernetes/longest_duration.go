@@ -38,8 +38,6 @@ func (l *Lock) checkLongestDuration(ctx context.Context, observed observation, l
 	seconds := uint64(max(leaseDuration/time.Second, 1))
 	_, err := l.store.Commit(ctx, client.NewTransaction().IfFence(getDurationKey(l.key), durationLeaseKey, seconds))
 	switch {
-	case errors.Is(err, client.ErrInvalid):
-		return nil // Cluster version 1 has no fences.
 	case !errors.Is(err, client.ErrConditionFailed):
 		return err
 	case !observed.isPlaceholder && !observed.isRestored:

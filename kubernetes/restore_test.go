@@ -61,8 +61,7 @@ type offsetSource struct {
 func (s *offsetSource) ReadRaw() time.Duration { return s.Source.ReadRaw() + s.offset }
 
 // startRecordingProxy returns a client of endpoint, and a channel with the starts_term of each PUT's first attempt.
-// With rejectsStartsTerm it answers like a node of 0.2.0.
-func startRecordingProxy(t *testing.T, endpoint string, rejectsStartsTerm bool) (*client.Client, <-chan bool) {
+func startRecordingProxy(t *testing.T, endpoint string) (*client.Client, <-chan bool) {
 	marks := make(chan bool, 100)
 	store, err := client.New(client.Config{Endpoints: []string{endpoint}, SingleConnection: true, ConnectLocally: func(address string) net.Conn {
 		node, err := net.Dial("tcp", address)
@@ -80,12 +79,6 @@ func startRecordingProxy(t *testing.T, endpoint string, rejectsStartsTerm bool) 
 				if request.UnmarshalVT(payload) == nil && request.Operation == api.Operation_OPERATION_PUT && !request.IsRetry && bytes.Equal(request.Key, []byte(key)) {
 					marks <- request.StartsTerm
 				}
-				if rejectsStartsTerm && request.StartsTerm {
-					received.Reset()
-					_, _ = far.Write(frame.AppendMessage(nil, &api.Response{
-						CallId: request.CallId, Status: api.Status_STATUS_INVALID, Message: "Request has field number 40, which this server does not know",
-					}))
-				}
 				_, _ = received.WriteTo(node)
 			}
 		}()
@@ -97,7 +90,7 @@ func startRecordingProxy(t *testing.T, endpoint string, rejectsStartsTerm bool) 
 }
 
 func TestOnlyARenewalWithinTheDeadlinePassesTheLeaseDelay(t *testing.T) {
-	store, marks := startRecordingProxy(t, epochkvtest.Start(t).ListEndpoints()[0], false)
+	store, marks := startRecordingProxy(t, epochkvtest.Start(t).ListEndpoints()[0])
 	lock, source := kubernetes.NewLock(store, key, "a"), &clocktest.Source{}
 	lock.SetClockSource(source)
 	check(t, lock.CreateWithoutDelay(t.Context(), newLeaderRecord()))
@@ -188,9 +181,4 @@ func TestPlaceholderOfAShorterDurationDoesNotShortenTheWait(t *testing.T) {
 	}
 	_, err := store.Commit(t.Context(), client.NewTransaction().IfFence(key, key, candidate.GetToken()))
 	check(t, err) // The election key's own fence belongs to the program.
-}
-
-func TestTermStartsOnANodeThatRejectsStartsTerm(t *testing.T) {
-	store, _ := startRecordingProxy(t, epochkvtest.Start(t).ListEndpoints()[0], true)
-	check(t, kubernetes.NewLock(store, key, "a").CreateWithoutDelay(t.Context(), newLeaderRecord()))
 }

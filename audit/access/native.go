@@ -89,6 +89,14 @@ func exchangeFrames(ctx context.Context, address string, request *api.Request) (
 	if _, err := connection.Write(frames); err != nil {
 		return nil, err
 	}
+	response, err := readResponse(connection)
+	if response.GetGreeting() != nil {
+		return readResponse(connection)
+	}
+	return response, err
+}
+
+func readResponse(connection net.Conn) (*api.Response, error) {
 	var length uint32
 	if err := binary.Read(connection, binary.BigEndian, &length); err != nil {
 		return nil, err

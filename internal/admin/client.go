@@ -27,8 +27,6 @@ const (
 	maxRetryDelay       = 250 * time.Millisecond
 	// maxReplyBytes is above the client frame limit because a reply can list every partition.
 	maxReplyBytes = 64 << 20
-	// awaitRestoreProtocolVersion is the first whose controller members know GroupRequest.AwaitsRestore.
-	awaitRestoreProtocolVersion = 2
 )
 
 // Errors with which Call gives up.
@@ -202,9 +200,7 @@ func (c *Client) exchangeInCluster(ctx context.Context, address string, request 
 }
 
 func (c *Client) exchange(ctx context.Context, address string, request *api.Request) (*api.Response, error) {
-	dialer := c.dialer
-	dialer.MinProtocolVersion = getRequiredProtocolVersion(request)
-	connection, err := dialer.Dial(ctx, address)
+	connection, err := c.dialer.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -217,19 +213,7 @@ func (c *Client) exchange(ctx context.Context, address string, request *api.Requ
 	if err != nil && ctx.Err() != nil {
 		return nil, fmt.Errorf("no answer: %w", ctx.Err())
 	}
-	if err == nil && response.CallId == 0 && response.Status == api.Status_STATUS_INVALID && dialer.MinProtocolVersion != 0 {
-		response.Message = fmt.Sprintf("the server at %s is too old for --await-restore: %s", address, response.Message)
-	}
 	return response, err
-}
-
-// getRequiredProtocolVersion excludes the servers that would ignore a part of request, or returns 0.
-func getRequiredProtocolVersion(request *api.Request) uint32 {
-	var call wire.AdminRequest
-	if call.UnmarshalVTUnsafe(request.Value) == nil && call.GetGroup().GetAwaitsRestore() {
-		return awaitRestoreProtocolVersion
-	}
-	return 0
 }
 
 // findUntried returns the most promising address that is not in isTried.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/epochkv/epochkv/internal/wire"
@@ -198,8 +197,6 @@ func (c *Client) sendLossRequest(ctx context.Context, member *wire.GroupMemberSt
 	_, isRejected := errors.AsType[*RejectedError](err)
 	isCheck := request.Operation == wire.GroupOperation_GROUP_OPERATION_CHECK_LOSS
 	switch {
-	case isRejected && isCheck && strings.Contains(err.Error(), "unknown group operation"):
-		return false, nil // A leader of an earlier release checks only when it stores.
 	case err == nil || isRejected || isLeader || ctx.Err() != nil:
 		return false, err
 	case !isCheck && wait.OnProgress != nil:

@@ -13,11 +13,7 @@ import (
 // A leader before release 0.3.0 proposes nothing, and index is then its revision.
 func (c *Client) probeLog(ctx context.Context, callTimeout time.Duration) (status *wire.ClusterStatus, index uint64, err error) {
 	reply, err := c.callWithTimeout(ctx, &wire.AdminRequest{ProbeLog: &wire.ProbeLogRequest{}}, callTimeout)
-	if !isUnknownCall(err) {
-		return reply.GetStatus(), reply.GetStatus().GetRevision() + 1, err
-	}
-	reply, err = c.callWithTimeout(ctx, &wire.AdminRequest{GetStatus: &wire.GetStatusRequest{}}, callTimeout)
-	return reply.GetStatus(), reply.GetStatus().GetRevision(), err
+	return reply.GetStatus(), reply.GetStatus().GetRevision() + 1, err
 }
 
 // checkRemainingDisks returns nil once a majority of the voters other than removedName has stored a new entry.

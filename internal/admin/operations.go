@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/ids"
@@ -175,23 +174,14 @@ func (c *Client) UndrainNode(ctx context.Context, node string) (*wire.NodeStatus
 // RemoveNode returns once the node is removed. Unless removal.IsLost is set, it drains the node first.
 func (c *Client) RemoveNode(ctx context.Context, removal *wire.RemoveNodeRequest, wait Wait) (*wire.NodeStatus, error) {
 	request := &wire.AdminRequest{RemoveNode: removal}
-	wasRetiring := false
 	// A repetition of request during the drain would undo its cancellation.
 	status, err := c.changeNode(ctx, request, removal.Name, wait, func(status *wire.NodeStatus) bool {
-		wasRetiring = wasRetiring || status.IsRetiring
-		return status.IsRemoved || status.IsDraining && !status.IsRetiring && (wasRetiring || status.CopyCount == 0)
+		return status.IsRemoved || status.IsDraining && !status.IsRetiring
 	})
-	if err != nil || status.IsRemoved {
-		return status, err
-	}
-	if wasRetiring {
+	if err == nil && !status.IsRemoved {
 		return nil, UnfinishedError{fmt.Errorf("the removal of node %q was cancelled, and moved copies stay moved", status.Name)}
 	}
-	// Below cluster version 3, the controller does not remove the drained node by itself.
-	if status, err = c.changeNode(ctx, request, removal.Name, wait, (*wire.NodeStatus).GetIsRemoved); err != nil {
-		return nil, classifyFailure(err, true)
-	}
-	return status, nil
+	return status, err
 }
 
 func (c *Client) changeNode(ctx context.Context, request *wire.AdminRequest, node string, wait Wait,
@@ -224,13 +214,9 @@ func (c *Client) AdvanceRestore(ctx context.Context, request *wire.RestoreReques
 }
 
 // CommitVersionFloor returns once the controller has recorded that every partition may have reached versionFloor.
-// It does nothing if the leader runs a release that lacks the call, which only a clusterVersion below 3 allows.
-func (c *Client) CommitVersionFloor(ctx context.Context, clusterVersion ids.ClusterVersion, versionFloor uint64, wait Wait) error {
+func (c *Client) CommitVersionFloor(ctx context.Context, versionFloor uint64, wait Wait) error {
 	request := &wire.AdminRequest{CommitVersionFloor: &wire.CommitVersionFloorRequest{VersionFloor: versionFloor}}
 	_, err := c.callWithTimeout(ctx, request, wait.CallTimeout)
-	if clusterVersion < ids.ClusterVersion3 && isUnknownCall(err) {
-		return nil
-	}
 	if err != nil && !errors.As(err, new(*RejectedError)) { // A leader does not answer this call before the first placement.
 		reply, _ := c.callWithTimeout(ctx, &wire.AdminRequest{GetStatus: &wire.GetStatusRequest{}}, attemptTimeout)
 		if status := reply.GetStatus(); status != nil && status.PartitionCount == 0 {
@@ -238,13 +224,6 @@ func (c *Client) CommitVersionFloor(ctx context.Context, clusterVersion ids.Clus
 		}
 	}
 	return err
-}
-
-// isUnknownCall reports whether err is the answer of release 0.1.0 or 0.2.0 to a call that it lacks.
-func isUnknownCall(err error) bool {
-	rejection, isRejected := errors.AsType[*RejectedError](err)
-	return isRejected && (strings.HasPrefix(rejection.Reason, "the request names no call") ||
-		strings.HasPrefix(rejection.Reason, "decode the administrative call"))
 }
 
 // poll sends request, and then pollRequest, until describeProgress returns an empty description or an error.

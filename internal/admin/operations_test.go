@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/ids"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/transport/frame"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -30,7 +28,7 @@ func startRecordingClient(t *testing.T, replies ...*wire.AdminReply) (*Client, <
 
 func TestWaitingNodeRemovalDoesNotRepeatItsRequest(t *testing.T) {
 	client, calls := startRecordingClient(t,
-		&wire.AdminReply{Nodes: []*wire.NodeStatus{{Name: "n4", IsDraining: true, CopyCount: 1}}},
+		&wire.AdminReply{Nodes: []*wire.NodeStatus{{Name: "n4", IsDraining: true, IsRetiring: true, CopyCount: 1}}},
 		&wire.AdminReply{Nodes: []*wire.NodeStatus{{Name: "n4"}}})
 	if _, err := client.RemoveNode(t.Context(), &wire.RemoveNodeRequest{Name: "n4"}, Wait{}); !errors.As(err, new(UnfinishedError)) {
 		t.Fatalf("error %v, expected an UnfinishedError after the end of the drain", err)
@@ -61,18 +59,6 @@ func TestWaitingNodeRemovalTellsALaterDrainFromItsOwn(t *testing.T) {
 	}
 }
 
-func TestWaitingNodeRemovalTellsALaterDrainFromItsOwnBelowClusterVersion3(t *testing.T) {
-	issue := xfail.Mark(t)
-	// An undrain and a drain precede the second reply. Without is_retiring, no field shows them.
-	client, _ := startRecordingClient(t,
-		&wire.AdminReply{Nodes: []*wire.NodeStatus{{Name: "n4", IsDraining: true, CopyCount: 1}}},
-		&wire.AdminReply{Nodes: []*wire.NodeStatus{{Name: "n4", IsDraining: true}}},
-		&wire.AdminReply{Nodes: []*wire.NodeStatus{{Name: "n4", IsRemoved: true}}})
-	if status, _ := client.RemoveNode(t.Context(), &wire.RemoveNodeRequest{Name: "n4"}, Wait{}); status.GetIsRemoved() {
-		issue.Errorf("RemoveNode repeated its request after the cancellation, and removed the node")
-	}
-}
-
 func TestRejectedRepetitionOfAnAppliedAcceptLossSucceeds(t *testing.T) {
 	for laterEpoch, isApplied := range map[uint64]bool{1<<20 + 3: false, 1<<20 + 5: false, 2<<20 + 4: true} {
 		responses := []*api.Response{
@@ -84,25 +70,6 @@ func TestRejectedRepetitionOfAnAppliedAcceptLossSucceeds(t *testing.T) {
 		_, err := New(Config{Controllers: []string{address}}).AcceptLoss(t.Context(), 1, Wait{})
 		if (err == nil) != isApplied || errors.As(err, new(UnfinishedError)) {
 			t.Errorf("epoch %d: error %v, expected a definite result with applied=%v", laterEpoch, err, isApplied)
-		}
-	}
-}
-
-func TestOnlyAnEarlierReleaseMayRejectTheVersionFloor(t *testing.T) {
-	for reason, isIgnored := range map[string]bool{
-		"the request names no call that this controller knows":                       true,
-		"decode the administrative call: unknown field":                              true,
-		"the controller may have lost a change of partition 1: see `epochkv status`": false,
-	} {
-		address := startObservedServer(t, func(int) *api.Response {
-			return &api.Response{Status: api.Status_STATUS_INVALID, Message: reason}
-		}, func([]byte) {})
-		client := New(Config{Controllers: []string{address}})
-		for _, version := range []ids.ClusterVersion{ids.ClusterVersion2, ids.ClusterVersion3} {
-			isSuccess := isIgnored && version < ids.ClusterVersion3
-			if err := client.CommitVersionFloor(t.Context(), version, 1<<48, Wait{}); (err == nil) != isSuccess {
-				t.Errorf("%q at cluster version %d: error %v, expected success=%v", reason, version, err, isSuccess)
-			}
 		}
 	}
 }
@@ -130,7 +97,7 @@ func TestVersionFloorTimeoutNamesTheMissingPlacement(t *testing.T) {
 		}
 	}()
 	client := New(Config{Controllers: []string{listener.Addr().String()}})
-	err = client.CommitVersionFloor(t.Context(), ids.ClusterVersion3, 1<<48, Wait{CallTimeout: 2 * time.Second})
+	err = client.CommitVersionFloor(t.Context(), 1<<48, Wait{CallTimeout: 2 * time.Second})
 	if err == nil || errors.Is(err, ErrNoLeader) || !strings.Contains(err.Error(), "not placed") {
 		t.Errorf("error %v, expected one that names the missing placement", err)
 	}

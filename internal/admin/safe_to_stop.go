@@ -82,7 +82,7 @@ type stopCheck struct {
 	client      *Client
 	names       []string
 	callTimeout time.Duration
-	// revision is that of the command proposed at startedAt, or the last one of a leader before release 0.3.0.
+	// revision is that of the command proposed at startedAt.
 	startedAt time.Time
 	revision  uint64
 	// mapProblem is set if the map may lack a move, so that any node can be an owner that no failover replaces.

@@ -125,16 +125,14 @@ func TestSlowCallsDoNotMakeAStopUnsafe(t *testing.T) {
 
 func TestControllerMemberCountsOnlyIfItStoresANewEntry(t *testing.T) {
 	for name, test := range map[string]struct {
-		stopping         string
-		matchIndexes     []uint64
-		isEarlierRelease bool
-		expected         error
+		stopping     string
+		matchIndexes []uint64
+		expected     error
 	}{
-		"beside a stalled disk":    {"c2", []uint64{8, 8, 7}, false, ErrUnsafeToStop},
-		"with a stalled disk":      {"c3", []uint64{8, 8, 7}, false, nil},
-		"node beside one":          {"n4", []uint64{8, 8, 7}, false, nil},
-		"node beside two":          {"n1", []uint64{8, 7, 7}, false, ErrUnsafeToStop},
-		"leader without the probe": {"c2", []uint64{7, 7, 7}, true, nil},
+		"beside a stalled disk": {"c2", []uint64{8, 8, 7}, ErrUnsafeToStop},
+		"with a stalled disk":   {"c3", []uint64{8, 8, 7}, nil},
+		"node beside one":       {"n4", []uint64{8, 8, 7}, nil},
+		"node beside two":       {"n1", []uint64{8, 7, 7}, ErrUnsafeToStop},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -149,9 +147,6 @@ func TestControllerMemberCountsOnlyIfItStoresANewEntry(t *testing.T) {
 			}
 			group.Members[0].State = "leader"
 			responses := []*api.Response{newResponse(t, reply), newResponse(t, reply)}
-			if test.isEarlierRelease {
-				responses[0] = &api.Response{Status: api.Status_STATUS_INVALID, Message: "decode the administrative call: unknown field"}
-			}
 			client := New(Config{Controllers: []string{startServer(t, responses...)}})
 			if err := client.CheckSafeToStop(t.Context(), []string{test.stopping}, time.Minute); !errors.Is(err, test.expected) {
 				t.Errorf("CheckSafeToStop(%q): error %v, expected %v", test.stopping, err, test.expected)

@@ -126,7 +126,7 @@ func (r *restoreFlags) restoreFile(command *cobra.Command, controller *admin.Cli
 	file.AboveVersion = r.aboveVersion
 	versionFloor := max(r.aboveVersion, file.GetVersionFloor(time.Now()))
 	commitVersionFloor := func() error {
-		err := controller.CommitVersionFloor(command.Context(), clusterVersion, versionFloor, r.getWait(command))
+		err := controller.CommitVersionFloor(command.Context(), versionFloor, r.getWait(command))
 		file.IsVersionFloorCommitted = err == nil && clusterVersion >= ids.ClusterVersion3 // Earlier nodes reject the field.
 		return err
 	}

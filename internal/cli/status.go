@@ -108,10 +108,8 @@ func newStatusResult(status *wire.ClusterStatus, group *wire.GroupStatus) *statu
 		PartitionCount: status.GetPartitionCount(), ServingPartitionCount: status.GetServingPartitionCount(),
 		DegradedPartitionCount: status.GetDegradedPartitionCount(), ChangingPartitionCount: status.GetChangingPartitionCount(),
 		RecordCount: status.GetRecordCount(), LiveBytes: status.GetLiveBytes(), RequestsPerSecond: status.GetRequestsPerSecond(),
-		Controllers: []controllerHealth{}, Problems: []problemResult{}, RecentChanges: []changeResult{},
-	}
-	if status != nil {
-		result.ClusterVersion = max(status.ClusterVersion, 1)
+		ClusterVersion: status.GetClusterVersion(),
+		Controllers:    []controllerHealth{}, Problems: []problemResult{}, RecentChanges: []changeResult{},
 	}
 	for _, problem := range admin.ListProblems(status, group) {
 		result.Problems = append(result.Problems, problemResult{problem.Code, problem.Description, problem.Remedy})

@@ -13,6 +13,11 @@ const (
 	ClusterVersion3 ClusterVersion = 3
 	// ClusterVersion4 is the version of this release. docs/operations/upgrades.md lists what it enables.
 	ClusterVersion4 ClusterVersion = 4
+	// MinClusterVersion is the lowest version at which this binary serves.
+	MinClusterVersion = ClusterVersion3
 	// MaxClusterVersion is the highest version that this binary supports, and the version of a new cluster.
 	MaxClusterVersion = ClusterVersion4
 )
+
+// OldestSupportedRelease is the first release that supports MinClusterVersion.
+const OldestSupportedRelease = "0.3.0"

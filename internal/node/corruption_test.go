@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -73,19 +72,15 @@ func TestNodeWithACorruptRecordStopsAndRestartsFromItsDisk(t *testing.T) {
 }
 
 func TestMismatchIsReportedOnlyInItsEpoch(t *testing.T) {
-	for version, isKept := range map[ids.ClusterVersion]bool{ids.ClusterVersion3 - 1: true, ids.ClusterVersion3: false} {
-		c := newCluster(t)
-		replica := c.machines[2].node
-		replica.SetClusterVersion(version)
-		if replica.CompareWithWrongHash(); !replica.ListCopyReports()[0].HasHashMismatch {
-			t.Fatal("has_hash_mismatch is false after a mismatch, expected true")
-		}
-		c.beginEpoch(c.partitions.List()[0], c.machines[1], c.machines[:3], false)
-		c.notify(c.machines[:3])
-		c.deliverBetween("B", "C")
-		replica.SetClusterVersion(version)
-		if report := replica.ListCopyReports()[0]; report.PromisedEpoch != 2 || report.HasHashMismatch != isKept {
-			t.Errorf("cluster version %d: report {%v}, expected promised_epoch 2 and has_hash_mismatch %v", version, report, isKept)
-		}
+	c := newCluster(t)
+	replica := c.machines[2].node
+	if replica.CompareWithWrongHash(); !replica.ListCopyReports()[0].HasHashMismatch {
+		t.Fatal("has_hash_mismatch is false after a mismatch, expected true")
+	}
+	c.beginEpoch(c.partitions.List()[0], c.machines[1], c.machines[:3], false)
+	c.notify(c.machines[:3])
+	c.deliverBetween("B", "C")
+	if report := replica.ListCopyReports()[0]; report.PromisedEpoch != 2 || report.HasHashMismatch {
+		t.Errorf("report {%v}, expected promised_epoch 2 and no has_hash_mismatch", report)
 	}
 }

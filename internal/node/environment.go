@@ -32,7 +32,8 @@ type nodeIdentity struct {
 	// self and incarnation are 0 until the node has registered.
 	self        ids.Node
 	incarnation ids.Incarnation
-	// clusterVersion is the highest that the controller or a peer has announced to this process.
+	// clusterVersion is the highest that the controller or a peer has announced to this process, and at least
+	// ids.MinClusterVersion.
 	clusterVersion ids.ClusterVersion
 	// restore is nil unless the cluster was bootstrapped to await one.
 	restore *wire.RestoreState

@@ -33,8 +33,8 @@ func (n *Node) FlipValueBit(key string) {
 	response.Value[0] ^= 1
 }
 
-// SetClusterVersion replaces the cluster version that the node knows.
-func (n *Node) SetClusterVersion(version ids.ClusterVersion) { n.clusterVersion = version }
+// GetClusterVersion returns the cluster version that the node knows.
+func (n *Node) GetClusterVersion() ids.ClusterVersion { return n.clusterVersion }
 
 // NoteFullDisk gives the node a disk quota, and acts as a failed write of a snapshot does.
 func (n *Node) NoteFullDisk() {

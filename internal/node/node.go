@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/node/admission"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -72,6 +73,7 @@ func New(config Config, h host.StrandHost) (*Node, error) {
 // assembleNode connects the parts of a node. It touches no file.
 func assembleNode(config Config, h host.StrandHost) *Node {
 	e := &environment{nodeIdentity: &nodeIdentity{config: config, tuning: config.Tuning.withDefaults(), logger: config.Logger}, host: h}
+	e.clusterVersion = ids.MinClusterVersion
 	n := &Node{environment: e, controller: newControllerLink(config.Controllers), log: &nodeLog{}}
 	n.peers = newPeerSet(e, n.fillStatus, n.requestReport)
 	n.partitions = newPartitionSet(n)

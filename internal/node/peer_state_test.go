@@ -12,9 +12,9 @@ import (
 func TestOwnerLearnsTheClusterVersionFromAPeer(t *testing.T) {
 	c := newCluster(t)
 	c.clusterVersion = uint32(ids.MaxClusterVersion)
-	c.runSteps("notify B\nsettle A B C\nfence A token=1\nsettle A B C\n")
-	if response := c.calls[0].response; response.GetStatus() == api.Status_STATUS_INVALID || response == nil {
-		t.Errorf("response %v to a fence, expected that the owner evaluates it", response)
+	c.runSteps("notify B\nsettle A B C\nsettle A B C\n")
+	if version := c.machines[0].node.GetClusterVersion(); version != ids.MaxClusterVersion {
+		t.Errorf("cluster version %d, expected %d", version, ids.MaxClusterVersion)
 	}
 }
 

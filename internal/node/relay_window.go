@@ -5,7 +5,6 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/host"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/memory/fifo"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -74,7 +73,7 @@ func (s *outboxSet) sendRelayedRequest(owner *peer, connection uint64, payload [
 func (r *responder) sendWithinWindow(pending *pendingResponse, payload []byte) {
 	destination, isRead := pending.destination, pending.isUnlogged()
 	if destination.via == 0 || r.peers.GetIncarnation(destination.via) != destination.viaIncarnation ||
-		r.peers.reserveMainWindow(r.peers.find(destination.via), len(payload), false) || !isRead && r.clusterVersion < ids.ClusterVersion3 {
+		r.peers.reserveMainWindow(r.peers.find(destination.via), len(payload), false) {
 		r.sendPayload(destination, payload)
 		return
 	}
@@ -105,15 +104,11 @@ func newRetryResponse(pending *pendingResponse, payload []byte) *api.Response {
 // reserveMainWindow reports whether a payload of byteCount may take host.ChannelMain, and counts it if so.
 func (s *outboxSet) reserveMainWindow(p *peer, byteCount int, isRequest bool) (isReserved bool) {
 	maxBytes := maxMainRelayBytes
-	switch isLarge, hasBulkRelays := byteCount >= minLargeRelayBytes, s.clusterVersion >= ids.ClusterVersion3; {
-	case isLarge && hasBulkRelays && !isRequest:
-		return false
-	case isLarge && hasBulkRelays:
+	if byteCount >= minLargeRelayBytes {
+		if !isRequest {
+			return false
+		}
 		maxBytes -= byteCount // It must fit whole. host.ChannelBulk is no substitute where only p can dial.
-	case isLarge:
-		maxBytes = maxLargeRelayBytes
-	case !hasBulkRelays:
-		return true
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -127,9 +122,6 @@ func (s *outboxSet) reserveMainWindow(p *peer, byteCount int, isRequest bool) (i
 // sendBulkRelay sends message, which has one payload of byteCount, on host.ChannelBulk. If its window is full,
 // it sends an empty message instead, whose echo empties the window even if the earlier ones were lost.
 func (s *outboxSet) sendBulkRelay(p *peer, message *wire.PeerMessage, byteCount int, isRequestOrRead bool) (isSent bool) {
-	if s.clusterVersion < ids.ClusterVersion3 {
-		return false
-	}
 	window, maxBytes := &p.otherRelays, maxOtherRelayBytes
 	if isRequestOrRead && byteCount >= minLargeRelayBytes {
 		window, maxBytes = &p.largeRelays, maxLargeRelayBytes

@@ -6,7 +6,6 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/host"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -15,7 +14,6 @@ func TestLargeRelayedResponsesShareNoMessageWithHeartbeats(t *testing.T) {
 	const readCount, windowCount = 12, 8
 	c := newCluster(t)
 	owner, relay, key := c.machines[0], c.machines[1], []byte("x")
-	owner.node.SetClusterVersion(ids.ClusterVersion3)
 	c.sendRequest(owner, &api.Request{Operation: api.Operation_OPERATION_PUT, Key: key, Value: make([]byte, api.MaxValueBytes)}, "put")
 	c.settle(c.machines, settleDuration)
 	sendRead := func() *call {
@@ -43,7 +41,7 @@ func TestLargeRelayedResponsesShareNoMessageWithHeartbeats(t *testing.T) {
 	}
 }
 
-// relayFixture is a cluster at ids.ClusterVersion3 whose relay forwards requests for one key to the owner.
+// relayFixture is a cluster whose relay forwards requests for one key to the owner.
 type relayFixture struct {
 	*cluster
 	owner, relay *machine
@@ -52,7 +50,6 @@ type relayFixture struct {
 
 func newRelayFixture(t *testing.T) *relayFixture {
 	c := newCluster(t)
-	c.machines[0].node.SetClusterVersion(ids.ClusterVersion3)
 	return &relayFixture{cluster: c, owner: c.machines[0], relay: c.machines[1], key: []byte("{x}")}
 }
 

@@ -78,8 +78,7 @@ func (p *partition) updateReport() {
 	r, state, log := &p.report, p.copy.GetState(), p.copy.Log()
 	r.Partition, r.InfoRevision, r.PromisedEpoch = uint64(p.id), p.info.GetRevision(), uint64(state.Promised)
 	r.HasCopy, r.IsCurrent = state.HasCopy, p.copy.IsCurrent()
-	// Below cluster version 3, the controller has no record that could replace a mismatch of an earlier epoch.
-	r.HasHashMismatch = p.hasHashMismatch && (p.comparedHashEpoch == state.Promised || p.shard.clusterVersion < ids.ClusterVersion3)
+	r.HasHashMismatch = p.hasHashMismatch && p.comparedHashEpoch == state.Promised
 	r.IsPartial, r.CopiedIndex, r.HashMatchedIndex = state.IsPartial, uint64(state.CopiedIndex), 0
 	if p.matchedHashAt.Epoch == state.Promised {
 		r.HashMatchedIndex = uint64(p.matchedHashAt.Index)

@@ -141,11 +141,6 @@ func (s *shard) serveRequest(source replyAddress, request *api.Request) bool {
 		p.queueReplicaRead(source, request)
 		return true
 	}
-	if request.IsFencelessBackup && p.store.MayHaveFence() {
-		s.responder.rejectRequest(source, request, api.Status_STATUS_INVALID,
-			"the backup command of release 0.1.0 would omit this cluster's fences: upgrade it")
-		return true
-	}
 	if s.needsVersionFloor(request) {
 		versionFloor := request.AfterVersion
 		s.postToNode(func() { s.node.requestVersionFloor(versionFloor) })

@@ -19,13 +19,13 @@ type resultOwner struct {
 	evaluators []*kv.Evaluator
 }
 
-func newResultOwner(t *testing.T, partitionCount int, quotaBytes int64, clusterVersion ids.ClusterVersion) *resultOwner {
+func newResultOwner(t *testing.T, partitionCount int, quotaBytes int64) *resultOwner {
 	e := &environment{nodeIdentity: &nodeIdentity{config: Config{MemoryQuotaBytes: quotaBytes}}}
 	o := &resultOwner{t: t, set: &partitionSet{environment: e}}
 	for index := range partitionCount {
 		store := kv.New(routing.Range{Last: math.MaxUint64})
 		o.set.partitionList, o.evaluators = append(o.set.partitionList, &partition{store: store}), append(o.evaluators, store.NewEvaluator(0))
-		o.evaluators[index].SetClusterVersion(clusterVersion)
+		o.evaluators[index].SetClusterVersion(ids.MaxClusterVersion)
 	}
 	return o
 }
@@ -69,14 +69,11 @@ func (o *resultOwner) commitLargeRead(sequence int, idempotencyKey []byte) *api.
 
 func TestTransactionResultsAreBoundedForTheWholeNode(t *testing.T) {
 	const partitionCount, quotaBytes = 4, 32 << 20
-	for _, test := range []struct {
-		hasIdempotencyKey bool
-		clusterVersion    ids.ClusterVersion
-	}{{false, ids.ClusterVersion2}, {false, ids.ClusterVersion3}, {true, ids.ClusterVersion3}} {
-		owner := newResultOwner(t, partitionCount, quotaBytes, test.clusterVersion)
+	for _, hasIdempotencyKey := range []bool{false, true} {
+		owner := newResultOwner(t, partitionCount, quotaBytes)
 		for sequence := range 30 * partitionCount {
 			var idempotencyKey []byte
-			if test.hasIdempotencyKey {
+			if hasIdempotencyKey {
 				idempotencyKey = fmt.Append(nil, sequence)
 			}
 			owner.commitLargeRead(sequence, idempotencyKey)
@@ -93,7 +90,7 @@ func TestRetryOfALargeTransactionIsAnsweredAboveTheNodeLimit(t *testing.T) {
 	issue := xfail.Mark(t)
 	// Each partition stores 20 MiB of results, which is within its own limit.
 	const partitionCount, transactionCount = 4, 80
-	owner := newResultOwner(t, partitionCount, 1<<30, ids.ClusterVersion3)
+	owner := newResultOwner(t, partitionCount, 1<<30)
 	retry := owner.commitLargeRead(0, nil)
 	for sequence := 1; sequence < transactionCount; sequence++ {
 		owner.commitLargeRead(sequence, nil)

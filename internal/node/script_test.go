@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/storage/vfs"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -110,9 +109,6 @@ func (s step) runControllerStep() (isKnown bool) {
 	switch c := s.cluster; s.command {
 	case "begin", "begin-split":
 		c.beginEpoch(s.getPartition(), c.findMachine(s.options["owner"]), s.machines, s.command == "begin-split")
-	case "raise-cluster-version":
-		c.clusterVersion = uint32(ids.MaxClusterVersion)
-		c.notify(c.machines)
 	case "notify":
 		c.notify(s.machines)
 	case "activate":

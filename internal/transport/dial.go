@@ -20,12 +20,10 @@ type Dialer struct {
 	// MemberName is the ID of the dialing member. It is empty for a client.
 	MemberName string
 	// ExpectedMemberName, ExpectedAddress and ExpectedClusterID, if set, make any other server reject the connection
-	// with STATUS_WRONG_SERVER. A server that speaks only protocol version 1 ignores them.
+	// with STATUS_WRONG_SERVER.
 	ExpectedMemberName string
 	ExpectedAddress    string
 	ExpectedClusterID  uint64
-	// MinProtocolVersion, if set, makes a server that does not speak that version reject the connection.
-	MinProtocolVersion uint32
 	// ReturnAddress, if set, asks the server to send its messages for that address on the connection.
 	ReturnAddress string
 	// UserTimeout, if positive, fails a connection whose sent data stays unacknowledged for that long. It needs Linux.

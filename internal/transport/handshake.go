@@ -5,19 +5,17 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/transport/frame"
 )
 
 // MaxHelloBytes bounds the payload of a connection's first frame.
 const MaxHelloBytes = 1024
 
-// greetingVersion is the first protocol version in which a server answers Hello.
-const greetingVersion = 2
-
 // NewHello returns the first frame of the Dialer's connections.
 func (d Dialer) NewHello() *api.Hello {
 	return &api.Hello{
-		ProtocolVersion: max(api.ProtocolVersion, d.MinProtocolVersion), MaxProtocolVersion: api.MaxProtocolVersion,
+		ProtocolVersion: api.ProtocolVersion, MaxProtocolVersion: api.MaxProtocolVersion,
 		MemberName:         d.MemberName,
 		ExpectedMemberName: d.ExpectedMemberName, ExpectedAddress: d.ExpectedAddress, ExpectedClusterId: d.ExpectedClusterID,
 		ReturnAddress: d.ReturnAddress, IsGateway: d.IsRelay || d.ConnectLocally != nil, HasRenewals: d.HasRenewals,
@@ -43,9 +41,13 @@ func ParseHello(payload []byte) (*api.Hello, error) {
 	if err := hello.UnmarshalVT(payload); err != nil {
 		return nil, fmt.Errorf("the first frame is not a Hello: %w", err)
 	}
-	if chooseVersion(hello) < max(hello.ProtocolVersion, api.ProtocolVersion) {
-		return nil, fmt.Errorf("protocol version %d is not supported: this server speaks version %d to version %d",
-			hello.ProtocolVersion, api.ProtocolVersion, api.MaxProtocolVersion)
+	switch version := chooseVersion(hello); {
+	case version < api.ProtocolVersion:
+		return nil, fmt.Errorf("protocol version %d is not supported: upgrade the program that has connected to epochkv %s or later",
+			version, ids.OldestSupportedRelease)
+	case version < hello.ProtocolVersion:
+		return nil, fmt.Errorf("protocol version %d is not supported: this server speaks up to version %d",
+			hello.ProtocolVersion, api.MaxProtocolVersion)
 	}
 	return hello, nil
 }
@@ -56,13 +58,8 @@ func chooseVersion(hello *api.Hello) uint32 {
 }
 
 // NewGreeting returns the answer to hello of the member memberName, whose clusterID is 0 if it is in no cluster yet.
-// It returns nil if the chosen version has no greeting.
 func NewGreeting(hello *api.Hello, memberName, address string, clusterID uint64) *api.Greeting {
-	version := chooseVersion(hello)
-	if version < greetingVersion {
-		return nil
-	}
-	return &api.Greeting{ProtocolVersion: version, MemberName: memberName, Address: address, ClusterId: clusterID}
+	return &api.Greeting{ProtocolVersion: chooseVersion(hello), MemberName: memberName, Address: address, ClusterId: clusterID}
 }
 
 // CheckRecipient returns an error if hello expects another member or cluster than greeting names.

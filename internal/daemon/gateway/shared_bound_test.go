@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/transport"
 	"github.com/epochkv/epochkv/internal/transport/frame"
 )
 
@@ -22,9 +23,8 @@ type partialRequest struct {
 }
 
 func wasFrameBuffered(connection net.Conn) bool {
-	payload, err := frame.NewReader(connection, api.MaxClientFrameBytes).ReadFrame()
-	var response api.Response
-	return err == nil && response.UnmarshalVT(payload) == nil && response.Status != api.Status_STATUS_OVERLOADED
+	response, err := transport.ReadResponse(frame.NewReader(connection, api.MaxClientFrameBytes))
+	return err == nil && response.Status != api.Status_STATUS_OVERLOADED
 }
 
 func wasBodyBuffered(connection net.Conn) bool {
@@ -40,7 +40,7 @@ func TestPartialRequestsOfAllInterfacesShareOneBound(t *testing.T) {
 	// Each request takes 8 MiB of the default 256 MiB. Those of one interface alone would fit.
 	const countPerInterface, maxBufferedCount = 20, 32
 	cluster, e := startCluster(t)
-	frames := frame.AppendMessage(nil, &api.Hello{ProtocolVersion: 1})
+	frames := frame.AppendMessage(nil, &api.Hello{ProtocolVersion: api.ProtocolVersion})
 	frames = frame.AppendMessage(frames, &api.Request{CallId: 1, Value: make([]byte, 5_000_000)})
 	body := bytes.Repeat([]byte("x"), 8<<20)
 	post := fmt.Appendf(nil, "POST /v1/put HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", len(body), body)

@@ -223,9 +223,6 @@ func (s *Server) admit(accepted *connection, hello *api.Hello, reader *frame.Rea
 	if err := transport.CheckRecipient(hello, greeting); err != nil {
 		return rejection{api.Status_STATUS_WRONG_SERVER, wrongServerError{greeting, err}}
 	}
-	if greeting == nil {
-		accepted.identity.Caller = version1Caller{accepted.identity.Caller}
-	}
 	if accepted.isMember {
 		reader.SetLimit(host.MaxMemberFrameBytes)
 	} else if err := s.config.Connections.Acquire(accepted.identity.Name, accepted.identity.getConnectionCost()); err != nil {
@@ -242,14 +239,12 @@ func (s *Server) admit(accepted *connection, hello *api.Hello, reader *frame.Rea
 	if len(s.datagrams) > 0 && !accepted.isMember && !accepted.isPipe {
 		accepted.datagrams = s.datagrams[s.getLoopIndex(accepted.id)]
 	}
-	if greeting != nil {
-		greeting.SharesConnections = s.canAcceptSharing(hello)
-		if greeting.SharesConnections && hello.ReturnAddress != "" {
-			accepted.sharedLink = s.newLinkConnection(accepted.conn)
-			configureLinkOutbox(&accepted.output)
-		}
-		greeting.AcceptsDatagrams = accepted.datagrams != nil
-		accepted.output.AddMessage(&api.Response{Greeting: greeting})
+	greeting.SharesConnections = s.canAcceptSharing(hello)
+	if greeting.SharesConnections && hello.ReturnAddress != "" {
+		accepted.sharedLink = s.newLinkConnection(accepted.conn)
+		configureLinkOutbox(&accepted.output)
 	}
+	greeting.AcceptsDatagrams = accepted.datagrams != nil
+	accepted.output.AddMessage(&api.Response{Greeting: greeting})
 	return nil
 }

@@ -18,7 +18,10 @@ func TestProtocolVersionIsNegotiated(t *testing.T) {
 		hello              *api.Hello
 		expectedFirstFrame *api.Response
 	}{
-		{&api.Hello{ProtocolVersion: 1}, &api.Response{CallId: 1}},
+		{&api.Hello{ProtocolVersion: 1}, &api.Response{
+			Status:  api.Status_STATUS_INVALID,
+			Message: "protocol version 1 is not supported: upgrade the program that has connected to epochkv 0.3.0 or later",
+		}},
 		{&api.Hello{ProtocolVersion: 1, MaxProtocolVersion: 2}, greeting},
 		{&api.Hello{ProtocolVersion: 2, MaxProtocolVersion: 9}, greeting},
 		{&api.Hello{ProtocolVersion: 2, ExpectedMemberName: "n1", ExpectedClusterId: testClusterID}, greeting},

@@ -120,9 +120,7 @@ func (s *Server) runLink(target *link, output *transport.Outbox) (lifetime time.
 			continue
 		}
 		interval = min(2*interval, maxLinkCheckInterval)
-		// A server of protocol version 1 never greets, but it needs the new certificate too.
-		needsGreeting := current.isGreeted() || !hasOldCertificate
-		if replacement := s.replaceConnection(current.ended, target, needsGreeting); replacement != nil {
+		if replacement := s.replaceConnection(current.ended, target); replacement != nil {
 			current = replacement
 		} else if verificationErr != nil {
 			current.end(verificationErr)
@@ -132,8 +130,8 @@ func (s *Server) runLink(target *link, output *transport.Outbox) (lifetime time.
 
 // replaceConnection moves the link to a new connection once that is accepted, and then ends the previous one after
 // its queued messages. It returns nil, and changes nothing, if the new connection fails or ctx ends.
-func (s *Server) replaceConnection(ctx context.Context, target *link, needsGreeting bool) *linkConnection {
-	replacement, err := s.dialLink(ctx, target, needsGreeting && s.canOfferSharing(target))
+func (s *Server) replaceConnection(ctx context.Context, target *link) *linkConnection {
+	replacement, err := s.dialLink(ctx, target, s.canOfferSharing(target))
 	if err != nil {
 		return nil
 	}
@@ -142,7 +140,6 @@ func (s *Server) replaceConnection(ctx context.Context, target *link, needsGreet
 	case <-replacement.greeted:
 		isAccepted = true
 	case <-time.After(greetingTimeout):
-		isAccepted = !needsGreeting
 	case <-replacement.ended.Done():
 	case <-ctx.Done():
 	}

@@ -17,7 +17,7 @@ import (
 // The versions of the items' encoding.
 const (
 	firstSnapshotFormat = 1
-	// snapshotFormat adds the retention floor to the header, and the history. It needs ids.ClusterVersion3.
+	// snapshotFormat adds the retention floor to the header, and the history.
 	snapshotFormat = 2
 )
 
@@ -35,7 +35,7 @@ const (
 	itemRecord
 	// itemTrailer holds the sum of the hashes of all outcomes and records.
 	itemTrailer
-	// itemDatedRecord holds the start time of a lease, and then the fields of itemRecord. It needs ids.ClusterVersion2.
+	// itemDatedRecord holds the start time of a lease, and then the fields of itemRecord.
 	itemDatedRecord
 	// itemHistoryFloor holds the index of an event log and its floor, and drops the log's earlier items. It needs snapshotFormat.
 	itemHistoryFloor
@@ -72,18 +72,15 @@ type Cursor struct {
 	err                 error
 }
 
-// NewCursor starts a snapshot of the state at AppliedIndex, in a format that clusterVersion permits.
+// NewCursor starts a snapshot of the state at AppliedIndex, in a format that the cluster version permits.
 // Several cursors can be open at once.
-func (s *Store) NewCursor(clusterVersion ids.ClusterVersion) *Cursor {
+func (s *Store) NewCursor(ids.ClusterVersion) *Cursor {
 	s.FinishSplit()
 	cursor := &Cursor{store: s, version: s.version, contentHash: s.getContentHash()}
+	cursor.history = historyCursor{version: s.version, unreadLogCount: eventLogCount}
 	fields := []uint64{
-		firstSnapshotFormat, s.hashes.First, s.hashes.Last, uint64(s.index), uint64(s.version), uint64(s.evictionPoint), uint64(s.jumpVersion),
-	}
-	if clusterVersion >= ids.ClusterVersion3 {
-		cursor.history = historyCursor{version: s.version, unreadLogCount: eventLogCount}
-		fields[0] = snapshotFormat
-		fields = append(fields, uint64(s.retentionFloor))
+		snapshotFormat, s.hashes.First, s.hashes.Last, uint64(s.index), uint64(s.version), uint64(s.evictionPoint),
+		uint64(s.jumpVersion), uint64(s.retentionFloor),
 	}
 	header := []byte{byte(itemHeader)}
 	for _, field := range fields {
@@ -96,8 +93,8 @@ func (s *Store) NewCursor(clusterVersion ids.ClusterVersion) *Cursor {
 
 // NewScrubCursor returns a cursor whose only result is Err. It saves no items, so its chunks are no snapshot.
 func (s *Store) NewScrubCursor() *Cursor {
-	cursor := s.NewCursor(0)
-	cursor.isScrub = true
+	cursor := s.NewCursor(ids.MaxClusterVersion)
+	cursor.isScrub, cursor.history = true, historyCursor{}
 	return cursor
 }
 

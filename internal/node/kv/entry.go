@@ -28,13 +28,13 @@ const (
 	effectEviction
 	// effectJump raises the version offset: a delta, and optionally the floor from which it counts.
 	effectJump
-	// effectNextVersion raises the version offset by 1 for the effects that follow. It needs ids.ClusterVersion2.
+	// effectNextVersion raises the version offset by 1 for the effects that follow.
 	effectNextVersion
-	// effectRestartTTL restarts the TTL of the lease on a key, with no event or new version. It needs ids.ClusterVersion2.
+	// effectRestartTTL restarts the TTL of the lease on a key, with no event or new version.
 	effectRestartTTL
-	// effectWallTime gives the effects that follow a Unix time in milliseconds. It needs ids.ClusterVersion2.
+	// effectWallTime gives the effects that follow a Unix time in milliseconds.
 	effectWallTime
-	// effectDetailEviction drops the responses, but not the outcomes, up to a version and of a size class. It needs ids.ClusterVersion3.
+	// effectDetailEviction drops the responses, but not the outcomes, up to a version and of a size class.
 	effectDetailEviction
 )
 

@@ -152,12 +152,9 @@ func (e *Evaluator) beginCall(now time.Duration) {
 }
 
 // advanceVersion gives the entry's further effects the next version, so that it can change a key a second time.
-// Below ids.ClusterVersion2 a replica may be unable to apply that, and they keep the entry's version.
 func (e *Evaluator) advanceVersion() {
-	if e.clusterVersion >= ids.ClusterVersion2 {
-		e.entry = append(e.entry, byte(effectNextVersion))
-		e.tailVersion++
-	}
+	e.entry = append(e.entry, byte(effectNextVersion))
+	e.tailVersion++
 }
 
 // finishEntry adds the handoffs to the effects written so far, and makes them the next pending entry.

@@ -11,28 +11,13 @@ import (
 )
 
 // A key's fence is a hidden record without a TTL, whose value is the highest token accepted and the key of its lease.
-// It is independent of the key's own record, and needs ids.ClusterVersion2. See journal/fences.md.
+// It is independent of the key's own record. See journal/fences.md.
 
 // fenceNumber is above every ticket, and below the numbers of the recent renewals and their key set.
 const fenceNumber = 0xf << 60
 
 func getFenceKey(name []byte) records.Key {
 	return records.Key{Space: records.SpaceLink, Name: name, Number: fenceNumber}
-}
-
-// MayHaveFence returns false if the committed state has no fence. It examines at most maxScanLength records.
-func (s *Store) MayHaveFence() bool {
-	scanLength := 0
-	for slot := range s.table.Ascend(records.Key{Space: records.SpaceLink}) {
-		key := records.DecodeKey(s.table.Get(slot))
-		if key.Space != records.SpaceLink {
-			break
-		}
-		if scanLength++; key.Number == fenceNumber || scanLength > maxScanLength {
-			return true
-		}
-	}
-	return false
 }
 
 // decodeFence returns a token of 0 for the empty value of an absent record.

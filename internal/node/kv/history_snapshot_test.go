@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -99,12 +100,28 @@ func TestSkippedHistoryLeavesNoGap(t *testing.T) {
 	}
 }
 
-func TestSnapshotHasNoHistoryBelowClusterVersion3(t *testing.T) {
-	owner, loader := newSampleOwner(t), NewLoader(allHashes, true)
-	chunk, _ := owner.store.NewCursor(ids.ClusterVersion2).Next(nil, 1<<20, owner.now)
-	requireNoError(t, loader.Add(chunk, 0))
+// loadFirstSnapshotFormat copies the store of owner through a snapshot of firstSnapshotFormat, which only old files have.
+func loadFirstSnapshotFormat(t *testing.T, owner *testOwner) *Store {
+	source := owner.store
+	header := []byte{byte(itemHeader)}
+	for _, field := range []uint64{
+		firstSnapshotFormat, source.hashes.First, source.hashes.Last, uint64(source.index), uint64(source.version),
+		uint64(source.evictionPoint), uint64(source.jumpVersion),
+	} {
+		header = binary.AppendUvarint(header, field)
+	}
+	cursor, loader := source.NewCursor(ids.MinClusterVersion), NewRecoveryLoader()
+	cursor.saved.pop()
+	cursor.history = historyCursor{}
+	items, _ := cursor.Next(nil, 1<<20, owner.now)
+	requireNoError(t, loader.Add(append(header, items...), 0))
 	loaded, err := loader.Finish()
 	requireNoError(t, err)
+	return loaded
+}
+
+func TestFirstSnapshotFormatHasNoHistory(t *testing.T) {
+	loaded := loadFirstSnapshotFormat(t, newSampleOwner(t))
 	requireEqual(t, "floor", loaded.history.getFloor(true), loaded.version)
 }
 

@@ -80,8 +80,8 @@ func (e *Evaluator) executeWithIdempotencyKey(request *api.Request, key records.
 	}
 	e.execute(request, response)
 	isApplied := response.Status == api.Status_STATUS_OK
-	// The record of key would hide a recent renewal, and an owner of cluster version 1 would not find one.
-	usesRecentRenewals := !e.mayGrow && !hasRecord && e.clusterVersion >= ids.ClusterVersion2
+	// The record of key would hide a recent renewal.
+	usesRecentRenewals := !e.mayGrow && !hasRecord
 	switch {
 	case response.Status == api.Status_STATUS_OVERLOADED:
 	case usesRecentRenewals && isApplied && request.Operation == api.Operation_OPERATION_LEASE_RENEW:

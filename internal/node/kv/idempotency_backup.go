@@ -2,15 +2,10 @@ package kv
 
 import (
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 )
 
-// listIdempotencyKeys returns none below ids.ClusterVersion3, where a backup must stay readable for a downgrade.
 func (e *Evaluator) listIdempotencyKeys(read *query, response *api.Response) {
-	if e.clusterVersion < ids.ClusterVersion3 {
-		return
-	}
 	previous := records.Key{Space: records.SpaceIdempotency, Name: read.startAfter, Number: read.startAfterHash}
 	table, results, pageBytes := e.store.table, &e.results.records, 0
 	for slot := range table.Ascend(previous) { // No other space follows.

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// eventRevoke is the stored type of a RELEASE with is_revocation. It needs ids.ClusterVersion2.
+	// eventRevoke is the stored type of a RELEASE with is_revocation.
 	eventRevoke = 0x80 | api.EventType_EVENT_TYPE_RELEASE
 	// The log of ended leases has 1/endedLeaseBudgetDivisor of the history budget, in addition to it.
 	endedLeaseBudgetDivisor = 4

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 	"github.com/epochkv/epochkv/internal/routing"
 )
@@ -104,21 +103,6 @@ func TestLeaseHistoryIsBoundedAndReportsItsLoss(t *testing.T) {
 		cycleLease("other")
 	}
 	requireEqual(t, "history after other leases", o.formatHistory("job"), "has_more true")
-}
-
-func TestClusterVersion1WritesNoNewStoredForm(t *testing.T) {
-	o, _ := newMonitoredOwner(t)
-	o.evaluator.SetClusterVersion(ids.ClusterVersion2 - 1)
-	o.acquireAs("job", "a")
-	o.call(&api.Request{Operation: opRevoke, Key: []byte("job")}, statusOK)
-	o.call(newFenceRequest("output", 1), statusInvalid)
-	for index, entry := range o.log {
-		effects, err := decodeEntry(nil, entry, ids.Version(index+1))
-		requireNoError(t, err)
-		for _, decoded := range effects {
-			requireEqual(t, "effect is new", decoded.kind > effectJump || decoded.event == eventRevoke, false)
-		}
-	}
 }
 
 func TestFilteredListBoundsItsScan(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 )
 
@@ -51,7 +50,7 @@ func (e *Evaluator) isRenewalLate(lease *tailRecord) bool {
 
 // writeWallTime sets the time of the entry's further effects.
 func (e *Evaluator) writeWallTime() {
-	if e.monitor != nil && e.clusterVersion >= ids.ClusterVersion2 && !e.hasWallTime {
+	if e.monitor != nil && !e.hasWallTime {
 		e.entry = appendArgumentEffect(e.entry, effectWallTime, uint64(e.readWallTime()))
 		e.hasWallTime = true
 	}

@@ -2,7 +2,6 @@ package kv
 
 import (
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/node/kv/codec"
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 )
@@ -80,12 +79,7 @@ func (e *Evaluator) renew(request *api.Request, current *tailRecord, response *a
 }
 
 // restartTTL restarts the TTL of lease and keeps its version, on which its holder may make a later write conditional.
-// Below ids.ClusterVersion2 only a renewal restarts a TTL on every copy.
 func (e *Evaluator) restartTTL(lease *records.Record) {
-	if e.clusterVersion < ids.ClusterVersion2 {
-		e.writeKeepingValue(lease, api.EventType_EVENT_TYPE_RENEW)
-		return
-	}
 	e.entry = codec.AppendBytes(append(e.entry, byte(effectRestartTTL)), lease.Key.Name)
 	e.store.table.VerifyValue(lease)
 	e.pending.add(lease, e.getNextVersion()) // A pending record does not expire.
@@ -100,12 +94,8 @@ func (e *Evaluator) revoke(request *api.Request, current *tailRecord, _ *api.Res
 	case request.Token != 0 && request.Token != current.Token:
 		return api.Status_STATUS_LEASE_LOST
 	}
-	event := eventRevoke
-	if e.clusterVersion < ids.ClusterVersion2 {
-		event = api.EventType_EVENT_TYPE_RELEASE
-	}
 	e.reportIncident(LeaseRevoked, current)
-	e.endLease(current, event)
+	e.endLease(current, eventRevoke)
 	return api.Status_STATUS_OK
 }
 

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 )
 
@@ -51,15 +50,11 @@ func (e *Evaluator) writeEvictions() {
 	outcomes := &e.store.outcomes
 	point := outcomes.chooseEviction(e.now)
 	class, version := outcomes.details.chooseEviction(GetDetailLimit([]DetailSizes{outcomes.details.sizes}, maxOutcomeDetailBytes))
-	if version == 0 && e.clusterVersion >= ids.ClusterVersion3 {
+	if version == 0 {
 		class, version = outcomes.details.chooseEviction(e.resultLimits.Details)
 	}
-	switch {
-	case version == 0:
-	case e.clusterVersion >= ids.ClusterVersion3:
+	if version != 0 {
 		e.entry = append(appendArgumentEffect(e.entry, effectDetailEviction, uint64(version)), byte(class))
-	default:
-		point = max(point, min(version, outcomes.outcomes.at(min(outcomes.outcomes.length, maxEvictionCount)-1).version))
 	}
 	if point != 0 {
 		e.entry = appendArgumentEffect(e.entry, effectEviction, uint64(point))

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 )
 
@@ -14,9 +13,8 @@ import (
 // A hash goes into the first block on its path that is not full. A full block is not rewritten, and so expires.
 const (
 	// Only a block of the last level grows beyond keySetBlockBytes, and then never expires. No lease renews often enough
-	// to reach keySetDepth. An owner below ids.ClusterVersion3 reads only oldKeySetDepth levels.
+	// to reach keySetDepth.
 	keySetDepth      = 21
-	oldKeySetDepth   = 12
 	keySetHashBytes  = 4
 	keySetBlockBytes = 64 * keySetHashBytes
 )
@@ -29,11 +27,7 @@ func getKeySetBlockKey(name []byte, keyHash uint64, level int) records.Key {
 
 func (e *Evaluator) addToRenewalKeySet(name []byte, keyHash uint64) {
 	var block tailRecord
-	depth := keySetDepth
-	if e.clusterVersion < ids.ClusterVersion3 {
-		depth = oldKeySetDepth
-	}
-	for level := range depth {
+	for level := range keySetDepth {
 		e.lookUp(getKeySetBlockKey(name, keyHash, level), &block)
 		if len(block.Value) < keySetBlockBytes {
 			break

@@ -1,7 +1,5 @@
 package kv
 
-import "github.com/epochkv/epochkv/internal/ids"
-
 // maxSmallResultBytes is the size up to which no ResultLimits reject a transaction for its results.
 const maxSmallResultBytes = 4 << 10
 
@@ -15,15 +13,6 @@ type ResultLimits struct {
 
 // SetResultLimits applies limits to later calls.
 func (e *Evaluator) SetResultLimits(limits ResultLimits) { e.resultLimits = limits }
-
-// rejectsLargeResults reports whether a write must not store results above maxSmallResultBytes.
-// Below ids.ClusterVersion3, their eviction would take the outcomes of all earlier writes with it.
-func (e *Evaluator) rejectsLargeResults(hasIdempotencyKey bool) bool {
-	if hasIdempotencyKey {
-		return e.resultLimits.RejectsLargeKeyedResults
-	}
-	return e.clusterVersion < ids.ClusterVersion3 && e.resultLimits.Details.isExceededBy(e.store.outcomes.details.sizes)
-}
 
 // DetailSizes holds the bytes of the responses that are stored for request IDs, by size class.
 type DetailSizes [detailClassCount]int

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
@@ -42,16 +41,8 @@ func TestAttemptThatOutlivesItsOutcomeAppliesNothing(t *testing.T) {
 			owner.applyThrough(replica, owner.getTailIndex())
 			return replica
 		},
-		"snapshot": func(owner *testOwner) *Store { return copyStore(t, owner.store, owner.now, allHashes, false) },
-		"snapshot of cluster version 2": func(owner *testOwner) *Store {
-			chunk, _ := owner.store.NewCursor(ids.ClusterVersion2).Next(nil, 1<<20, owner.now)
-			requireEqual(t, "format", chunk[1], firstSnapshotFormat)
-			loader := NewRecoveryLoader()
-			requireNoError(t, loader.Add(chunk, 0))
-			store, err := loader.Finish()
-			requireNoError(t, err)
-			return store
-		},
+		"snapshot":                     func(owner *testOwner) *Store { return copyStore(t, owner.store, owner.now, allHashes, false) },
+		"snapshot of the first format": func(owner *testOwner) *Store { return loadFirstSnapshotFormat(t, owner) },
 		"split": func(owner *testOwner) *Store {
 			left, right := owner.store.Split(childRanges[0], childRanges[1])
 			return [...]*Store{left, right}[childIndex]
@@ -141,17 +132,6 @@ func TestLateAttemptOfAPlainRenewalAtTheQuotaAppliesNothing(t *testing.T) {
 		owner.call(&api.Request{Operation: opRenew, Key: first.Key, Token: first.Token, IdempotencyKey: fmt.Append(nil, index)}, statusOK)
 	}
 	owner.requireStale(first)
-}
-
-func TestRenewalAtTheQuotaHasAnOrdinaryOutcomeAtClusterVersion1(t *testing.T) {
-	owner := newTestOwner(t)
-	owner.evaluator.SetClusterVersion(ids.ClusterVersion1)
-	renewal := owner.newKeyedLeaseRequest(opRenew)
-	owner.isAtQuota = true
-	owner.call(renewal, statusOK)
-	var stored tailRecord
-	owner.evaluator.lookUp(getIdempotencyKey(renewal), &stored)
-	requireEqual(t, "the idempotency key has a record", stored.exists(), true)
 }
 
 func TestOutcomeOfAWaiterLastsWhileItWaits(t *testing.T) {

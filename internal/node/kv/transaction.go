@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 	"github.com/epochkv/epochkv/internal/validation"
 )
@@ -12,10 +11,6 @@ import (
 // runTransaction first computes every result without writing, so that a failure leaves nothing to undo.
 func (e *Evaluator) runTransaction(request *api.Request, response *api.Response) {
 	transaction := request.Transaction
-	if e.clusterVersion < ids.ClusterVersion2 && transaction.HasFence() {
-		response.Status, response.Message = api.Status_STATUS_INVALID, "a fence needs cluster version 2: complete the upgrade"
-		return
-	}
 	for index, condition := range transaction.Conditions {
 		if !e.isConditionTrue(condition) {
 			response.Status, response.FailedCondition = api.Status_STATUS_CONDITION_FAILED, uint32(index)
@@ -43,7 +38,8 @@ func (e *Evaluator) runTransaction(request *api.Request, response *api.Response)
 	case !e.mayGrow && plan.growthBytes > 0:
 		response.Status = api.Status_STATUS_QUOTA_EXCEEDED
 		e.describeFailure(validation.GetFirstKey(transaction), response)
-	case plan.resultBytes > maxSmallResultBytes && request.IsWrite() && e.rejectsLargeResults(len(request.IdempotencyKey) > 0):
+	case plan.resultBytes > maxSmallResultBytes && request.IsWrite() && len(request.IdempotencyKey) > 0 &&
+		e.resultLimits.RejectsLargeKeyedResults:
 		response.Status = api.Status_STATUS_OVERLOADED
 		response.Message = fmt.Sprintf("the node has no room to keep %d bytes of results for a repetition: read large values in a separate call",
 			plan.resultBytes)
