@@ -6,7 +6,6 @@ import (
 
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/epochkvtest"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestAnswerThatShowsAnAbsenceEndsTheLease(t *testing.T) {
@@ -107,14 +106,11 @@ func TestTransactionThatMeetsTheSuccessorEndsTheLease(t *testing.T) {
 
 func TestTransactionOfSeveralKeysThatMeetsTheSuccessorEndsTheLease(t *testing.T) {
 	t.Parallel()
-	issue := xfail.Mark(t)
 	cluster, ctx, options := epochkvtest.Start(t), t.Context(), client.LeaseOptions{TTL: time.Hour}
 	lease, other := expectSuccess(cluster.Client.TryLock(ctx, "{t}lock", options))(t), cluster.NewClient()
 	expectSuccess(other.RevokeLease(ctx, lease.Key()))(t)
 	expectSuccess(other.TryLock(ctx, lease.Key(), options))(t)
 	transaction := client.NewTransaction().Put("{t}output", nil).Put(lease.Key(), nil)
 	expectError(t, getError(cluster.Client.Commit(ctx, transaction)), client.ErrLeaseHeld)
-	if lease.Err() == nil {
-		issue.Errorf("Err() is nil, expected %v", client.ErrLeaseLost)
-	}
+	expectError(t, lease.Err(), client.ErrLeaseLost)
 }

@@ -55,15 +55,6 @@ func decodeUnixTime(milliseconds int64) time.Time {
 	return time.UnixMilli(milliseconds).UTC()
 }
 
-// newHeldLeaseInfo uses the TTL as the bound on Remaining if an owner of release 0.1.0 has sent no times.
-func newHeldLeaseInfo(record Record, times *api.LeaseTimes) LeaseInfo {
-	info := newLeaseInfo(record, LeaseHeld, times)
-	if times == nil {
-		info.Remaining = record.TTL
-	}
-	return info
-}
-
 // GetLease returns the lease on key, or ErrNotFound if the key is absent or holds a plain value.
 func (c *Client) GetLease(ctx context.Context, key string) (LeaseInfo, error) {
 	request := &api.Request{Operation: api.Operation_OPERATION_GET, Key: []byte(key), WithLeaseTimes: true}
@@ -74,7 +65,7 @@ func (c *Client) GetLease(ctx context.Context, key string) (LeaseInfo, error) {
 	if response.Token == 0 {
 		return LeaseInfo{}, fmt.Errorf("lease %w: the key holds a plain value", ErrNotFound)
 	}
-	info := newHeldLeaseInfo(newResult(key, response, "").Record, response.LeaseTimes)
+	info := newLeaseInfo(newResult(key, response, "").Record, LeaseHeld, response.LeaseTimes)
 	info.Epoch = response.Epoch
 	return info, nil
 }
@@ -122,6 +113,6 @@ func (c *Client) ListLeases(
 	filter := clientcore.ListOptions{Kind: api.ListKind_LIST_KIND_LEASES, Holder: []byte(holder), PageSize: leasePageSize}
 	start := func() *Lister { return c.newLister(prefix, options, filter) }
 	return iterateList(ctx, start, func(record *api.Record) LeaseInfo {
-		return newHeldLeaseInfo(newRecord(record), record.LeaseTimes)
+		return newLeaseInfo(newRecord(record), LeaseHeld, record.LeaseTimes)
 	})
 }

@@ -257,30 +257,13 @@ func (a *Acquisition) giveBack(onDone func(Result)) {
 	}
 	request.Key, request.ClusterId = a.options.Key, a.clusterID
 	a.call = a.session.Do(request, a.options.TTL, func(result Result) {
-		switch {
-		case result.Response.GetTicket() != 0: // Only the removal of a waiter is answered with its ticket.
-			onDone(result)
-		case result.Err == nil && a.token == 0 && !a.mayHaveHeld && a.onDone != nil:
-			a.checkCancellation(result, onDone)
-		default:
-			a.mayHaveHeld = true
-			onDone(result)
-		}
+		// Only the removal of a waiter is answered with its ticket.
+		a.mayHaveHeld = a.mayHaveHeld || result.Response.GetTicket() == 0
+		onDone(result)
 	})
 	if a.onDone == nil {
 		a.session.Abandon(a.call)
 	}
-}
-
-// checkCancellation follows a LOCK_CANCEL that has succeeded without a ticket, as all do on owners up to 0.2.0.
-// It has released no grant if the key still has a lease from before its version.
-func (a *Acquisition) checkCancellation(cancellation Result, onDone func(Result)) {
-	version := cancellation.Response.Version
-	request := &api.Request{Operation: api.Operation_OPERATION_GET, Key: a.options.Key, ClusterId: a.clusterID}
-	a.call = a.session.Do(request, withdrawalTimeout, func(read Result) {
-		a.mayHaveHeld = read.Err != nil || read.Response.Token == 0 || read.Response.Token >= version
-		onDone(cancellation)
-	})
 }
 
 // ErrGrantEnded is part of the unknown outcome of an Acquisition that has left neither a lease nor a waiter.

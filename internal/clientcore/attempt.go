@@ -37,6 +37,9 @@ func (s *Session) dispatch(call *Call) {
 		s.block(call, waiting)
 		return
 	}
+	if s.waitForKeyedWrites(call) {
+		return
+	}
 	route, err := s.findRoute(call)
 	call.route = route
 	switch {
@@ -140,9 +143,6 @@ func (s *Session) sendAttempt(call *Call) {
 		return
 	case !s.maySend(call, target):
 		s.waitForTarget(call, target.lastError)
-		return
-	case !call.hasProbed && call.mayGetUncheckedReplay(target):
-		s.probeForReplay(call)
 		return
 	case call.needsSeenVersion(now) && !s.hasSeenVersion(call, now):
 		s.waitForProbe(call)
@@ -353,8 +353,6 @@ func (s *Session) handleOutcome(call *Call, response *api.Response, now time.Dur
 		// The old owner's REDIRECT may still advance after_version into the new owner's history.
 		s.block(call, &route.calls)
 		s.setCallTimer(call, call.redirectDeadline)
-	case call.isUncheckedReplay(response):
-		s.confirmReplay(call, response)
 	default:
 		s.finish(call, response, getStatusError(response.Status, response.Message))
 	}

@@ -86,9 +86,6 @@ type progress struct {
 	hasEndedLease        bool
 	// skipsBarriers is true if no further barrier applies to the call.
 	skipsBarriers bool
-	// hasProbed is true if the partition was at probedVersion after the start of the call.
-	hasProbed     bool
-	probedVersion uint64
 	// hasToken is true if the retry budget has paid for an attempt.
 	hasToken            bool
 	timer               timer
@@ -270,6 +267,9 @@ func (s *Session) fail(call *Call, cause error) {
 		if call.isKeyed() && call.attemptCount > 0 && !call.ReturnsOverload {
 			s.outcomes.unknown.add(call.Request.IdempotencyKey, s.host.Now())
 		}
+		if call.isKeyed() && call.attemptCount > 0 && call.needsOrder() && !isAbandoned {
+			s.addKeyedWrite(call.Request)
+		}
 		cause = unknown
 	}
 	s.finish(call, nil, cause)
@@ -291,7 +291,10 @@ func (s *Session) finish(call *Call, response *api.Response, err error) {
 		result.Partition = call.route.partition
 	}
 	if response != nil {
-		response.ClusterId, result.Err = s.clusterID, addLeaseLoss(err, call.Request, response)
+		response.ClusterId, result.Err = s.clusterID, addLeaseLoss(err, response)
+		if call.isKeyed() {
+			s.settleKeyedWrite(call, response)
+		}
 		s.leases.observeAnswer(call.Request, response)
 		s.leases.observeAbsences(call, response)
 	}

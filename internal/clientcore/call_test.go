@@ -136,16 +136,6 @@ func TestUnknownWriteIsResolvedBeforeNextOperationOnItsKeys(t *testing.T) {
 	h.expectIdle()
 }
 
-func TestWriteWithIdempotencyKeyIsNotResolved(t *testing.T) {
-	h := newHarness(t, 1, Config{})
-	h.serve = serveNothing
-	put := newPut("k")
-	put.IdempotencyKey = []byte("once")
-	expectError(t, h.wait(h.start(put, time.Second)).Err, ErrUnknown)
-	h.expectIdle()
-	expectEqual(t, "RESOLVE count", len(h.getSent(api.Operation_OPERATION_RESOLVE)), 0)
-}
-
 func TestReplyToSupersededAttemptIsIgnored(t *testing.T) {
 	h := newHarness(t, 1, Config{})
 	h.warmUp()

@@ -32,8 +32,6 @@ type feed struct {
 type feedSet struct {
 	// byID holds the feeds that have a subscription.
 	byID map[uint64]*feed
-	// rejectedUntil is the time before which idle streams keep polling.
-	rejectedUntil time.Duration
 	// moved holds the segments that wait for movedTimer, which runs at movedOpenAt.
 	moved       []*segment
 	movedOpenAt time.Duration

@@ -93,12 +93,11 @@ func (x leaseIndex) observeAnswer(request *api.Request, response *api.Response) 
 			x.observeState(request.Key, response.CommitVersion, 0)
 		}
 	case api.Status_STATUS_LEASE_HELD:
-		x.observeState(findUnguardedKey(request), response.Token, response.Token)
+		x.observeState(findHeldKey(request, response), response.Token, response.Token)
 	case api.Status_STATUS_CONDITION_FAILED:
 		key := request.Key
 		if condition := findFailedCondition(request, response); condition != nil {
 			key = condition.Key
-			x.endToken(key, condition.Token)
 		}
 		for index, condition := range request.Transaction.GetConditions() {
 			if slices.Contains(response.FailedTokenConditions, uint32(index)) {
@@ -189,10 +188,14 @@ func findFailedCondition(request *api.Request, response *api.Response) *api.Cond
 	return conditions[response.FailedCondition]
 }
 
-// findUnguardedKey returns the key that request writes without a token, or nil if there are several.
-func findUnguardedKey(request *api.Request) []byte {
-	key := request.Key
-	for _, operation := range request.Transaction.GetOperations() {
+// findHeldKey returns the key that a LEASE_HELD response describes, or nil if that is not known.
+func findHeldKey(request *api.Request, response *api.Response) []byte {
+	key, operations := request.Key, request.Transaction.GetOperations()
+	if number := uint64(response.FailedOperationNumber); number != 0 && number <= uint64(len(operations)) {
+		return operations[number-1].Key
+	}
+	// An owner of release 0.3.0 names no operation. It is one that writes without a token.
+	for _, operation := range operations {
 		if operation.Operation == api.Operation_OPERATION_GET || operation.Token != 0 {
 			continue
 		}
@@ -205,9 +208,8 @@ func findUnguardedKey(request *api.Request) []byte {
 }
 
 // addLeaseLoss makes err match ErrLeaseLost too, if response reports a false token condition.
-func addLeaseLoss(err error, request *api.Request, response *api.Response) error {
-	// During an upgrade, an owner of release 0.1.0 reports only the first false condition.
-	if len(response.FailedTokenConditions) == 0 && findFailedCondition(request, response).GetToken() == 0 {
+func addLeaseLoss(err error, response *api.Response) error {
+	if len(response.FailedTokenConditions) == 0 {
 		return err
 	}
 	return fmt.Errorf("%w: %w", err, ErrLeaseLost)

@@ -183,10 +183,6 @@ func TestCancelledAcquisitionGivesBackWhatItGot(t *testing.T) {
 		"queued": {[]exchange{
 			{enqueue, &api.Response{Ticket: 1}}, {api.Operation_OPERATION_LOCK_WAIT, nil}, {cancel, &api.Response{Ticket: 1}},
 		}, context.Canceled},
-		"queued at an owner of 0.2.0": {[]exchange{
-			{enqueue, &api.Response{Ticket: 2}}, {api.Operation_OPERATION_LOCK_WAIT, nil}, {cancel, &api.Response{Version: 3}},
-			{api.Operation_OPERATION_GET, &api.Response{Version: 4, Token: 1}},
-		}, context.Canceled},
 		"acquired without a reply": {[]exchange{
 			{enqueue, nil}, {resolve, &api.Response{Ticket: 7, Token: 7}}, {resolve, &api.Response{Ticket: 7, Token: 7}},
 			{cancel, &api.Response{}},

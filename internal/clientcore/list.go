@@ -29,18 +29,6 @@ type ListOptions struct {
 	Proxy  *Proxy
 }
 
-// excludesRecord repeats the owner's filter, which an owner of release 0.1.0 ignores.
-func (o *ListOptions) excludesRecord(record *api.Record) bool {
-	switch o.Kind {
-	case api.ListKind_LIST_KIND_LEASES:
-		return record.Token == 0 || len(o.Holder) > 0 && !bytes.Equal(record.Holder, o.Holder)
-	case api.ListKind_LIST_KIND_FENCES:
-		return record.Fence == nil
-	default:
-		return false
-	}
-}
-
 // Lister reads the keys with a prefix in key order, merging the partitions that can hold them.
 // After the first page, Cursor returns a position from which a watch of the prefix misses no change.
 type Lister struct {
@@ -143,9 +131,8 @@ func (l *Lister) fetch(source *stream) {
 		} else if count := len(response.Records); count > 0 {
 			source.startAfter = response.Records[count-1].Key
 		}
-		records := slices.DeleteFunc(response.Records, l.options.excludesRecord)
-		source.records, source.isExhausted = append(source.records, records...), !response.HasMore
-		l.countRecords(records)
+		source.records, source.isExhausted = append(source.records, response.Records...), !response.HasMore
+		l.countRecords(response.Records)
 		if !slices.ContainsFunc(l.streams, func(other *stream) bool { return other.call != nil }) {
 			l.onReady()
 		}

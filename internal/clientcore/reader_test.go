@@ -21,7 +21,7 @@ type history struct {
 func newHistory(t *testing.T, layout routing.Layout) *history {
 	h := &history{harness: newHarness(t, layout, Config{})}
 	h.serve, h.commitVersion = h.serveRead, 0
-	h.rejectSubscriptions(api.Status_STATUS_INVALID)
+	h.notifySubscriptions()
 	return h
 }
 
@@ -191,7 +191,7 @@ func TestWatchResumesInAnotherSessionAfterSplits(t *testing.T) {
 func TestRedirectAdvancesWatch(t *testing.T) {
 	h := newHarness(t, 1, Config{})
 	h.serve = serveNothing
-	h.rejectSubscriptions(api.Status_STATUS_INVALID)
+	h.notifySubscriptions()
 	h.session.Watch(WatchOptions{IsPrefix: true}, func() {})
 	h.advance(10 * time.Millisecond)
 	h.split(1)

@@ -18,7 +18,7 @@ type repeatedWatch struct {
 func newRepeatedWatch(t *testing.T) *repeatedWatch {
 	h := newHarness(t, 1, Config{})
 	h.serve = serveNothing
-	h.rejectSubscriptions(api.Status_STATUS_INVALID)
+	h.notifySubscriptions()
 	watch := h.session.Watch(WatchOptions{IsPrefix: true}, func() {})
 	h.advance(10 * time.Millisecond)
 	return &repeatedWatch{h, watch, h.getSent(api.Operation_OPERATION_WATCH)[0]}

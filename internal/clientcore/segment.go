@@ -193,12 +193,12 @@ func packSegments(segments []*segment) (batches [][]*segment) {
 }
 
 // convertToStreams replaces each position that selectPosition accepts, and may have advanced, by a stream.
-func (g *segment) convertToStreams(selectPosition func(*position) bool, hasVersion bool) (streams []*stream) {
+func (g *segment) convertToStreams(selectPosition func(*position) bool) (streams []*stream) {
 	editSegments([]*segment{g}, func(positions []position) []position {
 		return slices.DeleteFunc(positions, func(p position) bool {
 			isSelected := selectPosition(&p)
 			if isSelected {
-				streams = append(streams, &stream{position: p, hasVersion: hasVersion})
+				streams = append(streams, &stream{position: p, hasVersion: true})
 			}
 			return isSelected
 		})

@@ -79,6 +79,8 @@ type Session struct {
 	barriers            map[string]*barrier
 	lastBarrierSequence uint64
 	prefixBarriers      []*prefixBarrier
+	// keyedWrites holds the unresolved writes with an idempotency key, under each of their keys.
+	keyedWrites map[string][]*keyedWrite
 	// leaders is nil until the first GET.
 	leaders *leaderTable
 
@@ -140,10 +142,11 @@ func New(host Host, config Config) *Session {
 		budget: retryBudget{
 			retries: newTokenBucket(baseTokenCount), queries: newTokenBucket(baseTokenCount), dials: newTokenBucket(dialBucketSize),
 		},
-		superseded: supersededAttempts{},
-		barriers:   map[string]*barrier{},
-		tasks:      map[uint64]func(error){},
-		leases:     leaseIndex{},
+		superseded:  supersededAttempts{},
+		barriers:    map[string]*barrier{},
+		keyedWrites: map[string][]*keyedWrite{},
+		tasks:       map[uint64]func(error){},
+		leases:      leaseIndex{},
 	}
 	s.selector = directSelector{s}
 	if config.SingleConnection {
@@ -206,6 +209,12 @@ func (s *Session) abandonCluster(cause error) {
 	}
 	for _, barrier := range s.prefixBarriers {
 		calls = append(calls, barrier.calls.list()...)
+	}
+	for _, key := range slices.Sorted(maps.Keys(s.keyedWrites)) {
+		for _, write := range slices.Clone(s.keyedWrites[key]) {
+			calls = append(calls, write.calls.list()...)
+			s.removeKeyedWrite(write)
+		}
 	}
 	calls = appendFollowers(calls)
 	for _, call := range calls {

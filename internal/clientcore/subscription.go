@@ -21,8 +21,6 @@ const (
 	// readdressTimeout is the delay of a response after which a subscription is addressed to other partitions,
 	// because its own may be unavailable. It is doubled when that has not helped.
 	readdressTimeout = 2 * time.Second
-	// subscribeRetryInterval is the time for which idle streams keep polling after a node has rejected SUBSCRIBE.
-	subscribeRetryInterval = 30 * time.Second
 )
 
 // subscription is one SUBSCRIBE call, for the segments of any number of watches. It is routed by one partition.
@@ -162,11 +160,10 @@ func (u *subscription) HandleEnd(result Result) {
 	case errors.Is(result.Err, ErrPartitionSplit):
 		splitSegments(u.segments, routing.Partition(u.call.Request.Partition))
 		s.subscribe(u.segments, u.subscriptionOptions)
-	case errors.Is(result.Err, ErrInvalid), errors.Is(result.Err, ErrPermissionDenied):
-		// A node of release 0.1.0 answers so. If the reason is another, the polls get the error for their own watch.
-		s.feeds.rejectedUntil = s.host.Now() + s.addJitter(subscribeRetryInterval)
-		for _, g := range filterActive(u.segments) {
-			g.watch.pollAll(g.convertToStreams(func(*position) bool { return true }, !g.lacksVersions()))
+	case errors.Is(result.Err, ErrPermissionDenied) && len(filterActive(u.segments)) > 1:
+		// Only the watches whose own prefixes are denied end.
+		for _, g := range u.segments {
+			s.subscribe([]*segment{g}, subscriptionOptions{})
 		}
 	default:
 		for _, g := range filterActive(u.segments) {
@@ -233,7 +230,7 @@ func (u *subscription) applyNotifications(notifications []*api.Notification) [][
 				quietThrough, isNotified := quietVersions[p.partition]
 				p.version = max(p.version, quietThrough)
 				return isNotified
-			}, true)
+			})
 		}
 	}
 	return streams

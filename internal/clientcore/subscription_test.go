@@ -8,14 +8,25 @@ import (
 	"github.com/epochkv/epochkv/api"
 )
 
-// rejectSubscriptions makes the nodes answer SUBSCRIBE as those of release 0.1.0 do.
-func (h *harness) rejectSubscriptions(status api.Status) {
+// notifySubscriptions makes the nodes answer SUBSCRIBE with a notification for each partition, so that watches poll.
+func (h *harness) notifySubscriptions() {
 	serve := h.serve
 	h.serve = func(sent attempt) *api.Response {
-		if sent.Operation == api.Operation_OPERATION_SUBSCRIBE {
-			return &api.Response{Status: status}
+		if sent.Operation != api.Operation_OPERATION_SUBSCRIBE {
+			return serve(sent)
 		}
-		return serve(sent)
+		update := &api.SubscriptionUpdate{}
+		for index, prefix := range sent.Subscription.Prefixes {
+			positions := sent.Subscription.Positions[prefix.PositionsIndex]
+			for _, partition := range positions.Partitions {
+				notification := &api.Notification{PrefixIndex: uint32(index), Partition: partition}
+				if len(positions.Versions) == 0 {
+					notification.Version = h.commitVersion
+				}
+				update.Notifications = append(update.Notifications, notification)
+			}
+		}
+		return &api.Response{SubscriptionUpdate: update}
 	}
 }
 
@@ -26,28 +37,33 @@ func newCheckpoint(sent attempt, version uint64) *api.Response {
 	return &api.Response{IsRepeated: true, SubscriptionUpdate: &api.SubscriptionUpdate{Progress: progress}}
 }
 
-func TestWatchPollsUntilTheNodesAcceptSubscriptions(t *testing.T) {
-	for _, status := range []api.Status{api.Status_STATUS_INVALID, api.Status_STATUS_PERMISSION_DENIED} {
-		h := newHistory(t, 4)
-		h.rejectSubscriptions(status)
-		h.write("k", 1)
-		watch := h.session.Watch(WatchOptions{Key: []byte("k"), IsPrefix: true}, func() {})
-		h.advance(subscribeRetryInterval / 2)
-		h.write("k", 20)
-		expectRecords(t, h.takeEvents(watch, 20), h.records[1:])
-		expectEqual(t, "SUBSCRIBE count", len(h.getSent(api.Operation_OPERATION_SUBSCRIBE)), 1)
-
-		h.serve = func(sent attempt) *api.Response {
-			if sent.Operation == api.Operation_OPERATION_SUBSCRIBE {
-				return newCheckpoint(sent, h.commitVersion)
-			}
-			return h.serveRead(sent)
+func TestDeniedSubscriptionEndsOnlyTheDeniedWatch(t *testing.T) {
+	h := newHarness(t, 4, Config{})
+	isRightRevoked := false
+	h.serve = func(sent attempt) *api.Response {
+		isDenied := func(prefix *api.SubscribedPrefix) bool { return string(prefix.Prefix) == "denied" }
+		if isRightRevoked && slices.ContainsFunc(sent.Subscription.Prefixes, isDenied) {
+			return &api.Response{Status: api.Status_STATUS_PERMISSION_DENIED}
 		}
-		h.runUntil("the end of all polls", func() bool { return len(watch.streams) == 0 })
-		expectEqual(t, "cursor covers the prefix", watch.Cursor().covers(watch.scope, h.layout), true)
-		watch.Cancel(ErrClosed)
-		h.expectIdle()
+		checkpoint := newCheckpoint(sent, h.commitVersion)
+		checkpoint.IsRepeated = false
+		if len(sent.Subscription.Positions[0].Versions) == 0 {
+			return checkpoint
+		}
+		return nil
 	}
+	denied := h.session.Watch(WatchOptions{Key: []byte("denied"), IsPrefix: true}, func() {})
+	allowed := h.session.Watch(WatchOptions{Key: []byte("allowed"), IsPrefix: true}, func() {})
+	h.runUntil("the start of both watches", func() bool { return denied.IsStarted() && allowed.IsStarted() })
+	isRightRevoked = true
+	segments := slices.Concat(denied.segments, allowed.segments)
+	for _, g := range segments {
+		g.subscription.stop()
+	}
+	h.session.subscribe(segments, subscriptionOptions{})
+	h.advance(10 * roundTrip)
+	expectError(t, denied.Err(), ErrPermissionDenied)
+	expectError(t, allowed.Err(), nil)
 }
 
 func TestCursorJoinsSubscribedAndPolledPartitionsInHashOrder(t *testing.T) {

@@ -38,8 +38,7 @@ func (s *Session) handleSupersededAnswer(response *api.Response) {
 		return
 	}
 	s.superseded.remove(call)
-	// With hasProbed, the success may be a replay that confirmReplay must check.
-	if !call.isWrite || response.Status != api.Status_STATUS_OK || call.hasProbed || call.route == nil {
+	if !call.isWrite || response.Status != api.Status_STATUS_OK || call.route == nil {
 		return
 	}
 	owner := call.route.members[0]

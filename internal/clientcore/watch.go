@@ -171,7 +171,7 @@ func (w *Watch) handleEvents(source *stream, response *api.Response) {
 	case becomesReady:
 		w.ready = append(w.ready, source)
 		w.onReady()
-	case source.isIdle && source.call == nil && !w.scope.isSingle() && w.session.host.Now() >= w.session.feeds.rejectedUntil:
+	case source.isIdle && source.call == nil && !w.scope.isSingle():
 		w.streams = slices.DeleteFunc(w.streams, func(other *stream) bool { return other == source })
 		w.subscribe(encodePositions([]position{source.position}, true))
 		w.unmergedCount++

@@ -28,17 +28,10 @@ func TestWithdrawalResolvesInTheScopeOfItsEnqueue(t *testing.T) {
 func TestFailedAcquisitionIsUnknownIfItMayHaveBeenGranted(t *testing.T) {
 	const enqueue, wait, cancel = api.Operation_OPERATION_LOCK_ENQUEUE, api.Operation_OPERATION_LOCK_WAIT, api.Operation_OPERATION_LOCK_CANCEL
 	newLost := func() *api.Response { return &api.Response{Status: api.Status_STATUS_LEASE_LOST} }
-	newReleaseScript := func(read *api.Response) []exchange {
-		return []exchange{{enqueue, &api.Response{Ticket: 1}}, {wait, nil}, {cancel, &api.Response{Version: 5}}, {api.Operation_OPERATION_GET, read}}
-	}
 	for name, script := range map[string][]exchange{
-		"released grant":       newReleaseScript(&api.Response{Status: api.Status_STATUS_NOT_FOUND}),
-		"next holder":          newReleaseScript(&api.Response{Version: 6, Token: 6}),
-		"next holder of 0.1.0": newReleaseScript(&api.Response{Version: 5, Token: 5}),
-		"later plain key":      newReleaseScript(&api.Response{Version: 6}),
-		"unanswered read":      newReleaseScript(nil),
-		"ended ticket":         {{enqueue, &api.Response{Ticket: 1}}, {wait, nil}, {cancel, newLost()}},
-		"denied cancel":        {{enqueue, &api.Response{Ticket: 1}}, {wait, nil}, {cancel, &api.Response{Status: api.Status_STATUS_PERMISSION_DENIED}}},
+		"released grant": {{enqueue, &api.Response{Ticket: 1}}, {wait, nil}, {cancel, &api.Response{Version: 5}}},
+		"ended ticket":   {{enqueue, &api.Response{Ticket: 1}}, {wait, nil}, {cancel, newLost()}},
+		"denied cancel":  {{enqueue, &api.Response{Ticket: 1}}, {wait, nil}, {cancel, &api.Response{Status: api.Status_STATUS_PERMISSION_DENIED}}},
 		"earlier grant": {
 			{enqueue, &api.Response{Version: 1, Token: 1}}, {enqueue, &api.Response{Ticket: 2}}, {wait, nil}, {cancel, &api.Response{Ticket: 2}},
 		},

@@ -26,7 +26,13 @@ the key that the request writes without a token, if there is only one.
 
 Each handle stores its holder, and a holder's list scans the client's handles.
 
-## Still open
+## Left open at first
 
 With several such keys, the client would need the failed operation's index, for which the response has no field. A guess could end a valid handle.
 `TestTransactionOfSeveralKeysThatMeetsTheSuccessorEndsTheLease` is an expected failure.
+
+## Outcome
+
+The response now has `failed_operation_number`, and the test passes. An index costs two bytes in a stored outcome, where the key could cost 1 KiB.
+The rule for a single unguarded key stays for owners of 0.3.0, which send no index. The Python client never had this bug:
+after such a failure it reads each key of the transaction for which it has a handle.

@@ -45,6 +45,8 @@ func (e *Evaluator) evaluateWithIdempotencyKey(request *api.Request, response *a
 		// The rejection is final for the calls that began before it. A later one is the advised repetition.
 		*response = api.Response{}
 		e.executeWithIdempotencyKey(request, key, fingerprint, true, response)
+	case isProvisional(response):
+		e.evaluateAfterResolution(request, key, fingerprint, response)
 	case response.Status == api.Status_STATUS_OK && response.Token != 0:
 		e.revalidateLease(request, response)
 	}
@@ -79,6 +81,9 @@ func (e *Evaluator) executeWithIdempotencyKey(request *api.Request, key records.
 		return
 	}
 	e.execute(request, response)
+	if e.resolvesOneCall(request) && response.Status == api.Status_STATUS_NEVER_APPLIED {
+		response.IsSeenVersionStale = true
+	}
 	isApplied := response.Status == api.Status_STATUS_OK
 	// The record of key would hide a recent renewal.
 	usesRecentRenewals := !e.mayGrow && !hasRecord

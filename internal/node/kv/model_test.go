@@ -297,7 +297,7 @@ func (m *model) runTransaction(transaction *api.Transaction) *api.Response {
 	}
 	draft := &model{records: maps.Clone(m.records), queues: map[string][]modelRecord{}, version: m.version}
 	response, writtenKeys := &api.Response{}, []string{}
-	for _, operation := range transaction.Operations {
+	for index, operation := range transaction.Operations {
 		key := string(operation.Key)
 		if record := draft.records[key]; operation.Operation == opGet {
 			response.Records = append(response.Records, record.describe(key))
@@ -305,7 +305,9 @@ func (m *model) runTransaction(transaction *api.Transaction) *api.Response {
 		}
 		result := draft.write(&api.Request{Operation: operation.Operation, Key: operation.Key, Value: operation.Value, Token: operation.Token})
 		if result.Status != statusOK && result.Status != statusNotFound {
-			return m.describe(key, result.Status)
+			failure := m.describe(key, result.Status)
+			failure.FailedOperationNumber = uint32(index + 1)
+			return failure
 		}
 		response.Version, response.Records = m.version, append(response.Records, &api.Record{Key: operation.Key, Version: result.Version})
 		writtenKeys = append(slices.DeleteFunc(writtenKeys, func(other string) bool { return other == key }), key)

@@ -26,6 +26,7 @@ func (e *Evaluator) runTransaction(request *api.Request, response *api.Response)
 	for index, operation := range plan.operations {
 		if response.Status = e.planOperation(&plan, index); response.Status != api.Status_STATUS_OK {
 			response.Message = fmt.Sprintf("operation %d lacks the current token of key %q", index, operation.Key)
+			response.FailedOperationNumber = uint32(index + 1)
 			e.describeFailure(operation.Key, response)
 			return
 		}

@@ -30,6 +30,8 @@ type client struct {
 	lowestEpochs map[uint64]uint64
 	// versions holds the last version that the client saw of each key.
 	versions map[string]uint64
+	// dropsRequest, if set, selects requests that are lost.
+	dropsRequest func(request *api.Request) bool
 	// dropsResponse, if set, selects responses that are lost.
 	dropsResponse func(sender *machine, response *api.Response) bool
 	// isRejected makes every request get STATUS_OVERLOADED.
@@ -82,6 +84,9 @@ func (c *client) scheduleTick() {
 
 // Send implements session.Host.
 func (c *client) Send(address string, request *api.Request) {
+	if c.dropsRequest != nil && c.dropsRequest(request) {
+		return
+	}
 	if c.isRejected {
 		rejection := &api.Response{CallId: request.CallId, Status: api.Status_STATUS_OVERLOADED}
 		c.runAfter(c.simulation.config.latency, func() { c.session.HandleResponse(address, rejection) })

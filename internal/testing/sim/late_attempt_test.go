@@ -9,16 +9,6 @@ import (
 	"github.com/epochkv/epochkv/api"
 )
 
-// deliverAttempt sends request unchanged to the target partition's owner, as a relay that has delayed it does.
-func (s *simulation) deliverAttempt(request *api.Request) (response *api.Response) {
-	relay := &connection{simulation: s, client: &s.operator.endpoint, machine: s.getOwner(s.getTarget()), onFailure: func(bool, error) {}}
-	relay.onResponse = func(received *api.Response) { response = received }
-	s.addressRequest(request, s.getTarget())
-	relay.send(request)
-	s.waitUntil(maxOutage, "the response to the late attempt", func() bool { return response != nil })
-	return response
-}
-
 func TestLateAttemptWithAnIdempotencyKeyAppliesNothing(t *testing.T) {
 	runWithTwoSeeds(t, func(s *simulation) {
 		c := &s.config

@@ -51,6 +51,9 @@ func (r *recorder) recordCall(c *client, request *api.Request, result clientcore
 	if request.Transaction.HasFence() {
 		return // The history has no model of fences, so runFencedWrites checks them.
 	}
+	if request.Operation == api.Operation_OPERATION_RESOLVE && len(request.IdempotencyKey) > 0 {
+		return // A repetition can still apply the write, and reports its outcome.
+	}
 	if key := string(request.IdempotencyKey); r.answeredKeys[key] {
 		return
 	} else if key != "" && result.Response != nil {

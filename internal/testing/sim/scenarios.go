@@ -97,6 +97,7 @@ func ListScenarios() []Scenario {
 		{"expired-ticket", runExpiredTicket},
 		{"exited-waiter", runExitedWaiter},
 		{"repeated-acquisition", runRepeatedAcquisition},
+		{"unknown-keyed-write", runUnknownKeyedWrite},
 		{"read-flood", runReadFlood},
 		{"packet-flood", runPacketFlood},
 		{"cpu-starvation", runCPUStarvation},

@@ -1,0 +1,56 @@
+package kv
+
+import (
+	"testing"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
+)
+
+// resolveCall ends the attempts of write. With clientID 0 it ends those of all later calls too.
+func (o *testOwner) resolveCall(write *api.Request, clientID uint64) {
+	o.call(&api.Request{
+		Operation: opResolve, Key: write.Key, IdempotencyKey: write.IdempotencyKey, SeenVersion: write.SeenVersion,
+		ClientId: clientID, Sequence: 1,
+	}, api.Status_STATUS_NEVER_APPLIED)
+}
+
+func newOwnerAtVersion(t *testing.T, version ids.ClusterVersion) *testOwner {
+	owner := newTestOwner(t)
+	owner.evaluator.SetClusterVersion(version)
+	owner.put("other", "")
+	return owner
+}
+
+func TestResolutionOfAKeyedCallLeavesItsKeyToARepetition(t *testing.T) {
+	owner := newOwnerAtVersion(t, ids.ClusterVersion4)
+	first := owner.newKeyedPut("once")
+	owner.resolveCall(first, 1)
+	second := owner.newKeyedPut("once")
+	owner.resolveCall(first, 1) // A retry of the resolution does not end the second call.
+	requireEqual(t, "seen version after the retry", owner.newKeyedPut("once").SeenVersion, second.SeenVersion)
+	owner.resolveCall(second, 1)
+	for _, late := range []*api.Request{first, second} {
+		rejection := owner.call(late, api.Status_STATUS_OUTCOME_EXPIRED)
+		requireEqual(t, "is_seen_version_stale", rejection.IsSeenVersionStale, true)
+	}
+	owner.get(string(first.Key), statusNotFound)
+
+	version := owner.call(owner.newKeyedPut("once"), statusOK).Version
+	requireEqual(t, "replayed version", owner.call(first, statusOK).Version, version)
+}
+
+func TestResolutionWithoutARequestIDIsFinal(t *testing.T) {
+	owner := newOwnerAtVersion(t, ids.ClusterVersion4)
+	write := owner.newKeyedPut("once")
+	owner.resolveCall(write, 1)
+	owner.resolveCall(write, 0)
+	owner.call(owner.newKeyedPut("once"), api.Status_STATUS_NEVER_APPLIED)
+}
+
+func TestResolutionOfAKeyedCallIsFinalAtClusterVersion3(t *testing.T) {
+	owner := newOwnerAtVersion(t, ids.ClusterVersion3)
+	owner.resolveCall(owner.newKeyedPut("once"), 1)
+	owner.evaluator.SetClusterVersion(ids.ClusterVersion4)
+	owner.call(owner.newKeyedPut("once"), api.Status_STATUS_NEVER_APPLIED)
+}
