@@ -542,8 +542,11 @@ type Response struct {
 	// is_seen_version_stale comes with OUTCOME_EXPIRED for a write with an idempotency_key, if its seen_version is the only
 	// reason. Without it, an earlier call has used the key.
 	IsSeenVersionStale bool `protobuf:"varint,36,opt,name=is_seen_version_stale,json=isSeenVersionStale,proto3" json:"is_seen_version_stale,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// failed_operation_number comes with a transaction's LEASE_HELD or LEASE_LOST. It is the index, plus 1, of the
+	// operation that lacks its key's current token.
+	FailedOperationNumber uint32 `protobuf:"varint,37,opt,name=failed_operation_number,json=failedOperationNumber,proto3" json:"failed_operation_number,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -793,6 +796,13 @@ func (x *Response) GetIsSeenVersionStale() bool {
 	return false
 }
 
+func (x *Response) GetFailedOperationNumber() uint32 {
+	if x != nil {
+		return x.FailedOperationNumber
+	}
+	return 0
+}
+
 var File_api_request_proto protoreflect.FileDescriptor
 
 const file_api_request_proto_rawDesc = "" +
@@ -849,7 +859,7 @@ const file_api_request_proto_rawDesc = "" +
 	"\vstarts_term\x18( \x01(\bR\n" +
 	"startsTerm\x12)\n" +
 	"\x10idempotency_hash\x181 \x01(\x06R\x0fidempotencyHash\x12;\n" +
-	"\x1ais_version_floor_committed\x183 \x01(\bR\x17isVersionFloorCommittedJ\x04\bd\x10eJ\x04\be\x10fJ\x04\b2\x103\"\xbf\t\n" +
+	"\x1ais_version_floor_committed\x183 \x01(\bR\x17isVersionFloorCommittedJ\x04\bd\x10eJ\x04\be\x10fJ\x04\b2\x103\"\xf7\t\n" +
 	"\bResponse\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12*\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x12.epochkv.v1.StatusR\x06status\x12\x14\n" +
@@ -887,7 +897,8 @@ const file_api_request_proto_rawDesc = "" +
 	"\rroute_changes\x18\x1d \x01(\v2\x18.epochkv.v1.RouteChangesR\frouteChanges\x12\x1f\n" +
 	"\vbatch_limit\x18# \x01(\rR\n" +
 	"batchLimit\x121\n" +
-	"\x15is_seen_version_stale\x18$ \x01(\bR\x12isSeenVersionStale*\x82\x01\n" +
+	"\x15is_seen_version_stale\x18$ \x01(\bR\x12isSeenVersionStale\x126\n" +
+	"\x17failed_operation_number\x18% \x01(\rR\x15failedOperationNumber*\x82\x01\n" +
 	"\bListKind\x12\x12\n" +
 	"\x0eLIST_KIND_KEYS\x10\x00\x12\x14\n" +
 	"\x10LIST_KIND_LEASES\x10\x01\x12\x14\n" +

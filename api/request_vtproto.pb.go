@@ -131,6 +131,7 @@ func (m *Response) CloneVT() *Response {
 	r.RouteChanges = m.RouteChanges.CloneVT()
 	r.BatchLimit = m.BatchLimit
 	r.IsSeenVersionStale = m.IsSeenVersionStale
+	r.FailedOperationNumber = m.FailedOperationNumber
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -487,6 +488,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if this.IsSeenVersionStale != that.IsSeenVersionStale {
+		return false
+	}
+	if this.FailedOperationNumber != that.FailedOperationNumber {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -919,6 +923,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FailedOperationNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedOperationNumber))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.IsSeenVersionStale {
 		i--
@@ -1462,6 +1473,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.IsSeenVersionStale {
 		n += 3
+	}
+	if m.FailedOperationNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailedOperationNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3316,6 +3330,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSeenVersionStale = bool(v != 0)
+		case 37:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedOperationNumber", wireType)
+			}
+			m.FailedOperationNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedOperationNumber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5167,6 +5200,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSeenVersionStale = bool(v != 0)
+		case 37:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedOperationNumber", wireType)
+			}
+			m.FailedOperationNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedOperationNumber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
