@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -72,7 +71,7 @@ func (m *Member) promoteLearner() {
 // hasOutdatedBinary reports whether the member id would exit on applying the entries that it acknowledges.
 func (m *Member) hasOutdatedBinary(id uint64) bool {
 	peer := m.peers.find(id)
-	return peer != nil && max(peer.maxVersion, ids.ClusterVersion1) < m.machine.GetClusterVersion()
+	return peer != nil && peer.maxVersion < m.machine.GetClusterVersion()
 }
 
 func (m *Member) removeMember(name string, expectedID uint64) (waitingFor string, err error) {

@@ -4,14 +4,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// announceOldVersion makes the messages of h look like those of release 0.1.0.
+// announceOldVersion makes the messages of h look like those of release 0.3.0.
 func (h *testHost) announceOldVersion() {
 	h.cluster.rewriteMessage = func(from *testHost, message *wire.ConsensusMessage) {
 		if from == h {
-			message.MaxClusterVersion = 0
+			message.MaxClusterVersion = uint32(ids.ClusterVersion3)
 		}
 	}
 }

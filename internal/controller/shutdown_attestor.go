@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/host"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -94,8 +93,7 @@ func (m *Member) advanceShutdown() bool {
 // startShutdownHandshake asks for an attestor, if the member would otherwise be unable to recover after a reboot.
 func (m *Member) startShutdownHandshake() {
 	m.handshake = &shutdownHandshake{isFinished: true}
-	// A member of cluster version 1 would rejoin without a claim.
-	if m.node == nil || m.machine.GetClusterVersion() < ids.ClusterVersion2 {
+	if m.node == nil {
 		return
 	}
 	if attestorID := m.findSolePeer(); attestorID != 0 {

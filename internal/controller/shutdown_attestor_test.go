@@ -8,7 +8,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -58,24 +57,6 @@ func TestShutdownInACompleteGroupNeedsNoWitness(t *testing.T) {
 	leader.kill()
 	follower.start()
 	c.commit(1)
-}
-
-type version1Machine struct{ recordingMachine }
-
-func (*version1Machine) GetClusterVersion() ids.ClusterVersion { return ids.ClusterVersion1 }
-
-func TestClusterVersion1HasNoWitness(t *testing.T) {
-	c := newTestCluster(t, 1, 3)
-	c.newMachine = func(m *Member) stateMachine { return &version1Machine{recordingMachine{cluster: c, member: m}} }
-	c.completeOperation(newBootstrapRequest())
-	c.runFor(time.Second)
-	c.hosts[0].kill()
-	c.runFor(2 * absenceTimeout)
-	state := c.hosts[1].member.store.state
-	c.hosts[1].shutDown()
-	if state.Shutdown != nil {
-		t.Errorf("shutdown record %v, expected none", state.Shutdown)
-	}
 }
 
 func TestWitnessRejectsTheDiskOfAnEarlierShutdown(t *testing.T) {

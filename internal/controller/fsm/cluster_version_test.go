@@ -10,6 +10,11 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
+// newVersion3Cluster returns a cluster with one partition, whose nodes are of release 0.3.0.
+func newVersion3Cluster(t *testing.T, nodeCount int) *modelCluster {
+	return newCluster(t, clusterShape{nodeCount: nodeCount, rackCount: nodeCount, partitionCount: 1, version: ids.ClusterVersion3})
+}
+
 func (c *modelCluster) restartWithVersion(version ids.ClusterVersion, nodes ...*modelNode) {
 	for _, n := range nodes {
 		n.maxVersion = uint32(version)
@@ -28,35 +33,36 @@ func (c *modelCluster) expectVersionAfterRaise(groupVersion, expected ids.Cluste
 }
 
 func TestClusterVersionRisesOnceEveryProcessSupportsIt(t *testing.T) {
-	c := newSinglePartitionCluster(t, 3)
-	c.restartWithVersion(2, c.nodes[:2]...)
-	c.expectVersionAfterRaise(2, 1, "one node is not upgraded")
-	c.restartWithVersion(2, c.nodes[2])
-	c.expectVersionAfterRaise(1, 1, "one controller member is not upgraded")
+	c := newVersion3Cluster(t, 3)
+	c.restartWithVersion(4, c.nodes[:2]...)
+	c.expectVersionAfterRaise(4, 3, "one node is not upgraded")
+	c.restartWithVersion(4, c.nodes[2])
+	c.expectVersionAfterRaise(3, 3, "one controller member is not upgraded")
 	c.nodes[2].kill()
 	c.run(5 * time.Second)
-	c.expectVersionAfterRaise(2, 1, "one node is down")
-	c.restartWithVersion(2, c.nodes[2])
-	c.expectVersionAfterRaise(2, 2, "every process is upgraded")
+	c.expectVersionAfterRaise(4, 3, "one node is down")
+	c.restartWithVersion(4, c.nodes[2])
+	c.expectVersionAfterRaise(4, 4, "every process is upgraded")
 
-	c.restartWithVersion(0, c.nodes[0])
-	if rejection := c.nodes[0].rejection; !strings.Contains(rejection, "version 2") {
-		t.Errorf("a downgraded node was told %q, expected a rejection that names version 2", rejection)
+	c.restartWithVersion(3, c.nodes[0])
+	if rejection := c.nodes[0].rejection; !strings.Contains(rejection, "version 4") {
+		t.Errorf("a downgraded node was told %q, expected a rejection that names version 4", rejection)
 	}
-	c.commit(state.Encode(&wire.Command{Registrations: []*wire.Registration{{Register: &wire.Register{Name: "n9"}, Address: "n9"}}}))
+	register := &wire.Register{Name: "n9", MaxClusterVersion: 3}
+	c.commit(state.Encode(&wire.Command{Registrations: []*wire.Registration{{Register: register, Address: "n9"}}}))
 	if len(c.leader.Nodes) != 3 {
-		t.Errorf("%d nodes after a version 1 registration that was proposed before the change, expected 3", len(c.leader.Nodes))
+		t.Errorf("%d nodes after a version 3 registration that was proposed before the change, expected 3", len(c.leader.Nodes))
 	}
 }
 
 func TestDowngradeDuringVersionChangeCancelsIt(t *testing.T) {
-	c := newSinglePartitionCluster(t, 3)
-	c.restartWithVersion(2, c.nodes...)
-	c.leader.RaiseClusterVersion(2)
+	c := newVersion3Cluster(t, 3)
+	c.restartWithVersion(4, c.nodes...)
+	c.leader.RaiseClusterVersion(4)
 	proposal := c.leader.TakeProposal()
-	c.restartWithVersion(0, c.nodes[0])
+	c.restartWithVersion(3, c.nodes[0])
 	c.commit(proposal)
-	c.expectVersionAfterRaise(2, 1, "a node was downgraded before the change committed")
-	c.restartWithVersion(2, c.nodes[0])
-	c.expectVersionAfterRaise(2, 2, "that node was upgraded again")
+	c.expectVersionAfterRaise(4, 3, "a node was downgraded before the change committed")
+	c.restartWithVersion(4, c.nodes[0])
+	c.expectVersionAfterRaise(4, 4, "that node was upgraded again")
 }

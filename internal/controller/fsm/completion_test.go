@@ -12,11 +12,13 @@ import (
 
 func TestRegistrationCausesNoCommandOfAnUnreachedVersion(t *testing.T) {
 	for _, isRegistrationFirst := range []bool{false, true} {
-		c := newSinglePartitionCluster(t, 3)
-		c.restartWithVersion(ids.ClusterVersion2, c.nodes...)
+		c := newVersion3Cluster(t, 3)
+		c.restartWithVersion(ids.ClusterVersion4, c.nodes...)
 		steps := []func(){
-			func() { c.leader.RaiseClusterVersion(ids.ClusterVersion2) },
-			func() { c.deliver(&wire.Envelope{Register: &wire.Register{Name: "n9"}, ReplyAddress: "n9"}) },
+			func() { c.leader.RaiseClusterVersion(ids.ClusterVersion4) },
+			func() {
+				c.deliver(&wire.Envelope{Register: &wire.Register{Name: "n9", MaxClusterVersion: 3}, ReplyAddress: "n9"})
+			},
 		}
 		if isRegistrationFirst {
 			slices.Reverse(steps)
@@ -32,13 +34,13 @@ func TestRegistrationCausesNoCommandOfAnUnreachedVersion(t *testing.T) {
 }
 
 func TestNewClusterVersionIsPushedToEveryNode(t *testing.T) {
-	c := newSinglePartitionCluster(t, 4)
-	c.restartWithVersion(ids.ClusterVersion2, c.nodes...)
-	c.leader.RaiseClusterVersion(ids.ClusterVersion2)
+	c := newVersion3Cluster(t, 4)
+	c.restartWithVersion(ids.ClusterVersion4, c.nodes...)
+	c.leader.RaiseClusterVersion(ids.ClusterVersion4)
 	c.commit(c.leader.TakeProposal())
 	c.leader.Flush()
 	count := state.CountFunc(c.outbox, func(sent sentMessage) bool {
-		return c.decodeEnvelope(sent.payload).GetMapUpdate().GetClusterVersion() == uint32(ids.ClusterVersion2)
+		return c.decodeEnvelope(sent.payload).GetMapUpdate().GetClusterVersion() == uint32(ids.ClusterVersion4)
 	})
 	if count != len(c.nodes) {
 		t.Errorf("%d nodes were sent the new version, expected %d", count, len(c.nodes))

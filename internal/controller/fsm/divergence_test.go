@@ -133,15 +133,6 @@ func TestCorrectCopySucceedsADivergedOwnerAfterTheOtherIsLost(t *testing.T) {
 	}
 }
 
-func TestCorrectCopySucceedsADivergedOwnerBelowClusterVersion3(t *testing.T) {
-	issue := xfail.Mark(t)
-	for _, nodeCount := range []int{3, 4} {
-		if ownerID, correctID := newSinglePartitionCluster(t, nodeCount).failOverAfterLossBesideDivergedOwner(); ownerID != correctID {
-			issue.Errorf("%d nodes: owner %d, expected %d", nodeCount, ownerID, correctID)
-		}
-	}
-}
-
 // selectsRestartedDivergedReplica restarts a diverged replica, calls afterRestart, and reports whether a failover selects that replica.
 func (c *modelCluster) selectsRestartedDivergedReplica(divergedIndex int, afterRestart func(*modelCluster)) bool {
 	p, owner, first, second := c.getMembers()
@@ -157,7 +148,7 @@ func (c *modelCluster) selectsRestartedDivergedReplica(divergedIndex int, afterR
 	return c.getPartition(p.Info.Partition).Info.Active.Owner == diverged.id
 }
 
-func TestLeaderRemembersARestartedDivergedReplicaBelowClusterVersion3(t *testing.T) {
+func TestLeaderRemembersARestartedDivergedReplica(t *testing.T) {
 	for divergedIndex := range 2 {
 		if newSinglePartitionCluster(t, 3).selectsRestartedDivergedReplica(divergedIndex, func(*modelCluster) {}) {
 			t.Errorf("diverged replica %d is the owner, expected the other", divergedIndex)
@@ -165,14 +156,12 @@ func TestLeaderRemembersARestartedDivergedReplicaBelowClusterVersion3(t *testing
 	}
 }
 
-func TestFailoverAvoidsARestartedDivergedReplicaBelowClusterVersion3(t *testing.T) {
-	issue := xfail.Mark(t)
+func TestFailoverAvoidsARestartedDivergedReplica(t *testing.T) {
 	for divergedIndex := range 2 {
-		if newCurrentCluster(t, 3).selectsRestartedDivergedReplica(divergedIndex, (*modelCluster).changeLeader) {
-			t.Errorf("current cluster version: diverged replica %d is the owner, expected the other", divergedIndex)
-		}
-		if newSinglePartitionCluster(t, 3).selectsRestartedDivergedReplica(divergedIndex, (*modelCluster).changeLeader) {
-			issue.Errorf("diverged replica %d is the owner, expected the other", divergedIndex)
+		for _, c := range []*modelCluster{newVersion3Cluster(t, 3), newSinglePartitionCluster(t, 3)} {
+			if c.selectsRestartedDivergedReplica(divergedIndex, (*modelCluster).changeLeader) {
+				t.Errorf("cluster version %d: diverged replica %d is the owner, expected the other", c.leader.ClusterVersion, divergedIndex)
+			}
 		}
 	}
 }
@@ -243,14 +232,6 @@ func (c *modelCluster) blamesCorrectCopyAfterFailover(epochLag uint64) bool {
 func TestMismatchWithThePreviousOwnerBlamesNoCorrectCopy(t *testing.T) {
 	if newCurrentCluster(t, 3).blamesCorrectCopyAfterFailover(1) {
 		t.Error("a correct copy is an outlier, expected only the previous owner")
-	}
-}
-
-// Below cluster version 3, a node reports its last mismatch in later epochs too.
-func TestMismatchWithThePreviousOwnerBlamesNoCorrectCopyBelowClusterVersion3(t *testing.T) {
-	issue := xfail.Mark(t)
-	if newSinglePartitionCluster(t, 3).blamesCorrectCopyAfterFailover(0) {
-		issue.Errorf("a correct copy is an outlier, expected only the previous owner")
 	}
 }
 

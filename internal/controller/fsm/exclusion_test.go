@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/controller/state"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -19,8 +18,6 @@ func (c *modelCluster) expectExclusion(expected *wire.Exclusion, situation strin
 // newClusterWithExclusion returns a cluster in which the owner has not yet confirmed the exclusion of absent.
 func newClusterWithExclusion(t *testing.T) (c *modelCluster, owner, absent *modelNode) {
 	c = newSinglePartitionCluster(t, 3)
-	c.restartWithVersion(ids.ClusterVersion2, c.nodes...)
-	c.expectVersionAfterRaise(ids.ClusterVersion2, ids.ClusterVersion2, "every process is upgraded")
 	_, owner, absent, _ = c.getMembers()
 	absent.kill()
 	c.run(time.Second)
@@ -35,14 +32,6 @@ func (n *modelNode) confirmExclusion(revision uint64) {
 	report.Sequence, report.Copies[0].InfoRevision, report.Copies[0].ConfirmsExclusion = n.sequence, revision, true
 	n.send(&wire.Envelope{ClusterId: testClusterID, Report: report})
 	n.cluster.settle()
-}
-
-func TestClusterVersion1HasNoExclusion(t *testing.T) {
-	c := newSinglePartitionCluster(t, 3)
-	_, _, absent, _ := c.getMembers()
-	absent.kill()
-	c.run(5 * time.Second)
-	c.expectExclusion(nil, "a node may not know the rule")
 }
 
 func TestReportConfirmsOnlyTheExclusionOfItsRevision(t *testing.T) {

@@ -154,7 +154,7 @@ func TestApplySkipsChangesWhosePreconditionFails(t *testing.T) {
 		t.Errorf("a node that holds a copy was removed")
 	}
 	c.commit(state.Encode(&wire.Command{Registrations: []*wire.Registration{
-		{Register: &wire.Register{Name: owner.name, Nonce: 999, SupersededIncarnation: owner.incarnation}},
+		{Register: &wire.Register{MaxClusterVersion: uint32(ids.MaxClusterVersion), Name: owner.name, Nonce: 999, SupersededIncarnation: owner.incarnation}},
 	}}))
 	if apply(&wire.PartitionChange{Revision: p.Info.Revision, ActivatedEpoch: 3}) {
 		t.Errorf("the epoch of a superseded incarnation was activated")

@@ -2,6 +2,7 @@ package fsm
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/epochkv/epochkv/internal/controller/policy"
 	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -66,6 +68,8 @@ type sentMessage struct {
 type clusterShape struct {
 	nodeCount, rackCount, partitionCount int
 	policy                               policy.Policy
+	// version is the cluster version at bootstrap, and the highest that the nodes support. 0 stands for the maximum.
+	version ids.ClusterVersion
 }
 
 // newCluster returns a healthy cluster, in which balancing has found nothing to do.
@@ -82,6 +86,7 @@ func newUnstartedCluster(t testing.TB, shape clusterShape) *modelCluster {
 		cuts: map[[2]*modelNode]bool{}, loads: map[uint64]modelLoad{},
 	}
 	identity := state.Identity{ClusterID: testClusterID, RootCount: uint32(shape.partitionCount), InitialNodeCount: shape.nodeCount}
+	identity.InitialVersion = cmp.Or(shape.version, ids.MaxClusterVersion)
 	c.leader, c.follower = New(c, identity, shape.policy, nil), New(c, identity, shape.policy, nil)
 	c.leader.SetGroup(true, "leader", nil)
 	c.addNodes(shape.nodeCount, shape.rackCount)
@@ -92,6 +97,7 @@ func newUnstartedCluster(t testing.TB, shape clusterShape) *modelCluster {
 func (c *modelCluster) addNodes(count, rackCount int) {
 	for range count {
 		n := &modelNode{cluster: c, name: fmt.Sprintf("n%d", len(c.nodes)+1), rack: fmt.Sprintf("r%d", len(c.nodes)%rackCount)}
+		n.maxVersion = uint32(c.leader.ClusterVersion)
 		c.nodes, c.nodesByName[n.name] = append(c.nodes, n), n
 		n.start()
 	}

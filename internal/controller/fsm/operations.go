@@ -185,7 +185,7 @@ func (a *adminHandler) removeNode(n *state.Node, request *wire.RemoveNodeRequest
 		return a.proposer.ProposeNodeChange(n, &wire.NodeChange{IsRemoved: true, IsLost: true, IsForced: request.IsForced})
 	case n.IsDraining && len(n.Partitions) == 0:
 		return a.removeDrainedNode(n)
-	case a.ClusterVersion < ids.ClusterVersion3 || n.IsRetiring:
+	case n.IsRetiring:
 		return a.setDraining(n, true)
 	}
 	if err := a.checkDrainable(n); err != nil {

@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -169,21 +168,6 @@ func TestFailoverIsPromptAfterManyLostHandovers(t *testing.T) {
 	c.nodes[2].kill()
 	c.run(time.Second)
 	c.waitUntilServed(time.Second)
-}
-
-func TestLostEpochStaysUnverifiedBelowClusterVersion3(t *testing.T) {
-	c := newSinglePartitionCluster(t, 3)
-	p, _, owner, _ := c.getMembers()
-	rollBack := c.takeSnapshotForMajorityLoss()
-	c.mustCall(newMove(p, owner))
-	c.waitUntilHealthy(5 * time.Second)
-	rollBack()
-	c.expectNoEpochChange(time.Minute)
-	c.expectProblem("partition_unverified", "backup")
-	c.expectProblem("partition_unverified", "finish the upgrade")
-	c.restartWithVersion(ids.MaxClusterVersion, c.nodes...)
-	c.expectVersionAfterRaise(ids.MaxClusterVersion, ids.MaxClusterVersion, "every process is upgraded")
-	c.waitUntilHealthy(20 * time.Second)
 }
 
 func TestMemberWithALostRegistrationVerifiesNoRecord(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/epochkv/epochkv/internal/controller/state"
-	"github.com/epochkv/epochkv/internal/ids"
 )
 
 // ListMismatchedMembers returns the members whose state differs from the owner's. The record stands in for a member
@@ -20,9 +19,8 @@ func (h *View) ListMismatchedMembers(p *state.Partition) (mismatched []uint32) {
 		}
 		report := h.FindCopy(member, p)
 		hasMatched := report.GetHashMatchedIndex() > 0 && report.PromisedEpoch == active.Number
-		// A mismatch of an earlier epoch concerns another owner, so it counts only while the cluster version permits no record.
-		hasMismatch := report.GetHasHashMismatch() &&
-			(report.PromisedEpoch >= active.Number || h.ClusterVersion < ids.ClusterVersion3)
+		// A mismatch of an earlier epoch concerns another owner.
+		hasMismatch := report.GetHasHashMismatch() && report.PromisedEpoch >= active.Number
 		if hasMismatch && h.HasRecentReport(member) || isRecorded && (!hasMatched || hasMismatch) {
 			mismatched = append(mismatched, id)
 		}

@@ -69,9 +69,9 @@ func (r *round) isStable(n *state.Node) bool {
 		r.hasPassed(max(r.health.GetHealth(n).LastUnhealthyAt, r.GetPlanning(n).failedAt)+r.policy.BalanceDelay<<r.GetPlanning(n).flapCount)
 }
 
-// isWhole reports whether p is idle and has all its members, none of which was an outlier at its last comparison.
+// isWhole reports whether p is idle and has all its members.
 func (r *round) isWhole(p *state.Partition) bool {
-	return r.isIdle(p) && p.Info.IsComplete && r.GetProgress(p).MissingMember == 0 && len(r.GetProgress(p).lastOutliers) == 0
+	return r.isIdle(p) && p.Info.IsComplete && r.GetProgress(p).MissingMember == 0
 }
 
 // splitPartitions starts to split partitions that are too large or too busy, and returns false if there is none.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/controller/state"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -21,15 +20,12 @@ type hashComparisons struct {
 	VerifiedIndex uint64
 	// mismatchUntil is the time until which a reported mismatch counts.
 	mismatchUntil time.Duration
-	// lastOutliers holds the last result of ListOutliers that named any, less the members that have matched since. Below cluster
-	// version 3 nothing else outlasts a member's restart. A node before 0.3.0 reports no match, so it must block no failover, repair or drain.
-	lastOutliers []uint32
 }
 
 // recordMismatches proposes the present outliers of p, and returns false if its record has them.
 func (r *reconciler) recordMismatches(p *state.Partition) bool {
 	outliers := r.health.ListOutliers(p)
-	if r.ClusterVersion < ids.ClusterVersion3 || slices.Equal(outliers, p.MismatchedMembers) {
+	if slices.Equal(outliers, p.MismatchedMembers) {
 		return false
 	}
 	r.proposer.ProposeChange(p, &wire.PartitionChange{SetsMismatchedMembers: true, MismatchedMembers: outliers})
@@ -38,7 +34,7 @@ func (r *reconciler) recordMismatches(p *state.Partition) bool {
 
 // observeHashComparisons updates the hashComparisons of p, which has no target.
 func (c *planning) observeHashComparisons(p *state.Partition) {
-	active, matchedIndex, hasMismatch := p.Info.Active, uint64(math.MaxUint64), false
+	active, matchedIndex := p.Info.Active, uint64(math.MaxUint64)
 	for _, id := range active.Members {
 		member := c.GetNode(id)
 		switch report := c.health.FindCopy(member, p); {
@@ -46,21 +42,13 @@ func (c *planning) observeHashComparisons(p *state.Partition) {
 		case report.GetPromisedEpoch() != active.Number:
 			matchedIndex = 0
 		default:
-			matchedIndex, hasMismatch = min(matchedIndex, report.HashMatchedIndex), hasMismatch || report.HasHashMismatch
+			matchedIndex = min(matchedIndex, report.HashMatchedIndex)
 			if report.HasHashMismatch && c.health.HasRecentReport(member) {
 				c.GetProgress(p).mismatchUntil = c.clock.Now() + MismatchMemory
 			}
 		}
 	}
 	c.GetProgress(p).VerifiedIndex = max(c.GetProgress(p).VerifiedIndex, matchedIndex)
-	c.GetProgress(p).lastOutliers = slices.DeleteFunc(c.GetProgress(p).lastOutliers, func(id uint32) bool {
-		report := c.health.FindCopy(c.GetNode(id), p) // If it has a mismatch, its match preceded that.
-		return matchedIndex > 0 && !hasMismatch || !slices.Contains(active.Members, id) ||
-			report.GetHashMatchedIndex() > 0 && !report.HasHashMismatch
-	})
-	if outliers := c.health.ListOutliers(p); len(outliers) > 0 && c.ClusterVersion < ids.ClusterVersion3 {
-		c.GetProgress(p).lastOutliers = outliers
-	}
 }
 
 // IsDiverged reports whether the copies of p differ. Each may then be the only correct one, or decide which one is.

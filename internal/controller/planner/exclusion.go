@@ -2,7 +2,6 @@ package planner
 
 import (
 	"github.com/epochkv/epochkv/internal/controller/state"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -30,8 +29,7 @@ func (r *reconciler) reconcileExclusion(p *state.Partition, report *wire.CopyRep
 }
 
 func (r *reconciler) isExclusionDue(p *state.Partition) bool {
-	// A node of cluster version 1 would count the excluded member while it serves provisionally.
-	return r.GetProgress(p).MissingMember != 0 && r.ClusterVersion >= ids.ClusterVersion2 &&
+	return r.GetProgress(p).MissingMember != 0 &&
 		r.queue.hasElapsed(p, r.GetProgress(p).missingAt, r.policy.SettleDelay)
 }
 

@@ -110,7 +110,8 @@ func (s *SuccessorSelector) chooseOwner(p *state.Partition, draft *wire.EpochInf
 			state.CountIf(!report.GetHasCopy()), state.CountIf(!s.GetProgress(p).hasStalled &&
 				slices.Contains(outliers, n.Info.Node)),
 			state.CountIf(isBehind), state.CountIf(n == failed), state.CountIf(hasOlderEpoch), state.CountIf(s.health.GetReport(n).IsStopping),
-			state.CountIf(slices.Contains(s.GetProgress(p).lastOutliers, n.Info.Node)), state.CountIf(!report.GetIsCurrent()), state.CountIf(s.health.HasUndividedRecords(p, n)), state.CountIf(s.health.GetHealth(n).IsSlow),
+			state.CountIf(!report.GetIsCurrent()), state.CountIf(s.health.HasUndividedRecords(p, n)),
+			state.CountIf(s.health.GetHealth(n).IsSlow),
 			state.CountIf(n.Info.Node != p.Info.Active.GetOwner()), state.CountIf(n.IsDraining),
 			state.CountFunc(draft.Members, func(id uint32) bool { return !s.health.CanAcknowledge(n, s.GetNode(id)) }), s.GetPlanning(n).OwnerCount,
 		}
@@ -149,8 +150,7 @@ func (s *SuccessorSelector) canSeal(p *state.Partition, owner *state.Node, accep
 			return true
 		}
 		if replication.IsInEveryQuorum(p.Info.Exclusion, ids.Node(id)) {
-			// An owner of an earlier release does not complete a seal with two recovering copies.
-			remainingCopyCount += state.CountIf(health.HasWholeCopy(reply) && s.ClusterVersion >= ids.ClusterVersion3)
+			remainingCopyCount += state.CountIf(health.HasWholeCopy(reply))
 			if reply.IsCurrent || remainingCopyCount >= health.QuorumSize {
 				return true
 			}
