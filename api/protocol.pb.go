@@ -33,7 +33,8 @@ const (
 	Operation_OPERATION_LEASE_ACQUIRE Operation = 4
 	Operation_OPERATION_LEASE_RENEW   Operation = 5
 	Operation_OPERATION_LEASE_RELEASE Operation = 6
-	// LEASE_REVOKE ends a lease without its token. It needs the administrator role.
+	// LEASE_REVOKE ends a lease without its token. The key is free once the TTL has passed or the holder has released it.
+	// It needs the administrator role.
 	Operation_OPERATION_LEASE_REVOKE Operation = 7
 	// LOCK_ENQUEUE acquires a free lease, or else joins its queue and returns a ticket.
 	Operation_OPERATION_LOCK_ENQUEUE Operation = 8
@@ -165,7 +166,7 @@ const (
 	Status_STATUS_OK               Status = 0
 	Status_STATUS_NOT_FOUND        Status = 1
 	Status_STATUS_CONDITION_FAILED Status = 2
-	// LEASE_HELD: the key is a lease, and the request lacks its token.
+	// LEASE_HELD: the key is a lease, and the request lacks its token. Without a version, it is revoked but not yet free.
 	Status_STATUS_LEASE_HELD Status = 3
 	// LEASE_LOST: the token or ticket names no current lease or waiter.
 	Status_STATUS_LEASE_LOST Status = 4

@@ -143,7 +143,8 @@ type Request struct {
 	TimeoutMs    uint32        `protobuf:"varint,33,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	Subscription *Subscription `protobuf:"bytes,34,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	ListKind     ListKind      `protobuf:"varint,35,opt,name=list_kind,json=listKind,proto3,enum=epochkv.v1.ListKind" json:"list_kind,omitempty"`
-	// with_lease_times makes GET return lease_times.
+	// with_lease_times makes GET return lease_times. For a key that is revoked but not yet free, NOT_FOUND then has
+	// the revoked token and its holder.
 	WithLeaseTimes bool `protobuf:"varint,36,opt,name=with_lease_times,json=withLeaseTimes,proto3" json:"with_lease_times,omitempty"`
 	// accepts_route_notices lets the node send routes on this connection for the next 30 s, in responses to no request.
 	// Their call_id is RouteNoticeCallID.
@@ -159,8 +160,10 @@ type Request struct {
 	IdempotencyHash uint64 `protobuf:"fixed64,49,opt,name=idempotency_hash,json=idempotencyHash,proto3" json:"idempotency_hash,omitempty"`
 	// is_version_floor_committed tells the owner that the controller has recorded the after_version of a RAISE_VERSION.
 	IsVersionFloorCommitted bool `protobuf:"varint,51,opt,name=is_version_floor_committed,json=isVersionFloorCommitted,proto3" json:"is_version_floor_committed,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// is_immediate states that the holder of a LEASE_REVOKE is dead, so that the key is free at once.
+	IsImmediate   bool `protobuf:"varint,56,opt,name=is_immediate,json=isImmediate,proto3" json:"is_immediate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -487,6 +490,13 @@ func (x *Request) GetIsVersionFloorCommitted() bool {
 	return false
 }
 
+func (x *Request) GetIsImmediate() bool {
+	if x != nil {
+		return x.IsImmediate
+	}
+	return false
+}
+
 type Response struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	CallId uint64                 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
@@ -808,7 +818,7 @@ var File_api_request_proto protoreflect.FileDescriptor
 const file_api_request_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/request.proto\x12\n" +
-	"epochkv.v1\x1a\x14api/connection.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x16api/subscription.proto\x1a\x11api/traffic.proto\"\xb5\v\n" +
+	"epochkv.v1\x1a\x14api/connection.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x16api/subscription.proto\x1a\x11api/traffic.proto\"\xd8\v\n" +
 	"\aRequest\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x15.epochkv.v1.OperationR\toperation\x12\x1d\n" +
@@ -859,7 +869,8 @@ const file_api_request_proto_rawDesc = "" +
 	"\vstarts_term\x18( \x01(\bR\n" +
 	"startsTerm\x12)\n" +
 	"\x10idempotency_hash\x181 \x01(\x06R\x0fidempotencyHash\x12;\n" +
-	"\x1ais_version_floor_committed\x183 \x01(\bR\x17isVersionFloorCommittedJ\x04\bd\x10eJ\x04\be\x10fJ\x04\b2\x103\"\xf7\t\n" +
+	"\x1ais_version_floor_committed\x183 \x01(\bR\x17isVersionFloorCommitted\x12!\n" +
+	"\fis_immediate\x188 \x01(\bR\visImmediateJ\x04\bd\x10eJ\x04\be\x10fJ\x04\b2\x103\"\xf7\t\n" +
 	"\bResponse\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12*\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x12.epochkv.v1.StatusR\x06status\x12\x14\n" +

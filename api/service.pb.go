@@ -1503,8 +1503,10 @@ type RevokeLeaseRequest struct {
 	Key            string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	KeyBytes       []byte                 `protobuf:"bytes,2,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
 	IdempotencyKey *string                `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3,oneof" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// immediate states that the holder is dead, so that the key is free at once.
+	Immediate     bool `protobuf:"varint,6,opt,name=immediate,proto3" json:"immediate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevokeLeaseRequest) Reset() {
@@ -1556,6 +1558,13 @@ func (x *RevokeLeaseRequest) GetIdempotencyKey() string {
 		return *x.IdempotencyKey
 	}
 	return ""
+}
+
+func (x *RevokeLeaseRequest) GetImmediate() bool {
+	if x != nil {
+		return x.Immediate
+	}
+	return false
 }
 
 type LockRequest struct {
@@ -1969,11 +1978,13 @@ func (x *DeletePrefixRequest) GetPageToken() string {
 }
 
 type RevokeLeasesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	PrefixBytes   []byte                 `protobuf:"bytes,2,opt,name=prefix_bytes,json=prefixBytes,proto3" json:"prefix_bytes,omitempty"`
-	Holder        string                 `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
-	PageToken     string                 `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Prefix      string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	PrefixBytes []byte                 `protobuf:"bytes,2,opt,name=prefix_bytes,json=prefixBytes,proto3" json:"prefix_bytes,omitempty"`
+	Holder      string                 `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	PageToken   string                 `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// immediate states that the holder is dead, so that the key is free at once.
+	Immediate     bool `protobuf:"varint,6,opt,name=immediate,proto3" json:"immediate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2034,6 +2045,13 @@ func (x *RevokeLeasesRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *RevokeLeasesRequest) GetImmediate() bool {
+	if x != nil {
+		return x.Immediate
+	}
+	return false
 }
 
 type BulkResponse struct {
@@ -2946,11 +2964,12 @@ const file_api_service_proto_rawDesc = "" +
 	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12,\n" +
 	"\x0fidempotency_key\x18\x04 \x01(\tH\x00R\x0eidempotencyKey\x88\x01\x01B\x12\n" +
-	"\x10_idempotency_key\"\x85\x01\n" +
+	"\x10_idempotency_key\"\xa3\x01\n" +
 	"\x12RevokeLeaseRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12,\n" +
-	"\x0fidempotency_key\x18\x03 \x01(\tH\x00R\x0eidempotencyKey\x88\x01\x01B\x12\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tH\x00R\x0eidempotencyKey\x88\x01\x01\x12\x1c\n" +
+	"\timmediate\x18\x06 \x01(\bR\timmediateB\x12\n" +
 	"\x10_idempotency_key\"\xc3\x01\n" +
 	"\vLockRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
@@ -2990,13 +3009,14 @@ const file_api_service_proto_rawDesc = "" +
 	"\fprefix_bytes\x18\x02 \x01(\fR\vprefixBytes\x12,\n" +
 	"\x12allow_empty_prefix\x18\x03 \x01(\bR\x10allowEmptyPrefix\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\tR\tpageToken\"\x87\x01\n" +
+	"page_token\x18\x04 \x01(\tR\tpageToken\"\xa5\x01\n" +
 	"\x13RevokeLeasesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12!\n" +
 	"\fprefix_bytes\x18\x02 \x01(\fR\vprefixBytes\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\tR\x06holder\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\tR\tpageToken\"\x8b\x01\n" +
+	"page_token\x18\x04 \x01(\tR\tpageToken\x12\x1c\n" +
+	"\timmediate\x18\x06 \x01(\bR\timmediate\"\x8b\x01\n" +
 	"\fBulkResponse\x12#\n" +
 	"\rremoved_count\x18\x01 \x01(\rR\fremovedCount\x12.\n" +
 	"\x13skipped_lease_count\x18\x02 \x01(\rR\x11skippedLeaseCount\x12&\n" +

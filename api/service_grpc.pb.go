@@ -86,7 +86,8 @@ type StoreClient interface {
 	Pipeline(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PipelineRequest, PipelineResponse], error)
 	// ReleaseLease ends a lease, and passes it to the first waiter.
 	ReleaseLease(ctx context.Context, in *ReleaseLeaseRequest, opts ...grpc.CallOption) (*Entry, error)
-	// RevokeLease ends a lease without its token. It needs the administrator role.
+	// RevokeLease ends a lease without its token. The key is free once the TTL has passed or the holder has released it.
+	// It needs the administrator role.
 	RevokeLease(ctx context.Context, in *RevokeLeaseRequest, opts ...grpc.CallOption) (*Entry, error)
 	// RevokeLeases ends the next 1,000 leases of a holder. It needs the administrator role, and is not atomic.
 	RevokeLeases(ctx context.Context, in *RevokeLeasesRequest, opts ...grpc.CallOption) (*BulkResponse, error)
@@ -403,7 +404,8 @@ type StoreServer interface {
 	Pipeline(grpc.BidiStreamingServer[PipelineRequest, PipelineResponse]) error
 	// ReleaseLease ends a lease, and passes it to the first waiter.
 	ReleaseLease(context.Context, *ReleaseLeaseRequest) (*Entry, error)
-	// RevokeLease ends a lease without its token. It needs the administrator role.
+	// RevokeLease ends a lease without its token. The key is free once the TTL has passed or the holder has released it.
+	// It needs the administrator role.
 	RevokeLease(context.Context, *RevokeLeaseRequest) (*Entry, error)
 	// RevokeLeases ends the next 1,000 leases of a holder. It needs the administrator role, and is not atomic.
 	RevokeLeases(context.Context, *RevokeLeasesRequest) (*BulkResponse, error)

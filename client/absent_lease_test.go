@@ -32,7 +32,7 @@ func TestAnswerThatShowsAnAbsenceEndsTheLease(t *testing.T) {
 			lease := expectSuccess(store.TryLock(ctx, "{"+name+"}", client.LeaseOptions{TTL: time.Hour}))(t)
 			_ = use(lease.Key())
 			expectError(t, lease.Err(), nil)
-			expectSuccess(other.RevokeLease(ctx, lease.Key()))(t)
+			expectSuccess(other.RevokeLease(ctx, lease.Key(), client.Immediately()))(t)
 			_ = use(lease.Key())
 			expectError(t, lease.Err(), client.ErrLeaseLost)
 		})
@@ -64,7 +64,7 @@ func TestSuccessorsFenceEndsTheLease(t *testing.T) {
 	cluster, ctx := epochkvtest.Start(t), t.Context()
 	other, options := cluster.NewClient(), client.LeaseOptions{TTL: time.Hour}
 	lease := expectSuccess(cluster.Client.TryLock(ctx, "lock", options))(t)
-	expectSuccess(other.RevokeLease(ctx, "lock"))(t)
+	expectSuccess(other.RevokeLease(ctx, "lock", client.Immediately()))(t)
 	expectSuccess(expectSuccess(other.TryLock(ctx, "lock", options))(t).PutFenced(ctx, "output", nil))(t)
 	expectError(t, getError(lease.PutFenced(ctx, "output", nil)), client.ErrConditionFailed)
 	expectError(t, lease.Err(), client.ErrLeaseLost)
@@ -77,7 +77,7 @@ func TestListOfItsHolderEndsTheLease(t *testing.T) {
 	for _, expected := range []error{nil, client.ErrLeaseLost} {
 		for _, err := range cluster.Client.ListLeases(ctx, "lock", "worker", client.ListOptions{}) {
 			expectError(t, err, nil)
-			expectSuccess(cluster.NewClient().RevokeLease(ctx, "lock"))(t)
+			expectSuccess(cluster.NewClient().RevokeLease(ctx, "lock", client.Immediately()))(t)
 		}
 		expectError(t, lease.Err(), expected)
 	}
@@ -98,7 +98,7 @@ func TestTransactionThatMeetsTheSuccessorEndsTheLease(t *testing.T) {
 		expectError(t, getError(store.Commit(ctx, transaction)), client.ErrLeaseHeld)
 		expectError(t, lease.Err(), nil)
 	}
-	expectSuccess(other.RevokeLease(ctx, "{t}a"))(t)
+	expectSuccess(other.RevokeLease(ctx, "{t}a", client.Immediately()))(t)
 	expectSuccess(other.TryLock(ctx, "{t}a", options))(t)
 	expectError(t, getError(store.Commit(ctx, write)), client.ErrLeaseHeld)
 	expectError(t, lease.Err(), client.ErrLeaseLost)
@@ -108,7 +108,7 @@ func TestTransactionOfSeveralKeysThatMeetsTheSuccessorEndsTheLease(t *testing.T)
 	t.Parallel()
 	cluster, ctx, options := epochkvtest.Start(t), t.Context(), client.LeaseOptions{TTL: time.Hour}
 	lease, other := expectSuccess(cluster.Client.TryLock(ctx, "{t}lock", options))(t), cluster.NewClient()
-	expectSuccess(other.RevokeLease(ctx, lease.Key()))(t)
+	expectSuccess(other.RevokeLease(ctx, lease.Key(), client.Immediately()))(t)
 	expectSuccess(other.TryLock(ctx, lease.Key(), options))(t)
 	transaction := client.NewTransaction().Put("{t}output", nil).Put(lease.Key(), nil)
 	expectError(t, getError(cluster.Client.Commit(ctx, transaction)), client.ErrLeaseHeld)

@@ -18,6 +18,8 @@ type BulkOptions struct {
 	Limit int
 	// AllowEmptyPrefix lets DeletePrefix delete every plain key of the cluster.
 	AllowEmptyPrefix bool
+	// Immediately gives each revocation of RevokeLeases the option of that name.
+	Immediately bool
 }
 
 // BulkResult is the answer to DeletePrefix and RevokeLeases. Its counts are set with an error too.
@@ -47,7 +49,9 @@ func (c *Client) RevokeLeases(ctx context.Context, prefix, holder string, option
 	}
 	filter := clientcore.ListOptions{Kind: api.ListKind_LIST_KIND_LEASES, Holder: []byte(holder)}
 	lister := c.newLister(prefix, options.getListOptions(), filter)
-	revoke := func(record Record) Operation { return OpRevoke(record.Key, WithToken(record.Token)) }
+	revoke := func(record Record) Operation {
+		return OpRevoke(record.Key, WithToken(record.Token), Option{isImmediate: options.Immediately})
+	}
 	return c.removeListed(ctx, lister, revoke)
 }
 

@@ -195,7 +195,7 @@ func TestLeaseTellsLossFromOutage(t *testing.T) {
 	cluster, ctx := epochkvtest.Start(t), t.Context()
 	store, options := cluster.Client, client.LeaseOptions{TTL: 2 * time.Second}
 	revoked := expectSuccess(store.TryLock(ctx, "{a}lock", options))(t)
-	expectSuccess(store.RevokeLease(ctx, "{a}lock"))(t)
+	expectSuccess(store.RevokeLease(ctx, "{a}lock", client.Immediately()))(t)
 	expectError(t, getError(revoked.Put(ctx, "{a}output", nil)), client.ErrLeaseLost)
 	<-revoked.Context().Done()
 	expectError(t, context.Cause(revoked.Context()), client.ErrLeaseLost)

@@ -13,7 +13,7 @@ func TestDeposedLeaderWritesOnlyUntilItsSuccessorRaisesTheFence(t *testing.T) {
 	cluster, ctx, options := epochkvtest.Start(t), t.Context(), client.LeaseOptions{TTL: time.Hour}
 	store := cluster.Client
 	deposed := expectSuccess(cluster.NewClient().NewElection("leader").Campaign(ctx, options))(t)
-	expectSuccess(store.RevokeLease(ctx, "leader"))(t)
+	expectSuccess(store.RevokeLease(ctx, "leader", client.Immediately()))(t)
 	leader := expectSuccess(store.NewElection("leader").Campaign(ctx, options))(t)
 	expectSuccess(deposed.PutFenced(ctx, "{job}/owner", []byte("old")))(t)
 

@@ -102,8 +102,8 @@ func (c *Client) ReleaseLease(ctx context.Context, key string, token uint64, opt
 	return c.Execute(ctx, OpRelease(key, token, options...))
 }
 
-// RevokeLease ends the lease on key without its token. It needs the administrator role. The holder may learn of it
-// as late as its next renewal, so until then only the fencing token separates it from the next holder.
+// RevokeLease ends the lease on key without its token. It needs the administrator role. The token stops working at
+// once. The key is free when the lease would have expired, or earlier if its holder releases it or with Immediately.
 func (c *Client) RevokeLease(ctx context.Context, key string, options ...Option) (Result, error) {
 	return c.Execute(ctx, OpRevoke(key, options...))
 }

@@ -113,6 +113,9 @@ func (c *Client) acquire(ctx context.Context, key string, options LeaseOptions, 
 	c.await(ctx, done, getCause, acquisition.Cancel)
 	switch result.Response.GetStatus() {
 	case api.Status_STATUS_LEASE_HELD:
+		if result.Response.Version == 0 {
+			return nil, 0, fmt.Errorf("key %q: %w", key, result.Err)
+		}
 		return nil, 0, fmt.Errorf("%w: key %q, holder %q", ErrLeaseHeld, key, result.Response.Holder)
 	case api.Status_STATUS_CONDITION_FAILED:
 		return nil, 0, fmt.Errorf("%w: key %q holds a plain value, not a lease", ErrConditionFailed, key)

@@ -43,7 +43,7 @@ func TestAnyAnswerThatShowsTheLossEndsTheLease(t *testing.T) {
 				lease := expectSuccess(store.TryLock(ctx, key, client.LeaseOptions{TTL: time.Hour}))(t)
 				_ = use(lease)
 				expectError(t, lease.Err(), nil)
-				expectSuccess(other.RevokeLease(ctx, key))(t)
+				expectSuccess(other.RevokeLease(ctx, key, client.Immediately()))(t)
 				if state == "taken" {
 					expectSuccess(other.AcquireLease(ctx, key, "successor", time.Hour, nil))(t)
 				}
@@ -61,7 +61,7 @@ func TestWatchedRevocationEndsTheLease(t *testing.T) {
 	lease := expectSuccess(cluster.Client.TryLock(ctx, "lock", client.LeaseOptions{TTL: time.Hour}))(t)
 	watcher := expectSuccess(cluster.Client.Watch(ctx, "lock", client.WatchOptions{}))(t)
 	defer watcher.Close()
-	expectSuccess(cluster.NewClient().RevokeLease(ctx, "lock"))(t)
+	expectSuccess(cluster.NewClient().RevokeLease(ctx, "lock", client.Immediately()))(t)
 	expectSuccess(watcher.Next(ctx))(t)
 	expectError(t, lease.Err(), client.ErrLeaseLost)
 }
@@ -82,7 +82,7 @@ func TestFalseTokenAfterAnotherFalseConditionEndsTheLease(t *testing.T) {
 	cluster, ctx := epochkvtest.Start(t), t.Context()
 	held := expectSuccess(cluster.Client.TryLock(ctx, "{job}held", client.LeaseOptions{TTL: time.Hour}))(t)
 	revoked := expectSuccess(cluster.Client.TryLock(ctx, "{job}revoked", client.LeaseOptions{TTL: time.Hour}))(t)
-	expectSuccess(cluster.NewClient().RevokeLease(ctx, revoked.Key()))(t)
+	expectSuccess(cluster.NewClient().RevokeLease(ctx, revoked.Key(), client.Immediately()))(t)
 	result, err := cluster.Client.Commit(ctx, client.NewTransaction().IfVersion("{job}state", 1).
 		IfToken(held.Key(), held.Token()).IfToken(revoked.Key(), revoked.Token()))
 	expectError(t, err, client.ErrLeaseLost)

@@ -10,7 +10,7 @@ import (
 // same kind have different values.
 type Option struct {
 	hasIfVersion, hasToken, hasIdempotencyKey bool
-	ifAbsent                                  bool
+	ifAbsent, isImmediate                     bool
 	// hasConflict is set if mergeOptions has found two values for one option.
 	hasConflict    bool
 	ifVersion      uint64
@@ -24,6 +24,10 @@ func IfVersion(version uint64) Option { return Option{hasIfVersion: true, ifVers
 
 // IfAbsent makes a put fail with ErrConditionFailed if the key exists.
 func IfAbsent() Option { return Option{ifAbsent: true} }
+
+// Immediately makes a revocation free the key at once. It states that the holder is dead: a live one can rely on its
+// lease beside the next holder, until its next renewal.
+func Immediately() Option { return Option{isImmediate: true} }
 
 // WithToken lets a put or a delete write the key of the lease that has this fencing token.
 // No lease has token 0, and WithToken(0) is ErrInvalid.
@@ -55,6 +59,7 @@ func mergeOptions(merged Option, options []Option) Option {
 			merged.hasIdempotencyKey, merged.idempotencyKey = true, option.idempotencyKey
 		}
 		merged.ifAbsent = merged.ifAbsent || option.ifAbsent
+		merged.isImmediate = merged.isImmediate || option.isImmediate
 	}
 	return merged
 }
@@ -72,6 +77,7 @@ func (o *Option) fill(request *api.Request) error {
 		return fmt.Errorf("%w: the idempotency key is empty", ErrInvalid)
 	}
 	request.IfVersion, request.IfAbsent, request.Token = o.ifVersion, o.ifAbsent, o.token
+	request.IsImmediate = o.isImmediate
 	if o.hasIdempotencyKey {
 		request.IdempotencyKey = []byte(o.idempotencyKey)
 	}

@@ -121,6 +121,10 @@ func (r *recorder) revokeLeases() {
 		}
 		r.execute(r.pickStore(), &trace.Request{Kind: trace.Renew, Key: key, Token: token, TTL: api.DefaultTTL})
 		r.execute(r.pickStore(), r.buildFencedWrite(key, token))
+		// The release acknowledges the revocation, and so frees the key.
+		if r.executeWrite(r.pickStore(), &trace.Request{Kind: trace.Release, Key: key, Token: token}).Outcome != trace.LeaseLost {
+			return
+		}
 	}
 }
 

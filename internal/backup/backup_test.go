@@ -99,7 +99,7 @@ func TestChangesBetweenPagesAreRestoredWhole(t *testing.T) {
 			_, err := source.Commit(t.Context(), client.NewTransaction().
 				Put("{t}a", []byte("new")).Put("{t}created", nil).Delete("{t}deleted").Put("{t}z", []byte("new")))
 			check(t, err)
-			execute(t, source, client.OpRevoke("{t}lease"))
+			execute(t, source, client.OpRevoke("{t}lease", client.Immediately()))
 			execute(t, source, client.OpAcquire("{t}lease", "second", time.Minute, []byte("value")))
 		case string(request.StartAfter) == "{t}m2":
 			execute(t, source, client.OpPut("{t}b", nil))

@@ -232,7 +232,7 @@ func rewriteRecord(ctx context.Context, store fanout.Requester, key []byte) erro
 	request := newCreation(&api.Record{Key: key, Value: current.Value, Token: current.Token, Holder: current.Holder, TtlMs: current.TtlMs})
 	if current.Token == 0 {
 		request.IfAbsent, request.IfVersion = false, current.Version
-	} else if _, err := store.Do(ctx, &api.Request{Operation: api.Operation_OPERATION_LEASE_REVOKE, Key: key, Token: current.Token}); err != nil {
+	} else if _, err := store.Do(ctx, &api.Request{Operation: api.Operation_OPERATION_LEASE_REVOKE, Key: key, Token: current.Token, IsImmediate: true}); err != nil {
 		return err
 	}
 	_, err = store.Do(ctx, request)

@@ -46,7 +46,7 @@ func TestResumedRestoreRaisesALeaseThatEndsMeanwhile(t *testing.T) {
 			if request.Operation != operation {
 				return nil
 			}
-			return target.Batch(t.Context(), client.OpRevoke("lease"))[0].Err
+			return target.Batch(t.Context(), client.OpRevoke("lease", client.Immediately()))[0].Err
 		}}))
 		if lease, err := target.Get(t.Context(), "lease"); err != nil || lease.Token <= file.AboveVersion {
 			t.Errorf("end before %v: lease %+v, error %v, expected a token above %d", operation, lease, err, file.AboveVersion)

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -91,8 +93,9 @@ func newLeaseReleaseCommand(g *globals) *cobra.Command {
 
 func newLeaseRevokeCommand(g *globals) *cobra.Command {
 	var holder string
+	var isImmediate bool
 	revokeByHolder := g.withClient(func(command *cobra.Command, store *client.Client, prefix string) error {
-		result, err := store.RevokeLeases(command.Context(), prefix, holder, client.BulkOptions{})
+		result, err := store.RevokeLeases(command.Context(), prefix, holder, client.BulkOptions{Immediately: isImmediate})
 		if err != nil {
 			return err
 		}
@@ -104,9 +107,11 @@ func newLeaseRevokeCommand(g *globals) *cobra.Command {
 		Long: `End a lease without its token. It needs the administrator role.
 With --holder, end each lease of that holder whose key starts with PREFIX, and print their number.
 
-The holder learns of it only at its next renewal. Until then, only the fencing token separates it from the next holder.`,
+The token stops working at once, but the holder may learn of that only at its next renewal. So the key is free when
+the lease would have expired, or earlier if the holder releases it. If you know that the holder is dead, use --immediate.
+'lease revoke KEY --immediate' also frees a key whose lease is already revoked.`,
 		Example: `  epochkv lease revoke jobs/7
-  epochkv lease revoke --holder worker-1`,
+  epochkv lease revoke --holder worker-1 --immediate`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			switch {
@@ -117,12 +122,15 @@ The holder learns of it only at its next renewal. Until then, only the fencing t
 			case len(arguments) == 0:
 				return newUsageError("missing KEY or --holder")
 			default:
-				return g.withClient(g.revokeLease)(command, arguments)
+				return g.withClient(func(command *cobra.Command, store *client.Client, key string) error {
+					return g.revokeLease(command, store, key, isImmediate)
+				})(command, arguments)
 			}
 		},
 	}
 	command.Flags().StringVar(&holder, "holder", "", "end all leases of this holder")
-	ignoreEnvironment(command, "holder")
+	command.Flags().BoolVar(&isImmediate, "immediate", false, "free the key at once, because the holder is dead")
+	ignoreEnvironment(command, "holder", "immediate")
 	return command
 }
 
@@ -155,26 +163,43 @@ func (g *globals) startTTL(command *cobra.Command, key string, operation client.
 }
 
 // revokeLease revokes the lease that it has read and prints, and starts again if that lease has ended meanwhile.
-func (g *globals) revokeLease(command *cobra.Command, store *client.Client, key string) error {
+// An immediate revocation fails instead, because the next holder is not the dead one.
+func (g *globals) revokeLease(command *cobra.Command, store *client.Client, key string, isImmediate bool) error {
 	ctx, cancel := g.withTimeout(command)
 	defer cancel()
+	var option client.Option
+	if isImmediate {
+		option = client.Immediately()
+	}
 	for {
 		lease, err := store.Get(ctx, key)
+		if isImmediate && errors.Is(err, client.ErrNotFound) {
+			lease.Record, err = findRevokedLease(ctx, store, key)
+		}
 		if err != nil {
 			return fmt.Errorf("key %.100q: %w", key, err)
 		}
 		if lease.Token == 0 {
 			return fmt.Errorf("key %.100q: %w: it is no lease (version %d)", key, client.ErrConditionFailed, lease.Version)
 		}
-		result, err := store.RevokeLease(ctx, key, client.WithToken(lease.Token))
+		result, err := store.RevokeLease(ctx, key, client.WithToken(lease.Token), option)
 		if err == nil {
 			lease.Version, lease.Epoch = result.Version, result.Epoch
 			return g.printLease(command, lease)
 		}
-		if !errors.Is(err, client.ErrLeaseLost) {
+		if isImmediate || !errors.Is(err, client.ErrLeaseLost) {
 			return fmt.Errorf("key %.100q: %w", key, err)
 		}
 	}
+}
+
+// findRevokedLease returns the revoked lease that keeps key from being free, or ErrNotFound.
+func findRevokedLease(ctx context.Context, store *client.Client, key string) (client.Record, error) {
+	response, err := store.Do(ctx, &api.Request{Operation: api.Operation_OPERATION_GET, Key: []byte(key), WithLeaseTimes: true})
+	if !errors.Is(err, client.ErrNotFound) || response.GetToken() == 0 {
+		return client.Record{}, cmp.Or(err, client.ErrNotFound)
+	}
+	return client.Record{Key: key, Token: response.Token, Holder: string(response.Holder)}, nil
 }
 
 // releaseLease reads the lease first, because the answer to a release does not describe it.

@@ -23,7 +23,7 @@ func TestLeaseHistoryShowsEachEndAfterAFailover(t *testing.T) {
 	s.run(0, "", "lease", "release", "job", "--token", s.runJSON("lease", "acquire", "job", "--holder", "w1")["token"])
 	cursor := s.runJSON("list", "job")["cursor"]
 	s.run(0, "", "lease", "acquire", "job", "--holder", "w2")
-	s.run(0, "", "lease", "revoke", "job")
+	s.run(0, "", "lease", "revoke", "job", "--immediate")
 	s.run(0, "", "lease", "acquire", "job", "--holder", "w3", "--ttl", "500ms")
 	s.expectMatch(0, "watch job --prefix --count 4 --cursor "+cursor, `\nrelease\t.*\tw2\t\d+\trevoked\n.*\nexpire\t.*\d\n$`)
 	s.run(0, "", "lease", "acquire", "job", "--holder", "w4", "--ttl", "1h")

@@ -34,13 +34,14 @@ const (
 	argumentFence
 	argumentOtherRouteHashes
 	argumentIdempotencyHash
+	argumentIsImmediate
 )
 
 // argumentNames is in the order of the constants.
 var argumentNames = [...]string{
 	"key", "value", "token", "if_version", "if_absent", "holder", "ttl_ms", "ticket", "wait_ms", "transaction",
 	"start_after", "limit", "keys_only", "is_prefix", "after_version", "skip_renewals", "repeat_count", "subscription",
-	"list_kind", "with_lease_times", "fence", "other_route_hashes", "idempotency_hash",
+	"list_kind", "with_lease_times", "fence", "other_route_hashes", "idempotency_hash", "is_immediate",
 }
 
 const (
@@ -58,7 +59,7 @@ var acceptedArguments = [...]argumentSet{
 	api.Operation_OPERATION_LEASE_ACQUIRE: acquireArguments | argumentIfAbsent, // It always requires a free key.
 	api.Operation_OPERATION_LEASE_RENEW:   writeArguments | argumentValue | argumentTTL,
 	api.Operation_OPERATION_LEASE_RELEASE: writeArguments,
-	api.Operation_OPERATION_LEASE_REVOKE:  writeArguments,
+	api.Operation_OPERATION_LEASE_REVOKE:  writeArguments | argumentIsImmediate,
 	api.Operation_OPERATION_LOCK_ENQUEUE:  acquireArguments,
 	api.Operation_OPERATION_LOCK_REFRESH:  argumentKey | argumentTicket,
 	api.Operation_OPERATION_LOCK_WAIT:     argumentKey | argumentTicket | argumentWait,
@@ -91,6 +92,7 @@ func getArguments(request *api.Request) argumentSet {
 		includeIf(request.Token != 0, argumentToken) |
 		includeIf(request.IfVersion != 0, argumentIfVersion) |
 		includeIf(request.IfAbsent, argumentIfAbsent) |
+		includeIf(request.IsImmediate, argumentIsImmediate) |
 		includeIf(len(request.Holder) > 0, argumentHolder) |
 		includeIf(request.TtlMs != 0, argumentTTL) |
 		includeIf(request.Ticket != 0, argumentTicket) |

@@ -26,7 +26,7 @@ func (s *service) RevokeLeases(ctx context.Context, request *api.RevokeLeasesReq
 	if err != nil {
 		return nil, err
 	}
-	options := client.BulkOptions{StartAfter: startAfter, Limit: bulkPageLength}
+	options := client.BulkOptions{StartAfter: startAfter, Limit: bulkPageLength, Immediately: request.Immediate}
 	return s.runBulk(ctx, func() (client.BulkResult, error) {
 		return s.client.RevokeLeases(ctx, prefix, request.Holder, options)
 	})

@@ -26,7 +26,7 @@ func TestRepeatedAcquisitionAndRenewalFailOnceTheLeaseHasEnded(t *testing.T) {
 	for range 2 {
 		e.expect(200, `"valid_ms"`, "POST", "/v1/lease/renew", renewal)
 	}
-	e.expect(200, "", "POST", "/v1/lease/revoke", `{"key": "job"}`)
+	e.expect(200, "", "POST", "/v1/lease/revoke", `{"key": "job", "immediate": true}`)
 	e.expect(200, "", "POST", "/v1/lease/acquire", `{"key": "job", "holder": "b"}`)
 
 	e.expect(412, "LEASE_LOST", "POST", "/v1/lease/renew", renewal)

@@ -101,7 +101,8 @@ func (s *service) ReleaseLease(ctx context.Context, request *api.ReleaseLeaseReq
 }
 
 func (s *service) RevokeLease(ctx context.Context, request *api.RevokeLeaseRequest) (*api.Entry, error) {
-	return s.forward(ctx, newKeyCall(request, nil, &api.Request{Operation: api.Operation_OPERATION_LEASE_REVOKE}))
+	revocation := &api.Request{Operation: api.Operation_OPERATION_LEASE_REVOKE, IsImmediate: request.Immediate}
+	return s.forward(ctx, newKeyCall(request, nil, revocation))
 }
 
 func (s *service) GetLeader(ctx context.Context, request *api.GetRequest) (*api.Entry, error) {

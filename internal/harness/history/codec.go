@@ -115,7 +115,7 @@ func (c *codec) codeRecord(record *Record) {
 
 func (c *codec) codeOperation(o *Operation) {
 	hasDetail, hasArguments := o.Detail != nil, o.IfVersion|o.Token|o.Value != 0
-	c.codeFlags(&o.IfAbsent, &o.IsFinal, &hasDetail, &hasArguments)
+	c.codeFlags(&o.IfAbsent, &o.IsFinal, &hasDetail, &hasArguments, &o.ReservesKey)
 	codeUnsigned(c, &o.Kind)
 	codeUnsigned(c, &o.Outcome)
 	codeUnsigned(c, &o.Client)

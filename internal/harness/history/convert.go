@@ -45,7 +45,7 @@ func NewOperation(request *api.Request, response *api.Response) (operation Opera
 	case api.Operation_OPERATION_LEASE_RELEASE:
 		operation.Kind = KindRelease
 	case api.Operation_OPERATION_LEASE_REVOKE:
-		operation.Kind = KindRevoke
+		operation.Kind, operation.ReservesKey = KindRevoke, !request.IsImmediate
 	case api.Operation_OPERATION_LOCK_ENQUEUE:
 		operation.Kind, operation.Value = KindEnqueue, HashValue(request.Value)
 		if isOK && response.Token != 0 {

@@ -6,19 +6,19 @@ import "slices"
 // A holder with a lower token than an earlier one is such a case too.
 func (c *groupChecker) checkHolds() {
 	var holds []*Operation
-	isRevoked := map[string]bool{}
+	isRevoked, isFreedEarly := map[string]bool{}, map[string]bool{}
 	for _, o := range c.group.operations {
 		switch {
 		case o.Kind == KindHold && o.Call < o.Return:
 			holds = append(holds, o)
 		case o.Kind == KindRevoke && (o.Outcome == OutcomeOK || o.Outcome == OutcomeUnknown):
-			isRevoked[o.Key] = true
+			isRevoked[o.Key], isFreedEarly[o.Key] = true, isFreedEarly[o.Key] || !o.ReservesKey
 		}
 	}
-	// A revocation ends a lease without its holder's knowledge, so a revoked key's holds may overlap.
-	holds = slices.DeleteFunc(holds, func(hold *Operation) bool { return isRevoked[hold.Key] })
+	// A revocation ends a lease without its holder's knowledge, but only an immediate one lets holds overlap.
+	holds = slices.DeleteFunc(holds, func(hold *Operation) bool { return isFreedEarly[hold.Key] })
 	if len(holds) > 0 && c.checkTokens(holds) {
-		c.checkEarlyEnds(holds)
+		c.checkEarlyEnds(slices.DeleteFunc(holds, func(hold *Operation) bool { return isRevoked[hold.Key] }))
 	}
 }
 

@@ -92,6 +92,8 @@ type Operation struct {
 	Kind         Kind
 	Outcome      Outcome
 	IfAbsent     bool
+	// ReservesKey marks a revocation that keeps the key from the next holder while the revoked one can rely on it.
+	ReservesKey bool
 	// IsFinal marks a read that was sent after the load had ended.
 	IsFinal   bool
 	IfVersion uint64

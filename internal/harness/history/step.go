@@ -23,11 +23,18 @@ type step struct {
 type stepBuilder struct {
 	group   *group
 	actions []action
+	// mayBeReserved holds the keys that can reject a write as held while they are absent.
+	mayBeReserved map[string]bool
 }
 
 // buildSteps returns a step for each operation that constrains or may change the group's keys, in order of start.
 func buildSteps(g *group, clockError time.Duration) []step {
-	builder := stepBuilder{group: g}
+	builder := stepBuilder{group: g, mayBeReserved: map[string]bool{}}
+	for _, operation := range g.operations {
+		if operation.ReservesKey && (operation.Outcome == OutcomeOK || operation.Outcome == OutcomeUnknown) {
+			builder.mayBeReserved[operation.Key] = true
+		}
+	}
 	steps := make([]step, 0, len(g.operations))
 	for _, operation := range g.operations {
 		if operation.Outcome == OutcomeNotApplied {
@@ -145,6 +152,9 @@ func (b *stepBuilder) addRejection(o *Operation) {
 			b.add(o.Key, expectRecord, Record{})
 		}
 	case OutcomeLeaseHeld:
+		if o.Result.Version == 0 && b.mayBeReserved[o.Key] {
+			return
+		}
 		b.add(o.Key, expectLease, Record{Token: o.Result.Token})
 		b.add(o.Key, expectOtherToken, Record{Token: o.Token})
 	case OutcomeLeaseLost:

@@ -215,7 +215,7 @@ func (e *Evaluator) lookUp(key records.Key, found *tailRecord) {
 // A waiter holds nothing, and so needs no margin.
 func (e *Evaluator) isExpired(record *tailRecord) bool {
 	now := e.now
-	if record.Key.Space == records.SpaceUser {
+	if record.Key.Space == records.SpaceUser || isReservation(record.Key) {
 		now -= e.expiryMargin
 	}
 	return e.store.table.GetDeadline(record.slot) <= now

@@ -30,7 +30,7 @@ func TestHandoffGivesTheGrantTheNextVersion(t *testing.T) {
 		{Operation: opRelease, Key: []byte(key), Token: 1},
 		{Operation: opRelease, Key: []byte(key), Token: 1, IdempotencyKey: []byte("once")},
 		{Operation: opDelete, Key: []byte(key), Token: 1},
-		{Operation: opRevoke, Key: []byte(key)},
+		{Operation: opRevoke, Key: []byte(key), IsImmediate: true},
 		{Operation: opCancel, Key: []byte(key), Ticket: 1},
 		newTransaction(
 			&api.TransactionOperation{Operation: opDelete, Key: []byte(key), Token: 1},

@@ -152,7 +152,7 @@ func getFingerprint(request *api.Request) uint64 {
 		}
 	}
 	add(request.Key, request.Value, uint64(request.Operation), request.Token, request.IfVersion, request.Ticket)
-	add(request.Holder, nil, uint64(request.TtlMs), countTrue(request.IfAbsent), countTrue(request.HasValue),
+	add(request.Holder, nil, uint64(request.TtlMs), countTrue(request.IfAbsent, request.IsImmediate), countTrue(request.HasValue),
 		uint64(len(request.Transaction.GetConditions())))
 	for _, condition := range request.Transaction.GetConditions() {
 		add(condition.Key, nil, condition.Version, condition.Token)

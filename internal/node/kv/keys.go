@@ -25,6 +25,8 @@ func (e *Evaluator) get(request *api.Request, response *api.Response) {
 	e.store.answerGet(&current.Record, request.KeysOnly, response)
 	if request.WithLeaseTimes && current.isLease() {
 		response.LeaseTimes = e.getLeaseTimes(&current, e.readWallTime())
+	} else if request.WithLeaseTimes {
+		response.Token, response.Holder = e.describeReservation(&current, response)
 	}
 }
 
@@ -52,6 +54,9 @@ func (e *Evaluator) describeFailure(name []byte, response *api.Response) {
 		e.lookUp(records.Key{Name: name}, &current)
 		response.Version = uint64(current.Version)
 		describeLease(&current.Record, response)
+		if response.Status == api.Status_STATUS_LEASE_HELD {
+			e.describeReservation(&current, response)
+		}
 	}
 }
 
@@ -89,6 +94,9 @@ func (e *Evaluator) put(request *api.Request, current *tailRecord, response *api
 	if status := checkWrite(request, current); status != api.Status_STATUS_OK {
 		return status
 	}
+	if e.isReserved(current) {
+		return api.Status_STATUS_LEASE_HELD
+	}
 	if !e.mayGrow && getGrowth(current, request.Value) > 0 {
 		return api.Status_STATUS_QUOTA_EXCEEDED
 	}
@@ -100,6 +108,7 @@ func (e *Evaluator) put(request *api.Request, current *tailRecord, response *api
 
 func (e *Evaluator) delete(request *api.Request, current *tailRecord, _ *api.Response) api.Status {
 	if status := checkWrite(request, current); status != api.Status_STATUS_OK {
+		e.acknowledgeRevocation(request, current)
 		return status
 	}
 	if !current.exists() {

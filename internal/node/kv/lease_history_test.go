@@ -58,7 +58,7 @@ func TestLeaseHistoryAndAgeOnEveryKindOfCopy(t *testing.T) {
 	passTime(8 * time.Second)
 	o.acquireAs("job", "c")
 	passTime(time.Second)
-	o.call(&api.Request{Operation: opRevoke, Key: key}, statusOK)
+	o.call(&api.Request{Operation: opRevoke, Key: key, IsImmediate: true}, statusOK)
 	token = o.acquireAs("job", "d")
 	passTime(3 * time.Second)
 	requireEqual(t, "incident counts", monitor.counts, [...]int{LeaseExpired: 1, LeaseRevoked: 1, LeaseRenewedLate: 1})

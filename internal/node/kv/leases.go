@@ -14,18 +14,25 @@ func describeLease(lease *records.Record, response *api.Response) {
 // acquire evaluates LEASE_ACQUIRE and LOCK_ENQUEUE.
 func (e *Evaluator) acquire(request *api.Request, current *tailRecord, response *api.Response) api.Status {
 	isEnqueue := request.Operation == api.Operation_OPERATION_LOCK_ENQUEUE
-	isExpired := e.isExpired(current)
+	reservation := e.findReservation(current)
+	isHeld, isExpired := current.exists() || reservation.exists(), e.isExpired(current)
+	if reservation.exists() {
+		isExpired = e.isExpired(&reservation)
+	}
 	switch {
 	case current.exists() && !current.isLease():
 		return api.Status_STATUS_CONDITION_FAILED
-	case current.exists() && !isExpired && !isEnqueue:
+	case isHeld && !isExpired && !isEnqueue:
 		return api.Status_STATUS_LEASE_HELD
 	case !e.mayGrow && (!isExpired || isEnqueue):
 		return api.Status_STATUS_QUOTA_EXCEEDED
 	}
-	isHeld := current.exists()
 	if isExpired {
-		e.removeLease(current, api.EventType_EVENT_TYPE_EXPIRE)
+		if reservation.exists() {
+			e.removeReservation(&reservation, api.EventType_EVENT_TYPE_EXPIRE)
+		} else {
+			e.removeLease(current, api.EventType_EVENT_TYPE_EXPIRE)
+		}
 		e.advanceVersion()
 		isHeld = e.grantToFirstWaiter(request.Key)
 	}
@@ -85,26 +92,10 @@ func (e *Evaluator) restartTTL(lease *records.Record) {
 	e.pending.add(lease, e.getNextVersion()) // A pending record does not expire.
 }
 
-func (e *Evaluator) revoke(request *api.Request, current *tailRecord, _ *api.Response) api.Status {
-	switch {
-	case !current.exists():
-		return api.Status_STATUS_NOT_FOUND
-	case !current.isLease() || request.IfVersion != 0 && request.IfVersion != uint64(current.Version):
-		return api.Status_STATUS_CONDITION_FAILED
-	case request.Token != 0 && request.Token != current.Token:
-		return api.Status_STATUS_LEASE_LOST
-	}
-	e.reportIncident(LeaseRevoked, current)
-	e.endLease(current, eventRevoke)
-	return api.Status_STATUS_OK
-}
-
 // endLease removes lease. If its key has waiters, the entry's next handOffLocks grants it.
 func (e *Evaluator) endLease(lease *tailRecord, event api.EventType) {
 	e.removeLease(lease, event)
-	if name := lease.Key.Name; e.getLink(name, sentinelTicket).next != sentinelTicket {
-		e.freedLocks = append(e.freedLocks, name)
-	}
+	e.scheduleHandoff(lease.Key.Name)
 }
 
 func (e *Evaluator) removeLease(lease *tailRecord, event api.EventType) {

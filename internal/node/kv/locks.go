@@ -8,7 +8,7 @@ import (
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 )
 
-// A lock's queue is a circular doubly linked list of hidden records, which exists only while the lease is held.
+// A lock's queue is a circular doubly linked list of hidden records, which exists only while the key is held or reserved.
 // Each ticket has a waiter record, with the holder, value and TTL of its future lease, and a link record.
 // They are separate so that relinking neither copies a value nor restarts a TTL. See journal/lock-queue.md.
 
@@ -75,6 +75,13 @@ func (e *Evaluator) removeWaiter(name []byte, ticket uint64) {
 	e.remove(getWaiterKey(name, ticket))
 	e.remove(getLinkKey(name, ticket))
 	e.joinLinks(name, neighbors.previous, neighbors.next)
+}
+
+// scheduleHandoff makes the entry's next handOffLocks grant the key name, if it has waiters.
+func (e *Evaluator) scheduleHandoff(name []byte) {
+	if e.getLink(name, sentinelTicket).next != sentinelTicket {
+		e.freedLocks = append(e.freedLocks, name)
+	}
 }
 
 // handOffLocks grants the locks that the entry has freed, at the next version. It follows a request's writes and its
@@ -189,6 +196,7 @@ func (e *Evaluator) cancelTicket(request *api.Request, lease *tailRecord, respon
 	}
 	var waiter tailRecord
 	if e.lookUp(getWaiterKey(request.Key, request.Ticket), &waiter); !waiter.exists() {
+		e.acknowledgeRevocation(request, lease)
 		return api.Status_STATUS_LEASE_LOST
 	}
 	e.removeWaiter(request.Key, request.Ticket)

@@ -74,15 +74,19 @@ func (e *Evaluator) expire(slot records.Slot) {
 	if e.lookUp(records.DecodeKey(e.store.table.Get(slot)), &current); current.slot != slot {
 		return
 	}
-	switch current.Key.Space {
-	case records.SpaceUser:
+	switch space := current.Key.Space; {
+	case space == records.SpaceUser || isReservation(current.Key):
 		if !e.prepareHandoffs(current.Key.Name) {
 			e.due = append(e.due, slot)
 			return
 		}
-		e.endLease(&current, api.EventType_EVENT_TYPE_EXPIRE)
+		if space == records.SpaceUser {
+			e.endLease(&current, api.EventType_EVENT_TYPE_EXPIRE)
+		} else {
+			e.endReservation(&current, api.EventType_EVENT_TYPE_EXPIRE)
+		}
 		e.handOffLocks() // The grant counts toward the entry's size.
-	case records.SpaceWaiter:
+	case space == records.SpaceWaiter:
 		e.removeWaiter(current.Key.Name, current.Key.Number)
 	default:
 		e.expireRetained(&current.Record)

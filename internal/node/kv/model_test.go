@@ -28,8 +28,10 @@ func (r *modelRecord) describe(key string) *api.Record {
 type model struct {
 	records map[string]modelRecord
 	queues  map[string][]modelRecord
-	fences  map[string]*api.Fence
-	events  []*api.Event
+	// reservations holds the revoked leases whose keys are not yet free. Their TTL is what remained.
+	reservations map[string]modelRecord
+	fences       map[string]*api.Fence
+	events       []*api.Event
 	// version is that of the next change.
 	version uint64
 	// lastVersions[i] is the last version of the entry at index i.
@@ -44,16 +46,49 @@ type model struct {
 func newModel() *model {
 	return &model{
 		records: map[string]modelRecord{}, queues: map[string][]modelRecord{}, fences: map[string]*api.Fence{},
-		version: 1, lastVersions: []uint64{0},
+		reservations: map[string]modelRecord{},
+		version:      1, lastVersions: []uint64{0},
 	}
 }
 
-func (m *model) isExpired(record modelRecord) bool {
+func (m *model) getRemainingTTL(record modelRecord) time.Duration {
 	ttl := time.Duration(record.ttlMs) * time.Millisecond
+	if record.version > uint64(len(m.applyTimes)) {
+		return ttl
+	}
 	if record.isUnrenewed {
 		ttl = min(ttl, api.GrantTimeout)
 	}
-	return ttl != 0 && record.version <= uint64(len(m.applyTimes)) && m.applyTimes[record.startVersion-1]+ttl <= m.now
+	return m.applyTimes[record.startVersion-1] + ttl - m.now
+}
+
+func (m *model) isExpired(record modelRecord) bool {
+	return record.ttlMs != 0 && m.getRemainingTTL(record) <= 0
+}
+
+func (m *model) isReserved(key string) bool { return m.reservations[key].token != 0 }
+
+func (m *model) revoke(request *api.Request) *api.Response {
+	key := string(request.Key)
+	switch record, exists := m.records[key]; {
+	case !exists && request.IsImmediate && m.isReserved(key):
+		m.remove(key, api.EventType_EVENT_TYPE_RELEASE)
+	case !exists:
+		return &api.Response{Status: statusNotFound}
+	case record.token == 0:
+		return m.describe(key, statusConditionFailed)
+	default:
+		m.remove(key, api.EventType_EVENT_TYPE_RELEASE)
+		m.events[len(m.events)-1].IsRevocation = true
+		if !request.IsImmediate && !m.isExpired(record) {
+			m.freedKeys = nil
+			m.reservations[key] = modelRecord{
+				holder: record.holder, token: record.token, ticket: record.ticket, version: m.version, startVersion: m.version,
+				ttlMs: uint32(m.getRemainingTTL(record).Milliseconds()),
+			}
+		}
+	}
+	return &api.Response{Version: m.version}
 }
 
 func (m *model) store(key string, record modelRecord, event api.EventType) {
@@ -69,8 +104,12 @@ func (m *model) store(key string, record modelRecord, event api.EventType) {
 
 // remove deletes key. leaseEvent is the event if it is a lease.
 func (m *model) remove(key string, leaseEvent api.EventType) {
-	record := m.records[key]
+	record, exists := m.records[key]
+	if !exists {
+		record = m.reservations[key]
+	}
 	delete(m.records, key)
+	delete(m.reservations, key)
 	if record.version, record.value = m.version, ""; record.token == 0 {
 		leaseEvent = api.EventType_EVENT_TYPE_DELETE
 	}
@@ -110,9 +149,11 @@ func (m *model) grantToWaiter(key string) {
 
 // hasExpiredRecord reports whether any lease or waiter is due to expire.
 func (m *model) hasExpiredRecord() bool {
-	for key, record := range m.records {
-		if m.isExpired(record) || slices.ContainsFunc(m.queues[key], m.isExpired) {
-			return true
+	for _, records := range []map[string]modelRecord{m.records, m.reservations} {
+		for key, record := range records {
+			if m.isExpired(record) || slices.ContainsFunc(m.queues[key], m.isExpired) {
+				return true
+			}
 		}
 	}
 	return false
@@ -120,7 +161,7 @@ func (m *model) hasExpiredRecord() bool {
 
 // expireLease ends the lease on key if it is due.
 func (m *model) expireLease(key string) {
-	if m.isExpired(m.records[key]) {
+	if m.isExpired(m.records[key]) || m.isExpired(m.reservations[key]) {
 		m.remove(key, api.EventType_EVENT_TYPE_EXPIRE)
 	}
 	if len(m.freedKeys) > 0 {
@@ -168,15 +209,12 @@ func (m *model) execute(request *api.Request) *api.Response {
 	case opResolve:
 		return &api.Response{Status: statusNeverApplied}
 	case opRevoke:
-		if !exists {
-			return &api.Response{Status: statusNotFound}
+		return m.revoke(request)
+	case opRelease, opDelete:
+		if m.isReserved(key) && request.Token == m.reservations[key].token && request.IfVersion == 0 {
+			m.remove(key, api.EventType_EVENT_TYPE_RELEASE)
 		}
-		if record.token == 0 {
-			return m.describe(key, statusConditionFailed)
-		}
-		response := m.write(&api.Request{Operation: opRelease, Key: request.Key, Token: record.token})
-		m.events[len(m.events)-1].IsRevocation = true
-		return response
+		return m.write(request)
 	case opResetFence:
 		if m.fences[key] == nil {
 			return &api.Response{Status: statusNotFound}
@@ -196,7 +234,7 @@ func (m *model) write(request *api.Request) *api.Response {
 		return m.describe(key, statusLeaseLost)
 	case request.IfAbsent && exists, request.IfVersion != 0 && request.IfVersion != record.version:
 		return m.describe(key, statusConditionFailed)
-	case request.Token != record.token:
+	case request.Token != record.token, request.Operation == opPut && m.isReserved(key):
 		return m.describe(key, statusLeaseHeld)
 	case request.Operation == opPut:
 		record.value = string(request.Value)
@@ -218,7 +256,7 @@ func (m *model) write(request *api.Request) *api.Response {
 
 func (m *model) acquire(request *api.Request) *api.Response {
 	key := string(request.Key)
-	if m.isExpired(m.records[key]) {
+	if m.isExpired(m.records[key]) || m.isExpired(m.reservations[key]) {
 		m.remove(key, api.EventType_EVENT_TYPE_EXPIRE)
 		m.handOff()
 	}
@@ -229,12 +267,12 @@ func (m *model) acquire(request *api.Request) *api.Response {
 		lease.ticket = m.version
 	}
 	switch record, exists := m.records[key]; {
-	case !exists:
+	case !exists && !m.isReserved(key):
 		m.store(key, lease, api.EventType_EVENT_TYPE_ACQUIRE)
 		response := m.describe(key, statusOK)
 		response.Ticket = lease.ticket
 		return response
-	case record.token == 0:
+	case exists && record.token == 0:
 		return m.describe(key, statusConditionFailed)
 	case request.Operation == opAcquire:
 		return m.describe(key, statusLeaseHeld)
@@ -257,6 +295,9 @@ func (m *model) useTicket(request *api.Request) *api.Response {
 		response.Ticket = request.Ticket
 		return response
 	case !isGranted && index < 0:
+		if request.Operation == opCancel && m.reservations[key].ticket == request.Ticket {
+			m.remove(key, api.EventType_EVENT_TYPE_RELEASE)
+		}
 		return &api.Response{Status: statusLeaseLost}
 	case request.Operation == opRefresh:
 		if !isGranted {
@@ -295,7 +336,7 @@ func (m *model) runTransaction(transaction *api.Transaction) *api.Response {
 			return response
 		}
 	}
-	draft := &model{records: maps.Clone(m.records), queues: map[string][]modelRecord{}, version: m.version}
+	draft := &model{records: maps.Clone(m.records), reservations: m.reservations, version: m.version}
 	response, writtenKeys := &api.Response{}, []string{}
 	for index, operation := range transaction.Operations {
 		key := string(operation.Key)

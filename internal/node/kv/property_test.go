@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"testing"
@@ -76,8 +77,10 @@ func (m *machine) drawNumber(current uint64) uint64 {
 func (m *machine) drawRequest() *api.Request {
 	request := &api.Request{Key: m.drawKey(), Operation: choose(m, opEnqueue, opEnqueue, opRenew, opRelease, opCancel, opRefresh,
 		opWait, opGet, opPut, opDelete, opAcquire, opRevoke, opTransaction, opTransaction, opTransaction, opResetFence)}
-	record := m.model.records[string(request.Key)]
+	record := cmp.Or(m.model.records[string(request.Key)], m.model.reservations[string(request.Key)])
 	switch request.Operation {
+	case opRevoke:
+		request.IsImmediate = choose(m, false, false, true)
 	case opPut, opDelete, opRenew, opRelease:
 		request.Token, request.IfVersion = m.drawNumber(record.token), choose(m, 0, m.drawNumber(record.version))
 		request.Value, request.HasValue, request.TtlMs = m.drawValue(), choose(m, false, true), choose[uint32](m, 0, 100, 3000)

@@ -110,6 +110,9 @@ func (e *Evaluator) planOperation(plan *transactionPlan, index int) api.Status {
 	if status := checkToken(operation.Token, current.Token); status != api.Status_STATUS_OK {
 		return status
 	}
+	if operation.Operation == api.Operation_OPERATION_PUT && e.isReserved(&current) {
+		return api.Status_STATUS_LEASE_HELD
+	}
 	plan.hasWrite = true
 	plan.resultBytes += len(operation.Key)
 	plan.eventBytes += len(operation.Key) + len(operation.Value) + len(current.Holder)

@@ -178,6 +178,7 @@ func listMoveAndSplitMutants() []mutant {
 
 func listStateMutants() []mutant {
 	return []mutant{
+		newMutant("revocation-frees-at-once", substitution{"node/kv", "if request.IsImmediate || e.isExpired(current)", "if true"}),
 		newMutant("forget-request-outcomes",
 			insertAfter("node/kv", "searchLimit); isFound", " && false")),
 		newMutant("expire-early",

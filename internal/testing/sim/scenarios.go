@@ -96,6 +96,7 @@ func ListScenarios() []Scenario {
 		{"duplicate-snapshot", runDuplicateSnapshot},
 		{"expired-ticket", runExpiredTicket},
 		{"exited-waiter", runExitedWaiter},
+		{"revocation", runRevocation},
 		{"repeated-acquisition", runRepeatedAcquisition},
 		{"unknown-keyed-write", runUnknownKeyedWrite},
 		{"read-flood", runReadFlood},

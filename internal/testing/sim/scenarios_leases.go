@@ -36,6 +36,40 @@ func runRepeatedAcquisition(s *simulation) {
 	s.require(repeated.Status == api.Status_STATUS_LEASE_LOST, "a repetition after the end of its lease got %v", repeated)
 }
 
+// runRevocation revokes the lease of a holder that cannot hear of it, and then that of a holder that acknowledges it.
+func runRevocation(s *simulation) {
+	const key = "lease/{0}"
+	ttl := s.drawDuration(3*time.Second, 8*time.Second).Truncate(time.Millisecond)
+	s.config.leaseTTL = ttl
+	s.startCluster()
+	isolated, administrator := s.addClient(), s.addClient()
+	administrator.startWatcher(key)
+	revoke := func(lease *clientcore.Lease) {
+		request := &api.Request{Operation: api.Operation_OPERATION_LEASE_REVOKE, Key: []byte(key), Token: lease.Token()}
+		response := s.requireAnswer(administrator, request).Response
+		s.require(response.Status == api.Status_STATUS_OK, "the revocation of token %d got %v", lease.Token(), response)
+	}
+	first := s.acquireLease(isolated, key)
+	second := s.clients[0].startHolder(key, true, func(*holder) {})
+	s.runFor(s.drawDelay(ttl))
+	s.isolate(&isolated.endpoint, indefinitely)
+	revoke(first.lease)
+	s.runFor(s.drawDelay(ttl / 2))
+	if s.drawBool(0.5) {
+		s.getOwner(s.getTarget()).kill(500 * time.Millisecond)
+	}
+	s.waitUntil(maxOutage+2*ttl, "the waiter to acquire", func() bool { return second.lease != nil })
+	s.require(first.endCount == 1, "the waiter acquired at %v, before the deadline %v", second.acquiredAt, first.lease.Deadline())
+
+	third := s.clients[1].startHolder(key, true, func(*holder) {})
+	s.runFor(2 * time.Second)
+	revoke(second.lease)
+	s.waitUntil(ttl, "the holder to learn of the revocation", func() bool { return second.endCount == 1 })
+	s.require(third.lease == nil, "the next waiter acquired at %v, before the acknowledgement", third.acquiredAt)
+	second.client.run(func() { second.lease.Release(s.config.callTimeout, func(clientcore.Result) {}) })
+	s.require(s.runUntil(ttl/4, func() bool { return third.lease != nil }), "the acknowledgement did not free the key in %v", ttl/4)
+}
+
 func runExitedWaiter(s *simulation) {
 	const key = "lease/{0}"
 	s.config.leaseTTL = time.Minute

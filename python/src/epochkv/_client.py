@@ -235,14 +235,18 @@ class Client:
         """Reports the current leader, and then each change of the leader or its value."""
         return LeaderObserver(self._transport, self._renewer, key)
 
-    def revoke_lease(self, key: str) -> int:
-        """Ends a lease without its token, and returns the version of the removal. It needs the administrator role."""
-        request = service_pb2.RevokeLeaseRequest(key_bytes=encode_key(key))
+    def revoke_lease(self, key: str, *, immediate: bool = False) -> int:
+        """Ends a lease without its token, and returns the version of the removal. It needs the administrator role.
+
+        The key is free when the lease would have expired or its holder releases it. immediate frees it at once, and
+        states that the holder is dead.
+        """
+        request = service_pb2.RevokeLeaseRequest(key_bytes=encode_key(key), immediate=immediate)
         return self._remove_key("RevokeLease", request, key)
 
-    def revoke_leases(self, holder: str, *, prefix: str = "") -> int:
+    def revoke_leases(self, holder: str, *, prefix: str = "", immediate: bool = False) -> int:
         """Revokes each lease of holder whose key starts with prefix, and returns their number. It is not atomic."""
-        request = service_pb2.RevokeLeasesRequest(prefix_bytes=encode_key(prefix), holder=holder)
+        request = service_pb2.RevokeLeasesRequest(prefix_bytes=encode_key(prefix), holder=holder, immediate=immediate)
         leases = self._find_leases(prefix, holder)
         try:
             removed_count = remove_pages(self._transport, "RevokeLeases", request).removed_count

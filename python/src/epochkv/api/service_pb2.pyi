@@ -391,26 +391,30 @@ class ResetFenceRequest(_message.Message):
     def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., idempotency_key: _Optional[str] = ...) -> None: ...
 
 class RevokeLeaseRequest(_message.Message):
-    __slots__ = ["idempotency_key", "key", "key_bytes"]
+    __slots__ = ["idempotency_key", "immediate", "key", "key_bytes"]
     IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
+    IMMEDIATE_FIELD_NUMBER: _ClassVar[int]
     KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     idempotency_key: str
+    immediate: bool
     key: str
     key_bytes: bytes
-    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., idempotency_key: _Optional[str] = ...) -> None: ...
+    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., idempotency_key: _Optional[str] = ..., immediate: bool = ...) -> None: ...
 
 class RevokeLeasesRequest(_message.Message):
-    __slots__ = ["holder", "page_token", "prefix", "prefix_bytes"]
+    __slots__ = ["holder", "immediate", "page_token", "prefix", "prefix_bytes"]
     HOLDER_FIELD_NUMBER: _ClassVar[int]
+    IMMEDIATE_FIELD_NUMBER: _ClassVar[int]
     PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
     PREFIX_BYTES_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     holder: str
+    immediate: bool
     page_token: str
     prefix: str
     prefix_bytes: bytes
-    def __init__(self, prefix: _Optional[str] = ..., prefix_bytes: _Optional[bytes] = ..., holder: _Optional[str] = ..., page_token: _Optional[str] = ...) -> None: ...
+    def __init__(self, prefix: _Optional[str] = ..., prefix_bytes: _Optional[bytes] = ..., holder: _Optional[str] = ..., page_token: _Optional[str] = ..., immediate: bool = ...) -> None: ...
 
 class SeenVersion(_message.Message):
     __slots__ = ["seen_version"]
