@@ -364,7 +364,7 @@ var File_api_connection_proto protoreflect.FileDescriptor
 const file_api_connection_proto_rawDesc = "" +
 	"\n" +
 	"\x14api/connection.proto\x12\n" +
-	"epochkv.v1\"\xfb\x02\n" +
+	"epochkv.v1\"\x82\x03\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1f\n" +
 	"\vmember_name\x18\x02 \x01(\tR\n" +
@@ -376,7 +376,7 @@ const file_api_connection_proto_rawDesc = "" +
 	"\x0ereturn_address\x18\a \x01(\tR\rreturnAddress\x12\x1d\n" +
 	"\n" +
 	"is_gateway\x18\b \x01(\bR\tisGateway\x12!\n" +
-	"\fhas_renewals\x18\t \x01(\bR\vhasRenewals\"\xad\x02\n" +
+	"\fhas_renewals\x18\t \x01(\bR\vhasRenewalsJ\x05\bn\x10\xc8\x01\"\xb4\x02\n" +
 	"\bGreeting\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1f\n" +
 	"\vmember_name\x18\x02 \x01(\tR\n" +
@@ -386,7 +386,7 @@ const file_api_connection_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12+\n" +
 	"\x11accepts_datagrams\x18\x05 \x01(\bR\x10acceptsDatagrams\x12@\n" +
 	"\x0edatagram_offer\x18\x06 \x01(\v2\x19.epochkv.v1.DatagramOfferR\rdatagramOffer\x12-\n" +
-	"\x12shares_connections\x18\a \x01(\bR\x11sharesConnections\"_\n" +
+	"\x12shares_connections\x18\a \x01(\bR\x11sharesConnectionsJ\x05\bn\x10\xc8\x01\"_\n" +
 	"\x0fDatagramControl\x12\x1d\n" +
 	"\n" +
 	"client_spi\x18d \x01(\rR\tclientSpi\x12-\n" +

@@ -825,7 +825,7 @@ var File_api_protocol_proto protoreflect.FileDescriptor
 const file_api_protocol_proto_rawDesc = "" +
 	"\n" +
 	"\x12api/protocol.proto\x12\n" +
-	"epochkv.v1\"\xb6\x02\n" +
+	"epochkv.v1\"\xbd\x02\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -837,7 +837,7 @@ const file_api_protocol_proto_rawDesc = "" +
 	"leaseTimes\x12'\n" +
 	"\x05fence\x18\b \x01(\v2\x11.epochkv.v1.FenceR\x05fence\x12.\n" +
 	"\x10idempotency_hash\x18\t \x01(\x06H\x00R\x0fidempotencyHash\x88\x01\x01B\x13\n" +
-	"\x11_idempotency_hash\"\x8c\x01\n" +
+	"\x11_idempotency_hashJ\x05\bn\x10\xc8\x01\"\x8c\x01\n" +
 	"\n" +
 	"LeaseTimes\x12!\n" +
 	"\fremaining_ms\x18\x01 \x01(\rR\vremainingMs\x12$\n" +
@@ -859,16 +859,16 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06absent\x18\x03 \x01(\bR\x06absent\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\x04R\x05token\x12'\n" +
-	"\x05fence\x18\x05 \x01(\v2\x11.epochkv.v1.FenceR\x05fence\"\x89\x01\n" +
+	"\x05fence\x18\x05 \x01(\v2\x11.epochkv.v1.FenceR\x05fence\"\x90\x01\n" +
 	"\x14TransactionOperation\x123\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x15.epochkv.v1.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\x04R\x05token\"\x83\x01\n" +
+	"\x05token\x18\x04 \x01(\x04R\x05tokenJ\x05\bn\x10\xc8\x01\"\x8a\x01\n" +
 	"\x05Event\x12)\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x15.epochkv.v1.EventTypeR\x04type\x12*\n" +
 	"\x06record\x18\x02 \x01(\v2\x12.epochkv.v1.RecordR\x06record\x12#\n" +
-	"\ris_revocation\x18\x03 \x01(\bR\fisRevocation*\x82\x05\n" +
+	"\ris_revocation\x18\x03 \x01(\bR\fisRevocationJ\x05\bn\x10\xc8\x01*\x88\x05\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOPERATION_GET\x10\x01\x12\x11\n" +
@@ -895,7 +895,7 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\x17OPERATION_LEASE_HISTORY\x10\x15\x12\x19\n" +
 	"\x15OPERATION_FENCE_RESET\x10\x16\x12\x15\n" +
 	"\x11OPERATION_TRAFFIC\x10\x17\x12!\n" +
-	"\x1dOPERATION_IDEMPOTENCY_RESTORE\x10\x18*\x9e\x03\n" +
+	"\x1dOPERATION_IDEMPOTENCY_RESTORE\x10\x18\"\x04\b \x10?*\x9e\x03\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x14\n" +
 	"\x10STATUS_NOT_FOUND\x10\x01\x12\x1b\n" +

@@ -818,7 +818,7 @@ var File_api_request_proto protoreflect.FileDescriptor
 const file_api_request_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/request.proto\x12\n" +
-	"epochkv.v1\x1a\x14api/connection.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x16api/subscription.proto\x1a\x11api/traffic.proto\"\xd8\v\n" +
+	"epochkv.v1\x1a\x14api/connection.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x16api/subscription.proto\x1a\x11api/traffic.proto\"\xdf\v\n" +
 	"\aRequest\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x15.epochkv.v1.OperationR\toperation\x12\x1d\n" +
@@ -870,7 +870,7 @@ const file_api_request_proto_rawDesc = "" +
 	"startsTerm\x12)\n" +
 	"\x10idempotency_hash\x181 \x01(\x06R\x0fidempotencyHash\x12;\n" +
 	"\x1ais_version_floor_committed\x183 \x01(\bR\x17isVersionFloorCommitted\x12!\n" +
-	"\fis_immediate\x188 \x01(\bR\visImmediateJ\x04\bd\x10eJ\x04\be\x10fJ\x04\b2\x103\"\xf7\t\n" +
+	"\fis_immediate\x188 \x01(\bR\visImmediateJ\x05\bn\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b2\x103\"\xfe\t\n" +
 	"\bResponse\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12*\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x12.epochkv.v1.StatusR\x06status\x12\x14\n" +
@@ -909,7 +909,7 @@ const file_api_request_proto_rawDesc = "" +
 	"\vbatch_limit\x18# \x01(\rR\n" +
 	"batchLimit\x121\n" +
 	"\x15is_seen_version_stale\x18$ \x01(\bR\x12isSeenVersionStale\x126\n" +
-	"\x17failed_operation_number\x18% \x01(\rR\x15failedOperationNumber*\x82\x01\n" +
+	"\x17failed_operation_number\x18% \x01(\rR\x15failedOperationNumberJ\x05\bn\x10\xc8\x01*\x82\x01\n" +
 	"\bListKind\x12\x12\n" +
 	"\x0eLIST_KIND_KEYS\x10\x00\x12\x14\n" +
 	"\x10LIST_KIND_LEASES\x10\x01\x12\x14\n" +

@@ -216,17 +216,17 @@ const file_api_route_proto_rawDesc = "" +
 	"\x05Route\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
-	"\amembers\x18\x03 \x03(\v2\x14.epochkv.v1.EndpointR\amembers\"\xa1\x01\n" +
+	"\amembers\x18\x03 \x03(\v2\x14.epochkv.v1.EndpointR\amembers\"\xa8\x01\n" +
 	"\fRouteChanges\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\x04R\n" +
 	"partitions\x12\x16\n" +
 	"\x06epochs\x18\x02 \x03(\x04R\x06epochs\x12%\n" +
 	"\x0emember_indexes\x18\x03 \x03(\rR\rmemberIndexes\x122\n" +
-	"\tendpoints\x18\x04 \x03(\v2\x14.epochkv.v1.EndpointR\tendpoints\"8\n" +
+	"\tendpoints\x18\x04 \x03(\v2\x14.epochkv.v1.EndpointR\tendpointsJ\x05\bn\x10\xc8\x01\"?\n" +
 	"\bEndpoint\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddressB Z\x1egithub.com/epochkv/epochkv/apib\x06proto3"
+	"\aaddress\x18\x02 \x01(\tR\aaddressJ\x05\bn\x10\xc8\x01B Z\x1egithub.com/epochkv/epochkv/apib\x06proto3"
 
 var (
 	file_api_route_proto_rawDescOnce sync.Once

@@ -731,7 +731,7 @@ var File_internal_wire_admin_proto protoreflect.FileDescriptor
 
 const file_internal_wire_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/admin.proto\x12\fepochkv.wire\x1a\x19internal/wire/group.proto\x1a\x1binternal/wire/restore.proto\x1a\x1ainternal/wire/status.proto\"\xca\a\n" +
+	"\x19internal/wire/admin.proto\x12\fepochkv.wire\x1a\x19internal/wire/group.proto\x1a\x1binternal/wire/restore.proto\x1a\x1ainternal/wire/status.proto\"\xd1\a\n" +
 	"\fAdminRequest\x12=\n" +
 	"\n" +
 	"get_status\x18\x01 \x01(\v2\x1e.epochkv.wire.GetStatusRequestR\tgetStatus\x12=\n" +
@@ -752,7 +752,7 @@ const file_internal_wire_admin_proto_rawDesc = "" +
 	"\tprobe_log\x18\x11 \x01(\v2\x1d.epochkv.wire.ProbeLogRequestR\bprobeLog\x120\n" +
 	"\x05group\x18\x14 \x01(\v2\x1a.epochkv.wire.GroupRequestR\x05group\x12\x1b\n" +
 	"\tis_fenced\x18\x15 \x01(\bR\bisFenced\x12#\n" +
-	"\rfencing_token\x18\x16 \x01(\x06R\ffencingToken\"\x85\x02\n" +
+	"\rfencing_token\x18\x16 \x01(\x06R\ffencingTokenJ\x05\bn\x10\xc8\x01\"\x8c\x02\n" +
 	"\n" +
 	"AdminReply\x123\n" +
 	"\x06status\x18\x01 \x01(\v2\x1b.epochkv.wire.ClusterStatusR\x06status\x12.\n" +
@@ -761,7 +761,7 @@ const file_internal_wire_admin_proto_rawDesc = "" +
 	"partitions\x18\x03 \x03(\v2\x1d.epochkv.wire.PartitionStatusR\n" +
 	"partitions\x12.\n" +
 	"\x05group\x18\x14 \x01(\v2\x18.epochkv.wire.GroupReplyR\x05group\x12#\n" +
-	"\rfencing_token\x18\x16 \x01(\x06R\ffencingToken\"\x12\n" +
+	"\rfencing_token\x18\x16 \x01(\x06R\ffencingTokenJ\x05\bn\x10\xc8\x01\"\x12\n" +
 	"\x10GetStatusRequest\"\x11\n" +
 	"\x0fProbeLogRequest\"&\n" +
 	"\x10ListNodesRequest\x12\x12\n" +

@@ -853,14 +853,14 @@ var File_internal_wire_command_proto protoreflect.FileDescriptor
 
 const file_internal_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/command.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1binternal/wire/restore.proto\"\xf5\x02\n" +
+	"\x1binternal/wire/command.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1binternal/wire/restore.proto\"\xfc\x02\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12@\n" +
 	"\rregistrations\x18\x02 \x03(\v2\x1a.epochkv.wire.RegistrationR\rregistrations\x12;\n" +
 	"\fnode_changes\x18\x03 \x03(\v2\x18.epochkv.wire.NodeChangeR\vnodeChanges\x12J\n" +
 	"\x11partition_changes\x18\x04 \x03(\v2\x1d.epochkv.wire.PartitionChangeR\x10partitionChanges\x12B\n" +
 	"\x0eversion_change\x18\x05 \x01(\v2\x1b.epochkv.wire.VersionChangeR\rversionChange\x124\n" +
-	"\arestore\x18\x06 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\"T\n" +
+	"\arestore\x18\x06 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestoreJ\x05\bn\x10\xc8\x01\"T\n" +
 	"\rVersionChange\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"\\\n" +
@@ -904,14 +904,14 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"\x05owner\x18\x03 \x01(\rR\x05owner\x12\x19\n" +
 	"\bis_split\x18\x04 \x01(\bR\aisSplit\x12!\n" +
 	"\fis_requested\x18\x05 \x01(\bR\visRequested\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xdd\x01\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xe4\x01\n" +
 	"\x0fControlSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x18.epochkv.wire.NodeRecordR\x05nodes\x12=\n" +
 	"\n" +
 	"partitions\x18\x03 \x03(\v2\x1d.epochkv.wire.PartitionRecordR\n" +
 	"partitions\x124\n" +
-	"\arestore\x18\x04 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\"\xad\x02\n" +
+	"\arestore\x18\x04 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestoreJ\x05\bn\x10\xc8\x01\"\xad\x02\n" +
 	"\n" +
 	"NodeRecord\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.epochkv.wire.NodeInfoR\x04info\x12\x12\n" +

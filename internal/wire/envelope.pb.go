@@ -322,7 +322,7 @@ var File_internal_wire_envelope_proto protoreflect.FileDescriptor
 
 const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/envelope.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a\x18internal/wire/peer.proto\x1a internal/wire/registration.proto\x1a\x1ainternal/wire/report.proto\x1a\x1binternal/wire/restore.proto\"\xd3\x06\n" +
+	"\x1cinternal/wire/envelope.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a\x18internal/wire/peer.proto\x1a internal/wire/registration.proto\x1a\x1ainternal/wire/report.proto\x1a\x1binternal/wire/restore.proto\"\xda\x06\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +
@@ -346,7 +346,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\rrelay_address\x18\x0e \x01(\tR\frelayAddress\x127\n" +
 	"\arelayed\x18\x0f \x01(\v2\x1d.epochkv.wire.RelayedEnvelopeR\arelayed\x12(\n" +
 	"\x10asks_for_restore\x18\x10 \x01(\bR\x0easksForRestore\x124\n" +
-	"\arestore\x18\x11 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\"E\n" +
+	"\arestore\x18\x11 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestoreJ\x05\bn\x10\xc8\x01\"E\n" +
 	"\x0fRelayedEnvelope\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\"\x8d\x01\n" +

@@ -720,7 +720,7 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"partitions\x18\x01 \x03(\v2\x1b.epochkv.wire.PartitionInfoR\n" +
 	"partitions\x12,\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x16.epochkv.wire.NodeInfoR\x05nodes\x12*\n" +
-	"\x11is_target_serving\x18\x03 \x01(\bR\x0fisTargetServing\"\xc0\x04\n" +
+	"\x11is_target_serving\x18\x03 \x01(\bR\x0fisTargetServing\"\xc7\x04\n" +
 	"\tMapUpdate\x12#\n" +
 	"\rfrom_revision\x18\x01 \x01(\x04R\ffromRevision\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12;\n" +
@@ -737,7 +737,7 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	" \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x12\x1c\n" +
 	"\trecipient\x18\v \x01(\rR\trecipient\x126\n" +
 	"\x17committed_version_floor\x18\f \x01(\x04R\x15committedVersionFloor\x12.\n" +
-	"\x13requests_disk_probe\x18\r \x01(\bR\x11requestsDiskProbe\"\xa9\x01\n" +
+	"\x13requests_disk_probe\x18\r \x01(\bR\x11requestsDiskProbeJ\x05\bn\x10\xc8\x01\"\xb0\x01\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
@@ -745,7 +745,7 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
-	"is_removed\x18\x06 \x01(\bR\tisRemoved\"\xc0\x02\n" +
+	"is_removed\x18\x06 \x01(\bR\tisRemovedJ\x05\bn\x10\xc8\x01\"\xc0\x02\n" +
 	"\rPartitionInfo\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12/\n" +

@@ -401,7 +401,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\fepochkv.wire\x1a\x1finternal/wire/replication.proto\x1a\x1cinternal/wire/snapshot.proto\"\xc0\v\n" +
+	"\x18internal/wire/peer.proto\x12\fepochkv.wire\x1a\x1finternal/wire/replication.proto\x1a\x1cinternal/wire/snapshot.proto\"\xc7\v\n" +
 	"\vPeerMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12)\n" +
 	"\x10from_incarnation\x18\x02 \x01(\x04R\x0ffromIncarnation\x12\x0e\n" +
@@ -439,7 +439,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"bulk_round\x18- \x01(\x04R\tbulkRound\x12*\n" +
 	"\x11echoed_bulk_round\x18. \x01(\x04R\x0fechoedBulkRound\x12(\n" +
 	"\x10lacks_disk_space\x18/ \x01(\bR\x0elacksDiskSpace\x12&\n" +
-	"\x0fis_disk_stalled\x180 \x01(\bR\risDiskStalled\"A\n" +
+	"\x0fis_disk_stalled\x180 \x01(\bR\risDiskStalledJ\x05\bn\x10\xc8\x01\"A\n" +
 	"\x05Relay\x12\x1e\n" +
 	"\n" +
 	"connection\x18\x01 \x01(\x04R\n" +

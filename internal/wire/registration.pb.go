@@ -238,7 +238,7 @@ var File_internal_wire_registration_proto protoreflect.FileDescriptor
 
 const file_internal_wire_registration_proto_rawDesc = "" +
 	"\n" +
-	" internal/wire/registration.proto\x12\fepochkv.wire\x1a\x1binternal/wire/restore.proto\"\x9b\x02\n" +
+	" internal/wire/registration.proto\x12\fepochkv.wire\x1a\x1binternal/wire/restore.proto\"\xa2\x02\n" +
 	"\bRegister\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x14\n" +
@@ -247,7 +247,7 @@ const file_internal_wire_registration_proto_rawDesc = "" +
 	"\amachine\x18\x05 \x01(\tR\amachine\x125\n" +
 	"\x16superseded_incarnation\x18\x06 \x01(\x04R\x15supersededIncarnation\x12.\n" +
 	"\x13max_cluster_version\x18\a \x01(\rR\x11maxClusterVersion\x12-\n" +
-	"\x12logged_incarnation\x18\b \x01(\x04R\x11loggedIncarnation\"\x97\x02\n" +
+	"\x12logged_incarnation\x18\b \x01(\x04R\x11loggedIncarnationJ\x05\bn\x10\xc8\x01\"\x97\x02\n" +
 	"\rRegisterReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x12\n" +

@@ -614,7 +614,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
 	"state_hash\x18\n" +
 	" \x01(\x06R\tstateHash\x12\x1a\n" +
-	"\bchecksum\x18\v \x01(\aR\bchecksum\"\x82\x02\n" +
+	"\bchecksum\x18\v \x01(\aR\bchecksum\"\x89\x02\n" +
 	"\vAppendReply\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -626,7 +626,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
 	"hint_index\x18\x06 \x01(\x04R\thintIndex\x12%\n" +
 	"\x0eneeds_snapshot\x18\a \x01(\bR\rneedsSnapshot\x12#\n" +
-	"\ris_superseded\x18\b \x01(\bR\fisSuperseded\":\n" +
+	"\ris_superseded\x18\b \x01(\bR\fisSupersededJ\x05\bn\x10\xc8\x01\":\n" +
 	"\x04Seal\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xa5\x01\n" +

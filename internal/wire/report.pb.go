@@ -578,7 +578,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\"\xda\x05\n" +
+	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\"\xe1\x05\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
@@ -600,7 +600,7 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\rstalled_peers\x18\x11 \x03(\rR\fstalledPeers\x126\n" +
 	"\x17requested_version_floor\x18\x12 \x01(\x04R\x15requestedVersionFloor\x12,\n" +
 	"\x0fprobed_revision\x18\x13 \x01(\x04H\x00R\x0eprobedRevision\x88\x01\x01B\x12\n" +
-	"\x10_probed_revision\"\xb7\x01\n" +
+	"\x10_probed_revisionJ\x05\bn\x10\xc8\x01\"\xb7\x01\n" +
 	"\x0eResponsiveness\x12,\n" +
 	"\x12sustained_delay_us\x18\x01 \x01(\x04R\x10sustainedDelayUs\x12\"\n" +
 	"\rpeak_delay_us\x18\x02 \x01(\x04R\vpeakDelayUs\x12#\n" +

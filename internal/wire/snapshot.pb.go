@@ -250,7 +250,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\vreset_epoch\x18\t \x01(\x04R\n" +
 	"resetEpoch\x12\x1b\n" +
 	"\tis_urgent\x18\n" +
-	" \x01(\bR\bisUrgent\"\xd7\x01\n" +
+	" \x01(\bR\bisUrgent\"\xde\x01\n" +
 	"\rSnapshotReply\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
 	"transferId\x12\x1f\n" +
@@ -259,7 +259,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\tis_closed\x18\x03 \x01(\bR\bisClosed\x12!\n" +
 	"\fwindow_count\x18\x04 \x01(\x04R\vwindowCount\x12'\n" +
 	"\x0fmissing_indexes\x18\x05 \x03(\x04R\x0emissingIndexes\x12\x1b\n" +
-	"\tis_queued\x18\x06 \x01(\bR\bisQueuedB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
+	"\tis_queued\x18\x06 \x01(\bR\bisQueuedJ\x05\bn\x10\xc8\x01B*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_snapshot_proto_rawDescOnce sync.Once

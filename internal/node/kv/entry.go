@@ -14,7 +14,7 @@ import (
 )
 
 // effectKind is the first byte of an effect. A log entry is a sequence of effects, which share one version
-// unless effectNextVersion separates them.
+// unless effectNextVersion separates them. journal/protocol-version-3.md reserves the kinds 32 to 71.
 type effectKind uint8
 
 const (
