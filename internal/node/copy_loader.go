@@ -38,7 +38,7 @@ type copyLoader struct {
 func (s *partitionSet) loadCopies(states []*wire.CopyState, recovery *wal.Recovery, preloaded map[string]loadedSnapshot) error {
 	for _, state := range states {
 		p := s.newPartition(routing.Partition(state.Partition))
-		p.resetCopy(replication.State{Promised: ids.Epoch(state.PromisedEpoch)})
+		p.resetCopy(replication.State{Promised: ids.Epoch(state.PromisedEpoch), Records: state.Records})
 		s.addPartition(p)
 	}
 	loaders := s.createLoaders(states, preloaded)
@@ -139,20 +139,20 @@ func (l *copyLoader) finish() error {
 	switch {
 	case l.damage == nil:
 		p.copy.RestoreState(replication.State{
-			Promised: promised, HasCopy: true, IsCurrent: state.IsCurrent,
+			Promised: promised, Records: state.Records, HasCopy: true, IsCurrent: state.IsCurrent,
 			IsPartial: state.IsPartial, CopiedIndex: ids.LogIndex(state.CopiedIndex),
 		})
 	case errors.Is(l.damage, errInvalidEntry):
 		s.counters.DamagedCopies++
 		s.logger.Warn("discarded the end of a copy's log; the node recovers it from its peers", "partition", p.id, "error", l.damage)
 		return p.keepAppliedEntries(replication.State{
-			Promised: promised, HasCopy: true, IsPartial: true, CopiedIndex: ids.LogIndex(state.CopiedIndex),
+			Promised: promised, Records: state.Records, HasCopy: true, IsPartial: true, CopiedIndex: ids.LogIndex(state.CopiedIndex),
 		})
 	default:
 		s.counters.DamagedCopies++
 		s.logger.Warn("discarded copy; the node recovers it from its peers", "partition", p.id, "error", l.damage)
 		p.store.Close()
-		p.resetCopy(replication.State{Promised: promised})
+		p.resetCopy(replication.State{Promised: promised, Records: state.Records})
 	}
 	return nil
 }

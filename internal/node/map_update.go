@@ -41,7 +41,7 @@ func (n *Node) handleMapUpdate(update *wire.MapUpdate) error {
 	hasLostPartition, mayChangePeers := false, false
 	for _, info := range update.Partitions {
 		id := routing.Partition(info.Partition)
-		if known, _ := n.partitionMap.Get(id); known.GetRevision() < info.Revision && n.partitionMap.Set(id, info) {
+		if known, _ := n.partitionMap.Get(id); n.isNewer(info, known) && n.partitionMap.Set(id, info) {
 			changes = append(changes, info)
 			mayChangePeers = mayChangePeers || !n.partitions.hasSameParticipants(info)
 			n.partitions.reconcile(info)
@@ -62,6 +62,13 @@ func (n *Node) handleMapUpdate(update *wire.MapUpdate) error {
 		n.router.announceChanges(hasLostPartition && !n.partitions.ownsAnyPartition())
 	}
 	return nil
+}
+
+// isNewer reports whether info replaces known, which can be nil. A controller that has lost an activation sends the
+// earlier epoch again. Only a former member takes that record, so that it reports what it has stored.
+func (e *environment) isNewer(info, known *wire.PartitionInfo) bool {
+	isRolledBack := info.Active.GetNumber() < known.GetActive().GetNumber()
+	return info.Revision > known.GetRevision() && (!isRolledBack || e.isParticipant(info) && !e.isParticipant(known))
 }
 
 // hasSameParticipants reports whether the node has the partition of info, with the participants that info names.

@@ -35,7 +35,7 @@ func (s *partitionSet) reconcile(info *wire.PartitionInfo) {
 // info must cover p, and be no older than this incarnation.
 func (p *partition) restorePromise(info *wire.PartitionInfo) {
 	if !p.hasRestoredPromise {
-		p.copy.Promise(replication.GetLatestEpoch(info))
+		p.copy.RestorePromise(info)
 		p.grantReadLease()
 		p.hasRestoredPromise = true
 	}

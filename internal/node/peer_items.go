@@ -58,7 +58,7 @@ func (s *shard) handlePeerItems(from ids.Node, incarnation ids.Incarnation, mess
 func (s *shard) handleEpochChangeItems(from ids.Node, incarnation ids.Incarnation, message *wire.PeerMessage) error {
 	for _, seal := range message.Seals {
 		if p := s.getPeerPartition(seal.Partition); p != nil {
-			p.copy.HandleSeal(from, seal.Epoch)
+			p.copy.HandleSeal(from, seal)
 		}
 	}
 	for _, reply := range message.SealReplies {

@@ -163,6 +163,12 @@ func (s *peerSet) IsReachable(node ids.Node) bool {
 	return p != nil && p.isReachable
 }
 
+// IsRemoved implements replication.Peers.
+func (s *peerSet) IsRemoved(node ids.Node) bool {
+	p := s.byNode[node]
+	return p != nil && p.info.GetIsRemoved()
+}
+
 // GetIncarnation implements replication.Peers.
 func (s *peerSet) GetIncarnation(node ids.Node) ids.Incarnation {
 	if p := s.byNode[node]; p != nil {

@@ -77,7 +77,7 @@ func (s *partitionSet) listCopyReports() []*wire.CopyReport {
 func (p *partition) updateReport() {
 	r, state, log := &p.report, p.copy.GetState(), p.copy.Log()
 	r.Partition, r.InfoRevision, r.PromisedEpoch = uint64(p.id), p.info.GetRevision(), uint64(state.Promised)
-	r.HasCopy, r.IsCurrent = state.HasCopy, p.copy.IsCurrent()
+	r.HasCopy, r.IsCurrent, r.Records = state.HasCopy, p.copy.IsCurrent(), state.Records
 	r.HasHashMismatch = p.hasHashMismatch && p.comparedHashEpoch == state.Promised
 	r.IsPartial, r.CopiedIndex, r.HashMatchedIndex = state.IsPartial, uint64(state.CopiedIndex), 0
 	if p.matchedHashAt.Epoch == state.Promised {

@@ -53,6 +53,7 @@ type cluster struct {
 
 	revision       uint64
 	partitions     *routing.Table[*wire.PartitionInfo]
+	mapBackup      []*wire.PartitionInfo
 	lostNodes      []uint32
 	clusterVersion uint32
 

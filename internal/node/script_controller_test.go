@@ -68,7 +68,8 @@ func (c *cluster) activateEpoch(info *wire.PartitionInfo) bool {
 	}
 	owner := c.machines[target.Owner-1]
 	if owner.node == nil || !slices.ContainsFunc(owner.node.ListCopyReports(), func(report *wire.CopyReport) bool {
-		return report.Partition == info.Partition && report.OwnerPhase == wire.OwnerPhase_OWNER_PHASE_PREPARED && report.InfoRevision == info.Revision
+		return report.Partition == info.Partition && report.OwnerPhase == wire.OwnerPhase_OWNER_PHASE_PREPARED && report.InfoRevision == info.Revision &&
+			!replication.HasRival(report.Records, target)
 	}) {
 		c.printLine("epoch %d is not prepared", target.Number)
 		return false
@@ -86,6 +87,32 @@ func (c *cluster) activateEpoch(info *wire.PartitionInfo) bool {
 		c.publish(child)
 	}
 	return true
+}
+
+func (c *cluster) backUpController() {
+	c.mapBackup = nil
+	for _, info := range c.partitions.List() {
+		c.mapBackup = append(c.mapBackup, info.CloneVT())
+	}
+}
+
+// rollBackController returns to the map of backUpController. Revisions keep rising.
+func (c *cluster) rollBackController() {
+	c.partitions = routing.NewTable[*wire.PartitionInfo](layout)
+	for _, info := range c.mapBackup {
+		c.publish(info.CloneVT())
+	}
+}
+
+// adoptActivation makes the epoch active that m reports to have been activated.
+func (c *cluster) adoptActivation(info *wire.PartitionInfo, m *machine) {
+	for _, report := range m.node.ListCopyReports() {
+		if report.Partition == info.Partition && replication.HasLaterActivation(report.Records, info.Active) {
+			info.Active = report.Records.Active.CloneVT()
+			c.printLine("epoch %d is adopted", info.Active.Number)
+			c.publish(info)
+		}
+	}
 }
 
 // finishChange takes the latest begun epoch as far as machines can take it, and reports whether it became active.

@@ -123,6 +123,12 @@ func (s step) runControllerStep() (isKnown bool) {
 		info := s.getPartition()
 		info.IsComplete, info.Learners = true, nil
 		c.publish(info)
+	case "back-up-controller":
+		c.backUpController()
+	case "roll-back-controller":
+		c.rollBackController()
+	case "adopt":
+		c.adoptActivation(s.getPartition(), s.machines[0])
 	case "declare-lost":
 		c.lostNodes = append(c.lostNodes, s.machines[0].number)
 	default:

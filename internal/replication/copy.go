@@ -18,6 +18,8 @@ type Peers interface {
 	Now() time.Duration
 	// IsReachable reports whether round trips to node work.
 	IsReachable(node ids.Node) bool
+	// IsRemoved reports whether node is known to have been removed from the cluster, or declared lost.
+	IsRemoved(node ids.Node) bool
 	// GetIncarnation returns the incarnation to which messages for node are addressed.
 	GetIncarnation(node ids.Node) ids.Incarnation
 	// GetOutbox returns the next message for node, to which the caller adds items.
@@ -68,14 +70,16 @@ type Config struct {
 type Counters struct {
 	SealsByCurrentPair, SealsByOwner, SealsByExclusion, SealsByAll, SealsByDeclaration, SealsWithLoss uint64
 	Fetches, Stalls, Truncations, Activations, CatchUps, Rejections                                   uint64
-	ArchiveBytesLoaded                                                                                uint64
+	ArchiveBytesLoaded, SealsOfPendingMoves, OutdatedSeals                                            uint64
 }
 
 // State is the durable state of a copy, apart from its log.
 type State struct {
 	// Promised is the epoch below which the copy rejects messages. It outlives the data.
 	Promised ids.Epoch
-	HasCopy  bool
+	// Records outlives the data too. It is nil until the node knows of an epoch.
+	Records *wire.EpochRecords
+	HasCopy bool
 	// IsCurrent is false while the copy is recovering: it may lack entries that it once acknowledged.
 	IsCurrent bool
 	// IsPartial is set on a recovering copy that is new, or whose disk is known to have lost data. It is no evidence in a seal.

@@ -84,19 +84,6 @@ func (c *Copy) acknowledge(point syncPoint) {
 	reply.Index, reply.IsCurrent = uint64(point.matchIndex), point.state.IsCurrent
 }
 
-func (c *Copy) replyToSeal(point syncPoint) {
-	reply := &wire.SealReply{
-		Partition: uint64(c.partition), Epoch: uint64(point.state.Promised),
-		Last: point.last.Encode(), HasCopy: point.state.HasCopy && !point.state.IsPartial, IsCurrent: point.state.IsCurrent,
-	}
-	if point.sealer == c.config.Self {
-		c.HandleSealReply(c.config.Self, c.config.Incarnation, reply)
-		return
-	}
-	outbox := c.config.Peers.GetOutbox(point.sealer)
-	outbox.SealReplies = append(outbox.SealReplies, reply)
-}
-
 // requestAcknowledgement tells owner, once the log is durable, that it matches up to index.
 func (c *Copy) requestAcknowledgement(owner ids.Node, index ids.LogIndex) {
 	c.matchIndex = max(c.matchIndex, index)

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/epochkv/epochkv/internal/ids"
@@ -8,17 +9,11 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// sealReply is what a new owner knows of one member of the active epoch.
-type sealReply struct {
-	node                           ids.Node
-	hasReplied, hasCopy, isCurrent bool
-	// isServingOwner is set if the reply came from the incarnation that owned the active epoch.
-	isServingOwner bool
-}
-
 // adoption is a new owner's progress through the seal and the fetch.
 type adoption struct {
 	replies []sealReply
+	// pendingMoves holds the epochs with other members that the replies show to have begun since the active one.
+	pendingMoves []*wire.EpochInfo
 	// best is the highest position in the replies, and source the member that reported it.
 	best   Position
 	source ids.Node
@@ -40,25 +35,30 @@ func ListParticipants(info *wire.PartitionInfo) []uint32 {
 	return slices.Concat(info.GetActive().GetMembers(), info.GetTarget().GetMembers(), info.GetLearners())
 }
 
-// MustDelete reports whether info orders this node to delete its copy.
+// MustDelete reports whether info orders this node to delete its copy. A target may need to seal the learner of an
+// abandoned move.
 func (c *Copy) MustDelete(info *wire.PartitionInfo) bool {
-	return c.state.HasCopy && info.IsComplete && c.state.Promised <= ids.Epoch(info.Active.GetNumber()) &&
+	return c.state.HasCopy && info.IsComplete && info.Target == nil && c.state.Promised <= ids.Epoch(info.Active.GetNumber()) &&
 		!slices.Contains(ListParticipants(info), uint32(c.config.Self))
 }
 
 // Reconfigure acts on the controller's newest information about the partition.
 func (c *Copy) Reconfigure(info *wire.PartitionInfo) {
 	active, target := info.Active, info.Target
+	if HasLaterActivation(c.state.Records, active) {
+		return // The controller has lost that activation, and adopts it from a report.
+	}
 	c.Promise(ids.Epoch(active.GetNumber()))
+	c.recordActivation(active, info.ResetEpoch)
 	if o := c.owner; o != nil && o.phase != PhaseServing {
 		if o.phase == PhasePrepared && o.epoch.Number == active.GetNumber() {
 			c.activate()
-		} else if o.epoch.Number < target.GetNumber() {
+		} else if o.epoch.Number < target.GetNumber() || o.epoch.Number == active.GetNumber() {
 			c.resign()
 		}
 	}
 	if ids.Node(target.GetOwner()) == c.config.Self && ids.Incarnation(target.GetOwnerIncarnation()) == c.config.Incarnation &&
-		ids.Epoch(target.Number) > c.begunEpoch && c.acceptEpoch(target.Number) {
+		ids.Epoch(target.Number) > c.begunEpoch && c.acceptTarget(target) {
 		c.beginEpoch(active, target)
 	}
 	if c.owner != nil {
@@ -71,108 +71,14 @@ func (c *Copy) Reconfigure(info *wire.PartitionInfo) {
 func (c *Copy) beginEpoch(active, target *wire.EpochInfo) {
 	c.begunEpoch = ids.Epoch(target.Number)
 	c.owner = newOwner(c.config.Self, active, target)
-	if active == nil {
-		c.owner.adoption.best = c.log.Last()
-		c.startReplication()
-		return
-	}
-	for _, member := range active.Members {
-		if !slices.Contains(target.LostNodes, member) {
-			c.owner.adoption.replies = append(c.owner.adoption.replies, sealReply{node: ids.Node(member)})
-		}
-	}
-	if target.AcceptsLoss && !slices.Contains(active.Members, uint32(c.config.Self)) {
+	// A partition's first epoch seals its own members.
+	c.owner.addSealedMembers(cmp.Or(active, target))
+	if target.AcceptsLoss && !slices.Contains(active.GetMembers(), uint32(c.config.Self)) {
 		// A former member or learner can have more than the remaining members, and every member can be lost.
 		c.owner.adoption.best, c.owner.adoption.source = c.log.Last(), c.config.Self
 		c.adoptIfSealed()
 	}
 	c.sendSeals()
-}
-
-func (c *Copy) sendSeals() {
-	o := c.owner
-	o.requestedAt = c.config.Peers.Now()
-	for _, reply := range o.adoption.replies {
-		switch {
-		case reply.hasReplied:
-		case reply.node == c.config.Self:
-			c.HandleSeal(reply.node, o.epoch.Number)
-		default:
-			outbox := c.config.Peers.GetOutbox(reply.node)
-			outbox.Seals = append(outbox.Seals, &wire.Seal{Partition: uint64(c.partition), Epoch: o.epoch.Number})
-		}
-	}
-}
-
-// HandleSealReply receives a member's promise and last position.
-func (c *Copy) HandleSealReply(from ids.Node, incarnation ids.Incarnation, message *wire.SealReply) {
-	o := c.getOwner(message.Epoch)
-	if o == nil || o.phase != PhaseSealing {
-		return
-	}
-	a := &o.adoption
-	index := slices.IndexFunc(a.replies, func(reply sealReply) bool { return reply.node == from })
-	if index < 0 || a.replies[index].hasReplied {
-		return
-	}
-	a.replies[index] = sealReply{
-		node: from, hasReplied: true, hasCopy: message.HasCopy, isCurrent: message.IsCurrent,
-		isServingOwner: from == ids.Node(o.previous.Owner) && incarnation == ids.Incarnation(o.previous.OwnerIncarnation),
-	}
-	if last := DecodePosition(message.Last); a.source == 0 || last.IsAfter(a.best) {
-		a.best, a.source = last, from
-	}
-	o.progressCount++
-	c.adoptIfSealed()
-}
-
-func (c *Copy) adoptIfSealed() {
-	o, a := c.owner, &c.owner.adoption
-	if c.completeSeal() {
-		o.phase, a.fetchedIndex = PhaseFetching, c.commitIndex
-		c.continueAdoption()
-	}
-}
-
-// completeSeal reports whether the replies include a log with every committed entry, and counts the rule that applied.
-func (c *Copy) completeSeal() bool {
-	o, counters := c.owner, &c.config.Counters
-	replyCount, copyCount, remainingCopyCount, currentCount, hasServingOwner := 0, 0, 0, 0, false
-	for _, reply := range o.adoption.replies {
-		replyCount += countIf(reply.hasReplied)
-		copyCount += countIf(reply.hasCopy)
-		remainingCopyCount += countIf(reply.hasCopy && IsInEveryQuorum(o.exclusion, reply.node))
-		currentCount += countIf(reply.isCurrent)
-		hasServingOwner = hasServingOwner || reply.isServingOwner
-	}
-	hasSufficientCopy := slices.ContainsFunc(o.adoption.replies, func(reply sealReply) bool {
-		return reply.isCurrent && IsInEveryQuorum(o.exclusion, reply.node)
-	})
-	hasAllReplies := replyCount == len(o.adoption.replies)
-	switch {
-	case currentCount >= quorumSize:
-		counters.SealsByCurrentPair++
-	case hasServingOwner:
-		counters.SealsByOwner++
-	case hasSufficientCopy, remainingCopyCount >= quorumSize:
-		counters.SealsByExclusion++
-	case hasAllReplies && copyCount >= quorumSize && replyCount == memberCount:
-		counters.SealsByAll++
-	case hasAllReplies && copyCount >= quorumSize:
-		counters.SealsByDeclaration++
-	case hasAllReplies && o.epoch.AcceptsLoss:
-		counters.SealsWithLoss++
-	default:
-		return false
-	}
-	return true
-}
-
-func countIf(condition bool) int {
-	if condition {
-		return 1
-	}
-	return 0
 }
 
 // continueAdoption starts replication if the log contains the best reported entry, and otherwise fetches more.

@@ -276,7 +276,10 @@ func (c *Copy) Tick() {
 	if now-o.requestedAt >= requestTimeout {
 		switch o.phase {
 		case PhaseSealing:
-			c.sendSeals()
+			// A member of a pending move can have been declared lost meanwhile.
+			if c.adoptIfSealed(); o.phase == PhaseSealing {
+				c.sendSeals()
+			}
 		case PhaseFetching:
 			c.repeatFetch()
 		case PhaseStalled:

@@ -3,7 +3,6 @@ package replication
 import (
 	"bytes"
 	"math"
-	"time"
 
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -72,16 +71,6 @@ func (c *Copy) CanConfirm(epoch ids.Epoch) bool {
 	return c.state.Promised <= epoch && c.isCurrentDurable
 }
 
-// HandleSeal promises a new owner's epoch, and reports the log's last position once both are durable.
-func (c *Copy) HandleSeal(from ids.Node, epoch uint64) {
-	if c.acceptEpoch(epoch) && c.config.Peers.Now() >= c.sealsWithheldUntil {
-		c.nextSync.sealer, c.needsSync = from, true
-	}
-}
-
-// WithholdSealReplies makes the copy promise, but not answer, seals until deadline. The new owner repeats them.
-func (c *Copy) WithholdSealReplies(deadline time.Duration) { c.sealsWithheldUntil = deadline }
-
 // HandleFetch sends a new owner part of the log that a seal reply reported.
 func (c *Copy) HandleFetch(from ids.Node, message *wire.Fetch) {
 	if !c.acceptEpoch(message.Epoch) {
@@ -137,12 +126,12 @@ func (c *Copy) InstallSnapshot(position Position) {
 	}
 }
 
-// Delete discards the log and keeps the promise.
+// Delete discards the log and keeps the promise and the records.
 func (c *Copy) Delete() {
 	c.resign()
 	c.resetLog(Position{})
 	c.MarkRecovering()
-	c.state, c.nextSync = State{Promised: c.state.Promised}, syncPoint{}
+	c.state, c.nextSync = State{Promised: c.state.Promised, Records: c.state.Records}, syncPoint{}
 	c.syncPoints.Drop(c.syncPoints.Len())
 	c.writeState()
 }

@@ -178,7 +178,9 @@ type CopyState struct {
 	// is_partial is set from the creation of the copy, or a detected loss of log records, until the copy is current.
 	IsPartial bool `protobuf:"varint,8,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	// copied_index is the index up to which the copy may hold another member's snapshot or stored entries.
-	CopiedIndex   uint64 `protobuf:"varint,9,opt,name=copied_index,json=copiedIndex,proto3" json:"copied_index,omitempty"`
+	CopiedIndex uint64 `protobuf:"varint,9,opt,name=copied_index,json=copiedIndex,proto3" json:"copied_index,omitempty"`
+	// records is skipped by release 0.3.0.
+	Records       *EpochRecords `protobuf:"bytes,10,opt,name=records,proto3" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,11 +278,18 @@ func (x *CopyState) GetCopiedIndex() uint64 {
 	return 0
 }
 
+func (x *CopyState) GetRecords() *EpochRecords {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 var File_internal_wire_record_proto protoreflect.FileDescriptor
 
 const file_internal_wire_record_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/record.proto\x12\fepochkv.wire\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\"\x99\x01\n" +
+	"\x1ainternal/wire/record.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\"\x99\x01\n" +
 	"\tLogRecord\x12.\n" +
 	"\aentries\x18\x01 \x01(\v2\x14.epochkv.wire.AppendR\aentries\x12/\n" +
 	"\x06copies\x18\x02 \x03(\v2\x17.epochkv.wire.CopyStateR\x06copies\x12+\n" +
@@ -292,7 +301,7 @@ const file_internal_wire_record_proto_rawDesc = "" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"root_count\x18\x04 \x01(\rR\trootCount\x124\n" +
-	"\arestore\x18\x05 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\"\xdb\x02\n" +
+	"\arestore\x18\x05 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\"\x91\x03\n" +
 	"\tCopyState\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12%\n" +
 	"\x0epromised_epoch\x18\x02 \x01(\x04R\rpromisedEpoch\x12\x19\n" +
@@ -304,7 +313,9 @@ const file_internal_wire_record_proto_rawDesc = "" +
 	"\rreplay_offset\x18\a \x01(\x04R\freplayOffset\x12\x1d\n" +
 	"\n" +
 	"is_partial\x18\b \x01(\bR\tisPartial\x12!\n" +
-	"\fcopied_index\x18\t \x01(\x04R\vcopiedIndexB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
+	"\fcopied_index\x18\t \x01(\x04R\vcopiedIndex\x124\n" +
+	"\arecords\x18\n" +
+	" \x01(\v2\x1a.epochkv.wire.EpochRecordsR\arecordsB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_record_proto_rawDescOnce sync.Once
@@ -326,6 +337,7 @@ var file_internal_wire_record_proto_goTypes = []any{
 	(*Append)(nil),       // 3: epochkv.wire.Append
 	(*RestoreState)(nil), // 4: epochkv.wire.RestoreState
 	(*Position)(nil),     // 5: epochkv.wire.Position
+	(*EpochRecords)(nil), // 6: epochkv.wire.EpochRecords
 }
 var file_internal_wire_record_proto_depIdxs = []int32{
 	3, // 0: epochkv.wire.LogRecord.entries:type_name -> epochkv.wire.Append
@@ -333,11 +345,12 @@ var file_internal_wire_record_proto_depIdxs = []int32{
 	1, // 2: epochkv.wire.LogRecord.node:type_name -> epochkv.wire.NodeState
 	4, // 3: epochkv.wire.NodeState.restore:type_name -> epochkv.wire.RestoreState
 	5, // 4: epochkv.wire.CopyState.snapshot_position:type_name -> epochkv.wire.Position
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 5: epochkv.wire.CopyState.records:type_name -> epochkv.wire.EpochRecords
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_record_proto_init() }
@@ -345,6 +358,7 @@ func file_internal_wire_record_proto_init() {
 	if File_internal_wire_record_proto != nil {
 		return
 	}
+	file_internal_wire_map_proto_init()
 	file_internal_wire_replication_proto_init()
 	file_internal_wire_restore_proto_init()
 	type x struct{}

@@ -25,3 +25,8 @@ None: the bug is open.
 
 Without the comparison of the members' last epochs, the partition recovers. But a seal could then count a former member, and miss the quorum of the lost epoch.
 A safe fix needs each copy to store its epoch's members, which changes the disk format.
+
+## Outcome
+
+Fixed by [epoch records](../epoch-records.md): the controller adopts the lost changes from the nodes, and the frozen and unverified states are deleted.
+`TestPartitionWhoseFailoverWasLostServesAfterARestart` passes.

@@ -37,3 +37,8 @@ Several lost splits stay frozen as well, since each would need its own check. `T
 
 If both disks return as old images, the members [do not detect the loss](former-members-report-first.md). While the present members of a partition are cut off, its former ones then serve beside the owner.
 `TestFormerMembersDoNotServeAfterARollbackToOldImages` is the expected failure. It models the images as a rollback that leaves the map verified.
+
+## Outcome
+
+Fixed by [epoch records](../epoch-records.md): the controller adopts the lost changes from the nodes, and the frozen and unverified states are deleted.
+`TestPartitionWhoseMoveWasLostServesAfterARestart` and `TestFormerMembersDoNotServeAfterARollbackToOldImages` pass.

@@ -23,3 +23,7 @@ After the repair delay, an epoch on the running owner replaces one missing membe
 ## Cost
 
 None.
+
+## Outcome
+
+This repair was removed with the seal by one reply, which is [unsafe after a rollback of the controller](../epoch-records.md#what-it-costs).

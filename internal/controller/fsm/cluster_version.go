@@ -28,7 +28,7 @@ func (m *Machine) RaiseClusterVersion(groupVersion ids.ClusterVersion) {
 			version = min(version, ids.ClusterVersion(m.leader.health.GetReport(n).GetMaxClusterVersion()))
 		}
 	}
-	if version <= m.ClusterVersion {
+	if version <= m.ClusterVersion || m.HasFrozenPartition() {
 		return
 	}
 	m.leader.planner.Proposer.IsVersionProposed = true

@@ -56,6 +56,7 @@ func TestOwnerIsRepairedAfterAFailoverToADeadReplica(t *testing.T) {
 		t.Fatalf("target %v, expected that the replicas' last reports have caused a failover", target)
 	}
 	c.expectProblem("partition_waiting", "--lost")
+	c.declareLost(first, second)
 	c.waitUntilServed(c.leader.policy.RepairDelay)
 }
 

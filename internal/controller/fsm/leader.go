@@ -62,7 +62,7 @@ func (l *leader) endTerm() {
 }
 
 func (l *leader) handleReport(address string, report *wire.Report) {
-	l.planner.Queue.MarkDirty(l.health.DetectRollback(address, report)...)
+	l.health.DetectLostRevisions(address, report)
 	l.planner.Restorer.RecoverLostState(report.Restore)
 	n := l.FindNode(report.Node)
 	switch {
@@ -76,6 +76,7 @@ func (l *leader) handleReport(address string, report *wire.Report) {
 	}
 	l.counters.Reports++
 	l.health.StoreReport(n, report)
+	l.planner.Proposer.ProposeAdoptions(report)
 	l.planner.Queue.MarkDirty(n.Partitions...)
 	update := l.publisher.buildUpdate(n, min(report.KnownRevision, l.Revision))
 	if versionFloor := report.RequestedVersionFloor; versionFloor != 0 && l.admin.commitVersionFloor(versionFloor) == nil {

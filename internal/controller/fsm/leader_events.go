@@ -53,11 +53,6 @@ func (l *leader) OnPartitionChanged(p *state.Partition) {
 	l.planner.OnPartitionChanged(p)
 }
 
-func (l *leader) OnPartitionFrozen(p *state.Partition) {
-	l.logger.Error("the map lacks a committed change; the partition is frozen",
-		"partition", p.Info.Partition, "node_address", l.health.GetEvidence(p).LostChangeReporter)
-}
-
 func (l *leader) OnEpochActivated(p *state.Partition, entry *wire.EpochChange) {
 	l.logger.Info("activated epoch",
 		"partition", entry.Partition, "epoch", entry.Epoch, "owner", entry.Owner, "previous_owner", entry.PreviousOwner)

@@ -123,7 +123,7 @@ func (n *modelNode) findCopy(partition uint64) *modelCopy {
 		n.copies = append(n.copies, &modelCopy{
 			CopyReport: wire.CopyReport{
 				Partition: uint64(id), PromisedEpoch: parent.PromisedEpoch, HasCopy: parent.HasCopy, IsCurrent: parent.IsCurrent,
-				Last: parent.Last, OwnerPhase: parent.OwnerPhase, OwnerEpoch: parent.OwnerEpoch,
+				Last: parent.Last, Records: parent.Records, OwnerPhase: parent.OwnerPhase, OwnerEpoch: parent.OwnerEpoch,
 			},
 			epoch: parent.epoch, begunEpoch: parent.begunEpoch, inSyncAt: map[uint32]time.Duration{}, splitEndsAt: n.splitsEndAt,
 		})
@@ -167,10 +167,10 @@ func (n *modelNode) applyInfo(info *wire.PartitionInfo) {
 		c = &modelCopy{CopyReport: wire.CopyReport{Partition: info.Partition}}
 		n.copies = append(n.copies, c)
 	}
-	if c == nil || info.Revision <= c.InfoRevision {
+	if c == nil || info.Revision <= c.InfoRevision || replication.HasLaterActivation(c.Records, info.Active) {
 		return
 	}
-	if !isParticipant && (info.IsComplete || !c.HasCopy) {
+	if !isParticipant && (info.IsComplete && info.Target == nil || !c.HasCopy) {
 		n.copies = slices.DeleteFunc(n.copies, func(other *modelCopy) bool { return other == c })
 		return
 	}
@@ -180,6 +180,9 @@ func (n *modelNode) applyInfo(info *wire.PartitionInfo) {
 	}
 	c.info, c.InfoRevision = info, info.Revision
 	c.promise(active.GetNumber())
+	if active.GetNumber() > c.Records.GetActive().GetNumber() {
+		c.Records = &wire.EpochRecords{Active: active, Pending: c.Records.GetPending()}
+	}
 	if c.OwnerPhase == phasePrepared && c.OwnerEpoch == active.GetNumber() {
 		c.OwnerPhase = phaseServing
 	} else if c.OwnerPhase != phaseServing && c.OwnerEpoch < target.GetNumber() {
@@ -205,12 +208,19 @@ func (n *modelNode) reach(c *modelCopy, id uint32) *modelCopy {
 }
 
 func (n *modelNode) seal(c *modelCopy) {
-	replyCount, copyCount, currentCount, hasOwner := 0, 0, 0, false
+	replyCount, lostCount, copyCount, currentCount, hasOwner := 0, 0, 0, 0, false
 	var best *wire.Position
 	for _, id := range c.previous.GetMembers() {
 		if slices.Contains(c.epoch.LostNodes, id) {
-			replyCount++
+			lostCount++
 		} else if other := n.reach(c, id); other != nil {
+			if replication.HasLaterActivation(other.Records, c.previous) {
+				c.OwnerPhase = phaseStalled
+				return
+			}
+			if !slices.Contains(other.Records.GetPending(), c.epoch) {
+				other.Records = &wire.EpochRecords{Active: c.previous, Pending: append(slices.Clone(other.Records.GetPending()), c.epoch)}
+			}
 			replyCount, copyCount, currentCount = replyCount+1, copyCount+state.CountIf(other.HasCopy), currentCount+state.CountIf(other.IsCurrent)
 			hasOwner = hasOwner || id == c.previous.Owner && n.cluster.nodesByID[id].incarnation == c.previous.OwnerIncarnation
 			if replication.DecodePosition(other.Last).IsAfter(replication.DecodePosition(best)) {
@@ -219,7 +229,8 @@ func (n *modelNode) seal(c *modelCopy) {
 		}
 	}
 	switch {
-	case c.previous != nil && !hasOwner && currentCount < 2 && (replyCount < 3 || copyCount < 2 && !c.epoch.AcceptsLoss):
+	case c.previous != nil && replyCount < 2 && replyCount+lostCount < 3:
+	case c.previous != nil && !hasOwner && currentCount < 2 && (replyCount+lostCount < 3 || copyCount < 2 && !c.epoch.AcceptsLoss):
 	case n.cluster.failsFetches && replication.DecodePosition(best).IsAfter(replication.DecodePosition(c.Last)):
 		c.OwnerPhase = phaseStalled
 	default:

@@ -82,12 +82,10 @@ func (a *adminHandler) checkPlannable(p *state.Partition) error {
 }
 
 func (a *adminHandler) acceptLoss(p *state.Partition) error {
-	if err := a.checkRollbackAcceptable(p); err != nil {
-		return err
-	}
 	info := p.Info
 	switch {
-	case (a.health.IsFrozen(p) || a.health.IsUnverified(p)) && info.Active != nil && !a.planner.GetProgress(p).IsProposed:
+	case p.IsRolledBack:
+		return fmt.Errorf("partition %d is frozen: see `epochkv status`", info.Partition)
 	case info.Target.GetAcceptsLoss():
 		return nil
 	case info.Active == nil:
@@ -109,7 +107,6 @@ func (a *adminHandler) acceptLoss(p *state.Partition) error {
 		return fmt.Errorf("partition %d needs two working nodes that reach each other: add nodes, or repair the network", info.Partition)
 	}
 	change := &wire.PartitionChange{Begin: epoch, Reason: "an operator accepted the loss of writes"}
-	change.MayLackEpoch = (a.health.IsFrozen(p) || a.health.IsUnverified(p)) && a.ClusterVersion >= ids.ClusterVersion3
 	if p.Plan != nil {
 		change.AbortReason = change.Reason
 	}
@@ -146,10 +143,8 @@ func (a *adminHandler) checkDispensable(n *state.Node) error {
 	if err := a.checkWorkingNodes(n); err != nil {
 		return err
 	}
-	for _, p := range a.Partitions.List() {
-		if a.health.IsFrozen(p) || a.health.IsUnverified(p) {
-			return fmt.Errorf("the controller may have lost a move of partition %d to node %q: see `epochkv status`", p.Info.Partition, n.Info.Name)
-		}
+	if a.HasFrozenPartition() {
+		return fmt.Errorf("node %q may hold the copy of a frozen partition: see `epochkv status`", n.Info.Name)
 	}
 	return nil
 }

@@ -91,13 +91,29 @@ func TestMassFailureDelaysRepair(t *testing.T) {
 	c.expectProblem("partition_degraded", "repair waits")
 }
 
-func TestLoneOwnerRebuildsItsQuorum(t *testing.T) {
-	c := newSinglePartitionCluster(t, 6)
-	_, _, first, second := c.getMembers()
-	first.kill()
-	second.kill()
-	c.waitUntilServed(32 * time.Second)
-	c.waitUntilHealthy(32 * time.Second)
+func TestLoneOwnerRebuildsItsQuorumOnceBothReplicasAreAccountedFor(t *testing.T) {
+	for name, remedy := range map[string]func(c *modelCluster, first, second *modelNode){
+		"both are declared lost": func(c *modelCluster, first, second *modelNode) { c.declareLost(first, second) },
+		"one returns":            func(_ *modelCluster, first, _ *modelNode) { first.start() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newSinglePartitionCluster(t, 6)
+			_, _, first, second := c.getMembers()
+			first.kill()
+			second.kill()
+			c.expectNoEpochChange(2 * time.Minute)
+			c.expectProblem("partition_waiting", "--lost")
+			remedy(c, first, second)
+			c.waitUntilServed(2 * time.Second)
+			c.waitUntilHealthy(32 * time.Second)
+		})
+	}
+}
+
+func (c *modelCluster) declareLost(nodes ...*modelNode) {
+	for _, n := range nodes {
+		c.mustCall(newRemoval(n, true, true))
+	}
 }
 
 func TestMoveReplacesOneMemberAndStays(t *testing.T) {

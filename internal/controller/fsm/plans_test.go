@@ -41,6 +41,7 @@ func TestPostponementDelaysNoRestorationOfService(t *testing.T) {
 	_, _, first, second := c.getMembers()
 	first.kill()
 	second.kill()
+	c.declareLost(first, second)
 	c.waitUntilServed(32 * time.Second)
 }
 

@@ -119,14 +119,9 @@ func (s *statusReporter) addOutage(list *problemList, p *state.Partition) {
 		names[index] = member.Info.Name
 	}
 	switch {
-	case s.health.IsFrozen(p):
-		list.add(p, "partition_rolled_back", "the controller has lost a committed split or move, so it starts no epoch",
-			"restart no node: take a backup while the owners still run, and restore it into a new cluster. If an owner has stopped, "+
-				"stop all members of the partition, and then start them: at cluster version 3, that recovers from one lost split. Otherwise restore an earlier backup, "+
-				"or give up its records: empty the node that `epochkv partition accept-loss ID` names, let it catch up, and repeat")
-	case s.health.IsUnverified(p):
-		list.add(p, "partition_unverified", "a majority of the controller has lost data, so it starts no epoch until the nodes show that no change is missing",
-			s.describeVerificationRemedy(p))
+	case p.IsRolledBack:
+		list.add(p, "partition_rolled_back", "frozen by release 0.3.0, whose controller lost a committed split or move",
+			"return to release 0.3.0, and follow the remedy in its `epochkv status`")
 	case s.planner.GetProgress(p).IsProposed || s.planner.IsSettling(p) || s.planner.GetProgress(p).Suspicion.IsRunning:
 		list.add(p, "partition_changing", "not serving while an epoch starts", "wait a moment")
 	case len(absent) > 0:

@@ -141,7 +141,19 @@ func (m *mapPublisher) buildUpdate(n *state.Node, fromRevision uint64) *wire.Map
 		builder.addOwnChanges(n)
 	}
 	builder.addReportedChanges(m.health.GetReport(n))
+	m.addSealedNodes(builder, n)
 	return builder.update
+}
+
+// addSealedNodes adds the nodes whose replies n awaits as a new owner. Those of a pending move need not be participants.
+func (m *mapPublisher) addSealedNodes(builder *updateBuilder, n *state.Node) {
+	for _, p := range n.Partitions {
+		if p.Info.Target.GetOwner() == n.Info.Node {
+			for _, sealed := range m.health.ListSealedNodes(p) {
+				builder.addNode(sealed)
+			}
+		}
+	}
 }
 
 func (m *mapPublisher) sendUpdate(n *state.Node, update *wire.MapUpdate) {

@@ -1,6 +1,7 @@
 package fsm
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -38,7 +39,7 @@ func TestNodeThatStartsAfterAMajorityLossGetsAHigherIncarnation(t *testing.T) {
 	}
 }
 
-func TestOwnerIgnoresARecordThatIsFrozenAfterARegistration(t *testing.T) {
+func TestLostMoveIsAdoptedAfterAFormerMemberHasRegistered(t *testing.T) {
 	c := newCurrentCluster(t, 4)
 	p, formerOwner, _, _ := c.getMembers()
 	owner := c.findNonMember(p)
@@ -51,9 +52,8 @@ func TestOwnerIgnoresARecordThatIsFrozenAfterARegistration(t *testing.T) {
 	c.waitUntil(5*time.Second, "the registration", func() bool { return formerOwner.incarnation != 0 })
 	owner.dropsOutbound = false
 	c.run(5 * time.Second)
-	c.expectProblem("partition_rolled_back", "backup")
-	if ownerCopy := owner.findCopy(1); ownerCopy == nil || ownerCopy.OwnerPhase != phaseServing {
-		t.Errorf("%s has applied the stale record, expected it to serve on", owner.name)
+	if active := c.getPartition(1).Info.Active; !slices.Contains(active.Members, owner.id) || !c.isAllServed() {
+		t.Errorf("active epoch %v, expected one that serves, with the member %d", active, owner.id)
 	}
 }
 

@@ -23,10 +23,12 @@ func TestStatusDoesNotAdviseDeclaringRunningNodesLost(t *testing.T) {
 
 func TestRemedyAwaitsTheFirstReportOfANode(t *testing.T) {
 	c := newCurrentCluster(t, 3)
-	c.takeSnapshotForMajorityLoss()()
 	c.nodes[0].dropsOutbound = true
-	c.run(time.Second)
-	c.expectProblem("partition_unverified", "wait a moment")
-	c.run(2 * time.Second)
-	c.expectProblem("partition_unverified", "--lost")
+	c.changeLeader()
+	for _, expected := range []string{"wait a moment", "--lost"} {
+		c.run(1500 * time.Millisecond)
+		if remedy := c.leader.leader.status.describeRemedy(c.leader.NodesByName["n1"]); !strings.Contains(remedy, expected) {
+			t.Errorf("remedy %q, expected %q", remedy, expected)
+		}
+	}
 }

@@ -1,13 +1,12 @@
 package fsm
 
 import (
-	"log/slog"
-	"strings"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/controller/state"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -22,35 +21,13 @@ func (c *modelCluster) takeSnapshot() (rollBack func()) {
 	}
 }
 
-func TestPartitionWhoseChangeWasLostBeginsNoEpoch(t *testing.T) {
-	t.Run("current version", func(t *testing.T) { testLostChanges(t, newCurrentCluster) })
-	t.Run("earlier version", func(t *testing.T) { testLostChanges(t, newSinglePartitionCluster) })
-}
-
-func testLostChanges(t *testing.T, newTestCluster func(t *testing.T, nodeCount int) *modelCluster) {
-	for name, newRequest := range map[string]func(*modelCluster, *state.Partition) *wire.AdminRequest{
-		"move":  func(c *modelCluster, p *state.Partition) *wire.AdminRequest { return newMove(p, c.findNonMember(p)) },
-		"split": func(*modelCluster, *state.Partition) *wire.AdminRequest { return wire.NewSplitRequest(1) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newTestCluster(t, 4)
-			rollBack := c.takeSnapshot()
-			c.mustCall(newRequest(c, c.getPartition(1)))
-			c.waitUntilHealthy(5 * time.Second)
-			rollBack()
-			c.expectNoEpochChange(5 * time.Second)
-			c.changeLeader()
-			c.expectNoEpochChange(5 * time.Second)
-			c.expectProblem("partition_rolled_back", "backup")
-			c.expectRejection(newAcceptLoss(c.getPartition(1)), "has a later copy")
-
-			for _, n := range c.nodes {
-				n.restartEmpty()
-			}
-			c.run(5 * time.Second)
-			c.mustCall(newAcceptLoss(c.getPartition(1)))
-			c.waitUntilServed(5 * time.Second)
-		})
+// takeSnapshotForMajorityLoss is takeSnapshot for a loss that the recovering members notice.
+func (c *modelCluster) takeSnapshotForMajorityLoss() (rollBack func()) {
+	restore, index := c.takeSnapshot(), c.index
+	return func() {
+		c.leader.SetUnverifiedRevision(index)
+		c.follower.SetUnverifiedRevision(index)
+		restore()
 	}
 }
 
@@ -95,82 +72,189 @@ func (c *modelCluster) splitPartition(id uint64) {
 	c.waitUntilHealthy(5 * time.Second)
 }
 
+func (c *modelCluster) moveToNonMember(id uint64) {
+	c.mustCall(newMove(c.getPartition(id), c.findNonMember(c.getPartition(id))))
+	c.waitUntilHealthy(5 * time.Second)
+}
+
+func (c *modelCluster) listActiveEpochs() (epochs []*wire.PartitionInfo) {
+	for _, p := range c.leader.Partitions.List() {
+		epochs = append(epochs, &wire.PartitionInfo{Partition: p.Info.Partition, Active: p.Info.Active.CloneVT()})
+	}
+	return epochs
+}
+
+func (c *modelCluster) expectActiveEpochs(expected []*wire.PartitionInfo) {
+	c.t.Helper()
+	if actual := c.listActiveEpochs(); !slices.EqualFunc(actual, expected, (*wire.PartitionInfo).EqualVT) {
+		c.t.Fatalf("active epochs %v, expected %v", actual, expected)
+	}
+}
+
+func TestLostChangesAreAdoptedWithoutANewEpoch(t *testing.T) {
+	for name, change := range map[string]func(c *modelCluster){
+		"handover": func(c *modelCluster) {
+			p, _, replica, _ := c.getMembers()
+			c.mustCall(newMove(p, replica))
+		},
+		"move":  func(c *modelCluster) { c.moveToNonMember(1) },
+		"split": func(c *modelCluster) { c.splitPartition(1) },
+		"splits and moves": func(c *modelCluster) {
+			c.splitPartition(1)
+			c.moveToNonMember(2)
+			c.splitPartition(2)
+			c.moveToNonMember(5)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCurrentCluster(t, 4)
+			rollBack := c.takeSnapshot()
+			change(c)
+			c.waitUntilHealthy(5 * time.Second)
+			expected := c.listActiveEpochs()
+			rollBack()
+			c.run(2 * time.Second)
+			c.expectActiveEpochs(expected)
+			c.waitUntilServed(0)
+		})
+	}
+}
+
+func TestEmptyMapIsRebuiltFromTheNodes(t *testing.T) {
+	c := newCurrentCluster(t, 4)
+	c.splitPartition(1)
+	c.moveToNonMember(3)
+	expected, snapshot := c.listActiveEpochs(), &wire.ControlSnapshot{}
+	c.requireNoError(snapshot.UnmarshalVT(c.leader.MarshalSnapshot()))
+	snapshot.Partitions = nil
+	c.requireNoError(c.leader.RestoreSnapshot(c.index, state.Encode(snapshot)))
+	c.requireNoError(c.follower.RestoreSnapshot(c.index, state.Encode(snapshot)))
+	c.leader.SetGroup(true, "leader", nil)
+	c.run(2 * time.Second)
+	c.expectActiveEpochs(expected)
+	c.waitUntilHealthy(5 * time.Second)
+}
+
 func TestPartitionWhoseSplitWasLostServesAfterARestart(t *testing.T) {
 	c := newRolledBackCluster(t, func(c *modelCluster) { c.splitPartition(1) })
-	_, owner, first, second := c.getMembers()
-	owner.start()
-	first.start()
-	c.expectNoEpochChange(time.Minute)
-	c.expectProblem("partition_rolled_back", "stop all members")
-	second.start()
+	c.restartWithVersion(c.leader.ClusterVersion, c.nodes...)
 	c.waitUntilHealthy(10 * time.Second)
 	if count := c.leader.Partitions.Len(); count != 2 {
 		t.Errorf("%d partitions, expected the 2 children", count)
 	}
 }
 
-func TestLostSplitIsNotRecoveredBesideAFurtherChange(t *testing.T) {
-	for name, prepare := range map[string]func(c *modelCluster, member, outsider *modelNode){
-		"a member lacks the last epoch": func(_ *modelCluster, member, _ *modelNode) {
-			member.findCopy(2).Last = &wire.Position{Epoch: member.findCopy(2).Last.Epoch + 1}
+func TestPartitionWhoseMoveWasLostServesAfterARestart(t *testing.T) {
+	c := newRolledBackCluster(t, func(c *modelCluster) { c.mustCall(newMove(c.getPartition(1), c.findNonMember(c.getPartition(1)))) })
+	c.restartWithVersion(c.leader.ClusterVersion, c.nodes...)
+	if c.run(time.Minute); !c.isAllServed() {
+		t.Errorf("a partition is not served, although its three copies are intact")
+	}
+}
+
+func TestPartitionWhoseFailoverWasLostServesAfterARestart(t *testing.T) {
+	c := newCurrentCluster(t, 3)
+	rollBack := c.takeSnapshotForMajorityLoss()
+	c.nodesByID[c.getPartition(1).Info.Active.Owner].kill()
+	c.run(5 * time.Second)
+	for _, n := range c.nodes {
+		n.kill()
+	}
+	rollBack()
+	c.restartWithVersion(c.leader.ClusterVersion, c.nodes...)
+	if c.run(time.Minute); !c.isAllServed() {
+		t.Errorf("record %v does not serve after a minute, expected a failover among its three copies", c.getPartition(1).Info)
+	}
+}
+
+// runUntilBegin commits the leader's proposals until it has begun an epoch for request, and holds all later ones.
+func (c *modelCluster) runUntilBegin(request *wire.AdminRequest) {
+	c.holdsProposals = true
+	c.leader.HandleAdmin(1, 1, request)
+	c.waitUntil(2*time.Second, "the begin of an epoch", func() bool {
+		if command := c.leader.TakeProposal(); command != nil {
+			c.commit(command)
+		}
+		return c.getPartition(1).Info.Target != nil
+	})
+}
+
+func TestLostActivationIsAdopted(t *testing.T) {
+	for name, newRequest := range map[string]func(*modelCluster) *wire.AdminRequest{
+		"move": func(c *modelCluster) *wire.AdminRequest {
+			return newMove(c.getPartition(1), c.findNonMember(c.getPartition(1)))
 		},
-		"a member has a partial copy": func(_ *modelCluster, member, _ *modelNode) { member.findCopy(3).IsPartial = true },
-		"a child was split":           func(_ *modelCluster, member, _ *modelNode) { member.findCopy(4) },
-		"another node has a child": func(c *modelCluster, _, outsider *modelNode) {
-			outsider.copies = []*modelCopy{{CopyReport: wire.CopyReport{Partition: 2, HasCopy: true}}}
-			c.run(time.Second)
-			outsider.kill()
-		},
-		"another node has not reported": func(c *modelCluster, _, outsider *modelNode) {
-			outsider.kill()
-			c.changeLeader()
-		},
+		"split": func(*modelCluster) *wire.AdminRequest { return wire.NewSplitRequest(1) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newRolledBackCluster(t, func(c *modelCluster) { c.splitPartition(1) })
-			p, owner, first, second := c.getMembers()
-			prepare(c, first, c.findNonMember(p))
-			for _, member := range []*modelNode{owner, first, second} {
-				member.start()
-			}
-			c.expectNoEpochChange(time.Minute)
-			c.expectProblem("partition_rolled_back", "accept-loss")
+			c := newCurrentCluster(t, 4)
+			c.runUntilBegin(newRequest(c))
+			rollBack := c.takeSnapshot()
+			c.holdsProposals = false
+			c.waitUntilHealthy(5 * time.Second)
+			expected := c.listActiveEpochs()
+			rollBack()
+			c.run(5 * time.Second)
+			c.expectActiveEpochs(expected)
+			c.waitUntilHealthy(time.Second)
 		})
 	}
 }
 
-func TestPartitionWhoseMoveWasLostServesAfterARestart(t *testing.T) {
-	issue := xfail.Mark(t)
-	c := newRolledBackCluster(t, func(c *modelCluster) { c.mustCall(newMove(c.getPartition(1), c.findNonMember(c.getPartition(1)))) })
-	c.restartWithVersion(c.leader.ClusterVersion, c.nodes...)
-	if c.run(time.Minute); !c.isAllServed() {
-		issue.Errorf("a partition is not served, although its three copies are intact")
-	}
-}
-
-func TestDeposedLeaderLogsNoLostChange(t *testing.T) {
+func TestFailoverIsPromptAfterManyLostHandovers(t *testing.T) {
 	c := newCurrentCluster(t, 3)
-	rollBack := c.takeSnapshot()
-	c.splitPartition(1)
-	var output strings.Builder
-	c.leader.logger = slog.New(slog.NewTextHandler(&output, &slog.HandlerOptions{Level: slog.LevelError}))
-	c.holdsProposals = true
+	rollBack := c.takeSnapshotForMajorityLoss()
+	for index := range 15 {
+		c.mustCall(newMove(c.getPartition(1), c.nodes[index%3]))
+		c.waitUntilHealthy(5 * time.Second)
+	}
 	rollBack()
-	if c.run(2 * time.Second); output.Len() > 0 {
-		t.Errorf("log %q, expected no error before a commit", &output)
-	}
-	c.holdsProposals = false
-	if c.run(time.Second); !strings.Contains(output.String(), "frozen") {
-		t.Errorf("log %q, expected an error after the commit", &output)
-	}
+	c.run(4 * time.Second)
+	c.nodes[2].kill()
+	c.run(time.Second)
+	c.waitUntilServed(time.Second)
 }
 
-func TestOwnerOfALostMoveIsNeitherDrainedNorRemoved(t *testing.T) {
+func TestOwnerOfALostMoveIsDrainedBeforeItsRemoval(t *testing.T) {
 	var owner *modelNode
 	c := newRolledBackCluster(t, func(c *modelCluster) {
 		owner = c.findNonMember(c.getPartition(1))
 		c.mustCall(newMove(c.getPartition(1), owner))
 	})
-	c.expectRejection(newDrain(owner, true), "may have lost a move")
-	c.expectRejection(newRemoval(owner, false, false), "may have lost a move")
+	if reply := c.mustCall(newRemoval(owner, false, false)); reply.Nodes[0].IsRemoved {
+		t.Fatalf("%s was removed at once, expected a drain of its copy", owner.name)
+	}
+	c.waitUntil(time.Minute, "the removal", func() bool { return c.leader.IsRemoved(owner.id) })
+	c.waitUntilHealthy(5 * time.Second)
+}
+
+func TestStatusNamesTheAbsentMemberOfAPendingMove(t *testing.T) {
+	c := newCurrentCluster(t, 4)
+	p := c.getPartition(1)
+	learner := c.findNonMember(p)
+	c.runUntilBegin(newMove(p, learner))
+	c.run(tickInterval)
+	staying := c.nodesByID[p.Info.Target.Members[slices.IndexFunc(p.Info.Target.Members, func(id uint32) bool { return id != learner.id })]]
+	learner.kill()
+	staying.kill()
+	c.holdsProposals = false
+	c.changeLeader()
+	c.run(10 * time.Second)
+	c.expectNoEpochChange(time.Minute)
+	c.expectProblem("partition_waiting", "--lost")
+	learner.start()
+	c.waitUntilServed(5 * time.Second)
+}
+
+func TestRecordThatAnEarlierReleaseFrozeStaysFrozen(t *testing.T) {
+	c := newVersion3Cluster(t, 4)
+	p, owner, _, _ := c.getMembers()
+	change := &wire.PartitionChange{Partition: 1, Revision: p.Info.Revision, IsRolledBack: true}
+	c.commit(state.Encode(&wire.Command{PartitionChanges: []*wire.PartitionChange{change}}))
+	c.restartWithVersion(ids.MaxClusterVersion, c.nodes...)
+	c.expectNoEpochChange(time.Minute)
+	c.expectVersionAfterRaise(ids.MaxClusterVersion, ids.ClusterVersion3, "a partition is frozen")
+	c.expectProblem("partition_rolled_back", "0.3.0")
+	c.expectRejection(newAcceptLoss(p), "frozen")
+	c.expectRejection(newDrain(owner, true), "frozen")
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// Counters counts events since the process started. Registrations, Activations and Splits count on every member,
+// Counters counts events since the process started. Registrations, Activations, Splits and Adoptions count on every member,
 // and the others on the leader.
 type Counters struct {
 	state.ApplyCounters

@@ -32,7 +32,7 @@ func TestNodeIDOfAStoppedNodeIsNotReusedAfterAMajorityLoss(t *testing.T) {
 }
 
 func TestFormerMembersDoNotServeAfterARollbackToOldImages(t *testing.T) {
-	testFormerMembersAfterRollback(t, (*modelCluster).takeSnapshot, xfail.Mark(t).Errorf)
+	testFormerMembersAfterRollback(t, (*modelCluster).takeSnapshot, t.Errorf)
 }
 
 func TestFormerMembersDoNotServeAfterARollbackWithEmptyDisks(t *testing.T) {

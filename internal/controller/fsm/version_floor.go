@@ -23,9 +23,6 @@ func (a *adminHandler) commitVersionFloor(versionFloor uint64) (err error) {
 		if p.KnownVersion >= versionFloor {
 			continue
 		}
-		if a.health.IsFrozen(p) || a.health.IsUnverified(p) { // A change would raise the record's revision, and so verify it.
-			return fmt.Errorf("the controller may have lost a change of partition %d: see `epochkv status`", p.Info.Partition)
-		}
 		if err = planner.ErrNotYet; !a.planner.GetProgress(p).IsProposed {
 			a.proposer.ProposeChange(p, &wire.PartitionChange{KnownVersion: versionFloor})
 		}

@@ -29,7 +29,6 @@ type View struct {
 	logger *slog.Logger
 
 	nodeHealths state.NodeTable[Node]
-	evidence    state.PartitionTable[RollbackEvidence]
 	// ListeningSince is the start of the leadership, or the end of this process's last pause.
 	// No timeout counts earlier time.
 	ListeningSince time.Duration

@@ -5,6 +5,7 @@ import (
 
 	"github.com/epochkv/epochkv/internal/controller/placement"
 	"github.com/epochkv/epochkv/internal/controller/state"
+	"github.com/epochkv/epochkv/internal/replication"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -37,7 +38,7 @@ func (h *View) AssessPartition(p *state.Partition, hasServed bool) Partition {
 		return h.IsUpToDate(p, health.Report, h.GetNode(id))
 	})
 	isUnheardOwner := h.IsSilent(h.GetNode(active.Owner)) && p.Info.Target == nil && (hasServed || p.Info.IsComplete)
-	health.IsServing = !h.IsFrozen(p) && !h.IsUnverified(p) && h.IsOwnerRegistered(active) &&
+	health.IsServing = !p.IsRolledBack && h.IsOwnerRegistered(active) &&
 		(isUnheardOwner || health.Report != nil) && health.CurrentCount >= QuorumSize
 	return health
 }
@@ -57,7 +58,8 @@ func (h *View) FindOwnerReport(p *state.Partition, epoch *wire.EpochInfo) *wire.
 	if epoch == nil || !h.IsOwnerRegistered(epoch) {
 		return nil
 	}
-	if report := h.GetHealth(h.GetNode(epoch.Owner)).Copies[p.GetID()]; report.GetOwnerEpoch() == epoch.Number {
+	report := h.GetHealth(h.GetNode(epoch.Owner)).Copies[p.GetID()]
+	if report.GetOwnerEpoch() == epoch.Number && !replication.HasRival(report.Records, epoch) {
 		return report
 	}
 	return nil
@@ -72,11 +74,13 @@ func (h *View) FindServingReport(p *state.Partition) *wire.CopyReport {
 	return report
 }
 
-// GetHighestPromise returns the highest epoch that a member of the latest epoch of p has promised.
+// GetHighestPromise returns the highest epoch that a participant of p has promised.
 func (h *View) GetHighestPromise(p *state.Partition) uint64 {
 	highest := uint64(0)
-	for _, id := range p.GetLatestEpoch().Members {
-		highest = max(highest, h.FindCopy(h.GetNode(id), p).GetPromisedEpoch())
+	for _, ids := range [...][]uint32{p.Info.Active.GetMembers(), p.Info.Target.GetMembers(), p.Info.Learners} {
+		for _, id := range ids {
+			highest = max(highest, h.FindCopy(h.GetNode(id), p).GetPromisedEpoch())
+		}
 	}
 	return highest
 }
@@ -113,15 +117,38 @@ func (h *View) IsUpToDate(p *state.Partition, report *wire.CopyReport, member *s
 		(report == nil || h.IsInSync(p, report, member)) && (h.IsSilent(member) || h.FindCopy(member, p).GetIsCurrent())
 }
 
-// ListAbsentMembers returns the members of p that do not work, and are not declared lost.
-func (h *View) ListAbsentMembers(p *state.Partition) []*state.Node {
-	var absent []*state.Node
-	for _, id := range p.GetServingEpoch().Members {
-		if member := h.GetNode(id); !member.Info.IsRemoved && !h.CanLead(member) {
-			absent = append(absent, member)
+// ListPendingMoves returns the epochs with other members that a seal of p must include, if it gets the replies of the nodes
+// that mayReply accepts.
+func (h *View) ListPendingMoves(p *state.Partition, mayReply func(*state.Node) bool) (moves []*wire.EpochInfo) {
+	addMoves := func(epoch *wire.EpochInfo) {
+		for _, id := range epoch.Members {
+			if n := h.FindNode(id); n != nil && mayReply(n) {
+				moves = replication.AppendPendingMoves(moves, h.FindCopy(n, p).GetRecords(), p.GetServingEpoch())
+			}
 		}
 	}
-	return absent
+	addMoves(p.GetServingEpoch())
+	for index := 0; index < len(moves); index++ {
+		addMoves(moves[index])
+	}
+	return moves
+}
+
+// ListSealedNodes returns the members of p, and then those of its pending moves.
+func (h *View) ListSealedNodes(p *state.Partition) (nodes []*state.Node) {
+	for _, epoch := range slices.Insert(h.ListPendingMoves(p, h.HasRecentReport), 0, p.GetServingEpoch()) {
+		for _, id := range epoch.Members {
+			if n := h.FindNode(id); n != nil && !slices.Contains(nodes, n) {
+				nodes = append(nodes, n)
+			}
+		}
+	}
+	return nodes
+}
+
+// ListAbsentMembers returns the nodes of ListSealedNodes that do not work, and are not declared lost.
+func (h *View) ListAbsentMembers(p *state.Partition) []*state.Node {
+	return slices.DeleteFunc(h.ListSealedNodes(p), func(n *state.Node) bool { return n.Info.IsRemoved || h.CanLead(n) })
 }
 
 // HasWholeCopy reports whether report, which can be nil, shows a copy that is not known to lack acknowledged entries.

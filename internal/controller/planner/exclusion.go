@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"slices"
+
 	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -17,7 +19,7 @@ func (r *reconciler) reconcileExclusion(p *state.Partition, report *wire.CopyRep
 		r.proposer.ProposeChange(p, &wire.PartitionChange{Exclusion: &wire.Exclusion{Member: r.GetProgress(p).MissingMember}})
 	case exclusion == nil:
 		return false
-	case r.hasReturned(p, report, r.GetNode(exclusion.Member)):
+	case r.hasReturned(p, report, r.GetNode(exclusion.Member)), r.hasLostRevision(p):
 		r.proposer.ProposeChange(p, &wire.PartitionChange{EndsExclusion: true})
 	case !exclusion.IsConfirmed && report.GetConfirmsExclusion() && report.InfoRevision == p.Info.Revision:
 		confirmed := &wire.Exclusion{Member: exclusion.Member, IsConfirmed: true}
@@ -26,6 +28,13 @@ func (r *reconciler) reconcileExclusion(p *state.Partition, report *wire.CopyRep
 		return false
 	}
 	return true
+}
+
+// hasLostRevision reports whether a member knows a later record of p than the map has, which can have ended its exclusion.
+func (r *reconciler) hasLostRevision(p *state.Partition) bool {
+	return slices.ContainsFunc(p.Info.Active.Members, func(id uint32) bool {
+		return r.health.FindCopy(r.GetNode(id), p).GetInfoRevision() > p.Info.Revision
+	})
 }
 
 func (r *reconciler) isExclusionDue(p *state.Partition) bool {

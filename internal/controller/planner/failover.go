@@ -21,10 +21,8 @@ func (r *reconciler) failOver(p *state.Partition) bool {
 	owner := r.GetNode(p.Info.Active.Owner)
 	fault := r.findOwnerFault(p, owner)
 	var epoch *wire.EpochInfo
-	if fault.format == "" {
-		r.GetProgress(p).outage.Stop()
-	} else {
-		epoch = r.chooseSuccessor(p, owner, false)
+	if fault.format != "" {
+		epoch = r.successors.ChooseRecoveryEpoch(p, owner, false)
 	}
 	if epoch == nil {
 		r.GetProgress(p).Suspicion.Stop()
@@ -39,27 +37,11 @@ func (r *reconciler) failOver(p *state.Partition) bool {
 	return true
 }
 
-// chooseSuccessor returns the epoch that replaces that of failed, without its number, or nil.
-// The planner repairs only a partition whose owner serves and that has no target. This repairs the others after RepairDelay.
-func (r *reconciler) chooseSuccessor(p *state.Partition, failed *state.Node, acceptsLoss bool) *wire.EpochInfo {
-	epoch := r.successors.ChooseRecoveryEpoch(p, failed, acceptsLoss)
-	if epoch != nil || acceptsLoss || p.Info.Active == nil || p.Info.Target == nil && r.health.FindServingReport(p) != nil {
-		r.GetProgress(p).outage.Stop()
-		return epoch
-	}
-	if !r.queue.hasElapsed(p, r.GetProgress(p).outage.Start(r.clock.Now()), r.health.GetRepairDelay()) {
-		return nil
-	}
-	return r.successors.chooseRepairEpoch(p)
-}
-
 func (r *reconciler) findOwnerFault(p *state.Partition, owner *state.Node) ownerFault {
 	active := p.Info.Active
 	switch {
 	case owner.Info.IsRemoved:
 		return ownerFault{"%s was declared lost", true}
-	case active.OwnerIncarnation == 0:
-		return ownerFault{"the controller may have lost an epoch after that of %s", true}
 	case owner.Info.Incarnation != active.OwnerIncarnation:
 		return ownerFault{"%s restarted", true}
 	case r.health.IsCutFromAll(owner, active.Members):

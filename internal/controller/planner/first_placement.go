@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"slices"
+
 	"github.com/epochkv/epochkv/internal/controller/placement"
 	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -8,7 +10,7 @@ import (
 
 // placeFirstTime proposes the first epoch of every root partition, in one command, once enough nodes have registered.
 func (r *balancer) placeFirstTime() {
-	if r.Partitions.Len() > 0 || r.isPlacementProposed || r.CountMissingNodes() > 0 {
+	if r.Partitions.Len() > 0 || r.isPlacementProposed || r.CountMissingNodes() > 0 || !r.areNodesEmpty() {
 		return
 	}
 	r.isPlacementProposed = true
@@ -22,4 +24,10 @@ func (r *balancer) placeFirstTime() {
 			&wire.PartitionChange{Partition: uint64(placed.ID), Begin: epoch, Reason: "first placement"})
 	}
 	r.logger.Info("placing partitions", "partitions", r.Identity.RootCount, "nodes", len(nodes))
+}
+
+// areNodesEmpty reports whether the reports show a new cluster, and not one whose controller has lost the whole map.
+func (r *balancer) areNodesEmpty() bool {
+	return !r.proposer.hasSeenLostActivation && slices.ContainsFunc(r.Nodes, r.health.HasRecentReport) &&
+		!slices.ContainsFunc(r.Nodes, r.health.IsAwaited)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/epochkv/epochkv/internal/controller/health"
 	"github.com/epochkv/epochkv/internal/controller/policy"
 	"github.com/epochkv/epochkv/internal/controller/state"
+	"github.com/epochkv/epochkv/internal/routing"
 )
 
 // Planner decides the leader's next command from the replicated state and the health view. It changes neither, and sends nothing.
@@ -29,7 +30,7 @@ func New(view *health.View, clock state.Clock, policy *policy.Policy, logger *sl
 	now := clock.Now()
 	l := &Planner{
 		planning: shared, Models: &ModelBuilder{planning: shared}, Queue: &ReconcileQueue{planning: shared},
-		Proposer: &Proposer{planning: shared},
+		Proposer: &Proposer{planning: shared, proposedAdoptions: map[routing.Partition]uint64{}},
 	}
 	l.Successors = &SuccessorSelector{planning: shared, models: l.Models}
 	l.Restorer = &RestoreDriver{planning: shared, proposer: l.Proposer}

@@ -89,9 +89,7 @@ type attempts struct {
 	// hasServed is set once the active epoch's owner has reported that it serves.
 	hasServed bool
 	// Suspicion runs while the owner has a fault and a successor exists.
-	Suspicion policy.Stopwatch
-	// outage runs while an epoch must be replaced, and no successor exists among its members.
-	outage       policy.Stopwatch
+	Suspicion    policy.Stopwatch
 	attemptCount int
 	// timeoutCount counts the epochs that have timed out although the reports showed no obstacle.
 	timeoutCount int

@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -16,6 +17,10 @@ type Proposer struct {
 	// Command is nil while there is nothing to propose.
 	Command           *wire.Command
 	IsVersionProposed bool
+	// proposedAdoptions holds the highest epoch whose adoption this leader has proposed.
+	proposedAdoptions map[routing.Partition]uint64
+	// hasSeenLostActivation is set once a report has shown that the map lacks one.
+	hasSeenLostActivation bool
 }
 
 // TakeCommand returns the encoded command and starts a new one, or returns nil.
@@ -48,6 +53,9 @@ func (b *Proposer) ProposeChange(p *state.Partition, change *wire.PartitionChang
 func (b *Proposer) ProposeBegin(p *state.Partition, change *wire.PartitionChange) {
 	epoch := change.Begin
 	epoch.Number = max(p.GetLatestEpoch().Number, b.health.GetHighestPromise(p)) + 1
+	for _, n := range b.health.ListSealedNodes(p) {
+		epoch.Number = max(epoch.Number, b.health.FindCopy(n, p).GetPromisedEpoch()+1)
+	}
 	if epoch.AcceptsLoss && !p.Info.Target.GetAcceptsLoss() {
 		epoch.Number += ids.LossEpochJump
 		change.KnownVersion, b.GetProgress(p).VerifiedIndex = b.health.GetHighestCommitVersion(p), 0

@@ -36,7 +36,7 @@ type reconciler struct {
 func (r *reconciler) reconcilePartition(p *state.Partition) {
 	switch {
 	case p.IsRetired || r.GetProgress(p).IsProposed:
-	case r.reconcileRollback(p):
+	case p.IsRolledBack:
 	case p.Info.Target != nil:
 		r.reconcileTarget(p)
 	default:
@@ -100,7 +100,7 @@ func (r *reconciler) reconcileTarget(p *state.Partition) {
 			fault = fmt.Sprintf("it made no progress for %v", timeout)
 		}
 	}
-	epoch := r.chooseSuccessor(p, r.GetNode(target.Owner), target.AcceptsLoss)
+	epoch := r.successors.ChooseRecoveryEpoch(p, r.GetNode(target.Owner), target.AcceptsLoss)
 	if epoch == nil {
 		return
 	}

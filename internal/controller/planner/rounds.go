@@ -120,8 +120,7 @@ func (r *round) startMove(move placement.Move, reason string) {
 // isIdle reports whether p serves, and an automatic plan may start.
 func (r *round) isIdle(p *state.Partition) bool {
 	return !r.GetProgress(p).IsProposed && p.Plan == nil && p.Info.Target == nil &&
-		r.hasPassed(r.GetProgress(p).retryAt) && r.health.FindServingReport(p) != nil &&
-		!r.health.IsFrozen(p) && !r.health.IsUnverified(p) &&
+		r.hasPassed(r.GetProgress(p).retryAt) && r.health.FindServingReport(p) != nil && !p.IsRolledBack &&
 		(r.hasPassed(r.GetProgress(p).mismatchUntil) && !r.IsDiverged(p) || r.HasRemovedMember(p))
 }
 

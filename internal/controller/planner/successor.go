@@ -35,30 +35,13 @@ func (s *SuccessorSelector) ChooseRecoveryEpoch(p *state.Partition, failed *stat
 	return epoch
 }
 
-// chooseRepairEpoch returns an epoch in which a new member replaces one that the active owner lacks, or nil.
-// That owner's process has every write, and completes the seal alone.
-func (s *SuccessorSelector) chooseRepairEpoch(p *state.Partition) *wire.EpochInfo {
-	active := p.Info.Active
-	owner, members := s.GetNode(active.Owner), slices.Clone(active.Members)
-	index := slices.IndexFunc(members, func(id uint32) bool {
-		return id != active.Owner && !s.health.CanAcknowledge(owner, s.GetNode(id)) && (!s.IsDiverged(p) || s.IsRemoved(id))
-	})
-	if index < 0 || !s.IsOwnerRegistered(active) || !s.health.CanLead(owner) {
-		return nil
-	}
-	members[index] = uint32(s.models.findReplacement(members, members[index]))
-	if epoch := state.NewEpoch(owner, members); members[index] != 0 && s.canActivate(p, owner, epoch) {
-		return epoch
-	}
-	return nil
-}
-
 // chooseRecoveryMembers returns the active members. It replaces only those without which no epoch can be activated:
 // all but one of the lost ones or, before the first activation, every silent one.
 func (s *SuccessorSelector) chooseRecoveryMembers(p *state.Partition) []uint32 {
 	members := slices.Clone(p.GetServingEpoch().Members)
 	isGone, toleratedCount := s.IsRemoved, 1
-	if p.Info.Active == nil {
+	// Only a member can show that the controller has lost the first activation.
+	if p.Info.Active == nil && slices.ContainsFunc(members, func(id uint32) bool { return s.health.HasRecentReport(s.GetNode(id)) }) {
 		isGone, toleratedCount = func(id uint32) bool { return s.health.IsSilent(s.GetNode(id)) }, 0
 	}
 	for state.CountFunc(members, isGone) > toleratedCount {
@@ -138,7 +121,7 @@ func (s *SuccessorSelector) canActivate(p *state.Partition, owner *state.Node, d
 // canSeal predicts from the reports whether the replies that owner can get complete the seal of the active epoch.
 func (s *SuccessorSelector) canSeal(p *state.Partition, owner *state.Node, acceptsLoss bool) bool {
 	active := p.Info.Active
-	replyCount, copyCount, remainingCopyCount, currentCount, lostCount := 0, 0, 0, 0, 0
+	replyCount, copyCount, remainingCopyCount, currentCount, lostCount, hasEveryCommit := 0, 0, 0, 0, 0, false
 	for _, id := range active.Members {
 		member := s.GetNode(id)
 		lostCount += state.CountIf(member.Info.IsRemoved)
@@ -146,30 +129,46 @@ func (s *SuccessorSelector) canSeal(p *state.Partition, owner *state.Node, accep
 		if reply == nil {
 			continue
 		}
-		if id == active.Owner && s.IsOwnerRegistered(active) {
-			return true
-		}
-		if replication.IsInEveryQuorum(p.Info.Exclusion, ids.Node(id)) {
-			remainingCopyCount += state.CountIf(health.HasWholeCopy(reply))
-			if reply.IsCurrent || remainingCopyCount >= health.QuorumSize {
-				return true
-			}
-		}
+		isInEveryQuorum := replication.IsInEveryQuorum(p.Info.Exclusion, ids.Node(id))
+		hasEveryCommit = hasEveryCommit || id == active.Owner && s.IsOwnerRegistered(active) || isInEveryQuorum && reply.IsCurrent
 		replyCount++
 		copyCount += state.CountIf(health.HasWholeCopy(reply))
+		remainingCopyCount += state.CountIf(health.HasWholeCopy(reply) && isInEveryQuorum)
 		currentCount += state.CountIf(reply.IsCurrent)
 	}
 	hasAllReplies := replyCount+lostCount == placement.CopyCount
-	return currentCount >= health.QuorumSize || hasAllReplies && (copyCount >= health.QuorumSize || acceptsLoss)
+	hasEveryCommit = hasEveryCommit || max(currentCount, remainingCopyCount) >= health.QuorumSize ||
+		hasAllReplies && (copyCount >= health.QuorumSize || acceptsLoss)
+	return hasEveryCommit && (replyCount >= health.QuorumSize || hasAllReplies) && s.canSealPendingMoves(p, owner)
+}
+
+// canSealPendingMoves predicts whether owner gets two current replies, or all, from the members of each pending move of p.
+func (s *SuccessorSelector) canSealPendingMoves(p *state.Partition, owner *state.Node) bool {
+	moves := s.health.ListPendingMoves(p, func(n *state.Node) bool { return s.health.HasRecentReport(n) && s.mayReply(p, owner, n) })
+	return !slices.ContainsFunc(moves, func(move *wire.EpochInfo) bool {
+		currentCount, isAwaitingReply := 0, false
+		for _, id := range move.Members {
+			if n := s.FindNode(id); n != nil && s.mayReply(p, owner, n) {
+				currentCount += state.CountIf(s.health.IsSilent(n) || s.health.FindCopy(n, p).GetIsCurrent())
+			} else if n == nil || !n.Info.IsRemoved {
+				isAwaitingReply = true
+			}
+		}
+		return currentCount < health.QuorumSize && isAwaitingReply
+	})
+}
+
+// mayReply reports whether member is expected to receive and answer the seal of owner.
+func (s *SuccessorSelector) mayReply(p *state.Partition, owner, member *state.Node) bool {
+	return s.health.CanAcknowledge(owner, member) && (!s.health.IsSilent(member) || !s.areAttemptsExhausted(p))
 }
 
 // predictSealReply returns the state that member would report to owner's seal, or nil if it is not expected to reply.
 func (s *SuccessorSelector) predictSealReply(p *state.Partition, owner, member *state.Node) *wire.CopyReport {
-	isSilent := s.health.IsSilent(member)
-	if !s.health.CanAcknowledge(owner, member) || isSilent && s.areAttemptsExhausted(p) {
+	if !s.mayReply(p, owner, member) {
 		return nil
 	}
-	if isSilent {
+	if s.health.IsSilent(member) {
 		// Only the controller cannot reach the member. Its last report is outdated, and only a seal reveals its state.
 		return &wire.CopyReport{HasCopy: true, IsCurrent: true}
 	}

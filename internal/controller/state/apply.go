@@ -65,6 +65,9 @@ func (s *State) Apply(index uint64, command []byte) error {
 	for _, change := range decoded.NodeChanges {
 		s.applyNodeChange(change)
 	}
+	for _, adoption := range decoded.Adoptions {
+		s.applyAdoption(routing.Partition(adoption.Partition), adoption)
+	}
 	for _, change := range decoded.PartitionChanges {
 		s.applyPartitionChange(change)
 	}
@@ -94,7 +97,7 @@ func (s *State) applyPartitionChange(change *wire.PartitionChange) {
 		return
 	}
 	if change.IsRolledBack {
-		s.freezePartition(p)
+		p.IsRolledBack = true
 		return
 	}
 	s.observer.OnPartitionChanging(p)
@@ -125,16 +128,11 @@ func (s *State) applyPartitionChange(change *wire.PartitionChange) {
 		p.IsRolledBack, p.Info.Target, p.Info.Exclusion, p.Info.Active.IsSplit = false, nil, nil, true
 	}
 	if p.Info.Active.GetIsSplit() {
+		p.Info.Active.IsSplit = false
 		s.replaceByChildren(p)
 	} else {
 		s.publishPartition(p)
 	}
-}
-
-// freezePartition keeps the revision of p, so that an owner with a lost, later record ignores this one and serves on.
-func (s *State) freezePartition(p *Partition) {
-	p.IsRolledBack = true
-	s.observer.OnPartitionFrozen(p)
 }
 
 func (s *State) setPlan(p *Partition, plan *wire.Plan) {
@@ -161,29 +159,34 @@ func (s *State) applyBegin(p *Partition, change *wire.PartitionChange) {
 }
 
 func (s *State) applyActivation(p *Partition) {
+	target := p.Info.Target
+	p.Info.Target = nil
+	if p.Plan != nil && IsPlanFulfilled(p.Plan, target) {
+		if p.Plan.IsRequested {
+			p.MovePinnedUntil = s.clock.Now() + s.policy.PinDuration
+		}
+		s.setPlan(p, nil)
+	}
+	s.ApplyCounters.Activations++
+	s.setActive(p, target)
+}
+
+func (s *State) setActive(p *Partition, epoch *wire.EpochInfo) {
 	info, now := p.Info, s.clock.Now()
 	entry := &wire.EpochChange{
-		Partition: info.Partition, Epoch: info.Target.Number, Owner: s.GetNode(info.Target.Owner).Info.Name, Reason: p.Reason,
+		Partition: info.Partition, Epoch: epoch.Number, Owner: s.GetNode(epoch.Owner).Info.Name, Reason: p.Reason,
 	}
 	if info.Active != nil {
 		entry.PreviousOwner = s.GetNode(info.Active.Owner).Info.Name
 	}
 	s.RecentChanges = append(s.RecentChanges[max(len(s.RecentChanges)+1-maxRecentChanges, 0):], recentChange{entry, now})
-	s.ApplyCounters.Activations++
-
-	info.Active, info.Target, info.IsComplete, info.Exclusion = info.Target, nil, false, nil
-	if p.Plan != nil && IsPlanFulfilled(p.Plan, info.Active) {
-		if p.Plan.IsRequested {
-			p.MovePinnedUntil = now + s.policy.PinDuration
-		}
-		s.setPlan(p, nil)
-	}
+	info.Active, info.IsComplete, info.Exclusion = epoch, false, nil
 	p.EpochChangedAt = now
 	s.observer.OnEpochActivated(p, entry)
 }
 
 func (s *State) replaceByChildren(parent *Partition) {
-	parent.IsRetired, parent.Info.Active.IsSplit = true, false
+	parent.IsRetired = true
 	s.setPlan(parent, nil)
 	s.ApplyCounters.Splits++
 	for _, id := range parent.GetID().Children() {

@@ -22,7 +22,6 @@ type Observer interface {
 	OnPartitionChanging(p *Partition)
 	// OnPartitionChanged follows each change of the revision of p.
 	OnPartitionChanged(p *Partition)
-	OnPartitionFrozen(p *Partition)
 	OnPlanChanged(p *Partition)
 	OnEpochBegun(p *Partition)
 	OnEpochActivated(p *Partition, entry *wire.EpochChange)
@@ -57,8 +56,6 @@ func (nopObserver) OnNodeChanged(*Node) {}
 func (nopObserver) OnPartitionChanging(*Partition) {}
 
 func (nopObserver) OnPartitionChanged(*Partition) {}
-
-func (nopObserver) OnPartitionFrozen(*Partition) {}
 
 func (nopObserver) OnPlanChanged(*Partition) {}
 

@@ -49,7 +49,7 @@ type State struct {
 
 // ApplyCounters counts the changes that this process has applied.
 type ApplyCounters struct {
-	Registrations, Activations, Splits uint64
+	Registrations, Activations, Splits, Adoptions uint64
 }
 
 // New returns the state of a cluster without nodes.

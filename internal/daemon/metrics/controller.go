@@ -33,6 +33,7 @@ func (w writer) writeMember(stats *controller.Stats) {
 func (w writer) writeDecisions(counters *fsm.Counters) {
 	w.writeCounter("controller_registrations_total", "Node starts that the member has applied.", counters.Registrations)
 	w.writeCounter("controller_activations_total", "Completed epoch changes that the member has applied.", counters.Activations)
+	w.writeCounter("controller_adoptions_total", "Epochs that the map lacked, and has taken from a node.", counters.Adoptions)
 	w.writeCounter("controller_splits_total", "Splits that the member has applied.", counters.Splits)
 	w.writeCounter("controller_failovers_total", "Failovers that the member began as the leader.", counters.Failovers)
 	w.writeCounter("controller_superseded_changes_total", "Stalled epoch changes that the member superseded as the leader.", counters.Supersessions)

@@ -35,7 +35,7 @@ func listMutants() []mutant {
 	return slices.Concat(listCommitAndReadMutants(), listEpochChangeMutants(), listProvisionalMutants(), listRestartMutants(),
 		listAbsenceMutants(), listMoveAndSplitMutants(), listStateMutants(), listSubscriptionMutants(),
 		listShardMutants(), listDatagramMutants(),
-		listReplicaReadMutants())
+		listReplicaReadMutants(), listRollbackMutants())
 }
 
 func listCommitAndReadMutants() []mutant {
@@ -66,18 +66,18 @@ func listCommitAndReadMutants() []mutant {
 func listEpochChangeMutants() []mutant {
 	return []mutant{
 		newScriptedMutant("seal-with-one-reply",
-			substitution{"replication", "currentCount >= quorumSize", "currentCount >= 1"}),
+			insertAfter("replication", "tally := o.tallyReplies(o.previous, nil)", "\nif tally.currentCount > 0 { return true }")),
 		newScriptedMutant("seal-counts-recovering",
 			substitution{"replication", "countIf(reply.isCurrent)", "countIf(reply.hasReplied)"}),
 		newScriptedMutant("seal-trusts-restarted-owner",
 			substitution{"replication", "&& incarnation == ids.Incarnation(o.previous.OwnerIncarnation)", ""}),
 		newMutant("promote-without-adopting",
-			insertAfter("replication", "if c.completeSeal() {", "\na.best = c.log.Last()")).withScript("seal-with-one-reply"),
+			insertAfter("replication", "&& c.completeSeal() {", "\na.best = c.log.Last()")).withScript("seal-with-one-reply"),
 		newScriptedMutant("fetch-unverified",
 			insertAfter("replication", "func (c *Copy) stall() {", "\nif c.owner.adoption.best = c.log.Last(); true { c.startReplication(); return }")),
 		newScriptedMutant("owner-skips-own-promise",
-			substitution{"replication", "&& c.acceptEpoch(target.Number)",
-				"&& (active != nil && !slices.Contains(active.Members, target.Owner) || c.acceptEpoch(target.Number))"}),
+			substitution{"replication", "&& c.acceptTarget(target)",
+				"&& (active != nil && !slices.Contains(active.Members, target.Owner) || c.acceptTarget(target))"}),
 		newScriptedMutant("activate-with-one-copy",
 			substitution{"replication", "durableCount >= quorumSize", "durableCount >= 1"}),
 		newScriptedMutant("declared-lost-node-counts",
@@ -101,17 +101,17 @@ func listProvisionalMutants() []mutant {
 	return []mutant{
 		newScriptedMutant("provisional-skips-previous-owner",
 			substitution{"replication", ", getValue(ids.Node(o.previous.Owner))", ""}),
-		newScriptedMutant("provisional-skips-previous-quorum",
+		newMutant("provisional-skips-previous-quorum",
 			substitution{"replication", ", getMedian(o.previous.Members, excluded, getValue)", ""}),
 		newScriptedMutant("provisional-skips-own-quorum",
 			substitution{"replication", "return min(value, getMedian(", "_ = value\nreturn min(getMedian("}),
 		newMutant("provisional-read-needs-one-replica",
-			insertAfter("replication", "getQuorumValue(o, c.getCountedRound)", ", round")).withScript("provisional-skips-previous-owner"),
+			insertAfter("replication", "getQuorumValue(o, c.getCountedRound)", ", round")),
 	}
 }
 
 func listRestartMutants() []mutant {
-	const restoration = "p.copy.Promise(replication.GetLatestEpoch(info))"
+	const restoration = "p.copy.RestorePromise(info)"
 	return []mutant{
 		newScriptedMutant("resume-epoch-after-restart",
 			insertAfter("replication", "c.Promise(ids.Epoch(active.GetNumber()))", `

@@ -11,7 +11,7 @@ func listAbsenceMutants() []mutant {
 			substitution{"replication", "&& member != ids.Node(exclusion.Member)", ""}),
 		newMutant("seal-pair-counts-excluded",
 			substitution{"replication", "reply.hasCopy && IsInEveryQuorum(o.exclusion, reply.node)", "reply.hasCopy && o.exclusion.GetIsConfirmed()"},
-			substitution{"controller/planner", "return currentCount >= health.QuorumSize ||", "return p.Info.Exclusion.GetIsConfirmed() && copyCount >= health.QuorumSize || currentCount >= health.QuorumSize ||"}),
+			substitution{"controller/planner", "health.HasWholeCopy(reply) && isInEveryQuorum", "health.HasWholeCopy(reply) && p.Info.Exclusion.GetIsConfirmed()"}),
 		newMutant("seal-before-exclusion-confirmed",
 			substitution{"replication", "return exclusion.GetIsConfirmed()", "return exclusion != nil"}),
 		newMutant("exclusion-skips-earlier-commits",

@@ -1,0 +1,26 @@
+package main
+
+// listRollbackMutants returns the deviations from the rules that make a rollback of the controller harmless.
+func listRollbackMutants() []mutant {
+	const pendingScript = "rollback-ignores-pending-move"
+	return []mutant{
+		newScriptedMutant("rollback-seal-by-owner-alone",
+			insertAfter("replication", "case tally.replyCount < quorumSize && tally.isAwaitingReply", " && false"),
+		).withoutSimulator(),
+		newScriptedMutant(pendingScript,
+			substitution{"replication", "c.hasSealedPendingMoves() && ", ""}).withoutSimulator(),
+		newMutant("rollback-pending-move-needs-one-reply",
+			substitution{"replication", "hasQuorum := tally.currentCount >= quorumSize", "hasQuorum := tally.currentCount > 0"},
+		).withScript(pendingScript).withoutSimulator(),
+		newMutant("rollback-records-not-stored",
+			substitution{"node", "PromisedEpoch: uint64(state.Promised), Records: state.Records,", "PromisedEpoch: uint64(state.Promised),"},
+		).withScript(pendingScript),
+		newScriptedMutant("rollback-ignores-later-activation",
+			substitution{"replication", "return records.GetActive().GetNumber() > active.GetNumber()", "return false"},
+		).withoutSimulator(),
+		newScriptedMutant("rollback-reuses-an-epoch-number",
+			insertAfter("replication", "&& !IsSameEpoch(other, epoch)", " && false")).withoutSimulator(),
+		newMutant("rollback-adopts-nothing",
+			insertAfter("controller/planner", "if active == nil || !b.Layout.IsValid(id)", " || true")),
+	}
+}
