@@ -32,7 +32,9 @@ type Command struct {
 	PartitionChanges []*PartitionChange     `protobuf:"bytes,4,rep,name=partition_changes,json=partitionChanges,proto3" json:"partition_changes,omitempty"`
 	VersionChange    *VersionChange         `protobuf:"bytes,5,opt,name=version_change,json=versionChange,proto3" json:"version_change,omitempty"`
 	// restore replaces the RestoreState that has the same revision.
-	Restore       *RestoreState `protobuf:"bytes,6,opt,name=restore,proto3" json:"restore,omitempty"`
+	Restore *RestoreState `protobuf:"bytes,6,opt,name=restore,proto3" json:"restore,omitempty"`
+	// adoptions need cluster version 4.
+	Adoptions     []*Adoption `protobuf:"bytes,20,rep,name=adoptions,proto3" json:"adoptions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +111,75 @@ func (x *Command) GetRestore() *RestoreState {
 	return nil
 }
 
+func (x *Command) GetAdoptions() []*Adoption {
+	if x != nil {
+		return x.Adoptions
+	}
+	return nil
+}
+
+// Adoption adds to the map what a node's copy shows: that partition exists, and that active was activated.
+// It has no precondition, since it changes only the records that lack one of these facts.
+type Adoption struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     uint64                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Active        *EpochInfo             `protobuf:"bytes,2,opt,name=active,proto3" json:"active,omitempty"`
+	ResetEpoch    uint64                 `protobuf:"varint,3,opt,name=reset_epoch,json=resetEpoch,proto3" json:"reset_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Adoption) Reset() {
+	*x = Adoption{}
+	mi := &file_internal_wire_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Adoption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Adoption) ProtoMessage() {}
+
+func (x *Adoption) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
+func (*Adoption) Descriptor() ([]byte, []int) {
+	return file_internal_wire_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Adoption) GetPartition() uint64 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *Adoption) GetActive() *EpochInfo {
+	if x != nil {
+		return x.Active
+	}
+	return nil
+}
+
+func (x *Adoption) GetResetEpoch() uint64 {
+	if x != nil {
+		return x.ResetEpoch
+	}
+	return 0
+}
+
 // VersionChange raises the cluster version. It applies if no node has registered after revision.
 type VersionChange struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -120,7 +191,7 @@ type VersionChange struct {
 
 func (x *VersionChange) Reset() {
 	*x = VersionChange{}
-	mi := &file_internal_wire_command_proto_msgTypes[1]
+	mi := &file_internal_wire_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -132,7 +203,7 @@ func (x *VersionChange) String() string {
 func (*VersionChange) ProtoMessage() {}
 
 func (x *VersionChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_command_proto_msgTypes[1]
+	mi := &file_internal_wire_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -145,7 +216,7 @@ func (x *VersionChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionChange.ProtoReflect.Descriptor instead.
 func (*VersionChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_command_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *VersionChange) GetClusterVersion() uint32 {
@@ -173,7 +244,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_internal_wire_command_proto_msgTypes[2]
+	mi := &file_internal_wire_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -185,7 +256,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_command_proto_msgTypes[2]
+	mi := &file_internal_wire_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -198,7 +269,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_internal_wire_command_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Registration) GetRegister() *Register {
@@ -233,7 +304,7 @@ type NodeChange struct {
 
 func (x *NodeChange) Reset() {
 	*x = NodeChange{}
-	mi := &file_internal_wire_command_proto_msgTypes[3]
+	mi := &file_internal_wire_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +316,7 @@ func (x *NodeChange) String() string {
 func (*NodeChange) ProtoMessage() {}
 
 func (x *NodeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_command_proto_msgTypes[3]
+	mi := &file_internal_wire_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +329,7 @@ func (x *NodeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeChange.ProtoReflect.Descriptor instead.
 func (*NodeChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_command_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeChange) GetNode() uint32 {
@@ -346,7 +417,7 @@ type PartitionChange struct {
 
 func (x *PartitionChange) Reset() {
 	*x = PartitionChange{}
-	mi := &file_internal_wire_command_proto_msgTypes[4]
+	mi := &file_internal_wire_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +429,7 @@ func (x *PartitionChange) String() string {
 func (*PartitionChange) ProtoMessage() {}
 
 func (x *PartitionChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_command_proto_msgTypes[4]
+	mi := &file_internal_wire_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +442,7 @@ func (x *PartitionChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionChange.ProtoReflect.Descriptor instead.
 func (*PartitionChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_command_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PartitionChange) GetPartition() uint64 {
@@ -504,7 +575,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_wire_command_proto_msgTypes[5]
+	mi := &file_internal_wire_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +587,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_command_proto_msgTypes[5]
+	mi := &file_internal_wire_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +600,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Plan) GetLearner() uint32 {
@@ -588,7 +659,7 @@ type ControlSnapshot struct {
 
 func (x *ControlSnapshot) Reset() {
 	*x = ControlSnapshot{}
-	mi := &file_internal_wire_command_proto_msgTypes[6]
+	mi := &file_internal_wire_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +671,7 @@ func (x *ControlSnapshot) String() string {
 func (*ControlSnapshot) ProtoMessage() {}
 
 func (x *ControlSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_command_proto_msgTypes[6]
+	mi := &file_internal_wire_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +684,7 @@ func (x *ControlSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlSnapshot.ProtoReflect.Descriptor instead.
 func (*ControlSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_wire_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ControlSnapshot) GetFormatVersion() uint32 {
@@ -661,7 +732,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_wire_command_proto_msgTypes[7]
+	mi := &file_internal_wire_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +744,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_command_proto_msgTypes[7]
+	mi := &file_internal_wire_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +757,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeRecord) GetInfo() *NodeInfo {
@@ -772,7 +843,7 @@ type PartitionRecord struct {
 
 func (x *PartitionRecord) Reset() {
 	*x = PartitionRecord{}
-	mi := &file_internal_wire_command_proto_msgTypes[8]
+	mi := &file_internal_wire_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +855,7 @@ func (x *PartitionRecord) String() string {
 func (*PartitionRecord) ProtoMessage() {}
 
 func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_command_proto_msgTypes[8]
+	mi := &file_internal_wire_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +868,7 @@ func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRecord.ProtoReflect.Descriptor instead.
 func (*PartitionRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PartitionRecord) GetInfo() *PartitionInfo {
@@ -853,14 +924,20 @@ var File_internal_wire_command_proto protoreflect.FileDescriptor
 
 const file_internal_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/command.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1binternal/wire/restore.proto\"\xfc\x02\n" +
+	"\x1binternal/wire/command.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1binternal/wire/restore.proto\"\xb2\x03\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12@\n" +
 	"\rregistrations\x18\x02 \x03(\v2\x1a.epochkv.wire.RegistrationR\rregistrations\x12;\n" +
 	"\fnode_changes\x18\x03 \x03(\v2\x18.epochkv.wire.NodeChangeR\vnodeChanges\x12J\n" +
 	"\x11partition_changes\x18\x04 \x03(\v2\x1d.epochkv.wire.PartitionChangeR\x10partitionChanges\x12B\n" +
 	"\x0eversion_change\x18\x05 \x01(\v2\x1b.epochkv.wire.VersionChangeR\rversionChange\x124\n" +
-	"\arestore\x18\x06 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestoreJ\x05\bn\x10\xc8\x01\"T\n" +
+	"\arestore\x18\x06 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x124\n" +
+	"\tadoptions\x18\x14 \x03(\v2\x16.epochkv.wire.AdoptionR\tadoptionsJ\x05\bn\x10\xc8\x01\"z\n" +
+	"\bAdoption\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12/\n" +
+	"\x06active\x18\x02 \x01(\v2\x17.epochkv.wire.EpochInfoR\x06active\x12\x1f\n" +
+	"\vreset_epoch\x18\x03 \x01(\x04R\n" +
+	"resetEpoch\"T\n" +
 	"\rVersionChange\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"\\\n" +
@@ -946,45 +1023,48 @@ func file_internal_wire_command_proto_rawDescGZIP() []byte {
 	return file_internal_wire_command_proto_rawDescData
 }
 
-var file_internal_wire_command_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_wire_command_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_wire_command_proto_goTypes = []any{
 	(*Command)(nil),         // 0: epochkv.wire.Command
-	(*VersionChange)(nil),   // 1: epochkv.wire.VersionChange
-	(*Registration)(nil),    // 2: epochkv.wire.Registration
-	(*NodeChange)(nil),      // 3: epochkv.wire.NodeChange
-	(*PartitionChange)(nil), // 4: epochkv.wire.PartitionChange
-	(*Plan)(nil),            // 5: epochkv.wire.Plan
-	(*ControlSnapshot)(nil), // 6: epochkv.wire.ControlSnapshot
-	(*NodeRecord)(nil),      // 7: epochkv.wire.NodeRecord
-	(*PartitionRecord)(nil), // 8: epochkv.wire.PartitionRecord
-	(*RestoreState)(nil),    // 9: epochkv.wire.RestoreState
-	(*Register)(nil),        // 10: epochkv.wire.Register
+	(*Adoption)(nil),        // 1: epochkv.wire.Adoption
+	(*VersionChange)(nil),   // 2: epochkv.wire.VersionChange
+	(*Registration)(nil),    // 3: epochkv.wire.Registration
+	(*NodeChange)(nil),      // 4: epochkv.wire.NodeChange
+	(*PartitionChange)(nil), // 5: epochkv.wire.PartitionChange
+	(*Plan)(nil),            // 6: epochkv.wire.Plan
+	(*ControlSnapshot)(nil), // 7: epochkv.wire.ControlSnapshot
+	(*NodeRecord)(nil),      // 8: epochkv.wire.NodeRecord
+	(*PartitionRecord)(nil), // 9: epochkv.wire.PartitionRecord
+	(*RestoreState)(nil),    // 10: epochkv.wire.RestoreState
 	(*EpochInfo)(nil),       // 11: epochkv.wire.EpochInfo
-	(*Exclusion)(nil),       // 12: epochkv.wire.Exclusion
-	(*NodeInfo)(nil),        // 13: epochkv.wire.NodeInfo
-	(*PartitionInfo)(nil),   // 14: epochkv.wire.PartitionInfo
+	(*Register)(nil),        // 12: epochkv.wire.Register
+	(*Exclusion)(nil),       // 13: epochkv.wire.Exclusion
+	(*NodeInfo)(nil),        // 14: epochkv.wire.NodeInfo
+	(*PartitionInfo)(nil),   // 15: epochkv.wire.PartitionInfo
 }
 var file_internal_wire_command_proto_depIdxs = []int32{
-	2,  // 0: epochkv.wire.Command.registrations:type_name -> epochkv.wire.Registration
-	3,  // 1: epochkv.wire.Command.node_changes:type_name -> epochkv.wire.NodeChange
-	4,  // 2: epochkv.wire.Command.partition_changes:type_name -> epochkv.wire.PartitionChange
-	1,  // 3: epochkv.wire.Command.version_change:type_name -> epochkv.wire.VersionChange
-	9,  // 4: epochkv.wire.Command.restore:type_name -> epochkv.wire.RestoreState
-	10, // 5: epochkv.wire.Registration.register:type_name -> epochkv.wire.Register
-	11, // 6: epochkv.wire.PartitionChange.begin:type_name -> epochkv.wire.EpochInfo
-	5,  // 7: epochkv.wire.PartitionChange.plan:type_name -> epochkv.wire.Plan
-	12, // 8: epochkv.wire.PartitionChange.exclusion:type_name -> epochkv.wire.Exclusion
-	7,  // 9: epochkv.wire.ControlSnapshot.nodes:type_name -> epochkv.wire.NodeRecord
-	8,  // 10: epochkv.wire.ControlSnapshot.partitions:type_name -> epochkv.wire.PartitionRecord
-	9,  // 11: epochkv.wire.ControlSnapshot.restore:type_name -> epochkv.wire.RestoreState
-	13, // 12: epochkv.wire.NodeRecord.info:type_name -> epochkv.wire.NodeInfo
-	14, // 13: epochkv.wire.PartitionRecord.info:type_name -> epochkv.wire.PartitionInfo
-	5,  // 14: epochkv.wire.PartitionRecord.plan:type_name -> epochkv.wire.Plan
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	3,  // 0: epochkv.wire.Command.registrations:type_name -> epochkv.wire.Registration
+	4,  // 1: epochkv.wire.Command.node_changes:type_name -> epochkv.wire.NodeChange
+	5,  // 2: epochkv.wire.Command.partition_changes:type_name -> epochkv.wire.PartitionChange
+	2,  // 3: epochkv.wire.Command.version_change:type_name -> epochkv.wire.VersionChange
+	10, // 4: epochkv.wire.Command.restore:type_name -> epochkv.wire.RestoreState
+	1,  // 5: epochkv.wire.Command.adoptions:type_name -> epochkv.wire.Adoption
+	11, // 6: epochkv.wire.Adoption.active:type_name -> epochkv.wire.EpochInfo
+	12, // 7: epochkv.wire.Registration.register:type_name -> epochkv.wire.Register
+	11, // 8: epochkv.wire.PartitionChange.begin:type_name -> epochkv.wire.EpochInfo
+	6,  // 9: epochkv.wire.PartitionChange.plan:type_name -> epochkv.wire.Plan
+	13, // 10: epochkv.wire.PartitionChange.exclusion:type_name -> epochkv.wire.Exclusion
+	8,  // 11: epochkv.wire.ControlSnapshot.nodes:type_name -> epochkv.wire.NodeRecord
+	9,  // 12: epochkv.wire.ControlSnapshot.partitions:type_name -> epochkv.wire.PartitionRecord
+	10, // 13: epochkv.wire.ControlSnapshot.restore:type_name -> epochkv.wire.RestoreState
+	14, // 14: epochkv.wire.NodeRecord.info:type_name -> epochkv.wire.NodeInfo
+	15, // 15: epochkv.wire.PartitionRecord.info:type_name -> epochkv.wire.PartitionInfo
+	6,  // 16: epochkv.wire.PartitionRecord.plan:type_name -> epochkv.wire.Plan
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_command_proto_init() }
@@ -1001,7 +1081,7 @@ func file_internal_wire_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_command_proto_rawDesc), len(file_internal_wire_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

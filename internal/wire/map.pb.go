@@ -702,6 +702,70 @@ func (x *EpochInfo) GetFirstLossEpoch() uint64 {
 	return 0
 }
 
+// EpochRecords is what one node has stored about the epochs of a partition. It outlives the node's copy.
+type EpochRecords struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// active is the latest epoch that the node knows to have been activated.
+	Active *EpochInfo `protobuf:"bytes,1,opt,name=active,proto3" json:"active,omitempty"`
+	// pending holds the later epochs whose seal the node has answered: the latest one for each set of members.
+	Pending []*EpochInfo `protobuf:"bytes,2,rep,name=pending,proto3" json:"pending,omitempty"`
+	// reset_epoch is as in PartitionInfo.
+	ResetEpoch    uint64 `protobuf:"varint,3,opt,name=reset_epoch,json=resetEpoch,proto3" json:"reset_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochRecords) Reset() {
+	*x = EpochRecords{}
+	mi := &file_internal_wire_map_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochRecords) ProtoMessage() {}
+
+func (x *EpochRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_map_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochRecords.ProtoReflect.Descriptor instead.
+func (*EpochRecords) Descriptor() ([]byte, []int) {
+	return file_internal_wire_map_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *EpochRecords) GetActive() *EpochInfo {
+	if x != nil {
+		return x.Active
+	}
+	return nil
+}
+
+func (x *EpochRecords) GetPending() []*EpochInfo {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
+}
+
+func (x *EpochRecords) GetResetEpoch() uint64 {
+	if x != nil {
+		return x.ResetEpoch
+	}
+	return 0
+}
+
 var File_internal_wire_map_proto protoreflect.FileDescriptor
 
 const file_internal_wire_map_proto_rawDesc = "" +
@@ -770,7 +834,12 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\bis_split\x18\x06 \x01(\bR\aisSplit\x12!\n" +
 	"\faccepts_loss\x18\a \x01(\bR\vacceptsLoss\x12#\n" +
 	"\rknown_version\x18\b \x01(\x04R\fknownVersion\x12(\n" +
-	"\x10first_loss_epoch\x18\t \x01(\x04R\x0efirstLossEpochB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
+	"\x10first_loss_epoch\x18\t \x01(\x04R\x0efirstLossEpoch\"\x93\x01\n" +
+	"\fEpochRecords\x12/\n" +
+	"\x06active\x18\x01 \x01(\v2\x17.epochkv.wire.EpochInfoR\x06active\x121\n" +
+	"\apending\x18\x02 \x03(\v2\x17.epochkv.wire.EpochInfoR\apending\x12\x1f\n" +
+	"\vreset_epoch\x18\x03 \x01(\x04R\n" +
+	"resetEpochB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_map_proto_rawDescOnce sync.Once
@@ -784,7 +853,7 @@ func file_internal_wire_map_proto_rawDescGZIP() []byte {
 	return file_internal_wire_map_proto_rawDescData
 }
 
-var file_internal_wire_map_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_wire_map_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_wire_map_proto_goTypes = []any{
 	(*RouteQuery)(nil),     // 0: epochkv.wire.RouteQuery
 	(*PeerRouteQuery)(nil), // 1: epochkv.wire.PeerRouteQuery
@@ -794,22 +863,25 @@ var file_internal_wire_map_proto_goTypes = []any{
 	(*PartitionInfo)(nil),  // 5: epochkv.wire.PartitionInfo
 	(*Exclusion)(nil),      // 6: epochkv.wire.Exclusion
 	(*EpochInfo)(nil),      // 7: epochkv.wire.EpochInfo
-	(*RestoreState)(nil),   // 8: epochkv.wire.RestoreState
+	(*EpochRecords)(nil),   // 8: epochkv.wire.EpochRecords
+	(*RestoreState)(nil),   // 9: epochkv.wire.RestoreState
 }
 var file_internal_wire_map_proto_depIdxs = []int32{
-	5, // 0: epochkv.wire.PeerRoute.partitions:type_name -> epochkv.wire.PartitionInfo
-	4, // 1: epochkv.wire.PeerRoute.nodes:type_name -> epochkv.wire.NodeInfo
-	5, // 2: epochkv.wire.MapUpdate.partitions:type_name -> epochkv.wire.PartitionInfo
-	4, // 3: epochkv.wire.MapUpdate.nodes:type_name -> epochkv.wire.NodeInfo
-	8, // 4: epochkv.wire.MapUpdate.restore:type_name -> epochkv.wire.RestoreState
-	7, // 5: epochkv.wire.PartitionInfo.active:type_name -> epochkv.wire.EpochInfo
-	7, // 6: epochkv.wire.PartitionInfo.target:type_name -> epochkv.wire.EpochInfo
-	6, // 7: epochkv.wire.PartitionInfo.exclusion:type_name -> epochkv.wire.Exclusion
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	5,  // 0: epochkv.wire.PeerRoute.partitions:type_name -> epochkv.wire.PartitionInfo
+	4,  // 1: epochkv.wire.PeerRoute.nodes:type_name -> epochkv.wire.NodeInfo
+	5,  // 2: epochkv.wire.MapUpdate.partitions:type_name -> epochkv.wire.PartitionInfo
+	4,  // 3: epochkv.wire.MapUpdate.nodes:type_name -> epochkv.wire.NodeInfo
+	9,  // 4: epochkv.wire.MapUpdate.restore:type_name -> epochkv.wire.RestoreState
+	7,  // 5: epochkv.wire.PartitionInfo.active:type_name -> epochkv.wire.EpochInfo
+	7,  // 6: epochkv.wire.PartitionInfo.target:type_name -> epochkv.wire.EpochInfo
+	6,  // 7: epochkv.wire.PartitionInfo.exclusion:type_name -> epochkv.wire.Exclusion
+	7,  // 8: epochkv.wire.EpochRecords.active:type_name -> epochkv.wire.EpochInfo
+	7,  // 9: epochkv.wire.EpochRecords.pending:type_name -> epochkv.wire.EpochInfo
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_map_proto_init() }
@@ -824,7 +896,7 @@ func file_internal_wire_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_map_proto_rawDesc), len(file_internal_wire_map_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

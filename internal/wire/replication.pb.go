@@ -310,9 +310,12 @@ func (x *AppendReply) GetIsSuperseded() bool {
 }
 
 type Seal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     uint64                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint64                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Epoch     uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// target describes epoch, and active the one that it replaces, if any. Release 0.3.0 sends neither.
+	Target        *EpochInfo `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
+	Active        *EpochInfo `protobuf:"bytes,4,opt,name=active,proto3" json:"active,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,13 +364,29 @@ func (x *Seal) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *Seal) GetTarget() *EpochInfo {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *Seal) GetActive() *EpochInfo {
+	if x != nil {
+		return x.Active
+	}
+	return nil
+}
+
 type SealReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     uint64                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Last          *Position              `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
-	HasCopy       bool                   `protobuf:"varint,4,opt,name=has_copy,json=hasCopy,proto3" json:"has_copy,omitempty"`
-	IsCurrent     bool                   `protobuf:"varint,5,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint64                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Epoch     uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Last      *Position              `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	HasCopy   bool                   `protobuf:"varint,4,opt,name=has_copy,json=hasCopy,proto3" json:"has_copy,omitempty"`
+	IsCurrent bool                   `protobuf:"varint,5,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	// records are the sender's. If they have a later active epoch than the Seal had, the sender has promised nothing.
+	Records       *EpochRecords `protobuf:"bytes,6,opt,name=records,proto3" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,6 +454,13 @@ func (x *SealReply) GetIsCurrent() bool {
 		return x.IsCurrent
 	}
 	return false
+}
+
+func (x *SealReply) GetRecords() *EpochRecords {
+	if x != nil {
+		return x.Records
+	}
+	return nil
 }
 
 // Fetch asks for the entries after after_index, up to the reported entry last.
@@ -596,7 +622,7 @@ var File_internal_wire_replication_proto protoreflect.FileDescriptor
 
 const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/wire/replication.proto\x12\fepochkv.wire\"6\n" +
+	"\x1finternal/wire/replication.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\"6\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xec\x02\n" +
@@ -626,17 +652,20 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
 	"hint_index\x18\x06 \x01(\x04R\thintIndex\x12%\n" +
 	"\x0eneeds_snapshot\x18\a \x01(\bR\rneedsSnapshot\x12#\n" +
-	"\ris_superseded\x18\b \x01(\bR\fisSupersededJ\x05\bn\x10\xc8\x01\":\n" +
+	"\ris_superseded\x18\b \x01(\bR\fisSupersededJ\x05\bn\x10\xc8\x01\"\x9c\x01\n" +
 	"\x04Seal\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xa5\x01\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12/\n" +
+	"\x06target\x18\x03 \x01(\v2\x17.epochkv.wire.EpochInfoR\x06target\x12/\n" +
+	"\x06active\x18\x04 \x01(\v2\x17.epochkv.wire.EpochInfoR\x06active\"\xdb\x01\n" +
 	"\tSealReply\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
 	"\x04last\x18\x03 \x01(\v2\x16.epochkv.wire.PositionR\x04last\x12\x19\n" +
 	"\bhas_copy\x18\x04 \x01(\bR\ahasCopy\x12\x1d\n" +
 	"\n" +
-	"is_current\x18\x05 \x01(\bR\tisCurrent\"\x88\x01\n" +
+	"is_current\x18\x05 \x01(\bR\tisCurrent\x124\n" +
+	"\arecords\x18\x06 \x01(\v2\x1a.epochkv.wire.EpochRecordsR\arecords\"\x88\x01\n" +
 	"\x05Fetch\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
@@ -666,23 +695,28 @@ func file_internal_wire_replication_proto_rawDescGZIP() []byte {
 
 var file_internal_wire_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_wire_replication_proto_goTypes = []any{
-	(*Position)(nil),    // 0: epochkv.wire.Position
-	(*Append)(nil),      // 1: epochkv.wire.Append
-	(*AppendReply)(nil), // 2: epochkv.wire.AppendReply
-	(*Seal)(nil),        // 3: epochkv.wire.Seal
-	(*SealReply)(nil),   // 4: epochkv.wire.SealReply
-	(*Fetch)(nil),       // 5: epochkv.wire.Fetch
-	(*FetchReply)(nil),  // 6: epochkv.wire.FetchReply
+	(*Position)(nil),     // 0: epochkv.wire.Position
+	(*Append)(nil),       // 1: epochkv.wire.Append
+	(*AppendReply)(nil),  // 2: epochkv.wire.AppendReply
+	(*Seal)(nil),         // 3: epochkv.wire.Seal
+	(*SealReply)(nil),    // 4: epochkv.wire.SealReply
+	(*Fetch)(nil),        // 5: epochkv.wire.Fetch
+	(*FetchReply)(nil),   // 6: epochkv.wire.FetchReply
+	(*EpochInfo)(nil),    // 7: epochkv.wire.EpochInfo
+	(*EpochRecords)(nil), // 8: epochkv.wire.EpochRecords
 }
 var file_internal_wire_replication_proto_depIdxs = []int32{
-	0, // 0: epochkv.wire.SealReply.last:type_name -> epochkv.wire.Position
-	0, // 1: epochkv.wire.Fetch.last:type_name -> epochkv.wire.Position
-	0, // 2: epochkv.wire.FetchReply.previous:type_name -> epochkv.wire.Position
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	7, // 0: epochkv.wire.Seal.target:type_name -> epochkv.wire.EpochInfo
+	7, // 1: epochkv.wire.Seal.active:type_name -> epochkv.wire.EpochInfo
+	0, // 2: epochkv.wire.SealReply.last:type_name -> epochkv.wire.Position
+	8, // 3: epochkv.wire.SealReply.records:type_name -> epochkv.wire.EpochRecords
+	0, // 4: epochkv.wire.Fetch.last:type_name -> epochkv.wire.Position
+	0, // 5: epochkv.wire.FetchReply.previous:type_name -> epochkv.wire.Position
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replication_proto_init() }
@@ -690,6 +724,7 @@ func file_internal_wire_replication_proto_init() {
 	if File_internal_wire_replication_proto != nil {
 		return
 	}
+	file_internal_wire_map_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -378,7 +378,9 @@ type CopyReport struct {
 	// hash_matched_index is the last index at which the state hash equaled that of the owner of promised_epoch, or 0.
 	HashMatchedIndex uint64 `protobuf:"varint,22,opt,name=hash_matched_index,json=hashMatchedIndex,proto3" json:"hash_matched_index,omitempty"`
 	// is_splitting is set until the node has divided the records of the parent. It cannot serve the partition before that.
-	IsSplitting   bool `protobuf:"varint,23,opt,name=is_splitting,json=isSplitting,proto3" json:"is_splitting,omitempty"`
+	IsSplitting bool `protobuf:"varint,23,opt,name=is_splitting,json=isSplitting,proto3" json:"is_splitting,omitempty"`
+	// records lets the controller adopt an activation that its map lacks.
+	Records       *EpochRecords `protobuf:"bytes,24,opt,name=records,proto3" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -574,11 +576,18 @@ func (x *CopyReport) GetIsSplitting() bool {
 	return false
 }
 
+func (x *CopyReport) GetRecords() *EpochRecords {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\"\xe1\x05\n" +
+	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\"\xe1\x05\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
@@ -605,7 +614,7 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x12sustained_delay_us\x18\x01 \x01(\x04R\x10sustainedDelayUs\x12\"\n" +
 	"\rpeak_delay_us\x18\x02 \x01(\x04R\vpeakDelayUs\x12#\n" +
 	"\ris_overloaded\x18\x03 \x01(\bR\fisOverloaded\x12.\n" +
-	"\x13requests_per_second\x18\x04 \x01(\x04R\x11requestsPerSecond\"\x8b\a\n" +
+	"\x13requests_per_second\x18\x04 \x01(\x04R\x11requestsPerSecond\"\xc1\a\n" +
 	"\n" +
 	"CopyReport\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12#\n" +
@@ -636,7 +645,8 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"is_partial\x18\x14 \x01(\bR\tisPartial\x12!\n" +
 	"\fcopied_index\x18\x15 \x01(\x04R\vcopiedIndex\x12,\n" +
 	"\x12hash_matched_index\x18\x16 \x01(\x04R\x10hashMatchedIndex\x12!\n" +
-	"\fis_splitting\x18\x17 \x01(\bR\visSplitting*\xbe\x01\n" +
+	"\fis_splitting\x18\x17 \x01(\bR\visSplitting\x124\n" +
+	"\arecords\x18\x18 \x01(\v2\x1a.epochkv.wire.EpochRecordsR\arecords*\xbe\x01\n" +
 	"\n" +
 	"OwnerPhase\x12\x14\n" +
 	"\x10OWNER_PHASE_NONE\x10\x00\x12\x17\n" +
@@ -668,6 +678,7 @@ var file_internal_wire_report_proto_goTypes = []any{
 	(*CopyReport)(nil),     // 3: epochkv.wire.CopyReport
 	(*RestoreState)(nil),   // 4: epochkv.wire.RestoreState
 	(*Position)(nil),       // 5: epochkv.wire.Position
+	(*EpochRecords)(nil),   // 6: epochkv.wire.EpochRecords
 }
 var file_internal_wire_report_proto_depIdxs = []int32{
 	3, // 0: epochkv.wire.Report.copies:type_name -> epochkv.wire.CopyReport
@@ -675,11 +686,12 @@ var file_internal_wire_report_proto_depIdxs = []int32{
 	4, // 2: epochkv.wire.Report.restore:type_name -> epochkv.wire.RestoreState
 	5, // 3: epochkv.wire.CopyReport.last:type_name -> epochkv.wire.Position
 	0, // 4: epochkv.wire.CopyReport.owner_phase:type_name -> epochkv.wire.OwnerPhase
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 5: epochkv.wire.CopyReport.records:type_name -> epochkv.wire.EpochRecords
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_report_proto_init() }
@@ -687,6 +699,7 @@ func file_internal_wire_report_proto_init() {
 	if File_internal_wire_report_proto != nil {
 		return
 	}
+	file_internal_wire_map_proto_init()
 	file_internal_wire_replication_proto_init()
 	file_internal_wire_restore_proto_init()
 	file_internal_wire_report_proto_msgTypes[0].OneofWrappers = []any{}
