@@ -47,6 +47,8 @@ func (m *Member) HandleRequest(connection host.Connection, caller host.Caller, p
 
 func (m *Member) executeCall(call adminCall) {
 	switch {
+	case m.isListening():
+		m.reply(call, &api.Response{Status: api.Status_STATUS_OVERLOADED, Message: "the member is starting a migration"})
 	case call.request.Group != nil:
 		m.reply(call, m.answerGroupRequest(call.request.Group))
 	case m.machine == nil:

@@ -55,6 +55,8 @@ type testHost struct {
 	member                        *Member
 	pausedUntil, diskStalledUntil time.Duration
 	diskIdleAt                    [host.QueueCount]time.Duration
+	// raisedIndex is the index below which the recording machine has cluster version 2.
+	raisedIndex uint64
 	// refusesConnections is set while the machine is up without a process.
 	refusesConnections bool
 	stopError          error

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/epochkv/epochkv/internal/controller/fsm"
 	"github.com/epochkv/epochkv/internal/ids"
@@ -44,6 +45,9 @@ type Tuning struct {
 	SnapshotBytes      int
 	// SegmentBytes is the maximum size of a log segment.
 	SegmentBytes int64
+	// MigrationDelay is the time for which a member with a data directory below ids.MinClusterVersion first listens for
+	// processes of an earlier release. The default spans two reports of each node.
+	MigrationDelay time.Duration
 }
 
 // ParsePeers parses a list of the form "c1=host:port,c2=host:port".
@@ -106,6 +110,7 @@ func (c Config) normalize() (Config, error) {
 	c.Tuning.SnapshotEntryCount = cmp.Or(c.Tuning.SnapshotEntryCount, 2048)
 	c.Tuning.SnapshotBytes = cmp.Or(c.Tuning.SnapshotBytes, 8<<20)
 	c.Tuning.SegmentBytes = cmp.Or(c.Tuning.SegmentBytes, 4<<20)
+	c.Tuning.MigrationDelay = cmp.Or(c.Tuning.MigrationDelay, 2500*time.Millisecond)
 	return c, checkDistinct(c.Peers)
 }
 

@@ -75,7 +75,13 @@ func (r *recordingMachine) SetGroup(isLeader bool, _ string, _ []string) {
 	c.history.leaders[term] = nonce
 }
 
-func (*recordingMachine) GetClusterVersion() ids.ClusterVersion  { return ids.MaxClusterVersion }
+func (r *recordingMachine) GetClusterVersion() ids.ClusterVersion {
+	if r.member.applied.GetIndex() < r.cluster.findHost(r.member.config.Address).raisedIndex {
+		return ids.ClusterVersion2
+	}
+	return ids.MaxClusterVersion
+}
+
 func (*recordingMachine) RaiseClusterVersion(ids.ClusterVersion) {}
 
 func (r *recordingMachine) PostponePlans(deadline time.Duration) { r.postponedUntil = deadline }

@@ -40,6 +40,7 @@ type Member struct {
 	view        leaderView
 	election    electionTimers
 	discovery   discovery
+	migration   migrationGuard
 	// announcedCommit is the highest commit of which another member has told this one.
 	// removalCommit is the highest that it knew when it learned of its removal, or nil before that.
 	announcedCommit, removalCommit *wire.RaftPosition
@@ -112,6 +113,15 @@ func (m *Member) resume(content diskContent) error {
 		}
 		m.logger.Warn("the data directory is damaged; the other members will repair it", "damage", content.damage)
 	}
+	if m.isBelowMinVersion() {
+		m.startListening()
+		return nil
+	}
+	return m.start()
+}
+
+// start makes the first write of a member that has resumed, and begins its recovery.
+func (m *Member) start() error {
 	if state := m.store.state; state.IsRecovering && state.Shutdown != nil {
 		m.raiseGeneration() // The witness stores it before it answers the claim.
 	}
@@ -135,6 +145,9 @@ func (m *Member) HandleMessage(payload []byte) error {
 	envelope := &wire.Envelope{}
 	if err := envelope.UnmarshalVT(payload); err != nil {
 		return fmt.Errorf("decode a member's message of %d bytes: %w", len(payload), err)
+	}
+	if m.stopBesideEarlierRelease(envelope); m.isListening() || m.isStopped {
+		return nil
 	}
 	if envelope.Consensus != nil {
 		return m.handleConsensus(envelope)
@@ -162,6 +175,10 @@ func (m *Member) HandleLinkFailure(address string) {
 
 // Tick implements host.Process.
 func (m *Member) Tick() {
+	if m.isListening() {
+		m.tickListening()
+		return
+	}
 	if m.tickCount%probeIntervalTicks == 0 {
 		m.tickDiscovery()
 		m.tickRecovery()

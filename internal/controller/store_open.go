@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/storage/restartmarker"
 	"github.com/epochkv/epochkv/internal/storage/wal"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -31,7 +32,9 @@ func openStore(config Config, h host.Host, onFailure func(error)) (*store, diskC
 	if err != nil {
 		return nil, diskContent{}, err
 	}
-	log, records, err := wal.Open(s.fs, wal.Options{SegmentBytes: config.Tuning.SegmentBytes, OnFailure: s.fail})
+	log, records, err := wal.Open(s.fs, wal.Options{
+		SegmentBytes: config.Tuning.SegmentBytes, OnFailure: s.fail, ReadOnlyBelowFormat: uint32(ids.MinClusterVersion),
+	})
 	if err != nil {
 		return nil, diskContent{}, err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/memory/fifo"
 	"github.com/epochkv/epochkv/internal/node"
 	"github.com/epochkv/epochkv/internal/routing"
@@ -152,7 +153,9 @@ func newDirectCluster(b *testing.B) *directCluster {
 		c.check(err)
 		b.Cleanup(func() { h.node.Close(); directory.Close() })
 		c.hosts[index] = h
-		h.deliver(&wire.Envelope{RegisterReply: &wire.RegisterReply{Node: uint32(index + 1), Incarnation: 1, RootCount: uint32(benchmarkLayout)}})
+		h.deliver(&wire.Envelope{RegisterReply: &wire.RegisterReply{
+			Node: uint32(index + 1), Incarnation: 1, RootCount: uint32(benchmarkLayout), ClusterVersion: uint32(ids.MaxClusterVersion),
+		}})
 		update.Nodes = append(update.Nodes, &wire.NodeInfo{Node: uint32(index + 1), Revision: 1, Address: address, Incarnation: 1})
 	}
 	for _, id := range benchmarkLayout.Roots() {

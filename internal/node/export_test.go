@@ -50,3 +50,6 @@ func (n *Node) CompareWithWrongHash() {
 	p := n.partitions.partitionList[0]
 	p.expectStateHash(p.store.AppliedIndex(), p.store.StateHash()+1)
 }
+
+// IsRegistered reports whether the node has completed its registration.
+func (n *Node) IsRegistered() bool { return n.isRegistered() }

@@ -44,6 +44,8 @@ type Node struct {
 	resources    resourceState
 
 	incidentWindow incidentWindow
+	// unversionedReply is a successful RegisterReply without a cluster version, or nil.
+	unversionedReply *wire.Envelope
 
 	isStopping       bool
 	stopDeadline     time.Duration

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/storage/wal"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -78,6 +79,7 @@ func (n *Node) recoverCopies() error {
 // recoverLog opens the write-ahead log, with the space of the reserve if the file system is full.
 func (n *Node) recoverLog() (*wal.Recovery, error) {
 	options := wal.Options{SegmentBytes: n.tuning.SegmentBytes, OnFailure: n.log.handleFailure, OnDamage: n.log.createDamageFile}
+	options.ReadOnlyBelowFormat = uint32(ids.MinClusterVersion) // The node may have to exit instead of registering.
 	if n.config.DiskQuotaBytes > 0 {
 		options.OnNoSpace = n.noteDiskError
 		options.FreeSpace = n.freeReserveForLog

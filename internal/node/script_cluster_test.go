@@ -56,6 +56,8 @@ type cluster struct {
 	mapBackup      []*wire.PartitionInfo
 	lostNodes      []uint32
 	clusterVersion uint32
+	// isEarlierRelease makes the controller omit the cluster version from a RegisterReply.
+	isEarlierRelease bool
 
 	// inFlight holds the undelivered messages, and sent all messages. marks holds named lengths of sent.
 	inFlight, sent []message

@@ -3,6 +3,7 @@ package node_test
 import (
 	"slices"
 
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/replication"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -15,7 +16,9 @@ import (
 func (c *cluster) register(m *machine) {
 	c.revision++
 	reply := &wire.RegisterReply{Node: m.number, Incarnation: c.revision, PreviousIncarnation: m.incarnation, RootCount: uint32(layout)}
-	m.incarnation = c.revision
+	if m.incarnation = c.revision; !c.isEarlierRelease {
+		reply.ClusterVersion = max(c.clusterVersion, uint32(ids.MinClusterVersion))
+	}
 	m.receive(encodeMessage(c.t, &wire.Envelope{ClusterId: clusterID, RegisterReply: reply}))
 	c.sendMap(m, slices.DeleteFunc(c.partitions.List(), func(info *wire.PartitionInfo) bool {
 		return !slices.Contains(replication.ListParticipants(info), m.number)

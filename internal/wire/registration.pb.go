@@ -142,10 +142,12 @@ type RegisterReply struct {
 	RootCount           uint32 `protobuf:"varint,6,opt,name=root_count,json=rootCount,proto3" json:"root_count,omitempty"`
 	// challenge, if not 0, is the node's registered incarnation, and only nonce is set beside it.
 	// The node repeats its Register at once, with challenge as superseded_incarnation.
-	Challenge     uint64        `protobuf:"varint,7,opt,name=challenge,proto3" json:"challenge,omitempty"`
-	Restore       *RestoreState `protobuf:"bytes,8,opt,name=restore,proto3" json:"restore,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Challenge uint64        `protobuf:"varint,7,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Restore   *RestoreState `protobuf:"bytes,8,opt,name=restore,proto3" json:"restore,omitempty"`
+	// cluster_version is 0 from releases up to 0.3.0, which send it only in the MapUpdate that follows.
+	ClusterVersion uint32 `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RegisterReply) Reset() {
@@ -234,6 +236,13 @@ func (x *RegisterReply) GetRestore() *RestoreState {
 	return nil
 }
 
+func (x *RegisterReply) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 var File_internal_wire_registration_proto protoreflect.FileDescriptor
 
 const file_internal_wire_registration_proto_rawDesc = "" +
@@ -247,7 +256,7 @@ const file_internal_wire_registration_proto_rawDesc = "" +
 	"\amachine\x18\x05 \x01(\tR\amachine\x125\n" +
 	"\x16superseded_incarnation\x18\x06 \x01(\x04R\x15supersededIncarnation\x12.\n" +
 	"\x13max_cluster_version\x18\a \x01(\rR\x11maxClusterVersion\x12-\n" +
-	"\x12logged_incarnation\x18\b \x01(\x04R\x11loggedIncarnationJ\x05\bn\x10\xc8\x01\"\x97\x02\n" +
+	"\x12logged_incarnation\x18\b \x01(\x04R\x11loggedIncarnationJ\x05\bn\x10\xc8\x01\"\xc0\x02\n" +
 	"\rRegisterReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x12\n" +
@@ -257,7 +266,8 @@ const file_internal_wire_registration_proto_rawDesc = "" +
 	"\n" +
 	"root_count\x18\x06 \x01(\rR\trootCount\x12\x1c\n" +
 	"\tchallenge\x18\a \x01(\x04R\tchallenge\x124\n" +
-	"\arestore\x18\b \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestoreB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
+	"\arestore\x18\b \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x12'\n" +
+	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersionB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_registration_proto_rawDescOnce sync.Once

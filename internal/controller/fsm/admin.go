@@ -87,6 +87,11 @@ func (a *adminHandler) tryCall(call adminCall, earlier []adminCall) bool {
 }
 
 func (a *adminHandler) executeCall(request *wire.AdminRequest) (*wire.AdminReply, error) {
+	if a.IsMigrating() {
+		if err := a.checkCallDuringMigration(request); err != nil {
+			return nil, err
+		}
+	}
 	switch {
 	case request.GetStatus != nil:
 		return &wire.AdminReply{Status: a.status.getClusterStatus()}, nil

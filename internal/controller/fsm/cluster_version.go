@@ -11,7 +11,7 @@ func (m *Machine) GetClusterVersion() ids.ClusterVersion { return m.ClusterVersi
 // RaiseClusterVersion makes a leader propose the highest version, up to groupVersion, that every node supports.
 // groupVersion is the highest that every controller member supports.
 func (m *Machine) RaiseClusterVersion(groupVersion ids.ClusterVersion) {
-	if m.leader == nil || m.leader.planner.Proposer.IsVersionProposed || groupVersion <= m.ClusterVersion {
+	if m.leader == nil || m.leader.planner.Proposer.IsVersionProposed || groupVersion <= max(m.ClusterVersion, ids.MinClusterVersion) {
 		return
 	}
 	// A registration that applies first voids the change, and would leave a command that the earlier release cannot read.
@@ -20,12 +20,8 @@ func (m *Machine) RaiseClusterVersion(groupVersion ids.ClusterVersion) {
 	}
 	version := groupVersion
 	for _, n := range m.Nodes {
-		switch {
-		case n.Info.IsRemoved:
-		case m.leader.health.IsSilent(n):
-			return // It may be restarting with the previous binary.
-		default:
-			version = min(version, ids.ClusterVersion(m.leader.health.GetReport(n).GetMaxClusterVersion()))
+		if !n.Info.IsRemoved {
+			version = min(version, m.leader.getSupportedVersion(n))
 		}
 	}
 	if version <= m.ClusterVersion || m.HasFrozenPartition() {

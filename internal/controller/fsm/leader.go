@@ -5,6 +5,8 @@ import (
 
 	"github.com/epochkv/epochkv/internal/controller/health"
 	"github.com/epochkv/epochkv/internal/controller/planner"
+	"github.com/epochkv/epochkv/internal/controller/state"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -20,6 +22,9 @@ type leader struct {
 	status    *statusReporter
 	admin     *adminHandler
 
+	// heldVersions has the highest cluster version of each node that waits to register during a migration.
+	heldVersions map[*state.Node]ids.ClusterVersion
+
 	flushedAt time.Duration
 	// hintedAt is the time at which silent nodes were last told of the leader.
 	hintedAt time.Duration
@@ -28,6 +33,7 @@ type leader struct {
 func newLeader(c *core, messenger *messenger, publisher *mapPublisher) *leader {
 	now := c.clock.Now()
 	l := &leader{core: c, messenger: messenger, publisher: publisher, flushedAt: now, hintedAt: now}
+	l.heldVersions = map[*state.Node]ids.ClusterVersion{}
 	l.health = health.NewView(c.State, c.clock, c.policy, c.logger)
 	l.planner = planner.New(l.health, c.clock, c.policy, c.logger, &c.counters.Counters)
 	l.registrar = &registrar{
@@ -114,5 +120,7 @@ func (l *leader) flush() {
 	l.flushedAt = now
 	l.publisher.pushUpdates()
 	l.admin.retryWaitingCalls()
-	l.planner.Decide()
+	if !l.IsMigrating() {
+		l.planner.Decide()
+	}
 }

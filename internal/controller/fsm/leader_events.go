@@ -60,6 +60,10 @@ func (l *leader) OnEpochActivated(p *state.Partition, entry *wire.EpochChange) {
 }
 
 func (l *leader) OnClusterVersionRaised() {
+	if len(l.heldVersions) > 0 { // No node could report during the migration.
+		clear(l.heldVersions)
+		l.health.RestartTimeouts()
+	}
 	l.publisher.isEveryNodeOutdated, l.publisher.hasNewClusterVersion = true, true
 	l.logger.Info("raised the cluster version", "cluster_version", l.ClusterVersion)
 }

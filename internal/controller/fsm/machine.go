@@ -99,6 +99,11 @@ func (m *Machine) HandleEnvelope(envelope *wire.Envelope) {
 		m.publisher.answerRouteQuery(address, envelope.RouteQuery)
 	case m.leader == nil:
 		m.messenger.relayToLeader(envelope)
+	case m.IsMigrating():
+		if envelope.Register != nil {
+			m.messenger.trackRelay(envelope)
+			m.leader.holdRegister(address, envelope.Register)
+		}
 	case envelope.Register != nil:
 		m.messenger.trackRelay(envelope)
 		m.leader.registrar.handleRegister(address, envelope.Register)

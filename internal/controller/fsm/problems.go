@@ -82,6 +82,9 @@ func describePartitions(ids []string) string {
 }
 
 func (s *statusReporter) listProblems(unhealthy []health.Partition) []*wire.Problem {
+	if s.IsMigrating() {
+		return []*wire.Problem{s.describeMigration()}
+	}
 	list := &problemList{entryByText: map[[2]string]*problemEntry{}, countsByCode: map[string]int{}}
 	if requiredCount := s.GetRequiredNodeCount(); s.Partitions.Len() == 0 {
 		list.add(nil, "not_placed",

@@ -37,6 +37,9 @@ type Options struct {
 	OnNoSpace func(error)
 	// FreeSpace, if set, is called on the writing thread if a frame does not fit. Unless it fails, the frame is written once more.
 	FreeSpace func() error
+	// ReadOnlyBelowFormat makes recovery change no file of a log whose last frame has a lower format version.
+	// The first write then does that work, and blocks for it.
+	ReadOnlyBelowFormat uint32
 }
 
 // Record is a recovered record.
@@ -57,6 +60,8 @@ type Log struct {
 	failure           error
 	raisedFormat      uint32
 	writtenBytes      int64
+	// prepareFiles is the part of the recovery that changes files, or nil once that is done.
+	prepareFiles func() error
 
 	isWriting      bool
 	writeStartedAt time.Duration
@@ -185,6 +190,9 @@ func (l *Log) Flush(h host.Host, onDurable func()) {
 	if l.isWriting || l.failure != nil || (l.end == l.durable && len(l.segments.released) == 0) {
 		return
 	}
+	if l.recordFailure(l.finishRecovery()); l.failure != nil {
+		return
+	}
 	l.isWriting, l.writeStartedAt = true, h.Now()
 	if l.runWrite == nil {
 		l.runWrite, l.onWritten, l.onJobResult = l.writeFrame, l.finishWrite, l.handleFileResult
@@ -212,6 +220,9 @@ func (l *Log) SyncNow() error {
 		panic(fmt.Sprintf("SyncNow during a write: durable offset %d, end %d", l.durable, l.end))
 	}
 	if l.failure != nil || l.end == l.durable {
+		return l.failure
+	}
+	if l.failure = l.finishRecovery(); l.failure != nil {
 		return l.failure
 	}
 	l.beginWrite()

@@ -84,9 +84,6 @@ func (r *Recovery) recoverLog(fs vfs.FS, isSelected func(data []byte) bool) erro
 			others = append(others, scan)
 		}
 	}
-	if err := discardOutsideChain(fs, others, r.chain); err != nil {
-		return err
-	}
 	for _, scan := range r.chain {
 		retained := scan.segment // A copy, so that the log does not keep the scan's records alive.
 		log.segments.retained = append(log.segments.retained, &retained)
@@ -94,7 +91,31 @@ func (r *Recovery) recoverLog(fs vfs.FS, isSelected func(data []byte) bool) erro
 		log.end, log.durable, log.lastChecksum = scan.last.getEnd(), scan.last.getEnd(), scan.last.checksum
 		r.Selected = append(r.Selected, scan.records...)
 	}
-	return log.segments.startSegment(log.end, reusable)
+	chain := r.chain
+	log.prepareFiles = func() error {
+		if err := discardOutsideChain(fs, others, chain); err != nil {
+			return err
+		}
+		if last := len(chain) - 1; last >= 0 {
+			if err := truncateSegment(fs, log.segments.retained[last]); err != nil {
+				return err
+			}
+		}
+		return log.segments.startSegment(log.durable, reusable)
+	}
+	if len(chain) > 0 && chain[len(chain)-1].last.version < log.options.ReadOnlyBelowFormat {
+		return nil
+	}
+	return log.finishRecovery()
+}
+
+// finishRecovery prepares the files for the first write, unless that is done. It blocks.
+func (l *Log) finishRecovery() error {
+	prepareFiles := l.prepareFiles
+	if l.prepareFiles = nil; prepareFiles == nil {
+		return nil
+	}
+	return prepareFiles()
 }
 
 func (s *segmentSet) getInitialBytes() int64 { return min(initialSegmentBytes, s.maxBytes) }
@@ -169,7 +190,7 @@ func selectChain(scans []*segmentScan) (chain []*segmentScan, damage string) {
 	return chain, damage
 }
 
-// discardOutsideChain durably removes all that is not part of chain. It removes the oldest segments first and then works
+// discardOutsideChain durably removes the segments that are not part of chain. It removes the oldest segments first and then works
 // back from the newest, so that a recovery after a crash in between selects the same records.
 func discardOutsideChain(fs vfs.FS, scans, chain []*segmentScan) error {
 	firstIndex := 0
@@ -189,10 +210,7 @@ func discardOutsideChain(fs vfs.FS, scans, chain []*segmentScan) error {
 			return err
 		}
 	}
-	if len(chain) == 0 {
-		return nil
-	}
-	return truncateSegment(fs, &chain[len(chain)-1].segment)
+	return nil
 }
 
 // truncateSegment durably removes all that follows the valid frames of target.

@@ -170,8 +170,10 @@ func (s *segmentSet) createZeroFile(target *segment) error {
 	return err
 }
 
-func (s *segmentSet) closeFiles() error {
-	err := s.getCurrent().file.Close()
+func (s *segmentSet) closeFiles() (err error) {
+	if file := s.getCurrent().file; file != nil { // It is nil until the recovery has finished.
+		err = file.Close()
+	}
 	for _, spare := range s.spares {
 		err = errors.Join(err, spare.file.Close())
 	}

@@ -42,6 +42,8 @@ type cluster struct {
 	// log may be read after stop.
 	log    bytes.Buffer
 	logger *slog.Logger
+	// disks, if not nil, is the crash point of all processes.
+	disks *crashPoint
 	// stops ends each started process.
 	stops  []func()
 	admin  *admin.Client
@@ -68,6 +70,9 @@ func (c *cluster) startProcess(name string) (address string, err error) {
 		Name:                  name, DataDirectory: filepath.Join(c.directory, name), MarkerDirectory: c.t.TempDir(),
 		ListenAddress: "127.0.0.1:0", Logger: c.logger,
 	}
+	if c.disks != nil {
+		settings.WrapFS = c.disks.wrapFS
+	}
 	var process *daemon.Daemon
 	if name == controllerName {
 		process, err = c.startController(settings)
@@ -84,7 +89,7 @@ func (c *cluster) startProcess(name string) (address string, err error) {
 	go func() { exited <- process.Run(context.Background()) }()
 	c.stops = append(c.stops, func() {
 		process.Kill()
-		if err := <-exited; err != nil {
+		if err := <-exited; err != nil && !errors.Is(err, errCrashed) {
 			c.t.Errorf("%s: %v", name, err)
 		}
 	})
@@ -94,8 +99,9 @@ func (c *cluster) startProcess(name string) (address string, err error) {
 // startController waits while another run of these tests has controllerAddress.
 func (c *cluster) startController(settings daemon.Settings) (*daemon.Daemon, error) {
 	settings.ListenAddress = controllerAddress
+	tuning := controller.Tuning{SnapshotEntryCount: 6, MigrationDelay: time.Millisecond}
 	for {
-		process, err := daemon.StartController(daemon.ControllerSettings{Settings: settings, Tuning: controller.Tuning{SnapshotEntryCount: 6}})
+		process, err := daemon.StartController(daemon.ControllerSettings{Settings: settings, Tuning: tuning})
 		if !errors.Is(err, syscall.EADDRINUSE) || c.ctx.Err() != nil {
 			return process, err
 		}
@@ -120,6 +126,11 @@ func (c *cluster) start(isNew bool) {
 		endpoints = append(endpoints, address)
 	}
 	check(c.t, localcluster.WaitUntilHealthy(c.ctx, c.admin, len(endpoints)))
+	c.connect(endpoints)
+}
+
+func (c *cluster) connect(endpoints []string) {
+	var err error
 	c.client, err = client.New(client.Config{Endpoints: endpoints})
 	check(c.t, err)
 	c.t.Cleanup(func() { c.client.Close() })
