@@ -103,7 +103,7 @@ func (s *partitionSet) finishArchiveRead(records []wal.Record, start, end wal.Of
 			request.reader.NextOffset = uint64(end)
 		}
 		request.partition.markDirty()
-		s.transfers.noteProgress(request.reader.Node)
+		s.sender.NoteProgress(request.reader.Node)
 		if err != nil {
 			request.partition.copy.DropArchive()
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/node/kv"
+	"github.com/epochkv/epochkv/internal/node/transfer"
 	"github.com/epochkv/epochkv/internal/routing"
 )
 
@@ -32,7 +33,8 @@ type partitionSet struct {
 
 	held        heldSet
 	snapshots   snapshotSet
-	transfers   transferSet
+	sender      *transfer.Sender
+	receiver    *transfer.Receiver
 	archiveScan archiveScan
 	scrubber    scrubber
 	splits      splitQueue
@@ -46,10 +48,13 @@ type partitionSet struct {
 }
 
 func newPartitionSet(n *Node) *partitionSet {
-	return &partitionSet{
+	s := &partitionSet{
 		environment: n.environment, node: n, log: n.log, peers: n.peers.outboxes, partitionMap: &n.partitionMap, router: &n.router,
 		snapshots: snapshotSet{saveFailedAt: -housekeepingInterval}, feed: kv.Feed{OnReady: n.host.RequestFlush},
 	}
+	s.sender = transfer.NewSender(transferNode{s}, s.tuning.ChunkBytes, s.tuning.LearnerBytesPerSecond)
+	s.receiver = transfer.NewReceiver(transferNode{s})
+	return s
 }
 
 // markRecovering withdraws every copy from its quorums until an owner has caught it up.

@@ -121,7 +121,7 @@ func (n *Node) handleNodeItems(message *wire.PeerMessage) error {
 		n.partitions.handleSnapshotChunk(sender.node, sender.incarnation, message.SnapshotChunk)
 	}
 	for _, reply := range message.SnapshotReplies {
-		n.partitions.handleSnapshotReply(sender.node, reply)
+		n.partitions.sender.HandleReply(sender.node, reply)
 	}
 	if message.BulkRound != 0 {
 		n.peers.outboxes.echoBulkRound(sender, message.BulkRound)

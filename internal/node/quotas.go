@@ -120,12 +120,7 @@ func (s *partitionSet) getResultLimits(usage storageUsage) kv.ResultLimits {
 // hasCatchUpMemory reports whether the catch-up of a copy may take byteCount more bytes. The store of each transfer counts
 // twice: a receiver builds a new one, and a sender saves the records that are overwritten meanwhile.
 func (s *partitionSet) hasCatchUpMemory(byteCount int64) bool {
-	for _, receipt := range s.transfers.receipts {
-		byteCount += receipt.partition.store.RecordMemoryBytes()
-	}
-	for _, send := range s.transfers.sends {
-		byteCount += send.partition.store.RecordMemoryBytes()
-	}
+	byteCount += s.receiver.SumStoreBytes() + s.sender.SumStoreBytes()
 	return min(s.node.resources.memoryQuotaUsage, 1)+getQuotaUsage(byteCount, s.config.MemoryQuotaBytes) <= maxUsageWithCatchUps
 }
 

@@ -97,7 +97,7 @@ func (l *copyLoader) installSnapshot() (err error) {
 			return err
 		}
 	}
-	if err := checkLoadedIndex(l.snapshot.store, file.position); err != nil {
+	if err := l.snapshot.store.CheckAppliedIndex(file.position.Index); err != nil {
 		return err
 	}
 	p.store.Close()

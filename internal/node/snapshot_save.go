@@ -140,6 +140,6 @@ func (p *partition) abortSnapshots() {
 	if save := p.set.snapshots.save; save != nil && save.partition == p {
 		save.abort()
 	}
-	p.set.transfers.endSends(func(send *snapshotSend) bool { return send.partition == p })
-	p.set.transfers.abortReceipts(func(receipt *snapshotReceipt) bool { return receipt.partition == p })
+	p.set.sender.EndSends(transferPartition{p})
+	p.set.receiver.AbortReceipts(transferPartition{p})
 }

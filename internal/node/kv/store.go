@@ -97,6 +97,14 @@ func (s *Store) Range() routing.Range { return s.hashes }
 // AppliedIndex returns the index of the last entry applied.
 func (s *Store) AppliedIndex() ids.LogIndex { return s.index }
 
+// CheckAppliedIndex returns an error unless the store, which a snapshot has filled, is at index.
+func (s *Store) CheckAppliedIndex(index ids.LogIndex) error {
+	if s.index != index {
+		return fmt.Errorf("snapshot holds index %d, expected %d", s.index, index)
+	}
+	return nil
+}
+
 // CommitVersion returns the last version of the last entry applied.
 func (s *Store) CommitVersion() ids.Version { return s.version }
 

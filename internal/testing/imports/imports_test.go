@@ -51,6 +51,10 @@ var rules = []struct {
 		packages: `internal/controller/(state|health|planner)`, forbidden: `internal/(host|controller|controller/fsm)`,
 	},
 	{
+		name: "the parts of a node depend on no node", field: "Deps", packages: `internal/(node/.*|replication)`,
+		forbidden: `internal/(node|controller(/.*)?)`,
+	},
+	{
 		name: "the deterministic cores import no sockets", field: "Imports",
 		packages: `internal/(clientcore|controller|node|replication|routing|validation)(/.*)?`,
 		forbidden: `net|net/(http|rpc)(/.*)?|crypto/tls|syscall|golang.org/x/sys/.*|google.golang.org/grpc(/.*)?|` +

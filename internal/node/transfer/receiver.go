@@ -1,7 +1,6 @@
-package node
+package transfer
 
 import (
-	"fmt"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -16,15 +15,14 @@ import (
 const (
 	// maxReceiptCount bounds the transfers that a node receives, unless they are urgent.
 	maxReceiptCount = 8
-	// chunkWindowCount is the number of chunks of one transfer that may be unacknowledged.
-	chunkWindowCount = 8
 	// receiptTimeout is the time without a chunk after which a transfer is abandoned.
 	receiptTimeout = 5 * time.Second
 )
 
 // snapshotReceipt builds a store and a file from a peer's chunks. The copy is untouched until both are complete.
 type snapshotReceipt struct {
-	partition         *partition
+	receiver          *Receiver
+	partition         Partition
 	sender            ids.Node
 	senderIncarnation ids.Incarnation
 	// header is the first chunk, without its data.
@@ -37,62 +35,85 @@ type snapshotReceipt struct {
 	isUrgent, isWriting bool
 	// hasAdvanced is set if chunks have been stored since the last tick.
 	hasAdvanced bool
-	// loader belongs to the writer's queue while isWriting is set.
+	// loader belongs to queue while isWriting is set.
 	loader *kv.Loader
-	writer *snapshotWriter
+	file   File
+	queue  host.Queue
 }
 
-func (s *partitionSet) handleSnapshotChunk(sender ids.Node, incarnation ids.Incarnation, chunk *wire.SnapshotChunk) {
-	p := s.getPeerPartition(chunk.Partition)
-	if p == nil || crc32.Checksum(chunk.Data, checksumTable) != chunk.Checksum {
+// Receiver holds the snapshots that are on their way from peers.
+type Receiver struct {
+	node     Node
+	receipts []*snapshotReceipt
+}
+
+// NewReceiver returns a Receiver without transfers.
+func NewReceiver(node Node) *Receiver { return &Receiver{node: node} }
+
+// AbortStaleReceipts abandons the transfers whose senders have fallen silent.
+func (s *Receiver) AbortStaleReceipts(now time.Duration) {
+	s.abortReceipts(func(receipt *snapshotReceipt) bool { return now-receipt.heardAt >= receiptTimeout })
+}
+
+// AbortReceipts abandons the transfers of p.
+func (s *Receiver) AbortReceipts(p Partition) {
+	s.abortReceipts(func(receipt *snapshotReceipt) bool { return receipt.partition == p })
+}
+
+// SumStoreBytes returns the record memory of the store that each transfer replaces.
+func (s *Receiver) SumStoreBytes() (byteCount int64) {
+	for _, receipt := range s.receipts {
+		byteCount += receipt.partition.GetStore().RecordMemoryBytes()
+	}
+	return byteCount
+}
+
+// HandleChunk takes a chunk of p from an incarnation of sender. It ignores one that is damaged.
+func (s *Receiver) HandleChunk(p Partition, sender ids.Node, incarnation ids.Incarnation, chunk *wire.SnapshotChunk) {
+	if crc32.Checksum(chunk.Data, checksumTable) != chunk.Checksum {
 		return
 	}
-	if r := &s.node.resources; r.isDiskStalled || r.disk.isBlocking() {
-		// If this lasts, both sides time out, and the sender's slot goes to another receiver.
-		return
-	}
-	t := &s.transfers
 	var receipt *snapshotReceipt
-	if index := slices.IndexFunc(t.receipts, func(r *snapshotReceipt) bool { return r.partition == p }); index >= 0 {
-		receipt = t.receipts[index]
+	if index := slices.IndexFunc(s.receipts, func(r *snapshotReceipt) bool { return r.partition == p }); index >= 0 {
+		receipt = s.receipts[index]
 	}
 	isSameSender := receipt != nil && receipt.sender == sender && receipt.senderIncarnation == incarnation
 	switch {
 	case isSameSender && receipt.header.TransferId > chunk.TransferId:
 	case isSameSender && receipt.header.TransferId == chunk.TransferId:
 		receipt.handleChunk(chunk)
-	case chunk.ChunkIndex != 0 || !p.copy.AcceptSnapshot(chunk):
-		s.replyToChunk(sender, &wire.SnapshotReply{TransferId: chunk.TransferId, IsClosed: true})
+	case chunk.ChunkIndex != 0 || !p.GetCopy().AcceptSnapshot(chunk):
+		s.node.SendReply(sender, &wire.SnapshotReply{TransferId: chunk.TransferId, IsClosed: true})
 	case receipt != nil || s.canStartReceipt(p, chunk.IsUrgent):
-		t.abortReceipts(func(other *snapshotReceipt) bool { return other == receipt })
+		s.abortReceipts(func(other *snapshotReceipt) bool { return other == receipt })
 		receipt = &snapshotReceipt{
-			partition: p, sender: sender, senderIncarnation: incarnation, header: chunk.CloneVT(),
-			loader: kv.NewLoader(p.hashes, true),
-			writer: p.newSnapshotWriter(s.environment, replication.DecodePosition(chunk.Position), t.chooseQueue(chunk.IsUrgent)),
+			receiver: s, partition: p, sender: sender, senderIncarnation: incarnation, header: chunk.CloneVT(),
+			queue: s.chooseQueue(chunk.IsUrgent),
 		}
+		receipt.loader, receipt.file = p.CreateSnapshot(replication.DecodePosition(chunk.Position), receipt.queue)
 		receipt.header.Data = nil
-		t.receipts = append(t.receipts, receipt)
+		s.receipts = append(s.receipts, receipt)
 		receipt.handleChunk(chunk)
 	default:
-		s.replyToChunk(sender, &wire.SnapshotReply{TransferId: chunk.TransferId, IsQueued: true})
+		s.node.SendReply(sender, &wire.SnapshotReply{TransferId: chunk.TransferId, IsQueued: true})
 	}
 }
 
 // canStartReceipt reports whether the limits permit a further transfer, for p. One can always run, and one urgent one.
-func (s *partitionSet) canStartReceipt(p *partition, isUrgent bool) bool {
-	receipts, urgentCount := s.transfers.receipts, s.countUrgentReceipts()
+func (s *Receiver) canStartReceipt(p Partition, isUrgent bool) bool {
+	receipts, urgentCount := s.receipts, s.countUrgentReceipts()
 	if len(receipts) == 0 || isUrgent && urgentCount == 0 {
 		return true
 	}
-	return s.hasCatchUpMemory(p.store.RecordMemoryBytes()) && (len(receipts) < maxReceiptCount || isUrgent && urgentCount < maxUrgentCount)
+	return s.node.HasMemory(p.GetStore().RecordMemoryBytes()) && (len(receipts) < maxReceiptCount || isUrgent && urgentCount < maxUrgentCount)
 }
 
-// countFetchProgress tells the new owners that wait for snapshots which senders have delivered chunks.
-func (s *partitionSet) countFetchProgress() {
-	for _, receipt := range s.transfers.receipts {
+// ReportProgress tells the new owners that wait for snapshots which senders have delivered chunks.
+func (s *Receiver) ReportProgress() {
+	for _, receipt := range s.receipts {
 		if receipt.hasAdvanced && receipt.isUrgent {
-			for _, p := range s.partitionList {
-				p.copy.CountFetchProgress(receipt.sender)
+			for index := range s.node.CountPartitions() {
+				s.node.GetPartition(index).GetCopy().CountFetchProgress(receipt.sender)
 			}
 		}
 		receipt.hasAdvanced = false
@@ -100,9 +121,9 @@ func (s *partitionSet) countFetchProgress() {
 }
 
 // countUrgentReceipts ignores those whose senders have fallen silent.
-func (s *partitionSet) countUrgentReceipts() (count int) {
-	for _, receipt := range s.transfers.receipts {
-		if receipt.isUrgent && s.host.Now()-receipt.heardAt < 2*chunkTimeout {
+func (s *Receiver) countUrgentReceipts() (count int) {
+	for _, receipt := range s.receipts {
+		if receipt.isUrgent && s.node.Now()-receipt.heardAt < 2*chunkTimeout {
 			count++
 		}
 	}
@@ -110,31 +131,26 @@ func (s *partitionSet) countUrgentReceipts() (count int) {
 }
 
 // chooseQueue returns the transfer queue with the fewest receipts that a new one would not preempt.
-func (t *transferSet) chooseQueue(isUrgent bool) host.Queue {
+func (s *Receiver) chooseQueue(isUrgent bool) host.Queue {
 	counts := make([]int, host.TransferQueueCount)
-	for _, receipt := range t.receipts {
+	for _, receipt := range s.receipts {
 		if receipt.isUrgent || !isUrgent {
-			counts[receipt.writer.queue-host.QueueTransfers]++
+			counts[receipt.queue-host.QueueTransfers]++
 		}
 	}
 	return host.QueueTransfers + host.Queue(slices.Index(counts, slices.Min(counts)))
 }
 
-func (s *partitionSet) replyToChunk(sender ids.Node, reply *wire.SnapshotReply) {
-	outbox := s.peers.GetOutbox(sender)
-	outbox.SnapshotReplies = append(outbox.SnapshotReplies, reply)
-}
-
 // sendReply completes reply with the state of the transfer.
 func (r *snapshotReceipt) sendReply(reply *wire.SnapshotReply) {
-	if r.partition.set.peers.GetIncarnation(r.sender) == r.senderIncarnation {
+	if r.receiver.node.GetIncarnation(r.sender) == r.senderIncarnation {
 		reply.TransferId, reply.ChunkCount, reply.WindowCount = r.header.TransferId, r.storedCount, chunkWindowCount
-		r.partition.set.replyToChunk(r.sender, reply)
+		r.receiver.node.SendReply(r.sender, reply)
 	}
 }
 
 func (r *snapshotReceipt) handleChunk(chunk *wire.SnapshotChunk) {
-	r.heardAt, r.isUrgent = r.partition.set.host.Now(), chunk.IsUrgent
+	r.heardAt, r.isUrgent = r.receiver.node.Now(), chunk.IsUrgent
 	if chunk.ChunkIndex < r.storedCount || chunk.ChunkIndex >= r.storedCount+chunkWindowCount {
 		r.sendReply(&wire.SnapshotReply{})
 		return
@@ -159,7 +175,7 @@ func (r *snapshotReceipt) handleChunk(chunk *wire.SnapshotChunk) {
 // storeChunks loads and writes the chunks at the start of the window, outside the node's iterations.
 // While urgent transfers preempt r it does nothing, and the sender repeats a chunk after each chunkTimeout.
 func (r *snapshotReceipt) storeChunks() {
-	if r.isWriting || r.window[0] == nil || !r.isUrgent && r.partition.set.countUrgentReceipts() > 0 {
+	if r.isWriting || r.window[0] == nil || !r.isUrgent && r.receiver.countUrgentReceipts() > 0 {
 		return
 	}
 	var chunks [][]byte
@@ -170,10 +186,10 @@ func (r *snapshotReceipt) storeChunks() {
 		}
 		chunks, isLast = append(chunks, chunk.Data), chunk.IsLast
 	}
-	leaseTime := r.partition.clock.read(r.partition.set.host.Now())
+	leaseTime := r.partition.ReadLeaseClock(r.receiver.node.Now())
 	loadChunk := func(chunk []byte) error { return r.loader.Add(chunk, leaseTime) }
-	r.isWriting, r.writer.isUrgent = true, r.isUrgent
-	r.writer.writeChunks(chunks, isLast, loadChunk, func(err error) {
+	r.isWriting = true
+	r.file.WriteChunks(chunks, isLast, r.isUrgent, loadChunk, func(err error) {
 		if err != nil {
 			r.fail(err)
 			return
@@ -191,57 +207,42 @@ func (r *snapshotReceipt) storeChunks() {
 }
 
 func (r *snapshotReceipt) install() {
-	p, s := r.partition, r.partition.set
-	p.markDirty()
-	if !p.copy.AcceptSnapshot(r.header) {
+	p, s := r.partition, r.receiver
+	p.MarkDirty()
+	if !p.GetCopy().AcceptSnapshot(r.header) {
 		r.abort()
 		return
 	}
-	file := r.writer.file
-	store, err := finishLoading(r.loader, file.position)
+	store, err := r.loader.Finish()
+	if err == nil {
+		err = store.CheckAppliedIndex(replication.DecodePosition(r.header.Position).Index)
+	}
 	if err != nil {
 		r.fail(err)
 		return
 	}
-	s.transfers.receipts = slices.DeleteFunc(s.transfers.receipts, func(other *snapshotReceipt) bool { return other == r })
-	p.abortSnapshots()
-	p.replaceStore(store, file, func() { p.copy.InstallSnapshot(file.position) })
-	s.counters.SnapshotsInstalled++
+	s.receipts = slices.DeleteFunc(s.receipts, func(other *snapshotReceipt) bool { return other == r })
+	r.file.Install(store)
 	r.sendReply(&wire.SnapshotReply{IsClosed: true})
 }
 
-// finishLoading returns the loaded store, which must be at position.
-func finishLoading(loader *kv.Loader, position replication.Position) (*kv.Store, error) {
-	store, err := loader.Finish()
-	if err != nil {
-		return nil, err
-	}
-	return store, checkLoadedIndex(store, position)
-}
-
-func checkLoadedIndex(store *kv.Store, position replication.Position) error {
-	if store.AppliedIndex() != position.Index {
-		return fmt.Errorf("snapshot holds index %d, expected %d", store.AppliedIndex(), position.Index)
-	}
-	return nil
-}
-
 func (r *snapshotReceipt) fail(err error) {
-	r.partition.set.logger.Warn("abandoned snapshot from peer", "partition", r.partition.id, "peer", r.sender, "error", err)
+	r.receiver.node.GetLogger().Warn("abandoned snapshot from peer",
+		"partition", r.header.Partition, "peer", r.sender, "error", err)
 	r.abort()
 }
 
 func (r *snapshotReceipt) abort() {
-	r.partition.set.transfers.abortReceipts(func(other *snapshotReceipt) bool { return other == r })
+	r.receiver.abortReceipts(func(other *snapshotReceipt) bool { return other == r })
 }
 
 // abortReceipts abandons the transfers for which isAborted holds.
-func (t *transferSet) abortReceipts(isAborted func(*snapshotReceipt) bool) {
-	t.receipts = slices.DeleteFunc(t.receipts, func(receipt *snapshotReceipt) bool {
+func (s *Receiver) abortReceipts(isAborted func(*snapshotReceipt) bool) {
+	s.receipts = slices.DeleteFunc(s.receipts, func(receipt *snapshotReceipt) bool {
 		if !isAborted(receipt) {
 			return false
 		}
-		receipt.writer.abort()
+		receipt.file.Abort()
 		receipt.sendReply(&wire.SnapshotReply{IsClosed: true})
 		return true
 	})
