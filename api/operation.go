@@ -10,7 +10,7 @@ func (r *Request) IsWrite() bool {
 		Operation_OPERATION_LEASE_RELEASE, Operation_OPERATION_LEASE_REVOKE,
 		Operation_OPERATION_LOCK_ENQUEUE, Operation_OPERATION_LOCK_REFRESH, Operation_OPERATION_LOCK_CANCEL,
 		Operation_OPERATION_RESOLVE, Operation_OPERATION_RAISE_VERSION, Operation_OPERATION_FENCE_RESET,
-		Operation_OPERATION_IDEMPOTENCY_RESTORE:
+		Operation_OPERATION_IDEMPOTENCY_RESTORE, Operation_OPERATION_SHORTEN_LEASE_DELAY:
 		return true
 	case Operation_OPERATION_TRANSACTION:
 		for _, operation := range r.Transaction.GetOperations() {

@@ -58,7 +58,8 @@ const (
 	// ADMIN carries an administrative call in value, and its reply in value.
 	// A node answers with the controller members' addresses in message. If key is one of them, it relays the call there.
 	Operation_OPERATION_ADMIN Operation = 18
-	// RAISE_VERSION makes the partition's later versions exceed after_version. It needs the administrator role.
+	// RAISE_VERSION makes the partition's later versions exceed after_version, and its lease delay last at least
+	// lease_delay_ms. It needs the administrator role, and cluster version 4.
 	Operation_OPERATION_RAISE_VERSION Operation = 19
 	// SUBSCRIBE tells which of many prefixes have events in which of a node's partitions. WATCH then reads the events.
 	Operation_OPERATION_SUBSCRIBE Operation = 20
@@ -73,6 +74,8 @@ const (
 	// IDEMPOTENCY_RESTORE stores OUTCOME_EXPIRED for a key and an idempotency_hash that a LIST of another cluster returned.
 	// It needs the administrator role.
 	Operation_OPERATION_IDEMPOTENCY_RESTORE Operation = 24
+	// SHORTEN_LEASE_DELAY makes the partition's lease delay end within lease_delay_ms. It needs the administrator role.
+	Operation_OPERATION_SHORTEN_LEASE_DELAY Operation = 25
 )
 
 // Enum value maps for Operation.
@@ -103,6 +106,7 @@ var (
 		22: "OPERATION_FENCE_RESET",
 		23: "OPERATION_TRAFFIC",
 		24: "OPERATION_IDEMPOTENCY_RESTORE",
+		25: "OPERATION_SHORTEN_LEASE_DELAY",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED":         0,
@@ -130,6 +134,7 @@ var (
 		"OPERATION_FENCE_RESET":         22,
 		"OPERATION_TRAFFIC":             23,
 		"OPERATION_IDEMPOTENCY_RESTORE": 24,
+		"OPERATION_SHORTEN_LEASE_DELAY": 25,
 	}
 )
 
@@ -868,7 +873,7 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\x05Event\x12)\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x15.epochkv.v1.EventTypeR\x04type\x12*\n" +
 	"\x06record\x18\x02 \x01(\v2\x12.epochkv.v1.RecordR\x06record\x12#\n" +
-	"\ris_revocation\x18\x03 \x01(\bR\fisRevocationJ\x05\bn\x10\xc8\x01*\x88\x05\n" +
+	"\ris_revocation\x18\x03 \x01(\bR\fisRevocationJ\x05\bn\x10\xc8\x01*\xab\x05\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOPERATION_GET\x10\x01\x12\x11\n" +
@@ -895,7 +900,8 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\x17OPERATION_LEASE_HISTORY\x10\x15\x12\x19\n" +
 	"\x15OPERATION_FENCE_RESET\x10\x16\x12\x15\n" +
 	"\x11OPERATION_TRAFFIC\x10\x17\x12!\n" +
-	"\x1dOPERATION_IDEMPOTENCY_RESTORE\x10\x18\"\x04\b \x10?*\x9e\x03\n" +
+	"\x1dOPERATION_IDEMPOTENCY_RESTORE\x10\x18\x12!\n" +
+	"\x1dOPERATION_SHORTEN_LEASE_DELAY\x10\x19\"\x04\b \x10?*\x9e\x03\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x14\n" +
 	"\x10STATUS_NOT_FOUND\x10\x01\x12\x1b\n" +

@@ -154,12 +154,12 @@ type Request struct {
 	// other_route_hashes makes ROUTES also return the routes of these hashes, as far as the node knows them.
 	OtherRouteHashes []uint64 `protobuf:"fixed64,39,rep,packed,name=other_route_hashes,json=otherRouteHashes,proto3" json:"other_route_hashes,omitempty"`
 	// starts_term marks a write with which a candidate becomes the leader of an election that is kept in a plain key.
-	// The lease delay of a restore rejects it, as it does an acquisition.
+	// A lease delay rejects it, as it does an acquisition.
 	StartsTerm bool `protobuf:"varint,40,opt,name=starts_term,json=startsTerm,proto3" json:"starts_term,omitempty"`
 	// idempotency_hash identifies an idempotency key and its scope.
 	IdempotencyHash uint64 `protobuf:"fixed64,49,opt,name=idempotency_hash,json=idempotencyHash,proto3" json:"idempotency_hash,omitempty"`
-	// is_version_floor_committed tells the owner that the controller has recorded the after_version of a RAISE_VERSION.
-	IsVersionFloorCommitted bool `protobuf:"varint,51,opt,name=is_version_floor_committed,json=isVersionFloorCommitted,proto3" json:"is_version_floor_committed,omitempty"`
+	// lease_delay_ms is required in RAISE_VERSION and SHORTEN_LEASE_DELAY.
+	LeaseDelayMs *uint64 `protobuf:"varint,55,opt,name=lease_delay_ms,json=leaseDelayMs,proto3,oneof" json:"lease_delay_ms,omitempty"`
 	// is_immediate states that the holder of a LEASE_REVOKE is dead, so that the key is free at once.
 	IsImmediate   bool `protobuf:"varint,56,opt,name=is_immediate,json=isImmediate,proto3" json:"is_immediate,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -483,11 +483,11 @@ func (x *Request) GetIdempotencyHash() uint64 {
 	return 0
 }
 
-func (x *Request) GetIsVersionFloorCommitted() bool {
-	if x != nil {
-		return x.IsVersionFloorCommitted
+func (x *Request) GetLeaseDelayMs() uint64 {
+	if x != nil && x.LeaseDelayMs != nil {
+		return *x.LeaseDelayMs
 	}
-	return false
+	return 0
 }
 
 func (x *Request) GetIsImmediate() bool {
@@ -818,7 +818,7 @@ var File_api_request_proto protoreflect.FileDescriptor
 const file_api_request_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/request.proto\x12\n" +
-	"epochkv.v1\x1a\x14api/connection.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x16api/subscription.proto\x1a\x11api/traffic.proto\"\xdf\v\n" +
+	"epochkv.v1\x1a\x14api/connection.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x16api/subscription.proto\x1a\x11api/traffic.proto\"\xe6\v\n" +
 	"\aRequest\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x15.epochkv.v1.OperationR\toperation\x12\x1d\n" +
@@ -868,9 +868,10 @@ const file_api_request_proto_rawDesc = "" +
 	"\x12other_route_hashes\x18' \x03(\x06R\x10otherRouteHashes\x12\x1f\n" +
 	"\vstarts_term\x18( \x01(\bR\n" +
 	"startsTerm\x12)\n" +
-	"\x10idempotency_hash\x181 \x01(\x06R\x0fidempotencyHash\x12;\n" +
-	"\x1ais_version_floor_committed\x183 \x01(\bR\x17isVersionFloorCommitted\x12!\n" +
-	"\fis_immediate\x188 \x01(\bR\visImmediateJ\x05\bn\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b2\x103\"\xfe\t\n" +
+	"\x10idempotency_hash\x181 \x01(\x06R\x0fidempotencyHash\x12)\n" +
+	"\x0elease_delay_ms\x187 \x01(\x04H\x00R\fleaseDelayMs\x88\x01\x01\x12!\n" +
+	"\fis_immediate\x188 \x01(\bR\visImmediateB\x11\n" +
+	"\x0f_lease_delay_msJ\x05\bn\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b2\x103J\x04\b3\x104\"\xfe\t\n" +
 	"\bResponse\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12*\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x12.epochkv.v1.StatusR\x06status\x12\x14\n" +
@@ -979,6 +980,7 @@ func file_api_request_proto_init() {
 	file_api_route_proto_init()
 	file_api_subscription_proto_init()
 	file_api_traffic_proto_init()
+	file_api_request_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

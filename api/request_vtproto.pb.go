@@ -61,7 +61,6 @@ func (m *Request) CloneVT() *Request {
 	r.AllowReplica = m.AllowReplica
 	r.StartsTerm = m.StartsTerm
 	r.IdempotencyHash = m.IdempotencyHash
-	r.IsVersionFloorCommitted = m.IsVersionFloorCommitted
 	r.IsImmediate = m.IsImmediate
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -92,6 +91,10 @@ func (m *Request) CloneVT() *Request {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.OtherRouteHashes = tmpContainer
+	}
+	if rhs := m.LeaseDelayMs; rhs != nil {
+		tmpVal := *rhs
+		r.LeaseDelayMs = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -325,7 +328,7 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.IdempotencyHash != that.IdempotencyHash {
 		return false
 	}
-	if this.IsVersionFloorCommitted != that.IsVersionFloorCommitted {
+	if p, q := this.LeaseDelayMs, that.LeaseDelayMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if this.IsImmediate != that.IsImmediate {
@@ -549,17 +552,12 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.IsVersionFloorCommitted {
-		i--
-		if m.IsVersionFloorCommitted {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.LeaseDelayMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LeaseDelayMs))
 		i--
 		dAtA[i] = 0x3
 		i--
-		dAtA[i] = 0x98
+		dAtA[i] = 0xb8
 	}
 	if m.IdempotencyHash != 0 {
 		i -= 8
@@ -1362,8 +1360,8 @@ func (m *Request) SizeVT() (n int) {
 	if m.IdempotencyHash != 0 {
 		n += 10
 	}
-	if m.IsVersionFloorCommitted {
-		n += 3
+	if m.LeaseDelayMs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.LeaseDelayMs))
 	}
 	if m.IsImmediate {
 		n += 3
@@ -2417,11 +2415,11 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			}
 			m.IdempotencyHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 51:
+		case 55:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsVersionFloorCommitted", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseDelayMs", wireType)
 			}
-			var v int
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2431,12 +2429,12 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsVersionFloorCommitted = bool(v != 0)
+			m.LeaseDelayMs = &v
 		case 56:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsImmediate", wireType)
@@ -4312,11 +4310,11 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.IdempotencyHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 51:
+		case 55:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsVersionFloorCommitted", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseDelayMs", wireType)
 			}
-			var v int
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4326,12 +4324,12 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsVersionFloorCommitted = bool(v != 0)
+			m.LeaseDelayMs = &v
 		case 56:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsImmediate", wireType)

@@ -128,8 +128,8 @@ func TestRestoreHasEveryEarlierWriteAndReusesNoToken(t *testing.T) {
 	content[len(content)/2] ^= 1
 	requireSuccess(t, os.WriteFile(file+".damaged", content, 0o600))
 	target.requireRejection(t, "not an intact backup", "restore", file+".damaged")
-	source.requireRejection(t, "the cluster is not empty", "restore", file)
-	requireSuccess(t, target.Run(ctx, nil, "restore", file))
+	source.requireRejection(t, "the cluster is not empty", "restore", file, "--test-copy")
+	requireSuccess(t, target.Run(ctx, nil, "restore", file, "--test-copy"))
 	requireSuccess(t, errors.Join(checkCounters(ctx, store, before), checkFencing(ctx, store, lost.Token)))
 	if held, err := store.AcquireLease(ctx, "saved", "new", time.Hour, nil); !errors.Is(err, client.ErrLeaseHeld) || held.Holder != "old" || held.Token <= saved.Token {
 		t.Errorf("restored lease %+v, error %v, expected the old holder with a token above %d", held, err, saved.Token)
@@ -154,7 +154,7 @@ func TestBackupDuringAFailoverIsRestoredAboveAVersion(t *testing.T) {
 	before, _ := backUpUnderLoad(t, source, file, func() error { return syscall.Kill(source.nodes[partition.Owner].PID, syscall.SIGSTOP) })
 	source.signalNodes(t, syscall.SIGKILL, partition.Owner)
 
-	requireSuccess(t, target.Run(ctx, nil, "restore", file, "--above-version", strconv.Itoa(aboveVersion)))
+	requireSuccess(t, target.Run(ctx, nil, "restore", file, "--test-copy", "--above-version", strconv.Itoa(aboveVersion)))
 	store := target.openClient(t, nil)
 	list, err := store.List(ctx, "", client.ListOptions{})
 	requireSuccess(t, errors.Join(err, checkCounters(ctx, store, before), checkFencing(ctx, store, aboveVersion)))
@@ -180,7 +180,7 @@ func TestInterruptedRestoreBlocksOthersAndCanBeRepeated(t *testing.T) {
 	}
 	requireSuccess(t, source.Run(ctx, nil, "backup", file))
 
-	restore := exec.Command(target.Binary, "restore", file, "--endpoints", target.Endpoints[0])
+	restore := exec.Command(target.Binary, "restore", file, "--test-copy", "--endpoints", target.Endpoints[0])
 	startProcess(t, restore)
 	listContext, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
@@ -191,9 +191,9 @@ func TestInterruptedRestoreBlocksOthersAndCanBeRepeated(t *testing.T) {
 	}
 	requireSuccess(t, restore.Process.Kill())
 	target.requireRejection(t, "epochkv/restore-in-progress", "backup", file+".partial")
-	target.requireRejection(t, "restore of another backup", "restore", file+".other")
+	target.requireRejection(t, "restore of another backup", "restore", file+".other", "--test-copy")
 
-	requireSuccess(t, target.Run(ctx, nil, "restore", file))
+	requireSuccess(t, target.Run(ctx, nil, "restore", file, "--test-copy"))
 	list, err := store.List(ctx, "", client.ListOptions{})
 	requireSuccess(t, err)
 	if len(list.Records) != keyCount || slices.ContainsFunc(list.Records, func(record client.Record) bool { return string(record.Value) != record.Key }) {
@@ -208,7 +208,7 @@ func TestAcceptedLossKeepsTheSurvivingCopyAndReusesNoToken(t *testing.T) {
 	_, err := store.Commit(ctx, client.NewTransaction().Put(first, []byte("1")).Put(second, []byte("1")))
 	requireSuccess(t, err)
 	partition, replicas := c.locateKey(t, fencedKey)
-	c.requireRejection(t, "needs no accept-loss", "partition", "accept-loss", partition.ID)
+	c.requireRejection(t, "needs no accept-loss", "partition", "accept-loss", partition.ID, "--lease-delay=0")
 	survivor, lostNodes := replicas[0], []string{partition.Owner, replicas[1]}
 
 	// A write that commits while the other replica is paused proves that the survivor has the counter.
@@ -232,7 +232,7 @@ func TestAcceptedLossKeepsTheSurvivingCopyAndReusesNoToken(t *testing.T) {
 		t.Errorf("read before accept-loss: error %v, expected ErrUnavailable", err)
 	}
 
-	waitUntilSuccess(t, func() error { return c.Run(ctx, nil, "partition", "accept-loss", partition.ID) })
+	waitUntilSuccess(t, func() error { return c.Run(ctx, nil, "partition", "accept-loss", partition.ID, "--lease-delay=0") })
 	requireSuccess(t, errors.Join(checkCounters(ctx, store, []int64{1}), checkFencing(ctx, store, lost.Token)))
 	requireError(t, "watch from a cursor before the loss", readFirstEvents(ctx, store, list.Cursor), client.ErrHistoryLost)
 }

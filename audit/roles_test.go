@@ -152,7 +152,7 @@ func TestResolveAndRaiseVersionNeedTheirRights(t *testing.T) {
 			for node := range c.nodes {
 				connection := c.dialPartition(t, node, config)
 				connection.requireStatus(expected.resolve, &api.Request{Operation: api.Operation_OPERATION_RESOLVE, Key: []byte("config/key"), IdempotencyKey: []byte("unused")})
-				connection.requireStatus(expected.raiseVersion, &api.Request{Operation: api.Operation_OPERATION_RAISE_VERSION, AfterVersion: 1, IsVersionFloorCommitted: true})
+				connection.requireStatus(expected.raiseVersion, &api.Request{Operation: api.Operation_OPERATION_RAISE_VERSION, AfterVersion: 1, LeaseDelayMs: new(uint64)})
 			}
 		})
 	}

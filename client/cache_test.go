@@ -54,6 +54,7 @@ func TestCacheFollowsAPrefixThroughFailoverAndLostHistory(t *testing.T) {
 
 	expectSuccess(store.Do(ctx, &api.Request{
 		Operation: api.Operation_OPERATION_RAISE_VERSION, RouteHash: routing.HashKey([]byte("jobs/listed")), AfterVersion: 1 << 30,
+		LeaseDelayMs: new(uint64),
 	}))(t)
 	expectSuccess(store.Delete(ctx, "jobs/listed"))(t)
 	expectConvergence(t, store, cache)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -95,43 +94,6 @@ func (c *Client) SplitPartition(ctx context.Context, partition uint64, wait Wait
 	})
 }
 
-// AcceptLoss restarts partition from what its remaining members hold, and returns once it serves.
-func (c *Client) AcceptLoss(ctx context.Context, partition uint64, wait Wait) (*wire.PartitionStatus, error) {
-	firstEpoch, err := c.getEpoch(ctx, partition, wait)
-	if err != nil {
-		return nil, err
-	}
-	request := &wire.AdminRequest{AcceptLoss: &wire.AcceptLossRequest{Partition: partition}}
-	hasSucceeded := func([]*wire.PartitionStatus) bool { return true }
-	result, err := c.changePartition(ctx, partition, request, wait, hasSucceeded)
-	if _, isRejected := errors.AsType[*RejectedError](err); isRejected {
-		// The rejected attempt can have followed one that has applied, and whose reply was lost.
-		epoch, queryErr := c.getEpoch(ctx, partition, wait)
-		if queryErr != nil {
-			return nil, UnfinishedError{errors.Join(err, queryErr)}
-		}
-		if epoch > firstEpoch+ids.LossEpochJump {
-			result, err = c.changePartition(ctx, partition, newListPartitionsRequest(partition), wait, hasSucceeded)
-			if err != nil {
-				return nil, UnfinishedError{err}
-			}
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	return getOnly(result)
-}
-
-// getEpoch returns the highest active epoch of partition or its descendants.
-func (c *Client) getEpoch(ctx context.Context, partition uint64, wait Wait) (epoch uint64, err error) {
-	reply, err := c.callWithTimeout(ctx, newListPartitionsRequest(partition), wait.CallTimeout)
-	for _, status := range reply.GetPartitions() {
-		epoch = max(epoch, status.Epoch)
-	}
-	return epoch, err
-}
-
 // changePartition sends request, and polls until hasSucceeded accepts the serving partitions or the change is abandoned.
 func (c *Client) changePartition(ctx context.Context, partition uint64, request *wire.AdminRequest, wait Wait,
 	hasSucceeded func([]*wire.PartitionStatus) bool,
@@ -202,28 +164,6 @@ func (c *Client) changeNode(ctx context.Context, request *wire.AdminRequest, nod
 		return nil, err
 	}
 	return reply.Nodes[0], nil
-}
-
-// AdvanceRestore begins or completes the restore that the cluster awaits, and returns its new state.
-func (c *Client) AdvanceRestore(ctx context.Context, request *wire.RestoreRequest, wait Wait) (*wire.RestoreState, error) {
-	reply, err := c.callWithTimeout(ctx, &wire.AdminRequest{Restore: request}, wait.CallTimeout)
-	if err != nil {
-		return nil, classifyFailure(err, false)
-	}
-	return reply.GetStatus().GetRestore(), nil
-}
-
-// CommitVersionFloor returns once the controller has recorded that every partition may have reached versionFloor.
-func (c *Client) CommitVersionFloor(ctx context.Context, versionFloor uint64, wait Wait) error {
-	request := &wire.AdminRequest{CommitVersionFloor: &wire.CommitVersionFloorRequest{VersionFloor: versionFloor}}
-	_, err := c.callWithTimeout(ctx, request, wait.CallTimeout)
-	if err != nil && !errors.As(err, new(*RejectedError)) { // A leader does not answer this call before the first placement.
-		reply, _ := c.callWithTimeout(ctx, &wire.AdminRequest{GetStatus: &wire.GetStatusRequest{}}, attemptTimeout)
-		if status := reply.GetStatus(); status != nil && status.PartitionCount == 0 {
-			return fmt.Errorf("the partitions are not placed yet, see `epochkv status`: %w", context.DeadlineExceeded)
-		}
-	}
-	return err
 }
 
 // poll sends request, and then pollRequest, until describeProgress returns an empty description or an error.

@@ -67,7 +67,7 @@ func TestRejectedRepetitionOfAnAppliedAcceptLossSucceeds(t *testing.T) {
 			newPartitionResponse(t, &wire.PartitionStatus{Partition: 1, Epoch: laterEpoch, IsServing: true}),
 		}
 		address := startObservedServer(t, func(callIndex int) *api.Response { return responses[min(callIndex, 2)].CloneVT() }, func([]byte) {})
-		_, err := New(Config{Controllers: []string{address}}).AcceptLoss(t.Context(), 1, Wait{})
+		_, err := New(Config{Controllers: []string{address}}).AcceptLoss(t.Context(), 1, &wire.Recovery{}, Wait{})
 		if (err == nil) != isApplied || errors.As(err, new(UnfinishedError)) {
 			t.Errorf("epoch %d: error %v, expected a definite result with applied=%v", laterEpoch, err, isApplied)
 		}
@@ -97,7 +97,7 @@ func TestVersionFloorTimeoutNamesTheMissingPlacement(t *testing.T) {
 		}
 	}()
 	client := New(Config{Controllers: []string{listener.Addr().String()}})
-	err = client.CommitVersionFloor(t.Context(), 1<<48, Wait{CallTimeout: 2 * time.Second})
+	_, err = client.AdvanceRestore(t.Context(), &wire.RestoreRequest{Recovery: &wire.Recovery{}}, Wait{CallTimeout: 2 * time.Second})
 	if err == nil || errors.Is(err, ErrNoLeader) || !strings.Contains(err.Error(), "not placed") {
 		t.Errorf("error %v, expected one that names the missing placement", err)
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/epochkv/epochkv/epochkvtest"
 	"github.com/epochkv/epochkv/internal/admin"
 	"github.com/epochkv/epochkv/internal/fanout"
+	"github.com/epochkv/epochkv/internal/ids"
 )
 
 func check(t *testing.T, err error) {
@@ -62,7 +63,7 @@ func listContent(t *testing.T, store *client.Client) []client.Record {
 
 func expectRestoredContent(t *testing.T, file *File, target *client.Client, expected []client.Record) {
 	t.Helper()
-	check(t, file.Restore(t.Context(), target, file.GetVersionFloor(time.Now())))
+	check(t, file.Restore(t.Context(), target, ids.GetVersionFloor(time.Now())))
 	if restored := listContent(t, target); !reflect.DeepEqual(restored, expected) {
 		t.Errorf("restored records %.20v, expected %.20v", restored, expected)
 	}
@@ -124,7 +125,7 @@ func TestBackupSurvivesEventsBetweenPages(t *testing.T) {
 			cluster.KillNode(cluster.GetOwner("{t}a"))
 		},
 		"lost history": func(t *testing.T, cluster *epochkvtest.Cluster) {
-			check(t, new(File).raiseVersions(t.Context(), cluster.Client, 1000))
+			check(t, raiseVersions(t.Context(), cluster.Client, 1000, 0))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -169,7 +170,7 @@ func TestInterruptedRestoreContinuesWithTheSameBackupOnly(t *testing.T) {
 
 	interrupted := *file
 	interrupted.footerOffset-- // The read of the last record fails.
-	err := interrupted.Restore(t.Context(), target, file.GetVersionFloor(time.Now()))
+	err := interrupted.Restore(t.Context(), target, ids.GetVersionFloor(time.Now()))
 	if count := len(listContent(t, target)); !errors.Is(err, ErrIncomplete) || count < 2 || count > int(file.RecordCount) {
 		t.Fatalf("interrupted Restore: error %v with %d records, expected a part of %d", err, count, file.RecordCount)
 	}
@@ -182,15 +183,6 @@ func TestInterruptedRestoreContinuesWithTheSameBackupOnly(t *testing.T) {
 	expectRestoredContent(t, file, target, listContent(t, source))
 	if err := file.Restore(t.Context(), target, 1); !errors.Is(err, ErrNotEmpty) {
 		t.Errorf("Restore after its completion: error %v, expected %v", err, ErrNotEmpty)
-	}
-}
-
-func TestVersionFloorGrowsWithTheBackupsAge(t *testing.T) {
-	summary := Summary{HighestVersion: 7, StartedAt: time.Unix(100, 0)}
-	for seconds, expected := range map[int64]uint64{50: 1<<48 + 1<<40, 100: 1<<48 + 1<<40, 102: 1<<48 + 1<<40 + 2_000_000} {
-		if floor := summary.GetVersionFloor(time.Unix(seconds, 0)); floor != expected {
-			t.Errorf("GetVersionFloor at second %d: %d, expected %d", seconds, floor, expected)
-		}
 	}
 }
 

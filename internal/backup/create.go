@@ -67,7 +67,7 @@ func checkMarkerIsAbsent(ctx context.Context, store fanout.Requester) error {
 func copyPartition(send fanout.Sender, w *writer) error {
 	image, err := readPartition(send)
 	for readCount := 1; errors.Is(err, client.ErrHistoryLost) && readCount < maxReadCount; readCount++ {
-		if image, err = readSnapshot(send); errors.Is(err, client.ErrHistoryLost) || errors.Is(err, client.ErrInvalid) {
+		if image, err = readSnapshot(send); errors.Is(err, client.ErrHistoryLost) {
 			image, err = readPartition(send)
 		}
 	}
@@ -104,10 +104,6 @@ func readIdempotencyKeys(send fanout.Sender) (keys []*api.Record, _ error) {
 			Operation: api.Operation_OPERATION_LIST, ListKind: api.ListKind_LIST_KIND_IDEMPOTENCY_KEYS,
 			StartAfter: last.GetKey(), IdempotencyHash: last.GetIdempotencyHash(), KeysOnly: true, Limit: pageLength,
 		})
-		// An owner of release 0.2.0 rejects the kind, and one of 0.1.0 lists its keys.
-		if last == nil && (errors.Is(err, client.ErrInvalid) || len(page.GetRecords()) > 0 && page.Records[0].IdempotencyHash == nil) {
-			return nil, nil
-		}
 		if err != nil {
 			return nil, err
 		}
@@ -125,9 +121,6 @@ func readFences(send fanout.Sender) (fences []*api.Record, _ error) {
 		})
 		if err != nil {
 			return nil, err
-		}
-		if len(page.Records) > 0 && page.Records[0].Fence == nil {
-			return nil, nil // An owner of release 0.1.0 has no fences, and lists its keys.
 		}
 		fences, startAfter = append(fences, page.Records...), page.NextStartAfter
 		if !page.HasMore {
@@ -165,7 +158,7 @@ func readPartition(send fanout.Sender) (*partitionImage, error) {
 }
 
 // readSnapshot returns the state of a partition at the version of its first page. It needs no history, but memory in
-// the owner, and it ends with the owner's epoch. It fails with client.ErrInvalid if the owner's release has no snapshots.
+// the owner, and it ends with the owner's epoch.
 func readSnapshot(send fanout.Sender) (*partitionImage, error) {
 	image := &partitionImage{records: map[string]*api.Record{}}
 	for {
@@ -175,9 +168,6 @@ func readSnapshot(send fanout.Sender) (*partitionImage, error) {
 		})
 		if err != nil {
 			return nil, err
-		}
-		if page.Version == 0 {
-			return nil, client.ErrInvalid // An owner of release 0.1.0 ignores the kind.
 		}
 		for _, record := range page.Records {
 			image.records[string(record.Key)] = record

@@ -12,6 +12,7 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/epochkvtest"
+	"github.com/epochkv/epochkv/internal/ids"
 )
 
 func TestBackupToASymbolicLinkReplacesItsTarget(t *testing.T) {
@@ -75,7 +76,7 @@ func TestRestoreWritesNothingOfAFileThatHasChangedSinceItsCheck(t *testing.T) {
 	check(t, err)
 	check(t, os.WriteFile(file.file.Name(), bytes.ReplaceAll(content, []byte("old"), []byte("new")), 0o600))
 	target := epochkvtest.Start(t).Client
-	if err := file.Restore(t.Context(), target, file.GetVersionFloor(time.Now())); !errors.Is(err, ErrDamaged) {
+	if err := file.Restore(t.Context(), target, ids.GetVersionFloor(time.Now())); !errors.Is(err, ErrDamaged) {
 		t.Fatalf("Restore: error %v, expected %v", err, ErrDamaged)
 	}
 	check(t, os.WriteFile(file.file.Name(), content, 0o600))
@@ -96,7 +97,7 @@ func TestRestoreKeepsEveryIdempotencyKeyOfSeveralPages(t *testing.T) {
 		return nil
 	}})
 	target := epochkvtest.Start(t).Client
-	check(t, file.Restore(t.Context(), target, file.GetVersionFloor(time.Now())))
+	check(t, file.Restore(t.Context(), target, ids.GetVersionFloor(time.Now())))
 	for index, result := range target.Batch(t.Context(), writes...) {
 		if !errors.Is(result.Err, client.ErrUnknown) {
 			t.Errorf("repetition %d: error %v, expected %v", index, result.Err, client.ErrUnknown)

@@ -21,7 +21,7 @@ func expectFormatVersion(t *testing.T, file *File, expected byte) {
 func TestFencesOfAbsentKeysAreRestored(t *testing.T) {
 	t.Parallel()
 	source, target := epochkvtest.Start(t).Client, epochkvtest.Start(t).Client
-	check(t, new(File).raiseVersions(t.Context(), source, 1000))
+	check(t, raiseVersions(t.Context(), source, 1000, 0))
 	lease, err := source.AcquireLease(t.Context(), "leader", "a", 0, nil)
 	check(t, err)
 	execute(t, source, client.OpRelease("leader", lease.Token), client.OpPut("{t}0/0", nil))

@@ -1,5 +1,5 @@
 // Package backup copies a running cluster's records to a file, and from a file into an empty cluster.
-// docs/operations/backup.md states the guarantees and the format.
+// docs/internals/backup.md has the mechanisms and the format.
 package backup
 
 import (
@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/storage/vfs"
 	"github.com/epochkv/epochkv/internal/transport/frame"
 )
@@ -33,8 +34,11 @@ var (
 // Later format versions must keep the magic, the version and the checksum at their positions.
 const (
 	// A backup has the lowest version that can hold it, so that earlier releases can restore as many as possible.
-	// formatVersion adds idempotency keys, and the cluster's predecessors and their count before the footer.
-	formatVersion          = 3
+	// formatVersion has the layout of keyFormatVersion. It marks versions that follow the clock, which a restore by
+	// release 0.3.0 would put years ahead of it.
+	formatVersion = 4
+	// keyFormatVersion adds idempotency keys, and the cluster's predecessors and their count before the footer.
+	keyFormatVersion       = 3
 	fenceFormatVersion     = 2
 	fencelessFormatVersion = 1
 	magic                  = "EKVB"
@@ -117,7 +121,7 @@ func createWriter(path string) (*writer, error) {
 func (w *writer) addRecord(record *api.Record) error {
 	switch {
 	case record.IdempotencyHash != nil:
-		w.version = formatVersion
+		w.version = keyFormatVersion
 	case record.Fence != nil:
 		w.version = max(w.version, fenceFormatVersion)
 	default:
@@ -133,8 +137,11 @@ func (w *writer) addRecord(record *api.Record) error {
 // finishContent writes the footer, the header and the checksum.
 func (w *writer) finishContent() error {
 	version := w.version
-	if len(w.predecessors) > 0 || version == formatVersion {
+	if w.summary.HighestVersion >= ids.MinVersionFloor {
 		version = formatVersion
+	}
+	if len(w.predecessors) > 0 || version >= keyFormatVersion {
+		version = max(version, keyFormatVersion)
 		_ = binary.Write(w.output, binary.LittleEndian, append(w.predecessors, uint64(len(w.predecessors))))
 	}
 	_, _ = w.output.Write(w.summary.encode())
@@ -178,13 +185,8 @@ type File struct {
 	Summary
 	// LongestTTL is that of any lease in the backup, or 0.
 	LongestTTL time.Duration
-	// AboveVersion may be set by the caller. A restore then rewrites what an earlier attempt has written at or below it.
-	AboveVersion uint64
-	// IsVersionFloorCommitted sets that field of each RAISE_VERSION, so that no owner has to reach the controller.
-	IsVersionFloorCommitted bool
-	// OmittedKeyCount is the number of idempotency keys that servers of an earlier release have rejected in a restore.
-	OmittedKeyCount                  int64
-	mayOmitIdempotencyKeys, hasFence bool
+	// aboveVersion makes a restore rewrite what an earlier attempt has written at or below it.
+	aboveVersion uint64
 	// predecessors holds the IDs of the clusters that the backup's cluster had replaced.
 	predecessors []uint64
 	file         *os.File
@@ -249,7 +251,6 @@ func (f *File) verify() error {
 	}
 	return f.visitRecords(func(record *api.Record) error {
 		f.LongestTTL = max(f.LongestTTL, time.Duration(record.TtlMs)*time.Millisecond)
-		f.hasFence = f.hasFence || record.Fence != nil
 		return nil
 	})
 }

@@ -3,11 +3,8 @@ package backup
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,20 +13,10 @@ import (
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/fanout"
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/wire"
 )
 
 const (
-	// markerKey exists while a restore is incomplete. Its value is the backup's checksum.
-	markerKey  = "epochkv/restore-in-progress"
-	lockPrefix = "epochkv/restore-lock/"
-	// versionJump exceeds the number of versions that a partition can have issued after the backup.
-	versionJump = 1 << 40
-	// floorStep is the unit to which a floor rounds the backup's highest version up. It is small enough that
-	// tokens stay below 2^53, and so exact as floating-point numbers, for many successive restores.
-	floorStep = 1 << 48
-	// floorOriginMicroseconds is the start of 2027, which precedes every release.
-	floorOriginMicroseconds = 1_798_761_600_000_000
-
 	maxBatchLength = 8192
 	maxBatchBytes  = 8 << 20
 )
@@ -40,110 +27,21 @@ var ErrNotEmpty = errors.New("the cluster is not empty")
 // ErrIncomplete reports a restore that has failed after it may have changed the cluster.
 var ErrIncomplete = errors.New("the restore is incomplete, and continues if repeated")
 
-// GetVersionFloor returns a version that the backup's cluster has not reached at the time now. It grows by one each
-// microsecond, and is the same for all backups of a cluster, so that it also stays ahead of each earlier restore of one.
-func (s Summary) GetVersionFloor(now time.Time) uint64 {
-	origin := min(floorOriginMicroseconds, s.StartedAt.UnixMicro())
-	elapsed := max(now.UnixMicro(), s.StartedAt.UnixMicro()) - origin
-	return (s.HighestVersion/floorStep+1)*floorStep + versionJump + uint64(elapsed)
-}
+// RestoreCaller sends request to the controller.
+type RestoreCaller func(request *wire.RestoreRequest) (*wire.AdminReply, error)
 
-// SetTargetVersion prepares a restore into a cluster at version. It fails if that cluster would reject the backup's fences.
-func (f *File) SetTargetVersion(version ids.ClusterVersion) error {
-	if f.hasFence && version < ids.ClusterVersion2 {
-		return fmt.Errorf("the backup holds a fence, which needs cluster version %d: upgrade every server first", ids.ClusterVersion2)
-	}
-	f.mayOmitIdempotencyKeys = version < ids.ClusterVersion3
-	return nil
-}
-
-// Restore writes the backup's records into store's empty cluster, all of whose later versions exceed versionFloor.
-// A lease gets a new token and a full TTL. After an error, a further call continues the restore.
-func (f *File) Restore(ctx context.Context, store *client.Client, versionFloor uint64) error {
-	if err := f.CheckTarget(ctx, store); err != nil {
-		return err
-	}
-	if err := f.raiseVersions(ctx, store, versionFloor); err != nil {
-		return err
-	}
-	// Without the lock, a paused restore could bring back a key that a client has deleted after another has completed.
-	lockKey := getLockKey(hex.EncodeToString(f.checksum[:]))
-	lease, err := store.Lock(ctx, lockKey, client.LeaseOptions{})
-	if err != nil {
-		return fmt.Errorf("%w: lock %q: %w", ErrIncomplete, lockKey, err)
-	}
-	defer func() { _ = lease.Release(context.WithoutCancel(ctx)) }() // It also expires.
-	return f.restoreUnderLease(ctx, store, leasedRequester{store, lease})
-}
-
-// getLockKey returns the key that the writing restore holds. No backup contains its own checksum, and so that key.
-func getLockKey(checksum string) string { return lockPrefix + checksum }
-
-func (f *File) restoreUnderLease(ctx context.Context, store *client.Client, leased leasedRequester) error {
-	checksum := hex.EncodeToString(f.checksum[:])
-	isContinued, err := checkTarget(ctx, store, checksum)
-	if err != nil {
-		return err
-	}
-	if !isContinued {
-		if _, err := leased.Do(ctx, newCreation(&api.Record{Key: []byte(markerKey), Value: []byte(checksum)})); err != nil {
-			return fmt.Errorf("%w: create key %q: %w", ErrIncomplete, markerKey, err)
-		}
-	}
-	if err := f.writeRecords(ctx, leased); err != nil {
-		return err
-	}
-	if _, err := store.Delete(ctx, markerKey); err != nil && !errors.Is(err, client.ErrNotFound) {
-		return fmt.Errorf("%w: every record is restored, but key %q may remain: %w", ErrIncomplete, markerKey, err)
+// CheckClock returns an error if the backup began after now. One of the two clocks is then wrong.
+func (s Summary) CheckClock(now time.Time) error {
+	if now.Add(ids.MaxCommandClockError).Before(s.StartedAt) {
+		return fmt.Errorf("the backup began at %s, but this machine's clock shows %s: correct the clock, or pass --above-version "+
+			"with a number above every version and fencing token issued so far", s.StartedAt.Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 	}
 	return nil
 }
 
-// leasedRequester sends no attempt of a request after the deadline that lease had at the request's start.
-type leasedRequester struct {
-	store fanout.Requester
-	lease *client.Lease
-}
-
-func (r leasedRequester) Do(ctx context.Context, request *api.Request) (*api.Response, error) {
-	if err := r.lease.Err(); err != nil {
-		return nil, fmt.Errorf("the restore's lock: %w", err)
-	}
-	ctx, cancel := context.WithDeadline(ctx, r.lease.Deadline())
-	defer cancel()
-	return r.store.Do(ctx, request)
-}
-
-// CheckTarget returns the error with which Restore would reject store's cluster before it changes anything.
-func (f *File) CheckTarget(ctx context.Context, store *client.Client) error {
-	_, err := checkTarget(ctx, store, hex.EncodeToString(f.checksum[:]))
-	return err
-}
-
-// checkTarget succeeds if the cluster is empty, or holds an incomplete restore of the backup with checksum.
-func checkTarget(ctx context.Context, store *client.Client, checksum string) (isContinued bool, _ error) {
-	marker, err := store.Get(ctx, markerKey)
-	switch {
-	case err == nil && string(marker.Value) == checksum:
-		return true, nil
-	case err == nil:
-		return false, fmt.Errorf("%w: it holds an incomplete restore of another backup, with checksum %.64q", ErrNotEmpty, marker.Value)
-	case !errors.Is(err, client.ErrNotFound):
-		return false, err
-	}
-	list, err := store.List(ctx, "", client.ListOptions{Limit: 2, KeysOnly: true})
-	list.Records = slices.DeleteFunc(list.Records, func(record client.Record) bool { return record.Key == getLockKey(checksum) })
-	if err == nil && len(list.Records) > 0 {
-		err = fmt.Errorf("%w: it has the key %.100q; restore into a new cluster", ErrNotEmpty, list.Records[0].Key)
-	}
-	return false, err
-}
-
-func (f *File) raiseVersions(ctx context.Context, store fanout.Requester, versionFloor uint64) error {
+func raiseVersions(ctx context.Context, store fanout.Requester, versionFloor, leaseDelayMs uint64) error {
 	_, err := fanout.VisitPartitions(ctx, store, 1, func(send fanout.Sender) error {
-		_, err := send(&api.Request{
-			Operation: api.Operation_OPERATION_RAISE_VERSION, AfterVersion: versionFloor, IsVersionFloorCommitted: f.IsVersionFloorCommitted,
-		})
+		_, err := send(&api.Request{Operation: api.Operation_OPERATION_RAISE_VERSION, AfterVersion: versionFloor, LeaseDelayMs: &leaseDelayMs})
 		return err
 	})
 	if err != nil {
@@ -193,22 +91,16 @@ func newCreation(record *api.Record) *api.Request {
 
 // writeBatch accepts keys that exist, which an earlier attempt of the restore has written.
 func (f *File) writeBatch(ctx context.Context, store fanout.Requester, batch []*api.Record) error {
-	var omittedKeyCount atomic.Int64
-	defer func() { f.OmittedKeyCount += omittedKeyCount.Load() }()
 	group, ctx := errgroup.WithContext(ctx)
 	for _, record := range batch {
 		group.Go(func() error {
 			request := newCreation(record)
 			response, err := store.Do(ctx, request)
-			if isConflict(err) && request.Transaction == nil && cmp.Or(response.GetToken(), response.GetVersion()) <= f.AboveVersion {
+			if isConflict(err) && request.Transaction == nil && cmp.Or(response.GetToken(), response.GetVersion()) <= f.aboveVersion {
 				err = rewriteRecord(ctx, store, request.Key)
 				if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrLeaseLost) {
 					_, err = store.Do(ctx, newCreation(record)) // The lease has ended meanwhile.
 				}
-			}
-			if f.mayOmitIdempotencyKeys && request.Operation == api.Operation_OPERATION_IDEMPOTENCY_RESTORE && errors.Is(err, client.ErrInvalid) {
-				omittedKeyCount.Add(1)
-				return nil // The restore is the way back to an earlier release.
 			}
 			if err != nil && !isConflict(err) {
 				return fmt.Errorf("key %.100q: %w", request.Key, err)

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"encoding/hex"
-	"errors"
 	"reflect"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/epochkvtest"
-	"github.com/epochkv/epochkv/internal/ids"
 )
 
 func TestResumedRestoreRaisesTheRecordsOfTheEarlierAttempt(t *testing.T) {
@@ -20,13 +18,13 @@ func TestResumedRestoreRaisesTheRecordsOfTheEarlierAttempt(t *testing.T) {
 	execute(t, target, client.OpPut(markerKey, hex.AppendEncode(nil, file.checksum[:])))
 	check(t, file.writeRecords(t.Context(), target))
 
-	file.AboveVersion = 1 << 50
-	check(t, file.Restore(t.Context(), target, file.AboveVersion))
+	file.aboveVersion = 1 << 50
+	check(t, file.Restore(t.Context(), target, file.aboveVersion))
 	list, err := target.List(t.Context(), "", client.ListOptions{})
 	check(t, err)
 	for _, record := range list.Records {
-		if record.Version <= file.AboveVersion || record.Token != 0 && record.Token <= file.AboveVersion {
-			t.Errorf("record %+v, expected its version and token above %d", record, file.AboveVersion)
+		if record.Version <= file.aboveVersion || record.Token != 0 && record.Token <= file.aboveVersion {
+			t.Errorf("record %+v, expected its version and token above %d", record, file.aboveVersion)
 		}
 	}
 	if restored, expected := listContent(t, target), listContent(t, source); !reflect.DeepEqual(restored, expected) {
@@ -40,47 +38,16 @@ func TestResumedRestoreRaisesALeaseThatEndsMeanwhile(t *testing.T) {
 	file := createAndOpen(t, source)
 	for _, operation := range []api.Operation{api.Operation_OPERATION_GET, api.Operation_OPERATION_LEASE_REVOKE} {
 		check(t, file.writeRecords(t.Context(), target))
-		file.AboveVersion += 1 << 50
-		check(t, new(File).raiseVersions(t.Context(), target, file.AboveVersion))
+		file.aboveVersion += 1 << 50
+		check(t, raiseVersions(t.Context(), target, file.aboveVersion, 0))
 		check(t, file.writeRecords(t.Context(), interceptor{target, func(request *api.Request) error {
 			if request.Operation != operation {
 				return nil
 			}
 			return target.Batch(t.Context(), client.OpRevoke("lease", client.Immediately()))[0].Err
 		}}))
-		if lease, err := target.Get(t.Context(), "lease"); err != nil || lease.Token <= file.AboveVersion {
-			t.Errorf("end before %v: lease %+v, error %v, expected a token above %d", operation, lease, err, file.AboveVersion)
+		if lease, err := target.Get(t.Context(), "lease"); err != nil || lease.Token <= file.aboveVersion {
+			t.Errorf("end before %v: lease %+v, error %v, expected a token above %d", operation, lease, err, file.aboveVersion)
 		}
-	}
-}
-
-func TestOnlyAnEarlierReleaseMayRejectIdempotencyKeys(t *testing.T) {
-	source, target := epochkvtest.Start(t).Client, epochkvtest.Start(t).Client
-	execute(t, source, client.OpPut("key", nil, client.WithIdempotencyKey("once")))
-	file := createAndOpen(t, source)
-	rejecter := interceptor{target, func(request *api.Request) error {
-		if request.Operation == api.Operation_OPERATION_IDEMPOTENCY_RESTORE {
-			return client.ErrInvalid
-		}
-		return nil
-	}}
-	if err := file.writeRecords(t.Context(), rejecter); !errors.Is(err, ErrIncomplete) {
-		t.Errorf("error %v, expected %v", err, ErrIncomplete)
-	}
-	check(t, file.SetTargetVersion(ids.ClusterVersion2))
-	if err := file.writeRecords(t.Context(), rejecter); err != nil || file.OmittedKeyCount != 1 {
-		t.Errorf("earlier release: error %v and %d omitted keys, expected no error and 1", err, file.OmittedKeyCount)
-	}
-}
-
-func TestOnlyABackupWithAFenceNeedsClusterVersion2(t *testing.T) {
-	source := epochkvtest.Start(t).Client
-	check(t, createAndOpen(t, source).SetTargetVersion(1))
-	_, err := source.Commit(t.Context(), client.NewTransaction().IfFence("key", "lease", 1).Put("key", nil))
-	check(t, err)
-	file := createAndOpen(t, source)
-	check(t, file.SetTargetVersion(ids.ClusterVersion2))
-	if err := file.SetTargetVersion(1); err == nil {
-		t.Error("SetTargetVersion(1): no error, expected one")
 	}
 }

@@ -73,7 +73,7 @@ func TestAdministrativeCommandsExplainRejections(t *testing.T) {
 		{"partition move 4", 2, "--to is missing"},
 		{"partition move 4 --to n9", 1, `"n9" is not registered`},
 		{"partition split 3", 1, "does not exist"},
-		{"partition accept-loss 4", 1, "needs no accept-loss"},
+		{"partition accept-loss 4 --lease-delay 0", 1, "needs no accept-loss"},
 		{"node drain n1", 1, "2 nodes would remain"},
 		{"node remove n1 --lost", 1, "is up"},
 		{"node remove n1 --force", 2, "--force needs --lost"},

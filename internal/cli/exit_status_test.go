@@ -51,7 +51,7 @@ func TestChangeWhoseResultIsLostExitsWith5(t *testing.T) {
 	partition := decodeOutput[partitionOutput](s, "partition", "locate", "key").Partition
 	fullOutput := writerFunction(func() error { return errors.New("no space left on device") })
 	for _, arguments := range [][]string{
-		{"restore", path}, {"partition", "split", partition}, {"node", "undrain", s.ListNodes()[0]},
+		{"restore", path, "--test-copy"}, {"partition", "split", partition}, {"node", "undrain", s.ListNodes()[0]},
 	} {
 		s.expectStatus(t.Context(), 5, "", fullOutput, arguments...)
 	}

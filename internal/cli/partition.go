@@ -99,20 +99,34 @@ func newPartitionSplitCommand(g *globals) *cobra.Command {
 }
 
 func newPartitionAcceptLossCommand(g *globals) *cobra.Command {
-	return &cobra.Command{
-		Use:   "accept-loss ID",
+	var flags recoveryFlags
+	command := &cobra.Command{
+		Use:   "accept-loss ID --lease-delay DURATION",
 		Short: "Restart a partition that has lost two copies from what remains",
 		Long: `Restart a partition that has lost two copies from what remains. Acknowledged writes may be missing afterwards.
 
 Each member must be up or declared lost. The command is rejected if the partition can recover without loss.
-Epochs jump by 2^20 and versions by 2^40, so that no earlier version or fencing token is issued again, unless
-the partition has lost more writes than that.`,
-		Args: cobra.ExactArgs(1),
+Versions jump to a number that comes from the clocks of the nodes, so no version or fencing token is issued again.
+The partition grants and renews no lease for --lease-delay, so that the holders of lost leases reach their deadlines.`,
+		Example: "  epochkv partition accept-loss 6 --lease-delay 1m",
+		Args:    cobra.ExactArgs(1),
 		RunE: g.withPartitionID(func(command *cobra.Command, client *admin.Client, id uint64) error {
-			partition, err := client.AcceptLoss(command.Context(), id, g.getWait(command))
+			recovery, err := flags.newRecovery()
+			if err = cmp.Or(err, requireLeaseDelay(command, "the lost writes")); err != nil {
+				return err
+			}
+			if _, err := g.getRecoverableStatus(command, client); err != nil {
+				return err
+			}
+			partition, err := client.AcceptLoss(command.Context(), id, recovery, g.getWait(command))
+			if err == nil {
+				flags.warnOfVersionAheadOfClock(command)
+			}
 			return printPartition(command, g.printWriteResult, partition, err)
 		}),
 	}
+	flags.addRecoveryFlags(command)
+	return command
 }
 
 // withPartitionID adapts run to the RunE of a command whose first argument is a partition ID.

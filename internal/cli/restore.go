@@ -1,38 +1,33 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/admin"
 	"github.com/epochkv/epochkv/internal/backup"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
 const restoreHelp = `Write a backup into a running, empty cluster of any size.
 
-To replace a cluster, stop it, and create the new one with 'bootstrap --await-restore'. When the restore completes,
-the new cluster starts to serve, and the old one's running clients follow it. It grants no lease until
---lease-delay has passed. To change that time while it runs, repeat the command with another --lease-delay.
+To replace a cluster, stop it, create the new one with 'bootstrap --await-restore', and state --lease-delay. When the
+restore completes, the new cluster starts to serve, and the old one's running clients follow it. It grants no lease until
+the delay has passed, so that the old cluster's holders reach their deadlines. 'lease shorten-delay' ends it sooner.
 
-A restore into any other cluster makes a copy, which no client of the old cluster follows.
+Any other cluster takes only a --test-copy, which has no lease delay, and which no client of the old cluster follows.
 
 A damaged FILE is rejected before anything is written. To continue an interrupted restore, repeat the command.
-Every key gets a new version, above any that the old cluster issued; docs/operations/backup.md says when that needs
---above-version. A lease gets a token that nobody holds, and so keeps others out for one TTL.`
+Every key gets a new version, which comes from the clocks of the nodes and is above any that was issued before.
+A lease gets a token that nobody holds, and so keeps others out for one TTL.`
 
 // restoreFlags holds the flags of `epochkv restore`.
 type restoreFlags struct {
 	*globals
-	isCheckOnly  bool
-	aboveVersion uint64
-	leaseDelay   time.Duration
-	predecessors []uint64
+	recoveryFlags
+	isCheckOnly, isTestCopy bool
+	predecessors            []uint64
 }
 
 func newRestoreCommand(g *globals) *cobra.Command {
@@ -41,15 +36,14 @@ func newRestoreCommand(g *globals) *cobra.Command {
 		Use:     "restore FILE",
 		Short:   "Write a backup into a running, empty cluster",
 		Long:    restoreHelp,
-		Example: "  epochkv restore /var/backups/epochkv.backup\n  epochkv restore --check /var/backups/epochkv.backup",
+		Example: "  epochkv restore /var/backups/epochkv.backup --lease-delay 1m\n  epochkv restore --check /var/backups/epochkv.backup",
 		Args:    requireArguments("FILE"),
 		RunE:    r.runRestore,
 	}
+	r.addRecoveryFlags(command)
 	flags := command.Flags()
 	flags.BoolVar(&r.isCheckOnly, "check", false, "only verify FILE; needs no cluster")
-	flags.Uint64Var(&r.aboveVersion, "above-version", 0, "also keep every new version and fencing token above this number")
-	flags.DurationVar(&r.leaseDelay, "lease-delay", 0,
-		"time from the end of the restore until leases are granted (default: the longest TTL in FILE, or 20s if it has no lease)")
+	flags.BoolVar(&r.isTestCopy, "test-copy", false, "restore into a cluster that awaits no restore, and replaces no other")
 	flags.Func("also-replaces", "`ID` of a further stopped cluster whose clients are to follow; may be repeated",
 		r.addPredecessor)
 	return command
@@ -63,8 +57,9 @@ func (r *restoreFlags) addPredecessor(text string) error {
 }
 
 func (r *restoreFlags) runRestore(command *cobra.Command, arguments []string) error {
-	if r.leaseDelay < 0 || r.leaseDelay > api.MaxTTL {
-		return newUsageError("--lease-delay %v: expected 0 to %v", r.leaseDelay, api.MaxTTL)
+	recovery, err := r.newRecovery()
+	if err != nil {
+		return err
 	}
 	file, err := backup.Open(arguments[0])
 	if err != nil {
@@ -75,34 +70,45 @@ func (r *restoreFlags) runRestore(command *cobra.Command, arguments []string) er
 	if r.isCheckOnly {
 		return printBackup(command, r.printResult, "verified", result)
 	}
+	if err := r.restoreFile(command, file, recovery, result); err != nil {
+		return err
+	}
+	r.warnOfVersionAheadOfClock(command)
+	return printBackup(command, r.printWriteResult, "restored", result)
+}
+
+// checkPhase returns an error if the flags do not suit a cluster in phase.
+func (r *restoreFlags) checkPhase(command *cobra.Command, phase wire.RestorePhase, file *backup.File) error {
+	awaitsNoRestore := phase == wire.RestorePhase_RESTORE_PHASE_NONE
+	switch {
+	case phase > wire.RestorePhase_RESTORE_PHASE_AWAITED:
+		return fmt.Errorf("%w: its restore has already completed; `epochkv lease shorten-delay` changes the lease delay", backup.ErrNotEmpty)
+	case awaitsNoRestore && (!r.isTestCopy || command.Flags().Changed(leaseDelayFlag) || len(r.predecessors) > 0):
+		return newUsageError("this cluster serves already, so it can have issued low tokens: to replace another, bootstrap a new one " +
+			"with --await-restore; for a test, pass --test-copy, and neither --lease-delay nor --also-replaces")
+	case awaitsNoRestore:
+		return nil
+	case r.isTestCopy:
+		return newUsageError("--test-copy needs a cluster that was bootstrapped without --await-restore")
+	default:
+		return requireLeaseDelay(command, fmt.Sprintf("after the backup (the longest TTL in it is %v)", file.LongestTTL))
+	}
+}
+
+// restoreFile adds the version floor and the lease delay to result.
+func (r *restoreFlags) restoreFile(command *cobra.Command, file *backup.File, recovery *wire.Recovery, result *backupOutput) error {
 	controller, err := r.newAdminClient()
 	if err != nil {
 		return err
 	}
-	if err := r.restoreFile(command, controller, file, result); err != nil {
-		return err
-	}
-	if file.OmittedKeyCount > 0 {
-		fmt.Fprintf(command.ErrOrStderr(), "warning: servers before release 0.3.0 have rejected %d idempotency keys, so a repetition of those writes applies again\n",
-			file.OmittedKeyCount)
-	}
-	return printBackup(command, r.printWriteResult, "restored", result)
-}
-
-func (r *restoreFlags) getLeaseDelayMs() uint64 {
-	return uint64((r.leaseDelay + time.Millisecond - 1).Milliseconds())
-}
-
-// restoreFile takes the steps that the cluster's restore phase leaves, and adds them to result.
-func (r *restoreFlags) restoreFile(command *cobra.Command, controller *admin.Client, file *backup.File, result *backupOutput) error {
-	statusContext, cancel := r.withTimeout(command)
-	defer cancel()
-	status, err := controller.GetStatus(statusContext)
+	status, err := r.getRecoverableStatus(command, controller)
 	if err != nil {
 		return err
 	}
-	clusterVersion := ids.ClusterVersion(status.ClusterVersion)
-	if err := file.SetTargetVersion(clusterVersion); err != nil {
+	if err := r.checkPhase(command, status.Restore.GetPhase(), file); err != nil {
+		return err
+	}
+	if err := file.CheckClock(time.Now()); err != nil && r.aboveVersion == 0 {
 		return err
 	}
 	r.clusterID = clusterIDFlag(status.ClusterId) // The records and the declaration must reach the same cluster.
@@ -111,54 +117,14 @@ func (r *restoreFlags) restoreFile(command *cobra.Command, controller *admin.Cli
 		return err
 	}
 	defer store.Close()
-	call := func(request *wire.RestoreRequest) error {
-		// Earlier controllers reject the field.
-		request.KeepsLongerDelay = clusterVersion >= ids.ClusterVersion3 && status.Restore.GetPhase() == wire.RestorePhase_RESTORE_PHASE_AWAITED
-		if request.KeepsLongerDelay { // An overlapping restore can complete while this one still writes.
-			request.LeaseDelayMs = r.getLeaseDelayMs()
-		}
-		state, err := controller.AdvanceRestore(command.Context(), request, r.getWait(command))
-		result.LeaseDelayMs = new(state.GetLeaseDelayMs())
+	call := func(request *wire.RestoreRequest) (*wire.AdminReply, error) {
+		return controller.AdvanceRestore(command.Context(), request, r.getWait(command))
+	}
+	if r.isTestCopy {
+		result.VersionFloor, err = file.MakeTestCopy(command.Context(), store, call, recovery)
 		return err
 	}
-
-	hasLeaseDelay := command.Flags().Changed("lease-delay")
-	file.AboveVersion = r.aboveVersion
-	versionFloor := max(r.aboveVersion, file.GetVersionFloor(time.Now()))
-	commitVersionFloor := func() error {
-		err := controller.CommitVersionFloor(command.Context(), versionFloor, r.getWait(command))
-		file.IsVersionFloorCommitted = err == nil && clusterVersion >= ids.ClusterVersion3 // Earlier nodes reject the field.
-		return err
-	}
-	switch phase := status.Restore.GetPhase(); {
-	case phase == wire.RestorePhase_RESTORE_PHASE_NONE && (hasLeaseDelay || len(r.predecessors) > 0):
-		return newUsageError("--lease-delay and --also-replaces need a cluster that was bootstrapped with --await-restore")
-	case phase == wire.RestorePhase_RESTORE_PHASE_NONE:
-		result.VersionFloor = versionFloor
-		if err := file.CheckTarget(command.Context(), store); err != nil {
-			return err
-		}
-		if err := commitVersionFloor(); err != nil {
-			return err
-		}
-		return file.Restore(command.Context(), store, versionFloor)
-	case phase == wire.RestorePhase_RESTORE_PHASE_AWAITED:
-		result.VersionFloor = versionFloor
-		if err := commitVersionFloor(); err != nil {
-			return err
-		}
-		if err := file.WriteAwaited(command.Context(), store, call, versionFloor); err != nil {
-			return err
-		}
-	case phase == wire.RestorePhase_RESTORE_PHASE_COMPLETE || !hasLeaseDelay || r.aboveVersion != 0:
-		return fmt.Errorf("%w: its restore has already completed", backup.ErrNotEmpty)
-	}
-	if !hasLeaseDelay {
-		r.leaseDelay = cmp.Or(file.LongestTTL, api.DefaultTTL) // A lock that was free during the backup can be held now.
-	}
-	err = file.DeclareSuccessor(call, r.predecessors, r.getLeaseDelayMs())
-	if err != nil && result.VersionFloor != 0 {
-		return fmt.Errorf("%w: %w", backup.ErrIncomplete, err)
-	}
+	result.VersionFloor, err = file.ReplaceCluster(command.Context(), store, call, recovery, r.predecessors)
+	result.LeaseDelayMs = &recovery.LeaseDelayMs
 	return err
 }

@@ -86,7 +86,7 @@ func TestCommandsWorkThroughOneTunnel(t *testing.T) {
 	t.Run("restore", func(t *testing.T) {
 		target := newShell(t)
 		target.useTunnel()
-		target.run(0, "", "restore", path)
+		target.run(0, "", "restore", path, "--test-copy")
 		expectText(t, target.run(0, "", "get", "a"), "value of a")
 	})
 }

@@ -2,10 +2,12 @@ package node_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
@@ -82,19 +84,25 @@ func TestBackupReadSurvivesOverwritesBeyondTheOwnersMemory(t *testing.T) {
 	}
 }
 
-// The scripted controller confirms no version floor.
-func TestVersionRaiseWaitsForTheController(t *testing.T) {
-	c := newCluster(t)
-	response := c.callOwner(c.machines[0], &api.Request{Operation: api.Operation_OPERATION_RAISE_VERSION, AfterVersion: 1 << 50})
-	if response.Status != api.Status_STATUS_OVERLOADED {
-		t.Errorf("status %v, expected OVERLOADED", response.Status)
-	}
-}
-
-func TestVersionRaiseToACommittedFloorNeedsNoController(t *testing.T) {
-	c := newCluster(t)
-	request := &api.Request{Operation: api.Operation_OPERATION_RAISE_VERSION, AfterVersion: 1 << 50, IsVersionFloorCommitted: true}
-	if response := c.callOwner(c.machines[0], request); response.Status != api.Status_STATUS_OK || response.Version < request.AfterVersion {
-		t.Errorf("response {%v}, expected OK and a version of at least %d", response, request.AfterVersion)
+// Only a command of 0.4.0 or later states lease_delay_ms, and takes its floor from the controller.
+func TestVersionRaiseNeedsACurrentCommandAndClusterVersion4(t *testing.T) {
+	for _, test := range []struct {
+		clusterVersion ids.ClusterVersion
+		leaseDelayMs   *uint64
+		isAccepted     bool
+	}{
+		{ids.ClusterVersion3, nil, false}, {ids.ClusterVersion3, new(uint64), false},
+		{ids.ClusterVersion4, nil, false}, {ids.ClusterVersion4, new(uint64), true},
+	} {
+		c := newCluster(t)
+		c.clusterVersion = uint32(test.clusterVersion)
+		c.notify(c.machines)
+		c.settle(c.machines, settleDuration)
+		request := &api.Request{Operation: api.Operation_OPERATION_RAISE_VERSION, AfterVersion: 1 << 50, LeaseDelayMs: test.leaseDelayMs}
+		response := c.callOwner(c.machines[0], request)
+		if (response.Version > request.AfterVersion) != test.isAccepted || strings.Contains(response.Message, "upgrade") == test.isAccepted {
+			t.Errorf("cluster version %d, request {%v}: response {%v}, expected accepted=%t, or the upgrade",
+				test.clusterVersion, request, response, test.isAccepted)
+		}
 	}
 }

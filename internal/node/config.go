@@ -23,7 +23,8 @@ type Config struct {
 	// Nonce is random for each start.
 	Nonce  uint64
 	Logger *slog.Logger
-	// ReadWallClock dates leases for operators, and affects no decision. If it is nil, the host's clock stands for it.
+	// ReadWallClock dates leases for operators, and is the base of the version floor of a restore or an accepted loss.
+	// If it is nil, the host's clock stands for it.
 	ReadWallClock func() time.Time
 	// GetScopeName returns the certificate name that has a scope, or "". It is nil without TLS.
 	GetScopeName func(scope uint64) string

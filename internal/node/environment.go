@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/ids"
@@ -37,8 +38,6 @@ type nodeIdentity struct {
 	clusterVersion ids.ClusterVersion
 	// restore is nil unless the cluster was bootstrapped to await one.
 	restore *wire.RestoreState
-	// committedVersionFloor is the highest that the controller has confirmed. requestedVersionFloor is higher, or 0.
-	committedVersionFloor, requestedVersionFloor uint64
 
 	isStopped atomic.Bool
 	// hasSpaceError is set if a disk job has failed with ENOSPC since the last checkDiskSpace.
@@ -55,6 +54,13 @@ func (e *environment) checkClusterID(envelope *wire.Envelope) error {
 		return fmt.Errorf("message from cluster %016x, expected cluster %016x", envelope.ClusterId, e.clusterID)
 	}
 	return nil
+}
+
+func (e *environment) readWallClock() time.Time {
+	if e.config.ReadWallClock == nil {
+		return time.Unix(0, 0).Add(e.host.Now())
+	}
+	return e.config.ReadWallClock()
 }
 
 func (e *environment) isRegistered() bool { return e.incarnation != 0 }

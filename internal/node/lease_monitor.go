@@ -34,12 +34,7 @@ type incidentWindow struct {
 	counts    [kv.LeaseIncidentCount]atomic.Int64
 }
 
-func (m *leaseMonitor) ReadWallClock() time.Time {
-	if m.config.ReadWallClock == nil {
-		return time.Unix(0, 0).Add(m.host.Now())
-	}
-	return m.config.ReadWallClock()
-}
+func (m *leaseMonitor) ReadWallClock() time.Time { return m.readWallClock() }
 
 func (m *leaseMonitor) ObserveIncident(incident kv.LeaseIncident, lease *records.Record, remaining time.Duration) {
 	m.counters.LeaseIncidents[incident]++

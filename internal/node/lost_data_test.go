@@ -90,12 +90,8 @@ func TestRebuiltCopyReportsThatItWasCopied(t *testing.T) {
 func (c *cluster) beginLossEpoch(owner *machine, members ...*machine) *wire.PartitionInfo {
 	c.checker.isDisabled = true
 	info, _ := c.partitions.Get(1)
-	firstEpoch := info.Target.GetFirstLossEpoch()
 	c.beginEpoch(info, owner, members, false)
-	if firstEpoch == 0 {
-		firstEpoch = info.Target.Number
-	}
-	info.Target.AcceptsLoss, info.Target.FirstLossEpoch, info.ResetEpoch = true, firstEpoch, info.Target.Number
+	info.Target.AcceptsLoss, info.Target.VersionFloor, info.ResetEpoch = true, ids.MinVersionFloor, info.Target.Number
 	return info
 }
 
@@ -108,7 +104,7 @@ func TestSupersededLossEpochAddsNoSecondVersionJump(t *testing.T) {
 	if !c.finishChange(c.beginLossEpoch(survivor, b, survivor, d), c.machines[2:]) {
 		t.Fatalf("the second epoch is not active: %v", survivor.getCopyReport())
 	}
-	if jumpCount := survivor.getCopyReport().CommitVersion / ids.LossVersionJump; jumpCount != 1 {
+	if jumpCount := survivor.getCopyReport().CommitVersion / ids.MinVersionFloor; jumpCount != 1 {
 		t.Errorf("the version has jumped %d times, expected once", jumpCount)
 	}
 }
@@ -133,8 +129,8 @@ func TestAcceptedLossAdoptsTheLongerLogOfALearner(t *testing.T) {
 	if !c.finishChange(c.beginLossEpoch(learner, slices.Concat(c.machines[:1], c.machines[2:])...), c.machines[2:]) {
 		t.Fatalf("the epoch is not active: %v", learner.getCopyReport())
 	}
-	if report := learner.getCopyReport(); version == 0 || report.CommitVersion < version+ids.LossVersionJump {
-		t.Errorf("D reports %v, expected a jump from its version %d", report, version)
+	if report := learner.getCopyReport(); version == 0 || report.Last.Index <= version || report.CommitVersion < ids.MinVersionFloor {
+		t.Errorf("D reports %v, expected a jump after its entry %d", report, version)
 	}
 }
 

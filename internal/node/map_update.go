@@ -22,7 +22,6 @@ func (n *Node) handleMapUpdate(update *wire.MapUpdate) error {
 	}
 	n.clusterVersion = max(n.clusterVersion, ids.ClusterVersion(update.ClusterVersion))
 	n.learnRestoreState(update.Restore)
-	n.learnVersionFloor(update.CommittedVersionFloor)
 	n.controller.handleMapUpdate(update, n.host.Now())
 	if update.RequestsDiskProbe {
 		n.probeDisk(update.Revision)

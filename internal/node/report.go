@@ -16,6 +16,7 @@ type reportSummary struct {
 	inSyncCount        int
 	confirmsExclusion  bool
 	isSplitting        bool
+	hasLeaseDelay      bool
 }
 
 // checkReport makes a report due if the copy has changed since the last one.
@@ -24,6 +25,7 @@ func (p *partition) checkReport(inSyncCount int) {
 	phase, _ := p.copy.GetPhase()
 	summary := reportSummary{
 		state.Promised, state.HasCopy, p.copy.IsCurrent(), phase, inSyncCount, p.copy.CanConfirmExclusion(), p.store.IsSplitting(),
+		p.store.GetLeaseDelayMs(p.clock.elapsed) != 0,
 	}
 	if summary != p.reported {
 		p.reported = summary
@@ -54,7 +56,7 @@ func (n *Node) sendReport(now time.Duration) {
 		IsDiskStalled: n.resources.isDiskStalled, IsStopping: n.isStopping, IsOverQuota: n.resources.isOverQuota,
 		MaxClusterVersion: uint32(ids.MaxClusterVersion),
 		MemoryBytes:       uint64(n.resources.memoryBytes), DiskBytes: uint64(n.resources.diskBytes),
-		Responsiveness: n.peers.delays.buildReport(now), Restore: n.restore, RequestedVersionFloor: n.requestedVersionFloor,
+		Responsiveness: n.peers.delays.buildReport(now), Restore: n.restore, WallTimeUs: new(uint64(n.readWallClock().UnixMicro())),
 		ProbedRevision: new(n.resources.probe.revision),
 	}
 	report.Copies = n.partitions.listCopyReports()
@@ -94,6 +96,7 @@ func (p *partition) updateReport() {
 	store := p.store
 	r.LiveBytes, r.RecordCount = uint64(store.LiveBytes()), uint64(store.RecordCount())
 	r.CommitVersion, r.IsSplitting = uint64(store.CommitVersion()), store.IsSplitting()
+	r.LeaseDelayMs = store.GetLeaseDelayMs(p.clock.elapsed)
 }
 
 // measureLoad sets the fields of the report that only balancing reads. elapsed is the time since its last call.

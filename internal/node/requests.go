@@ -141,10 +141,9 @@ func (s *shard) serveRequest(source replyAddress, request *api.Request) bool {
 		p.queueReplicaRead(source, request)
 		return true
 	}
-	if s.needsVersionFloor(request) {
-		versionFloor := request.AfterVersion
-		s.postToNode(func() { s.node.requestVersionFloor(versionFloor) })
-		s.responder.rejectRequest(source, request, api.Status_STATUS_OVERLOADED, "the controller has not yet recorded after_version")
+	if request.Operation == api.Operation_OPERATION_RAISE_VERSION && s.clusterVersion < ids.ClusterVersion4 {
+		s.responder.rejectRequest(source, request, api.Status_STATUS_INVALID,
+			"a restore needs cluster version 4: upgrade every server to release 0.4.0 or later")
 		return true
 	}
 	if request.Operation == api.Operation_OPERATION_GET {

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/node/kv"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -41,7 +43,7 @@ func checkRestorePhase(phase wire.RestorePhase, request *api.Request) (status ap
 	case request.IsRestore:
 		// A delayed or concurrent restore would bring back a key that a client has deleted.
 		return api.Status_STATUS_INVALID, "the cluster's restore has already completed"
-	case phase == wire.RestorePhase_RESTORE_PHASE_LEASE_DELAY && canGrantLease(request):
+	case phase == wire.RestorePhase_RESTORE_PHASE_LEASE_DELAY && (request.StartsTTL() || request.StartsTerm):
 		return api.Status_STATUS_OVERLOADED, "no lease is granted during the lease delay that follows a restore"
 	}
 	return api.Status_STATUS_OK, ""
@@ -54,11 +56,20 @@ func isRetryProtocolRequest(request *api.Request) bool {
 		request.Operation == api.Operation_OPERATION_PROBE && len(request.Key) == 0 && !request.IsPrefix
 }
 
-// canGrantLease covers handoffs too: a backup has no waiters, so none exists until LOCK_ENQUEUE is served.
-func canGrantLease(request *api.Request) bool {
-	return request.StartsTerm || request.Operation == api.Operation_OPERATION_LEASE_ACQUIRE ||
-		request.Operation == api.Operation_OPERATION_LOCK_ENQUEUE
+// GetPredecessorClusterIDs lists the clusters that a restore has replaced by the node's. The caller must not modify it.
+func (n *Node) GetPredecessorClusterIDs() []uint64 { return n.listPredecessors() }
+
+func (e *environment) listPredecessors() []uint64 {
+	if e.restore.GetPhase() == wire.RestorePhase_RESTORE_PHASE_AWAITED {
+		return nil
+	}
+	return e.restore.GetPredecessorClusterIds()
 }
 
-// GetPredecessorClusterIDs lists the clusters that a restore has replaced by the node's. The caller must not modify it.
-func (n *Node) GetPredecessorClusterIDs() []uint64 { return n.restore.GetPredecessorClusterIds() }
+// encodeLossEntry returns the first entry of an epoch that accepts loss.
+func encodeLossEntry(epoch *wire.EpochInfo) []byte {
+	if epoch.VersionFloor == 0 { // A controller of release 0.3.0 has begun the epoch.
+		return kv.EncodeVersionJump(ids.Version(epoch.KnownVersion), 1<<40)
+	}
+	return kv.EncodeVersionFloor(ids.Version(epoch.VersionFloor), epoch.LeaseDelayMs)
+}

@@ -176,7 +176,7 @@ func (r *router) sendRedirect(c call) {
 func (r *router) newRouteResponse(callID uint64, status api.Status) *api.Response {
 	return &api.Response{
 		CallId: callID, Status: status, RootCount: uint32(r.layout), Routes: r.routeBuffer,
-		ClusterId: r.clusterID, PredecessorClusterIds: r.restore.GetPredecessorClusterIds(),
+		ClusterId: r.clusterID, PredecessorClusterIds: r.listPredecessors(),
 	}
 }
 

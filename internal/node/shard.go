@@ -4,9 +4,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/node/admission"
-	"github.com/epochkv/epochkv/internal/node/kv"
 	"github.com/epochkv/epochkv/internal/node/traffic"
 	"github.com/epochkv/epochkv/internal/replication"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -54,7 +52,7 @@ func newShard(n *Node, index int, ledger *admission.Ledger[replyAddress]) *shard
 	s.leaseMonitor = leaseMonitor{environment: s.environment, window: &n.incidentWindow}
 	s.replication = replication.Config{
 		Peers: s.peers, MaxAppendBytes: s.tuning.AppendBytes, ActivationTimeout: s.tuning.ActivationTimeout,
-		EncodeLossEntry: func(known ids.Version) []byte { return kv.EncodeVersionJump(known, ids.LossVersionJump) },
+		EncodeLossEntry: encodeLossEntry,
 	}
 	return s
 }

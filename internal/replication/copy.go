@@ -62,7 +62,7 @@ type Config struct {
 	// ActivationTimeout is the time for which a prepared owner waits for the controller before it serves provisionally.
 	ActivationTimeout time.Duration
 	// EncodeLossEntry returns the payload of the entry that starts an epoch in which loss is accepted.
-	EncodeLossEntry func(known ids.Version) []byte
+	EncodeLossEntry func(epoch *wire.EpochInfo) []byte
 	Counters        Counters
 }
 

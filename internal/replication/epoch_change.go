@@ -153,10 +153,8 @@ func (c *Copy) startReplication() {
 	c.createCopy()
 	c.truncateAfter(o.adoption.best.Index)
 	var payload []byte
-	// A log with an entry of a superseded attempt to accept this loss has the version jump already.
-	hasJump := o.epoch.FirstLossEpoch != 0 && o.adoption.best.Epoch >= ids.Epoch(o.epoch.FirstLossEpoch)
-	if o.epoch.AcceptsLoss && !hasJump {
-		payload = c.config.EncodeLossEntry(ids.Version(o.epoch.KnownVersion))
+	if o.epoch.AcceptsLoss {
+		payload = c.config.EncodeLossEntry(o.epoch)
 	}
 	o.phase = PhaseReplicating
 	o.startIndex = c.Propose(payload)

@@ -35,13 +35,14 @@ const (
 	argumentOtherRouteHashes
 	argumentIdempotencyHash
 	argumentIsImmediate
+	argumentLeaseDelay
 )
 
 // argumentNames is in the order of the constants.
 var argumentNames = [...]string{
 	"key", "value", "token", "if_version", "if_absent", "holder", "ttl_ms", "ticket", "wait_ms", "transaction",
 	"start_after", "limit", "keys_only", "is_prefix", "after_version", "skip_renewals", "repeat_count", "subscription",
-	"list_kind", "with_lease_times", "fence", "other_route_hashes", "idempotency_hash", "is_immediate",
+	"list_kind", "with_lease_times", "fence", "other_route_hashes", "idempotency_hash", "is_immediate", "lease_delay_ms",
 }
 
 const (
@@ -71,12 +72,13 @@ var acceptedArguments = [...]argumentSet{
 	api.Operation_OPERATION_SUBSCRIBE:     argumentSubscription | argumentWait | argumentRepeatCount,
 	api.Operation_OPERATION_RESOLVE:       argumentKey,
 	api.Operation_OPERATION_PROBE:         argumentKey | argumentIsPrefix, // They authorize the watch that follows.
-	api.Operation_OPERATION_RAISE_VERSION: argumentAfterVersion,
+	api.Operation_OPERATION_RAISE_VERSION: argumentAfterVersion | argumentLeaseDelay,
 	api.Operation_OPERATION_LEASE_HISTORY: argumentKey,
 	api.Operation_OPERATION_FENCE_RESET:   argumentKey,
 	api.Operation_OPERATION_TRAFFIC:       argumentValue,
 
 	api.Operation_OPERATION_IDEMPOTENCY_RESTORE: argumentKey | argumentIdempotencyHash,
+	api.Operation_OPERATION_SHORTEN_LEASE_DELAY: argumentLeaseDelay,
 }
 
 func includeIf(isSet bool, argument argumentSet) argumentSet {
@@ -109,7 +111,8 @@ func getArguments(request *api.Request) argumentSet {
 		includeIf(request.ListKind != api.ListKind_LIST_KIND_KEYS, argumentListKind) |
 		includeIf(request.WithLeaseTimes, argumentLeaseTimes) |
 		includeIf(len(request.OtherRouteHashes) > 0, argumentOtherRouteHashes) |
-		includeIf(request.IdempotencyHash != 0, argumentIdempotencyHash)
+		includeIf(request.IdempotencyHash != 0, argumentIdempotencyHash) |
+		includeIf(request.LeaseDelayMs != nil, argumentLeaseDelay)
 }
 
 func getConditionArguments(condition *api.Condition) argumentSet {

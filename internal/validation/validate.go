@@ -52,7 +52,7 @@ func needsKey(request *api.Request) bool {
 	switch request.Operation {
 	case api.Operation_OPERATION_TRANSACTION, api.Operation_OPERATION_LIST, api.Operation_OPERATION_PROBE,
 		api.Operation_OPERATION_ROUTES, api.Operation_OPERATION_ADMIN, api.Operation_OPERATION_RAISE_VERSION,
-		api.Operation_OPERATION_SUBSCRIBE, api.Operation_OPERATION_TRAFFIC:
+		api.Operation_OPERATION_SUBSCRIBE, api.Operation_OPERATION_TRAFFIC, api.Operation_OPERATION_SHORTEN_LEASE_DELAY:
 		return false
 	case api.Operation_OPERATION_WATCH:
 		return !request.IsPrefix
@@ -146,10 +146,8 @@ func checkShape(request *api.Request) *rejection {
 		rejected = checkTransaction(request.Transaction)
 	case api.Operation_OPERATION_SUBSCRIBE:
 		rejected = checkSubscription(request.Subscription)
-	case api.Operation_OPERATION_RAISE_VERSION:
-		if request.AfterVersion > MaxVersion {
-			rejected = rejectAsInvalid("after_version is %d, the limit is %d", request.AfterVersion, uint64(MaxVersion))
-		}
+	case api.Operation_OPERATION_RAISE_VERSION, api.Operation_OPERATION_SHORTEN_LEASE_DELAY:
+		rejected = checkRecovery(request)
 	default:
 		return rejectAsInvalid("operation %d is unknown", int32(request.Operation))
 	}
@@ -281,4 +279,17 @@ func FindLastWrite(operations []*api.TransactionOperation, key []byte) *api.Tran
 		}
 	}
 	return nil
+}
+
+func checkRecovery(request *api.Request) *rejection {
+	switch {
+	case request.AfterVersion > MaxVersion:
+		return rejectAsInvalid("after_version is %d, the limit is %d", request.AfterVersion, uint64(MaxVersion))
+	case request.LeaseDelayMs == nil:
+		return rejectAsInvalid("%v needs lease_delay_ms: upgrade the epochkv command to release 0.4.0 or later", request.Operation)
+	case *request.LeaseDelayMs > uint64(api.MaxTTL.Milliseconds()):
+		return rejectAsInvalid("lease_delay_ms %d exceeds the maximum TTL of %v", *request.LeaseDelayMs, api.MaxTTL)
+	default:
+		return nil
+	}
 }

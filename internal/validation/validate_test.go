@@ -54,6 +54,8 @@ func TestValidateNamesWhatIsWrong(t *testing.T) {
 		{&api.Request{Operation: opRenew, Key: key}, statusInvalid, "needs a token"},
 		{&api.Request{Operation: opWait, Key: key}, statusInvalid, "needs a ticket"},
 		{&api.Request{Operation: opRaise, AfterVersion: MaxVersion + 1}, statusInvalid, "after_version"},
+		{&api.Request{Operation: opRaise, AfterVersion: 1}, statusInvalid, "upgrade the epochkv command"},
+		{&api.Request{Operation: opRaise, LeaseDelayMs: new(uint64(1 << 40))}, statusInvalid, "maximum TTL"},
 		{&api.Request{Operation: opTransaction}, statusInvalid, "no conditions"},
 		{&api.Request{Operation: opTransaction, Transaction: &api.Transaction{Conditions: []*api.Condition{{Key: key}}}}, statusInvalid, "exactly one"},
 		{newTransaction(nil, read), statusInvalid, "key is empty"},

@@ -188,7 +188,9 @@ type AdminReply struct {
 	Status     *ClusterStatus         `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
 	Nodes      []*NodeStatus          `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Partitions []*PartitionStatus     `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	Group      *GroupReply            `protobuf:"bytes,20,opt,name=group,proto3" json:"group,omitempty"`
+	// version_floor answers the beginning of a restore.
+	VersionFloor uint64      `protobuf:"varint,10,opt,name=version_floor,json=versionFloor,proto3" json:"version_floor,omitempty"`
+	Group        *GroupReply `protobuf:"bytes,20,opt,name=group,proto3" json:"group,omitempty"`
 	// fencing_token, if not 0, is the only field: the request was not executed, and must be repeated with this token.
 	FencingToken  uint64 `protobuf:"fixed64,22,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -244,6 +246,13 @@ func (x *AdminReply) GetPartitions() []*PartitionStatus {
 		return x.Partitions
 	}
 	return nil
+}
+
+func (x *AdminReply) GetVersionFloor() uint64 {
+	if x != nil {
+		return x.VersionFloor
+	}
+	return 0
 }
 
 func (x *AdminReply) GetGroup() *GroupReply {
@@ -567,8 +576,10 @@ func (x *SplitPartitionRequest) GetPartition() uint64 {
 
 // AcceptLossRequest restarts a partition from what its remaining members hold.
 type AcceptLossRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     uint64                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint64                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// recovery is missing in the calls of commands before release 0.4.0.
+	Recovery      *Recovery `protobuf:"bytes,2,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -608,6 +619,13 @@ func (x *AcceptLossRequest) GetPartition() uint64 {
 		return x.Partition
 	}
 	return 0
+}
+
+func (x *AcceptLossRequest) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
 }
 
 // DrainNodeRequest starts or stops moving every copy off a node.
@@ -752,14 +770,16 @@ const file_internal_wire_admin_proto_rawDesc = "" +
 	"\tprobe_log\x18\x11 \x01(\v2\x1d.epochkv.wire.ProbeLogRequestR\bprobeLog\x120\n" +
 	"\x05group\x18\x14 \x01(\v2\x1a.epochkv.wire.GroupRequestR\x05group\x12\x1b\n" +
 	"\tis_fenced\x18\x15 \x01(\bR\bisFenced\x12#\n" +
-	"\rfencing_token\x18\x16 \x01(\x06R\ffencingTokenJ\x05\bn\x10\xc8\x01\"\x8c\x02\n" +
+	"\rfencing_token\x18\x16 \x01(\x06R\ffencingTokenJ\x05\bn\x10\xc8\x01\"\xb1\x02\n" +
 	"\n" +
 	"AdminReply\x123\n" +
 	"\x06status\x18\x01 \x01(\v2\x1b.epochkv.wire.ClusterStatusR\x06status\x12.\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x18.epochkv.wire.NodeStatusR\x05nodes\x12=\n" +
 	"\n" +
 	"partitions\x18\x03 \x03(\v2\x1d.epochkv.wire.PartitionStatusR\n" +
-	"partitions\x12.\n" +
+	"partitions\x12#\n" +
+	"\rversion_floor\x18\n" +
+	" \x01(\x04R\fversionFloor\x12.\n" +
 	"\x05group\x18\x14 \x01(\v2\x18.epochkv.wire.GroupReplyR\x05group\x12#\n" +
 	"\rfencing_token\x18\x16 \x01(\x06R\ffencingTokenJ\x05\bn\x10\xc8\x01\"\x12\n" +
 	"\x10GetStatusRequest\"\x11\n" +
@@ -774,9 +794,10 @@ const file_internal_wire_admin_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\"5\n" +
 	"\x15SplitPartitionRequest\x12\x1c\n" +
-	"\tpartition\x18\x01 \x01(\x04R\tpartition\"1\n" +
+	"\tpartition\x18\x01 \x01(\x04R\tpartition\"e\n" +
 	"\x11AcceptLossRequest\x12\x1c\n" +
-	"\tpartition\x18\x01 \x01(\x04R\tpartition\"G\n" +
+	"\tpartition\x18\x01 \x01(\x04R\tpartition\x122\n" +
+	"\brecovery\x18\x02 \x01(\v2\x16.epochkv.wire.RecoveryR\brecovery\"G\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vis_draining\x18\x02 \x01(\bR\n" +
@@ -819,6 +840,7 @@ var file_internal_wire_admin_proto_goTypes = []any{
 	(*NodeStatus)(nil),                // 16: epochkv.wire.NodeStatus
 	(*PartitionStatus)(nil),           // 17: epochkv.wire.PartitionStatus
 	(*GroupReply)(nil),                // 18: epochkv.wire.GroupReply
+	(*Recovery)(nil),                  // 19: epochkv.wire.Recovery
 }
 var file_internal_wire_admin_proto_depIdxs = []int32{
 	2,  // 0: epochkv.wire.AdminRequest.get_status:type_name -> epochkv.wire.GetStatusRequest
@@ -838,11 +860,12 @@ var file_internal_wire_admin_proto_depIdxs = []int32{
 	16, // 14: epochkv.wire.AdminReply.nodes:type_name -> epochkv.wire.NodeStatus
 	17, // 15: epochkv.wire.AdminReply.partitions:type_name -> epochkv.wire.PartitionStatus
 	18, // 16: epochkv.wire.AdminReply.group:type_name -> epochkv.wire.GroupReply
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	19, // 17: epochkv.wire.AcceptLossRequest.recovery:type_name -> epochkv.wire.Recovery
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_admin_proto_init() }

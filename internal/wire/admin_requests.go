@@ -37,3 +37,6 @@ func (r *AdminRequest) GetSubject() string {
 		return ""
 	}
 }
+
+// WeakerRecoveryReason begins the rejection of an accepted loss that another command has begun with a lower Recovery.
+const WeakerRecoveryReason = "another command has accepted this loss"

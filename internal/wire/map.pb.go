@@ -213,8 +213,6 @@ type MapUpdate struct {
 	Restore        *RestoreState `protobuf:"bytes,10,opt,name=restore,proto3" json:"restore,omitempty"`
 	// recipient, unless 0, is the node for which the changes were selected. Another node may have taken its address.
 	Recipient uint32 `protobuf:"varint,11,opt,name=recipient,proto3" json:"recipient,omitempty"`
-	// committed_version_floor repeats the requested_version_floor of a Report, once every partition has recorded it.
-	CommittedVersionFloor uint64 `protobuf:"varint,12,opt,name=committed_version_floor,json=committedVersionFloor,proto3" json:"committed_version_floor,omitempty"`
 	// requests_disk_probe makes the node append an empty record to its log, and report once that is durable.
 	RequestsDiskProbe bool `protobuf:"varint,13,opt,name=requests_disk_probe,json=requestsDiskProbe,proto3" json:"requests_disk_probe,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -324,13 +322,6 @@ func (x *MapUpdate) GetRestore() *RestoreState {
 func (x *MapUpdate) GetRecipient() uint32 {
 	if x != nil {
 		return x.Recipient
-	}
-	return 0
-}
-
-func (x *MapUpdate) GetCommittedVersionFloor() uint64 {
-	if x != nil {
-		return x.CommittedVersionFloor
 	}
 	return 0
 }
@@ -601,12 +592,13 @@ type EpochInfo struct {
 	IsSplit bool `protobuf:"varint,6,opt,name=is_split,json=isSplit,proto3" json:"is_split,omitempty"`
 	// accepts_loss completes the seal with the replies of all members that are not lost, whatever they hold.
 	AcceptsLoss bool `protobuf:"varint,7,opt,name=accepts_loss,json=acceptsLoss,proto3" json:"accepts_loss,omitempty"`
-	// known_version accompanies accepts_loss. The partition had reached it, although no remaining copy may show that.
+	// known_version accompanies accepts_loss. If version_floor is 0, as under a controller of release 0.3.0, the version jumps from it.
 	KnownVersion uint64 `protobuf:"varint,8,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
-	// first_loss_epoch accompanies accepts_loss. It is the epoch that the operator's command began, which this one may supersede.
-	FirstLossEpoch uint64 `protobuf:"varint,9,opt,name=first_loss_epoch,json=firstLossEpoch,proto3" json:"first_loss_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// version_floor and lease_delay_ms accompany accepts_loss, from cluster version 4 on. The epoch's first entry applies them.
+	VersionFloor  uint64 `protobuf:"varint,15,opt,name=version_floor,json=versionFloor,proto3" json:"version_floor,omitempty"`
+	LeaseDelayMs  uint64 `protobuf:"varint,16,opt,name=lease_delay_ms,json=leaseDelayMs,proto3" json:"lease_delay_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EpochInfo) Reset() {
@@ -695,9 +687,16 @@ func (x *EpochInfo) GetKnownVersion() uint64 {
 	return 0
 }
 
-func (x *EpochInfo) GetFirstLossEpoch() uint64 {
+func (x *EpochInfo) GetVersionFloor() uint64 {
 	if x != nil {
-		return x.FirstLossEpoch
+		return x.VersionFloor
+	}
+	return 0
+}
+
+func (x *EpochInfo) GetLeaseDelayMs() uint64 {
+	if x != nil {
+		return x.LeaseDelayMs
 	}
 	return 0
 }
@@ -784,7 +783,7 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"partitions\x18\x01 \x03(\v2\x1b.epochkv.wire.PartitionInfoR\n" +
 	"partitions\x12,\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x16.epochkv.wire.NodeInfoR\x05nodes\x12*\n" +
-	"\x11is_target_serving\x18\x03 \x01(\bR\x0fisTargetServing\"\xc7\x04\n" +
+	"\x11is_target_serving\x18\x03 \x01(\bR\x0fisTargetServing\"\x95\x04\n" +
 	"\tMapUpdate\x12#\n" +
 	"\rfrom_revision\x18\x01 \x01(\x04R\ffromRevision\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12;\n" +
@@ -799,9 +798,8 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\x124\n" +
 	"\arestore\x18\n" +
 	" \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x12\x1c\n" +
-	"\trecipient\x18\v \x01(\rR\trecipient\x126\n" +
-	"\x17committed_version_floor\x18\f \x01(\x04R\x15committedVersionFloor\x12.\n" +
-	"\x13requests_disk_probe\x18\r \x01(\bR\x11requestsDiskProbeJ\x05\bn\x10\xc8\x01\"\xb0\x01\n" +
+	"\trecipient\x18\v \x01(\rR\trecipient\x12.\n" +
+	"\x13requests_disk_probe\x18\r \x01(\bR\x11requestsDiskProbeJ\x05\bn\x10\xc8\x01J\x04\b\f\x10\r\"\xb0\x01\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
@@ -823,7 +821,7 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\texclusion\x18\b \x01(\v2\x17.epochkv.wire.ExclusionR\texclusion\"F\n" +
 	"\tExclusion\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12!\n" +
-	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed\"\xac\x02\n" +
+	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed\"\xd3\x02\n" +
 	"\tEpochInfo\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\rR\x05owner\x12+\n" +
@@ -833,8 +831,10 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"lost_nodes\x18\x05 \x03(\rR\tlostNodes\x12\x19\n" +
 	"\bis_split\x18\x06 \x01(\bR\aisSplit\x12!\n" +
 	"\faccepts_loss\x18\a \x01(\bR\vacceptsLoss\x12#\n" +
-	"\rknown_version\x18\b \x01(\x04R\fknownVersion\x12(\n" +
-	"\x10first_loss_epoch\x18\t \x01(\x04R\x0efirstLossEpoch\"\x93\x01\n" +
+	"\rknown_version\x18\b \x01(\x04R\fknownVersion\x12#\n" +
+	"\rversion_floor\x18\x0f \x01(\x04R\fversionFloor\x12$\n" +
+	"\x0elease_delay_ms\x18\x10 \x01(\x04R\fleaseDelayMsJ\x04\b\t\x10\n" +
+	"\"\x93\x01\n" +
 	"\fEpochRecords\x12/\n" +
 	"\x06active\x18\x01 \x01(\v2\x17.epochkv.wire.EpochInfoR\x06active\x121\n" +
 	"\apending\x18\x02 \x03(\v2\x17.epochkv.wire.EpochInfoR\apending\x12\x1f\n" +

@@ -101,7 +101,6 @@ func (m *MapUpdate) CloneVT() *MapUpdate {
 	r.ClusterVersion = m.ClusterVersion
 	r.Restore = m.Restore.CloneVT()
 	r.Recipient = m.Recipient
-	r.CommittedVersionFloor = m.CommittedVersionFloor
 	r.RequestsDiskProbe = m.RequestsDiskProbe
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]*PartitionInfo, len(rhs))
@@ -212,7 +211,8 @@ func (m *EpochInfo) CloneVT() *EpochInfo {
 	r.IsSplit = m.IsSplit
 	r.AcceptsLoss = m.AcceptsLoss
 	r.KnownVersion = m.KnownVersion
-	r.FirstLossEpoch = m.FirstLossEpoch
+	r.VersionFloor = m.VersionFloor
+	r.LeaseDelayMs = m.LeaseDelayMs
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -429,9 +429,6 @@ func (this *MapUpdate) EqualVT(that *MapUpdate) bool {
 	if this.Recipient != that.Recipient {
 		return false
 	}
-	if this.CommittedVersionFloor != that.CommittedVersionFloor {
-		return false
-	}
 	if this.RequestsDiskProbe != that.RequestsDiskProbe {
 		return false
 	}
@@ -589,7 +586,10 @@ func (this *EpochInfo) EqualVT(that *EpochInfo) bool {
 	if this.KnownVersion != that.KnownVersion {
 		return false
 	}
-	if this.FirstLossEpoch != that.FirstLossEpoch {
+	if this.VersionFloor != that.VersionFloor {
+		return false
+	}
+	if this.LeaseDelayMs != that.LeaseDelayMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -834,11 +834,6 @@ func (m *MapUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x68
-	}
-	if m.CommittedVersionFloor != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedVersionFloor))
-		i--
-		dAtA[i] = 0x60
 	}
 	if m.Recipient != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Recipient))
@@ -1194,10 +1189,17 @@ func (m *EpochInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.FirstLossEpoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstLossEpoch))
+	if m.LeaseDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseDelayMs))
 		i--
-		dAtA[i] = 0x48
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.VersionFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VersionFloor))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.KnownVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownVersion))
@@ -1448,9 +1450,6 @@ func (m *MapUpdate) SizeVT() (n int) {
 	if m.Recipient != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Recipient))
 	}
-	if m.CommittedVersionFloor != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommittedVersionFloor))
-	}
 	if m.RequestsDiskProbe {
 		n += 2
 	}
@@ -1583,8 +1582,11 @@ func (m *EpochInfo) SizeVT() (n int) {
 	if m.KnownVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownVersion))
 	}
-	if m.FirstLossEpoch != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstLossEpoch))
+	if m.VersionFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VersionFloor))
+	}
+	if m.LeaseDelayMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaseDelayMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2218,25 +2220,6 @@ func (m *MapUpdate) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Recipient |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CommittedVersionFloor", wireType)
-			}
-			m.CommittedVersionFloor = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.CommittedVersionFloor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3174,11 +3157,11 @@ func (m *EpochInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 9:
+		case 15:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FirstLossEpoch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionFloor", wireType)
 			}
-			m.FirstLossEpoch = 0
+			m.VersionFloor = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3188,7 +3171,26 @@ func (m *EpochInfo) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FirstLossEpoch |= uint64(b&0x7F) << shift
+				m.VersionFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseDelayMs", wireType)
+			}
+			m.LeaseDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseDelayMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3964,25 +3966,6 @@ func (m *MapUpdate) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Recipient |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CommittedVersionFloor", wireType)
-			}
-			m.CommittedVersionFloor = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.CommittedVersionFloor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4928,11 +4911,11 @@ func (m *EpochInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 9:
+		case 15:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FirstLossEpoch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionFloor", wireType)
 			}
-			m.FirstLossEpoch = 0
+			m.VersionFloor = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4942,7 +4925,26 @@ func (m *EpochInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FirstLossEpoch |= uint64(b&0x7F) << shift
+				m.VersionFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseDelayMs", wireType)
+			}
+			m.LeaseDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseDelayMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -112,12 +112,12 @@ type Report struct {
 	Restore *RestoreState `protobuf:"bytes,16,opt,name=restore,proto3" json:"restore,omitempty"`
 	// stalled_peers are reachable, share a partition with the node, and say that their disks are stalled.
 	StalledPeers []uint32 `protobuf:"varint,17,rep,packed,name=stalled_peers,json=stalledPeers,proto3" json:"stalled_peers,omitempty"`
-	// requested_version_floor, unless 0, acts as a CommitVersionFloorRequest. A RAISE_VERSION at the node needs it.
-	RequestedVersionFloor uint64 `protobuf:"varint,18,opt,name=requested_version_floor,json=requestedVersionFloor,proto3" json:"requested_version_floor,omitempty"`
 	// probed_revision is that of the last MapUpdate whose requests_disk_probe the node has fulfilled. Nodes before 0.3.0 omit it.
 	ProbedRevision *uint64 `protobuf:"varint,19,opt,name=probed_revision,json=probedRevision,proto3,oneof" json:"probed_revision,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// wall_time_us is the node's Unix time, from which the leader derives a version floor. Release 0.3.0 omits it.
+	WallTimeUs    *uint64 `protobuf:"varint,25,opt,name=wall_time_us,json=wallTimeUs,proto3,oneof" json:"wall_time_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -255,16 +255,16 @@ func (x *Report) GetStalledPeers() []uint32 {
 	return nil
 }
 
-func (x *Report) GetRequestedVersionFloor() uint64 {
-	if x != nil {
-		return x.RequestedVersionFloor
+func (x *Report) GetProbedRevision() uint64 {
+	if x != nil && x.ProbedRevision != nil {
+		return *x.ProbedRevision
 	}
 	return 0
 }
 
-func (x *Report) GetProbedRevision() uint64 {
-	if x != nil && x.ProbedRevision != nil {
-		return *x.ProbedRevision
+func (x *Report) GetWallTimeUs() uint64 {
+	if x != nil && x.WallTimeUs != nil {
+		return *x.WallTimeUs
 	}
 	return 0
 }
@@ -380,7 +380,9 @@ type CopyReport struct {
 	// is_splitting is set until the node has divided the records of the parent. It cannot serve the partition before that.
 	IsSplitting bool `protobuf:"varint,23,opt,name=is_splitting,json=isSplitting,proto3" json:"is_splitting,omitempty"`
 	// records lets the controller adopt an activation that its map lacks.
-	Records       *EpochRecords `protobuf:"bytes,24,opt,name=records,proto3" json:"records,omitempty"`
+	Records *EpochRecords `protobuf:"bytes,24,opt,name=records,proto3" json:"records,omitempty"`
+	// lease_delay_ms is the remaining lease delay of the copy, or 0.
+	LeaseDelayMs  uint64 `protobuf:"varint,30,opt,name=lease_delay_ms,json=leaseDelayMs,proto3" json:"lease_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,11 +585,18 @@ func (x *CopyReport) GetRecords() *EpochRecords {
 	return nil
 }
 
+func (x *CopyReport) GetLeaseDelayMs() uint64 {
+	if x != nil {
+		return x.LeaseDelayMs
+	}
+	return 0
+}
+
 var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\"\xe1\x05\n" +
+	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\"\xe7\x05\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
@@ -606,15 +615,17 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\f \x01(\rR\x11maxClusterVersion\x12D\n" +
 	"\x0eresponsiveness\x18\x0f \x01(\v2\x1c.epochkv.wire.ResponsivenessR\x0eresponsiveness\x124\n" +
 	"\arestore\x18\x10 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x12#\n" +
-	"\rstalled_peers\x18\x11 \x03(\rR\fstalledPeers\x126\n" +
-	"\x17requested_version_floor\x18\x12 \x01(\x04R\x15requestedVersionFloor\x12,\n" +
-	"\x0fprobed_revision\x18\x13 \x01(\x04H\x00R\x0eprobedRevision\x88\x01\x01B\x12\n" +
-	"\x10_probed_revisionJ\x05\bn\x10\xc8\x01\"\xb7\x01\n" +
+	"\rstalled_peers\x18\x11 \x03(\rR\fstalledPeers\x12,\n" +
+	"\x0fprobed_revision\x18\x13 \x01(\x04H\x00R\x0eprobedRevision\x88\x01\x01\x12%\n" +
+	"\fwall_time_us\x18\x19 \x01(\x04H\x01R\n" +
+	"wallTimeUs\x88\x01\x01B\x12\n" +
+	"\x10_probed_revisionB\x0f\n" +
+	"\r_wall_time_usJ\x05\bn\x10\xc8\x01J\x04\b\x12\x10\x13\"\xb7\x01\n" +
 	"\x0eResponsiveness\x12,\n" +
 	"\x12sustained_delay_us\x18\x01 \x01(\x04R\x10sustainedDelayUs\x12\"\n" +
 	"\rpeak_delay_us\x18\x02 \x01(\x04R\vpeakDelayUs\x12#\n" +
 	"\ris_overloaded\x18\x03 \x01(\bR\fisOverloaded\x12.\n" +
-	"\x13requests_per_second\x18\x04 \x01(\x04R\x11requestsPerSecond\"\xc1\a\n" +
+	"\x13requests_per_second\x18\x04 \x01(\x04R\x11requestsPerSecond\"\xe7\a\n" +
 	"\n" +
 	"CopyReport\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12#\n" +
@@ -646,7 +657,8 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\fcopied_index\x18\x15 \x01(\x04R\vcopiedIndex\x12,\n" +
 	"\x12hash_matched_index\x18\x16 \x01(\x04R\x10hashMatchedIndex\x12!\n" +
 	"\fis_splitting\x18\x17 \x01(\bR\visSplitting\x124\n" +
-	"\arecords\x18\x18 \x01(\v2\x1a.epochkv.wire.EpochRecordsR\arecords*\xbe\x01\n" +
+	"\arecords\x18\x18 \x01(\v2\x1a.epochkv.wire.EpochRecordsR\arecords\x12$\n" +
+	"\x0elease_delay_ms\x18\x1e \x01(\x04R\fleaseDelayMs*\xbe\x01\n" +
 	"\n" +
 	"OwnerPhase\x12\x14\n" +
 	"\x10OWNER_PHASE_NONE\x10\x00\x12\x17\n" +

@@ -36,7 +36,6 @@ func (m *Report) CloneVT() *Report {
 	r.MaxClusterVersion = m.MaxClusterVersion
 	r.Responsiveness = m.Responsiveness.CloneVT()
 	r.Restore = m.Restore.CloneVT()
-	r.RequestedVersionFloor = m.RequestedVersionFloor
 	if rhs := m.UnreachablePeers; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -57,6 +56,10 @@ func (m *Report) CloneVT() *Report {
 	if rhs := m.ProbedRevision; rhs != nil {
 		tmpVal := *rhs
 		r.ProbedRevision = &tmpVal
+	}
+	if rhs := m.WallTimeUs; rhs != nil {
+		tmpVal := *rhs
+		r.WallTimeUs = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -117,6 +120,7 @@ func (m *CopyReport) CloneVT() *CopyReport {
 	r.HashMatchedIndex = m.HashMatchedIndex
 	r.IsSplitting = m.IsSplitting
 	r.Records = m.Records.CloneVT()
+	r.LeaseDelayMs = m.LeaseDelayMs
 	if rhs := m.InSyncFollowers; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -210,10 +214,10 @@ func (this *Report) EqualVT(that *Report) bool {
 			return false
 		}
 	}
-	if this.RequestedVersionFloor != that.RequestedVersionFloor {
+	if p, q := this.ProbedRevision, that.ProbedRevision; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
-	if p, q := this.ProbedRevision, that.ProbedRevision; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+	if p, q := this.WallTimeUs, that.WallTimeUs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -338,6 +342,9 @@ func (this *CopyReport) EqualVT(that *CopyReport) bool {
 	if !this.Records.EqualVT(that.Records) {
 		return false
 	}
+	if this.LeaseDelayMs != that.LeaseDelayMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -378,19 +385,19 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WallTimeUs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.WallTimeUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.ProbedRevision != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ProbedRevision))
 		i--
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x98
-	}
-	if m.RequestedVersionFloor != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestedVersionFloor))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x90
 	}
 	if len(m.StalledPeers) > 0 {
 		var pksize2 int
@@ -623,6 +630,13 @@ func (m *CopyReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeaseDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseDelayMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Records != nil {
 		size, err := m.Records.MarshalToSizedBufferVT(dAtA[:i])
@@ -894,11 +908,11 @@ func (m *Report) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.RequestedVersionFloor != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestedVersionFloor))
-	}
 	if m.ProbedRevision != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ProbedRevision))
+	}
+	if m.WallTimeUs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.WallTimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1009,6 +1023,9 @@ func (m *CopyReport) SizeVT() (n int) {
 	if m.Records != nil {
 		l = m.Records.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LeaseDelayMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaseDelayMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1494,25 +1511,6 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StalledPeers", wireType)
 			}
-		case 18:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RequestedVersionFloor", wireType)
-			}
-			m.RequestedVersionFloor = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RequestedVersionFloor |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 19:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ProbedRevision", wireType)
@@ -1533,6 +1531,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ProbedRevision = &v
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallTimeUs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WallTimeUs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2267,6 +2285,25 @@ func (m *CopyReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseDelayMs", wireType)
+			}
+			m.LeaseDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseDelayMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2769,25 +2806,6 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StalledPeers", wireType)
 			}
-		case 18:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RequestedVersionFloor", wireType)
-			}
-			m.RequestedVersionFloor = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RequestedVersionFloor |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 19:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ProbedRevision", wireType)
@@ -2808,6 +2826,26 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ProbedRevision = &v
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallTimeUs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WallTimeUs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3542,6 +3580,25 @@ func (m *CopyReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseDelayMs", wireType)
+			}
+			m.LeaseDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseDelayMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

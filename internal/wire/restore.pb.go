@@ -31,7 +31,8 @@ const (
 	RestorePhase_RESTORE_PHASE_NONE RestorePhase = 0
 	// AWAITED: nodes serve only the restore.
 	RestorePhase_RESTORE_PHASE_AWAITED RestorePhase = 1
-	// LEASE_DELAY: nodes serve clients, but grant no lease.
+	// LEASE_DELAY: nodes serve clients, but grant no lease. Only release 0.3.0 enters it: later ones keep the delay in
+	// each partition's log.
 	RestorePhase_RESTORE_PHASE_LEASE_DELAY RestorePhase = 2
 	RestorePhase_RESTORE_PHASE_COMPLETE    RestorePhase = 3
 )
@@ -85,11 +86,13 @@ type RestoreState struct {
 	Phase RestorePhase           `protobuf:"varint,1,opt,name=phase,proto3,enum=epochkv.wire.RestorePhase" json:"phase,omitempty"`
 	// backup_checksum is set once a restore has begun.
 	BackupChecksum []byte `protobuf:"bytes,2,opt,name=backup_checksum,json=backupChecksum,proto3" json:"backup_checksum,omitempty"`
-	// The remaining fields are set from LEASE_DELAY on.
+	// predecessor_cluster_ids holds those that any restore command has named. Clients learn them only after AWAITED.
 	PredecessorClusterIds []uint64 `protobuf:"fixed64,3,rep,packed,name=predecessor_cluster_ids,json=predecessorClusterIds,proto3" json:"predecessor_cluster_ids,omitempty"`
-	// lease_delay_ms is the length of LEASE_DELAY, of which at least elapsed_ms has passed.
+	// lease_delay_ms and above_version are the highest that any restore command has stated.
 	LeaseDelayMs uint64 `protobuf:"varint,4,opt,name=lease_delay_ms,json=leaseDelayMs,proto3" json:"lease_delay_ms,omitempty"`
-	ElapsedMs    uint64 `protobuf:"varint,5,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	AboveVersion uint64 `protobuf:"varint,7,opt,name=above_version,json=aboveVersion,proto3" json:"above_version,omitempty"`
+	// elapsed_ms is the part of LEASE_DELAY that release 0.3.0 has recorded as passed.
+	ElapsedMs uint64 `protobuf:"varint,5,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	// revision is the Raft index of the last change. In a Command it is that of the state to replace.
 	Revision      uint64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -154,6 +157,13 @@ func (x *RestoreState) GetLeaseDelayMs() uint64 {
 	return 0
 }
 
+func (x *RestoreState) GetAboveVersion() uint64 {
+	if x != nil {
+		return x.AboveVersion
+	}
+	return 0
+}
+
 func (x *RestoreState) GetElapsedMs() uint64 {
 	if x != nil {
 		return x.ElapsedMs
@@ -168,18 +178,21 @@ func (x *RestoreState) GetRevision() uint64 {
 	return 0
 }
 
-// RestoreRequest begins or completes the restore that a cluster awaits. The reply holds the cluster's status.
+// RestoreRequest begins or completes a restore. The reply holds the cluster's status, and for a beginning the version floor.
 type RestoreRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	BackupChecksum []byte                 `protobuf:"bytes,1,opt,name=backup_checksum,json=backupChecksum,proto3" json:"backup_checksum,omitempty"`
-	// is_written tells that every record is stored. The remaining fields accompany it.
+	// is_written completes the restore: every record is stored, and every partition has what recovery states.
 	IsWritten             bool     `protobuf:"varint,2,opt,name=is_written,json=isWritten,proto3" json:"is_written,omitempty"`
 	PredecessorClusterIds []uint64 `protobuf:"fixed64,3,rep,packed,name=predecessor_cluster_ids,json=predecessorClusterIds,proto3" json:"predecessor_cluster_ids,omitempty"`
-	LeaseDelayMs          uint64   `protobuf:"varint,4,opt,name=lease_delay_ms,json=leaseDelayMs,proto3" json:"lease_delay_ms,omitempty"`
-	// keeps_longer_delay is set by a command that found the restore awaited. An overlapping one can have completed it since.
-	KeepsLongerDelay bool `protobuf:"varint,5,opt,name=keeps_longer_delay,json=keepsLongerDelay,proto3" json:"keeps_longer_delay,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// recovery is missing in the calls of commands before release 0.4.0.
+	Recovery *Recovery `protobuf:"bytes,6,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// is_test_copy only asks for the version floor, in a cluster that awaits no restore.
+	IsTestCopy bool `protobuf:"varint,7,opt,name=is_test_copy,json=isTestCopy,proto3" json:"is_test_copy,omitempty"`
+	// highest_version is that of the backup.
+	HighestVersion uint64 `protobuf:"varint,8,opt,name=highest_version,json=highestVersion,proto3" json:"highest_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RestoreRequest) Reset() {
@@ -233,21 +246,92 @@ func (x *RestoreRequest) GetPredecessorClusterIds() []uint64 {
 	return nil
 }
 
-func (x *RestoreRequest) GetLeaseDelayMs() uint64 {
+func (x *RestoreRequest) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+func (x *RestoreRequest) GetIsTestCopy() bool {
+	if x != nil {
+		return x.IsTestCopy
+	}
+	return false
+}
+
+func (x *RestoreRequest) GetHighestVersion() uint64 {
+	if x != nil {
+		return x.HighestVersion
+	}
+	return 0
+}
+
+// Recovery is what an operator's command states about the writes that a restore or an accepted loss leaves out.
+type Recovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// lease_delay_ms is the time for which their holders and leaders may still act.
+	LeaseDelayMs uint64 `protobuf:"varint,1,opt,name=lease_delay_ms,json=leaseDelayMs,proto3" json:"lease_delay_ms,omitempty"`
+	// above_version, unless 0, is at least each of their versions. The version floor then needs no clock.
+	AboveVersion uint64 `protobuf:"varint,2,opt,name=above_version,json=aboveVersion,proto3" json:"above_version,omitempty"`
+	// wall_time_us is the command's Unix time.
+	WallTimeUs    int64 `protobuf:"varint,3,opt,name=wall_time_us,json=wallTimeUs,proto3" json:"wall_time_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_internal_wire_restore_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_restore_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_internal_wire_restore_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Recovery) GetLeaseDelayMs() uint64 {
 	if x != nil {
 		return x.LeaseDelayMs
 	}
 	return 0
 }
 
-func (x *RestoreRequest) GetKeepsLongerDelay() bool {
+func (x *Recovery) GetAboveVersion() uint64 {
 	if x != nil {
-		return x.KeepsLongerDelay
+		return x.AboveVersion
 	}
-	return false
+	return 0
 }
 
-// CommitVersionFloorRequest precedes a RAISE_VERSION to version_floor. It makes any later accepted loss start above it.
+func (x *Recovery) GetWallTimeUs() int64 {
+	if x != nil {
+		return x.WallTimeUs
+	}
+	return 0
+}
+
+// CommitVersionFloorRequest is the first call of the restore command of release 0.3.0, which is rejected.
 type CommitVersionFloorRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	VersionFloor  uint64                 `protobuf:"varint,1,opt,name=version_floor,json=versionFloor,proto3" json:"version_floor,omitempty"`
@@ -257,7 +341,7 @@ type CommitVersionFloorRequest struct {
 
 func (x *CommitVersionFloorRequest) Reset() {
 	*x = CommitVersionFloorRequest{}
-	mi := &file_internal_wire_restore_proto_msgTypes[2]
+	mi := &file_internal_wire_restore_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +353,7 @@ func (x *CommitVersionFloorRequest) String() string {
 func (*CommitVersionFloorRequest) ProtoMessage() {}
 
 func (x *CommitVersionFloorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_restore_proto_msgTypes[2]
+	mi := &file_internal_wire_restore_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +366,7 @@ func (x *CommitVersionFloorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitVersionFloorRequest.ProtoReflect.Descriptor instead.
 func (*CommitVersionFloorRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_restore_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_restore_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CommitVersionFloorRequest) GetVersionFloor() uint64 {
@@ -296,22 +380,30 @@ var File_internal_wire_restore_proto protoreflect.FileDescriptor
 
 const file_internal_wire_restore_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/restore.proto\x12\fepochkv.wire\"\x82\x02\n" +
+	"\x1binternal/wire/restore.proto\x12\fepochkv.wire\"\xa7\x02\n" +
 	"\fRestoreState\x120\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1a.epochkv.wire.RestorePhaseR\x05phase\x12'\n" +
 	"\x0fbackup_checksum\x18\x02 \x01(\fR\x0ebackupChecksum\x126\n" +
 	"\x17predecessor_cluster_ids\x18\x03 \x03(\x06R\x15predecessorClusterIds\x12$\n" +
-	"\x0elease_delay_ms\x18\x04 \x01(\x04R\fleaseDelayMs\x12\x1d\n" +
+	"\x0elease_delay_ms\x18\x04 \x01(\x04R\fleaseDelayMs\x12#\n" +
+	"\rabove_version\x18\a \x01(\x04R\faboveVersion\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x05 \x01(\x04R\telapsedMs\x12\x1a\n" +
-	"\brevision\x18\x06 \x01(\x04R\brevision\"\xe4\x01\n" +
+	"\brevision\x18\x06 \x01(\x04R\brevision\"\x9b\x02\n" +
 	"\x0eRestoreRequest\x12'\n" +
 	"\x0fbackup_checksum\x18\x01 \x01(\fR\x0ebackupChecksum\x12\x1d\n" +
 	"\n" +
 	"is_written\x18\x02 \x01(\bR\tisWritten\x126\n" +
-	"\x17predecessor_cluster_ids\x18\x03 \x03(\x06R\x15predecessorClusterIds\x12$\n" +
-	"\x0elease_delay_ms\x18\x04 \x01(\x04R\fleaseDelayMs\x12,\n" +
-	"\x12keeps_longer_delay\x18\x05 \x01(\bR\x10keepsLongerDelay\"@\n" +
+	"\x17predecessor_cluster_ids\x18\x03 \x03(\x06R\x15predecessorClusterIds\x122\n" +
+	"\brecovery\x18\x06 \x01(\v2\x16.epochkv.wire.RecoveryR\brecovery\x12 \n" +
+	"\fis_test_copy\x18\a \x01(\bR\n" +
+	"isTestCopy\x12'\n" +
+	"\x0fhighest_version\x18\b \x01(\x04R\x0ehighestVersionJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"w\n" +
+	"\bRecovery\x12$\n" +
+	"\x0elease_delay_ms\x18\x01 \x01(\x04R\fleaseDelayMs\x12#\n" +
+	"\rabove_version\x18\x02 \x01(\x04R\faboveVersion\x12 \n" +
+	"\fwall_time_us\x18\x03 \x01(\x03R\n" +
+	"wallTimeUs\"@\n" +
 	"\x19CommitVersionFloorRequest\x12#\n" +
 	"\rversion_floor\x18\x01 \x01(\x04R\fversionFloor*|\n" +
 	"\fRestorePhase\x12\x16\n" +
@@ -333,20 +425,22 @@ func file_internal_wire_restore_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_restore_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_wire_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_wire_restore_proto_goTypes = []any{
 	(RestorePhase)(0),                 // 0: epochkv.wire.RestorePhase
 	(*RestoreState)(nil),              // 1: epochkv.wire.RestoreState
 	(*RestoreRequest)(nil),            // 2: epochkv.wire.RestoreRequest
-	(*CommitVersionFloorRequest)(nil), // 3: epochkv.wire.CommitVersionFloorRequest
+	(*Recovery)(nil),                  // 3: epochkv.wire.Recovery
+	(*CommitVersionFloorRequest)(nil), // 4: epochkv.wire.CommitVersionFloorRequest
 }
 var file_internal_wire_restore_proto_depIdxs = []int32{
 	0, // 0: epochkv.wire.RestoreState.phase:type_name -> epochkv.wire.RestorePhase
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: epochkv.wire.RestoreRequest.recovery:type_name -> epochkv.wire.Recovery
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_restore_proto_init() }
@@ -360,7 +454,7 @@ func file_internal_wire_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_restore_proto_rawDesc), len(file_internal_wire_restore_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,3 +23,7 @@ Each such epoch names the first. Its owner adds no jump if the adopted log has a
 ## Cost
 
 `EpochInfo` has the new field `first_loss_epoch`. An owner of an earlier release ignores it.
+
+## Outcome
+
+Release 0.4.0 has [one floor and one delay](../recovery-floor-and-delay.md). A repeated jump to a floor adds only the time between the attempts, so `first_loss_epoch` is gone.

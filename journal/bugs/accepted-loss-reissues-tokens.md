@@ -43,3 +43,8 @@ beside an owner that was cut from the controller. The command now states in its 
 
 No complete fix exists for an earlier command below cluster version 3. An owner of 0.2.0 acknowledges its raise at once, without asking the controller.
 A newer owner cannot always wait either, since a leader of 0.2.0 confirms no floor.
+
+## Outcome
+
+Release 0.4.0 has [one floor and one delay](../recovery-floor-and-delay.md). An accepted loss needs no knowledge of earlier jumps, so the call, the flag and both fields are gone.
+Servers reject the commands of earlier releases: `TestVersionRaiseNeedsACurrentCommandAndClusterVersion4`, `TestRecoveryCallsOfEarlierCommandsNameTheUpgrade`.

@@ -37,3 +37,8 @@ The expected failure `TestOverlappingRestoreOfAnEarlierReleaseKeepsTheLongerLeas
 
 Tried and discarded: the command read the status again just before its completion, and sent the longer delay. Both commands read before either completion was committed.
 With two simultaneous commands and servers of 0.2.0, both succeeded and left the shorter delay in 11 of 25 runs, and in 8 of 25 without that change.
+
+## Outcome
+
+Release 0.4.0 has [one floor and one delay](../recovery-floor-and-delay.md). Every command states its delay and its predecessors before it writes, no call of a restore lowers either,
+and earlier commands are rejected. `TestOverlappingRestoreOfAnEarlierReleaseKeepsTheLongerLeaseDelay` passes.

@@ -29,3 +29,8 @@ Each restore in a chain adds up to 2^48 and the time since 2027, so tokens have 
 A fixed origin alone moves the bug to the other order, because the older file has the lower highest version. A floor of time alone would also cover a return to an ancestor's backup after two chained restores, but it must outrun the 2^40 of an accepted loss. In nanoseconds it does so after 18 minutes, and passes 2^53 after 104 days, where resources that compare tokens as floating-point numbers go wrong. A file cannot know of later generations, so that case still needs `--above-version`.
 
 One more step of 2^48 for each `--also-replaces` was rejected on paper: a later restore that names fewer clusters would then lower the tokens.
+
+## Outcome
+
+Release 0.4.0 has [one floor and one delay](../recovery-floor-and-delay.md). The floor depends on the time alone, for an accepted loss too, which removes the objection above.
+`TestRestoreOfAnAncestorsBackupHasAHigherFloor` passes, now against the controller, and so does `TestReturnToAnAncestorsBackupRaisesTheVersions` on real processes.

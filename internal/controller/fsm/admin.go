@@ -100,12 +100,13 @@ func (a *adminHandler) executeCall(request *wire.AdminRequest) (*wire.AdminReply
 		a.probeRevision = a.Revision + 1
 		return &wire.AdminReply{Status: a.status.getClusterStatus()}, nil
 	case request.Restore != nil:
-		if err := a.planner.Restorer.AdvanceRestore(request.Restore); err != nil {
+		versionFloor, err := a.planner.Restorer.AdvanceRestore(request.Restore)
+		if err != nil {
 			return nil, err
 		}
-		return &wire.AdminReply{Status: a.status.getClusterStatus()}, nil
+		return &wire.AdminReply{Status: a.status.getClusterStatus(), VersionFloor: versionFloor}, nil
 	case request.CommitVersionFloor != nil:
-		return &wire.AdminReply{}, a.commitVersionFloor(request.CommitVersionFloor.VersionFloor)
+		return nil, planner.ErrOutdatedCommand
 	case request.ListNodes != nil && request.ListNodes.Name == "":
 		return a.status.newNodesReply(a.Nodes...), nil
 	case request.ListNodes != nil:
@@ -130,7 +131,8 @@ func (a *adminHandler) executeCall(request *wire.AdminRequest) (*wire.AdminReply
 	case request.SplitPartition != nil:
 		return a.callOnPartition(request.SplitPartition.Partition, a.splitPartition, true)
 	case request.AcceptLoss != nil:
-		return a.callOnPartition(request.AcceptLoss.Partition, a.acceptLoss, false)
+		loss := request.AcceptLoss
+		return a.callOnPartition(loss.Partition, func(p *state.Partition) error { return a.acceptLoss(p, loss.Recovery) }, false)
 	default:
 		return nil, errors.New("the request names no call that this controller knows")
 	}

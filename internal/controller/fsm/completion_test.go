@@ -74,7 +74,7 @@ func TestSurvivorsThatSharedNoPartitionRepairEachOther(t *testing.T) {
 		if c.leader.IsOwnerRegistered(p.Info.Active) {
 			continue
 		}
-		c.mustCall(newAcceptLoss(p))
+		c.mustCall(c.newAcceptLoss(p))
 	}
 	c.waitUntilServed(10 * time.Second)
 }

@@ -73,7 +73,7 @@ func TestPartialCopyCountsAsLost(t *testing.T) {
 	c.mustCall(newRemoval(owner, true, true))
 	c.expectNoEpochChange(3 * time.Second)
 	c.expectProblem("partition_lost", "accept-loss")
-	c.mustCall(newAcceptLoss(p))
+	c.mustCall(c.newAcceptLoss(p))
 }
 
 func TestMismatchLastsUntilTheMemberMatches(t *testing.T) {

@@ -85,9 +85,6 @@ func (l *leader) handleReport(address string, report *wire.Report) {
 	l.planner.Proposer.ProposeAdoptions(report)
 	l.planner.Queue.MarkDirty(n.Partitions...)
 	update := l.publisher.buildUpdate(n, min(report.KnownRevision, l.Revision))
-	if versionFloor := report.RequestedVersionFloor; versionFloor != 0 && l.admin.commitVersionFloor(versionFloor) == nil {
-		update.CommittedVersionFloor = versionFloor // Until then, each report repeats the request.
-	}
 	update.RequestsDiskProbe = report.GetProbedRevision() < min(l.admin.probeRevision, l.Revision)
 	l.publisher.sendUpdate(n, update)
 }

@@ -1,7 +1,6 @@
 package fsm
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -88,29 +87,9 @@ func (c *modelCluster) acceptLossOfAllCopies(p *state.Partition) uint64 {
 		n.restartEmpty()
 	}
 	c.run(3 * time.Second)
-	c.mustCall(newAcceptLoss(p))
+	c.mustCall(c.newAcceptLoss(p))
 	c.waitUntilHealthy(5 * time.Second)
-	return p.Info.Active.KnownVersion
-}
-
-func TestAcceptedLossPassesAnUnreportedEarlierOne(t *testing.T) {
-	c := newSinglePartitionCluster(t, 3)
-	p := c.getPartition(1)
-	firstVersion := c.acceptLossOfAllCopies(p)
-	if secondVersion := c.acceptLossOfAllCopies(p); secondVersion != firstVersion+ids.LossVersionJump {
-		t.Errorf("the second loss jumps from version %d, expected %d", secondVersion, firstVersion+ids.LossVersionJump)
-	}
-}
-
-func TestVersionFloorIsCommittedForEveryPartition(t *testing.T) {
-	const versionFloor = 1 << 50
-	c := newCluster(t, clusterShape{nodeCount: 3, rackCount: 3, partitionCount: 4})
-	c.expectRejection(&wire.AdminRequest{CommitVersionFloor: &wire.CommitVersionFloorRequest{VersionFloor: 1 << 63}}, "the limit")
-	c.mustCall(&wire.AdminRequest{CommitVersionFloor: &wire.CommitVersionFloorRequest{VersionFloor: versionFloor}})
-	c.changeLeader()
-	if slices.ContainsFunc(c.leader.Partitions.List(), func(p *state.Partition) bool { return p.KnownVersion != versionFloor }) {
-		t.Errorf("a partition has not recorded version %d", versionFloor)
-	}
+	return p.Info.Active.VersionFloor
 }
 
 func TestLossNeedsForceBesideAMemberThatTheLeaderHasNotHeard(t *testing.T) {
@@ -140,11 +119,11 @@ func TestAcceptLossIsRejectedAfterALaterRecoverableLoss(t *testing.T) {
 	c.acceptLossOfAllCopies(c.getPartition(1))
 	p, _, replica, _ := c.getMembers()
 	epoch := p.Info.Active.Number
-	c.mustCall(newAcceptLoss(p))
+	c.mustCall(c.newAcceptLoss(p))
 	c.run(5 * time.Second)
 	replica.restartEmpty()
 	c.run(time.Second)
-	c.expectRejection(newAcceptLoss(p), "needs no accept-loss")
+	c.expectRejection(c.newAcceptLoss(p), "needs no accept-loss")
 	if c.run(5 * time.Second); p.Info.Active.Number != epoch {
 		t.Errorf("epoch %d after the repetitions, expected %d", p.Info.Active.Number, epoch)
 	}
@@ -162,7 +141,7 @@ func TestSecondLossIsAcceptedIfTheCallPrecedesTheReports(t *testing.T) {
 		if delay > 0 {
 			c.changeLeader()
 		}
-		c.mustCall(newAcceptLoss(c.getPartition(1)))
+		c.mustCall(c.newAcceptLoss(c.getPartition(1)))
 		c.waitUntilHealthy(5 * time.Second)
 	}
 }

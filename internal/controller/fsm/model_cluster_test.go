@@ -337,8 +337,16 @@ func newMove(p *state.Partition, n *modelNode) *wire.AdminRequest {
 	return wire.NewMoveRequest(p.Info.Partition, n.name)
 }
 
-func newAcceptLoss(p *state.Partition) *wire.AdminRequest {
-	return &wire.AdminRequest{AcceptLoss: &wire.AcceptLossRequest{Partition: p.Info.Partition}}
+func (c *modelCluster) getWallTime() time.Time {
+	return time.Date(2027, time.March, 1, 0, 0, 0, 0, time.UTC).Add(c.now)
+}
+
+func (c *modelCluster) newRecovery(leaseDelay time.Duration) *wire.Recovery {
+	return &wire.Recovery{LeaseDelayMs: uint64(leaseDelay.Milliseconds()), WallTimeUs: c.getWallTime().UnixMicro()}
+}
+
+func (c *modelCluster) newAcceptLoss(p *state.Partition) *wire.AdminRequest {
+	return &wire.AdminRequest{AcceptLoss: &wire.AcceptLossRequest{Partition: p.Info.Partition, Recovery: c.newRecovery(time.Minute)}}
 }
 
 func newDrain(n *modelNode, isDraining bool) *wire.AdminRequest {

@@ -24,6 +24,9 @@ const (
 
 // modelNode imitates a storage node toward the controller. It reads and writes its peers' copies directly.
 type modelNode struct {
+	// clockError is the lead of the node's wall clock.
+	clockError time.Duration
+
 	cluster     *modelCluster
 	name, rack  string
 	id          uint32
@@ -303,7 +306,8 @@ func (n *modelNode) send(envelope *wire.Envelope) {
 func (n *modelNode) buildReport() *wire.Report {
 	report := &wire.Report{
 		MaxClusterVersion: n.maxVersion, Responsiveness: n.responsiveness, Restore: n.restore,
-		Node: n.id, Incarnation: n.incarnation, KnownRevision: n.knownRevision, IsDiskStalled: n.isStalled, IsStopping: n.isStopping,
+		WallTimeUs: new(uint64(n.cluster.getWallTime().Add(n.clockError).UnixMicro())),
+		Node:       n.id, Incarnation: n.incarnation, KnownRevision: n.knownRevision, IsDiskStalled: n.isStalled, IsStopping: n.isStopping,
 	}
 	for _, c := range n.copies {
 		load := n.cluster.loads[c.Partition]

@@ -1,6 +1,7 @@
 package fsm
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -81,22 +82,27 @@ func (a *adminHandler) checkPlannable(p *state.Partition) error {
 	}
 }
 
-func (a *adminHandler) acceptLoss(p *state.Partition) error {
+func (a *adminHandler) acceptLoss(p *state.Partition, recovery *wire.Recovery) error {
+	if p.IsRolledBack {
+		return fmt.Errorf("partition %d is frozen: see `epochkv status`", p.Info.Partition)
+	}
+	if err := a.planner.CheckRecovery(recovery); err != nil {
+		return err
+	}
 	info := p.Info
 	switch {
-	case p.IsRolledBack:
-		return fmt.Errorf("partition %d is frozen: see `epochkv status`", info.Partition)
 	case info.Target.GetAcceptsLoss():
-		return nil
+		return checkSameRecovery(info.Target, recovery)
 	case info.Active == nil:
 		return fmt.Errorf("partition %d has never served, so it has lost nothing", info.Partition)
 	case a.planner.GetProgress(p).IsProposed ||
 		slices.ContainsFunc(info.Active.Members, func(id uint32) bool { return a.health.IsAwaited(a.GetNode(id)) }):
 		return planner.ErrNotYet
 	case info.Active.AcceptsLoss && info.Target == nil && a.IsOwnerRegistered(info.Active) && a.planner.IsSettling(p):
-		return nil // The client recognizes a later repetition.
+		return checkSameRecovery(info.Active, recovery) // The client recognizes a later repetition.
 	case a.planner.AssessHealth(p).IsServing || a.planner.Successors.CanAnyMemberSeal(p):
-		return fmt.Errorf("partition %d has lost no acknowledged write, and needs no accept-loss: see `epochkv status`", info.Partition)
+		return cmp.Or(checkSameRecovery(info.Active, recovery),
+			fmt.Errorf("partition %d has lost no acknowledged write, and needs no accept-loss: see `epochkv status`", info.Partition))
 	}
 	if absent := a.health.ListAbsentMembers(p); len(absent) > 0 {
 		return fmt.Errorf("partition %d waits for %s, which may hold its writes: start it, or run `epochkv node remove %[2]s --lost`",
@@ -106,12 +112,26 @@ func (a *adminHandler) acceptLoss(p *state.Partition) error {
 	if epoch == nil {
 		return fmt.Errorf("partition %d needs two working nodes that reach each other: add nodes, or repair the network", info.Partition)
 	}
+	versionFloor, err := a.planner.ChooseVersionFloor(recovery, a.planner.GetKnownVersion(p))
+	if err != nil {
+		return err
+	}
+	epoch.VersionFloor, epoch.LeaseDelayMs = versionFloor, recovery.LeaseDelayMs
 	change := &wire.PartitionChange{Begin: epoch, Reason: "an operator accepted the loss of writes"}
 	if p.Plan != nil {
 		change.AbortReason = change.Reason
 	}
 	a.proposer.ProposeBegin(p, change)
 	return planner.ErrNotYet
+}
+
+// checkSameRecovery returns an error if epoch accepts a loss with less than recovery states.
+func checkSameRecovery(epoch *wire.EpochInfo, recovery *wire.Recovery) error {
+	if epoch.AcceptsLoss && (epoch.LeaseDelayMs < recovery.LeaseDelayMs || epoch.VersionFloor < recovery.AboveVersion) {
+		return fmt.Errorf("%s, with a lease delay of only %d ms or a version floor of only %d",
+			wire.WeakerRecoveryReason, epoch.LeaseDelayMs, epoch.VersionFloor)
+	}
+	return nil
 }
 
 func (a *adminHandler) setDraining(n *state.Node, isDraining bool) error {

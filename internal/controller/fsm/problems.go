@@ -92,6 +92,7 @@ func (s *statusReporter) listProblems(unhealthy []health.Partition) []*wire.Prob
 			"start the others with `epochkv node`")
 	}
 	s.addRestoreProblem(list)
+	s.addLeaseDelayProblem(list)
 	var degraded []*state.Partition
 	for _, health := range unhealthy {
 		if !health.IsServing {
@@ -137,7 +138,7 @@ func (s *statusReporter) addOutage(list *problemList, p *state.Partition) {
 			"add a node; if one is running, `epochkv node list` shows its state and its unreachable peers")
 	case p.Info.Active != nil && s.health.HasLostWrites(p) && !s.planner.Successors.CanAnyMemberSeal(p):
 		list.add(p, "partition_lost", "not serving: two copies are lost, so acknowledged writes may be missing",
-			"restore a backup, or continue from what remains with `epochkv partition accept-loss ID`")
+			"restore a backup, or continue from what remains with `epochkv partition accept-loss ID --lease-delay DURATION`")
 	default:
 		list.add(p, "partition_no_quorum", "not serving: no two members with current copies reach each other",
 			"repair the network between them, or add nodes in place of lost ones; `epochkv node list` shows unreachable peers")
@@ -247,12 +248,28 @@ func (s *statusReporter) addRestoreProblem(list *problemList) {
 	switch s.Restore.GetPhase() {
 	case wire.RestorePhase_RESTORE_PHASE_AWAITED:
 		list.add(nil, "awaiting_restore", "the cluster serves no client until a restore completes",
-			"run `epochkv restore FILE`, or repeat it if it was interrupted")
+			"run `epochkv restore FILE --lease-delay DURATION`, or repeat it if it was interrupted")
 	case wire.RestorePhase_RESTORE_PHASE_LEASE_DELAY:
 		list.add(nil, "lease_delay",
 			fmt.Sprintf("no lease is granted for another %v, because holders in the replaced cluster may still act",
 				max(s.GetRemainingLeaseDelay(), 0).Round(time.Second)),
-			"wait, or state another time with `epochkv restore FILE --lease-delay DURATION`")
+			"wait")
+	}
+}
+
+// addLeaseDelayProblem lists the partitions that have a lease delay, with the longest that remains.
+func (s *statusReporter) addLeaseDelayProblem(list *problemList) {
+	var delayed []*state.Partition
+	var longestMs uint64
+	for _, p := range s.Partitions.List() {
+		if delayMs := s.health.FindServingReport(p).GetLeaseDelayMs(); delayMs != 0 {
+			delayed, longestMs = append(delayed, p), max(longestMs, delayMs)
+		}
+	}
+	description := fmt.Sprintf("no lease is granted or renewed for another %v, because holders from before a restore or an accepted loss may still act",
+		(time.Duration(longestMs) * time.Millisecond).Round(time.Second))
+	for _, p := range delayed {
+		list.add(p, "lease_delay", description, "wait, or run `epochkv lease shorten-delay DURATION` if they will have stopped by then")
 	}
 }
 

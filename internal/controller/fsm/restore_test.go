@@ -7,50 +7,53 @@ import (
 
 	"github.com/epochkv/epochkv/internal/controller/policy"
 	"github.com/epochkv/epochkv/internal/controller/state"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
 func newClusterAwaitingRestore(t *testing.T) *modelCluster {
-	c := newSinglePartitionCluster(t, 3)
+	c := newCurrentCluster(t, 3)
 	for _, m := range []*Machine{c.leader, c.follower} {
 		m.Restore = New(c, state.Identity{RootCount: 1, AwaitsRestore: true}, policy.Policy{}, nil).Restore
 	}
 	return c
 }
 
-func TestLeaseDelayEndsNoSoonerAndDespiteLeaderRestarts(t *testing.T) {
-	const leaseDelay, restartInterval = time.Minute, 7 * time.Second
-	c := newClusterAwaitingRestore(t)
-	c.mustCall(&wire.AdminRequest{Restore: &wire.RestoreRequest{BackupChecksum: []byte("a")}})
-	c.changeLeader()
-	c.run(2 * leaseDelay)
-	c.expectProblem("awaiting_restore", "epochkv restore")
-	c.expectRejection(&wire.AdminRequest{Restore: &wire.RestoreRequest{BackupChecksum: []byte("b")}}, "another backup")
-
-	completion := &wire.AdminRequest{Restore: &wire.RestoreRequest{
-		BackupChecksum: []byte("a"), IsWritten: true,
-		PredecessorClusterIds: []uint64{7}, LeaseDelayMs: uint64(leaseDelay.Milliseconds()),
+func newRestoreCall(recovery *wire.Recovery, isWritten bool, predecessors ...uint64) *wire.AdminRequest {
+	return &wire.AdminRequest{Restore: &wire.RestoreRequest{
+		BackupChecksum: []byte("a"), Recovery: recovery, IsWritten: isWritten, PredecessorClusterIds: predecessors,
 	}}
-	c.mustCall(completion)
-	c.expectProblem("lease_delay", "--lease-delay")
-	completedAt, restartedAt := c.now, c.now
-	c.waitUntil(2*leaseDelay, "the end of the lease delay", func() bool {
-		if c.now-restartedAt >= restartInterval {
-			restartedAt = c.now
-			c.changeLeader()
+}
+
+func TestRestoreCompletesOnceAndForOneBackup(t *testing.T) {
+	c := newClusterAwaitingRestore(t)
+	c.expectRejection(c.newTestCopy(0), "--await-restore")
+	c.expectRejection(newRestoreCall(c.newRecovery(0), true), "lost the beginning")
+	c.mustCall(newRestoreCall(c.newRecovery(0), false, 7))
+	c.changeLeader()
+	c.expectProblem("awaiting_restore", "epochkv restore")
+	other := newRestoreCall(c.newRecovery(0), false)
+	other.Restore.BackupChecksum = []byte("b")
+	c.expectRejection(other, "another backup")
+	for range 2 {
+		state := c.mustCall(newRestoreCall(c.newRecovery(0), true)).Status.Restore
+		if state.Phase != wire.RestorePhase_RESTORE_PHASE_COMPLETE || !slices.Equal(state.PredecessorClusterIds, []uint64{7}) {
+			t.Errorf("state %v, expected a complete restore with predecessor 7", state)
 		}
+	}
+	c.expectRejection(newRestoreCall(c.newRecovery(time.Hour), false), "already completed")
+}
+
+func TestLeaseDelayOfRelease030EndsNoSooner(t *testing.T) {
+	c := newClusterAwaitingRestore(t)
+	for _, m := range []*Machine{c.leader, c.follower} {
+		m.Restore = &wire.RestoreState{Phase: wire.RestorePhase_RESTORE_PHASE_LEASE_DELAY, LeaseDelayMs: 60_000, ElapsedMs: 20_000}
+	}
+	c.changeLeader()
+	c.run(39 * time.Second)
+	c.expectProblem("lease_delay", "wait")
+	c.waitUntil(2*time.Second, "the end of the lease delay", func() bool {
 		return c.leader.Restore.Phase == wire.RestorePhase_RESTORE_PHASE_COMPLETE
 	})
-	if elapsed := c.now - completedAt; elapsed < leaseDelay {
-		t.Errorf("the lease delay ended after %v, expected at least %v", elapsed, leaseDelay)
-	}
-	state := c.mustCall(completion).Status.Restore
-	if state.Phase != wire.RestorePhase_RESTORE_PHASE_COMPLETE || !slices.Equal(state.PredecessorClusterIds, []uint64{7}) {
-		t.Errorf("state %v after a repeated call, expected a complete restore with predecessor 7", state)
-	}
-	completion.Restore.LeaseDelayMs++
-	c.expectRejection(completion, "already ended")
 }
 
 func TestQuotaRemedyOfAnAwaitedRestoreNeedsNoDelete(t *testing.T) {
@@ -64,54 +67,42 @@ func TestQuotaRemedyOfAnAwaitedRestoreNeedsNoDelete(t *testing.T) {
 }
 
 func TestLostRestoreStateIsRecoveredFromAReport(t *testing.T) {
-	newCompletion := func(leaseDelay time.Duration) *wire.AdminRequest {
-		return &wire.AdminRequest{Restore: &wire.RestoreRequest{
-			BackupChecksum: []byte("a"), IsWritten: true, PredecessorClusterIds: []uint64{7}, LeaseDelayMs: uint64(leaseDelay.Milliseconds()),
-		}}
-	}
-	for name, isCompletionLost := range map[string]bool{"completion": true, "longer lease delay": false} {
-		t.Run(name, func(t *testing.T) {
-			c := newClusterAwaitingRestore(t)
-			if !isCompletionLost {
-				c.mustCall(newCompletion(time.Second))
-			}
-			rollBack := c.takeSnapshotForMajorityLoss()
-			expected := c.mustCall(newCompletion(time.Hour)).Status.Restore
-			rollBack()
-			c.run(1500 * time.Millisecond)
-			c.nodes[0].restore, c.nodes[0].reportedAt = expected, -time.Hour
-			c.run(time.Minute)
-			state := c.leader.Restore.CloneVT()
-			if state.Revision, state.ElapsedMs = expected.Revision, expected.ElapsedMs; !state.EqualVT(expected) {
-				t.Errorf("state {%v}, expected {%v}", state, expected)
-			}
-		})
+	c := newClusterAwaitingRestore(t)
+	rollBack := c.takeSnapshotForMajorityLoss()
+	c.mustCall(newRestoreCall(c.newRecovery(time.Hour), false, 7))
+	expected := c.mustCall(newRestoreCall(c.newRecovery(time.Hour), true)).Status.Restore
+	rollBack()
+	c.run(1500 * time.Millisecond)
+	c.nodes[0].restore, c.nodes[0].reportedAt = expected, -time.Hour
+	c.run(time.Minute)
+	state := c.leader.Restore.CloneVT()
+	if state.Revision = expected.Revision; !state.EqualVT(expected) {
+		t.Errorf("state {%v}, expected {%v}", state, expected)
 	}
 }
 
+// The command with the longer delay and a further predecessor begins second, and never completes.
 func TestOverlappingRestoreKeepsTheLongerLeaseDelay(t *testing.T) {
 	c := newClusterAwaitingRestore(t)
-	for _, step := range []struct {
-		keepsLongerDelay        bool
-		requestedMs, expectedMs uint64
-	}{{true, 3000, 3000}, {true, 600000, 600000}, {true, 3000, 600000}, {false, 5000, 5000}} {
-		request := &wire.RestoreRequest{BackupChecksum: []byte("a"), IsWritten: true, LeaseDelayMs: step.requestedMs, KeepsLongerDelay: step.keepsLongerDelay}
-		if delayMs := c.mustCall(&wire.AdminRequest{Restore: request}).Status.Restore.LeaseDelayMs; delayMs != step.expectedMs {
-			t.Errorf("lease_delay_ms %d after {%v}, expected %d", delayMs, request, step.expectedMs)
-		}
+	short, long := c.newRecovery(3*time.Second), c.newRecovery(10*time.Minute)
+	c.mustCall(newRestoreCall(short, false, 7))
+	c.mustCall(newRestoreCall(long, false, 7, 8))
+	c.expectRejection(newRestoreCall(short, true), "overlapping")
+	if state := c.mustCall(newRestoreCall(short, false, 7)).Status.Restore; state.LeaseDelayMs != long.LeaseDelayMs {
+		t.Errorf("state {%v} at the repetition, expected lease_delay_ms %d", state, long.LeaseDelayMs)
+	}
+	if state := c.mustCall(newRestoreCall(long, true)).Status.Restore; !slices.Equal(state.PredecessorClusterIds, []uint64{7, 8}) {
+		t.Errorf("state {%v}, expected the predecessors 7 and 8", state)
 	}
 }
 
-// These are the calls of two commands of 0.2.0, or of any two below cluster version 3.
+// A command of an earlier release states no wire.Recovery, so its completion cannot replace the stated delay.
 func TestOverlappingRestoreOfAnEarlierReleaseKeepsTheLongerLeaseDelay(t *testing.T) {
-	const statedMs, defaultMs = 600000, 3000
-	issue := xfail.Mark(t)
 	c := newClusterAwaitingRestore(t)
-	for _, request := range []*wire.RestoreRequest{{}, {}, {IsWritten: true, LeaseDelayMs: statedMs}, {IsWritten: true, LeaseDelayMs: defaultMs}} {
-		request.BackupChecksum = []byte("a")
-		c.mustCall(&wire.AdminRequest{Restore: request})
-	}
-	if c.run(2 * defaultMs * time.Millisecond); c.leader.Restore.Phase == wire.RestorePhase_RESTORE_PHASE_COMPLETE {
-		issue.Errorf("the lease delay has ended within %d ms, expected %d ms", 2*defaultMs, statedMs)
+	c.mustCall(newRestoreCall(c.newRecovery(10*time.Minute), false))
+	c.expectRejection(newRestoreCall(nil, false), "upgrade")
+	c.expectRejection(newRestoreCall(nil, true), "upgrade")
+	if state := c.leader.Restore; state.Phase != wire.RestorePhase_RESTORE_PHASE_AWAITED || state.LeaseDelayMs != 600_000 {
+		t.Errorf("state {%v}, expected an awaited restore with lease_delay_ms 600000", state)
 	}
 }

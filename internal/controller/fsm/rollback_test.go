@@ -255,6 +255,6 @@ func TestRecordThatAnEarlierReleaseFrozeStaysFrozen(t *testing.T) {
 	c.expectNoEpochChange(time.Minute)
 	c.expectVersionAfterRaise(ids.MaxClusterVersion, ids.ClusterVersion3, "a partition is frozen")
 	c.expectProblem("partition_rolled_back", "0.3.0")
-	c.expectRejection(newAcceptLoss(p), "frozen")
+	c.expectRejection(c.newAcceptLoss(p), "frozen")
 	c.expectRejection(newDrain(owner, true), "frozen")
 }

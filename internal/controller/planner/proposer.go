@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"errors"
 
 	"github.com/epochkv/epochkv/internal/controller/state"
@@ -58,10 +57,11 @@ func (b *Proposer) ProposeBegin(p *state.Partition, change *wire.PartitionChange
 	}
 	if epoch.AcceptsLoss && !p.Info.Target.GetAcceptsLoss() {
 		epoch.Number += ids.LossEpochJump
-		change.KnownVersion, b.GetProgress(p).VerifiedIndex = b.health.GetHighestCommitVersion(p), 0
+		b.GetProgress(p).VerifiedIndex = 0
 	}
 	if epoch.AcceptsLoss {
-		epoch.FirstLossEpoch = cmp.Or(p.Info.Target.GetFirstLossEpoch(), epoch.Number)
+		b.inheritRecovery(epoch, p.Info.Target)
+		change.KnownVersion = epoch.VersionFloor
 	}
 	b.GetProgress(p).attemptCount++
 	b.GetProgress(p).Suspicion.Stop()

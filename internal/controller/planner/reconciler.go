@@ -81,7 +81,7 @@ func (r *reconciler) reconcileTarget(p *state.Partition) {
 	target := p.Info.Target
 	report := r.health.FindOwnerReport(p, target)
 	if report.GetOwnerPhase() == wire.OwnerPhase_OWNER_PHASE_PREPARED {
-		r.proposer.ProposeChange(p, newActivation(target))
+		r.proposer.ProposeChange(p, &wire.PartitionChange{ActivatedEpoch: target.Number})
 		return
 	}
 	r.GetProgress(p).epochProgress.observe(report, r.clock.Now())

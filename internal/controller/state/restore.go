@@ -21,16 +21,8 @@ func (s *State) applyRestore(next *wire.RestoreState) {
 	s.observer.OnRestorePhaseChanged()
 }
 
-// GetElapsedLeaseDelay returns a lower bound of the time since the restore completed, or 0 outside the lease delay.
-// It adds the time since this member applied the last checkpoint, so it compares no two clocks.
-func (s *State) GetElapsedLeaseDelay() time.Duration {
-	if s.Restore.GetPhase() != wire.RestorePhase_RESTORE_PHASE_LEASE_DELAY {
-		return 0
-	}
-	return time.Duration(s.Restore.ElapsedMs)*time.Millisecond + s.clock.Now() - s.RestoreAppliedAt
-}
-
-// GetRemainingLeaseDelay returns an upper bound of the rest of the lease delay.
+// GetRemainingLeaseDelay returns an upper bound of the rest of RESTORE_PHASE_LEASE_DELAY. It counts from the time at which
+// this member applied the state, so it compares no two clocks.
 func (s *State) GetRemainingLeaseDelay() time.Duration {
-	return time.Duration(s.Restore.LeaseDelayMs)*time.Millisecond - s.GetElapsedLeaseDelay()
+	return time.Duration(s.Restore.LeaseDelayMs-s.Restore.ElapsedMs)*time.Millisecond - (s.clock.Now() - s.RestoreAppliedAt)
 }

@@ -41,6 +41,8 @@ const (
 	itemHistoryFloor
 	// itemEvent holds the index of an event log, and an event's version, type and record. It needs snapshotFormat.
 	itemEvent
+	// itemLeaseDelay holds the remaining lease delay in milliseconds. It needs ids.ClusterVersion4.
+	itemLeaseDelay
 )
 
 // maxItemOverheadBytes bounds the size of an item without its record or its outcome's detail.
@@ -85,6 +87,9 @@ func (s *Store) NewCursor(ids.ClusterVersion) *Cursor {
 	header := []byte{byte(itemHeader)}
 	for _, field := range fields {
 		header = binary.AppendUvarint(header, field)
+	}
+	if s.leaseDelay.isActive() {
+		header = binary.AppendUvarint(append(header, byte(itemLeaseDelay)), s.leaseDelay.remainingMs)
 	}
 	cursor.saved.push(append(cursor.saved.reserve(len(header)), header...))
 	s.cursors = append(s.cursors, cursor)

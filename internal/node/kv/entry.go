@@ -26,7 +26,8 @@ const (
 	effectOutcome
 	// effectEviction drops the outcomes up to a version, which becomes the eviction point.
 	effectEviction
-	// effectJump raises the version offset: a delta, and optionally the floor from which it counts.
+	// effectJump raises the version offset: a delta, optionally the floor from which it counts, and after that
+	// optionally, from ids.ClusterVersion4 on, a lease delay in milliseconds.
 	effectJump
 	// effectNextVersion raises the version offset by 1 for the effects that follow.
 	effectNextVersion
@@ -36,6 +37,8 @@ const (
 	effectWallTime
 	// effectDetailEviction drops the responses, but not the outcomes, up to a version and of a size class.
 	effectDetailEviction
+	// effectLeaseDelay lowers the remaining lease delay to a time in milliseconds. It needs ids.ClusterVersion4.
+	effectLeaseDelay
 )
 
 const maxVersion = validation.MaxVersion
@@ -51,6 +54,8 @@ type effect struct {
 	// argument is the version of an eviction, the delta of effectJump, or the time of effectWallTime.
 	argument    uint64
 	detailClass int
+	// leaseDelayMs belongs to effectJump and effectLeaseDelay.
+	leaseDelayMs uint64
 }
 
 // EncodeVersionJump returns an entry that raises the version to floor if it is lower, and then by delta.
@@ -120,9 +125,14 @@ func (e *effect) decode(reader *codec.Reader, version ids.Version) error {
 		if reader.HasMore() {
 			floor = max(floor, ids.Version(reader.ReadUvarint()))
 		}
+		if e.leaseDelayMs = 0; reader.HasMore() {
+			e.leaseDelayMs = reader.ReadUvarint()
+		}
 		if e.argument = delta + uint64(floor-version); delta > maxVersion || floor > 2*maxVersion {
 			return fmt.Errorf("a jump by %d from version %d could overflow", delta, floor)
 		}
+	case effectLeaseDelay:
+		e.leaseDelayMs = reader.ReadUvarint()
 	case effectNextVersion:
 	case effectRestartTTL:
 		e.data = reader.ReadBytes()

@@ -46,6 +46,8 @@ type Evaluator struct {
 	evictionVersion ids.Version
 	// pendingRetentionFloor is the store's retentionFloor as far as entries of this evaluator raise it.
 	pendingRetentionFloor ids.Version
+	// leaseDelayVersion is the version of the last entry that changes the lease delay.
+	leaseDelayVersion ids.Version
 	// due holds slots of the store whose deadlines have passed, and that have yet to be examined.
 	due []records.Slot
 	// hasBacklog is true if every entry of expiries since backlogStartedAt has been full.
@@ -114,7 +116,9 @@ func (e *Evaluator) Evaluate(request *api.Request, response *api.Response, callR
 	if key := validation.GetRoutedKey(request); key != nil {
 		e.requests.observe(key)
 	}
-	if request.IsWrite() {
+	if e.isHeldBack(request) {
+		e.rejectDuringLeaseDelay(response)
+	} else if request.IsWrite() {
 		e.evaluateWrite(request, response)
 	} else if isParked := e.evaluateRead(request, response, callRef); isParked {
 		return Decision{IsParked: true}
@@ -212,8 +216,11 @@ func (e *Evaluator) lookUp(key records.Key, found *tailRecord) {
 }
 
 // isExpired reports whether the deadline of a record has passed. A pending record has no deadline yet.
-// A waiter holds nothing, and so needs no margin.
+// A waiter holds nothing, and so needs no margin. During a lease delay it counts as expired, so a handoff drops it.
 func (e *Evaluator) isExpired(record *tailRecord) bool {
+	if record.Key.Space == records.SpaceWaiter && !isReservation(record.Key) && e.store.leaseDelay.isActive() {
+		return true
+	}
 	now := e.now
 	if record.Key.Space == records.SpaceUser || isReservation(record.Key) {
 		now -= e.expiryMargin

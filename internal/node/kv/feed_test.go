@@ -153,7 +153,7 @@ func TestVersionJumpEndsASubscription(t *testing.T) {
 	positions := &api.Positions{Partitions: []uint64{0}, Versions: []uint64{1}}
 	f.subscribe(positions, "a/")
 	f.requireNews(0, "0 at 1")
-	raised := f.partitions[0].call(&api.Request{Operation: opRaise, AfterVersion: 1000}, statusOK).Version
+	raised := f.partitions[0].call(&api.Request{Operation: opRaise, AfterVersion: 1000, LeaseDelayMs: new(uint64)}, statusOK).Version
 	f.requireNews(0, "0 at 1, dropped 0, end")
 	f.subscribe(positions, "a/")
 	f.requireNews(0, fmt.Sprint("prefix 0 in 0 after 1, 0 at ", raised))

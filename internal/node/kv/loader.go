@@ -81,6 +81,9 @@ func (l *Loader) addItem(kind itemKind, reader *codec.Reader, now time.Duration)
 		return l.addRecord(reader, records.StartTime(reader.ReadUvarint()), now)
 	case itemHistoryFloor, itemEvent:
 		return l.addHistoryItem(kind, reader)
+	case itemLeaseDelay:
+		l.store.leaseDelay.extend(reader.ReadUvarint(), now)
+		return nil
 	case itemTrailer:
 		l.hasTrailer = true
 		if expected, actual := reader.ReadUint64(), l.store.getContentHash()+l.skippedHash; actual != expected {

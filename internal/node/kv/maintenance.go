@@ -23,6 +23,7 @@ func (e *Evaluator) NextMaintenanceEntry(now time.Duration, batchBytes int) []by
 	if e.evictionVersion <= e.store.version {
 		e.writeEvictions()
 	}
+	e.advanceLeaseDelay()
 	if !e.hasBacklog {
 		e.backlogStartedAt = now
 	}

@@ -128,7 +128,7 @@ func TestListPageIsBoundedInBytes(t *testing.T) {
 func TestWatcherOfAnUnchangedKeyLosesHistoryAtAVersionJump(t *testing.T) {
 	owner := newTestOwner(t)
 	watch := &api.Request{Operation: opWatch, Key: []byte("quiet"), AfterVersion: owner.put("quiet", "").Version + 5}
-	raised := owner.call(&api.Request{Operation: api.Operation_OPERATION_RAISE_VERSION, AfterVersion: 1000}, statusOK).Version
+	raised := owner.call(&api.Request{Operation: api.Operation_OPERATION_RAISE_VERSION, AfterVersion: 1000, LeaseDelayMs: new(uint64)}, statusOK).Version
 	owner.put("other", "")
 	successor := takeOver(t, copyStore(t, owner.store, 0, allHashes, true), 0)
 	owner.call(watch, statusHistoryLost)

@@ -115,7 +115,7 @@ func TestSeenVersionLastsForTheGracePeriodOnEveryCopy(t *testing.T) {
 func TestAttemptFromBeforeAVersionJumpAppliesNothing(t *testing.T) {
 	owner := newTestOwner(t)
 	request := owner.newKeyedPut("once")
-	owner.submit(&api.Request{Operation: opRaise, AfterVersion: 1000})
+	owner.submit(&api.Request{Operation: opRaise, AfterVersion: 1000, LeaseDelayMs: new(uint64)})
 	owner.requireStale(request)
 	takeOver(t, copyStore(t, owner.store, 0, allHashes, true), 0).requireStale(request)
 

@@ -27,18 +27,6 @@ func (e *Evaluator) resolve(_ *api.Request, response *api.Response) {
 	response.Status = api.Status_STATUS_NEVER_APPLIED
 }
 
-func (e *Evaluator) raiseVersion(request *api.Request, response *api.Response) {
-	if after := ids.Version(request.AfterVersion); after > e.tailVersion {
-		e.entry = appendArgumentEffect(e.entry, effectJump, uint64(after-e.tailVersion))
-		e.tailVersion = after
-		e.pendingRetentionFloor = e.getNextVersion()
-		response.Version = uint64(e.getNextVersion())
-		return
-	}
-	e.dependency = e.tailVersion
-	response.Version = uint64(e.tailVersion)
-}
-
 func (e *Evaluator) evaluateWithRequestID(request *api.Request, response *api.Response) {
 	result := outcome{tag: hashRequestID(request), routingHash: routing.HashKey(validation.GetRoutedKey(request))}
 	isFirstAttempt := !request.IsRetry && request.Operation != api.Operation_OPERATION_RESOLVE

@@ -108,13 +108,13 @@ func TestRaiseVersionAppliesOnceAndInvalidatesOlderCursors(t *testing.T) {
 	owner := newTestOwner(t)
 	seen := owner.put("key", "").Version
 	watch := owner.park(&api.Request{Operation: opWatch, IsPrefix: true, AfterVersion: seen, WaitMs: 1000})
-	owner.submit(&api.Request{Operation: opRaise, AfterVersion: 1000})
+	owner.submit(&api.Request{Operation: opRaise, AfterVersion: 1000, LeaseDelayMs: new(uint64)})
 	written, _ := owner.submit(&api.Request{Operation: opPut, Key: []byte("key")})
 	requireEqual(t, "version after the raise", written.Version, 1002)
 	_, decision := owner.submit(&api.Request{Operation: opGet, Key: []byte("key")})
 	requireEqual(t, "wait index", decision.WaitIndex, 3)
 
-	owner.call(&api.Request{Operation: opRaise, AfterVersion: 1000}, statusOK)
+	owner.call(&api.Request{Operation: opRaise, AfterVersion: 1000, LeaseDelayMs: new(uint64)}, statusOK)
 	requireEqual(t, "commit version", owner.store.CommitVersion(), 1002)
 	requireEqual(t, "parked watch's status", owner.takeReady()[watch].Status, statusHistoryLost)
 	owner.call(&api.Request{Operation: opPut, Key: []byte("key"), Sequence: 99, SeenVersion: seen}, statusOutcomeExpired)

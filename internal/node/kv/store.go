@@ -43,6 +43,7 @@ type progress struct {
 	// retentionFloor is at least the version of each retained record that has been removed, and at least jumpVersion.
 	// It is higher on a copy whose snapshot lacked it, so the state hash omits it.
 	retentionFloor ids.Version
+	leaseDelay     leaseDelay
 }
 
 // recordTotals holds sums over a store's records.
@@ -112,7 +113,7 @@ func (s *Store) CommitVersion() ids.Version { return s.version }
 func (s *Store) StateHash() uint64 {
 	s.FinishSplit()
 	return s.getContentHash() + uint64(s.index) + bits.RotateLeft64(uint64(s.version), 21) +
-		bits.RotateLeft64(uint64(s.evictionPoint), 42)
+		bits.RotateLeft64(uint64(s.evictionPoint), 42) + bits.RotateLeft64(s.leaseDelay.remainingMs, 32)
 }
 
 func (s *Store) getContentHash() uint64 { return s.totals.hash + s.outcomes.hash }
@@ -212,9 +213,12 @@ func (s *Store) applyEffect(applied *effect, now time.Duration) {
 		s.version += ids.Version(applied.argument)
 		s.evictionPoint, s.jumpVersion, s.retentionFloor = s.version, s.version, s.version
 		s.history.reset(s.version)
+		s.leaseDelay.extend(applied.leaseDelayMs, now)
 		if s.evaluator != nil {
 			s.evaluator.wakeWatchers(s.version - ids.Version(applied.argument) - 1)
 		}
+	case effectLeaseDelay:
+		s.leaseDelay.shorten(applied.leaseDelayMs, now)
 	case effectNextVersion:
 		s.version++
 	case effectWallTime:

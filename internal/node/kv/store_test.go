@@ -22,7 +22,7 @@ func newSampleOwner(t reporter) *testOwner {
 	owner.call(&api.Request{Operation: opRenew, Key: []byte("lock"), Token: token}, statusOK)
 	owner.call(&api.Request{Operation: opDelete, Key: []byte("evicted"), IdempotencyKey: []byte("once")}, statusOK)
 	owner.call(&api.Request{Operation: opDelete, Key: []byte("lock"), IsRetry: true}, statusLeaseHeld)
-	owner.call(&api.Request{Operation: opRaise, AfterVersion: 300}, statusOK)
+	owner.call(&api.Request{Operation: opRaise, AfterVersion: 300, LeaseDelayMs: new(uint64)}, statusOK)
 	return owner
 }
 

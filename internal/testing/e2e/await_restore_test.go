@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -105,7 +104,7 @@ func TestRunningWorkersWaitForTheRestoreAndTheLongestTTL(t *testing.T) {
 	restored.expectNoService()
 
 	restoreStart := time.Now()
-	restored.mustRun("restore", path)
+	restored.mustRun("restore", path, fmt.Sprint("--lease-delay=", longestTTL))
 	restored.expectValue(stateKey, "saved")
 	restored.Kill(restored.listIDs()...)
 	restored.restart(restored.listIDs()...)
@@ -123,12 +122,13 @@ func TestRunningWorkersWaitForTheRestoreAndTheLongestTTL(t *testing.T) {
 	expectFailure(t, 1, "already completed", "", "restore", path, restored.getEndpointsFlag())
 }
 
-func TestBackupWithoutLeasesDelaysGrantsByTheDefaultTTL(t *testing.T) {
+func TestRestoreHasNoDefaultLeaseDelay(t *testing.T) {
 	old := startClusterWithLayout(t, localcluster.Layout{ControllerCount: 1, NodeCount: 3, RackCount: 3, PartitionCount: 1})
 	path := old.createBackup()
 	restored := old.replaceByAwaitingCluster()
-	restored.mustRun("restore", path)
-	expectFailure(t, 1, "lease delay", "", "lease", "acquire", leaseKey, "--holder=a", "--timeout=1s", restored.getEndpointsFlag())
+	expectFailure(t, 2, "--lease-delay is required", "", "restore", path, restored.getEndpointsFlag())
+	expectFailure(t, 2, "without --await-restore", "", "restore", path, "--test-copy", restored.getEndpointsFlag())
+	restored.expectNoService()
 }
 
 func TestOperatorStatesTheLeaseDelay(t *testing.T) {
@@ -141,19 +141,19 @@ func TestOperatorStatesTheLeaseDelay(t *testing.T) {
 	expectFailure(t, 2, "expected 0 to", "", "restore", path, "--lease-delay=-1s", endpoints)
 
 	second := old.replaceByAwaitingCluster()
+	expectFailure(t, 1, "the limit is", "", "restore", path, "--lease-delay=0", "--above-version=9223372036854775808", endpoints)
 	second.mustRun("restore", path, "--lease-delay=150m")
 	old.waitUntilStateKeyIsAbsent()
 	old.put(stateKey, "written during the delay")
-	expectFailure(t, 1, "lease delay", "", "lease", "acquire", leaseKey, "--holder=a", "--timeout=1s", endpoints)
-	if output, _ := runCommand(t, "", "status", endpoints); !strings.Contains(output, "for another 2h") {
-		t.Errorf("status %q, expected the remaining lease delay", output)
-	}
+	second.expectLeaseDelay("for another 2h")
 	_, err = second.client.Do(old.ctx, &api.Request{Operation: api.Operation_OPERATION_PUT, Key: []byte("late"), IsRestore: true})
 	if !errors.Is(err, client.ErrInvalid) {
 		t.Errorf("a restore's write after its completion: error %v, expected %v", err, client.ErrInvalid)
 	}
-	expectFailure(t, 1, "another backup", "", "restore", otherPath, "--lease-delay=0", endpoints)
-	second.mustRun("restore", path, "--lease-delay=0")
+	for _, file := range []string{path, otherPath} {
+		expectFailure(t, 1, "already completed", "", "restore", file, "--lease-delay=0", endpoints)
+	}
+	second.mustRun("lease", "shorten-delay", "0")
 	lease, err := old.client.TryLock(old.ctx, leaseKey, client.LeaseOptions{})
 	check(t, err)
 

@@ -24,7 +24,7 @@ func TestLeaseDelayHoldsBackAWriteThatStartsATerm(t *testing.T) {
 	if _, err := restored.client.Do(ctx, request); !errors.Is(err, client.ErrUnavailable) {
 		t.Errorf("during the lease delay: error %v, expected %v", err, client.ErrUnavailable)
 	}
-	restored.mustRun("restore", path, "--lease-delay=0")
+	restored.mustRun("lease", "shorten-delay", "0")
 	_, err := restored.client.Do(restored.ctx, request)
 	check(t, err)
 }
@@ -36,8 +36,16 @@ func TestStatedLeaseDelayAppliesIfAnotherRestoreCompletesFirst(t *testing.T) {
 	restored.Kill("n2", "n3")
 	expectFailure(t, 5, "incomplete", "", "restore", path, "--lease-delay=150m", "--timeout=3s", endpoints)
 	restored.restart("n2", "n3")
-	restored.mustRun("restore", path)
-	if output, _ := runCommand(t, "", "status", endpoints); !strings.Contains(output, "for another 2h") {
-		t.Errorf("status %q, expected the first command's lease delay", output)
-	}
+	restored.mustRun("restore", path, "--lease-delay=1s")
+	restored.expectLeaseDelay("for another 2h")
+}
+
+// expectLeaseDelay checks that no lease is granted, and that status has description.
+func (c *testCluster) expectLeaseDelay(description string) {
+	c.t.Helper()
+	waitUntil(c.t, "status showed the lease delay "+description, func() bool {
+		output, _ := runCommand(c.t, "", "status", c.getEndpointsFlag())
+		return strings.Contains(output, description)
+	})
+	expectFailure(c.t, 1, "lease delay", "", "lease", "acquire", leaseKey, "--holder=a", "--timeout=1s", c.getEndpointsFlag())
 }

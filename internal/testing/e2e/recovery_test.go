@@ -93,14 +93,14 @@ func TestBackupUnderLoadRestoresEveryEarlierWrite(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "backup")
 	source.mustRun("backup", path)
 	writers.stopAndVerify()
-	expectFailure(t, 1, "not empty", "", source.getEndpointsFlag(), "restore", path)
+	expectFailure(t, 1, "not empty", "", source.getEndpointsFlag(), "restore", path, "--test-copy")
 
 	target := startClusterWithLayout(t, localcluster.Layout{ControllerCount: 1, NodeCount: 4, RackCount: 4, PartitionCount: 5})
 	content, err := os.ReadFile(path)
 	check(t, err)
 	check(t, os.WriteFile(path+".truncated", content[:len(content)-1], 0o600))
 	expectFailure(t, 1, "truncated or altered", "", target.getEndpointsFlag(), "restore", path+".truncated")
-	target.mustRun("restore", path)
+	target.mustRun("restore", path, "--test-copy")
 
 	for index, acknowledgedCount := range acknowledgedCounts {
 		result, err := target.client.Get(target.ctx, getCounterKey(index))
@@ -125,7 +125,8 @@ func TestRestoredClusterFencesTheOldOne(t *testing.T) {
 	old.Kill(old.listIDs()...)
 
 	restored := startClusterWithLayout(t, old.Layout()) // It has the same addresses.
-	restored.mustRun("restore", path)
+	expectFailure(t, 2, "--await-restore", "", "restore", path, restored.getEndpointsFlag())
+	restored.mustRun("restore", path, "--test-copy")
 	restored.expectValue(stateKey, "saved")
 	restored.expectFenced(lost, client.ErrWrongCluster)
 	limited, cancel := context.WithTimeout(old.ctx, time.Second)
@@ -157,9 +158,13 @@ func TestAcceptedLossFencesTheLostWrites(t *testing.T) {
 	for _, name := range lostNodes {
 		c.runUntilAccepted("node", "remove", name, "--lost", "--force")
 	}
-	c.runUntilAccepted("partition", "accept-loss", fmt.Sprint(partition.Partition))
+	id, endpoints := fmt.Sprint(partition.Partition), c.getEndpointsFlag()
+	expectFailure(t, 2, "--lease-delay is required", "", "partition", "accept-loss", id, endpoints)
+	c.runUntilAccepted("partition", "accept-loss", id, "--lease-delay=150m")
 
 	c.expectValue(stateKey, "kept")
+	c.expectLeaseDelay("for another 2h")
+	c.mustRun("lease", "shorten-delay", "0", "--partition", id)
 	c.expectFenced(lost, client.ErrHistoryLost)
 	if _, err := lost.lease.Put(c.ctx, stateKey, nil); !errors.Is(err, client.ErrLeaseLost) {
 		t.Errorf("Put under the lost lease: error %v, expected %v", err, client.ErrLeaseLost)
@@ -172,9 +177,8 @@ func TestLossOfEveryCopyReissuesNoVersionOfARestoredCluster(t *testing.T) {
 	c := startClusterWithLayout(t, localcluster.Layout{ControllerCount: 1, NodeCount: 3, RackCount: 3, PartitionCount: 1})
 	path := filepath.Join(t.TempDir(), "backup")
 	c.mustRun("backup", path)
-	c.mustRun("restore", path, "--above-version", fmt.Sprint(1<<50))
+	c.mustRun("restore", path, "--test-copy")
 	lost := c.createLostState()
-	c.mustRun("partition", "split", "1") // This takes reports from the owner, which tell the controller of the new versions.
 	partition, err := c.Admin().LocatePartition(c.ctx, []byte(stateKey))
 	check(t, err)
 	c.acceptLossOfAllCopies(partition.Partition)
@@ -189,7 +193,7 @@ func (c *testCluster) acceptLossOfAllCopies(partition uint64) {
 		check(c.t, os.RemoveAll(c.GetProcess(id).DataDirectory))
 	}
 	c.restart(nodes...)
-	c.runUntilAccepted("partition", "accept-loss", fmt.Sprint(partition))
+	c.runUntilAccepted("partition", "accept-loss", fmt.Sprint(partition), "--lease-delay=0")
 	// The read also gives the client a version after the jump. Without one, a retried write has an unknown outcome.
 	if _, err := c.client.Get(c.ctx, stateKey); !errors.Is(err, client.ErrNotFound) {
 		c.t.Errorf("Get(%q): error %v, expected %v", stateKey, err, client.ErrNotFound)

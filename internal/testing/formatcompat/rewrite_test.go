@@ -57,7 +57,9 @@ func (c *cluster) enqueueWaiter(lockKey string) {
 }
 
 func (c *cluster) raiseVersion(partition, version uint64) {
-	_, err := c.client.Do(c.ctx, &api.Request{Operation: api.Operation_OPERATION_RAISE_VERSION, Partition: partition, AfterVersion: version})
+	_, err := c.client.Do(c.ctx, &api.Request{
+		Operation: api.Operation_OPERATION_RAISE_VERSION, Partition: partition, AfterVersion: version, LeaseDelayMs: new(uint64),
+	})
 	check(c.t, err)
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/epochkvtest"
 	"github.com/epochkv/epochkv/internal/backup"
+	"github.com/epochkv/epochkv/internal/ids"
 )
 
 const (
@@ -74,7 +75,7 @@ func TestStoredBackupsRestoreWhole(t *testing.T) {
 		check(t, err)
 		defer file.Close()
 		store := epochkvtest.Start(t).Client
-		check(t, file.Restore(t.Context(), store, file.GetVersionFloor(file.StartedAt)))
+		check(t, file.Restore(t.Context(), store, ids.GetVersionFloor(file.StartedAt)))
 		if name != version1Fixture {
 			checkFences(t, store)
 		}

@@ -35,7 +35,7 @@ func listMutants() []mutant {
 	return slices.Concat(listCommitAndReadMutants(), listEpochChangeMutants(), listProvisionalMutants(), listRestartMutants(),
 		listAbsenceMutants(), listMoveAndSplitMutants(), listStateMutants(), listSubscriptionMutants(),
 		listShardMutants(), listDatagramMutants(),
-		listReplicaReadMutants(), listRollbackMutants())
+		listReplicaReadMutants(), listRollbackMutants(), listRecoveryMutants())
 }
 
 func listCommitAndReadMutants() []mutant {

@@ -115,6 +115,7 @@ func (p *process) createProgram() (err error) {
 			Name: m.name, Rack: m.rack, Machine: m.name, Address: m.address, Controllers: listAddresses(controllers),
 			FS: m.disk, Marker: &m.marker, Nonce: s.random.Uint64(), Logger: logger, Tuning: s.config.nodeTuning,
 			UsesReadLeases: s.config.usesReadLeases, DiskQuotaBytes: s.config.diskQuotaBytes, MemoryQuotaBytes: s.config.memoryQuotaBytes,
+			ReadWallClock: s.readWallClock,
 		})
 	}
 	config := controller.Config{

@@ -32,6 +32,7 @@ func ListScenarios() []Scenario {
 		{"empty-disk", runEmptyDisk},
 		{"old-disk", runOldDisk},
 		{"accepted-loss", runAcceptedLoss},
+		{"lost-lease", runLostLease},
 		{"controller-disk", runControllerDisk},
 		{"absent-node", runAbsentNode},
 		{"remaining-pair", runRemainingPair},

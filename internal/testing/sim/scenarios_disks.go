@@ -7,7 +7,6 @@ import (
 
 	"github.com/epochkv/epochkv/internal/storage/snapshot"
 	"github.com/epochkv/epochkv/internal/storage/vfs"
-	"github.com/epochkv/epochkv/internal/wire"
 )
 
 func runEmptyDisk(s *simulation) {
@@ -71,10 +70,7 @@ func runAcceptedLoss(s *simulation) {
 	s.require(result.Response == nil, "the partition answered %v with one copy", result.Response)
 
 	s.recorder.check()
-	clear(s.observer.stateHashes)
-	s.waitForNextEpoch(func() {
-		s.requestChange(&wire.AdminRequest{AcceptLoss: &wire.AcceptLossRequest{Partition: s.getTarget().Partition}})
-	})
+	s.acceptLoss(0)
 	// The history starts again, with a write to every key.
 	s.recorder, c = newRecorder(s), s.addClient()
 	for _, key := range s.listDataKeys() {

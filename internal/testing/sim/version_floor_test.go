@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/storage/vfs"
-	"github.com/epochkv/epochkv/internal/wire"
 )
 
 // Every copy is lost as soon as the raise is acknowledged. The cut keeps the owner from reporting an immediate raise.
@@ -21,16 +21,16 @@ func TestAcceptedLossPassesAVersionRaisedDuringAControllerOutage(t *testing.T) {
 		for deadline := s.now + maxOutage; raised.Status != api.Status_STATUS_OK; {
 			s.require(s.now < deadline, "RAISE_VERSION got %v after %v, expected OK", raised, maxOutage)
 			s.runFor(10 * time.Millisecond)
-			raised = s.deliverAttempt(&api.Request{Operation: api.Operation_OPERATION_RAISE_VERSION, AfterVersion: 1 << 50})
+			raised = s.deliverAttempt(&api.Request{
+				Operation: api.Operation_OPERATION_RAISE_VERSION, AfterVersion: ids.GetVersionFloor(s.readWallClock()),
+				LeaseDelayMs: new(uint64),
+			})
 		}
 		for _, m := range s.nodes {
 			m.replaceDisk(vfs.NewMemory(s.random), time.Millisecond)
 		}
 		s.findLeader().cutPower(time.Second)
-		clear(s.observer.stateHashes)
-		s.waitForNextEpoch(func() {
-			s.requestChange(&wire.AdminRequest{AcceptLoss: &wire.AcceptLossRequest{Partition: s.getTarget().Partition}})
-		})
+		s.acceptLoss(0)
 		version := s.requireAnswer(s.addClient(), s.newPutRequest(targetKey)).Response.Version
 		s.require(version > raised.Version, "version %d after the accepted loss, expected above %d", version, raised.Version)
 	})

@@ -1,0 +1,17 @@
+package main
+
+// listRecoveryMutants returns the deviations from the rules for version floors and lease delays.
+func listRecoveryMutants() []mutant {
+	return []mutant{
+		newMutant("loss-without-lease-delay",
+			substitution{"node", "ids.Version(epoch.VersionFloor), epoch.LeaseDelayMs)", "ids.Version(epoch.VersionFloor), 0)"}),
+		newMutant("loss-without-version-floor",
+			substitution{"node", "kv.EncodeVersionFloor(ids.Version(epoch.VersionFloor),", "kv.EncodeVersionFloor(0,"}),
+		newMutant("handoff-in-lease-delay",
+			substitution{"node/kv", "(record.Key) && e.store.leaseDelay.isActive()", "(record.Key) && false"}),
+		newMutant("renewal-in-lease-delay",
+			substitution{"node/kv", "(request.StartsTTL() || request.StartsTerm)", "request.StartsTTL() && request.Token == 0"}),
+		newMutant("snapshot-omits-lease-delay",
+			substitution{"node/kv", "l.store.leaseDelay.extend(reader.ReadUvarint(), now)", "reader.ReadUvarint()"}),
+	}
+}
