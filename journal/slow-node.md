@@ -11,7 +11,7 @@ the last symptom, not the first.
 
 ## Design
 
-[operations.md](../docs/operations/operations.md#slow-nodes) has the rules. Only ownership moves, because a write needs any two copies and a read any one replica.
+[operations.md](../docs/internals/placement.md#slow-nodes) has the rules. Only ownership moves, because a write needs any two copies and a read any one replica.
 
 - **The measurement adds no packet.** Each peer message has a timestamp, and echoes the peer's plus its holding time.
 - **A node reports one delay, that to its median peer.** A round trip cannot say which end is slow, but only the slow node has a slow median.

@@ -1,0 +1,130 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their figures, the choice, and the guesses that were wrong.
+An entry describes its own time. [The manual](../README.md#documentation) describes the product as it is.
+[bugs/](bugs) has a file for each bug, with its symptom, cause, fix and test. Search it for a test's name.
+
+## Start here
+
+- [What epochkv takes from PacificA and Vertical Paxos](pacifica-and-vertical-paxos.md)
+- [Reads: a confirmation for each batch, or a lease](read-protocol.md)
+- [Storing the outcomes of writes](request-outcomes.md)
+- [Which time counts against a lease](lease-clock.md)
+- [The simulator](simulator.md)
+- [Twice the rate on 48 machines](full-size.md)
+- [Native protocol version 3](protocol-version-3.md)
+
+## Replication and failover
+
+- [A reboot while another member is absent](absent-member.md)
+- [Epoch records: the members make a rollback of the controller harmless](epoch-records.md)
+- [The longest wait in a failover under load](failover-time.md)
+- [Deciding that an owner has failed](failure-detection.md)
+- [Failover to a lagging survivor](lagging-survivor.md)
+- [Whom a link has reached, and replacing it without a failure](link-identity.md)
+- [Serving without an activation](provisional-service.md)
+- [A learner that is slower than the writes](slow-learner.md)
+- [A split is a fork of whatever each member has](split-as-fork.md)
+- [Hot keys](hot-keys.md)
+
+## The controller
+
+- [Running etcd's raft library as the controller](controller-consensus.md)
+- [How a controller member rejoins when its disk may be old](controller-old-disk-rule.md)
+- [Placing copies](placement.md)
+- [Repair, balancing and splits](balancing.md)
+- [The time to repair a rack](repair-time.md)
+- [A node's return with 2,048 partitions](node-return.md)
+- [A node that is slow, but not dead](slow-node.md)
+- [Checks before an operator proceeds](safe-to-stop.md)
+
+## Leases, locks, writes and watches
+
+- [The clocks of holders and nodes](holder-clock.md)
+- [A revocation keeps the key until the holder's deadline](revocation.md)
+- [Replayed acquisitions and renewals](replayed-leases.md)
+- [Renewals with idempotency keys at a quota](renewals-at-the-quota.md)
+- [Renewals during a mass expiry](mass-expiry.md)
+- [The lock queue](lock-queue.md)
+- [Supervising a locked command](lock-supervision.md)
+- [Fences for keys of any tag](fences.md)
+- [Ordering an unknown write that has an idempotency key](unknown-keyed-writes.md)
+- [Telling an abandoned HTTP or gRPC write from a new one](abandoned-writes.md)
+- [Watches and their history](watch-history.md)
+- [One change to 10,000 watchers](watch-fan-out.md)
+- [Idle prefix watches](idle-watchers.md)
+- [A resumed watch that stalled after a split](stalled-watch.md)
+
+## Storage, backup and upgrades
+
+- [Storage layout](storage-layout.md)
+- [Record layout: dense slabs or Go maps](record-layout.md)
+- [Buffered or direct log writes](buffered-or-direct-log.md)
+- [Power loss on separate machines](power-loss.md)
+- [What the code assumes of the file system and of Raft](storage-and-raft-assumptions.md)
+- [Backup, restore, and versions after a loss](backup.md)
+- [Keeping clients out until a restore completes](awaited-restore.md)
+- [Versions and upgrades](versions.md)
+- [One version floor and one lease delay for restores and accepted losses](recovery-floor-and-delay.md)
+
+## Clients and interfaces
+
+- [Blocking calls and lease handles](blocking-client.md)
+- [A client keeps its cluster](client-cluster-identity.md)
+- [Suspicion belongs to the connection](client-connections.md)
+- [When the client retries, and what that costs](client-retries.md)
+- [The Python client](python-client.md)
+- [The gRPC and HTTP gateway](gateway.md)
+- [Gateway connections in rounds and classes](gateway-connections.md)
+- [Gateway callers behind proxies, tunnels and reused addresses](gateway-proxies.md)
+- [What the code assumes of gRPC, net/http and TLS](grpc-and-tls-assumptions.md)
+- [Input is enforced or rejected](ignored-input.md)
+- [Rights in certificates, and a scope for outcomes](security.md)
+- [Metrics, the status page and service restarts](operability.md)
+- [Lease times, lease history, bulk removal and top](operator-tools.md)
+
+## Speed
+
+- [The baseline](baseline.md)
+- [Running a deterministic process on real sockets](server-runtime.md)
+- [From a goroutine for each connection to event loops and combined turns](event-loop.md)
+- [Pacing the event loops, and sharing a client's writes](pacing.md)
+- [The threads of a busy node](busy-node.md)
+- [The stalls of a busy node](stalls.md)
+- [The boundary between a node and its shard](shard-boundary.md)
+- [Several shards in a node](shards.md)
+- [The store's time for each request](store-time.md)
+- [A datagram path for small reads and renewals](datagram-path.md)
+- [Datagrams on a saturated node](datagram-saturation.md)
+- [Where a request's time goes on separate machines](peer-packets.md)
+- [Making the client and the generator cheap](client-cost.md)
+- [The CPU cost of gRPC workers](gateway-speed.md)
+- [The cost of each interface](interface-costs.md)
+- [An idle node's CPU time and memory](idle-node.md)
+
+## Overload
+
+- [Admission by queue delay](admission.md)
+- [One bound on clients' buffers](buffer-bound.md)
+- [Overload of the servers' CPUs](cpu-overload.md)
+- [Pauses and batches instead of rejections](pauses.md)
+- [Recovery after a flood](flood-recovery.md)
+- [The backlog of a gRPC flood](grpc-flood-backlog.md)
+- [Who gets a slow disk](overload-fairness.md)
+- [Overload and a slow node on separate machines](overload-on-separate-machines.md)
+
+## Testing and measuring
+
+- [Exhaustive search of small models](model-checking.md)
+- [Checking histories](history-checking.md)
+- [Planted bugs](mutation-testing.md)
+- [Faults on real processes](real-process-faults.md)
+- [Checks for overload of the CPU and the network](overload-checks.md)
+- [Tests that had been relaxed](relaxed-tests.md)
+- [The independent audit](independent-audit.md)
+- [Bugs found](bugs-found.md)
+- [The load generator](load-generator.md)
+- [Giving etcd its best rate](etcd-comparison.md)
+- [The one-machine figures of 0.2.0](one-machine-figures.md)
+- [Figures of releases 0.1.0 to 0.3.0](earlier-figures.md)
+- [What broke at each size](scale.md)
