@@ -1,6 +1,9 @@
 package api
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+)
 
 // IsWrite reports whether the request can change a partition, and so needs a request ID.
 func (r *Request) IsWrite() bool {
@@ -22,6 +25,33 @@ func (r *Request) IsWrite() bool {
 	default:
 		return false
 	}
+}
+
+// CanOverwrite reports whether the request, if it arrives late, can undo a write that has overtaken it.
+// A version condition excludes that. So does the token of a removal, since no later write needs that lease.
+func (r *Request) CanOverwrite() bool {
+	switch r.Operation {
+	case Operation_OPERATION_PUT:
+		return r.IfVersion == 0
+	case Operation_OPERATION_LEASE_RENEW:
+		return r.IfVersion == 0 && r.HasValue
+	case Operation_OPERATION_DELETE, Operation_OPERATION_LEASE_REVOKE:
+		return r.IfVersion == 0 && r.Token == 0
+	case Operation_OPERATION_FENCE_RESET:
+		return true
+	case Operation_OPERATION_TRANSACTION:
+		return r.Transaction.HasFence() || slices.ContainsFunc(r.Transaction.GetOperations(), r.Transaction.canOverwrite)
+	default:
+		return false
+	}
+}
+
+func (t *Transaction) canOverwrite(operation *TransactionOperation) bool {
+	isRelease := operation.GetOperation() == Operation_OPERATION_DELETE && operation.GetToken() != 0
+	return operation.GetOperation() != Operation_OPERATION_GET && !isRelease &&
+		!slices.ContainsFunc(t.Conditions, func(condition *Condition) bool {
+			return condition.GetVersion() != 0 && bytes.Equal(condition.GetKey(), operation.GetKey())
+		})
 }
 
 // HasFence reports whether any condition is a fence.

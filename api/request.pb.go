@@ -102,7 +102,7 @@ type Request struct {
 	ClientId uint64 `protobuf:"fixed64,8,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
 	Sequence uint64 `protobuf:"varint,9,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// seen_version is a commit_version of this partition or an ancestor, received before the first attempt.
-	// With an idempotency_key it is at least 1. There 0 waives the protection against an attempt that outlives its outcome.
+	// With an idempotency_key it is at least 1.
 	SeenVersion uint64 `protobuf:"varint,10,opt,name=seen_version,json=seenVersion,proto3" json:"seen_version,omitempty"`
 	// is_retry is false only on a write's first attempt.
 	IsRetry bool `protobuf:"varint,11,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
@@ -160,6 +160,9 @@ type Request struct {
 	IdempotencyHash uint64 `protobuf:"fixed64,49,opt,name=idempotency_hash,json=idempotencyHash,proto3" json:"idempotency_hash,omitempty"`
 	// lease_delay_ms is required in RAISE_VERSION and SHORTEN_LEASE_DELAY.
 	LeaseDelayMs *uint64 `protobuf:"varint,55,opt,name=lease_delay_ms,json=leaseDelayMs,proto3,oneof" json:"lease_delay_ms,omitempty"`
+	// is_ordered makes a write with an idempotency_key NEVER_APPLIED if one of its keys may have been written since
+	// seen_version. An owner of release 0.3.0 answers INVALID.
+	IsOrdered bool `protobuf:"varint,52,opt,name=is_ordered,json=isOrdered,proto3" json:"is_ordered,omitempty"`
 	// is_immediate states that the holder of a LEASE_REVOKE is dead, so that the key is free at once.
 	IsImmediate   bool `protobuf:"varint,56,opt,name=is_immediate,json=isImmediate,proto3" json:"is_immediate,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -490,6 +493,13 @@ func (x *Request) GetLeaseDelayMs() uint64 {
 	return 0
 }
 
+func (x *Request) GetIsOrdered() bool {
+	if x != nil {
+		return x.IsOrdered
+	}
+	return false
+}
+
 func (x *Request) GetIsImmediate() bool {
 	if x != nil {
 		return x.IsImmediate
@@ -550,7 +560,7 @@ type Response struct {
 	// batch_limit, if not 0, bounds the requests that the client should send together when retry_after_ms has passed.
 	BatchLimit uint32 `protobuf:"varint,35,opt,name=batch_limit,json=batchLimit,proto3" json:"batch_limit,omitempty"`
 	// is_seen_version_stale comes with OUTCOME_EXPIRED for a write with an idempotency_key, if its seen_version is the only
-	// reason. Without it, an earlier call has used the key.
+	// reason. Without it, an earlier call has used the key. It also comes with the NEVER_APPLIED that is_ordered causes.
 	IsSeenVersionStale bool `protobuf:"varint,36,opt,name=is_seen_version_stale,json=isSeenVersionStale,proto3" json:"is_seen_version_stale,omitempty"`
 	// failed_operation_number comes with a transaction's LEASE_HELD or LEASE_LOST. It is the index, plus 1, of the
 	// operation that lacks its key's current token.
@@ -818,7 +828,7 @@ var File_api_request_proto protoreflect.FileDescriptor
 const file_api_request_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/request.proto\x12\n" +
-	"epochkv.v1\x1a\x14api/connection.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x16api/subscription.proto\x1a\x11api/traffic.proto\"\xe6\v\n" +
+	"epochkv.v1\x1a\x14api/connection.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x16api/subscription.proto\x1a\x11api/traffic.proto\"\x85\f\n" +
 	"\aRequest\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x15.epochkv.v1.OperationR\toperation\x12\x1d\n" +
@@ -869,7 +879,9 @@ const file_api_request_proto_rawDesc = "" +
 	"\vstarts_term\x18( \x01(\bR\n" +
 	"startsTerm\x12)\n" +
 	"\x10idempotency_hash\x181 \x01(\x06R\x0fidempotencyHash\x12)\n" +
-	"\x0elease_delay_ms\x187 \x01(\x04H\x00R\fleaseDelayMs\x88\x01\x01\x12!\n" +
+	"\x0elease_delay_ms\x187 \x01(\x04H\x00R\fleaseDelayMs\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"is_ordered\x184 \x01(\bR\tisOrdered\x12!\n" +
 	"\fis_immediate\x188 \x01(\bR\visImmediateB\x11\n" +
 	"\x0f_lease_delay_msJ\x05\bn\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b2\x103J\x04\b3\x104\"\xfe\t\n" +
 	"\bResponse\x12\x17\n" +

@@ -61,6 +61,7 @@ func (m *Request) CloneVT() *Request {
 	r.AllowReplica = m.AllowReplica
 	r.StartsTerm = m.StartsTerm
 	r.IdempotencyHash = m.IdempotencyHash
+	r.IsOrdered = m.IsOrdered
 	r.IsImmediate = m.IsImmediate
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -328,6 +329,9 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.IdempotencyHash != that.IdempotencyHash {
 		return false
 	}
+	if this.IsOrdered != that.IsOrdered {
+		return false
+	}
 	if p, q := this.LeaseDelayMs, that.LeaseDelayMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
@@ -558,6 +562,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xb8
+	}
+	if m.IsOrdered {
+		i--
+		if m.IsOrdered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.IdempotencyHash != 0 {
 		i -= 8
@@ -1359,6 +1375,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.IdempotencyHash != 0 {
 		n += 10
+	}
+	if m.IsOrdered {
+		n += 3
 	}
 	if m.LeaseDelayMs != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.LeaseDelayMs))
@@ -2415,6 +2434,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			}
 			m.IdempotencyHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOrdered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOrdered = bool(v != 0)
 		case 55:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaseDelayMs", wireType)
@@ -4310,6 +4349,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.IdempotencyHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOrdered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOrdered = bool(v != 0)
 		case 55:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaseDelayMs", wireType)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore"
@@ -20,6 +21,8 @@ type BulkOptions struct {
 	AllowEmptyPrefix bool
 	// Immediately gives each revocation of RevokeLeases the option of that name.
 	Immediately bool
+	// GetMaxVersion, if set, protects each key that was written, or lease that was granted, after the version that it returns.
+	GetMaxVersion func(key string) uint64
 }
 
 // BulkResult is the answer to DeletePrefix and RevokeLeases. Its counts are set with an error too.
@@ -38,7 +41,17 @@ func (c *Client) DeletePrefix(ctx context.Context, prefix string, options BulkOp
 		return BulkResult{}, fmt.Errorf("%w: the empty prefix must be allowed explicitly", ErrInvalid)
 	}
 	lister := c.NewLister(prefix, options.getListOptions())
-	return c.removeListed(ctx, lister, func(record Record) Operation { return OpDelete(record.Key) })
+	return c.removeListed(ctx, lister, func(record Record) Operation {
+		if options.GetMaxVersion == nil {
+			return OpDelete(record.Key)
+		}
+		return OpDelete(record.Key, IfVersion(record.Version))
+	}, func(record Record, result *BulkResult) bool {
+		if record.Token != 0 {
+			result.SkippedLeaseCount++
+		}
+		return record.Token != 0 || options.isProtected(record.Key, record.Version)
+	})
 }
 
 // RevokeLeases is RevokeLease for each lease of holder whose key starts with prefix. It ends no lease that has passed
@@ -52,15 +65,23 @@ func (c *Client) RevokeLeases(ctx context.Context, prefix, holder string, option
 	revoke := func(record Record) Operation {
 		return OpRevoke(record.Key, WithToken(record.Token), Option{isImmediate: options.Immediately})
 	}
-	return c.removeListed(ctx, lister, revoke)
+	return c.removeListed(ctx, lister, revoke, func(record Record, _ *BulkResult) bool {
+		return options.isProtected(record.Key, record.Token)
+	})
+}
+
+func (o BulkOptions) isProtected(key string, version uint64) bool {
+	return o.GetMaxVersion != nil && version > o.GetMaxVersion(key)
 }
 
 func (o BulkOptions) getListOptions() ListOptions {
 	return ListOptions{StartAfter: o.StartAfter, Limit: o.Limit, KeysOnly: true}
 }
 
-// removeListed runs the operation that remove returns for each record of lister, and closes lister.
-func (c *Client) removeListed(ctx context.Context, lister *Lister, remove func(Record) Operation) (BulkResult, error) {
+// removeListed runs the operation that remove returns for each record of lister that skip rejects, and closes lister.
+func (c *Client) removeListed(ctx context.Context, lister *Lister, remove func(Record) Operation,
+	skip func(Record, *BulkResult) bool,
+) (BulkResult, error) {
 	defer lister.Close()
 	var result BulkResult
 	for lastKey := ""; ; {
@@ -71,11 +92,15 @@ func (c *Client) removeListed(ctx context.Context, lister *Lister, remove func(R
 			}
 			return result, nil
 		}
+		if len(page) > 0 {
+			lastKey = page[len(page)-1].Key
+		}
+		page = slices.DeleteFunc(page, func(record Record) bool { return skip(record, &result) })
 		for err == nil && len(page) > 0 {
 			// Half of MaxPendingRequests remains for concurrent calls.
 			operations := make([]Operation, min(len(page), max(c.maxPending/2, 1)))
 			for index, record := range page[:len(operations)] {
-				operations[index], lastKey = remove(record), record.Key
+				operations[index] = remove(record)
 			}
 			page, err = page[len(operations):], result.addOutcomes(c.Batch(ctx, operations...))
 		}

@@ -41,6 +41,8 @@ type Options struct {
 	NodeCount int
 	// PartitionCount is 4 by default.
 	PartitionCount int
+	// AllowsUnorderedWrites is the nodes' --allow-unordered-writes.
+	AllowsUnorderedWrites bool
 }
 
 // Cluster is a running cluster with one controller member. Its methods must be called from the test's goroutine,
@@ -50,6 +52,7 @@ type Cluster struct {
 	Client *client.Client
 
 	t                 testing.TB
+	options           Options
 	directory         string
 	logger            *slog.Logger
 	controllerAddress string
@@ -80,7 +83,7 @@ func StartWithOptions(t testing.TB, options Options) *Cluster {
 			t.Logf("epochkv's log:\n%s", log)
 		}
 	})
-	c := &Cluster{t: t, directory: t.TempDir(), logger: slog.New(slog.NewTextHandler(log, nil)), nodes: map[string]*process{}}
+	c := &Cluster{t: t, options: options, directory: t.TempDir(), logger: slog.New(slog.NewTextHandler(log, nil)), nodes: map[string]*process{}}
 	c.controllerAddress = c.run(daemon.StartController(daemon.ControllerSettings{Settings: c.newSettings("c1")})).Address()
 	c.admin = admin.New(admin.Config{Controllers: []string{c.controllerAddress}})
 
@@ -163,6 +166,7 @@ func (c *Cluster) startNode(name, address, httpAddress string) {
 	c.t.Helper()
 	settings := daemon.NodeSettings{Settings: c.newSettings(name), Rack: name, Machine: name, Controllers: []string{c.controllerAddress}}
 	settings.ListenAddress, settings.HTTPListenAddress = address, httpAddress
+	settings.AllowsUnorderedWrites = c.options.AllowsUnorderedWrites
 	started, err := daemon.StartNode(settings)
 	// A child of the test's process shares a killed node's locks and listeners between its fork and its exec.
 	for deadline := time.Now().Add(releaseTimeout); isInUse(err) && time.Now().Before(deadline); {

@@ -4,13 +4,15 @@ set -euo pipefail
 addresses=("${@:-127.0.0.1:7403}")
 
 # send_write PATH JSON prints the answer. The attempts share an idempotency key, so the write applies at most once.
+# A write that needs a permit gets 428, whose body has one.
 send_write() {
-	local idempotency_key=$$-$EPOCHREALTIME attempt response
+	local idempotency_key=$$-$EPOCHREALTIME attempt response permit=
 	for attempt in {0..9}; do
 		response=$(curl --silent --max-time 3 --write-out '%{http_code}' --header "Idempotency-Key: $idempotency_key" \
-			--json "$2" "http://${addresses[attempt % ${#addresses[@]}]}/v1/$1") || response=000
+			--header "Epochkv-Permit: $permit" --json "$2" "http://${addresses[attempt % ${#addresses[@]}]}/v1/$1") || response=000
 		case ${response: -3} in
 		200) echo "${response%???}" && return ;;
+		428) permit=$(jq -r '.error.permit // ""' <<<"${response%???}") ;;
 		000 | 429 | 503 | 504) sleep 0.05 ;;
 		*) echo "$1 failed: $response" >&2 && return 1 ;;
 		esac

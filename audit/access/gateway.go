@@ -9,6 +9,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/audit/trace"
@@ -20,13 +22,38 @@ type Gateway struct{ service api.StoreClient }
 
 // NewGateway returns the Gateway that uses connection.
 func NewGateway(connection grpc.ClientConnInterface) Gateway {
-	return Gateway{api.NewStoreClient(connection)}
+	return Gateway{api.NewStoreClient(permitConnection{connection})}
+}
+
+// permitConnection repeats a write with each permit that a rejection offers. Such a rejection has applied nothing.
+type permitConnection struct{ grpc.ClientConnInterface }
+
+// Invoke implements grpc.ClientConnInterface.
+func (c permitConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	for {
+		err := c.ClientConnInterface.Invoke(ctx, method, request, response, options...)
+		permit := findOfferedPermit(err)
+		if permit == "" {
+			return err
+		}
+		message := request.(proto.Message).ProtoReflect()
+		message.Set(message.Descriptor().Fields().ByName("permit"), protoreflect.ValueOfString(permit))
+	}
+}
+
+// findOfferedPermit returns "" unless err asks for a repetition with a permit.
+func findOfferedPermit(err error) string {
+	if failure := api.FindFailure(err); failure.GetReason() == api.Failure_PERMIT_REQUIRED {
+		return failure.Permit
+	}
+	return ""
 }
 
 var gatewayOutcomes = map[api.Failure_Reason]trace.Outcome{
 	api.Failure_OUTCOME_UNKNOWN:  trace.Unknown,
 	api.Failure_UNAVAILABLE:      trace.Rejected,
 	api.Failure_OVERLOADED:       trace.Rejected,
+	api.Failure_PERMIT_REQUIRED:  trace.Rejected,
 	api.Failure_NOT_FOUND:        trace.NotFound,
 	api.Failure_CONDITION_FAILED: trace.ConditionFailed,
 	api.Failure_LEASE_HELD:       trace.LeaseHeld,
@@ -51,10 +78,8 @@ func convertFailure(failure *api.Failure) trace.Result {
 
 // convertError classifies a failed call. Without a Failure the connection failed, and the outcome is unknown.
 func convertError(err error) trace.Result {
-	for _, detail := range status.Convert(err).Details() {
-		if failure, isFailure := detail.(*api.Failure); isFailure {
-			return convertFailure(failure)
-		}
+	if failure := api.FindFailure(err); failure != nil {
+		return convertFailure(failure)
 	}
 	if status.Code(err) == codes.DataLoss {
 		return newFailure(trace.Unexpected, err)

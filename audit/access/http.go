@@ -30,13 +30,14 @@ var httpPaths = map[string]string{
 
 // httpReasons has the documented reasons of each status that the recorder's requests can get.
 var httpReasons = map[int][]api.Failure_Reason{
-	http.StatusGatewayTimeout:     {api.Failure_OUTCOME_UNKNOWN},
-	http.StatusServiceUnavailable: {api.Failure_UNAVAILABLE},
-	http.StatusTooManyRequests:    {api.Failure_OVERLOADED},
-	http.StatusNotFound:           {api.Failure_NOT_FOUND},
-	http.StatusPreconditionFailed: {api.Failure_CONDITION_FAILED, api.Failure_LEASE_LOST},
-	http.StatusConflict:           {api.Failure_LEASE_HELD},
-	http.StatusGone:               {api.Failure_HISTORY_LOST},
+	http.StatusGatewayTimeout:       {api.Failure_OUTCOME_UNKNOWN},
+	http.StatusServiceUnavailable:   {api.Failure_UNAVAILABLE},
+	http.StatusTooManyRequests:      {api.Failure_OVERLOADED},
+	http.StatusNotFound:             {api.Failure_NOT_FOUND},
+	http.StatusPreconditionFailed:   {api.Failure_CONDITION_FAILED, api.Failure_LEASE_LOST},
+	http.StatusConflict:             {api.Failure_LEASE_HELD},
+	http.StatusPreconditionRequired: {api.Failure_PERMIT_REQUIRED},
+	http.StatusGone:                 {api.Failure_HISTORY_LOST},
 }
 
 // HTTP is the HTTP interface of one node. As a grpc.ClientConnInterface it makes the JSON calls, and as an Executor
@@ -99,7 +100,15 @@ func (h HTTP) Execute(ctx context.Context, request *trace.Request) trace.Result 
 	if request.IdempotencyKey != "" {
 		header.Set("Idempotency-Key", request.IdempotencyKey)
 	}
+	return h.executeOnKey(ctx, request, header)
+}
+
+func (h HTTP) executeOnKey(ctx context.Context, request *trace.Request, header http.Header) trace.Result {
 	response, err := h.send(ctx, strings.ToUpper(string(request.Kind)), "kv/"+url.PathEscape(request.Key), header, encodeValue(request.Value))
+	if permit := findOfferedPermit(err); permit != "" {
+		header.Set("Epochkv-Permit", permit)
+		return h.executeOnKey(ctx, request, header)
+	}
 	if err != nil {
 		return convertError(err)
 	}

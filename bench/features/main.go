@@ -26,6 +26,7 @@ import (
 
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/harness/localcluster"
+	"github.com/epochkv/epochkv/internal/harness/permits"
 )
 
 // environment is what every benchmark receives.
@@ -134,7 +135,8 @@ func (e *environment) connect(manifestPath string) error {
 	if len(e.httpAddresses) == 0 {
 		return errors.Join(fmt.Errorf("%q lists no node", manifestPath), err)
 	}
-	e.endpoints, e.httpClient = manifest.Endpoints, &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: callerCount}}
+	e.endpoints = manifest.Endpoints
+	e.httpClient = &http.Client{Transport: permits.Transport{Transport: &http.Transport{MaxIdleConnsPerHost: callerCount}}}
 	if e.gateway, err = dialGateway(e.httpAddresses[0]); err == nil {
 		e.store, err = e.newClient()
 	}
@@ -149,7 +151,7 @@ func (e *environment) storeOtherKeys(ctx context.Context) error {
 }
 
 func dialGateway(address string) (*grpc.ClientConn, error) {
-	return grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	return grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithUnaryInterceptor(permits.InterceptUnary))
 }
 
 func (e *environment) newClient() (*client.Client, error) {

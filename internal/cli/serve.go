@@ -70,6 +70,8 @@ func newNodeCommand(g *globals, start func(daemon.NodeSettings) (*daemon.Daemon,
 	for _, name := range []string{"pin-event-loops", "link-batch-interval"} {
 		_ = flags.MarkDeprecated(name, "it has no effect") // It fails only for an unknown name.
 	}
+	flags.BoolVar(&settings.AllowsUnorderedWrites, "allow-unordered-writes", false,
+		"accept HTTP and gRPC writes without a permit; a delayed or repeated one can then overwrite a later write")
 	flags.BoolVar(&settings.UsesReadLeases, "unsafe-read-leases", false,
 		"answer reads without asking a replica; stale reads are possible if a node's clock can stop. Set it on all nodes")
 	addServerFlags(command, g, &settings.Settings, "127.0.0.1:7400", func() (*daemon.Daemon, error) { return start(settings) })

@@ -94,6 +94,7 @@ type Daemon struct {
 	httpPoller   *pacedconn.Poller
 	httpInput    *pacedconn.Queue
 	httpShedder  *gateway.Shedder
+	httpWrites   gateway.WriteCounts
 	httpValidity reactor.ValidityChecker
 	isStopping   atomic.Bool
 	// opened is closed once server is set.

@@ -33,6 +33,7 @@ func (d *Daemon) addNodeMonitoring(mux *http.ServeMux, process *node.Node) {
 		sample.Process.ReceivedRequests += sample.Server.RejectedRequestCount
 		sample.Process.Rejections[admission.ReasonBuffers] += sample.Server.BufferRejectionCount
 		sample.Process.Rejections[admission.ReasonQueueDelay] += d.httpShedder.GetRejectionCount()
+		sample.GatewayWrites = d.httpWrites.GetCounts()
 		return sample, err
 	}
 	// The node names the controller's present members, which --controllers may not.

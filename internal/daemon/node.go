@@ -32,7 +32,9 @@ type NodeSettings struct {
 	ClientLimits                     admission.ClientLimits
 	// UsesReadLeases is as in node.Config.
 	UsesReadLeases bool
-	Tuning         node.Tuning
+	// AllowsUnorderedWrites is as in gateway.Config.
+	AllowsUnorderedWrites bool
+	Tuning                node.Tuning
 }
 
 // StartNode recovers a storage node and starts to serve. If it succeeds, the caller must call Run.
@@ -78,7 +80,7 @@ func StartNode(settings NodeSettings) (*Daemon, error) {
 		newHandlers: func(d *Daemon) (http.Handler, *grpc.Server, error) {
 			mux := d.newMux(process.CheckReady)
 			d.addNodeMonitoring(mux, process)
-			return d.newGateway(process, mux)
+			return d.newGateway(process, mux, settings.AllowsUnorderedWrites)
 		},
 	})
 }
@@ -133,7 +135,7 @@ func (d *Daemon) getForwardingInterval() time.Duration {
 }
 
 // newGateway returns the node's HTTP handler and gRPC server. Its client learns its routes from the node.
-func (d *Daemon) newGateway(process *node.Node, fallback http.Handler) (http.Handler, *grpc.Server, error) {
+func (d *Daemon) newGateway(process *node.Node, fallback http.Handler, allowsUnorderedWrites bool) (http.Handler, *grpc.Server, error) {
 	clientConfig := client.Config{
 		Endpoints: []string{d.address}, GetClusterID: d.newClusterIDGetter(process), ConnectLocally: d.connectLocally,
 		GetWriteInterval: d.getForwardingInterval, SharesValues: true,
@@ -145,6 +147,8 @@ func (d *Daemon) newGateway(process *node.Node, fallback http.Handler) (http.Han
 		CheckReady: func() error { return d.checkReady(process.CheckReady) },
 		GetCluster: func() (gateway.Cluster, error) { return d.getCluster(process) },
 		Stopping:   d.server.Context(),
+
+		AllowsUnorderedWrites: allowsUnorderedWrites, WriteCounts: &d.httpWrites,
 	}
 	if security := d.settings.Security; security != nil {
 		clientConfig.TLS = security.DialTLS

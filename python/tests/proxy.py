@@ -32,14 +32,15 @@ def drop_response(forward, context):
 class Proxy(grpc.GenericRpcHandler):
     """Each call runs the next element of faults, or default_fault once none is left.
 
-    GetSeenVersion runs seen_version_fault instead, and a health check is counted and succeeds.
+    GetPermit runs permit_fault instead, and a health check is counted and succeeds.
     """
 
     def __init__(self, node_address, port=0):
         self.faults = []
         self.default_fault = forward_call
-        self.seen_version_fault = forward_call
+        self.permit_fault = forward_call
         self.call_times = []
+        self.requests = []
         self.health_check_count = 0
         self.peers_by_method = {}
         self._channel = grpc.insecure_channel(node_address)
@@ -60,9 +61,10 @@ class Proxy(grpc.GenericRpcHandler):
 
         def handle_call(request, context):
             self.peers_by_method[details.method.rpartition("/")[2]] = context.peer()
-            fault = self.seen_version_fault
-            if not details.method.endswith("/GetSeenVersion"):
+            fault = self.permit_fault
+            if not details.method.endswith("/GetPermit"):
                 self.call_times.append(time.monotonic())
+                self.requests.append(request)
                 fault = self.faults.pop(0) if self.faults else self.default_fault
             headers = [header for header in details.invocation_metadata if header.key.startswith("epochkv-")]
             try:

@@ -79,7 +79,7 @@ def test_lock_that_times_out_leaves_no_waiter(client, other_client, key):
 def isolated_proxy(proxy):
     """Stands for a node that answers pings, but reaches no owner. Its waits end only with the test."""
     proxy.test_end = threading.Event()
-    proxy.seen_version_fault = lambda _, context: reject_call(context, Failure.UNAVAILABLE)
+    proxy.permit_fault = lambda _, context: reject_call(context, Failure.UNAVAILABLE)
     yield proxy
     proxy.test_end.set()
 
@@ -110,7 +110,7 @@ def test_lock_wait_keeps_its_position_on_a_slow_node(cluster, client, proxy, exe
         probe_times.append(time.monotonic())
         return forward()
 
-    proxy.seen_version_fault = delay_probe
+    proxy.permit_fault = delay_probe
     with epochkv.Client([proxy.address, cluster.endpoints[0]]) as waiting_client:
         with client.lock(key, ttl=LONG_TTL):
             waiter = executor.submit(waiting_client.lock, key, ttl=LONG_TTL)
@@ -145,7 +145,7 @@ def test_watch_backs_off_although_each_attempt_starts(proxied_client, proxy, exe
 
 
 def test_lock_wait_leaves_a_node_whose_reads_time_out(cluster, isolated_proxy, key):
-    isolated_proxy.seen_version_fault = lambda *_: isolated_proxy.test_end.wait()
+    isolated_proxy.permit_fault = lambda *_: isolated_proxy.test_end.wait()
     test_lock_wait_leaves_a_node_that_reaches_no_owner(cluster, isolated_proxy, key)
 
 
@@ -186,7 +186,7 @@ def test_unavailable_partition_selects_no_isolated_endpoint(cluster, isolated_pr
         epochkv.Client([working_proxy.address, isolated_proxy.address]) as client,
     ):
         working_proxy.faults = [isolated_proxy.default_fault]
-        working_proxy.seen_version_fault = reject_as_unavailable
+        working_proxy.permit_fault = reject_as_unavailable
         with pytest.raises(epochkv.UnavailableError):
             client.get("unavailable")
         assert client.lock(key).is_held()
@@ -204,7 +204,7 @@ def test_call_skips_adjacent_isolated_endpoints(cluster, client, proxy, key, is_
         if is_renewal:
             moving_client.lock(key, ttl=12)
         proxy.call_times.clear()
-        proxy.default_fault, proxy.seen_version_fault = reject_late, reject_as_unavailable
+        proxy.default_fault, proxy.permit_fault = reject_late, reject_as_unavailable
         if is_renewal:
             version = client.get(key).version
             wait_until(lambda: client.get(key).version > version)
@@ -225,7 +225,7 @@ def test_call_leaves_an_isolated_node_behind_a_load_balancer(isolated_proxy, exe
             isolated_proxy.test_end.wait()
         return reject_as_unavailable(forward, context)
 
-    isolated_proxy.default_fault = isolated_proxy.seen_version_fault = isolate_first_connection
+    isolated_proxy.default_fault = isolated_proxy.permit_fault = isolate_first_connection
     with epochkv.Client(isolated_proxy.address) as client:
         executor.submit(getattr(client, method), key).result(TIMEOUT_SECONDS / 2)
 
@@ -270,7 +270,7 @@ def test_lock_leaves_an_isolated_node_behind_a_load_balancer_within_10_seconds(p
         patch.setattr(proxied_client._transport.waits, "track_wait", lambda *_: contextlib.nullcontext())
         proxied_client.lock(key).release()
     old_peers = set(proxy.peers_by_method.values())
-    proxy.default_fault = proxy.seen_version_fault = isolate_old_connections
+    proxy.default_fault = proxy.permit_fault = isolate_old_connections
     start_time = time.monotonic()
     proxied_client.lock(key, ttl=LONG_TTL, timeout=TIMEOUT_SECONDS)
     latency = time.monotonic() - start_time

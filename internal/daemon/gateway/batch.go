@@ -30,18 +30,27 @@ const (
 const firstRoundTimeout = 100 * time.Millisecond
 
 func (s *service) BatchGet(ctx context.Context, request *api.BatchGetRequest) (*api.BatchResponse, error) {
-	return runBatch(ctx, s, s.pools.others, request.Requests, s.Get)
+	return runBatch(ctx, s, s.pools.others, request.Requests, func(ctx context.Context, read *api.GetRequest) (*api.Entry, error) {
+		return s.forwardElement(ctx, newGetCall(read), "")
+	})
 }
 
 func (s *service) BatchRenew(ctx context.Context, request *api.BatchRenewRequest) (*api.BatchResponse, error) {
 	isRetry := isRetriedWrite(ctx, api.Store_BatchRenew_FullMethodName)
 	return runBatch(ctx, s, s.pools.renewals, request.Requests, func(ctx context.Context, renewal *api.RenewLeaseRequest) (*api.Entry, error) {
-		entry, err := s.RenewLease(ctx, renewal)
+		entry, err := s.forwardElement(ctx, newRenewalCall(renewal), renewal.Permit)
 		if isRetry {
 			err = coverEarlierAttempts(err)
 		}
 		return entry, err
 	})
+}
+
+// forwardElement is forward for an element of a batch, which has come with permitText.
+func (s *service) forwardElement(ctx context.Context, call keyCall, permitText string) (*api.Entry, error) {
+	// A strict JSON decoder with the schema of 0.3.0 would reject the field, and an element has no header.
+	call.omitsPermit = getSender(ctx).httpMethod != "" && permitText == ""
+	return s.forward(ctx, call)
 }
 
 // runBatch runs call for all requests concurrently. It abandons them as soon as their values exceed a limit.

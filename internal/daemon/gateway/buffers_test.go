@@ -34,7 +34,7 @@ type boundedGateway struct {
 
 func startBoundedGateway(t *testing.T) boundedGateway {
 	buffers := limiter.NewBuffers(testBufferBytes)
-	front := gateway.New(gateway.Config{Client: epochkvtest.Start(t).Client, Buffers: buffers})
+	front := gateway.New(gateway.Config{Client: epochkvtest.Start(t).Client, Buffers: buffers, AllowsUnorderedWrites: true})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	grpcServer, httpServer := front.NewGRPCServer(), httptest.NewServer(front)

@@ -18,6 +18,9 @@ func (s *service) DeletePrefix(ctx context.Context, request *api.DeletePrefixReq
 	options := client.BulkOptions{
 		StartAfter: startAfter, Limit: bulkPageLength, AllowEmptyPrefix: request.AllowEmptyPrefix,
 	}
+	if options.GetMaxVersion, err = getSender(ctx).decodeBulkPermit(request.Permit, prefix); err != nil {
+		return nil, err
+	}
 	return s.runBulk(ctx, func() (client.BulkResult, error) { return s.client.DeletePrefix(ctx, prefix, options) })
 }
 
@@ -27,9 +30,38 @@ func (s *service) RevokeLeases(ctx context.Context, request *api.RevokeLeasesReq
 		return nil, err
 	}
 	options := client.BulkOptions{StartAfter: startAfter, Limit: bulkPageLength, Immediately: request.Immediate}
+	if options.GetMaxVersion, err = getSender(ctx).decodeBulkPermit(request.Permit, prefix); err != nil {
+		return nil, err
+	}
 	return s.runBulk(ctx, func() (client.BulkResult, error) {
 		return s.client.RevokeLeases(ctx, prefix, request.Holder, options)
 	})
+}
+
+// decodeBulkPermit returns the client.BulkOptions.GetMaxVersion of a removal under prefix, or nil if it is unordered.
+// Each removal has a condition, so neither a delay nor a repetition reaches a later write, and the permit never expires.
+func (s *senderContext) decodeBulkPermit(text, prefix string) (func(key string) uint64, error) {
+	if s.waiveOrder(text != "") {
+		return nil, nil
+	}
+	missingProof := "the removal has no permit"
+	if text != "" {
+		decoded, err := s.decodePermit(text)
+		if err != nil {
+			return nil, err
+		}
+		if decoded.coversPrefix(prefix) {
+			s.gateway.config.WriteCounts.permit.Add(1)
+			return decoded.getVersion, nil
+		}
+		missingProof = "the permit does not cover the prefix"
+	}
+	// The rejection offers no permit, because one for thousands of partitions would not fit in a header or a trailer.
+	s.gateway.config.WriteCounts.missing.Add(1)
+	if s.httpMethod != "" {
+		return nil, formatPermitError(missingProof, "the field permit, whose value GET /v1/permit?prefix=true&key=PREFIX returns")
+	}
+	return nil, formatPermitError(missingProof, "the field permit set to the result of GetPermit with prefix")
 }
 
 // runBulk counts each key of the page toward the sender's unfinished calls, as for the elements of a batch.

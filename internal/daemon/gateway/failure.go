@@ -78,6 +78,8 @@ func toFailure(err error) *failure {
 		return newFailure(api.Failure_TOO_LARGE, codes.InvalidArgument, http.StatusRequestEntityTooLarge)
 	case errors.Is(err, client.ErrPermissionDenied):
 		return newFailure(api.Failure_PERMISSION_DENIED, codes.PermissionDenied, http.StatusForbidden)
+	case errors.Is(err, errPermitRequired): // FAILED_PRECONDITION would read as a false condition of the caller's.
+		return newFailure(api.Failure_PERMIT_REQUIRED, codes.InvalidArgument, http.StatusPreconditionRequired)
 	case errors.Is(err, errWrongCluster):
 		return newFailure(api.Failure_WRONG_CLUSTER, codes.Aborted, http.StatusMisdirectedRequest)
 	case errors.Is(err, client.ErrQuotaExceeded):

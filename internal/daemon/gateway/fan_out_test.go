@@ -111,7 +111,7 @@ func TestListsCountTheirRecords(t *testing.T) {
 func TestConcurrentListsOfManyPartitionsSucceed(t *testing.T) {
 	cluster := epochkvtest.StartWithOptions(t, epochkvtest.Options{PartitionCount: 512})
 	e := newEndpoint(t, cluster.GetHTTPAddress("n1"))
-	e.expect(200, "", "PUT", "/v1/kv/k/a", strings.Repeat("v", 100))
+	e.expect(200, "", "PUT", "/v1/kv/k/a", strings.Repeat("v", 100), "Epochkv-Unordered", "true")
 	var lists errgroup.Group
 	for range 40 {
 		lists.Go(func() error {

@@ -39,6 +39,10 @@ type Config struct {
 	Shedder *Shedder
 	// GetCluster returns the node's cluster, or an error while it has none. If it is nil, the cluster's ID is 0.
 	GetCluster func() (Cluster, error)
+	// AllowsUnorderedWrites treats each write that has no permit as if it had the unorderedHeader.
+	AllowsUnorderedWrites bool
+	// WriteCounts, if not nil, counts the writes that need a permit.
+	WriteCounts *WriteCounts
 	// HeartbeatInterval is the longest silence of a waiting call. 0 selects the default.
 	HeartbeatInterval time.Duration
 	// CheckReady decides the answer of gRPC's health service.
@@ -56,8 +60,6 @@ type Gateway struct {
 	routes  map[string]route
 	pools   callPools
 	cluster clusterChecker
-	// pingers is shared by the pingSchedule of each gRPC connection.
-	pingers pingerCounts
 }
 
 // New returns a Gateway. It holds no resources of its own.
@@ -65,6 +67,7 @@ func New(config Config) *Gateway {
 	config.Stopping = cmp.Or(config.Stopping, context.Background())
 	config.Buffers = cmp.Or(config.Buffers, limiter.NewBuffers(0))
 	config.Shedder = cmp.Or(config.Shedder, NewShedder(pacedconn.NewQueue(nil)))
+	config.WriteCounts = cmp.Or(config.WriteCounts, new(WriteCounts))
 	config.HeartbeatInterval = cmp.Or(config.HeartbeatInterval, defaultHeartbeatInterval)
 	if config.GetCluster == nil {
 		config.GetCluster = func() (Cluster, error) { return Cluster{}, nil }
@@ -99,7 +102,7 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	connection := getHTTPConnection(request.Context())
-	arrival := newArrival(pacedconn.FindMonitor(connection), getHTTPProber(request.Context()))
+	arrival := newArrival(pacedconn.FindInput(connection))
 	ctx := g.withSender(request.Context(), request.TLS, pacedconn.FindClassifier(connection), arrival)
 	err := g.serveAPI(ctx, writer, request)
 	if mayBeProxyRetry(request) {

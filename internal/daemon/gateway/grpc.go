@@ -65,7 +65,7 @@ var storeMethodPrefix = "/" + api.Store_ServiceDesc.ServiceName + "/"
 // Its listener must return plaintext connections, or TLS connections whose handshake is complete.
 func (g *Gateway) NewGRPCServer() *grpc.Server {
 	server := grpc.NewServer(
-		grpc.Creds(establishedCredentials{insecure.NewCredentials(), g.config.Buffers, g.config.Shedder.queue, &g.pingers}),
+		grpc.Creds(establishedCredentials{insecure.NewCredentials(), g.config.Buffers, g.config.Shedder.queue}),
 		grpc.ForceServerCodecV2(storeCodec{encoding.GetCodecV2(protocodec.Name)}),
 		grpc.MaxHeaderListSize(maxMetadataBytes),
 		grpc.ReadBufferSize(0), // countedConn has the buffer.
@@ -92,7 +92,6 @@ type establishedCredentials struct {
 	credentials.TransportCredentials
 	buffers *limiter.Buffers
 	input   *pacedconn.Queue
-	pingers *pingerCounts
 }
 
 // connectionInfo is the credentials.AuthInfo of every connection.
@@ -101,6 +100,7 @@ type connectionInfo struct {
 	state      *tls.ConnectionState
 	counted    *countedConn
 	classifier *pacedconn.Classifier
+	input      pacedconn.Input
 }
 
 func (*connectionInfo) AuthType() string { return "established" }
@@ -110,8 +110,8 @@ func (c establishedCredentials) ServerHandshake(connection net.Conn) (net.Conn, 
 	if secured, isSecured := connection.(*tls.Conn); isSecured {
 		state = new(secured.ConnectionState())
 	}
-	counted := newCountedConn(connection, c.buffers, c.input, c.pingers, getCertificateName(state))
-	return counted, &connectionInfo{state, counted, pacedconn.FindClassifier(connection)}, nil
+	counted := newCountedConn(connection, c.buffers, c.input, getCertificateName(state))
+	return counted, &connectionInfo{state, counted, pacedconn.FindClassifier(connection), pacedconn.FindInput(connection)}, nil
 }
 
 func getConnectionInfo(ctx context.Context) *connectionInfo {
@@ -136,7 +136,6 @@ func (g *Gateway) interceptUnary(ctx context.Context, request any, info *grpc.Un
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = deadline.Sub(started.readAt)
 		timeout = max(timeout-getDeadlineMargin(info.FullMethod, timeout), time.Nanosecond)
-		started.arrival.timeout = timeout
 	}
 	ctx, cancel := withCallTimeout(g.withSender(ctx, connection.state, connection.classifier, started.arrival), timeout)
 	defer cancel()
@@ -174,7 +173,12 @@ func (g *Gateway) applyMetadata(ctx context.Context, path string) error {
 	if err := g.cluster.checkExpected(ctx, metadata.ValueFromIncomingContext(ctx, clusterHeader)); err != nil {
 		return err
 	}
-	return getSender(ctx).setSeenVersion(strings.TrimPrefix(path, storeMethodPrefix), metadata.ValueFromIncomingContext(ctx, seenVersionHeader))
+	sender, methodName := getSender(ctx), strings.TrimPrefix(path, storeMethodPrefix)
+	if isReadMethod(methodName) {
+		return nil
+	}
+	sender.isEarlierPython = isEarlierPythonCall(ctx, methodName)
+	return sender.applyOrderHeaders(methodName, func(name string) []string { return metadata.ValueFromIncomingContext(ctx, name) })
 }
 
 // scheduleHeader sends the header of a call that stays silent. Only after it does nginx count pings as activity.

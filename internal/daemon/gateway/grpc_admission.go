@@ -40,7 +40,7 @@ func (g *Gateway) admitStream(ctx context.Context, info *tap.Info) (context.Cont
 	}
 	stream := connection.counted.adoptStream(strings.HasPrefix(info.FullMethodName, reflectionMethodPrefix), release)
 	if strings.TrimPrefix(info.FullMethodName, "/") == api.Store_Pipeline_FullMethodName[1:] { // gRPC can accept a path without the slash.
-		stream.recordMessageArrivals()
+		stream.recordMessageArrivals(connection.input)
 	}
 	return recordArrival(context.WithValue(ctx, countedStreamKey{}, stream), info)
 }

@@ -16,10 +16,10 @@ import (
 
 // The framing of HTTP/2 (RFC 9113).
 const (
-	prefaceBytes                                                      = 24
-	frameHeaderBytes                                                  = 9
-	dataFrame, headersFrame, resetFrame, pingFrame, continuationFrame = 0, 1, 3, 6, 9
-	endStreamFlag, ackFlag, endHeadersFlag                            = 1, 1, 4
+	prefaceBytes                                           = 24
+	frameHeaderBytes                                       = 9
+	dataFrame, headersFrame, resetFrame, continuationFrame = 0, 1, 3, 9
+	endStreamFlag                                          = 1
 )
 
 const (
@@ -69,11 +69,8 @@ func (s *frameScanner) scanFrames(data []byte, visit func(frameHeader)) {
 type countedConn struct {
 	net.Conn
 	// input replaces gRPC's read buffer, so that received is never ahead of the frame that gRPC handles.
-	input   *bufio.Reader
-	turn    readTurn
-	monitor pacedconn.Monitor
-	// writeMutex orders the output of gRPC and of requestPingLocked.
-	writeMutex sync.Mutex
+	input *bufio.Reader
+	turn  readTurn
 
 	mutex               sync.Mutex
 	received, sent      frameScanner
@@ -82,21 +79,17 @@ type countedConn struct {
 	streams map[uint32]*countedStream
 	// lastStream is the stream that has started last, or nil.
 	lastStream *countedStream
-	pings      pingState
-	schedule   pingSchedule
 	// frameArrivals takes the payload of the current received frame, or is nil.
 	frameArrivals *messageArrivals
 }
 
-func newCountedConn(connection net.Conn, buffers *limiter.Buffers, input *pacedconn.Queue, pingers *pingerCounts, identity string) *countedConn {
+func newCountedConn(connection net.Conn, buffers *limiter.Buffers, input *pacedconn.Queue, identity string) *countedConn {
 	abort := func() { connection.Close() }
 	c := &countedConn{
 		Conn: connection, turn: readTurn{queue: input, connection: pacedconn.FindClassifier(connection)},
 		received: frameScanner{skipBytes: prefaceBytes}, streams: map[uint32]*countedStream{},
 		requests: buffers.NewMultiplexedAccount(identity, abort), responses: buffers.NewMultiplexedAccount(identity, abort),
-		monitor: pacedconn.FindMonitor(connection), schedule: pingSchedule{pingers: pingers},
 	}
-	c.pings.confirmedAt = c.monitor.GetHandshakeTime()
 	c.input = bufio.NewReaderSize(turnReader{c}, limiter.UncountedBytes)
 	return c
 }
@@ -116,11 +109,10 @@ func (c *countedConn) Read(buffer []byte) (int, error) {
 }
 
 func (c *countedConn) Write(data []byte) (int, error) {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	output := c.prepareOutput(data)
-	count, err := c.Conn.Write(output)
-	return max(count-len(output)+len(data), 0), err
+	c.mutex.Lock()
+	c.sent.scanFrames(data, c.countSentLocked)
+	c.mutex.Unlock()
+	return c.Conn.Write(data)
 }
 
 func (c *countedConn) Close() error {
@@ -152,7 +144,6 @@ func (c *countedConn) scanInput(data []byte) {
 
 func (c *countedConn) countReceivedLocked(frame frameHeader) {
 	c.turn.frameCount++
-	c.pings.recordReceived(frame)
 	stream, overheadBytes := c.streams[frame.streamID], frameOverheadBytes
 	if frame.kind == headersFrame && stream == nil {
 		stream, overheadBytes = &countedStream{connection: c, id: frame.streamID, hasEnded: c.streams == nil}, streamOverheadBytes
@@ -178,7 +169,6 @@ func (c *countedConn) countReceivedLocked(frame frameHeader) {
 }
 
 func (c *countedConn) countSentLocked(frame frameHeader) {
-	c.pings.recordSent(frame)
 	switch stream := c.streams[frame.streamID]; {
 	case stream == nil:
 	case frame.isLast:
@@ -219,9 +209,6 @@ type countedStream struct {
 func (s *countedStream) endLocked() {
 	c := s.connection
 	s.hasEnded = true
-	if s.arrivals != nil {
-		c.schedule.removePipeline()
-	}
 	delete(c.streams, s.id)
 	c.requests.ClearStream(&s.request)
 	c.responses.ClearStream(&s.response)

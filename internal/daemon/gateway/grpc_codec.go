@@ -49,7 +49,7 @@ func (c storeCodec) Marshal(message any) (mem.BufferSlice, error) {
 
 // receiveRequest fills message through receive, and rejects what the call would otherwise ignore.
 func receiveRequest(ctx context.Context, receive func(any) error, message any) error {
-	for _, name := range []string{"idempotency-key", "if-match", "if-none-match"} {
+	for _, name := range []string{"idempotency-key", "if-match", "if-none-match", "epochkv-permit"} {
 		if metadata.ValueFromIncomingContext(ctx, name) != nil {
 			return newInvalidError("the metadata %s applies only to HTTP: set the request's field", name)
 		}

@@ -49,7 +49,7 @@ func isReadMethod(name string) bool {
 func newRoutes() map[string]route {
 	paths := map[string]string{
 		"Get": "get", "Put": "put", "Delete": "delete", "Commit": "txn", "List": "list", "Watch": "watch",
-		"BatchGet": "batch/get", "BatchRenew": "batch/renew", "GetSeenVersion": "seen-version",
+		"BatchGet": "batch/get", "BatchRenew": "batch/renew", "GetPermit": "permit", "GetSeenVersion": "seen-version",
 		"AcquireLease": "lease/acquire", "RenewLease": "lease/renew", "ReleaseLease": "lease/release", "RevokeLease": "lease/revoke",
 		"GetLease": "lease/get", "ListLeases": "lease/list", "GetLeaseHistory": "lease/history",
 		"RevokeLeases": "lease/revoke-holder", "DeletePrefix": "delete-prefix", "ResetFence": "fence/reset",
@@ -111,7 +111,6 @@ func (g *Gateway) serveAPI(ctx context.Context, writer http.ResponseWriter, requ
 			return newInvalidError("timeout %q is not a positive duration such as 2s", query.Get("timeout"))
 		}
 		query.Del("timeout")
-		getSender(ctx).arrival.timeout = timeout
 	}
 	ctx, cancel := withCallTimeout(ctx, timeout)
 	defer cancel()
@@ -124,9 +123,10 @@ func (g *Gateway) serveAPI(ctx context.Context, writer http.ResponseWriter, requ
 	if mayNameCluster(ctx, err) {
 		writer.Header().Set(clusterHeader, g.cluster.name.Load().text)
 	}
-	if err = cmp.Or(err, getSender(ctx).setSeenVersion(methodName, request.Header.Values(seenVersionHeader))); err != nil {
+	if err = cmp.Or(err, getSender(ctx).applyOrderHeaders(methodName, request.Header.Values)); err != nil {
 		return err
 	}
+	getSender(ctx).httpMethod = request.Method
 	call := &httpCall{
 		gateway: g, pool: pool, writer: writer, request: request.WithContext(ctx), query: query, releaseBody: func() {},
 	}
@@ -185,6 +185,7 @@ func (g *Gateway) serveUnary(ctx context.Context, call *httpCall, target route) 
 	case err != nil:
 		return err
 	}
+	movePermitToHeader(call.writer, response)
 	line, release, err := call.encodeResponse(response, target.isRead)
 	if err != nil {
 		return err
@@ -213,6 +214,7 @@ func writeFailure(writer http.ResponseWriter, err error) {
 	if result.isOutcomeExpired {
 		writer.Header().Set(outcomeExpiredHeader, "true")
 	}
+	movePermitToHeader(writer, result.message)
 	writeJSON(writer, result.httpStatus, encodeFailure(result))
 }
 

@@ -17,6 +17,9 @@ const (
 	byteOrderMark     = "\uFEFF"
 )
 
+// fieldHeaders maps a header to the field of a write that it sets.
+var fieldHeaders = map[string]string{idempotencyHeader: "idempotency_key", permitHeader: "permit"}
+
 // decodeJSON fills message from the body, the query and the headers.
 func (c *httpCall) decodeJSON(message proto.Message, isRead bool) error {
 	body, err := c.readBody("JSON body", maxJSONBytes)
@@ -55,13 +58,15 @@ func checkGivenField(message protoreflect.Message, field protoreflect.FieldDescr
 	return checkZeroField(field.Name())
 }
 
-// decodeParameters sets the fields of message that the query and the Idempotency-Key header name.
+// decodeParameters sets the fields of message that the query names, and for a write those in fieldHeaders.
 func (c *httpCall) decodeParameters(message proto.Message, isRead bool) error {
-	if keys := c.request.Header[idempotencyHeader]; keys != nil && !isRead {
-		if keys[0] == "" {
-			return newInvalidError("%s is empty", idempotencyHeader)
+	for header, name := range fieldHeaders {
+		if values := c.request.Header[header]; values != nil && !isRead {
+			if values[0] == "" {
+				return newInvalidError("%s is empty", header)
+			}
+			c.query[name] = append(c.query[name], values...)
 		}
-		c.query["idempotency_key"] = append(c.query["idempotency_key"], keys...)
 	}
 	target := message.ProtoReflect()
 	for name, texts := range c.query {

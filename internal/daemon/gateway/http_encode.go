@@ -8,6 +8,8 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/epochkv/epochkv/api"
 )
 
 // encodeJSON returns message as one line, without its end.
@@ -48,6 +50,24 @@ func getStringLength(encoded []byte) int {
 		if backslashCount := len(before) - len(bytes.TrimRight(before, `\`)); backslashCount%2 == 0 {
 			return length
 		}
+	}
+}
+
+// movePermitToHeader leaves message, a whole response, readable for a strict JSON decoder with the schema of 0.3.0.
+func movePermitToHeader(writer http.ResponseWriter, message any) {
+	var permit string
+	switch message := message.(type) {
+	case *api.Entry:
+		permit, message.Permit = message.Permit, ""
+	case *api.CommitResponse:
+		permit, message.Permit = message.Permit, ""
+	case *api.Failure:
+		if permit = message.Permit; message.Reason != api.Failure_PERMIT_REQUIRED {
+			message.Permit = ""
+		}
+	}
+	if permit != "" {
+		writer.Header().Set(permitHeader, permit)
 	}
 }
 

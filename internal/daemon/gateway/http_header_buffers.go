@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"sync"
 
-	"github.com/epochkv/epochkv/internal/daemon/pacedconn"
 	"github.com/epochkv/epochkv/internal/limiter"
 	"github.com/epochkv/epochkv/internal/transport"
 )
@@ -47,7 +46,7 @@ func (l countingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &headerCounter{Conn: connection, prober: httpProber{output: connection, monitor: pacedconn.FindMonitor(connection)}}
+	c := &headerCounter{Conn: connection}
 	if secured, isSecured := connection.(*tls.Conn); isSecured {
 		c.state = new(secured.ConnectionState())
 	}
@@ -61,7 +60,6 @@ type headerCounter struct {
 	// state is nil for plaintext. Otherwise the handshake is complete.
 	state   *tls.ConnectionState
 	account *limiter.Account
-	prober  httpProber
 
 	mutex sync.Mutex
 	// parsedBytes estimates the memory of the input since the end of the last request, until isInHandler.
@@ -94,7 +92,7 @@ func (c *headerCounter) Write(data []byte) (int, error) {
 	if hasFailed {
 		return 0, net.ErrClosed
 	}
-	return c.prober.writeResponse(data)
+	return c.Conn.Write(data)
 }
 
 func (c *headerCounter) reserveParsedBytes() (isReserved bool) {
@@ -123,7 +121,6 @@ func encodeRejection(result *failure) []byte {
 }
 
 func (c *headerCounter) startRequest(request *http.Request) {
-	c.prober.startRequest()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isInHandler = true

@@ -33,6 +33,7 @@ func (g *Gateway) serveKey(ctx context.Context, call *httpCall, key string) erro
 	}
 	if err == nil {
 		setETag(call.writer, entry.Version)
+		movePermitToHeader(call.writer, entry)
 		writeJSON(call.writer, http.StatusOK, encodeJSON(entry))
 	}
 	return err
@@ -60,6 +61,7 @@ func (g *Gateway) serveGet(ctx context.Context, call *httpCall, key string) erro
 	}
 	defer release()
 	setETag(call.writer, entry.Version)
+	movePermitToHeader(call.writer, entry)
 	call.writer.Header().Set("Content-Type", "application/octet-stream")
 	http.ServeContent(call.writer, call.request, "", time.Time{}, bytes.NewReader(entry.Value))
 	return nil
@@ -79,9 +81,6 @@ func (g *Gateway) servePut(ctx context.Context, call *httpCall, key string) (_ *
 	if err := call.decodeParameters(request, false); err != nil {
 		return nil, err
 	}
-	if err := call.checkProxiedWrite(request.GetIdempotencyKey()); err != nil {
-		return nil, err
-	}
 	return g.service.Put(ctx, request)
 }
 
@@ -98,9 +97,6 @@ func (g *Gateway) serveDelete(ctx context.Context, call *httpCall, key string) (
 	}
 	request := &api.DeleteRequest{Key: key, IfVersion: ifVersion}
 	if err := call.decodeParameters(request, false); err != nil {
-		return nil, err
-	}
-	if err := call.checkProxiedWrite(request.GetIdempotencyKey()); err != nil {
 		return nil, err
 	}
 	return g.service.Delete(ctx, request)

@@ -7,13 +7,24 @@ import (
 	"github.com/epochkv/epochkv/client"
 )
 
+// writeMessage is a request that can have a permit.
+type writeMessage interface {
+	GetIdempotencyKey() string
+	GetPermit() string
+}
+
 // keyCall translates a call on one key to and from the native protocol.
 type keyCall struct {
 	message   keyedMessage
 	ifVersion *uint64
 	request   *api.Request
-	// key is set by prepareRequest.
-	key string
+	// omitsPermit leaves the permit out of each result but PERMIT_REQUIRED.
+	omitsPermit bool
+	// key and sender are set by prepareRequest.
+	key    string
+	sender *senderContext
+	// missingProof is set if the write lacks its proof of order. request is then the read that yields a permit.
+	missingProof string
 }
 
 func newKeyCall(message keyedMessage, ifVersion *uint64, request *api.Request) keyCall {
@@ -38,16 +49,31 @@ func (c *keyCall) prepareRequest(ctx context.Context) (err error) {
 		return err
 	}
 	c.request.Key = []byte(c.key)
-	if write, isWrite := c.message.(interface{ GetIdempotencyKey() string }); isWrite {
-		c.request.IdempotencyKey = []byte(write.GetIdempotencyKey())
-	}
 	if c.ifVersion != nil {
 		if *c.ifVersion == 0 {
 			return newInvalidError("if_version is 0, which no key has; if_absent requires an absent key")
 		}
 		c.request.IfVersion = *c.ifVersion
 	}
-	return authorize(ctx, c.request)
+	return c.admitRequest(ctx, c.message)
+}
+
+// admitRequest authorizes request, and gives it the idempotency key and the permit of message.
+func (c *keyCall) admitRequest(ctx context.Context, message any) error {
+	if write, isWrite := message.(interface{ GetIdempotencyKey() string }); isWrite {
+		c.request.IdempotencyKey = []byte(write.GetIdempotencyKey())
+	}
+	if err := authorize(ctx, c.request); err != nil {
+		return err
+	}
+	if c.sender = getSender(ctx); !c.request.IsWrite() {
+		return nil
+	}
+	var permitText string
+	if write, hasPermit := message.(writeMessage); hasPermit {
+		permitText = write.GetPermit()
+	}
+	return c.applyProof(permitText)
 }
 
 // convertResponse returns the result of the call whose request has ended with response and err.
@@ -58,17 +84,28 @@ func (c *keyCall) convertResponse(response *api.Response, err error) (*api.Entry
 		Token: response.GetToken(), Holder: string(response.GetHolder()), TTL: ttl,
 	})
 	entry.Epoch = response.GetEpoch()
-	if err == nil {
+	result := c.convertFailure(response, err)
+	if result == nil {
+		entry.Permit = c.issuePermit(response)
 		if c.request.StartsTTL() {
 			entry.ValidMs = uint32(max(client.GetLeaseValidity(ttl).Milliseconds(), 0))
 		}
 		return entry, nil
 	}
-	result := toFailure(err)
-	result.retryAfter = toDuration(response.GetRetryAfterMs())
-	if entry.Version != 0 {
+	if entry.Version != 0 && c.missingProof == "" {
 		entry.Value = nil // gRPC sends a failure in a header, whose size its clients limit.
 		result.message.Current = entry
 	}
 	return nil, result
+}
+
+// convertFailure returns nil if the call, whose request has ended with response and err, has succeeded.
+func (c *keyCall) convertFailure(response *api.Response, err error) *failure {
+	if err == nil && c.missingProof == "" {
+		return nil
+	}
+	permitText := c.issuePermit(response)
+	result := toFailure(c.explainOrderFailure(response, err, permitText))
+	result.retryAfter, result.message.Permit = toDuration(response.GetRetryAfterMs()), permitText
+	return result
 }

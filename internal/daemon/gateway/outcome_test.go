@@ -69,21 +69,17 @@ func startFakeCluster(t *testing.T, config gateway.Config) endpoint {
 	return startGateway(t, config)
 }
 
-// startGateway serves a gateway on one port for each protocol. The end of the test closes config.Client.
+// startGateway serves a gateway that needs no permits, on one port for each protocol. The end of the test closes config.Client.
 func startGateway(t *testing.T, config gateway.Config) endpoint {
 	t.Helper()
-	return startWrappedGateway(t, config, func(listener net.Listener) net.Listener { return listener })
-}
-
-func startWrappedGateway(t *testing.T, config gateway.Config, wrapGRPCListener func(net.Listener) net.Listener) endpoint {
-	t.Helper()
+	config.AllowsUnorderedWrites = true
 	front := gateway.New(config)
 	httpServer, grpcServer := httptest.NewUnstartedServer(front), front.NewGRPCServer()
 	httpServer.Config.ConnContext = gateway.WithConnection
 	httpServer.Start()
 	grpcListener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
-	go func() { _ = grpcServer.Serve(wrapGRPCListener(grpcListener)) }()
+	go func() { _ = grpcServer.Serve(grpcListener) }()
 	t.Cleanup(func() {
 		config.Client.Close()
 		grpcServer.Stop()

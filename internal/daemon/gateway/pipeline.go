@@ -86,8 +86,7 @@ func (p *pipeline) receiveCalls() error {
 		if len(message.Requests) == 0 {
 			return newInvalidError("requests is empty")
 		}
-		arrived, err := p.responses.takeArrival()
-		if err != nil {
+		if getSender(p.stream.Context()).arrival.earliestTime, err = p.responses.takeArrival(); err != nil {
 			return err
 		}
 		if err := p.addUnfinished(len(message.Requests)); err != nil {
@@ -98,7 +97,7 @@ func (p *pipeline) receiveCalls() error {
 			if index%callsPerWait == callsPerWait-1 {
 				waitForNextTurn(p.stream.Context(), call.Renew != nil)
 			}
-			if err := p.startCall(call, arrived, timeout); err != nil {
+			if err := p.startCall(call, timeout); err != nil {
 				p.finishCall(call.Id, nil, err)
 			}
 		}
@@ -115,7 +114,7 @@ func (p *pipeline) addUnfinished(callCount int) error {
 }
 
 // startCall leads to finishCall unless it returns an error.
-func (p *pipeline) startCall(call *api.PipelineRequest_Call, arrived arrivalGroup, timeout time.Duration) error {
+func (p *pipeline) startCall(call *api.PipelineRequest_Call, timeout time.Duration) error {
 	if (call.Get == nil) == (call.Renew == nil) {
 		return newInvalidError("call %d must set exactly one of get and renew", call.Id)
 	}
@@ -125,12 +124,10 @@ func (p *pipeline) startCall(call *api.PipelineRequest_Call, arrived arrivalGrou
 	} else {
 		pool, forwarded = p.service.pools.renewals, newRenewalCall(call.Renew)
 	}
-	a := &getSender(ctx).arrival
-	p.responses.setCallArrival(a, arrived, timeout, forwarded.request.HasValue)
 	if err := forwarded.prepareRequest(ctx); err != nil {
 		return err
 	}
-	timeout -= time.Since(a.earliestTime)
+	timeout -= time.Since(getSender(ctx).arrival.earliestTime)
 	if timeout <= 0 {
 		return errCallExpired
 	}

@@ -16,17 +16,16 @@ const (
 	arrivalResolution = time.Millisecond
 )
 
-// arrivalGroup describes consecutive messages, none of which has arrived before earliestTime or was sent before sentAfter.
+// arrivalGroup describes consecutive messages, none of which has arrived before earliestTime.
 type arrivalGroup struct {
-	earliestTime, sentAfter time.Time
-	messageCount            int
+	earliestTime time.Time
+	messageCount int
 }
 
 // messageArrivals records when each message of one stream begins to arrive. gRPC buffers messages while the handler
 // waits, up to the stream's window, and keeps no times. The mutex of the countedConn guards all fields.
 type messageArrivals struct {
-	monitor pacedconn.Monitor
-	pings   *pingState
+	input pacedconn.Input
 	// groups holds the messages that the handler has not received, oldest first.
 	groups []arrivalGroup
 
@@ -65,48 +64,31 @@ func (m *messageArrivals) scanPayload(data []byte) {
 }
 
 func (m *messageArrivals) addMessage() {
-	arrivalTime := m.monitor.GetArrivalTime()
+	arrivalTime := m.input.GetArrivalTime()
 	if len(m.groups) == 0 || arrivalTime.Sub(m.groups[len(m.groups)-1].earliestTime) >= arrivalResolution {
-		m.groups = append(m.groups, arrivalGroup{earliestTime: arrivalTime, sentAfter: m.pings.confirmedAt})
+		m.groups = append(m.groups, arrivalGroup{earliestTime: arrivalTime})
 	}
 	m.groups[len(m.groups)-1].messageCount++
 }
 
 // recordMessageArrivals enables takeArrival. It must precede the stream's first DATA frame.
-func (s *countedStream) recordMessageArrivals() {
+func (s *countedStream) recordMessageArrivals(input pacedconn.Input) {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
-	s.arrivals = &messageArrivals{monitor: s.connection.monitor, pings: &s.connection.pings}
-	if !s.hasEnded {
-		s.connection.addPipelineLocked()
-	}
+	s.arrivals = &messageArrivals{input: input}
 }
 
-// takeArrival must follow each received message. It returns the group of that message.
-func (s *countedStream) takeArrival() (arrivalGroup, error) {
+// takeArrival must follow each received message. It returns a time that precedes its arrival.
+func (s *countedStream) takeArrival() (time.Time, error) {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	m := s.arrivals
 	if len(m.groups) == 0 { // Only a message that follows the stream's end has no record.
-		return arrivalGroup{}, errCallerGone
+		return time.Time{}, errCallerGone
 	}
 	oldest := &m.groups[0]
 	if oldest.messageCount--; oldest.messageCount == 0 {
 		m.groups = m.groups[1:]
 	}
-	return *oldest, nil
-}
-
-// setCallArrival makes a describe a call in a message of group. hasValue is set for a renewal with a value.
-func (s *countedStream) setCallArrival(a *arrival, group arrivalGroup, timeout time.Duration, hasValue bool) {
-	a.earliestTime, a.timeout = group.earliestTime, timeout
-	if hasValue {
-		// No cancellation follows a message, so only sentAfter bounds its delay in a network cut. An unanswered ping
-		// does not show a cut: a blocking client reads its socket only during a call.
-		if s.connection.hasTimedOutSince(group.sentAfter) && group.sentAfter.Before(a.earliestTime) {
-			a.earliestTime = group.sentAfter
-		}
-		s.connection.limitPipelinePingInterval(max(timeout/4, answerMargin))
-	}
-	a.sentAfter = a.earliestTime
+	return oldest.earliestTime, nil
 }

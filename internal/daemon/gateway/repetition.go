@@ -19,8 +19,8 @@ const previousAttemptsHeader = "grpc-previous-rpc-attempts"
 var (
 	proxyHeaders = []string{"Via", "Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-Ip"}
 
-	errUnkeyedRetry = fmt.Errorf("%w: gRPC has retried a write that has no idempotency_key, and an earlier attempt may have "+
-		"applied: set idempotency_key, or remove the method from the retry policy", client.ErrUnknown)
+	errUnkeyedRetry = fmt.Errorf("%w: gRPC has retried a write that has no permit or idempotency_key, and an earlier attempt may have "+
+		"applied: set either, or remove the method from the retry policy", client.ErrUnknown)
 )
 
 // showsProxy reports whether request has a sign of a proxy. nginx adds no header by default, but speaks HTTP/1.0.
@@ -30,17 +30,11 @@ func showsProxy(request *http.Request) bool {
 
 // mayBeProxyRetry reports whether a proxy can have sent request before. HTTP lets it repeat a PUT or a DELETE.
 func mayBeProxyRetry(request *http.Request) bool {
-	return (request.Method == http.MethodPut || request.Method == http.MethodDelete) && showsProxy(request)
+	return isRepeatableMethod(request.Method) && showsProxy(request)
 }
 
-// checkProxiedWrite rejects a write that a proxy could apply twice.
-func (c *httpCall) checkProxiedWrite(idempotencyKey string) error {
-	if idempotencyKey != "" || !mayBeProxyRetry(c.request) {
-		return nil
-	}
-	return newInvalidError("a proxy can repeat a %s, so one that has HTTP/1.0 or a forwarding header needs an %s: send one, "+
-		"use POST /v1/put or /v1/delete, or configure nginx with `proxy_set_header Idempotency-Key $request_id;`",
-		c.request.Method, idempotencyHeader)
+func isRepeatableMethod(httpMethod string) bool {
+	return httpMethod == http.MethodPut || httpMethod == http.MethodDelete
 }
 
 // isRetriedWrite reports whether the gRPC method at path, which is in Store, has side effects, and the sender's library
@@ -58,7 +52,9 @@ func hasUnkeyedWrite(request any) bool {
 	case *api.CommitRequest:
 		transaction, err := newTransaction(message)
 		native := &api.Request{Operation: api.Operation_OPERATION_TRANSACTION, Transaction: transaction}
-		return err == nil && native.IsWrite() && message.GetIdempotencyKey() == ""
+		return err == nil && native.IsWrite() && message.GetIdempotencyKey()+message.Permit == ""
+	case writeMessage:
+		return message.GetIdempotencyKey()+message.GetPermit() == ""
 	case interface{ GetIdempotencyKey() string }:
 		return message.GetIdempotencyKey() == ""
 	default:

@@ -17,21 +17,6 @@ func markAsRetry(ctx context.Context) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, "grpc-previous-rpc-attempts", "1")
 }
 
-func TestProxiedWriteNeedsAnIdempotencyKey(t *testing.T) {
-	_, e := startCluster(t)
-	for _, header := range []string{"Via", "Forwarded", "X-Forwarded-For", "X-Real-IP"} {
-		e.expect(400, "proxy_set_header", "PUT", "/v1/kv/a", "x", header, "proxy")
-		e.expect(400, "proxy_set_header", "DELETE", "/v1/kv/a", "", header, "proxy")
-	}
-	if status := e.sendRaw("PUT /v1/kv/a HTTP/1.0\r\nHost: localhost\r\n\r\n"); status != 400 {
-		t.Errorf("status %d for a PUT in HTTP/1.0, expected 400", status)
-	}
-	e.expect(404, "", "GET", "/v1/kv/a", "", "Via", "proxy")
-	e.expect(200, "", "PUT", "/v1/kv/a", "x", "Via", "proxy", "Idempotency-Key", "put")
-	e.expect(200, "", "DELETE", "/v1/kv/a?idempotency_key=delete", "", "Via", "proxy")
-	e.expect(200, "", "POST", "/v1/put", `{"key": "a"}`, "Via", "proxy")
-}
-
 func TestUnkeyedGRPCRetryIsUnknown(t *testing.T) {
 	_, e := startCluster(t)
 	ctx := markAsRetry(t.Context())

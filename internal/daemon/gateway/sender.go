@@ -20,14 +20,19 @@ type senderContext struct {
 	caller     host.Caller
 	denial     error
 	connection *pacedconn.Classifier
-	shedder    *Shedder
+	gateway    *Gateway
 	arrival    arrival
 	// isInCluster is set once checkExpected has accepted the call.
 	isInCluster bool
 	// mayRepeatLostOutcome is set if the call names a predecessor, whose outcomes may still be expected.
 	mayRepeatLostOutcome bool
+	// httpMethod is empty for gRPC.
+	httpMethod string
 	// seenVersion is the call's seenVersionHeader, or 0.
 	seenVersion uint64
+	// isUnordered is the call's unorderedHeader.
+	isUnordered     bool
+	isEarlierPython bool
 }
 
 type senderKey struct{}
@@ -44,7 +49,7 @@ func (g *Gateway) withSender(ctx context.Context, state *tls.ConnectionState,
 	connection *pacedconn.Classifier, arrived arrival,
 ) context.Context {
 	s := &senderContext{
-		Context: ctx, name: getCertificateName(state), connection: connection, shedder: g.config.Shedder, arrival: arrived,
+		Context: ctx, name: getCertificateName(state), connection: connection, gateway: g, arrival: arrived,
 	}
 	if g.config.Authenticate != nil {
 		s.caller, s.denial = g.config.Authenticate(state)
@@ -69,8 +74,8 @@ func getSenderName(ctx context.Context) string {
 }
 
 // authorize is the one check that every call passes before it is forwarded. It returns an error if the sender must not
-// send request, if the node sheds it, or if it is a write that its sender may have given up.
-// It sets the scope and the seen version of request.
+// send request, if the node sheds it, or if it is a write that its sender has given up.
+// It sets the scope of request.
 func authorize(ctx context.Context, request *api.Request) error {
 	sender, exists := ctx.Value(senderKey{}).(*senderContext)
 	if !exists {
@@ -83,13 +88,10 @@ func authorize(ctx context.Context, request *api.Request) error {
 	if denial != nil {
 		return fmt.Errorf("%w: %s", client.ErrPermissionDenied, denial.Error())
 	}
-	if err := sender.pinSeenVersion(request); err != nil {
+	if err := sender.gateway.config.Shedder.admitRequest(request, sender.connection); err != nil || !request.IsWrite() {
 		return err
 	}
-	if err := sender.shedder.admitRequest(request, sender.connection); err != nil || !request.IsWrite() {
-		return err
-	}
-	return sender.arrival.checkWrite(ctx, request)
+	return sender.arrival.checkWrite(ctx)
 }
 
 // getSender requires a context that derives from withSender.
@@ -111,5 +113,5 @@ func waitForNextTurn(ctx context.Context, isRenewal bool) {
 	if isRenewal {
 		class = pacedconn.ClassPriority
 	}
-	sender.shedder.queue.Wait(class)
+	sender.gateway.config.Shedder.queue.Wait(class)
 }

@@ -21,8 +21,6 @@ type service struct {
 	pools       callPools
 	buffers     *limiter.Buffers
 	lists       *listQueue
-
-	lockOrder lockOrder
 }
 
 // keyedMessage is a message that names a key.
@@ -101,7 +99,7 @@ func (s *service) ReleaseLease(ctx context.Context, request *api.ReleaseLeaseReq
 }
 
 func (s *service) RevokeLease(ctx context.Context, request *api.RevokeLeaseRequest) (*api.Entry, error) {
-	revocation := &api.Request{Operation: api.Operation_OPERATION_LEASE_REVOKE, IsImmediate: request.Immediate}
+	revocation := &api.Request{Operation: api.Operation_OPERATION_LEASE_REVOKE, Token: request.GetToken(), IsImmediate: request.Immediate}
 	return s.forward(ctx, newKeyCall(request, nil, revocation))
 }
 
@@ -118,10 +116,7 @@ func (s *service) Lock(ctx context.Context, request *api.LockRequest) (*api.Entr
 	call := newKeyCall(request, nil, &api.Request{
 		Operation: api.Operation_OPERATION_LOCK_ENQUEUE, Holder: []byte(request.Holder), Value: request.Value, TtlMs: ttlMs,
 	})
-	key, _ := getKey(request) // prepareRequest returns this error.
-	remove, err := s.lockOrder.prepareInOrder(ctx, lockOrderKey{getSender(ctx).connection, key}, call.prepareRequest)
-	defer remove()
-	if err != nil {
+	if err := call.prepareRequest(ctx); err != nil {
 		return nil, err
 	}
 	if request.Holder == "" {

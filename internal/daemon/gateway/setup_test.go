@@ -31,9 +31,20 @@ func newEndpoint(t *testing.T, address string, options ...grpc.DialOption) endpo
 	return endpoint{t, "http://" + address, connection, api.NewStoreClient(connection)}
 }
 
+// startCluster returns a cluster that needs no permits, for the tests of other subjects.
 func startCluster(t *testing.T) (*epochkvtest.Cluster, endpoint) {
 	t.Helper()
-	cluster := epochkvtest.Start(t)
+	return startClusterWithOptions(t, epochkvtest.Options{AllowsUnorderedWrites: true})
+}
+
+func startDefaultCluster(t *testing.T) (*epochkvtest.Cluster, endpoint) {
+	t.Helper()
+	return startClusterWithOptions(t, epochkvtest.Options{})
+}
+
+func startClusterWithOptions(t *testing.T, options epochkvtest.Options) (*epochkvtest.Cluster, endpoint) {
+	t.Helper()
+	cluster := epochkvtest.StartWithOptions(t, options)
 	return cluster, newEndpoint(t, cluster.GetHTTPAddress("n1"))
 }
 

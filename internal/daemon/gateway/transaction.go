@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/validation"
 )
 
 func (s *service) Commit(ctx context.Context, request *api.CommitRequest) (*api.CommitResponse, error) {
@@ -13,22 +14,21 @@ func (s *service) Commit(ctx context.Context, request *api.CommitRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
-	forwarded := &api.Request{
-		Operation: api.Operation_OPERATION_TRANSACTION, Transaction: transaction, IdempotencyKey: []byte(request.GetIdempotencyKey()),
+	call := keyCall{
+		key:     string(validation.GetFirstKey(transaction)),
+		request: &api.Request{Operation: api.Operation_OPERATION_TRANSACTION, Transaction: transaction},
 	}
-	if err := authorize(ctx, forwarded); err != nil {
+	if err := call.admitRequest(ctx, request); err != nil {
 		return nil, err
 	}
-	response, err := s.client.TryDo(ctx, forwarded)
-	if err != nil {
-		result := toFailure(err)
-		result.retryAfter = toDuration(response.GetRetryAfterMs())
+	response, err := s.client.TryDo(ctx, call.request)
+	if result := call.convertFailure(response, err); result != nil {
 		if errors.Is(err, client.ErrConditionFailed) {
 			result.message.FailedCondition = new(response.GetFailedCondition())
 		}
 		return nil, result
 	}
-	result := &api.CommitResponse{Version: response.Version, Epoch: response.Epoch}
+	result := &api.CommitResponse{Version: response.Version, Epoch: response.Epoch, Permit: call.issuePermit(response)}
 	for index, record := range response.Records[:min(len(response.Records), len(transaction.Operations))] {
 		result.Results = append(result.Results, newEntry(client.Record{
 			Key: string(transaction.Operations[index].Key), Value: record.Value, Version: record.Version,

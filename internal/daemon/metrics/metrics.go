@@ -28,6 +28,8 @@ type Sample[T any] struct {
 	Server  reactor.Stats
 	// BufferedBytes is the use of --max-buffered-bytes.
 	BufferedBytes int64
+	// GatewayWrites is the result of gateway.WriteCounts.GetCounts. It is nil on a controller member.
+	GatewayWrites map[string]uint64
 	// CertificateExpiry is zero without TLS.
 	CertificateExpiry time.Time
 }
@@ -62,6 +64,10 @@ func (c collector[T]) Collect(output chan<- prometheus.Metric) {
 	w.writeCounter("link_failures_total", "Connections to other members that failed or were rejected.", sample.Server.LinkFailureCount)
 	w.writeCounter("dropped_messages_total", "Messages to other members that found their link full or closed.", sample.Server.DroppedMessageCount)
 	w.writeDatagramStats(sample.Server.Datagrams)
+	for proof, count := range sample.GatewayWrites {
+		w.writeLabeledCounter("gateway_writes_total", "HTTP and gRPC writes that need a permit, by their proof of order.",
+			prometheus.Labels{"proof": proof}, count)
+	}
 	if !sample.CertificateExpiry.IsZero() {
 		w.writeGauge("certificate_expiry_timestamp_seconds", "Time at which the process's certificate expires.", float64(sample.CertificateExpiry.Unix()))
 	}

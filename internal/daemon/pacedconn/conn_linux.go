@@ -29,7 +29,6 @@ type conn struct {
 	Classifier
 	poller                      *Poller
 	localAddress, remoteAddress net.Addr
-	handshakeAt                 time.Time
 	// countedPeriod belongs to the Poller's goroutine.
 	countedPeriod int64
 	// writeMutex keeps concurrent writes from interleaving while they wait for the socket.
@@ -49,11 +48,6 @@ type conn struct {
 	// The event can be that of a closed socket with the same descriptor.
 	mayHaveHungUp bool
 	age           inputAge
-	// sentAt precedes the latest send. acknowledgedAt is the latest result of GetAcknowledgedTime.
-	sentAt, acknowledgedAt time.Time
-	stall                  outputStall
-	// timeoutCount is the kernel's count at the last PollRetransmissionTimeout.
-	timeoutCount uint16
 	// heldOutput has been accepted by Write, but not yet by the socket.
 	heldOutput       []byte
 	isFlushScheduled bool
@@ -244,7 +238,6 @@ func (c *conn) sendLocked(data []byte) (int, error) {
 	if len(data) == 0 {
 		return 0, nil
 	}
-	startedAt := time.Now()
 	count := transport.SendAvailable(c.descriptor, data)
 	for count < len(data) { // Only this slower call tells a full socket from a failed one.
 		moreCount, err := unix.SendmsgN(c.descriptor, data[count:], nil, nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
@@ -255,9 +248,6 @@ func (c *conn) sendLocked(data []byte) (int, error) {
 			return count, os.NewSyscallError("sendmsg", err)
 		}
 		count += moreCount
-	}
-	if count > 0 {
-		c.sentAt = startedAt
 	}
 	return count, nil
 }

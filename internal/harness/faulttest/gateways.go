@@ -16,10 +16,10 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/status"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/harness/permits"
 )
 
 // gatewayAttemptTimeout is the time after which a request is repeated on the next node.
@@ -41,14 +41,15 @@ type gatewaySet struct {
 type sendFunction func(ctx context.Context, target gateway, request *api.Request, idempotencyKey string) (*api.Response, error)
 
 func (r *run) newGatewaySet() *gatewaySet {
-	set, httpClient := &gatewaySet{run: r}, &http.Client{Transport: &http.Transport{}}
+	set, httpClient := &gatewaySet{run: r}, &http.Client{Transport: permits.Transport{Transport: &http.Transport{}}}
 	context.AfterFunc(r.ctx, httpClient.CloseIdleConnections)
 	redial := grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: gatewayAttemptTimeout}
 	redial.Backoff.MaxDelay = gatewayAttemptTimeout
 	for _, node := range r.listNodes() {
 		address := r.cluster.GetProcess(node).HTTPAddress
 		connection, err := grpc.NewClient("passthrough:///"+address,
-			grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithConnectParams(redial), grpc.WithNoProxy())
+			grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithConnectParams(redial), grpc.WithNoProxy(),
+			grpc.WithUnaryInterceptor(permits.InterceptUnary))
 		r.requireNoError(err)
 		context.AfterFunc(r.ctx, func() { connection.Close() })
 		set.gateways = append(set.gateways, gateway{address, httpClient, api.NewStoreClient(connection)})
@@ -144,19 +145,9 @@ func commitThroughGRPC(ctx context.Context, store api.StoreClient, transaction *
 	return response, nil
 }
 
-// findFailure returns the detail of a gRPC error, or nil.
-func findFailure(err error) *api.Failure {
-	for _, detail := range status.Convert(err).Details() {
-		if failure, isFailure := detail.(*api.Failure); isFailure {
-			return failure
-		}
-	}
-	return nil
-}
-
 // convertFailure returns the response that a gRPC error stands for, or else err.
 func convertFailure(err error) (*api.Response, error) {
-	failure := findFailure(err)
+	failure := api.FindFailure(err)
 	response := &api.Response{
 		Version: failure.GetCurrent().GetVersion(), Token: failure.GetCurrent().GetToken(), FailedCondition: failure.GetFailedCondition(),
 	}

@@ -112,7 +112,7 @@ func (w *watcher) followWatch(ctx context.Context, c *client.Client) error {
 func (w *watcher) watchThroughGateway(gateways *gatewaySet) {
 	request := &api.WatchRequest{Key: watchedPrefix, Prefix: true}
 	for index := 0; sleepContext(w.run.ctx, pollInterval); index++ {
-		if err := w.followStream(gateways.get(index).store, request); findFailure(err).GetReason() == api.Failure_HISTORY_LOST {
+		if err := w.followStream(gateways.get(index).store, request); api.FindFailure(err).GetReason() == api.Failure_HISTORY_LOST {
 			request.Cursor = ""
 		}
 	}

@@ -48,6 +48,7 @@ type Evaluator struct {
 	pendingRetentionFloor ids.Version
 	// leaseDelayVersion is the version of the last entry that changes the lease delay.
 	leaseDelayVersion ids.Version
+	marks             markTable
 	// due holds slots of the store whose deadlines have passed, and that have yet to be examined.
 	due []records.Slot
 	// hasBacklog is true if every entry of expiries since backlogStartedAt has been full.
@@ -85,7 +86,7 @@ func (s *Store) NewEvaluator(now time.Duration) *Evaluator {
 		panic(fmt.Sprintf("store for range %x already has an evaluator", s.hashes))
 	}
 	s.table.ResetDue()
-	s.evaluator = &Evaluator{store: s, tailIndex: s.index, tailVersion: s.version, now: now}
+	s.evaluator = &Evaluator{store: s, tailIndex: s.index, tailVersion: s.version, now: now, marks: newMarkTable(s, now)}
 	return s.evaluator
 }
 
@@ -230,6 +231,9 @@ func (e *Evaluator) isExpired(record *tailRecord) bool {
 
 // write adds the effect of storing or removing record to the entry, and to the tail.
 func (e *Evaluator) write(record *records.Record, event api.EventType) {
+	if record.IsRemoved && record.Key.Space == records.SpaceUser {
+		e.addMark(markWrite, record.Key.Name)
+	}
 	e.entry = appendWriteEffect(e.entry, effectWrite, event, e.stage(record))
 }
 

@@ -80,6 +80,9 @@ func (e *Evaluator) executeWithIdempotencyKey(request *api.Request, key records.
 		rejectIdempotencyKey(response)
 		return
 	}
+	if request.IsOrdered && e.rejectOvertakenWrite(request, response) {
+		return
+	}
 	e.execute(request, response)
 	if e.resolvesOneCall(request) && response.Status == api.Status_STATUS_NEVER_APPLIED {
 		response.IsSeenVersionStale = true

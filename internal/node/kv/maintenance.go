@@ -20,6 +20,7 @@ const (
 func (e *Evaluator) NextMaintenanceEntry(now time.Duration, batchBytes int) []byte {
 	e.beginCall(now)
 	e.expireListSnapshots()
+	e.expireMarks()
 	if e.evictionVersion <= e.store.version {
 		e.writeEvictions()
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 )
 
@@ -106,16 +107,19 @@ func (e *Evaluator) execute(request *api.Request, response *api.Response) {
 		response.Status, response.Message = api.Status_STATUS_OVERLOADED, "the owner is dropping the expired waiters of the lock"
 		return
 	}
+	var previousVersion ids.Version
 	if operation.writeKey == nil {
 		operation.write(e, request, response)
 	} else {
 		e.lookUp(records.Key{Name: request.Key}, &e.current)
+		previousVersion = e.current.Version
 		response.Status = operation.writeKey(e, request, &e.current, response)
 		e.current = tailRecord{}
 		if response.Status != api.Status_STATUS_OK {
 			e.describeFailure(request.Key, response)
 		}
 	}
+	e.markExecutedWrite(request, response.Status, previousVersion)
 	if response.Status == api.Status_STATUS_OK {
 		response.Version = uint64(e.getNextVersion())
 	}

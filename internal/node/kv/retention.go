@@ -43,12 +43,9 @@ func (e *Evaluator) expireRetained(record *records.Record) {
 }
 
 // mayHaveDroppedOutcome reports whether another attempt of request, which has an idempotency key, may have stored an
-// outcome that is gone. Clients of releases up to 0.2.0 send no seen_version, and so cannot be checked.
+// outcome that is gone.
 func (e *Evaluator) mayHaveDroppedOutcome(request *api.Request) bool {
 	seenVersion := ids.Version(request.SeenVersion)
-	if seenVersion == 0 {
-		return false
-	}
 	return seenVersion < max(e.store.retentionFloor, e.pendingRetentionFloor) || seenVersion > max(e.tailVersion, 1) ||
 		isPlainRenewal(request) && seenVersion < e.getRecentRenewalFloor(request.Key)
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/routing"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // newKeyedPut returns a put of "key" whose seen_version is the current version.
@@ -64,17 +63,14 @@ func TestAttemptThatOutlivesItsOutcomeAppliesNothing(t *testing.T) {
 }
 
 func TestLateAttemptWithoutASeenVersionAppliesOnce(t *testing.T) {
-	issue := xfail.Mark(t)
 	owner := newTestOwner(t)
 	request := owner.newKeyedPut("once")
 	request.SeenVersion = 0
 	owner.call(request, statusOK)
 	owner.put("key", "new")
 	owner.expireOutcomes()
-	owner.call(request, statusOK)
-	if value := string(owner.get("key", statusOK).Value); value != "new" {
-		issue.Errorf("the value is %q, expected that of the later write", value)
-	}
+	owner.requireStale(request)
+	requireEqual(t, "value", string(owner.get("key", statusOK).Value), "new")
 }
 
 func TestLateAttemptIsRejectedWhileTheExpiryIsPending(t *testing.T) {

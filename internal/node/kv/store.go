@@ -44,6 +44,8 @@ type progress struct {
 	// It is higher on a copy whose snapshot lacked it, so the state hash omits it.
 	retentionFloor ids.Version
 	leaseDelay     leaseDelay
+	// lastMarkVersion is the version of the last mark of this copy's evaluators. It is not replicated.
+	lastMarkVersion ids.Version
 }
 
 // recordTotals holds sums over a store's records.
@@ -138,9 +140,13 @@ func (s *Store) GetDetailSizes() DetailSizes { return s.outcomes.details.sizes }
 // ReleaseSparePages lowers RecordMemoryBytes by the memory that the store keeps for future records.
 func (s *Store) ReleaseSparePages() { s.table.ReleaseSparePages() }
 
-// MemoryBytes returns the memory held by records, indexes, list snapshots, outcomes and history.
+// MemoryBytes returns the memory held by records, indexes, list snapshots, outcomes, marks and history.
 func (s *Store) MemoryBytes() int64 {
-	return s.RecordMemoryBytes() + s.ListSnapshotBytes() + int64(s.outcomes.getMemoryBytes()+s.history.getMemoryBytes())
+	otherBytes := s.outcomes.getMemoryBytes() + s.history.getMemoryBytes()
+	if s.evaluator != nil {
+		otherBytes += s.evaluator.marks.getMemoryBytes()
+	}
+	return s.RecordMemoryBytes() + s.ListSnapshotBytes() + int64(otherBytes)
 }
 
 // SetHistoryLimit sets the memory for watch history. The next Apply drops any excess.

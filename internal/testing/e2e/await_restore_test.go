@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
@@ -45,11 +46,12 @@ func (c *testCluster) expectNoService() {
 			return !errors.Is(err, client.ErrUnavailable)
 		},
 		"gRPC Put": func() bool {
-			_, err := api.NewStoreClient(connection).Put(ctx, &api.PutRequest{Key: stateKey})
+			_, err := api.NewStoreClient(connection).Put(metadata.AppendToOutgoingContext(ctx, "epochkv-unordered", "true"), &api.PutRequest{Key: stateKey})
 			return err == nil
 		},
 		"HTTP PUT": func() bool {
 			request, _ := http.NewRequestWithContext(ctx, http.MethodPut, "http://"+address+"/v1/kv/early", nil)
+			request.Header.Set("Epochkv-Unordered", "true")
 			response, err := http.DefaultClient.Do(request)
 			return err == nil && response.Body.Close() == nil && response.StatusCode < http.StatusInternalServerError
 		},

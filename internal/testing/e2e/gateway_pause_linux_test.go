@@ -15,6 +15,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/harness/localcluster"
@@ -38,7 +39,7 @@ func dialHTTP(t *testing.T, address string) httpConnection {
 
 func (c httpConnection) sendPut(target string) httpConnection {
 	c.t.Helper()
-	_, err := fmt.Fprintf(c, "PUT /v1/kv/%s HTTP/1.1\r\nHost: localhost\r\nContent-Length: 4\r\n\r\nlate", target)
+	_, err := fmt.Fprintf(c, "PUT /v1/kv/%s HTTP/1.1\r\nHost: localhost\r\nEpochkv-Unordered: true\r\nContent-Length: 4\r\n\r\nlate", target)
 	check(c.t, err)
 	return c
 }
@@ -65,7 +66,9 @@ func TestResumedGatewayStartsNoAbandonedWrite(t *testing.T) {
 	store := api.NewStoreClient(connection)
 	lease, err := store.AcquireLease(c.ctx, &api.AcquireLeaseRequest{Key: "lease", Holder: "a", TtlMs: 600_000, Value: []byte("old")})
 	check(t, err)
-	pipeline, err := store.Pipeline(c.ctx)
+	// Without permits, only the checks of the deadline and the hang-up stop these writes.
+	unordered := metadata.AppendToOutgoingContext(c.ctx, "epochkv-unordered", "true")
+	pipeline, err := store.Pipeline(unordered)
 	check(t, err)
 	reused := dialHTTP(t, gateway.HTTPAddress)
 	reused.sendPut("first").expectStatus("the write before the pause", http.StatusOK)
@@ -77,7 +80,7 @@ func TestResumedGatewayStartsNoAbandonedWrite(t *testing.T) {
 	unexpired := dialHTTP(t, gateway.HTTPAddress).sendPut("unexpired?timeout=2m")
 	renewal := &api.RenewLeaseRequest{Key: "lease", Token: lease.Token, Value: []byte("late")}
 	check(t, pipeline.Send(&api.PipelineRequest{TimeoutMs: 500, Requests: []*api.PipelineRequest_Call{{Renew: renewal}}}))
-	ctx, cancel := context.WithTimeout(c.ctx, 500*time.Millisecond)
+	ctx, cancel := context.WithTimeout(unordered, 500*time.Millisecond)
 	defer cancel()
 	for index := range 50 {
 		check(t, dialHTTP(t, gateway.HTTPAddress).sendPut(fmt.Sprint("abandoned/closed/", index)).Close())

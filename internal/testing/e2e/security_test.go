@@ -22,6 +22,7 @@ import (
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/admin"
 	"github.com/epochkv/epochkv/internal/harness/localcluster"
+	"github.com/epochkv/epochkv/internal/harness/permits"
 	"github.com/epochkv/epochkv/internal/security"
 	"github.com/epochkv/epochkv/internal/transport"
 	"github.com/epochkv/epochkv/internal/transport/frame"
@@ -82,7 +83,7 @@ func (u tenant) callHTTP(id, method, path, body string) string {
 	}
 	request, err := http.NewRequestWithContext(u.cluster.ctx, method, scheme+u.cluster.GetProcess(id).HTTPAddress+path, strings.NewReader(body))
 	check(u.cluster.t, err)
-	response, err := (&http.Transport{TLSClientConfig: u.tlsConfig, DisableKeepAlives: true}).RoundTrip(request)
+	response, err := permits.Transport{Transport: &http.Transport{TLSClientConfig: u.tlsConfig, DisableKeepAlives: true}}.RoundTrip(request)
 	if err != nil {
 		return err.Error()
 	}
@@ -93,7 +94,8 @@ func (u tenant) callHTTP(id, method, path, body string) string {
 }
 
 func (u tenant) newStoreClient() api.StoreClient {
-	connection, err := grpc.NewClient("passthrough:///"+u.cluster.GetProcess("n1").HTTPAddress, grpc.WithTransportCredentials(credentials.NewTLS(u.tlsConfig)))
+	connection, err := grpc.NewClient("passthrough:///"+u.cluster.GetProcess("n1").HTTPAddress,
+		grpc.WithTransportCredentials(credentials.NewTLS(u.tlsConfig)), grpc.WithUnaryInterceptor(permits.InterceptUnary))
 	check(u.cluster.t, err)
 	u.cluster.t.Cleanup(func() { connection.Close() })
 	return api.NewStoreClient(connection)

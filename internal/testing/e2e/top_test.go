@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"regexp"
+	"strings"
 	"testing"
 )
 
@@ -25,6 +26,7 @@ func TestTopNamesCertificatesAndNeedsAnAdministrator(t *testing.T) {
 
 func TestLeaseAndFenceCallsNeedTheRightsToTheirKeys(t *testing.T) {
 	worker := startSecureCluster(t).issue("worker", "--role", "client", "--write", "jobs/", "--read", "config/")
+	_, permitField, _ := strings.Cut(worker.callHTTP("n1", "GET", "/v1/permit?prefix=true&key=jobs/", ""), "{")
 	for _, test := range []struct{ path, body, status string }{
 		{"lease/history", `{"key":"config/a"}`, "200"},
 		{"lease/history", `{"key":"other"}`, "403"},
@@ -32,7 +34,9 @@ func TestLeaseAndFenceCallsNeedTheRightsToTheirKeys(t *testing.T) {
 		{"lease/list", `{"prefix":"config/"}`, "200"},
 		{"lease/list", `{}`, "403"},
 		{"lease/revoke-holder", `{"prefix":"jobs/","holder":"a"}`, "403"},
-		{"delete-prefix", `{"prefix":"jobs/"}`, "200"},
+		{"permit", `{"key":"other"}`, "403"},
+		{"permit", `{"key":"jobs","prefix":true}`, "403"},
+		{"delete-prefix", `{"prefix":"jobs/",` + permitField, "200"},
 		{"delete-prefix", `{"prefix":"jobs"}`, "403"},
 		{"delete-prefix", `{"prefix":"config/"}`, "403"},
 		{"txn", `{"conditions":[{"key":"jobs/a","fence":{"lease_key":"leader","token":1}}]}`, "200"},

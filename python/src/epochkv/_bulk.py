@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from ._errors import Error, OutcomeUnknownError
 from ._transport import Transport
-from .api.service_pb2 import BulkResponse, DeletePrefixRequest, ListRequest, ListResponse, RevokeLeasesRequest
+from .api.service_pb2 import BulkResponse, DeletePrefixRequest, Permit, PermitRequest, RevokeLeasesRequest
 
 
 @dataclass(frozen=True, slots=True)
@@ -16,13 +16,13 @@ class BulkResult:
 
 
 def remove_pages(transport: Transport, method: str, request: DeletePrefixRequest | RevokeLeasesRequest) -> BulkResult:
-    # A read can fail over, so it selects a working endpoint.
-    probe = ListRequest(prefix_bytes=request.prefix_bytes, limit=1, keys_only=True)
-    transport.call("List", probe, ListResponse, is_write=False)
+    # A read can fail over, so it also selects a working endpoint.
+    permit_request = PermitRequest(key_bytes=request.prefix_bytes, prefix=True)
+    request.permit = transport.call("GetPermit", permit_request, Permit, is_write=False).permit
     removed_count = skipped_lease_count = 0
     while True:
         try:
-            # After a successful repetition, an unanswered attempt could still remove a key that the caller then writes.
+            # A repetition would not count the keys that an unanswered attempt has removed.
             page = transport.call(method, request, BulkResponse, is_idempotent=False)
         except Error as error:
             if removed_count == 0:

@@ -77,6 +77,12 @@ class ClosedError(NotAppliedError):
     """The client, the stream or the cache is closed."""
 
 
+class StalePermitError(NotAppliedError):
+    """No attempt with the write's permit can apply. The client repeats the write with permit, and never raises this."""
+
+    permit = ""
+
+
 def reject_empty(**arguments: int | str | None) -> None:
     """Raises InvalidError for an argument that is 0 or "", which gRPC would transmit as absent."""
     for name, value in arguments.items():

@@ -25,6 +25,7 @@ _ERROR_TYPES: dict[int, type[_errors.Error]] = {
     Failure.TOO_LARGE: _errors.TooLargeError,
     Failure.PERMISSION_DENIED: _errors.PermissionDeniedError,
     Failure.WRONG_CLUSTER: _errors.WrongClusterError,
+    Failure.PERMIT_REQUIRED: _errors.StalePermitError,
 }
 # The number of the field `details` of google.rpc.Status.
 _STATUS_DETAILS_FIELD = 3
@@ -40,7 +41,6 @@ class FailedAttempt:
     pushback: float
     is_discarded: bool = False
     """Whether a node has answered, but from a cluster that the client has left or never joined."""
-    is_unimplemented: bool = False
 
     @property
     def may_have_applied(self) -> bool:
@@ -58,6 +58,8 @@ class FailedAttempt:
 def decode_failure(failure: Failure) -> _errors.Error:
     error = _ERROR_TYPES.get(failure.reason, _errors.OutcomeUnknownError)(failure.message)
     error.is_lease_lost = failure.reason == Failure.LEASE_LOST
+    if isinstance(error, _errors.StalePermitError):
+        error.permit = failure.permit
     if failure.HasField("current"):
         error.current = decode_entry(failure.current)
     if failure.HasField("failed_condition"):
@@ -78,7 +80,7 @@ def decode_rpc_error(address: str, rpc_error: grpc.RpcError) -> FailedAttempt:
     error.is_lease_lost |= _get_trailers(rpc_error).get("epochkv-lease-lost") is not None
     is_outcome_expired = "epochkv-outcome-expired" in _get_trailers(rpc_error)
     pushback = math.inf if is_outcome_expired else get_pushback(rpc_error)
-    return FailedAttempt(error, pushback, is_unimplemented=rpc_error.code() == grpc.StatusCode.UNIMPLEMENTED)
+    return FailedAttempt(error, pushback)
 
 
 def get_pushback(call: grpc.Call | grpc.RpcError) -> float:

@@ -33,7 +33,13 @@ _MAX_ATTEMPT_TIMEOUT_SECONDS = 365 * 24 * 3600
 _LEASE_METHODS = ("AcquireLease", "RenewLease", "BatchRenew", "ReleaseLease")
 _WAITING_METHODS = ("Lock", "Watch", "ObserveLeader")
 # A key's owner decides these after it has looked up the idempotency key, so they cover the earlier attempts too.
-FINAL_OUTCOMES = (_errors.NotFoundError, _errors.ConditionFailedError, _errors.LeaseHeldError, _errors.LeaseLostError)
+FINAL_OUTCOMES = (
+    _errors.NotFoundError,
+    _errors.ConditionFailedError,
+    _errors.LeaseHeldError,
+    _errors.LeaseLostError,
+    _errors.StalePermitError,
+)
 
 
 def get_traffic(method: str) -> Traffic:
@@ -111,23 +117,16 @@ class Transport:
 
     def probe_key(self, connection: Connection, key: bytes, timeout: float) -> bool | None:
         """Reports whether the node reaches the owner of key, or returns None if its answer does not tell."""
-        payload = encode_request(service_pb2.GetRequest(key_bytes=key))
-        for method in ("GetSeenVersion", "Get"):  # The first transfers no value, but 0.2.0 lacks it.
-            metadata = self.cluster.build_metadata()
-            try:
-                self.send_attempt(connection, method, payload, timeout, metadata)
-            except ATTEMPT_ERRORS as error:
-                attempt = self.classify_failure(connection, metadata, error)
-                if attempt.is_unimplemented:
-                    continue
-                if attempt.needs_failover:
-                    connection.start_probe()
-                    return False
-                if not isinstance(attempt.error, _errors.NotFoundError):
-                    return None
-            connection.record_answer()
-            return True
-        return None
+        payload, metadata = encode_request(service_pb2.PermitRequest(key_bytes=key)), self.cluster.build_metadata()
+        try:
+            self.send_attempt(connection, "GetPermit", payload, timeout, metadata)
+        except ATTEMPT_ERRORS as error:
+            if not self.classify_failure(connection, metadata, error).needs_failover:
+                return None
+            connection.start_probe()
+            return False
+        connection.record_answer()
+        return True
 
     def call(
         self,
@@ -137,16 +136,13 @@ class Transport:
         *,
         is_write: bool = True,
         is_idempotent: bool = True,
-        is_optional: bool = False,
         deadline: Deadline | None = None,
-        headers: Metadata = (),
         traffic: Traffic | None = None,
     ) -> Response:
         """Repeats request until it has an outcome or times out.
 
         Without is_idempotent, no attempt follows one that may have applied.
-        With is_optional, a node that lacks method gives an empty response.
-        deadline replaces the client's timeout. Every attempt has headers. traffic replaces that of method.
+        deadline replaces the client's timeout. traffic replaces that of method.
         """
         payload = encode_request(request)
         deadline = deadline or Deadline(read_clocks(), self.timeout)
@@ -157,7 +153,7 @@ class Transport:
         while may_retry:
             connection = route.choose_connection()
             timeout = min(attempt_timeout, deadline.get_remaining())
-            attempt_start, metadata = read_clocks(), self.cluster.build_metadata() + headers
+            attempt_start, metadata = read_clocks(), self.cluster.build_metadata()
             try:
                 response, _ = self.send_attempt(connection, method, payload, timeout, metadata)
             except ATTEMPT_ERRORS as error:
@@ -169,8 +165,6 @@ class Transport:
             if isinstance(attempt.error, FINAL_OUTCOMES):
                 route.record_success(connection)
                 retries.record_success()
-            if attempt.is_unimplemented and is_optional:
-                return response_type()
             self.fail_over(route, connection, attempt, request)
             may_have_applied |= is_write and attempt.may_have_applied
             if may_have_applied and self.cluster.restore_count != restore_count:

@@ -1,18 +1,16 @@
-"""Writes that apply at most once, however often they are retried and however late an attempt arrives."""
+"""Writes that apply at most once and overwrite no later one, however late an attempt arrives."""
 
-import contextlib
 import uuid
 
 from ._clock import Deadline, read_clocks
-from ._cluster import Metadata
 from ._connection import Traffic
 from ._entry import encode_key
 from ._errors import (
     InvalidError,
     NotAppliedError,
     OutcomeUnknownError,
-    OverloadedError,
     QuotaExceededError,
+    StalePermitError,
     TooLargeError,
     UnavailableError,
     reject_empty,
@@ -33,10 +31,6 @@ KeyWrite = (
 
 # A server keeps an outcome for this long beyond the 10 minutes in which a caller may start a repetition.
 _GRACE_PERIOD_SECONDS = 60
-# This seen version vouches for no time, but still lets the owner return a stored outcome.
-_OLDEST_SEEN_VERSION = 1
-# A release waits this long for its seen version, or for half its timeout if that is shorter.
-_RELEASE_READ_SECONDS = 1.5
 
 
 def send_write(
@@ -53,28 +47,20 @@ def send_write(
     """
     reject_empty(idempotency_key=idempotency_key)
     request.idempotency_key = idempotency_key or uuid.uuid4().hex
-    deadline, restore_count = Deadline(read_clocks(), transport.timeout), transport.cluster.restore_count
-    seen_version = transport.unknown_writes.get_seen_version(key, request.idempotency_key)
+    deadline = Deadline(read_clocks(), transport.timeout)
+    request.permit = transport.unknown_writes.get_permit(key, request.idempotency_key)
     try:
-        if key is not None and isinstance(request, service_pb2.ReleaseLeaseRequest):
-            # An overloaded node sheds reads but no release, whose token already keeps a late attempt from applying.
-            with contextlib.suppress(OverloadedError, UnavailableError):
-                read_deadline = Deadline(deadline.start, min(transport.timeout / 2, _RELEASE_READ_SECONDS))
-                seen_version = _fetch_seen_version(transport, key, read_deadline, get_traffic(method))
-        elif key is not None and not seen_version:
-            seen_version = _fetch_seen_version(transport, key, deadline, get_traffic(method))
-            may_be_too_new = deadline.start.get_elapsed() > _GRACE_PERIOD_SECONDS
-            if idempotency_key and (may_be_too_new or transport.cluster.restore_count != restore_count):
-                seen_version = _OLDEST_SEEN_VERSION
-        headers: Metadata = (("epochkv-seen-version", str(seen_version)),) if seen_version else ()
-        return transport.call(method, request, response_type, deadline=deadline, headers=headers)
+        # An overloaded node sheds reads but no release, whose token already keeps a late attempt from applying.
+        if key is not None and not request.permit and not isinstance(request, service_pb2.ReleaseLeaseRequest):
+            request.permit = _fetch_permit(transport, key, deadline, get_traffic(method), idempotency_key)
+        return _call_in_order(transport, method, request, response_type, deadline)
     except OutcomeUnknownError:
-        if idempotency_key:
-            transport.unknown_writes.add_write(key, idempotency_key, seen_version)
+        if idempotency_key and request.permit:
+            transport.unknown_writes.add_write(key, idempotency_key, request.permit)
         raise
     except NotAppliedError as error:
-        if isinstance(error, QuotaExceededError) and seen_version:
-            # The owner has stored the rejection, and repeats it for every attempt with this or an older seen version.
+        if isinstance(error, QuotaExceededError) and request.permit:
+            # The owner has stored the rejection, and repeats it for every attempt with this or an older permit.
             transport.unknown_writes.remove_write(key, request.idempotency_key)
             raise
         if idempotency_key is None or isinstance(error, (*FINAL_OUTCOMES, InvalidError, TooLargeError)):
@@ -82,16 +68,27 @@ def send_write(
         raise OutcomeUnknownError(f"an earlier call with this idempotency_key may have applied: {error}") from error
 
 
-def _fetch_seen_version(transport: Transport, key: str, deadline: Deadline, traffic: Traffic) -> int:
-    """Returns 0 if the node is older than 0.3.0."""
-    request = service_pb2.GetRequest(key_bytes=encode_key(key))
+def _call_in_order(
+    transport: Transport, method: str, request: KeyWrite, response_type: type[Response], deadline: Deadline
+) -> Response:
+    """Repeats request while other writes overtake it. Only a call that still waits does, which orders the others."""
+    while True:
+        try:
+            return transport.call(method, request, response_type, deadline=deadline)
+        except StalePermitError as error:
+            if deadline.get_remaining() == 0:
+                raise UnavailableError("other writes of the key have overtaken every attempt") from error
+            request.permit = error.permit
+
+
+def _fetch_permit(
+    transport: Transport, key: str, deadline: Deadline, traffic: Traffic, idempotency_key: str | None
+) -> str:
+    request, restore_count = service_pb2.PermitRequest(key_bytes=encode_key(key)), transport.cluster.restore_count
     response = transport.call(
-        "GetSeenVersion",
-        request,
-        service_pb2.SeenVersion,
-        is_write=False,
-        is_optional=True,
-        deadline=deadline,
-        traffic=traffic,
+        "GetPermit", request, service_pb2.Permit, is_write=False, deadline=deadline, traffic=traffic
     )
-    return response.seen_version
+    is_restored = transport.cluster.restore_count != restore_count
+    if idempotency_key and (is_restored or deadline.start.get_elapsed() > _GRACE_PERIOD_SECONDS):
+        raise OutcomeUnknownError("the outcome of an earlier call with this idempotency_key may have been dropped")
+    return response.permit

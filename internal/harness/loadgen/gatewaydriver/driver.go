@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,23 +37,24 @@ type Config struct {
 // connection sends attempts to one node. It dials on first use.
 type connection interface {
 	// send returns a *rejection if the node has reported a failure. With any other error, the outcome is unknown.
-	send(ctx context.Context, request *loadgen.Request) (*api.Entry, error)
+	send(ctx context.Context, request attempt) (*api.Entry, error)
 	close()
 }
 
 // rejection is a failure that a node has reported.
 type rejection struct {
-	reason  api.Failure_Reason
-	message string
+	failure *api.Failure
 	// pushback is the delay that the node asks for, or 0.
 	pushback time.Duration
 }
 
-func (r *rejection) Error() string { return fmt.Sprintf("%v: %s", r.reason, r.message) }
+func (r *rejection) Error() string {
+	return fmt.Sprintf("%v: %s", r.failure.GetReason(), r.failure.GetMessage())
+}
 
 // Unwrap returns the matching error of package client.
 func (r *rejection) Unwrap() error {
-	switch r.reason {
+	switch r.failure.GetReason() {
 	case api.Failure_OUTCOME_UNKNOWN, api.Failure_REASON_UNSPECIFIED:
 		return client.ErrUnknown
 	case api.Failure_UNAVAILABLE, api.Failure_OVERLOADED:
@@ -93,6 +95,8 @@ type gatewayClient struct {
 	nodeIndex atomic.Uint32
 	// Reads and writes have separate delays, so that a rejected read holds back no renewal.
 	readPushback, writePushback pushback
+	// renewedVersions maps the key of each lease to the version of its last renewal.
+	renewedVersions sync.Map
 }
 
 // pushback is the time before which nothing is sent.
@@ -141,7 +145,7 @@ func (c *gatewayClient) executeRead(ctx context.Context, request *loadgen.Reques
 	if c.readPushback.getRemaining() > 0 {
 		return nil, errPushback
 	}
-	entry, err := c.sendAttempt(ctx, request, &c.readPushback)
+	entry, err := c.sendAttempt(ctx, attempt{Request: request}, &c.readPushback)
 	if errors.Is(err, client.ErrUnknown) {
 		return nil, fmt.Errorf("%w: %s", client.ErrUnavailable, err.Error()) // A read has no effect.
 	}
@@ -151,6 +155,11 @@ func (c *gatewayClient) executeRead(ctx context.Context, request *loadgen.Reques
 // executeWrite repeats only an attempt that has certainly not applied, so it needs no idempotency key.
 func (c *gatewayClient) executeWrite(ctx context.Context, request *loadgen.Request) (*api.Entry, error) {
 	deadline, _ := ctx.Deadline()
+	next := attempt{Request: request}
+	if request.Kind == history.KindRenew && request.Value != nil {
+		version, _ := c.renewedVersions.LoadOrStore(request.Key, request.Token)
+		next.ifVersion = max(version.(uint64), request.Token)
+	}
 	for err := errPushback; ; {
 		delay := c.writePushback.getRemaining()
 		if delay >= time.Until(deadline) {
@@ -158,14 +167,17 @@ func (c *gatewayClient) executeWrite(ctx context.Context, request *loadgen.Reque
 		}
 		time.Sleep(delay)
 		var entry *api.Entry
-		entry, err = c.sendAttempt(ctx, request, &c.writePushback)
-		if !errors.Is(err, client.ErrUnavailable) {
+		entry, err = c.sendAttempt(ctx, next, &c.writePushback)
+		if err == nil && next.ifVersion != 0 {
+			c.renewedVersions.Store(request.Key, entry.Version)
+		}
+		if !errors.Is(err, client.ErrUnavailable) && !next.updateProof(err) {
 			return entry, err
 		}
 	}
 }
 
-func (c *gatewayClient) sendAttempt(ctx context.Context, request *loadgen.Request, delay *pushback) (*api.Entry, error) {
+func (c *gatewayClient) sendAttempt(ctx context.Context, request attempt, delay *pushback) (*api.Entry, error) {
 	index := c.nodeIndex.Load()
 	entry, err := c.connections[index%uint32(len(c.connections))].send(ctx, request)
 	switch rejected, isRejection := errors.AsType[*rejection](err); {

@@ -34,7 +34,8 @@ func (n *fakeNode) Get(ctx context.Context, _ *api.GetRequest) (*api.Entry, erro
 		return &api.Entry{}, nil
 	}
 	trailer := metadata.Pairs("epochkv-reason", "OVERLOADED", "grpc-retry-pushback-ms", fmt.Sprint(n.pushback.Milliseconds()))
-	return nil, errors.Join(grpc.SetTrailer(ctx, trailer), status.Error(codes.Aborted, "overloaded"))
+	detailed, err := status.New(codes.Aborted, "overloaded").WithDetails(&api.Failure{Reason: api.Failure_OVERLOADED})
+	return nil, errors.Join(err, grpc.SetTrailer(ctx, trailer), detailed.Err())
 }
 
 func (n *fakeNode) RenewLease(ctx context.Context, _ *api.RenewLeaseRequest) (*api.Entry, error) {

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/harness/loadgen"
@@ -47,7 +46,7 @@ type grpcConnection struct {
 	getChannel func() (*grpc.ClientConn, error)
 }
 
-func (c grpcConnection) send(ctx context.Context, request *loadgen.Request) (*api.Entry, error) {
+func (c grpcConnection) send(ctx context.Context, request attempt) (*api.Entry, error) {
 	channel, err := c.getChannel()
 	if err != nil {
 		return nil, err
@@ -58,12 +57,12 @@ func (c grpcConnection) send(ctx context.Context, request *loadgen.Request) (*ap
 	if err == nil {
 		return entry, nil
 	}
-	reason := api.Failure_Reason_value[strings.Join(trailer.Get("epochkv-reason"), "")]
+	failure := api.FindFailure(err)
 	milliseconds, _ := strconv.Atoi(strings.Join(trailer.Get("grpc-retry-pushback-ms"), "")) // It is 0 if absent.
-	if reason == 0 && milliseconds == 0 {
+	if failure == nil && milliseconds == 0 {
 		return nil, err
 	}
-	return nil, &rejection{api.Failure_Reason(reason), status.Convert(err).Message(), time.Duration(milliseconds) * time.Millisecond}
+	return nil, &rejection{failure, time.Duration(milliseconds) * time.Millisecond}
 }
 
 func (c grpcConnection) close() {

@@ -33,7 +33,7 @@ type pipeline struct {
 	pending sync.Map
 }
 
-func (c *streamConnection) send(ctx context.Context, request *loadgen.Request) (*api.Entry, error) {
+func (c *streamConnection) send(ctx context.Context, request attempt) (*api.Entry, error) {
 	call := &api.PipelineRequest_Call{}
 	switch message := newCall(request).message.(type) {
 	case *api.GetRequest:
@@ -52,7 +52,7 @@ func (c *streamConnection) send(ctx context.Context, request *loadgen.Request) (
 	case result := <-done:
 		if result.Error != nil {
 			pushback := time.Duration(result.RetryAfterMs) * time.Millisecond
-			return nil, &rejection{result.Error.Reason, result.Error.Message, pushback}
+			return nil, &rejection{result.Error, pushback}
 		}
 		return result.Entry, nil
 	case <-p.ctx.Done():

@@ -36,7 +36,7 @@ type httpConnection struct {
 	transport *http.Transport
 }
 
-func (c httpConnection) send(ctx context.Context, request *loadgen.Request) (*api.Entry, error) {
+func (c httpConnection) send(ctx context.Context, request attempt) (*api.Entry, error) {
 	call := newCall(request)
 	body, err := protojson.Marshal(call.message)
 	if err != nil {
@@ -69,7 +69,7 @@ func decodeResponse(response *http.Response) (*api.Entry, error) {
 		result.Error = &api.Failure{Message: fmt.Sprintf("%s: %.200q", response.Status, body)}
 	}
 	seconds, _ := strconv.Atoi(response.Header.Get("Retry-After")) // It is 0 if absent.
-	return nil, &rejection{result.Error.GetReason(), result.Error.GetMessage(), time.Duration(seconds) * time.Second}
+	return nil, &rejection{result.Error, time.Duration(seconds) * time.Second}
 }
 
 func (c httpConnection) close() { c.transport.CloseIdleConnections() }

@@ -8,20 +8,22 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class AcquireLeaseRequest(_message.Message):
-    __slots__ = ["holder", "idempotency_key", "key", "key_bytes", "ttl_ms", "value"]
+    __slots__ = ["holder", "idempotency_key", "key", "key_bytes", "permit", "ttl_ms", "value"]
     HOLDER_FIELD_NUMBER: _ClassVar[int]
     IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
     KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
+    PERMIT_FIELD_NUMBER: _ClassVar[int]
     TTL_MS_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     holder: str
     idempotency_key: str
     key: str
     key_bytes: bytes
+    permit: str
     ttl_ms: int
     value: bytes
-    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., holder: _Optional[str] = ..., ttl_ms: _Optional[int] = ..., value: _Optional[bytes] = ..., idempotency_key: _Optional[str] = ...) -> None: ...
+    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., holder: _Optional[str] = ..., ttl_ms: _Optional[int] = ..., value: _Optional[bytes] = ..., idempotency_key: _Optional[str] = ..., permit: _Optional[str] = ...) -> None: ...
 
 class BatchGetRequest(_message.Message):
     __slots__ = ["requests"]
@@ -59,7 +61,7 @@ class BulkResponse(_message.Message):
     def __init__(self, removed_count: _Optional[int] = ..., skipped_lease_count: _Optional[int] = ..., next_page_token: _Optional[str] = ...) -> None: ...
 
 class CommitRequest(_message.Message):
-    __slots__ = ["conditions", "idempotency_key", "operations"]
+    __slots__ = ["conditions", "idempotency_key", "operations", "permit"]
     class Condition(_message.Message):
         __slots__ = ["absent", "fence", "key", "key_bytes", "token", "version"]
         ABSENT_FIELD_NUMBER: _ClassVar[int]
@@ -112,53 +114,62 @@ class CommitRequest(_message.Message):
     CONDITIONS_FIELD_NUMBER: _ClassVar[int]
     IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
     OPERATIONS_FIELD_NUMBER: _ClassVar[int]
+    PERMIT_FIELD_NUMBER: _ClassVar[int]
     conditions: _containers.RepeatedCompositeFieldContainer[CommitRequest.Condition]
     idempotency_key: str
     operations: _containers.RepeatedCompositeFieldContainer[CommitRequest.Operation]
-    def __init__(self, conditions: _Optional[_Iterable[_Union[CommitRequest.Condition, _Mapping]]] = ..., operations: _Optional[_Iterable[_Union[CommitRequest.Operation, _Mapping]]] = ..., idempotency_key: _Optional[str] = ...) -> None: ...
+    permit: str
+    def __init__(self, conditions: _Optional[_Iterable[_Union[CommitRequest.Condition, _Mapping]]] = ..., operations: _Optional[_Iterable[_Union[CommitRequest.Operation, _Mapping]]] = ..., idempotency_key: _Optional[str] = ..., permit: _Optional[str] = ...) -> None: ...
 
 class CommitResponse(_message.Message):
-    __slots__ = ["epoch", "results", "version"]
+    __slots__ = ["epoch", "permit", "results", "version"]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
+    PERMIT_FIELD_NUMBER: _ClassVar[int]
     RESULTS_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     epoch: int
+    permit: str
     results: _containers.RepeatedCompositeFieldContainer[Entry]
     version: int
-    def __init__(self, version: _Optional[int] = ..., epoch: _Optional[int] = ..., results: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ...) -> None: ...
+    def __init__(self, version: _Optional[int] = ..., epoch: _Optional[int] = ..., results: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., permit: _Optional[str] = ...) -> None: ...
 
 class DeletePrefixRequest(_message.Message):
-    __slots__ = ["allow_empty_prefix", "page_token", "prefix", "prefix_bytes"]
+    __slots__ = ["allow_empty_prefix", "page_token", "permit", "prefix", "prefix_bytes"]
     ALLOW_EMPTY_PREFIX_FIELD_NUMBER: _ClassVar[int]
     PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    PERMIT_FIELD_NUMBER: _ClassVar[int]
     PREFIX_BYTES_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     allow_empty_prefix: bool
     page_token: str
+    permit: str
     prefix: str
     prefix_bytes: bytes
-    def __init__(self, prefix: _Optional[str] = ..., prefix_bytes: _Optional[bytes] = ..., allow_empty_prefix: bool = ..., page_token: _Optional[str] = ...) -> None: ...
+    def __init__(self, prefix: _Optional[str] = ..., prefix_bytes: _Optional[bytes] = ..., allow_empty_prefix: bool = ..., page_token: _Optional[str] = ..., permit: _Optional[str] = ...) -> None: ...
 
 class DeleteRequest(_message.Message):
-    __slots__ = ["idempotency_key", "if_version", "key", "key_bytes", "token"]
+    __slots__ = ["idempotency_key", "if_version", "key", "key_bytes", "permit", "token"]
     IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
     IF_VERSION_FIELD_NUMBER: _ClassVar[int]
     KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
+    PERMIT_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     idempotency_key: str
     if_version: int
     key: str
     key_bytes: bytes
+    permit: str
     token: int
-    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., if_version: _Optional[int] = ..., token: _Optional[int] = ..., idempotency_key: _Optional[str] = ...) -> None: ...
+    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., if_version: _Optional[int] = ..., token: _Optional[int] = ..., idempotency_key: _Optional[str] = ..., permit: _Optional[str] = ...) -> None: ...
 
 class Entry(_message.Message):
-    __slots__ = ["epoch", "holder", "key", "key_bytes", "token", "ttl_ms", "valid_ms", "value", "version"]
+    __slots__ = ["epoch", "holder", "key", "key_bytes", "permit", "token", "ttl_ms", "valid_ms", "value", "version"]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     HOLDER_FIELD_NUMBER: _ClassVar[int]
     KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
+    PERMIT_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     TTL_MS_FIELD_NUMBER: _ClassVar[int]
     VALID_MS_FIELD_NUMBER: _ClassVar[int]
@@ -168,15 +179,16 @@ class Entry(_message.Message):
     holder: str
     key: str
     key_bytes: bytes
+    permit: str
     token: int
     ttl_ms: int
     valid_ms: int
     value: bytes
     version: int
-    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., value: _Optional[bytes] = ..., version: _Optional[int] = ..., token: _Optional[int] = ..., holder: _Optional[str] = ..., ttl_ms: _Optional[int] = ..., valid_ms: _Optional[int] = ..., epoch: _Optional[int] = ...) -> None: ...
+    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., value: _Optional[bytes] = ..., version: _Optional[int] = ..., token: _Optional[int] = ..., holder: _Optional[str] = ..., ttl_ms: _Optional[int] = ..., valid_ms: _Optional[int] = ..., epoch: _Optional[int] = ..., permit: _Optional[str] = ...) -> None: ...
 
 class Failure(_message.Message):
-    __slots__ = ["current", "failed_condition", "message", "reason"]
+    __slots__ = ["current", "failed_condition", "message", "permit", "reason"]
     class Reason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     CONDITION_FAILED: Failure.Reason
@@ -191,6 +203,8 @@ class Failure(_message.Message):
     OUTCOME_UNKNOWN: Failure.Reason
     OVERLOADED: Failure.Reason
     PERMISSION_DENIED: Failure.Reason
+    PERMIT_FIELD_NUMBER: _ClassVar[int]
+    PERMIT_REQUIRED: Failure.Reason
     QUOTA_EXCEEDED: Failure.Reason
     REASON_FIELD_NUMBER: _ClassVar[int]
     REASON_UNSPECIFIED: Failure.Reason
@@ -200,8 +214,9 @@ class Failure(_message.Message):
     current: Entry
     failed_condition: int
     message: str
+    permit: str
     reason: Failure.Reason
-    def __init__(self, reason: _Optional[_Union[Failure.Reason, str]] = ..., message: _Optional[str] = ..., current: _Optional[_Union[Entry, _Mapping]] = ..., failed_condition: _Optional[int] = ...) -> None: ...
+    def __init__(self, reason: _Optional[_Union[Failure.Reason, str]] = ..., message: _Optional[str] = ..., current: _Optional[_Union[Entry, _Mapping]] = ..., failed_condition: _Optional[int] = ..., permit: _Optional[str] = ...) -> None: ...
 
 class GetRequest(_message.Message):
     __slots__ = ["key", "key_bytes"]
@@ -300,6 +315,22 @@ class LockRequest(_message.Message):
     value: bytes
     def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., holder: _Optional[str] = ..., ttl_ms: _Optional[int] = ..., value: _Optional[bytes] = ..., idempotency_key: _Optional[str] = ...) -> None: ...
 
+class Permit(_message.Message):
+    __slots__ = ["permit"]
+    PERMIT_FIELD_NUMBER: _ClassVar[int]
+    permit: str
+    def __init__(self, permit: _Optional[str] = ...) -> None: ...
+
+class PermitRequest(_message.Message):
+    __slots__ = ["key", "key_bytes", "prefix"]
+    KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    PREFIX_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    key_bytes: bytes
+    prefix: bool
+    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., prefix: bool = ...) -> None: ...
+
 class PipelineRequest(_message.Message):
     __slots__ = ["requests", "timeout_ms"]
     class Call(_message.Message):
@@ -335,12 +366,13 @@ class PipelineResponse(_message.Message):
     def __init__(self, results: _Optional[_Iterable[_Union[PipelineResponse.Result, _Mapping]]] = ...) -> None: ...
 
 class PutRequest(_message.Message):
-    __slots__ = ["idempotency_key", "if_absent", "if_version", "key", "key_bytes", "token", "value"]
+    __slots__ = ["idempotency_key", "if_absent", "if_version", "key", "key_bytes", "permit", "token", "value"]
     IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
     IF_ABSENT_FIELD_NUMBER: _ClassVar[int]
     IF_VERSION_FIELD_NUMBER: _ClassVar[int]
     KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
+    PERMIT_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     idempotency_key: str
@@ -348,73 +380,86 @@ class PutRequest(_message.Message):
     if_version: int
     key: str
     key_bytes: bytes
+    permit: str
     token: int
     value: bytes
-    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., value: _Optional[bytes] = ..., if_version: _Optional[int] = ..., if_absent: bool = ..., token: _Optional[int] = ..., idempotency_key: _Optional[str] = ...) -> None: ...
+    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., value: _Optional[bytes] = ..., if_version: _Optional[int] = ..., if_absent: bool = ..., token: _Optional[int] = ..., idempotency_key: _Optional[str] = ..., permit: _Optional[str] = ...) -> None: ...
 
 class ReleaseLeaseRequest(_message.Message):
-    __slots__ = ["idempotency_key", "key", "key_bytes", "token"]
+    __slots__ = ["idempotency_key", "key", "key_bytes", "permit", "token"]
     IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
     KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
+    PERMIT_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     idempotency_key: str
     key: str
     key_bytes: bytes
+    permit: str
     token: int
-    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., token: _Optional[int] = ..., idempotency_key: _Optional[str] = ...) -> None: ...
+    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., token: _Optional[int] = ..., idempotency_key: _Optional[str] = ..., permit: _Optional[str] = ...) -> None: ...
 
 class RenewLeaseRequest(_message.Message):
-    __slots__ = ["idempotency_key", "if_version", "key", "key_bytes", "token", "value"]
+    __slots__ = ["idempotency_key", "if_version", "key", "key_bytes", "permit", "token", "value"]
     IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
     IF_VERSION_FIELD_NUMBER: _ClassVar[int]
     KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
+    PERMIT_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     idempotency_key: str
     if_version: int
     key: str
     key_bytes: bytes
+    permit: str
     token: int
     value: bytes
-    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., token: _Optional[int] = ..., value: _Optional[bytes] = ..., if_version: _Optional[int] = ..., idempotency_key: _Optional[str] = ...) -> None: ...
+    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., token: _Optional[int] = ..., value: _Optional[bytes] = ..., if_version: _Optional[int] = ..., idempotency_key: _Optional[str] = ..., permit: _Optional[str] = ...) -> None: ...
 
 class ResetFenceRequest(_message.Message):
-    __slots__ = ["idempotency_key", "key", "key_bytes"]
+    __slots__ = ["idempotency_key", "key", "key_bytes", "permit"]
     IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
     KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
+    PERMIT_FIELD_NUMBER: _ClassVar[int]
     idempotency_key: str
     key: str
     key_bytes: bytes
-    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., idempotency_key: _Optional[str] = ...) -> None: ...
+    permit: str
+    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., idempotency_key: _Optional[str] = ..., permit: _Optional[str] = ...) -> None: ...
 
 class RevokeLeaseRequest(_message.Message):
-    __slots__ = ["idempotency_key", "immediate", "key", "key_bytes"]
+    __slots__ = ["idempotency_key", "immediate", "key", "key_bytes", "permit", "token"]
     IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
     IMMEDIATE_FIELD_NUMBER: _ClassVar[int]
     KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
+    PERMIT_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
     idempotency_key: str
     immediate: bool
     key: str
     key_bytes: bytes
-    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., idempotency_key: _Optional[str] = ..., immediate: bool = ...) -> None: ...
+    permit: str
+    token: int
+    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., idempotency_key: _Optional[str] = ..., permit: _Optional[str] = ..., token: _Optional[int] = ..., immediate: bool = ...) -> None: ...
 
 class RevokeLeasesRequest(_message.Message):
-    __slots__ = ["holder", "immediate", "page_token", "prefix", "prefix_bytes"]
+    __slots__ = ["holder", "immediate", "page_token", "permit", "prefix", "prefix_bytes"]
     HOLDER_FIELD_NUMBER: _ClassVar[int]
     IMMEDIATE_FIELD_NUMBER: _ClassVar[int]
     PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    PERMIT_FIELD_NUMBER: _ClassVar[int]
     PREFIX_BYTES_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     holder: str
     immediate: bool
     page_token: str
+    permit: str
     prefix: str
     prefix_bytes: bytes
-    def __init__(self, prefix: _Optional[str] = ..., prefix_bytes: _Optional[bytes] = ..., holder: _Optional[str] = ..., page_token: _Optional[str] = ..., immediate: bool = ...) -> None: ...
+    def __init__(self, prefix: _Optional[str] = ..., prefix_bytes: _Optional[bytes] = ..., holder: _Optional[str] = ..., page_token: _Optional[str] = ..., permit: _Optional[str] = ..., immediate: bool = ...) -> None: ...
 
 class SeenVersion(_message.Message):
     __slots__ = ["seen_version"]

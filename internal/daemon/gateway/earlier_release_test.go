@@ -53,6 +53,29 @@ func TestSeenVersionIsEnforcedOrRejected(t *testing.T) {
 		e.expect(400, "non-zero decimal", "PUT", "/v1/kv/a", "", "Idempotency-Key", "k", header, value)
 	}
 	e.expect(400, "idempotency key", "PUT", "/v1/kv/a", "", header, "1")
-	e.expect(400, "idempotency key", "POST", "/v1/delete-prefix", `{"prefix": "a"}`, header, "1")
+	e.expect(400, "DeletePrefix", "POST", "/v1/delete-prefix", `{"prefix": "a"}`, header, "1")
 	e.expect(400, "BatchRenew", "POST", "/v1/batch/renew", `{"requests": [{"key": "a", "token": "1", "idempotency_key": "k"}]}`, header, "1")
+}
+
+func TestOnlyThePythonPackageOfTheEarlierReleaseWritesWithoutAnOrder(t *testing.T) {
+	cluster, e := startDefaultCluster(t)
+	clusterID := e.expect(404, "", "GET", "/v1/kv/a", "").header.Get("Epochkv-Cluster-Id")
+	pinned := metadata.AppendToOutgoingContext(t.Context(), "epochkv-cluster-id", clusterID)
+	seen, err := e.store.GetSeenVersion(pinned, &api.GetRequest{Key: "a"})
+	check(t, err)
+	versioned := metadata.AppendToOutgoingContext(pinned, "epochkv-seen-version", strconv.FormatUint(seen.SeenVersion, 10))
+	_, err = e.store.Put(versioned, &api.PutRequest{Key: "a", IdempotencyKey: new("first")})
+	check(t, err)
+
+	overtaken, removal := &api.PutRequest{Key: "a", IdempotencyKey: new("second")}, &api.DeletePrefixRequest{Prefix: "a"}
+	expectPermitRequired(t)(e.store.Put(versioned, overtaken))
+	expectPermitRequired(t)(e.store.DeletePrefix(pinned, removal))
+	python := newEndpoint(t, cluster.GetHTTPAddress("n1"), grpc.WithUserAgent("grpc-python/1.51.1"))
+	expectPermitRequired(t)(python.store.Put(pinned, overtaken))
+	expectPermitRequired(t)(python.store.DeletePrefix(t.Context(), removal))
+	_, err = python.store.Put(versioned, overtaken)
+	check(t, err)
+	_, err = python.store.DeletePrefix(pinned, removal)
+	check(t, err)
+	e.expect(200, `epochkv_gateway_writes_total{proof="python_0.3.0"} 2`, "GET", "/metrics", "")
 }

@@ -1,0 +1,171 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/validation"
+)
+
+// A delayed or repeated request has the same bytes as a new one, so a write must itself prove its order.
+// docs/internals/gateway.md has the rules.
+
+const (
+	// unorderedHeader is the HTTP header and gRPC metadata with which a caller waives that proof.
+	unorderedHeader = "Epochkv-Unordered"
+	// permitKeyPrefix starts the idempotency key that a permit yields.
+	permitKeyPrefix = "epochkv-permit/"
+)
+
+var (
+	errPermitRequired = errors.New("permit required")
+	errEarlierOwner   = errors.New("the key's owner runs release 0.3.0, which cannot check a permit: complete the upgrade, or send " +
+		unorderedHeader + ": true")
+	errForeignPermit = &client.UnknownError{Cause: fmt.Errorf(
+		"%w: the permit is from another cluster, where an earlier attempt may have applied: get a new one", client.ErrOutcomeExpired)}
+	errLostOutcome = &client.UnknownError{Cause: fmt.Errorf("%w: a restore has replaced the cluster that %s names, and a backup lacks "+
+		"later idempotency keys: send new writes with the ID in this response", client.ErrOutcomeExpired, clusterHeader)}
+)
+
+// WriteCounts counts the writes that need a proof of their order. It is safe for concurrent use.
+type WriteCounts struct {
+	permit, stalePermit, missing, unordered, earlierPython atomic.Uint64
+}
+
+// GetCounts returns the counts by proof. Those with a stale permit are also among those with a permit.
+func (c *WriteCounts) GetCounts() map[string]uint64 {
+	return map[string]uint64{
+		"permit": c.permit.Load(), "stale_permit": c.stalePermit.Load(), "missing": c.missing.Load(),
+		"unordered": c.unordered.Load(), "python_0.3.0": c.earlierPython.Load(),
+	}
+}
+
+func (s *senderContext) getClusterID() uint64 { return s.gateway.cluster.name.Load().id }
+
+// applyOrderHeaders parses the unorderedHeader and the seenVersionHeader of a call of the method of Store with methodName.
+func (s *senderContext) applyOrderHeaders(methodName string, getValues func(name string) []string) error {
+	values := getValues(unorderedHeader)
+	text := strings.Join(values, ", ")
+	if s.isUnordered = text == "true"; values != nil && !s.isUnordered && text != "false" {
+		return newInvalidError("%s is %.100q: expected true or false", unorderedHeader, text)
+	}
+	return s.setSeenVersion(methodName, getValues(seenVersionHeader))
+}
+
+// waiveOrder reports whether a write that needs a proof goes without the owner's check, and then counts it.
+func (s *senderContext) waiveOrder(hasPermit bool) bool {
+	config := &s.gateway.config
+	switch {
+	case s.isUnordered, !hasPermit && config.AllowsUnorderedWrites:
+		config.WriteCounts.unordered.Add(1)
+	case !hasPermit && s.isEarlierPython:
+		config.WriteCounts.earlierPython.Add(1)
+	default:
+		return false
+	}
+	return true
+}
+
+// decodePermit returns the permit in text if it is from the node's cluster.
+func (s *senderContext) decodePermit(text string) (permit, error) {
+	decoded, err := decodePermit(text)
+	if err == nil && decoded.clusterID != s.getClusterID() {
+		return permit{}, errForeignPermit
+	}
+	return decoded, err
+}
+
+// applyProof gives the authorized write of the call the seen version, the idempotency key and the check that its permit implies.
+// If it lacks a proof that it needs, applyProof sets missingProof instead.
+func (c *keyCall) applyProof(permitText string) error {
+	request, sender := c.request, c.sender
+	missingProof := "the write has no permit"
+	switch hasKey := len(request.IdempotencyKey) > 0; {
+	case permitText != "":
+		decoded, err := sender.decodePermit(permitText)
+		if err != nil {
+			return err
+		}
+		if !hasKey {
+			request.IdempotencyKey = deriveIdempotencyKey(decoded, request)
+		}
+		if request.SeenVersion = decoded.getVersion(c.key); request.SeenVersion == 0 {
+			return c.requireProof("the permit belongs to another key")
+		}
+	case sender.seenVersion != 0 && !hasKey:
+		return newInvalidError("%s applies only to a write with an idempotency key", seenVersionHeader)
+	case sender.seenVersion != 0:
+		request.SeenVersion = sender.seenVersion
+	case hasKey && sender.mayRepeatLostOutcome:
+		return errLostOutcome
+	}
+	// A proxy's repetition of a conditional write that has applied would report a false condition.
+	needsKey := request.IfVersion != 0 && len(request.IdempotencyKey) == 0 && isRepeatableMethod(sender.httpMethod)
+	if needsKey {
+		missingProof = "a proxy can repeat a " + sender.httpMethod + ", and this one has neither an " + idempotencyHeader + " nor a permit"
+	}
+	if !needsKey && !request.CanOverwrite() || sender.waiveOrder(permitText != "") {
+		return nil
+	}
+	if request.SeenVersion == 0 {
+		return c.requireProof(missingProof)
+	}
+	request.IsOrdered = true
+	sender.gateway.config.WriteCounts.permit.Add(1)
+	return nil
+}
+
+// requireProof turns the call into a read, whose permit the rejection offers. An invalid write keeps its own rejection.
+func (c *keyCall) requireProof(missingProof string) error {
+	switch status, message := validation.Validate(c.request); status {
+	case api.Status_STATUS_TOO_LARGE:
+		return fmt.Errorf("%w: %s", client.ErrTooLarge, message)
+	case api.Status_STATUS_INVALID:
+		return newInvalidError("%s", message)
+	}
+	c.request, c.missingProof = newProbe(c.key), missingProof
+	c.sender.gateway.config.WriteCounts.missing.Add(1)
+	return nil
+}
+
+// deriveIdempotencyKey includes the content of request. So if two different writes share a permit, the second does not
+// get the outcome of the first, and the owner's check orders them.
+func deriveIdempotencyKey(source permit, request *api.Request) []byte {
+	encoded, _ := request.MarshalVT() // It fails for no request.
+	digest := xxh3.Hash128Seed(encoded, source.nonce).Bytes()
+	return fmt.Appendf(nil, "%s%016x%x", permitKeyPrefix, source.nonce, digest)
+}
+
+// explainOrderFailure returns the error of the call, given that of its request and the permit of response.
+func (c *keyCall) explainOrderFailure(response *api.Response, err error, permitText string) error {
+	switch {
+	case c.missingProof != "" && permitText != "":
+		return c.sender.newPermitError(c.missingProof, permitText)
+	case response.GetStatus() == api.Status_STATUS_NEVER_APPLIED && response.IsSeenVersionStale:
+		c.sender.gateway.config.WriteCounts.stalePermit.Add(1)
+		return c.sender.newPermitError("the key may have been written since the permit was issued", permitText)
+	case c.request.IsOrdered && response.GetStatus() == api.Status_STATUS_INVALID && isUnknownFieldMessage(response.Message):
+		return errEarlierOwner
+	default:
+		return err
+	}
+}
+
+// newPermitError returns the rejection of a write, with its remedy.
+func (s *senderContext) newPermitError(reason, permitText string) error {
+	if s.httpMethod != "" {
+		return formatPermitError(reason, fmt.Sprintf("the header '%s: %s'", permitHeader, permitText))
+	}
+	return formatPermitError(reason, "the field permit set to "+permitText)
+}
+
+func formatPermitError(reason, remedy string) error {
+	return fmt.Errorf("%w: %s, so nothing has applied. Repeat it with %s. Or send the header '%s: true' if a delayed or "+
+		"repeated request may overwrite a later write", errPermitRequired, reason, remedy, unorderedHeader)
+}

@@ -1,0 +1,209 @@
+package kv
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/node/kv/records"
+)
+
+// An ordered write applies only if none of its keys has been written since its seen_version. A record's version shows
+// most writes. The owner marks those that leave no version: removals, and writes that change nothing. Marks are not
+// replicated, so a new owner rejects every seen_version of its predecessors. spec/permit.pml models the rule, and
+// journal/write-permits.md has the alternatives.
+
+const (
+	// A generation of marks ends at maxGenerationLength marks, or after generationDuration. An owner keeps two.
+	maxGenerationLength = 1 << 15
+	generationDuration  = api.IdempotencyGracePeriod
+	// markBytes estimates the memory of a mark or a renewalRun in its map.
+	markBytes = 40
+)
+
+// markKind separates the marks of one key.
+type markKind uint64
+
+const (
+	markWrite markKind = iota
+	// markFenceUse and markFenceReset exclude each other, but two uses of a fence have no order to keep.
+	markFenceUse
+	markFenceReset
+)
+
+// hashMark returns the index of a mark. A collision can only cause a rejection.
+func hashMark(kind markKind, name []byte) uint64 { return xxh3.HashSeed(name, uint64(kind)) }
+
+type markGeneration struct {
+	versions    map[uint64]ids.Version
+	lastVersion ids.Version
+}
+
+// renewalRun tells that a lease has had only plain renewals between two of its versions. They overwrite nothing, and
+// would otherwise starve a writer whose round trip exceeds their interval.
+type renewalRun struct{ first, last ids.Version }
+
+// markTable bounds the version of the last mark of each key from above.
+type markTable struct {
+	current, previous markGeneration
+	// floor is at least the version of each mark that neither generation has.
+	floor     ids.Version
+	rotatedAt time.Duration
+	// renewalRuns holds only the leases on which an ordered write has been rejected in the current generation.
+	renewalRuns map[uint64]renewalRun
+}
+
+// newMarkTable returns the table of a new owner of store.
+func newMarkTable(store *Store, now time.Duration) markTable {
+	// A provisional epoch's split appends no entry, so the parent's last mark can exceed the store's version.
+	return markTable{floor: max(store.version, min(store.lastMarkVersion, store.version+1)), rotatedAt: now}
+}
+
+func (t *markTable) getVersion(kind markKind, name []byte) ids.Version {
+	hash := hashMark(kind, name)
+	return max(t.floor, t.previous.versions[hash], t.current.versions[hash])
+}
+
+func (t *markTable) getMemoryBytes() int {
+	return (len(t.current.versions) + len(t.previous.versions) + len(t.renewalRuns)) * markBytes
+}
+
+func (t *markTable) rotate(now time.Duration) {
+	*t = markTable{previous: t.current, floor: max(t.floor, t.previous.lastVersion), rotatedAt: now}
+}
+
+// makeRoom ends the current generation if it is full.
+func (t *markTable) makeRoom(now time.Duration) {
+	if len(t.current.versions)+len(t.renewalRuns) >= maxGenerationLength {
+		t.rotate(now)
+	}
+}
+
+// expireMarks ends the current generation if it is old. It keeps the floor at a version that a read can return.
+func (e *Evaluator) expireMarks() {
+	if e.now-e.marks.rotatedAt >= generationDuration && e.marks.previous.lastVersion <= e.store.version {
+		e.marks.rotate(e.now)
+	}
+}
+
+// addMark gives the mark the next version, which exceeds every seen_version so far even if the write has no entry.
+func (e *Evaluator) addMark(kind markKind, name []byte) {
+	e.marks.makeRoom(e.now)
+	current, version := &e.marks.current, e.getNextVersion()
+	if current.versions == nil {
+		current.versions = map[uint64]ids.Version{}
+	}
+	current.versions[hashMark(kind, name)], current.lastVersion, e.store.lastMarkVersion = version, version, version
+}
+
+// markExecutedWrite follows the execution of request. previousVersion is that of its key before it.
+// Evaluator.write has marked its removals.
+func (e *Evaluator) markExecutedWrite(request *api.Request, status api.Status, previousVersion ids.Version) {
+	// A caller that lacks a lease's token marks nothing, or the candidates for a lock would starve its holder's writes.
+	hasFailed := status == api.Status_STATUS_NOT_FOUND || status == api.Status_STATUS_CONDITION_FAILED
+	switch {
+	case status != api.Status_STATUS_OK && !hasFailed:
+	case request.Operation == api.Operation_OPERATION_TRANSACTION:
+		e.markTransaction(request.Transaction, hasFailed)
+	case request.Operation == api.Operation_OPERATION_FENCE_RESET:
+		e.addMark(markFenceReset, request.Key)
+	case hasFailed:
+		e.addMark(markWrite, request.Key)
+	case len(e.marks.renewalRuns) > 0 && isPlainRenewal(request):
+		hash := hashMark(markWrite, request.Key)
+		if run := e.marks.renewalRuns[hash]; run.last == previousVersion {
+			e.marks.renewalRuns[hash] = renewalRun{run.first, e.getNextVersion()}
+		}
+	}
+}
+
+func (e *Evaluator) markTransaction(transaction *api.Transaction, hasFailed bool) {
+	for _, operation := range transaction.Operations {
+		if operation.Operation == api.Operation_OPERATION_DELETE || hasFailed && operation.Operation == api.Operation_OPERATION_PUT {
+			e.addMark(markWrite, operation.Key)
+		}
+	}
+	for _, condition := range transaction.Conditions {
+		if condition.Fence != nil && !hasFailed {
+			e.addMark(markFenceUse, condition.Key)
+		}
+	}
+}
+
+// rejectOvertakenWrite answers an ordered write and returns true, if a write of one of its keys may follow its
+// seen_version. The answer holds for every attempt, so no outcome is stored. Its commit_version suits a new write.
+func (e *Evaluator) rejectOvertakenWrite(request *api.Request, response *api.Response) bool {
+	lastVersion := e.findLastConflict(request)
+	// A certain failure overwrites nothing. Without this exception, the losers of a race for if_absent would learn of
+	// their loss one at a time, because each failure is a mark.
+	if lastVersion <= ids.Version(request.SeenVersion) || e.isCertainToFail(request) {
+		return false
+	}
+	if e.dependency = e.tailVersion; lastVersion > e.tailVersion {
+		e.advanceVersion()
+	}
+	response.Status, response.IsSeenVersionStale = api.Status_STATUS_NEVER_APPLIED, true
+	response.Message = fmt.Sprintf("a key of the write may have been written since seen_version %d", request.SeenVersion)
+	return true
+}
+
+// findLastConflict returns an upper bound on the version of the last write that request must not overwrite.
+func (e *Evaluator) findLastConflict(request *api.Request) (lastVersion ids.Version) {
+	switch request.Operation {
+	case api.Operation_OPERATION_FENCE_RESET:
+		return e.marks.getVersion(markFenceUse, request.Key)
+	case api.Operation_OPERATION_TRANSACTION:
+		for _, operation := range request.Transaction.Operations {
+			if operation.Operation != api.Operation_OPERATION_GET {
+				lastVersion = max(lastVersion, e.findLastWrite(operation.Key, ids.Version(request.SeenVersion)))
+			}
+		}
+		for _, condition := range request.Transaction.Conditions {
+			if condition.Fence != nil {
+				lastVersion = max(lastVersion, e.marks.getVersion(markFenceReset, condition.Key))
+			}
+		}
+		return lastVersion
+	default:
+		return e.findLastWrite(request.Key, ids.Version(request.SeenVersion))
+	}
+}
+
+// findLastWrite returns an upper bound on the version of the last write of the key name, other than a plain renewal.
+// If the key is a lease that has changed since seenVersion, it starts a renewalRun for the caller's next write.
+func (e *Evaluator) findLastWrite(name []byte, seenVersion ids.Version) ids.Version {
+	var current tailRecord
+	e.lookUp(records.Key{Name: name}, &current)
+	hash, version := hashMark(markWrite, name), current.Version
+	if run := e.marks.renewalRuns[hash]; run.last == version {
+		version = run.first
+	} else if current.isLease() && version > seenVersion {
+		if e.marks.makeRoom(e.now); e.marks.renewalRuns == nil {
+			e.marks.renewalRuns = map[uint64]renewalRun{}
+		}
+		e.marks.renewalRuns[hash] = renewalRun{version, version}
+	}
+	return max(version, e.marks.getVersion(markWrite, name))
+}
+
+// isCertainToFail reports whether the ordered write request would fail a condition, or find no key to remove.
+func (e *Evaluator) isCertainToFail(request *api.Request) bool {
+	for _, condition := range request.Transaction.GetConditions() {
+		if !e.isConditionTrue(condition) {
+			return true
+		}
+	}
+	var current tailRecord
+	e.lookUp(records.Key{Name: request.Key}, &current)
+	switch request.Operation {
+	case api.Operation_OPERATION_PUT, api.Operation_OPERATION_LEASE_RENEW:
+		return checkWrite(request, &current) != api.Status_STATUS_OK
+	case api.Operation_OPERATION_DELETE:
+		return !current.exists() || checkWrite(request, &current) != api.Status_STATUS_OK
+	default:
+		return false
+	}
+}
