@@ -24,7 +24,7 @@ func (m *Machine) RaiseClusterVersion(groupVersion ids.ClusterVersion) {
 			version = min(version, m.leader.getSupportedVersion(n))
 		}
 	}
-	if version <= m.ClusterVersion || m.HasFrozenPartition() {
+	if version <= m.ClusterVersion || m.HasFrozenPartition() || !m.leader.planner.ReplaceOldOutliers() {
 		return
 	}
 	m.leader.planner.Proposer.IsVersionProposed = true

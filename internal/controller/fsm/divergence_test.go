@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/controller/planner"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestMismatchPreventsTheRepairOfTheCopyThatCanDecideIt(t *testing.T) {
@@ -210,17 +209,24 @@ func TestBalancingWaitsUntilAnOutlierMatches(t *testing.T) {
 	c.expectEvenNodes()
 }
 
+// failOverFromOutvotedOwner kills an owner from which both replicas differ.
+func (c *modelCluster) failOverFromOutvotedOwner() (outlier, successor, replica *modelNode) {
+	p, outlier, successor, replica := c.getMembers()
+	successor.copies[0].HasHashMismatch, replica.copies[0].HasHashMismatch = true, true
+	c.run(2 * time.Second)
+	outlier.kill()
+	successor.copies[0].HasHashMismatch, replica.copies[0].HasHashMismatch = false, false
+	if c.waitUntilServed(0); p.Info.Active.Owner == replica.id {
+		return outlier, replica, successor
+	}
+	return outlier, successor, replica
+}
+
 // blamesCorrectCopyAfterFailover fails over from an outvoted owner, and reports whether another member is an outlier
 // while the third member's report still has the mismatch, with a promised_epoch that is epochLag below the active one.
 func (c *modelCluster) blamesCorrectCopyAfterFailover(epochLag uint64) bool {
-	p, owner, successor, replica := c.getMembers()
-	successor.copies[0].HasHashMismatch, replica.copies[0].HasHashMismatch = true, true
-	c.run(2 * time.Second)
-	owner.kill()
-	successor.copies[0].HasHashMismatch, replica.copies[0].HasHashMismatch = false, false
-	if c.waitUntilServed(0); p.Info.Active.Owner == replica.id {
-		successor, replica = replica, successor
-	}
+	p := c.getPartition(1)
+	_, successor, replica := c.failOverFromOutvotedOwner()
 	health := c.leader.leader.health
 	report := health.FindCopy(health.GetNode(replica.id), p)
 	report.HasHashMismatch, report.PromisedEpoch = true, p.Info.Active.Number-epochLag
@@ -237,8 +243,7 @@ func TestMismatchWithThePreviousOwnerBlamesNoCorrectCopy(t *testing.T) {
 
 // Such a report can be a node's latest when the cluster version rises.
 func TestMismatchFromBeforeClusterVersion3BlamesNoCorrectCopy(t *testing.T) {
-	issue := xfail.Mark(t)
 	if newCurrentCluster(t, 3).blamesCorrectCopyAfterFailover(0) {
-		issue.Errorf("a correct copy is an outlier, expected only the previous owner")
+		t.Error("a correct copy is an outlier, expected only the previous owner")
 	}
 }

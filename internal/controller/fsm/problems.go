@@ -136,6 +136,9 @@ func (s *statusReporter) addOutage(list *problemList, p *state.Partition) {
 		s.planner.Successors.CanAnyMemberSeal(p):
 		list.add(p, "partition_no_quorum", "not serving: the remaining copy has every write, but no other node can take a second",
 			"add a node; if one is running, `epochkv node list` shows its state and its unreachable peers")
+	case len(s.health.ListSuspects(p)) > 0 && !s.planner.Successors.CanAnyMemberSeal(p):
+		list.add(p, "partition_lost", "not serving: only a copy that differs from the others may have every write",
+			"restore a backup, or continue from that copy with `epochkv partition accept-loss ID`")
 	case p.Info.Active != nil && s.health.HasLostWrites(p) && !s.planner.Successors.CanAnyMemberSeal(p):
 		list.add(p, "partition_lost", "not serving: two copies are lost, so acknowledged writes may be missing",
 			"restore a backup, or continue from what remains with `epochkv partition accept-loss ID --lease-delay DURATION`")

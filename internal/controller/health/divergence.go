@@ -32,12 +32,46 @@ func (h *View) ListMismatchedMembers(p *state.Partition) (mismatched []uint32) {
 // differ from it. The record keeps that result, because the loss of a replica or a copy of the owner changes the count.
 func (h *View) ListOutliers(p *state.Partition) []uint32 {
 	mismatched, active := h.ListMismatchedMembers(p), p.Info.Active
-	isOwnerOutvoted := slices.Contains(p.MismatchedMembers, active.GetOwner()) ||
-		len(mismatched) == QuorumSize && len(p.MismatchedMembers) < QuorumSize
+	isRecorded := func(id uint32) bool { return slices.Contains(p.MismatchedMembers, id) }
+	// An outlier of an earlier epoch has no vote against this owner, so a further mismatch decides nothing.
+	if !isRecorded(active.GetOwner()) && slices.ContainsFunc(mismatched, func(id uint32) bool {
+		return isRecorded(id) && h.FindCopy(h.GetNode(id), p).GetPromisedEpoch() < active.Number
+	}) {
+		return slices.DeleteFunc(mismatched, func(id uint32) bool { return !isRecorded(id) })
+	}
+	isOwnerOutvoted := isRecorded(active.GetOwner()) || len(mismatched) == QuorumSize && len(p.MismatchedMembers) < QuorumSize
 	if len(mismatched) == 0 || !isOwnerOutvoted {
 		return mismatched
 	}
 	return slices.DeleteFunc(slices.Clone(active.Members), func(id uint32) bool {
 		return id != active.Owner && (h.IsRemoved(id) || slices.Contains(mismatched, id))
 	})
+}
+
+// ListSuspects returns the members whose copies must not serve: the outliers, and those that differ from an owner
+// which is not one.
+func (h *View) ListSuspects(p *state.Partition) []uint32 {
+	if outliers := h.ListOutliers(p); len(outliers) == 0 || slices.Contains(outliers, p.Info.Active.Owner) {
+		return outliers
+	}
+	return h.ListMismatchedMembers(p)
+}
+
+// ListOutliersOfReports is ListOutliers without the record. isDecided is false until both replicas have reported a
+// comparison with the present owner.
+func (h *View) ListOutliersOfReports(p *state.Partition) (outliers []uint32, isDecided bool) {
+	active := p.Info.Active
+	for _, id := range active.Members {
+		switch report := h.FindCopy(h.GetNode(id), p); {
+		case id == active.Owner:
+		case report.GetPromisedEpoch() != active.Number || !report.HasHashMismatch && report.HashMatchedIndex == 0:
+			return nil, false
+		case report.HasHashMismatch:
+			outliers = append(outliers, id)
+		}
+	}
+	if len(outliers) == QuorumSize {
+		return []uint32{active.Owner}, true
+	}
+	return outliers, true
 }

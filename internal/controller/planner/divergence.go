@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/controller/state"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -30,6 +31,42 @@ func (r *reconciler) recordMismatches(p *state.Partition) bool {
 	}
 	r.proposer.ProposeChange(p, &wire.PartitionChange{SetsMismatchedMembers: true, MismatchedMembers: outliers})
 	return true
+}
+
+// ReplaceOldOutliers prepares the change from cluster version 3. If an earlier version has preceded that, release 0.3.0
+// may have recorded the correct copies as outliers. It proposes the result of new comparisons in place of each record,
+// or nothing and returns false if one is missing.
+func (l *Planner) ReplaceOldOutliers() bool {
+	if l.ClusterVersion != ids.ClusterVersion3 || l.Identity.InitialVersion >= ids.ClusterVersion3 {
+		return true
+	}
+	diverged := slices.DeleteFunc(l.Partitions.List(), func(p *state.Partition) bool { return len(p.MismatchedMembers) == 0 })
+	for _, p := range diverged {
+		if _, isDecided := l.health.ListOutliersOfReports(p); !isDecided || l.GetProgress(p).IsProposed {
+			return false
+		}
+	}
+	for _, p := range diverged {
+		outliers, _ := l.health.ListOutliersOfReports(p)
+		// An operator has made the only correct copy the owner, if the two that agree are not independent.
+		isCopy := func(id uint32) bool {
+			return l.health.FindCopy(l.GetNode(id), p).GetCopiedIndex() > l.GetProgress(p).VerifiedIndex
+		}
+		if slices.Contains(p.MismatchedMembers, p.Info.Active.Owner) || !slices.ContainsFunc(p.MismatchedMembers, isCopy) {
+			l.Proposer.ProposeChange(p, &wire.PartitionChange{SetsMismatchedMembers: true, MismatchedMembers: outliers})
+		}
+	}
+	return true
+}
+
+// mayServeDivergedCopy reports whether n is a suspect, or would fetch the snapshot of one as the new owner of p.
+func (c *planning) mayServeDivergedCopy(p *state.Partition, n *state.Node) bool {
+	own, isInSync := c.health.FindCopy(n, p), slices.Contains(c.health.FindServingReport(p).GetInSyncFollowers(), n.Info.Node)
+	return slices.ContainsFunc(c.health.ListSuspects(p), func(id uint32) bool {
+		suspect := c.health.FindCopy(c.GetNode(id), p)
+		return id == n.Info.Node ||
+			!isInSync && suspect.GetHasCopy() && (!own.GetHasCopy() || own.Last.GetIndex() < suspect.LogBaseIndex)
+	})
 }
 
 // observeHashComparisons updates the hashComparisons of p, which has no target.

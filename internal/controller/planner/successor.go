@@ -56,13 +56,15 @@ func (s *SuccessorSelector) chooseRecoveryMembers(p *state.Partition) []uint32 {
 }
 
 // chooseOwner returns the best of the accepted members of draft that can activate it, or nil.
+// Only an epoch that accepts a loss may serve a diverged copy.
 func (s *SuccessorSelector) chooseOwner(p *state.Partition, draft *wire.EpochInfo, failed *state.Node, isAccepted func(*state.Node) bool) *state.Node {
 	var candidates []*state.Node
 	var mostAdvanced replication.Position
 	// fetchBase is the index after which the most advanced member has its log in memory.
 	var fetchBase ids.LogIndex
 	for _, id := range draft.Members {
-		if n := s.GetNode(id); s.canActivate(p, n, draft) && isAccepted(n) {
+		if n := s.GetNode(id); s.canActivate(p, n, draft) && isAccepted(n) &&
+			(draft.AcceptsLoss || !s.mayServeDivergedCopy(p, n)) {
 			candidates = append(candidates, n)
 			report := s.health.FindCopy(n, p)
 			if last := replication.DecodePosition(report.GetLast()); last.IsAfter(mostAdvanced) {
@@ -73,8 +75,6 @@ func (s *SuccessorSelector) chooseOwner(p *state.Partition, draft *wire.EpochInf
 	if len(candidates) == 0 {
 		return nil
 	}
-	// An outlier would give wrong answers.
-	outliers := s.health.ListOutliers(p)
 	// Ranks are compared lexicographically, and the lowest wins.
 	getRank := func(n *state.Node) []int {
 		report := s.health.FindCopy(n, p)
@@ -90,8 +90,7 @@ func (s *SuccessorSelector) chooseOwner(p *state.Partition, draft *wire.EpochInf
 			isBehind = isBehind || last.Index < fetchBase
 		}
 		return []int{
-			state.CountIf(!report.GetHasCopy()), state.CountIf(!s.GetProgress(p).hasStalled &&
-				slices.Contains(outliers, n.Info.Node)),
+			state.CountIf(!report.GetHasCopy()), state.CountIf(s.mayServeDivergedCopy(p, n)),
 			state.CountIf(isBehind), state.CountIf(n == failed), state.CountIf(hasOlderEpoch), state.CountIf(s.health.GetReport(n).IsStopping),
 			state.CountIf(!report.GetIsCurrent()), state.CountIf(s.health.HasUndividedRecords(p, n)),
 			state.CountIf(s.health.GetHealth(n).IsSlow),
@@ -184,10 +183,11 @@ func (s *SuccessorSelector) areAttemptsExhausted(p *state.Partition) bool {
 		s.health.HasRecentReport(s.GetNode(p.Info.Target.Owner))
 }
 
-// CanAnyMemberSeal reports whether a member of p is expected to complete a seal that loses no write.
+// CanAnyMemberSeal reports whether a member of p is expected to complete a seal that loses no write,
+// and to serve no diverged copy.
 func (s *SuccessorSelector) CanAnyMemberSeal(p *state.Partition) bool {
 	return slices.ContainsFunc(p.Info.Active.Members, func(id uint32) bool {
 		member := s.GetNode(id)
-		return s.health.CanLead(member) && s.canSeal(p, member, false)
+		return s.health.CanLead(member) && s.canSeal(p, member, false) && !s.mayServeDivergedCopy(p, member)
 	})
 }

@@ -1,0 +1,167 @@
+package fsm
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/controller/state"
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// divergedCluster has one partition, in which the replica wrong differs from both other members.
+type divergedCluster struct {
+	*modelCluster
+	owner, correct, wrong *modelNode
+}
+
+func newDivergedCluster(t *testing.T) *divergedCluster {
+	c := &divergedCluster{modelCluster: newSinglePartitionCluster(t, 5)}
+	_, c.owner, c.correct, c.wrong = c.getMembers()
+	c.correct.copies[0].HashMatchedIndex, c.wrong.copies[0].HasHashMismatch = 10, true
+	c.run(2 * time.Second)
+	return c
+}
+
+// expectNoEpochAt runs the cluster for a minute, and fails if an epoch begins with one of excluded as its owner.
+func (c *modelCluster) expectNoEpochAt(excluded ...*modelNode) {
+	c.t.Helper()
+	for range 600 {
+		c.run(100 * time.Millisecond)
+		for _, n := range excluded {
+			if epoch := c.getPartition(1).GetLatestEpoch(); epoch.Owner == n.id {
+				c.t.Fatalf("epoch {%v} has owner %s, which would serve a diverged copy", epoch, n.name)
+			}
+		}
+	}
+}
+
+func TestDivergedReplicaNeverBecomesTheOwner(t *testing.T) {
+	for name, injectFault := range map[string]func(c *divergedCluster){
+		"drain": func(c *divergedCluster) {
+			c.mustCall(newDrain(c.owner, true))
+		},
+		"handover while the other replica is down": func(c *divergedCluster) {
+			c.correct.kill()
+			c.run(time.Second)
+			c.owner.isStopping = true
+		},
+		"handover while the other replica stops too": func(c *divergedCluster) { c.owner.isStopping, c.correct.isStopping = true, true },
+		"failover while the other replica does not report": func(c *divergedCluster) {
+			c.correct.dropsOutbound = true
+			c.run(5 * time.Second)
+			c.owner.kill()
+		},
+		"failover whose first owner cannot fetch the log": func(c *divergedCluster) {
+			c.failsFetches = true
+			c.owner.kill()
+			c.wrong.copies[0].Last = &wire.Position{Epoch: c.wrong.copies[0].Last.Epoch, Index: c.wrong.copies[0].Last.Index + 1}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newDivergedCluster(t)
+			injectFault(c)
+			c.expectNoEpochAt(c.wrong)
+		})
+	}
+}
+
+func TestOutvotedOwnerIsNotSelectedAgain(t *testing.T) {
+	c := newSinglePartitionCluster(t, 3)
+	_, owner, first, second := c.getMembers()
+	first.copies[0].HasHashMismatch, second.copies[0].HasHashMismatch = true, true
+	c.run(2 * time.Second)
+	first.dropsOutbound, second.dropsOutbound = true, true
+	c.run(5 * time.Second)
+	owner.start()
+	c.expectNoEpochChange(time.Minute)
+	first.dropsOutbound = false
+	if c.waitUntilServed(5 * time.Second); c.getPartition(1).Info.Active.Owner != first.id {
+		t.Errorf("active epoch {%v}, expected owner %s", c.getPartition(1).Info.Active, first.name)
+	}
+}
+
+// killOwnerBesideLaggingReplica leaves the latest writes only in the snapshot of the diverged copy.
+func (c *divergedCluster) killOwnerBesideLaggingReplica() {
+	c.owner.kill()
+	wrong := c.wrong.copies[0]
+	wrong.Last, wrong.LogBaseIndex = &wire.Position{Epoch: wrong.Last.Epoch, Index: 1000}, 900
+	c.wrong.reportedAt = -time.Hour
+}
+
+func TestPartitionWaitsRatherThanCopyADivergedReplica(t *testing.T) {
+	c := newDivergedCluster(t)
+	c.killOwnerBesideLaggingReplica()
+	c.expectNoEpochAt(c.wrong, c.correct)
+	c.expectProblem("partition_waiting", "start or reconnect "+c.owner.name)
+	c.owner.copies[0].Last = c.wrong.copies[0].Last
+	c.owner.start()
+	if c.waitUntilServed(5 * time.Second); c.getPartition(1).Info.Active.Owner != c.owner.id {
+		t.Errorf("active epoch {%v}, expected owner %s", c.getPartition(1).Info.Active, c.owner.name)
+	}
+}
+
+func TestDivergedCopyWithTheLastWritesServesOnlyAfterAcceptLoss(t *testing.T) {
+	c := newDivergedCluster(t)
+	c.killOwnerBesideLaggingReplica()
+	c.run(5 * time.Second)
+	c.mustCall(newRemoval(c.owner, true, false))
+	c.expectNoEpochAt(c.wrong, c.correct)
+	c.expectProblem("partition_lost", "continue from that copy")
+	c.mustCall(c.newAcceptLoss(c.getPartition(1)))
+	c.waitUntilServed(5 * time.Second)
+}
+
+func TestReplicaThatDiffersBesideAnAbsentOutlierIsNoSuccessor(t *testing.T) {
+	c := newSinglePartitionCluster(t, 3)
+	outlier, successor, replica := c.failOverFromOutvotedOwner()
+	replica.copies[0].HasHashMismatch = true
+	c.run(2 * time.Second)
+	successor.isStopping = true
+	c.expectNoEpochAt(outlier, replica)
+}
+
+// newWronglyRecordedCluster returns a cluster that release 0.3.0 has raised to version 3, and in which it has recorded
+// the two correct copies as outliers. The owner has one of them.
+func newWronglyRecordedCluster(t *testing.T) *divergedCluster {
+	c := &divergedCluster{modelCluster: newVersion3Cluster(t, 3)}
+	c.leader.Identity.InitialVersion = ids.ClusterVersion2
+	c.restartWithVersion(ids.MaxClusterVersion, c.nodes...)
+	c.waitUntilHealthy(5 * time.Second)
+	var p *state.Partition
+	p, c.owner, c.correct, c.wrong = c.getMembers()
+	c.commit(state.Encode(&wire.Command{PartitionChanges: []*wire.PartitionChange{{
+		Partition: 1, Revision: p.Info.Revision, SetsMismatchedMembers: true, MismatchedMembers: []uint32{c.owner.id, c.correct.id},
+	}}}))
+	c.correct.copies[0].HashMatchedIndex = 10
+	c.run(2 * time.Second)
+	return c
+}
+
+func TestUpgradeReplacesOutliersThatAnEarlierReleaseHasRecorded(t *testing.T) {
+	c := newWronglyRecordedCluster(t)
+	c.expectVersionAfterRaise(ids.MaxClusterVersion, ids.ClusterVersion3, "a replica has compared no hash")
+	c.wrong.copies[0].HasHashMismatch = true
+	c.run(2 * time.Second)
+	c.expectVersionAfterRaise(ids.MaxClusterVersion, ids.MaxClusterVersion, "both replicas have compared their hashes")
+	c.run(2 * time.Second)
+	c.expectProblem("hash_mismatch", "stop "+c.wrong.name)
+	c.owner.kill()
+	if c.waitUntilServed(5 * time.Second); c.getPartition(1).Info.Active.Owner != c.correct.id {
+		t.Errorf("active epoch {%v}, expected owner %s", c.getPartition(1).Info.Active, c.correct.name)
+	}
+}
+
+// The record is right here: one of the two that agree was copied from the other, and the third is the owner.
+func TestUpgradeKeepsOutliersThatAreCopiesOfEachOther(t *testing.T) {
+	c := newWronglyRecordedCluster(t)
+	original, rebuilt, third := c.owner, c.correct, c.wrong
+	rebuilt.copies[0].HashMatchedIndex = 0
+	c.mustCall(newMove(c.getPartition(1), third))
+	c.run(2 * time.Second)
+	original.copies[0].HasHashMismatch, rebuilt.copies[0].HasHashMismatch, rebuilt.copies[0].CopiedIndex = true, true, 5
+	c.run(2 * time.Second)
+	c.expectVersionAfterRaise(ids.MaxClusterVersion, ids.MaxClusterVersion, "both replicas have compared their hashes")
+	third.kill()
+	c.expectNoEpochAt(original, rebuilt)
+}
