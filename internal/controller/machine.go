@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/controller/fsm"
@@ -35,7 +36,7 @@ func newControlMachine(m *Member) stateMachine {
 		ClusterID: genesis.ClusterId, RootCount: genesis.RootCount, InitialNodeCount: int(genesis.InitialNodeCount),
 		InitialVersion: ids.ClusterVersion(genesis.ClusterVersion), AwaitsRestore: genesis.AwaitsRestore,
 	}
-	machine := fsm.New(m.host, identity, m.config.Policy, m.logger)
+	machine := fsm.New(m.host, identity, m.config.Policy, m.logger, rand.New(rand.NewPCG(m.config.Nonce, 1)))
 	machine.SetMember(m.config.Name, m.config.Address)
 	return machine
 }

@@ -159,6 +159,7 @@ func (l *controllerLink) handleLeaderHint(hint *wire.LeaderHint) {
 
 func (n *Node) sendToController(envelope *wire.Envelope) {
 	envelope.AsksForRelay = n.controller.needsRelay()
+	envelope.GroupGeneration, envelope.Summary = n.registry.groupGeneration, n.newClusterSummary()
 	n.sendEnvelopeOn(n.controller.channel, n.controller.target, envelope)
 }
 
@@ -169,4 +170,10 @@ func (l *controllerLink) admitQuery(id routing.Partition, self ids.Node, now tim
 		return ""
 	}
 	return l.addresses[(int(self)+l.queries.intervalCount)%len(l.addresses)]
+}
+
+// isFromController reports whether a registered node gets envelope only from the controller.
+// A peer sends a MapUpdate only to a removed node, and without the controller's addresses.
+func isFromController(envelope *wire.Envelope) bool {
+	return len(envelope.MapUpdate.GetControllerAddresses()) > 0 || envelope.LeaderHint != nil || envelope.AsksForRegistry
 }

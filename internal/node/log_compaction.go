@@ -41,7 +41,7 @@ func (n *Node) writeCheckpoint() {
 		ClusterId: n.clusterID, Name: n.config.Name, Incarnation: uint64(n.incarnation), RootCount: uint32(n.layout), Restore: n.restore,
 	}
 	copies := n.partitions.prepareCheckpoint()
-	n.log.appendRecord(&wire.LogRecord{Node: state, Copies: copies})
+	n.log.appendRecord(&wire.LogRecord{Node: state, Copies: copies, Registry: n.encodeRegistry()})
 }
 
 // getLogLimit returns the size of the log on disk from which snapshots shorten it. See journal/storage-layout.md.

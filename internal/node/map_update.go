@@ -28,10 +28,13 @@ func (n *Node) handleMapUpdate(update *wire.MapUpdate) error {
 	}
 	for _, info := range update.Nodes {
 		if ids.Node(info.Node) != n.self {
-			n.peers.update(info)
+			if n.peers.update(info); info.IsRemoved {
+				n.registry.addOther(info)
+			}
 			continue
 		}
 		n.router.ownInfo = info
+		n.registry.learnDrain(info)
 		if !n.checkOwnRegistration(ids.Incarnation(info.Incarnation), info.IsRemoved) {
 			return nil
 		}

@@ -37,6 +37,7 @@ type Node struct {
 	routedLayout atomic.Uint32
 
 	controller   controllerLink
+	registry     storedRegistry
 	partitionMap partitionMap
 	router       router
 	peers        *peerSet
@@ -77,6 +78,7 @@ func assembleNode(config Config, h host.StrandHost) *Node {
 	e := &environment{nodeIdentity: &nodeIdentity{config: config, tuning: config.Tuning.withDefaults(), logger: config.Logger}, host: h}
 	e.clusterVersion = ids.MinClusterVersion
 	n := &Node{environment: e, controller: newControllerLink(config.Controllers), log: &nodeLog{}}
+	n.registry.others = map[ids.Node]*wire.NodeInfo{}
 	n.peers = newPeerSet(e, n.fillStatus, n.requestReport)
 	n.partitions = newPartitionSet(n)
 	n.router = router{
@@ -124,6 +126,10 @@ func (n *Node) HandleMessage(payload []byte) error {
 	switch {
 	case message != nil:
 		return n.handleNodeItems(message)
+	case isFromController(envelope) && !n.registry.admitGeneration(envelope.GroupGeneration):
+	case envelope.AsksForRegistry:
+		n.registry.isRequested, n.controller.isAwaitingAnswer = true, false
+		n.requestReport()
 	case envelope.MapUpdate != nil:
 		return n.handleMapUpdate(envelope.MapUpdate)
 	case envelope.LeaderHint != nil:
@@ -205,6 +211,7 @@ func (n *Node) runHousekeeping(now time.Duration) {
 	n.housekeepingAt = now
 	n.router.offerLastChanges(now)
 	n.queryRestoreState(now)
+	n.collectPeers()
 	n.router.notices.removeExpired(now)
 	n.router.relays.removeExpired(now)
 	n.incidentWindow.advance(now, n.logger)
@@ -226,6 +233,7 @@ func (n *Node) Flush() {
 		n.sendRegistration(now)
 		return
 	}
+	n.logRegistryIfChanged()
 	n.log.nodeWriter.runDurableActions()
 	n.partitions.feed.TakeReady(now, n.partitions.sendSubscriptionUpdate)
 	n.peers.outboxes.sendAll()

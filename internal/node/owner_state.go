@@ -104,12 +104,9 @@ func (p *partition) stopServing() {
 	s.postToNode(func() { p.set.holdOrRedirect(calls) })
 }
 
-// viaNodeBits is the number of low bits of a CallRef's Via that hold the node. The others hold its incarnation.
-const viaNodeBits = 24
-
 func newCallRef(source replyAddress, request *api.Request) kv.CallRef {
 	return kv.CallRef{
-		Connection: source.connection, Via: uint64(source.viaIncarnation)<<viaNodeBits | uint64(source.via),
+		Connection: source.connection, Via: source.via, ViaIncarnation: source.viaIncarnation,
 		CallID: request.CallId, Scope: request.Scope, Weight: admission.GetWaitingWeight(request),
 	}
 }
@@ -120,7 +117,7 @@ func (s *shard) releaseParkedCall(callRef kv.CallRef) admission.Ticket {
 }
 
 func getReplyAddress(callRef kv.CallRef) replyAddress {
-	return replyAddress{callRef.Connection, ids.Node(callRef.Via & (1<<viaNodeBits - 1)), ids.Incarnation(callRef.Via >> viaNodeBits)}
+	return replyAddress{callRef.Connection, callRef.Via, callRef.ViaIncarnation}
 }
 
 // evaluate decides a request against the log's tail, and queues its response.

@@ -93,7 +93,7 @@ func (s *peerSet) get(node ids.Node) *peer {
 // update applies the controller's information about a peer.
 func (s *peerSet) update(info *wire.NodeInfo) {
 	p := s.get(ids.Node(info.Node))
-	if p.info == nil || info.Revision > p.info.Revision {
+	if p.info == nil || info.Revision > p.info.Revision && !p.info.IsRemoved {
 		p.info = info
 		if p.address == "" || ids.Incarnation(info.Incarnation) >= p.incarnation {
 			p.address = info.Address

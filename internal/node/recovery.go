@@ -21,8 +21,9 @@ var errInvalidEntry = errors.New("invalid log entry")
 // manifest is the last state of the node and of its copies in the write-ahead log.
 type manifest struct {
 	// node is nil if the log has no checkpoint, and so describes no copy.
-	node   *wire.NodeState
-	states *routing.Table[*wire.CopyState]
+	node     *wire.NodeState
+	states   *routing.Table[*wire.CopyState]
+	registry *wire.StoredRegistry
 }
 
 // recoverCopies opens the log and rebuilds every copy that it describes.
@@ -61,6 +62,7 @@ func (n *Node) recoverCopies() error {
 			return fmt.Errorf("the data directory belongs to node %q, not to node %q", state.Name, n.config.Name)
 		}
 		n.clusterID, n.restore, log.loggedIncarnation = state.ClusterId, state.Restore.CloneVT(), state.Incarnation
+		n.loadRegistry(contents.registry)
 		n.setLayout(routing.Layout(state.RootCount))
 		if value, isValid := n.config.Marker.Load(); isValid && value.Incarnation == state.Incarnation && uint64(log.Durable()) >= value.Offset {
 			log.provenIncarnation = state.Incarnation
@@ -111,6 +113,14 @@ func decodeManifest(records []wal.Record) (*manifest, error) {
 		var record wire.LogRecord
 		if err := decodeRecord(encoded, &record); err != nil {
 			return nil, err
+		}
+		if record.Registry != nil {
+			// Unlike record, it must not refer to the log's buffer.
+			var detached wire.LogRecord
+			if err := detached.UnmarshalVT(encoded.Data); err != nil {
+				return nil, err
+			}
+			contents.registry = detached.Registry
 		}
 		if record.Node != nil {
 			contents.node = record.Node

@@ -20,17 +20,25 @@ func (n *Node) sendRegistration(now time.Duration) {
 		n.logger.Warn("waiting to register; the controller must be bootstrapped, reachable and have a leader", "controllers", l.addresses)
 	}
 	if n.controller.isDue(now, 0) {
-		n.sendToController(&wire.Envelope{Register: &wire.Register{
-			Name: n.config.Name, Rack: n.config.Rack, Machine: n.config.Machine,
-			HttpAddress: n.config.HTTPAddress, Nonce: n.config.Nonce, SupersededIncarnation: n.controller.challenge,
-			MaxClusterVersion: uint32(ids.MaxClusterVersion), LoggedIncarnation: n.log.loggedIncarnation,
-		}})
+		n.sendToController(&wire.Envelope{Register: n.newRegister()})
+	}
+}
+
+func (n *Node) newRegister() *wire.Register {
+	return &wire.Register{
+		Name: n.config.Name, Rack: n.config.Rack, Machine: n.config.Machine,
+		HttpAddress: n.config.HTTPAddress, Nonce: n.config.Nonce, SupersededIncarnation: n.controller.challenge,
+		MaxClusterVersion: uint32(ids.MaxClusterVersion), LoggedIncarnation: n.log.loggedIncarnation,
+		Stored: n.registry.own,
 	}
 }
 
 func (n *Node) handleBeforeRegistration(envelope *wire.Envelope) {
 	clusterID, hint, reply := envelope.ClusterId, envelope.LeaderHint, envelope.RegisterReply
 	isForeign := n.clusterID != 0 && clusterID != n.clusterID
+	if !isForeign && n.clusterID != 0 && !n.registry.admitGeneration(envelope.GroupGeneration) {
+		return
+	}
 	// A node with an empty data directory joins only the cluster that answers at its configured addresses.
 	if hint != nil && (clusterID == n.clusterID || n.clusterID == 0 && !hint.IsUnsolicited) {
 		n.controller.handleLeaderHint(hint)
@@ -52,6 +60,7 @@ func (n *Node) handleBeforeRegistration(envelope *wire.Envelope) {
 	case reply.ClusterVersion == 0:
 		n.unversionedReply = &wire.Envelope{ClusterId: clusterID, RegisterReply: reply}
 	default:
+		n.registry.admitGeneration(envelope.GroupGeneration)
 		n.completeRegistration(clusterID, reply)
 	}
 }
@@ -102,6 +111,9 @@ func (n *Node) completeRegistration(clusterID uint64, reply *wire.RegisterReply)
 	n.clusterVersion = max(n.clusterVersion, ids.ClusterVersion(reply.ClusterVersion))
 	n.learnRestoreState(reply.Restore)
 	n.self, n.incarnation = ids.Node(reply.Node), ids.Incarnation(reply.Incarnation)
+	n.registry.setOwn(&wire.NodeInfo{
+		Node: reply.Node, Revision: reply.Incarnation, Name: n.config.Name, Address: n.config.Address, Incarnation: reply.Incarnation,
+	})
 	for _, s := range n.shards {
 		s.replication.Self, s.replication.Incarnation = n.self, n.incarnation
 	}

@@ -60,6 +60,7 @@ func (n *Node) sendReport(now time.Duration) {
 		ProbedRevision: new(n.resources.probe.revision),
 	}
 	report.Copies = n.partitions.listCopyReports()
+	n.addRegistry(report)
 	n.sendToController(&wire.Envelope{Report: report})
 }
 

@@ -390,10 +390,12 @@ type NodeStatus struct {
 	IsSlow bool `protobuf:"varint,17,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
 	// is_retiring is set if the controller removes the node once it is drained, which needs cluster version 3.
 	IsRetiring bool `protobuf:"varint,18,opt,name=is_retiring,json=isRetiring,proto3" json:"is_retiring,omitempty"`
-	// probed_revision is as in Report: the node has completed a log write that began after this revision.
+	// probed_revision is a Raft index after which the node has begun and completed a log write.
 	ProbedRevision *uint64 `protobuf:"varint,19,opt,name=probed_revision,json=probedRevision,proto3,oneof" json:"probed_revision,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// is_ahead_of_map is set if the node's report shows a partition or an epoch that the controller has yet to adopt.
+	IsAheadOfMap  bool `protobuf:"varint,20,opt,name=is_ahead_of_map,json=isAheadOfMap,proto3" json:"is_ahead_of_map,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -557,6 +559,13 @@ func (x *NodeStatus) GetProbedRevision() uint64 {
 		return *x.ProbedRevision
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetIsAheadOfMap() bool {
+	if x != nil {
+		return x.IsAheadOfMap
+	}
+	return false
 }
 
 type PartitionStatus struct {
@@ -806,7 +815,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\x0eprevious_owner\x18\x03 \x01(\tR\rpreviousOwner\x12\x14\n" +
 	"\x05owner\x18\x04 \x01(\tR\x05owner\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x15\n" +
-	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\"\xf6\x04\n" +
+	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\"\x9d\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -834,7 +843,8 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\ais_slow\x18\x11 \x01(\bR\x06isSlow\x12\x1f\n" +
 	"\vis_retiring\x18\x12 \x01(\bR\n" +
 	"isRetiring\x12,\n" +
-	"\x0fprobed_revision\x18\x13 \x01(\x04H\x00R\x0eprobedRevision\x88\x01\x01B\x12\n" +
+	"\x0fprobed_revision\x18\x13 \x01(\x04H\x00R\x0eprobedRevision\x88\x01\x01\x12%\n" +
+	"\x0fis_ahead_of_map\x18\x14 \x01(\bR\fisAheadOfMapB\x12\n" +
 	"\x10_probed_revision\"\xc2\x03\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +

@@ -135,6 +135,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.ReportAgeMs = m.ReportAgeMs
 	r.IsSlow = m.IsSlow
 	r.IsRetiring = m.IsRetiring
+	r.IsAheadOfMap = m.IsAheadOfMap
 	if rhs := m.UnreachablePeers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -442,6 +443,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if p, q := this.ProbedRevision, that.ProbedRevision; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.IsAheadOfMap != that.IsAheadOfMap {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -869,6 +873,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsAheadOfMap {
+		i--
+		if m.IsAheadOfMap {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.ProbedRevision != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ProbedRevision))
@@ -1395,6 +1411,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.ProbedRevision != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ProbedRevision))
+	}
+	if m.IsAheadOfMap {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2804,6 +2823,26 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ProbedRevision = &v
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAheadOfMap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAheadOfMap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4688,6 +4727,26 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ProbedRevision = &v
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAheadOfMap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAheadOfMap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

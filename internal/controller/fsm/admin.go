@@ -36,8 +36,8 @@ type adminHandler struct {
 	messenger *messenger
 
 	waitingCalls []adminCall
-	// probeRevision is the first revision after the last ProbeLogRequest, or 0.
-	probeRevision uint64
+	// probeIndex is the first Raft index after the last ProbeLogRequest, or 0.
+	probeIndex uint64
 }
 
 // handleCall answers call, now or after a commit.
@@ -48,12 +48,7 @@ func (a *adminHandler) handleCall(call adminCall) {
 			Status: api.Status_STATUS_OVERLOADED, Message: fmt.Sprintf("%d administrative calls are waiting", maxWaitingCalls),
 		})
 	case !a.tryCall(call, a.waitingCalls):
-		// Decoding a copy also detaches the strings from the caller's buffer.
-		request := call.request
-		call.request = &wire.AdminRequest{}
-		if err := call.request.UnmarshalVT(state.Encode(request)); err != nil {
-			panic(fmt.Sprintf("decoding the encoding of %v: %v", request, err))
-		}
+		call.request = detach(call.request)
 		a.waitingCalls = append(a.waitingCalls, call)
 	}
 }
@@ -97,7 +92,7 @@ func (a *adminHandler) executeCall(request *wire.AdminRequest) (*wire.AdminReply
 		return &wire.AdminReply{Status: a.status.getClusterStatus()}, nil
 	case request.ProbeLog != nil:
 		a.proposer.GetCommand()
-		a.probeRevision = a.Revision + 1
+		a.probeIndex = a.GetIndex() + 1
 		return &wire.AdminReply{Status: a.status.getClusterStatus()}, nil
 	case request.Restore != nil:
 		versionFloor, err := a.planner.Restorer.AdvanceRestore(request.Restore)

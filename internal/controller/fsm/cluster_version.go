@@ -27,9 +27,21 @@ func (m *Machine) RaiseClusterVersion(groupVersion ids.ClusterVersion) {
 	if version <= m.ClusterVersion || m.HasFrozenPartition() || !m.leader.planner.ReplaceOldOutliers() {
 		return
 	}
-	m.leader.planner.Proposer.IsVersionProposed = true
-	command := m.leader.planner.Proposer.GetCommand()
+	m.leader.proposeClusterVersion(version)
+}
+
+// observeClusterVersion repeats a lost raise of the cluster version, which summary shows. Every process supported it.
+func (l *leader) observeClusterVersion(summary *wire.ClusterSummary) {
+	version := min(ids.ClusterVersion(summary.GetClusterVersion()), ids.MaxClusterVersion)
+	if version > l.ClusterVersion && !l.planner.Proposer.IsVersionProposed {
+		l.proposeClusterVersion(version)
+	}
+}
+
+func (l *leader) proposeClusterVersion(version ids.ClusterVersion) {
+	l.planner.Proposer.IsVersionProposed = true
+	command := l.planner.Proposer.GetCommand()
 	// A member that was downgraded since its last message then stops, instead of skipping the change.
 	command.FormatVersion = uint32(version)
-	command.VersionChange = &wire.VersionChange{ClusterVersion: uint32(version), Revision: m.Revision}
+	command.VersionChange = &wire.VersionChange{ClusterVersion: uint32(version), Revision: l.Revision}
 }

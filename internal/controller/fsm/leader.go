@@ -35,7 +35,7 @@ func newLeader(c *core, messenger *messenger, publisher *mapPublisher) *leader {
 	l := &leader{core: c, messenger: messenger, publisher: publisher, flushedAt: now, hintedAt: now}
 	l.heldVersions = map[*state.Node]ids.ClusterVersion{}
 	l.health = health.NewView(c.State, c.clock, c.policy, c.logger)
-	l.planner = planner.New(l.health, c.clock, c.policy, c.logger, &c.counters.Counters)
+	l.planner = planner.New(l.health, c.clock, c.policy, c.logger, &c.counters.Counters, c.random)
 	l.registrar = &registrar{
 		core: c, health: l.health, proposer: l.planner.Proposer, publisher: publisher, messenger: messenger,
 		proposedNames: map[string]bool{},
@@ -68,8 +68,9 @@ func (l *leader) endTerm() {
 }
 
 func (l *leader) handleReport(address string, report *wire.Report) {
-	l.health.DetectLostRevisions(address, report)
 	l.planner.Restorer.RecoverLostState(report.Restore)
+	l.planner.Proposer.ObserveReport(report)
+	l.registrar.reconcileRegistry(address, report)
 	n := l.FindNode(report.Node)
 	switch {
 	case n == nil || report.Incarnation > n.Info.Incarnation:
@@ -85,14 +86,16 @@ func (l *leader) handleReport(address string, report *wire.Report) {
 	l.planner.Proposer.ProposeAdoptions(report)
 	l.planner.Queue.MarkDirty(n.Partitions...)
 	update := l.publisher.buildUpdate(n, min(report.KnownRevision, l.Revision))
-	update.RequestsDiskProbe = report.GetProbedRevision() < min(l.admin.probeRevision, l.Revision)
+	if l.ClusterVersion >= ids.ClusterVersion4 && report.RemovedDigest != l.RemovedDigest {
+		l.publisher.addRemovedNodes(update)
+	}
+	update.RequestsDiskProbe = l.ToIndex(report.GetProbedRevision()) < min(l.admin.probeIndex, l.GetIndex())
 	l.publisher.sendUpdate(n, update)
 }
 
 func (l *leader) tick() {
 	l.planner.Queue.MarkExpired()
 	l.admin.finishRemovals()
-	l.health.ForgetSilentUnregisteredNodes()
 	if now := l.clock.Now(); now-l.hintedAt >= l.policy.SilenceTimeout {
 		l.hintedAt = now
 		l.hintSilentNodes()

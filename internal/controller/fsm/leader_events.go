@@ -71,3 +71,15 @@ func (l *leader) OnClusterVersionRaised() {
 func (l *leader) OnRestorePhaseChanged() {
 	l.publisher.isEveryNodeOutdated, l.publisher.hasNewRestorePhase = true, true
 }
+
+func (l *leader) OnNodeAdopted(n *state.Node, isNewProcess bool) {
+	l.logger.Warn("adopted a node's record that the controller had lost", "node", n.Info.Name, "incarnation", n.Info.Incarnation,
+		"removed", n.Info.IsRemoved, "draining", n.IsDraining)
+	if isNewProcess {
+		l.planner.OnNodeAdded()
+		l.health.ResetContact(n)
+		l.messenger.sendUnsolicitedHint(n) // It makes the node report at once.
+	}
+}
+
+func (l *leader) OnRepublished() { l.planner.Proposer.OnRepublished() }

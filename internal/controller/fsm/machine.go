@@ -8,6 +8,7 @@ package fsm
 
 import (
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -30,6 +31,7 @@ type core struct {
 	clock    state.Clock
 	policy   *policy.Policy
 	logger   *slog.Logger
+	random   *rand.Rand
 	counters Counters
 }
 
@@ -44,14 +46,17 @@ type Machine struct {
 }
 
 // New returns a follower with an empty registry.
-func New(h host.Host, identity state.Identity, policy policy.Policy, logger *slog.Logger) *Machine {
+func New(h host.Host, identity state.Identity, policy policy.Policy, logger *slog.Logger, random *rand.Rand) *Machine {
 	if logger == nil {
 		logger = slog.New(slog.DiscardHandler)
 	}
 	policy = policy.WithDefaults()
 	m := &Machine{
-		core:      &core{State: state.New(h, identity, &policy, logger), clock: h, policy: &policy, logger: logger},
-		messenger: &messenger{host: h, clusterID: identity.ClusterID, relayAddresses: map[string]string{}},
+		core: &core{State: state.New(h, identity, &policy, logger), clock: h, policy: &policy, logger: logger, random: random},
+		messenger: &messenger{
+			host: h, clusterID: identity.ClusterID, groupGeneration: identity.GroupGeneration,
+			relayAddresses: map[string]string{},
+		},
 	}
 	m.publisher = &mapPublisher{core: m.core, messenger: m.messenger}
 	return m
@@ -106,9 +111,11 @@ func (m *Machine) HandleEnvelope(envelope *wire.Envelope) {
 		}
 	case envelope.Register != nil:
 		m.messenger.trackRelay(envelope)
+		m.leader.observeClusterVersion(envelope.Summary)
 		m.leader.registrar.handleRegister(address, envelope.Register)
 	case envelope.Report != nil:
 		m.messenger.trackRelay(envelope)
+		m.leader.observeClusterVersion(envelope.Summary)
 		m.leader.handleReport(address, envelope.Report)
 	}
 }

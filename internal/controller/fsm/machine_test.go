@@ -70,14 +70,17 @@ func TestBadMessagesAreRejected(t *testing.T) {
 		}
 	}
 	for _, envelope := range []*wire.Envelope{
-		{ClusterId: 7, Report: &wire.Report{Node: 1, Incarnation: c.nodes[0].incarnation, Sequence: 1000}},
-		{ClusterId: testClusterID, Report: &wire.Report{Node: 1, Incarnation: c.nodes[0].incarnation, Sequence: 1}},
-		{ClusterId: testClusterID, Report: &wire.Report{Node: 99}},
+		{ClusterId: 7, Report: &wire.Report{Node: c.nodes[0].id, Incarnation: c.nodes[0].incarnation, Sequence: 1000}},
+		{ClusterId: testClusterID, Report: &wire.Report{Node: c.nodes[0].id, Incarnation: c.nodes[0].incarnation, Sequence: 1}},
 		{ClusterId: 7, RouteQuery: &wire.RouteQuery{}},
 	} {
 		if answer := c.exchange(c.leader, envelope); answer != nil {
 			t.Errorf("%v: answer %v, expected none", envelope, answer)
 		}
+	}
+	answer := c.exchange(c.leader, &wire.Envelope{ClusterId: testClusterID, Report: &wire.Report{Node: 99}})
+	if !answer.GetAsksForRegistry() || c.leader.TakeProposal() != nil {
+		t.Errorf("answer %v to an unknown node, expected a request for its registry and no proposal", answer)
 	}
 	c.expectRejection(&wire.AdminRequest{}, "no call")
 	c.expectRejection(wire.NewSplitRequest(77), "partition 77 does not exist")
@@ -110,7 +113,7 @@ func TestProposedDrainIsNotRejectedAfterAnotherNodeFails(t *testing.T) {
 }
 
 func TestNewerFormatIsRejected(t *testing.T) {
-	machine := New(&modelCluster{}, state.Identity{RootCount: 1}, policy.Policy{}, nil)
+	machine := (&modelCluster{}).newMachine(state.Identity{RootCount: 1}, policy.Policy{})
 	const version = uint32(ids.MaxClusterVersion) + 1
 	for _, err := range []error{
 		machine.Apply(1, state.Encode(&wire.Command{FormatVersion: version})),
@@ -128,7 +131,7 @@ func TestApplySkipsChangesWhosePreconditionFails(t *testing.T) {
 	apply := func(change *wire.PartitionChange) (isApplied bool) {
 		change.Partition = 1
 		c.commit(state.Encode(&wire.Command{PartitionChanges: []*wire.PartitionChange{change}}))
-		return p.Info.Revision == c.index
+		return p.Info.Revision == c.leader.Revision
 	}
 	newTarget := func(number uint64) *wire.EpochInfo {
 		return &wire.EpochInfo{Number: number, Owner: owner.id, OwnerIncarnation: owner.incarnation, Members: p.Info.Active.Members}
@@ -214,8 +217,8 @@ func TestNodeCatchesUpOnMissedUpdates(t *testing.T) {
 	}
 	n.dropsInbound = false
 	c.run(1100 * time.Millisecond)
-	if info := n.knownNodes[c.nodes[5].id]; n.knownRevision != c.index || info.Incarnation != c.nodes[5].incarnation {
-		t.Fatalf("n1 knows revision %d and %v, expected revision %d and incarnation %d", n.knownRevision, info, c.index, c.nodes[5].incarnation)
+	if info := n.knownNodes[c.nodes[5].id]; n.knownRevision != c.leader.Revision || info.Incarnation != c.nodes[5].incarnation {
+		t.Fatalf("n1 knows revision %d and %v, expected revision %d and incarnation %d", n.knownRevision, info, c.leader.Revision, c.nodes[5].incarnation)
 	}
 	if count := len(c.leader.Changes); count > 2*(6+12)+1 {
 		t.Fatalf("the change log holds %d entries for 6 nodes and 12 partitions", count)

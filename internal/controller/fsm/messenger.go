@@ -13,8 +13,8 @@ import (
 // messenger sends the machine's messages and replies. A node that is cut off from the leader, but not from a follower,
 // exchanges its messages through that follower.
 type messenger struct {
-	host      host.Host
-	clusterID uint64
+	host                       host.Host
+	clusterID, groupGeneration uint64
 
 	memberName, memberAddress string
 	leaderAddress             string
@@ -44,7 +44,7 @@ func (m *messenger) trackRelay(envelope *wire.Envelope) {
 }
 
 func (m *messenger) send(address string, envelope *wire.Envelope) {
-	envelope.ClusterId = m.clusterID
+	envelope.ClusterId, envelope.GroupGeneration = m.clusterID, m.groupGeneration
 	if m.relayAddresses[address] != "" {
 		relayed := &wire.RelayedEnvelope{Address: address, Payload: state.Encode(envelope)}
 		address, envelope = m.relayAddresses[address], &wire.Envelope{ClusterId: envelope.ClusterId, Relayed: relayed}
@@ -69,7 +69,9 @@ func (m *messenger) sendLeaderHint(address string) {
 func (m *messenger) sendUnsolicitedHint(n *state.Node) {
 	hint := m.newLeaderHint()
 	hint.IsUnsolicited = true
-	m.send(n.Info.Address, &wire.Envelope{LeaderHint: hint})
+	if n.Info.Address != "" { // A placeholder has none.
+		m.send(n.Info.Address, &wire.Envelope{LeaderHint: hint})
+	}
 }
 
 func (m *messenger) rejectForeignNode(envelope *wire.Envelope) {

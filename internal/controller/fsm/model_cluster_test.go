@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -35,6 +36,7 @@ type modelCluster struct {
 	now              time.Duration
 	leader, follower *Machine
 	index, nonce     uint64
+	machineCount     uint64
 
 	nodes       []*modelNode
 	nodesByName map[string]*modelNode
@@ -87,7 +89,7 @@ func newUnstartedCluster(t testing.TB, shape clusterShape) *modelCluster {
 	}
 	identity := state.Identity{ClusterID: testClusterID, RootCount: uint32(shape.partitionCount), InitialNodeCount: shape.nodeCount}
 	identity.InitialVersion = cmp.Or(shape.version, ids.MaxClusterVersion)
-	c.leader, c.follower = New(c, identity, shape.policy, nil), New(c, identity, shape.policy, nil)
+	c.leader, c.follower = c.newMachine(identity, shape.policy), c.newMachine(identity, shape.policy)
 	c.leader.SetGroup(true, "leader", nil)
 	c.addNodes(shape.nodeCount, shape.rackCount)
 	t.Cleanup(c.checkFollower)
@@ -355,4 +357,9 @@ func newDrain(n *modelNode, isDraining bool) *wire.AdminRequest {
 
 func newRemoval(n *modelNode, isLost, isForced bool) *wire.AdminRequest {
 	return &wire.AdminRequest{RemoveNode: &wire.RemoveNodeRequest{Name: n.name, IsLost: isLost, IsForced: isForced}}
+}
+
+func (c *modelCluster) newMachine(identity Identity, policy Policy) *Machine {
+	c.machineCount++
+	return New(c, identity, policy, nil, rand.New(rand.NewPCG(c.machineCount, 0)))
 }

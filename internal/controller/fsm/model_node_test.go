@@ -2,10 +2,12 @@ package fsm
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/controller/state"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/replication"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -41,6 +43,10 @@ type modelNode struct {
 	responsiveness              *wire.Responsiveness
 	restore                     *wire.RestoreState
 
+	// stored is the node's own record on its disk, from cluster version 4 on.
+	stored              *wire.NodeInfo
+	isRegistryRequested bool
+
 	knownRevision uint64
 	sequence      uint64
 	reportedAt    time.Duration
@@ -68,7 +74,8 @@ func (n *modelNode) start() {
 	n.cluster.nonce++
 	*n = modelNode{
 		cluster: n.cluster, name: n.name, rack: n.rack, id: n.id, copies: n.copies, isRunning: true, reportedAt: -time.Hour,
-		register:   &wire.Register{Name: n.name, Rack: n.rack, Nonce: n.cluster.nonce, MaxClusterVersion: n.maxVersion},
+		register:   &wire.Register{Name: n.name, Rack: n.rack, Nonce: n.cluster.nonce, MaxClusterVersion: n.maxVersion, Stored: n.stored},
+		stored:     n.stored,
 		maxVersion: n.maxVersion,
 		knownNodes: map[uint32]*wire.NodeInfo{}, brokenAt: map[uint32]time.Duration{},
 	}
@@ -92,7 +99,7 @@ func (n *modelNode) restartAfterPowerLoss() {
 }
 
 func (n *modelNode) restartEmpty() {
-	n.copies = nil
+	n.copies, n.stored = nil, nil
 	n.start()
 }
 
@@ -136,6 +143,8 @@ func (n *modelNode) findCopy(partition uint64) *modelCopy {
 
 func (n *modelNode) receive(envelope *wire.Envelope) {
 	switch reply := envelope.RegisterReply; {
+	case envelope.AsksForRegistry:
+		n.isRegistryRequested, n.reportedAt = true, -time.Hour
 	case envelope.LeaderHint != nil:
 		n.reportedAt = -time.Hour
 	case reply != nil && reply.Nonce == n.register.Nonce && n.incarnation == 0:
@@ -149,14 +158,23 @@ func (n *modelNode) receive(envelope *wire.Envelope) {
 }
 
 func (n *modelNode) applyUpdate(update *wire.MapUpdate) {
+	if update.Revision < n.incarnation {
+		return
+	}
 	if !update.IsQueryReply && update.FromRevision <= n.knownRevision {
 		n.knownRevision = max(n.knownRevision, update.Revision)
 	}
 	for _, info := range update.Nodes {
-		n.knownNodes[info.Node] = info
+		if !n.knownNodes[info.Node].GetIsRemoved() {
+			n.knownNodes[info.Node] = info
+		}
 		if info.Node == n.id && (info.IsRemoved || info.Incarnation > n.incarnation) {
 			n.isRunning = false
 		}
+	}
+	if update.ClusterVersion >= uint32(ids.ClusterVersion4) && n.knownNodes[n.id].GetIncarnation() == n.incarnation &&
+		n.knownNodes[n.id].DrainRevision >= n.stored.GetDrainRevision() {
+		n.stored = n.knownNodes[n.id]
 	}
 	for _, info := range update.Partitions {
 		n.applyInfo(info)
@@ -291,6 +309,7 @@ func (n *modelNode) step() {
 	}
 	if report := n.buildReport(); isDue || hasUrgentChange(n.lastReport, report) {
 		n.sequence++
+		n.addRegistry(report)
 		report.Sequence, n.lastReport = n.sequence, report.CloneVT()
 		n.send(&wire.Envelope{ClusterId: testClusterID, Report: report})
 	}
@@ -343,4 +362,19 @@ func hasUrgentChange(previous, report *wire.Report) bool {
 			return a.PromisedEpoch == b.PromisedEpoch && a.IsCurrent == b.IsCurrent && a.OwnerPhase == b.OwnerPhase && a.IsSplitting == b.IsSplitting &&
 				(a.InfoRevision == 0) == (b.InfoRevision == 0) && slices.Equal(a.InSyncFollowers, b.InSyncFollowers)
 		})
+}
+
+func (n *modelNode) addRegistry(report *wire.Report) {
+	registry := &wire.StoredRegistry{Own: n.stored}
+	for _, id := range slices.Sorted(maps.Keys(n.knownNodes)) {
+		if info := n.knownNodes[id]; id != n.id && info.Address != "" {
+			registry.Others = append(registry.Others, info)
+		}
+		if n.knownNodes[id].IsRemoved {
+			report.RemovedDigest += ids.Node(id).Hash()
+		}
+	}
+	if report.DrainRevision = n.stored.GetDrainRevision(); n.isRegistryRequested {
+		n.isRegistryRequested, report.Registry, report.Register = false, registry, n.register
+	}
 }

@@ -225,7 +225,7 @@ func TestBusyPartitionsAreSpreadOnce(t *testing.T) {
 	c := newCluster(t, clusterShape{nodeCount: 3, rackCount: 3, partitionCount: 9})
 	var busy []*state.Partition
 	for _, p := range c.leader.Partitions.List() {
-		if p.Info.Active.Owner == 1 {
+		if p.Info.Active.Owner == c.nodes[0].id {
 			busy, c.loads[p.Info.Partition] = append(busy, p), modelLoad{requestsPerSecond: 100_000, hasOneKey: true}
 		}
 	}

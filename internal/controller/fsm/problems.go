@@ -2,8 +2,6 @@ package fsm
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 	"time"
 
@@ -86,7 +84,10 @@ func (s *statusReporter) listProblems(unhealthy []health.Partition) []*wire.Prob
 		return []*wire.Problem{s.describeMigration()}
 	}
 	list := &problemList{entryByText: map[[2]string]*problemEntry{}, countsByCode: map[string]int{}}
-	if requiredCount := s.GetRequiredNodeCount(); s.Partitions.Len() == 0 {
+	if s.Partitions.Len() > 0 && !s.IsMapComplete() || s.Partitions.Len() == 0 && s.Identity.IsRecovered() {
+		list.add(nil, "map_incomplete", "the controller has lost the records of some partitions, and no node with a copy has reported yet",
+			"start the nodes that are down, with the present --controllers")
+	} else if requiredCount := s.GetRequiredNodeCount(); s.Partitions.Len() == 0 {
 		list.add(nil, "not_placed",
 			fmt.Sprintf("%d of the %d nodes that the first placement needs have registered", requiredCount-s.CountMissingNodes(), requiredCount),
 			"start the others with `epochkv node`")
@@ -106,10 +107,6 @@ func (s *statusReporter) listProblems(unhealthy []health.Partition) []*wire.Prob
 	}
 	for _, n := range s.Nodes {
 		s.addNodeProblems(list, n)
-	}
-	for _, address := range slices.Sorted(maps.Keys(s.health.UnregisteredAt)) {
-		list.add(nil, "node_unregistered", fmt.Sprintf("the controller has lost every registration of the node at %s, so no new node can register", address),
-			"take a backup, and then restart each such node")
 	}
 	s.addDegradedPartitions(list, degraded)
 	return list.encode()
@@ -150,9 +147,6 @@ func (s *statusReporter) addOutage(list *problemList, p *state.Partition) {
 
 // describeRemedy tells how to get the absent node n back.
 func (s *statusReporter) describeRemedy(n *state.Node) string {
-	if s.health.GetHealth(n).HasLostRegistration {
-		return s.describeLostRegistrationRemedy(n)
-	}
 	if s.health.IsSending(n) {
 		return fmt.Sprintf("%s was running within the last %v: check its disk, and that the other members reach it at %s",
 			n.Info.Name, s.policy.SilenceTimeout, n.Info.Address)
@@ -161,24 +155,6 @@ func (s *statusReporter) describeRemedy(n *state.Node) string {
 		return fmt.Sprintf("wait a moment: %s has yet to report to the controller's new leader", n.Info.Name)
 	}
 	return fmt.Sprintf("start or reconnect %s; if its disk is gone for good, run `epochkv node remove %[1]s --lost`", n.Info.Name)
-}
-
-func (s *statusReporter) describeLostRegistrationRemedy(n *state.Node) string {
-	action := "restart it"
-	if s.UnverifiedRevision == 0 { // The leader skips no lost incarnation, so no peer may know one.
-		action = "stop all nodes before you start any"
-	}
-	if !s.health.IsSending(n) {
-		action += fmt.Sprintf("; if it is gone for good, run `epochkv node remove %s --lost`", n.Info.Name)
-	}
-	return fmt.Sprintf("%s has reported, but the controller has lost its registration: take a backup, and then %s", n.Info.Name, action)
-}
-
-func (s *statusReporter) describeSilenceRemedy(n *state.Node) string {
-	if s.health.GetHealth(n).HasLostRegistration {
-		return s.describeRemedy(n)
-	}
-	return "repair the network between it and the controller's leader"
 }
 
 // addHashMismatch names the copy of p that differs from both others, if there is a mismatch.
@@ -203,7 +179,7 @@ func (s *statusReporter) addNodeProblems(list *problemList, n *state.Node) {
 			s.describeRemedy(n))
 	case "silent":
 		list.add(nil, "node_silent", fmt.Sprintf("node %s does not report to the controller, but its peers reach it", name),
-			s.describeSilenceRemedy(n))
+			"repair the network between it and the controller's leader")
 	case "stalled":
 		list.add(nil, "disk_stalled", fmt.Sprintf("the disk of node %s does not complete writes", name),
 			fmt.Sprintf("check the disk; run `epochkv node drain %s` if it does not recover", name))

@@ -2,6 +2,7 @@ package fsm
 
 import (
 	"math"
+	"slices"
 
 	"github.com/epochkv/epochkv/internal/controller/health"
 	"github.com/epochkv/epochkv/internal/controller/policy"
@@ -156,6 +157,15 @@ func (m *mapPublisher) addSealedNodes(builder *updateBuilder, n *state.Node) {
 	}
 }
 
+// addRemovedNodes adds those that update lacks. Every node stores them, in case the controller loses them.
+func (m *mapPublisher) addRemovedNodes(update *wire.MapUpdate) {
+	for _, n := range m.Nodes {
+		if n.Info.IsRemoved && !slices.Contains(update.Nodes, n.Info) {
+			update.Nodes = append(update.Nodes, n.Info)
+		}
+	}
+}
+
 func (m *mapPublisher) sendUpdate(n *state.Node, update *wire.MapUpdate) {
 	m.recipients.Get(n).sentRevision, update.Recipient = m.Revision, n.Info.Node
 	m.counters.MapUpdates++
@@ -195,7 +205,7 @@ func (m *mapPublisher) pushUpdates() {
 	}
 	for _, n := range receivers {
 		m.recipients.Get(n).isOutdated = false
-		if m.recipients.Get(n).sentRevision == m.Revision || n.Info.IsRemoved &&
+		if n.Info.Address == "" || m.recipients.Get(n).sentRevision == m.Revision || n.Info.IsRemoved &&
 			n.Info.Revision <= m.recipients.Get(n).sentRevision {
 			continue
 		}

@@ -7,13 +7,14 @@ import (
 
 	"github.com/epochkv/epochkv/internal/controller/health"
 	"github.com/epochkv/epochkv/internal/controller/planner"
+	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
 // maxLabelBytes bounds each string in a registration.
 const maxLabelBytes = 300
 
-// registrar admits node processes on the leader, and places the partitions once enough of them have registered.
+// registrar admits node processes on the leader.
 type registrar struct {
 	*core
 	health    *health.View
@@ -22,6 +23,7 @@ type registrar struct {
 	messenger *messenger
 
 	proposedNames map[string]bool
+	exchanges     state.NodeTable[registryExchange]
 }
 
 // handleRegister proposes a new incarnation, unless the registry already determines the answer.
@@ -36,30 +38,15 @@ func (r *registrar) handleRegister(address string, register *wire.Register) {
 	if r.proposer.Command.GetVersionChange() != nil {
 		return
 	}
-	if r.deferAfterRollback(register) {
+	if r.mustAwaitReports(register) {
 		return
 	}
-	register = register.CloneVT()
+	r.proposer.ObserveRevision(max(register.LoggedIncarnation, register.Stored.GetRevision(), register.Stored.GetDrainRevision()))
+	register = detach(register)
 	register.LoggedIncarnation = 0
-	for _, label := range listLabels(register) {
-		*label = strings.Clone(*label)
-	}
 	r.proposedNames[register.Name] = true
 	command := r.proposer.GetCommand()
 	command.Registrations = append(command.Registrations, &wire.Registration{Register: register, Address: strings.Clone(address)})
-}
-
-// deferAfterRollback returns true while register could get the node ID or the incarnation of a lost registration, or a lower incarnation.
-func (r *registrar) deferAfterRollback(register *wire.Register) bool {
-	n, health := r.NodesByName[register.Name], r.health
-	if n == nil && len(health.UnregisteredAt) > 0 {
-		return true
-	}
-	if r.UnverifiedRevision == 0 || n != nil && n.Info.Incarnation > r.UnverifiedRevision {
-		return false
-	}
-	health.ObserveRevision(register.LoggedIncarnation)
-	return !health.HasAwaitedReports() || r.Revision < health.ReportedRevision
 }
 
 func listLabels(register *wire.Register) []*string {
@@ -68,6 +55,7 @@ func listLabels(register *wire.Register) []*string {
 
 // answerRegister returns false, and sends nothing, if register is valid and not applied yet.
 func (r *registrar) answerRegister(address string, register *wire.Register) bool {
+	id := r.ChooseNodeID(register)
 	n := r.NodesByName[register.Name]
 	reply := &wire.RegisterReply{Nonce: register.Nonce}
 	switch {
@@ -77,6 +65,11 @@ func (r *registrar) answerRegister(address string, register *wire.Register) bool
 		reply.Error = fmt.Sprintf("the node's ID, rack, machine or HTTP address exceeds %d bytes", maxLabelBytes)
 	case !r.SupportsClusterVersion(register):
 		reply.Error = fmt.Sprintf("the cluster has version %d, which this binary does not support: upgrade it", r.ClusterVersion)
+	case n != nil && n.Info.Node != id:
+		reply.Error = fmt.Sprintf("the data directory is that of an earlier node %q, which another has replaced: use the present one's, or an empty one",
+			register.Name)
+	case !r.CanHaveName(id, register.Name):
+		reply.Error = fmt.Sprintf("the ID %q has the same hash as %q: choose another", register.Name, r.GetNode(id).Info.Name)
 	case n == nil:
 		return false
 	case n.Info.IsRemoved:
@@ -96,4 +89,17 @@ func (r *registrar) answerRegister(address string, register *wire.Register) bool
 		r.publisher.sendUpdate(n, r.publisher.buildUpdate(n, 0))
 	}
 	return true
+}
+
+// detach returns a copy of message that shares no string with the buffer from which it was decoded.
+func detach[T any, Message interface {
+	*T
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
+}](message Message) Message {
+	clone := Message(new(T))
+	if err := clone.UnmarshalVT(state.Encode(message)); err != nil {
+		panic(fmt.Sprintf("decoding the encoding of %v: %v", message, err))
+	}
+	return clone
 }

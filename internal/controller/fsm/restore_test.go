@@ -13,7 +13,7 @@ import (
 func newClusterAwaitingRestore(t *testing.T) *modelCluster {
 	c := newCurrentCluster(t, 3)
 	for _, m := range []*Machine{c.leader, c.follower} {
-		m.Restore = New(c, state.Identity{RootCount: 1, AwaitsRestore: true}, policy.Policy{}, nil).Restore
+		m.Restore = c.newMachine(state.Identity{RootCount: 1, AwaitsRestore: true}, policy.Policy{}).Restore
 	}
 	return c
 }

@@ -41,7 +41,7 @@ func (c *core) getReplicatedStats() Stats {
 	counters := c.counters
 	counters.ApplyCounters = c.ApplyCounters
 	return Stats{
-		Counters: counters, Revision: c.Revision,
+		Counters: counters, Revision: c.GetIndex(),
 		NodeCount: len(c.Nodes) - c.RemovedCount, PartitionCount: c.Partitions.Len(),
 	}
 }
@@ -80,8 +80,8 @@ func (s *statusReporter) surveyPartitions() (stats Stats, unhealthy []health.Par
 func (s *statusReporter) getClusterStatus() *wire.ClusterStatus {
 	stats, unhealthy := s.surveyPartitions()
 	status := &wire.ClusterStatus{
-		ClusterId: s.Identity.ClusterID, Revision: s.Revision, ClusterVersion: uint32(s.ClusterVersion),
-		IsHealthy:  stats.PartitionCount > 0 && len(unhealthy) == 0,
+		ClusterId: s.Identity.ClusterID, Revision: s.GetIndex(), ClusterVersion: uint32(s.ClusterVersion),
+		IsHealthy:  s.IsMapComplete() && len(unhealthy) == 0,
 		LeaderName: s.messenger.memberName, LeaderAddress: s.messenger.leaderAddress,
 		ControllerAddresses: s.messenger.controllerAddresses,
 		NodeCount:           uint32(stats.NodeCount), UpNodeCount: uint32(stats.UpNodeCount),
@@ -110,7 +110,8 @@ func (s *statusReporter) newNodesReply(nodes ...*state.Node) *wire.AdminReply {
 		}
 		if s.health.GetReport(n) != nil {
 			status.ReportAgeMs = uint64((s.clock.Now() - s.health.GetHealth(n).HeardAt).Milliseconds())
-			status.ProbedRevision = s.health.GetReport(n).ProbedRevision
+			status.ProbedRevision = new(s.ToIndex(s.health.GetReport(n).GetProbedRevision()))
+			status.IsAheadOfMap = s.health.IsAheadOfMap(n)
 		}
 		if s.health.HasRecentReport(n) {
 			status.UnreachablePeers, status.IsSlow = s.ListNames(s.health.GetReport(n).UnreachablePeers), s.health.GetHealth(n).IsSlow

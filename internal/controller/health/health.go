@@ -32,10 +32,6 @@ type View struct {
 	// ListeningSince is the start of the leadership, or the end of this process's last pause.
 	// No timeout counts earlier time.
 	ListeningSince time.Duration
-	// ReportedRevision is the highest revision that any node has sent. After a rollback it can exceed the controller's.
-	ReportedRevision uint64
-	// UnregisteredAt has the time of the last report, by address, of each process whose node ID the registry lacks.
-	UnregisteredAt map[string]time.Duration
 }
 
 // Node is what the leader knows of a node beyond the registry.
@@ -58,11 +54,7 @@ type contact struct {
 	HasHashMismatch bool
 	// hasLinkFailed is set from a failure of the connection to the node until its next report.
 	hasLinkFailed bool
-	// HasLostRegistration is set if a process of the node reports a later incarnation than the registry has.
-	// Its last report came at discardedReportAt.
-	HasLostRegistration bool
-	discardedReportAt   time.Duration
-	retainedCuts        retainedCuts
+	retainedCuts  retainedCuts
 	// Recovery starts at each report in which a peer or the disk works again.
 	Recovery policy.Stopwatch
 	// StalledAt is the time of the first of the latest consecutive reports of a stalled disk.
@@ -79,7 +71,7 @@ type contact struct {
 func NewView(replicated *state.State, clock state.Clock, policy *policy.Policy, logger *slog.Logger) *View {
 	h := &View{
 		State: replicated, clock: clock, policy: policy, logger: logger,
-		ListeningSince: clock.Now(), UnregisteredAt: map[string]time.Duration{},
+		ListeningSince: clock.Now(),
 	}
 	for _, n := range h.Nodes {
 		h.GetHealth(n).LastUnhealthyAt = h.ListeningSince
@@ -110,11 +102,6 @@ func (h *View) StoreLinkFailure(n *state.Node) bool {
 	isNew := !h.GetHealth(n).hasLinkFailed
 	h.GetHealth(n).hasLinkFailed = true
 	return isNew
-}
-
-// ObserveRevision raises ReportedRevision to revision.
-func (h *View) ObserveRevision(revision uint64) {
-	h.ReportedRevision = max(h.ReportedRevision, revision)
 }
 
 // StoreReport replaces the report of n, and keeps report.
@@ -176,7 +163,7 @@ func (h *View) HasReportTimedOut(n *state.Node) bool {
 
 // IsSending reports whether a process of n has sent a message within SilenceTimeout, even if it cannot be reached.
 func (h *View) IsSending(n *state.Node) bool {
-	sentAt := max(h.GetHealth(n).HeardAt, h.GetHealth(n).registerAt, h.GetHealth(n).discardedReportAt)
+	sentAt := max(h.GetHealth(n).HeardAt, h.GetHealth(n).registerAt)
 	return sentAt > 0 && h.clock.Now()-sentAt <= h.policy.SilenceTimeout
 }
 
@@ -314,4 +301,10 @@ func (h *View) DescribeFault(n *state.Node) string {
 // CanHoldCopy reports whether n works, reaches its peers and is within its quota.
 func (h *View) CanHoldCopy(n *state.Node) bool {
 	return h.DescribeFault(n) == "" && !h.GetReport(n).IsOverQuota && !h.isIsolated(n)
+}
+
+
+// HasAwaitedReports reports whether each node that runs and reaches the controller has had the time to report.
+func (h *View) HasAwaitedReports() bool {
+	return h.clock.Now()-h.ListeningSince >= h.policy.SilenceTimeout
 }

@@ -188,3 +188,12 @@ func (h *View) HasUndividedRecords(p *state.Partition, n *state.Node) bool {
 	report := h.FindCopy(n, p)
 	return report != nil && (report.IsSplitting || report.Partition != p.Info.Partition)
 }
+
+// IsAheadOfMap reports whether the last report of n has a partition or entries of an epoch that the map lacks.
+func (h *View) IsAheadOfMap(n *state.Node) bool {
+	return slices.ContainsFunc(h.GetReport(n).GetCopies(), func(report *wire.CopyReport) bool {
+		id := routing.Partition(report.Partition)
+		p, exists := h.Partitions.Get(id)
+		return report.HasCopy && !h.Partitions.IsSplit(id) && (!exists || report.GetLast().GetEpoch() > p.GetLatestEpoch().Number)
+	})
+}

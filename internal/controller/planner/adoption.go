@@ -16,8 +16,7 @@ func (b *Proposer) ProposeAdoptions(report *wire.Report) {
 			continue
 		}
 		b.hasSeenLostActivation = true
-		if b.ClusterVersion < ids.ClusterVersion4 || b.proposedAdoptions[id] >= active.Number ||
-			slices.ContainsFunc(active.Members, func(member uint32) bool { return b.FindNode(member) == nil }) {
+		if b.ClusterVersion < ids.ClusterVersion4 || b.proposedAdoptions[id] >= active.Number {
 			continue
 		}
 		b.proposedAdoptions[id] = active.Number

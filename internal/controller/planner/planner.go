@@ -3,6 +3,7 @@ package planner
 
 import (
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -25,12 +26,16 @@ type Planner struct {
 }
 
 // New returns the planner of one term of a leader.
-func New(view *health.View, clock state.Clock, policy *policy.Policy, logger *slog.Logger, counters *Counters) *Planner {
+func New(view *health.View, clock state.Clock, policy *policy.Policy, logger *slog.Logger, counters *Counters,
+	random *rand.Rand,
+) *Planner {
 	shared := &planning{State: view.State, health: view, clock: clock, policy: policy, logger: logger, counters: counters}
 	now := clock.Now()
 	l := &Planner{
 		planning: shared, Models: &ModelBuilder{planning: shared}, Queue: &ReconcileQueue{planning: shared},
-		Proposer: &Proposer{planning: shared, proposedAdoptions: map[routing.Partition]uint64{}},
+Proposer: &Proposer{
+planning: shared, proposedAdoptions: map[routing.Partition]uint64{}, revisionSkip: revisionSkip{random: random},
+},
 	}
 	l.Successors = &SuccessorSelector{planning: shared, models: l.Models}
 	l.Restorer = &RestoreDriver{planning: shared, proposer: l.Proposer}
@@ -52,7 +57,6 @@ func (l *Planner) Decide() {
 	l.balancer.placeFirstTime()
 	l.Restorer.advanceLeaseDelay()
 	l.Queue.drainDirty(l.reconciler.reconcilePartition)
-	l.skipLostRevisions()
 	l.balancer.runRoundIfDue()
 	l.Models.model = nil
 }

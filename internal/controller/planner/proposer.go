@@ -20,6 +20,7 @@ type Proposer struct {
 	proposedAdoptions map[routing.Partition]uint64
 	// hasSeenLostActivation is set once a report has shown that the map lacks one.
 	hasSeenLostActivation bool
+	revisionSkip
 }
 
 // TakeCommand returns the encoded command and starts a new one, or returns nil.
@@ -29,6 +30,7 @@ func (b *Proposer) TakeCommand() []byte {
 		return nil
 	}
 	b.Command = nil
+	b.setRevisionFloor(command)
 	return state.Encode(command)
 }
 

@@ -27,6 +27,9 @@ func (s *State) applyAdoption(id routing.Partition, adoption *wire.Adoption) {
 		}
 		return
 	}
+	for _, member := range adoption.Active.Members {
+		s.ensureNode(member)
+	}
 	coveringID, p, exists := s.Partitions.FindCovering(id)
 	switch {
 	case !exists:

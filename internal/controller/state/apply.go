@@ -58,7 +58,11 @@ func (s *State) Apply(index uint64, command []byte) error {
 	if err := checkFormatVersion("command", index, decoded.FormatVersion); err != nil {
 		return err
 	}
-	s.Revision = index
+	s.Revision = max(index+s.RevisionOffset, decoded.RevisionFloor)
+	s.RevisionOffset = s.Revision - index
+	for _, record := range decoded.NodeAdoptions {
+		s.adoptNode(record)
+	}
 	for _, registration := range decoded.Registrations {
 		s.applyRegistration(registration)
 	}
@@ -76,6 +80,9 @@ func (s *State) Apply(index uint64, command []byte) error {
 	}
 	if decoded.VersionChange != nil {
 		s.applyVersionChange(decoded.VersionChange)
+	}
+	if decoded.Republishes {
+		s.republish()
 	}
 	if len(command) > 0 {
 		s.observer.OnCommandApplied()

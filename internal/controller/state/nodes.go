@@ -24,13 +24,65 @@ func (s *State) applyNodeChange(change *wire.NodeChange) {
 	}
 	n.IsDraining, n.IsRetiring, n.IsLost, n.Info.IsRemoved = change.IsDraining, change.IsRetiring, change.IsLost, change.IsRemoved
 	if change.IsRemoved {
-		s.RemovedCount++
+		s.countRemoval(n)
+	}
+	if s.ClusterVersion >= ids.ClusterVersion4 {
+		n.Info.DrainRevision = s.Revision
+	}
+	if change.IsRemoved || s.ClusterVersion >= ids.ClusterVersion4 {
 		s.publishNode(n)
 	}
 }
 
+func (s *State) countRemoval(n *Node) {
+	s.RemovedCount++
+	s.RemovedDigest += ids.Node(n.Info.Node).Hash()
+}
+
+// indexAddress makes n the node at its address, unless a later process has registered there.
+func (s *State) indexAddress(n *Node) {
+	if other := s.NodesByAddress[n.Info.Address]; other == nil || other.Info.Incarnation <= n.Info.Incarnation {
+		s.NodesByAddress[n.Info.Address] = n
+	}
+}
+
+// setProcess makes the process at address the registered one of n.
+func (s *State) setProcess(n *Node, incarnation uint64, address string) {
+	if s.NodesByAddress[n.Info.Address] == n {
+		delete(s.NodesByAddress, n.Info.Address)
+	}
+	n.Info.Incarnation, n.Info.Address = incarnation, address
+	s.indexAddress(n)
+}
+
+// ChooseNodeID returns the ID of the node that sent register.
+func (s *State) ChooseNodeID(register *wire.Register) uint32 {
+	switch n := s.NodesByName[register.Name]; {
+	case register.Stored != nil:
+		return register.Stored.Node
+	case n != nil:
+		return n.Info.Node
+	case s.ClusterVersion < ids.ClusterVersion4:
+		return uint32(len(s.Nodes) + 1)
+	default:
+		return uint32(ids.DeriveNode(s.Identity.ClusterID, register.Name))
+	}
+}
+
+// CanHaveName reports whether the registry has neither another name for the node id, nor another node with name.
+func (s *State) CanHaveName(id uint32, name string) bool {
+	n := s.FindNode(id)
+	return s.NodesByName[name] == n || s.NodesByName[name] == nil && n.IsPlaceholder()
+}
+
 // publishNode gives the changed NodeInfo of n a new revision.
 func (s *State) publishNode(n *Node) {
+	if s.ClusterVersion >= ids.ClusterVersion4 {
+		n.Info.IsLost, n.Info.IsDraining, n.Info.IsRetiring = n.IsLost, n.IsDraining, n.IsRetiring
+	}
+	if n.Info.Revision == s.Revision {
+		return
+	}
 	n.Info.Revision = s.Revision
 	s.logChange(Change{Node: n})
 	s.observer.OnNodeChanged(n)
@@ -38,26 +90,29 @@ func (s *State) publishNode(n *Node) {
 
 func (s *State) applyRegistration(registration *wire.Registration) {
 	register := registration.Register
-	n := s.NodesByName[register.Name]
-	isSupported := s.SupportsClusterVersion(register)
-	isNew := isSupported && n == nil
-	if isNew {
-		n = s.addNode(&wire.NodeRecord{Info: &wire.NodeInfo{Node: uint32(len(s.Nodes) + 1), Name: register.Name}})
-	}
-	if isNew || isSupported && !n.Info.IsRemoved && n.Nonce != register.Nonce &&
-		n.Info.Incarnation == register.SupersededIncarnation {
-		s.startIncarnation(n, registration)
+	id := s.ChooseNodeID(register)
+	isValid := s.SupportsClusterVersion(register) && s.CanHaveName(id, register.Name)
+	isNew := isValid && s.NodesByName[register.Name] == nil
+	if isValid {
+		n := s.ensureNamedNode(id, register.Name)
+		if isNew || n.Nonce != register.Nonce && n.Info.Incarnation == register.SupersededIncarnation {
+			s.startIncarnation(n, registration)
+		}
 	}
 	s.observer.OnRegistrationCommitted(registration, isNew)
 }
 
 func (s *State) startIncarnation(n *Node, registration *wire.Registration) {
 	register := registration.Register
-	if s.NodesByAddress[n.Info.Address] == n {
-		delete(s.NodesByAddress, n.Info.Address)
+	if n.Info.IsRemoved {
+		return
 	}
-	s.NodesByAddress[registration.Address] = n
-	n.PreviousIncarnation, n.Info.Incarnation, n.Info.Address = n.Info.Incarnation, s.Revision, registration.Address
+	n.adoptDrain(register.Stored)
+	// Another node's account of the last incarnation can be outdated, and must not vouch for a restart marker.
+	if n.PreviousIncarnation = n.Info.Incarnation; n.Nonce == 0 {
+		n.PreviousIncarnation = 0
+	}
+	s.setProcess(n, s.Revision, registration.Address)
 	n.Nonce, n.Rack, n.Machine, n.HttpAddress = register.Nonce, register.Rack, register.Machine, register.HttpAddress
 	s.ApplyCounters.Registrations++
 	s.publishNode(n)

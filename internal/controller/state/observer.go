@@ -17,6 +17,8 @@ type Observer interface {
 	OnVersionChangeCommitted()
 	OnRestoreCommitted()
 	OnIncarnationStarted(n *Node)
+	OnNodeAdopted(n *Node, isNewProcess bool)
+	OnRepublished()
 	OnNodeChanged(n *Node)
 	// OnPartitionChanging precedes a change that can remove participants of p.
 	OnPartitionChanging(p *Partition)
@@ -67,4 +69,6 @@ func (nopObserver) OnChildAdded(*Partition, *Partition) {}
 
 func (nopObserver) OnClusterVersionRaised() {}
 
-func (nopObserver) OnRestorePhaseChanged() {}
+func (nopObserver) OnRestorePhaseChanged()    {}
+func (nopObserver) OnNodeAdopted(*Node, bool) {}
+func (nopObserver) OnRepublished()            {}

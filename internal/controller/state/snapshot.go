@@ -11,7 +11,7 @@ import (
 
 // MarshalSnapshot encodes the replicated state. It is equal on all members at equal indexes.
 func (s *State) MarshalSnapshot() []byte {
-	snapshot := &wire.ControlSnapshot{FormatVersion: uint32(s.ClusterVersion), Restore: s.Restore}
+	snapshot := &wire.ControlSnapshot{FormatVersion: uint32(s.ClusterVersion), Restore: s.Restore, RevisionOffset: s.RevisionOffset}
 	for _, n := range s.Nodes {
 		snapshot.Nodes = append(snapshot.Nodes, n.NodeRecord)
 	}
@@ -31,15 +31,13 @@ func (s *State) RestoreSnapshot(index uint64, data []byte) error {
 		return err
 	}
 	s.reset(ids.ClusterVersion(snapshot.FormatVersion))
-	s.Revision = index
+	s.Revision, s.RevisionOffset = index+snapshot.RevisionOffset, snapshot.RevisionOffset
 	s.Restore, s.RestoreAppliedAt = snapshot.Restore, s.clock.Now()
 	for _, record := range snapshot.Nodes {
 		n := s.addNode(record)
-		if other := s.NodesByAddress[n.Info.Address]; other == nil || other.Info.Incarnation <= n.Info.Incarnation {
-			s.NodesByAddress[n.Info.Address] = n
-		}
+		s.indexAddress(n)
 		if n.Info.IsRemoved {
-			s.RemovedCount++
+			s.countRemoval(n)
 		}
 		s.Changes = append(s.Changes, Change{revision: n.Info.Revision, Node: n})
 	}

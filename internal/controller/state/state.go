@@ -28,19 +28,25 @@ type State struct {
 	// UnverifiedRevision is the revision up to which a partition's record can lack committed changes.
 	UnverifiedRevision uint64
 
-	Layout   routing.Layout
-	Revision uint64
+	Layout routing.Layout
+	// Revision is the applied Raft index plus RevisionOffset, which only rises.
+	Revision, RevisionOffset uint64
 	// ClusterVersion is also the format version of commands and snapshots.
 	ClusterVersion ids.ClusterVersion
 	// Restore is nil unless the cluster was bootstrapped to await one. RestoreAppliedAt is on this member's clock.
 	Restore          *wire.RestoreState
 	RestoreAppliedAt time.Duration
-	// nodes[i] is node i+1.
+	// Nodes is in the order of registration.
 	Nodes          []*Node
 	NodesByName    map[string]*Node
 	NodesByAddress map[string]*Node
+	nodesByID      map[uint32]*Node
 	RemovedCount   int
-	Partitions     *routing.Table[*Partition]
+	// RemovedDigest is as in wire.Report.
+	RemovedDigest uint64
+	// placeholders holds the nodes of which only the ID is known.
+	placeholders []*Node
+	Partitions   *routing.Table[*Partition]
 	// Changes lists every node and partition at its revision, in rising order, among entries that are out of date.
 	Changes []Change
 	// addedPartitionCount includes the retired partitions.
@@ -66,6 +72,7 @@ func (s *State) reset(version ids.ClusterVersion) {
 	s.Layout, s.ClusterVersion = routing.Layout(s.Identity.RootCount), max(version, ids.ClusterVersion1)
 	s.Nodes, s.Changes, s.RemovedCount, s.addedPartitionCount = nil, nil, 0, 0
 	s.NodesByName, s.NodesByAddress = map[string]*Node{}, map[string]*Node{}
+	s.nodesByID, s.placeholders, s.RemovedDigest = map[uint32]*Node{}, nil, 0
 	s.Partitions = routing.NewTable[*Partition](s.Layout)
 }
 
@@ -99,18 +106,19 @@ type Partition struct {
 }
 
 // GetNode returns the registered node id.
-func (s *State) GetNode(id uint32) *Node { return s.Nodes[id-1] }
+func (s *State) GetNode(id uint32) *Node { return s.nodesByID[id] }
 
 // IsRemoved reports whether the node id was removed or declared lost.
 func (s *State) IsRemoved(id uint32) bool { return s.GetNode(id).Info.IsRemoved }
 
 // FindNode returns nil unless id is registered.
-func (s *State) FindNode(id uint32) *Node {
-	if id == 0 || int(id) > len(s.Nodes) {
-		return nil
-	}
-	return s.GetNode(id)
-}
+func (s *State) FindNode(id uint32) *Node { return s.nodesByID[id] }
+
+// GetIndex returns the applied Raft index.
+func (s *State) GetIndex() uint64 { return s.ToIndex(s.Revision) }
+
+// ToIndex returns a lower bound of the Raft index at which the state had revision.
+func (s *State) ToIndex(revision uint64) uint64 { return revision - min(revision, s.RevisionOffset) }
 
 // CountStayingNodes counts the nodes, other than excluded, that are neither removed nor draining.
 func (s *State) CountStayingNodes(excluded *Node) int {
@@ -140,7 +148,10 @@ func (p *Partition) GetServingEpoch() *wire.EpochInfo { return cmp.Or(p.Info.Act
 func (s *State) addNode(record *wire.NodeRecord) *Node {
 	n := &Node{NodeRecord: record, index: len(s.Nodes)}
 	s.Nodes = append(s.Nodes, n)
-	s.NodesByName[record.Info.Name] = n
+	s.NodesByName[record.Info.Name], s.nodesByID[record.Info.Node] = n, n
+	if n.IsPlaceholder() {
+		s.placeholders = append(s.placeholders, n)
+	}
 	return n
 }
 
@@ -214,7 +225,7 @@ func NewEpoch(owner *Node, members []uint32) *wire.EpochInfo {
 	return &wire.EpochInfo{Owner: owner.Info.Node, OwnerIncarnation: owner.Info.Incarnation, Members: members}
 }
 
-// Identity is fixed when a cluster is bootstrapped.
+// Identity is fixed when the controller's group is formed.
 type Identity struct {
 	ClusterID uint64
 	RootCount uint32
@@ -224,6 +235,13 @@ type Identity struct {
 	InitialVersion ids.ClusterVersion
 	// AwaitsRestore makes the cluster serve no client until a restore completes.
 	AwaitsRestore bool
+	// GroupGeneration is 0 for the group that the bootstrap formed.
+	GroupGeneration uint64
+}
+
+// IsRecovered reports whether the group has replaced a lost one, so that its state comes from the nodes.
+func (i Identity) IsRecovered() bool {
+	return i.GroupGeneration != 0
 }
 
 // Clock returns monotonic time.

@@ -24,8 +24,10 @@ type Decision struct {
 
 // CallRef identifies a request to the caller. The Evaluator only returns it, with the next CallID for each repetition.
 type CallRef struct {
-	Connection, Via, CallID, Scope uint64
-	Weight                         int
+	Connection, CallID, Scope uint64
+	Via                       ids.Node
+	ViaIncarnation            ids.Incarnation
+	Weight                    int
 }
 
 // Evaluator is the owner's view of a partition: its Store, and the pending entries, which are appended but

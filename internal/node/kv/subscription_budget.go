@@ -24,7 +24,7 @@ func getCaller(callRef CallRef) CallRef {
 	if callRef.Scope != 0 {
 		return CallRef{Scope: callRef.Scope}
 	}
-	return CallRef{Connection: callRef.Connection, Via: callRef.Via}
+	return CallRef{Connection: callRef.Connection, Via: callRef.Via, ViaIncarnation: callRef.ViaIncarnation}
 }
 
 func (b *subscriptionBudget) admit(callRef CallRef, now time.Duration) bool {

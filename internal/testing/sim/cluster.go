@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -140,9 +141,9 @@ func (s *simulation) describeCluster() string {
 	for _, info := range s.observer.partitions.List() {
 		fmt.Fprintf(&text, "  %v\n", info)
 	}
-	for number := range uint32(len(s.observer.nodes)) {
-		if m := s.observer.nodes[number+1]; m != nil {
-			fmt.Fprintf(&text, "  node %d is %s\n", number+1, m.name)
+	for _, id := range slices.Sorted(maps.Keys(s.observer.nodes)) {
+		if m := s.observer.nodes[id]; m != nil {
+			fmt.Fprintf(&text, "  node %d is %s\n", id, m.name)
 		}
 	}
 	for _, m := range s.machines {

@@ -1,0 +1,69 @@
+package fsm
+
+import (
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// The leader asks a node for its stored registry when a report suggests that the controller has lost a record.
+
+// registryExchange is the state of those requests to one node.
+type registryExchange struct {
+	// answeredRevision is the revision at the node's last answer.
+	answeredRevision uint64
+	// hasOtherRemovals is set if the node's last report had other removed nodes than the registry.
+	hasOtherRemovals bool
+}
+
+// reconcileRegistry proposes what the registry lacks of the one in report, or asks for that one.
+// The registry need not have the node or its incarnation.
+func (r *registrar) reconcileRegistry(address string, report *wire.Report) {
+	switch {
+	case r.ClusterVersion < ids.ClusterVersion4:
+	case report.Registry.GetOwn() != nil && report.Register != nil:
+		r.proposeAdoptions(detach(report.Registry), detach(report.Register))
+	case r.needsRegistry(report):
+		r.messenger.send(address, &wire.Envelope{AsksForRegistry: true})
+	}
+}
+
+func (r *registrar) needsRegistry(report *wire.Report) bool {
+	n := r.FindNode(report.Node)
+	if n == nil || report.Incarnation > n.Info.Incarnation {
+		return true
+	}
+	// The answer to the previous report has told the node of the removals that it lacked.
+	exchange := r.exchanges.Get(n)
+	hadOtherRemovals := exchange.hasOtherRemovals
+	exchange.hasOtherRemovals = report.RemovedDigest != r.RemovedDigest
+	return report.Incarnation == n.Info.Incarnation && !n.Info.IsRemoved && (n.Nonce == 0 || report.DrainRevision > n.Info.DrainRevision ||
+		hadOtherRemovals && exchange.hasOtherRemovals || r.HasPlaceholderAfter(exchange.answeredRevision))
+}
+
+func (r *registrar) proposeAdoptions(registry *wire.StoredRegistry, register *wire.Register) {
+	if n := r.FindNode(registry.Own.Node); n != nil {
+		r.exchanges.Get(n).answeredRevision = r.Revision
+	}
+	records := []*wire.NodeRecord{{
+		Info: registry.Own, Rack: register.Rack, Machine: register.Machine, HttpAddress: register.HttpAddress, Nonce: register.Nonce,
+	}}
+	for _, info := range registry.Others {
+		records = append(records, &wire.NodeRecord{Info: info})
+	}
+	for _, record := range records {
+		r.proposer.ObserveRevision(record.Info.Revision)
+		if r.LacksNodeRecord(record) {
+			command := r.proposer.GetCommand()
+			command.NodeAdoptions = append(command.NodeAdoptions, record)
+		}
+	}
+}
+
+// mustAwaitReports reports whether register must wait for what other nodes' reports can show.
+func (r *registrar) mustAwaitReports(register *wire.Register) bool {
+	if register.Stored != nil {
+		return r.ClusterVersion < ids.ClusterVersion4 // The leader is about to repeat a lost raise.
+	}
+	// A node with an empty disk can have had an ID from before cluster version 4, and an incarnation that only its peers know.
+	return r.Identity.IsRecovered() && r.NodesByName[register.Name] == nil && !r.health.HasAwaitedReports()
+}

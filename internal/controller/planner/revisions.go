@@ -1,0 +1,56 @@
+package planner
+
+import (
+	"math/rand/v2"
+
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/routing"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// A leader cannot tell whether the controller has lost commands, whose revisions and incarnations the nodes still know.
+// So its first command skips a random number of revisions, which makes a repetition improbable. Once a node shows a
+// revision that the leader has not issued, another skip puts all records above it. See journal/controller-recovery.md.
+
+// maxRevisionSkip leaves room for 2^32 terms.
+const maxRevisionSkip = 1 << 32
+
+// revisionSkip is the state of the skips of one term.
+type revisionSkip struct {
+	random *rand.Rand
+	// observedRevision is the highest that a node has sent, and proposedFloor the last revision floor, or 0.
+	observedRevision, proposedFloor uint64
+	isRepublishProposed             bool
+}
+
+// ObserveRevision makes the next command's revision higher than revision.
+func (b *Proposer) ObserveRevision(revision uint64) {
+	b.observedRevision = max(b.observedRevision, revision)
+}
+
+// ObserveReport proposes to publish every record again if report shows a revision from lost commands.
+func (b *Proposer) ObserveReport(report *wire.Report) {
+	b.ObserveRevision(max(report.KnownRevision, report.Incarnation, report.DrainRevision, report.Restore.GetRevision()))
+	isAhead := report.KnownRevision > b.Revision
+	for _, copyReport := range report.Copies {
+		b.ObserveRevision(copyReport.InfoRevision)
+		// A follower can apply a proposed change, and pass it to a node, before the leader's disk has it.
+		if _, p, exists := b.Partitions.FindCovering(routing.Partition(copyReport.Partition)); exists {
+			isAhead = isAhead || copyReport.InfoRevision > p.Info.Revision && !b.GetProgress(p).IsProposed
+		}
+	}
+	if isAhead && !b.isRepublishProposed && b.ClusterVersion >= ids.ClusterVersion4 {
+		b.isRepublishProposed, b.GetCommand().Republishes = true, true
+	}
+}
+
+// OnRepublished permits the next such proposal.
+func (b *Proposer) OnRepublished() { b.isRepublishProposed = false }
+
+func (b *Proposer) setRevisionFloor(command *wire.Command) {
+	issuedRevision := max(b.Revision, b.proposedFloor)
+	if ids.ClusterVersion(command.FormatVersion) >= ids.ClusterVersion4 && (b.proposedFloor == 0 || b.observedRevision > issuedRevision) {
+		b.proposedFloor = max(issuedRevision, b.observedRevision) + 1 + b.random.Uint64N(maxRevisionSkip)
+		command.RevisionFloor = b.proposedFloor
+	}
+}
