@@ -57,7 +57,7 @@ func (c *Client) CheckSafeToStop(ctx context.Context, names []string, callTimeou
 		switch problem.Code {
 		case "hash_mismatch":
 			return fmt.Errorf("%w: %s", ErrUnsafeToStop, problem.Description)
-		case "partition_rolled_back", "partition_unverified":
+		case "partition_rolled_back", "partition_unverified", "map_incomplete":
 			check.mapProblem = problem
 		}
 	}
@@ -128,6 +128,9 @@ func (s *stopCheck) checkCluster(ctx context.Context) error {
 	if s.mapProblem != nil && len(stoppingNodes) > 0 {
 		return fmt.Errorf("%w: %s", ErrUnsafeToStop, s.mapProblem.Description)
 	}
+	if len(stoppingNodes) > 0 {
+		s.confirmMap(stoppingNodes, replies[0].Nodes, replies[1].Partitions, requestedAt.Sub(s.startedAt))
+	}
 	for _, partition := range replies[1].Partitions {
 		reason := s.findUnsafeReason(partition, nodes, requestedAt.Sub(s.startedAt))
 		if reason == "" && len(stoppingNodes) > 1 {
@@ -150,6 +153,38 @@ func (s *stopCheck) checkCluster(ctx context.Context) error {
 			ErrUnsafeToStop, strings.Join(stoppingControllers, " and "))
 	}
 	return err
+}
+
+// confirmMap sets unconfirmedName unless new reports show that the map lists every copy of the stopping nodes. A controller
+// that has lost commands learns of that only from reports: from the node's own, or from those of the members that it has replaced.
+func (s *stopCheck) confirmMap(stopping []string, nodes []*wire.NodeStatus, partitions []*wire.PartitionStatus, maxReportAge time.Duration) {
+	hasReported, silentName := map[string]bool{}, ""
+	for _, node := range nodes {
+		isReporting := !slices.Contains([]string{"unknown", "silent", "down"}, node.State)
+		hasReported[node.Name] = isReporting && hasReportWithin(node, maxReportAge)
+		switch {
+		case node.IsRemoved:
+		case node.IsAheadOfMap && isReporting:
+			s.unconfirmedName, s.unconfirmedCondition = node.Name, "has no change that the controller lacks"
+		case !slices.Contains(stopping, node.Name) || hasReported[node.Name]:
+		case isReporting || node.State == "unknown":
+			s.unconfirmedName, s.unconfirmedCondition = node.Name, "holds no copy that the map lacks"
+		default:
+			silentName = node.Name
+		}
+	}
+	isUnconfirmed := func(partition *wire.PartitionStatus) bool {
+		return len(slices.DeleteFunc(slices.Clone(partition.Members), func(member *wire.MemberStatus) bool {
+			return !hasReported[member.Name] || !member.IsCurrent
+		})) < 2
+	}
+	if silentName != "" && slices.ContainsFunc(partitions, isUnconfirmed) {
+		s.unconfirmedName, s.unconfirmedCondition = silentName, "holds no copy of a partition whose members do not report"
+	}
+}
+
+func hasReportWithin(node *wire.NodeStatus, maxAge time.Duration) bool {
+	return time.Duration(node.ReportAgeMs+1)*time.Millisecond <= maxAge
 }
 
 // findMembershipChange says why partition is about to get other members, which may be two of the named nodes, or returns "".
@@ -195,7 +230,7 @@ func (s *stopCheck) findUnsafeReason(
 			return fmt.Sprintf("has a copy on %s that is not in sync", member.Name)
 		case !isStopping && slices.ContainsFunc(remaining, func(name string) bool { return slices.Contains(node.UnreachablePeers, name) }):
 			return fmt.Sprintf("has its other copies on %s, which do not reach each other", strings.Join(remaining, " and "))
-		case time.Duration(node.ReportAgeMs+1)*time.Millisecond > maxReportAge:
+		case !hasReportWithin(node, maxReportAge):
 			s.unconfirmedName, s.unconfirmedCondition = member.Name, "is up to date"
 		case !isStopping && node.ProbedRevision != nil && node.GetProbedRevision() < s.revision:
 			s.unconfirmedName, s.unconfirmedCondition = member.Name, "can write to its disk"

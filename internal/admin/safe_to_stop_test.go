@@ -36,6 +36,13 @@ func TestSafeToStopCountsDisksThatAreAboutToMatter(t *testing.T) {
 			reply.Status = &wire.ClusterStatus{Problems: []*wire.Problem{{Code: code}}}
 		}
 	}
+	silenceNodes := func(indexes ...int) func(*wire.AdminReply) {
+		return func(reply *wire.AdminReply) {
+			for _, index := range indexes {
+				reply.Nodes[index].State = "down"
+			}
+		}
+	}
 	// c5 is a learner that has not started.
 	keepWorkingVoters := func(workingCount int) func(*wire.AdminReply) {
 		return func(reply *wire.AdminReply) {
@@ -50,21 +57,27 @@ func TestSafeToStopCountsDisksThatAreAboutToMatter(t *testing.T) {
 		names    []string
 		expected error
 	}{
-		"owner and spare":         {func(*wire.AdminReply) {}, []string{"n1", "n4", "c2"}, nil},
-		"owner during a move":     {beginMove, []string{"n1", "n1"}, nil},
-		"owner and learner":       {beginMove, []string{"n1", "n4"}, ErrUnsafeToStop},
-		"before a drain's move":   {func(reply *wire.AdminReply) { reply.Nodes[2].IsDraining = true }, []string{"n1", "n4"}, ErrUnsafeToStop},
-		"owner beside a cut":      {cutReplicas, []string{"n1"}, ErrUnsafeToStop},
-		"one end of a cut":        {cutReplicas, []string{"n2"}, nil},
-		"beside a stalled disk":   {stallReplica, []string{"n2"}, ErrUnsafeToStop},
-		"stalled disk":            {stallReplica, []string{"n3"}, nil},
-		"spare after a rollback":  {setProblem("partition_rolled_back"), []string{"n4"}, ErrUnsafeToStop},
-		"unverified spare":        {setProblem("partition_unverified"), []string{"n4"}, ErrUnsafeToStop},
-		"voter after a rollback":  {setProblem("partition_rolled_back"), []string{"c2"}, nil},
-		"voter beside a learner":  {keepWorkingVoters(3), []string{"c3"}, nil},
-		"node beside a learner":   {keepWorkingVoters(2), []string{"n1"}, nil},
-		"one of two voters":       {keepWorkingVoters(2), []string{"c2"}, ErrUnsafeToStop},
-		"two of five controllers": {func(*wire.AdminReply) {}, []string{"c2", "c3"}, ErrUnsafeToStop},
+		"owner and spare":          {func(*wire.AdminReply) {}, []string{"n1", "n4", "c2"}, nil},
+		"owner during a move":      {beginMove, []string{"n1", "n1"}, nil},
+		"owner and learner":        {beginMove, []string{"n1", "n4"}, ErrUnsafeToStop},
+		"before a drain's move":    {func(reply *wire.AdminReply) { reply.Nodes[2].IsDraining = true }, []string{"n1", "n4"}, ErrUnsafeToStop},
+		"owner beside a cut":       {cutReplicas, []string{"n1"}, ErrUnsafeToStop},
+		"one end of a cut":         {cutReplicas, []string{"n2"}, nil},
+		"beside a stalled disk":    {stallReplica, []string{"n2"}, ErrUnsafeToStop},
+		"stalled disk":             {stallReplica, []string{"n3"}, nil},
+		"spare after a rollback":   {setProblem("partition_rolled_back"), []string{"n4"}, ErrUnsafeToStop},
+		"unverified spare":         {setProblem("partition_unverified"), []string{"n4"}, ErrUnsafeToStop},
+		"spare of a partial map":   {setProblem("map_incomplete"), []string{"n4"}, ErrUnsafeToStop},
+		"spare before its report":  {func(reply *wire.AdminReply) { reply.Nodes[3].State = "unknown" }, []string{"n4"}, ErrUnsafeToStop},
+		"spare with an old report": {func(reply *wire.AdminReply) { reply.Nodes[3].ReportAgeMs = 60_000 }, []string{"n4"}, ErrUnsafeToStop},
+		"before an adoption":       {func(reply *wire.AdminReply) { reply.Nodes[1].IsAheadOfMap = true }, []string{"n4"}, ErrUnsafeToStop},
+		"silent spare":             {silenceNodes(3), []string{"n4"}, nil},
+		"silent spare and members": {silenceNodes(1, 2, 3), []string{"n4"}, ErrUnsafeToStop},
+		"voter after a rollback":   {setProblem("partition_rolled_back"), []string{"c2"}, nil},
+		"voter beside a learner":   {keepWorkingVoters(3), []string{"c3"}, nil},
+		"node beside a learner":    {keepWorkingVoters(2), []string{"n1"}, nil},
+		"one of two voters":        {keepWorkingVoters(2), []string{"c2"}, ErrUnsafeToStop},
+		"two of five controllers":  {func(*wire.AdminReply) {}, []string{"c2", "c3"}, ErrUnsafeToStop},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -53,7 +53,7 @@ Use --await-restore for a cluster that is to replace a lost one from its backup.
 
 // listControllerAdminCommands returns the subcommands of the controller command.
 func listControllerAdminCommands(g *globals) []*cobra.Command {
-	return []*cobra.Command{newControllerAddCommand(g), newControllerRemoveCommand(g)}
+	return []*cobra.Command{newControllerAddCommand(g), newControllerRemoveCommand(g), newControllerRecoverCommand(g)}
 }
 
 func newControllerAddCommand(g *globals) *cobra.Command {
@@ -92,6 +92,23 @@ a power loss, and ignore it from then on. If a survivor's disk is also old or em
 	})
 	command.Flags().BoolVar(&isLost, "lost", false, "the member is stopped and its data is gone")
 	return command
+}
+
+func newControllerRecoverCommand(g *globals) *cobra.Command {
+	return newGroupCommand(g, &cobra.Command{
+		Use:   "recover --controllers ADDRESSES",
+		Short: "Form a new controller group after the loss of most of its disks",
+		Long: `Form a new controller group for the same cluster after the loss of most or all of its disks, and return when
+every partition serves.
+
+First start every member with the same --peers, the lost ones on empty data directories, and leave the nodes running.
+The new group starts empty, and takes the partition map and the list of nodes from the nodes. No key is changed.
+The command is rejected if the group of the bootstrap still works. Repeating it is safe, also after --timeout.`,
+		Example: "  epochkv controller recover --controllers 10.0.0.1:7406,10.0.0.2:7406,10.0.0.3:7406 --timeout 1m",
+		Args:    cobra.NoArgs,
+	}, func(ctx context.Context, client *admin.Client, _ []string, wait admin.Wait) (*wire.GroupStatus, error) {
+		return client.RecoverController(ctx, uint64(g.clusterID), wait)
+	})
 }
 
 // newGroupCommand completes command with the --controllers flag and a RunE that calls change within --timeout.

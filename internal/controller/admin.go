@@ -17,6 +17,8 @@ const (
 	minInitialNodeCount = 3
 )
 
+const waitingForLeader = "the election of a leader"
+
 // redirectError sends the caller to the member at address, or to any other if address is empty.
 type redirectError struct{ address string }
 
@@ -127,6 +129,8 @@ func (m *Member) runGroupOperation(request *wire.GroupRequest) (waitingFor strin
 		return "", nil
 	case operation == wire.GroupOperation_GROUP_OPERATION_BOOTSTRAP:
 		return m.bootstrap(request)
+	case operation == wire.GroupOperation_GROUP_OPERATION_RECOVER:
+		return m.recoverGroup(request.ClusterId)
 	case m.machine == nil:
 		return "", m.newNoClusterError()
 	case operation == wire.GroupOperation_GROUP_OPERATION_LIST:
@@ -169,6 +173,9 @@ func (m *Member) bootstrap(request *wire.GroupRequest) (waitingFor string, err e
 		}
 	}
 	genesis := m.store.state.Membership.Genesis
+	if genesis.GroupGeneration != 0 {
+		return "", fmt.Errorf("controller %q already belongs to the recovered cluster %016x", m.config.Name, genesis.ClusterId)
+	}
 	if genesis.RootCount != request.RootCount || genesis.InitialNodeCount != request.InitialNodeCount {
 		return "", fmt.Errorf("controller %q already belongs to cluster %016x, which was created with %d partitions and %d nodes",
 			m.config.Name, genesis.ClusterId, genesis.RootCount, genesis.InitialNodeCount)
@@ -178,7 +185,7 @@ func (m *Member) bootstrap(request *wire.GroupRequest) (waitingFor string, err e
 			m.config.Name, genesis.ClusterId, genesis.AwaitsRestore)
 	}
 	if m.getLeaderAddress() == "" {
-		return "the election of a leader", nil
+		return waitingForLeader, nil
 	}
 	if !m.view.isLeader {
 		return "", redirectError{m.getLeaderAddress()}

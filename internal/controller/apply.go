@@ -11,7 +11,6 @@ import (
 // restoreCommittedState creates the machine from the genesis, from snapshot if it is not nil, and from the committed entries.
 func (m *Member) restoreCommittedState(snapshot *wire.ControllerSnapshot) error {
 	m.machine = m.newMachine(m)
-	m.machine.SetUnverifiedRevision(m.store.state.UnverifiedIndex)
 	var err error
 	if snapshot != nil {
 		err = m.restoreSnapshot(snapshot)

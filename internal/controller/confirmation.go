@@ -27,8 +27,12 @@ type adminCall struct {
 
 // needsLeader reports whether the answer to request depends on the replicated state being current.
 func needsLeader(request *wire.AdminRequest) bool {
-	operation := request.Group.GetOperation()
-	return request.Group == nil || operation == wire.GroupOperation_GROUP_OPERATION_ADD || operation == wire.GroupOperation_GROUP_OPERATION_REMOVE
+	switch request.Group.GetOperation() {
+	case wire.GroupOperation_GROUP_OPERATION_ADD, wire.GroupOperation_GROUP_OPERATION_REMOVE, wire.GroupOperation_GROUP_OPERATION_RECOVER:
+		return true
+	default:
+		return request.Group == nil
+	}
 }
 
 // confirmationQueue holds a leader's calls until a majority has confirmed its leadership.

@@ -31,6 +31,11 @@ type discovery struct {
 	joinFailure error
 }
 
+func (m *Member) startDiscovery() {
+	m.discovery = discovery{maxVersions: map[string]ids.ClusterVersion{}}
+	m.startDiscoveryRound()
+}
+
 func (m *Member) startDiscoveryRound() {
 	d := &m.discovery
 	d.round, d.deadline, d.replies = m.random.Uint64(), m.host.Now()+discoveryTimeout, map[string]*wire.ProbeReply{}
@@ -67,14 +72,24 @@ func getReplyClusterID(reply *wire.ProbeReply) uint64 {
 	return reply.GetMembership().GetGenesis().GetClusterId()
 }
 
-func (m *Member) finishDiscoveryRound() {
-	d := &m.discovery
-	var inCluster []*wire.ProbeReply
-	for _, address := range slices.Sorted(maps.Keys(d.replies)) {
-		if getReplyClusterID(d.replies[address]) != 0 {
-			inCluster = append(inCluster, d.replies[address])
+// selectCurrentReplies returns, in the order of their addresses, the replies from members of a group that neither
+// successor nor the group of another reply has replaced.
+func selectCurrentReplies(replies map[string]*wire.ProbeReply, successor groupID) (current []*wire.ProbeReply) {
+	groups := []groupID{successor}
+	for _, reply := range replies {
+		groups = append(groups, getReplyGroupID(reply))
+	}
+	for _, address := range slices.Sorted(maps.Keys(replies)) {
+		if group := getReplyGroupID(replies[address]); group.clusterID != 0 && !slices.ContainsFunc(groups, group.isReplacedBy) {
+			current = append(current, replies[address])
 		}
 	}
+	return current
+}
+
+func (m *Member) finishDiscoveryRound() {
+	d := &m.discovery
+	inCluster := selectCurrentReplies(d.replies, m.successor)
 	d.lastReplies = d.replies
 	m.startDiscoveryRound()
 	switch {
@@ -98,8 +113,7 @@ func (m *Member) joinCluster(replies []*wire.ProbeReply) error {
 	clusterID, self := getReplyClusterID(newest), findMemberByName(newest.Group, m.config.Name)
 	for _, reply := range replies {
 		if getReplyClusterID(reply) != clusterID {
-			return fmt.Errorf("peers %q and %q belong to different clusters, %016x and %016x",
-				newest.Membership.Name, reply.Membership.Name, clusterID, getReplyClusterID(reply))
+			return newDifferentClustersError(newest, reply)
 		}
 		if slices.Contains(reply.LostIds, self.GetId()) {
 			return fmt.Errorf("%q was declared lost in cluster %016x: finish `epochkv controller remove %[1]s --lost`, then add it again",
@@ -118,11 +132,17 @@ func (m *Member) joinCluster(replies []*wire.ProbeReply) error {
 	return nil
 }
 
+func newDifferentClustersError(a, b *wire.ProbeReply) error {
+	return fmt.Errorf("peers %q and %q belong to different clusters, %016x and %016x",
+		a.Membership.Name, b.Membership.Name, getReplyClusterID(a), getReplyClusterID(b))
+}
+
 // enterCluster starts a member with an empty data directory at the genesis. It may have had a disk before, so it recovers.
 func (m *Member) enterCluster(genesis *wire.Genesis, id uint64) {
 	m.store.state.Membership = &wire.Membership{Genesis: genesis, Id: id, Name: m.config.Name}
 	m.store.state.HasLostData = true
-	m.store.saveState()
+	m.store.enqueue(&write{discardsEntries: true})
+	m.successor = groupID{}
 	assertSuccess(m.restoreCommittedState(nil))
 	m.discovery.isFinished = true
 	m.logger.Info("entered the cluster", "cluster_id", fmt.Sprintf("%016x", genesis.ClusterId), "members", formatGroup(m.newestGroup))
@@ -130,14 +150,22 @@ func (m *Member) enterCluster(genesis *wire.Genesis, id uint64) {
 	m.tickRecovery()
 }
 
+// checkConfiguredGroup returns an error unless this member can form a group with its configured peers.
+func (m *Member) checkConfiguredGroup() error {
+	if findMemberByName(newInitialGroup(m.config.Peers), m.config.Name) == nil {
+		return errors.New("--peers of controller " + m.config.Name + " does not list that controller itself")
+	}
+	if count := len(m.config.Peers); count != 1 && count != 3 && count != 5 {
+		return fmt.Errorf("--peers lists %d controllers: expected 3 or 5, or 1 for development", count)
+	}
+	return nil
+}
+
 // checkPeersForBootstrap returns the peers that the last round did not hear from, or an error if a peer rules out a bootstrap.
 func (m *Member) checkPeersForBootstrap() (silent []string, err error) {
 	group := newInitialGroup(m.config.Peers)
-	if findMemberByName(group, m.config.Name) == nil {
-		return nil, errors.New("--peers of controller " + m.config.Name + " does not list that controller itself")
-	}
-	if count := len(group.Members); count != 1 && count != 3 && count != 5 {
-		return nil, fmt.Errorf("--peers lists %d controllers: expected 3 or 5, or 1 for development", count)
+	if err := m.checkConfiguredGroup(); err != nil {
+		return nil, err
 	}
 	for _, peer := range m.config.Peers {
 		reply := m.discovery.lastReplies[peer.Address]

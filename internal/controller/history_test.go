@@ -15,24 +15,28 @@ import (
 // history holds what any process has ever observed, which no later one may contradict.
 type history struct {
 	// digests maps an applied index to the digest of the commands up to it.
-	digests map[uint64]uint64
+	digests map[groupNumber]uint64
 	// leaders maps a term to the nonce of the process that led it.
-	leaders      map[uint64]uint64
+	leaders      map[groupNumber]uint64
 	commandCount uint64
 	// lastCommandIndex is the highest index at which a command was applied.
 	lastCommandIndex uint64
 }
 
-func newHistory() history { return history{digests: map[uint64]uint64{}, leaders: map[uint64]uint64{}} }
+// groupNumber is an index or a term of the group with generation.
+type groupNumber struct{ generation, number uint64 }
+
+func newHistory() history {
+	return history{digests: map[groupNumber]uint64{}, leaders: map[groupNumber]uint64{}}
+}
 
 // recordingMachine folds its commands into a digest, and fails the test if two members disagree.
 type recordingMachine struct {
-	postponedUntil     time.Duration
-	unverifiedRevision uint64
-	cluster            *testCluster
-	member             *Member
-	index, digest      uint64
-	proposals          [][]byte
+	postponedUntil time.Duration
+	cluster        *testCluster
+	member         *Member
+	index, digest  uint64
+	proposals      [][]byte
 }
 
 func (r *recordingMachine) Apply(index uint64, command []byte) error {
@@ -47,11 +51,11 @@ func (r *recordingMachine) Apply(index uint64, command []byte) error {
 }
 
 func (r *recordingMachine) record(index, digest uint64) {
-	c := r.cluster
-	if expected, exists := c.history.digests[index]; exists && expected != digest {
+	c, key := r.cluster, groupNumber{r.member.getGroupGeneration(), index}
+	if expected, exists := c.history.digests[key]; exists && expected != digest {
 		c.t.Fatalf("at %v: %s has digest %x at index %d, expected %x", c.now, r.member.config.Name, digest, index, expected)
 	}
-	r.index, r.digest, c.history.digests[index] = index, digest, digest
+	r.index, r.digest, c.history.digests[key] = index, digest, digest
 }
 
 func (r *recordingMachine) MarshalSnapshot() []byte {
@@ -69,10 +73,11 @@ func (r *recordingMachine) SetGroup(isLeader bool, _ string, _ []string) {
 		return
 	}
 	c, term, nonce := r.cluster, r.member.view.term, r.member.config.Nonce
-	if other, exists := c.history.leaders[term]; exists && other != nonce {
+	key := groupNumber{r.member.getGroupGeneration(), term}
+	if other, exists := c.history.leaders[key]; exists && other != nonce {
 		c.t.Fatalf("at %v: %s is the second leader of term %d", c.now, r.member.config.Name, term)
 	}
-	c.history.leaders[term] = nonce
+	c.history.leaders[key] = nonce
 }
 
 func (r *recordingMachine) GetClusterVersion() ids.ClusterVersion {
@@ -85,8 +90,6 @@ func (r *recordingMachine) GetClusterVersion() ids.ClusterVersion {
 func (*recordingMachine) RaiseClusterVersion(ids.ClusterVersion) {}
 
 func (r *recordingMachine) PostponePlans(deadline time.Duration) { r.postponedUntil = deadline }
-
-func (r *recordingMachine) SetUnverifiedRevision(revision uint64) { r.unverifiedRevision = revision }
 
 func (r *recordingMachine) TakeProposal() (command []byte) {
 	if len(r.proposals) > 0 {

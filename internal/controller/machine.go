@@ -16,7 +16,6 @@ type stateMachine interface {
 	MarshalSnapshot() []byte
 	RestoreSnapshot(index uint64, data []byte) error
 	SetGroup(isLeader bool, leaderAddress string, controllerAddresses []string)
-	SetUnverifiedRevision(revision uint64)
 	PostponePlans(deadline time.Duration)
 	GetClusterVersion() ids.ClusterVersion
 	RaiseClusterVersion(groupVersion ids.ClusterVersion)
@@ -35,6 +34,7 @@ func newControlMachine(m *Member) stateMachine {
 	identity := fsm.Identity{
 		ClusterID: genesis.ClusterId, RootCount: genesis.RootCount, InitialNodeCount: int(genesis.InitialNodeCount),
 		InitialVersion: ids.ClusterVersion(genesis.ClusterVersion), AwaitsRestore: genesis.AwaitsRestore,
+		GroupGeneration: genesis.GroupGeneration,
 	}
 	machine := fsm.New(m.host, identity, m.config.Policy, m.logger, rand.New(rand.NewPCG(m.config.Nonce, 1)))
 	machine.SetMember(m.config.Name, m.config.Address)

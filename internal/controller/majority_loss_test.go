@@ -2,6 +2,8 @@ package controller
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,29 +11,55 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-func TestOnlyAMajorityOfEmptyDisksMakesTheMapUnverified(t *testing.T) {
+// expectWaitForRecovery fails if a leader is elected within 10 s, or if no member then names the command.
+func (c *testCluster) expectWaitForRecovery() {
+	c.t.Helper()
+	c.waitUntil("the end of the leadership", func() bool { return c.findLeader() == nil })
+	if c.runUntil(10*time.Second, func() bool { return c.findLeader() != nil }) {
+		c.t.Fatalf("%s leads, expected no leader from a log that can lack commits", c.findLeader().Name)
+	}
+	if !slices.ContainsFunc(c.hosts, func(h *testHost) bool {
+		return h.member != nil && strings.Contains(h.member.describeWait(), "controller recover")
+	}) {
+		c.logStates()
+		c.t.Fatal("no member waits for `epochkv controller recover`")
+	}
+}
+
+func TestOnlyAMajorityOfEmptyDisksWaitsForARecovery(t *testing.T) {
 	for _, test := range []struct{ memberCount, emptyCount int }{{3, 1}, {3, 2}, {5, 2}, {5, 3}} {
 		t.Run(fmt.Sprintf("%d of %d", test.emptyCount, test.memberCount), func(t *testing.T) {
 			c := newRunningCluster(t, 1, test.memberCount)
 			c.commit(3)
 			c.waitForConvergence()
-			hosts, lastIndex := c.listOthers(), c.findLeader().member.applied.Index
-			for _, h := range hosts[:test.emptyCount] {
+			for _, h := range c.hosts[:test.emptyCount] {
 				h.restartWithDisk(vfs.NewMemory(c.random))
 			}
 			for range 2 {
-				c.waitForConvergence()
-				for _, h := range hosts {
-					revision := h.member.machine.(*recordingMachine).unverifiedRevision
-					if isExpected := test.emptyCount >= getMajority(test.memberCount); revision >= lastIndex != isExpected {
-						t.Fatalf("unverified revision %d after a loss at index %d; expected to cover it: %v", revision, lastIndex, isExpected)
-					}
+				if test.emptyCount >= getMajority(test.memberCount) {
+					c.expectWaitForRecovery()
+				} else {
+					c.waitForConvergence()
+				}
+				for _, h := range c.hosts {
 					h.losePower()
 					h.start()
 				}
 			}
 		})
 	}
+}
+
+func TestGroupResumesWhenALostDiskReturns(t *testing.T) {
+	c := newRunningCluster(t, 1, 3)
+	disk := c.hosts[0].disk
+	for _, h := range c.hosts[:2] {
+		h.kill()
+		h.restartWithDisk(vfs.NewMemory(c.random))
+	}
+	c.expectWaitForRecovery()
+	c.hosts[0].restartWithDisk(disk)
+	c.waitForConvergence()
 }
 
 func TestFinishedReplacementOfADiskIsNoLossAfterAReboot(t *testing.T) {
@@ -47,9 +75,6 @@ func TestFinishedReplacementOfADiskIsNoLossAfterAReboot(t *testing.T) {
 		followers[1].restartWithDisk(vfs.NewMemory(c.random))
 		followers[0].start()
 		c.waitForConvergence()
-		if revision := c.findLeader().member.machine.(*recordingMachine).unverifiedRevision; revision != 0 {
-			t.Errorf("seed %d: unverified revision %d, expected 0: only one disk was lost at a time", seed, revision)
-		}
 	}
 }
 
@@ -74,14 +99,15 @@ func TestMemberThatJoinsANewClusterLateDetectsNoLoss(t *testing.T) {
 			t.Fatalf("%d members: %s has recovered, expected it to await a reply", memberCount, late.Name)
 		}
 		c.isolate()
-		c.waitForConvergence()
-		if index := late.member.store.state.UnverifiedIndex; index != 0 {
-			t.Errorf("%d members: unverified index %d, expected 0: no disk was lost", memberCount, index)
+		c.waitUntil("the late member's recovery", func() bool { return late.member.node != nil || late.member.hasLostMajority })
+		if late.member.hasLostMajority {
+			t.Errorf("%d members: %s reports a majority loss, but no disk was lost", memberCount, late.Name)
 		}
+		c.waitForConvergence()
 	}
 }
 
-func TestMemberThatLowersItsFloorAfterASecondLossMakesTheMapUnverified(t *testing.T) {
+func TestMemberKeepsItsFloorAfterASecondLoss(t *testing.T) {
 	c := newRunningCluster(t, 1, 3)
 	leader := c.findLeader()
 	followers := c.listOthers(leader)
@@ -92,19 +118,12 @@ func TestMemberThatLowersItsFloorAfterASecondLossMakesTheMapUnverified(t *testin
 	leader.enter(func(m *Member) { assertSuccess(m.node.Propose(nil)) })
 	emptied.restartWithDisk(vfs.NewMemory(c.random))
 	c.waitUntil("the first floor", func() bool { return emptied.member.store.state.Floor.GetIndex() > survivingIndex })
-	c.isDropped = func(_, to *testHost, message *wire.ConsensusMessage) bool {
-		return to == leader && to.member.recovery != nil && message.ProbeReply != nil
-	}
 	leader.restartWithDisk(vfs.NewMemory(c.random))
-	c.waitUntil("the lower floor", func() bool { return !emptied.member.store.state.HasLostData })
 	c.isolate()
-	c.waitForConvergence()
-	if index := c.findLeader().member.store.state.UnverifiedIndex; index < survivingIndex {
-		t.Errorf("unverified index %d, expected at least %d, the end of the surviving log", index, survivingIndex)
-	}
+	c.expectWaitForRecovery()
 }
 
-func TestUnverifiedIndexCoversTheLogOfADamagedMember(t *testing.T) {
+func TestDamagedAndEmptyDisksAreAMajorityLoss(t *testing.T) {
 	c := newRunningCluster(t, 1, 3)
 	emptied := c.findLeader()
 	followers := c.listOthers(emptied)
@@ -112,18 +131,10 @@ func TestUnverifiedIndexCoversTheLogOfADamagedMember(t *testing.T) {
 	c.isolate(stale)
 	c.commit(3)
 	c.runFor(100 * time.Millisecond)
-	lastIndex := damaged.member.store.getLastPosition().Index
 	damaged.losePower()
 	damaged.start()
-	damaged.member.store.state.HasLostData = true // As after damage to a record that follows lastIndex.
+	damaged.member.store.state.HasLostData = true // As after damage to its last record.
 	emptied.restartWithDisk(vfs.NewMemory(c.random))
-	c.isDropped = func(_, to *testHost, message *wire.ConsensusMessage) bool {
-		return to == emptied && to.member.recovery != nil && message.ProbeReply != nil
-	}
-	c.waitUntil("the first recovery", func() bool { return damaged.member.node != nil })
 	c.isolate()
-	c.waitForConvergence()
-	if index := c.findLeader().member.store.state.UnverifiedIndex; index < lastIndex {
-		t.Errorf("unverified index %d, expected at least %d, the end of the longest log", index, lastIndex)
-	}
+	c.expectWaitForRecovery()
 }

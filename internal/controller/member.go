@@ -1,5 +1,5 @@
 // Package controller runs one member of the controller's Raft group, which replicates a fsm.Machine.
-// docs/operations/controller.md describes its life cycle and its safety rules.
+// docs/internals/controller.md describes its life cycle and its safety rules.
 package controller
 
 import (
@@ -12,7 +12,6 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/epochkv/epochkv/internal/host"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -41,6 +40,11 @@ type Member struct {
 	election    electionTimers
 	discovery   discovery
 	migration   migrationGuard
+	survey      survey
+	// successor is the latest group of this member's cluster of which it has heard, if that has replaced its own.
+	successor groupID
+	// hasLostMajority is set while the member waits because too few others have kept their data.
+	hasLostMajority bool
 	// announcedCommit is the highest commit of which another member has told this one.
 	// removalCommit is the highest that it knew when it learned of its removal, or nil before that.
 	announcedCommit, removalCommit *wire.RaftPosition
@@ -78,20 +82,19 @@ func newMember(config Config, h host.Host, newMachine func(*Member) stateMachine
 	}
 	m := &Member{
 		config: config, host: h, logger: config.Logger, newMachine: newMachine,
-		random: rand.New(rand.NewPCG(config.Nonce, 0)),
+		random: rand.New(rand.NewPCG(config.Nonce, 0)), survey: newSurvey(),
 	}
 	var content diskContent
 	if m.store, content, err = openStore(config, h, m.stop); err != nil {
 		return nil, fmt.Errorf("controller %q: %w", config.Name, err)
 	}
-	m.peers = peerTable{clock: h, store: m.store, byID: map[uint64]*peerState{}}
+	m.peers = newPeerTable(h, m.store)
 	if m.store.state.Membership != nil {
 		if err := m.resume(content); err != nil {
 			return nil, errors.Join(fmt.Errorf("controller %q: %w", config.Name, err), m.store.log.Close())
 		}
 	}
-	m.discovery.maxVersions = map[string]ids.ClusterVersion{}
-	m.startDiscoveryRound()
+	m.startDiscovery()
 	return m, nil
 }
 
@@ -149,9 +152,11 @@ func (m *Member) HandleMessage(payload []byte) error {
 	if m.stopBesideEarlierRelease(envelope); m.isListening() || m.isStopped {
 		return nil
 	}
+	m.observeGroupGeneration(envelope)
 	if envelope.Consensus != nil {
 		return m.handleConsensus(envelope)
 	}
+	m.survey.recordNode(envelope, m.host.Now())
 	// A member that may have been started on another cluster's data directory must not reject or redirect its peers' nodes.
 	isClusterConfirmed := m.discovery.isFinished || m.view.isLeader
 	if m.machine != nil && (isClusterConfirmed || envelope.ClusterId == m.GetClusterID()) {
@@ -182,6 +187,7 @@ func (m *Member) Tick() {
 	if m.tickCount%probeIntervalTicks == 0 {
 		m.tickDiscovery()
 		m.tickRecovery()
+		m.tickSurvey()
 		m.announceRemoval()
 		m.sendShutdownProbe()
 	}
@@ -204,6 +210,7 @@ func (m *Member) Flush() {
 		m.proposeCommands()
 		m.processUntilIdle()
 	}
+	m.leaveGroupIfReplaced()
 	m.store.flush()
 	if m.isStopping {
 		m.stopIfDue()

@@ -34,10 +34,10 @@ func (m *Member) send(address string, channel host.Channel, message *wire.Consen
 	message.From, message.Committed = m.getID(), m.getKnownCommit()
 	message.MaxClusterVersion = uint32(ids.MaxClusterVersion)
 	message.Generations, message.LostIds = m.store.state.Generations, m.store.state.LostIds
-	message.UnverifiedIndex = m.store.state.UnverifiedIndex
 	message.IsDiskStalled = m.peers.hasStalledDisk(message.From)
 	m.host.Send(address, channel, &wire.Envelope{
-		ClusterId: m.GetClusterID(), ReplyAddress: m.config.Address, Consensus: mustSucceed(message.MarshalVT()),
+		ClusterId: m.GetClusterID(), GroupGeneration: m.getGroupGeneration(), ReplyAddress: m.config.Address,
+		Consensus: mustSucceed(message.MarshalVT()),
 	})
 }
 
@@ -67,13 +67,14 @@ func (m *Member) handleConsensus(envelope *wire.Envelope) error {
 	}
 	if reply := message.ProbeReply; reply != nil {
 		m.handleDiscoveryReply(address, reply, ids.ClusterVersion(message.MaxClusterVersion))
+		m.survey.recordPeer(address, reply, m.host.Now())
 	}
 	switch {
 	case m.machine == nil:
 		if message.Probe != nil {
 			m.sendProbeReply(address, message.Probe.Round)
 		}
-	case envelope.ClusterId != m.GetClusterID():
+	case envelope.ClusterId != m.GetClusterID() || envelope.GroupGeneration != m.getGroupGeneration():
 		// The sender may join the cluster in the reply, which this member must therefore be unable to forget.
 		if probe := message.Probe; probe != nil && m.store.getPendingCount() < maxPendingWrites {
 			m.store.enqueue(&write{onDurable: func() { m.sendProbeReply(address, probe.Round) }})
@@ -93,7 +94,6 @@ func (m *Member) handlePeerMessage(address string, message *wire.ConsensusMessag
 	peer := m.peers.recordMessage(address, message)
 	m.announcedCommit = getHigherPosition(m.announcedCommit, message.Committed)
 	m.learnGenerations(message.Generations)
-	m.raiseUnverifiedIndex(message.UnverifiedIndex)
 	switch {
 	case message.Probe != nil:
 		peer.isRecovering = message.Probe.IsRecovering

@@ -41,6 +41,10 @@ type peerTable struct {
 	byID  map[uint64]*peerState
 }
 
+func newPeerTable(h host.Host, s *store) peerTable {
+	return peerTable{clock: h, store: s, byID: map[uint64]*peerState{}}
+}
+
 // find returns nil unless the member id has sent a message.
 func (t *peerTable) find(id uint64) *peerState { return t.byID[id] }
 

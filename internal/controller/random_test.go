@@ -109,9 +109,6 @@ func (f *faultInjector) heal() {
 		f.runFor(time.Second)
 	}
 	f.waitForConvergence()
-	if index := f.findLeader().member.store.state.UnverifiedIndex; index != 0 {
-		f.t.Errorf("unverified index %d, expected 0: only one member has lost data", index)
-	}
 }
 
 func TestMembersAgreeUnderRandomFaults(t *testing.T) {
@@ -167,7 +164,7 @@ func TestSameSeedGivesSameRun(t *testing.T) {
 			f.restartStopped(1)
 		}
 		f.heal()
-		return f.now, f.history.digests[f.history.lastCommandIndex]
+		return f.now, f.history.digests[groupNumber{0, f.history.lastCommandIndex}]
 	}
 	firstEnd, firstDigest := run()
 	if end, digest := run(); end != firstEnd || digest != firstDigest {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/epochkv/epochkv/internal/host"
@@ -104,7 +105,10 @@ func (m *Member) sendProbeReply(address string, round uint64) {
 
 func (m *Member) buildProbeReply(round uint64) *wire.ProbeReply {
 	state := m.store.state
-	reply := &wire.ProbeReply{Round: round, Membership: state.Membership, Group: m.newestGroup, LostIds: state.LostIds, HasLostData: state.HasLostData}
+	reply := &wire.ProbeReply{
+		Round: round, Membership: state.Membership, Group: m.newestGroup, LostIds: state.LostIds, HasLostData: state.HasLostData,
+		HasLeader: m.view.leaderID != raft.None,
+	}
 	if m.machine == nil {
 		reply.Membership, reply.PendingGroups = &wire.Membership{Name: m.config.Name}, []*wire.Group{newInitialGroup(m.config.Peers)}
 	} else {
@@ -215,17 +219,14 @@ func (m *Member) advanceRecovery() {
 		return
 	}
 	state, floor := m.store.state, m.computeFloor()
-	if m.node == nil && !round.confirmsMajorityLoss && m.isNewUnverifiedIndex(m.computeUnverifiedIndex(floor)) {
-		// Every member of a new cluster starts empty, and a reply from that time can precede the entries in another one.
-		m.startProbeRound(round.probe.FenceTerm)
-		m.recovery.confirmsMajorityLoss = true
-		m.tickRecovery()
+	if m.hasMajorityLoss(floor) {
+		m.awaitMajority()
 		return
 	}
+	m.hasLostMajority = false
 	if m.node == nil {
 		state.Term, state.Vote, state.Floor, state.IsRecovering = max(state.Term, round.probe.FenceTerm), m.getID(), floor, false
 		state.Shutdown = nil
-		m.raiseUnverifiedIndex(m.computeUnverifiedIndex(floor))
 		m.logger.Info("recovered", "term", state.Term, "floor_term", floor.GetTerm(), "floor_index", floor.GetIndex())
 		// Raft's votes and acknowledgements queue behind this write.
 		m.store.saveState()
@@ -233,9 +234,42 @@ func (m *Member) advanceRecovery() {
 		round.probe.IsRecovering = false
 	} else if isBelow(floor, state.Floor) {
 		state.Floor = floor
-		m.raiseUnverifiedIndex(m.computeUnverifiedIndex(floor))
 	}
 	m.clearFloorIfReached()
+}
+
+// hasMajorityLoss reports whether this member has lost data, and the round's replies do not prove that every commit
+// remains. Logs that end at the genesis are those of a new group.
+func (m *Member) hasMajorityLoss(floor *wire.RaftPosition) bool {
+	hasEntries := max(floor.GetIndex(), m.store.getLastPosition().Index) > genesisIndex
+	return m.store.state.HasLostData && hasEntries && !retainsEveryCommit(m.newestGroup, m.recovery.replies)
+}
+
+// retainsEveryCommit reports whether the voters of group that have kept their data intersect each of its majorities.
+// replies is indexed by Raft ID.
+func retainsEveryCommit(group *wire.Group, replies map[uint64]*wire.ProbeReply) bool {
+	voters, intactCount := listVoters(group), 0
+	for _, voter := range voters {
+		if reply := replies[voter.Id]; reply != nil && !reply.HasLostData {
+			intactCount++
+		}
+	}
+	return len(voters)-intactCount < getMajority(len(voters))
+}
+
+// awaitMajority repeats the round until enough members have their data, or a new group has replaced this one.
+// The first repetition is immediate: in a new group, a reply from before a member's first entry can look like a loss.
+func (m *Member) awaitMajority() {
+	round := m.recovery
+	if round.confirmsMajorityLoss && !m.hasLostMajority {
+		m.hasLostMajority = true
+		m.logger.Error("a majority of the controller has lost its data; waiting for `epochkv controller recover`")
+	}
+	if !round.confirmsMajorityLoss || m.host.Now()-round.startedAt >= floorRoundDuration {
+		m.startProbeRound(round.probe.FenceTerm)
+		m.recovery.confirmsMajorityLoss = true
+		m.sendProbes()
+	}
 }
 
 // computeFloor returns the lowest position that the round proves to cover every commit: in each relevant group, the

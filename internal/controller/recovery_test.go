@@ -386,11 +386,3 @@ func TestRecoveredMemberCountsAsHavingVoted(t *testing.T) {
 		}
 	}
 }
-
-func TestTwoEmptyMembersTakeTheSurvivorsLog(t *testing.T) {
-	c := newRunningCluster(t, 1, 3)
-	for _, h := range c.hosts[:2] {
-		h.restartWithDisk(vfs.NewMemory(c.random))
-	}
-	c.waitForConvergence()
-}

@@ -138,6 +138,8 @@ func (m *Member) describeWait() string {
 		return ""
 	case m.isStopping:
 		return "its exit"
+	case m.hasLostMajority:
+		return "`epochkv controller recover`, because a majority of the members has lost its data"
 	case m.machine != nil && m.isConfirmingMarker():
 		return "an answer from enough of " + formatList(m.listAwaitedMembers()) + " to form a majority"
 	case m.store.state.Shutdown != nil && !m.store.state.IsRecovering:
@@ -148,6 +150,10 @@ func (m *Member) describeWait() string {
 			", because it restarted without a valid marker" + lostMemberRemedy
 	case m.discovery.joinFailure != nil:
 		return "its admission: " + m.discovery.joinFailure.Error()
+	case m.successor.clusterID != 0:
+		return "a peer of the group that has replaced its own, or for `epochkv controller recover`"
+	case len(m.survey.listNodes(m.host.Now())) > 0:
+		return "a peer that belongs to the cluster of the nodes that call it, or for `epochkv controller recover`"
 	default:
 		return "`epochkv bootstrap`, or for a peer that belongs to a cluster"
 	}

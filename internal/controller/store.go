@@ -20,6 +20,8 @@ type write struct {
 	snapshot  *wire.ControllerSnapshot
 	entries   []*raftpb.Entry
 	hardState *raftpb.HardState
+	// discardsEntries forces a record that voids the entries of an earlier group.
+	discardsEntries bool
 	// savesState forces a record, for a caller that has changed store.state.
 	savesState bool
 	onDurable  func()
@@ -89,6 +91,9 @@ func (s *store) appendWrite(w *write) {
 		s.state.CommitIndex, s.entryOffsets = w.snapshot.Position.Index, nil
 		s.appendRecord(&wire.ControllerRecord{DiscardsEntries: true})
 	}
+	if w.discardsEntries {
+		s.appendRecord(&wire.ControllerRecord{DiscardsEntries: true})
+	}
 	for _, entry := range w.entries {
 		s.state.CommitIndex = min(commitIndex, entry.GetIndex())
 		s.entryOffsets = append(s.entryOffsets, entryOffset{index: entry.GetIndex(), offset: s.log.End()})
@@ -148,6 +153,15 @@ func (s *store) resetMemory(position *wire.RaftPosition) {
 func (s *store) fail(err error) {
 	s.marker.Delete()
 	s.onFailure(err)
+}
+
+func (s *store) isIdle() bool { return s.getPendingCount() == 0 && !s.isWritingSnapshot }
+
+// forgetGroup makes the idle store like that of an empty directory. The disk changes only with the next record.
+func (s *store) forgetGroup() {
+	s.state = &wire.ControllerState{Incarnation: s.state.Incarnation, Sequence: s.state.Sequence, IsRecovering: true}
+	s.memory = raft.NewMemoryStorage()
+	s.loadEntries(nil, nil)
 }
 
 func (s *store) getPendingCount() int { return len(s.waiting) + len(s.appended) }

@@ -40,6 +40,9 @@ func openStore(config Config, h host.Host, onFailure func(error)) (*store, diskC
 	}
 	s.log = log
 	entries, err := s.replayRecords(records)
+	if getGroupID(snapshot.GetMembership()).isReplacedBy(getGroupID(s.state.Membership)) {
+		snapshot = nil // The new group's first snapshot overwrites it.
+	}
 	if err == nil {
 		err = s.checkOwner(config.Name, snapshot)
 	}

@@ -31,11 +31,11 @@ func (n *Node) loadRegistry(logged *wire.StoredRegistry) {
 	}
 }
 
-// addOther stores the record of a peer or of a removed node. A removal is final.
+// addOther stores the record of a peer or of a removed node. A removal is final, and a lower incarnation is outdated.
 func (r *storedRegistry) addOther(info *wire.NodeInfo) {
 	id := ids.Node(info.Node)
 	known := r.others[id]
-	if known == info || known.GetIsRemoved() || info.Address == "" && !info.IsRemoved {
+	if known == info || known.GetIsRemoved() || !info.IsRemoved && info.Incarnation < max(known.GetIncarnation(), 1) {
 		return
 	}
 	r.others[id] = info
@@ -44,7 +44,6 @@ func (r *storedRegistry) addOther(info *wire.NodeInfo) {
 		r.removedDigest += id.Hash()
 	}
 }
-
 
 // learnDrain stores a change of this node's drain from info, its record.
 func (r *storedRegistry) learnDrain(info *wire.NodeInfo) {

@@ -29,6 +29,8 @@ func (m *Command) CloneVT() *Command {
 	r.FormatVersion = m.FormatVersion
 	r.VersionChange = m.VersionChange.CloneVT()
 	r.Restore = m.Restore.CloneVT()
+	r.RevisionFloor = m.RevisionFloor
+	r.Republishes = m.Republishes
 	if rhs := m.Registrations; rhs != nil {
 		tmpContainer := make([]*Registration, len(rhs))
 		for k, v := range rhs {
@@ -49,6 +51,13 @@ func (m *Command) CloneVT() *Command {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.PartitionChanges = tmpContainer
+	}
+	if rhs := m.NodeAdoptions; rhs != nil {
+		tmpContainer := make([]*NodeRecord, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.NodeAdoptions = tmpContainer
 	}
 	if rhs := m.Adoptions; rhs != nil {
 		tmpContainer := make([]*Adoption, len(rhs))
@@ -211,6 +220,7 @@ func (m *ControlSnapshot) CloneVT() *ControlSnapshot {
 	r := new(ControlSnapshot)
 	r.FormatVersion = m.FormatVersion
 	r.Restore = m.Restore.CloneVT()
+	r.RevisionOffset = m.RevisionOffset
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeRecord, len(rhs))
 		for k, v := range rhs {
@@ -352,6 +362,29 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if !this.Restore.EqualVT(that.Restore) {
+		return false
+	}
+	if len(this.NodeAdoptions) != len(that.NodeAdoptions) {
+		return false
+	}
+	for i, vx := range this.NodeAdoptions {
+		vy := that.NodeAdoptions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &NodeRecord{}
+			}
+			if q == nil {
+				q = &NodeRecord{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.RevisionFloor != that.RevisionFloor {
+		return false
+	}
+	if this.Republishes != that.Republishes {
 		return false
 	}
 	if len(this.Adoptions) != len(that.Adoptions) {
@@ -637,6 +670,9 @@ func (this *ControlSnapshot) EqualVT(that *ControlSnapshot) bool {
 	if !this.Restore.EqualVT(that.Restore) {
 		return false
 	}
+	if this.RevisionOffset != that.RevisionOffset {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -775,6 +811,33 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x1
 			i--
 			dAtA[i] = 0xa2
+		}
+	}
+	if m.Republishes {
+		i--
+		if m.Republishes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.RevisionFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevisionFloor))
+		i--
+		dAtA[i] = 0x58
+	}
+	if len(m.NodeAdoptions) > 0 {
+		for iNdEx := len(m.NodeAdoptions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.NodeAdoptions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x52
 		}
 	}
 	if m.Restore != nil {
@@ -1364,6 +1427,11 @@ func (m *ControlSnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RevisionOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevisionOffset))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Restore != nil {
 		size, err := m.Restore.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1648,6 +1716,18 @@ func (m *Command) SizeVT() (n int) {
 		l = m.Restore.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.NodeAdoptions) > 0 {
+		for _, e := range m.NodeAdoptions {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.RevisionFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevisionFloor))
+	}
+	if m.Republishes {
+		n += 2
+	}
 	if len(m.Adoptions) > 0 {
 		for _, e := range m.Adoptions {
 			l = e.SizeVT()
@@ -1863,6 +1943,9 @@ func (m *ControlSnapshot) SizeVT() (n int) {
 	if m.Restore != nil {
 		l = m.Restore.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RevisionOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevisionOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2170,6 +2253,79 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeAdoptions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NodeAdoptions = append(m.NodeAdoptions, &NodeRecord{})
+			if err := m.NodeAdoptions[len(m.NodeAdoptions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevisionFloor", wireType)
+			}
+			m.RevisionFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevisionFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Republishes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Republishes = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Adoptions", wireType)
@@ -3575,6 +3731,25 @@ func (m *ControlSnapshot) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevisionOffset", wireType)
+			}
+			m.RevisionOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevisionOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4393,6 +4568,79 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeAdoptions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NodeAdoptions = append(m.NodeAdoptions, &NodeRecord{})
+			if err := m.NodeAdoptions[len(m.NodeAdoptions)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevisionFloor", wireType)
+			}
+			m.RevisionFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevisionFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Republishes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Republishes = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Adoptions", wireType)
@@ -5814,6 +6062,25 @@ func (m *ControlSnapshot) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevisionOffset", wireType)
+			}
+			m.RevisionOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevisionOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -216,7 +216,7 @@ func (x *GroupMember) GetIsLearner() bool {
 	return false
 }
 
-// Genesis is fixed at bootstrap. It determines the controller's state at Raft index 1.
+// Genesis is fixed when a bootstrap or a recovery forms a group. It determines the controller's state at Raft index 1.
 type Genesis struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId        uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -227,8 +227,10 @@ type Genesis struct {
 	ClusterVersion uint32 `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// awaits_restore makes the cluster start in RESTORE_PHASE_AWAITED.
 	AwaitsRestore bool `protobuf:"varint,6,opt,name=awaits_restore,json=awaitsRestore,proto3" json:"awaits_restore,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// group_generation is 0 at bootstrap. A recovery chooses a higher one, which replaces the earlier groups of the cluster.
+	GroupGeneration uint64 `protobuf:"varint,7,opt,name=group_generation,json=groupGeneration,proto3" json:"group_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Genesis) Reset() {
@@ -301,6 +303,13 @@ func (x *Genesis) GetAwaitsRestore() bool {
 		return x.AwaitsRestore
 	}
 	return false
+}
+
+func (x *Genesis) GetGroupGeneration() uint64 {
+	if x != nil {
+		return x.GroupGeneration
+	}
+	return 0
 }
 
 // Membership identifies the owner of a data directory.
@@ -377,10 +386,9 @@ type ConsensusMessage struct {
 	Committed *RaftPosition `protobuf:"bytes,5,opt,name=committed,proto3" json:"committed,omitempty"`
 	// max_cluster_version is the highest cluster version that the sender supports. 0 stands for 1.
 	MaxClusterVersion uint32 `protobuf:"varint,6,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	// generations, lost_ids and unverified_index are those of the sender's ControllerState.
-	Generations     []*MemberGeneration `protobuf:"bytes,7,rep,name=generations,proto3" json:"generations,omitempty"`
-	LostIds         []uint64            `protobuf:"varint,8,rep,packed,name=lost_ids,json=lostIds,proto3" json:"lost_ids,omitempty"`
-	UnverifiedIndex uint64              `protobuf:"varint,9,opt,name=unverified_index,json=unverifiedIndex,proto3" json:"unverified_index,omitempty"`
+	// generations and lost_ids are those of the sender's ControllerState.
+	Generations []*MemberGeneration `protobuf:"bytes,7,rep,name=generations,proto3" json:"generations,omitempty"`
+	LostIds     []uint64            `protobuf:"varint,8,rep,packed,name=lost_ids,json=lostIds,proto3" json:"lost_ids,omitempty"`
 	// is_disk_stalled is only for GroupMemberStatus.
 	IsDiskStalled bool `protobuf:"varint,10,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -471,13 +479,6 @@ func (x *ConsensusMessage) GetLostIds() []uint64 {
 		return x.LostIds
 	}
 	return nil
-}
-
-func (x *ConsensusMessage) GetUnverifiedIndex() uint64 {
-	if x != nil {
-		return x.UnverifiedIndex
-	}
-	return 0
 }
 
 func (x *ConsensusMessage) GetIsDiskStalled() bool {
@@ -659,6 +660,7 @@ type ProbeReply struct {
 	HasLostData bool `protobuf:"varint,10,opt,name=has_lost_data,json=hasLostData,proto3" json:"has_lost_data,omitempty"`
 	// relayed_from, if not 0, is the Raft ID of the member whose reply the sender passes on.
 	RelayedFrom   uint64 `protobuf:"varint,11,opt,name=relayed_from,json=relayedFrom,proto3" json:"relayed_from,omitempty"`
+	HasLeader     bool   `protobuf:"varint,12,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -770,6 +772,13 @@ func (x *ProbeReply) GetRelayedFrom() uint64 {
 	return 0
 }
 
+func (x *ProbeReply) GetHasLeader() bool {
+	if x != nil {
+		return x.HasLeader
+	}
+	return false
+}
+
 // ControllerState is a member's durable state apart from its entries. Every log record holds all of it.
 type ControllerState struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -793,11 +802,9 @@ type ControllerState struct {
 	// generations has this directory's own, and the highest known of each other member.
 	Generations []*MemberGeneration `protobuf:"bytes,12,rep,name=generations,proto3" json:"generations,omitempty"`
 	// has_lost_data is set from a start with an empty or damaged directory until the log has reached its floor.
-	HasLostData bool `protobuf:"varint,13,opt,name=has_lost_data,json=hasLostData,proto3" json:"has_lost_data,omitempty"`
-	// unverified_index is the highest last index of a log from which the group continued after a majority had lost data.
-	UnverifiedIndex uint64 `protobuf:"varint,14,opt,name=unverified_index,json=unverifiedIndex,proto3" json:"unverified_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	HasLostData   bool `protobuf:"varint,13,opt,name=has_lost_data,json=hasLostData,proto3" json:"has_lost_data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControllerState) Reset() {
@@ -919,13 +926,6 @@ func (x *ControllerState) GetHasLostData() bool {
 		return x.HasLostData
 	}
 	return false
-}
-
-func (x *ControllerState) GetUnverifiedIndex() uint64 {
-	if x != nil {
-		return x.UnverifiedIndex
-	}
-	return 0
 }
 
 // ShutdownRecord follows every vote and acknowledgement in the log. While it is set, the member gives no further one.
@@ -1201,7 +1201,7 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"is_learner\x18\x04 \x01(\bR\tisLearner\"\xf0\x01\n" +
+	"is_learner\x18\x04 \x01(\bR\tisLearner\"\x9b\x02\n" +
 	"\aGenesis\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
@@ -1210,12 +1210,13 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\x12initial_node_count\x18\x03 \x01(\rR\x10initialNodeCount\x12)\n" +
 	"\x05group\x18\x04 \x01(\v2\x13.epochkv.wire.GroupR\x05group\x12'\n" +
 	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x12%\n" +
-	"\x0eawaits_restore\x18\x06 \x01(\bR\rawaitsRestore\"a\n" +
+	"\x0eawaits_restore\x18\x06 \x01(\bR\rawaitsRestore\x12)\n" +
+	"\x10group_generation\x18\a \x01(\x04R\x0fgroupGeneration\"a\n" +
 	"\n" +
 	"Membership\x12/\n" +
 	"\agenesis\x18\x01 \x01(\v2\x15.epochkv.wire.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"\xba\x03\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"\x95\x03\n" +
 	"\x10ConsensusMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12)\n" +
@@ -1225,10 +1226,10 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\tcommitted\x18\x05 \x01(\v2\x1a.epochkv.wire.RaftPositionR\tcommitted\x12.\n" +
 	"\x13max_cluster_version\x18\x06 \x01(\rR\x11maxClusterVersion\x12@\n" +
 	"\vgenerations\x18\a \x03(\v2\x1e.epochkv.wire.MemberGenerationR\vgenerations\x12\x19\n" +
-	"\blost_ids\x18\b \x03(\x04R\alostIds\x12)\n" +
-	"\x10unverified_index\x18\t \x01(\x04R\x0funverifiedIndex\x12&\n" +
+	"\blost_ids\x18\b \x03(\x04R\alostIds\x12&\n" +
 	"\x0fis_disk_stalled\x18\n" +
-	" \x01(\bR\risDiskStalled\"B\n" +
+	" \x01(\bR\risDiskStalledJ\x04\b\t\x10\n" +
+	"\"B\n" +
 	"\x10MemberGeneration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1243,7 +1244,7 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"shutdownId\x12#\n" +
 	"\rwitness_token\x18\x05 \x01(\x06R\fwitnessToken\x12'\n" +
 	"\x0fclaims_shutdown\x18\x06 \x01(\bR\x0eclaimsShutdown\x12%\n" +
-	"\x0erequests_relay\x18\a \x01(\bR\rrequestsRelay\"\xaf\x03\n" +
+	"\x0erequests_relay\x18\a \x01(\bR\rrequestsRelay\"\xce\x03\n" +
 	"\n" +
 	"ProbeReply\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x128\n" +
@@ -1260,7 +1261,9 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"shutdownId\x12\"\n" +
 	"\rhas_lost_data\x18\n" +
 	" \x01(\bR\vhasLostData\x12!\n" +
-	"\frelayed_from\x18\v \x01(\x04R\vrelayedFrom\"\xb8\x04\n" +
+	"\frelayed_from\x18\v \x01(\x04R\vrelayedFrom\x12\x1d\n" +
+	"\n" +
+	"has_leader\x18\f \x01(\bR\thasLeader\"\x93\x04\n" +
 	"\x0fControllerState\x128\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x18.epochkv.wire.MembershipR\n" +
@@ -1277,8 +1280,7 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	" \x03(\x04R\alostIds\x128\n" +
 	"\bshutdown\x18\v \x01(\v2\x1c.epochkv.wire.ShutdownRecordR\bshutdown\x12@\n" +
 	"\vgenerations\x18\f \x03(\v2\x1e.epochkv.wire.MemberGenerationR\vgenerations\x12\"\n" +
-	"\rhas_lost_data\x18\r \x01(\bR\vhasLostData\x12)\n" +
-	"\x10unverified_index\x18\x0e \x01(\x04R\x0funverifiedIndex\"?\n" +
+	"\rhas_lost_data\x18\r \x01(\bR\vhasLostDataJ\x04\b\x0e\x10\x0f\"?\n" +
 	"\x0eShutdownRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +

@@ -96,6 +96,7 @@ func (m *Genesis) CloneVT() *Genesis {
 	r.Group = m.Group.CloneVT()
 	r.ClusterVersion = m.ClusterVersion
 	r.AwaitsRestore = m.AwaitsRestore
+	r.GroupGeneration = m.GroupGeneration
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -136,7 +137,6 @@ func (m *ConsensusMessage) CloneVT() *ConsensusMessage {
 	r.ProbeReply = m.ProbeReply.CloneVT()
 	r.Committed = m.Committed.CloneVT()
 	r.MaxClusterVersion = m.MaxClusterVersion
-	r.UnverifiedIndex = m.UnverifiedIndex
 	r.IsDiskStalled = m.IsDiskStalled
 	if rhs := m.Raft; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -221,6 +221,7 @@ func (m *ProbeReply) CloneVT() *ProbeReply {
 	r.ShutdownId = m.ShutdownId
 	r.HasLostData = m.HasLostData
 	r.RelayedFrom = m.RelayedFrom
+	r.HasLeader = m.HasLeader
 	if rhs := m.PendingGroups; rhs != nil {
 		tmpContainer := make([]*Group, len(rhs))
 		for k, v := range rhs {
@@ -260,7 +261,6 @@ func (m *ControllerState) CloneVT() *ControllerState {
 	r.Floor = m.Floor.CloneVT()
 	r.Shutdown = m.Shutdown.CloneVT()
 	r.HasLostData = m.HasLostData
-	r.UnverifiedIndex = m.UnverifiedIndex
 	if rhs := m.LostIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -485,6 +485,9 @@ func (this *Genesis) EqualVT(that *Genesis) bool {
 	if this.AwaitsRestore != that.AwaitsRestore {
 		return false
 	}
+	if this.GroupGeneration != that.GroupGeneration {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -569,9 +572,6 @@ func (this *ConsensusMessage) EqualVT(that *ConsensusMessage) bool {
 		if vx != vy {
 			return false
 		}
-	}
-	if this.UnverifiedIndex != that.UnverifiedIndex {
-		return false
 	}
 	if this.IsDiskStalled != that.IsDiskStalled {
 		return false
@@ -704,6 +704,9 @@ func (this *ProbeReply) EqualVT(that *ProbeReply) bool {
 	if this.RelayedFrom != that.RelayedFrom {
 		return false
 	}
+	if this.HasLeader != that.HasLeader {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -777,9 +780,6 @@ func (this *ControllerState) EqualVT(that *ControllerState) bool {
 		}
 	}
 	if this.HasLostData != that.HasLostData {
-		return false
-	}
-	if this.UnverifiedIndex != that.UnverifiedIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1095,6 +1095,11 @@ func (m *Genesis) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GroupGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GroupGeneration))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.AwaitsRestore {
 		i--
 		if m.AwaitsRestore {
@@ -1233,11 +1238,6 @@ func (m *ConsensusMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x50
-	}
-	if m.UnverifiedIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnverifiedIndex))
-		i--
-		dAtA[i] = 0x48
 	}
 	if len(m.LostIds) > 0 {
 		var pksize2 int
@@ -1480,6 +1480,16 @@ func (m *ProbeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasLeader {
+		i--
+		if m.HasLeader {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.RelayedFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayedFrom))
 		i--
@@ -1612,11 +1622,6 @@ func (m *ControllerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.UnverifiedIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnverifiedIndex))
-		i--
-		dAtA[i] = 0x70
 	}
 	if m.HasLostData {
 		i--
@@ -2057,6 +2062,9 @@ func (m *Genesis) SizeVT() (n int) {
 	if m.AwaitsRestore {
 		n += 2
 	}
+	if m.GroupGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GroupGeneration))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2122,9 +2130,6 @@ func (m *ConsensusMessage) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.UnverifiedIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnverifiedIndex))
 	}
 	if m.IsDiskStalled {
 		n += 2
@@ -2229,6 +2234,9 @@ func (m *ProbeReply) SizeVT() (n int) {
 	if m.RelayedFrom != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayedFrom))
 	}
+	if m.HasLeader {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2287,9 +2295,6 @@ func (m *ControllerState) SizeVT() (n int) {
 	}
 	if m.HasLostData {
 		n += 2
-	}
-	if m.UnverifiedIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnverifiedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2935,6 +2940,25 @@ func (m *Genesis) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsRestore = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GroupGeneration", wireType)
+			}
+			m.GroupGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GroupGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3413,25 +3437,6 @@ func (m *ConsensusMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostIds", wireType)
-			}
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedIndex", wireType)
-			}
-			m.UnverifiedIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UnverifiedIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
 			}
 		case 10:
 			if wireType != 0 {
@@ -4059,6 +4064,26 @@ func (m *ProbeReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLeader = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4473,25 +4498,6 @@ func (m *ControllerState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLostData = bool(v != 0)
-		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedIndex", wireType)
-			}
-			m.UnverifiedIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UnverifiedIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5634,6 +5640,25 @@ func (m *Genesis) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitsRestore = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GroupGeneration", wireType)
+			}
+			m.GroupGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GroupGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6113,25 +6138,6 @@ func (m *ConsensusMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostIds", wireType)
-			}
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedIndex", wireType)
-			}
-			m.UnverifiedIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UnverifiedIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
 			}
 		case 10:
 			if wireType != 0 {
@@ -6759,6 +6765,26 @@ func (m *ProbeReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLeader = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7173,25 +7199,6 @@ func (m *ControllerState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasLostData = bool(v != 0)
-		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedIndex", wireType)
-			}
-			m.UnverifiedIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UnverifiedIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -39,6 +39,8 @@ const (
 	GroupOperation_GROUP_OPERATION_LIST GroupOperation = 5
 	// CHECK_LOSS is answered as DECLARE_LOST would be, but changes nothing.
 	GroupOperation_GROUP_OPERATION_CHECK_LOSS GroupOperation = 6
+	// RECOVER forms a new group for the cluster whose nodes call the receiver, if the present group has lost its majority.
+	GroupOperation_GROUP_OPERATION_RECOVER GroupOperation = 7
 )
 
 // Enum value maps for GroupOperation.
@@ -51,6 +53,7 @@ var (
 		4: "GROUP_OPERATION_DECLARE_LOST",
 		5: "GROUP_OPERATION_LIST",
 		6: "GROUP_OPERATION_CHECK_LOSS",
+		7: "GROUP_OPERATION_RECOVER",
 	}
 	GroupOperation_value = map[string]int32{
 		"GROUP_OPERATION_DESCRIBE":     0,
@@ -60,6 +63,7 @@ var (
 		"GROUP_OPERATION_DECLARE_LOST": 4,
 		"GROUP_OPERATION_LIST":         5,
 		"GROUP_OPERATION_CHECK_LOSS":   6,
+		"GROUP_OPERATION_RECOVER":      7,
 	}
 )
 
@@ -102,6 +106,8 @@ type GroupRequest struct {
 	MemberId uint64 `protobuf:"varint,6,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	// awaits_restore accompanies BOOTSTRAP, and is as in Genesis.
 	AwaitsRestore bool `protobuf:"varint,7,opt,name=awaits_restore,json=awaitsRestore,proto3" json:"awaits_restore,omitempty"`
+	// cluster_id, unless 0, is the only cluster for which RECOVER forms a group.
+	ClusterId     uint64 `protobuf:"fixed64,8,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,6 +189,13 @@ func (x *GroupRequest) GetAwaitsRestore() bool {
 		return x.AwaitsRestore
 	}
 	return false
+}
+
+func (x *GroupRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
 }
 
 type GroupReply struct {
@@ -454,7 +467,7 @@ var File_internal_wire_group_proto protoreflect.FileDescriptor
 
 const file_internal_wire_group_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/group.proto\x12\fepochkv.wire\"\x89\x02\n" +
+	"\x19internal/wire/group.proto\x12\fepochkv.wire\"\xa8\x02\n" +
 	"\fGroupRequest\x12:\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x1c.epochkv.wire.GroupOperationR\toperation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -463,7 +476,9 @@ const file_internal_wire_group_proto_rawDesc = "" +
 	"root_count\x18\x04 \x01(\rR\trootCount\x12,\n" +
 	"\x12initial_node_count\x18\x05 \x01(\rR\x10initialNodeCount\x12\x1b\n" +
 	"\tmember_id\x18\x06 \x01(\x04R\bmemberId\x12%\n" +
-	"\x0eawaits_restore\x18\a \x01(\bR\rawaitsRestore\"\x9e\x01\n" +
+	"\x0eawaits_restore\x18\a \x01(\bR\rawaitsRestore\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\b \x01(\x06R\tclusterId\"\x9e\x01\n" +
 	"\n" +
 	"GroupReply\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
@@ -492,7 +507,7 @@ const file_internal_wire_group_proto_rawDesc = "" +
 	"silence_ms\x18\x06 \x01(\x04R\tsilenceMs\x12\x1d\n" +
 	"\n" +
 	"is_learner\x18\a \x01(\bR\tisLearner\x12&\n" +
-	"\x0fis_disk_stalled\x18\b \x01(\bR\risDiskStalled*\xde\x01\n" +
+	"\x0fis_disk_stalled\x18\b \x01(\bR\risDiskStalled*\xfb\x01\n" +
 	"\x0eGroupOperation\x12\x1c\n" +
 	"\x18GROUP_OPERATION_DESCRIBE\x10\x00\x12\x1d\n" +
 	"\x19GROUP_OPERATION_BOOTSTRAP\x10\x01\x12\x17\n" +
@@ -500,7 +515,8 @@ const file_internal_wire_group_proto_rawDesc = "" +
 	"\x16GROUP_OPERATION_REMOVE\x10\x03\x12 \n" +
 	"\x1cGROUP_OPERATION_DECLARE_LOST\x10\x04\x12\x18\n" +
 	"\x14GROUP_OPERATION_LIST\x10\x05\x12\x1e\n" +
-	"\x1aGROUP_OPERATION_CHECK_LOSS\x10\x06B*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
+	"\x1aGROUP_OPERATION_CHECK_LOSS\x10\x06\x12\x1b\n" +
+	"\x17GROUP_OPERATION_RECOVER\x10\aB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_group_proto_rawDescOnce sync.Once

@@ -33,6 +33,7 @@ func (m *GroupRequest) CloneVT() *GroupRequest {
 	r.InitialNodeCount = m.InitialNodeCount
 	r.MemberId = m.MemberId
 	r.AwaitsRestore = m.AwaitsRestore
+	r.ClusterId = m.ClusterId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -141,6 +142,9 @@ func (this *GroupRequest) EqualVT(that *GroupRequest) bool {
 		return false
 	}
 	if this.AwaitsRestore != that.AwaitsRestore {
+		return false
+	}
+	if this.ClusterId != that.ClusterId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -298,6 +302,12 @@ func (m *GroupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClusterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
+		i--
+		dAtA[i] = 0x41
 	}
 	if m.AwaitsRestore {
 		i--
@@ -606,6 +616,9 @@ func (m *GroupRequest) SizeVT() (n int) {
 	if m.AwaitsRestore {
 		n += 2
 	}
+	if m.ClusterId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -894,6 +907,16 @@ func (m *GroupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsRestore = bool(v != 0)
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
+			}
+			m.ClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1725,6 +1748,16 @@ func (m *GroupRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitsRestore = bool(v != 0)
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
+			}
+			m.ClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -27,9 +27,11 @@ const (
 type LogRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// entries uses partition, previous_epoch, previous_index, entries, commit_index and release_index.
-	Entries       *Append      `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
-	Copies        []*CopyState `protobuf:"bytes,2,rep,name=copies,proto3" json:"copies,omitempty"`
-	Node          *NodeState   `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	Entries *Append      `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
+	Copies  []*CopyState `protobuf:"bytes,2,rep,name=copies,proto3" json:"copies,omitempty"`
+	Node    *NodeState   `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	// registry replaces the earlier one. It also accompanies each node.
+	Registry      *StoredRegistry `protobuf:"bytes,4,opt,name=registry,proto3" json:"registry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,6 +83,13 @@ func (x *LogRecord) GetCopies() []*CopyState {
 func (x *LogRecord) GetNode() *NodeState {
 	if x != nil {
 		return x.Node
+	}
+	return nil
+}
+
+func (x *LogRecord) GetRegistry() *StoredRegistry {
+	if x != nil {
+		return x.Registry
 	}
 	return nil
 }
@@ -289,11 +298,12 @@ var File_internal_wire_record_proto protoreflect.FileDescriptor
 
 const file_internal_wire_record_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/record.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\"\x99\x01\n" +
+	"\x1ainternal/wire/record.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\"\xd3\x01\n" +
 	"\tLogRecord\x12.\n" +
 	"\aentries\x18\x01 \x01(\v2\x14.epochkv.wire.AppendR\aentries\x12/\n" +
 	"\x06copies\x18\x02 \x03(\v2\x17.epochkv.wire.CopyStateR\x06copies\x12+\n" +
-	"\x04node\x18\x03 \x01(\v2\x17.epochkv.wire.NodeStateR\x04node\"\xb5\x01\n" +
+	"\x04node\x18\x03 \x01(\v2\x17.epochkv.wire.NodeStateR\x04node\x128\n" +
+	"\bregistry\x18\x04 \x01(\v2\x1c.epochkv.wire.StoredRegistryR\bregistry\"\xb5\x01\n" +
 	"\tNodeState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -331,26 +341,28 @@ func file_internal_wire_record_proto_rawDescGZIP() []byte {
 
 var file_internal_wire_record_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_wire_record_proto_goTypes = []any{
-	(*LogRecord)(nil),    // 0: epochkv.wire.LogRecord
-	(*NodeState)(nil),    // 1: epochkv.wire.NodeState
-	(*CopyState)(nil),    // 2: epochkv.wire.CopyState
-	(*Append)(nil),       // 3: epochkv.wire.Append
-	(*RestoreState)(nil), // 4: epochkv.wire.RestoreState
-	(*Position)(nil),     // 5: epochkv.wire.Position
-	(*EpochRecords)(nil), // 6: epochkv.wire.EpochRecords
+	(*LogRecord)(nil),      // 0: epochkv.wire.LogRecord
+	(*NodeState)(nil),      // 1: epochkv.wire.NodeState
+	(*CopyState)(nil),      // 2: epochkv.wire.CopyState
+	(*Append)(nil),         // 3: epochkv.wire.Append
+	(*StoredRegistry)(nil), // 4: epochkv.wire.StoredRegistry
+	(*RestoreState)(nil),   // 5: epochkv.wire.RestoreState
+	(*Position)(nil),       // 6: epochkv.wire.Position
+	(*EpochRecords)(nil),   // 7: epochkv.wire.EpochRecords
 }
 var file_internal_wire_record_proto_depIdxs = []int32{
 	3, // 0: epochkv.wire.LogRecord.entries:type_name -> epochkv.wire.Append
 	2, // 1: epochkv.wire.LogRecord.copies:type_name -> epochkv.wire.CopyState
 	1, // 2: epochkv.wire.LogRecord.node:type_name -> epochkv.wire.NodeState
-	4, // 3: epochkv.wire.NodeState.restore:type_name -> epochkv.wire.RestoreState
-	5, // 4: epochkv.wire.CopyState.snapshot_position:type_name -> epochkv.wire.Position
-	6, // 5: epochkv.wire.CopyState.records:type_name -> epochkv.wire.EpochRecords
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 3: epochkv.wire.LogRecord.registry:type_name -> epochkv.wire.StoredRegistry
+	5, // 4: epochkv.wire.NodeState.restore:type_name -> epochkv.wire.RestoreState
+	6, // 5: epochkv.wire.CopyState.snapshot_position:type_name -> epochkv.wire.Position
+	7, // 6: epochkv.wire.CopyState.records:type_name -> epochkv.wire.EpochRecords
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_record_proto_init() }
@@ -359,6 +371,7 @@ func file_internal_wire_record_proto_init() {
 		return
 	}
 	file_internal_wire_map_proto_init()
+	file_internal_wire_registration_proto_init()
 	file_internal_wire_replication_proto_init()
 	file_internal_wire_restore_proto_init()
 	type x struct{}

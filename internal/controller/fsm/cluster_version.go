@@ -33,7 +33,7 @@ func (m *Machine) RaiseClusterVersion(groupVersion ids.ClusterVersion) {
 // observeClusterVersion repeats a lost raise of the cluster version, which summary shows. Every process supported it.
 func (l *leader) observeClusterVersion(summary *wire.ClusterSummary) {
 	version := min(ids.ClusterVersion(summary.GetClusterVersion()), ids.MaxClusterVersion)
-	if version > l.ClusterVersion && !l.planner.Proposer.IsVersionProposed {
+	if version > max(l.ClusterVersion, ids.MinClusterVersion) && !l.planner.Proposer.IsVersionProposed {
 		l.proposeClusterVersion(version)
 	}
 }

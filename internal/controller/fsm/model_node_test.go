@@ -45,6 +45,7 @@ type modelNode struct {
 
 	// stored is the node's own record on its disk, from cluster version 4 on.
 	stored              *wire.NodeInfo
+	storedOthers        map[uint32]*wire.NodeInfo
 	isRegistryRequested bool
 
 	knownRevision uint64
@@ -74,10 +75,10 @@ func (n *modelNode) start() {
 	n.cluster.nonce++
 	*n = modelNode{
 		cluster: n.cluster, name: n.name, rack: n.rack, id: n.id, copies: n.copies, isRunning: true, reportedAt: -time.Hour,
-		register:   &wire.Register{Name: n.name, Rack: n.rack, Nonce: n.cluster.nonce, MaxClusterVersion: n.maxVersion, Stored: n.stored},
-		stored:     n.stored,
-		maxVersion: n.maxVersion,
-		knownNodes: map[uint32]*wire.NodeInfo{}, brokenAt: map[uint32]time.Duration{},
+		register:     &wire.Register{Name: n.name, Rack: n.rack, Nonce: n.cluster.nonce, MaxClusterVersion: n.maxVersion, Stored: n.stored},
+		stored:       n.stored,
+		maxVersion:   n.maxVersion,
+		storedOthers: n.listStoredOthers(), knownNodes: map[uint32]*wire.NodeInfo{}, brokenAt: map[uint32]time.Duration{},
 	}
 	for _, c := range n.copies {
 		c.resign()
@@ -99,7 +100,7 @@ func (n *modelNode) restartAfterPowerLoss() {
 }
 
 func (n *modelNode) restartEmpty() {
-	n.copies, n.stored = nil, nil
+	n.copies, n.stored, n.storedOthers, n.knownNodes = nil, nil, nil, nil
 	n.start()
 }
 
@@ -165,7 +166,7 @@ func (n *modelNode) applyUpdate(update *wire.MapUpdate) {
 		n.knownRevision = max(n.knownRevision, update.Revision)
 	}
 	for _, info := range update.Nodes {
-		if !n.knownNodes[info.Node].GetIsRemoved() {
+		if known := n.knownNodes[info.Node]; known == nil || !known.IsRemoved && info.Address != "" {
 			n.knownNodes[info.Node] = info
 		}
 		if info.Node == n.id && (info.IsRemoved || info.Incarnation > n.incarnation) {
@@ -317,6 +318,9 @@ func (n *modelNode) step() {
 
 func (n *modelNode) send(envelope *wire.Envelope) {
 	n.reportedAt, envelope.ReplyAddress = n.cluster.now, n.name
+	if n.stored != nil {
+		envelope.Summary = &wire.ClusterSummary{ClusterVersion: uint32(ids.ClusterVersion4)}
+	}
 	if !n.dropsOutbound {
 		n.cluster.deliver(envelope)
 	}
@@ -366,15 +370,25 @@ func hasUrgentChange(previous, report *wire.Report) bool {
 
 func (n *modelNode) addRegistry(report *wire.Report) {
 	registry := &wire.StoredRegistry{Own: n.stored}
-	for _, id := range slices.Sorted(maps.Keys(n.knownNodes)) {
-		if info := n.knownNodes[id]; id != n.id && info.Address != "" {
-			registry.Others = append(registry.Others, info)
-		}
-		if n.knownNodes[id].IsRemoved {
+	others := n.listStoredOthers()
+	for _, id := range slices.Sorted(maps.Keys(others)) {
+		if registry.Others = append(registry.Others, others[id]); others[id].IsRemoved {
 			report.RemovedDigest += ids.Node(id).Hash()
 		}
 	}
 	if report.DrainRevision = n.stored.GetDrainRevision(); n.isRegistryRequested {
 		n.isRegistryRequested, report.Registry, report.Register = false, registry, n.register
 	}
+}
+
+// listStoredOthers returns the records of other nodes on the node's disk. A removal is final.
+func (n *modelNode) listStoredOthers() map[uint32]*wire.NodeInfo {
+	others := map[uint32]*wire.NodeInfo{}
+	maps.Copy(others, n.storedOthers)
+	for id, info := range n.knownNodes {
+		if id != n.id && info.Address != "" && !others[id].GetIsRemoved() {
+			others[id] = info
+		}
+	}
+	return others
 }

@@ -166,6 +166,12 @@ func (a *adminHandler) checkDispensable(n *state.Node) error {
 	if a.HasFrozenPartition() {
 		return fmt.Errorf("node %q may hold the copy of a frozen partition: see `epochkv status`", n.Info.Name)
 	}
+	if a.health.IsAwaited(n) || a.health.IsAheadOfMap(n) {
+		return planner.ErrNotYet
+	}
+	if (a.Partitions.Len() > 0 || a.Identity.IsRecovered()) && !a.IsMapComplete() {
+		return fmt.Errorf("node %q may hold a copy of a partition that the map lacks: see `epochkv status`", n.Info.Name)
+	}
 	return nil
 }
 

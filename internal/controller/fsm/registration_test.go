@@ -29,6 +29,7 @@ func TestNodeThatStartsAfterAMajorityLossGetsAHigherIncarnation(t *testing.T) {
 			lostIncarnation := restarted.incarnation
 			owner.dropsOutbound, replica.dropsOutbound = true, true
 			rollBack()
+			restarted.stored = nil
 			restarted.start()
 			revealLoss(c, restarted, lostIncarnation)
 			c.waitUntil(5*time.Second, "the registration", func() bool { return restarted.incarnation != 0 })
@@ -55,23 +56,4 @@ func TestLostMoveIsAdoptedAfterAFormerMemberHasRegistered(t *testing.T) {
 	if active := c.getPartition(1).Info.Active; !slices.Contains(active.Members, owner.id) || !c.isAllServed() {
 		t.Errorf("active epoch %v, expected one that serves, with the member %d", active, owner.id)
 	}
-}
-
-func TestNodeIDIsNotReusedWhileItsProcessRuns(t *testing.T) {
-	c := newSinglePartitionCluster(t, 3)
-	rollBack := c.takeSnapshotForMajorityLoss()
-	c.addNodes(1, 1)
-	c.run(time.Second)
-	rollBack()
-	c.addNodes(1, 1)
-	unregistered, added := c.nodes[3], c.nodes[4]
-	unregistered.isPaused = true
-	c.run(time.Second)
-	unregistered.isPaused = false
-	if c.run(time.Minute); added.id == unregistered.id {
-		t.Fatalf("%s and %s both have ID %d", unregistered.name, added.name, added.id)
-	}
-	c.expectProblem("node_unregistered", "restart")
-	unregistered.start()
-	c.waitUntil(5*time.Second, "both registrations", func() bool { return unregistered.incarnation != 0 && added.incarnation != 0 })
 }

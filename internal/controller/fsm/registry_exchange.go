@@ -1,6 +1,9 @@
 package fsm
 
 import (
+	"slices"
+
+	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -64,6 +67,14 @@ func (r *registrar) mustAwaitReports(register *wire.Register) bool {
 	if register.Stored != nil {
 		return r.ClusterVersion < ids.ClusterVersion4 // The leader is about to repeat a lost raise.
 	}
-	// A node with an empty disk can have had an ID from before cluster version 4, and an incarnation that only its peers know.
-	return r.Identity.IsRecovered() && r.NodesByName[register.Name] == nil && !r.health.HasAwaitedReports()
+	// The node's disk is empty. Only its peers can know its last incarnation, and an ID from before cluster version 4.
+	n := r.NodesByName[register.Name]
+	switch {
+	case r.ClusterVersion < ids.ClusterVersion4 || r.health.HasAwaitedReports():
+		return false
+	case n == nil:
+		return r.Identity.IsRecovered()
+	default:
+		return slices.ContainsFunc(r.Nodes, func(other *state.Node) bool { return other != n && r.health.IsAwaited(other) })
+	}
 }

@@ -21,16 +21,6 @@ func (c *modelCluster) takeSnapshot() (rollBack func()) {
 	}
 }
 
-// takeSnapshotForMajorityLoss is takeSnapshot for a loss that the recovering members notice.
-func (c *modelCluster) takeSnapshotForMajorityLoss() (rollBack func()) {
-	restore, index := c.takeSnapshot(), c.index
-	return func() {
-		c.leader.SetUnverifiedRevision(index)
-		c.follower.SetUnverifiedRevision(index)
-		restore()
-	}
-}
-
 func TestExclusionWhoseEndWasLostEndsAgain(t *testing.T) {
 	c, owner, absent := newClusterWithExclusion(t)
 	owner.confirmExclusion(c.getPartition(1).Info.Revision)
@@ -44,16 +34,6 @@ func TestExclusionWhoseEndWasLostEndsAgain(t *testing.T) {
 	if info := c.getPartition(1).Info; info.Exclusion != nil || info.Target != nil {
 		t.Errorf("record %v, expected no exclusion and no epoch that relies on it", info)
 	}
-}
-
-func TestStatusNamesALostRegistration(t *testing.T) {
-	c := newSinglePartitionCluster(t, 4)
-	rollBack := c.takeSnapshot()
-	c.findNonMember(c.getPartition(1)).start()
-	c.run(time.Second)
-	rollBack()
-	c.run(5 * time.Second)
-	c.expectProblem("node_down", "lost its registration")
 }
 
 // newRolledBackCluster returns a cluster of four nodes whose controller has lost the effects of change.

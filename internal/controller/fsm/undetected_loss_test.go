@@ -4,12 +4,9 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestNodeIDOfAStoppedNodeIsNotReusedAfterAMajorityLoss(t *testing.T) {
-	issue := xfail.Mark(t)
 	c := newCurrentCluster(t, 3)
 	registerNode := func() *modelNode {
 		c.addNodes(1, 1)
@@ -27,7 +24,7 @@ func TestNodeIDOfAStoppedNodeIsNotReusedAfterAMajorityLoss(t *testing.T) {
 	stopped.kill()
 	rollBack()
 	if added := registerNode(); added.id == stopped.id {
-		issue.Errorf("%s has ID %d, expected another ID than that of the stopped %s", added.name, added.id, stopped.name)
+		t.Errorf("%s has ID %d, expected another ID than that of the stopped %s", added.name, added.id, stopped.name)
 	}
 }
 

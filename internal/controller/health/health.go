@@ -303,7 +303,6 @@ func (h *View) CanHoldCopy(n *state.Node) bool {
 	return h.DescribeFault(n) == "" && !h.GetReport(n).IsOverQuota && !h.isIsolated(n)
 }
 
-
 // HasAwaitedReports reports whether each node that runs and reaches the controller has had the time to report.
 func (h *View) HasAwaitedReports() bool {
 	return h.clock.Now()-h.ListeningSince >= h.policy.SilenceTimeout

@@ -1,8 +1,6 @@
 package planner
 
 import (
-	"slices"
-
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"

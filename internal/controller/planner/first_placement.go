@@ -11,7 +11,7 @@ import (
 // placeFirstTime proposes the first epoch of every root partition, in one command, once enough nodes have registered.
 func (r *balancer) placeFirstTime() {
 	if r.Identity.IsRecovered() || r.Partitions.Len() > 0 || r.isPlacementProposed || r.CountMissingNodes() > 0 ||
-!r.areNodesEmpty() {
+		!r.areNodesEmpty() {
 		return
 	}
 	r.isPlacementProposed = true

@@ -33,9 +33,9 @@ func New(view *health.View, clock state.Clock, policy *policy.Policy, logger *sl
 	now := clock.Now()
 	l := &Planner{
 		planning: shared, Models: &ModelBuilder{planning: shared}, Queue: &ReconcileQueue{planning: shared},
-Proposer: &Proposer{
-planning: shared, proposedAdoptions: map[routing.Partition]uint64{}, revisionSkip: revisionSkip{random: random},
-},
+		Proposer: &Proposer{
+			planning: shared, proposedAdoptions: map[routing.Partition]uint64{}, revisionSkip: revisionSkip{random: random},
+		},
 	}
 	l.Successors = &SuccessorSelector{planning: shared, models: l.Models}
 	l.Restorer = &RestoreDriver{planning: shared, proposer: l.Proposer}

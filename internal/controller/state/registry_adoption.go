@@ -90,7 +90,6 @@ func (s *State) adoptNode(record *wire.NodeRecord) {
 	s.observer.OnNodeAdopted(n, isNewProcess)
 }
 
-
 // adoptDrain continues or ends a drain as in stored, which can be nil, if that is the later change.
 func (n *Node) adoptDrain(stored *wire.NodeInfo) {
 	if stored.GetDrainRevision() > n.Info.DrainRevision {

@@ -25,8 +25,6 @@ type State struct {
 
 	ApplyCounters ApplyCounters
 	RecentChanges []recentChange
-	// UnverifiedRevision is the revision up to which a partition's record can lack committed changes.
-	UnverifiedRevision uint64
 
 	Layout routing.Layout
 	// Revision is the applied Raft index plus RevisionOffset, which only rises.
