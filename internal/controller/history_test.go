@@ -37,6 +37,8 @@ type recordingMachine struct {
 	member         *Member
 	index, digest  uint64
 	proposals      [][]byte
+	// isForked exempts the machine from the comparison.
+	isForked bool
 }
 
 func (r *recordingMachine) Apply(index uint64, command []byte) error {
@@ -51,6 +53,10 @@ func (r *recordingMachine) Apply(index uint64, command []byte) error {
 }
 
 func (r *recordingMachine) record(index, digest uint64) {
+	if r.isForked {
+		r.index, r.digest = index, digest
+		return
+	}
 	c, key := r.cluster, groupNumber{r.member.getGroupGeneration(), index}
 	if expected, exists := c.history.digests[key]; exists && expected != digest {
 		c.t.Fatalf("at %v: %s has digest %x at index %d, expected %x", c.now, r.member.config.Name, digest, index, expected)
@@ -88,6 +94,8 @@ func (r *recordingMachine) GetClusterVersion() ids.ClusterVersion {
 }
 
 func (*recordingMachine) RaiseClusterVersion(ids.ClusterVersion) {}
+
+func (r *recordingMachine) GetRevision() uint64 { return r.digest }
 
 func (r *recordingMachine) PostponePlans(deadline time.Duration) { r.postponedUntil = deadline }
 

@@ -17,6 +17,7 @@ type stateMachine interface {
 	RestoreSnapshot(index uint64, data []byte) error
 	SetGroup(isLeader bool, leaderAddress string, controllerAddresses []string)
 	PostponePlans(deadline time.Duration)
+	GetRevision() uint64
 	GetClusterVersion() ids.ClusterVersion
 	RaiseClusterVersion(groupVersion ids.ClusterVersion)
 	TakeProposal() []byte

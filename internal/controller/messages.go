@@ -34,6 +34,9 @@ func (m *Member) send(address string, channel host.Channel, message *wire.Consen
 	message.From, message.Committed = m.getID(), m.getKnownCommit()
 	message.MaxClusterVersion = uint32(ids.MaxClusterVersion)
 	message.Generations, message.LostIds = m.store.state.Generations, m.store.state.LostIds
+	if m.machine != nil {
+		message.AppliedIndex, message.AppliedRevision = m.applied.Index, m.machine.GetRevision()
+	}
 	message.IsDiskStalled = m.peers.hasStalledDisk(message.From)
 	m.host.Send(address, channel, &wire.Envelope{
 		ClusterId: m.GetClusterID(), GroupGeneration: m.getGroupGeneration(), ReplyAddress: m.config.Address,
@@ -117,7 +120,7 @@ func (m *Member) handlePeerMessage(address string, message *wire.ConsensusMessag
 		if raftMessage.GetType() == raftpb.MsgHeartbeatResp {
 			peer.heartbeatAnsweredAt = peer.heardAt
 		}
-		if m.node != nil && m.removalCommit == nil && raftMessage.GetTo() == m.getID() {
+		if m.node != nil && m.removalCommit == nil && raftMessage.GetTo() == m.getID() && !m.stopIfForked(message, raftMessage) {
 			m.handleRaftMessage(raftMessage)
 		}
 	}

@@ -263,7 +263,7 @@ func (m *Member) awaitMajority() {
 	round := m.recovery
 	if round.confirmsMajorityLoss && !m.hasLostMajority {
 		m.hasLostMajority = true
-		m.logger.Error("a majority of the controller has lost its data; waiting for `epochkv controller recover`")
+		m.logger.Warn("a majority of the controller has lost its data; waiting for `epochkv controller recover`")
 	}
 	if !round.confirmsMajorityLoss || m.host.Now()-round.startedAt >= floorRoundDuration {
 		m.startProbeRound(round.probe.FenceTerm)

@@ -1,24 +1,16 @@
 package controller
 
 import (
+	"strings"
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
-	"github.com/epochkv/epochkv/internal/testing/xfail"
+	"github.com/epochkv/epochkv/internal/storage/vfs"
 )
 
-func TestDirectoryThatIsRestoredWithItsMarkerLosesNoCommit(t *testing.T) {
-	testRestoredDirectory(t, true, xfail.Mark(t).Errorf)
-}
-
-func TestDirectoryThatIsRestoredWithoutItsMarkerLosesNoCommit(t *testing.T) {
-	testRestoredDirectory(t, false, t.Errorf)
-}
-
-func testRestoredDirectory(t *testing.T, restoresMarker bool, reportLoss func(string, ...any)) {
-	c := newRunningCluster(t, 1, 3)
+// restoreDirectory takes a member back to before three commits, which only holder then has. holder is cut off.
+func restoreDirectory(t *testing.T, seed uint64, restoresMarker bool) (c *testCluster, holder *testHost) {
+	c = newRunningCluster(t, seed, 3)
 	restored, holder, lagging := c.hosts[0], c.hosts[1], c.hosts[2]
 	restored.kill()
 	backupDisk, backupMarker := restored.disk.Clone(), restored.marker
@@ -30,21 +22,41 @@ func testRestoredDirectory(t *testing.T, restoresMarker bool, reportLoss func(st
 	c.isolate(holder)
 	restored.kill()
 	// The holder's messages that are in flight must not reach the next process.
-	c.runFor(time.Second)
+	c.runFor(2 * time.Second)
 	if restoresMarker {
 		restored.marker = backupMarker
 	}
 	restored.restartWithDisk(backupDisk)
 	lagging.start()
-	// The run stops at the election, because recordingMachine fails the test once the new leader overwrites a commit.
-	isElected := func(h *testHost) bool {
-		return h.member.node != nil && h.member.node.BasicStatus().RaftState == raft.StateLeader
-	}
-	if c.runUntil(20*time.Second, func() bool { return isElected(restored) || isElected(lagging) }) {
-		reportLoss("%s and %s have elected a leader without the commit at index %d, expected none while %s is cut off",
-			restored.Name, lagging.Name, c.history.lastCommandIndex, holder.Name)
-		return
+	return c, holder
+}
+
+func TestDirectoryThatIsRestoredWithoutItsMarkerLosesNoCommit(t *testing.T) {
+	c, holder := restoreDirectory(t, 1, false)
+	if c.runUntil(20*time.Second, func() bool { return c.findLeader() != nil }) {
+		t.Fatalf("%s leads, expected no leader while %s is cut off", c.findLeader().Name, holder.Name)
 	}
 	c.isolate()
 	c.waitForConvergence()
+}
+
+// No member can tell this restore from a crash, so the commits are lost. The simulator's restored-controller-marker
+// shows that clients lose nothing.
+func TestMemberWithCommitsThatTheGroupHasLostStops(t *testing.T) {
+	for seed := range uint64(10) {
+		c, holder := restoreDirectory(t, seed, true)
+		commandCount := c.history.commandCount
+		c.history = newHistory()
+		c.history.commandCount = commandCount
+		c.commit(1 + int(seed))
+		holder.member.machine.(*recordingMachine).isForked = true
+		c.isolate()
+		c.commit(5)
+		c.waitUntil("the holder's exit", func() bool { return holder.member == nil })
+		if !strings.Contains(holder.stopError.Error(), "empty data directory") {
+			t.Fatalf("seed %d: %s stopped with %v, expected the remedy", seed, holder.Name, holder.stopError)
+		}
+		holder.restartWithDisk(vfs.NewMemory(c.random))
+		c.waitForConvergence()
+	}
 }

@@ -33,7 +33,13 @@ type Command struct {
 	VersionChange    *VersionChange         `protobuf:"bytes,5,opt,name=version_change,json=versionChange,proto3" json:"version_change,omitempty"`
 	// restore replaces the RestoreState that has the same revision.
 	Restore *RestoreState `protobuf:"bytes,6,opt,name=restore,proto3" json:"restore,omitempty"`
-	// adoptions need cluster version 4.
+	// The following need cluster version 4.
+	// node_adoptions hold what the nodes have stored of the registry. They apply first.
+	NodeAdoptions []*NodeRecord `protobuf:"bytes,10,rep,name=node_adoptions,json=nodeAdoptions,proto3" json:"node_adoptions,omitempty"`
+	// revision_floor is the least revision of the command. Each later entry adds at least 1.
+	RevisionFloor uint64 `protobuf:"varint,11,opt,name=revision_floor,json=revisionFloor,proto3" json:"revision_floor,omitempty"`
+	// republishes gives every node and partition the command's revision, once the other elements have applied.
+	Republishes   bool        `protobuf:"varint,12,opt,name=republishes,proto3" json:"republishes,omitempty"`
 	Adoptions     []*Adoption `protobuf:"bytes,20,rep,name=adoptions,proto3" json:"adoptions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -109,6 +115,27 @@ func (x *Command) GetRestore() *RestoreState {
 		return x.Restore
 	}
 	return nil
+}
+
+func (x *Command) GetNodeAdoptions() []*NodeRecord {
+	if x != nil {
+		return x.NodeAdoptions
+	}
+	return nil
+}
+
+func (x *Command) GetRevisionFloor() uint64 {
+	if x != nil {
+		return x.RevisionFloor
+	}
+	return 0
+}
+
+func (x *Command) GetRepublishes() bool {
+	if x != nil {
+		return x.Republishes
+	}
+	return false
 }
 
 func (x *Command) GetAdoptions() []*Adoption {
@@ -648,13 +675,14 @@ func (x *Plan) GetReason() string {
 type ControlSnapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// format_version is the cluster version.
-	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	// nodes[i] is node i+1.
+	FormatVersion uint32             `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Nodes         []*NodeRecord      `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Partitions    []*PartitionRecord `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	Restore       *RestoreState      `protobuf:"bytes,4,opt,name=restore,proto3" json:"restore,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// revision_offset is the revision less the Raft index.
+	RevisionOffset uint64 `protobuf:"varint,5,opt,name=revision_offset,json=revisionOffset,proto3" json:"revision_offset,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ControlSnapshot) Reset() {
@@ -715,17 +743,25 @@ func (x *ControlSnapshot) GetRestore() *RestoreState {
 	return nil
 }
 
+func (x *ControlSnapshot) GetRevisionOffset() uint64 {
+	if x != nil {
+		return x.RevisionOffset
+	}
+	return 0
+}
+
 type NodeRecord struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	Info                *NodeInfo              `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
-	Rack                string                 `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
-	Machine             string                 `protobuf:"bytes,3,opt,name=machine,proto3" json:"machine,omitempty"`
-	HttpAddress         string                 `protobuf:"bytes,4,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
-	Nonce               uint64                 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	PreviousIncarnation uint64                 `protobuf:"varint,6,opt,name=previous_incarnation,json=previousIncarnation,proto3" json:"previous_incarnation,omitempty"`
-	IsDraining          bool                   `protobuf:"varint,7,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
-	IsLost              bool                   `protobuf:"varint,8,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
-	IsRetiring          bool                   `protobuf:"varint,9,opt,name=is_retiring,json=isRetiring,proto3" json:"is_retiring,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Info        *NodeInfo              `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
+	Rack        string                 `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
+	Machine     string                 `protobuf:"bytes,3,opt,name=machine,proto3" json:"machine,omitempty"`
+	HttpAddress string                 `protobuf:"bytes,4,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	// nonce is 0 unless the node's own process has registered or reported the incarnation.
+	Nonce               uint64 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	PreviousIncarnation uint64 `protobuf:"varint,6,opt,name=previous_incarnation,json=previousIncarnation,proto3" json:"previous_incarnation,omitempty"`
+	IsDraining          bool   `protobuf:"varint,7,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	IsLost              bool   `protobuf:"varint,8,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	IsRetiring          bool   `protobuf:"varint,9,opt,name=is_retiring,json=isRetiring,proto3" json:"is_retiring,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -924,14 +960,18 @@ var File_internal_wire_command_proto protoreflect.FileDescriptor
 
 const file_internal_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/command.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1binternal/wire/restore.proto\"\xb2\x03\n" +
+	"\x1binternal/wire/command.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1binternal/wire/restore.proto\"\xbc\x04\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12@\n" +
 	"\rregistrations\x18\x02 \x03(\v2\x1a.epochkv.wire.RegistrationR\rregistrations\x12;\n" +
 	"\fnode_changes\x18\x03 \x03(\v2\x18.epochkv.wire.NodeChangeR\vnodeChanges\x12J\n" +
 	"\x11partition_changes\x18\x04 \x03(\v2\x1d.epochkv.wire.PartitionChangeR\x10partitionChanges\x12B\n" +
 	"\x0eversion_change\x18\x05 \x01(\v2\x1b.epochkv.wire.VersionChangeR\rversionChange\x124\n" +
-	"\arestore\x18\x06 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x124\n" +
+	"\arestore\x18\x06 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x12?\n" +
+	"\x0enode_adoptions\x18\n" +
+	" \x03(\v2\x18.epochkv.wire.NodeRecordR\rnodeAdoptions\x12%\n" +
+	"\x0erevision_floor\x18\v \x01(\x04R\rrevisionFloor\x12 \n" +
+	"\vrepublishes\x18\f \x01(\bR\vrepublishes\x124\n" +
 	"\tadoptions\x18\x14 \x03(\v2\x16.epochkv.wire.AdoptionR\tadoptionsJ\x05\bn\x10\xc8\x01\"z\n" +
 	"\bAdoption\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12/\n" +
@@ -981,14 +1021,15 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"\x05owner\x18\x03 \x01(\rR\x05owner\x12\x19\n" +
 	"\bis_split\x18\x04 \x01(\bR\aisSplit\x12!\n" +
 	"\fis_requested\x18\x05 \x01(\bR\visRequested\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xe4\x01\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\"\x8d\x02\n" +
 	"\x0fControlSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x18.epochkv.wire.NodeRecordR\x05nodes\x12=\n" +
 	"\n" +
 	"partitions\x18\x03 \x03(\v2\x1d.epochkv.wire.PartitionRecordR\n" +
 	"partitions\x124\n" +
-	"\arestore\x18\x04 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestoreJ\x05\bn\x10\xc8\x01\"\xad\x02\n" +
+	"\arestore\x18\x04 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x12'\n" +
+	"\x0frevision_offset\x18\x05 \x01(\x04R\x0erevisionOffsetJ\x05\bn\x10\xc8\x01\"\xad\x02\n" +
 	"\n" +
 	"NodeRecord\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.epochkv.wire.NodeInfoR\x04info\x12\x12\n" +
@@ -1048,23 +1089,24 @@ var file_internal_wire_command_proto_depIdxs = []int32{
 	5,  // 2: epochkv.wire.Command.partition_changes:type_name -> epochkv.wire.PartitionChange
 	2,  // 3: epochkv.wire.Command.version_change:type_name -> epochkv.wire.VersionChange
 	10, // 4: epochkv.wire.Command.restore:type_name -> epochkv.wire.RestoreState
-	1,  // 5: epochkv.wire.Command.adoptions:type_name -> epochkv.wire.Adoption
-	11, // 6: epochkv.wire.Adoption.active:type_name -> epochkv.wire.EpochInfo
-	12, // 7: epochkv.wire.Registration.register:type_name -> epochkv.wire.Register
-	11, // 8: epochkv.wire.PartitionChange.begin:type_name -> epochkv.wire.EpochInfo
-	6,  // 9: epochkv.wire.PartitionChange.plan:type_name -> epochkv.wire.Plan
-	13, // 10: epochkv.wire.PartitionChange.exclusion:type_name -> epochkv.wire.Exclusion
-	8,  // 11: epochkv.wire.ControlSnapshot.nodes:type_name -> epochkv.wire.NodeRecord
-	9,  // 12: epochkv.wire.ControlSnapshot.partitions:type_name -> epochkv.wire.PartitionRecord
-	10, // 13: epochkv.wire.ControlSnapshot.restore:type_name -> epochkv.wire.RestoreState
-	14, // 14: epochkv.wire.NodeRecord.info:type_name -> epochkv.wire.NodeInfo
-	15, // 15: epochkv.wire.PartitionRecord.info:type_name -> epochkv.wire.PartitionInfo
-	6,  // 16: epochkv.wire.PartitionRecord.plan:type_name -> epochkv.wire.Plan
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	8,  // 5: epochkv.wire.Command.node_adoptions:type_name -> epochkv.wire.NodeRecord
+	1,  // 6: epochkv.wire.Command.adoptions:type_name -> epochkv.wire.Adoption
+	11, // 7: epochkv.wire.Adoption.active:type_name -> epochkv.wire.EpochInfo
+	12, // 8: epochkv.wire.Registration.register:type_name -> epochkv.wire.Register
+	11, // 9: epochkv.wire.PartitionChange.begin:type_name -> epochkv.wire.EpochInfo
+	6,  // 10: epochkv.wire.PartitionChange.plan:type_name -> epochkv.wire.Plan
+	13, // 11: epochkv.wire.PartitionChange.exclusion:type_name -> epochkv.wire.Exclusion
+	8,  // 12: epochkv.wire.ControlSnapshot.nodes:type_name -> epochkv.wire.NodeRecord
+	9,  // 13: epochkv.wire.ControlSnapshot.partitions:type_name -> epochkv.wire.PartitionRecord
+	10, // 14: epochkv.wire.ControlSnapshot.restore:type_name -> epochkv.wire.RestoreState
+	14, // 15: epochkv.wire.NodeRecord.info:type_name -> epochkv.wire.NodeInfo
+	15, // 16: epochkv.wire.PartitionRecord.info:type_name -> epochkv.wire.PartitionInfo
+	6,  // 17: epochkv.wire.PartitionRecord.plan:type_name -> epochkv.wire.Plan
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_command_proto_init() }

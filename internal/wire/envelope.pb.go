@@ -49,8 +49,14 @@ type Envelope struct {
 	// asks_for_restore makes a node answer with restore, for a peer that does not hear the controller.
 	AsksForRestore bool          `protobuf:"varint,16,opt,name=asks_for_restore,json=asksForRestore,proto3" json:"asks_for_restore,omitempty"`
 	Restore        *RestoreState `protobuf:"bytes,17,opt,name=restore,proto3" json:"restore,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// asks_for_registry makes a node send a report with its StoredRegistry.
+	AsksForRegistry bool `protobuf:"varint,18,opt,name=asks_for_registry,json=asksForRegistry,proto3" json:"asks_for_registry,omitempty"`
+	// group_generation is that of the controller's Genesis. A node sends the highest that it knows.
+	GroupGeneration uint64 `protobuf:"varint,19,opt,name=group_generation,json=groupGeneration,proto3" json:"group_generation,omitempty"`
+	// summary accompanies register and report, unless the node's data directory is empty.
+	Summary       *ClusterSummary `protobuf:"bytes,20,opt,name=summary,proto3" json:"summary,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -202,6 +208,27 @@ func (x *Envelope) GetRestore() *RestoreState {
 	return nil
 }
 
+func (x *Envelope) GetAsksForRegistry() bool {
+	if x != nil {
+		return x.AsksForRegistry
+	}
+	return false
+}
+
+func (x *Envelope) GetGroupGeneration() uint64 {
+	if x != nil {
+		return x.GroupGeneration
+	}
+	return 0
+}
+
+func (x *Envelope) GetSummary() *ClusterSummary {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
 // RelayedEnvelope is an encoded Envelope that a follower sends on to the node at address.
 type RelayedEnvelope struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -322,7 +349,7 @@ var File_internal_wire_envelope_proto protoreflect.FileDescriptor
 
 const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/envelope.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a\x18internal/wire/peer.proto\x1a internal/wire/registration.proto\x1a\x1ainternal/wire/report.proto\x1a\x1binternal/wire/restore.proto\"\xda\x06\n" +
+	"\x1cinternal/wire/envelope.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a\x18internal/wire/peer.proto\x1a internal/wire/registration.proto\x1a\x1ainternal/wire/report.proto\x1a\x1binternal/wire/restore.proto\"\xe9\a\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +
@@ -346,7 +373,10 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\rrelay_address\x18\x0e \x01(\tR\frelayAddress\x127\n" +
 	"\arelayed\x18\x0f \x01(\v2\x1d.epochkv.wire.RelayedEnvelopeR\arelayed\x12(\n" +
 	"\x10asks_for_restore\x18\x10 \x01(\bR\x0easksForRestore\x124\n" +
-	"\arestore\x18\x11 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestoreJ\x05\bn\x10\xc8\x01\"E\n" +
+	"\arestore\x18\x11 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x12*\n" +
+	"\x11asks_for_registry\x18\x12 \x01(\bR\x0fasksForRegistry\x12)\n" +
+	"\x10group_generation\x18\x13 \x01(\x04R\x0fgroupGeneration\x126\n" +
+	"\asummary\x18\x14 \x01(\v2\x1c.epochkv.wire.ClusterSummaryR\asummaryJ\x05\bn\x10\xc8\x01\"E\n" +
 	"\x0fRelayedEnvelope\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\"\x8d\x01\n" +
@@ -382,6 +412,7 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*PeerRouteQuery)(nil),  // 9: epochkv.wire.PeerRouteQuery
 	(*PeerRoute)(nil),       // 10: epochkv.wire.PeerRoute
 	(*RestoreState)(nil),    // 11: epochkv.wire.RestoreState
+	(*ClusterSummary)(nil),  // 12: epochkv.wire.ClusterSummary
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	3,  // 0: epochkv.wire.Envelope.peer:type_name -> epochkv.wire.PeerMessage
@@ -395,11 +426,12 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	10, // 8: epochkv.wire.Envelope.peer_route:type_name -> epochkv.wire.PeerRoute
 	1,  // 9: epochkv.wire.Envelope.relayed:type_name -> epochkv.wire.RelayedEnvelope
 	11, // 10: epochkv.wire.Envelope.restore:type_name -> epochkv.wire.RestoreState
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	12, // 11: epochkv.wire.Envelope.summary:type_name -> epochkv.wire.ClusterSummary
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }

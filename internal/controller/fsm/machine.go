@@ -62,6 +62,9 @@ func New(h host.Host, identity state.Identity, policy policy.Policy, logger *slo
 	return m
 }
 
+// GetRevision returns the revision of the applied state.
+func (m *Machine) GetRevision() uint64 { return m.Revision }
+
 // SetMember sets the name under which status reports this member as the leader, and the address at which others reach it.
 func (m *Machine) SetMember(name, address string) {
 	m.messenger.memberName, m.messenger.memberAddress = name, address

@@ -22,6 +22,11 @@ type Tracker struct {
 	epochs     map[partitionKey]*wire.EpochInfo
 	// incarnations is indexed like epochs.
 	incarnations map[partitionKey]incarnationRevisions
+	// isActivated is indexed like epochs.
+	isActivated map[partitionKey]bool
+	// IsRolledBack is set by the caller once the controller has lost commands. It may then publish an outdated record, and
+	// begin a number again, which the nodes reject. A revision and an activated epoch must still have one content.
+	IsRolledBack bool
 }
 
 // incarnationRevisions holds the highest revision in which an epoch has its owner's incarnation, and the lowest in which it has none, or 0.
@@ -32,7 +37,7 @@ func NewTracker(partitionCount int) *Tracker {
 	return &Tracker{
 		Partitions: routing.NewTable[*wire.PartitionInfo](routing.Layout(partitionCount)),
 		revisions:  map[partitionKey]*wire.PartitionInfo{}, epochs: map[partitionKey]*wire.EpochInfo{},
-		incarnations: map[partitionKey]incarnationRevisions{},
+		incarnations: map[partitionKey]incarnationRevisions{}, isActivated: map[partitionKey]bool{},
 	}
 }
 
@@ -90,6 +95,25 @@ func (t *Tracker) observeIncarnation(info *wire.PartitionInfo, epoch *wire.Epoch
 	return nil
 }
 
+// observeEpoch stores epoch, which is the active epoch or the target of info, or nil.
+func (t *Tracker) observeEpoch(info *wire.PartitionInfo, epoch *wire.EpochInfo) error {
+	key, isActive := partitionKey{routing.Partition(info.Partition), epoch.GetNumber()}, epoch == info.Active
+	if epoch == nil || t.IsRolledBack && t.isActivated[key] && !isActive {
+		return nil
+	}
+	known := t.epochs[key]
+	if known != nil && !isSameEpoch(known, epoch) && (!t.IsRolledBack || t.isActivated[key]) {
+		return fmt.Errorf("an epoch of partition %d was issued twice: %v and %v", key.partition, known, epoch)
+	}
+	if epoch.OwnerIncarnation != 0 || known == nil {
+		t.epochs[key] = epoch
+	}
+	if t.isActivated[key] = t.isActivated[key] || isActive; t.IsRolledBack {
+		return nil
+	}
+	return t.observeIncarnation(info, epoch)
+}
+
 // Observe stores a copy of info. It returns an error if info contradicts an earlier one.
 func (t *Tracker) Observe(info *wire.PartitionInfo) (Revision, error) {
 	id := routing.Partition(info.Partition)
@@ -102,20 +126,14 @@ func (t *Tracker) Observe(info *wire.PartitionInfo) (Revision, error) {
 	info = info.CloneVT()
 	t.revisions[partitionKey{id, info.Revision}] = info
 	for _, epoch := range []*wire.EpochInfo{info.Active, info.Target} {
-		if epoch == nil {
-			continue
-		}
-		if known := t.epochs[partitionKey{id, epoch.Number}]; known != nil && !isSameEpoch(known, epoch) {
-			return Revision{}, fmt.Errorf("an epoch of partition %d was issued twice: %v and %v", id, known, epoch)
-		}
-		if err := t.observeIncarnation(info, epoch); err != nil {
+		if err := t.observeEpoch(info, epoch); err != nil {
 			return Revision{}, err
-		}
-		if epoch.OwnerIncarnation != 0 || t.epochs[partitionKey{id, epoch.Number}] == nil {
-			t.epochs[partitionKey{id, epoch.Number}] = epoch
 		}
 	}
 	_, previous, _ := t.Partitions.FindCovering(id)
+	if t.IsRolledBack && info.Active.GetNumber() < previous.GetActive().GetNumber() {
+		return Revision{Info: info, Previous: previous}, nil
+	}
 	isLatest := info.Revision > previous.GetRevision() && t.Partitions.Set(id, info)
 	if isLatest && info.Active.GetNumber() < previous.GetActive().GetNumber() {
 		return Revision{}, fmt.Errorf("the active epoch fell from %v to %v", previous, info)

@@ -54,6 +54,8 @@ func listLightScenarios() []Scenario {
 		{"empty-disk", "one of a write's two copies returns empty while the other is cut off", runEmptyDisk},
 		{"old-disk", "one of a write's two copies returns with an earlier disk while the other is cut off", runOldDisk},
 		{"controller-disk", "a controller member returns with an empty or earlier disk while the leader is paused", runControllerDisk},
+		{"controller-loss", "two and then all three controller disks are emptied after moves and splits, and an owner dies", runControllerLoss},
+		{"controller-rollback", "all controller members return with disks from before moves and splits, and an owner dies", runControllerRollback},
 		{"power-loss", "some or all processes lose unsynced writes, also during a snapshot or a truncation", runPowerLoss},
 		{"bad-disk", "a full disk, a failed fsync, and flipped bytes in a log and a snapshot", runBadDisk},
 		{"stalled-disk", "the owner's fsync blocks for twice a lease's TTL", runStalledDisk},
