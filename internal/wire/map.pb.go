@@ -197,7 +197,7 @@ func (x *PeerRoute) GetIsTargetServing() bool {
 type MapUpdate struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	FromRevision uint64                 `protobuf:"varint,1,opt,name=from_revision,json=fromRevision,proto3" json:"from_revision,omitempty"`
-	// revision is the sender's applied Raft index. A node ignores an update below its incarnation.
+	// revision is that of the sender's applied state. A node ignores an update below its incarnation.
 	Revision   uint64           `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	Partitions []*PartitionInfo `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	Nodes      []*NodeInfo      `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
@@ -341,7 +341,13 @@ type NodeInfo struct {
 	Address     string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	Incarnation uint64                 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// is_removed is set for a node that was removed or declared lost. Its process exits.
-	IsRemoved     bool `protobuf:"varint,6,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	IsRemoved bool `protobuf:"varint,6,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	// These repeat the fields of the NodeRecord from cluster version 4 on, so that the nodes can store them.
+	IsLost     bool `protobuf:"varint,7,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	IsDraining bool `protobuf:"varint,8,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	IsRetiring bool `protobuf:"varint,9,opt,name=is_retiring,json=isRetiring,proto3" json:"is_retiring,omitempty"`
+	// drain_revision is the revision at which is_draining or is_retiring last changed.
+	DrainRevision uint64 `protobuf:"varint,10,opt,name=drain_revision,json=drainRevision,proto3" json:"drain_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -418,10 +424,38 @@ func (x *NodeInfo) GetIsRemoved() bool {
 	return false
 }
 
+func (x *NodeInfo) GetIsLost() bool {
+	if x != nil {
+		return x.IsLost
+	}
+	return false
+}
+
+func (x *NodeInfo) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
+	}
+	return false
+}
+
+func (x *NodeInfo) GetIsRetiring() bool {
+	if x != nil {
+		return x.IsRetiring
+	}
+	return false
+}
+
+func (x *NodeInfo) GetDrainRevision() uint64 {
+	if x != nil {
+		return x.DrainRevision
+	}
+	return 0
+}
+
 type PartitionInfo struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition uint64                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	// revision is the Raft index of the last change.
+	// revision is that of the last change.
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	// active is unset until the first activation.
 	Active *EpochInfo `protobuf:"bytes,3,opt,name=active,proto3" json:"active,omitempty"`
@@ -799,7 +833,7 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\arestore\x18\n" +
 	" \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x12\x1c\n" +
 	"\trecipient\x18\v \x01(\rR\trecipient\x12.\n" +
-	"\x13requests_disk_probe\x18\r \x01(\bR\x11requestsDiskProbeJ\x05\bn\x10\xc8\x01J\x04\b\f\x10\r\"\xb0\x01\n" +
+	"\x13requests_disk_probe\x18\r \x01(\bR\x11requestsDiskProbeJ\x05\bn\x10\xc8\x01J\x04\b\f\x10\r\"\xb2\x02\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
@@ -807,7 +841,14 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
-	"is_removed\x18\x06 \x01(\bR\tisRemovedJ\x05\bn\x10\xc8\x01\"\xc0\x02\n" +
+	"is_removed\x18\x06 \x01(\bR\tisRemoved\x12\x17\n" +
+	"\ais_lost\x18\a \x01(\bR\x06isLost\x12\x1f\n" +
+	"\vis_draining\x18\b \x01(\bR\n" +
+	"isDraining\x12\x1f\n" +
+	"\vis_retiring\x18\t \x01(\bR\n" +
+	"isRetiring\x12%\n" +
+	"\x0edrain_revision\x18\n" +
+	" \x01(\x04R\rdrainRevisionJ\x05\bn\x10\xc8\x01\"\xc0\x02\n" +
 	"\rPartitionInfo\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12/\n" +

@@ -39,8 +39,10 @@ type Register struct {
 	MaxClusterVersion uint32 `protobuf:"varint,7,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	// logged_incarnation is the last one in the node's data directory, or 0. The controller's log omits it.
 	LoggedIncarnation uint64 `protobuf:"varint,8,opt,name=logged_incarnation,json=loggedIncarnation,proto3" json:"logged_incarnation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// stored is the node's own record in its data directory, if any.
+	Stored        *NodeInfo `protobuf:"bytes,9,opt,name=stored,proto3" json:"stored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Register) Reset() {
@@ -127,6 +129,13 @@ func (x *Register) GetLoggedIncarnation() uint64 {
 		return x.LoggedIncarnation
 	}
 	return 0
+}
+
+func (x *Register) GetStored() *NodeInfo {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
 }
 
 type RegisterReply struct {
@@ -243,11 +252,145 @@ func (x *RegisterReply) GetClusterVersion() uint32 {
 	return 0
 }
 
+// StoredRegistry is the part of the controller's registry that a node keeps on its disk, from cluster version 4 on.
+// A controller that has lost records adopts them from there.
+type StoredRegistry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Own   *NodeInfo              `protobuf:"bytes,1,opt,name=own,proto3" json:"own,omitempty"`
+	// others holds the removed nodes, and those with which the node has shared a partition.
+	Others []*NodeInfo `protobuf:"bytes,2,rep,name=others,proto3" json:"others,omitempty"`
+	// group_generation is the highest that the node has seen. It ignores the messages of an earlier group.
+	GroupGeneration uint64 `protobuf:"varint,3,opt,name=group_generation,json=groupGeneration,proto3" json:"group_generation,omitempty"`
+	ClusterVersion  uint32 `protobuf:"varint,4,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *StoredRegistry) Reset() {
+	*x = StoredRegistry{}
+	mi := &file_internal_wire_registration_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredRegistry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredRegistry) ProtoMessage() {}
+
+func (x *StoredRegistry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_registration_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredRegistry.ProtoReflect.Descriptor instead.
+func (*StoredRegistry) Descriptor() ([]byte, []int) {
+	return file_internal_wire_registration_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StoredRegistry) GetOwn() *NodeInfo {
+	if x != nil {
+		return x.Own
+	}
+	return nil
+}
+
+func (x *StoredRegistry) GetOthers() []*NodeInfo {
+	if x != nil {
+		return x.Others
+	}
+	return nil
+}
+
+func (x *StoredRegistry) GetGroupGeneration() uint64 {
+	if x != nil {
+		return x.GroupGeneration
+	}
+	return 0
+}
+
+func (x *StoredRegistry) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+// ClusterSummary holds what a new group of the controller needs to know before it has a state.
+type ClusterSummary struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	RootCount      uint32                 `protobuf:"varint,1,opt,name=root_count,json=rootCount,proto3" json:"root_count,omitempty"`
+	ClusterVersion uint32                 `protobuf:"varint,2,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// has_restore is set if the cluster was bootstrapped to await a restore.
+	HasRestore    bool `protobuf:"varint,3,opt,name=has_restore,json=hasRestore,proto3" json:"has_restore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterSummary) Reset() {
+	*x = ClusterSummary{}
+	mi := &file_internal_wire_registration_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterSummary) ProtoMessage() {}
+
+func (x *ClusterSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_registration_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterSummary.ProtoReflect.Descriptor instead.
+func (*ClusterSummary) Descriptor() ([]byte, []int) {
+	return file_internal_wire_registration_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ClusterSummary) GetRootCount() uint32 {
+	if x != nil {
+		return x.RootCount
+	}
+	return 0
+}
+
+func (x *ClusterSummary) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *ClusterSummary) GetHasRestore() bool {
+	if x != nil {
+		return x.HasRestore
+	}
+	return false
+}
+
 var File_internal_wire_registration_proto protoreflect.FileDescriptor
 
 const file_internal_wire_registration_proto_rawDesc = "" +
 	"\n" +
-	" internal/wire/registration.proto\x12\fepochkv.wire\x1a\x1binternal/wire/restore.proto\"\xa2\x02\n" +
+	" internal/wire/registration.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a\x1binternal/wire/restore.proto\"\xd2\x02\n" +
 	"\bRegister\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x14\n" +
@@ -256,7 +399,8 @@ const file_internal_wire_registration_proto_rawDesc = "" +
 	"\amachine\x18\x05 \x01(\tR\amachine\x125\n" +
 	"\x16superseded_incarnation\x18\x06 \x01(\x04R\x15supersededIncarnation\x12.\n" +
 	"\x13max_cluster_version\x18\a \x01(\rR\x11maxClusterVersion\x12-\n" +
-	"\x12logged_incarnation\x18\b \x01(\x04R\x11loggedIncarnationJ\x05\bn\x10\xc8\x01\"\xc0\x02\n" +
+	"\x12logged_incarnation\x18\b \x01(\x04R\x11loggedIncarnation\x12.\n" +
+	"\x06stored\x18\t \x01(\v2\x16.epochkv.wire.NodeInfoR\x06storedJ\x05\bn\x10\xc8\x01\"\xc0\x02\n" +
 	"\rRegisterReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x12\n" +
@@ -267,7 +411,18 @@ const file_internal_wire_registration_proto_rawDesc = "" +
 	"root_count\x18\x06 \x01(\rR\trootCount\x12\x1c\n" +
 	"\tchallenge\x18\a \x01(\x04R\tchallenge\x124\n" +
 	"\arestore\x18\b \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x12'\n" +
-	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersionB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
+	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\"\xbe\x01\n" +
+	"\x0eStoredRegistry\x12(\n" +
+	"\x03own\x18\x01 \x01(\v2\x16.epochkv.wire.NodeInfoR\x03own\x12.\n" +
+	"\x06others\x18\x02 \x03(\v2\x16.epochkv.wire.NodeInfoR\x06others\x12)\n" +
+	"\x10group_generation\x18\x03 \x01(\x04R\x0fgroupGeneration\x12'\n" +
+	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\"y\n" +
+	"\x0eClusterSummary\x12\x1d\n" +
+	"\n" +
+	"root_count\x18\x01 \x01(\rR\trootCount\x12'\n" +
+	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\x12\x1f\n" +
+	"\vhas_restore\x18\x03 \x01(\bR\n" +
+	"hasRestoreB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_registration_proto_rawDescOnce sync.Once
@@ -281,19 +436,25 @@ func file_internal_wire_registration_proto_rawDescGZIP() []byte {
 	return file_internal_wire_registration_proto_rawDescData
 }
 
-var file_internal_wire_registration_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_wire_registration_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_wire_registration_proto_goTypes = []any{
-	(*Register)(nil),      // 0: epochkv.wire.Register
-	(*RegisterReply)(nil), // 1: epochkv.wire.RegisterReply
-	(*RestoreState)(nil),  // 2: epochkv.wire.RestoreState
+	(*Register)(nil),       // 0: epochkv.wire.Register
+	(*RegisterReply)(nil),  // 1: epochkv.wire.RegisterReply
+	(*StoredRegistry)(nil), // 2: epochkv.wire.StoredRegistry
+	(*ClusterSummary)(nil), // 3: epochkv.wire.ClusterSummary
+	(*NodeInfo)(nil),       // 4: epochkv.wire.NodeInfo
+	(*RestoreState)(nil),   // 5: epochkv.wire.RestoreState
 }
 var file_internal_wire_registration_proto_depIdxs = []int32{
-	2, // 0: epochkv.wire.RegisterReply.restore:type_name -> epochkv.wire.RestoreState
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 0: epochkv.wire.Register.stored:type_name -> epochkv.wire.NodeInfo
+	5, // 1: epochkv.wire.RegisterReply.restore:type_name -> epochkv.wire.RestoreState
+	4, // 2: epochkv.wire.StoredRegistry.own:type_name -> epochkv.wire.NodeInfo
+	4, // 3: epochkv.wire.StoredRegistry.others:type_name -> epochkv.wire.NodeInfo
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_registration_proto_init() }
@@ -301,6 +462,7 @@ func file_internal_wire_registration_proto_init() {
 	if File_internal_wire_registration_proto != nil {
 		return
 	}
+	file_internal_wire_map_proto_init()
 	file_internal_wire_restore_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -308,7 +470,7 @@ func file_internal_wire_registration_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_registration_proto_rawDesc), len(file_internal_wire_registration_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -114,6 +114,13 @@ type Report struct {
 	StalledPeers []uint32 `protobuf:"varint,17,rep,packed,name=stalled_peers,json=stalledPeers,proto3" json:"stalled_peers,omitempty"`
 	// probed_revision is that of the last MapUpdate whose requests_disk_probe the node has fulfilled. Nodes before 0.3.0 omit it.
 	ProbedRevision *uint64 `protobuf:"varint,19,opt,name=probed_revision,json=probedRevision,proto3,oneof" json:"probed_revision,omitempty"`
+	// removed_digest is the sum of ids.Node.Hash over the removed nodes that the node knows.
+	RemovedDigest uint64 `protobuf:"fixed64,20,opt,name=removed_digest,json=removedDigest,proto3" json:"removed_digest,omitempty"`
+	// drain_revision is that of the node's own stored NodeInfo.
+	DrainRevision uint64 `protobuf:"varint,21,opt,name=drain_revision,json=drainRevision,proto3" json:"drain_revision,omitempty"`
+	// registry and register answer Envelope.asks_for_registry. register is the one that began the incarnation.
+	Registry *StoredRegistry `protobuf:"bytes,22,opt,name=registry,proto3" json:"registry,omitempty"`
+	Register *Register       `protobuf:"bytes,23,opt,name=register,proto3" json:"register,omitempty"`
 	// wall_time_us is the node's Unix time, from which the leader derives a version floor. Release 0.3.0 omits it.
 	WallTimeUs    *uint64 `protobuf:"varint,25,opt,name=wall_time_us,json=wallTimeUs,proto3,oneof" json:"wall_time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -260,6 +267,34 @@ func (x *Report) GetProbedRevision() uint64 {
 		return *x.ProbedRevision
 	}
 	return 0
+}
+
+func (x *Report) GetRemovedDigest() uint64 {
+	if x != nil {
+		return x.RemovedDigest
+	}
+	return 0
+}
+
+func (x *Report) GetDrainRevision() uint64 {
+	if x != nil {
+		return x.DrainRevision
+	}
+	return 0
+}
+
+func (x *Report) GetRegistry() *StoredRegistry {
+	if x != nil {
+		return x.Registry
+	}
+	return nil
+}
+
+func (x *Report) GetRegister() *Register {
+	if x != nil {
+		return x.Register
+	}
+	return nil
 }
 
 func (x *Report) GetWallTimeUs() uint64 {
@@ -596,7 +631,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\"\xe7\x05\n" +
+	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\"\xa3\a\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
@@ -617,6 +652,10 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\arestore\x18\x10 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x12#\n" +
 	"\rstalled_peers\x18\x11 \x03(\rR\fstalledPeers\x12,\n" +
 	"\x0fprobed_revision\x18\x13 \x01(\x04H\x00R\x0eprobedRevision\x88\x01\x01\x12%\n" +
+	"\x0eremoved_digest\x18\x14 \x01(\x06R\rremovedDigest\x12%\n" +
+	"\x0edrain_revision\x18\x15 \x01(\x04R\rdrainRevision\x128\n" +
+	"\bregistry\x18\x16 \x01(\v2\x1c.epochkv.wire.StoredRegistryR\bregistry\x122\n" +
+	"\bregister\x18\x17 \x01(\v2\x16.epochkv.wire.RegisterR\bregister\x12%\n" +
 	"\fwall_time_us\x18\x19 \x01(\x04H\x01R\n" +
 	"wallTimeUs\x88\x01\x01B\x12\n" +
 	"\x10_probed_revisionB\x0f\n" +
@@ -689,21 +728,25 @@ var file_internal_wire_report_proto_goTypes = []any{
 	(*Responsiveness)(nil), // 2: epochkv.wire.Responsiveness
 	(*CopyReport)(nil),     // 3: epochkv.wire.CopyReport
 	(*RestoreState)(nil),   // 4: epochkv.wire.RestoreState
-	(*Position)(nil),       // 5: epochkv.wire.Position
-	(*EpochRecords)(nil),   // 6: epochkv.wire.EpochRecords
+	(*StoredRegistry)(nil), // 5: epochkv.wire.StoredRegistry
+	(*Register)(nil),       // 6: epochkv.wire.Register
+	(*Position)(nil),       // 7: epochkv.wire.Position
+	(*EpochRecords)(nil),   // 8: epochkv.wire.EpochRecords
 }
 var file_internal_wire_report_proto_depIdxs = []int32{
 	3, // 0: epochkv.wire.Report.copies:type_name -> epochkv.wire.CopyReport
 	2, // 1: epochkv.wire.Report.responsiveness:type_name -> epochkv.wire.Responsiveness
 	4, // 2: epochkv.wire.Report.restore:type_name -> epochkv.wire.RestoreState
-	5, // 3: epochkv.wire.CopyReport.last:type_name -> epochkv.wire.Position
-	0, // 4: epochkv.wire.CopyReport.owner_phase:type_name -> epochkv.wire.OwnerPhase
-	6, // 5: epochkv.wire.CopyReport.records:type_name -> epochkv.wire.EpochRecords
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 3: epochkv.wire.Report.registry:type_name -> epochkv.wire.StoredRegistry
+	6, // 4: epochkv.wire.Report.register:type_name -> epochkv.wire.Register
+	7, // 5: epochkv.wire.CopyReport.last:type_name -> epochkv.wire.Position
+	0, // 6: epochkv.wire.CopyReport.owner_phase:type_name -> epochkv.wire.OwnerPhase
+	8, // 7: epochkv.wire.CopyReport.records:type_name -> epochkv.wire.EpochRecords
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_report_proto_init() }
@@ -712,6 +755,7 @@ func file_internal_wire_report_proto_init() {
 		return
 	}
 	file_internal_wire_map_proto_init()
+	file_internal_wire_registration_proto_init()
 	file_internal_wire_replication_proto_init()
 	file_internal_wire_restore_proto_init()
 	file_internal_wire_report_proto_msgTypes[0].OneofWrappers = []any{}
