@@ -24,8 +24,12 @@ const lockHelp = `Wait for the lock on KEY, in first-come order, and hold it whi
 COMMAND gets the fencing token in EPOCHKV_TOKEN, and KEY in EPOCHKV_LOCK_KEY. It and its descendants receive the
 signals sent to this process, and the descendants are killed when COMMAND exits. If renewals fail, all get SIGTERM
 when a quarter of the TTL is left, and SIGKILL before the lease can expire, even if this process is stopped or
-killed. A revocation also causes SIGKILL. The exit status is then 3. On systems other than Linux, this covers only
-the process group of COMMAND.
+killed. A revocation also causes SIGKILL. The exit status is then 3.
+
+The kernel kills the descendants even if all of lock's own processes are killed. For that, they are traced with
+ptrace, or run in a PID namespace where that is denied. A debugger needs --containment namespace. Setuid programs
+such as sudo work only if lock runs as root. Systems other than Linux need --containment none, under which a
+descendant can outlive the lease.
 
 --timeout limits each request, not the wait for the lock; --wait limits that.`
 
@@ -38,17 +42,21 @@ const (
 // releaseGracePeriod lets a command whose last step releases its own lease exit with its own status.
 const releaseGracePeriod = 250 * time.Millisecond
 
+// acknowledgementTimeout limits the release of a lost lease, whose handle no longer has a deadline.
+const acknowledgementTimeout = time.Second
+
 // minFreeLockWait leaves time to acquire a free lock if --wait is shorter than a round trip.
 const minFreeLockWait = time.Second
 
 type lockFlags struct {
-	options client.LeaseOptions
-	isTry   bool
-	wait    time.Duration
+	options     client.LeaseOptions
+	isTry       bool
+	wait        time.Duration
+	containment lockexec.Containment
 }
 
 func newLockCommand(g *globals) *cobra.Command {
-	var flags lockFlags
+	flags := lockFlags{containment: lockexec.ContainmentAuto}
 	command := &cobra.Command{
 		Use:   "lock KEY [flags] -- COMMAND...",
 		Short: "Run a command while holding a lock",
@@ -69,6 +77,7 @@ func newLockCommand(g *globals) *cobra.Command {
 	command.Flags().StringVar(&flags.options.Holder, "holder", "", "name of the holder (default hostname:pid)")
 	command.Flags().BoolVar(&flags.isTry, "try", false, "exit with status 3 if the lock is held")
 	command.Flags().DurationVar(&flags.wait, "wait", 0, "exit with status 3 if the lock is still held after this time; 0 means never")
+	command.Flags().Var(&flags.containment, "containment", "how the kernel ends the descendants: auto, trace, namespace or none")
 	command.MarkFlagsMutuallyExclusive("try", "wait")
 	return command
 }
@@ -104,6 +113,9 @@ func (g *globals) runLocked(command *cobra.Command, flags lockFlags, key string,
 	} else if err != nil {
 		return withExitStatus(exitCannotExecute, err)
 	}
+	if err := flags.containment.CheckPlatform(); err != nil {
+		return withExitStatus(exitCannotExecute, err)
+	}
 	store, err := g.newClient()
 	if err != nil {
 		return err
@@ -112,7 +124,9 @@ func (g *globals) runLocked(command *cobra.Command, flags lockFlags, key string,
 	signals, stopSignals := lockexec.CatchSignals()
 	defer stopSignals()
 	waitCtx, stopWait := signal.NotifyContext(command.Context(), lockexec.ListSignals()...)
+	stopReaping := lockexec.ReapOrphans()
 	lease, err := takeLock(waitCtx, store, key, flags)
+	stopReaping()
 	stopWait()
 
 	// Only the context has a signal that precedes CatchSignals.
@@ -129,12 +143,15 @@ func (g *globals) runLocked(command *cobra.Command, flags lockFlags, key string,
 			err = nil
 		}
 	} else if err == nil {
-		config := lockexec.Config{GetDeadline: lease.Deadline, TTL: flags.options.TTL, Signals: signals}
+		config := lockexec.Config{
+			GetDeadline: lease.Deadline, TTL: flags.options.TTL, Signals: signals, Containment: flags.containment,
+			PrintWarning: func(text string) { fmt.Fprintf(command.ErrOrStderr(), "epochkv: %s\n", text) },
+		}
 		result, err = runUnderLease(command, store, lease, config, arguments)
 	}
 	if result.CleanupErr != nil {
 		fmt.Fprintf(command.ErrOrStderr(), "epochkv: not releasing %q: %v\n", key, result.CleanupErr)
-	} else if lease != nil && lease.Err() == nil {
+	} else if lease != nil && (lease.Err() == nil || errors.Is(lease.Err(), client.ErrLeaseLost)) {
 		g.releaseLock(command, lease)
 	}
 	if result.IsInterrupted {
@@ -149,9 +166,13 @@ func (g *globals) runLocked(command *cobra.Command, flags lockFlags, key string,
 	return err
 }
 
+// releaseLock frees lease, or acknowledges its revocation, so that the next holder need not wait for its deadline.
 func (g *globals) releaseLock(command *cobra.Command, lease *client.Lease) {
-	// A lease expires by itself, so waiting longer than its TTL for the release is useless.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(command.Context()), min(g.timeout, time.Until(lease.Deadline())))
+	timeout := time.Until(lease.Deadline()) // A lease expires by itself, so waiting longer is useless.
+	if errors.Is(lease.Err(), client.ErrLeaseLost) {
+		timeout = acknowledgementTimeout
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(command.Context()), min(g.timeout, timeout))
 	defer cancel()
 	if err := lease.Release(ctx); err != nil && !errors.Is(err, client.ErrLeaseLost) {
 		fmt.Fprintf(command.ErrOrStderr(), "epochkv: releasing %q, which will expire instead: %v\n", lease.Key(), err)

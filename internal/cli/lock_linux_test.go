@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/epochkvtest"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // escapingScript prints the supervisor's PID, and then those of an orphan in another session and of a process in
@@ -228,26 +226,10 @@ func TestLockKillsDescendantsAlthoughItAndItsSupervisorAreStopped(t *testing.T) 
 	expectNoDescendants()
 }
 
-// waitForDeathSignals returns once supervisor has the sockets that kill count processes at its exit.
-func waitForDeathSignals(t *testing.T, supervisor, count int) {
-	t.Helper()
-	for deadline := time.Now().Add(20 * time.Second); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", supervisor))
-		sockets := slices.DeleteFunc(paths, func(path string) bool {
-			target, _ := os.Readlink(path)
-			return !strings.HasPrefix(target, "socket:")
-		})
-		if len(sockets) > 2*count {
-			time.Sleep(time.Second) // Their targets are set next.
-			return
-		}
-	}
-}
-
 func TestEstablishedDescendantsEndIfLockAndItsSupervisorAreKilled(t *testing.T) {
+	requireTracing(t)
 	process := newShell(t).startScript(`exec "$0" lock k --ttl 1h -- sh -c 'sleep 40 & (setsid sleep 40 &); echo $PPID; wait'`)
 	supervisor := parsePID(t, process.token)
-	waitForDeathSignals(t, supervisor, 3)
 	sendSignal(t, process.Process.Pid, syscall.SIGSTOP)
 	sendSignal(t, supervisor, syscall.SIGKILL)
 	sendSignal(t, process.Process.Pid, syscall.SIGKILL)
@@ -273,7 +255,7 @@ func TestSignalThatANestedLockIgnoresReachesItsCommand(t *testing.T) {
 
 // The descendant starts just before the supervisor's death.
 func TestDescendantsEndIfLockAndItsSupervisorAreKilled(t *testing.T) {
-	issue := xfail.MarkIntermittent(t)
+	requireTracing(t)
 	s := newShell(t)
 	process := s.startScript(`exec "$0" lock k --ttl 2s -- sh -c 'sleep 40 & echo $PPID; echo $!; wait'`)
 	descendant := parsePID(t, process.readLine(t))
@@ -284,7 +266,7 @@ func TestDescendantsEndIfLockAndItsSupervisorAreKilled(t *testing.T) {
 		t.Fatal(err)
 	}
 	if syscall.Kill(descendant, syscall.SIGKILL) == nil {
-		issue.Errorf("descendant %d runs beside the next holder", descendant)
+		t.Errorf("descendant %d runs beside the next holder", descendant)
 	}
 }
 

@@ -12,8 +12,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // pseudoterminal is the controlling terminal of a bash script.
@@ -43,7 +41,7 @@ func (s *shell) startInTerminal(script string) *pseudoterminal {
 	}
 	defer device.Close()
 	command := exec.CommandContext(s.t.Context(), "bash", "-c", script, executable)
-	command.Env = append(os.Environ(), "EPOCHKV_ENDPOINTS="+s.environment["EPOCHKV_ENDPOINTS"])
+	command.Env = s.getLockEnvironment()
 	command.Dir, command.Stdin, command.Stdout, command.Stderr = s.t.TempDir(), device, device, device
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Setctty: true}
 	if err := command.Start(); err != nil {
@@ -106,31 +104,30 @@ func TestControlCEndsScriptAndReleasesLock(t *testing.T) {
 }
 
 func TestControlZSuspendsLockAndItsCommand(t *testing.T) {
-	terminal := newShell(t).startInTerminal(`set -m; "$0" lock k -- sh -c 'echo ready; read status; exit $status'; echo suspended; fg`)
-	terminal.answerPrompt("ready", "\x1a")
-	terminal.answerPrompt("suspended", "7\n")
-	terminal.expectState("exit status 7")
+	forEachContainment(t, func(t *testing.T, containment string) {
+		terminal := newShell(t).startInTerminal(`set -m; "$0" lock k --containment ` + containment +
+			` -- sh -c 'echo ready; read status; exit $status'; echo suspended; fg`)
+		terminal.answerPrompt("ready", "\x1a")
+		terminal.answerPrompt("suspended", "7\n")
+		terminal.expectState("exit status 7")
+	})
 }
 
 func TestLockInAPIDNamespaceSharesTerminalWithItsJob(t *testing.T) {
-	const wrapper = "unshare --map-root-user --pid --fork --mount-proc --kill-child "
-	if output, err := exec.CommandContext(t.Context(), "sh", "-c", wrapper+"true").CombinedOutput(); err != nil {
-		t.Skipf("cannot create a PID namespace: %v: %s", err, output)
-	}
-	issue := xfail.Mark(t)
+	requireCommand(t, pidNamespaceWrapper+"true")
 	// With SIGTTIN ignored, the read of a background job fails instead of stopping it.
 	const prompt = `sh -c 'trap "" TTIN; echo ready; read status || exit 8; exit $status'`
 	s := newShell(t)
-	control := s.startInTerminal("set -m; " + wrapper + prompt + "; exit $?")
+	control := s.startInTerminal("set -m; " + pidNamespaceWrapper + prompt + "; exit $?")
 	control.answerPrompt("ready", "7\n")
 	control.expectState("exit status 7")
 
-	terminal := s.startInTerminal("set -m; " + wrapper + `"$0" lock k -- ` + prompt + "; exit $?")
+	terminal := s.startInTerminal("set -m; " + pidNamespaceWrapper + `"$0" lock k -- ` + prompt + "; exit $?")
 	terminal.answerPrompt("", "7\n")
 	switch err := terminal.script.Wait(); terminal.script.ProcessState.ExitCode() {
 	case 7:
 	case 8:
-		issue.Errorf("the command's read from the terminal failed, expected the line 7")
+		t.Errorf("the command's read from the terminal failed, expected the line 7")
 	default:
 		t.Errorf("script error %v, expected exit status 7", err)
 	}

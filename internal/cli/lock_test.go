@@ -7,7 +7,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -19,6 +21,27 @@ type lockProcess struct {
 	token string
 	// output reaches its end when the process and every descendant have exited or closed it.
 	output *bufio.Reader
+}
+
+// canTrace reports whether this machine lets a process trace its children.
+var canTrace = sync.OnceValue(func() bool {
+	child := exec.Command("true")
+	child.SysProcAttr = &syscall.SysProcAttr{Ptrace: true}
+	if runtime.GOOS != "linux" || child.Start() != nil {
+		return false
+	}
+	_ = child.Process.Kill() // It is stopped.
+	_ = child.Wait()         // It reports the signal.
+	return true
+})
+
+// getLockEnvironment never lets lock select a PID namespace, because tests signal the PIDs that their scripts print.
+func (s *shell) getLockEnvironment() []string {
+	containment := "none"
+	if canTrace() {
+		containment = "trace"
+	}
+	return append(os.Environ(), "EPOCHKV_ENDPOINTS="+s.environment["EPOCHKV_ENDPOINTS"], "EPOCHKV_CONTAINMENT="+containment)
 }
 
 // startLock runs script under the lock "k". The script must print the token first.
@@ -36,7 +59,7 @@ func (s *shell) startLockProcess(command *exec.Cmd) *lockProcess {
 	}
 	defer writer.Close()
 	s.t.Cleanup(func() { reader.Close() })
-	command.Env = append(os.Environ(), "EPOCHKV_ENDPOINTS="+s.environment["EPOCHKV_ENDPOINTS"])
+	command.Env = s.getLockEnvironment()
 	command.Stdout, command.Stderr = writer, os.Stderr
 	if err := errors.Join(command.Start(), reader.SetDeadline(time.Now().Add(30*time.Second))); err != nil {
 		s.t.Fatal(err)
@@ -74,6 +97,10 @@ func TestLockForwardsSignalsReturnsStatusAndReleases(t *testing.T) {
 	s.run(4, "", "lease", "get", "k")
 }
 
+func TestLockRejectsAnUnknownContainment(t *testing.T) {
+	newShell(t).run(2, "", "lock", "k", "--containment", "cgroup", "--", "true")
+}
+
 func TestLockTerminatesAndThenKillsGroupInOutage(t *testing.T) {
 	s := newShell(t)
 	process := s.startLock("2s", `trap 'echo trapped' TERM; (trap '' TERM; exec sleep 60) & echo $EPOCHKV_TOKEN; wait; wait`)
@@ -109,7 +136,7 @@ func TestSignalDuringTheStartOfLockGivesItsStatus(t *testing.T) {
 	delay := 5 * time.Millisecond
 	for range 100 {
 		command := exec.CommandContext(t.Context(), os.Args[0], "lock", "k", "--", "true")
-		command.Env = append(os.Environ(), "EPOCHKV_ENDPOINTS="+s.environment["EPOCHKV_ENDPOINTS"], "GORACE=atexit_sleep_ms=0")
+		command.Env = append(s.getLockEnvironment(), "GORACE=atexit_sleep_ms=0")
 		if err := command.Start(); err != nil {
 			t.Fatal(err)
 		}

@@ -21,11 +21,17 @@ func getExecutablePath() (string, error) { return "/proc/self/exe", nil }
 // setProcessName ignores errors, because the name only replaces "exe" in process lists.
 func setProcessName(name string) { _ = os.WriteFile("/proc/self/comm", []byte(name), 0) }
 
-// chooseGroup puts the command in the caller's process group, so that a shell and its terminal see one job.
-func chooseGroup(int) int { return syscall.Getpgrp() }
+// errUnsupportedPlatform is nil, because Linux has every Containment.
+var errUnsupportedPlatform error
 
-func prepareCommandStart(group int) *syscall.SysProcAttr {
-	return &syscall.SysProcAttr{Setpgid: true, Pgid: group, Pdeathsig: syscall.SIGKILL}
+// waitAllOption makes wait4 report traced threads too.
+const waitAllOption = syscall.WALL
+
+// hasSeparateGroup is false: the command inherits the caller's process group, so that a shell and its terminal see one job.
+const hasSeparateGroup = false
+
+func prepareCommandStart() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 }
 
 // newProcessTree makes this process a subreaper, so that no future descendant can leave the tree.

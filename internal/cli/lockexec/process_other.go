@@ -3,6 +3,7 @@
 package lockexec
 
 import (
+	"errors"
 	"os"
 	"os/signal"
 	"syscall"
@@ -19,17 +20,29 @@ func setProcessName(string) {}
 // resumePeriodically does nothing, because only Linux has timers that can send SIGCONT.
 func resumePeriodically(time.Duration) error { return nil }
 
-// maintainDeathSignals does nothing, because only Linux can select the signal of a socket.
-func maintainDeathSignals(processTree) {}
+var errUnsupportedPlatform = errors.New("only Linux has a mechanism for that")
 
-// chooseGroup puts the command in newGroup.
-func chooseGroup(newGroup int) int { return newGroup }
+func traceProcess(int) error { return errUnsupportedPlatform }
 
-// prepareCommandStart makes the command ignore Ctrl-Z. The shell waits for the caller, which is outside group and
+func resumeTracee(int, syscall.WaitStatus) (warning string) { return "" }
+
+func requestNamespaces(*syscall.SysProcAttr) (hasUserNamespace bool) { return false }
+
+func enterNamespaces(bool) error { return errUnsupportedPlatform }
+
+// ReapOrphans does nothing, because only Linux runs a container's program as PID 1.
+func ReapOrphans(...int) (stop func()) { return func() {} }
+
+const waitAllOption = 0
+
+// hasSeparateGroup is true, because all members of the command's process group are killed.
+const hasSeparateGroup = true
+
+// prepareCommandStart makes the command ignore Ctrl-Z. The shell waits for the caller, which is outside its group and
 // keeps running, so it would never take back the terminal from a stopped command.
-func prepareCommandStart(group int) *syscall.SysProcAttr {
+func prepareCommandStart() *syscall.SysProcAttr {
 	signal.Ignore(syscall.SIGTSTP)
-	return &syscall.SysProcAttr{Setpgid: true, Pgid: group}
+	return nil
 }
 
 func newProcessTree(group int) (*processTree, error) { return &processTree{group: group}, nil }

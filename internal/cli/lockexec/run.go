@@ -1,8 +1,9 @@
 // Package lockexec runs a command whose descendants must not outlive a lease.
 //
 // The process that calls Run renews the lease, and starts two others. The supervisor is the command's parent, adopts
-// its orphans, and kills all of them at the lease's deadline, even if the caller is stopped or killed. The signal
-// monitor tells the caller which signals its whole process group has received.
+// its orphans, and kills all of them at the lease's deadline, even if the caller is stopped or killed. If the
+// supervisor is killed, the kernel kills them: see Containment. The signal monitor tells the caller which signals its
+// whole process group has received.
 package lockexec
 
 import (
@@ -13,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -43,6 +45,10 @@ type Config struct {
 	TTL         time.Duration
 	// Signals delivers the signals that this process receives, from among ListSignals.
 	Signals <-chan os.Signal
+	// Containment is ContainmentAuto if it is empty.
+	Containment Containment
+	// PrintWarning tells the user that the containment has restricted the command.
+	PrintWarning func(text string)
 }
 
 // Result describes the end of a command.
@@ -64,16 +70,40 @@ func Run(ctx context.Context, command *exec.Cmd, config Config) (Result, error) 
 		return Result{}, fmt.Errorf("starting the signal monitor: %w", err)
 	}
 	defer monitor.stop()
-	group := chooseGroup(monitor.Process.Pid)
+	group := syscall.Getpgrp()
+	if hasSeparateGroup {
+		group = monitor.Process.Pid
+	}
 	restoreTerminal := passTerminal(group)
 	defer restoreTerminal()
+	var denials []string
+	for _, mechanism := range config.Containment.listMechanisms() {
+		if len(denials) > 0 {
+			config.PrintWarning(fmt.Sprintf("trying a PID namespace, in which the command sees no other process (%s); "+
+				"to omit this message, select --containment namespace", denials[0]))
+		}
+		result, err := config.runWithMechanism(ctx, command, mechanism, monitor, group)
+		denial, isDenied := errors.AsType[deniedError](err)
+		if !isDenied || result.CleanupErr != nil {
+			return result, err
+		}
+		denials = append(denials, fmt.Sprintf("%s: %s", mechanism, denial))
+	}
+	return Result{}, newContainmentError(strings.Join(denials, "; "))
+}
+
+// runWithMechanism runs command under a new supervisor, in the process group group.
+func (c Config) runWithMechanism(ctx context.Context, command *exec.Cmd, mechanism Containment, monitor *signalMonitor, group int,
+) (Result, error) {
 	// If the supervisor is killed, this process adopts its descendants.
 	tree, err := newProcessTree(group)
 	if err != nil {
 		return Result{}, err
 	}
-	supervisor, err := startSupervisor(command, monitor.Process.Pid)
-	if err != nil {
+	supervisor, err := startSupervisor(command, group, mechanism)
+	if err != nil && mechanism == ContainmentNamespace {
+		return Result{}, deniedError(err.Error())
+	} else if err != nil {
 		return Result{}, fmt.Errorf("starting the supervisor: %w", err)
 	}
 	defer supervisor.stop()
@@ -84,17 +114,30 @@ func Run(ctx context.Context, command *exec.Cmd, config Config) (Result, error) 
 		}
 		return Result{}, fmt.Errorf("moving the signal monitor to process group %d: %w", syscall.Getpgrp(), err)
 	}
-	supervisor.send(startMessage{Path: command.Path, Arguments: command.Args, Group: group, TTL: config.TTL, Deadline: config.readDeadline()})
+	supervisor.send(startMessage{
+		Command: commandMessage{command.Path, command.Args}, HasUserNamespace: supervisor.hasUserNamespace,
+		TTL: c.TTL, Deadline: c.readDeadline(),
+	})
 
-	report, hasReceivedInterrupt := config.relayEvents(ctx, supervisor, monitor)
+	stopReaping := ReapOrphans(monitor.Process.Pid, supervisor.Process.Pid)
+	report, hasReceivedInterrupt := c.relayEvents(ctx, supervisor, monitor)
+	stopReaping()
 	if report == nil {
 		supervisor.stop()
 		result, isSignalled := getEarlySignalResult(supervisor.ProcessState)
 		if result.CleanupErr = tree.killAll(); isSignalled {
 			return result, nil
 		}
+		if state := supervisor.ProcessState; state != nil && state.Sys().(syscall.WaitStatus).Signal() == syscall.SIGSYS {
+			return result, newContainmentError("a system call filter has killed the supervisor")
+		}
 		return result, fmt.Errorf("the supervisor ended before the command did: %v", supervisor.ProcessState)
 	}
+	return report.convertToResult(ctx, hasReceivedInterrupt)
+}
+
+// convertToResult returns the results of Run for the supervisor's last message.
+func (report *reportMessage) convertToResult(ctx context.Context, hasReceivedInterrupt bool) (Result, error) {
 	result := Result{Status: report.WaitStatus.ExitStatus()}
 	if report.WaitStatus.Signaled() {
 		result.Status = GetSignalStatus(report.WaitStatus.Signal())
@@ -104,6 +147,8 @@ func Run(ctx context.Context, command *exec.Cmd, config Config) (Result, error) 
 		result.CleanupErr = errors.New(report.CleanupError)
 	}
 	switch {
+	case report.IsDenied:
+		return result, deniedError(report.StartError)
 	case report.StartError != "":
 		return result, errors.New(report.StartError)
 	case report.HasLeaseEnded && ctx.Err() != nil:
@@ -116,7 +161,7 @@ func Run(ctx context.Context, command *exec.Cmd, config Config) (Result, error) 
 }
 
 // getEarlySignalResult reports whether a subprocess has died of one of ListSignals, which it catches before the command starts.
-// It inherits the caller's process group at its fork, so it receives that group's signals until it has changed the group.
+// It inherits the caller's process group at its fork, so it receives that group's signals.
 func getEarlySignalResult(state *os.ProcessState) (result Result, isSignalled bool) {
 	if state == nil {
 		return Result{}, false
@@ -145,6 +190,10 @@ func (c Config) relayEvents(ctx context.Context, supervisor *supervisorProcess, 
 	for {
 		select {
 		case report = <-reports:
+			if report != nil && report.Warning != "" {
+				c.PrintWarning(report.Warning)
+				continue
+			}
 			if report != nil && report.HasStarted {
 				// The command may have missed the signals that its group has received so far.
 				hasReceivedInterrupt = monitor.takeSignal(syscall.SIGINT)

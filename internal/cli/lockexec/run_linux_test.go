@@ -1,6 +1,7 @@
 package lockexec
 
 import (
+	"context"
 	"errors"
 	"io"
 	"os"
@@ -40,9 +41,22 @@ func TestMain(m *testing.M) {
 	}
 }
 
+// getTestContainment returns ContainmentTrace, unless this machine denies it.
+var getTestContainment = sync.OnceValue(func() Containment {
+	config := Config{GetDeadline: func() time.Time { return time.Now().Add(time.Hour) }, TTL: time.Hour, Containment: ContainmentTrace}
+	if _, err := Run(context.Background(), exec.Command("true"), config); err != nil && strings.Contains(err.Error(), "ptrace: ") {
+		return ContainmentNone
+	}
+	return ContainmentTrace
+})
+
+func newTestConfig(getDeadline func() time.Time) Config {
+	return Config{GetDeadline: getDeadline, TTL: time.Hour, Containment: getTestContainment()}
+}
+
 func TestSupervisorKillsCommandAfterSuspend(t *testing.T) {
 	deadline := time.Now().Add(time.Hour)
-	config := Config{GetDeadline: func() time.Time { return deadline }, TTL: time.Hour}
+	config := newTestConfig(func() time.Time { return deadline })
 	result, err := Run(t.Context(), exec.Command("sh", "-c", "kill -WINCH $PPID; exec sleep 20"), config)
 	if expected := (Result{Status: GetSignalStatus(syscall.SIGKILL)}); !errors.Is(err, ErrLeaseEnded) || result != expected {
 		t.Errorf("result %+v and error %v, expected %+v and %v", result, err, expected, ErrLeaseEnded)
@@ -52,7 +66,7 @@ func TestSupervisorKillsCommandAfterSuspend(t *testing.T) {
 func TestCommandDoesNotStartNearTheDeadline(t *testing.T) {
 	command, output := exec.Command("echo", "started"), &strings.Builder{}
 	command.Stdout = output
-	config := Config{GetDeadline: func() time.Time { return time.Now().Add(10 * time.Minute) }, TTL: time.Hour}
+	config := newTestConfig(func() time.Time { return time.Now().Add(10 * time.Minute) })
 	if _, err := Run(t.Context(), command, config); !errors.Is(err, ErrLeaseEnded) || output.Len() > 0 {
 		t.Errorf("output %q and error %v, expected none and %v", output, err, ErrLeaseEnded)
 	}
@@ -64,7 +78,7 @@ func TestSignalMonitorReportsGroupSignalOnce(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer monitor.stop()
-	group := monitor.Process.Pid
+	group := monitor.Process.Pid // It creates this group.
 	if err := errors.Join(monitor.joinGroup(group), syscall.Kill(-group, syscall.SIGINT)); err != nil {
 		t.Fatal(err)
 	}
@@ -125,16 +139,17 @@ func TestGroupSignalBeforeTheCommandExistsIsForwarded(t *testing.T) {
 		time.Sleep(200 * time.Millisecond) // A preempted handler would report after the start.
 		signals <- syscall.SIGTERM
 	})
-	config := Config{GetDeadline: func() time.Time { signalGroup(); return time.Now().Add(time.Hour) }, TTL: time.Hour, Signals: signals}
+	config := newTestConfig(func() time.Time { signalGroup(); return time.Now().Add(time.Hour) })
+	config.Signals = signals
 	if result, err := Run(t.Context(), exec.Command("sleep", "5"), config); err != nil || result.Status != GetSignalStatus(syscall.SIGTERM) {
 		t.Errorf("result %+v and error %v, expected the status of SIGTERM", result, err)
 	}
 }
 
 func TestGroupSignalThatKillsAStartingSubprocessSetsTheStatus(t *testing.T) {
-	for _, role := range []string{monitorRole, supervisorRole} {
+	for _, role := range []string{monitorRole, supervisorRole, starterRole} {
 		t.Setenv(terminatedRoleVariable, role)
-		config := Config{GetDeadline: func() time.Time { return time.Now().Add(time.Hour) }, TTL: time.Hour}
+		config := newTestConfig(func() time.Time { return time.Now().Add(time.Hour) })
 		result, err := Run(t.Context(), exec.Command("true"), config)
 		if expected := (Result{Status: GetSignalStatus(syscall.SIGTERM)}); err != nil || result != expected {
 			t.Errorf("%s: result %+v and error %v, expected %+v", role, result, err, expected)
@@ -145,7 +160,7 @@ func TestGroupSignalThatKillsAStartingSubprocessSetsTheStatus(t *testing.T) {
 func TestSupervisorHasItsThreadsBeforeTheCommandStarts(t *testing.T) {
 	command, output := exec.Command("sh", "-c", "ls /proc/$PPID/task"), &strings.Builder{}
 	command.Stdout = output
-	config := Config{GetDeadline: func() time.Time { return time.Now().Add(time.Hour) }, TTL: time.Hour}
+	config := newTestConfig(func() time.Time { return time.Now().Add(time.Hour) })
 	_, err := Run(t.Context(), command, config)
 	if count := len(strings.Fields(output.String())); err != nil || count <= reservedThreadCount {
 		t.Errorf("%d threads and error %v, expected over %d", count, err, reservedThreadCount)

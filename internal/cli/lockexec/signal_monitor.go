@@ -20,22 +20,27 @@ type signalMonitor struct {
 	input  io.Writer
 	output io.Reader
 	// received holds the signals that have been reported and not taken.
-	received map[syscall.Signal]bool
+	received  map[syscall.Signal]bool
+	hasJoined bool
 }
 
-// startSignalMonitor starts the monitor as the leader of a new process group.
+// startSignalMonitor starts the monitor in the process group for the command, which is new if hasSeparateGroup is set.
 func startSignalMonitor() (*signalMonitor, error) {
-	process := newSubprocess(0, monitorRole)
+	process := newSubprocess(0, getSubprocessArguments(monitorRole, ContainmentNone))
 	input, inputErr := process.StdinPipe()
 	output, outputErr := process.StdoutPipe()
 	if err := errors.Join(inputErr, outputErr); err != nil {
 		return nil, err
 	}
-	return &signalMonitor{process, input, output, map[syscall.Signal]bool{}}, process.Start()
+	return &signalMonitor{Cmd: process, input: input, output: output, received: map[syscall.Signal]bool{}}, process.Start()
 }
 
-// joinGroup returns once the monitor reports the signals of group.
+// joinGroup returns once the monitor reports the signals of group. A second call does nothing.
 func (m *signalMonitor) joinGroup(group int) error {
+	if m.hasJoined {
+		return nil
+	}
+	m.hasJoined = true
 	if _, err := fmt.Fprintln(m.input, group); err != nil {
 		return err
 	}
@@ -73,8 +78,10 @@ func runSignalMonitor() error {
 	if _, err := fmt.Scanln(&group); err != nil {
 		return fmt.Errorf("reading the process group: %w", err)
 	}
-	if err := syscall.Setpgid(0, group); err != nil {
-		return fmt.Errorf("joining process group %d: %w", group, err)
+	if group != syscall.Getpgrp() { // Both are 0 if the group's leader is outside this PID namespace.
+		if err := syscall.Setpgid(0, group); err != nil {
+			return fmt.Errorf("joining process group %d: %w", group, err)
+		}
 	}
 	signals <- flushSignal
 	go func() {

@@ -28,7 +28,11 @@ func GetSignalStatus(number syscall.Signal) int { return 128 + int(number) }
 
 // RaiseInterrupt ends the process with SIGINT. After any other exit, a shell assumes that its child has handled
 // the Ctrl-C, and continues its script.
+// It returns in PID 1, which the kernel protects from its own signals.
 func RaiseInterrupt() {
+	if os.Getpid() == 1 {
+		return
+	}
 	signal.Reset(syscall.SIGINT)
 	_ = syscall.Kill(os.Getpid(), syscall.SIGINT) // A process may always signal itself.
 	time.Sleep(time.Second)                       // Another thread may receive the signal.

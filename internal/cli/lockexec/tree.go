@@ -46,7 +46,7 @@ func (t *processTree) reapExited(selector int) (isEmpty bool) {
 		if pid <= 0 {
 			return errors.Is(err, syscall.ECHILD)
 		}
-		if pid == t.commandPID {
+		if pid == t.commandPID && !status.Stopped() {
 			t.commandPID, t.commandStatus = 0, status
 		}
 	}

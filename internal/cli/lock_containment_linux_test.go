@@ -1,0 +1,214 @@
+package cli_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/epochkv/epochkv/client"
+)
+
+// pidNamespaceWrapper runs the rest of a command line as PID 1.
+const pidNamespaceWrapper = "unshare --map-root-user --pid --fork --mount-proc --kill-child "
+
+// requireCommand skips the test unless script succeeds on this machine.
+func requireCommand(t *testing.T, script string) {
+	t.Helper()
+	if output, err := exec.CommandContext(t.Context(), "sh", "-c", script).CombinedOutput(); err != nil {
+		t.Skipf("%s: %v: %s", script, err, output)
+	}
+}
+
+// forEachContainment runs test with each mechanism that this machine permits.
+func forEachContainment(t *testing.T, test func(t *testing.T, containment string)) {
+	t.Run("trace", func(t *testing.T) {
+		requireTracing(t)
+		test(t, "trace")
+	})
+	t.Run("namespace", func(t *testing.T) {
+		requireCommand(t, pidNamespaceWrapper+"true")
+		test(t, "namespace")
+	})
+}
+
+func requireTracing(t *testing.T) {
+	t.Helper()
+	if !canTrace() {
+		t.Skip("ptrace is denied")
+	}
+}
+
+// listChildren returns the PIDs of the children of parent, zombies included.
+func listChildren(t *testing.T, parent int) (children []int) {
+	t.Helper()
+	processes, err := procfs.AllProcs()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, process := range processes {
+		if stat, err := process.Stat(); err == nil && stat.PPID == parent {
+			children = append(children, process.PID)
+		}
+	}
+	return children
+}
+
+// findChild returns the PID of the child of parent that is named name.
+func findChild(t *testing.T, parent int, name string) int {
+	t.Helper()
+	for _, child := range listChildren(t, parent) {
+		if childName, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", child)); string(childName) == name+"\n" {
+			return child
+		}
+	}
+	t.Fatalf("process %d has no child named %s", parent, name)
+	return 0
+}
+
+// killWithSupervisor kills the lock pid and its supervisor, so that neither can react to the other's death.
+func killWithSupervisor(t *testing.T, pid int) {
+	t.Helper()
+	supervisor := findChild(t, pid, "lock-supervisor")
+	sendSignal(t, pid, syscall.SIGSTOP)
+	sendSignal(t, supervisor, syscall.SIGKILL)
+	sendSignal(t, pid, syscall.SIGKILL)
+}
+
+// The output reaches its end only when no descendant is left.
+func TestKernelKillsDescendantsThatAreForking(t *testing.T) {
+	const script = `for loop in 1 2 3; do setsid sh -c 'for round in $(seq 300); do (sleep 40 &); done' & done; echo ready; sleep 40`
+	forEachContainment(t, func(t *testing.T, containment string) {
+		process := newShell(t).startScript(`exec "$0" lock k --ttl 1h --containment $1 -- sh -c "$2"`, containment, script)
+		killWithSupervisor(t, process.Process.Pid)
+		process.expectExit(t, -1, "")
+	})
+}
+
+func TestKernelKillsDescendantsOfANestedLock(t *testing.T) {
+	const script = `exec "$0" lock outer --ttl 1h -- sh -c '"$0" lock inner --ttl 1h --containment $1 -- \
+		sh -c "(setsid sleep 40 &); echo ready; sleep 40"; :' "$0" $1`
+	for _, containment := range []string{"trace", "none"} {
+		t.Run("outer is killed, inner has "+containment, func(t *testing.T) {
+			requireTracing(t)
+			process := newShell(t).startScript(script, containment)
+			killWithSupervisor(t, process.Process.Pid)
+			process.expectExit(t, -1, "")
+		})
+	}
+	t.Run("inner is killed", func(t *testing.T) {
+		requireTracing(t)
+		// The outer command lasts until no descendant of the inner one has the pipe open.
+		process := newShell(t).startScript(`exec "$0" lock outer --ttl 1h -- sh -c "$1" "$0"`,
+			`sh -c 'echo $$; exec "$0" lock inner --ttl 1h -- sh -c "(setsid sleep 40 &); echo ready; sleep 40"' "$0" | cat`)
+		process.readLine(t)
+		killWithSupervisor(t, parsePID(t, process.token))
+		process.expectExit(t, 0, "")
+	})
+}
+
+func TestDescendantThatLockMayNotSignalEndsBeforeNextHolder(t *testing.T) {
+	const withoutKill, asOtherUser = "setpriv --bounding-set -kill ", "setpriv --reuid $(($(id -u) + 1)) "
+	forEachContainment(t, func(t *testing.T, containment string) {
+		requireCommand(t, withoutKill+asOtherUser+"true")
+		s := newShell(t)
+		process := s.startScript("exec "+withoutKill+`"$0" lock k --ttl 2s --containment $1 -- `+asOtherUser+
+			`sh -c 'echo ready; exec sleep 40'`, containment)
+		command := listChildren(t, findChild(t, process.Process.Pid, "lock-supervisor"))[0]
+		process.signal(t, syscall.SIGSTOP)
+		if _, err := s.Client.Lock(t.Context(), "k", client.LeaseOptions{}); err != nil {
+			t.Fatal(err)
+		}
+		if syscall.Kill(command, syscall.SIGKILL) == nil {
+			t.Errorf("process %d runs beside the next holder", command)
+		}
+		process.signal(t, syscall.SIGCONT)
+		process.expectExit(t, 3, "")
+	})
+}
+
+func TestTracedCommandSeesOtherProcessesAndCanBeStopped(t *testing.T) {
+	requireTracing(t)
+	const script = `echo ready; test /proc/self/ns/pid -ef /proc/$1/ns/pid && test /proc/self/ns/mnt -ef /proc/$1/ns/mnt && echo shared
+		sh -c 'kill -STOP $$; echo resumed' & sleep 0.2; echo stopped; while kill -CONT $! 2>/dev/null; do sleep 0.01; done`
+	newShell(t).startScript(`"$0" lock k -- sh -c "$1" sh $$`, script).expectExit(t, 0, "shared\nstopped\nresumed\n")
+}
+
+func TestCommandInANamespaceKeepsItsIDsAndGainsNoCapability(t *testing.T) {
+	requireCommand(t, pidNamespaceWrapper+"true")
+	const script = `query='id -u; id -g; grep -E "^Cap(Eff|Amb|Inh)" /proc/$$/status'; echo ready
+		test "$(sh -c "$query")" = "$("$0" lock k --containment namespace -- sh -c "$query")"`
+	newShell(t).startScript(script).expectExit(t, 0, "")
+}
+
+// A process has at most one tracer, so lock may not trace under strace.
+func TestLockReportsDeniedTracing(t *testing.T) {
+	const tracer = "strace -f -o /dev/null -e trace=none "
+	for containment, test := range map[string]struct{ requirement, expectedAdvice, expectedOutput string }{
+		"trace": {tracer + "true", "--containment none", "status 126\n"},
+		"auto":  {tracer + pidNamespaceWrapper + "true", "--containment namespace", "parent 1\nstatus 0\n"},
+	} {
+		t.Run(containment, func(t *testing.T) {
+			requireCommand(t, test.requirement)
+			s := newShell(t)
+			process := s.startScript(tracer+`"$0" lock k --containment $1 -- sh -c 'echo parent $PPID' 2>&1; echo status $?`, containment)
+			if !strings.Contains(process.token, test.expectedAdvice) {
+				t.Errorf("message %q, expected %q", process.token, test.expectedAdvice)
+			}
+			process.expectExit(t, 0, test.expectedOutput)
+			s.run(4, "", "lease", "get", "k")
+		})
+	}
+}
+
+func TestLockWarnsThatASetuidProgramHasNoPrivilege(t *testing.T) {
+	requireTracing(t)
+	const withoutPrivilege = "setpriv --bounding-set -sys_ptrace,-setuid "
+	program := filepath.Join(t.TempDir(), "id")
+	requireCommand(t, fmt.Sprintf(`install -m 4755 -o %[3]d "$(command -v id)" %[1]s && test $(%[2]s %[1]s -u) = %[3]d`,
+		program, withoutPrivilege, os.Getuid()+1))
+	process := newShell(t).startScript(withoutPrivilege+`"$0" lock k -- "$1" 2>&1 >/dev/null`, program)
+	if expected := fmt.Sprintf("%q runs without its setuid", program); !strings.Contains(process.token, expected) {
+		t.Errorf("output %q, expected %q", process.token, expected)
+	}
+	process.expectExit(t, 0, "")
+}
+
+func TestLockAsPID1ReapsOtherOrphans(t *testing.T) {
+	requireCommand(t, pidNamespaceWrapper+"true")
+	s := newShell(t)
+	holder, err := s.Client.TryLock(t.Context(), "k", client.LeaseOptions{TTL: time.Hour})
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The loop precedes lock. Like a health check, it leaves 20 orphans for each SIGUSR1.
+	const script = `sh -c 'trap "for round in \$(seq 20); do (true &); done; echo orphaned" USR1; echo ready; while :; do sleep 0.01; done' &
+		exec "$0" lock k -- sh -c 'echo running; exec sleep 40'`
+	process := s.startScript("exec "+pidNamespaceWrapper+`sh -c "$1" "$0"`, script)
+	lock := listChildren(t, process.Process.Pid)[0]
+	loop := findChild(t, lock, "sh")
+	expectReaping := func(expectedChildCount int) {
+		t.Helper()
+		sendSignal(t, loop, syscall.SIGUSR1)
+		expectText(t, process.readLine(t), "orphaned\n")
+		for start := time.Now(); len(listChildren(t, lock)) != expectedChildCount; time.Sleep(10 * time.Millisecond) {
+			if time.Since(start) > 10*time.Second {
+				t.Fatalf("children %v, expected %d", listChildren(t, lock), expectedChildCount)
+			}
+		}
+	}
+	expectReaping(1)
+	if err := holder.Release(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	expectText(t, process.readLine(t), "running\n")
+	expectReaping(3) // The supervisor and the signal monitor are children too.
+	sendSignal(t, lock, syscall.SIGINT)
+	process.expectExit(t, 128+int(syscall.SIGINT), "")
+}
