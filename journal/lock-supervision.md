@@ -15,7 +15,7 @@ stopped the command while `lock` went on renewing.
 
 ## Containing the descendants
 
-Only the last option was built.
+Only the last option was built. [The kernel has since taken over the kill](lock-containment.md).
 
 | Option | Verdict |
 |---|---|

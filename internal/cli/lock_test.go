@@ -152,3 +152,11 @@ func TestSignalDuringTheStartOfLockGivesItsStatus(t *testing.T) {
 		}
 	}
 }
+
+func TestLockAcknowledgesARevocation(t *testing.T) {
+	s := newShell(t)
+	process := s.startLock("1h", "echo ready; exec sleep 40")
+	s.run(0, "", "lease", "revoke", "k")
+	process.expectExit(t, 3, "")
+	s.run(0, "", "lease", "acquire", "k", "--holder", "next")
+}

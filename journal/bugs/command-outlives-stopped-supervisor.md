@@ -36,3 +36,9 @@ The supervisor wakes 100 times in each TTL. Its searches take at most a fiftieth
 These were rejected by argument. The parent-death signal reaches only the command. A PID namespace needs a user namespace, and that disables
 setuid programs. So does a seccomp filter that reports forks, and `PTRACE_O_EXITKILL`, which also excludes debuggers. A cgroup needs delegation, and a
 process that writes `cgroup.kill`. A process group as the sockets' owner would include the calling script.
+
+## Outcome
+
+Both open cases are fixed: [the kernel now kills the descendants](../lock-containment.md), through the two mechanisms that were rejected
+above. Their price is the setuid programs of an unprivileged `lock`, which gain no privilege. The search and the socket pairs are deleted.
+`TestDescendantsEndIfLockAndItsSupervisorAreKilled` passes, and `TestDescendantThatLockMayNotSignalEndsBeforeNextHolder` covers another user.

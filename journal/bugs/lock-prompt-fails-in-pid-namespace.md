@@ -20,3 +20,8 @@ before it starts the command, so that job control cannot stop it. If `lock` pass
 ## Test
 
 `TestLockInAPIDNamespaceSharesTerminalWithItsJob` is an expected failure. It is skipped where it cannot create the namespaces.
+
+## Outcome
+
+Fixed. The supervisor inherits the job's group and passes it to [a starter](../lock-containment.md), which executes the command
+only after the supervisor has left. The test passes without its mark.
