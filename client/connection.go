@@ -154,7 +154,7 @@ func (c *connection) deliverResponse(response *api.Response) {
 			c.driver.session.HandleGreeting(c.address, response.Greeting)
 		}
 	case response.IsRepeated,
-		response.Status == api.Status_STATUS_OK && c.driver.session.FindCall(response.CallId).IsAutomaticRenewal():
+		response.Status == api.Status_STATUS_OK && clientcore.IsAutomaticRenewal(c.driver.session.FindCall(response.CallId)):
 		c.driver.session.HandleResponse(c.address, response)
 		recycleResponse(response)
 	default:

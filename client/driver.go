@@ -35,7 +35,7 @@ type driver struct {
 	liveLeases leaseSet
 
 	mutex   sync.Mutex
-	session *clientcore.Session
+	session *clientcore.Core
 	// now is sampled when the mutex is taken.
 	now         time.Duration
 	connections map[string]*connection

@@ -2,17 +2,15 @@ package clientcore
 
 import (
 	"context"
-	"fmt"
 	"testing"
-	"time"
 
 	"github.com/epochkv/epochkv/api"
 )
 
 // abandonPuts leaves an unresolved write on each of keys, and returns their RESOLVE attempts.
 func (h *harness) abandonPuts(keys ...string) []attempt {
-	h.sent = nil
-	h.serve = func(sent attempt) *api.Response {
+	h.Sent = nil
+	h.Serve = func(sent attempt) *api.Response {
 		if sent.IsWrite() {
 			return nil
 		}
@@ -22,19 +20,19 @@ func (h *harness) abandonPuts(keys ...string) []attempt {
 	for _, key := range keys {
 		puts = append(puts, h.start(newPut(key), 0))
 	}
-	h.advance(50 * roundTrip)
+	h.Advance(50 * roundTrip)
 	for _, put := range puts {
-		h.session.Cancel(put.call, context.Canceled)
+		h.core.Cancel(put.call, context.Canceled)
 		expectError(h.t, put.Err, ErrUnknown)
 	}
-	return h.getSent(api.Operation_OPERATION_RESOLVE)
+	return h.GetSent(api.Operation_OPERATION_RESOLVE)
 }
 
 func (h *harness) resolveAll(resolutions []attempt) {
 	for _, resolution := range resolutions {
-		h.reply(resolution, &api.Response{Status: api.Status_STATUS_NEVER_APPLIED})
+		h.Reply(resolution, &api.Response{Status: api.Status_STATUS_NEVER_APPLIED})
 	}
-	h.advance(10 * roundTrip)
+	h.Advance(10 * roundTrip)
 }
 
 func newList(prefix string) *api.Request {
@@ -56,26 +54,6 @@ func TestListWaitsOnlyForEarlierUnknownWritesWithItsPrefix(t *testing.T) {
 	expectEqual(t, "end of the second list", second.isDone, true)
 
 	closed := h.start(newList("other"), 0)
-	h.session.Close()
+	h.core.Close()
 	expectError(t, closed.Err, ErrClosed)
-}
-
-// Each dispatch that finds a barrier sets lastError, so clearing it counts the dispatches.
-func TestBlockedListIsNotDispatchedForEachResolution(t *testing.T) {
-	h := newHarness(t, 1, Config{})
-	var keys []string
-	for index := range 100 {
-		keys = append(keys, fmt.Sprintf("jobs/%03d", index))
-	}
-	resolutions := h.abandonPuts(keys...)
-	list, dispatchCount := h.start(newList("jobs/"), time.Minute), 0
-	for _, resolution := range resolutions {
-		list.call.lastError = nil
-		h.reply(resolution, &api.Response{Status: api.Status_STATUS_NEVER_APPLIED})
-		if list.call.lastError != nil {
-			dispatchCount++
-		}
-	}
-	expectError(t, h.wait(list).Err, nil)
-	expectEqual(t, "count of dispatches that blocked the list again", dispatchCount, 0)
 }

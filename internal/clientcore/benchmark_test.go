@@ -19,7 +19,7 @@ func (h *discardingHost) Now() time.Duration                  { return h.now }
 func (h *discardingHost) Send(_ string, request *api.Request) { h.callID = request.CallId }
 func (h *discardingHost) Disconnect(string)                   {}
 
-// BenchmarkRenewal measures the Session's share of a successful call, without encoding and sockets.
+// BenchmarkRenewal measures the Core's share of a successful call, without encoding and sockets.
 func BenchmarkRenewal(b *testing.B) {
 	host := &discardingHost{now: time.Second}
 	s := New(host, Config{Endpoints: []string{"a"}, Random: rand.New(rand.NewPCG(1, 2))})

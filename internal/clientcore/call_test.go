@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -18,38 +17,38 @@ func TestOneLookupAndProbeServeAllWaitingWrites(t *testing.T) {
 		h.start(newPut(fmt.Sprint(index)), time.Second)
 	}
 	h.expectIdle()
-	expectEqual(t, "ROUTES count", len(h.getSent(api.Operation_OPERATION_ROUTES)), 1)
-	expectEqual(t, "PROBE count", len(h.getSent(api.Operation_OPERATION_PROBE)), 1)
-	expectEqual(t, "PUT count", len(h.getSent(api.Operation_OPERATION_PUT)), 100)
+	expectEqual(t, "ROUTES count", len(h.GetSent(api.Operation_OPERATION_ROUTES)), 1)
+	expectEqual(t, "PROBE count", len(h.GetSent(api.Operation_OPERATION_PROBE)), 1)
+	expectEqual(t, "PUT count", len(h.GetSent(api.Operation_OPERATION_PUT)), 100)
 }
 
 func TestWriteProbesOnlyForOldSeenVersion(t *testing.T) {
 	h := newHarness(t, 1, Config{})
 	h.warmUp()
-	h.advance(6 * time.Second)
+	h.Advance(6 * time.Second)
 	h.do(newPut("k"))
-	expectEqual(t, "request count after 6s", len(h.sent), 1)
-	h.advance(8 * time.Second)
-	h.commitVersion = 50
+	expectEqual(t, "request count after 6s", len(h.Sent), 1)
+	h.Advance(8 * time.Second)
+	h.CommitVersion = 50
 	h.do(newPut("k"))
-	expectEqual(t, "operation after 8s", h.sent[1].Operation, api.Operation_OPERATION_PROBE)
-	expectEqual(t, "seen_version", h.sent[2].SeenVersion, 50)
+	expectEqual(t, "operation after 8s", h.Sent[1].Operation, api.Operation_OPERATION_PROBE)
+	expectEqual(t, "seen_version", h.Sent[2].SeenVersion, 50)
 }
 
 func TestRetryKeepsRequestIDAndSeenVersion(t *testing.T) {
 	h := newHarness(t, 1, Config{})
 	h.warmUp()
-	h.serveStatuses(api.Status_STATUS_IN_DOUBT)
+	h.ServeStatuses(api.Status_STATUS_IN_DOUBT)
 	put := h.start(newPut("k"), 0)
-	h.commitVersion = 99
+	h.CommitVersion = 99
 	h.do(newGet("other"))
 	expectError(t, h.wait(put).Err, nil)
-	puts := h.getSent(api.Operation_OPERATION_PUT)
+	puts := h.GetSent(api.Operation_OPERATION_PUT)
 	expectEqual(t, "attempt count", len(puts), 2)
 	expectEqual(t, "retry's sequence", puts[1].Sequence, puts[0].Sequence)
 	expectEqual(t, "retry's seen_version", puts[1].SeenVersion, 10)
 	expectEqual(t, "is_retry", [2]bool{puts[0].IsRetry, puts[1].IsRetry}, [2]bool{false, true})
-	expectEqual(t, "FirstAttemptAt", put.FirstAttemptAt, puts[0].sentAt)
+	expectEqual(t, "FirstAttemptAt", put.FirstAttemptAt, puts[0].SentAt)
 }
 
 func TestWriteIsUnknownOnlyIfAnAttemptMayApply(t *testing.T) {
@@ -75,7 +74,7 @@ func TestWriteIsUnknownOnlyIfAnAttemptMayApply(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, 1, Config{})
-			h.serveStatuses(test.statuses...)
+			h.ServeStatuses(test.statuses...)
 			expectError(t, h.do(newPut("k")).Err, test.expected)
 		})
 	}
@@ -84,12 +83,12 @@ func TestWriteIsUnknownOnlyIfAnAttemptMayApply(t *testing.T) {
 func TestExpiredOutcomeRestartsWithNewID(t *testing.T) {
 	h := newHarness(t, 1, Config{})
 	h.warmUp()
-	h.commitVersion = 70
-	h.serveStatuses(api.Status_STATUS_OUTCOME_EXPIRED)
+	h.CommitVersion = 70
+	h.ServeStatuses(api.Status_STATUS_OUTCOME_EXPIRED)
 	h.do(newPut("k"))
-	expectEqual(t, "second sequence", h.sent[1].Sequence, h.sent[0].Sequence+1)
-	expectEqual(t, "second seen_version", h.sent[1].SeenVersion, 70)
-	expectEqual(t, "second is_retry", h.sent[1].IsRetry, false)
+	expectEqual(t, "second sequence", h.Sent[1].Sequence, h.Sent[0].Sequence+1)
+	expectEqual(t, "second seen_version", h.Sent[1].SeenVersion, 70)
+	expectEqual(t, "second is_retry", h.Sent[1].IsRetry, false)
 }
 
 func TestLinkFailureMakesWriteUnknownOnlyIfItMayHaveLeft(t *testing.T) {
@@ -97,8 +96,8 @@ func TestLinkFailureMakesWriteUnknownOnlyIfItMayHaveLeft(t *testing.T) {
 		h := newHarness(t, 1, Config{})
 		h.warmUp()
 		put := h.start(newPut("k"), 0)
-		h.session.HandleLinkFailure("a", mayHaveSent, errors.New("reset"))
-		h.session.Cancel(put.call, context.Canceled)
+		h.core.HandleLinkFailure("a", mayHaveSent, errors.New("reset"))
+		h.core.Cancel(put.call, context.Canceled)
 		expectError(t, put.Err, expected)
 	}
 }
@@ -106,7 +105,7 @@ func TestLinkFailureMakesWriteUnknownOnlyIfItMayHaveLeft(t *testing.T) {
 func TestUnknownWriteIsResolvedBeforeNextOperationOnItsKeys(t *testing.T) {
 	h := newHarness(t, 1, Config{})
 	h.warmUp()
-	h.serve = serveNothing
+	h.Serve = serveNothing
 	transaction := &api.Request{Operation: api.Operation_OPERATION_TRANSACTION, Transaction: &api.Transaction{
 		Operations: []*api.TransactionOperation{
 			{Operation: api.Operation_OPERATION_PUT, Key: []byte("{t}1")},
@@ -114,7 +113,7 @@ func TestUnknownWriteIsResolvedBeforeNextOperationOnItsKeys(t *testing.T) {
 		},
 	}}
 	expectError(t, h.wait(h.start(transaction, 50*time.Millisecond)).Err, ErrUnknown)
-	h.serve = func(sent attempt) *api.Response {
+	h.Serve = func(sent attempt) *api.Response {
 		if sent.Operation == api.Operation_OPERATION_RESOLVE {
 			return nil
 		}
@@ -126,10 +125,10 @@ func TestUnknownWriteIsResolvedBeforeNextOperationOnItsKeys(t *testing.T) {
 	for index, read := range blocked {
 		expectEqual(t, fmt.Sprintf("end of read %d before RESOLVE", index), read.isDone, false)
 	}
-	resolve := h.getSent(api.Operation_OPERATION_RESOLVE)[0]
+	resolve := h.GetSent(api.Operation_OPERATION_RESOLVE)[0]
 	expectEqual(t, "RESOLVE's ID", [3]uint64{resolve.ClientId, resolve.Sequence, resolve.SeenVersion},
-		[3]uint64{h.sent[0].ClientId, h.sent[0].Sequence, h.sent[0].SeenVersion})
-	h.reply(resolve, &api.Response{Status: api.Status_STATUS_NEVER_APPLIED})
+		[3]uint64{h.Sent[0].ClientId, h.Sent[0].Sequence, h.Sent[0].SeenVersion})
+	h.Reply(resolve, &api.Response{Status: api.Status_STATUS_NEVER_APPLIED})
 	for _, read := range blocked {
 		expectError(t, h.wait(read).Err, nil)
 	}
@@ -139,19 +138,19 @@ func TestUnknownWriteIsResolvedBeforeNextOperationOnItsKeys(t *testing.T) {
 func TestReplyToSupersededAttemptIsIgnored(t *testing.T) {
 	h := newHarness(t, 1, Config{})
 	h.warmUp()
-	h.serve = serveNothing
+	h.Serve = serveNothing
 	put := h.start(newPut("k"), 0)
-	h.runUntil("a retry", func() bool { return len(h.getSent(api.Operation_OPERATION_PUT)) == 2 })
+	h.RunUntil("a retry", func() bool { return len(h.GetSent(api.Operation_OPERATION_PUT)) == 2 })
 	// The first attempt's failure is not logged, so the second can still succeed.
-	h.reply(h.sent[0], &api.Response{Status: api.Status_STATUS_CONDITION_FAILED})
+	h.Reply(h.Sent[0], &api.Response{Status: api.Status_STATUS_CONDITION_FAILED})
 	expectEqual(t, "end of the call", put.isDone, false)
 }
 
 func TestReadFromOldEpochIsRepeated(t *testing.T) {
 	h := newHarness(t, 1, Config{})
-	h.setRoute(1, 5, "a", "b", "c")
+	h.SetRoute(1, 5, "a", "b", "c")
 	epoch := uint64(3)
-	h.serve = func(attempt) *api.Response {
+	h.Serve = func(attempt) *api.Response {
 		epoch++
 		return &api.Response{Epoch: epoch}
 	}
@@ -161,14 +160,14 @@ func TestReadFromOldEpochIsRepeated(t *testing.T) {
 func TestSuccessorClusterEndsCallsAndLaterCallsUseNewCluster(t *testing.T) {
 	h := newHarness(t, 1, Config{})
 	h.warmUp()
-	h.serve = serveNothing
+	h.Serve = serveNothing
 	inFlight := h.start(newPut("k"), 0)
-	h.advance(10 * time.Millisecond)
-	h.restoreCluster()
+	h.Advance(10 * time.Millisecond)
+	h.RestoreCluster()
 	expectError(t, h.do(newPut("other")).Err, ErrWrongCluster)
 	expectError(t, inFlight.Err, ErrUnknown)
-	h.serveStatuses()
-	expectEqual(t, "cluster ID", h.do(newGet("k")).Response.ClusterId, h.clusterID)
+	h.ServeStatuses()
+	expectEqual(t, "cluster ID", h.do(newGet("k")).Response.ClusterId, h.ClusterID)
 	pinned := newGet("k")
 	pinned.ClusterId = testClusterID
 	expectError(t, h.do(pinned).Err, ErrWrongCluster)
@@ -178,10 +177,10 @@ func TestSuccessorClusterEndsCallsAndLaterCallsUseNewCluster(t *testing.T) {
 func TestCloseEndsEveryCall(t *testing.T) {
 	h := newHarness(t, 1, Config{})
 	h.warmUp()
-	h.serve = serveNothing
+	h.Serve = serveNothing
 	h.wait(h.start(newPut("unresolved"), 10*time.Millisecond))
 	put, get, blocked := h.start(newPut("k"), 0), h.start(newGet("k"), 0), h.start(newPut("unresolved"), 0)
-	h.session.Close()
+	h.core.Close()
 	expectError(t, put.Err, ErrUnknown)
 	expectError(t, get.Err, ErrClosed)
 	expectError(t, blocked.Err, ErrClosed)
@@ -192,25 +191,5 @@ func TestCloseEndsEveryCall(t *testing.T) {
 func TestOversizedKeyIsRejectedWithoutSending(t *testing.T) {
 	h := newHarness(t, 1, Config{})
 	expectError(t, h.do(newPut(string(make([]byte, api.MaxKeyBytes+1)))).Err, ErrTooLarge)
-	expectEqual(t, "request count", len(h.sent), 0)
-}
-
-func TestTimerHeapYieldsEarliestDeadline(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 1))
-	var heap timerHeap
-	timers, deadlines := make([]timer, 50), slices.Repeat([]time.Duration{noDeadline}, 50)
-	for step := range 10_000 {
-		if index := random.IntN(len(timers)); random.IntN(3) == 0 {
-			heap.stop(&timers[index])
-			deadlines[index] = noDeadline
-		} else {
-			deadlines[index] = time.Duration(random.IntN(1000))
-			heap.set(&timers[index], deadlines[index])
-		}
-		earliest := noDeadline
-		if len(heap) > 0 {
-			earliest = heap[0].deadline
-		}
-		expectEqual(t, fmt.Sprintf("earliest deadline at step %d", step), earliest, slices.Min(deadlines))
-	}
+	expectEqual(t, "request count", len(h.Sent), 0)
 }

@@ -12,9 +12,9 @@ import (
 type queueingHost struct{ *harness }
 
 func (h queueingHost) IsUnsent(_ string, callID uint64) bool {
-	for _, sent := range h.sent {
+	for _, sent := range h.Sent {
 		if sent.CallId == callID {
-			return sent.sentAt == h.now
+			return sent.SentAt == h.Time
 		}
 	}
 	return false
@@ -22,19 +22,19 @@ func (h queueingHost) IsUnsent(_ string, callID uint64) bool {
 
 func newQueueingHarness(t *testing.T) *harness {
 	h := newHarness(t, 1, Config{})
-	h.session.host = queueingHost{h}
+	h.host = queueingHost{h}
 	h.warmUp()
-	h.serve = func(sent attempt) *api.Response { return &api.Response{Version: sent.CallId, Value: []byte("v")} }
+	h.Serve = func(sent attempt) *api.Response { return &api.Response{Version: sent.CallId, Value: []byte("v")} }
 	return h
 }
 
 func TestReadsShareOnlyAnUnsentRequest(t *testing.T) {
 	h := newQueueingHarness(t)
 	leader, follower := h.start(newGet("k"), 0), h.start(newGet("k"), 0)
-	h.advance(roundTrip / 2)
+	h.Advance(roundTrip / 2)
 	late := h.start(newGet("k"), 0)
 	h.wait(late)
-	expectEqual(t, "the request count", len(h.getSent(api.Operation_OPERATION_GET)), 2)
+	expectEqual(t, "the request count", len(h.GetSent(api.Operation_OPERATION_GET)), 2)
 	expectEqual(t, "the follower's version", follower.Response.Version, leader.Response.Version)
 	expectEqual(t, "the follower's partition", follower.Partition, leader.Partition)
 	expectEqual(t, "the late read's version", late.Response.Version, leader.Response.Version+1)
@@ -47,7 +47,7 @@ func TestReadsThatWaitForARouteShareARequest(t *testing.T) {
 	h := newHarness(t, 1, Config{})
 	h.start(newGet("k"), 0)
 	expectError(t, h.do(newGet("k")).Err, nil)
-	expectEqual(t, "the request count", len(h.getSent(api.Operation_OPERATION_GET)), 1)
+	expectEqual(t, "the request count", len(h.GetSent(api.Operation_OPERATION_GET)), 1)
 }
 
 func TestDifferentReadsShareNoRequest(t *testing.T) {
@@ -61,43 +61,54 @@ func TestDifferentReadsShareNoRequest(t *testing.T) {
 		change(other)
 		h.start(newGet("{tag}a"), 0)
 		h.do(other)
-		expectEqual(t, "the request count with another "+name, len(h.getSent(api.Operation_OPERATION_GET)), 2)
+		expectEqual(t, "the request count with another "+name, len(h.GetSent(api.Operation_OPERATION_GET)), 2)
 	}
 }
 
 func TestFollowersOutliveACancelledLeader(t *testing.T) {
 	h := newQueueingHarness(t)
 	reads := []*future{h.start(newGet("k"), 0), h.start(newGet("k"), 0), h.start(newGet("k"), 0), h.start(newGet("k"), 0)}
-	h.session.Cancel(reads[2].call, context.Canceled)
-	h.session.Cancel(reads[0].call, context.Canceled)
+	h.core.Cancel(reads[2].call, context.Canceled)
+	h.core.Cancel(reads[0].call, context.Canceled)
 	for index, expected := range []error{context.Canceled, nil, context.Canceled, nil} {
 		expectError(t, h.wait(reads[index]).Err, expected)
 	}
-	expectEqual(t, "the request count", len(h.getSent(api.Operation_OPERATION_GET)), 2)
+	expectEqual(t, "the request count", len(h.GetSent(api.Operation_OPERATION_GET)), 2)
 	h.expectIdle()
 }
 
 func TestFollowerEndsByItsOwnTimeoutAndByClose(t *testing.T) {
 	h := newQueueingHarness(t)
-	h.serve = serveNothing
+	h.Serve = serveNothing
 	leader, bounded, unbounded := h.start(newGet("k"), 0), h.start(newGet("k"), time.Millisecond), h.start(newGet("k"), 0)
 	expectError(t, h.wait(bounded).Err, context.DeadlineExceeded)
-	h.session.Close()
+	h.core.Close()
 	expectError(t, leader.Err, ErrClosed)
 	expectError(t, unbounded.Err, ErrClosed)
 }
 
 func TestReadAfterAnUnknownWriteFollowsNoEarlierRead(t *testing.T) {
 	h := newQueueingHarness(t)
-	h.serve = func(sent attempt) *api.Response {
+	h.Serve = func(sent attempt) *api.Response {
 		if sent.Operation == api.Operation_OPERATION_GET {
 			return &api.Response{}
 		}
 		return nil
 	}
 	earlier := h.start(newGet("k"), 0)
-	h.session.Cancel(h.start(newPut("k"), 0).call, context.Canceled)
+	h.core.Cancel(h.start(newPut("k"), 0).call, context.Canceled)
 	later := h.start(newGet("k"), 0)
 	h.wait(earlier)
 	expectEqual(t, "isDone of the read behind the unresolved write", later.isDone, false)
+}
+
+func TestReadsOfAProxyShareALargeValue(t *testing.T) {
+	for valueBytes, isShared := range map[int]bool{MinSharedValueBytes: false, MinSharedValueBytes + 1: true} {
+		h := newHarness(t, 1, Config{SharesValues: true})
+		h.Serve = func(attempt) *api.Response { return &api.Response{Value: make([]byte, valueBytes)} }
+		leader, follower := h.start(newGet("k"), 0), h.start(newGet("k"), 0)
+		h.wait(leader)
+		expectEqual(t, "the follower's length", len(follower.Response.Value), valueBytes)
+		expectEqual(t, "whether the value is shared", &leader.Response.Value[0] == &follower.Response.Value[0], isShared)
+	}
 }

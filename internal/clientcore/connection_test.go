@@ -10,25 +10,25 @@ import (
 
 // repeatUntilSuccess repeats a read with timeout, after each failure waiting for pause, and returns the total time.
 func (h *harness) repeatUntilSuccess(timeout, pause time.Duration) time.Duration {
-	startedAt := h.now
-	for h.wait(h.start(newGet("k"), timeout)).Err != nil && h.now-startedAt < time.Minute {
-		h.advance(pause)
+	startedAt := h.Time
+	for h.wait(h.start(newGet("k"), timeout)).Err != nil && h.Time-startedAt < time.Minute {
+		h.Advance(pause)
 	}
-	return h.now - startedAt
+	return h.Time - startedAt
 }
 
 func (h *harness) failOverFromSilentOwner() {
-	h.silent["a"], h.serve = true, serveNothing
-	h.schedule(500*time.Millisecond, func() {
-		h.setRoute(1, 2, "b", "a", "c")
-		h.serveStatuses()
+	h.Silent["a"], h.Serve = true, serveNothing
+	h.Schedule(500*time.Millisecond, func() {
+		h.SetRoute(1, 2, "b", "a", "c")
+		h.ServeStatuses()
 	})
 }
 
 // redirectAt makes node answer like one that cannot reach the owner.
 func (h *harness) redirectAt(node string) {
-	h.serve = func(sent attempt) *api.Response {
-		if sent.link.node == node {
+	h.Serve = func(sent attempt) *api.Response {
+		if sent.Link.Node == node {
 			return &api.Response{Status: api.Status_STATUS_REDIRECT}
 		}
 		return &api.Response{}
@@ -37,11 +37,11 @@ func (h *harness) redirectAt(node string) {
 
 // holdRequestsAt makes node leave the requests that it should forward unanswered, while it answers route queries.
 func (h *harness) holdRequestsAt(node string) {
-	h.serve = func(sent attempt) *api.Response {
-		if sent.link.node != node {
+	h.Serve = func(sent attempt) *api.Response {
+		if sent.Link.Node != node {
 			return &api.Response{}
 		}
-		h.session.send(h.session.peers[node], &api.Request{Operation: api.Operation_OPERATION_ROUTES})
+		h.core.pool.SendQuery(h.core.pool.GetPeer(node), &api.Request{Operation: api.Operation_OPERATION_ROUTES})
 		return nil
 	}
 }
@@ -56,21 +56,21 @@ func TestShortTimeoutsAreServedAboutAsSoonAsLongOnes(t *testing.T) {
 		"silent forwarder":              {Config{SingleConnection: true}, (*harness).failOverFromSilentOwner},
 		"forwarder cut from owner":      {Config{SingleConnection: true}, func(h *harness) { h.redirectAt("a") }},
 		"owner that only rejects": {Config{}, func(h *harness) {
-			h.unregistered = "a"
-			h.setRoute(1, 2, "b", "a", "c")
+			h.Unregistered = "a"
+			h.SetRoute(1, 2, "b", "a", "c")
 		}},
 		"client and replica cut from owner": {Config{}, func(h *harness) {
-			h.silent["a"] = true
+			h.Silent["a"] = true
 			h.redirectAt("b")
 		}},
 		"client and busy replica cut from owner": {Config{}, func(h *harness) {
-			h.silent["a"] = true
+			h.Silent["a"] = true
 			h.holdRequestsAt("b")
 		}},
 	} {
 		measureWait := func(t *testing.T, timeout time.Duration) time.Duration {
 			h := newHarness(t, 1, test.config)
-			h.session.contactIndex = 0
+			h.setSeedIndex(0)
 			h.warmUp()
 			test.injectFault(h)
 			defer h.expectIdle()
@@ -97,8 +97,8 @@ func TestLoadBalancerIsRedialedUntilANodeServes(t *testing.T) {
 		for _, timeout := range []time.Duration{50 * time.Millisecond, time.Minute} {
 			config.Endpoints = []string{"balancer"}
 			h := newHarness(t, 1, config)
-			h.resolved["balancer"] = []string{"paused", "unregistered", "c"}
-			h.silent["paused"], h.unregistered = true, "unregistered"
+			h.Resolved["balancer"] = []string{"paused", "unregistered", "c"}
+			h.Silent["paused"], h.Unregistered = true, "unregistered"
 			expectAtMost(t, "wait", h.repeatUntilSuccess(timeout, 0), 5*time.Second)
 			h.expectIdle()
 		}
@@ -107,35 +107,35 @@ func TestLoadBalancerIsRedialedUntilANodeServes(t *testing.T) {
 
 func TestForwardsAllLeavesASilentNodeBehindALoadBalancer(t *testing.T) {
 	h := newHarness(t, 1, Config{SingleConnection: true, Endpoints: []string{"balancer"}})
-	h.resolved["balancer"] = []string{"b", "c"}
+	h.Resolved["balancer"] = []string{"b", "c"}
 	h.warmUp()
-	h.silent["b"] = true
+	h.Silent["b"] = true
 	expectError(t, h.wait(h.start(newPut("k"), 2*time.Second)).Err, nil)
-	puts := h.getSent(api.Operation_OPERATION_PUT)
+	puts := h.GetSent(api.Operation_OPERATION_PUT)
 	expectEqual(t, "is_retry on the new connection", puts[len(puts)-1].IsRetry, true)
 }
 
 func TestRedialsLeaveASlowEndpointTimeToAnswer(t *testing.T) {
 	const latency = 6 * time.Second
 	h := newHarness(t, 1, Config{Endpoints: []string{"balancer"}})
-	h.silent["balancer"] = true
+	h.Silent["balancer"] = true
 	get := h.start(newGet("k"), 30*time.Second)
-	for answeredCount := 0; !get.isDone; h.advance(10 * time.Millisecond) {
-		if answeredCount < len(h.sent) && h.now-h.sent[answeredCount].sentAt >= latency {
-			h.reply(h.sent[answeredCount], h.answer(h.sent[answeredCount]))
+	for answeredCount := 0; !get.isDone; h.Advance(10 * time.Millisecond) {
+		if answeredCount < len(h.Sent) && h.Time-h.Sent[answeredCount].SentAt >= latency {
+			h.Reply(h.Sent[answeredCount], h.Answer(h.Sent[answeredCount]))
 			answeredCount++
 		}
 	}
 	expectError(t, get.Err, nil)
-	expectAtMost(t, "redial count", len(h.disconnected), 3)
+	expectAtMost(t, "redial count", len(h.Disconnected), 3)
 }
 
 func TestSilentMemberIsRedialedRarely(t *testing.T) {
 	h := newHarness(t, 1, Config{})
-	h.setRoute(1, 1, "d")
-	h.resolved["d"], h.silent["paused"] = []string{"paused", "d"}, true
+	h.SetRoute(1, 1, "d")
+	h.Resolved["d"], h.Silent["paused"] = []string{"paused", "d"}, true
 	get := h.start(newGet("k"), 15*time.Second)
-	h.advance(memberRedialDelay)
-	expectEqual(t, "redial count", len(h.disconnected), 0)
+	h.Advance(memberRedialDelay)
+	expectEqual(t, "redial count", len(h.Disconnected), 0)
 	expectError(t, h.wait(get).Err, nil)
 }

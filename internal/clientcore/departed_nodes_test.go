@@ -10,10 +10,10 @@ import (
 func TestSurvivorAmongManyDepartedNodesIsFoundInTime(t *testing.T) {
 	issue := xfail.Mark(t)
 	h := newLightClient(t, "t", "u", "v", "w", "x", "y", "z", "survivor")
-	for _, contact := range h.session.contacts {
-		h.silent[contact.address] = contact.address != "survivor"
+	for _, contact := range h.core.pool.Peers {
+		h.Silent[contact.Address] = contact.Address != "survivor"
 	}
-	h.setRoute(1, 2, "survivor")
+	h.SetRoute(1, 2, "survivor")
 	if wait := h.measureWait(h.start(newGet("k"), 0)); wait > 10*time.Second {
 		issue.Errorf("the call waited %v, expected at most 10s", wait)
 	}

@@ -31,32 +31,32 @@ func TestClientThatIsAskedForPausesFindsARelay(t *testing.T) {
 // The response to each write asks for a pause of retryAfterMs.
 func measureWaitDuringCut(t *testing.T, pathLatency, commitLatency time.Duration, retryAfterMs uint32) time.Duration {
 	h := newHarness(t, 16, Config{})
-	for _, partition := range h.layout.Roots()[8:] {
-		h.setRoute(partition, 1, "b", "c", "a")
+	for _, partition := range h.Layout.Roots()[8:] {
+		h.SetRoute(partition, 1, "b", "c", "a")
 	}
-	h.getLatency = func() time.Duration { return pathLatency }
-	h.serve = func(sent attempt) *api.Response {
+	h.GetLatency = func() time.Duration { return pathLatency }
+	h.Serve = func(sent attempt) *api.Response {
 		if !sent.IsWrite() {
 			return &api.Response{}
 		}
-		h.schedule(commitLatency, func() {
+		h.Schedule(commitLatency, func() {
 			response := h.commitWrite(sent)
 			response.RetryAfterMs = retryAfterMs
-			h.reply(sent, response)
+			h.Reply(sent, response)
 		})
 		return nil
 	}
 	var longestWait time.Duration
 	for index := range 2000 {
-		h.silent["a"] = index >= 500
-		startedAt := h.now
-		h.session.Do(newPut(fmt.Sprint(index)), 0, func(result Result) {
+		h.Silent["a"] = index >= 500
+		startedAt := h.Time
+		h.core.Do(newPut(fmt.Sprint(index)), 0, func(result Result) {
 			expectError(t, result.Err, nil)
-			longestWait = max(longestWait, h.now-startedAt)
+			longestWait = max(longestWait, h.Time-startedAt)
 		})
-		h.advance(20 * time.Millisecond)
+		h.Advance(20 * time.Millisecond)
 	}
-	h.runUntil("the end of all calls", func() bool { return h.session.callCount == 0 })
+	h.RunUntil("the end of all calls", func() bool { return h.core.budget.CallCount == 0 })
 	return longestWait
 }
 
@@ -66,16 +66,16 @@ func TestShortCallsToDifferentPartitionsFindARelay(t *testing.T) {
 		request := &api.Request{Operation: api.Operation_OPERATION_PROBE, Partition: uint64(partition)}
 		return h.wait(h.start(request, 200*time.Millisecond)).Err
 	}
-	for _, partition := range h.layout.Roots() {
+	for _, partition := range h.Layout.Roots() {
 		expectError(t, probePartition(partition), nil)
 	}
-	h.silent["a"] = true
-	cutAt := h.now
-	for _, partition := range h.layout.Roots() {
+	h.Silent["a"] = true
+	cutAt := h.Time
+	for _, partition := range h.Layout.Roots() {
 		if probePartition(partition) == nil {
 			break
 		}
-		h.advance(800 * time.Millisecond)
+		h.Advance(800 * time.Millisecond)
 	}
-	expectAtMost(t, "time to the first success", h.now-cutAt, 5*time.Second)
+	expectAtMost(t, "time to the first success", h.Time-cutAt, 5*time.Second)
 }

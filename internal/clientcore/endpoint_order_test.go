@@ -22,17 +22,17 @@ func listRackedEndpoints() (endpoints []string) {
 // measureRackLoss returns the longest wait of a read, for each endpoint at which a session can be when that one's rack goes silent.
 func measureRackLoss(t *testing.T, isSingleConnection bool, getRack func(node int) int) (longestWait time.Duration) {
 	endpoints := listRackedEndpoints()
-	for contactIndex := range endpoints {
+	for seedIndex := range endpoints {
 		h := newHarness(t, 1, Config{SingleConnection: isSingleConnection, Endpoints: endpoints})
-		h.session.contactIndex = contactIndex
+		h.setSeedIndex(seedIndex)
 		if isSingleConnection {
-			h.session.host = &singleConnectionHost{harness: h}
-			h.serve = func(attempt) *api.Response { return &api.Response{RetryAfterMs: 20} }
+			h.host = &singleConnectionHost{harness: h}
+			h.Serve = func(attempt) *api.Response { return &api.Response{RetryAfterMs: 20} }
 			h.warmUp()
 		}
-		lostRack := getRack(slices.Index(endpoints, h.session.contacts[contactIndex].address))
+		lostRack := getRack(slices.Index(endpoints, h.core.pool.Peers[seedIndex].Address))
 		for node, address := range endpoints {
-			h.silent[address] = getRack(node) == lostRack
+			h.Silent[address] = getRack(node) == lostRack
 		}
 		longestWait = max(longestWait, h.measureWait(h.start(newGet("k"), 0)))
 	}
@@ -56,7 +56,10 @@ func TestEndpointsOfALostRackDelayNoCallForLong(t *testing.T) {
 func TestFailedEndpointsThatAreAdjacentInTheOrderDelayNoCallForLong(t *testing.T) {
 	issue := xfail.Mark(t)
 	endpoints := listRackedEndpoints()
-	order := orderEndpoints(endpoints)
+	var order []string
+	for _, peer := range newHarness(t, 1, Config{Endpoints: endpoints}).core.pool.Peers {
+		order = append(order, peer.Address)
+	}
 	getRack := func(node int) int { return slices.Index(order, endpoints[node]) * rackCount / rackedNodeCount }
 	if wait := measureRackLoss(t, true, getRack); wait > 10*time.Second {
 		issue.Errorf("a read waited %v, expected at most 10s", wait)

@@ -10,11 +10,11 @@ import (
 
 // cutEndpointsFromOwner makes each node but reachingNode hold a request and then redirect it, as a relay does.
 func (h *harness) cutEndpointsFromOwner(reachingNode string) {
-	h.serve = func(sent attempt) *api.Response {
-		if sent.link.node == reachingNode {
+	h.Serve = func(sent attempt) *api.Response {
+		if sent.Link.Node == reachingNode {
 			return &api.Response{}
 		}
-		h.schedule(maxHoldTime, func() { h.reply(sent, &api.Response{Status: api.Status_STATUS_REDIRECT}) })
+		h.Schedule(maxHoldTime, func() { h.Reply(sent, &api.Response{Status: api.Status_STATUS_REDIRECT}) })
 		return nil
 	}
 }
@@ -26,13 +26,13 @@ func TestSingleConnectionFindsTheOnlyEndpointThatReachesTheOwner(t *testing.T) {
 		for _, reachingNode := range endpoints {
 			h := newSingleConnectionHost(t, endpoints...)
 			h.cutEndpointsFromOwner(reachingNode)
-			startedAt := h.now
+			startedAt := h.Time
 			for h.wait(h.start(newGet("k"), callTimeout)).Err != nil {
-				if h.now-startedAt > time.Minute {
+				if h.Time-startedAt > time.Minute {
 					t.Fatalf("callTimeout=%v: no read succeeded through %s within a minute", callTimeout, reachingNode)
 				}
 			}
-			if wait := h.now - startedAt; wait > 10*time.Second {
+			if wait := h.Time - startedAt; wait > 10*time.Second {
 				issue.Errorf("callTimeout=%v: a read succeeded through %s after %v, expected at most 10s", callTimeout, reachingNode, wait)
 			}
 		}

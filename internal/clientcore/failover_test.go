@@ -17,7 +17,7 @@ const failoverPartitionCount = 256
 func (h *harness) probeAllPartitions() {
 	h.t.Helper()
 	var probes []*future
-	for _, partition := range h.layout.Roots() {
+	for _, partition := range h.Layout.Roots() {
 		probes = append(probes, h.start(&api.Request{Operation: api.Operation_OPERATION_PROBE, Partition: uint64(partition)}, 0))
 	}
 	for _, probe := range probes {
@@ -27,11 +27,11 @@ func (h *harness) probeAllPartitions() {
 
 // startFailover kills node a, and moves its partitions to b after delay.
 func (h *harness) startFailover(delay time.Duration) {
-	h.dead["a"], h.sent = true, nil
-	h.session.HandleLinkFailure("a", true, errors.New("reset"))
-	h.schedule(delay, func() {
-		for _, partition := range h.layout.Roots() {
-			h.setRoute(partition, 2, "b", "c", "a")
+	h.Dead["a"], h.Sent = true, nil
+	h.core.HandleLinkFailure("a", true, errors.New("reset"))
+	h.Schedule(delay, func() {
+		for _, partition := range h.Layout.Roots() {
+			h.SetRoute(partition, 2, "b", "c", "a")
 		}
 	})
 }
@@ -42,19 +42,19 @@ func TestFailoverOfManyPartitionsTakesFewRoundTripsAndOneQueryEach(t *testing.T)
 			const failoverDelay = 500 * time.Millisecond
 			h := newHarness(t, failoverPartitionCount, Config{})
 			var busyUntil time.Duration
-			h.getLatency = func() time.Duration {
-				busyUntil = max(busyUntil, h.now) + 100*time.Microsecond
-				return busyUntil - h.now + latency
+			h.GetLatency = func() time.Duration {
+				busyUntil = max(busyUntil, h.Time) + 100*time.Microsecond
+				return busyUntil - h.Time + latency
 			}
 			for range 10 {
 				h.probeAllPartitions()
 			}
 			h.startFailover(failoverDelay)
-			failedAt := h.now
+			failedAt := h.Time
 			h.probeAllPartitions()
-			queries := h.getSent(api.Operation_OPERATION_ROUTES)
+			queries := h.GetSent(api.Operation_OPERATION_ROUTES)
 			expectAtMost(t, "query count", len(queries), failoverPartitionCount*5/4)
-			expectAtMost(t, "time until the last query", queries[len(queries)-1].sentAt-failedAt, failoverDelay+3*latency)
+			expectAtMost(t, "time until the last query", queries[len(queries)-1].SentAt-failedAt, failoverDelay+3*latency)
 		})
 	}
 }
@@ -64,11 +64,11 @@ func TestHandoverToARestartedNodeEndsItsSuspicion(t *testing.T) {
 	h.warmUp()
 	h.startFailover(time.Second)
 	expectError(t, h.do(newGet("k")).Err, nil)
-	h.dead["a"] = false
-	h.setRoute(1, 3, "a", "b", "c")
-	startedAt := h.now
+	h.Dead["a"] = false
+	h.SetRoute(1, 3, "a", "b", "c")
+	startedAt := h.Time
 	expectError(t, h.do(newGet("k")).Err, nil)
-	expectAtMost(t, "wait", h.now-startedAt, 2*roundTrip)
+	expectAtMost(t, "wait", h.Time-startedAt, 2*roundTrip)
 }
 
 // sendNotice tells the session that b owns partitions in epoch 2. change may modify the notice.
@@ -78,24 +78,24 @@ func (h *harness) sendNotice(change func(*api.RouteChanges), partitions ...routi
 		changes.Endpoints = append(changes.Endpoints, &api.Endpoint{Name: name, Address: name})
 	}
 	for _, partition := range partitions {
-		h.setRoute(partition, 2, "b", "c", "a")
+		h.SetRoute(partition, 2, "b", "c", "a")
 		changes.Partitions, changes.Epochs = append(changes.Partitions, uint64(partition)), append(changes.Epochs, 2)
 		changes.MemberIndexes = append(changes.MemberIndexes, 1, 2, 0)
 	}
 	change(changes)
-	h.session.HandleResponse("a", &api.Response{CallId: api.RouteNoticeCallID, RouteChanges: changes})
+	h.core.HandleResponse("a", &api.Response{CallId: api.RouteNoticeCallID, RouteChanges: changes})
 }
 
 func TestRouteNoticeReplacesRoutesAndDispatchesTheirCalls(t *testing.T) {
 	h := newHarness(t, failoverPartitionCount, Config{})
 	h.probeAllPartitions()
-	h.silent["a"] = true
+	h.Silent["a"] = true
 	waiting := h.start(newGet("k"), 0)
-	h.sent = nil
-	h.sendNotice(func(*api.RouteChanges) {}, h.layout.Roots()...)
+	h.Sent = nil
+	h.sendNotice(func(*api.RouteChanges) {}, h.Layout.Roots()...)
 	h.probeAllPartitions()
 	expectEqual(t, "isDone of the waiting call", waiting.isDone, true)
-	expectEqual(t, "request count", len(h.sent), failoverPartitionCount+1)
+	expectEqual(t, "request count", len(h.Sent), failoverPartitionCount+1)
 }
 
 func TestMalformedRouteNoticeIsIgnored(t *testing.T) {
@@ -108,7 +108,7 @@ func TestMalformedRouteNoticeIsIgnored(t *testing.T) {
 		h.warmUp()
 		h.sendNotice(change, 1)
 		h.start(newGet("k"), 0)
-		expectEqual(t, "epoch after a notice with too few "+name, h.sent[0].Epoch, 1)
+		expectEqual(t, "epoch after a notice with too few "+name, h.Sent[0].Epoch, 1)
 	}
 }
 
@@ -122,22 +122,22 @@ func TestLightClientCachesFewRoutesThatItDoesNotUse(t *testing.T) {
 	for _, read := range reads {
 		expectError(t, h.wait(read).Err, nil)
 	}
-	expectAtMost(t, "lookup count", len(h.getSent(api.Operation_OPERATION_ROUTES)), 2)
-	expectAtMost(t, "route count", h.session.routes.Len(), 2*callCount)
+	expectAtMost(t, "lookup count", len(h.GetSent(api.Operation_OPERATION_ROUTES)), 2)
+	expectAtMost(t, "route count", len(h.core.router.List()), 2*callCount)
 }
 
 func TestSilentOwnerIsQueriedAsSoonAsItTimesOut(t *testing.T) {
 	const latency = 20 * time.Millisecond
 	h := newHarness(t, 1, Config{})
-	h.getLatency = func() time.Duration { return latency }
+	h.GetLatency = func() time.Duration { return latency }
 	for range 50 {
 		h.warmUp()
 	}
-	h.silent["a"] = true
-	h.setRoute(1, 2, "b", "c", "a")
-	startedAt := h.now
+	h.Silent["a"] = true
+	h.SetRoute(1, 2, "b", "c", "a")
+	startedAt := h.Time
 	expectError(t, h.do(newGet("k")).Err, nil)
-	expectAtMost(t, "wait", h.now-startedAt, minTimeout+3*latency+minResetPollInterval)
+	expectAtMost(t, "wait", h.Time-startedAt, minTimeout+3*latency+minResetPollInterval)
 }
 
 func TestDialsOfAFailedOwnerBackOffExponentially(t *testing.T) {
@@ -145,6 +145,6 @@ func TestDialsOfAFailedOwnerBackOffExponentially(t *testing.T) {
 	h.warmUp()
 	h.startFailover(5 * time.Second)
 	expectError(t, h.do(newGet("k")).Err, nil)
-	dials := slices.DeleteFunc(h.sent, func(sent attempt) bool { return sent.address != "a" })
+	dials := slices.DeleteFunc(h.Sent, func(sent attempt) bool { return sent.Address != "a" })
 	expectAtMost(t, "dial count", len(dials), 12)
 }

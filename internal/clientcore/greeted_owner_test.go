@@ -12,19 +12,19 @@ import (
 func countRequestsAfterGreeting(t *testing.T, greeting *api.Greeting) map[api.Operation]int {
 	h := newHarness(t, 1, Config{})
 	h.warmUp()
-	h.serve = func(attempt) *api.Response { return nil }
-	h.dead["a"] = true
+	h.Serve = func(attempt) *api.Response { return nil }
+	h.Dead["a"] = true
 	h.start(&api.Request{Operation: api.Operation_OPERATION_LEASE_RENEW, Key: []byte("k"), Token: 1}, 0)
 	h.start(newPut("other"), 0)
-	h.advance(2 * time.Second)
-	h.dead["a"], h.silent["a"] = false, true
-	h.runUntil("a dial of the owner", func() bool { return h.links["a"] != nil })
-	h.session.recordOverload(h.now + time.Minute)
-	h.session.HandleGreeting("a", greeting)
-	h.sent = nil
-	h.advance(3 * time.Second)
+	h.Advance(2 * time.Second)
+	h.Dead["a"], h.Silent["a"] = false, true
+	h.RunUntil("a dial of the owner", func() bool { return h.Links["a"] != nil })
+	h.core.pool.OverloadEndsAt = h.Time + time.Minute
+	h.core.HandleGreeting("a", greeting)
+	h.Sent = nil
+	h.Advance(3 * time.Second)
 	counts := map[api.Operation]int{}
-	for _, sent := range h.sent {
+	for _, sent := range h.Sent {
 		counts[sent.Operation]++
 	}
 	return counts

@@ -17,21 +17,21 @@ func pinTo(clusterID uint64) func() (uint64, error) {
 // resetLink fails the connection to address, so that the next request dials it again.
 func (h *harness) resetLink(address string) {
 	h.Disconnect(address)
-	h.session.HandleLinkFailure(address, true, errors.New("reset"))
+	h.core.HandleLinkFailure(address, true, errors.New("reset"))
 }
 
 func TestForeignNodeIsOnlyABadAddress(t *testing.T) {
 	for _, forwardsAll := range []bool{false, true} {
 		h := newHarness(t, 1, Config{SingleConnection: forwardsAll})
-		h.session.contactIndex = 0
+		h.setSeedIndex(0)
 		h.warmUp()
-		h.foreign["a"] = true
+		h.Foreign["a"] = true
 		put := h.start(newPut("k"), 0)
-		h.advance(100 * time.Millisecond)
-		h.setRoute(1, 2, "b", "a", "c")
+		h.Advance(100 * time.Millisecond)
+		h.SetRoute(1, 2, "b", "a", "c")
 		expectError(t, h.wait(put).Err, nil)
 		expectEqual(t, "cluster ID", put.Response.ClusterId, testClusterID)
-		expectEqual(t, "first disconnected address", h.disconnected[0], "a")
+		expectEqual(t, "first disconnected address", h.Disconnected[0], "a")
 		h.expectIdle()
 	}
 }
@@ -39,25 +39,25 @@ func TestForeignNodeIsOnlyABadAddress(t *testing.T) {
 func TestSessionWaitsForItsClusterWhileAllAddressesAreForeign(t *testing.T) {
 	h := newHarness(t, 1, Config{})
 	h.warmUp()
-	h.foreign = map[string]bool{"a": true, "b": true, "c": true}
+	h.Foreign = map[string]bool{"a": true, "b": true, "c": true}
 	err := h.do(newPut("k")).Err
 	expectError(t, err, ErrUnavailable)
 	expectEqual(t, fmt.Sprintf("mention of the other cluster in %q", err), strings.Contains(err.Error(), "00000000000000f0"), true)
-	expectAtMost(t, "request count in 10 s", len(h.sent), 150)
-	clear(h.foreign)
+	expectAtMost(t, "request count in 10 s", len(h.Sent), 150)
+	clear(h.Foreign)
 	expectEqual(t, "cluster ID", h.do(newPut("k")).Response.GetClusterId(), testClusterID)
 }
 
 func TestPinnedSessionSkipsForeignEndpoints(t *testing.T) {
 	for _, own := range []string{"a", "b", "c"} {
 		h := newHarness(t, 1, Config{GetClusterID: pinTo(testClusterID), FailsFast: true})
-		h.setRoute(1, 1, own)
-		h.foreign = map[string]bool{"a": true, "b": true, "c": true}
+		h.SetRoute(1, 1, own)
+		h.Foreign = map[string]bool{"a": true, "b": true, "c": true}
 		expectError(t, h.do(newPut("k")).Err, ErrWrongCluster)
 
 		h = newHarness(t, 1, Config{GetClusterID: pinTo(testClusterID), FailsFast: true})
-		h.setRoute(1, 1, own)
-		h.foreign = map[string]bool{"a": own != "a", "b": own != "b", "c": own != "c"}
+		h.SetRoute(1, 1, own)
+		h.Foreign = map[string]bool{"a": own != "a", "b": own != "b", "c": own != "c"}
 		expectEqual(t, "cluster ID", h.do(newPut("k")).Response.GetClusterId(), testClusterID)
 	}
 }
@@ -66,28 +66,28 @@ func TestSessionSendsNothingUntilItsClusterIDIsKnown(t *testing.T) {
 	pinErr := errors.New("not registered")
 	h := newHarness(t, 1, Config{GetClusterID: func() (uint64, error) { return testClusterID, pinErr }})
 	get := h.start(newGet("k"), 0)
-	h.advance(5 * time.Second)
-	expectEqual(t, "request count", len(h.sent), 0)
+	h.Advance(5 * time.Second)
+	expectEqual(t, "request count", len(h.Sent), 0)
 	pinErr = nil
 	expectError(t, h.wait(get).Err, nil)
-	expectEqual(t, "cluster ID of the first request", h.sent[0].ClusterId, testClusterID)
+	expectEqual(t, "cluster ID of the first request", h.Sent[0].ClusterId, testClusterID)
 }
 
 func TestSessionPinnedToAPredecessorStartsInTheSuccessor(t *testing.T) {
 	h := newHarness(t, 1, Config{GetClusterID: pinTo(testClusterID)})
-	h.restoreCluster()
-	h.restoreCluster()
-	expectEqual(t, "cluster ID", h.do(newPut("k")).Response.GetClusterId(), h.clusterID)
+	h.RestoreCluster()
+	h.RestoreCluster()
+	expectEqual(t, "cluster ID", h.do(newPut("k")).Response.GetClusterId(), h.ClusterID)
 }
 
 func TestSessionKeepsTheSuccessorThatItFollows(t *testing.T) {
 	h := newHarness(t, 1, Config{})
-	h.setRoute(1, 1, "d")
+	h.SetRoute(1, 1, "d")
 	h.warmUp()
-	h.restoreCluster()
-	h.foreign = map[string]bool{"a": true, "b": true, "c": true}
+	h.RestoreCluster()
+	h.Foreign = map[string]bool{"a": true, "b": true, "c": true}
 	expectError(t, h.do(newGet("k")).Err, ErrWrongCluster)
-	expectEqual(t, "cluster ID", h.do(newGet("k")).Response.GetClusterId(), h.clusterID)
+	expectEqual(t, "cluster ID", h.do(newGet("k")).Response.GetClusterId(), h.ClusterID)
 }
 
 func TestConnectionToTheWrongMemberIsReplaced(t *testing.T) {
@@ -95,20 +95,20 @@ func TestConnectionToTheWrongMemberIsReplaced(t *testing.T) {
 	for _, status := range []api.Status{api.Status_STATUS_REDIRECT, api.Status_STATUS_OVERLOADED, api.Status_STATUS_INVALID} {
 		h := newHarness(t, 1, Config{})
 		h.warmUp()
-		h.serve = func(sent attempt) *api.Response {
-			if sent.link.node != "a" {
+		h.Serve = func(sent attempt) *api.Response {
+			if sent.Link.Node != "a" {
 				return &api.Response{Status: status}
 			}
 			return &api.Response{}
 		}
-		h.resolved["a"] = []string{"b"}
+		h.Resolved["a"] = []string{"b"}
 		h.resetLink("a")
 		put := h.start(newPut("k"), 0)
-		h.advance(700 * time.Millisecond)
-		clear(h.resolved)
-		resolvedAt := h.now
+		h.Advance(700 * time.Millisecond)
+		clear(h.Resolved)
+		resolvedAt := h.Time
 		expectError(t, h.wait(put).Err, nil)
-		expectAtMost(t, "wait after the name resolves correctly", h.now-resolvedAt, maxBackoff+roundTrip)
+		expectAtMost(t, "wait after the name resolves correctly", h.Time-resolvedAt, maxBackoff+roundTrip)
 		h.expectIdle()
 	}
 }

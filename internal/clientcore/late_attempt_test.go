@@ -18,8 +18,8 @@ func newKeyedPut(seenVersion uint64) *api.Request {
 // dropOutcomes models an owner at version 20 that has dropped the outcomes below it.
 func (h *harness) dropOutcomes() {
 	const commitVersion = 20
-	h.commitVersion = commitVersion
-	h.serve = func(sent attempt) *api.Response {
+	h.CommitVersion = commitVersion
+	h.Serve = func(sent attempt) *api.Response {
 		if sent.IsWrite() && sent.SeenVersion != 0 && sent.SeenVersion < commitVersion {
 			return &api.Response{Status: api.Status_STATUS_OUTCOME_EXPIRED, IsSeenVersionStale: true}
 		}
@@ -30,7 +30,7 @@ func (h *harness) dropOutcomes() {
 func (h *harness) expectSeenVersions(expected ...uint64) {
 	h.t.Helper()
 	var versions []uint64
-	for _, sent := range h.getSent(api.Operation_OPERATION_PUT) {
+	for _, sent := range h.GetSent(api.Operation_OPERATION_PUT) {
 		if len(versions) == 0 || versions[len(versions)-1] != sent.SeenVersion {
 			versions = append(versions, sent.SeenVersion)
 		}
@@ -40,9 +40,9 @@ func (h *harness) expectSeenVersions(expected ...uint64) {
 
 func TestKeyedWriteInDoubtKeepsItsSeenVersion(t *testing.T) {
 	h := newHarness(t, 1, Config{})
-	h.serve = serveNothing
+	h.Serve = serveNothing
 	put := h.start(newKeyedPut(0), 0)
-	h.advance(time.Second)
+	h.Advance(time.Second)
 	h.dropOutcomes()
 	expectError(t, h.wait(put).Err, ErrUnknown)
 	h.expectSeenVersions(10)
@@ -67,10 +67,10 @@ func TestKeyedWriteKeepsItsCallersSeenVersion(t *testing.T) {
 // The call may be a repetition, whose first outcome expires while it waits.
 func TestKeyedWriteTakesNoSeenVersionAfterTheGracePeriod(t *testing.T) {
 	h := newHarness(t, 1, Config{})
-	h.dead = map[string]bool{"a": true, "b": true, "c": true}
+	h.Dead = map[string]bool{"a": true, "b": true, "c": true}
 	put := h.start(newKeyedPut(0), 0)
-	h.advance(api.IdempotencyGracePeriod)
-	clear(h.dead)
+	h.Advance(api.IdempotencyGracePeriod)
+	clear(h.Dead)
 	h.dropOutcomes()
 	expectError(t, h.wait(put).Err, ErrUnknown)
 	h.expectSeenVersions(1)
@@ -80,17 +80,17 @@ func TestSharedAcquisitionEndsWithItsExpiredOutcome(t *testing.T) {
 	h, waiter := newHarness(t, 1, Config{}), &contender{}
 	h.dropOutcomes()
 	options := LeaseOptions{Key: []byte("k"), Holder: []byte("h"), TTL: testTTL, Waits: true, IdempotencyKey: []byte("once"), SeenVersion: 5}
-	h.session.Acquire(options, func(_ *Lease, result Result) { waiter.err, waiter.isDone = result.Err, true })
+	h.core.Acquire(options, func(_ *Lease, result Result) { waiter.err, waiter.isDone = result.Err, true })
 	expectError(t, h.waitForAcquisition(waiter).err, ErrUnknown)
-	expectEqual(t, "count of attempts", len(h.getSent(api.Operation_OPERATION_LOCK_ENQUEUE)), 1)
+	expectEqual(t, "count of attempts", len(h.GetSent(api.Operation_OPERATION_LOCK_ENQUEUE)), 1)
 }
 
 func TestWriteIsNotSentAfterItsCallersDeadline(t *testing.T) {
 	h, put := newHarness(t, 1, Config{}), &future{}
-	h.session.Start(&Call{Request: newPut("k"), CallerTimeout: time.Second, Handler: HandlerFunc(func(result Result) {
+	h.core.Start(&Call{Request: newPut("k"), CallerTimeout: time.Second, Handler: HandlerFunc(func(result Result) {
 		put.Result, put.isDone = result, true
 	})})
-	h.now += 2 * time.Second // The process is paused while the call waits for its route.
+	h.Time += 2 * time.Second // The process is paused while the call waits for its route.
 	expectError(t, h.wait(put).Err, context.DeadlineExceeded)
 	h.expectSeenVersions()
 }

@@ -14,20 +14,20 @@ func TestAnswerFromBeforeTheLeaseLeavesItsHandle(t *testing.T) {
 		{Version: 5, Token: 3},
 		{Version: 9, Token: 7, TtlMs: 1000},
 	} {
-		h.session.leases.observeAnswer(newGet("k"), response)
+		h.core.leases.ObserveResponse(&Call{Request: newGet("k")}, response)
 		expectError(t, holder.lease.Err(), nil)
 	}
 	deletion := &api.Request{Operation: api.Operation_OPERATION_DELETE, Key: []byte("k")}
-	h.session.leases.observeAnswer(deletion, &api.Response{Status: api.Status_STATUS_NOT_FOUND, CommitVersion: 9})
+	h.core.leases.ObserveResponse(&Call{Request: deletion}, &api.Response{Status: api.Status_STATUS_NOT_FOUND, CommitVersion: 9})
 	expectError(t, holder.lease.Err(), nil)
 }
 
 func TestReplayedRenewalOfAnEndedLeaseEndsItsHandle(t *testing.T) {
 	h, holder := newHolder(t)
 	h.serveScript(exchange{api.Operation_OPERATION_LEASE_RENEW, &api.Response{Version: 8, Token: 7}})
-	h.advance(testTTL / 2)
+	h.Advance(testTTL / 2)
 	expectError(t, holder.lease.Err(), ErrLeaseLost)
-	expectEqual(t, "count of indexed keys", len(h.session.leases), 0)
+	expectEqual(t, "count of indexed keys", h.core.leases.CountKeys(), 0)
 }
 
 func TestReplayedAcquisitionOfAnEndedLeaseStartsAgain(t *testing.T) {

@@ -12,27 +12,27 @@ func TestHandlesOfOneOwnerRenewTogether(t *testing.T) {
 	const period, periodCount, maxGroupSize = testTTL / 4, 20, 32
 	for _, leaseCount := range []int{30, 400} {
 		h := newHarness(t, 2, Config{})
-		h.setRoute(h.layout.Roots()[1], 1, "b", "a", "c")
-		h.serve = serveToken
+		h.SetRoute(h.Layout.Roots()[1], 1, "b", "a", "c")
+		h.Serve = serveToken
 		for index := range leaseCount {
 			options := LeaseOptions{Key: fmt.Append(nil, index), Holder: []byte("h"), TTL: testTTL}
-			h.session.Acquire(options, func(_ *Lease, result Result) { expectError(t, result.Err, nil) })
-			h.advance(period / time.Duration(leaseCount))
+			h.core.Acquire(options, func(_ *Lease, result Result) { expectError(t, result.Err, nil) })
+			h.Advance(period / time.Duration(leaseCount))
 		}
-		h.sent = nil
-		h.advance(periodCount * period)
+		h.Sent = nil
+		h.Advance(periodCount * period)
 
-		renewals := h.getSent(api.Operation_OPERATION_LEASE_RENEW)
+		renewals := h.GetSent(api.Operation_OPERATION_LEASE_RENEW)
 		groupSizes, renewedAt := map[string]int{}, map[string]time.Duration{}
 		for _, sent := range renewals {
-			group := fmt.Sprint(sent.address, sent.sentAt)
+			group := fmt.Sprint(sent.Address, sent.SentAt)
 			groupSizes[group]++
 			expectAtMost(t, "size of group "+group, groupSizes[group], maxGroupSize)
 			if previous, isRenewed := renewedAt[string(sent.Key)]; isRenewed {
-				expectAtMost(t, "time between renewals", sent.sentAt-previous, period)
-				expectAtMost(t, "advance of a renewal", previous+period-sent.sentAt, period/2)
+				expectAtMost(t, "time between renewals", sent.SentAt-previous, period)
+				expectAtMost(t, "advance of a renewal", previous+period-sent.SentAt, period/2)
 			}
-			renewedAt[string(sent.Key)] = sent.sentAt
+			renewedAt[string(sent.Key)] = sent.SentAt
 		}
 		expectEqual(t, "count of renewed leases", len(renewedAt), leaseCount)
 		expectAtMost(t, "renewal count", len(renewals), leaseCount*periodCount*5/4)
@@ -43,15 +43,15 @@ func TestHandlesOfOneOwnerRenewTogether(t *testing.T) {
 func TestOverdueHandlesRenewOverSeveralTicks(t *testing.T) {
 	const leaseCount = 3000
 	h := newHarness(t, 1, Config{})
-	h.serve = serveToken
+	h.Serve = serveToken
 	for index := range leaseCount {
-		h.session.Acquire(LeaseOptions{Key: fmt.Append(nil, index), Holder: []byte("h"), TTL: testTTL}, func(*Lease, Result) {})
-		h.advance(roundTrip)
+		h.core.Acquire(LeaseOptions{Key: fmt.Append(nil, index), Holder: []byte("h"), TTL: testTTL}, func(*Lease, Result) {})
+		h.Advance(roundTrip)
 	}
-	h.advance(roundTrip)
-	h.now += testTTL / 4
-	h.session.Tick()
-	expectAtMost(t, "renewals in one Tick", len(h.getSent(api.Operation_OPERATION_LEASE_RENEW)), leaseCount/2)
-	h.advance(roundTrip / 2)
-	expectEqual(t, "renewal count", len(h.getSent(api.Operation_OPERATION_LEASE_RENEW)), leaseCount)
+	h.Advance(roundTrip)
+	h.Time += testTTL / 4
+	h.core.Tick()
+	expectAtMost(t, "renewals in one Tick", len(h.GetSent(api.Operation_OPERATION_LEASE_RENEW)), leaseCount/2)
+	h.Advance(roundTrip / 2)
+	expectEqual(t, "renewal count", len(h.GetSent(api.Operation_OPERATION_LEASE_RENEW)), leaseCount)
 }

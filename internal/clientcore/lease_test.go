@@ -23,10 +23,10 @@ type contender struct {
 func (h *harness) startAcquisition(waits bool) *contender {
 	c := &contender{}
 	options := LeaseOptions{Key: []byte("k"), Holder: []byte("h"), TTL: testTTL, Waits: waits}
-	c.Acquisition = h.session.Acquire(options, func(lease *Lease, result Result) {
+	c.Acquisition = h.core.Acquire(options, func(lease *Lease, result Result) {
 		c.lease, c.err, c.isDone = lease, result.Err, true
 		if lease != nil {
-			lease.OnEnd = func(error) { c.endedAt = h.now }
+			lease.OnEnd = func(error) { c.endedAt = h.Time }
 		}
 	})
 	return c
@@ -34,7 +34,7 @@ func (h *harness) startAcquisition(waits bool) *contender {
 
 func (h *harness) waitForAcquisition(c *contender) *contender {
 	h.t.Helper()
-	h.runUntil("the end of the acquisition", func() bool { return c.isDone })
+	h.RunUntil("the end of the acquisition", func() bool { return c.isDone })
 	return c
 }
 
@@ -42,7 +42,7 @@ func serveToken(attempt) *api.Response { return &api.Response{Token: 7} }
 
 func newHolder(t *testing.T) (*harness, *contender) {
 	h := newHarness(t, 1, Config{})
-	h.serve = serveToken
+	h.Serve = serveToken
 	holder := h.waitForAcquisition(h.startAcquisition(false))
 	expectError(t, holder.err, nil)
 	return h, holder
@@ -57,7 +57,7 @@ type exchange struct {
 // serveScript answers the expected requests in order, and nothing after them. The test fails if any is missing.
 func (h *harness) serveScript(script ...exchange) {
 	h.t.Cleanup(func() { expectEqual(h.t, "count of missing requests", len(script), 0) })
-	h.serve = func(sent attempt) *api.Response {
+	h.Serve = func(sent attempt) *api.Response {
 		if len(script) == 0 {
 			return nil
 		}
@@ -65,7 +65,7 @@ func (h *harness) serveScript(script ...exchange) {
 		script = script[1:]
 		expectEqual(h.t, fmt.Sprintf("operation with %d left", len(script)), sent.Operation, next.operation)
 		if sent.WaitMs > 0 && next.response != nil {
-			h.schedule(time.Duration(sent.WaitMs)*time.Millisecond, func() { h.reply(sent, next.response) })
+			h.Schedule(time.Duration(sent.WaitMs)*time.Millisecond, func() { h.Reply(sent, next.response) })
 			return nil
 		}
 		return next.response
@@ -74,61 +74,61 @@ func (h *harness) serveScript(script ...exchange) {
 
 func TestLeaseRenewsEveryQuarterOfItsTTL(t *testing.T) {
 	h, holder := newHolder(t)
-	h.advance(100 * time.Second)
+	h.Advance(100 * time.Second)
 	expectError(t, holder.lease.Err(), nil)
-	renewals := h.getSent(api.Operation_OPERATION_LEASE_RENEW)
+	renewals := h.GetSent(api.Operation_OPERATION_LEASE_RENEW)
 	if len(renewals) < 20 || len(renewals) > 25 {
 		t.Fatalf("%d renewals in 100s, expected 20 to 25", len(renewals))
 	}
-	expectEqual(t, "PROBE count", len(h.getSent(api.Operation_OPERATION_PROBE)), 1)
+	expectEqual(t, "PROBE count", len(h.GetSent(api.Operation_OPERATION_PROBE)), 1)
 }
 
 func TestEndedLeaseHasNoFutureDeadline(t *testing.T) {
 	h, holder := newHolder(t)
-	h.serve = func(attempt) *api.Response { return &api.Response{Status: api.Status_STATUS_LEASE_LOST} }
-	h.advance(testTTL / 2)
+	h.Serve = func(attempt) *api.Response { return &api.Response{Status: api.Status_STATUS_LEASE_LOST} }
+	h.Advance(testTTL / 2)
 	expectError(t, holder.lease.Err(), ErrLeaseLost)
 	expectEqual(t, "deadline", holder.lease.Deadline(), holder.endedAt)
 }
 
 func TestLeaseDeadlineCountsFromFirstAttempt(t *testing.T) {
 	h, holder := newHolder(t)
-	h.serve = serveNothing
-	h.advance(10 * time.Second)
-	h.serve = func(sent attempt) *api.Response {
+	h.Serve = serveNothing
+	h.Advance(10 * time.Second)
+	h.Serve = func(sent attempt) *api.Response {
 		if sent.IsRenewal() {
-			h.serve = serveNothing
+			h.Serve = serveNothing
 		}
 		return &api.Response{}
 	}
-	h.advance(time.Minute)
-	expectEqual(t, "end of the lease", holder.endedAt, h.getSent(api.Operation_OPERATION_LEASE_RENEW)[0].sentAt+GetLeaseValidity(testTTL))
+	h.Advance(time.Minute)
+	expectEqual(t, "end of the lease", holder.endedAt, h.GetSent(api.Operation_OPERATION_LEASE_RENEW)[0].SentAt+GetLeaseValidity(testTTL))
 	expectError(t, holder.lease.Err(), ErrLeaseUnconfirmed)
 }
 
 func TestPausedHolderIsInvalidWithoutTimerAndDespiteLateSuccess(t *testing.T) {
 	for _, asksFirst := range []bool{true, false} {
 		h, holder := newHolder(t)
-		h.serve = serveNothing
-		h.runUntil("a renewal", func() bool { return len(h.getSent(api.Operation_OPERATION_LEASE_RENEW)) > 0 })
-		h.now = holder.lease.Deadline()
+		h.Serve = serveNothing
+		h.RunUntil("a renewal", func() bool { return len(h.GetSent(api.Operation_OPERATION_LEASE_RENEW)) > 0 })
+		h.Time = holder.lease.Deadline()
 		if asksFirst {
 			expectError(t, holder.lease.Err(), ErrLeaseUnconfirmed)
 		}
-		h.reply(h.getSent(api.Operation_OPERATION_LEASE_RENEW)[0], &api.Response{})
+		h.Reply(h.GetSent(api.Operation_OPERATION_LEASE_RENEW)[0], &api.Response{})
 		expectError(t, holder.lease.Err(), ErrLeaseUnconfirmed)
 	}
 }
 
 func TestLeaseEndsWithItsCause(t *testing.T) {
 	for expected, cause := range map[error]func(*harness){
-		ErrLeaseLost:    func(h *harness) { h.serveStatuses(api.Status_STATUS_LEASE_LOST) },
-		ErrWrongCluster: func(h *harness) { h.restoreCluster() },
-		ErrClosed:       func(h *harness) { h.session.Close() },
+		ErrLeaseLost:    func(h *harness) { h.ServeStatuses(api.Status_STATUS_LEASE_LOST) },
+		ErrWrongCluster: func(h *harness) { h.RestoreCluster() },
+		ErrClosed:       func(h *harness) { h.core.Close() },
 	} {
 		h, holder := newHolder(t)
 		cause(h)
-		h.advance(6 * time.Second)
+		h.Advance(6 * time.Second)
 		expectError(t, holder.lease.Err(), expected)
 		h.expectIdle()
 	}
@@ -137,7 +137,7 @@ func TestLeaseEndsWithItsCause(t *testing.T) {
 func TestLeaseIsInvalidBeforeItsReleaseIsSent(t *testing.T) {
 	h, holder := newHolder(t)
 	releaseCount := -1
-	holder.lease.OnEnd = func(error) { releaseCount = len(h.getSent(api.Operation_OPERATION_LEASE_RELEASE)) }
+	holder.lease.OnEnd = func(error) { releaseCount = len(h.GetSent(api.Operation_OPERATION_LEASE_RELEASE)) }
 	holder.lease.Release(0, func(Result) {})
 	expectEqual(t, "releases sent before OnEnd", releaseCount, 0)
 	expectError(t, holder.lease.Err(), ErrLeaseReleased)
@@ -146,10 +146,10 @@ func TestLeaseIsInvalidBeforeItsReleaseIsSent(t *testing.T) {
 
 func TestSlowAcquisitionIsRenewedBeforeUse(t *testing.T) {
 	h := newHarness(t, 1, Config{})
-	h.serve = serveNothing
+	h.Serve = serveNothing
 	holder := h.startAcquisition(false)
-	h.advance(testTTL)
-	h.serve = serveToken
+	h.Advance(testTTL)
+	h.Serve = serveToken
 	expectError(t, h.waitForAcquisition(holder).lease.Err(), nil)
 }
 
@@ -193,11 +193,11 @@ func TestCancelledAcquisitionGivesBackWhatItGot(t *testing.T) {
 			h := newHarness(t, 1, Config{})
 			h.serveScript(test.script...)
 			waiter := h.startAcquisition(true)
-			h.advance(50 * time.Millisecond)
-			cancelledAt := h.now
+			h.Advance(50 * time.Millisecond)
+			cancelledAt := h.Time
 			waiter.Cancel(context.Canceled)
 			expectError(t, h.waitForAcquisition(waiter).err, test.expected)
-			expectAtMost(t, "wait after Cancel", h.now-cancelledAt, withdrawalTimeout)
+			expectAtMost(t, "wait after Cancel", h.Time-cancelledAt, withdrawalTimeout)
 		})
 	}
 }

@@ -9,7 +9,7 @@ import (
 // newSpreadingHarness has the owner a, which asks for reads at the members in mask. The replicas answer with status.
 func newSpreadingHarness(t *testing.T, config Config, mask uint32, status api.Status) *harness {
 	h := newHarness(t, 1, config)
-	h.serve = func(sent attempt) *api.Response {
+	h.Serve = func(sent attempt) *api.Response {
 		if sent.AllowReplica {
 			return &api.Response{Status: status}
 		}
@@ -20,14 +20,14 @@ func newSpreadingHarness(t *testing.T, config Config, mask uint32, status api.St
 
 // countReplicaAttempts runs 200 copies of request in turn, and counts the attempts with allow_replica by address.
 func (h *harness) countReplicaAttempts(request *api.Request) map[string]int {
-	h.sent = nil
+	h.Sent = nil
 	for range 200 {
 		expectError(h.t, h.do(request.CloneVT()).Err, nil)
 	}
 	counts := map[string]int{}
-	for _, sent := range h.sent {
+	for _, sent := range h.Sent {
 		if sent.AllowReplica {
-			counts[sent.address]++
+			counts[sent.Address]++
 		}
 	}
 	return counts
@@ -58,5 +58,5 @@ func TestRejectedReplicaReadGoesToTheOwner(t *testing.T) {
 func TestSingleConnectionUsesNoReplica(t *testing.T) {
 	h := newSpreadingHarness(t, Config{Endpoints: []string{"a"}, SingleConnection: true}, 0b110, api.Status_STATUS_OK)
 	expectEqual(t, "the replica count", len(h.countReplicaAttempts(newGet("k"))), 0)
-	expectEqual(t, "the connection count", len(h.links), 1)
+	expectEqual(t, "the connection count", len(h.Links), 1)
 }

@@ -9,7 +9,7 @@ import (
 func TestResolvedTransactionReportsItsFalseToken(t *testing.T) {
 	h := newHarness(t, 1, Config{})
 	h.warmUp()
-	h.serve = func(attempt) *api.Response {
+	h.Serve = func(attempt) *api.Response {
 		return &api.Response{Status: api.Status_STATUS_CONDITION_FAILED, FailedTokenConditions: []uint32{1}}
 	}
 	write := WriteID{Key: "k", ClusterID: testClusterID, ClientID: 1, Sequence: 1}

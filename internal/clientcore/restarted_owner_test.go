@@ -12,16 +12,16 @@ func TestRestartOfIdleOwnerCostsOneQueryAndOneDial(t *testing.T) {
 	issue := xfail.Mark(t)
 	for _, isMoved := range []bool{true, false} {
 		h, owners := newWorkerHarness(t)
-		h.session.HandleLinkFailure(owners[0], true, errors.New("closed by the node"))
+		h.core.HandleLinkFailure(owners[0], true, errors.New("closed by the node"))
 		if isMoved {
 			h.moveKey(0)
 		}
-		h.advance(4 * time.Second)
-		startedAt := h.now
+		h.Advance(4 * time.Second)
+		startedAt := h.Time
 		expectError(t, h.do(newGet("0")).Err, nil)
-		wait := h.now - startedAt
-		if h.expectIdle(); wait > 4*roundTrip || len(h.sent) != 2 {
-			issue.Errorf("isMoved=%t: %v and %d requests, expected at most %v and 2", isMoved, wait, len(h.sent), 4*roundTrip)
+		wait := h.Time - startedAt
+		if h.expectIdle(); wait > 4*roundTrip || len(h.Sent) != 2 {
+			issue.Errorf("isMoved=%t: %v and %d requests, expected at most %v and 2", isMoved, wait, len(h.Sent), 4*roundTrip)
 		}
 	}
 }

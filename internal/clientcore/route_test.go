@@ -12,33 +12,33 @@ import (
 func TestLookupNamesAnOutdatedParentSoThatTheNodeRefreshesIt(t *testing.T) {
 	h := newHarness(t, 1, Config{SingleConnection: true})
 	h.warmUp()
-	sibling := h.layout.Locate(routing.HashKey([]byte("k")), 1) ^ 1
-	h.session.learnRoutes(&api.Response{
-		ClusterId: h.clusterID, Routes: []*api.Route{{Partition: uint64(sibling), Epoch: 2, Members: []*api.Endpoint{{Address: "a"}}}},
+	sibling := h.Layout.Locate(routing.HashKey([]byte("k")), 1) ^ 1
+	h.core.router.LearnRoutes(&api.Response{
+		ClusterId: h.ClusterID, Routes: []*api.Route{{Partition: uint64(sibling), Epoch: 2, Members: []*api.Endpoint{{Address: "a"}}}},
 	})
 	get := h.start(newGet("k"), 10*time.Second)
-	h.runUntil("a lookup that names the parent", func() bool {
-		last := h.sent[len(h.sent)-1]
+	h.RunUntil("a lookup that names the parent", func() bool {
+		last := h.Sent[len(h.Sent)-1]
 		return last.Operation == api.Operation_OPERATION_ROUTES && last.Partition == 1 && last.Epoch == 1
 	})
-	h.split(1)
+	h.Split(1)
 	expectError(t, h.wait(get).Err, nil)
 }
 
 func TestLookupStaysWithANodeThatIsFetchingTheRoute(t *testing.T) {
 	h := newHarness(t, 1, Config{})
-	h.unregistered = h.session.selectContact().address
-	h.setRoute(1, 1, "d")
+	h.Unregistered = h.core.pool.SelectSeed().Address
+	h.SetRoute(1, 1, "d")
 	expectError(t, h.do(newGet("k")).Err, nil)
-	for index, lookup := range h.getSent(api.Operation_OPERATION_ROUTES) {
-		expectEqual(t, fmt.Sprintf("lookup %d went to the first node", index), lookup.address == h.unregistered, index < 3)
+	for index, lookup := range h.GetSent(api.Operation_OPERATION_ROUTES) {
+		expectEqual(t, fmt.Sprintf("lookup %d went to the first node", index), lookup.Address == h.Unregistered, index < 3)
 	}
 }
 
 func TestRouteFromRedirectReleasesCallsThatWaitForLookup(t *testing.T) {
 	h := newHarness(t, 1, Config{})
 	h.warmUp()
-	h.split(1)
+	h.Split(1)
 	h.start(newGet("k"), 0) // Its redirect brings both children before the answer to the lookup does.
 	expectError(t, h.do(&api.Request{Operation: api.Operation_OPERATION_PROBE, Partition: 2}).Err, nil)
 	h.expectIdle()

@@ -3,6 +3,7 @@ package clientcore
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,11 +12,11 @@ import (
 
 // advanceWithDialTimeouts is advance for a host whose dials of silent nodes fail after 3 s. It returns when isDone does.
 func (h *harness) advanceWithDialTimeouts(duration time.Duration, isDone func() bool) {
-	for limit := h.now + duration; h.now < limit && !isDone(); h.advance(10 * time.Millisecond) {
-		for _, p := range h.session.contacts {
-			if p.link == linkOpening && h.silent[p.address] && h.now-p.dialedAt >= 3*time.Second {
-				delete(h.links, p.address)
-				h.session.HandleLinkFailure(p.address, false, errors.New("dial timeout"))
+	for limit := h.Time + duration; h.Time < limit && !isDone(); h.Advance(10 * time.Millisecond) {
+		for _, p := range h.core.pool.Peers {
+			if p.IsOpening() && h.Silent[p.Address] && h.Time-p.DialedAt >= 3*time.Second {
+				delete(h.Links, p.Address)
+				h.core.HandleLinkFailure(p.Address, false, errors.New("dial timeout"))
 			}
 		}
 	}
@@ -23,17 +24,17 @@ func (h *harness) advanceWithDialTimeouts(duration time.Duration, isDone func() 
 
 // measureWait returns the time from now until call has succeeded.
 func (h *harness) measureWait(call *future) time.Duration {
-	startedAt := h.now
+	startedAt := h.Time
 	h.advanceWithDialTimeouts(time.Minute, func() bool { return call.isDone })
 	expectError(h.t, call.Err, nil)
-	return h.now - startedAt
+	return h.Time - startedAt
 }
 
 // newLightClient returns a session whose only connection is to the owner a, and which also knows otherContacts.
 func newLightClient(t *testing.T, otherContacts ...string) *harness {
 	h := newHarness(t, 1, Config{Endpoints: []string{"a"}})
 	for _, address := range otherContacts {
-		h.session.getPeer(address).isMember = true
+		h.core.pool.GetPeer(address).IsMember = true
 	}
 	h.warmUp()
 	return h
@@ -42,11 +43,11 @@ func newLightClient(t *testing.T, otherContacts ...string) *harness {
 func TestQueriesToASilentOwnerDoNotDelayTheDialOfAReplica(t *testing.T) {
 	for _, outage := range []time.Duration{3400 * time.Millisecond, 5 * time.Second, 8 * time.Second} {
 		h := newLightClient(t)
-		h.silent = map[string]bool{"a": true, "b": true, "c": true}
+		h.Silent = map[string]bool{"a": true, "b": true, "c": true}
 		read := h.start(newGet("k"), 0)
 		h.advanceWithDialTimeouts(outage, func() bool { return false })
-		h.setRoute(1, 2, "b", "c", "a")
-		h.silent["b"], h.silent["c"] = false, false
+		h.SetRoute(1, 2, "b", "c", "a")
+		h.Silent["b"], h.Silent["c"] = false, false
 		expectAtMost(t, fmt.Sprint("wait after an outage of ", outage), h.measureWait(read), 2500*time.Millisecond)
 	}
 }
@@ -54,29 +55,29 @@ func TestQueriesToASilentOwnerDoNotDelayTheDialOfAReplica(t *testing.T) {
 func TestRestartedReplicaIsAskedBeforeDepartedNodes(t *testing.T) {
 	h := newLightClient(t, "w", "x", "y", "z")
 	for _, replica := range []string{"b", "c"} {
-		h.session.peers[replica].queriedAt = h.now
-		h.session.HandleLinkFailure(replica, true, errors.New("reset"))
+		h.core.pool.GetPeer(replica).QueriedAt = h.Time
+		h.core.HandleLinkFailure(replica, true, errors.New("reset"))
 	}
-	h.advance(time.Second)
-	h.silent = map[string]bool{"a": true, "w": true, "x": true, "y": true, "z": true}
-	h.setRoute(1, 2, "b", "c", "a")
+	h.Advance(time.Second)
+	h.Silent = map[string]bool{"a": true, "w": true, "x": true, "y": true, "z": true}
+	h.SetRoute(1, 2, "b", "c", "a")
 	expectAtMost(t, "wait", h.measureWait(h.start(newGet("k"), 0)), time.Second)
 }
 
 func TestSearchForARouteDoesNotDelayTheRetryOfAnother(t *testing.T) {
 	h := newLightClient(t)
-	h.silent = map[string]bool{"a": true, "b": true, "c": true}
+	h.Silent = map[string]bool{"a": true, "b": true, "c": true}
 	read := h.start(newGet("k"), 0)
 	h.advanceWithDialTimeouts(5*time.Second, func() bool { return false })
-	clear(h.silent)
-	h.serve = func(sent attempt) *api.Response {
+	clear(h.Silent)
+	h.Serve = func(sent attempt) *api.Response {
 		if sent.Operation != api.Operation_OPERATION_GET {
 			return &api.Response{}
 		}
-		h.serveStatuses()
+		h.ServeStatuses()
 		return rejectAll(sent)
 	}
-	h.runUntil("the rejection", func() bool { return read.call.state == stateBackingOff })
+	h.RunUntil("the rejection", func() bool { return strings.Contains(fmt.Sprint(read.call.GetLastError()), "OVERLOADED") })
 	expectAtMost(t, "wait after one rejection", h.measureWait(read), 20*time.Millisecond)
 }
 
@@ -84,22 +85,23 @@ func TestSearchForARouteDoesNotDelayTheRetryOfAnother(t *testing.T) {
 func TestLateRedirectOfARelayIsNoSignOfLoad(t *testing.T) {
 	h := newHarness(t, 1, Config{})
 	h.warmUp()
-	h.silent["a"] = true
+	h.Silent["a"] = true
 	expectError(t, h.do(newGet("k")).Err, nil)
-	h.serve = serveNothing
+	h.Serve = serveNothing
 	h.start(newGet("k"), 0)
-	gets := h.getSent(api.Operation_OPERATION_GET)
-	h.advance(time.Second)
-	h.reply(gets[len(gets)-1], &api.Response{Status: api.Status_STATUS_REDIRECT})
-	expectEqual(t, "cost of a query", h.session.getQueryCost(), queryTokenCount)
+	gets := h.GetSent(api.Operation_OPERATION_GET)
+	h.Advance(time.Second)
+	h.Reply(gets[len(gets)-1], &api.Response{Status: api.Status_STATUS_REDIRECT})
+	expectEqual(t, "whether queries have the cost of load", h.core.pool.HasSlowAnswer(), false)
 }
 
 func TestDroppedConnectionsAreReplacedWithinTheFailoverBound(t *testing.T) {
 	h := newHarness(t, 1, Config{})
 	h.warmUp()
 	for _, address := range []string{"a", "b", "c"} {
-		h.getLink(address).node, h.session.peers[address].link = "dropped", linkOpen
+		h.GetLink(address).Node = "dropped"
+		h.core.pool.AcceptResponse(h.core.pool.GetPeer(address), 0) // It opens the link.
 	}
-	h.silent["dropped"] = true
+	h.Silent["dropped"] = true
 	expectAtMost(t, "wait", h.measureWait(h.start(newGet("k"), 0)), 9*time.Second)
 }

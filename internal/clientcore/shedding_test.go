@@ -11,9 +11,9 @@ import (
 func newPausingHarness(t *testing.T) *overloadHarness {
 	h := &overloadHarness{harness: newRejectingHarness(t)}
 	h.resetOutcomes()
-	h.serve = func(sent attempt) *api.Response {
-		h.busyUntil = max(h.busyUntil, h.now) + 5*serviceTime
-		h.schedule(h.busyUntil-h.now, func() { h.reply(sent, &api.Response{RetryAfterMs: 2000, BatchLimit: 3}) })
+	h.Serve = func(sent attempt) *api.Response {
+		h.busyUntil = max(h.busyUntil, h.Time) + 5*serviceTime
+		h.Schedule(h.busyUntil-h.Time, func() { h.Reply(sent, &api.Response{RetryAfterMs: 2000, BatchLimit: 3}) })
 		return nil
 	}
 	return h
@@ -26,10 +26,10 @@ func TestOpenLoopBelowAnEarlierPeakIsShed(t *testing.T) {
 	}
 	for range 300 {
 		h.startRead()
-		h.advance(100 * time.Millisecond)
+		h.Advance(100 * time.Millisecond)
 	}
-	h.advance(2500 * time.Millisecond)
-	expectEqual(t, "backlog one pause after the last call", h.session.callCount, 0)
+	h.Advance(2500 * time.Millisecond)
+	expectEqual(t, "backlog one pause after the last call", h.core.budget.CallCount, 0)
 }
 
 func TestRepeatedBatchesWaitAndSucceedUnderLongPauses(t *testing.T) {
@@ -38,8 +38,8 @@ func TestRepeatedBatchesWaitAndSucceedUnderLongPauses(t *testing.T) {
 		for range 12 {
 			h.startRead()
 		}
-		for h.session.callCount > 0 {
-			h.advance(10 * time.Millisecond)
+		for h.core.budget.CallCount > 0 {
+			h.Advance(10 * time.Millisecond)
 		}
 	}
 	expectEqual(t, "successful reads", h.reads.successCount, 120)

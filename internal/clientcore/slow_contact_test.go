@@ -16,14 +16,14 @@ type singleConnectionHost struct {
 }
 
 func (h *singleConnectionHost) Send(address string, request *api.Request) {
-	if h.links[address] == nil {
+	if h.Links[address] == nil {
 		h.dialCount++
-		for other := range h.links {
+		for other := range h.Links {
 			h.Disconnect(other)
-			h.schedule(0, func() { h.session.HandleLinkFailure(other, true, errors.New("closed")) })
+			h.Schedule(0, func() { h.core.HandleLinkFailure(other, true, errors.New("closed")) })
 		}
-		if link := h.getLink(address); !h.silent[link.node] {
-			h.schedule(roundTrip, func() { h.session.HandleGreeting(address, &api.Greeting{MemberName: link.node}) })
+		if link := h.GetLink(address); !h.Silent[link.Node] {
+			h.Schedule(roundTrip, func() { h.core.HandleGreeting(address, &api.Greeting{MemberName: link.Node}) })
 		}
 	}
 	h.harness.Send(address, request)
@@ -31,7 +31,7 @@ func (h *singleConnectionHost) Send(address string, request *api.Request) {
 
 func newSingleConnectionHost(t *testing.T, endpoints ...string) *singleConnectionHost {
 	h := &singleConnectionHost{harness: newHarness(t, 1, Config{SingleConnection: true, Endpoints: endpoints})}
-	h.session.host = h
+	h.host = h
 	h.warmUp()
 	h.dialCount = 0
 	return h
@@ -42,7 +42,7 @@ func TestSingleConnectionIsServedByNodesThatAreAllSlow(t *testing.T) {
 	for _, endpoints := range [][]string{{"a", "b", "c"}, {"x", "y", "z"}} {
 		t.Run(fmt.Sprint(endpoints), func(t *testing.T) {
 			h := newSingleConnectionHost(t, endpoints...)
-			h.getLatency = func() time.Duration { return latency }
+			h.GetLatency = func() time.Duration { return latency }
 			for range 5 {
 				expectError(t, h.do(newPut("k")).Err, nil)
 			}
@@ -53,17 +53,17 @@ func TestSingleConnectionIsServedByNodesThatAreAllSlow(t *testing.T) {
 
 func TestSingleConnectionKeepsAnEndpointWhoseWritesCommitSlowly(t *testing.T) {
 	h := newSingleConnectionHost(t, "a", "b", "c")
-	h.serve = func(sent attempt) *api.Response {
+	h.Serve = func(sent attempt) *api.Response {
 		if sent.Operation == api.Operation_OPERATION_PROBE {
 			return &api.Response{}
 		}
-		h.schedule(4*time.Second, func() { h.reply(sent, h.commitWrite(sent)) })
+		h.Schedule(4*time.Second, func() { h.Reply(sent, h.commitWrite(sent)) })
 		return nil
 	}
 	first := h.start(newPut("k"), 5*time.Second)
 	for index := 0; !first.isDone; index++ {
 		h.start(newPut(fmt.Sprint(index)), 0)
-		h.advance(100 * time.Millisecond)
+		h.Advance(100 * time.Millisecond)
 	}
 	expectError(t, first.Err, nil)
 	expectEqual(t, "dial count", h.dialCount, 0)
@@ -71,11 +71,11 @@ func TestSingleConnectionKeepsAnEndpointWhoseWritesCommitSlowly(t *testing.T) {
 
 func TestSingleConnectionLeavesFailedEndpointsOfASlowCluster(t *testing.T) {
 	h := newSingleConnectionHost(t, "a", "b", "c")
-	h.serve = func(attempt) *api.Response { return &api.Response{RetryAfterMs: 500} }
+	h.Serve = func(attempt) *api.Response { return &api.Response{RetryAfterMs: 500} }
 	expectError(t, h.do(newGet("k")).Err, nil)
-	contactIndex := h.session.contactIndex
+	seedIndex := h.getSeedIndex()
 	for offset := range 2 {
-		h.silent[h.session.contacts[(contactIndex+offset)%3].address] = true
+		h.Silent[h.core.pool.Peers[(seedIndex+offset)%3].Address] = true
 	}
 	expectAtMost(t, "wait", h.measureWait(h.start(newGet("k"), 0)), 9*time.Second)
 }

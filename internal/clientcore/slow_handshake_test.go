@@ -16,13 +16,13 @@ type slowHandshakeHost struct {
 }
 
 func (h *slowHandshakeHost) Send(address string, request *api.Request) {
-	if h.links[address] == nil {
-		h.handshakeEndsAt = h.now + h.handshakeDuration
+	if h.Links[address] == nil {
+		h.handshakeEndsAt = h.Time + h.handshakeDuration
 	}
 	// A node that is silent at the dial greets only with its first response.
-	h.silent[address] = true
+	h.Silent[address] = true
 	h.singleConnectionHost.Send(address, request)
-	h.silent[address] = false
+	h.Silent[address] = false
 }
 
 func TestSingleConnectionKeepsAnEndpointWhoseHandshakeIsSlow(t *testing.T) {
@@ -35,11 +35,11 @@ func TestSingleConnectionKeepsAnEndpointWhoseHandshakeTakesASecond(t *testing.T)
 
 func testSingleConnectionHandshake(t *testing.T, handshakeDuration time.Duration, reportRedial func(string, ...any)) {
 	h := &slowHandshakeHost{singleConnectionHost: newSingleConnectionHost(t, "x", "y", "z"), handshakeDuration: handshakeDuration}
-	h.session.host = h
-	h.getLatency = func() time.Duration { return max(h.handshakeEndsAt-h.now, 0) + roundTrip }
-	contact := h.session.contacts[h.session.contactIndex].address
+	h.host = h
+	h.GetLatency = func() time.Duration { return max(h.handshakeEndsAt-h.Time, 0) + roundTrip }
+	contact := h.core.pool.Peers[h.getSeedIndex()].Address
 	h.Disconnect(contact)
-	h.session.HandleLinkFailure(contact, true, errors.New("connection reset"))
+	h.core.HandleLinkFailure(contact, true, errors.New("connection reset"))
 	err := h.do(newGet("k")).Err
 	if h.dialCount > 1 {
 		reportRedial("%d dials with handshakes of %v, expected 1; the call's error: %v", h.dialCount, handshakeDuration, err)

@@ -14,7 +14,7 @@ func TestStalledPartitionLeavesAProxyRoomForOtherRenewals(t *testing.T) {
 	const poolSize, renewalsPerSecond = 16_384, 4000
 	h := newHarness(t, 2, Config{})
 	stalledPartition := h.do(newGet("k")).Partition
-	h.serve = func(sent attempt) *api.Response {
+	h.Serve = func(sent attempt) *api.Response {
 		if sent.Partition == uint64(stalledPartition) {
 			return nil
 		}
@@ -22,11 +22,11 @@ func TestStalledPartitionLeavesAProxyRoomForOtherRenewals(t *testing.T) {
 	}
 	for range 5 {
 		for range renewalsPerSecond {
-			h.session.Start(&Call{Request: newRenewal("k"), Timeout: time.Minute, ReturnsOverload: true, Handler: HandlerFunc(func(Result) {})})
+			h.core.Start(&Call{Request: newRenewal("k"), Timeout: time.Minute, ReturnsOverload: true, Handler: HandlerFunc(func(Result) {})})
 		}
-		h.advance(time.Second)
+		h.Advance(time.Second)
 	}
-	if h.session.renewalCount >= poolSize {
-		issue.Errorf("%d renewals of one stalled partition are unfinished, expected fewer than %d", h.session.renewalCount, poolSize)
+	if h.core.calls.CountRenewals() >= poolSize {
+		issue.Errorf("%d renewals of one stalled partition are unfinished, expected fewer than %d", h.core.calls.CountRenewals(), poolSize)
 	}
 }

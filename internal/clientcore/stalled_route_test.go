@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/clientcore/flow"
 	"github.com/epochkv/epochkv/internal/routing"
 )
 
 func (h *harness) findPartition(key string) routing.Partition {
-	partition, _, _ := h.routes.Find(routing.HashKey([]byte(key)))
+	partition, _, _ := h.Routes.Find(routing.HashKey([]byte(key)))
 	return partition
 }
 
@@ -19,23 +20,25 @@ func TestPartitionsWithoutAQuorumDelayNoCallToAnotherOfTheirOwner(t *testing.T) 
 	h := newHarness(t, 16, Config{})
 	h.warmUp()
 	healthy, hasQuorum := h.findPartition("k"), false
-	h.servesProbes, h.serve = true, func(sent attempt) *api.Response {
+	h.ServesProbes, h.Serve = true, func(sent attempt) *api.Response {
 		if !hasQuorum && routing.Partition(sent.Partition) != healthy {
 			return nil
 		}
 		return &api.Response{}
 	}
-	h.session.peers["a"].window.restart(h.now) // As after any call that has waited for backlogAge.
+	var backlog flow.Entry // Any call that has waited for a second limits the owner's window.
+	h.core.flow.Begin(&backlog, nil, &api.Request{}, false, flow.Options{IsExempt: true}, h.Time-2*time.Second)
+	h.core.flow.Hold(&backlog, h.core.router.List()[0], h.Time)
 	var longestWait time.Duration
 	var last *future
 	for index := range 20_000 {
 		if key := fmt.Sprint(index); h.findPartition(key) != healthy {
 			last = h.start(newGet(key), 15*time.Second)
 		}
-		if startedAt := h.now; index%50 == 0 {
-			h.session.Do(newPut("k"), 15*time.Second, func(Result) { longestWait = max(longestWait, h.now-startedAt) })
+		if startedAt := h.Time; index%50 == 0 {
+			h.core.Do(newPut("k"), 15*time.Second, func(Result) { longestWait = max(longestWait, h.Time-startedAt) })
 		}
-		h.advance(2 * time.Millisecond)
+		h.Advance(2 * time.Millisecond)
 	}
 	expectAtMost(t, "longest wait for the healthy partition", longestWait, 3*time.Second)
 	hasQuorum = true

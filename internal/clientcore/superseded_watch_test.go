@@ -13,24 +13,24 @@ func runWatchHandover(t *testing.T, delay time.Duration, responseIndex uint64) e
 	const quietVersion = 100
 	h := newHarness(t, 1, Config{})
 	h.warmUp()
-	h.serve = serveNothing
+	h.Serve = serveNothing
 	h.start(newGet("other"), 0)
 	watch := h.start(&api.Request{Operation: api.Operation_OPERATION_WATCH, Key: []byte("k"), AfterVersion: 1, WaitMs: 2000}, 0)
-	h.advance(10 * time.Millisecond)
-	h.setRoute(1, 2, "b", "c", "a")
-	h.serve = func(sent attempt) *api.Response {
+	h.Advance(10 * time.Millisecond)
+	h.SetRoute(1, 2, "b", "c", "a")
+	h.Serve = func(sent attempt) *api.Response {
 		if sent.Operation == api.Operation_OPERATION_WATCH && sent.AfterVersion < quietVersion {
 			return &api.Response{Status: api.Status_STATUS_HISTORY_LOST}
 		}
 		return &api.Response{}
 	}
-	read, polled := h.sent[0], h.sent[1]
-	h.reply(read, h.answer(read))
-	h.advance(delay)
-	redirect := h.answer(polled)
+	read, polled := h.Sent[0], h.Sent[1]
+	h.Reply(read, h.Answer(read))
+	h.Advance(delay)
+	redirect := h.Answer(polled)
 	redirect.CommitVersion = quietVersion
 	polled.CallId += responseIndex * api.RepeatCallIDStep
-	h.reply(polled, redirect)
+	h.Reply(polled, redirect)
 	h.expectIdle()
 	return h.wait(watch).Err
 }

@@ -52,25 +52,25 @@ func runWithOwner(t *testing.T, name string, sendsRetryAfter bool, rejectionDela
 		h := &overloadHarness{harness: newHarness(t, 1, Config{}), renewedAt: map[string]time.Duration{}}
 		h.warmUp()
 		h.resetOutcomes()
-		h.servesProbes = true
+		h.ServesProbes = true
 		rejectedAt := -time.Hour
-		h.serve = func(sent attempt) *api.Response {
-			if sent.Operation == api.Operation_OPERATION_GET && h.busyUntil-h.now > rejectionDelay {
-				rejectedAt = h.now
+		h.Serve = func(sent attempt) *api.Response {
+			if sent.Operation == api.Operation_OPERATION_GET && h.busyUntil-h.Time > rejectionDelay {
+				rejectedAt = h.Time
 				return newRetryAfter()
 			}
-			h.busyUntil = max(h.busyUntil, h.now) + serviceTime
+			h.busyUntil = max(h.busyUntil, h.Time) + serviceTime
 			response := &api.Response{TtlMs: uint32(overloadTTL.Milliseconds())}
-			if sendsRetryAfter && !sent.IsRenewal() && (h.busyUntil > h.now+overloadLatency || h.now < rejectedAt+time.Second) {
+			if sendsRetryAfter && !sent.IsRenewal() && (h.busyUntil > h.Time+overloadLatency || h.Time < rejectedAt+time.Second) {
 				response.RetryAfterMs, response.BatchLimit = 20, 300
 			}
-			h.schedule(h.busyUntil-h.now, func() { h.reply(sent, response) })
+			h.Schedule(h.busyUntil-h.Time, func() { h.Reply(sent, response) })
 			return nil
 		}
 		test(t, h)
 		h.expectIdle()
-		expectEqual(t, "redial count", len(h.disconnected), 0)
-		for _, sent := range h.sent {
+		expectEqual(t, "redial count", len(h.Disconnected), 0)
+		for _, sent := range h.Sent {
 			expectEqual(t, "allow_forwarding", sent.AllowForwarding, false)
 		}
 	})
@@ -79,9 +79,9 @@ func runWithOwner(t *testing.T, name string, sendsRetryAfter bool, rejectionDela
 func (h *overloadHarness) resetOutcomes() { h.reads, h.renewals = &outcomes{}, &outcomes{} }
 
 func (h *overloadHarness) startSheddable(request *api.Request, counts *outcomes, onSuccess func()) {
-	startedAt := h.now
-	h.session.Start(&Call{Request: request, Timeout: 15 * time.Second, IsSheddable: true, Handler: HandlerFunc(func(result Result) {
-		counts.longestWait = max(counts.longestWait, h.now-startedAt)
+	startedAt := h.Time
+	h.core.Start(&Call{Request: request, Timeout: 15 * time.Second, IsSheddable: true, Handler: HandlerFunc(func(result Result) {
+		counts.longestWait = max(counts.longestWait, h.Time-startedAt)
 		if result.Err == nil {
 			counts.successCount++
 			onSuccess()
@@ -106,16 +106,16 @@ func (h *overloadHarness) offer(rate int, duration time.Duration) {
 	for index := range int(duration) * rate / int(time.Second) {
 		if index%4 == 0 {
 			h.renewalCount++
-			key, startedAt := fmt.Sprint(h.renewalCount%leaseCount), h.now
-			h.renewedAt[key] = cmp.Or(h.renewedAt[key], h.now-overloadTTL/renewalsPerTTL)
-			if age := h.now - h.renewedAt[key]; age >= overloadTTL {
+			key, startedAt := fmt.Sprint(h.renewalCount%leaseCount), h.Time
+			h.renewedAt[key] = cmp.Or(h.renewedAt[key], h.Time-overloadTTL/renewalsPerTTL)
+			if age := h.Time - h.renewedAt[key]; age >= overloadTTL {
 				h.t.Fatalf("lease %s has not been renewed for %v", key, age)
 			}
 			h.startSheddable(newRenewal(key), h.renewals, func() { h.renewedAt[key] = startedAt })
 		} else {
 			h.startRead()
 		}
-		h.advance(time.Second / time.Duration(rate))
+		h.Advance(time.Second / time.Duration(rate))
 	}
 }
 
@@ -123,9 +123,9 @@ func TestRejectionsOfReadsCauseFewFurtherRequests(t *testing.T) {
 	runWithOwner(t, "rejects", true, 50*time.Millisecond, func(t *testing.T, h *overloadHarness) {
 		h.offer(2000, 5*time.Second)
 		h.resetOutcomes()
-		earlierCount := len(h.sent)
+		earlierCount := len(h.Sent)
 		h.offer(2000, 20*time.Second)
-		expectAtMost(t, "request count for a capacity of 20,000", len(h.sent)-earlierCount, 22_000)
+		expectAtMost(t, "request count for a capacity of 20,000", len(h.Sent)-earlierCount, 22_000)
 		expectEqual(t, "shed renewals", h.renewals.shedCount, 0)
 		expectAtMost(t, "longest renewal", h.renewals.longestWait, time.Second)
 	})
@@ -135,9 +135,9 @@ func TestOverloadShedsReadsQuicklyAndKeepsRenewals(t *testing.T) {
 	runWithBothOwners(t, func(t *testing.T, h *overloadHarness) {
 		h.offer(2000, 5*time.Second)
 		h.resetOutcomes()
-		reads, renewals, sentCount := h.reads, h.renewals, len(h.sent)
+		reads, renewals, sentCount := h.reads, h.renewals, len(h.Sent)
 		h.offer(2000, 20*time.Second)
-		expectAtMost(t, "request count for a capacity of 20,000", len(h.sent)-sentCount, 22_000)
+		expectAtMost(t, "request count for a capacity of 20,000", len(h.Sent)-sentCount, 22_000)
 		h.resetOutcomes()
 		h.offer(500, 2*time.Second)
 		expectEqual(t, "shed renewals", renewals.shedCount, 0)
@@ -160,7 +160,7 @@ func TestOverloadByRenewalsLosesNoLease(t *testing.T) {
 		renewalCount := h.renewals.successCount + earlier.successCount - earlierCount // All that have succeeded in those 20 s.
 		h.expectIdle()
 		expectAtMost(t, "capacity not used by renewals", 20_000-renewalCount, 0)
-		expectEqual(t, "any retry", slices.ContainsFunc(h.sent, func(sent attempt) bool { return sent.IsRetry }), false)
+		expectEqual(t, "any retry", slices.ContainsFunc(h.Sent, func(sent attempt) bool { return sent.IsRetry }), false)
 		expectAtMost(t, "longest renewal", h.renewals.longestWait, 2*time.Second)
 	})
 }
@@ -180,10 +180,10 @@ func TestBatchesWaitAndSucceed(t *testing.T) {
 
 func TestClosedLoopWaitsAndSucceeds(t *testing.T) {
 	runWithBothOwners(t, func(t *testing.T, h *overloadHarness) {
-		endAt := h.now + 20*time.Second
+		endAt := h.Time + 20*time.Second
 		var repeatRead func()
 		repeatRead = func() {
-			if h.now < endAt {
+			if h.Time < endAt {
 				h.startSheddable(newGet(h.newKey()), h.reads, repeatRead)
 			}
 		}
@@ -199,8 +199,8 @@ func TestClosedLoopWaitsAndSucceeds(t *testing.T) {
 func TestHeldCallsFollowANewRoute(t *testing.T) {
 	runWithBothOwners(t, func(t *testing.T, h *overloadHarness) {
 		h.offer(2000, 3*time.Second)
-		h.serveStatuses()
-		h.split(1)
+		h.ServeStatuses()
+		h.Split(1)
 		h.expectIdle()
 		expectEqual(t, "ended reads", h.reads.successCount+h.reads.shedCount, 4500)
 	})
@@ -210,7 +210,7 @@ func TestHeldCallsFollowANewRoute(t *testing.T) {
 func newRejectingHarness(t *testing.T) *harness {
 	h := newHarness(t, 1, Config{})
 	h.warmUp()
-	h.serve = func(sent attempt) *api.Response {
+	h.Serve = func(sent attempt) *api.Response {
 		if sent.IsRenewal() {
 			return &api.Response{}
 		}
@@ -223,17 +223,17 @@ func TestLightClientSendsOneRequestForEachRetryAfter(t *testing.T) {
 	h := &overloadHarness{harness: newRejectingHarness(t), renewedAt: map[string]time.Duration{}}
 	h.resetOutcomes()
 	h.offer(80, 10*time.Second)
-	expectAtMost(t, "GET count", len(h.getSent(api.Operation_OPERATION_GET)), int(10*time.Second/testRetryAfter))
-	expectEqual(t, "ROUTES count", len(h.getSent(api.Operation_OPERATION_ROUTES)), 0)
-	expectAtMost(t, "backlog", h.session.callCount, 30)
+	expectAtMost(t, "GET count", len(h.GetSent(api.Operation_OPERATION_GET)), int(10*time.Second/testRetryAfter))
+	expectEqual(t, "ROUTES count", len(h.GetSent(api.Operation_OPERATION_ROUTES)), 0)
+	expectAtMost(t, "backlog", h.core.budget.CallCount, 30)
 	expectEqual(t, "longest renewal", h.renewals.longestWait, roundTrip)
 }
 
 func TestCloseEndsAHeldWriteAsNotApplied(t *testing.T) {
 	h := newRejectingHarness(t)
 	put := h.start(newPut("k"), 0)
-	h.advance(testRetryAfter / 2)
-	h.session.Close()
+	h.Advance(testRetryAfter / 2)
+	h.core.Close()
 	expectError(t, put.Err, ErrClosed)
 	h.expectIdle()
 }
@@ -241,26 +241,26 @@ func TestCloseEndsAHeldWriteAsNotApplied(t *testing.T) {
 func TestCallThatReturnsOverloadDelaysNoOther(t *testing.T) {
 	h := newRejectingHarness(t)
 	var result Result
-	h.session.Start(&Call{Request: newPut("k"), ReturnsOverload: true, Handler: HandlerFunc(func(end Result) { result = end })})
-	h.advance(roundTrip)
+	h.core.Start(&Call{Request: newPut("k"), ReturnsOverload: true, Handler: HandlerFunc(func(end Result) { result = end })})
+	h.Advance(roundTrip)
 	expectError(t, result.Err, ErrTooManyRequests)
 	expectEqual(t, "retry_after_ms", result.Response.RetryAfterMs, newRetryAfter().RetryAfterMs)
 	h.start(newGet("k"), 0)
-	expectEqual(t, "request count", len(h.sent), 2)
+	expectEqual(t, "request count", len(h.Sent), 2)
 }
 
 func TestEachAttemptHasTheRemainingTimeout(t *testing.T) {
 	h := newRejectingHarness(t)
 	h.wait(h.start(newGet("k"), 150*time.Millisecond))
-	expectEqual(t, "timeout_ms", [2]uint32{h.sent[0].TimeoutMs, h.sent[1].TimeoutMs}, [2]uint32{150, 49})
+	expectEqual(t, "timeout_ms", [2]uint32{h.Sent[0].TimeoutMs, h.Sent[1].TimeoutMs}, [2]uint32{150, 49})
 }
 
 func TestRejectedWriteTakesTheNewestSeenVersion(t *testing.T) {
 	h := newRejectingHarness(t)
 	h.start(newPut("k"), 0)
-	h.commitVersion = 99
-	h.advance(maxSeenVersionAge + time.Second)
-	puts := h.getSent(api.Operation_OPERATION_PUT)
+	h.CommitVersion = 99
+	h.Advance(maxSeenVersionAge + time.Second)
+	puts := h.GetSent(api.Operation_OPERATION_PUT)
 	expectEqual(t, "seen_version", puts[len(puts)-1].SeenVersion, 99)
 }
 
@@ -268,32 +268,32 @@ func TestSlowDiskThrottlesNoWrite(t *testing.T) {
 	const writeCount = 1000
 	h := newHarness(t, 1, Config{})
 	h.warmUp()
-	h.serve = func(sent attempt) *api.Response {
-		h.schedule(2*overloadLatency, func() { h.reply(sent, h.commitWrite(sent)) })
+	h.Serve = func(sent attempt) *api.Response {
+		h.Schedule(2*overloadLatency, func() { h.Reply(sent, h.commitWrite(sent)) })
 		return nil
 	}
 	for range writeCount {
-		h.advance(10 * time.Millisecond)
+		h.Advance(10 * time.Millisecond)
 		h.start(newPut("k"), 0)
 	}
-	expectEqual(t, "PUT count", len(h.getSent(api.Operation_OPERATION_PUT)), writeCount)
+	expectEqual(t, "PUT count", len(h.GetSent(api.Operation_OPERATION_PUT)), writeCount)
 }
 
 func TestRenewalNeedsNoProbeUnderOverload(t *testing.T) {
 	h := newRejectingHarness(t)
 	h.start(newGet("k"), 0)
-	h.advance(2 * maxSeenVersionAge)
+	h.Advance(2 * maxSeenVersionAge)
 	expectError(t, h.do(newRenewal("k")).Err, nil)
-	expectEqual(t, "PROBE count", len(h.getSent(api.Operation_OPERATION_PROBE)), 0)
+	expectEqual(t, "PROBE count", len(h.GetSent(api.Operation_OPERATION_PROBE)), 0)
 }
 
 func TestRenewalUnderOverloadProbesForASeenVersionPastTheRetention(t *testing.T) {
 	h := newRejectingHarness(t)
 	h.start(newGet("k"), 0)
-	h.advance(api.OutcomeRetention + 5*time.Second)
-	expectEqual(t, "recent overload", h.session.overload.isRecent(h.now), true)
+	h.Advance(api.OutcomeRetention + 5*time.Second)
+	expectEqual(t, "recent overload", h.core.flow.IsOverloadRecent(h.Time), true)
 	expectError(t, h.do(newRenewal("k")).Err, nil)
-	expectEqual(t, "PROBE count", len(h.getSent(api.Operation_OPERATION_PROBE)), 1)
+	expectEqual(t, "PROBE count", len(h.GetSent(api.Operation_OPERATION_PROBE)), 1)
 }
 
 // The oldest held calls leave first, so after a long outage each of them times out before its response arrives.
@@ -310,15 +310,15 @@ func TestLateResponsesEndAThrottle(t *testing.T) {
 			h := &overloadHarness{harness: newHarness(t, 1, Config{})}
 			h.warmUp()
 			serveAfter := func(latency time.Duration, response *api.Response) {
-				h.serve = func(sent attempt) *api.Response {
-					h.schedule(latency, func() { h.reply(sent, response.CloneVT()) })
+				h.Serve = func(sent attempt) *api.Response {
+					h.Schedule(latency, func() { h.Reply(sent, response.CloneVT()) })
 					return nil
 				}
 			}
 			offerReads := func(duration time.Duration) {
 				for range duration / interval {
 					h.start(newGet(h.newKey()), timeout)
-					h.advance(interval)
+					h.Advance(interval)
 				}
 			}
 			serveAfter(last.latency, last.response)
@@ -339,8 +339,8 @@ func TestLongerPathShedsNoCall(t *testing.T) {
 	h := &overloadHarness{harness: newHarness(t, 1, Config{}), renewedAt: map[string]time.Duration{}}
 	h.warmUp()
 	h.resetOutcomes()
-	h.serve = func(sent attempt) *api.Response {
-		h.schedule(400*time.Millisecond, func() { h.reply(sent, &api.Response{}) })
+	h.Serve = func(sent attempt) *api.Response {
+		h.Schedule(400*time.Millisecond, func() { h.Reply(sent, &api.Response{}) })
 		return nil
 	}
 	h.offer(100, 10*time.Second)
@@ -360,9 +360,9 @@ func TestClosedLoopThatRampsUpWaitsAndSucceeds(t *testing.T) {
 				for range stepSize {
 					h.startSheddable(test.newRequest(h.newKey()), counts, func() {})
 				}
-				h.advance(test.stepInterval)
+				h.Advance(test.stepInterval)
 			}
-			h.serveStatuses()
+			h.ServeStatuses()
 			h.expectIdle()
 			expectEqual(t, "success count", counts.successCount, stepCount*stepSize)
 		})
@@ -372,7 +372,7 @@ func TestClosedLoopThatRampsUpWaitsAndSucceeds(t *testing.T) {
 func TestNoLeaseHasTwoRenewalsInARowShed(t *testing.T) {
 	h := &overloadHarness{harness: newRejectingHarness(t)}
 	h.resetOutcomes()
-	h.serve = func(attempt) *api.Response {
+	h.Serve = func(attempt) *api.Response {
 		return &api.Response{TtlMs: uint32(overloadTTL.Milliseconds()), RetryAfterMs: 2000, BatchLimit: 1}
 	}
 	for index := range 3000 {
@@ -380,9 +380,9 @@ func TestNoLeaseHasTwoRenewalsInARowShed(t *testing.T) {
 			h.startSheddable(newRenewal("k"), h.renewals, func() {})
 		}
 		h.startRead()
-		h.advance(10 * time.Millisecond)
+		h.Advance(10 * time.Millisecond)
 	}
-	h.serveStatuses()
+	h.ServeStatuses()
 	h.expectIdle()
 	expectEqual(t, "shed and successful renewals", [2]int{h.renewals.shedCount, h.renewals.successCount}, [2]int{3, 3})
 }
@@ -391,14 +391,14 @@ func TestPauseOnSuccessFormsBatchesAndShedsTheirExcess(t *testing.T) {
 	for _, batchLimit := range []uint32{0, 5} {
 		h := &overloadHarness{harness: newRejectingHarness(t)}
 		h.resetOutcomes()
-		h.serve = func(attempt) *api.Response { return &api.Response{RetryAfterMs: 1000, BatchLimit: batchLimit} }
+		h.Serve = func(attempt) *api.Response { return &api.Response{RetryAfterMs: 1000, BatchLimit: batchLimit} }
 		for range 600 {
 			h.startRead()
-			h.advance(50 * time.Millisecond)
+			h.Advance(50 * time.Millisecond)
 		}
 		sendTimes := map[time.Duration]bool{}
-		for _, sent := range h.sent {
-			sendTimes[sent.sentAt] = true
+		for _, sent := range h.Sent {
+			sendTimes[sent.SentAt] = true
 		}
 		h.expectIdle()
 		expectEqual(t, "batch count in 30 s", len(sendTimes), 30)

@@ -9,32 +9,32 @@ import (
 
 // closeUnused returns the addresses whose connections the session closes as unused.
 func (h *harness) closeUnused() []string {
-	h.disconnected = nil
-	h.session.CloseUnusedConnections()
-	return h.disconnected
+	h.Disconnected = nil
+	h.core.CloseUnusedConnections()
+	return h.Disconnected
 }
 
 func TestOnlyFormerOwnersAndContactsAreUnused(t *testing.T) {
 	h := newHarness(t, 1, Config{})
-	h.setRoute(1, 1, "d", "e", "f")
+	h.SetRoute(1, 1, "d", "e", "f")
 	h.warmUp()
-	contact := h.session.selectContact().address
-	h.setRoute(1, 2, "e", "d", "f")
+	contact := h.core.pool.SelectSeed().Address
+	h.SetRoute(1, 2, "e", "d", "f")
 	h.warmUp()
 	expectEqual(t, "unused addresses at once", len(h.closeUnused()), 0)
-	h.advance(5 * time.Second)
+	h.Advance(5 * time.Second)
 	expectEqual(t, "unused addresses", fmt.Sprint(h.closeUnused()), fmt.Sprint([]string{contact, "d"}))
-	h.advance(4 * time.Second)
+	h.Advance(4 * time.Second)
 	expectEqual(t, "unused addresses after their closing", len(h.closeUnused()), 0)
 }
 
 func TestIdleOwnerIsClosedUntilItsTimeoutCoversTheClientsPeriod(t *testing.T) {
 	h := newHarness(t, 1, Config{})
-	h.setRoute(1, 1, "d", "e", "f")
+	h.SetRoute(1, 1, "d", "e", "f")
 	closeCount := 0
 	for range 10 {
 		h.warmUp()
-		h.advance(time.Minute)
+		h.Advance(time.Minute)
 		if slices.Contains(h.closeUnused(), "d") {
 			closeCount++
 		}
@@ -44,10 +44,10 @@ func TestIdleOwnerIsClosedUntilItsTimeoutCoversTheClientsPeriod(t *testing.T) {
 
 func TestNodeThatOwesAResponseIsNotUnused(t *testing.T) {
 	h := newHarness(t, 1, Config{})
-	h.setRoute(1, 1, "d", "e", "f")
+	h.SetRoute(1, 1, "d", "e", "f")
 	h.warmUp()
-	h.silent["d"], h.silent["e"], h.silent["f"] = true, true, true
+	h.Silent["d"], h.Silent["e"], h.Silent["f"] = true, true, true
 	h.start(newGet("k"), 0)
-	h.advance(time.Minute)
+	h.Advance(time.Minute)
 	expectEqual(t, "owner is unused", slices.Contains(h.closeUnused(), "d"), false)
 }

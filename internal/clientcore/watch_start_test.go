@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/testing/clientmock"
 	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
@@ -14,17 +15,17 @@ import (
 // owners. Unless hasFailedOver is set, they still own their partitions, and the replicas forward to them.
 func measureWatchStart(t *testing.T, ownerCount int, hasFailedOver bool) time.Duration {
 	h := newHarness(t, 32, Config{})
-	affected := h.layout.Roots()[:ownerCount]
+	affected := h.Layout.Roots()[:ownerCount]
 	for _, partition := range affected {
-		h.setRoute(partition, 1, fmt.Sprint("owner", partition), "b", "c")
+		h.SetRoute(partition, 1, fmt.Sprint("owner", partition), "b", "c")
 	}
-	for _, partition := range h.layout.Roots() {
+	for _, partition := range h.Layout.Roots() {
 		expectError(t, h.do(&api.Request{Operation: api.Operation_OPERATION_LIST, Partition: uint64(partition)}).Err, nil)
 	}
 	for _, partition := range affected {
-		h.silent[fmt.Sprint("owner", partition)] = true
+		h.Silent[fmt.Sprint("owner", partition)] = true
 		if hasFailedOver {
-			h.setRoute(partition, 2, "b", "c")
+			h.SetRoute(partition, 2, "b", "c")
 		}
 	}
 	return h.measurePrefixWatchStart()
@@ -32,7 +33,7 @@ func measureWatchStart(t *testing.T, ownerCount int, hasFailedOver bool) time.Du
 
 // measurePrefixWatchStart returns the time that a prefix watch takes to start if each SUBSCRIBE covers one partition.
 func (h *harness) measurePrefixWatchStart() time.Duration {
-	h.serve = func(sent attempt) *api.Response {
+	h.Serve = func(sent attempt) *api.Response {
 		if sent.Operation == api.Operation_OPERATION_WATCH {
 			return nil
 		} else if sent.Operation != api.Operation_OPERATION_SUBSCRIBE {
@@ -44,10 +45,10 @@ func (h *harness) measurePrefixWatchStart() time.Duration {
 			DroppedPartitions: others, Notifications: []*api.Notification{{Partition: sent.Partition, Version: 1}},
 		}}
 	}
-	h.advance(3 * time.Second)
-	startedAt := h.now
-	h.runUntil("the watch's start", h.session.Watch(WatchOptions{IsPrefix: true}, func() {}).IsStarted)
-	return h.now - startedAt
+	h.Advance(3 * time.Second)
+	startedAt := h.Time
+	h.RunUntil("the watch's start", h.core.Watch(WatchOptions{IsPrefix: true}, func() {}).IsStarted)
+	return h.Time - startedAt
 }
 
 func TestPrefixWatchStartsInTimeAfterARackLoss(t *testing.T) {
@@ -68,10 +69,10 @@ func TestPrefixWatchStartsInTimeIfManyOwnersNeedARelay(t *testing.T) {
 func testWatchStartOnHealthyOwners(t *testing.T, roundTripTime time.Duration, report func(string, ...any)) {
 	const ownerCount, limit = 48, 10 * time.Second
 	h := newHarness(t, ownerCount, Config{})
-	for _, partition := range h.layout.Roots() {
-		h.setRoute(partition, 1, fmt.Sprint("owner", partition), "b", "c")
+	for _, partition := range h.Layout.Roots() {
+		h.SetRoute(partition, 1, fmt.Sprint("owner", partition), "b", "c")
 	}
-	h.getLatency = func() time.Duration { return roundTripTime }
+	h.GetLatency = func() time.Duration { return roundTripTime }
 	duration := h.measurePrefixWatchStart()
 	expectAtMost(t, "time for each owner", duration/ownerCount, 2*roundTripTime)
 	if duration > limit {
@@ -91,19 +92,19 @@ func TestPrefixWatchStartsInTimeOnManyDistantOwners(t *testing.T) {
 func TestHeldFirstCheckpointIsNeitherResentNorTakenForLoad(t *testing.T) {
 	h := newHarness(t, 1, Config{})
 	h.warmUp()
-	h.serve = func(sent attempt) *api.Response {
+	h.Serve = func(sent attempt) *api.Response {
 		if sent.Operation != api.Operation_OPERATION_SUBSCRIBE {
 			return &api.Response{}
 		}
-		h.schedule(maxHoldTime, func() { h.reply(sent, newCheckpoint(sent, 1)) })
+		h.Schedule(maxHoldTime, func() { h.Reply(sent, clientmock.NewCheckpoint(sent, 1)) })
 		return nil
 	}
-	watch := h.session.Watch(WatchOptions{IsPrefix: true}, func() {})
+	watch := h.core.Watch(WatchOptions{IsPrefix: true}, func() {})
 	for range 9 {
-		h.advance(maxHoldTime / 10)
+		h.Advance(maxHoldTime / 10)
 		expectError(t, h.do(newGet("k")).Err, nil)
 	}
-	h.runUntil("the watch's start", watch.IsStarted)
-	expectEqual(t, "SUBSCRIBE count", len(h.getSent(api.Operation_OPERATION_SUBSCRIBE)), 1)
-	expectEqual(t, "areAnswersPrompt", h.session.areAnswersPrompt(), true)
+	h.RunUntil("the watch's start", watch.IsStarted)
+	expectEqual(t, "SUBSCRIBE count", len(h.GetSent(api.Operation_OPERATION_SUBSCRIBE)), 1)
+	expectEqual(t, "IsLatencyLow", h.core.pool.IsLatencyLow(), true)
 }

@@ -13,9 +13,9 @@ func newDelayingHarness(t *testing.T, latency time.Duration) *overloadHarness {
 	h := &overloadHarness{harness: newHarness(t, 1, Config{}), renewedAt: map[string]time.Duration{}}
 	h.warmUp()
 	h.resetOutcomes()
-	h.servesProbes = true
-	h.serve = func(sent attempt) *api.Response {
-		h.schedule(latency, func() { h.reply(sent, &api.Response{}) })
+	h.ServesProbes = true
+	h.Serve = func(sent attempt) *api.Response {
+		h.Schedule(latency, func() { h.Reply(sent, &api.Response{}) })
 		return nil
 	}
 	return h
@@ -37,7 +37,7 @@ func TestDelayThatTheClientDoesNotCauseShedsNoCall(t *testing.T) {
 
 func TestStallBeforeAnOverloadDoesNotCountAsDistance(t *testing.T) {
 	runWithOwner(t, "only slow", false, noDeadline, func(t *testing.T, h *overloadHarness) {
-		h.busyUntil = h.now + time.Second
+		h.busyUntil = h.Time + time.Second
 		h.offer(2000, 10*time.Second)
 		h.resetOutcomes()
 		h.offer(2000, 10*time.Second)
@@ -48,31 +48,31 @@ func TestStallBeforeAnOverloadDoesNotCountAsDistance(t *testing.T) {
 func TestBacklogOfAnOutageLeavesGradually(t *testing.T) {
 	const latency, backlogCount = 50 * time.Millisecond, 2000
 	h := newDelayingHarness(t, latency)
-	h.silent = map[string]bool{"a": true, "b": true, "c": true}
+	h.Silent = map[string]bool{"a": true, "b": true, "c": true}
 	h.startRead()
-	h.advance(time.Second)
+	h.Advance(time.Second)
 	for range backlogCount {
 		h.startRead()
 	}
-	h.advance(2 * time.Second)
-	clear(h.silent)
+	h.Advance(2 * time.Second)
+	clear(h.Silent)
 	for h.reads.successCount == 0 {
-		h.advance(latency / 2)
+		h.Advance(latency / 2)
 	}
-	expectAtMost(t, "GET count after one round trip", len(h.getSent(api.Operation_OPERATION_GET)), 4*minWindow)
-	h.advance(10 * latency)
+	expectAtMost(t, "GET count after one round trip", len(h.GetSent(api.Operation_OPERATION_GET)), 4*minWindow)
+	h.Advance(10 * latency)
 	expectAtMost(t, "unanswered reads after ten more", backlogCount-h.reads.successCount, 0)
 }
 
 func TestRenewalThatHasWaitedForItsOwnerNeedsNoProbe(t *testing.T) {
 	h := newDelayingHarness(t, roundTrip)
-	h.silent = map[string]bool{"a": true, "b": true, "c": true}
+	h.Silent = map[string]bool{"a": true, "b": true, "c": true}
 	h.start(newGet("k"), time.Second)
-	h.advance(2 * time.Second)
+	h.Advance(2 * time.Second)
 	renewal := h.start(newRenewal("k"), 15*time.Second)
-	h.advance(maxSeenVersionAge)
-	probeCount := len(h.getSent(api.Operation_OPERATION_PROBE))
-	clear(h.silent)
+	h.Advance(maxSeenVersionAge)
+	probeCount := len(h.GetSent(api.Operation_OPERATION_PROBE))
+	clear(h.Silent)
 	expectError(t, h.wait(renewal).Err, nil)
-	expectEqual(t, "PROBE count", len(h.getSent(api.Operation_OPERATION_PROBE)), probeCount)
+	expectEqual(t, "PROBE count", len(h.GetSent(api.Operation_OPERATION_PROBE)), probeCount)
 }

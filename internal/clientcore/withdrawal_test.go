@@ -10,11 +10,11 @@ import (
 func TestWithdrawalResolvesInTheScopeOfItsEnqueue(t *testing.T) {
 	const scope = 5
 	h := newHarness(t, 1, Config{})
-	h.serve = serveNothing
+	h.Serve = serveNothing
 	options := LeaseOptions{Key: []byte("k"), Holder: []byte("h"), TTL: testTTL, Waits: true, Scope: scope}
-	acquisition := h.session.Acquire(options, func(*Lease, Result) {})
-	h.advance(50 * roundTrip)
-	h.serve = func(sent attempt) *api.Response {
+	acquisition := h.core.Acquire(options, func(*Lease, Result) {})
+	h.Advance(50 * roundTrip)
+	h.Serve = func(sent attempt) *api.Response {
 		if sent.Operation == api.Operation_OPERATION_RESOLVE && sent.Scope != scope {
 			return &api.Response{Status: api.Status_STATUS_NEVER_APPLIED}
 		}
@@ -22,7 +22,7 @@ func TestWithdrawalResolvesInTheScopeOfItsEnqueue(t *testing.T) {
 	}
 	acquisition.Cancel(context.Canceled)
 	h.expectIdle()
-	expectEqual(t, "LOCK_CANCEL count", len(h.getSent(api.Operation_OPERATION_LOCK_CANCEL)), 1)
+	expectEqual(t, "LOCK_CANCEL count", len(h.GetSent(api.Operation_OPERATION_LOCK_CANCEL)), 1)
 }
 
 func TestFailedAcquisitionIsUnknownIfItMayHaveBeenGranted(t *testing.T) {
@@ -40,7 +40,7 @@ func TestFailedAcquisitionIsUnknownIfItMayHaveBeenGranted(t *testing.T) {
 			h := newHarness(t, 1, Config{})
 			h.serveScript(script...)
 			waiter := h.startAcquisition(true)
-			h.advance(50 * roundTrip)
+			h.Advance(50 * roundTrip)
 			waiter.Cancel(context.Canceled)
 			expectError(t, h.waitForAcquisition(waiter).err, ErrUnknown)
 		})

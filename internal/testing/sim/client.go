@@ -21,7 +21,7 @@ type client struct {
 	executor
 	endpoint
 	id          uint32
-	session     *clientcore.Session
+	session     *clientcore.Core
 	connections map[string]*connection
 	calls       callTracker
 	// tickAt is the time of the earliest scheduled Tick, if it is in the future.

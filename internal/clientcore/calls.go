@@ -1,0 +1,62 @@
+package clientcore
+
+import (
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/clientcore/calls"
+	"github.com/epochkv/epochkv/internal/clientcore/flow"
+)
+
+// Call is one operation with all its attempts.
+type Call = calls.Call
+
+// Result is the end of a call.
+type Result = calls.Result
+
+// HandlerFunc is a function as a Call's Handler.
+type HandlerFunc = calls.HandlerFunc
+
+// SendQueue is implemented by a Host that can hold a request back after Send has returned.
+type SendQueue = calls.SendQueue
+
+// SendBuffer is implemented by a Host whose Send can outpace its connections.
+type SendBuffer = flow.SendBuffer
+
+// MinSharedValueBytes is the size above which Config.SharesValues applies.
+const MinSharedValueBytes = calls.MinSharedValueBytes
+
+// Start begins call, which must not be active.
+func (c *Core) Start(call *Call) { c.calls.Start(call) }
+
+// Do starts a new Call with the given fields.
+func (c *Core) Do(request *api.Request, timeout time.Duration, onDone func(Result)) *Call {
+	return c.calls.Do(request, timeout, onDone)
+}
+
+// Cancel ends call with cause, or with an UnknownError if it is a write that may apply. It ignores an ended call.
+func (c *Core) Cancel(call *Call, cause error) { c.calls.Cancel(call, cause) }
+
+// Abandon lets the write call go on although its caller has been told ErrUnknown, and holds back the later calls on
+// its keys until it ends. It ignores an ended call.
+func (c *Core) Abandon(call *Call) { c.calls.Abandon(call) }
+
+// HandleResponse receives a response from the node at address. The Core and its callbacks may keep it,
+// unless it has is_repeated: of those they keep only the events.
+func (c *Core) HandleResponse(address string, response *api.Response) {
+	c.calls.HandleResponse(address, response)
+}
+
+// FindCall returns the call that a response with callID would go to, or nil. It lets a driver prefetch that call.
+func (c *Core) FindCall(callID uint64) *Call { return c.calls.FindCall(callID) }
+
+// HasRenewals reports whether a renewal has started and not ended.
+func (c *Core) HasRenewals() bool { return c.calls.CountRenewals() > 0 }
+
+// IncludeEarlierCalls returns the error of result as it applies to the write that request names.
+func IncludeEarlierCalls(request *api.Request, result Result) error {
+	return calls.IncludeEarlierCalls(request, result)
+}
+
+// GetTTLMilliseconds converts ttl for a request. A value outside the field's range stays outside the allowed range.
+func GetTTLMilliseconds(ttl time.Duration) uint32 { return calls.GetMilliseconds(ttl) }

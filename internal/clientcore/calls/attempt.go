@@ -1,0 +1,189 @@
+package calls
+
+import (
+	"errors"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/clientcore/failure"
+	"github.com/epochkv/epochkv/internal/clientcore/scheduler"
+)
+
+const (
+	// maxSeenVersionAge leaves a write all of api.OutcomeRetention in which to retry.
+	maxSeenVersionAge = api.MaxSeenVersionAge
+	// seenVersionTimeout stops the probes for a seen version once no write is left to wait for them.
+	seenVersionTimeout = 8 * time.Second
+	minBackoff         = 4 * time.Millisecond
+	maxBackoff         = 512 * time.Millisecond
+)
+
+// dispatch sends the next attempt of call, or files the call where it waits for what it lacks.
+func (e *Engine) dispatch(call *Call) {
+	if call.state == stateInFlight {
+		e.supersedeAttempt(call)
+	}
+	call.leaveQueue()
+	if e.isClosed {
+		e.fail(call, failure.ErrClosed)
+		return
+	}
+	if err := e.router.CheckCluster(call.Request.ClusterId); err != nil {
+		e.fail(call, err)
+		return
+	}
+	if len(e.barriers)+len(e.keyedWrites) > 0 && (e.waitForBarrier(call) || e.waitForKeyedWrites(call)) {
+		return
+	}
+	route, err := e.findRoute(call)
+	call.route = route
+	switch {
+	case err != nil:
+		e.fail(call, err)
+	case route == nil:
+		e.block(call, &e.unrouted)
+		e.router.StartLookup()
+	case call.behavior.Answer != nil:
+		e.finish(call, call.behavior.Answer(&route.Route), nil)
+	default:
+		e.sendAttempt(call)
+	}
+}
+
+// findRoute returns the partition of call, or nil if the cache lacks its route.
+func (e *Engine) findRoute(call *Call) (*partition, error) {
+	if call.partition == 0 {
+		return getPartition(e.router.Find(call.hash)), nil
+	}
+	route, err := e.router.FindPartition(call.partition, &call.hash)
+	return getPartition(route), err
+}
+
+// needsSeenVersion reports whether the next attempt takes the newest seen version, because no earlier one can apply.
+// A call with an idempotency key may repeat an earlier call, whose outcome is certain to outlast only its grace period.
+func (c *Call) needsSeenVersion(now time.Duration) bool {
+	return c.isWrite && !c.isInDoubt && !c.hasCallerSeenVersion && (!c.IsKeyed() || now-c.startedAt < api.IdempotencyGracePeriod)
+}
+
+// hasSeenVersion reports whether the seen version of its route suits call. A probe would double a renewal's cost and latency.
+// So it uses one with which it can retry until its deadline, under overload, or if that one suited it at its start.
+func (e *Engine) hasSeenVersion(call *Call, now time.Duration) bool {
+	expiry := call.route.seenVersionExpiry
+	if expiry != 0 && call.isRenewal && (e.flow.IsOverloadRecent(now) || call.startedAt < expiry) {
+		return now < expiry || call.getCallerDeadline() <= expiry+api.OutcomeRetention
+	}
+	return now < expiry
+}
+
+func (e *Engine) block(call *Call, set *callSet) {
+	call.state = stateBlocked
+	call.flow.MarkBlocked()
+	call.joinSet(set)
+	e.setCallTimer(call, scheduler.NoDeadline)
+}
+
+// waitForTarget blocks call until the poll of its owner finds a newer route, or a target that is not suspected.
+func (e *Engine) waitForTarget(call *Call, cause error) {
+	call.lastError = cause
+	e.block(call, &call.route.blocked)
+	e.router.MarkFailing(&call.route.Route, e.scheduler.Now())
+}
+
+func (e *Engine) sleep(call *Call, wakeAt time.Duration) {
+	call.state = stateBackingOff
+	call.joinSet(&call.route.calls)
+	e.setCallTimer(call, wakeAt)
+}
+
+func (e *Engine) backOff(call *Call) {
+	delay := min(minBackoff<<min(call.backoffCount, 16), maxBackoff)
+	call.backoffCount++
+	e.sleep(call, e.scheduler.Now()+delay/2+time.Duration(e.scheduler.Random.Int64N(int64(delay/2))))
+}
+
+// waitForProbe blocks call until a probe of its partition ends.
+func (e *Engine) waitForProbe(call *Call) {
+	call.leaveQueue()
+	e.block(call, &call.route.calls)
+	e.fetchSeenVersion(call.route)
+}
+
+// fetchSeenVersion fetches a seen version for the writes that are blocked on route.
+func (e *Engine) fetchSeenVersion(route *partition) {
+	if route.isProbing {
+		return
+	}
+	route.isProbing = true
+	request := &api.Request{Operation: api.Operation_OPERATION_PROBE, Partition: uint64(route.Partition)}
+	e.Do(request, seenVersionTimeout, func(result Result) {
+		route.isProbing = false
+		route.calls.visit(func(call *Call) {
+			switch {
+			case call.state != stateBlocked:
+			case result.Err != nil && result.Response != nil, errors.Is(result.Err, failure.ErrPermissionDenied):
+				e.fail(call, result.Err)
+			default:
+				e.dispatch(call)
+			}
+		})
+	})
+}
+
+func (e *Engine) sendAttempt(call *Call) {
+	now, request, route := e.scheduler.Now(), call.Request, call.route
+	if call.isWrite && now >= call.getCallerDeadline() {
+		e.Cancel(call, failure.ErrTimeout) // After a pause, this can precede the caller's timer.
+		return
+	}
+	if call.IsKeyed() && e.outcomes.lost.contains(request.IdempotencyKey, now) {
+		call.isInDoubt = true
+		e.fail(call, errLostOutcome)
+		return
+	}
+	target := e.router.SelectTarget(&route.Route, now)
+	isHeld := e.flow.Hold(&call.flow, &route.Route, now)
+	switch {
+	case isHeld:
+		return
+	case !e.router.MaySend(&route.Route, target, call.isRenewal):
+		e.waitForTarget(call, target.LastError)
+		return
+	case call.needsSeenVersion(now) && !e.hasSeenVersion(call, now):
+		e.waitForProbe(call)
+		return
+	}
+	if call.needsSeenVersion(now) {
+		if call.attemptCount > 0 && request.SeenVersion != route.seenVersion {
+			e.assignRequestID(request) // All attempts with one ID have one seen version.
+		}
+		request.SeenVersion = route.seenVersion
+	}
+	if call.IsKeyed() {
+		request.SeenVersion = max(request.SeenVersion, 1) // 0 would ask the owner not to check it.
+	}
+	if call.attemptCount == 0 {
+		call.firstAttemptAt = now
+	}
+	request.IsRetry = call.isWrite && (call.attemptCount > 0 || call.isInDoubt)
+	target = e.router.Address(request, &route.Route, target, call.attemptCount == 0, now)
+	request.TimeoutMs = call.getRemainingMilliseconds(now)
+	call.attemptCount++
+	call.state, call.target, call.repetition, call.dueAt = stateInFlight, target, repetition{}, now
+	if !call.behavior.IsPeriodic {
+		call.dueAt += time.Duration(request.WaitMs) * time.Millisecond
+	}
+	request.CallId = e.attempts.findFreeID(e.router.GetLastCallID() + 1)
+	e.attempts.add(request.CallId, call)
+	e.router.Send(target, request, call.dueAt)
+	e.flow.RecordAttempt(&call.flow, target, now)
+	e.setAttemptTimer(call)
+}
+
+// getRemainingMilliseconds returns the timeout_ms of an attempt at now.
+func (c *Call) getRemainingMilliseconds(now time.Duration) uint32 {
+	deadline := c.getCallerDeadline()
+	if deadline == scheduler.NoDeadline {
+		return 0
+	}
+	return GetMilliseconds(deadline - now + time.Millisecond - 1)
+}

@@ -1,0 +1,173 @@
+package calls
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/clientcore/failure"
+	"github.com/epochkv/epochkv/internal/clientcore/routes"
+)
+
+// FindCall returns the call that a response with callID would go to, or nil. It lets a driver prefetch that call.
+func (e *Engine) FindCall(callID uint64) *Call {
+	return e.attempts.find(callID % api.RepeatCallIDStep)
+}
+
+// HandleResponse receives a response from the node at address. The Engine and its callbacks may keep it,
+// unless it has is_repeated: of those they keep only the events.
+func (e *Engine) HandleResponse(address string, response *api.Response) {
+	now, call := e.scheduler.Now(), e.FindCall(response.CallId)
+	var route *routes.Route
+	if call != nil {
+		route = &call.route.Route
+	}
+	sender := e.router.AcceptResponse(address, response, route, now)
+	switch {
+	case sender == nil:
+	case call == nil && failure.IsOutcome(response.Status) && len(response.Routes) == 0:
+		e.handleSupersededAnswer(response)
+		e.handleLateOutcome(response)
+	case call == nil:
+		e.handleSupersededRedirect(response)
+		e.router.HandleRoutes(sender, response)
+	case response.CallId != call.getExpectedCallID():
+		call.repetition.earlyResponses = append(call.repetition.earlyResponses, response.CloneVT())
+	default:
+		e.handleAnswer(call, response, now)
+	}
+}
+
+// handleAnswer handles the response to the current attempt of call, and then the calls for which that makes room.
+func (e *Engine) handleAnswer(call *Call, response *api.Response, now time.Duration) {
+	route, owner := call.route, call.route.Owner
+	if response.IsRepeated && call.OnRepeat == nil {
+		response = response.CloneVT()
+	}
+	e.router.RecordAnswer(&route.Route, call.target, response, call.getHoldTime() != 0, call.dueAt, now)
+	e.endAttempt(call, response.Status == api.Status_STATUS_IN_DOUBT)
+	switch {
+	case call.Request.AllowReplica:
+		e.handleReplicaAnswer(call, response, now)
+	case failure.IsOutcome(response.Status):
+		e.handleOutcome(call, response, now)
+		if route.overdue.count > 0 || len(e.retrying) > 0 {
+			e.resendLostAttempts(route)
+			e.releaseRetries()
+		}
+	default:
+		e.handleRejection(call, response)
+	}
+	e.flow.ReleaseCalls(owner)
+}
+
+// handleRejection handles a response to the current attempt of call that is no outcome.
+func (e *Engine) handleRejection(call *Call, response *api.Response) {
+	switch response.Status {
+	case api.Status_STATUS_REDIRECT, api.Status_STATUS_IN_DOUBT:
+		e.handleRedirect(call, response)
+	case api.Status_STATUS_OVERLOADED:
+		call.lastError = failure.DescribeRejection(call.target.Address, response)
+		if response.RetryAfterMs > 0 {
+			e.handleRetryAfter(call, response)
+		} else {
+			e.router.MarkFailing(&call.route.Route, call.dueAt)
+			e.backOff(call)
+		}
+	case api.Status_STATUS_OUTCOME_EXPIRED:
+		e.handleExpiredOutcome(call, response)
+	default:
+		if call.isWrite && call.isInDoubt {
+			// The rejection covers only this attempt.
+			e.fail(call, failure.DescribeRejection(call.target.Address, response))
+		} else {
+			e.finish(call, response, failure.GetStatusError(response.Status, response.Message))
+		}
+	}
+}
+
+func (e *Engine) handleOutcome(call *Call, response *api.Response, now time.Duration) {
+	route := call.route
+	if !call.isWrite && response.Epoch < route.Epoch {
+		call.lastError = fmt.Errorf("%s answered from epoch %d, expected %d", call.target.Address, response.Epoch, route.Epoch)
+		e.backOff(call)
+		return
+	}
+	route.retriedAt = 0
+	route.MarkServing()
+	route.RecordReadReplicas(call.Request, response, now)
+	e.addOutcomeTokens(call)
+	if call.Request.WaitMs == 0 {
+		e.router.RecordOutcome(call.describeAttempt(), response, now)
+		e.flow.HandleResponse(&call.flow, response, now-call.dueAt, now)
+	}
+	if !call.behavior.IsResumable {
+		route.seenVersion = max(route.seenVersion, response.CommitVersion)
+		route.seenVersionExpiry = now + maxSeenVersionAge
+	}
+	switch {
+	case response.IsRepeated && call.OnRepeat != nil && call.Request.RepeatCount > 0:
+		e.followRepetition(call, response)
+	case response.Status == api.Status_STATUS_HISTORY_LOST && call.repetition.isOutdated:
+		e.dispatch(call)
+	case response.Status == api.Status_STATUS_HISTORY_LOST && call.supersededCallID != 0 && now < call.redirectDeadline:
+		// The old owner's REDIRECT may still advance after_version into the new owner's history.
+		e.block(call, &route.calls)
+		e.setCallTimer(call, call.redirectDeadline)
+	default:
+		e.finish(call, response, failure.GetStatusError(response.Status, response.Message))
+	}
+}
+
+func (e *Engine) handleRedirect(call *Call, response *api.Response) {
+	if request := call.Request; call.behavior.IsResumable {
+		request.AfterVersion = max(request.AfterVersion, response.CommitVersion)
+	}
+	call.lastError = failure.DescribeRejection(call.target.Address, response)
+	e.backOff(call)
+	e.router.HandleRedirect(&call.route.Route, call.dueAt, response)
+}
+
+func (e *Engine) handleExpiredOutcome(call *Call, response *api.Response) {
+	if call.IsKeyed() && (!response.IsSeenVersionStale || !call.needsSeenVersion(e.scheduler.Now())) {
+		call.isInDoubt = true // An earlier call has used the key, or may have.
+	}
+	if call.isInDoubt {
+		e.fail(call, failure.ErrOutcomeExpired)
+		return
+	}
+	call.route.seenVersion, call.route.seenVersionExpiry = response.CommitVersion, e.scheduler.Now()+maxSeenVersionAge
+	e.assignRequestID(call.Request)
+	call.attemptCount, call.lastError = 0, failure.ErrOutcomeExpired
+	e.backOff(call)
+}
+
+// handleRetryAfter handles the rejection of call by a node that is overloaded as a whole.
+func (e *Engine) handleRetryAfter(call *Call, response *api.Response) {
+	now := e.scheduler.Now()
+	call.route.MarkServing()
+	if call.ReturnsOverload && !call.mayHaveUnknownOutcome() {
+		e.finish(call, response, call.AddLastError(failure.ErrTooManyRequests))
+		return
+	}
+	if call.Request.WaitMs == 0 {
+		e.flow.HandleResponse(&call.flow, response, now-call.dueAt, now)
+	}
+	if e.flow.MayHold(&call.flow, now) {
+		e.dispatch(call)
+	} else {
+		e.sleep(call, now+response.GetPause())
+	}
+}
+
+// handleReplicaAnswer handles the response to an attempt with allow_replica.
+func (e *Engine) handleReplicaAnswer(call *Call, response *api.Response, now time.Duration) {
+	if e.router.RecordReplicaAnswer(call.describeAttempt(), response, now) {
+		e.addOutcomeTokens(call)
+		e.finish(call, response, failure.GetStatusError(response.Status, response.Message))
+		return
+	}
+	call.lastError = failure.DescribeRejection(call.target.Address, response)
+	e.dispatch(call)
+	e.router.LearnRoutes(response)
+}

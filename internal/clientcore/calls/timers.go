@@ -1,0 +1,73 @@
+package calls
+
+import (
+	"time"
+
+	"github.com/epochkv/epochkv/internal/clientcore/failure"
+	"github.com/epochkv/epochkv/internal/clientcore/pool"
+	"github.com/epochkv/epochkv/internal/clientcore/scheduler"
+)
+
+// setCallTimer makes HandleTimer run at wakeAt, or at the call's deadline if that is earlier.
+func (e *Engine) setCallTimer(call *Call, wakeAt time.Duration) {
+	wakeAt = min(wakeAt, call.deadline)
+	if wakeAt == scheduler.NoDeadline {
+		e.scheduler.StopTimer(&call.timer)
+	} else {
+		e.scheduler.SetTimer(&call.timer, wakeAt)
+	}
+}
+
+// setAttemptTimer arranges for markOverdue once the attempt that call has just sent has been due for minTimeout.
+// Most attempts end long before that, so they share attemptsTimer.
+func (e *Engine) setAttemptTimer(call *Call) {
+	call.joinSet(&call.route.calls)
+	wakeAt := call.dueAt + pool.MinTimeout
+	switch {
+	case call.timer.IsSet() || call.Request.WaitMs > 0 || call.deadline < wakeAt:
+		e.setCallTimer(call, wakeAt)
+	case !e.attemptsTimer.IsSet():
+		e.uncheckedCallID = call.Request.CallId
+		e.scheduler.SetTimer(&e.attemptsTimer, wakeAt)
+	}
+}
+
+// checkAttempts visits each attempt that has no timer of its own once, in the order of sending.
+func (e *Engine) checkAttempts() {
+	const granularity = 5 * time.Millisecond
+	for now := e.scheduler.Now(); e.uncheckedCallID <= e.router.GetLastCallID(); e.uncheckedCallID++ {
+		call := e.attempts.find(e.uncheckedCallID)
+		switch {
+		case call == nil || call.timer.IsSet():
+		case now < call.dueAt+pool.MinTimeout:
+			e.scheduler.SetTimer(&e.attemptsTimer, max(call.dueAt+pool.MinTimeout, now+granularity))
+			return
+		default:
+			e.markOverdue(call)
+		}
+	}
+}
+
+// markOverdue leaves the attempt of call to the poll of its owner. Until its deadline the call costs nothing more.
+func (e *Engine) markOverdue(call *Call) {
+	call.joinSet(&call.route.overdue)
+	e.setCallTimer(call, scheduler.NoDeadline)
+	e.router.MarkFailing(&call.route.Route, call.dueAt)
+}
+
+// timedCall is a Call as a scheduler.Handler.
+type timedCall Call
+
+func (t *timedCall) HandleTimer() {
+	c, e := (*Call)(t), t.engine
+	switch {
+	case e.scheduler.Now() >= c.deadline:
+		e.Cancel(c, failure.ErrTimeout)
+	case c.state == stateInFlight:
+		e.markOverdue(c)
+	case c.state == stateBackingOff:
+		e.retryCall(c)
+	default:
+		e.dispatch(c)
+	}
+}

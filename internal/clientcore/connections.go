@@ -1,0 +1,24 @@
+package clientcore
+
+import (
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+)
+
+// HandleGreeting receives the identity of the server at address, before the connection's first response.
+func (c *Core) HandleGreeting(address string, greeting *api.Greeting) {
+	c.router.HandleGreeting(address, greeting)
+}
+
+// HandleLinkFailure reports that the connection to address has failed, and that no further response comes from it.
+// mayHaveSent is false only if no request has left on that connection, as when a dial is rejected.
+func (c *Core) HandleLinkFailure(address string, mayHaveSent bool, cause error) {
+	c.router.HandleLinkFailure(address, mayHaveSent, cause)
+}
+
+// CloseUnusedConnections closes the connections that owe no response and have been idle for their timeout.
+func (c *Core) CloseUnusedConnections() { c.router.CloseUnusedConnections() }
+
+// GetTimeout returns the time for which the node at address may be silent.
+func (c *Core) GetTimeout(address string) time.Duration { return c.router.GetTimeout(address) }

@@ -1,0 +1,205 @@
+package leases
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/clientcore/failure"
+)
+
+// leaseIndex holds a client's live handles by the hash of their key, so that any answer that shows the end of a lease
+// ends its handle.
+type leaseIndex map[uint64]leaseList
+
+// leaseList links the handles with one hash through Lease.next, newest first.
+type leaseList struct {
+	first *Lease
+	// soleToken is the token of first if that is the only handle, and otherwise 0. Most answers thus load no handle.
+	soleToken uint64
+}
+
+func (x leaseIndex) add(lease *Lease) {
+	hash := xxh3.Hash(lease.key)
+	lease.next = x[hash].first
+	x.storeList(hash, lease)
+}
+
+func (x leaseIndex) remove(lease *Lease) {
+	hash := xxh3.Hash(lease.key)
+	first := x[hash].first
+	for link := &first; *link != nil; link = &(*link).next {
+		if *link == lease {
+			*link, lease.next = lease.next, nil
+			break
+		}
+	}
+	x.storeList(hash, first)
+}
+
+func (x leaseIndex) storeList(hash uint64, first *Lease) {
+	switch {
+	case first == nil:
+		delete(x, hash)
+	case first.next == nil:
+		x[hash] = leaseList{first: first, soleToken: first.token}
+	default:
+		x[hash] = leaseList{first: first}
+	}
+}
+
+// endReleased ends the handles whose leases request can free by their tokens. Its answer would come too late, because
+// the next holder's can precede it.
+func (x leaseIndex) endReleased(request *api.Request) (hasEnded bool) {
+	endHandle := func(operation api.Operation, key []byte, token uint64) {
+		if token == 0 || operation != api.Operation_OPERATION_LEASE_RELEASE && operation != api.Operation_OPERATION_DELETE {
+			return
+		}
+		for lease := x[xxh3.Hash(key)].first; lease != nil; lease = lease.next {
+			if lease.token == token && bytes.Equal(lease.key, key) && cmp.Or(request.ClusterId, lease.clusterID) == lease.clusterID {
+				lease.endWith(failure.ErrLeaseReleased)
+				hasEnded = true
+				return
+			}
+		}
+	}
+	endHandle(request.Operation, request.Key, request.Token)
+	for _, operation := range request.Transaction.GetOperations() {
+		endHandle(operation.Operation, operation.Key, operation.Token)
+	}
+	return hasEnded
+}
+
+// observeAnswer ends the handles whose leases the owner's response to request shows as ended.
+func (x leaseIndex) observeAnswer(request *api.Request, response *api.Response) {
+	// The failure of a transaction can describe another key than the one by which it is resolved.
+	if request.Operation == api.Operation_OPERATION_RESOLVE && response.Status != api.Status_STATUS_OK {
+		return
+	}
+	switch response.Status {
+	case api.Status_STATUS_OK:
+		x.observeSuccess(request, response)
+	case api.Status_STATUS_LEASE_LOST:
+		x.endToken(request.Key, request.Token)
+	case api.Status_STATUS_NOT_FOUND:
+		// A write's failure can be a replay from before the lease began.
+		if !request.IsWrite() {
+			x.observeState(request.Key, response.CommitVersion, 0)
+		}
+	case api.Status_STATUS_LEASE_HELD:
+		x.observeState(findHeldKey(request, response), response.Token, response.Token)
+	case api.Status_STATUS_CONDITION_FAILED:
+		key := request.Key
+		if condition := findFailedCondition(request, response); condition != nil {
+			key = condition.Key
+		}
+		for index, condition := range request.Transaction.GetConditions() {
+			if slices.Contains(response.FailedTokenConditions, uint32(index)) {
+				x.endToken(condition.Key, condition.Token)
+			}
+		}
+		x.observeState(key, response.Version, response.Token)
+	}
+}
+
+func (x leaseIndex) observeSuccess(request *api.Request, response *api.Response) {
+	switch request.Operation {
+	case api.Operation_OPERATION_GET, api.Operation_OPERATION_PUT, api.Operation_OPERATION_DELETE,
+		api.Operation_OPERATION_LEASE_RELEASE, api.Operation_OPERATION_LEASE_REVOKE:
+		x.observeState(request.Key, response.Version, response.Token)
+	case api.Operation_OPERATION_TRANSACTION:
+		x.observeTransaction(request.Transaction.GetOperations(), response)
+	case api.Operation_OPERATION_LIST:
+		for _, record := range response.Records {
+			x.observeState(record.GetKey(), record.GetVersion(), record.GetToken())
+		}
+	case api.Operation_OPERATION_WATCH, api.Operation_OPERATION_LEASE_HISTORY:
+		for _, event := range response.Events {
+			record := event.GetRecord()
+			if event.Type == api.EventType_EVENT_TYPE_RELEASE || event.Type == api.EventType_EVENT_TYPE_EXPIRE {
+				x.endToken(record.GetKey(), record.GetToken())
+			}
+			x.observeState(record.GetKey(), record.GetVersion(), record.GetToken())
+		}
+	default:
+		// A token is the version at which its lease began.
+		x.observeState(request.Key, response.Token, response.Token)
+	}
+	if isReplayOfEndedLease(response) {
+		x.endToken(request.Key, response.Token)
+	}
+}
+
+func (x leaseIndex) observeTransaction(operations []*api.TransactionOperation, response *api.Response) {
+	version := response.Version
+	if version == 0 {
+		version = response.CommitVersion // The transaction has only reads.
+	}
+	for index, record := range response.Records[:min(len(response.Records), len(operations))] {
+		token := record.GetToken()
+		if operations[index].Operation == api.Operation_OPERATION_PUT {
+			token = operations[index].Token
+		}
+		x.observeState(operations[index].Key, version, token)
+	}
+}
+
+// observeState ends the handles that began before version and lack token, which is that of key at version, or 0.
+func (x leaseIndex) observeState(key []byte, version, token uint64) {
+	if list := x[xxh3.Hash(key)]; list.first == nil || token != 0 && token == list.soleToken {
+		return
+	}
+	x.endMatching(key, func(lease *Lease) bool { return lease.token < version && lease.token != token })
+}
+
+func (x leaseIndex) endToken(key []byte, token uint64) {
+	x.endMatching(key, func(lease *Lease) bool { return lease.token == token })
+}
+
+func (x leaseIndex) endMatching(key []byte, isLost func(*Lease) bool) {
+	hash := xxh3.Hash(key)
+	for lease := x[hash].first; lease != nil; {
+		if bytes.Equal(lease.key, key) && isLost(lease) {
+			lease.endAsLost() // It removes the handle from the index.
+			lease = x[hash].first
+		} else {
+			lease = lease.next
+		}
+	}
+}
+
+// isReplayOfEndedLease reports whether a success is the stored outcome of a write whose lease has ended since.
+func isReplayOfEndedLease(success *api.Response) bool {
+	return success.Version != 0 && success.Token != 0 && success.TtlMs == 0
+}
+
+// findFailedCondition returns the first false condition of a transaction, or nil.
+func findFailedCondition(request *api.Request, response *api.Response) *api.Condition {
+	conditions := request.Transaction.GetConditions()
+	if response.Status != api.Status_STATUS_CONDITION_FAILED || uint64(response.FailedCondition) >= uint64(len(conditions)) {
+		return nil
+	}
+	return conditions[response.FailedCondition]
+}
+
+// findHeldKey returns the key that a LEASE_HELD response describes, or nil if that is not known.
+func findHeldKey(request *api.Request, response *api.Response) []byte {
+	key, operations := request.Key, request.Transaction.GetOperations()
+	if number := uint64(response.FailedOperationNumber); number != 0 && number <= uint64(len(operations)) {
+		return operations[number-1].Key
+	}
+	// An owner of release 0.3.0 names no operation. It is one that writes without a token.
+	for _, operation := range operations {
+		if operation.Operation == api.Operation_OPERATION_GET || operation.Token != 0 {
+			continue
+		}
+		if len(key) > 0 && !bytes.Equal(key, operation.Key) {
+			return nil
+		}
+		key = operation.Key
+	}
+	return key
+}

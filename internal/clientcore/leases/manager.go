@@ -1,0 +1,47 @@
+// Package leases acquires leases and locks, renews them, and ends a handle as soon as any answer shows its loss.
+// It sends requests only through a calls.Caller.
+package leases
+
+import (
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/clientcore/calls"
+	"github.com/epochkv/epochkv/internal/clientcore/pool"
+	"github.com/epochkv/epochkv/internal/clientcore/scheduler"
+)
+
+// Owners tells which node serves a key.
+type Owners interface {
+	// FindOwner returns the owner of the partition that contains hash, or nil if that is not known.
+	FindOwner(hash uint64) *pool.Peer
+}
+
+// Manager holds the leases and lock waiters of one client. It implements calls.Observer.
+type Manager struct {
+	scheduler *scheduler.Scheduler
+	calls     calls.Caller
+	owners    Owners
+	leases    leaseIndex
+	// endedRenewals wait for RecycleRenewals.
+	endedRenewals []*renewalCall
+}
+
+// New returns a Manager, which must observe all calls of caller.
+func New(scheduler *scheduler.Scheduler, caller calls.Caller, owners Owners) *Manager {
+	return &Manager{scheduler: scheduler, calls: caller, owners: owners, leases: leaseIndex{}}
+}
+
+// CountKeys returns the number of keys that have a live handle.
+func (m *Manager) CountKeys() int { return len(m.leases) }
+
+// ObserveStart ends the handles whose leases request can free.
+func (m *Manager) ObserveStart(request *api.Request) (hasEndedLease bool) {
+	return len(m.leases) > 0 && m.leases.endReleased(request)
+}
+
+// ObserveResponse ends the handles whose leases the owner's response to call shows as ended.
+func (m *Manager) ObserveResponse(call *calls.Call, response *api.Response) {
+	if len(m.leases) > 0 {
+		m.leases.observeAnswer(call.Request, response)
+		m.leases.observeAbsences(call, response)
+	}
+}

@@ -1,0 +1,113 @@
+// Package pool keeps a client's connections: their health, their timeouts, and the choice of a seed.
+// It knows neither routes nor calls.
+package pool
+
+import (
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/clientcore/scheduler"
+)
+
+// Network sends the requests of a Pool. No method blocks or calls the client.
+type Network interface {
+	// Send encodes request before it returns, and queues it for the node at address.
+	// Requests and responses can be lost, delayed and reordered, but not duplicated.
+	Send(address string, request *api.Request)
+	// Disconnect closes the connection to address, if there is one. The client gets no further greeting, response or
+	// link failure from it, but its requests may still arrive. The next Send resolves and dials address again.
+	Disconnect(address string)
+}
+
+// Config holds the settings of a Pool.
+type Config struct {
+	// Endpoints lists the addresses of one or more nodes.
+	Endpoints []string
+	// SingleConnection keeps one connection, to one of Endpoints.
+	SingleConnection bool
+}
+
+// Pool holds the peers of one client. Reset must precede its first use.
+type Pool struct {
+	// OnRedial ends the requests that were in flight on a connection that the Pool has closed to replace it.
+	OnRedial func(peer *Peer, cause error)
+	// LastCallID is the highest call ID that has been used.
+	LastCallID uint64
+	// OverloadEndsAt is the time of the last sign of overload, or the end of the pause that it has asked for.
+	// Flow control sets it.
+	OverloadEndsAt time.Duration
+
+	scheduler *scheduler.Scheduler
+	network   Network
+	config    Config
+	// slowUntil is the time until which the last answer to a call, which was slow, counts as a sign of load.
+	slowUntil time.Duration
+	cluster
+}
+
+// cluster is the state that Reset discards.
+type cluster struct {
+	// Peers lists the endpoints, then the members of known routes.
+	Peers []*Peer
+	// Latency covers the answers of all nodes.
+	Latency TimeoutEstimator
+	// ReconnectedAt is the last time at which a new connection has reached a node that was unreachable.
+	ReconnectedAt time.Duration
+
+	peers map[string]*Peer
+	// lastSender saves a lookup in peers for each further response of a batch.
+	lastSender *Peer
+	// firstCallID is the lowest call ID that was sent with this state.
+	firstCallID uint64
+	// seedIndex is the index in Peers of the seed, which is the node to ask for any route. It has last changed at seedSelectedAt.
+	seedIndex      int
+	seedSelectedAt time.Duration
+	// leftSeed is the last seed that has responded without serving.
+	leftSeed *Peer
+	// promptUntil is the time until which the last prompt answer counts.
+	promptUntil time.Duration
+}
+
+// New returns a Pool.
+func New(scheduler *scheduler.Scheduler, network Network, config Config) *Pool {
+	config.Endpoints = orderEndpoints(config.Endpoints)
+	return &Pool{scheduler: scheduler, network: network, config: config}
+}
+
+// Reset replaces all peers by new ones for the endpoints. Responses to earlier requests are ignored from then on.
+func (p *Pool) Reset() {
+	p.cluster = cluster{firstCallID: p.LastCallID + 1, peers: map[string]*Peer{}, Latency: TimeoutEstimator{minimum: MinTimeout}}
+	for _, address := range p.config.Endpoints {
+		p.GetPeer(address)
+	}
+	p.seedIndex = p.scheduler.Random.IntN(len(p.Peers))
+}
+
+// IsSingleConnection returns Config.SingleConnection.
+func (p *Pool) IsSingleConnection() bool { return p.config.SingleConnection }
+
+// GetPeer returns the peer with address, which it adds if necessary.
+func (p *Pool) GetPeer(address string) *Peer {
+	known := p.peers[address]
+	if known == nil {
+		known = &Peer{Address: address}
+		known.Latency.minimum, known.WriteLatency.minimum = MinTimeout, MinWriteTimeout
+		p.peers[address] = known
+		p.Peers = append(p.Peers, known)
+	}
+	return known
+}
+
+// FindPeer returns the peer with address, or nil.
+func (p *Pool) FindPeer(address string) *Peer { return p.peers[address] }
+
+// FindSender returns the peer with address, or nil if it is unknown or the request with callID precedes the last Reset.
+func (p *Pool) FindSender(address string, callID uint64) *Peer {
+	if p.lastSender == nil || p.lastSender.Address != address {
+		p.lastSender = p.peers[address]
+	}
+	if callID < p.firstCallID {
+		return nil
+	}
+	return p.lastSender
+}

@@ -1,0 +1,98 @@
+package routes
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/clientcore/failure"
+	"github.com/epochkv/epochkv/internal/clientcore/pool"
+)
+
+// AcceptResponse checks the sender of response, and applies what the response shows about that node. route is that of
+// the call whose current attempt it answers, or nil. The result is nil if no call may see the response.
+func (r *Router) AcceptResponse(address string, response *api.Response, route *Route, now time.Duration) (sender *pool.Peer) {
+	callID := response.CallId % api.RepeatCallIDStep
+	if sender = r.pool.FindSender(address, callID); sender == nil {
+		return nil
+	}
+	if r.isForeign(sender, response) {
+		r.handleForeignResponse(sender, response)
+		return nil
+	}
+	// An outcome comes from the owner, whichever node has forwarded it.
+	if route == nil || !failure.IsOutcome(response.Status) {
+		if err := r.checkMember(sender, route); err != nil {
+			r.rejectResponse(sender, response, err)
+			r.LearnRoutes(response)
+			return nil
+		}
+	}
+	if hasRecovered := r.pool.AcceptResponse(sender, now); hasRecovered {
+		r.schedulePolls(sender, 0)
+		if sender.Load != nil {
+			sender.Load.HandleRecovery(now)
+		}
+	}
+	if response.RouteChanges != nil {
+		r.handleRouteNotice(response.RouteChanges)
+		return nil
+	}
+	sender.AnsweredCallID = max(sender.AnsweredCallID, callID)
+	if callID == sender.QueryCallID {
+		sender.QueryCallID = 0
+		r.pool.RecordAnswer(now-sender.QueriedAt, false, response.GetPause(), now)
+	}
+	return sender
+}
+
+// HandleGreeting receives the identity of the server at address, before the connection's first response.
+func (r *Router) HandleGreeting(address string, greeting *api.Greeting) {
+	if sender := r.pool.FindPeer(address); sender != nil {
+		sender.Greeting = greeting
+	}
+}
+
+// HandleLinkFailure reports that the connection to address has failed, and that no further response comes from it.
+// mayHaveSent is false only if no request has left on that connection, as when a dial is rejected.
+func (r *Router) HandleLinkFailure(address string, mayHaveSent bool, cause error) {
+	failed := r.pool.FindPeer(address)
+	if failed == nil {
+		return
+	}
+	if failed.IsDialCharged && !mayHaveSent && r.scheduler.Now()-failed.DialedAt < pool.MinTimeout {
+		r.budget.RefundDial() // A rejected dial has loaded neither a network nor a node.
+	}
+	if !failed.IsDown() {
+		r.schedulePolls(failed, pool.MinResetPollInterval)
+	}
+	hasAttempts := false
+	r.calls.VisitTargets(func(target *pool.Peer) { hasAttempts = hasAttempts || target == failed })
+	r.pool.MarkFailed(failed, hasAttempts, mayHaveSent, cause)
+	r.endRequests(failed, mayHaveSent, cause)
+	r.failDeniedCalls()
+	if denial := pool.FindDenial(r.pool.Peers); denial != nil {
+		r.calls.FailUnrouted(denial)
+	} else if r.config.FailsFast && r.table == nil && pool.AreAllDown(r.pool.Peers) {
+		r.calls.FailUnrouted(fmt.Errorf("%w: %w", failure.ErrUnavailable, cause))
+	}
+}
+
+// failDeniedCalls ends the waiting calls whose partition has only members that reject the client or are down.
+func (r *Router) failDeniedCalls() {
+	for _, owner := range r.pool.Peers {
+		for _, route := range r.getNode(owner).poll.routes {
+			if denial := pool.FindDenial(route.members); denial != nil {
+				route.Waiters.FailBlocked(denial)
+			}
+		}
+	}
+}
+
+// endRequests ends the attempts and the lookup that were in flight on the closed connection to peer, and schedules their retries.
+func (r *Router) endRequests(peer *pool.Peer, mayHaveSent bool, cause error) {
+	r.calls.EndAttempts(peer, mayHaveSent, cause)
+	if r.lookup.callID != 0 && r.lookup.target == peer {
+		r.delayLookup(cause)
+	}
+}

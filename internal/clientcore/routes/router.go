@@ -1,0 +1,137 @@
+// Package routes caches the routes of a client's cluster, and finds a working path to each owner.
+//
+// Package calls uses the methods in route.go and attempt.go, StartLookup and the Calls and Waiters interfaces. It sees a
+// pool.Peer only as the identity of a node.
+package routes
+
+import (
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/clientcore/budget"
+	"github.com/epochkv/epochkv/internal/clientcore/pool"
+	"github.com/epochkv/epochkv/internal/clientcore/scheduler"
+	"github.com/epochkv/epochkv/internal/routing"
+)
+
+// Config holds the settings of a Router.
+type Config struct {
+	// GetClusterID, if set, names the client's cluster. The client sends nothing while it returns an error.
+	// Without it, or if it returns 0, the first node that answers with routes names the cluster.
+	GetClusterID func() (uint64, error)
+	// FailsFast ends calls with ErrUnavailable if the link to every endpoint fails before any of them has answered.
+	FailsFast bool
+}
+
+// Calls is what a Router needs of all calls. Each Route has a Waiters for its own.
+type Calls interface {
+	// NewRoute returns a Route of which only Waiters is set. parent is the route that it replaces by a split, or nil.
+	NewRoute(parent *Route) *Route
+
+	// ListUnrouted returns the routing hashes of the calls that wait for a lookup, and CountUnrouted their number.
+	ListUnrouted() []uint64
+	CountUnrouted() int
+	// DispatchUnrouted follows the arrival of routes. FailUnrouted ends those calls with cause.
+	DispatchUnrouted()
+	FailUnrouted(cause error)
+
+	// VisitTargets calls visit, which must not change any call, with the target of each attempt in flight.
+	VisitTargets(visit func(*pool.Peer))
+	// EndAttempts follows the end of the connection to target.
+	EndAttempts(target *pool.Peer, mayHaveSent bool, cause error)
+	// RejectAttempt ends the attempt, if there is one, that the wrong server has answered with response.
+	RejectAttempt(response *api.Response, cause error)
+	// RememberProbe takes a PROBE of the Router, whose outcome shows that a path works.
+	RememberProbe(probe Attempt)
+
+	// PauseAll takes the pause that has come with the first routes.
+	PauseAll(pause time.Duration)
+	// HandleSuccession follows the move to a successor of the cluster. If cause is not nil, the client had reached the
+	// predecessor, and everything in progress must end with cause, with a call of Reset.
+	HandleSuccession(cause error)
+}
+
+// Router holds the routes of one client. SetCalls and Reset must precede its first use.
+type Router struct {
+	scheduler *scheduler.Scheduler
+	pool      *pool.Pool
+	budget    *budget.Budget
+	calls     Calls
+	config    Config
+
+	selector           targetSelector
+	isSingleConnection bool
+	// queryCount counts the calls of sendQuery.
+	queryCount int
+	// clusterID is 0 until it is known. After that only followSuccessor changes it.
+	clusterID uint64
+	cluster
+}
+
+// cluster is the state that Reset discards.
+type cluster struct {
+	layout routing.Layout
+	// predecessors holds the IDs of the clusters that a restore has replaced by the client's.
+	predecessors []uint64
+	// table is nil until a node has answered.
+	table  *routing.Table[*Route]
+	lookup lookup
+	// unusedCheckAt is the earliest time at which CloseUnusedConnections searches again.
+	unusedCheckAt time.Duration
+}
+
+// New returns a Router, which sends nothing until the first StartLookup.
+func New(scheduler *scheduler.Scheduler, peers *pool.Pool, budget *budget.Budget, config Config) *Router {
+	r := &Router{
+		scheduler: scheduler, pool: peers, budget: budget, config: config, isSingleConnection: peers.IsSingleConnection(),
+	}
+	r.selector = directSelector{r}
+	if r.isSingleConnection {
+		r.selector = singleSelector{r}
+	}
+	peers.OnRedial = func(peer *pool.Peer, cause error) { r.endRequests(peer, true, cause) }
+	return r
+}
+
+// SetCalls names the calls that r serves.
+func (r *Router) SetCalls(calls Calls) { r.calls = calls }
+
+// Reset forgets all routes and peers.
+func (r *Router) Reset() {
+	r.scheduler.StopTimer(&r.lookup.timer)
+	for _, peer := range r.pool.Peers {
+		r.scheduler.StopTimer(&r.getNode(peer).poll.timer)
+	}
+	r.cluster = cluster{}
+	r.lookup.timer.Value = scheduler.Func(r.retryLookup)
+	r.pool.Reset()
+}
+
+// node is a Router's state for one peer.
+type node struct {
+	// ownedRoute is the route of the last attempt for a partition that the node owned.
+	ownedRoute *Route
+	// relayedAt is the time of the last answer through the peer's Relay.
+	relayedAt time.Duration
+	// readsRejectedUntil is the time until which the node gets no read as a replica.
+	readsRejectedUntil time.Duration
+	poll               poll
+	// busyAt is the last time at which CloseUnusedConnections found that the node owes a response.
+	busyAt        time.Duration
+	idleDoublings int
+}
+
+func (r *Router) getNode(peer *pool.Peer) *node {
+	known, isKnown := peer.RouteState.(*node)
+	if !isKnown {
+		known = &node{}
+		known.poll.timer.Value = scheduler.Func(func() { r.pollRoutes(peer) })
+		peer.RouteState = known
+	}
+	return known
+}
+
+func (r *Router) getSeed() *pool.Peer {
+	seed, _ := r.pool.GetSeed()
+	return seed
+}
