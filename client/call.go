@@ -18,11 +18,11 @@ import (
 
 // call holds the memory of one operation, and is reused for later ones.
 type call struct {
-	// core is first, for prefetchCall.
-	core    clientcore.Call
-	client  *Client
-	request api.Request
-	key     string
+	// coreCall is first, for prefetchCall.
+	coreCall clientcore.Call
+	client   *Client
+	request  api.Request
+	key      string
 	// holder is the last non-empty Result.Holder. It outlives the operation, since the next one often has the same.
 	holder string
 	// callerDeadline is the time on the driver's clock at which the caller stops waiting, or 0.
@@ -41,10 +41,10 @@ type call struct {
 // callPool is shared by all Clients, because a process can have thousands that are mostly idle.
 var callPool sync.Pool
 
-// prefetchCall prefetches the call around core, which can be nil. It has left the cache while the request was in flight.
-func prefetchCall(core *clientcore.Call) {
-	if core != nil {
-		prefetch.Bytes(unsafe.Pointer(core), unsafe.Sizeof(call{}))
+// prefetchCall prefetches the call around coreCall, which can be nil. It has left the cache while the request was in flight.
+func prefetchCall(coreCall *clientcore.Call) {
+	if coreCall != nil {
+		prefetch.Bytes(unsafe.Pointer(coreCall), unsafe.Sizeof(call{}))
 	}
 }
 
@@ -52,10 +52,10 @@ func (c *Client) newCall() *call {
 	current, isReused := callPool.Get().(*call)
 	if !isReused {
 		current = &call{done: make(chan struct{}, 1)}
-		current.core.Handler = current
+		current.coreCall.Handler = current
 	}
-	current.client, current.core.Request, current.core.Timeout = c, &current.request, c.requestTimeout
-	current.core.IsSheddable, current.core.ReturnsOverload, current.core.CallerTimeout, current.callerDeadline = true, false, 0, 0
+	current.client, current.coreCall.Request, current.coreCall.Timeout = c, &current.request, c.requestTimeout
+	current.coreCall.IsSheddable, current.coreCall.ReturnsOverload, current.coreCall.CallerTimeout, current.callerDeadline = true, false, 0, 0
 	return current
 }
 
@@ -65,33 +65,33 @@ func (c *Client) newOperationCall(operation *Operation) *call {
 	return current
 }
 
-// start passes the call to the session. The caller holds the mutex.
+// start passes the call to the core. The caller holds the mutex.
 func (c *call) start() {
 	client := c.client
 	client.pendingCount++
-	if excessCount := client.pendingCount - client.maxPending; excessCount > 0 && (excessCount > client.maxPending/4 || !c.core.Request.IsRenewal()) {
+	if excessCount := client.pendingCount - client.maxPending; excessCount > 0 && (excessCount > client.maxPending/4 || !c.coreCall.Request.IsRenewal()) {
 		c.err = fmt.Errorf("%w: the limit is %d", ErrTooManyRequests, client.maxPending)
 	}
 	if c.callerDeadline != 0 {
-		if c.core.CallerTimeout = c.callerDeadline - client.now; c.core.CallerTimeout <= 0 && c.err == nil {
+		if c.coreCall.CallerTimeout = c.callerDeadline - client.now; c.coreCall.CallerTimeout <= 0 && c.err == nil {
 			c.err = fmt.Errorf("%w: %w", ErrUnavailable, context.DeadlineExceeded)
 		}
 	}
 	if c.err != nil {
 		c.HandleEnd(clientcore.Result{Err: c.err})
 	} else {
-		client.session.Start(&c.core)
+		client.core.Start(&c.coreCall)
 	}
 }
 
-// HandleEnd implements session.Handler.
+// HandleEnd implements clientcore.Handler.
 func (c *call) HandleEnd(result clientcore.Result) {
 	c.result = result
-	if result.Err != nil && !c.core.ReturnsOverload {
-		c.result.Err = clientcore.IncludeEarlierCalls(c.core.Request, result)
+	if result.Err != nil && !c.coreCall.ReturnsOverload {
+		c.result.Err = clientcore.IncludeEarlierCalls(c.coreCall.Request, result)
 	}
 	if result.Response != nil && latency.ShouldSample() {
-		latency.ClientQueue.Add(c.core.GetQueueDelay())
+		latency.ClientQueue.Add(c.coreCall.GetQueueDelay())
 	}
 	if c.callback != nil {
 		prefetch.Closure(&c.callback)
@@ -141,8 +141,8 @@ func (c *call) wait(ctx context.Context) {
 	c.client.await(ctx, c.done, getRequestError, func(cause error) {
 		c.client.startSubmitted()
 		// A call that frees a lease outlasts that lease's context.
-		if !c.core.HasEndedLease() || !errors.Is(context.Cause(ctx), ErrLeaseReleased) {
-			c.client.session.Cancel(&c.core, cause)
+		if !c.coreCall.HasEndedLease() || !errors.Is(context.Cause(ctx), ErrLeaseReleased) {
+			c.client.core.Cancel(&c.coreCall, cause)
 		}
 	})
 	prefetch.Object(c) // Another core has written it.
@@ -154,7 +154,7 @@ func (c *call) applyContext(ctx context.Context) {
 		c.err = getRequestError(ctx)
 	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		c.core.Timeout = 0
+		c.coreCall.Timeout = 0
 		c.setCallerTimeout(time.Until(deadline))
 	}
 }
@@ -272,9 +272,9 @@ func (c *Client) TryDo(ctx context.Context, request *api.Request) (*api.Response
 // RequestTimeout.
 func (c *Client) TryStart(request *api.Request, timeout time.Duration, callback func(*api.Response, error)) {
 	current := c.newCall()
-	current.core.Request, current.core.ReturnsOverload, current.onResponse = request, true, callback
+	current.coreCall.Request, current.coreCall.ReturnsOverload, current.onResponse = request, true, callback
 	if timeout > 0 {
-		current.core.Timeout = min(timeout, c.requestTimeout)
+		current.coreCall.Timeout = min(timeout, c.requestTimeout)
 		current.setCallerTimeout(timeout)
 	}
 	c.submit(current)
@@ -282,7 +282,7 @@ func (c *Client) TryStart(request *api.Request, timeout time.Duration, callback 
 
 func (c *Client) runRequest(ctx context.Context, request *api.Request, returnsOverload bool) (*api.Response, error) {
 	current := c.newCall()
-	current.core.Request, current.core.ReturnsOverload = request, returnsOverload
+	current.coreCall.Request, current.coreCall.ReturnsOverload = request, returnsOverload
 	current.run(ctx)
 	result := current.recycle()
 	request.Partition = uint64(result.Partition)

@@ -141,7 +141,7 @@ func (c *Client) Close() error {
 	return nil
 }
 
-// getTimeout returns the limit that the session applies to an operation under ctx.
+// getTimeout returns the limit that the core applies to an operation under ctx.
 func (c *Client) getTimeout(ctx context.Context) time.Duration {
 	if _, hasDeadline := ctx.Deadline(); hasDeadline {
 		return 0

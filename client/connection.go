@@ -44,7 +44,7 @@ type connection struct {
 	socket *transport.Conn
 	// hasResponded is set by the reader of socket, before any datagram can arrive.
 	hasResponded bool
-	// isDisconnected is set, under the driver's mutex, once the connection has failed or the session has closed it.
+	// isDisconnected is set, under the driver's mutex, once the connection has failed or the core has closed it.
 	isDisconnected bool
 	// The driver's mutex guards the remaining fields. isHolding is set while queued requests wait for window, or at most
 	// for holdTimer.
@@ -92,7 +92,7 @@ func (c *connection) run(ctx context.Context, dialer transport.Dialer) {
 	c.fail(err)
 }
 
-// fail closes the connection, and tells the session why.
+// fail closes the connection, and tells the core why.
 func (c *connection) fail(err error) {
 	c.cancel()
 	if explained := transport.ExplainAuthenticationFailure(err); explained != nil {
@@ -113,10 +113,10 @@ func (c *connection) fail(err error) {
 	}
 	c.isDisconnected = true
 	delete(d.connections, c.address)
-	d.session.HandleLinkFailure(c.address, c.socket != nil && !isDenied, err)
+	d.core.HandleLinkFailure(c.address, c.socket != nil && !isDenied, err)
 }
 
-// handleResponses passes all complete responses in reader to the session. It decodes them outside the mutex.
+// handleResponses passes all complete responses in reader to the core. It decodes them outside the mutex.
 func (c *connection) handleResponses(reader *frame.Reader) error {
 	var storage [maxResponseBatch]*api.Response
 	for {
@@ -129,7 +129,7 @@ func (c *connection) handleResponses(reader *frame.Reader) error {
 			c.driver.lock()
 			c.datagrams.markAnswered(batch, c.driver.now)
 			for _, response := range batch {
-				prefetchCall(c.driver.session.FindCall(response.CallId))
+				prefetchCall(c.driver.core.FindCall(response.CallId))
 			}
 			for _, response := range batch {
 				c.window.observeResponse(response, c.driver.now)
@@ -144,21 +144,21 @@ func (c *connection) handleResponses(reader *frame.Reader) error {
 	}
 }
 
-// deliverResponse passes a response or the greeting to the session. The caller holds the driver's mutex.
+// deliverResponse passes a response or the greeting to the core. The caller holds the driver's mutex.
 func (c *connection) deliverResponse(response *api.Response) {
 	switch {
 	case c.isDisconnected:
 	case transport.IsGreeting(response):
 		c.datagrams.handleGreeting(c, response.Greeting)
 		if response.Greeting.DatagramOffer == nil {
-			c.driver.session.HandleGreeting(c.address, response.Greeting)
+			c.driver.core.HandleGreeting(c.address, response.Greeting)
 		}
 	case response.IsRepeated,
-		response.Status == api.Status_STATUS_OK && clientcore.IsAutomaticRenewal(c.driver.session.FindCall(response.CallId)):
-		c.driver.session.HandleResponse(c.address, response)
+		response.Status == api.Status_STATUS_OK && clientcore.IsAutomaticRenewal(c.driver.core.FindCall(response.CallId)):
+		c.driver.core.HandleResponse(c.address, response)
 		recycleResponse(response)
 	default:
-		c.driver.session.HandleResponse(c.address, response)
+		c.driver.core.HandleResponse(c.address, response)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 const maxUnsentBytes = 512 << 10
 
 // IsCongested implements clientcore.SendBuffer.
-func (h sessionHost) IsCongested(address string) bool {
+func (h coreHost) IsCongested(address string) bool {
 	target := h.connections[address]
 	return target != nil && target.output.GetUnsentBytes() >= maxUnsentBytes
 }

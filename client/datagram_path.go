@@ -45,7 +45,7 @@ func (p *datagramPath) handleGreeting(c *connection, greeting *api.Greeting) {
 	case greeting.AcceptsDatagrams && p.socket == nil && isTCP && !c.driver.isTCPOnly:
 		p.connection, p.address = c, netip.AddrPortFrom(remote.AddrPort().Addr().Unmap(), remote.AddrPort().Port())
 		p.socket = c.driver.getDatagramSocket(p.address.Addr())
-		p.session.Timeout = c.driver.session.GetTimeout(c.address)
+		p.session.Timeout = c.driver.core.GetTimeout(c.address)
 		p.socket.addPath(p)
 		c.output.SetBypass(p)
 	}
@@ -99,7 +99,7 @@ func (p *datagramPath) markAnswered(responses []*api.Response, now time.Duration
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.session.Timeout = p.connection.driver.session.GetTimeout(p.connection.address)
+	p.session.Timeout = p.connection.driver.core.GetTimeout(p.connection.address)
 	for _, response := range responses {
 		p.session.MarkAnswered(response.CallId, now)
 	}

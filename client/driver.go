@@ -13,8 +13,8 @@ import (
 	"github.com/epochkv/epochkv/internal/transport"
 )
 
-// driver runs a session on real connections and the real clock. It has no goroutine of its own: whichever goroutine
-// holds the mutex runs the session, and then does the writes and callbacks that this has queued.
+// driver runs a clientcore.Core on real connections and the real clock. It has no goroutine of its own: whichever goroutine
+// holds the mutex runs the core, and then does the writes and callbacks that this has queued.
 type driver struct {
 	dialer transport.Dialer
 	// poller is nil if each connection has a goroutine.
@@ -34,15 +34,15 @@ type driver struct {
 	submitted  atomic.Pointer[call]
 	liveLeases leaseSet
 
-	mutex   sync.Mutex
-	session *clientcore.Core
+	mutex sync.Mutex
+	core  *clientcore.Core
 	// now is sampled when the mutex is taken.
 	now         time.Duration
 	connections map[string]*connection
 	// datagramSockets holds the sockets for IPv4 and IPv6. Neither is opened while isTCPOnly.
 	datagramSockets [2]datagramSocket
 	isTCPOnly       bool
-	// timer runs all timers of the session. It is set for timerDeadline, or stopped if that is 0.
+	// timer runs all timers of the core. It is set for timerDeadline, or stopped if that is 0.
 	timer         *time.Timer
 	timerDeadline time.Duration
 	// unflushed lists the connections that have queued frames and no writer.
@@ -55,16 +55,16 @@ func newDriver(dialer transport.Dialer, poller *Poller, config clientcore.Config
 	d := &driver{dialer: dialer, poller: poller, isSingleConnection: config.SingleConnection, connections: map[string]*connection{}}
 	d.setMachine(clock.System)
 	d.ctx, d.cancel = context.WithCancel(context.Background())
-	d.session = clientcore.New(sessionHost{d}, config)
+	d.core = clientcore.New(coreHost{d}, config)
 	return d
 }
 
-// sessionHost implements session.Host without exporting its methods from Client.
-type sessionHost struct{ *driver }
+// coreHost implements clientcore.Host without exporting its methods from Client.
+type coreHost struct{ *driver }
 
-func (h sessionHost) Now() time.Duration { return h.now }
+func (h coreHost) Now() time.Duration { return h.now }
 
-func (h sessionHost) Send(address string, request *api.Request) {
+func (h coreHost) Send(address string, request *api.Request) {
 	target := h.connections[address]
 	if target == nil {
 		target = h.connect(address)
@@ -72,7 +72,7 @@ func (h sessionHost) Send(address string, request *api.Request) {
 	target.queueRequest(request)
 }
 
-func (h sessionHost) Disconnect(address string) {
+func (h coreHost) Disconnect(address string) {
 	if target := h.connections[address]; target != nil {
 		delete(h.connections, address)
 		target.isDisconnected = true
@@ -91,7 +91,7 @@ func (d *driver) connect(address string) *connection {
 	target.output.Pacer, target.output.SendDelay = &target.pacer, &latency.ClientSend
 	d.connections[address] = target
 	dialer := d.dialer
-	dialer.HasRenewals = d.session.HasRenewals()
+	dialer.HasRenewals = d.core.HasRenewals()
 	go target.run(ctx, dialer)
 	return target
 }
@@ -112,7 +112,7 @@ func (d *driver) lock() {
 func (d *driver) unlock() {
 	if len(d.unflushed) > 0 {
 		// Checking after a request keeps connections from accumulating, and an idle client needs no timer.
-		d.session.CloseUnusedConnections()
+		d.core.CloseUnusedConnections()
 	}
 	d.updateTimer()
 	var storage [4]*connection
@@ -148,7 +148,7 @@ func (d *driver) addFinished(finished *call) {
 
 // updateTimer leaves a timer that is too early as it is, so a busy client resets it only when it fires.
 func (d *driver) updateTimer() {
-	deadline, exists := d.session.GetNextDeadline()
+	deadline, exists := d.core.GetNextDeadline()
 	switch {
 	case !exists && d.timerDeadline != 0:
 		d.timer.Stop()
@@ -164,17 +164,17 @@ func (d *driver) updateTimer() {
 	}
 }
 
-// handleTimer runs the session's due timers, and sets the runtime timer again. It may be called at any time.
+// handleTimer runs the core's due timers, and sets the runtime timer again. It may be called at any time.
 func (d *driver) handleTimer() {
 	d.lock()
 	defer d.unlock()
 	d.timerDeadline = 0
-	d.session.Tick()
+	d.core.Tick()
 }
 
 func (d *driver) close() {
 	d.lock()
-	d.session.Close()
+	d.core.Close()
 	d.closeDatagramSockets()
 	d.unlock()
 	d.cancel()

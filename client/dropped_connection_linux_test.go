@@ -52,12 +52,12 @@ func expectDroppedConnectionToBeReplaced(t *testing.T, config Config) {
 	dropIncomingPackets(t, dropped)
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
-	// These stand for responses over UDP, which keep the session from suspecting the node.
+	// These stand for responses over UDP, which keep the core from suspecting the node.
 	go func() {
 		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 			store.lock()
 			if store.connections[dropped.LocalAddr().String()] != nil {
-				store.session.HandleResponse(dropped.LocalAddr().String(), &api.Response{CallId: 1})
+				store.core.HandleResponse(dropped.LocalAddr().String(), &api.Response{CallId: 1})
 			}
 			store.unlock()
 		}

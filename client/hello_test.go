@@ -34,7 +34,7 @@ func TestHelloDeclaresOnlyRenewalsInProgress(t *testing.T) {
 			t.Errorf("Hello %v, error %v, expected has_renewals %t", hello, err, hasRenewals)
 		}
 		store.lock()
-		if store.session.HasRenewals() {
+		if store.core.HasRenewals() {
 			t.Error("HasRenewals is true after the end of all calls")
 		}
 		store.unlock()

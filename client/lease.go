@@ -102,7 +102,7 @@ func (c *Client) acquire(ctx context.Context, key string, options LeaseOptions, 
 	var result clientcore.Result
 	done := make(chan struct{})
 	c.lock()
-	acquisition := c.session.Acquire(coreOptions, func(core *clientcore.Lease, last clientcore.Result) {
+	acquisition := c.core.Acquire(coreOptions, func(core *clientcore.Lease, last clientcore.Result) {
 		result = last
 		if core != nil {
 			lease = c.newLease(key, core)
@@ -178,7 +178,7 @@ func (l *Lease) SetValue(ctx context.Context, value []byte) (Result, error) {
 		close(done)
 	})
 	c.unlock()
-	c.await(ctx, done, getRequestError, func(cause error) { c.session.Cancel(renewal, cause) })
+	c.await(ctx, done, getRequestError, func(cause error) { c.core.Cancel(renewal, cause) })
 	return newResult(l.key, result.Response, ""), result.Err
 }
 
@@ -195,7 +195,7 @@ func (l *Lease) Release(ctx context.Context) error {
 		return err
 	case <-ctx.Done():
 		c.lock()
-		c.session.Abandon(release)
+		c.core.Abandon(release)
 		c.unlock()
 		return &UnknownError{Cause: getRequestError(ctx)}
 	}

@@ -11,7 +11,7 @@ import (
 // A Lease ends at its deadline without the driver's mutex, which other operations can hold for longer than the margin
 // between that deadline and the next holder's grant.
 
-// deadlineTimerDelay lets the session's own timer run first, because its error also describes the failed renewal.
+// deadlineTimerDelay lets the core's own timer run first, because its error also describes the failed renewal.
 const deadlineTimerDelay = time.Millisecond
 
 // leaseSet holds the live handles of a Client.
@@ -74,7 +74,7 @@ func (l *Lease) handleTimer() {
 	}
 }
 
-// handleEnd follows the end of the handle in the session. The caller holds the driver's mutex.
+// handleEnd follows the end of the handle in the core. The caller holds the driver's mutex.
 func (l *Lease) handleEnd(cause error) {
 	l.deadline.Store(min(l.deadline.Load(), int64(l.core.Deadline())))
 	l.cancel(cause)

@@ -86,7 +86,7 @@ func (c *Client) newLister(prefix string, options ListOptions, coreOptions clien
 	}
 	c.lock()
 	defer c.unlock()
-	l.core = c.session.List(coreOptions, l.ready.raise)
+	l.core = c.core.List(coreOptions, l.ready.raise)
 	return l
 }
 

@@ -15,7 +15,7 @@ type Proxy = clientcore.Proxy
 func (c *Client) GetPartitionCount(prefix string) int {
 	c.lock()
 	defer c.unlock()
-	return c.session.GetPartitionCount([]byte(prefix))
+	return c.core.GetPartitionCount([]byte(prefix))
 }
 
 // proxyAccount records what one list or watch has counted for a Proxy. It is nil without a Proxy.

@@ -3,7 +3,7 @@ package client
 import "github.com/epochkv/epochkv/internal/memory/prefetch"
 
 // submit makes submitted start soon. Of the goroutines that submit at about the same time, only the first takes the
-// mutex, and it starts the calls of all. The session then moves between cores, and writes to each socket, once for the group.
+// mutex, and it starts the calls of all. The core then moves between cores, and writes to each socket, once for the group.
 func (d *driver) submit(submitted *call) {
 	var previous *call
 	for isAdded := false; !isAdded; isAdded = d.submitted.CompareAndSwap(previous, submitted) {

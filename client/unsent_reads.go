@@ -18,7 +18,7 @@ func (u *unsentReads) add(callID, batchNumber uint64) {
 }
 
 // IsUnsent implements clientcore.SendQueue.
-func (h sessionHost) IsUnsent(address string, callID uint64) bool {
+func (h coreHost) IsUnsent(address string, callID uint64) bool {
 	target := h.connections[address]
 	if target == nil || target.output.GetBatchNumber() != target.unsentReads.batchNumber {
 		return false

@@ -69,7 +69,7 @@ type Watcher struct {
 	cursorBeforeBatch    Cursor
 }
 
-// watchBatch is one result of session.Watch.Take.
+// watchBatch is one result of clientcore.Watch.Take.
 type watchBatch struct {
 	events []*api.Event
 	err    error
@@ -92,7 +92,7 @@ func (c *Client) Watch(ctx context.Context, key string, options WatchOptions) (*
 	account, proxy := openProxyAccount(options.Proxy)
 	w, ready := &Watcher{client: c, account: account, batches: make(chan watchBatch, 1)}, newSignal()
 	c.lock()
-	w.core = c.session.Watch(clientcore.WatchOptions{
+	w.core = c.core.Watch(clientcore.WatchOptions{
 		Key: []byte(key), IsPrefix: options.Prefix, SkipRenewals: options.SkipRenewals, After: options.After, Proxy: proxy,
 	}, func() {
 		if w.isStarted {

@@ -19,7 +19,7 @@ func listRackedEndpoints() (endpoints []string) {
 	return endpoints
 }
 
-// measureRackLoss returns the longest wait of a read, for each endpoint at which a session can be when that one's rack goes silent.
+// measureRackLoss returns the longest wait of a read, for each endpoint at which a client can be when that one's rack goes silent.
 func measureRackLoss(t *testing.T, isSingleConnection bool, getRack func(node int) int) (longestWait time.Duration) {
 	endpoints := listRackedEndpoints()
 	for seedIndex := range endpoints {

@@ -71,7 +71,7 @@ func TestHandoverToARestartedNodeEndsItsSuspicion(t *testing.T) {
 	expectAtMost(t, "wait", h.Time-startedAt, 2*roundTrip)
 }
 
-// sendNotice tells the session that b owns partitions in epoch 2. change may modify the notice.
+// sendNotice tells the client that b owns partitions in epoch 2. change may modify the notice.
 func (h *harness) sendNotice(change func(*api.RouteChanges), partitions ...routing.Partition) {
 	changes := &api.RouteChanges{}
 	for _, name := range []string{"a", "b", "c"} {

@@ -8,7 +8,7 @@ import (
 )
 
 // countRequestsAfterGreeting lets the failed owner "a" of a waiting renewal and put send greeting, and then no response
-// for 3 s. It returns the number of requests of each operation in that time. The session counts as overloaded.
+// for 3 s. It returns the number of requests of each operation in that time. The client counts as overloaded.
 func countRequestsAfterGreeting(t *testing.T, greeting *api.Greeting) map[api.Operation]int {
 	h := newHarness(t, 1, Config{})
 	h.warmUp()

@@ -15,7 +15,7 @@ import (
 
 const workerKeyCount = 15
 
-// newWorkerHarness returns a session that has read workerKeyCount keys of a cluster with 48 nodes, and each key's owner.
+// newWorkerHarness returns a client that has read workerKeyCount keys of a cluster with 48 nodes, and each key's owner.
 func newWorkerHarness(t *testing.T) (h *harness, owners []string) {
 	const nodeCount = 48
 	h = newHarness(t, 512, Config{})

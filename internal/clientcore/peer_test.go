@@ -221,7 +221,7 @@ func TestUnreachableClusterIsNamedInError(t *testing.T) {
 
 func TestSilentOwnerCausesNoFurtherConnection(t *testing.T) {
 	h := newHarness(t, 1, Config{})
-	// The lookup connects the session to one of its endpoints.
+	// The lookup connects the client to one of its endpoints.
 	h.SetRoute(1, 1, "d", "b", "c")
 	h.warmUp()
 	contact := h.core.pool.SelectSeed().Address

@@ -15,7 +15,7 @@ func (h *harness) commitWrite(attempt) *api.Response {
 	return &api.Response{Version: h.CommitVersion}
 }
 
-// newForwardingHarness returns a session that cannot reach the owner a, and sends through the replica b.
+// newForwardingHarness returns a client that cannot reach the owner a, and sends through the replica b.
 func newForwardingHarness(t *testing.T) *harness {
 	h := newHarness(t, 1, Config{})
 	h.warmUp()

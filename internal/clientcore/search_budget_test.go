@@ -30,7 +30,7 @@ func (h *harness) measureWait(call *future) time.Duration {
 	return h.Time - startedAt
 }
 
-// newLightClient returns a session whose only connection is to the owner a, and which also knows otherContacts.
+// newLightClient returns a client whose only connection is to the owner a, and which also knows otherContacts.
 func newLightClient(t *testing.T, otherContacts ...string) *harness {
 	h := newHarness(t, 1, Config{Endpoints: []string{"a"}})
 	for _, address := range otherContacts {

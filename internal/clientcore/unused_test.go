@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// closeUnused returns the addresses whose connections the session closes as unused.
+// closeUnused returns the addresses whose connections the client closes as unused.
 func (h *harness) closeUnused() []string {
 	h.Disconnected = nil
 	h.core.CloseUnusedConnections()

@@ -14,7 +14,8 @@ import (
 // maxUnknownKeyCount bounds a keySet. A larger one stands for all keys.
 const maxUnknownKeyCount = 1 << 16
 
-var errLostOutcome = fmt.Errorf("%w: the idempotency key may have been used before the restore; name the new cluster's ID for a new write", failure.ErrOutcomeExpired)
+var errLostOutcome = fmt.Errorf("%w: the idempotency key may have been used before the restore; name the new cluster's ID for a new write",
+	failure.ErrOutcomeExpired)
 
 // lostOutcomes tells which idempotency keys may have been used in a predecessor. A backup has none of their outcomes,
 // so the successor would apply a repetition again.

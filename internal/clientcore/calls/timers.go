@@ -18,7 +18,7 @@ func (e *Engine) setCallTimer(call *Call, wakeAt time.Duration) {
 	}
 }
 
-// setAttemptTimer arranges for markOverdue once the attempt that call has just sent has been due for minTimeout.
+// setAttemptTimer arranges for markOverdue once the attempt that call has just sent has been due for pool.MinTimeout.
 // Most attempts end long before that, so they share attemptsTimer.
 func (e *Engine) setAttemptTimer(call *Call) {
 	call.joinSet(&call.route.calls)

@@ -72,7 +72,8 @@ func (r *Router) StartLookup() {
 	}
 	r.pool.SendQuery(l.target, request)
 	l.callID, l.outdatedPartition, l.outdatedEpoch = request.CallId, 0, 0
-	r.scheduler.SetTimer(&l.timer, r.scheduler.Now()+r.scheduler.AddJitter(max(r.pool.GetTimeout(l.target), pool.MinTimeout<<min(l.failureCount, 4))))
+	timeout := max(r.pool.GetTimeout(l.target), pool.MinTimeout<<min(l.failureCount, 4))
+	r.scheduler.SetTimer(&l.timer, r.scheduler.Now()+r.scheduler.AddJitter(timeout))
 }
 
 // restartLookup follows a lookup's success. It asks at once for the routes that calls still lack.

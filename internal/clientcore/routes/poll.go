@@ -38,17 +38,19 @@ func (r *Router) markStalled(route *Route) {
 		return
 	}
 	route.stalledAt = owner
-	if !slices.Contains(r.getNode(owner).poll.routes, route) {
-		r.getNode(owner).poll.routes = append(r.getNode(owner).poll.routes, route)
+	p := &route.ownerNode.poll
+	if !slices.Contains(p.routes, route) {
+		p.routes = append(p.routes, route)
 	}
-	if !r.getNode(owner).poll.timer.IsSet() {
+	if !p.timer.IsSet() {
 		r.schedulePoll(owner, pool.MinResetPollInterval)
 	}
 }
 
 // schedulePoll moves the next round to a random time within maxDelay, because many clients see the same failure at once.
 func (r *Router) schedulePoll(owner *pool.Peer, maxDelay time.Duration) {
-	r.scheduler.SetTimer(&r.getNode(owner).poll.timer, r.scheduler.Now()+time.Duration(r.scheduler.Random.Int64N(int64(maxDelay)+1)))
+	delay := time.Duration(r.scheduler.Random.Int64N(int64(maxDelay) + 1))
+	r.scheduler.SetTimer(&r.getNode(owner).poll.timer, r.scheduler.Now()+delay)
 }
 
 // schedulePolls is schedulePoll for every owner whose calls go to target.
@@ -62,8 +64,8 @@ func (r *Router) schedulePolls(target *pool.Peer, maxDelay time.Duration) {
 
 // PollAllRoutes follows progress on one stalled route of owner, whose others probably have the same cause.
 func (r *Router) PollAllRoutes(owner *pool.Peer) {
-	if !r.getNode(owner).poll.coversAll {
-		r.getNode(owner).poll.coversAll = true
+	if p := &r.getNode(owner).poll; !p.coversAll {
+		p.coversAll = true
 		r.schedulePoll(owner, time.Millisecond)
 	}
 }

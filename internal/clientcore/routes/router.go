@@ -1,7 +1,7 @@
 // Package routes caches the routes of a client's cluster, and finds a working path to each owner.
 //
-// Package calls uses the methods in route.go and attempt.go, StartLookup and the Calls and Waiters interfaces. It sees a
-// pool.Peer only as the identity of a node.
+// Package calls asks a Router for each attempt's route and target, and reports every response to it. The Router acts on
+// calls only through the interfaces Calls and Waiters. Packages above this one do not change a pool.Peer's health.
 package routes
 
 import (

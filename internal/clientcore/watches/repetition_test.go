@@ -24,7 +24,7 @@ func newRepeatedWatch(t *testing.T) *repeatedWatch {
 	return &repeatedWatch{h, watch, h.GetSent(api.Operation_OPERATION_WATCH)[0]}
 }
 
-// deliver passes response to the session as the one with index in the poll's sequence.
+// deliver passes response to the client as the one with index in the poll's sequence.
 func (w *repeatedWatch) deliver(index uint64, response *api.Response) {
 	w.Reply(attempt{Request: &api.Request{CallId: w.poll.CallId + index*api.RepeatCallIDStep, Epoch: w.poll.Epoch}, Address: w.poll.Address}, response)
 }

@@ -59,7 +59,8 @@ func (w *Watch) start(layout routing.Layout) {
 			positions = append(positions, position{partition: partition})
 		}
 	} else if !after.covers(w.scope, layout) {
-		w.Cancel(fmt.Errorf("%w: the cursor does not belong to a watch of %q with is_prefix %t", failure.ErrInvalid, w.scope.key, w.scope.isPrefix))
+		w.Cancel(fmt.Errorf("%w: the cursor does not belong to a watch of %q with is_prefix %t",
+			failure.ErrInvalid, w.scope.key, w.scope.isPrefix))
 		return
 	}
 	if w.scope.isSingle() {

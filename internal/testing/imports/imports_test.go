@@ -55,6 +55,30 @@ var rules = []struct {
 		forbidden: `internal/(node|controller(/.*)?)`,
 	},
 	{
+		name: "only clientcore exposes its parts", field: "Imports", packages: `.*`, exempt: `internal/clientcore(/.*)?`,
+		forbidden: `internal/clientcore/.*`,
+	},
+	{
+		name: "the client's scheduler and errors import no other part", field: "Imports",
+		packages: `internal/clientcore/(scheduler|failure)`, forbidden: `internal/clientcore(/.*)?`,
+	},
+	{
+		name: "the client's pool and budget know no routes or calls", field: "Imports",
+		packages: `internal/clientcore/(pool|budget)`, forbidden: `internal/clientcore/(budget|pool|routes|flow|calls|leases|watches)`,
+	},
+	{
+		name: "the client's routes and flow control know no calls", field: "Imports",
+		packages: `internal/clientcore/(routes|flow)`, forbidden: `internal/clientcore/(flow|calls|leases|watches)`,
+	},
+	{
+		name: "the client's calls know no leases or watches", field: "Imports",
+		packages: `internal/clientcore/calls`, forbidden: `internal/clientcore/(leases|watches)`,
+	},
+	{
+		name: "the client's leases and watches send only through its calls", field: "Imports",
+		packages: `internal/clientcore/(leases|watches)`, forbidden: `internal/clientcore/(budget|routes|flow|leases|watches)`,
+	},
+	{
 		name: "the deterministic cores import no sockets", field: "Imports",
 		packages: `internal/(clientcore|controller|node|replication|routing|validation)(/.*)?`,
 		forbidden: `net|net/(http|rpc)(/.*)?|crypto/tls|syscall|golang.org/x/sys/.*|google.golang.org/grpc(/.*)?|` +

@@ -34,7 +34,7 @@ func (m mutant) withoutSimulator() mutant {
 func listMutants() []mutant {
 	return slices.Concat(listCommitAndReadMutants(), listEpochChangeMutants(), listProvisionalMutants(), listRestartMutants(),
 		listAbsenceMutants(), listMoveAndSplitMutants(), listStateMutants(), listSubscriptionMutants(),
-		listShardMutants(), listDatagramMutants(),
+		listShardMutants(), listDatagramMutants(), listClientMutants(),
 		listReplicaReadMutants(), listRollbackMutants(), listRecoveryMutants())
 }
 
@@ -204,8 +204,5 @@ func listStateMutants() []mutant {
 			insertAfter("node/kv", "{Name: applied.data}); slot != records.NoSlot", " && s.evaluator != nil")),
 		newMutant("repetition-ignores-lease-end",
 			insertAfter("node/kv", "if lease.Token == response.Token", " || lease.exists()")),
-		newMutant("waiter-trusts-expired-grant",
-			substitution{"clientcore", "a.token = result.Response.Token\n\t\t\ta.confirm()",
-				"a.finish(a.session.newLease(a.options.Key, a.options.TTL, result.Response.Token, a.session.host.Now()), result)"}),
 	}
 }

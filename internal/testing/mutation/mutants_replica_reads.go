@@ -22,6 +22,6 @@ func listReplicaReadMutants() []mutant {
 		newMutant("read-index-for-excluded",
 			substitution{"replication", " || replica == ids.Node(o.exclusion.GetMember())", ""}),
 		newMutant("read-joins-sent-request",
-			substitution{"clientcore", "|| !s.isUnsent(leader) ", ""}),
+			substitution{"clientcore/calls", "|| !e.isUnsent(leader) ", ""}),
 	}
 }

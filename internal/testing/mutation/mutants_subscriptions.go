@@ -16,9 +16,9 @@ func listSubscriptionMutants() []mutant {
 		newMutant("watch-overlooks-renewals",
 			substitution{"node/kv", "record.Version > after ||", ""}),
 		newMutant("progress-precedes-notification",
-			substitution{"clientcore", "notified := u.applyNotifications(",
+			substitution{"clientcore/watches", "notified := u.applyNotifications(",
 				"if len(starting) == 0 { advanceSegments(u.segments, update.Progress) }\nnotified := u.applyNotifications("}),
 		newMutant("merge-forgets-versions",
-			substitution{"clientcore", "encodePositions(positions[w], true)", "encodePositions(positions[w], false)"}),
+			substitution{"clientcore/watches", "encodePositions(positions[w], true)", "encodePositions(positions[w], false)"}),
 	}
 }
