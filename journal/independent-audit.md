@@ -140,7 +140,7 @@ The recorder now uses TCP keepalive.
 [The audit](../audit/README.md) uses only public interfaces and default settings. It found **no violation in 2,456,871 operations** of commit `d6dd523`, during
 31 minutes of faults on 16 AMD EPYC virtual machines: 5 controller members and 9 nodes in 3 racks, with one core each, and 2 recorders with two.
 Their network was tunneled through those cores, with an MTU of 60,000. `epochkv bench` added 4,000 operations a second, outside the record.
-It got no wrong answer, and 93 errors at unrecorded times; the first was a [rejection of a growing backlog](../docs/reference/limits.md#a-lack-of-cpu-time).
+It got no wrong answer, and 93 errors at unrecorded times; the first was a [rejection of a growing backlog](../docs/internals/load-control.md#a-lack-of-cpu-time).
 
 The faults were those of `audit plan --seed 30264 --duration 23.5m --controllers 5 --nodes 9 --recorders 2`, and two
 [partial cuts of the controller's leader](../audit/README.md#on-separate-machines): 160 in 59 episodes. An operator meanwhile requested 1,195 moves, 109 splits and 18 drains.

@@ -1,5 +1,5 @@
 // Package admission decides which requests a node evaluates. It is deterministic: its callers pass the time.
-// docs/reference/limits.md states the rules.
+// docs/reference/limits.md and docs/internals/load-control.md state the rules.
 package admission
 
 import (
