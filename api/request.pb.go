@@ -543,7 +543,7 @@ type Response struct {
 	// by an operator's restore. A client follows another cluster only if this list has the ID of its own.
 	PredecessorClusterIds []uint64 `protobuf:"fixed64,21,rep,packed,name=predecessor_cluster_ids,json=predecessorClusterIds,proto3" json:"predecessor_cluster_ids,omitempty"`
 	// retry_after_ms comes with any status while the whole node is overloaded. For that long, the client should hold back
-	// its renewals if this answers one, and otherwise its other requests. docs/reference/limits.md has the rules.
+	// its renewals if this answers one, and otherwise its other requests. docs/internals/load-control.md has the rules.
 	RetryAfterMs       uint32              `protobuf:"varint,22,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	SubscriptionUpdate *SubscriptionUpdate `protobuf:"bytes,23,opt,name=subscription_update,json=subscriptionUpdate,proto3" json:"subscription_update,omitempty"`
 	// failed_token_conditions holds the index of each false token condition of a transaction. Those leases are lost.
