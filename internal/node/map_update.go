@@ -58,6 +58,7 @@ func (n *Node) handleMapUpdate(update *wire.MapUpdate) error {
 		n.partitionMap.dropEndedProvisionalEpochs()
 		if mayChangePeers { // listParticipants visits every copy, and balancing causes many updates a second.
 			n.peers.setShared(n.partitions.listParticipants())
+			n.collectPeers()
 		}
 		n.partitions.releaseHeld(n.host.Now(), true)
 		n.router.releaseLookups(n.host.Now())

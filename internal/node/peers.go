@@ -93,7 +93,8 @@ func (s *peerSet) get(node ids.Node) *peer {
 // update applies the controller's information about a peer.
 func (s *peerSet) update(info *wire.NodeInfo) {
 	p := s.get(ids.Node(info.Node))
-	if p.info == nil || info.Revision > p.info.Revision && !p.info.IsRemoved {
+	// A controller that has lost records can send a placeholder, which has no address, and can lack a removal.
+	if p.info == nil || info.Revision > p.info.Revision && !p.info.IsRemoved && (info.Address != "" || info.IsRemoved) {
 		p.info = info
 		if p.address == "" || ids.Incarnation(info.Incarnation) >= p.incarnation {
 			p.address = info.Address

@@ -206,12 +206,11 @@ func listMembersOwnerFirst(epoch *wire.EpochInfo) iter.Seq[uint32] {
 
 func (r *router) appendEndpoint(endpoints *[]*api.Endpoint, node uint32) {
 	member := extendReusing(endpoints)
-	if ids.Node(node) == r.self {
-		member.Name, member.Address = r.config.Name, r.config.Address
-		return
+	// This node also stands in for a member whose address the controller has lost. It holds or redirects the requests.
+	member.Name, member.Address = r.config.Name, r.config.Address
+	if info := r.getNodeInfo(node); ids.Node(node) != r.self && info.GetAddress() != "" {
+		member.Name, member.Address = info.Name, info.Address
 	}
-	info := r.peers.get(ids.Node(node)).info
-	member.Name, member.Address = info.GetName(), info.GetAddress()
 }
 
 // queryRoutes asks the controller about up to limit partitions from hash on, unless the node has just done so.

@@ -41,9 +41,13 @@ func (r *registrar) handleRegister(address string, register *wire.Register) {
 	if r.mustAwaitReports(register) {
 		return
 	}
-	r.proposer.ObserveRevision(max(register.LoggedIncarnation, register.Stored.GetRevision(), register.Stored.GetDrainRevision()))
+	r.proposer.ObserveRevision(max(register.LoggedIncarnation, register.SupersededIncarnation,
+		register.Stored.GetRevision(), register.Stored.GetDrainRevision()))
 	register = detach(register)
 	register.LoggedIncarnation = 0
+	if n := r.NodesByName[register.Name]; n != nil {
+		register.SupersededIncarnation = n.Info.Incarnation // The process can have been challenged with a later one that was lost.
+	}
 	r.proposedNames[register.Name] = true
 	command := r.proposer.GetCommand()
 	command.Registrations = append(command.Registrations, &wire.Registration{Register: register, Address: strings.Clone(address)})
@@ -79,7 +83,7 @@ func (r *registrar) answerRegister(address string, register *wire.Register) bool
 		reply.Node, reply.Incarnation, reply.PreviousIncarnation = n.Info.Node, n.Info.Incarnation, n.PreviousIncarnation
 		reply.RootCount, reply.Restore = r.Identity.RootCount, r.Restore
 		reply.ClusterVersion = uint32(r.ClusterVersion)
-	case n.Info.Incarnation != register.SupersededIncarnation:
+	case n.Info.Incarnation > register.SupersededIncarnation:
 		reply.Challenge = n.Info.Incarnation
 	default:
 		return false

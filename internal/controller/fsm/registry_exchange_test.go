@@ -229,3 +229,17 @@ func TestNodeIsAheadOfTheMapUntilItsLostMoveIsAdopted(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeThatWasChallengedWithALostIncarnationRegisters(t *testing.T) {
+	runForEachLoss(t, func(t *testing.T, takeSnapshot func(*modelCluster) func()) {
+		c := newSinglePartitionCluster(t, 4)
+		rollBack, spare := takeSnapshot(c), c.findNonMember(c.getPartition(1))
+		spare.start()
+		c.run(time.Second)
+		lostIncarnation := spare.incarnation
+		rollBack()
+		spare.start()
+		spare.register.SupersededIncarnation = lostIncarnation
+		c.waitUntil(3*time.Second, "a higher incarnation", func() bool { return spare.incarnation > lostIncarnation })
+	})
+}
