@@ -10,6 +10,9 @@ learn of jumps sooner: a call, a request flag, and a pair of fields in reports a
 The manual also admitted two holders: after `accept-loss`, which had no delay, and after a restore, whose default delay was the
 longest TTL *in the backup*.
 
+Two suspicions were reproduced on processes of 0.3.0. After a rollback of the controller, a second `accept-loss` issued token 1099511627778
+again. And when another command completed an interrupted `restore --also-replaces`, the cluster had one predecessor, not two.
+
 The options below were compared by reasoning. Only the chosen ones were built.
 
 ## The floor
@@ -72,3 +75,7 @@ Shortening was a repetition of `restore`, which the controller could not tell fr
 
 The models in `spec/` leave out accepted losses and restores, so none changed. The simulator's `lost-lease` loses a grant, and then
 adds splits, power losses and restarts. It has five mutants, in `mutants_recovery.go`.
+
+On real processes, a return to the first backup after two restores and an accepted loss under 0.3.0 went from token 5.7e14 to 6.3e15.
+A delay of 14 s ended after 16 s, with a split and a kill of every process in it. One of 15 s ended after 16 s, with an emptied
+controller and `controller recover`. Wrong clocks were tested only against the controller's model nodes.
