@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"time"
 
@@ -50,6 +51,9 @@ func newRecorder(s *simulation) *recorder {
 func (r *recorder) recordCall(c *client, request *api.Request, result clientcore.Result) {
 	if request.Transaction.HasFence() {
 		return // The history has no model of fences, so runFencedWrites checks them.
+	}
+	if bytes.HasPrefix(request.Key, []byte(orderedPrefix)) {
+		return // Concurrent calls share an idempotency key, so orderedCaller checks them.
 	}
 	if request.Operation == api.Operation_OPERATION_RESOLVE && len(request.IdempotencyKey) > 0 {
 		return // A repetition can still apply the write, and reports its outcome.

@@ -60,6 +60,7 @@ func ListScenarios() []Scenario {
 		{"silent-endpoint", runSilentEndpoint},
 		{"resumed-watch", runResumedWatch},
 		{"fences", runFences},
+		{"permits", runPermits},
 		{"sparse-watches", runSparseWatches},
 		{"merged-watches", runMergedWatches},
 		{"idle-watchers", runIdleWatchers},
