@@ -76,6 +76,9 @@ const (
 	Operation_OPERATION_IDEMPOTENCY_RESTORE Operation = 24
 	// SHORTEN_LEASE_DELAY makes the partition's lease delay end within lease_delay_ms. It needs the administrator role.
 	Operation_OPERATION_SHORTEN_LEASE_DELAY Operation = 25
+	// MARK_PREFIX counts as a write of each of the partition's keys with the prefix in key, for requests with is_ordered.
+	// It changes no key, and needs the administrator role.
+	Operation_OPERATION_MARK_PREFIX Operation = 26
 )
 
 // Enum value maps for Operation.
@@ -107,6 +110,7 @@ var (
 		23: "OPERATION_TRAFFIC",
 		24: "OPERATION_IDEMPOTENCY_RESTORE",
 		25: "OPERATION_SHORTEN_LEASE_DELAY",
+		26: "OPERATION_MARK_PREFIX",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED":         0,
@@ -135,6 +139,7 @@ var (
 		"OPERATION_TRAFFIC":             23,
 		"OPERATION_IDEMPOTENCY_RESTORE": 24,
 		"OPERATION_SHORTEN_LEASE_DELAY": 25,
+		"OPERATION_MARK_PREFIX":         26,
 	}
 )
 
@@ -873,7 +878,7 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\x05Event\x12)\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x15.epochkv.v1.EventTypeR\x04type\x12*\n" +
 	"\x06record\x18\x02 \x01(\v2\x12.epochkv.v1.RecordR\x06record\x12#\n" +
-	"\ris_revocation\x18\x03 \x01(\bR\fisRevocationJ\x05\bn\x10\xc8\x01*\xab\x05\n" +
+	"\ris_revocation\x18\x03 \x01(\bR\fisRevocationJ\x05\bn\x10\xc8\x01*\xc6\x05\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOPERATION_GET\x10\x01\x12\x11\n" +
@@ -901,7 +906,8 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\x15OPERATION_FENCE_RESET\x10\x16\x12\x15\n" +
 	"\x11OPERATION_TRAFFIC\x10\x17\x12!\n" +
 	"\x1dOPERATION_IDEMPOTENCY_RESTORE\x10\x18\x12!\n" +
-	"\x1dOPERATION_SHORTEN_LEASE_DELAY\x10\x19\"\x04\b \x10?*\x9e\x03\n" +
+	"\x1dOPERATION_SHORTEN_LEASE_DELAY\x10\x19\x12\x19\n" +
+	"\x15OPERATION_MARK_PREFIX\x10\x1a\"\x04\b \x10?*\x9e\x03\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x14\n" +
 	"\x10STATUS_NOT_FOUND\x10\x01\x12\x1b\n" +

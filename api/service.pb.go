@@ -437,7 +437,7 @@ type PermitRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Key      string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	KeyBytes []byte                 `protobuf:"bytes,2,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
-	// prefix asks for the permit of a DeletePrefix or RevokeLeases whose prefix is key.
+	// prefix asks for the permit of a DeletePrefix or RevokeLeases whose prefix is key. It needs the right to write there.
 	Prefix        bool `protobuf:"varint,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -75,6 +75,7 @@ var acceptedArguments = [...]argumentSet{
 	api.Operation_OPERATION_RAISE_VERSION: argumentAfterVersion | argumentLeaseDelay,
 	api.Operation_OPERATION_LEASE_HISTORY: argumentKey,
 	api.Operation_OPERATION_FENCE_RESET:   argumentKey,
+	api.Operation_OPERATION_MARK_PREFIX:   argumentKey,
 	api.Operation_OPERATION_TRAFFIC:       argumentValue,
 
 	api.Operation_OPERATION_IDEMPOTENCY_RESTORE: argumentKey | argumentIdempotencyHash,

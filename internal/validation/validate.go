@@ -52,7 +52,7 @@ func needsKey(request *api.Request) bool {
 	switch request.Operation {
 	case api.Operation_OPERATION_TRANSACTION, api.Operation_OPERATION_LIST, api.Operation_OPERATION_PROBE,
 		api.Operation_OPERATION_ROUTES, api.Operation_OPERATION_ADMIN, api.Operation_OPERATION_RAISE_VERSION,
-		api.Operation_OPERATION_SUBSCRIBE, api.Operation_OPERATION_TRAFFIC, api.Operation_OPERATION_SHORTEN_LEASE_DELAY:
+		api.Operation_OPERATION_MARK_PREFIX, api.Operation_OPERATION_SUBSCRIBE, api.Operation_OPERATION_TRAFFIC, api.Operation_OPERATION_SHORTEN_LEASE_DELAY:
 		return false
 	case api.Operation_OPERATION_WATCH:
 		return !request.IsPrefix
@@ -123,7 +123,7 @@ func checkShape(request *api.Request) *rejection {
 	switch request.Operation {
 	case api.Operation_OPERATION_GET, api.Operation_OPERATION_WATCH, api.Operation_OPERATION_LEASE_HISTORY,
 		api.Operation_OPERATION_RESOLVE, api.Operation_OPERATION_PROBE, api.Operation_OPERATION_FENCE_RESET,
-		api.Operation_OPERATION_IDEMPOTENCY_RESTORE:
+		api.Operation_OPERATION_IDEMPOTENCY_RESTORE, api.Operation_OPERATION_MARK_PREFIX:
 	case api.Operation_OPERATION_LIST:
 		rejected = checkListKind(request)
 	case api.Operation_OPERATION_TRAFFIC:

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"strconv"
 	"strings"
 
@@ -55,7 +56,8 @@ func isEarlierPythonCall(ctx context.Context, methodName string) bool {
 	return len(userAgents) > 0 && strings.HasPrefix(userAgents[0], "grpc-python/")
 }
 
-// isUnknownFieldMessage reports whether message is an owner's rejection of a field that its release lacks.
-func isUnknownFieldMessage(message string) bool {
-	return strings.Contains(message, "which this server does not know")
+// isFromEarlierOwner reports whether message has the rejection of is_ordered or MARK_PREFIX by an owner of 0.3.0.
+func isFromEarlierOwner(message string) bool {
+	return strings.Contains(message, "which this server does not know") ||
+		strings.Contains(message, fmt.Sprintf("operation %d is unknown", api.Operation_OPERATION_MARK_PREFIX))
 }

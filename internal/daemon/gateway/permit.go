@@ -5,12 +5,15 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/fanout"
 	"github.com/epochkv/epochkv/internal/routing"
 )
@@ -21,8 +24,8 @@ const (
 	// An encoded permit is its cluster ID and its nonce, and then each span's first hash, last hash and version.
 	permitHeadBytes = 2 * 8
 	permitSpanBytes = 3 * 8
-	// probeConcurrency bounds the requests that one permit for a prefix has in flight.
-	probeConcurrency = 64
+	// markConcurrency bounds the requests that one permit for a prefix has in flight.
+	markConcurrency = 64
 )
 
 // permit proves that its write was sent after some versions had committed. It grants no right, and so has no signature.
@@ -125,12 +128,8 @@ func (s *service) probeKey(ctx context.Context, message keyedMessage) (keyCall, 
 }
 
 func (s *service) GetPermit(ctx context.Context, request *api.PermitRequest) (*api.Permit, error) {
-	key, err := getKey(request)
-	if err != nil {
-		return nil, err
-	}
-	if request.Prefix && routing.FindTag([]byte(key)) == nil {
-		return s.getPrefixPermit(ctx, key)
+	if request.Prefix {
+		return s.getPrefixPermit(ctx, request)
 	}
 	call, response, err := s.probeKey(ctx, request)
 	if err != nil {
@@ -139,9 +138,11 @@ func (s *service) GetPermit(ctx context.Context, request *api.PermitRequest) (*a
 	return &api.Permit{Permit: call.issuePermit(response)}, nil
 }
 
-// getPrefixPermit reads the version of every partition. It needs the rights and the capacity for a list of prefix.
-func (s *service) getPrefixPermit(ctx context.Context, prefix string) (*api.Permit, error) {
-	if err := authorize(ctx, &api.Request{Operation: api.Operation_OPERATION_LIST, Key: []byte(prefix)}); err != nil {
+// getPrefixPermit begins a bulk removal, so no write with an earlier permit may follow it. It needs the right to delete
+// under the prefix, and the capacity for a list of it.
+func (s *service) getPrefixPermit(ctx context.Context, request *api.PermitRequest) (*api.Permit, error) {
+	prefix, err := authorizeKey(ctx, request, api.Operation_OPERATION_DELETE)
+	if err != nil {
 		return nil, err
 	}
 	ctx, _, release, err := s.admitList(ctx, prefix)
@@ -149,14 +150,36 @@ func (s *service) getPrefixPermit(ctx context.Context, prefix string) (*api.Perm
 		return nil, err
 	}
 	defer release()
+	spans, err := s.markPrefix(ctx, []byte(prefix))
+	switch {
+	case errors.Is(err, client.ErrUnknown): // A mark changes no key.
+		return nil, fmt.Errorf("%w: %s", client.ErrUnavailable, err.Error())
+	case errors.Is(err, client.ErrInvalid) && isFromEarlierOwner(err.Error()):
+		return nil, errEarlierOwner
+	case err != nil:
+		return nil, err
+	}
+	slices.SortFunc(spans, func(a, b permitSpan) int { return cmp.Compare(a.hashes.First, b.hashes.First) })
+	return &api.Permit{Permit: encodePermit(getSender(ctx).getClusterID(), spans...)}, nil
+}
+
+// markPrefix sends MARK_PREFIX to each partition that can have a key with prefix, and returns their versions in any order.
+func (s *service) markPrefix(ctx context.Context, prefix []byte) (spans []permitSpan, _ error) {
+	hash := routing.HashKey(prefix)
+	newRequest := func() *api.Request {
+		return &api.Request{Operation: api.Operation_OPERATION_MARK_PREFIX, Key: prefix, RouteHash: hash}
+	}
+	if routing.FindTag(prefix) != nil {
+		response, err := s.client.Do(ctx, newRequest())
+		return []permitSpan{{routing.Range{First: hash, Last: hash}, response.GetCommitVersion()}}, err
+	}
 	routes, err := s.client.Do(ctx, &api.Request{Operation: api.Operation_OPERATION_ROUTES})
 	if err != nil {
 		return nil, err
 	}
 	var mutex sync.Mutex
-	var spans []permitSpan
-	_, err = fanout.VisitPartitions(ctx, s.client, probeConcurrency, func(send fanout.Sender) error {
-		request := &api.Request{Operation: api.Operation_OPERATION_PROBE}
+	_, err = fanout.VisitPartitions(ctx, s.client, markConcurrency, func(send fanout.Sender) error {
+		request := newRequest()
 		response, err := send(request)
 		if err == nil {
 			mutex.Lock()
@@ -166,9 +189,5 @@ func (s *service) getPrefixPermit(ctx context.Context, prefix string) (*api.Perm
 		}
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	slices.SortFunc(spans, func(a, b permitSpan) int { return cmp.Compare(a.hashes.First, b.hashes.First) })
-	return &api.Permit{Permit: encodePermit(getSender(ctx).getClusterID(), spans...)}, nil
+	return spans, err
 }

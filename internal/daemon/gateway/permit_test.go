@@ -242,8 +242,10 @@ func TestBulkRemovalLeavesWhatFollowsItsPermit(t *testing.T) {
 			}
 		}
 		write("a", "b", "c", "d", "rewritten")
+		delayed := &api.PutRequest{Key: prefix + "absent", Permit: e.getPermit(prefix + "absent")}
 		permit, err := e.store.GetPermit(ctx, &api.PermitRequest{Key: prefix, Prefix: true})
 		check(t, err)
+		expectPermitRequired(t)(e.store.Put(ctx, delayed))
 		write("rewritten", "x", "y", "z")
 		for _, wrong := range []string{"", e.getPermit("other")} {
 			e.expect(428, "/v1/permit?prefix=true", "POST", "/v1/delete-prefix", fmt.Sprintf(`{"prefix": %q, "permit": %q}`, prefix, wrong))

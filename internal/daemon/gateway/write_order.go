@@ -25,7 +25,7 @@ const (
 
 var (
 	errPermitRequired = errors.New("permit required")
-	errEarlierOwner   = errors.New("the key's owner runs release 0.3.0, which cannot check a permit: complete the upgrade, or send " +
+	errEarlierOwner   = errors.New("an owner runs release 0.3.0, which cannot check a permit: complete the upgrade, or send " +
 		unorderedHeader + ": true")
 	errForeignPermit = &client.UnknownError{Cause: fmt.Errorf(
 		"%w: the permit is from another cluster, where an earlier attempt may have applied: get a new one", client.ErrOutcomeExpired)}
@@ -150,7 +150,7 @@ func (c *keyCall) explainOrderFailure(response *api.Response, err error, permitT
 	case response.GetStatus() == api.Status_STATUS_NEVER_APPLIED && response.IsSeenVersionStale:
 		c.sender.gateway.config.WriteCounts.stalePermit.Add(1)
 		return c.sender.newPermitError("the key may have been written since the permit was issued", permitText)
-	case c.request.IsOrdered && response.GetStatus() == api.Status_STATUS_INVALID && isUnknownFieldMessage(response.Message):
+	case c.request.IsOrdered && response.GetStatus() == api.Status_STATUS_INVALID && isFromEarlierOwner(response.Message):
 		return errEarlierOwner
 	default:
 		return err

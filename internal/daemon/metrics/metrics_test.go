@@ -27,7 +27,7 @@ func scrape[T any](newHandler func(func() (Sample[T], error)) http.Handler, samp
 // scrapeAll returns the metrics of a node with TLS and of a leader.
 func scrapeAll() string {
 	leader := Sample[controller.Stats]{Process: controller.Stats{Control: fsm.Stats{IsLeader: true}}}
-	return scrape(NewNodeHandler, Sample[node.Stats]{CertificateExpiry: time.Now()}, nil).Body.String() +
+	return scrape(NewNodeHandler, Sample[node.Stats]{CertificateExpiry: time.Now(), GatewayWrites: map[string]uint64{"permit": 0}}, nil).Body.String() +
 		scrape(NewControllerHandler, leader, nil).Body.String()
 }
 

@@ -72,6 +72,7 @@ func init() {
 
 		api.Operation_OPERATION_RESOLVE:             {write: (*e).resolve},
 		api.Operation_OPERATION_RAISE_VERSION:       {writeIdempotently: (*e).raiseVersion},
+		api.Operation_OPERATION_MARK_PREFIX:         {writeIdempotently: (*e).markPrefix},
 		api.Operation_OPERATION_IDEMPOTENCY_RESTORE: {writeIdempotently: (*e).restoreIdempotencyKey},
 		api.Operation_OPERATION_SHORTEN_LEASE_DELAY: {writeIdempotently: (*e).shortenLeaseDelay},
 	}

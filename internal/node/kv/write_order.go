@@ -2,6 +2,7 @@ package kv
 
 import (
 	"fmt"
+	"math/bits"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -22,6 +23,8 @@ const (
 	generationDuration  = api.IdempotencyGracePeriod
 	// markBytes estimates the memory of a mark or a renewalRun in its map.
 	markBytes = 40
+	// maxMarkedPrefixBytes bounds the lookups for one key. The mark of a longer prefix covers more keys than it needs to.
+	maxMarkedPrefixBytes = 63
 )
 
 // markKind separates the marks of one key.
@@ -32,6 +35,8 @@ const (
 	// markFenceUse and markFenceReset exclude each other, but two uses of a fence have no order to keep.
 	markFenceUse
 	markFenceReset
+	// markPrefixWrite is markWrite for every key with a prefix.
+	markPrefixWrite
 )
 
 // hashMark returns the index of a mark. A collision can only cause a rejection.
@@ -40,6 +45,8 @@ func hashMark(kind markKind, name []byte) uint64 { return xxh3.HashSeed(name, ui
 type markGeneration struct {
 	versions    map[uint64]ids.Version
 	lastVersion ids.Version
+	// prefixLengths has bit n set if versions has a markPrefixWrite of n bytes.
+	prefixLengths uint64
 }
 
 // renewalRun tells that a lease has had only plain renewals between two of its versions. They overwrite nothing, and
@@ -65,6 +72,17 @@ func newMarkTable(store *Store, now time.Duration) markTable {
 func (t *markTable) getVersion(kind markKind, name []byte) ids.Version {
 	hash := hashMark(kind, name)
 	return max(t.floor, t.previous.versions[hash], t.current.versions[hash])
+}
+
+// getWriteVersion is getVersion for markWrite, with the marks of the prefixes of name.
+func (t *markTable) getWriteVersion(name []byte) ids.Version {
+	version := t.getVersion(markWrite, name)
+	for lengths := t.current.prefixLengths | t.previous.prefixLengths; lengths != 0; lengths &= lengths - 1 {
+		if length := bits.TrailingZeros64(lengths); length <= len(name) {
+			version = max(version, t.getVersion(markPrefixWrite, name[:length]))
+		}
+	}
+	return version
 }
 
 func (t *markTable) getMemoryBytes() int {
@@ -97,6 +115,14 @@ func (e *Evaluator) addMark(kind markKind, name []byte) {
 		current.versions = map[uint64]ids.Version{}
 	}
 	current.versions[hashMark(kind, name)], current.lastVersion, e.store.lastMarkVersion = version, version, version
+}
+
+// markPrefix evaluates MARK_PREFIX. Its entry has no effect, but gives the response a commit_version that the mark accepts.
+func (e *Evaluator) markPrefix(request *api.Request, _ *api.Response) {
+	prefix := request.Key[:min(len(request.Key), maxMarkedPrefixBytes)]
+	e.addMark(markPrefixWrite, prefix)
+	e.marks.current.prefixLengths |= 1 << len(prefix)
+	e.advanceVersion()
 }
 
 // markExecutedWrite follows the execution of request. previousVersion is that of its key before it.
@@ -186,7 +212,7 @@ func (e *Evaluator) findLastWrite(name []byte, seenVersion ids.Version) ids.Vers
 		}
 		e.marks.renewalRuns[hash] = renewalRun{version, version}
 	}
-	return max(version, e.marks.getVersion(markWrite, name))
+	return max(version, e.marks.getWriteVersion(name))
 }
 
 // isCertainToFail reports whether the ordered write request would fail a condition, or find no key to remove.

@@ -65,6 +65,9 @@ func TestOrderedWriteIsRejectedAfterAnyWriteOfItsKey(t *testing.T) {
 			o.call(&api.Request{Operation: opPut, Key: key, IfVersion: 1}, statusConditionFailed)
 		},
 		"transaction": func(o *testOwner) { o.call(newWriteTransaction(opDelete, "key"), statusOK) },
+		"prefix": func(o *testOwner) {
+			o.call(&api.Request{Operation: api.Operation_OPERATION_MARK_PREFIX, Key: key[:2]}, statusOK)
+		},
 		"failed transaction": func(o *testOwner) {
 			o.call(newWriteTransaction(opPut, "key", &api.Condition{Key: key, Version: 1}), statusConditionFailed)
 		},
@@ -116,7 +119,10 @@ func TestWritesOfOtherKeysOvertakeNoOrderedWriteWithinAGeneration(t *testing.T) 
 			owner.call(&api.Request{Operation: opDelete, Key: fmt.Append(nil, owner.callCount, index)}, statusNotFound)
 		}
 	}
-	deleteAbsent(maxGenerationLength)
+	for _, prefix := range []string{"fire", "first/"} {
+		owner.call(&api.Request{Operation: api.Operation_OPERATION_MARK_PREFIX, Key: []byte(prefix)}, statusOK)
+	}
+	deleteAbsent(maxGenerationLength - 2)
 	owner.advanceClock(generationDuration)
 	owner.call(first, statusOK)
 	deleteAbsent(3 * maxGenerationLength)

@@ -35,7 +35,7 @@ func TestLeaseAndFenceCallsNeedTheRightsToTheirKeys(t *testing.T) {
 		{"lease/list", `{}`, "403"},
 		{"lease/revoke-holder", `{"prefix":"jobs/","holder":"a"}`, "403"},
 		{"permit", `{"key":"other"}`, "403"},
-		{"permit", `{"key":"jobs","prefix":true}`, "403"},
+		{"permit", `{"key":"config/","prefix":true}`, "403"},
 		{"delete-prefix", `{"prefix":"jobs/",` + permitField, "200"},
 		{"delete-prefix", `{"prefix":"jobs"}`, "403"},
 		{"delete-prefix", `{"prefix":"config/"}`, "403"},

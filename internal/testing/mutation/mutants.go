@@ -182,7 +182,7 @@ func listStateMutants() []mutant {
 		newMutant("forget-request-outcomes",
 			insertAfter("node/kv", "searchLimit); isFound", " && false")),
 		newMutant("permit-ignores-record-version",
-			substitution{"node/kv", "return max(version, e.marks.getVersion(markWrite, name))", "return e.marks.getVersion(markWrite, name)"}),
+			substitution{"node/kv", "return max(version, e.marks.getWriteVersion(name))", "return e.marks.getWriteVersion(name)"}),
 		newMutant("permit-ignores-removal", insertAfter("node/kv", "event api.EventType) {\n\tif record.IsRemoved", " && false")),
 		newMutant("permit-ignores-absent-key", substitution{"node/kv", "case hasFailed:", "case false:"}),
 		newMutant("permit-outlives-owner",
