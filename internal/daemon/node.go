@@ -13,6 +13,7 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/admin"
+	"github.com/epochkv/epochkv/internal/daemon/backend"
 	"github.com/epochkv/epochkv/internal/daemon/gateway"
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/node"
@@ -157,13 +158,15 @@ func (d *Daemon) newGateway(process *node.Node, fallback http.Handler, allowsUno
 			return identity.Caller, err
 		}
 	}
-	var err error
-	for _, target := range []**client.Client{&config.Client, &config.WatchClient} {
-		if *target, err = client.New(clientConfig); err != nil {
+	var clients [2]*client.Client
+	for index := range clients {
+		var err error
+		if clients[index], err = client.New(clientConfig); err != nil {
 			return nil, nil, err
 		}
-		d.addCleanup((*target).Close)
+		d.addCleanup(clients[index].Close)
 	}
+	config.Backend = backend.NewFromClients(clients[0], clients[1])
 	front := gateway.New(config)
 	return front, front.NewGRPCServer(), nil
 }

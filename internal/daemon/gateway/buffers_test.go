@@ -18,6 +18,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/epochkvtest"
+	"github.com/epochkv/epochkv/internal/daemon/backend"
 	"github.com/epochkv/epochkv/internal/daemon/gateway"
 	"github.com/epochkv/epochkv/internal/limiter"
 )
@@ -34,7 +35,8 @@ type boundedGateway struct {
 
 func startBoundedGateway(t *testing.T) boundedGateway {
 	buffers := limiter.NewBuffers(testBufferBytes)
-	front := gateway.New(gateway.Config{Client: epochkvtest.Start(t).Client, Buffers: buffers, AllowsUnorderedWrites: true})
+	store := epochkvtest.Start(t).Client
+	front := gateway.New(gateway.Config{Backend: backend.NewFromClients(store, store), Buffers: buffers, AllowsUnorderedWrites: true})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	grpcServer, httpServer := front.NewGRPCServer(), httptest.NewServer(front)

@@ -21,7 +21,7 @@ func (s *service) DeletePrefix(ctx context.Context, request *api.DeletePrefixReq
 	if options.GetMaxVersion, err = getSender(ctx).decodeBulkPermit(request.Permit, prefix); err != nil {
 		return nil, err
 	}
-	return s.runBulk(ctx, func() (client.BulkResult, error) { return s.client.DeletePrefix(ctx, prefix, options) })
+	return s.runBulk(ctx, func() (client.BulkResult, error) { return s.backend.DeletePrefix(ctx, prefix, options) })
 }
 
 func (s *service) RevokeLeases(ctx context.Context, request *api.RevokeLeasesRequest) (*api.BulkResponse, error) {
@@ -34,7 +34,7 @@ func (s *service) RevokeLeases(ctx context.Context, request *api.RevokeLeasesReq
 		return nil, err
 	}
 	return s.runBulk(ctx, func() (client.BulkResult, error) {
-		return s.client.RevokeLeases(ctx, prefix, request.Holder, options)
+		return s.backend.RevokeLeases(ctx, prefix, request.Holder, options)
 	})
 }
 

@@ -51,7 +51,7 @@ func TestCallForAnotherClusterIsRejected(t *testing.T) {
 }
 
 func TestSuccessorAcceptsCallsForItsPredecessor(t *testing.T) {
-	e := startGateway(t, gateway.Config{Client: epochkvtest.Start(t).Client, GetCluster: func() (gateway.Cluster, error) {
+	e := startGateway(t, epochkvtest.Start(t).Client, gateway.Config{GetCluster: func() (gateway.Cluster, error) {
 		return gateway.Cluster{ID: 0xb, PredecessorIDs: []uint64{0xa}}, nil
 	}})
 	e.expect(421, "WRONG_CLUSTER", "PUT", "/v1/kv/job", "value", clusterHeader, "c")

@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/epochkvtest"
+	"github.com/epochkv/epochkv/internal/daemon/backend"
 	"github.com/epochkv/epochkv/internal/daemon/gateway"
 	"github.com/epochkv/epochkv/internal/routing"
 )
@@ -132,9 +133,9 @@ func TestWatchesAndOtherCallsUseDifferentClients(t *testing.T) {
 		t.Cleanup(server.Close)
 		return endpoint{t: t, url: server.URL}
 	}
-	startGateway(gateway.Config{Client: cluster.Client, WatchClient: closed}).
+	startGateway(gateway.Config{Backend: backend.NewFromClients(cluster.Client, closed)}).
 		expect(200, "", "POST", "/v1/lease/acquire", `{"key": "a", "holder": "w1", "ttl_ms": 600000}`)
-	response := startGateway(gateway.Config{Client: closed, WatchClient: cluster.Client}).open("GET", "/v1/watch?key=a", nil)
+	response := startGateway(gateway.Config{Backend: backend.NewFromClients(closed, cluster.Client)}).open("GET", "/v1/watch?key=a", nil)
 	defer response.Body.Close()
 	if response.StatusCode != 200 {
 		t.Errorf("the watch has status %d, expected 200", response.StatusCode)

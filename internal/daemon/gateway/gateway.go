@@ -1,5 +1,5 @@
 // Package gateway serves the Store service of api/service.proto over gRPC and HTTP.
-// It forwards each call through the Go client, so that it ends in the same handler as the native protocol.
+// It forwards each call through a backend.Backend, so that it ends in the same handler as the native protocol.
 package gateway
 
 import (
@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/daemon/backend"
 	"github.com/epochkv/epochkv/internal/daemon/pacedconn"
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/limiter"
@@ -26,10 +26,8 @@ var (
 
 // Config holds the dependencies of a Gateway.
 type Config struct {
-	// Client forwards the calls. It has every right, so the Gateway authorizes each call first.
-	Client *client.Client
-	// WatchClient, if not nil, replaces Client for watches and observers, so that no other call waits behind their polls.
-	WatchClient *client.Client
+	// Backend forwards the calls.
+	Backend backend.Backend
 	// Authenticate returns the identity of a call's sender, from the state of its connection, which is nil for plaintext.
 	// If Authenticate is nil, every sender has every right.
 	Authenticate func(state *tls.ConnectionState) (host.Caller, error)
@@ -75,8 +73,7 @@ func New(config Config) *Gateway {
 	g := &Gateway{config: config, routes: newRoutes(), pools: newCallPools()}
 	g.cluster.getCluster = config.GetCluster
 	g.service = &service{
-		client: config.Client, watchClient: cmp.Or(config.WatchClient, config.Client),
-		stopping: config.Stopping, pools: g.pools, buffers: config.Buffers, lists: newListQueue(),
+		backend: config.Backend, stopping: config.Stopping, pools: g.pools, buffers: config.Buffers, lists: newListQueue(),
 	}
 	return g
 }

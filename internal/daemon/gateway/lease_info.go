@@ -15,7 +15,7 @@ func (s *service) GetLease(ctx context.Context, request *api.GetRequest) (*api.L
 	if err != nil {
 		return nil, err
 	}
-	lease, err := s.client.GetLease(ctx, key)
+	lease, err := s.backend.GetLease(ctx, key)
 	if err != nil {
 		return nil, err
 	}
@@ -27,7 +27,7 @@ func (s *service) GetLeaseHistory(ctx context.Context, request *api.GetRequest) 
 	if err != nil {
 		return nil, err
 	}
-	history, err := s.client.GetLeaseHistory(ctx, key)
+	history, err := s.backend.GetLeaseHistory(ctx, key)
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +50,7 @@ func (s *service) ListLeases(ctx context.Context, request *api.ListLeasesRequest
 	defer release()
 	response, pageBytes, limit := &api.ListLeasesResponse{}, 0, getPageLimit(request.Limit)
 	options := client.ListOptions{StartAfter: lastKey, Limit: limit, KeysOnly: request.KeysOnly, Proxy: proxy}
-	for lease, err := range s.client.ListLeases(ctx, prefix, request.Holder, options) {
+	for lease, err := range s.backend.ListLeases(ctx, prefix, request.Holder, options) {
 		if err != nil {
 			return nil, err
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/daemon/backend"
 )
 
 const (
@@ -37,7 +38,7 @@ func (s *service) List(ctx context.Context, request *api.ListRequest) (*api.List
 		return nil, err
 	}
 	defer release()
-	lister := s.client.NewLister(prefix, client.ListOptions{
+	lister := s.backend.NewLister(prefix, client.ListOptions{
 		StartAfter: lastKey, Limit: getPageLimit(request.Limit), KeysOnly: request.KeysOnly, Proxy: proxy,
 	})
 	defer lister.Close()
@@ -71,7 +72,7 @@ func parsePageToken(token string) (lastKey, cursor string, _ error) {
 }
 
 // readPage returns the entries of lister, up to maxPageBytes. There is at least one entry if hasMore.
-func readPage(ctx context.Context, lister *client.Lister) (entries []*api.Entry, hasMore bool, _ error) {
+func readPage(ctx context.Context, lister backend.Lister) (entries []*api.Entry, hasMore bool, _ error) {
 	for pageBytes := 0; ; {
 		records, err := lister.Next(ctx)
 		if errors.Is(err, io.EOF) {

@@ -93,7 +93,7 @@ func (s *listShare) acquirePartitions(ctx context.Context, getPartitionCount fun
 // ends if it stalls while others need its memory. If admitList succeeds, the caller must call release.
 func (s *service) admitList(ctx context.Context, prefix string) (_ context.Context, _ *client.Proxy, release func(), err error) {
 	releasePartitions := func() {}
-	if getCount := func() int { return s.client.GetPartitionCount(prefix) }; getCount() != 1 {
+	if getCount := func() int { return s.backend.GetPartitionCount(prefix) }; getCount() != 1 {
 		if releasePartitions, err = s.lists.acquirePartitions(ctx, getCount); err != nil {
 			return nil, nil, nil, err
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/epochkvtest"
+	"github.com/epochkv/epochkv/internal/daemon/backend"
 	"github.com/epochkv/epochkv/internal/daemon/gateway"
 	"github.com/epochkv/epochkv/internal/daemon/pacedconn"
 	"github.com/epochkv/epochkv/internal/daemon/portmux"
@@ -43,7 +44,9 @@ func TestOnlyAGrantCompletesALockInHTTP10(t *testing.T) {
 		lease, err := cluster.Client.Lock(t.Context(), cause, client.LeaseOptions{})
 		check(t, err)
 		stopping, stop := context.WithCancel(t.Context())
-		server, address := startPacedGateway(t, gateway.Config{Client: cluster.Client, HeartbeatInterval: time.Millisecond, Stopping: stopping})
+		server, address := startPacedGateway(t, gateway.Config{
+			Backend: backend.NewFromClients(cluster.Client, cluster.Client), HeartbeatInterval: time.Millisecond, Stopping: stopping,
+		})
 		connection, err := net.Dial("tcp", address)
 		check(t, err)
 		check(t, connection.SetDeadline(time.Now().Add(time.Minute)))

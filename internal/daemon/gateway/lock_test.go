@@ -89,7 +89,7 @@ func TestNamedWaiterWithoutADeadlineOutlastsTheRequestTimeout(t *testing.T) {
 	cluster, _ := startCluster(t)
 	store, err := client.New(client.Config{Endpoints: cluster.ListEndpoints(), RequestTimeout: time.Nanosecond})
 	check(t, err)
-	e := startGateway(t, gateway.Config{Client: store})
+	e := startGateway(t, store, gateway.Config{})
 	ctx := metadata.AppendToOutgoingContext(t.Context(), "epochkv-waiter", "a")
 	_, err = e.store.Lock(ctx, &api.LockRequest{Key: "lock", Holder: "a", TtlMs: 600000})
 	check(t, err)

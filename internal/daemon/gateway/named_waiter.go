@@ -38,7 +38,7 @@ var errRepeatedWaiter = fmt.Errorf("%w: another call has had this %s: send a new
 func (s *service) waitForGrant(ctx context.Context, request *api.Request) (token uint64, _ error) {
 	names, earlierNames := metadata.ValueFromIncomingContext(ctx, waiterHeader), metadata.ValueFromIncomingContext(ctx, withdrawnWaiterHeader)
 	if names == nil && earlierNames == nil {
-		return s.client.WaitForGrant(ctx, request)
+		return s.backend.WaitForGrant(ctx, request)
 	}
 	if len(names) != 1 || names[0] == "" || len(earlierNames) > maxWithdrawalCount || len(request.IdempotencyKey) > 0 {
 		return 0, newInvalidError("expected one %s, at most %d of %s, and no idempotency_key", waiterHeader, maxWithdrawalCount, withdrawnWaiterHeader)
@@ -53,12 +53,12 @@ func (s *service) waitForGrant(ctx context.Context, request *api.Request) (token
 		return 0, err
 	}
 	request.IdempotencyKey = []byte(waiterKeyPrefix + names[0])
-	outcome, err := s.client.Do(ctx, request.CloneVT())
+	outcome, err := s.backend.Do(ctx, request.CloneVT())
 	if err == nil {
 		if cmp.Or(outcome.Ticket, outcome.Token) <= claimVersion { // A waiter can outlast its claim.
 			return 0, errRepeatedWaiter
 		}
-		token, err = s.client.WaitForGrant(ctx, request)
+		token, err = s.backend.WaitForGrant(ctx, request)
 		err = coverEarlierAttempts(err) // The first LOCK_ENQUEUE has applied.
 		if ctx.Err() != nil && errors.Is(err, client.ErrUnknown) {
 			err = fmt.Errorf("%w: %s; the node withdraws the waiter", client.ErrUnknown, context.Cause(ctx).Error())
@@ -75,7 +75,7 @@ func (s *service) waitForGrant(ctx context.Context, request *api.Request) (token
 func (s *service) claimWaiterName(ctx context.Context, request *api.Request, name string) (version uint64, _ error) {
 	// No key has this version, so the delete only stores an outcome, whose fingerprint rejects another random version.
 	const minUnreachedVersion = 1 << 63
-	outcome, err := s.client.Do(ctx, &api.Request{
+	outcome, err := s.backend.Do(ctx, &api.Request{
 		Operation: api.Operation_OPERATION_DELETE, Key: request.Key, Scope: request.Scope,
 		IfVersion: minUnreachedVersion | rand.Uint64(), IdempotencyKey: []byte(claimKeyPrefix + name),
 	})
@@ -114,7 +114,7 @@ func (s *service) withdrawEndedWaiter(ctx context.Context, request *api.Request,
 
 // withdrawWaiter ends the ticket or the lease that request has got under name. If it fails, either one expires.
 func (s *service) withdrawWaiter(ctx context.Context, request *api.Request, name string) {
-	outcome, err := s.client.Do(ctx, &api.Request{
+	outcome, err := s.backend.Do(ctx, &api.Request{
 		Operation: api.Operation_OPERATION_RESOLVE, Key: request.Key, Scope: request.Scope, IdempotencyKey: []byte(waiterKeyPrefix + name),
 	})
 	if err != nil {
@@ -125,5 +125,5 @@ func (s *service) withdrawWaiter(ctx context.Context, request *api.Request, name
 		withdrawal = &api.Request{Operation: api.Operation_OPERATION_LEASE_RELEASE, Token: outcome.Token}
 	}
 	withdrawal.Key, withdrawal.Scope = request.Key, request.Scope
-	_, _ = s.client.Do(ctx, withdrawal)
+	_, _ = s.backend.Do(ctx, withdrawal)
 }

@@ -80,7 +80,7 @@ func TestWaitingCallsSurviveNginx(t *testing.T) {
 	if *usesDefaultTimeouts {
 		interval, silence, directives = 0, 70*time.Second, ""
 	}
-	e := startNginx(t, startGateway(t, gateway.Config{Client: cluster.Client, HeartbeatInterval: interval}), directives)
+	e := startNginx(t, startGateway(t, cluster.Client, gateway.Config{HeartbeatInterval: interval}), directives)
 	openLines := func(path, body string) *bufio.Reader {
 		response := e.open("POST", path, strings.NewReader(body))
 		t.Cleanup(func() { response.Body.Close() })
@@ -126,7 +126,7 @@ func TestLockFailureAfterHeartbeatIsNoCompleteResponse(t *testing.T) {
 	cluster := epochkvtest.Start(t)
 	_, err := cluster.Client.Lock(t.Context(), "lock", client.LeaseOptions{})
 	check(t, err)
-	direct := startGateway(t, gateway.Config{Client: cluster.Client, HeartbeatInterval: 20 * time.Millisecond})
+	direct := startGateway(t, cluster.Client, gateway.Config{HeartbeatInterval: 20 * time.Millisecond})
 	const path, body = "/v1/lock?timeout=1s", `{"key": "lock", "holder": "a"}`
 	unproxied := direct.open("POST", path, strings.NewReader(body))
 	defer unproxied.Body.Close()

@@ -15,6 +15,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/daemon/backend"
 	"github.com/epochkv/epochkv/internal/daemon/gateway"
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/transport/frame"
@@ -65,14 +66,13 @@ func startFakeOwner(t *testing.T) *client.Client {
 // startFakeCluster returns a gateway in front of serveFakeOwner.
 func startFakeCluster(t *testing.T, config gateway.Config) endpoint {
 	t.Helper()
-	config.Client = startFakeOwner(t)
-	return startGateway(t, config)
+	return startGateway(t, startFakeOwner(t), config)
 }
 
-// startGateway serves a gateway that needs no permits, on one port for each protocol. The end of the test closes config.Client.
-func startGateway(t *testing.T, config gateway.Config) endpoint {
+// startGateway serves a gateway that needs no permits, on one port for each protocol. The end of the test closes store.
+func startGateway(t *testing.T, store *client.Client, config gateway.Config) endpoint {
 	t.Helper()
-	config.AllowsUnorderedWrites = true
+	config.Backend, config.AllowsUnorderedWrites = backend.NewFromClients(store, store), true
 	front := gateway.New(config)
 	httpServer, grpcServer := httptest.NewUnstartedServer(front), front.NewGRPCServer()
 	httpServer.Config.ConnContext = gateway.WithConnection
@@ -81,7 +81,7 @@ func startGateway(t *testing.T, config gateway.Config) endpoint {
 	check(t, err)
 	go func() { _ = grpcServer.Serve(grpcListener) }()
 	t.Cleanup(func() {
-		config.Client.Close()
+		store.Close()
 		grpcServer.Stop()
 		httpServer.Close()
 	})

@@ -120,7 +120,7 @@ func (s *service) probeKey(ctx context.Context, message keyedMessage) (keyCall, 
 	if err := call.prepareRequest(ctx); err != nil {
 		return call, nil, err
 	}
-	response, err := s.client.TryDo(ctx, call.request)
+	response, err := s.backend.TryDo(ctx, call.request)
 	if err != nil && response.GetStatus() != api.Status_STATUS_NOT_FOUND {
 		return call, nil, call.convertFailure(response, err)
 	}
@@ -170,15 +170,15 @@ func (s *service) markPrefix(ctx context.Context, prefix []byte) (spans []permit
 		return &api.Request{Operation: api.Operation_OPERATION_MARK_PREFIX, Key: prefix, RouteHash: hash}
 	}
 	if routing.FindTag(prefix) != nil {
-		response, err := s.client.Do(ctx, newRequest())
+		response, err := s.backend.Do(ctx, newRequest())
 		return []permitSpan{{routing.Range{First: hash, Last: hash}, response.GetCommitVersion()}}, err
 	}
-	routes, err := s.client.Do(ctx, &api.Request{Operation: api.Operation_OPERATION_ROUTES})
+	routes, err := s.backend.Do(ctx, &api.Request{Operation: api.Operation_OPERATION_ROUTES})
 	if err != nil {
 		return nil, err
 	}
 	var mutex sync.Mutex
-	_, err = fanout.VisitPartitions(ctx, s.client, markConcurrency, func(send fanout.Sender) error {
+	_, err = fanout.VisitPartitions(ctx, s.backend, markConcurrency, func(send fanout.Sender) error {
 		request := newRequest()
 		response, err := send(request)
 		if err == nil {

@@ -135,7 +135,7 @@ func (p *pipeline) startCall(call *api.PipelineRequest_Call, timeout time.Durati
 	if err != nil {
 		return err
 	}
-	p.service.client.TryStart(forwarded.request, timeout, func(response *api.Response, err error) {
+	p.service.backend.TryStart(forwarded.request, timeout, func(response *api.Response, err error) {
 		reserved.release()
 		entry, err := forwarded.convertResponse(response, err)
 		p.finishCall(call.Id, entry, err)

@@ -9,18 +9,18 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/daemon/backend"
 	"github.com/epochkv/epochkv/internal/limiter"
 )
 
 // service implements the Store service for both protocols. Its errors are those of package client, or failures.
 type service struct {
 	api.UnimplementedStoreServer
-	client      *client.Client
-	watchClient *client.Client
-	stopping    context.Context
-	pools       callPools
-	buffers     *limiter.Buffers
-	lists       *listQueue
+	backend  backend.Backend
+	stopping context.Context
+	pools    callPools
+	buffers  *limiter.Buffers
+	lists    *listQueue
 }
 
 // keyedMessage is a message that names a key.
@@ -59,7 +59,7 @@ func (s *service) forward(ctx context.Context, call keyCall) (*api.Entry, error)
 	if err := call.prepareRequest(ctx); err != nil {
 		return nil, err
 	}
-	return call.convertResponse(s.client.TryDo(ctx, call.request))
+	return call.convertResponse(s.backend.TryDo(ctx, call.request))
 }
 
 func toDuration(milliseconds uint32) time.Duration {

@@ -25,7 +25,7 @@ func TestRejectionBeforeTheClusterCheckNamesNoCluster(t *testing.T) {
 }
 
 func TestKeyedWriteForAPredecessorIsUnknown(t *testing.T) {
-	e := startGateway(t, gateway.Config{Client: epochkvtest.Start(t).Client, GetCluster: func() (gateway.Cluster, error) {
+	e := startGateway(t, epochkvtest.Start(t).Client, gateway.Config{GetCluster: func() (gateway.Cluster, error) {
 		return gateway.Cluster{ID: 0xb, PredecessorIDs: []uint64{0xa}}, nil
 	}})
 	result := e.expect(504, "restore", "PUT", "/v1/kv/a", "", clusterHeader, "a", "Idempotency-Key", "k")

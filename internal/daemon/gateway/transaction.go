@@ -21,7 +21,7 @@ func (s *service) Commit(ctx context.Context, request *api.CommitRequest) (*api.
 	if err := call.admitRequest(ctx, request); err != nil {
 		return nil, err
 	}
-	response, err := s.client.TryDo(ctx, call.request)
+	response, err := s.backend.TryDo(ctx, call.request)
 	if result := call.convertFailure(response, err); result != nil {
 		if errors.Is(err, client.ErrConditionFailed) {
 			result.message.FailedCondition = new(response.GetFailedCondition())

@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/daemon/backend"
 	"github.com/epochkv/epochkv/internal/limiter"
 )
 
@@ -60,7 +61,7 @@ func (s *service) Watch(request *api.WatchRequest, stream grpc.ServerStreamingSe
 	return err
 }
 
-func (s *service) startWatch(ctx context.Context, request *api.WatchRequest, proxy *client.Proxy) (*client.Watcher, error) {
+func (s *service) startWatch(ctx context.Context, request *api.WatchRequest, proxy *client.Proxy) (backend.Watcher, error) {
 	key, err := getKey(request)
 	if err != nil {
 		return nil, err
@@ -78,7 +79,7 @@ func (s *service) startWatch(ctx context.Context, request *api.WatchRequest, pro
 	if err := authorize(ctx, &api.Request{Operation: api.Operation_OPERATION_WATCH, Key: []byte(key), IsPrefix: request.Prefix}); err != nil {
 		return nil, err
 	}
-	watcher, err := s.watchClient.Watch(ctx, key, options)
+	watcher, err := s.backend.Watch(ctx, key, options)
 	if errors.Is(err, client.ErrWrongCluster) {
 		// The cursor precedes a restore, so no retry can succeed.
 		return nil, fmt.Errorf("%w: %w", client.ErrHistoryLost, err)
@@ -88,7 +89,7 @@ func (s *service) startWatch(ctx context.Context, request *api.WatchRequest, pro
 
 // watchSender passes a watcher's events to a stream.
 type watchSender struct {
-	watcher *client.Watcher
+	watcher backend.Watcher
 	stream  grpc.ServerStreamingServer[api.WatchResponse]
 	sentAt  time.Time
 	// marksRevocations is optional, because a JSON decoder with an earlier schema would reject the field.
@@ -133,7 +134,7 @@ func (s *service) ObserveLeader(request *api.GetRequest, stream grpc.ServerStrea
 	if err != nil {
 		return err
 	}
-	for leader, err := range s.watchClient.NewElection(key).ObserveForProxy(ctx, s.newStreamProxy(stream)) {
+	for leader, err := range s.backend.ObserveLeader(ctx, key, s.newStreamProxy(stream)) {
 		if err == nil {
 			err = stream.Send(newEntry(leader))
 		}

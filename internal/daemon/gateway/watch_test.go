@@ -21,7 +21,7 @@ const cursorTimeout = 6 * time.Second
 func runIdleWatch(t *testing.T, shutdownDelay, timeout time.Duration) (hasAdvanced bool, _ error) {
 	stopping, stop := context.WithCancel(t.Context())
 	cluster, other := startCluster(t)
-	e := startGateway(t, gateway.Config{Client: cluster.Client, Stopping: stopping})
+	e := startGateway(t, cluster.Client, gateway.Config{Stopping: stopping})
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	watch, err := e.store.Watch(ctx, &api.WatchRequest{Key: "{a}idle"})

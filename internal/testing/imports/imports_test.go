@@ -27,6 +27,10 @@ var rules = []struct {
 		forbidden: `internal/(node|replication|storage|controller|daemon|harness|testing)(/.*)?`,
 	},
 	{
+		name: "the backend depends on no front end", field: "Deps", packages: `internal/daemon/backend`,
+		forbidden: `internal/daemon(/.*)?`,
+	},
+	{
 		name: "frames depend on no connection", field: "Deps", packages: `internal/(host|transport/frame)`,
 		forbidden: `internal/transport(/eventloop)?`,
 	},
