@@ -53,6 +53,22 @@ None of these was built: each fell to the counterexample in its row.
 - The first model gave every epoch a write and an activation, and passed 14 million states on five nodes without an end. Checking each seal when it completes, instead of when its epoch
   serves, is stronger, and needs neither for the last epoch: with two epochs, 2,615,200 states became 4,974.
 
+## What the simulator found
+
+`random-rollbacks` rolls back a majority of the controller amid changes and faults. No run has given a wrong answer, but three things stopped progress.
+
+- **A forked controller member.** When the members that return with their markers elect a leader, the one that was not restored has applied entries that the
+  leader lacks. Raft exchanged appends and snapshots with it without pause, and a run did not end within 200 s of real time. The first fix made that member
+  exit, and left the operator to empty its disk. It now discards its log and recovers like a member with an old disk (`internal/controller/fork.go`). It does not count as
+  having lost data, or two such members would need `controller recover`. Both histories can have the same term, so heartbeats also carry a hash of the
+  leaders' random revision skips. The revision alone is not enough, because a later skip makes it equal again.
+- **A superseded first placement.** The leader compared the pending epochs with the target instead of the absent active epoch, and so sent the owner no address for
+  their members. 2 of 3,000 seeds of `random` never activated a partition.
+- **Nodes that did not register again,** in 4 of 2,000 seeds. That ended with the fix for a node that is challenged with an incarnation which the controller then loses.
+
+The first version of the scenario seldom reached the new rules, since any node that knows the change reports it within milliseconds. Choosing the
+outdated nodes among one partition's members, and often hiding all others, raised the seals that met a later activation from 9 to 71 in 1,000 runs.
+
 ## Not covered
 
 A change has three witnesses: the controller, and two members. If the controller and one of them both forget it, the restarted member restores an outdated

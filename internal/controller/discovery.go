@@ -139,8 +139,12 @@ func newDifferentClustersError(a, b *wire.ProbeReply) error {
 
 // enterCluster starts a member with an empty data directory at the genesis. It may have had a disk before, so it recovers.
 func (m *Member) enterCluster(genesis *wire.Genesis, id uint64) {
-	m.store.state.Membership = &wire.Membership{Genesis: genesis, Id: id, Name: m.config.Name}
 	m.store.state.HasLostData = true
+	m.startAtGenesis(genesis, id)
+}
+
+func (m *Member) startAtGenesis(genesis *wire.Genesis, id uint64) {
+	m.store.state.Membership = &wire.Membership{Genesis: genesis, Id: id, Name: m.config.Name}
 	m.store.enqueue(&write{discardsEntries: true})
 	m.successor = groupID{}
 	assertSuccess(m.restoreCommittedState(nil))

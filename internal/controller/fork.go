@@ -5,31 +5,52 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// A member that is restored together with its marker can elect a leader that lacks commits. The nodes make that harmless,
-// but a member that has those commits cannot follow: the library would panic, or take the two logs for the same.
+// Members that return with old disks can elect a leader that lacks committed entries, which another member has applied.
+// Raft cannot repair that member, so it discards its log. The nodes supply what was lost. See journal/epoch-records.md.
 
-// stopIfForked stops the member, and returns true, if a leader's message shows another history than the applied one.
-func (m *Member) stopIfForked(message *wire.ConsensusMessage, raftMessage *raftpb.Message) bool {
-	isFromLeader := raftMessage.GetType() == raftpb.MsgApp || raftMessage.GetType() == raftpb.MsgHeartbeat
-	if !isFromLeader || raftMessage.GetTerm() < m.getTerm() {
+// isForkedFrom reports whether a message of a leader contradicts the applied entries.
+func (m *Member) isForkedFrom(message *wire.ConsensusMessage, raftMessage *raftpb.Message) bool {
+	contradicts := func(term, index uint64) bool {
+		return index <= m.applied.Index && term > m.applied.Term || index >= m.applied.Index && term < m.applied.Term
+	}
+	if raftMessage.GetTerm() < m.getTerm() {
 		return false
 	}
-	isOtherEntry := func(term, index uint64) bool {
-		ownTerm, err := m.store.memory.Term(index)
-		return index <= m.applied.Index && (term > m.applied.Term || err == nil && ownTerm != term)
+	switch raftMessage.GetType() {
+	case raftpb.MsgApp:
+		return contradicts(raftMessage.GetLogTerm(), raftMessage.GetIndex()) ||
+			slices.ContainsFunc(raftMessage.GetEntries(), func(entry *raftpb.Entry) bool { return contradicts(entry.GetTerm(), entry.GetIndex()) })
+	case raftpb.MsgSnap:
+		metadata := raftMessage.GetSnapshot().GetMetadata()
+		return contradicts(metadata.GetTerm(), metadata.GetIndex())
+	case raftpb.MsgHeartbeat:
+		// Both logs can have entries of one term, from two leaders.
+		return message.AppliedIndex == m.applied.Index && message.HistoryDigest != m.machine.GetHistoryDigest()
+	default:
+		return false
 	}
-	// Both histories can have the same terms. Their revisions differ, because each leader skips a random number.
-	isForked := message.AppliedIndex == m.applied.Index && message.AppliedRevision != m.machine.GetRevision() ||
-		isOtherEntry(message.Committed.GetTerm(), message.Committed.GetIndex()) ||
-		isOtherEntry(raftMessage.GetLogTerm(), raftMessage.GetIndex()) ||
-		slices.ContainsFunc(raftMessage.GetEntries(), func(entry *raftpb.Entry) bool { return isOtherEntry(entry.GetTerm(), entry.GetIndex()) })
-	if isForked {
-		m.stop(host.NewPermanentError("controller %q has applied entries that its leader lacks, as after a member's restore "+
-			"together with its marker: start it with an empty data directory", m.config.Name))
+}
+
+// isAheadOfLeader reports whether the receiver of snapshot has acknowledged more entries of this term than this leader has.
+// Only the entries of a later term show it that its log has forked.
+func (m *Member) isAheadOfLeader(snapshot *raftpb.Message) bool {
+	return m.node.Status().Progress[snapshot.GetTo()].Match > snapshot.GetSnapshot().GetMetadata().GetIndex()
+}
+
+// discardLogIfForked waits for the pending writes, and then recovers like a member with an old disk.
+func (m *Member) discardLogIfForked() {
+	if !m.isForked || !m.store.isIdle() || m.isStopping {
+		return
 	}
-	return isForked
+	m.logger.Warn("the leader lacks entries that this member has applied; discarding the log", "applied_index", m.applied.Index)
+	membership, group, lostIDs := m.store.state.Membership, m.newestGroup, m.store.state.LostIds
+	m.leaveGroup()
+	m.store.state.LostIds = lostIDs
+	m.noteAppliedGroup(group)
+	m.startAtGenesis(membership.Genesis, membership.Id)
+	m.store.writeSnapshot(m.takeSnapshot(), func() {}) // It replaces the file of the discarded log.
+	m.stats.DiscardedLogCount++
 }

@@ -95,7 +95,7 @@ func (r *recordingMachine) GetClusterVersion() ids.ClusterVersion {
 
 func (*recordingMachine) RaiseClusterVersion(ids.ClusterVersion) {}
 
-func (r *recordingMachine) GetRevision() uint64 { return r.digest }
+func (r *recordingMachine) GetHistoryDigest() uint64 { return r.digest }
 
 func (r *recordingMachine) PostponePlans(deadline time.Duration) { r.postponedUntil = deadline }
 

@@ -17,9 +17,9 @@ type stateMachine interface {
 	RestoreSnapshot(index uint64, data []byte) error
 	SetGroup(isLeader bool, leaderAddress string, controllerAddresses []string)
 	PostponePlans(deadline time.Duration)
-	GetRevision() uint64
 	GetClusterVersion() ids.ClusterVersion
 	RaiseClusterVersion(groupVersion ids.ClusterVersion)
+	GetHistoryDigest() uint64
 	TakeProposal() []byte
 	HandleEnvelope(envelope *wire.Envelope)
 	HandleAdmin(connection host.Connection, callID uint64, request *wire.AdminRequest)

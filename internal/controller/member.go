@@ -45,6 +45,8 @@ type Member struct {
 	successor groupID
 	// hasLostMajority is set while the member waits because too few others have kept their data.
 	hasLostMajority bool
+	// isForked is set once a leader has contradicted the applied entries.
+	isForked bool
 	// announcedCommit is the highest commit of which another member has told this one.
 	// removalCommit is the highest that it knew when it learned of its removal, or nil before that.
 	announcedCommit, removalCommit *wire.RaftPosition
@@ -211,6 +213,7 @@ func (m *Member) Flush() {
 		m.processUntilIdle()
 	}
 	m.leaveGroupIfReplaced()
+	m.discardLogIfForked()
 	m.store.flush()
 	if m.isStopping {
 		m.stopIfDue()

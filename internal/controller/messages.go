@@ -35,7 +35,7 @@ func (m *Member) send(address string, channel host.Channel, message *wire.Consen
 	message.MaxClusterVersion = uint32(ids.MaxClusterVersion)
 	message.Generations, message.LostIds = m.store.state.Generations, m.store.state.LostIds
 	if m.machine != nil {
-		message.AppliedIndex, message.AppliedRevision = m.applied.Index, m.machine.GetRevision()
+		message.AppliedIndex, message.HistoryDigest = m.applied.Index, m.machine.GetHistoryDigest()
 	}
 	message.IsDiskStalled = m.peers.hasStalledDisk(message.From)
 	m.host.Send(address, channel, &wire.Envelope{
@@ -51,6 +51,10 @@ func (m *Member) sendRaft(message *raftpb.Message) {
 	channel := host.ChannelMain
 	switch message.GetType() {
 	case raftpb.MsgSnap:
+		if m.isAheadOfLeader(message) {
+			m.raiseTerm(m.getTerm() + 1)
+			return
+		}
 		channel = host.ChannelBulk
 		if peer := m.peers.find(message.GetTo()); peer != nil {
 			peer.snapshotDeadline = m.host.Now() + snapshotTimeout + time.Duration(len(message.GetSnapshot().GetData()))*snapshotTimeoutPerByte
@@ -120,8 +124,10 @@ func (m *Member) handlePeerMessage(address string, message *wire.ConsensusMessag
 		if raftMessage.GetType() == raftpb.MsgHeartbeatResp {
 			peer.heartbeatAnsweredAt = peer.heardAt
 		}
-		if m.node != nil && m.removalCommit == nil && raftMessage.GetTo() == m.getID() && !m.stopIfForked(message, raftMessage) {
-			m.handleRaftMessage(raftMessage)
+		if m.node != nil && m.removalCommit == nil && raftMessage.GetTo() == m.getID() {
+			if m.isForked = m.isForked || m.isForkedFrom(message, raftMessage); !m.isForked {
+				m.handleRaftMessage(raftMessage)
+			}
 		}
 	}
 	return nil

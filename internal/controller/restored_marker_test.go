@@ -1,11 +1,8 @@
 package controller
 
 import (
-	"strings"
 	"testing"
 	"time"
-
-	"github.com/epochkv/epochkv/internal/storage/vfs"
 )
 
 // restoreDirectory takes a member back to before three commits, which only holder then has. holder is cut off.
@@ -42,7 +39,7 @@ func TestDirectoryThatIsRestoredWithoutItsMarkerLosesNoCommit(t *testing.T) {
 
 // No member can tell this restore from a crash, so the commits are lost. The simulator's restored-controller-marker
 // shows that clients lose nothing.
-func TestMemberWithCommitsThatTheGroupHasLostStops(t *testing.T) {
+func TestMemberWithCommitsThatTheGroupHasLostDiscardsThem(t *testing.T) {
 	for seed := range uint64(10) {
 		c, holder := restoreDirectory(t, seed, true)
 		commandCount := c.history.commandCount
@@ -52,11 +49,11 @@ func TestMemberWithCommitsThatTheGroupHasLostStops(t *testing.T) {
 		holder.member.machine.(*recordingMachine).isForked = true
 		c.isolate()
 		c.commit(5)
-		c.waitUntil("the holder's exit", func() bool { return holder.member == nil })
-		if !strings.Contains(holder.stopError.Error(), "empty data directory") {
-			t.Fatalf("seed %d: %s stopped with %v, expected the remedy", seed, holder.Name, holder.stopError)
-		}
-		holder.restartWithDisk(vfs.NewMemory(c.random))
+		c.waitUntil("the holder to discard its log", func() bool { return holder.member.GetStats().DiscardedLogCount == 1 })
+		c.waitForConvergence()
+		// The directory no longer has the lost commits, which recordingMachine would report.
+		holder.kill()
+		holder.start()
 		c.waitForConvergence()
 	}
 }

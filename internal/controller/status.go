@@ -43,6 +43,7 @@ type Stats struct {
 	LeaderChangeCount      uint64
 	SavedSnapshotCount     uint64
 	InstalledSnapshotCount uint64
+	DiscardedLogCount      uint64
 	WitnessedRestartCount  uint64
 
 	Control fsm.Stats

@@ -681,8 +681,10 @@ type ControlSnapshot struct {
 	Restore       *RestoreState      `protobuf:"bytes,4,opt,name=restore,proto3" json:"restore,omitempty"`
 	// revision_offset is the revision less the Raft index.
 	RevisionOffset uint64 `protobuf:"varint,5,opt,name=revision_offset,json=revisionOffset,proto3" json:"revision_offset,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// history_digest is a hash of the commands with a revision_floor. Those are random, so it identifies this state's leaders.
+	HistoryDigest uint64 `protobuf:"fixed64,6,opt,name=history_digest,json=historyDigest,proto3" json:"history_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControlSnapshot) Reset() {
@@ -746,6 +748,13 @@ func (x *ControlSnapshot) GetRestore() *RestoreState {
 func (x *ControlSnapshot) GetRevisionOffset() uint64 {
 	if x != nil {
 		return x.RevisionOffset
+	}
+	return 0
+}
+
+func (x *ControlSnapshot) GetHistoryDigest() uint64 {
+	if x != nil {
+		return x.HistoryDigest
 	}
 	return 0
 }
@@ -1021,7 +1030,7 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"\x05owner\x18\x03 \x01(\rR\x05owner\x12\x19\n" +
 	"\bis_split\x18\x04 \x01(\bR\aisSplit\x12!\n" +
 	"\fis_requested\x18\x05 \x01(\bR\visRequested\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\"\x8d\x02\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xb4\x02\n" +
 	"\x0fControlSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x18.epochkv.wire.NodeRecordR\x05nodes\x12=\n" +
@@ -1029,7 +1038,8 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"partitions\x18\x03 \x03(\v2\x1d.epochkv.wire.PartitionRecordR\n" +
 	"partitions\x124\n" +
 	"\arestore\x18\x04 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x12'\n" +
-	"\x0frevision_offset\x18\x05 \x01(\x04R\x0erevisionOffsetJ\x05\bn\x10\xc8\x01\"\xad\x02\n" +
+	"\x0frevision_offset\x18\x05 \x01(\x04R\x0erevisionOffset\x12%\n" +
+	"\x0ehistory_digest\x18\x06 \x01(\x06R\rhistoryDigestJ\x05\bn\x10\xc8\x01\"\xad\x02\n" +
 	"\n" +
 	"NodeRecord\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.epochkv.wire.NodeInfoR\x04info\x12\x12\n" +

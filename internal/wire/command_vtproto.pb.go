@@ -221,6 +221,7 @@ func (m *ControlSnapshot) CloneVT() *ControlSnapshot {
 	r.FormatVersion = m.FormatVersion
 	r.Restore = m.Restore.CloneVT()
 	r.RevisionOffset = m.RevisionOffset
+	r.HistoryDigest = m.HistoryDigest
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeRecord, len(rhs))
 		for k, v := range rhs {
@@ -671,6 +672,9 @@ func (this *ControlSnapshot) EqualVT(that *ControlSnapshot) bool {
 		return false
 	}
 	if this.RevisionOffset != that.RevisionOffset {
+		return false
+	}
+	if this.HistoryDigest != that.HistoryDigest {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1427,6 +1431,12 @@ func (m *ControlSnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistoryDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryDigest))
+		i--
+		dAtA[i] = 0x31
+	}
 	if m.RevisionOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevisionOffset))
 		i--
@@ -1946,6 +1956,9 @@ func (m *ControlSnapshot) SizeVT() (n int) {
 	}
 	if m.RevisionOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevisionOffset))
+	}
+	if m.HistoryDigest != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3750,6 +3763,16 @@ func (m *ControlSnapshot) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryDigest", wireType)
+			}
+			m.HistoryDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6081,6 +6104,16 @@ func (m *ControlSnapshot) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryDigest", wireType)
+			}
+			m.HistoryDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -391,11 +391,11 @@ type ConsensusMessage struct {
 	LostIds     []uint64            `protobuf:"varint,8,rep,packed,name=lost_ids,json=lostIds,proto3" json:"lost_ids,omitempty"`
 	// is_disk_stalled is only for GroupMemberStatus.
 	IsDiskStalled bool `protobuf:"varint,10,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
-	// applied_revision is the revision of the sender's state at applied_index. Release 0.3.0 omits both.
-	AppliedIndex    uint64 `protobuf:"varint,11,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	AppliedRevision uint64 `protobuf:"varint,12,opt,name=applied_revision,json=appliedRevision,proto3" json:"applied_revision,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// history_digest is that of the sender's ControlSnapshot at applied_index. Release 0.3.0 omits both.
+	AppliedIndex  uint64 `protobuf:"varint,11,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	HistoryDigest uint64 `protobuf:"fixed64,12,opt,name=history_digest,json=historyDigest,proto3" json:"history_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConsensusMessage) Reset() {
@@ -498,9 +498,9 @@ func (x *ConsensusMessage) GetAppliedIndex() uint64 {
 	return 0
 }
 
-func (x *ConsensusMessage) GetAppliedRevision() uint64 {
+func (x *ConsensusMessage) GetHistoryDigest() uint64 {
 	if x != nil {
-		return x.AppliedRevision
+		return x.HistoryDigest
 	}
 	return 0
 }
@@ -1233,7 +1233,7 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"Membership\x12/\n" +
 	"\agenesis\x18\x01 \x01(\v2\x15.epochkv.wire.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"\xe5\x03\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"\xe1\x03\n" +
 	"\x10ConsensusMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12)\n" +
@@ -1246,8 +1246,8 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\blost_ids\x18\b \x03(\x04R\alostIds\x12&\n" +
 	"\x0fis_disk_stalled\x18\n" +
 	" \x01(\bR\risDiskStalled\x12#\n" +
-	"\rapplied_index\x18\v \x01(\x04R\fappliedIndex\x12)\n" +
-	"\x10applied_revision\x18\f \x01(\x04R\x0fappliedRevisionJ\x04\b\t\x10\n" +
+	"\rapplied_index\x18\v \x01(\x04R\fappliedIndex\x12%\n" +
+	"\x0ehistory_digest\x18\f \x01(\x06R\rhistoryDigestJ\x04\b\t\x10\n" +
 	"\"B\n" +
 	"\x10MemberGeneration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +

@@ -139,7 +139,7 @@ func (m *ConsensusMessage) CloneVT() *ConsensusMessage {
 	r.MaxClusterVersion = m.MaxClusterVersion
 	r.IsDiskStalled = m.IsDiskStalled
 	r.AppliedIndex = m.AppliedIndex
-	r.AppliedRevision = m.AppliedRevision
+	r.HistoryDigest = m.HistoryDigest
 	if rhs := m.Raft; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -581,7 +581,7 @@ func (this *ConsensusMessage) EqualVT(that *ConsensusMessage) bool {
 	if this.AppliedIndex != that.AppliedIndex {
 		return false
 	}
-	if this.AppliedRevision != that.AppliedRevision {
+	if this.HistoryDigest != that.HistoryDigest {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1237,10 +1237,11 @@ func (m *ConsensusMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.AppliedRevision != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedRevision))
+	if m.HistoryDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryDigest))
 		i--
-		dAtA[i] = 0x60
+		dAtA[i] = 0x61
 	}
 	if m.AppliedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedIndex))
@@ -2155,8 +2156,8 @@ func (m *ConsensusMessage) SizeVT() (n int) {
 	if m.AppliedIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
 	}
-	if m.AppliedRevision != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedRevision))
+	if m.HistoryDigest != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3502,24 +3503,15 @@ func (m *ConsensusMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AppliedRevision", wireType)
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryDigest", wireType)
 			}
-			m.AppliedRevision = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AppliedRevision |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			m.HistoryDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
 			}
+			m.HistoryDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6241,24 +6233,15 @@ func (m *ConsensusMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AppliedRevision", wireType)
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryDigest", wireType)
 			}
-			m.AppliedRevision = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AppliedRevision |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			m.HistoryDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
 			}
+			m.HistoryDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

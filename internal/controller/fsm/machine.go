@@ -62,8 +62,8 @@ func New(h host.Host, identity state.Identity, policy policy.Policy, logger *slo
 	return m
 }
 
-// GetRevision returns the revision of the applied state.
-func (m *Machine) GetRevision() uint64 { return m.Revision }
+// GetHistoryDigest returns a value that differs between two members at one index if their logs have diverged.
+func (m *Machine) GetHistoryDigest() uint64 { return m.HistoryDigest }
 
 // SetMember sets the name under which status reports this member as the leader, and the address at which others reach it.
 func (m *Machine) SetMember(name, address string) {

@@ -226,6 +226,21 @@ func TestStatusNamesTheAbsentMemberOfAPendingMove(t *testing.T) {
 	c.waitUntilServed(5 * time.Second)
 }
 
+func TestFirstOwnerLearnsTheAddressesOfASupersededPlacement(t *testing.T) {
+	c := newUnstartedCluster(t, clusterShape{nodeCount: 4, rackCount: 4, partitionCount: 1})
+	c.activationDelay = time.Hour
+	c.run(time.Second)
+	target := c.getPartition(1).Info.Target
+	owner := c.nodesByID[target.Owner]
+	outsider := c.nodes[slices.IndexFunc(c.nodes, func(n *modelNode) bool { return !slices.Contains(target.Members, n.id) })]
+	superseded := &wire.EpochInfo{Number: target.Number, Members: []uint32{target.Members[0], target.Members[1], outsider.id}}
+	owner.findCopy(1).Records = &wire.EpochRecords{Pending: []*wire.EpochInfo{superseded}}
+	delete(owner.knownNodes, outsider.id)
+	if c.run(time.Second); owner.knownNodes[outsider.id] == nil {
+		t.Errorf("%s was not sent the address of %s, which its seal needs", owner.name, outsider.name)
+	}
+}
+
 func TestRecordThatAnEarlierReleaseFrozeStaysFrozen(t *testing.T) {
 	c := newVersion3Cluster(t, 4)
 	p, owner, _, _ := c.getMembers()

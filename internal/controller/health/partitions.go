@@ -123,7 +123,7 @@ func (h *View) ListPendingMoves(p *state.Partition, mayReply func(*state.Node) b
 	addMoves := func(epoch *wire.EpochInfo) {
 		for _, id := range epoch.Members {
 			if n := h.FindNode(id); n != nil && mayReply(n) {
-				moves = replication.AppendPendingMoves(moves, h.FindCopy(n, p).GetRecords(), p.GetServingEpoch())
+				moves = replication.AppendPendingMoves(moves, h.FindCopy(n, p).GetRecords(), p.Info.Active)
 			}
 		}
 	}
@@ -136,7 +136,8 @@ func (h *View) ListPendingMoves(p *state.Partition, mayReply func(*state.Node) b
 
 // ListSealedNodes returns the members of p, and then those of its pending moves.
 func (h *View) ListSealedNodes(p *state.Partition) (nodes []*state.Node) {
-	for _, epoch := range slices.Insert(h.ListPendingMoves(p, h.HasRecentReport), 0, p.GetServingEpoch()) {
+	moves := h.ListPendingMoves(p, func(n *state.Node) bool { return !n.Info.IsRemoved })
+	for _, epoch := range slices.Insert(moves, 0, p.GetServingEpoch()) {
 		for _, id := range epoch.Members {
 			if n := h.FindNode(id); n != nil && !slices.Contains(nodes, n) {
 				nodes = append(nodes, n)

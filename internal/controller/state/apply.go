@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -60,6 +62,9 @@ func (s *State) Apply(index uint64, command []byte) error {
 	}
 	s.Revision = max(index+s.RevisionOffset, decoded.RevisionFloor)
 	s.RevisionOffset = s.Revision - index
+	if decoded.RevisionFloor != 0 {
+		s.HistoryDigest = xxh3.HashSeed(command, s.HistoryDigest)
+	}
 	for _, record := range decoded.NodeAdoptions {
 		s.adoptNode(record)
 	}

@@ -11,7 +11,9 @@ import (
 
 // MarshalSnapshot encodes the replicated state. It is equal on all members at equal indexes.
 func (s *State) MarshalSnapshot() []byte {
-	snapshot := &wire.ControlSnapshot{FormatVersion: uint32(s.ClusterVersion), Restore: s.Restore, RevisionOffset: s.RevisionOffset}
+	snapshot := &wire.ControlSnapshot{
+		FormatVersion: uint32(s.ClusterVersion), Restore: s.Restore, RevisionOffset: s.RevisionOffset, HistoryDigest: s.HistoryDigest,
+	}
 	for _, n := range s.Nodes {
 		snapshot.Nodes = append(snapshot.Nodes, n.NodeRecord)
 	}
@@ -32,6 +34,7 @@ func (s *State) RestoreSnapshot(index uint64, data []byte) error {
 	}
 	s.reset(ids.ClusterVersion(snapshot.FormatVersion))
 	s.Revision, s.RevisionOffset = index+snapshot.RevisionOffset, snapshot.RevisionOffset
+	s.HistoryDigest = snapshot.HistoryDigest
 	s.Restore, s.RestoreAppliedAt = snapshot.Restore, s.clock.Now()
 	for _, record := range snapshot.Nodes {
 		n := s.addNode(record)

@@ -29,6 +29,8 @@ type State struct {
 	Layout routing.Layout
 	// Revision is the applied Raft index plus RevisionOffset, which only rises.
 	Revision, RevisionOffset uint64
+	// HistoryDigest is as in wire.ControlSnapshot.
+	HistoryDigest uint64
 	// ClusterVersion is also the format version of commands and snapshots.
 	ClusterVersion ids.ClusterVersion
 	// Restore is nil unless the cluster was bootstrapped to await one. RestoreAppliedAt is on this member's clock.

@@ -82,7 +82,7 @@ func (o *observer) observeMessage(from, to *machine, envelope *wire.Envelope) {
 			}
 		}
 	}
-	if envelope.Peer != nil && !o.skipsInvariants {
+	if envelope.Peer != nil && o.checksAgainstMap() {
 		o.checkPeerMessage(from, envelope.Peer)
 	}
 	notify(epochtrace.ListMessageSteps(envelope))
@@ -103,6 +103,9 @@ func (o *observer) observePartition(info *wire.PartitionInfo) epochtrace.Revisio
 	s, id := o.simulation, routing.Partition(info.Partition)
 	revision, err := o.tracker.Observe(info)
 	s.require(err == nil, "%v", err)
+	if o.tracker.IsRolledBack {
+		return o.followPartition(info)
+	}
 	info = revision.Info
 	if info == nil {
 		return revision
@@ -146,7 +149,9 @@ func (o *observer) checkCopies(p *process) {
 		if hash := loadOrStore(o.stateHashes, partitionKey{view.Partition, uint64(view.AppliedIndex)}, view.StateHash); hash != view.StateHash {
 			s.fail("%s has state hash %x at index %d of partition %d, expected %x", p.machine.name, view.StateHash, view.AppliedIndex, view.Partition, hash)
 		}
-		if view.IsServing {
+		if view.IsServing && o.tracker.IsRolledBack {
+			o.checkSoleServer(p, view)
+		} else if view.IsServing {
 			epoch := o.tracker.FindEpoch(view.Partition, uint64(view.Promised))
 			o.checkServer(p, view, epoch)
 			o.checkCommit(p.machine, view, epoch)
@@ -155,7 +160,7 @@ func (o *observer) checkCopies(p *process) {
 			}
 		}
 	}
-	if !o.skipsInvariants && len(o.views) < len(p.checkedViews) {
+	if o.checksAgainstMap() && len(o.views) < len(p.checkedViews) {
 		o.checkDeletions(p)
 	}
 	o.views, p.checkedViews = p.checkedViews, o.views

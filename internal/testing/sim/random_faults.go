@@ -235,7 +235,8 @@ func (i *injector) resetMemberLink(m *machine, _ time.Duration) {
 	}
 }
 
-func (i *injector) listOperations() []fault {
+// listChanges returns the operations that destroy nothing.
+func (i *injector) listChanges() []fault {
 	drawPartition := func() uint64 { return i.locateKey(i.drawKey(i.drawTag())).GetPartition() }
 	move := newFault("move", func(*machine, time.Duration) {
 		i.operator.submit(wire.NewMoveRequest(drawPartition(), pick(i.random, listMembers(i.nodes)...).name))
@@ -254,10 +255,12 @@ func (i *injector) listOperations() []fault {
 			return pick(i.random, move, move, split).inject(m, d)
 		}},
 		newFault("drain", func(_ *machine, d time.Duration) { i.operator.drainNode(pick(i.random, listMembers(i.nodes)...), d) }),
-		i.newLoss("lost_machine", i.loseMachine),
-		{"node_replacement", i.replaceNode},
-		{"controller_replacement", i.replaceController},
 	}
+}
+
+func (i *injector) listOperations() []fault {
+	return append(i.listChanges(), i.newLoss("lost_machine", i.loseMachine),
+		fault{"node_replacement", i.replaceNode}, fault{"controller_replacement", i.replaceController})
 }
 
 // replaceNode adds a node, and drains and removes m.

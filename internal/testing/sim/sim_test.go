@@ -52,7 +52,7 @@ func getShortSeedCount(scenario Scenario) uint64 {
 	switch scenario.Name {
 	case "random":
 		return 250
-	case "overload", "random-replica-reads", "random-datagrams":
+	case "overload", "random-replica-reads", "random-datagrams", "random-rollbacks":
 		return 50
 	case "rack-loss", "slow-node-starved", "slow-nodes-all", "read-flood", "packet-flood", "cpu-starvation", "renewal-overload":
 		return 1

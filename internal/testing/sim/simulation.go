@@ -129,7 +129,8 @@ func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 		return true
 	})
 	h.simulation.log("%s", line)
-	h.simulation.require(record.Level < slog.LevelError, "error logged by %s", line)
+	isExpected := h.simulation.observer.isRolledBack() && h.simulation.machinesByAddress[h.name+":1"].isController
+	h.simulation.require(record.Level < slog.LevelError || isExpected, "error logged by %s", line)
 	return nil
 }
 

@@ -60,7 +60,7 @@ func listRound() (scenarios []sim.Scenario) {
 			"outage-in-change", "provisional-without-quorum", "split-known-to-outsider", "unreachable-leader", "leader-without-commits", "faulty-minority",
 			"slow-nodes-all",
 			"drain-before-placement", "late-admin-attempt", "idle-watchers", "watch-beside-outage", "read-flood", "packet-flood", "cpu-starvation", "renewal-overload":
-		case "random-replica-reads":
+		case "random-replica-reads", "random-rollbacks":
 			scenarios = append(scenarios, slices.Repeat([]sim.Scenario{scenario}, randomRunsPerRound/3)...)
 		case "random":
 			for range randomRunsPerRound {
