@@ -44,4 +44,7 @@ apply that repetition's delayed attempt. So in a mixed cluster, a repetition aft
 
 ## Tests
 
-The simulator's scenario `unknown-keyed-write`, `keyed_writes_test.go` and `keyed_resolution_test.go`.
+The simulator's scenario `unknown-keyed-write`, `keyed_writes_test.go` and `keyed_resolution_test.go`. The scenario fails without either half of the change.
+
+`TestDelayedWriteWithAnIdempotencyKeyOverwritesNoLaterWrite` delays the attempt in a TCP proxy, and repeats the write from a client with an older seen version.
+Run once against processes of 0.3.0, the delayed attempt got `NEVER_APPLIED`, the next write stayed, and the repetition got `ErrNeverApplied`.
