@@ -55,7 +55,7 @@ None of these was built: each fell to the counterexample in its row.
 
 ## What the simulator found
 
-`random-rollbacks` rolls back a majority of the controller amid changes and faults. No run has given a wrong answer, but three things stopped progress.
+`random-rollbacks` rolls back a majority of the controller amid changes and faults. No run has given a wrong answer, but four things stopped progress.
 
 - **A forked controller member.** When the members that return with their markers elect a leader, the one that was not restored has applied entries that the
   leader lacks. Raft exchanged appends and snapshots with it without pause, and a run did not end within 200 s of real time. The first fix made that member
@@ -64,6 +64,8 @@ None of these was built: each fell to the counterexample in its row.
   leaders' random revision skips. The revision alone is not enough, because a later skip makes it equal again.
 - **A superseded first placement.** The leader compared the pending epochs with the target instead of the absent active epoch, and so sent the owner no address for
   their members. 2 of 3,000 seeds of `random` never activated a partition.
+- **A lost split that only other nodes knew.** A node cannot take a parent's route back, so it served no client for that range. It now reports the split, and the
+  controller adopts it. If every such node restarts first, a client that has cached the children's routes still gets no answer for them until it restarts, or the partition is split.
 - **Nodes that did not register again,** in 4 of 2,000 seeds. That ended with the fix for a node that is challenged with an incarnation which the controller then loses.
 
 The first version of the scenario seldom reached the new rules, since any node that knows the change reports it within milliseconds. Choosing the

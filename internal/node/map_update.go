@@ -43,6 +43,7 @@ func (n *Node) handleMapUpdate(update *wire.MapUpdate) error {
 	hasLostPartition, mayChangePeers := false, false
 	for _, info := range update.Partitions {
 		id := routing.Partition(info.Partition)
+		n.partitionMap.trackLostSplits(info, n.partitions.table.IsSplit(id))
 		if known, _ := n.partitionMap.Get(id); n.isNewer(info, known) && n.partitionMap.Set(id, info) {
 			changes = append(changes, info)
 			mayChangePeers = mayChangePeers || !n.partitions.hasSameParticipants(info)

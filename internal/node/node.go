@@ -98,7 +98,7 @@ func assembleNode(config Config, h host.StrandHost) *Node {
 
 func (n *Node) setLayout(layout routing.Layout) {
 	n.layout = layout
-	n.partitionMap = partitionMap{routing.NewTable[*wire.PartitionInfo](layout), map[routing.Partition]uint64{}}
+	n.partitionMap = newPartitionMap(layout)
 	n.partitions.table = routing.NewTable[*partition](layout)
 	n.routedLayout.Store(uint32(layout))
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -13,6 +14,35 @@ type partitionMap struct {
 	*routing.Table[*wire.PartitionInfo]
 	// provisionalEpochs holds the targets in Table whose owners are known to serve provisionally.
 	provisionalEpochs map[routing.Partition]uint64
+	// lostSplits holds the revision of each record that is newer than those of its children. The controller has then
+	// lost the split, which may have reached no member. A fork cannot be undone, so the node reports it.
+	lostSplits map[routing.Partition]uint64
+}
+
+func newPartitionMap(layout routing.Layout) partitionMap {
+	return partitionMap{
+		Table:             routing.NewTable[*wire.PartitionInfo](layout),
+		provisionalEpochs: map[routing.Partition]uint64{}, lostSplits: map[routing.Partition]uint64{},
+	}
+}
+
+// trackLostSplits updates lostSplits for a received info. isForked is set if the node has forked that partition.
+func (m *partitionMap) trackLostSplits(info *wire.PartitionInfo, isForked bool) {
+	id := routing.Partition(info.Partition)
+	maps.DeleteFunc(m.lostSplits, func(parent routing.Partition, revision uint64) bool {
+		return parent.Covers(id) && revision < info.Revision
+	})
+	isLater := func(child *wire.PartitionInfo) bool { return child.Revision > info.Revision }
+	if (isForked || m.IsSplit(id)) && !slices.ContainsFunc(m.AppendDescendants(nil, id), isLater) {
+		m.lostSplits[id] = max(m.lostSplits[id], info.Revision)
+	}
+}
+
+func (m *partitionMap) listLostSplits() (partitions []uint64) {
+	for _, id := range slices.Sorted(maps.Keys(m.lostSplits)) {
+		partitions = append(partitions, uint64(id))
+	}
+	return partitions
 }
 
 // markProvisional records that the owner of epoch serves partition id provisionally.

@@ -59,7 +59,7 @@ func (n *Node) sendReport(now time.Duration) {
 		Responsiveness: n.peers.delays.buildReport(now), Restore: n.restore, WallTimeUs: new(uint64(n.readWallClock().UnixMicro())),
 		ProbedRevision: new(n.resources.probe.revision),
 	}
-	report.Copies = n.partitions.listCopyReports()
+	report.Copies, report.SplitPartitions = n.partitions.listCopyReports(), n.partitionMap.listLostSplits()
 	n.addRegistry(report)
 	n.sendToController(&wire.Envelope{Report: report})
 }

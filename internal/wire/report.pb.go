@@ -122,9 +122,11 @@ type Report struct {
 	Registry *StoredRegistry `protobuf:"bytes,22,opt,name=registry,proto3" json:"registry,omitempty"`
 	Register *Register       `protobuf:"bytes,23,opt,name=register,proto3" json:"register,omitempty"`
 	// wall_time_us is the node's Unix time, from which the leader derives a version floor. Release 0.3.0 omits it.
-	WallTimeUs    *uint64 `protobuf:"varint,25,opt,name=wall_time_us,json=wallTimeUs,proto3,oneof" json:"wall_time_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WallTimeUs *uint64 `protobuf:"varint,25,opt,name=wall_time_us,json=wallTimeUs,proto3,oneof" json:"wall_time_us,omitempty"`
+	// split_partitions are those that the node knows to be split, although the controller has since sent their records.
+	SplitPartitions []uint64 `protobuf:"varint,26,rep,packed,name=split_partitions,json=splitPartitions,proto3" json:"split_partitions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -302,6 +304,13 @@ func (x *Report) GetWallTimeUs() uint64 {
 		return *x.WallTimeUs
 	}
 	return 0
+}
+
+func (x *Report) GetSplitPartitions() []uint64 {
+	if x != nil {
+		return x.SplitPartitions
+	}
+	return nil
 }
 
 // Responsiveness describes a node's delays: round trips to its median peer, its pauses, and its queue under overload.
@@ -631,7 +640,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\"\xa3\a\n" +
+	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\"\xce\a\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
@@ -657,7 +666,8 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\bregistry\x18\x16 \x01(\v2\x1c.epochkv.wire.StoredRegistryR\bregistry\x122\n" +
 	"\bregister\x18\x17 \x01(\v2\x16.epochkv.wire.RegisterR\bregister\x12%\n" +
 	"\fwall_time_us\x18\x19 \x01(\x04H\x01R\n" +
-	"wallTimeUs\x88\x01\x01B\x12\n" +
+	"wallTimeUs\x88\x01\x01\x12)\n" +
+	"\x10split_partitions\x18\x1a \x03(\x04R\x0fsplitPartitionsB\x12\n" +
 	"\x10_probed_revisionB\x0f\n" +
 	"\r_wall_time_usJ\x05\bn\x10\xc8\x01J\x04\b\x12\x10\x13\"\xb7\x01\n" +
 	"\x0eResponsiveness\x12,\n" +

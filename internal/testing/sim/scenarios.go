@@ -24,6 +24,7 @@ func ListScenarios() []Scenario {
 		{"random-rollbacks", runRandomRollbacks},
 		{"former-members-after-rollback", runFormerMembersAfterRollback},
 		{"superseded-first-placement", runSupersededFirstPlacement},
+		{"lost-split-known-to-outsider", runLostSplitKnownToOutsider},
 		{"restored-controller-marker", runRestoredControllerMarker},
 		{"read-at-old-replica", runReadAtOldReplica},
 		{"read-before-commit", runReadBeforeCommit},

@@ -206,3 +206,29 @@ func runSupersededFirstPlacement(s *simulation) {
 	s.waitUntil(maxOutage, "the first activation", func() bool { return s.getTarget().Active != nil })
 	s.startLoad()
 }
+
+// runLostSplitKnownToOutsider loses a split that has reached no member, but another node and its client.
+func runLostSplitKnownToOutsider(s *simulation) {
+	s.config.nodeCount, s.config.partitionCount, s.config.policy.MaxSharedPartitions = 4, 1, s.drawInt(0, 1)
+	s.startCluster()
+	s.backUpControllers()
+	members, outsider := s.getMembers(s.getTarget()), s.findOutsider()
+	s.runUntilStep(epochtrace.StepPrepared, s.requestSplit)
+	for _, to := range members {
+		for _, from := range append(slices.Clone(s.controllers), outsider) {
+			s.cutLink(&from.endpoint, &to.endpoint, 2*time.Second)
+		}
+	}
+	s.runFor(100 * time.Millisecond)
+	forwarded := s.addClientWith([]string{outsider.address}, true)
+	forwarded.startCall(newGetRequest(probeKey), time.Second)
+	s.runFor(100 * time.Millisecond)
+	s.require(s.getTarget().Partition > 1, "the map has %v, expected a child", s.getTarget())
+	for _, m := range members {
+		m.cutPower(time.Second)
+	}
+	s.rollBackControllers(s.controllers, false)
+	s.runFor(3 * time.Second)
+	s.requireAnswer(forwarded, newGetRequest(probeKey))
+	s.endRollbacks()
+}
