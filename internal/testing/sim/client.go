@@ -38,6 +38,16 @@ type client struct {
 	isRejected bool
 	// initialNodes holds the nodes as of the client's start.
 	initialNodes []*machine
+	// dialer, if not nil, starts each connection with a handshake.
+	dialer *dialer
+	// callObserver, if not nil, gets the calls in place of the recorder.
+	callObserver callObserver
+}
+
+// callObserver sees each call of a client, including those that its core starts for itself.
+type callObserver interface {
+	observeStart(request *api.Request)
+	observeResult(c *client, request *api.Request, result clientcore.Result, startedAt time.Duration)
 }
 
 func (s *simulation) addClient() *client {
@@ -49,23 +59,36 @@ func (s *simulation) addClientWith(endpoints []string, forwardsAll bool) *client
 		executor: executor{simulation: s, clock: newClock(&s.scheduler, s.config.maxDrift)},
 		endpoint: newEndpoint(fmt.Sprintf("client%d", len(s.clients))), id: uint32(len(s.clients)),
 		connections: map[string]*connection{}, lowestEpochs: map[uint64]uint64{}, versions: map[string]uint64{},
-		calls: callTracker{indexes: map[*api.Request]int{}}, initialNodes: listMembers(s.nodes),
+		calls: callTracker{starts: map[*api.Request]callStart{}}, initialNodes: listMembers(s.nodes),
 	}
 	c.afterInput = c.scheduleTick
 	c.session = clientcore.New(c, clientcore.Config{
 		Endpoints: endpoints, SingleConnection: forwardsAll, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
-		OnStart: c.calls.recordStart,
-		OnResult: func(request *api.Request, result clientcore.Result) {
-			if !result.Response.GetIsRepeated() {
-				c.calls.recordEnd(request)
-			} else if request.Operation == api.Operation_OPERATION_SUBSCRIBE {
-				c.calls.recordStart(request) // It lasts up to a minute, so the bound applies to each response.
-			}
-			s.recorder.recordCall(c, request, result)
-		},
+		OnStart: c.handleStart, OnResult: c.handleResult,
 	})
 	s.clients = append(s.clients, c)
 	return c
+}
+
+func (c *client) handleStart(request *api.Request) {
+	c.calls.recordStart(request, c.simulation.now)
+	if c.callObserver != nil {
+		c.callObserver.observeStart(request)
+	}
+}
+
+func (c *client) handleResult(request *api.Request, result clientcore.Result) {
+	s, startedAt := c.simulation, c.calls.starts[request].at
+	if !result.Response.GetIsRepeated() {
+		c.calls.recordEnd(request)
+	} else if request.Operation == api.Operation_OPERATION_SUBSCRIBE {
+		c.calls.recordStart(request, s.now) // It lasts up to a minute, so the bound applies to each response.
+	}
+	if c.callObserver != nil {
+		c.callObserver.observeResult(c, request, result, startedAt)
+	} else {
+		s.recorder.recordCall(c, request, result)
+	}
 }
 
 func (c *client) scheduleTick() {
@@ -98,8 +121,10 @@ func (c *client) Send(address string, request *api.Request) {
 	if request.Operation != api.Operation_OPERATION_ROUTES {
 		c.noteLowestEpoch(request)
 	}
-	c.simulation.counters.add("client.sent."+request.Operation.String(), 1)
-	c.simulation.log("%s -> %s: %v", c.name, address, request)
+	c.simulation.counters.add(sentCounterNames[int32(request.Operation)], 1)
+	if c.simulation.trace != nil {
+		c.simulation.log("%s -> %s: %v", c.name, address, request)
+	}
 	c.connections[address].send(request)
 }
 
@@ -138,7 +163,9 @@ func (c *client) dial(address string) *connection {
 	}
 	greeting := &api.Greeting{MemberName: target.name}
 	dialed.onResponse = func(response *api.Response) {
-		s.log("%s <- %s: %v", c.name, address, response)
+		if s.trace != nil {
+			s.log("%s <- %s: %v", c.name, address, response)
+		}
 		c.checkEpoch(address, response)
 		if s.config.spreadsAllReads {
 			response.ReadReplicas = 0b110
@@ -153,8 +180,11 @@ func (c *client) dial(address string) *connection {
 	dialed.onFailure = func(mayHaveSent bool, cause error) {
 		runIfConnected(func() {
 			delete(c.connections, address)
-			c.session.HandleLinkFailure(address, mayHaveSent, cause)
+			c.session.HandleLinkFailure(address, mayHaveSent && !dialed.handshake.isDialing(), cause)
 		})
+	}
+	if c.dialer != nil {
+		c.dialer.startHandshake(dialed, func() { runIfConnected(func() { c.session.HandleGreeting(address, greeting) }) })
 	}
 	return dialed
 }
@@ -168,7 +198,7 @@ func (c *client) noteLowestEpoch(request *api.Request) {
 func (c *client) checkEpoch(address string, response *api.Response) {
 	s, lowest := c.simulation, c.lowestEpochs[response.CallId]
 	delete(c.lowestEpochs, response.CallId)
-	s.counters.add("client.received."+response.Status.String(), 1)
+	s.counters.add(receivedCounterNames[int32(response.Status)], 1)
 	if isAnswer := response.Status <= api.Status_STATUS_NEVER_APPLIED; isAnswer && response.Epoch < lowest {
 		s.fail("%s answered %s in an old epoch: %v, but epoch %d was active when the request was sent", address, c.name, response, lowest)
 	}

@@ -22,6 +22,9 @@ type connection struct {
 	requests, responses stream
 	// datagrams is nil unless the client sends packets too.
 	datagrams *datagramPath
+	// handshake is nil once the client has the greeting, or if connecting costs nothing.
+	handshake                    *handshake
+	receivedPackets, sentPackets packetWindow
 	// After isClosed is set the client receives nothing, but requests in flight still arrive.
 	isClosed   bool
 	onResponse func(*api.Response)
@@ -29,10 +32,14 @@ type connection struct {
 }
 
 func (c *connection) send(request *api.Request) {
+	if c.handshake != nil {
+		c.handshake.sendRequest(encodeMessage(request))
+		return
+	}
 	isSent := c.datagrams != nil && c.datagrams.sendRequest(request)
 	if !isSent {
 		payload := encodeMessage(request)
-		c.sendToServer(func() { c.server.receiveRequest(c.id, payload) })
+		c.sendToServer(func() { c.server.receiveRequest(c, packetTCP, payload) })
 	}
 }
 
@@ -77,11 +84,13 @@ func (c *connection) decodeResponse(payload []byte) *api.Response {
 }
 
 func (c *connection) sendResponse(payload []byte) {
-	response := c.decodeResponse(payload)
+	response, kind := c.decodeResponse(payload), packetUDP
 	isSent := c.datagrams != nil && c.datagrams.sendResponse(response.CallId, payload)
 	if !isSent {
+		kind = packetTCP
 		c.sendToClient(func() { c.deliverResponse(response) })
 	}
+	c.server.getMeter().chargeResponse(kind, c.sentPackets.addFrame(c.simulation.now))
 }
 
 func (c *connection) deliverResponse(response *api.Response) {

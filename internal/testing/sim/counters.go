@@ -3,10 +3,26 @@ package sim
 import (
 	"reflect"
 	"strings"
+
+	"github.com/epochkv/epochkv/api"
 )
 
 // Counters counts events by name. It shows which rare paths a set of runs reached.
 type Counters map[string]uint64
+
+// sentCounterNames and receivedCounterNames save a concatenation for each request and response.
+var (
+	sentCounterNames     = addPrefix("client.sent.", api.Operation_name)
+	receivedCounterNames = addPrefix("client.received.", api.Status_name)
+)
+
+func addPrefix(prefix string, names map[int32]string) map[int32]string {
+	prefixed := map[int32]string{}
+	for number, name := range names {
+		prefixed[number] = prefix + name
+	}
+	return prefixed
+}
 
 func (c Counters) add(name string, count uint64) {
 	c[name] += count

@@ -79,12 +79,12 @@ func (p *datagramPath) sendPacketToServer(packet []byte) {
 			return
 		}
 		frames, probe := p.session.HandlePacket(bytes.Clone(packet), netip.AddrPortFrom(netip.IPv6Loopback(), 1))
-		p.deliverRequests(frames, "datagram.requests")
+		p.deliverRequests(frames, packetUDP, "datagram.requests")
 		p.sendPacketsToClient(probe)
 	})
 }
 
-func (p *datagramPath) deliverRequests(frames []byte, counterName string) {
+func (p *datagramPath) deliverRequests(frames []byte, kind packetKind, counterName string) {
 	s := p.simulation
 	for whole := range frame.Split(frames) {
 		var request api.Request
@@ -93,7 +93,7 @@ func (p *datagramPath) deliverRequests(frames []byte, counterName string) {
 		s.require(p.undeliveredRequests[request.CallId], "%s received call %d of %s twice", p.machine.name, request.CallId, p.client.name)
 		delete(p.undeliveredRequests, request.CallId)
 		s.counters.add(counterName, 1)
-		p.server.receiveRequest(p.id, whole[frame.HeaderBytes:])
+		p.server.receiveRequest(p.connection, kind, whole[frame.HeaderBytes:])
 	}
 }
 
@@ -118,7 +118,7 @@ func (p *datagramPath) recoverCalls(control *api.DatagramControl) {
 		p.requireDelivered("response", dueCallIDs, p.undeliveredResponses)
 	})
 	for _, frames := range requests {
-		p.deliverRequests(frames, "datagram.recovered_requests")
+		p.deliverRequests(frames, packetTCP, "datagram.recovered_requests")
 	}
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -29,6 +30,11 @@ type machine struct {
 	isPoweredOff bool
 	// isLeaving is set from the request to remove the machine from the cluster. isRetired is set for a machine that never restarts.
 	isLeaving, isRetired bool
+	// costs, if not nil, gives each of the machine's processes a meter. meteredUsage is their sum.
+	costs        *costs
+	meteredUsage usage
+	// onLog, if set, gets each record that a process logs.
+	onLog func(slog.Record)
 
 	disk                               *vfs.Memory
 	marker                             restartmarker.Memory
@@ -109,6 +115,9 @@ func (m *machine) start() {
 func (p *process) createProgram() (err error) {
 	s, m := p.simulation, p.machine
 	controllers, logger := listMembers(s.controllers), s.newLogger(m.name)
+	if m.onLog != nil {
+		logger = slog.New(slog.NewMultiHandler(logger.Handler(), logObserver{onLog: m.onLog}))
+	}
 	p.configuredControllers = controllers
 	if !m.isController {
 		return p.createNode(node.Config{

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/wire"
 )
 
 // retransmitInterval is the mean time after which a stream retries a blocked link.
@@ -19,6 +20,10 @@ type endpoint struct {
 	links map[*endpoint]*link
 	// packetLimit is nil for an interface without a limit.
 	packetLimit *packetLimit
+	// site is nil in a network without sites.
+	site *site
+	// sendDelay is the time from now at which a packet leaves, because its sender has used CPU time in the current event.
+	sendDelay time.Duration
 }
 
 func newEndpoint(name string) endpoint {
@@ -27,14 +32,16 @@ func newEndpoint(name string) endpoint {
 
 func (e *endpoint) getLink(to *endpoint) *link {
 	if e.links[to] == nil {
-		e.links[to] = &link{receiver: to}
+		e.links[to] = &link{sender: e, receiver: to, path: e.site.getPath(to.site)}
 	}
 	return e.links[to]
 }
 
 // link is one direction between two endpoints.
 type link struct {
-	receiver *endpoint
+	sender, receiver *endpoint
+	// path is nil unless both ends have a site.
+	path     *sitePath
 	cutUntil time.Duration
 	// extraDelay applies until delayedUntil.
 	extraDelay, delayedUntil time.Duration
@@ -55,8 +62,15 @@ func (s *simulation) isActive(until time.Duration) bool {
 	return s.now < until && !s.isHealed
 }
 
+func (s *simulation) isCut(l *link) bool {
+	return s.isActive(l.cutUntil) || s.getPathFault(l).isCut
+}
+
 func (s *simulation) drawLatency(l *link) time.Duration {
-	latency := s.config.latency/2 + s.drawDelay(s.config.latency/2) + time.Microsecond
+	latency := s.config.latency/2 + s.drawDelay(s.config.latency/2) + time.Microsecond + l.sender.sendDelay
+	if l.path != nil {
+		latency += l.path.delay + s.getPathFault(l).extraDelay
+	}
 	if s.isActive(l.delayedUntil) {
 		latency += l.extraDelay
 	}
@@ -71,9 +85,9 @@ func (s *simulation) sendOnStream(l *link, target *stream, deliver func()) {
 	if limit := l.receiver.packetLimit; limit != nil {
 		deliver = limit.wrapDelivery(target, deliver)
 	}
-	target.lastArrival = max(target.lastArrival, s.now+s.drawLatency(l))
+	target.lastArrival = max(target.lastArrival, s.now+s.drawLatency(l)+s.drawRecoveryTime(l, target))
 	s.schedule(target.lastArrival-s.now, func() {
-		if len(target.backlog) == 0 && !s.isActive(l.cutUntil) {
+		if len(target.backlog) == 0 && !s.isCut(l) {
 			deliver()
 		} else if target.backlog = append(target.backlog, deliver); len(target.backlog) == 1 {
 			s.retransmit(l, target)
@@ -83,7 +97,7 @@ func (s *simulation) sendOnStream(l *link, target *stream, deliver func()) {
 
 func (s *simulation) retransmit(l *link, target *stream) {
 	s.schedule(s.drawDelay(retransmitInterval), func() {
-		if s.isActive(l.cutUntil) {
+		if s.isCut(l) {
 			s.retransmit(l, target)
 			return
 		}
@@ -97,7 +111,7 @@ func (s *simulation) retransmit(l *link, target *stream) {
 
 // sendDatagram calls deliver any number of times, in any order relative to other datagrams.
 func (s *simulation) sendDatagram(l *link, deliver func()) {
-	if s.isActive(l.cutUntil) || (!s.isHealed && s.drawBool(s.config.lossProbability)) {
+	if s.isCut(l) || s.drawBool(s.getPathFault(l).lossProbability) || (!s.isHealed && s.drawBool(s.config.lossProbability)) {
 		return
 	}
 	s.schedule(s.drawLatency(l), deliver)
@@ -106,8 +120,9 @@ func (s *simulation) sendDatagram(l *link, deliver func()) {
 	}
 }
 
-// sendMessage carries payload to whichever process runs at the end of the link to intended when it arrives.
-func (s *simulation) sendMessage(sender *process, intended *machine, channel host.Channel, payload []byte) {
+// sendMessage carries envelope to whichever process runs at the end of the link to intended when it arrives.
+func (s *simulation) sendMessage(sender *process, intended *machine, channel host.Channel, envelope *wire.Envelope) {
+	payload, entryCount := encodeMessage(envelope), sender.getMeter().chargeSentMessage(envelope)
 	sender.processor.chargeFrame(payload)
 	to := s.routeMessage(sender, intended, channel)
 	if to == nil {
@@ -116,7 +131,10 @@ func (s *simulation) sendMessage(sender *process, intended *machine, channel hos
 	l := sender.machine.getLink(&to.endpoint)
 	deliver := func() {
 		if receiver := to.process; receiver != nil {
-			receiver.run(receiver.newFrameInput(payload, receiver.program.HandleMessage))
+			receiver.run(receiver.newFrameInput(payload, func(payload []byte) error {
+				receiver.getMeter().chargeReceivedMessage(entryCount)
+				return receiver.program.HandleMessage(payload)
+			}))
 		} else if !to.isPoweredOff {
 			s.rejectDial(sender, intended, channel)
 		}
@@ -143,10 +161,14 @@ func (s *simulation) reportLinkFailure(observer *process, failed *machine) {
 	})
 }
 
-func (p *process) receiveRequest(connection host.Connection, payload []byte) {
-	input := p.newFrameInput(payload, func(payload []byte) error { return p.program.HandleRequest(connection, nil, payload) })
+func (p *process) receiveRequest(c *connection, kind packetKind, payload []byte) {
+	startsPacket := c.receivedPackets.addFrame(p.simulation.now)
+	input := p.newFrameInput(payload, func(payload []byte) error {
+		p.getMeter().chargeRequest(kind, startsPacket)
+		return p.program.HandleRequest(c.id, nil, payload)
+	})
 	if p.processor != nil {
-		p.processor.addRequest(connection, payload, input)
+		p.processor.addRequest(c.id, payload, input)
 	} else {
 		p.run(input)
 	}

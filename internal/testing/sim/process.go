@@ -47,6 +47,7 @@ func newProcess(m *machine) *process {
 	s := m.simulation
 	p := &process{machine: m, executor: executor{simulation: s, clock: newClock(&s.scheduler, s.config.maxDrift)}}
 	p.afterInput = p.requestFlush
+	p.attachMeter()
 	tick := func() {
 		s.schedule(host.TickInterval, p.onTick)
 		p.program.Tick()
@@ -94,7 +95,7 @@ func (p *process) Send(address string, channel host.Channel, message host.Messag
 	}
 	if !p.isDead {
 		s.observer.observeMessage(p.machine, to, message.(*wire.Envelope))
-		s.sendMessage(p, to, channel, encodeMessage(message))
+		s.sendMessage(p, to, channel, message.(*wire.Envelope))
 	}
 }
 

@@ -28,6 +28,8 @@ type processor struct {
 	// cost is the CPU time of the current iteration so far.
 	cost   time.Duration
 	isBusy bool
+	// meter, if not nil, replaces frameCost, byteCost and maxIterationRequestCount.
+	meter *meter
 }
 
 type queuedRequest struct {
@@ -35,12 +37,16 @@ type queuedRequest struct {
 	handle    func()
 }
 
+func newProcessor(p *process) *processor {
+	return &processor{process: p, speed: 1, priorities: map[host.Connection]*host.ConnectionPriority{}}
+}
+
 // limitCPU sets the speed of every node's running process.
 func (s *simulation) limitCPU(speed float64) {
 	s.log("the nodes get %v of a core", speed)
 	for _, m := range s.nodes {
 		if m.process.processor == nil {
-			m.process.processor = &processor{process: m.process, priorities: map[host.Connection]*host.ConnectionPriority{}}
+			m.process.processor = newProcessor(m.process)
 		}
 		m.process.processor.speed = speed
 	}
@@ -48,7 +54,11 @@ func (s *simulation) limitCPU(speed float64) {
 
 // chargeFrame does nothing on a nil processor, which stands for unlimited CPU time.
 func (c *processor) chargeFrame(payload []byte) {
-	if c != nil {
+	switch {
+	case c == nil:
+	case c.meter != nil:
+		c.meter.charge(time.Duration(len(payload)) * c.meter.costs.frameByte)
+	default:
 		c.cost += frameCost + time.Duration(len(payload))*byteCost
 	}
 }
@@ -59,10 +69,17 @@ func (c *processor) addInput(input func()) {
 }
 
 func (c *processor) addRequest(connection host.Connection, payload []byte, handle func()) {
-	priority := loadOrStore(c.priorities, connection, &host.ConnectionPriority{})
+	priority := c.getPriority(connection)
 	c.requests.Push(queuedRequest{c.process.simulation.now, handle}, priority.IsHigh())
 	priority.ObserveRequest(payload)
 	c.scheduleIteration()
+}
+
+func (c *processor) getPriority(connection host.Connection) *host.ConnectionPriority {
+	if c.priorities[connection] == nil {
+		c.priorities[connection] = &host.ConnectionPriority{}
+	}
+	return c.priorities[connection]
 }
 
 func (c *processor) scheduleIteration() {
@@ -74,7 +91,7 @@ func (c *processor) scheduleIteration() {
 
 func (c *processor) runIteration() {
 	p, s := c.process, c.process.simulation
-	if p.isDead || len(c.inputs)+c.requests.Len() == 0 {
+	if p.isDead || len(c.inputs)+c.requests.Len()+c.meter.countHandshakeSteps() == 0 {
 		c.isBusy = false
 		return
 	}
@@ -82,17 +99,33 @@ func (c *processor) runIteration() {
 		s.schedule(host.TickInterval, c.runIteration)
 		return
 	}
-	inputs := c.inputs
-	for range min(c.requests.Len(), maxIterationRequestCount) {
-		request := c.requests.Pop()
-		inputs = append(inputs, func() { p.program.(host.QueueObserver).ObserveQueueDelay(s.now - request.arrivedAt) }, request.handle)
-	}
+	inputs, hasInput := c.inputs, len(c.inputs)+c.requests.Len() > 0
 	c.inputs, c.cost = nil, 0
 	for _, input := range inputs {
 		if !p.isDead {
 			input()
 		}
 	}
-	p.flush()
-	s.schedule(time.Duration(float64(c.cost)/c.speed), c.runIteration)
+	for count := 0; !p.isDead && c.requests.Len() > 0 && c.hasRoomAfter(count); count++ {
+		request := c.requests.Pop()
+		p.program.(host.QueueObserver).ObserveQueueDelay(s.now - request.arrivedAt)
+		request.handle()
+	}
+	if hasInput {
+		p.flush()
+	}
+	if c.meter != nil {
+		c.meter.finishIteration()
+	}
+	s.schedule(c.getElapsedTime(), c.runIteration)
 }
+
+// hasRoomAfter reports whether an iteration that has handled requestCount requests takes another.
+func (c *processor) hasRoomAfter(requestCount int) bool {
+	if c.meter != nil {
+		return requestCount == 0 || requestCount < c.meter.costs.maxRequestCount && c.getElapsedTime() < maxRequestDuration
+	}
+	return requestCount < maxIterationRequestCount
+}
+
+func (c *processor) getElapsedTime() time.Duration { return time.Duration(float64(c.cost) / c.speed) }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/epochkv/epochkv/api"
 )
@@ -11,23 +12,28 @@ import (
 // callTracker holds a client's unfinished calls, including those that its session has started for itself.
 type callTracker struct {
 	startedCount int
-	// indexes maps the request of each unfinished call to the value of startedCount at its start.
-	indexes map[*api.Request]int
+	starts       map[*api.Request]callStart
 }
 
-func (t *callTracker) recordStart(request *api.Request) {
-	t.indexes[request] = t.startedCount
+type callStart struct {
+	// index is the value of startedCount at the start.
+	index int
+	at    time.Duration
+}
+
+func (t *callTracker) recordStart(request *api.Request, now time.Duration) {
+	t.starts[request] = callStart{t.startedCount, now}
 	t.startedCount++
 }
 
-func (t *callTracker) recordEnd(request *api.Request) { delete(t.indexes, request) }
+func (t *callTracker) recordEnd(request *api.Request) { delete(t.starts, request) }
 
 // findUnfinished returns the request of the oldest unfinished call among the first callCount, or nil.
 func (t *callTracker) findUnfinished(callCount int) *api.Request {
-	requests := slices.SortedFunc(maps.Keys(t.indexes), func(a, b *api.Request) int {
-		return cmp.Compare(t.indexes[a], t.indexes[b])
+	requests := slices.SortedFunc(maps.Keys(t.starts), func(a, b *api.Request) int {
+		return cmp.Compare(t.starts[a].index, t.starts[b].index)
 	})
-	if len(requests) == 0 || t.indexes[requests[0]] >= callCount {
+	if len(requests) == 0 || t.starts[requests[0]].index >= callCount {
 		return nil
 	}
 	return requests[0]

@@ -14,9 +14,11 @@ type strandQueue struct {
 	lastDueAt time.Duration
 }
 
-// createNode gives each start its own number of shards, as if the disk had moved to another machine.
+// createNode gives each start its own number of shards, as if the disk had moved to another machine, unless config has one.
 func (p *process) createNode(config node.Config) error {
-	config.Tuning.ShardCount = pick(p.simulation.random, 1, 2, 3, 8)
+	if config.Tuning.ShardCount == 0 {
+		config.Tuning.ShardCount = pick(p.simulation.random, 1, 2, 3, 8)
+	}
 	program, err := serialhost.New(p, func(h host.StrandHost) (_ serialhost.Program, err error) {
 		p.node, err = node.New(config, h)
 		return p.node, err
