@@ -174,7 +174,7 @@ func (x LeaseInfo_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LeaseInfo_State.Descriptor instead.
 func (LeaseInfo_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{24, 0}
+	return file_api_service_proto_rawDescGZIP(), []int{26, 0}
 }
 
 // Entry is the state of a key, or the result of a write.
@@ -539,6 +539,119 @@ func (x *Permit) GetPermit() string {
 	return ""
 }
 
+type ResolveWriteRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// key is any key of the write. idempotency_key and permit are those of the write, and both are required.
+	Key            string  `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	KeyBytes       []byte  `protobuf:"bytes,2,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
+	IdempotencyKey *string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3,oneof" json:"idempotency_key,omitempty"`
+	Permit         string  `protobuf:"bytes,4,opt,name=permit,proto3" json:"permit,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ResolveWriteRequest) Reset() {
+	*x = ResolveWriteRequest{}
+	mi := &file_api_service_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResolveWriteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResolveWriteRequest) ProtoMessage() {}
+
+func (x *ResolveWriteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_service_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResolveWriteRequest.ProtoReflect.Descriptor instead.
+func (*ResolveWriteRequest) Descriptor() ([]byte, []int) {
+	return file_api_service_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ResolveWriteRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ResolveWriteRequest) GetKeyBytes() []byte {
+	if x != nil {
+		return x.KeyBytes
+	}
+	return nil
+}
+
+func (x *ResolveWriteRequest) GetIdempotencyKey() string {
+	if x != nil && x.IdempotencyKey != nil {
+		return *x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *ResolveWriteRequest) GetPermit() string {
+	if x != nil {
+		return x.Permit
+	}
+	return ""
+}
+
+type Resolution struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsApplied     bool                   `protobuf:"varint,1,opt,name=is_applied,json=isApplied,proto3" json:"is_applied,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resolution) Reset() {
+	*x = Resolution{}
+	mi := &file_api_service_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resolution) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resolution) ProtoMessage() {}
+
+func (x *Resolution) ProtoReflect() protoreflect.Message {
+	mi := &file_api_service_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
+func (*Resolution) Descriptor() ([]byte, []int) {
+	return file_api_service_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Resolution) GetIsApplied() bool {
+	if x != nil {
+		return x.IsApplied
+	}
+	return false
+}
+
 type SeenVersion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// seen_version is a version that the key's partition has reached. It is never 0.
@@ -549,7 +662,7 @@ type SeenVersion struct {
 
 func (x *SeenVersion) Reset() {
 	*x = SeenVersion{}
-	mi := &file_api_service_proto_msgTypes[5]
+	mi := &file_api_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +674,7 @@ func (x *SeenVersion) String() string {
 func (*SeenVersion) ProtoMessage() {}
 
 func (x *SeenVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[5]
+	mi := &file_api_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +687,7 @@ func (x *SeenVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeenVersion.ProtoReflect.Descriptor instead.
 func (*SeenVersion) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{5}
+	return file_api_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SeenVersion) GetSeenVersion() uint64 {
@@ -603,7 +716,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_api_service_proto_msgTypes[6]
+	mi := &file_api_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +728,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[6]
+	mi := &file_api_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +741,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{6}
+	return file_api_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PutRequest) GetKey() string {
@@ -701,7 +814,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_service_proto_msgTypes[7]
+	mi := &file_api_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +826,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[7]
+	mi := &file_api_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +839,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{7}
+	return file_api_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeleteRequest) GetKey() string {
@@ -783,7 +896,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_api_service_proto_msgTypes[8]
+	mi := &file_api_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +908,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[8]
+	mi := &file_api_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +921,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{8}
+	return file_api_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommitRequest) GetConditions() []*CommitRequest_Condition {
@@ -854,7 +967,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_api_service_proto_msgTypes[9]
+	mi := &file_api_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +979,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[9]
+	mi := &file_api_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +992,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{9}
+	return file_api_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommitResponse) GetVersion() uint64 {
@@ -925,7 +1038,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_service_proto_msgTypes[10]
+	mi := &file_api_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1050,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[10]
+	mi := &file_api_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1063,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{10}
+	return file_api_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListRequest) GetPrefix() string {
@@ -1001,7 +1114,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_api_service_proto_msgTypes[11]
+	mi := &file_api_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1126,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[11]
+	mi := &file_api_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1139,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{11}
+	return file_api_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListResponse) GetEntries() []*Entry {
@@ -1068,7 +1181,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_service_proto_msgTypes[12]
+	mi := &file_api_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1193,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[12]
+	mi := &file_api_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1206,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{12}
+	return file_api_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WatchRequest) GetKey() string {
@@ -1150,7 +1263,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_service_proto_msgTypes[13]
+	mi := &file_api_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1275,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[13]
+	mi := &file_api_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1288,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{13}
+	return file_api_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchResponse) GetEvents() []*WatchResponse_Change {
@@ -1201,7 +1314,7 @@ type BatchGetRequest struct {
 
 func (x *BatchGetRequest) Reset() {
 	*x = BatchGetRequest{}
-	mi := &file_api_service_proto_msgTypes[14]
+	mi := &file_api_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1326,7 @@ func (x *BatchGetRequest) String() string {
 func (*BatchGetRequest) ProtoMessage() {}
 
 func (x *BatchGetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[14]
+	mi := &file_api_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1339,7 @@ func (x *BatchGetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetRequest.ProtoReflect.Descriptor instead.
 func (*BatchGetRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{14}
+	return file_api_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BatchGetRequest) GetRequests() []*GetRequest {
@@ -1245,7 +1358,7 @@ type BatchRenewRequest struct {
 
 func (x *BatchRenewRequest) Reset() {
 	*x = BatchRenewRequest{}
-	mi := &file_api_service_proto_msgTypes[15]
+	mi := &file_api_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1370,7 @@ func (x *BatchRenewRequest) String() string {
 func (*BatchRenewRequest) ProtoMessage() {}
 
 func (x *BatchRenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[15]
+	mi := &file_api_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1383,7 @@ func (x *BatchRenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRenewRequest.ProtoReflect.Descriptor instead.
 func (*BatchRenewRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{15}
+	return file_api_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BatchRenewRequest) GetRequests() []*RenewLeaseRequest {
@@ -1290,7 +1403,7 @@ type BatchResponse struct {
 
 func (x *BatchResponse) Reset() {
 	*x = BatchResponse{}
-	mi := &file_api_service_proto_msgTypes[16]
+	mi := &file_api_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1415,7 @@ func (x *BatchResponse) String() string {
 func (*BatchResponse) ProtoMessage() {}
 
 func (x *BatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[16]
+	mi := &file_api_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1428,7 @@ func (x *BatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
 func (*BatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{16}
+	return file_api_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BatchResponse) GetResults() []*BatchResponse_Result {
@@ -1337,7 +1450,7 @@ type PipelineRequest struct {
 
 func (x *PipelineRequest) Reset() {
 	*x = PipelineRequest{}
-	mi := &file_api_service_proto_msgTypes[17]
+	mi := &file_api_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1462,7 @@ func (x *PipelineRequest) String() string {
 func (*PipelineRequest) ProtoMessage() {}
 
 func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[17]
+	mi := &file_api_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1475,7 @@ func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineRequest.ProtoReflect.Descriptor instead.
 func (*PipelineRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{17}
+	return file_api_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PipelineRequest) GetRequests() []*PipelineRequest_Call {
@@ -1388,7 +1501,7 @@ type PipelineResponse struct {
 
 func (x *PipelineResponse) Reset() {
 	*x = PipelineResponse{}
-	mi := &file_api_service_proto_msgTypes[18]
+	mi := &file_api_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1513,7 @@ func (x *PipelineResponse) String() string {
 func (*PipelineResponse) ProtoMessage() {}
 
 func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[18]
+	mi := &file_api_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1526,7 @@ func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineResponse.ProtoReflect.Descriptor instead.
 func (*PipelineResponse) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{18}
+	return file_api_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PipelineResponse) GetResults() []*PipelineResponse_Result {
@@ -1440,7 +1553,7 @@ type AcquireLeaseRequest struct {
 
 func (x *AcquireLeaseRequest) Reset() {
 	*x = AcquireLeaseRequest{}
-	mi := &file_api_service_proto_msgTypes[19]
+	mi := &file_api_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1565,7 @@ func (x *AcquireLeaseRequest) String() string {
 func (*AcquireLeaseRequest) ProtoMessage() {}
 
 func (x *AcquireLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[19]
+	mi := &file_api_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1578,7 @@ func (x *AcquireLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireLeaseRequest.ProtoReflect.Descriptor instead.
 func (*AcquireLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{19}
+	return file_api_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AcquireLeaseRequest) GetKey() string {
@@ -1533,7 +1646,7 @@ type RenewLeaseRequest struct {
 
 func (x *RenewLeaseRequest) Reset() {
 	*x = RenewLeaseRequest{}
-	mi := &file_api_service_proto_msgTypes[20]
+	mi := &file_api_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1658,7 @@ func (x *RenewLeaseRequest) String() string {
 func (*RenewLeaseRequest) ProtoMessage() {}
 
 func (x *RenewLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[20]
+	mi := &file_api_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1671,7 @@ func (x *RenewLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLeaseRequest.ProtoReflect.Descriptor instead.
 func (*RenewLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{20}
+	return file_api_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RenewLeaseRequest) GetKey() string {
@@ -1623,7 +1736,7 @@ type ReleaseLeaseRequest struct {
 
 func (x *ReleaseLeaseRequest) Reset() {
 	*x = ReleaseLeaseRequest{}
-	mi := &file_api_service_proto_msgTypes[21]
+	mi := &file_api_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1748,7 @@ func (x *ReleaseLeaseRequest) String() string {
 func (*ReleaseLeaseRequest) ProtoMessage() {}
 
 func (x *ReleaseLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[21]
+	mi := &file_api_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1761,7 @@ func (x *ReleaseLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseLeaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{21}
+	return file_api_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReleaseLeaseRequest) GetKey() string {
@@ -1702,7 +1815,7 @@ type RevokeLeaseRequest struct {
 
 func (x *RevokeLeaseRequest) Reset() {
 	*x = RevokeLeaseRequest{}
-	mi := &file_api_service_proto_msgTypes[22]
+	mi := &file_api_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1827,7 @@ func (x *RevokeLeaseRequest) String() string {
 func (*RevokeLeaseRequest) ProtoMessage() {}
 
 func (x *RevokeLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[22]
+	mi := &file_api_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1840,7 @@ func (x *RevokeLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeLeaseRequest.ProtoReflect.Descriptor instead.
 func (*RevokeLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{22}
+	return file_api_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RevokeLeaseRequest) GetKey() string {
@@ -1790,7 +1903,7 @@ type LockRequest struct {
 
 func (x *LockRequest) Reset() {
 	*x = LockRequest{}
-	mi := &file_api_service_proto_msgTypes[23]
+	mi := &file_api_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1915,7 @@ func (x *LockRequest) String() string {
 func (*LockRequest) ProtoMessage() {}
 
 func (x *LockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[23]
+	mi := &file_api_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1928,7 @@ func (x *LockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
 func (*LockRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{23}
+	return file_api_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LockRequest) GetKey() string {
@@ -1871,7 +1984,7 @@ type LeaseInfo struct {
 
 func (x *LeaseInfo) Reset() {
 	*x = LeaseInfo{}
-	mi := &file_api_service_proto_msgTypes[24]
+	mi := &file_api_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +1996,7 @@ func (x *LeaseInfo) String() string {
 func (*LeaseInfo) ProtoMessage() {}
 
 func (x *LeaseInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[24]
+	mi := &file_api_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +2009,7 @@ func (x *LeaseInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseInfo.ProtoReflect.Descriptor instead.
 func (*LeaseInfo) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{24}
+	return file_api_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LeaseInfo) GetEntry() *Entry {
@@ -1932,7 +2045,7 @@ type LeaseHistory struct {
 
 func (x *LeaseHistory) Reset() {
 	*x = LeaseHistory{}
-	mi := &file_api_service_proto_msgTypes[25]
+	mi := &file_api_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2057,7 @@ func (x *LeaseHistory) String() string {
 func (*LeaseHistory) ProtoMessage() {}
 
 func (x *LeaseHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[25]
+	mi := &file_api_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2070,7 @@ func (x *LeaseHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseHistory.ProtoReflect.Descriptor instead.
 func (*LeaseHistory) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{25}
+	return file_api_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LeaseHistory) GetLeases() []*LeaseInfo {
@@ -1990,7 +2103,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_api_service_proto_msgTypes[26]
+	mi := &file_api_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2115,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[26]
+	mi := &file_api_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2128,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{26}
+	return file_api_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListLeasesRequest) GetPrefix() string {
@@ -2071,7 +2184,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_api_service_proto_msgTypes[27]
+	mi := &file_api_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2196,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[27]
+	mi := &file_api_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2209,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{27}
+	return file_api_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*LeaseInfo {
@@ -2128,7 +2241,7 @@ type DeletePrefixRequest struct {
 
 func (x *DeletePrefixRequest) Reset() {
 	*x = DeletePrefixRequest{}
-	mi := &file_api_service_proto_msgTypes[28]
+	mi := &file_api_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2253,7 @@ func (x *DeletePrefixRequest) String() string {
 func (*DeletePrefixRequest) ProtoMessage() {}
 
 func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[28]
+	mi := &file_api_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2266,7 @@ func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefixRequest.ProtoReflect.Descriptor instead.
 func (*DeletePrefixRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{28}
+	return file_api_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeletePrefixRequest) GetPrefix() string {
@@ -2207,7 +2320,7 @@ type RevokeLeasesRequest struct {
 
 func (x *RevokeLeasesRequest) Reset() {
 	*x = RevokeLeasesRequest{}
-	mi := &file_api_service_proto_msgTypes[29]
+	mi := &file_api_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2332,7 @@ func (x *RevokeLeasesRequest) String() string {
 func (*RevokeLeasesRequest) ProtoMessage() {}
 
 func (x *RevokeLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[29]
+	mi := &file_api_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2345,7 @@ func (x *RevokeLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeLeasesRequest.ProtoReflect.Descriptor instead.
 func (*RevokeLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{29}
+	return file_api_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RevokeLeasesRequest) GetPrefix() string {
@@ -2290,7 +2403,7 @@ type BulkResponse struct {
 
 func (x *BulkResponse) Reset() {
 	*x = BulkResponse{}
-	mi := &file_api_service_proto_msgTypes[30]
+	mi := &file_api_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2415,7 @@ func (x *BulkResponse) String() string {
 func (*BulkResponse) ProtoMessage() {}
 
 func (x *BulkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[30]
+	mi := &file_api_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2428,7 @@ func (x *BulkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BulkResponse.ProtoReflect.Descriptor instead.
 func (*BulkResponse) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{30}
+	return file_api_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BulkResponse) GetRemovedCount() uint32 {
@@ -2351,7 +2464,7 @@ type ResetFenceRequest struct {
 
 func (x *ResetFenceRequest) Reset() {
 	*x = ResetFenceRequest{}
-	mi := &file_api_service_proto_msgTypes[31]
+	mi := &file_api_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2476,7 @@ func (x *ResetFenceRequest) String() string {
 func (*ResetFenceRequest) ProtoMessage() {}
 
 func (x *ResetFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[31]
+	mi := &file_api_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2489,7 @@ func (x *ResetFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetFenceRequest.ProtoReflect.Descriptor instead.
 func (*ResetFenceRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{31}
+	return file_api_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ResetFenceRequest) GetKey() string {
@@ -2424,7 +2537,7 @@ type CommitRequest_Condition struct {
 
 func (x *CommitRequest_Condition) Reset() {
 	*x = CommitRequest_Condition{}
-	mi := &file_api_service_proto_msgTypes[32]
+	mi := &file_api_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2549,7 @@ func (x *CommitRequest_Condition) String() string {
 func (*CommitRequest_Condition) ProtoMessage() {}
 
 func (x *CommitRequest_Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[32]
+	mi := &file_api_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2562,7 @@ func (x *CommitRequest_Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Condition.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Condition) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{8, 0}
+	return file_api_service_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *CommitRequest_Condition) GetKey() string {
@@ -2506,7 +2619,7 @@ type CommitRequest_Fence struct {
 
 func (x *CommitRequest_Fence) Reset() {
 	*x = CommitRequest_Fence{}
-	mi := &file_api_service_proto_msgTypes[33]
+	mi := &file_api_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2631,7 @@ func (x *CommitRequest_Fence) String() string {
 func (*CommitRequest_Fence) ProtoMessage() {}
 
 func (x *CommitRequest_Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[33]
+	mi := &file_api_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2644,7 @@ func (x *CommitRequest_Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Fence.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Fence) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{8, 1}
+	return file_api_service_proto_rawDescGZIP(), []int{10, 1}
 }
 
 func (x *CommitRequest_Fence) GetLeaseKey() string {
@@ -2565,7 +2678,7 @@ type CommitRequest_Key struct {
 
 func (x *CommitRequest_Key) Reset() {
 	*x = CommitRequest_Key{}
-	mi := &file_api_service_proto_msgTypes[34]
+	mi := &file_api_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +2690,7 @@ func (x *CommitRequest_Key) String() string {
 func (*CommitRequest_Key) ProtoMessage() {}
 
 func (x *CommitRequest_Key) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[34]
+	mi := &file_api_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +2703,7 @@ func (x *CommitRequest_Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Key.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Key) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{8, 2}
+	return file_api_service_proto_rawDescGZIP(), []int{10, 2}
 }
 
 func (x *CommitRequest_Key) GetKey() string {
@@ -2618,7 +2731,7 @@ type CommitRequest_Write struct {
 
 func (x *CommitRequest_Write) Reset() {
 	*x = CommitRequest_Write{}
-	mi := &file_api_service_proto_msgTypes[35]
+	mi := &file_api_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2630,7 +2743,7 @@ func (x *CommitRequest_Write) String() string {
 func (*CommitRequest_Write) ProtoMessage() {}
 
 func (x *CommitRequest_Write) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[35]
+	mi := &file_api_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2643,7 +2756,7 @@ func (x *CommitRequest_Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Write.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Write) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{8, 3}
+	return file_api_service_proto_rawDescGZIP(), []int{10, 3}
 }
 
 func (x *CommitRequest_Write) GetKey() string {
@@ -2682,7 +2795,7 @@ type CommitRequest_Operation struct {
 
 func (x *CommitRequest_Operation) Reset() {
 	*x = CommitRequest_Operation{}
-	mi := &file_api_service_proto_msgTypes[36]
+	mi := &file_api_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +2807,7 @@ func (x *CommitRequest_Operation) String() string {
 func (*CommitRequest_Operation) ProtoMessage() {}
 
 func (x *CommitRequest_Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[36]
+	mi := &file_api_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +2820,7 @@ func (x *CommitRequest_Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Operation.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Operation) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{8, 4}
+	return file_api_service_proto_rawDescGZIP(), []int{10, 4}
 }
 
 func (x *CommitRequest_Operation) GetKind() isCommitRequest_Operation_Kind {
@@ -2779,7 +2892,7 @@ type WatchResponse_Change struct {
 
 func (x *WatchResponse_Change) Reset() {
 	*x = WatchResponse_Change{}
-	mi := &file_api_service_proto_msgTypes[37]
+	mi := &file_api_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +2904,7 @@ func (x *WatchResponse_Change) String() string {
 func (*WatchResponse_Change) ProtoMessage() {}
 
 func (x *WatchResponse_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[37]
+	mi := &file_api_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +2917,7 @@ func (x *WatchResponse_Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse_Change.ProtoReflect.Descriptor instead.
 func (*WatchResponse_Change) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{13, 0}
+	return file_api_service_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *WatchResponse_Change) GetType() EventType {
@@ -2839,7 +2952,7 @@ type BatchResponse_Result struct {
 
 func (x *BatchResponse_Result) Reset() {
 	*x = BatchResponse_Result{}
-	mi := &file_api_service_proto_msgTypes[38]
+	mi := &file_api_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +2964,7 @@ func (x *BatchResponse_Result) String() string {
 func (*BatchResponse_Result) ProtoMessage() {}
 
 func (x *BatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[38]
+	mi := &file_api_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +2977,7 @@ func (x *BatchResponse_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResponse_Result.ProtoReflect.Descriptor instead.
 func (*BatchResponse_Result) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{16, 0}
+	return file_api_service_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *BatchResponse_Result) GetEntry() *Entry {
@@ -2894,7 +3007,7 @@ type PipelineRequest_Call struct {
 
 func (x *PipelineRequest_Call) Reset() {
 	*x = PipelineRequest_Call{}
-	mi := &file_api_service_proto_msgTypes[39]
+	mi := &file_api_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +3019,7 @@ func (x *PipelineRequest_Call) String() string {
 func (*PipelineRequest_Call) ProtoMessage() {}
 
 func (x *PipelineRequest_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[39]
+	mi := &file_api_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +3032,7 @@ func (x *PipelineRequest_Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineRequest_Call.ProtoReflect.Descriptor instead.
 func (*PipelineRequest_Call) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{17, 0}
+	return file_api_service_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *PipelineRequest_Call) GetId() uint64 {
@@ -2957,7 +3070,7 @@ type PipelineResponse_Result struct {
 
 func (x *PipelineResponse_Result) Reset() {
 	*x = PipelineResponse_Result{}
-	mi := &file_api_service_proto_msgTypes[40]
+	mi := &file_api_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3082,7 @@ func (x *PipelineResponse_Result) String() string {
 func (*PipelineResponse_Result) ProtoMessage() {}
 
 func (x *PipelineResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[40]
+	mi := &file_api_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3095,7 @@ func (x *PipelineResponse_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineResponse_Result.ProtoReflect.Descriptor instead.
 func (*PipelineResponse_Result) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{18, 0}
+	return file_api_service_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *PipelineResponse_Result) GetId() uint64 {
@@ -3067,7 +3180,17 @@ const file_api_service_proto_rawDesc = "" +
 	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\bR\x06prefix\" \n" +
 	"\x06Permit\x12\x16\n" +
-	"\x06permit\x18\x01 \x01(\tR\x06permit\"0\n" +
+	"\x06permit\x18\x01 \x01(\tR\x06permit\"\x9e\x01\n" +
+	"\x13ResolveWriteRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
+	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12,\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tH\x00R\x0eidempotencyKey\x88\x01\x01\x12\x16\n" +
+	"\x06permit\x18\x04 \x01(\tR\x06permitB\x12\n" +
+	"\x10_idempotency_key\"+\n" +
+	"\n" +
+	"Resolution\x12\x1d\n" +
+	"\n" +
+	"is_applied\x18\x01 \x01(\bR\tisApplied\"0\n" +
 	"\vSeenVersion\x12!\n" +
 	"\fseen_version\x18\x01 \x01(\x04R\vseenVersion\"\xa0\x02\n" +
 	"\n" +
@@ -3279,7 +3402,7 @@ const file_api_service_proto_rawDesc = "" +
 	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12,\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\tH\x00R\x0eidempotencyKey\x88\x01\x01\x12\x16\n" +
 	"\x06permit\x18\x04 \x01(\tR\x06permitB\x12\n" +
-	"\x10_idempotency_key2\xc3\f\n" +
+	"\x10_idempotency_key2\x8c\r\n" +
 	"\x05Store\x125\n" +
 	"\x03Get\x12\x16.epochkv.v1.GetRequest\x1a\x11.epochkv.v1.Entry\"\x03\x90\x02\x01\x120\n" +
 	"\x03Put\x12\x16.epochkv.v1.PutRequest\x1a\x11.epochkv.v1.Entry\x126\n" +
@@ -3290,7 +3413,8 @@ const file_api_service_proto_rawDesc = "" +
 	"\x06Commit\x12\x19.epochkv.v1.CommitRequest\x1a\x1a.epochkv.v1.CommitResponse\x12>\n" +
 	"\x04List\x12\x17.epochkv.v1.ListRequest\x1a\x18.epochkv.v1.ListResponse\"\x03\x90\x02\x01\x12C\n" +
 	"\x05Watch\x12\x18.epochkv.v1.WatchRequest\x1a\x19.epochkv.v1.WatchResponse\"\x03\x90\x02\x010\x01\x12?\n" +
-	"\tGetPermit\x12\x19.epochkv.v1.PermitRequest\x1a\x12.epochkv.v1.Permit\"\x03\x90\x02\x01\x12F\n" +
+	"\tGetPermit\x12\x19.epochkv.v1.PermitRequest\x1a\x12.epochkv.v1.Permit\"\x03\x90\x02\x01\x12G\n" +
+	"\fResolveWrite\x12\x1f.epochkv.v1.ResolveWriteRequest\x1a\x16.epochkv.v1.Resolution\x12F\n" +
 	"\x0eGetSeenVersion\x12\x16.epochkv.v1.GetRequest\x1a\x17.epochkv.v1.SeenVersion\"\x03\x90\x02\x01\x12G\n" +
 	"\bBatchGet\x12\x1b.epochkv.v1.BatchGetRequest\x1a\x19.epochkv.v1.BatchResponse\"\x03\x90\x02\x01\x12B\n" +
 	"\fAcquireLease\x12\x1f.epochkv.v1.AcquireLeaseRequest\x1a\x11.epochkv.v1.Entry\x12>\n" +
@@ -3323,7 +3447,7 @@ func file_api_service_proto_rawDescGZIP() []byte {
 }
 
 var file_api_service_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_service_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_api_service_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_api_service_proto_goTypes = []any{
 	(Failure_Reason)(0),             // 0: epochkv.v1.Failure.Reason
 	(LeaseInfo_State)(0),            // 1: epochkv.v1.LeaseInfo.State
@@ -3332,125 +3456,129 @@ var file_api_service_proto_goTypes = []any{
 	(*GetRequest)(nil),              // 4: epochkv.v1.GetRequest
 	(*PermitRequest)(nil),           // 5: epochkv.v1.PermitRequest
 	(*Permit)(nil),                  // 6: epochkv.v1.Permit
-	(*SeenVersion)(nil),             // 7: epochkv.v1.SeenVersion
-	(*PutRequest)(nil),              // 8: epochkv.v1.PutRequest
-	(*DeleteRequest)(nil),           // 9: epochkv.v1.DeleteRequest
-	(*CommitRequest)(nil),           // 10: epochkv.v1.CommitRequest
-	(*CommitResponse)(nil),          // 11: epochkv.v1.CommitResponse
-	(*ListRequest)(nil),             // 12: epochkv.v1.ListRequest
-	(*ListResponse)(nil),            // 13: epochkv.v1.ListResponse
-	(*WatchRequest)(nil),            // 14: epochkv.v1.WatchRequest
-	(*WatchResponse)(nil),           // 15: epochkv.v1.WatchResponse
-	(*BatchGetRequest)(nil),         // 16: epochkv.v1.BatchGetRequest
-	(*BatchRenewRequest)(nil),       // 17: epochkv.v1.BatchRenewRequest
-	(*BatchResponse)(nil),           // 18: epochkv.v1.BatchResponse
-	(*PipelineRequest)(nil),         // 19: epochkv.v1.PipelineRequest
-	(*PipelineResponse)(nil),        // 20: epochkv.v1.PipelineResponse
-	(*AcquireLeaseRequest)(nil),     // 21: epochkv.v1.AcquireLeaseRequest
-	(*RenewLeaseRequest)(nil),       // 22: epochkv.v1.RenewLeaseRequest
-	(*ReleaseLeaseRequest)(nil),     // 23: epochkv.v1.ReleaseLeaseRequest
-	(*RevokeLeaseRequest)(nil),      // 24: epochkv.v1.RevokeLeaseRequest
-	(*LockRequest)(nil),             // 25: epochkv.v1.LockRequest
-	(*LeaseInfo)(nil),               // 26: epochkv.v1.LeaseInfo
-	(*LeaseHistory)(nil),            // 27: epochkv.v1.LeaseHistory
-	(*ListLeasesRequest)(nil),       // 28: epochkv.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),      // 29: epochkv.v1.ListLeasesResponse
-	(*DeletePrefixRequest)(nil),     // 30: epochkv.v1.DeletePrefixRequest
-	(*RevokeLeasesRequest)(nil),     // 31: epochkv.v1.RevokeLeasesRequest
-	(*BulkResponse)(nil),            // 32: epochkv.v1.BulkResponse
-	(*ResetFenceRequest)(nil),       // 33: epochkv.v1.ResetFenceRequest
-	(*CommitRequest_Condition)(nil), // 34: epochkv.v1.CommitRequest.Condition
-	(*CommitRequest_Fence)(nil),     // 35: epochkv.v1.CommitRequest.Fence
-	(*CommitRequest_Key)(nil),       // 36: epochkv.v1.CommitRequest.Key
-	(*CommitRequest_Write)(nil),     // 37: epochkv.v1.CommitRequest.Write
-	(*CommitRequest_Operation)(nil), // 38: epochkv.v1.CommitRequest.Operation
-	(*WatchResponse_Change)(nil),    // 39: epochkv.v1.WatchResponse.Change
-	(*BatchResponse_Result)(nil),    // 40: epochkv.v1.BatchResponse.Result
-	(*PipelineRequest_Call)(nil),    // 41: epochkv.v1.PipelineRequest.Call
-	(*PipelineResponse_Result)(nil), // 42: epochkv.v1.PipelineResponse.Result
-	(*LeaseTimes)(nil),              // 43: epochkv.v1.LeaseTimes
-	(EventType)(0),                  // 44: epochkv.v1.EventType
+	(*ResolveWriteRequest)(nil),     // 7: epochkv.v1.ResolveWriteRequest
+	(*Resolution)(nil),              // 8: epochkv.v1.Resolution
+	(*SeenVersion)(nil),             // 9: epochkv.v1.SeenVersion
+	(*PutRequest)(nil),              // 10: epochkv.v1.PutRequest
+	(*DeleteRequest)(nil),           // 11: epochkv.v1.DeleteRequest
+	(*CommitRequest)(nil),           // 12: epochkv.v1.CommitRequest
+	(*CommitResponse)(nil),          // 13: epochkv.v1.CommitResponse
+	(*ListRequest)(nil),             // 14: epochkv.v1.ListRequest
+	(*ListResponse)(nil),            // 15: epochkv.v1.ListResponse
+	(*WatchRequest)(nil),            // 16: epochkv.v1.WatchRequest
+	(*WatchResponse)(nil),           // 17: epochkv.v1.WatchResponse
+	(*BatchGetRequest)(nil),         // 18: epochkv.v1.BatchGetRequest
+	(*BatchRenewRequest)(nil),       // 19: epochkv.v1.BatchRenewRequest
+	(*BatchResponse)(nil),           // 20: epochkv.v1.BatchResponse
+	(*PipelineRequest)(nil),         // 21: epochkv.v1.PipelineRequest
+	(*PipelineResponse)(nil),        // 22: epochkv.v1.PipelineResponse
+	(*AcquireLeaseRequest)(nil),     // 23: epochkv.v1.AcquireLeaseRequest
+	(*RenewLeaseRequest)(nil),       // 24: epochkv.v1.RenewLeaseRequest
+	(*ReleaseLeaseRequest)(nil),     // 25: epochkv.v1.ReleaseLeaseRequest
+	(*RevokeLeaseRequest)(nil),      // 26: epochkv.v1.RevokeLeaseRequest
+	(*LockRequest)(nil),             // 27: epochkv.v1.LockRequest
+	(*LeaseInfo)(nil),               // 28: epochkv.v1.LeaseInfo
+	(*LeaseHistory)(nil),            // 29: epochkv.v1.LeaseHistory
+	(*ListLeasesRequest)(nil),       // 30: epochkv.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),      // 31: epochkv.v1.ListLeasesResponse
+	(*DeletePrefixRequest)(nil),     // 32: epochkv.v1.DeletePrefixRequest
+	(*RevokeLeasesRequest)(nil),     // 33: epochkv.v1.RevokeLeasesRequest
+	(*BulkResponse)(nil),            // 34: epochkv.v1.BulkResponse
+	(*ResetFenceRequest)(nil),       // 35: epochkv.v1.ResetFenceRequest
+	(*CommitRequest_Condition)(nil), // 36: epochkv.v1.CommitRequest.Condition
+	(*CommitRequest_Fence)(nil),     // 37: epochkv.v1.CommitRequest.Fence
+	(*CommitRequest_Key)(nil),       // 38: epochkv.v1.CommitRequest.Key
+	(*CommitRequest_Write)(nil),     // 39: epochkv.v1.CommitRequest.Write
+	(*CommitRequest_Operation)(nil), // 40: epochkv.v1.CommitRequest.Operation
+	(*WatchResponse_Change)(nil),    // 41: epochkv.v1.WatchResponse.Change
+	(*BatchResponse_Result)(nil),    // 42: epochkv.v1.BatchResponse.Result
+	(*PipelineRequest_Call)(nil),    // 43: epochkv.v1.PipelineRequest.Call
+	(*PipelineResponse_Result)(nil), // 44: epochkv.v1.PipelineResponse.Result
+	(*LeaseTimes)(nil),              // 45: epochkv.v1.LeaseTimes
+	(EventType)(0),                  // 46: epochkv.v1.EventType
 }
 var file_api_service_proto_depIdxs = []int32{
 	0,  // 0: epochkv.v1.Failure.reason:type_name -> epochkv.v1.Failure.Reason
 	2,  // 1: epochkv.v1.Failure.current:type_name -> epochkv.v1.Entry
-	34, // 2: epochkv.v1.CommitRequest.conditions:type_name -> epochkv.v1.CommitRequest.Condition
-	38, // 3: epochkv.v1.CommitRequest.operations:type_name -> epochkv.v1.CommitRequest.Operation
+	36, // 2: epochkv.v1.CommitRequest.conditions:type_name -> epochkv.v1.CommitRequest.Condition
+	40, // 3: epochkv.v1.CommitRequest.operations:type_name -> epochkv.v1.CommitRequest.Operation
 	2,  // 4: epochkv.v1.CommitResponse.results:type_name -> epochkv.v1.Entry
 	2,  // 5: epochkv.v1.ListResponse.entries:type_name -> epochkv.v1.Entry
-	39, // 6: epochkv.v1.WatchResponse.events:type_name -> epochkv.v1.WatchResponse.Change
+	41, // 6: epochkv.v1.WatchResponse.events:type_name -> epochkv.v1.WatchResponse.Change
 	4,  // 7: epochkv.v1.BatchGetRequest.requests:type_name -> epochkv.v1.GetRequest
-	22, // 8: epochkv.v1.BatchRenewRequest.requests:type_name -> epochkv.v1.RenewLeaseRequest
-	40, // 9: epochkv.v1.BatchResponse.results:type_name -> epochkv.v1.BatchResponse.Result
-	41, // 10: epochkv.v1.PipelineRequest.requests:type_name -> epochkv.v1.PipelineRequest.Call
-	42, // 11: epochkv.v1.PipelineResponse.results:type_name -> epochkv.v1.PipelineResponse.Result
+	24, // 8: epochkv.v1.BatchRenewRequest.requests:type_name -> epochkv.v1.RenewLeaseRequest
+	42, // 9: epochkv.v1.BatchResponse.results:type_name -> epochkv.v1.BatchResponse.Result
+	43, // 10: epochkv.v1.PipelineRequest.requests:type_name -> epochkv.v1.PipelineRequest.Call
+	44, // 11: epochkv.v1.PipelineResponse.results:type_name -> epochkv.v1.PipelineResponse.Result
 	2,  // 12: epochkv.v1.LeaseInfo.entry:type_name -> epochkv.v1.Entry
 	1,  // 13: epochkv.v1.LeaseInfo.state:type_name -> epochkv.v1.LeaseInfo.State
-	43, // 14: epochkv.v1.LeaseInfo.times:type_name -> epochkv.v1.LeaseTimes
-	26, // 15: epochkv.v1.LeaseHistory.leases:type_name -> epochkv.v1.LeaseInfo
-	26, // 16: epochkv.v1.ListLeasesResponse.leases:type_name -> epochkv.v1.LeaseInfo
-	35, // 17: epochkv.v1.CommitRequest.Condition.fence:type_name -> epochkv.v1.CommitRequest.Fence
-	36, // 18: epochkv.v1.CommitRequest.Operation.get:type_name -> epochkv.v1.CommitRequest.Key
-	37, // 19: epochkv.v1.CommitRequest.Operation.put:type_name -> epochkv.v1.CommitRequest.Write
-	36, // 20: epochkv.v1.CommitRequest.Operation.delete:type_name -> epochkv.v1.CommitRequest.Key
-	44, // 21: epochkv.v1.WatchResponse.Change.type:type_name -> epochkv.v1.EventType
+	45, // 14: epochkv.v1.LeaseInfo.times:type_name -> epochkv.v1.LeaseTimes
+	28, // 15: epochkv.v1.LeaseHistory.leases:type_name -> epochkv.v1.LeaseInfo
+	28, // 16: epochkv.v1.ListLeasesResponse.leases:type_name -> epochkv.v1.LeaseInfo
+	37, // 17: epochkv.v1.CommitRequest.Condition.fence:type_name -> epochkv.v1.CommitRequest.Fence
+	38, // 18: epochkv.v1.CommitRequest.Operation.get:type_name -> epochkv.v1.CommitRequest.Key
+	39, // 19: epochkv.v1.CommitRequest.Operation.put:type_name -> epochkv.v1.CommitRequest.Write
+	38, // 20: epochkv.v1.CommitRequest.Operation.delete:type_name -> epochkv.v1.CommitRequest.Key
+	46, // 21: epochkv.v1.WatchResponse.Change.type:type_name -> epochkv.v1.EventType
 	2,  // 22: epochkv.v1.WatchResponse.Change.entry:type_name -> epochkv.v1.Entry
 	2,  // 23: epochkv.v1.BatchResponse.Result.entry:type_name -> epochkv.v1.Entry
 	3,  // 24: epochkv.v1.BatchResponse.Result.error:type_name -> epochkv.v1.Failure
 	4,  // 25: epochkv.v1.PipelineRequest.Call.get:type_name -> epochkv.v1.GetRequest
-	22, // 26: epochkv.v1.PipelineRequest.Call.renew:type_name -> epochkv.v1.RenewLeaseRequest
+	24, // 26: epochkv.v1.PipelineRequest.Call.renew:type_name -> epochkv.v1.RenewLeaseRequest
 	2,  // 27: epochkv.v1.PipelineResponse.Result.entry:type_name -> epochkv.v1.Entry
 	3,  // 28: epochkv.v1.PipelineResponse.Result.error:type_name -> epochkv.v1.Failure
 	4,  // 29: epochkv.v1.Store.Get:input_type -> epochkv.v1.GetRequest
-	8,  // 30: epochkv.v1.Store.Put:input_type -> epochkv.v1.PutRequest
-	9,  // 31: epochkv.v1.Store.Delete:input_type -> epochkv.v1.DeleteRequest
-	30, // 32: epochkv.v1.Store.DeletePrefix:input_type -> epochkv.v1.DeletePrefixRequest
-	33, // 33: epochkv.v1.Store.ResetFence:input_type -> epochkv.v1.ResetFenceRequest
-	10, // 34: epochkv.v1.Store.Commit:input_type -> epochkv.v1.CommitRequest
-	12, // 35: epochkv.v1.Store.List:input_type -> epochkv.v1.ListRequest
-	14, // 36: epochkv.v1.Store.Watch:input_type -> epochkv.v1.WatchRequest
+	10, // 30: epochkv.v1.Store.Put:input_type -> epochkv.v1.PutRequest
+	11, // 31: epochkv.v1.Store.Delete:input_type -> epochkv.v1.DeleteRequest
+	32, // 32: epochkv.v1.Store.DeletePrefix:input_type -> epochkv.v1.DeletePrefixRequest
+	35, // 33: epochkv.v1.Store.ResetFence:input_type -> epochkv.v1.ResetFenceRequest
+	12, // 34: epochkv.v1.Store.Commit:input_type -> epochkv.v1.CommitRequest
+	14, // 35: epochkv.v1.Store.List:input_type -> epochkv.v1.ListRequest
+	16, // 36: epochkv.v1.Store.Watch:input_type -> epochkv.v1.WatchRequest
 	5,  // 37: epochkv.v1.Store.GetPermit:input_type -> epochkv.v1.PermitRequest
-	4,  // 38: epochkv.v1.Store.GetSeenVersion:input_type -> epochkv.v1.GetRequest
-	16, // 39: epochkv.v1.Store.BatchGet:input_type -> epochkv.v1.BatchGetRequest
-	21, // 40: epochkv.v1.Store.AcquireLease:input_type -> epochkv.v1.AcquireLeaseRequest
-	22, // 41: epochkv.v1.Store.RenewLease:input_type -> epochkv.v1.RenewLeaseRequest
-	17, // 42: epochkv.v1.Store.BatchRenew:input_type -> epochkv.v1.BatchRenewRequest
-	19, // 43: epochkv.v1.Store.Pipeline:input_type -> epochkv.v1.PipelineRequest
-	23, // 44: epochkv.v1.Store.ReleaseLease:input_type -> epochkv.v1.ReleaseLeaseRequest
-	24, // 45: epochkv.v1.Store.RevokeLease:input_type -> epochkv.v1.RevokeLeaseRequest
-	31, // 46: epochkv.v1.Store.RevokeLeases:input_type -> epochkv.v1.RevokeLeasesRequest
-	4,  // 47: epochkv.v1.Store.GetLease:input_type -> epochkv.v1.GetRequest
-	28, // 48: epochkv.v1.Store.ListLeases:input_type -> epochkv.v1.ListLeasesRequest
-	4,  // 49: epochkv.v1.Store.GetLeaseHistory:input_type -> epochkv.v1.GetRequest
-	25, // 50: epochkv.v1.Store.Lock:input_type -> epochkv.v1.LockRequest
-	4,  // 51: epochkv.v1.Store.GetLeader:input_type -> epochkv.v1.GetRequest
-	4,  // 52: epochkv.v1.Store.ObserveLeader:input_type -> epochkv.v1.GetRequest
-	2,  // 53: epochkv.v1.Store.Get:output_type -> epochkv.v1.Entry
-	2,  // 54: epochkv.v1.Store.Put:output_type -> epochkv.v1.Entry
-	2,  // 55: epochkv.v1.Store.Delete:output_type -> epochkv.v1.Entry
-	32, // 56: epochkv.v1.Store.DeletePrefix:output_type -> epochkv.v1.BulkResponse
-	2,  // 57: epochkv.v1.Store.ResetFence:output_type -> epochkv.v1.Entry
-	11, // 58: epochkv.v1.Store.Commit:output_type -> epochkv.v1.CommitResponse
-	13, // 59: epochkv.v1.Store.List:output_type -> epochkv.v1.ListResponse
-	15, // 60: epochkv.v1.Store.Watch:output_type -> epochkv.v1.WatchResponse
-	6,  // 61: epochkv.v1.Store.GetPermit:output_type -> epochkv.v1.Permit
-	7,  // 62: epochkv.v1.Store.GetSeenVersion:output_type -> epochkv.v1.SeenVersion
-	18, // 63: epochkv.v1.Store.BatchGet:output_type -> epochkv.v1.BatchResponse
-	2,  // 64: epochkv.v1.Store.AcquireLease:output_type -> epochkv.v1.Entry
-	2,  // 65: epochkv.v1.Store.RenewLease:output_type -> epochkv.v1.Entry
-	18, // 66: epochkv.v1.Store.BatchRenew:output_type -> epochkv.v1.BatchResponse
-	20, // 67: epochkv.v1.Store.Pipeline:output_type -> epochkv.v1.PipelineResponse
-	2,  // 68: epochkv.v1.Store.ReleaseLease:output_type -> epochkv.v1.Entry
-	2,  // 69: epochkv.v1.Store.RevokeLease:output_type -> epochkv.v1.Entry
-	32, // 70: epochkv.v1.Store.RevokeLeases:output_type -> epochkv.v1.BulkResponse
-	26, // 71: epochkv.v1.Store.GetLease:output_type -> epochkv.v1.LeaseInfo
-	29, // 72: epochkv.v1.Store.ListLeases:output_type -> epochkv.v1.ListLeasesResponse
-	27, // 73: epochkv.v1.Store.GetLeaseHistory:output_type -> epochkv.v1.LeaseHistory
-	2,  // 74: epochkv.v1.Store.Lock:output_type -> epochkv.v1.Entry
-	2,  // 75: epochkv.v1.Store.GetLeader:output_type -> epochkv.v1.Entry
-	2,  // 76: epochkv.v1.Store.ObserveLeader:output_type -> epochkv.v1.Entry
-	53, // [53:77] is the sub-list for method output_type
-	29, // [29:53] is the sub-list for method input_type
+	7,  // 38: epochkv.v1.Store.ResolveWrite:input_type -> epochkv.v1.ResolveWriteRequest
+	4,  // 39: epochkv.v1.Store.GetSeenVersion:input_type -> epochkv.v1.GetRequest
+	18, // 40: epochkv.v1.Store.BatchGet:input_type -> epochkv.v1.BatchGetRequest
+	23, // 41: epochkv.v1.Store.AcquireLease:input_type -> epochkv.v1.AcquireLeaseRequest
+	24, // 42: epochkv.v1.Store.RenewLease:input_type -> epochkv.v1.RenewLeaseRequest
+	19, // 43: epochkv.v1.Store.BatchRenew:input_type -> epochkv.v1.BatchRenewRequest
+	21, // 44: epochkv.v1.Store.Pipeline:input_type -> epochkv.v1.PipelineRequest
+	25, // 45: epochkv.v1.Store.ReleaseLease:input_type -> epochkv.v1.ReleaseLeaseRequest
+	26, // 46: epochkv.v1.Store.RevokeLease:input_type -> epochkv.v1.RevokeLeaseRequest
+	33, // 47: epochkv.v1.Store.RevokeLeases:input_type -> epochkv.v1.RevokeLeasesRequest
+	4,  // 48: epochkv.v1.Store.GetLease:input_type -> epochkv.v1.GetRequest
+	30, // 49: epochkv.v1.Store.ListLeases:input_type -> epochkv.v1.ListLeasesRequest
+	4,  // 50: epochkv.v1.Store.GetLeaseHistory:input_type -> epochkv.v1.GetRequest
+	27, // 51: epochkv.v1.Store.Lock:input_type -> epochkv.v1.LockRequest
+	4,  // 52: epochkv.v1.Store.GetLeader:input_type -> epochkv.v1.GetRequest
+	4,  // 53: epochkv.v1.Store.ObserveLeader:input_type -> epochkv.v1.GetRequest
+	2,  // 54: epochkv.v1.Store.Get:output_type -> epochkv.v1.Entry
+	2,  // 55: epochkv.v1.Store.Put:output_type -> epochkv.v1.Entry
+	2,  // 56: epochkv.v1.Store.Delete:output_type -> epochkv.v1.Entry
+	34, // 57: epochkv.v1.Store.DeletePrefix:output_type -> epochkv.v1.BulkResponse
+	2,  // 58: epochkv.v1.Store.ResetFence:output_type -> epochkv.v1.Entry
+	13, // 59: epochkv.v1.Store.Commit:output_type -> epochkv.v1.CommitResponse
+	15, // 60: epochkv.v1.Store.List:output_type -> epochkv.v1.ListResponse
+	17, // 61: epochkv.v1.Store.Watch:output_type -> epochkv.v1.WatchResponse
+	6,  // 62: epochkv.v1.Store.GetPermit:output_type -> epochkv.v1.Permit
+	8,  // 63: epochkv.v1.Store.ResolveWrite:output_type -> epochkv.v1.Resolution
+	9,  // 64: epochkv.v1.Store.GetSeenVersion:output_type -> epochkv.v1.SeenVersion
+	20, // 65: epochkv.v1.Store.BatchGet:output_type -> epochkv.v1.BatchResponse
+	2,  // 66: epochkv.v1.Store.AcquireLease:output_type -> epochkv.v1.Entry
+	2,  // 67: epochkv.v1.Store.RenewLease:output_type -> epochkv.v1.Entry
+	20, // 68: epochkv.v1.Store.BatchRenew:output_type -> epochkv.v1.BatchResponse
+	22, // 69: epochkv.v1.Store.Pipeline:output_type -> epochkv.v1.PipelineResponse
+	2,  // 70: epochkv.v1.Store.ReleaseLease:output_type -> epochkv.v1.Entry
+	2,  // 71: epochkv.v1.Store.RevokeLease:output_type -> epochkv.v1.Entry
+	34, // 72: epochkv.v1.Store.RevokeLeases:output_type -> epochkv.v1.BulkResponse
+	28, // 73: epochkv.v1.Store.GetLease:output_type -> epochkv.v1.LeaseInfo
+	31, // 74: epochkv.v1.Store.ListLeases:output_type -> epochkv.v1.ListLeasesResponse
+	29, // 75: epochkv.v1.Store.GetLeaseHistory:output_type -> epochkv.v1.LeaseHistory
+	2,  // 76: epochkv.v1.Store.Lock:output_type -> epochkv.v1.Entry
+	2,  // 77: epochkv.v1.Store.GetLeader:output_type -> epochkv.v1.Entry
+	2,  // 78: epochkv.v1.Store.ObserveLeader:output_type -> epochkv.v1.Entry
+	54, // [54:79] is the sub-list for method output_type
+	29, // [29:54] is the sub-list for method input_type
 	29, // [29:29] is the sub-list for extension type_name
 	29, // [29:29] is the sub-list for extension extendee
 	0,  // [0:29] is the sub-list for field type_name
@@ -3463,17 +3591,18 @@ func file_api_service_proto_init() {
 	}
 	file_api_protocol_proto_init()
 	file_api_service_proto_msgTypes[1].OneofWrappers = []any{}
-	file_api_service_proto_msgTypes[6].OneofWrappers = []any{}
-	file_api_service_proto_msgTypes[7].OneofWrappers = []any{}
+	file_api_service_proto_msgTypes[5].OneofWrappers = []any{}
 	file_api_service_proto_msgTypes[8].OneofWrappers = []any{}
-	file_api_service_proto_msgTypes[19].OneofWrappers = []any{}
-	file_api_service_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_service_proto_msgTypes[9].OneofWrappers = []any{}
+	file_api_service_proto_msgTypes[10].OneofWrappers = []any{}
 	file_api_service_proto_msgTypes[21].OneofWrappers = []any{}
 	file_api_service_proto_msgTypes[22].OneofWrappers = []any{}
 	file_api_service_proto_msgTypes[23].OneofWrappers = []any{}
-	file_api_service_proto_msgTypes[31].OneofWrappers = []any{}
-	file_api_service_proto_msgTypes[32].OneofWrappers = []any{}
-	file_api_service_proto_msgTypes[36].OneofWrappers = []any{
+	file_api_service_proto_msgTypes[24].OneofWrappers = []any{}
+	file_api_service_proto_msgTypes[25].OneofWrappers = []any{}
+	file_api_service_proto_msgTypes[33].OneofWrappers = []any{}
+	file_api_service_proto_msgTypes[34].OneofWrappers = []any{}
+	file_api_service_proto_msgTypes[38].OneofWrappers = []any{
 		(*CommitRequest_Operation_Get)(nil),
 		(*CommitRequest_Operation_Put)(nil),
 		(*CommitRequest_Operation_Delete)(nil),
@@ -3484,7 +3613,7 @@ func file_api_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_service_proto_rawDesc), len(file_api_service_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   41,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

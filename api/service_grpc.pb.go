@@ -36,6 +36,7 @@ const (
 	Store_List_FullMethodName            = "/epochkv.v1.Store/List"
 	Store_Watch_FullMethodName           = "/epochkv.v1.Store/Watch"
 	Store_GetPermit_FullMethodName       = "/epochkv.v1.Store/GetPermit"
+	Store_ResolveWrite_FullMethodName    = "/epochkv.v1.Store/ResolveWrite"
 	Store_GetSeenVersion_FullMethodName  = "/epochkv.v1.Store/GetSeenVersion"
 	Store_BatchGet_FullMethodName        = "/epochkv.v1.Store/BatchGet"
 	Store_AcquireLease_FullMethodName    = "/epochkv.v1.Store/AcquireLease"
@@ -77,6 +78,8 @@ type StoreClient interface {
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error)
 	// GetPermit returns a permit for one write of a key, or for one bulk removal under a prefix.
 	GetPermit(ctx context.Context, in *PermitRequest, opts ...grpc.CallOption) (*Permit, error)
+	// ResolveWrite ends the write with an idempotency key: unless it has applied, it never will.
+	ResolveWrite(ctx context.Context, in *ResolveWriteRequest, opts ...grpc.CallOption) (*Resolution, error)
 	// GetSeenVersion serves the programs of release 0.3.0. Others use GetPermit.
 	GetSeenVersion(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*SeenVersion, error)
 	// BatchGet runs up to 256 independent reads.
@@ -214,6 +217,16 @@ func (c *storeClient) GetPermit(ctx context.Context, in *PermitRequest, opts ...
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Permit)
 	err := c.cc.Invoke(ctx, Store_GetPermit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeClient) ResolveWrite(ctx context.Context, in *ResolveWriteRequest, opts ...grpc.CallOption) (*Resolution, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Resolution)
+	err := c.cc.Invoke(ctx, Store_ResolveWrite_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -406,6 +419,8 @@ type StoreServer interface {
 	Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error
 	// GetPermit returns a permit for one write of a key, or for one bulk removal under a prefix.
 	GetPermit(context.Context, *PermitRequest) (*Permit, error)
+	// ResolveWrite ends the write with an idempotency key: unless it has applied, it never will.
+	ResolveWrite(context.Context, *ResolveWriteRequest) (*Resolution, error)
 	// GetSeenVersion serves the programs of release 0.3.0. Others use GetPermit.
 	GetSeenVersion(context.Context, *GetRequest) (*SeenVersion, error)
 	// BatchGet runs up to 256 independent reads.
@@ -476,6 +491,9 @@ func (UnimplementedStoreServer) Watch(*WatchRequest, grpc.ServerStreamingServer[
 }
 func (UnimplementedStoreServer) GetPermit(context.Context, *PermitRequest) (*Permit, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetPermit not implemented")
+}
+func (UnimplementedStoreServer) ResolveWrite(context.Context, *ResolveWriteRequest) (*Resolution, error) {
+	return nil, status.Error(codes.Unimplemented, "method ResolveWrite not implemented")
 }
 func (UnimplementedStoreServer) GetSeenVersion(context.Context, *GetRequest) (*SeenVersion, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetSeenVersion not implemented")
@@ -694,6 +712,24 @@ func _Store_GetPermit_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(StoreServer).GetPermit(ctx, req.(*PermitRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Store_ResolveWrite_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ResolveWriteRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).ResolveWrite(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_ResolveWrite_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).ResolveWrite(ctx, req.(*ResolveWriteRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -988,6 +1024,10 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetPermit",
 			Handler:    _Store_GetPermit_Handler,
+		},
+		{
+			MethodName: "ResolveWrite",
+			Handler:    _Store_ResolveWrite_Handler,
 		},
 		{
 			MethodName: "GetSeenVersion",

@@ -50,6 +50,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Fences for keys of any tag](fences.md)
 - [Ordering an unknown write that has an idempotency key](unknown-keyed-writes.md)
 - [Telling an abandoned HTTP or gRPC write from a new one](abandoned-writes.md)
+- [Write permits](write-permits.md)
 - [Watches and their history](watch-history.md)
 - [One change to 10,000 watchers](watch-fan-out.md)
 - [Idle prefix watches](idle-watchers.md)

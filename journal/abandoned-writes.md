@@ -31,3 +31,7 @@ The node serves no HTTP/2 other than gRPC.
 
 - An interim response as the HTTP probe: some clients and proxies take it for the final one, and HTTP/1.0 has none.
 - TCP keepalives: a closed socket that still retransmits acknowledges them too.
+
+## Outcome
+
+Release 0.4.0 deleted these probes. [Write permits](write-permits.md) replace them.

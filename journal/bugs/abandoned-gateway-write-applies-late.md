@@ -44,3 +44,7 @@ delayed too. A gRPC client that pauses for over 2 minutes can lose its streams. 
 ## What failed
 
 `SO_TIMESTAMP` was rejected without a trial: TCP merges segments and reports the time of the last, so it understates the age.
+
+## Outcome
+
+[Write permits](../write-permits.md) replaced the probes. `TestWriteThatAProxyDelaysDoesNotOverwriteALaterOne` passes. The Python package of 0.3.0 is the exception, and has lost the probes' partial protection.

@@ -29,3 +29,7 @@ As in 0.2.0, the node does not see a delay that causes no such timeout: a cut un
 Rejected without a trial: the time of the last acknowledgement, because after a cut it can precede the client's retransmission; and the count of retransmissions, which includes tail loss probes after a mere delayed acknowledgement.
 
 [Ignoring retransmission timeouts](pipeline-renewal-applies-after-a-cut.md#what-failed) covered the short cut in a trial, but brought this bug back.
+
+## Outcome
+
+[Write permits](../write-permits.md) removed the pings of `Pipeline`, so nothing depends on when a client reads its socket.

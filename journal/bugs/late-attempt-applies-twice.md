@@ -43,3 +43,7 @@ Snapshot format 2. A call that is in doubt, has not applied, and reaches no owne
 
 Rejected on paper: the eviction point of request IDs as the floor, which leaves a call only 20 s and moves early under load; and a
 time in the request, which a frozen or wrong clock defeats.
+
+## Outcome
+
+An owner now treats a `seen_version` of 0 as the oldest version, so `TestLateAttemptWithoutASeenVersionAppliesOnce` passes. Over HTTP and gRPC, [write permits](../write-permits.md) supply the seen version of every write that can overwrite. An acquisition may still omit it: one that is held back for over 11 minutes can take a free key for one TTL.

@@ -27,3 +27,7 @@ One retransmission every 2 s on such a connection.
 ## What failed
 
 With that option alone, Linux aborted the connection in a cut of 40 s. `TCP_USER_TIMEOUT` now keeps the default time.
+
+## Outcome
+
+[Write permits](../write-permits.md) removed the pings and the limit on the backoff, and with them `TestKernelLimitsTheBackoffOfALostPing`.

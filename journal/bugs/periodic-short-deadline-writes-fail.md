@@ -29,3 +29,7 @@ Up to 40 pings a second on such a connection, and 5,000 on a node.
 The first write stays open, and with HTTP each one after an idle period: [nothing proves its age](../abandoned-writes.md#what-no-rule-can-do).
 
 So does each one behind nginx's `grpc_pass`: 10 of 10 fail with a round trip of 60 ms and a deadline of 110 ms. nginx probably closes an idle upstream connection at a ping. A build without the periodic pings failed as often, since each write then waits for its own. Only an unconfirmed start would meet that deadline.
+
+## Outcome
+
+[Write permits](../write-permits.md) removed the probes. `TestFirstWriteAfterAnIdlePeriodNeedsOneRoundTrip` passes on a connection that lets nothing but the write through.

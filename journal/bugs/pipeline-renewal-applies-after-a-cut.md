@@ -31,3 +31,7 @@ but rejected renewals without a fault in three tests, among them those of a bloc
 
 No rule separates the cases on a connection that had no probe during the cut: a retransmitted message has the same bytes and arrival time as one that was just sent,
 which must apply. So a stream that opens during a cut stays open as a bug, as does [a delay without a retransmission timeout](blocking-pipeline-client-loses-its-lease.md). So does a message that waits in the client's library, where answers overtake it. A field with a time of the node was rejected without a trial: it protects only callers that set it, as `if_version` already does.
+
+## Outcome
+
+[Write permits](../write-permits.md) replaced the pings: a renewal with a value needs `if_version` or a permit. `TestWriteOfAPipelineThatOpensDuringACutDoesNotOverwriteALaterOne` and `TestPipelineWriteThatExpiresInAShortCutDoesNotOverwriteALaterOne` replaced the expected failures.

@@ -31,3 +31,7 @@ Such a call starts later, by up to half of the first one's wait.
 
 Rejected without a trial: an exemption from the check lets an abandoned call take a free lock and publish its value.
 A wait for the predecessor's ticket limits a connection to one waiter for each commit.
+
+## Outcome
+
+[Write permits](../write-permits.md) removed the wait for a probe, and the ordering that compensated for it. `TestLockCallsOfAnIdleConnectionStartAtTheirArrival` replaced the expected failure.

@@ -29,3 +29,7 @@ No fix exists for a proxy that leaves no trace: its repetition has the same byte
 
 Unkeyed `PUT` and `DELETE` calls through a proxy, or in HTTP/1.0, fail. A gRPC retry policy no longer helps an unkeyed write, even after `ABORTED`:
 the node cannot see why the earlier attempt failed.
+
+## Outcome
+
+[Write permits](../write-permits.md) ended the rest: a `PUT` or `DELETE` without a permit is rejected whatever its headers, and one with a permit has a stored outcome. The rejection of proxied writes without an idempotency key is gone. `TestWriteThatATracelessProxyRepeatsAppliesOnce` passes.

@@ -32,3 +32,7 @@ A lower threshold for the silence was rejected without a trial: a slow uplink de
 Removing the second of tolerance was tried, and discarded. It passed the expected failure, but failed four other tests, in which writes expired without a fault,
 among them renewals on an idle `Pipeline`. Behind a TCP proxy with a round trip of 300 ms, each put of a steady writer took 1.5 s instead of 0.3 s, so shorter timeouts would always fail.
 The rest of the window cannot be closed: until a cancellation can have arrived, the node receives the same bytes whether or not the caller has sent one.
+
+## Outcome
+
+No node can keep a write from starting while its cancellation is in transit. With [write permits](../write-permits.md) it may start, but overwrites no later write. `TestWriteThatIsCancelledInAShortCutDoesNotOverwriteALaterOne` replaced the expected failure.

@@ -25,3 +25,7 @@ No fix exists for a stub that was generated from the earlier schema: it sends th
 ## Cost
 
 These fields are pointers in Go. Each request is walked once by reflection.
+
+## Outcome
+
+A write whose token an earlier stub has dropped is unconditional, and so needs a [permit](../write-permits.md), for which that stub has no field. `TestZeroTokenOfAnEarlierStubIsRejected` passes.

@@ -58,10 +58,10 @@ func startCut(t *testing.T, prepare func(*cutFixture)) *cutFixture {
 	return f
 }
 
-// takeHeldWrite waits until the cut holds the earlier write, and returns all that it holds.
-func (f *cutFixture) takeHeldWrite() (held []byte) {
+// takeHeld waits until the cut holds a request with text, and returns all that it holds.
+func (f *cutFixture) takeHeld(text string) (held []byte) {
 	c := f.connection
-	for c.mutex.Lock(); !strings.Contains(string(c.held), f.earlier.Permit); c.mutex.Lock() {
+	for c.mutex.Lock(); !strings.Contains(string(c.held), text); c.mutex.Lock() {
 		c.mutex.Unlock()
 		time.Sleep(time.Millisecond)
 	}
@@ -72,7 +72,7 @@ func (f *cutFixture) takeHeldWrite() (held []byte) {
 
 // overtakeWrite writes the key of the earlier write again, and then ends the cut.
 func (f *cutFixture) overtakeWrite(t *testing.T) {
-	c, held := f.connection, f.takeHeldWrite()
+	c, held := f.connection, f.takeHeld(f.earlier.Permit)
 	later := &api.RenewLeaseRequest{Key: "a", Token: f.earlier.Token, Value: []byte("later"), Permit: f.earlier.Permit}
 	_, err := f.direct.store.RenewLease(t.Context(), later)
 	check(t, err)
@@ -137,7 +137,25 @@ func TestFirstWriteAfterAnIdlePeriodNeedsOneRoundTrip(t *testing.T) {
 		_, err := f.cut.store.RenewLease(ctx, f.earlier)
 		result <- err
 	}()
-	_, err := f.connection.Conn.Write(f.takeHeldWrite())
+	_, err := f.connection.Conn.Write(f.takeHeld(f.earlier.Permit))
 	check(t, err)
 	check(t, <-result)
+}
+
+// TestLockCallsOfAnIdleConnectionStartAtTheirArrival passes only the calls, so none can wait for a probe and then race.
+func TestLockCallsOfAnIdleConnectionStartAtTheirArrival(t *testing.T) {
+	t.Parallel()
+	f := startCut(t, func(*cutFixture) { time.Sleep(2 * time.Second) })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for _, key := range []string{"first lock", "second lock"} {
+		result := make(chan error)
+		go func() {
+			_, err := f.cut.store.Lock(ctx, &api.LockRequest{Key: key, Holder: "h"})
+			result <- err
+		}()
+		_, err := f.connection.Conn.Write(f.takeHeld(key))
+		check(t, err)
+		check(t, <-result)
+	}
 }

@@ -49,8 +49,9 @@ func isReadMethod(name string) bool {
 func newRoutes() map[string]route {
 	paths := map[string]string{
 		"Get": "get", "Put": "put", "Delete": "delete", "Commit": "txn", "List": "list", "Watch": "watch",
-		"BatchGet": "batch/get", "BatchRenew": "batch/renew", "GetPermit": "permit", "GetSeenVersion": "seen-version",
-		"AcquireLease": "lease/acquire", "RenewLease": "lease/renew", "ReleaseLease": "lease/release", "RevokeLease": "lease/revoke",
+		"BatchGet": "batch/get", "BatchRenew": "batch/renew", "GetPermit": "permit", "ResolveWrite": "resolve",
+		"GetSeenVersion": "seen-version",
+		"AcquireLease":   "lease/acquire", "RenewLease": "lease/renew", "ReleaseLease": "lease/release", "RevokeLease": "lease/revoke",
 		"GetLease": "lease/get", "ListLeases": "lease/list", "GetLeaseHistory": "lease/history",
 		"RevokeLeases": "lease/revoke-holder", "DeletePrefix": "delete-prefix", "ResetFence": "fence/reset",
 		"Lock": "lock", "GetLeader": "election/leader", "ObserveLeader": "election/observe",

@@ -96,16 +96,21 @@ func (p permit) coversPrefix(prefix string) bool {
 // issuePermit returns a permit for the call's key, or "" unless response is an owner's decision. After any other
 // failure, the caller must keep its permit, because an earlier attempt may have applied.
 func (c *keyCall) issuePermit(response *api.Response) string {
-	if response.GetCommitVersion() == 0 || c.omitsPermit && c.missingProof == "" {
+	if !isDecision(response) || c.omitsPermit && c.missingProof == "" {
 		return ""
 	}
-	switch response.Status {
+	hash := routing.HashKey([]byte(c.key))
+	return encodePermit(c.sender.getClusterID(), permitSpan{routing.Range{First: hash, Last: hash}, response.CommitVersion})
+}
+
+// isDecision reports whether response, which can be nil, is the result of the owner's evaluation.
+func isDecision(response *api.Response) bool {
+	switch response.GetStatus() {
 	case api.Status_STATUS_OK, api.Status_STATUS_NOT_FOUND, api.Status_STATUS_CONDITION_FAILED, api.Status_STATUS_LEASE_HELD,
 		api.Status_STATUS_LEASE_LOST, api.Status_STATUS_NEVER_APPLIED, api.Status_STATUS_QUOTA_EXCEEDED:
-		hash := routing.HashKey([]byte(c.key))
-		return encodePermit(c.sender.getClusterID(), permitSpan{routing.Range{First: hash, Last: hash}, response.CommitVersion})
+		return response != nil
 	default:
-		return ""
+		return false
 	}
 }
 

@@ -199,6 +199,22 @@ func TestUnorderedWriteWithAPermitAppliesOnceWithoutAConflict(t *testing.T) {
 	}
 }
 
+func TestResolvedWriteHasAppliedOrNeverWill(t *testing.T) {
+	_, e := startDefaultCluster(t)
+	permit := e.getPermit("a")
+	send := func(status int, text, path, idempotencyKey string) {
+		t.Helper()
+		e.expect(status, text, "POST", path, `{"key": "a"}`, permitHeader, permit, "Idempotency-Key", idempotencyKey, "Epochkv-Unordered", "true")
+	}
+	send(200, "{}", "/v1/resolve", "delayed")
+	send(503, "never", "/v1/put", "delayed")
+	e.expect(404, "", "GET", "/v1/kv/a", "")
+	send(200, "", "/v1/put", "applied")
+	send(200, `{"is_applied":true}`, "/v1/resolve", "applied")
+	e.expect(400, "idempotency_key", "POST", "/v1/resolve", `{"key": "a"}`, permitHeader, permit)
+	e.expect(400, "another key", "POST", "/v1/resolve", `{"key": "b"}`, permitHeader, permit, "Idempotency-Key", "applied")
+}
+
 func TestRenewalsWithValuesAreOrderedInBatchesAndPipelines(t *testing.T) {
 	_, e := startDefaultCluster(t)
 	for name, renew := range map[string]func(*api.RenewLeaseRequest) (*api.Entry, *api.Failure){

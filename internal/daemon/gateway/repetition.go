@@ -70,3 +70,21 @@ func coverEarlierAttempts(err error) error {
 	}
 	return fmt.Errorf("%w: an earlier attempt may have applied, and this one has failed: %s", client.ErrUnknown, err.Error())
 }
+
+func (s *service) ResolveWrite(ctx context.Context, request *api.ResolveWriteRequest) (*api.Resolution, error) {
+	if request.GetIdempotencyKey() == "" || request.Permit == "" {
+		return nil, newInvalidError("expected the idempotency_key and the permit of the write")
+	}
+	call := newKeyCall(request, nil, &api.Request{Operation: api.Operation_OPERATION_RESOLVE})
+	if err := call.prepareRequest(ctx); err != nil {
+		return nil, err
+	}
+	if call.missingProof != "" {
+		return nil, newInvalidError("%s", call.missingProof)
+	}
+	response, err := s.backend.TryDo(ctx, call.request)
+	if !isDecision(response) {
+		return nil, call.convertFailure(response, err)
+	}
+	return &api.Resolution{IsApplied: err == nil}, nil
+}

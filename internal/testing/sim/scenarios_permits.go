@@ -42,7 +42,7 @@ func (o *orderedCaller) readKey() {
 			// A delete has no value, like the answer for an absent key.
 			isExplained = isExplained || !write.isRejected && string(write.request.Value) == string(result.Response.Value)
 		}
-		s.require(isExplained, "%q has the value %q after the answer to write %d", o.key, result.Response.Value, lastAnswered)
+		s.require(isExplained, "a read has the value %q after the answer to ordered write %d of %q", result.Response.Value, lastAnswered, o.key)
 		o.beginWrite(result.Response.CommitVersion)
 	})
 }
@@ -61,7 +61,10 @@ func (o *orderedCaller) beginWrite(seenVersion uint64) {
 		delay := pick(s.random, time.Millisecond, 50*time.Millisecond, 2*time.Second)
 		o.proxy.runAfterThinking(delay, func() { o.forwardWrite(o.proxy, write, func() {}) })
 	}
-	next := func() { o.client.runAfterThinking(40*time.Millisecond, o.readKey) }
+	// After a long pause, only the previous owner has seen the last write.
+	next := func() {
+		o.client.runAfterThinking(pick(s.random, 10*time.Millisecond, 10*time.Millisecond, time.Second), o.readKey)
+	}
 	if s.drawBool(0.4) {
 		next() // The caller gives up, and only the proxy has the request.
 	} else {
@@ -79,14 +82,17 @@ func (o *orderedCaller) forwardWrite(sender *client, write *orderedWrite, next f
 			write.isRejected = true
 			s.counters.add("permit.rejections", 1)
 		case response.Status == api.Status_STATUS_OK && write.version != 0:
-			s.require(response.Version == write.version, "write %d of %q has versions %d and %d", write.index, o.key, write.version, response.Version)
+			s.require(response.Version == write.version,
+				"ordered write %d of %q has versions %d and %d", write.index, o.key, write.version, response.Version)
 		case response.Status == api.Status_STATUS_OK, response.Status == api.Status_STATUS_NOT_FOUND:
 			write.version, o.lastAnswered = response.Version, max(o.lastAnswered, write.index)
 			if lastAnswered > write.index && o.writes[lastAnswered].version != 0 {
-				s.require(write.version < o.writes[lastAnswered].version, "write %d of %q has followed write %d", write.index, o.key, lastAnswered)
+				s.require(write.version < o.writes[lastAnswered].version,
+					"ordered write %d of %q has followed write %d", write.index, o.key, lastAnswered)
 			}
 		}
-		s.require(!write.isRejected || write.version == 0, "write %d of %q has version %d and a rejection", write.index, o.key, write.version)
+		s.require(!write.isRejected || write.version == 0,
+			"ordered write %d of %q has version %d and a rejection", write.index, o.key, write.version)
 		next()
 	}
 	sender.session.Start(&clientcore.Call{
@@ -98,9 +104,9 @@ func (o *orderedCaller) forwardWrite(sender *client, write *orderedWrite, next f
 func runPermits(s *simulation) {
 	s.config = s.drawSwarmConfig()
 	s.startCluster()
-	proxy := s.addClient()
-	for index := range 4 {
-		caller := &orderedCaller{client: s.addClient(), proxy: proxy, key: fmt.Append(nil, orderedPrefix, index), lastAnswered: -1}
+	proxy, callerClient := s.addClient(), s.addClient()
+	for index := range 48 {
+		caller := &orderedCaller{client: callerClient, proxy: proxy, key: fmt.Append(nil, orderedPrefix, index), lastAnswered: -1}
 		caller.client.run(caller.readKey)
 	}
 	s.waitUntil(maxOutage, "a rejected permit", func() bool { return s.counters["permit.rejections"] > 0 })

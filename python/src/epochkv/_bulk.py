@@ -16,6 +16,7 @@ class BulkResult:
 
 
 def remove_pages(transport: Transport, method: str, request: DeletePrefixRequest | RevokeLeasesRequest) -> BulkResult:
+    transport.resolve_writes(None)
     # A read can fail over, so it also selects a working endpoint.
     permit_request = PermitRequest(key_bytes=request.prefix_bytes, prefix=True)
     request.permit = transport.call("GetPermit", permit_request, Permit, is_write=False).permit

@@ -208,6 +208,7 @@ class Client:
             key_bytes=encode_key(key), holder=_choose_holder(holder), ttl_ms=_encode_ttl(ttl), value=value
         )
         deadline = Deadline(read_clocks(), timeout or math.inf)
+        self._transport.resolve_writes(key, Deadline(deadline.start, min(timeout or math.inf, self._transport.timeout)))
         wait = LockWait(self._transport, request, deadline)
         while True:
             grant = wait.wait_for_grant()

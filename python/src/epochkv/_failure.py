@@ -41,6 +41,7 @@ class FailedAttempt:
     pushback: float
     is_discarded: bool = False
     """Whether a node has answered, but from a cluster that the client has left or never joined."""
+    is_outcome_expired: bool = False
 
     @property
     def may_have_applied(self) -> bool:
@@ -80,7 +81,7 @@ def decode_rpc_error(address: str, rpc_error: grpc.RpcError) -> FailedAttempt:
     error.is_lease_lost |= _get_trailers(rpc_error).get("epochkv-lease-lost") is not None
     is_outcome_expired = "epochkv-outcome-expired" in _get_trailers(rpc_error)
     pushback = math.inf if is_outcome_expired else get_pushback(rpc_error)
-    return FailedAttempt(error, pushback)
+    return FailedAttempt(error, pushback, is_outcome_expired=is_outcome_expired)
 
 
 def get_pushback(call: grpc.Call | grpc.RpcError) -> float:

@@ -18,6 +18,7 @@ from ._process import check_process, claim_process, release_process
 from ._retry import Retries, RetryBudget
 from ._search import EndpointSearch, choose_probe_key
 from ._unknown_writes import UnknownWrites
+from ._unordered_writes import UnorderedWrites
 from ._wait_monitor import WaitMonitor
 from .api import service_pb2
 
@@ -65,6 +66,7 @@ class Transport:
         self.cluster = cluster
         self.timeout = timeout
         self.unknown_writes = UnknownWrites()
+        self.unordered_writes = UnorderedWrites()
         self.endpoints = Endpoints(addresses, tls)
         self.closed = self.endpoints.closed
         self.search = EndpointSearch(self)
@@ -137,12 +139,13 @@ class Transport:
         is_write: bool = True,
         is_idempotent: bool = True,
         deadline: Deadline | None = None,
+        headers: Metadata = (),
         traffic: Traffic | None = None,
     ) -> Response:
         """Repeats request until it has an outcome or times out.
 
         Without is_idempotent, no attempt follows one that may have applied.
-        deadline replaces the client's timeout. traffic replaces that of method.
+        deadline replaces the client's timeout. Every attempt has headers. traffic replaces that of method.
         """
         payload = encode_request(request)
         deadline = deadline or Deadline(read_clocks(), self.timeout)
@@ -153,7 +156,7 @@ class Transport:
         while may_retry:
             connection = route.choose_connection()
             timeout = min(attempt_timeout, deadline.get_remaining())
-            attempt_start, metadata = read_clocks(), self.cluster.build_metadata()
+            attempt_start, metadata = read_clocks(), self.cluster.build_metadata() + headers
             try:
                 response, _ = self.send_attempt(connection, method, payload, timeout, metadata)
             except ATTEMPT_ERRORS as error:
@@ -162,6 +165,8 @@ class Transport:
                 route.record_success(connection)
                 retries.record_success()
                 return response_type.FromString(response)
+            if attempt.is_outcome_expired and method == "ResolveWrite":
+                return response_type()  # Every attempt of that write gets the same answer, and applies nothing.
             if isinstance(attempt.error, FINAL_OUTCOMES):
                 route.record_success(connection)
                 retries.record_success()
@@ -175,6 +180,12 @@ class Transport:
             attempt_timeout = max(attempt_timeout, 2 * attempt_start.get_elapsed())
             may_retry = retries.wait_for_retry(attempt, deadline)
         raise get_call_error(attempt.error, may_have_applied=may_have_applied)
+
+    def resolve_writes(self, key: str | None, deadline: Deadline | None = None) -> None:
+        """Must precede a write of key, or a bulk removal for None."""
+        for resolution in self.unordered_writes.list_resolutions(key):
+            self.call("ResolveWrite", resolution, service_pb2.Resolution, is_write=False, deadline=deadline)
+            self.unordered_writes.remove_write(resolution.idempotency_key)
 
 
 def get_call_error(last_error: _errors.Error, *, may_have_applied: bool) -> _errors.Error:

@@ -50,10 +50,22 @@ def send_write(
     deadline = Deadline(read_clocks(), transport.timeout)
     request.permit = transport.unknown_writes.get_permit(key, request.idempotency_key)
     try:
-        # An overloaded node sheds reads but no release, whose token already keeps a late attempt from applying.
-        if key is not None and not request.permit and not isinstance(request, service_pb2.ReleaseLeaseRequest):
-            request.permit = _fetch_permit(transport, key, deadline, get_traffic(method), idempotency_key)
-        return _call_in_order(transport, method, request, response_type, deadline)
+        # An overloaded node sheds reads but no release. The token keeps a late attempt from applying, and the release
+        # from being overwritten.
+        if key is None or isinstance(request, service_pb2.ReleaseLeaseRequest):
+            return transport.call(method, request, response_type, deadline=deadline)
+        transport.resolve_writes(key, deadline)
+        request.permit = request.permit or _fetch_permit(transport, key, deadline, get_traffic(method), idempotency_key)
+        while True:
+            try:
+                return transport.call(method, request, response_type, deadline=deadline)
+            except StalePermitError as error:
+                if deadline.get_remaining() == 0:
+                    raise UnavailableError("other writes of the key have overtaken every attempt") from error
+                request.permit = error.permit
+            # A resolution would keep the caller from repeating its own idempotency key.
+            if idempotency_key is None and transport.unordered_writes.has_room():
+                return _send_unordered(transport, method, request, response_type, key, deadline)
     except OutcomeUnknownError:
         if idempotency_key and request.permit:
             transport.unknown_writes.add_write(key, idempotency_key, request.permit)
@@ -68,17 +80,18 @@ def send_write(
         raise OutcomeUnknownError(f"an earlier call with this idempotency_key may have applied: {error}") from error
 
 
-def _call_in_order(
-    transport: Transport, method: str, request: KeyWrite, response_type: type[Response], deadline: Deadline
+def _send_unordered(
+    transport: Transport, method: str, request: KeyWrite, response_type: type[Response], key: str, deadline: Deadline
 ) -> Response:
-    """Repeats request while other writes overtake it. Only a call that still waits does, which orders the others."""
-    while True:
-        try:
-            return transport.call(method, request, response_type, deadline=deadline)
-        except StalePermitError as error:
-            if deadline.get_remaining() == 0:
-                raise UnavailableError("other writes of the key have overtaken every attempt") from error
-            request.permit = error.permit
+    """Sends request so that no other write of key rejects it. If it ends as unknown, the next write resolves it."""
+    headers = (("epochkv-unordered", "true"),)
+    try:
+        return transport.call(method, request, response_type, deadline=deadline, headers=headers)
+    except NotAppliedError:
+        raise
+    except BaseException:
+        transport.unordered_writes.add_write(key, request.idempotency_key, request.permit)
+        raise
 
 
 def _fetch_permit(

@@ -45,6 +45,7 @@ func listChecks() []check {
 		{"durability", `the partition answered`, true},
 		{"versions", `got version \d+ after the loss`, true},
 		{"retries", `the retry of .* got`, true},
+		{"write order", `ordered write \d+ of`, true},
 		{"leases", `two holders: token|the holder was told|the resumed waiter|granted to an expired ticket|renewed grant|(a|the) repetition`, true},
 		{"unique epochs", `was issued twice|one revision has two contents|the active epoch fell`, false},
 		{"state hash", `has state hash|state hash differs`, false},

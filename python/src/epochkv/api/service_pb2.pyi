@@ -429,6 +429,24 @@ class ResetFenceRequest(_message.Message):
     permit: str
     def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., idempotency_key: _Optional[str] = ..., permit: _Optional[str] = ...) -> None: ...
 
+class Resolution(_message.Message):
+    __slots__ = ["is_applied"]
+    IS_APPLIED_FIELD_NUMBER: _ClassVar[int]
+    is_applied: bool
+    def __init__(self, is_applied: bool = ...) -> None: ...
+
+class ResolveWriteRequest(_message.Message):
+    __slots__ = ["idempotency_key", "key", "key_bytes", "permit"]
+    IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
+    KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    PERMIT_FIELD_NUMBER: _ClassVar[int]
+    idempotency_key: str
+    key: str
+    key_bytes: bytes
+    permit: str
+    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., idempotency_key: _Optional[str] = ..., permit: _Optional[str] = ...) -> None: ...
+
 class RevokeLeaseRequest(_message.Message):
     __slots__ = ["idempotency_key", "immediate", "key", "key_bytes", "permit", "token"]
     IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
