@@ -125,7 +125,7 @@ func (p *partition) tick(now time.Duration) {
 	if routed := p.set.partitionMap.getRoutedEpoch(p.info); ids.Epoch(routed.GetNumber()) < p.copy.GetState().Promised &&
 		p.shard.peers.IsReachable(ids.Node(routed.GetOwner())) {
 		// An idle owner sends nothing that this copy could reject, and its lease clock would run on.
-		p.copy.ReportPromise(ids.Node(routed.Owner), ids.Epoch(routed.Number))
+		p.copy.ReportPromise(ids.Node(routed.GetOwner()), ids.Epoch(routed.GetNumber()))
 	}
 	if p.isInService() {
 		if p.set.restore.GetPhase() != wire.RestorePhase_RESTORE_PHASE_AWAITED { // No client is served yet.
