@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -23,13 +24,18 @@ import (
 	"github.com/epochkv/epochkv/audit/trace"
 )
 
-// releaseCommits holds the releases from which a cluster can be upgraded, by their highest cluster version.
+// releaseCommits holds the releases by their highest cluster version.
 var releaseCommits = map[int]string{
 	1: "c0cf13ac2f9d17d7762d6a78d57e8dd94305088d", // 0.1.0
 	2: "af0bca72448f4b273a76ecdcae65be66c8e2662c", // 0.2.0
+	3: "53f6f53382fee468d9009d075c8fca22dba53a7d", // 0.3.0
 }
 
-const currentClusterVersion = 3
+const (
+	// previousClusterVersion is that of the only release from which a rolling upgrade starts.
+	previousClusterVersion = 3
+	currentClusterVersion  = 4
+)
 
 func runProgram(t *testing.T, program string, arguments ...string) {
 	t.Helper()
@@ -39,24 +45,34 @@ func runProgram(t *testing.T, program string, arguments ...string) {
 	}
 }
 
-// programs holds the paths of one version's binaries. Its audit program contains that version's Go client.
+// programs is one release: its source, and the directory of its binaries.
 type programs struct {
-	epochkv, audit string
+	source, output string
 	clusterVersion int
 }
 
+func (p programs) getPath(name string) string { return filepath.Join(p.output, name) }
+
+// build compiles packages. -trimpath lets a later run use the build cache from another temporary directory.
+func (p programs) build(t *testing.T, packages ...string) {
+	runProgram(t, "go", append([]string{"build", "-C", p.source, "-trimpath", "-pgo=off", "-o", p.output}, packages...)...)
+}
+
+const mainJobDirectory = "testdata/mainjob"
+
+// buildRelease builds the server of a release, and adds mainJobDirectory to its source.
 func buildRelease(t *testing.T, clusterVersion int) programs {
 	releaseCommit := releaseCommits[clusterVersion]
 	if exec.Command("git", "cat-file", "-e", releaseCommit).Run() != nil && os.Getenv("CI") == "" {
 		t.Skipf("needs a clone that has commit %s", releaseCommit)
 	}
-	source, output := t.TempDir(), t.TempDir()
-	archive := filepath.Join(output, "source.tar")
+	release := programs{t.TempDir(), t.TempDir(), clusterVersion}
+	archive := release.getPath("source.tar")
 	runProgram(t, "git", "-C", "..", "archive", "--output", archive, releaseCommit)
-	runProgram(t, "tar", "-xf", archive, "-C", source)
-	// -trimpath lets a later run use the build cache from another temporary directory.
-	runProgram(t, "go", "build", "-C", source, "-trimpath", "-pgo=off", "-o", output, "./cmd/epochkv", "./audit")
-	return programs{filepath.Join(output, "epochkv"), filepath.Join(output, "audit"), clusterVersion}
+	runProgram(t, "tar", "-xf", archive, "-C", release.source)
+	requireSuccess(t, os.CopyFS(filepath.Join(release.source, "audit", mainJobDirectory), os.DirFS(mainJobDirectory)))
+	release.build(t, "./cmd/epochkv")
+	return release
 }
 
 // rollout replaces the servers of a cluster in turn, and logs each restart for the checker.
@@ -74,15 +90,24 @@ func (r *rollout) runCurrentCommand(t *testing.T, output any, arguments ...strin
 	return command.Run(ctx, output, arguments...)
 }
 
+func startServer(t *testing.T, server *process, binary string) {
+	command := exec.CommandContext(t.Context(), binary, server.Command[1:]...)
+	startProcess(t, command)
+	server.PID = command.Process.Pid
+}
+
+// listServers returns the controller members, and then the nodes.
+func (r *rollout) listServers() []process {
+	return slices.AppendSeq(slices.Clone(r.controllers), maps.Values(r.nodes))
+}
+
 // restartServer follows docs/operations/upgrades.md to run server with binary.
 func (r *rollout) restartServer(t *testing.T, server *process, binary string) {
 	time.Sleep(500 * time.Millisecond) // Each combination of versions serves requests.
 	requireSuccess(t, r.runCurrentCommand(t, nil, "safe-to-stop", "--wait", server.ID))
 	fmt.Fprintf(&r.faultLog, "%[1]d begin\n%[1]d onset restart:%[2]s\n", time.Now().UnixNano(), server.ID)
 	stopServer(t, *server)
-	command := exec.CommandContext(t.Context(), binary, server.Command[1:]...)
-	startProcess(t, command)
-	server.PID = command.Process.Pid
+	startServer(t, server, binary)
 	waitUntilSuccess(t, func() error {
 		if status, err := fetchStatus(t, nil, "http://"+server.HTTPAddress+"/readyz", nil); status != http.StatusOK {
 			return errors.Join(fmt.Errorf("/readyz of %s: status %d, expected 200", server.ID, status), err)
@@ -106,8 +131,8 @@ func (r *rollout) checkClusterVersion(t *testing.T, expected int) error {
 // recordClients runs the recorder of clients until action returns, and returns its trace.
 func (r *rollout) recordClients(t *testing.T, clients programs, action func()) *trace.Trace {
 	tracePath := filepath.Join(t.TempDir(), "trace")
-	recorder := exec.CommandContext(t.Context(), clients.audit,
-		"record", tracePath, "--epochkv", clients.epochkv, "--workers=6", "--interval=10ms", "--operator")
+	recorder := exec.CommandContext(t.Context(), clients.getPath("audit"),
+		"record", tracePath, "--epochkv", clients.getPath("epochkv"), "--workers=6", "--interval=10ms", "--operator")
 	for _, node := range r.nodes {
 		recorder.Args = append(recorder.Args, "--nodes", node.ID+"="+node.Address+"="+node.HTTPAddress)
 	}
@@ -125,16 +150,11 @@ func (r *rollout) recordClients(t *testing.T, clients programs, action func()) *
 	return recorded
 }
 
-// rulesAfterRelease are the checker's rules that hold only from cluster version 2 on.
-var rulesAfterRelease = []string{"handoff-version", "repeated-validity"}
-
-func (r *rollout) checkTrace(t *testing.T, recorded *trace.Trace, ignoredRules ...string) {
+func (r *rollout) checkTrace(t *testing.T, recorded *trace.Trace) {
 	episodes, err := trace.ReadEpisodes(&r.faultLog, recorded.Header.Start)
 	requireSuccess(t, err)
 	for _, violation := range checker.Check(recorded, episodes).Violations {
-		if !slices.Contains(ignoredRules, violation.Rule) {
-			t.Errorf("%s: %s", violation.Rule, violation.Detail)
-		}
+		t.Errorf("%s: %s", violation.Rule, violation.Detail)
 	}
 	t.Logf("%d operations during %d restarts", len(recorded.Operations), len(episodes))
 }
@@ -145,42 +165,19 @@ func TestRollingUpgradeAndDowngradeFailNoRequest(t *testing.T) {
 	if !*runsUpgradeTest {
 		t.Skip("needs -upgrade")
 	}
-	t.Setenv("EPOCHKV_UNSAFE_VOLATILE_STORAGE", "true") // The release's "dev" does not pass that flag.
-	current := programs{os.Getenv("EPOCHKV"), filepath.Join(t.TempDir(), "audit"), currentClusterVersion}
-	runProgram(t, "go", "build", "-o", current.audit, ".")
-	for _, clusterVersion := range slices.Sorted(maps.Keys(releaseCommits)) {
-		t.Run(fmt.Sprint("from version ", clusterVersion), func(t *testing.T) {
-			release := buildRelease(t, clusterVersion)
-			t.Run("released clients", func(t *testing.T) { testRollingUpgrade(t, release, current, release) })
-			t.Run("current clients", func(t *testing.T) { testRollingUpgrade(t, release, current, current) })
-			if clusterVersion == 1 {
-				t.Run("awaited restore", func(t *testing.T) { testAwaitedRestoreIsRejected(t, release) })
-				t.Run("backup of fences", func(t *testing.T) { testBackupOmitsNoFence(t, release, current) })
-			}
-			t.Run("snapshots", func(t *testing.T) { testSnapshotsBetweenVersions(t, release, current) })
+	t.Setenv("EPOCHKV_UNSAFE_VOLATILE_STORAGE", "true") // An earlier "dev" does not pass that flag.
+	previous, current := buildRelease(t, previousClusterVersion), programs{"..", t.TempDir(), currentClusterVersion}
+	requireSuccess(t, os.Symlink(os.Getenv("EPOCHKV"), current.getPath("epochkv")))
+	for _, release := range []programs{previous, current} {
+		release.build(t, "./audit", "./audit/"+mainJobDirectory)
+	}
+	t.Run("main job", func(t *testing.T) { testMainJob(t, previous, current) })
+	t.Run("recorded clients", func(t *testing.T) { testRecordedClients(t, previous, current) })
+	t.Run("snapshots", func(t *testing.T) { testSnapshotsBetweenVersions(t, previous, current) })
+	for clusterVersion := 1; clusterVersion < previousClusterVersion; clusterVersion++ {
+		t.Run(fmt.Sprint("migration from version ", clusterVersion), func(t *testing.T) {
+			testMigration(t, buildRelease(t, clusterVersion), previous, current)
 		})
-	}
-}
-
-// testAwaitedRestoreIsRejected repeats a cluster's bootstrap with a flag that release would ignore.
-func testAwaitedRestoreIsRejected(t *testing.T, release programs) {
-	r := &rollout{cluster: startCustomCluster(t, release.epochkv, nil)}
-	requireSuccess(t, r.runCurrentCommand(t, nil, "bootstrap", "--partitions=4"))
-	err := r.runCurrentCommand(t, nil, "bootstrap", "--partitions=4", "--await-restore")
-	if err == nil || !strings.Contains(err.Error(), "too old for --await-restore") {
-		t.Errorf("bootstrap --await-restore: error %v, expected a rejection", err)
-	}
-}
-
-// testBackupOmitsNoFence runs the backup command of a release that knows no fences.
-func testBackupOmitsNoFence(t *testing.T, release, current programs) {
-	r := &rollout{cluster: startCustomCluster(t, current.epochkv, nil)}
-	releasedCommand, path := r.Command, filepath.Join(t.TempDir(), "backup")
-	releasedCommand.Binary = release.epochkv
-	requireSuccess(t, releasedCommand.Run(t.Context(), nil, "backup", path))
-	requireSuccess(t, r.runCurrentCommand(t, nil, "txn", "if-fence", "output", "job", "7", "put", "output", "value"))
-	if err := releasedCommand.Run(t.Context(), nil, "backup", path); err == nil || !strings.Contains(err.Error(), "fences") {
-		t.Errorf("backup: error %v, expected a rejection that names the fences", err)
 	}
 }
 
@@ -203,7 +200,7 @@ func requireInstalledSnapshot(t *testing.T, node process) {
 // released one. Each receiver then serves all values.
 func testSnapshotsBetweenVersions(t *testing.T, release, current programs) {
 	const keyCount = 256
-	r := &rollout{cluster: startCustomCluster(t, release.epochkv, nil, "--nodes=5", "--racks=5", "--partitions=1")}
+	r := &rollout{cluster: startCustomCluster(t, release.getPath("epochkv"), nil, "--nodes=5", "--racks=5", "--partitions=1")}
 	store := r.openClient(t, nil)
 	buildValue := func(index int) []byte { return bytes.Repeat([]byte{byte(index)}, 32<<10) }
 	for index := range keyCount {
@@ -214,7 +211,7 @@ func testSnapshotsBetweenVersions(t *testing.T, release, current programs) {
 	receivers := slices.DeleteFunc(slices.Collect(maps.Values(r.nodes)), func(node process) bool {
 		return slices.Contains(partition.Members, node.ID)
 	})
-	r.restartServer(t, &receivers[0], current.epochkv)
+	r.restartServer(t, &receivers[0], current.getPath("epochkv"))
 	for _, receiver := range receivers {
 		requireSuccess(t, r.runCurrentCommand(t, nil, "partition", "move", partition.ID, "--to", receiver.ID))
 		requireInstalledSnapshot(t, receiver)
@@ -226,42 +223,83 @@ func testSnapshotsBetweenVersions(t *testing.T, release, current programs) {
 	}
 }
 
-// testRollingUpgrade upgrades all servers but one, rolls them back, and then upgrades all.
-func testRollingUpgrade(t *testing.T, release, current, clients programs) {
-	r := &rollout{cluster: startCustomCluster(t, release.epochkv, nil, "--nodes=4")}
-	servers := slices.AppendSeq(slices.Clone(r.controllers), maps.Values(r.nodes))
-	lastIndex := len(servers) - 1
-	recorded := r.recordClients(t, clients, func() {
-		for index := range lastIndex {
-			r.restartServer(t, &servers[index], current.epochkv)
-		}
-		requireSuccess(t, r.checkClusterVersion(t, release.clusterVersion))
-		for index := range slices.Backward(servers[:lastIndex]) {
-			r.restartServer(t, &servers[index], release.epochkv)
-		}
-		for index := range servers {
-			r.restartServer(t, &servers[index], current.epochkv)
-		}
-		waitUntilSuccess(t, func() error { return r.checkClusterVersion(t, current.clusterVersion) })
-	})
-	if release.clusterVersion == 1 {
-		r.checkTrace(t, recorded, rulesAfterRelease...)
-	} else {
-		r.checkTrace(t, recorded)
+// upgradeWithRollback upgrades all servers but one, rolls them back, and then upgrades all.
+func (r *rollout) upgradeWithRollback(t *testing.T, servers []process, previous, current programs) {
+	allButLast := servers[:len(servers)-1]
+	r.restartServers(t, allButLast, current)
+	requireSuccess(t, r.checkClusterVersion(t, previous.clusterVersion))
+	for index := range slices.Backward(allButLast) {
+		r.restartServer(t, &servers[index], previous.getPath("epochkv"))
 	}
-	recorded = r.recordClients(t, clients, func() {
-		for index := range servers { // Each reads files that hold both formats.
-			r.restartServer(t, &servers[index], current.epochkv)
-		}
-	})
-	r.checkTrace(t, recorded)
+	r.restartServers(t, servers, current)
+	waitUntilSuccess(t, func() error { return r.checkClusterVersion(t, current.clusterVersion) })
+}
 
-	for _, server := range []process{servers[0], servers[lastIndex]} {
-		stopServer(t, server)
-		output, err := exec.CommandContext(t.Context(), release.epochkv, server.Command[1:]...).CombinedOutput()
-		if err == nil || !bytes.Contains(output, fmt.Append(nil, "version ", current.clusterVersion)) {
-			t.Errorf("%s with the release's binary: error %v and output %q, expected an exit that names version %d",
-				server.ID, err, output, current.clusterVersion)
+func (r *rollout) restartServers(t *testing.T, servers []process, release programs) {
+	for index := range servers {
+		r.restartServer(t, &servers[index], release.getPath("epochkv"))
+	}
+}
+
+// startMainJob starts a program of mainJobDirectory. The returned function ends it, and requires that no call has failed.
+func startMainJob(t *testing.T, command *exec.Cmd) (finish func()) {
+	var output bytes.Buffer
+	command.Stdout, command.Stderr = &output, &output
+	input, err := command.StdinPipe()
+	requireSuccess(t, errors.Join(err, command.Start()))
+	return func() {
+		input.Close()
+		err := command.Wait()
+		renewalCount, _ := strconv.Atoi(strings.TrimSpace(output.String()))
+		if t.Logf("%v: %d renewals and reads", command, renewalCount); err != nil || renewalCount == 0 {
+			t.Errorf("%v: error %v and output %s", command, err, &output)
 		}
+	}
+}
+
+// testMainJob upgrades with default flags, under the previous Go and Python clients and the current Go client.
+func testMainJob(t *testing.T, previous, current programs) {
+	r := &rollout{cluster: startCustomCluster(t, previous.getPath("epochkv"), nil, "--nodes=4")}
+	var httpAddresses []string
+	for _, node := range r.nodes {
+		httpAddresses = append(httpAddresses, node.HTTPAddress)
+	}
+	python := exec.CommandContext(t.Context(), cmp.Or(os.Getenv("PYTHON"), "python3"),
+		filepath.Join(mainJobDirectory, "main.py"), strings.Join(httpAddresses, ","))
+	python.Env = append(os.Environ(), "PYTHONPATH="+filepath.Join(previous.source, "python", "src"))
+	defer startMainJob(t, python)()
+	for _, release := range []programs{previous, current} {
+		defer startMainJob(t, exec.CommandContext(t.Context(), release.getPath("mainjob"), strings.Join(r.Endpoints, ",")))()
+	}
+	servers := r.listServers()
+	r.upgradeWithRollback(t, servers, previous, current)
+	r.restartServers(t, servers, current) // Each reads files that hold both formats.
+}
+
+// testRecordedClients upgrades under every interface of the previous release. Its HTTP and gRPC writes have no permits.
+func testRecordedClients(t *testing.T, previous, current programs) {
+	t.Setenv("EPOCHKV_ALLOW_UNORDERED_WRITES", "true")
+	r := &rollout{cluster: startCustomCluster(t, previous.getPath("epochkv"), nil, "--nodes=4")}
+	servers := r.listServers()
+	r.checkTrace(t, r.recordClients(t, previous, func() { r.upgradeWithRollback(t, servers, previous, current) }))
+	for _, clients := range []programs{previous, current} {
+		r.checkTrace(t, r.recordClients(t, clients, func() { r.restartServers(t, servers, current) }))
+	}
+	for _, server := range []process{servers[0], servers[len(servers)-1]} {
+		stopServer(t, server)
+		requireServerExit(t, server, previous, fmt.Sprint("version ", current.clusterVersion))
+	}
+}
+
+// requireServerExit runs server with the binary of release, and requires that it ends for good with reason.
+func requireServerExit(t *testing.T, server process, release programs, reason string) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	command := exec.CommandContext(ctx, release.getPath("epochkv"), server.Command[1:]...)
+	output, _ := command.CombinedOutput()
+	if exitCode := command.ProcessState.ExitCode(); exitCode <= 0 || !bytes.Contains(output, []byte(reason)) {
+		t.Errorf("%s with the binary of version %d: exit code %d and output %s, expected an exit with %q",
+			server.ID, release.clusterVersion, exitCode, output, reason)
 	}
 }

@@ -39,8 +39,6 @@ type checker struct {
 	gatewayExemptions []gatewayExemption
 	// disturbed has every episode, extended by recoveryTime.
 	disturbed []trace.Period
-	// upgradeEnd is the time from which the rules of cluster version 2 apply.
-	upgradeEnd trace.Time
 	// operations has one element for each ID, and none for requests under an old epoch.
 	operations []*trace.Operation
 }
@@ -51,11 +49,6 @@ func Check(recorded *trace.Trace, episodes []trace.Episode) Report {
 	for _, episode := range episodes {
 		episode.End += recoveryTime
 		c.disturbed = append(c.disturbed, episode.Period)
-	}
-	for _, status := range recorded.Statuses {
-		if status.ClusterVersion == 1 {
-			c.upgradeEnd = status.Time + recoveryTime
-		}
 	}
 	c.countContents()
 	c.findExemptions()

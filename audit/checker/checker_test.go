@@ -257,18 +257,6 @@ func TestAlteredTraceIsRejected(t *testing.T) {
 	}
 }
 
-func TestOnlyTwoRulesNeedClusterVersion2(t *testing.T) {
-	for _, alteration := range alterations {
-		f := newFixture()
-		f.Statuses[0].ClusterVersion = 1
-		alteration.alter(f)
-		expected := alteration.rule != "handoff-version" && alteration.rule != "repeated-validity"
-		if isViolated := slices.Contains(f.getViolatedRules(), alteration.rule); isViolated != expected {
-			t.Errorf("%s at cluster version 1: violation %t, expected %t", alteration.name, isViolated, expected)
-		}
-	}
-}
-
 func TestEveryRuleInTheReadmeHasAnAlteration(t *testing.T) {
 	readme, err := os.ReadFile("../README.md")
 	if err != nil {

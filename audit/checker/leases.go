@@ -144,7 +144,7 @@ func (c *checker) checkRepeatedClaims(attempts []*trace.Operation, grants map[ui
 	for _, attempt := range attempts {
 		token := getCurrentToken(attempt)
 		held := grants[token]
-		if !isKeyedLeaseCall(attempt) || attempt.Result.Outcome != trace.OK || held == nil || attempt.Call < c.upgradeEnd {
+		if !isKeyedLeaseCall(attempt) || attempt.Result.Outcome != trace.OK || held == nil {
 			continue
 		}
 		claimEnd := max(attempt.Call, min(attempt.Call+attempt.Result.Validity, held.releaseCall))

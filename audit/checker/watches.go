@@ -78,9 +78,7 @@ func (c *checker) checkEventSequence(watch *trace.Watch, events []trace.Event) {
 		isHandoff := hasEnded && event.Type == "ACQUIRE"
 		switch {
 		case event.Record.Version == previous.Record.Version && isHandoff:
-			if watch.Started >= c.upgradeEnd {
-				c.addViolation("handoff-version", fmt.Sprintf("watch of %q: a lease begins at the version at which another ended", watch.Key), previous, event)
-			}
+			c.addViolation("handoff-version", fmt.Sprintf("watch of %q: a lease begins at the version at which another ended", watch.Key), previous, event)
 		case event.Record.Version == previous.Record.Version:
 			c.addViolation("watch-order", fmt.Sprintf("watch of %q: a version is repeated", watch.Key), previous, event)
 		case hasEnded != (event.Type == "ACQUIRE"), !hasEnded && event.Record.Token != previous.Record.Token, previous.Type == "DELETE" && event.Type == "DELETE":

@@ -12,8 +12,6 @@ const (
 	statusInterval  = time.Second
 	statusTimeout   = 3 * time.Second
 	recoveryTimeout = 2 * time.Minute
-	// versionPropagationTime is the time that the nodes get to learn a cluster version that the controller reports.
-	versionPropagationTime = 10 * time.Second
 )
 
 func (r *recorder) startClusterWorkers() {
@@ -33,31 +31,20 @@ func (r *recorder) recordStatus() bool {
 	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
 	defer cancel()
 	var summary struct {
-		Healthy        bool
-		ClusterVersion int `json:"cluster_version"`
-		Controllers    []struct{}
-		Problems       []struct{ Code string }
+		Healthy     bool
+		Controllers []struct{}
+		Problems    []struct{ Code string }
 	}
 	status := &trace.Status{}
 	if r.getAdministrator().Run(ctx, &summary, "status") != nil || r.getAdministrator().Run(ctx, &status.Partitions, "partition", "list") != nil {
 		return false
 	}
 	status.Time, status.IsHealthy, status.ControllerCount = r.getTime(), summary.Healthy, len(summary.Controllers)
-	status.ClusterVersion = max(summary.ClusterVersion, 1)
-	if status.ClusterVersion >= 2 {
-		r.version2Start.CompareAndSwap(nil, new(status.Time+versionPropagationTime))
-	}
 	for _, problem := range summary.Problems {
 		status.Problems = append(status.Problems, problem.Code)
 	}
 	r.writer.Append(trace.Entry{Status: status})
 	return status.IsHealthy
-}
-
-// hasVersion2 reports whether the workers may use what needs cluster version 2.
-func (r *recorder) hasVersion2() bool {
-	start := r.version2Start.Load()
-	return start != nil && r.getTime() > *start
 }
 
 func (r *recorder) waitUntilHealthy() {

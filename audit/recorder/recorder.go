@@ -55,8 +55,6 @@ type recorder struct {
 	running context.Context
 	*endpoints
 	registers *keyspace
-	// version2Start is the time from which every node must know cluster version 2. It is nil below that version.
-	version2Start atomic.Pointer[trace.Time]
 }
 
 // Record runs the workload until ctx ends, reads every register once more, and waits until the cluster is healthy.
@@ -162,7 +160,7 @@ func (r *recorder) execute(through *endpoint, request *trace.Request) trace.Resu
 
 // pickBatchExecutor returns an endpoint whose executor is an access.BatchExecutor.
 func (r *recorder) pickBatchExecutor() *endpoint {
-	if r.hasVersion2() && drawPercent(33) { // Nodes of release 0.1.0 have no Pipeline.
+	if drawPercent(33) {
 		return pickBelowLimit(r.pipelines)
 	}
 	return r.pickStore()

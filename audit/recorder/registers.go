@@ -95,7 +95,7 @@ func (r *recorder) buildTransaction(target *group) *trace.Request {
 			version := target.versions[index].Load()
 			request.Conditions = append(request.Conditions, trace.Condition{Key: key, Version: version, IsAbsent: version == 0})
 		}
-		if r.hasVersion2() && drawPercent(20) {
+		if drawPercent(20) {
 			request.Conditions = append(request.Conditions, trace.Condition{Key: key, Fence: target.drawFence()})
 		}
 		request.Steps = append(request.Steps, r.buildStep(key))
@@ -107,11 +107,9 @@ func (r *recorder) buildTransaction(target *group) *trace.Request {
 }
 
 func (r *recorder) resetFence() {
-	if r.hasVersion2() {
-		r.useRegisters(func(target *group) *trace.Request {
-			return &trace.Request{Kind: trace.ResetFence, Key: pickRandom(target.keys[:])}
-		}, ignoreRequest(r.pickStore))
-	}
+	r.useRegisters(func(target *group) *trace.Request {
+		return &trace.Request{Kind: trace.ResetFence, Key: pickRandom(target.keys[:])}
+	}, ignoreRequest(r.pickStore))
 }
 
 // sendBatch sends reads through a gateway, or reads and writes through a Go client.

@@ -54,7 +54,7 @@ const (
 	LeaseLost       Outcome = "lease-lost"
 	NeverApplied    Outcome = "never-applied"
 	HistoryLost     Outcome = "history-lost"
-	// Rejected means that this attempt has not applied and never will. Traces of release 0.1.0 have this value.
+	// Rejected means that this attempt has not applied and never will.
 	Rejected Outcome = "refused"
 	// Unknown means that a write may have applied, or may still apply.
 	Unknown Outcome = "unknown"
@@ -239,8 +239,6 @@ type Status struct {
 	Partitions []Partition
 	// ControllerCount is the number of controller members, whether or not they work.
 	ControllerCount int
-	// ClusterVersion is 0 in the traces of release 0.1.0.
-	ClusterVersion int
 }
 
 // Header describes a recorder.

@@ -31,3 +31,7 @@ Making callers name their cluster protected only those that did.
 
 No complete fix exists below cluster version 3. A node of 0.2.0 can own any partition, and has no request that lists or restores idempotency keys.
 Saving those of the newer owners would make the file unreadable for the release to which such a cluster may still return.
+
+## Outcome
+
+The case of earlier releases has ended: no node serves below cluster version 3, so every backup has the idempotency keys. See [the oldest supported release](../oldest-supported-release.md).

@@ -31,3 +31,8 @@ None.
 ## What failed
 
 No complete fix exists below cluster version 3. The leader may run 0.2.0, which ignores mismatches when it selects a successor, and which would omit a record of them from its state and snapshots.
+
+## Outcome
+
+Servers no longer serve below cluster version 3, so the leader's memory is deleted. A diverged copy is now [excluded](../diverged-successor.md), and not only ranked last.
+`TestFailoverAvoidsARestartedDivergedReplica`, `TestDivergedReplicaNeverBecomesTheOwner`.

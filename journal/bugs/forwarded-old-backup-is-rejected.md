@@ -20,3 +20,7 @@ Open, and none was tried. That owner makes no check, so without the field the ba
 ## Test
 
 The expected failure `TestForwardedFencelessBackupIsValidForAnEarlierOwner` checks the forwarded request. It runs no owner of 0.2.0.
+
+## Outcome
+
+The case of earlier releases has ended: the commands of 0.1.0 are rejected. See [the oldest supported release](../oldest-supported-release.md).

@@ -28,3 +28,7 @@ instead, which is worse than the shared version. Omitting the release event woul
 ## Cost
 
 None.
+
+## Outcome
+
+The case of earlier releases has ended: no node serves at cluster version 1. See [the oldest supported release](../oldest-supported-release.md).

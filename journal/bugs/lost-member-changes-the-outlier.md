@@ -28,3 +28,7 @@ None. Below cluster version 3 there is no such record, and the bug remains: `Tes
 
 No complete fix exists below cluster version 3. After the loss, the reports are the same whether the owner or the remaining replica has diverged, so only a record can tell.
 A controller member of 0.2.0 would omit that record from its state and snapshots, and as the leader it ignores mismatches when it selects a successor.
+
+## Outcome
+
+The case of earlier releases has ended: the controller decides nothing below cluster version 3. See [the oldest supported release](../oldest-supported-release.md).

@@ -23,3 +23,7 @@ Below cluster version 2, the renewal gets the ordinary record.
 ## Cost
 
 Until the upgrade from 0.1.0 is complete, such renewals can take a node further above its quota.
+
+## Outcome
+
+The case of earlier releases has ended: no node serves beside one of 0.2.0 or earlier. See [the oldest supported release](../oldest-supported-release.md).

@@ -36,3 +36,8 @@ Another independent test, by a model, showed that in 3 of 3 runs.
 A third independent test, by a model, upgraded a diverged owner last. In 8 of 14 runs, `status` then blamed its correct successor at version 3, and that node's restart led to wrong reads.
 By the code, the controller records a report that was built at version 2. No run showed it if the owner stayed stopped for 7 s. No fix was tried.
 `TestMismatchFromBeforeClusterVersion3BlamesNoCorrectCopy` is the expected failure. It models that report, and not the upgrade.
+
+## Outcome
+
+Ended. No server runs below cluster version 3, an outlier of an earlier epoch has no vote, and the change to version 4 [replaces old records](../diverged-successor.md).
+`TestMismatchFromBeforeClusterVersion3BlamesNoCorrectCopy`, `TestUpgradeReplacesOutliersThatAnEarlierReleaseHasRecorded`.

@@ -40,3 +40,7 @@ between two reads.
 
 The first version used the election key's own fence, which programs may use. It also let a candidate with the longest duration wait only for that of the placeholder's creator.
 The second had no tag, so an outage of an unrelated partition blocked every takeover, as an independent test by a model showed. `TestTermNeedsOnlyThePartitionOfItsKey` covers that.
+
+## Outcome
+
+No cluster serves at version 1 any more. The case of an adapter of 0.2.0 remains: [the oldest supported release](../oldest-supported-release.md) shows why a server can neither reject nor cover it.

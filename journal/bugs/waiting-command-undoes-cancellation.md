@@ -29,3 +29,7 @@ Two fields in replies. The second fix needs an upgraded leader.
 A flag that marks a repetition would be atomic, but controllers of 0.2.0 reject unknown fields in a request. The first fix always repeated the request after the drain,
 which a second test defeated with `undrain` and `drain` between two polls. Below cluster version 3, which stores no intent, a cancellation must still last for one poll:
 100 ms, or as long as the command is suspended. `TestWaitingNodeRemovalTellsALaterDrainFromItsOwnBelowClusterVersion3` is an expected failure.
+
+## Outcome
+
+The case of earlier releases has ended: the controller removes no drained node below cluster version 3, so the command never repeats its request. See [the oldest supported release](../oldest-supported-release.md).

@@ -1,3 +1,3 @@
 // Package formatcompat holds stored data of each format version, and tests that the current code opens it.
-// docs/operations/upgrades.md has the rules.
+// docs/internals/formats.md has the rules.
 package formatcompat

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"crypto/sha256"
+	"maps"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+func hashFiles(t *testing.T, directory string) map[string][sha256.Size]byte {
+	entries, err := os.ReadDir(directory)
+	requireSuccess(t, err)
+	hashes := map[string][sha256.Size]byte{}
+	for _, entry := range entries {
+		content, err := os.ReadFile(filepath.Join(directory, entry.Name()))
+		requireSuccess(t, err)
+		hashes[entry.Name()] = sha256.Sum256(content)
+	}
+	return hashes
+}
+
+// requireRollingUpgradeFails runs the current binary for a controller member and for a node, and then release again.
+func (r *rollout) requireRollingUpgradeFails(t *testing.T, servers []process, release, current programs) {
+	for _, server := range []*process{&servers[0], &servers[len(servers)-1]} {
+		stopServer(t, *server)
+		before := hashFiles(t, server.DataDirectory)
+		requireServerExit(t, *server, current, "stop every node and controller member")
+		if !maps.Equal(hashFiles(t, server.DataDirectory), before) {
+			t.Errorf("the rejected upgrade has changed the data directory of %s", server.ID)
+		}
+		startServer(t, server, release.getPath("epochkv"))
+		r.waitUntilHealthy(t)
+	}
+}
+
+// testMigration upgrades a cluster of old, a release before previous. That needs a stop of all processes.
+func testMigration(t *testing.T, old, previous, current programs) {
+	const keyCount = 20
+	r := &rollout{cluster: startCustomCluster(t, old.getPath("epochkv"), nil)}
+	for index := range keyCount {
+		requireSuccess(t, r.Run(t.Context(), nil, "put", strconv.Itoa(index), "value"))
+	}
+	servers := r.listServers()
+	r.requireRollingUpgradeFails(t, servers, old, current)
+	// The previous release does not help while the cluster version has not risen.
+	for index := range r.controllers {
+		stopServer(t, servers[index])
+		startServer(t, &servers[index], previous.getPath("epochkv"))
+		r.waitUntilHealthy(t)
+	}
+	r.requireRollingUpgradeFails(t, servers, old, current)
+
+	for _, server := range servers {
+		killServer(t, server, syscall.SIGKILL)
+	}
+	for index := range servers {
+		startServer(t, &servers[index], current.getPath("epochkv"))
+	}
+	waitUntilSuccess(t, func() error { return r.checkClusterVersion(t, current.clusterVersion) })
+	store := r.openClient(t, nil)
+	for index := range keyCount {
+		if read, err := store.Get(t.Context(), strconv.Itoa(index)); string(read.Value) != "value" {
+			t.Errorf("key %d: value %q and error %v, expected the written value", index, read.Value, err)
+		}
+	}
+
+	node := servers[len(servers)-1]
+	stopServer(t, node)
+	requireSuccess(t, os.RemoveAll(node.DataDirectory))
+	if old.clusterVersion > 1 {
+		requireServerExit(t, node, old, "upgrade it")
+	} else if err := r.Run(t.Context(), nil, "status"); err == nil || !strings.Contains(err.Error(), "upgrade the program") {
+		t.Errorf("status of release 0.1.0: error %v, expected a rejection that names the upgrade", err)
+	}
+}

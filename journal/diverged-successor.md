@@ -1,0 +1,50 @@
+# A diverged copy never becomes the owner
+
+## The problem
+
+The controller knew which copy had been outvoted, but only ranked it below the other candidates. A reading of `successor.go` suggested that it
+could still be selected, at every cluster version. Tests in the controller's model confirmed that:
+
+| Situation, with one diverged replica | Selected it |
+|---|---|
+| The owner is drained | No. A plan already stops while the copies differ. |
+| The owner stops, and the correct replica is down | Yes |
+| The owner and the correct replica stop together | Yes |
+| The owner fails, and the correct replica's reports do not arrive | Yes |
+| The owner fails, and the correct replica's first fetch stalls | Yes. A stall removed the rank on purpose. |
+| An outvoted owner restarts, and the replicas' reports do not arrive | Yes |
+
+There was also an indirect way. A correct replica that lags beyond the diverged one's log becomes the owner, and fetches that copy's snapshot.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep the rank, as "a wrong copy is better than none" | No. A fault may cost time, but no right answer. |
+| Exclude only the outliers | No. It leaves the snapshot. |
+| Compare three hashes at one index | Not now. It would show whether two replicas that differ from the owner agree, which matters only after two independent corruptions. |
+| **Exclude the suspects, and whoever would need a suspect's snapshot** | Chosen |
+
+The partition then waits for a correct copy. If none can return, `status` shows `partition_lost`, and `accept-loss` serves from the diverged one.
+An operator's `partition move` may still select any member, because the runbook compares their data that way.
+The simulator injects no divergence, so this rule has no mutant. The model tests in `diverged_successor_test.go` failed without it.
+
+An outvoted owner that is running still serves until an operator stops it, as before.
+
+## A vote from an earlier epoch
+
+After a failover from an outvoted owner, one more mismatch made the count two: the recorded outlier, and the replica that reported it. That outvoted the correct
+successor, and cleared the real outlier. A recorded outlier that has not joined the present epoch now has no vote. The replica is a suspect while it reports
+the mismatch, but the record stays as it is. `TestMismatchFromBeforeClusterVersion3BlamesNoCorrectCopy` passes with that rule alone.
+
+## Records of release 0.3.0
+
+Release 0.3.0 could [store the wrong outliers](bugs/stale-mismatch-blames-the-new-owner.md) when it raised a cluster to version 3. With an exclusion, such a record
+would bar the correct copies.
+
+The first plan was to delete all records at the change to version 4. That has two faults. The diverged copy is a candidate until the next comparison. And a record can know
+more than a comparison: if a lost replica was rebuilt from the diverged owner, the wrong copies are the majority.
+
+So in a cluster that began below version 3, the change to 4 waits until both replicas of each such partition have compared their hashes. The same command replaces the record
+with that result. A record stays if it spares the owner and one of its outliers was copied, since an operator has then selected the minority. If the owner is in
+a majority that includes a copy, the majority wins: that changes no answer that clients get, and `status` still says that no majority is proven.
