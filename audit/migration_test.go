@@ -1,24 +1,23 @@
 package main
 
 import (
-	"crypto/sha256"
+	"hash/crc32"
 	"maps"
 	"os"
 	"path/filepath"
 	"strconv"
-	"strings"
 	"syscall"
 	"testing"
 )
 
-func hashFiles(t *testing.T, directory string) map[string][sha256.Size]byte {
+func hashFiles(t *testing.T, directory string) map[string]uint32 {
 	entries, err := os.ReadDir(directory)
 	requireSuccess(t, err)
-	hashes := map[string][sha256.Size]byte{}
+	hashes := map[string]uint32{}
 	for _, entry := range entries {
 		content, err := os.ReadFile(filepath.Join(directory, entry.Name()))
 		requireSuccess(t, err)
-		hashes[entry.Name()] = sha256.Sum256(content)
+		hashes[entry.Name()] = crc32.ChecksumIEEE(content)
 	}
 	return hashes
 }
@@ -29,8 +28,8 @@ func (r *rollout) requireRollingUpgradeFails(t *testing.T, servers []process, re
 		stopServer(t, *server)
 		before := hashFiles(t, server.DataDirectory)
 		requireServerExit(t, *server, current, "stop every node and controller member")
-		if !maps.Equal(hashFiles(t, server.DataDirectory), before) {
-			t.Errorf("the rejected upgrade has changed the data directory of %s", server.ID)
+		if after := hashFiles(t, server.DataDirectory); !maps.Equal(after, before) {
+			t.Errorf("%s has the files %v after the rejected upgrade, expected %v", server.ID, after, before)
 		}
 		startServer(t, server, release.getPath("epochkv"))
 		r.waitUntilHealthy(t)
@@ -71,9 +70,8 @@ func testMigration(t *testing.T, old, previous, current programs) {
 	node := servers[len(servers)-1]
 	stopServer(t, node)
 	requireSuccess(t, os.RemoveAll(node.DataDirectory))
-	if old.clusterVersion > 1 {
-		requireServerExit(t, node, old, "upgrade it")
-	} else if err := r.Run(t.Context(), nil, "status"); err == nil || !strings.Contains(err.Error(), "upgrade the program") {
-		t.Errorf("status of release 0.1.0: error %v, expected a rejection that names the upgrade", err)
+	requireServerExit(t, node, old, "upgrade it")
+	if old.clusterVersion == 1 {
+		r.requireRejection(t, "upgrade the program", "status")
 	}
 }

@@ -168,6 +168,8 @@ func TestRollingUpgradeAndDowngradeFailNoRequest(t *testing.T) {
 	t.Setenv("EPOCHKV_UNSAFE_VOLATILE_STORAGE", "true") // An earlier "dev" does not pass that flag.
 	previous, current := buildRelease(t, previousClusterVersion), programs{"..", t.TempDir(), currentClusterVersion}
 	requireSuccess(t, os.Symlink(os.Getenv("EPOCHKV"), current.getPath("epochkv")))
+	// The previous recorder has its own native client, of protocol version 1, for its requests under old epochs.
+	runProgram(t, "cp", "access/native.go", filepath.Join(previous.source, "audit", "access"))
 	for _, release := range []programs{previous, current} {
 		release.build(t, "./audit", "./audit/"+mainJobDirectory)
 	}

@@ -37,9 +37,12 @@ A wrong guess: "nothing is written before the registration". The first test that
 last segment and prepares the next one. The old release reads that well, but the promise was an unchanged directory. A log of an old format now
 does that work at its first write.
 
+Another one: "protocol version 1 can go entirely". With the real binary of 0.1.0, neither side then heard the other, and the new process waited instead of exiting.
+Links between members therefore still accept it.
+
 ## Clients of 0.2.0 cannot be rejected
 
-Release 0.1.0 speaks only protocol version 1, which servers now reject. For 0.2.0 and 0.3.0, one program was built against both releases, and its frames were recorded:
+Release 0.1.0 speaks only protocol version 1, which servers now reject from clients. For 0.2.0 and 0.3.0, one program was built against both releases, and its frames were recorded:
 
 | Frame | 0.2.0 | 0.3.0 |
 |---|---|---|

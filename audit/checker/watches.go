@@ -81,10 +81,20 @@ func (c *checker) checkEventSequence(watch *trace.Watch, events []trace.Event) {
 			c.addViolation("handoff-version", fmt.Sprintf("watch of %q: a lease begins at the version at which another ended", watch.Key), previous, event)
 		case event.Record.Version == previous.Record.Version:
 			c.addViolation("watch-order", fmt.Sprintf("watch of %q: a version is repeated", watch.Key), previous, event)
+		case hasEnded && event.Record.Token == previous.Record.Token && (event.Type == "RELEASE" || event.Type == "EXPIRE") &&
+			c.isRevoked(event.Record) && (index < 2 || events[index-2].Type == "ACQUIRE" || events[index-2].Type == "RENEW"):
+			// A revoked lease has a second event when its key is free.
 		case hasEnded != (event.Type == "ACQUIRE"), !hasEnded && event.Record.Token != previous.Record.Token, previous.Type == "DELETE" && event.Type == "DELETE":
 			c.addViolation("watch-gap", fmt.Sprintf("watch of %q: the second event cannot directly follow the first", watch.Key), previous, event)
 		}
 	}
+}
+
+// isRevoked reports whether a client has tried to revoke lease.
+func (c *checker) isRevoked(lease trace.Record) bool {
+	return slices.ContainsFunc(c.operations, func(operation *trace.Operation) bool {
+		return operation.Request.Kind == trace.Revoke && operation.Request.Key == lease.Key && operation.Request.Token == lease.Token
+	})
 }
 
 // checkEventSources requires a write for each event of one register.

@@ -12,10 +12,19 @@ import (
 // MaxHelloBytes bounds the payload of a connection's first frame.
 const MaxHelloBytes = 1024
 
+// getMinVersion returns the lowest protocol version of a connection. Members still speak version 1, which only lacks the
+// greeting, so that a process beside one of release 0.1.0 learns that it must exit.
+func getMinVersion(memberName string) uint32 {
+	if memberName != "" {
+		return 1
+	}
+	return api.ProtocolVersion
+}
+
 // NewHello returns the first frame of the Dialer's connections.
 func (d Dialer) NewHello() *api.Hello {
 	return &api.Hello{
-		ProtocolVersion: api.ProtocolVersion, MaxProtocolVersion: api.MaxProtocolVersion,
+		ProtocolVersion: getMinVersion(d.MemberName), MaxProtocolVersion: api.MaxProtocolVersion,
 		MemberName:         d.MemberName,
 		ExpectedMemberName: d.ExpectedMemberName, ExpectedAddress: d.ExpectedAddress, ExpectedClusterId: d.ExpectedClusterID,
 		ReturnAddress: d.ReturnAddress, IsGateway: d.IsRelay || d.ConnectLocally != nil, HasRenewals: d.HasRenewals,
@@ -42,7 +51,7 @@ func ParseHello(payload []byte) (*api.Hello, error) {
 		return nil, fmt.Errorf("the first frame is not a Hello: %w", err)
 	}
 	switch version := chooseVersion(hello); {
-	case version < api.ProtocolVersion:
+	case version < getMinVersion(hello.MemberName):
 		return nil, fmt.Errorf("protocol version %d is not supported: upgrade the program that has connected to epochkv %s or later",
 			version, ids.OldestSupportedRelease)
 	case version < hello.ProtocolVersion:

@@ -245,6 +245,8 @@ func (s *Server) admit(accepted *connection, hello *api.Hello, reader *frame.Rea
 		configureLinkOutbox(&accepted.output)
 	}
 	greeting.AcceptsDatagrams = accepted.datagrams != nil
-	accepted.output.AddMessage(&api.Response{Greeting: greeting})
+	if greeting.ProtocolVersion >= api.ProtocolVersion {
+		accepted.output.AddMessage(&api.Response{Greeting: greeting})
+	}
 	return nil
 }
