@@ -19,6 +19,7 @@ func hashFiles(t *testing.T, directory string) map[string]uint32 {
 		requireSuccess(t, err)
 		hashes[entry.Name()] = crc32.ChecksumIEEE(content)
 	}
+	delete(hashes, "LOCK") // It holds the ID of the last process.
 	return hashes
 }
 
@@ -73,5 +74,24 @@ func testMigration(t *testing.T, old, previous, current programs) {
 	requireServerExit(t, node, old, "upgrade it")
 	if old.clusterVersion == 1 {
 		r.requireRejection(t, "upgrade the program", "status")
+	}
+}
+
+// testUpgradeThroughPreviousRelease upgrades a cluster of old in two rolling upgrades. Its logs start below version 3.
+func testUpgradeThroughPreviousRelease(t *testing.T, old, previous, current programs) {
+	r := &rollout{cluster: startCustomCluster(t, old.getPath("epochkv"), nil)}
+	requireSuccess(t, r.Run(t.Context(), nil, "put", "key", "value"))
+	servers := r.listServers()
+	r.Binary = previous.getPath("epochkv")
+	for index := range servers {
+		stopServer(t, servers[index])
+		startServer(t, &servers[index], r.Binary)
+		r.waitUntilHealthy(t)
+	}
+	waitUntilSuccess(t, func() error { return r.checkClusterVersion(t, previous.clusterVersion) })
+	r.restartServers(t, servers, current)
+	waitUntilSuccess(t, func() error { return r.checkClusterVersion(t, current.clusterVersion) })
+	if read, err := r.openClient(t, nil).Get(t.Context(), "key"); string(read.Value) != "value" {
+		t.Errorf("value %q and error %v, expected the written value", read.Value, err)
 	}
 }

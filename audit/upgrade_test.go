@@ -177,8 +177,10 @@ func TestRollingUpgradeAndDowngradeFailNoRequest(t *testing.T) {
 	t.Run("recorded clients", func(t *testing.T) { testRecordedClients(t, previous, current) })
 	t.Run("snapshots", func(t *testing.T) { testSnapshotsBetweenVersions(t, previous, current) })
 	for clusterVersion := 1; clusterVersion < previousClusterVersion; clusterVersion++ {
-		t.Run(fmt.Sprint("migration from version ", clusterVersion), func(t *testing.T) {
-			testMigration(t, buildRelease(t, clusterVersion), previous, current)
+		t.Run(fmt.Sprint("from version ", clusterVersion), func(t *testing.T) {
+			old := buildRelease(t, clusterVersion)
+			t.Run("migration", func(t *testing.T) { testMigration(t, old, previous, current) })
+			t.Run("through 0.3.0", func(t *testing.T) { testUpgradeThroughPreviousRelease(t, old, previous, current) })
 		})
 	}
 }

@@ -74,7 +74,7 @@ func TestFenceIsInThePartitionOfAKeyThatCannotBeATag(t *testing.T) {
 func TestCandidateWaitsForADeletedLeaderThatRaisedNoFence(t *testing.T) {
 	issue := xfail.Mark(t)
 	store, source := epochkvtest.Start(t).Client, &offsetSource{}
-	// Like an adapter before 0.3.0, or any at cluster version 1, this starts a term without the fence of its duration.
+	// Like an adapter before 0.3.0, this starts a term without the fence of its duration.
 	check(t, kubernetes.NewLock(store, key, "a").CreateWithoutDelay(t.Context(), newLeaderRecord()))
 	_, err := store.Delete(t.Context(), key)
 	check(t, err)

@@ -46,7 +46,7 @@ func TestOutdatedMemberDoesNotDecideThatAControllerIsUnknown(t *testing.T) {
 	newGroupResponse := func(names ...string) *api.Response {
 		group := &wire.GroupStatus{}
 		for _, name := range names {
-			group.Members = append(group.Members, &wire.GroupMemberStatus{Name: name, State: "learner"})
+			group.Members = append(group.Members, &wire.GroupMemberStatus{Name: name, State: "learner", IsLearner: true})
 		}
 		return newResponse(t, &wire.AdminReply{Group: &wire.GroupReply{IsComplete: true, Status: group}})
 	}

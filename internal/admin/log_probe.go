@@ -41,13 +41,8 @@ func (c *Client) checkRemainingDisks(ctx context.Context, removedName string, wa
 
 func listVoters(group *wire.GroupStatus, excludedName string) []*wire.GroupMemberStatus {
 	return slices.DeleteFunc(slices.Clone(group.GetMembers()), func(m *wire.GroupMemberStatus) bool {
-		return m.Name == excludedName || isLearner(m)
+		return m.Name == excludedName || m.IsLearner
 	})
-}
-
-// isLearner also tests State, because a leader before release 0.3.0 omits IsLearner.
-func isLearner(member *wire.GroupMemberStatus) bool {
-	return member.IsLearner || member.State == "learner"
 }
 
 // isStoredOnMajority reports whether most of voters, as the leader has described them, have the entry at index.

@@ -232,7 +232,7 @@ func (s *stopCheck) findUnsafeReason(
 			return fmt.Sprintf("has its other copies on %s, which do not reach each other", strings.Join(remaining, " and "))
 		case !hasReportWithin(node, maxReportAge):
 			s.unconfirmedName, s.unconfirmedCondition = member.Name, "is up to date"
-		case !isStopping && node.ProbedRevision != nil && node.GetProbedRevision() < s.revision:
+		case !isStopping && node.GetProbedRevision() < s.revision:
 			s.unconfirmedName, s.unconfirmedCondition = member.Name, "can write to its disk"
 		}
 	}
@@ -245,7 +245,7 @@ func (s *stopCheck) checkGroup(ctx context.Context, group *wire.GroupStatus) err
 	var confirmed []*wire.GroupStatus
 	var lagging []string
 	for _, member := range group.Members {
-		if isLearner(member) {
+		if member.IsLearner {
 			continue
 		}
 		voterCount++

@@ -17,7 +17,7 @@ func newHealthyReply() *wire.AdminReply {
 		Group:      &wire.GroupReply{IsComplete: true, Status: &wire.GroupStatus{Name: "c1", Leader: "c1"}},
 	}
 	for _, name := range []string{"n1", "n2", "n3", "n4"} {
-		reply.Nodes = append(reply.Nodes, &wire.NodeStatus{Name: name, State: "up"})
+		reply.Nodes = append(reply.Nodes, &wire.NodeStatus{Name: name, State: "up", ProbedRevision: new(uint64(100))})
 		if name != "n4" {
 			reply.Partitions[0].Members = append(reply.Partitions[0].Members, &wire.MemberStatus{Name: name, IsCurrent: true})
 		}

@@ -83,6 +83,9 @@ func TestMembersBelowTheMinimumVersionStartWithoutAnEarlierRelease(t *testing.T)
 		h.raisedIndex = 1 << 20
 		h.start()
 		c.runFor(2 * time.Second)
+		if waitingFor := h.member.GetGroupStatus().WaitingFor; !strings.Contains(waitingFor, "earlier release") {
+			t.Errorf("%s waits for %q, expected its check for an earlier release", h.Name, waitingFor)
+		}
 	}
 	c.waitForConvergence()
 }

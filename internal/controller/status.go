@@ -139,6 +139,8 @@ func (m *Member) describeWait() string {
 		return ""
 	case m.isStopping:
 		return "its exit"
+	case m.isListening():
+		return "the end of its check that no earlier release is running"
 	case m.hasLostMajority:
 		return "`epochkv controller recover`, because a majority of the members has lost its data"
 	case m.machine != nil && m.isConfirmingMarker():

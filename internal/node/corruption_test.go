@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/replication"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -43,7 +44,8 @@ func TestNodeStartsWithAnEntryThatItCannotApply(t *testing.T) {
 	}
 	const entryHeaderBytes = 12
 	item := envelope.Peer.Appends[0]
-	item.Entries[entryHeaderBytes], item.Checksum, item.CommitIndex = 0xff, 0, validIndex+1
+	item.Entries[entryHeaderBytes], item.CommitIndex = 0xff, validIndex+1
+	item.Checksum = replication.ComputeAppendChecksum(item)
 	replica.receive(encodeMessage(t, &envelope))
 	c.runSteps("sync B\nrestart B\nsync B\nrestart B")
 	if report := replica.node.ListCopyReports()[0]; report.Last.Index != validIndex || report.IsCurrent || !report.IsPartial {

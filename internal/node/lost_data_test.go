@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/node"
+	"github.com/epochkv/epochkv/internal/replication"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -139,9 +140,11 @@ func TestHalfRefilledCopyIsPartial(t *testing.T) {
 	owner, refilled := c.machines[0], c.machines[1]
 	c.runSteps("restart-with-empty-disk B\n")
 	emptyEntry := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, 1), 0)
+	item := &wire.Append{Partition: 1, Epoch: 1, Entries: emptyEntry, CatchUpIndex: 5}
+	item.Checksum = replication.ComputeAppendChecksum(item)
 	refilled.receive(encodeMessage(t, &wire.Envelope{ClusterId: clusterID, Peer: &wire.PeerMessage{
 		From: owner.number, FromIncarnation: owner.incarnation, To: refilled.number, ToIncarnation: refilled.incarnation,
-		Appends: []*wire.Append{{Partition: 1, Epoch: 1, Entries: emptyEntry, CatchUpIndex: 5}},
+		Appends: []*wire.Append{item},
 	}}))
 	c.runSteps("sync B\nrestart B\n")
 	if report := refilled.getCopyReport(); !report.HasCopy || !report.IsPartial {

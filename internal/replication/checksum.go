@@ -12,7 +12,7 @@ import (
 // ErrChecksum reports a message that has changed on its way from a peer.
 var ErrChecksum = errors.New("wrong checksum")
 
-// computeChecksum never returns 0, which stands for a sender without checksums.
+// computeChecksum never returns 0, for which release 0.3.0 skips the check.
 func computeChecksum(entries []byte, fields ...uint64) uint32 {
 	const multiplier = 0x9e3779b97f4a7c15
 	sum := xxh3.Hash(entries)
@@ -23,7 +23,8 @@ func computeChecksum(entries []byte, fields ...uint64) uint32 {
 	return max(uint32(sum), 1)
 }
 
-func computeAppendChecksum(m *wire.Append) uint32 {
+// ComputeAppendChecksum covers the fields of m other than its checksum.
+func ComputeAppendChecksum(m *wire.Append) uint32 {
 	return computeChecksum(m.Entries,
 		m.Partition, m.Epoch, m.PreviousEpoch, m.PreviousIndex, m.CommitIndex, m.ReleaseIndex, m.CatchUpIndex, m.HashIndex, m.StateHash)
 }
@@ -34,7 +35,7 @@ func computeFetchReplyChecksum(m *wire.FetchReply) uint32 {
 
 // validateReceived checks the entries of a message that has the checksum sent, and whose content has actual.
 func validateReceived(entries []byte, sent, actual uint32) error {
-	if sent != 0 && sent != actual {
+	if sent != actual {
 		return fmt.Errorf("%w: %08x, expected %08x", ErrChecksum, actual, sent)
 	}
 	return validateEntries(entries)

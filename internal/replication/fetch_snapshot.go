@@ -10,7 +10,7 @@ import (
 // A new owner that lacks more than its source's log holds is stalled, so the controller tries another member. There may
 // be none, so the owner also fetches a snapshot. That holds only committed entries, and so is as safe as an owner's.
 const (
-	// snapshotFetchIndex is the Fetch.AfterIndex that requests a snapshot. Earlier releases answer it with no entries.
+	// snapshotFetchIndex is the Fetch.AfterIndex that requests a snapshot.
 	snapshotFetchIndex = math.MaxUint64
 	// snapshotFetchTimeout is the time without a repetition after which such a request expires.
 	snapshotFetchTimeout = 5 * time.Second

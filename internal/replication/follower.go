@@ -166,7 +166,7 @@ func (c *Copy) sendAppend(f *follower, entries []byte) {
 	if o.hashIndex != 0 {
 		message.StateHash = o.stateHash
 	}
-	message.Checksum = computeAppendChecksum(message)
+	message.Checksum = ComputeAppendChecksum(message)
 	f.needsMessage, f.sentCommitIndex, f.sentReleaseIndex = false, c.commitIndex, c.releaseIndex
 }
 

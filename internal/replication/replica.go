@@ -11,7 +11,7 @@ import (
 // HandleAppend receives entries from an owner. The message must be addressed to this incarnation,
 // because its catch-up index proves nothing about another.
 func (c *Copy) HandleAppend(from ids.Node, message *wire.Append) error {
-	if err := validateReceived(message.Entries, message.Checksum, computeAppendChecksum(message)); err != nil {
+	if err := validateReceived(message.Entries, message.Checksum, ComputeAppendChecksum(message)); err != nil {
 		return err
 	}
 	if !c.acceptEpoch(message.Epoch) {

@@ -682,7 +682,6 @@ func (x *DrainNodeRequest) GetIsDraining() bool {
 }
 
 // RemoveNodeRequest drains a node, and removes it once it holds no copy.
-// Below cluster version 3, that needs a repetition of the call.
 type RemoveNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`

@@ -367,11 +367,11 @@ type GroupMemberStatus struct {
 	// match_index is the last index that the leader knows to be durable on the member.
 	MatchIndex uint64 `protobuf:"varint,4,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
 	Id         uint64 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
-	// silence_ms is the time since the member's last message to the reporting one. Releases before 0.3.0 omit it.
+	// silence_ms is the time since the member's last message to the reporting one.
 	SilenceMs uint64 `protobuf:"varint,6,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
-	// is_learner is set if the member has no vote, whatever its state. Releases before 0.3.0 omit it.
+	// is_learner is set if the member has no vote, whatever its state.
 	IsLearner bool `protobuf:"varint,7,opt,name=is_learner,json=isLearner,proto3" json:"is_learner,omitempty"`
-	// is_disk_stalled is set if a write of the member had waited for 4 s at its last message. Releases before 0.3.0 omit it.
+	// is_disk_stalled is set if a write of the member had waited for 4 s at its last message.
 	IsDiskStalled bool `protobuf:"varint,8,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

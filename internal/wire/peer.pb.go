@@ -71,7 +71,7 @@ type PeerMessage struct {
 	RequestsPerSecond uint64 `protobuf:"varint,34,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
 	// cluster_version is the highest that the sender knows. Its entries and snapshots can need it.
 	ClusterVersion uint32 `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	// From cluster version 3 on, large relayed payloads take the connection for snapshots, in messages that have a bulk_round
+	// Large relayed payloads take the connection for snapshots, in messages that have a bulk_round
 	// and no round. echoed_bulk_round is the highest that the sender has received.
 	BulkRound       uint64 `protobuf:"varint,45,opt,name=bulk_round,json=bulkRound,proto3" json:"bulk_round,omitempty"`
 	EchoedBulkRound uint64 `protobuf:"varint,46,opt,name=echoed_bulk_round,json=echoedBulkRound,proto3" json:"echoed_bulk_round,omitempty"`

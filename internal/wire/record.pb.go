@@ -101,7 +101,7 @@ type NodeState struct {
 	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Incarnation uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	RootCount   uint32                 `protobuf:"varint,4,opt,name=root_count,json=rootCount,proto3" json:"root_count,omitempty"`
-	// restore is as in Report. An earlier release may ignore it.
+	// restore is as in Report.
 	Restore       *RestoreState `protobuf:"bytes,5,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -92,7 +92,7 @@ type Append struct {
 	// state_hash is the hash of the owner's state at hash_index, if hash_index is not 0.
 	HashIndex uint64 `protobuf:"varint,9,opt,name=hash_index,json=hashIndex,proto3" json:"hash_index,omitempty"`
 	StateHash uint64 `protobuf:"fixed64,10,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
-	// checksum covers the other fields of a message. It is 0 in the log, and from releases before 0.3.0.
+	// checksum covers the other fields of a message. It is 0 in the log.
 	Checksum      uint32 `protobuf:"fixed32,11,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -388,7 +388,7 @@ type NodeStatus struct {
 	UnreachablePeers []string `protobuf:"bytes,16,rep,name=unreachable_peers,json=unreachablePeers,proto3" json:"unreachable_peers,omitempty"`
 	// is_slow is set from the detection that the node is slower than its peers until the end of its probation.
 	IsSlow bool `protobuf:"varint,17,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
-	// is_retiring is set if the controller removes the node once it is drained, which needs cluster version 3.
+	// is_retiring is set if the controller removes the node once it is drained.
 	IsRetiring bool `protobuf:"varint,18,opt,name=is_retiring,json=isRetiring,proto3" json:"is_retiring,omitempty"`
 	// probed_revision is a Raft index after which the node has begun and completed a log write.
 	ProbedRevision *uint64 `protobuf:"varint,19,opt,name=probed_revision,json=probedRevision,proto3,oneof" json:"probed_revision,omitempty"`

@@ -10,7 +10,7 @@ from ._errors import InvalidError, WrongClusterError
 Metadata = tuple[tuple[str, str], ...]
 
 _CLUSTER_HEADER = "epochkv-cluster-id"
-# A failure with one of these does not show that the node has accepted the request's ID. 0.2.0 names its cluster in all.
+# A failure with one of these does not show that the node has accepted the request's ID.
 _UNCHECKED_REASONS = ("WRONG_CLUSTER", "INVALID", "TOO_LARGE", "OVERLOADED")
 
 
