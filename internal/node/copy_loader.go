@@ -167,7 +167,7 @@ func (p *partition) keepAppliedEntries(state replication.State) error {
 	}
 	writer, err := snapshot.Create(s.config.FS, file.name)
 	var chunk []byte
-	cursor := p.store.NewCursor(s.clusterVersion)
+	cursor := p.store.NewCursor()
 	cursor.SkipHistory()
 	for err == nil && !cursor.IsClosed() {
 		chunk, _ = cursor.Next(chunk, s.tuning.ChunkBytes, 0)

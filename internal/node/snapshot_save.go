@@ -58,7 +58,7 @@ func (p *partition) startSave() {
 	index := p.store.AppliedIndex()
 	p.copy.WriteEntries()
 	s.snapshots.save = &snapshotSave{
-		partition: p, cursor: p.store.NewCursor(p.shard.clusterVersion),
+		partition: p, cursor: p.store.NewCursor(),
 		writer: p.newSnapshotWriter(p.shard.environment, p.copy.Log().GetPosition(index), host.QueueFiles),
 		files:  partitionFiles{replayOffset: s.log.End(), pinnedOffset: unpinned}, dueLogBytes: s.log.writtenBytes.Load(),
 		// A chunk exceeds ChunkBytes by its last record.

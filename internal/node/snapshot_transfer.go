@@ -68,7 +68,7 @@ func (p transferPartition) MarkDirty()                 { p.markDirty() }
 func (p transferPartition) ReadLeaseClock(now time.Duration) time.Duration { return p.clock.read(now) }
 
 func (p transferPartition) OpenSnapshot() (*kv.Cursor, *wire.SnapshotChunk) {
-	return p.store.NewCursor(p.shard.clusterVersion), &wire.SnapshotChunk{
+	return p.store.NewCursor(), &wire.SnapshotChunk{
 		Partition: uint64(p.id), Epoch: uint64(p.copy.GetState().Promised),
 		Position: p.copy.Log().GetPosition(p.store.AppliedIndex()).Encode(), ResetEpoch: p.info.GetResetEpoch(),
 	}

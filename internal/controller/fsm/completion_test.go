@@ -80,7 +80,7 @@ func TestSurvivorsThatSharedNoPartitionRepairEachOther(t *testing.T) {
 }
 
 func TestRemovalFinishesWithoutItsCaller(t *testing.T) {
-	c := newCurrentCluster(t, 4)
+	c := newSinglePartitionCluster(t, 4)
 	_, _, removed, _ := c.getMembers()
 	c.mustCall(newRemoval(removed, false, false))
 	c.changeLeader()
@@ -88,7 +88,7 @@ func TestRemovalFinishesWithoutItsCaller(t *testing.T) {
 }
 
 func TestUndrainCancelsARemoval(t *testing.T) {
-	c := newCurrentCluster(t, 4)
+	c := newSinglePartitionCluster(t, 4)
 	_, _, n, _ := c.getMembers()
 	if status := c.mustCall(newRemoval(n, false, false)).Nodes[0]; !status.IsRetiring {
 		t.Errorf("status {%v}, expected is_retiring", status)

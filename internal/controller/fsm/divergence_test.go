@@ -76,7 +76,7 @@ func TestPartialCopyCountsAsLost(t *testing.T) {
 }
 
 func TestMismatchLastsUntilTheMemberMatches(t *testing.T) {
-	c := newCurrentCluster(t, 3)
+	c := newSinglePartitionCluster(t, 3)
 	p, _, differing, _ := c.getMembers()
 	differing.copies[0].HasHashMismatch = true
 	c.run(2 * time.Second)
@@ -91,7 +91,7 @@ func TestMismatchLastsUntilTheMemberMatches(t *testing.T) {
 }
 
 func TestAbsentReplicasOfADivergedOwnerAreNotReplaced(t *testing.T) {
-	c := newCurrentCluster(t, 5)
+	c := newSinglePartitionCluster(t, 5)
 	_, _, first, second := c.getMembers()
 	first.copies[0].HasHashMismatch, second.copies[0].HasHashMismatch = true, true
 	c.run(2 * time.Second)
@@ -126,7 +126,7 @@ func (c *modelCluster) failOverAfterLossBesideDivergedOwner() (ownerID, correctI
 
 func TestCorrectCopySucceedsADivergedOwnerAfterTheOtherIsLost(t *testing.T) {
 	for _, nodeCount := range []int{3, 4} {
-		if ownerID, correctID := newCurrentCluster(t, nodeCount).failOverAfterLossBesideDivergedOwner(); ownerID != correctID {
+		if ownerID, correctID := newSinglePartitionCluster(t, nodeCount).failOverAfterLossBesideDivergedOwner(); ownerID != correctID {
 			t.Errorf("%d nodes: owner %d, expected %d", nodeCount, ownerID, correctID)
 		}
 	}
@@ -236,14 +236,14 @@ func (c *modelCluster) blamesCorrectCopyAfterFailover(epochLag uint64) bool {
 }
 
 func TestMismatchWithThePreviousOwnerBlamesNoCorrectCopy(t *testing.T) {
-	if newCurrentCluster(t, 3).blamesCorrectCopyAfterFailover(1) {
+	if newSinglePartitionCluster(t, 3).blamesCorrectCopyAfterFailover(1) {
 		t.Error("a correct copy is an outlier, expected only the previous owner")
 	}
 }
 
 // Such a report can be a node's latest when the cluster version rises.
 func TestMismatchFromBeforeClusterVersion3BlamesNoCorrectCopy(t *testing.T) {
-	if newCurrentCluster(t, 3).blamesCorrectCopyAfterFailover(0) {
+	if newSinglePartitionCluster(t, 3).blamesCorrectCopyAfterFailover(0) {
 		t.Error("a correct copy is an outlier, expected only the previous owner")
 	}
 }

@@ -23,7 +23,7 @@ func TestReturnOfAReplicaEndsNoExclusionWhileTheOwnerIsDead(t *testing.T) {
 }
 
 func TestEarlierReportOfAReplicaEndsNoExclusion(t *testing.T) {
-	c := newCurrentCluster(t, 3)
+	c := newSinglePartitionCluster(t, 3)
 	p, owner, absent, _ := c.getMembers()
 	absent.reportedAt = -time.Hour
 	c.settle()

@@ -294,7 +294,7 @@ func TestFirstPlacementReplacesANodeThatDies(t *testing.T) {
 
 func TestFailoverEndsIfAStepOutlastsChangeTimeout(t *testing.T) {
 	for delay, timeout := range map[time.Duration]time.Duration{2400 * time.Millisecond: 5 * time.Second, 6 * time.Second: 13 * time.Second} {
-		c := newCurrentCluster(t, 3)
+		c := newSinglePartitionCluster(t, 3)
 		_, owner, _, _ := c.getMembers()
 		c.activationDelay = delay
 		owner.kill()
@@ -304,7 +304,7 @@ func TestFailoverEndsIfAStepOutlastsChangeTimeout(t *testing.T) {
 
 func TestFailoverIsBoundedIfASurvivorsWritesTakeSeconds(t *testing.T) {
 	issue := xfail.Mark(t)
-	c := newCurrentCluster(t, 3)
+	c := newSinglePartitionCluster(t, 3)
 	_, owner, _, _ := c.getMembers()
 	c.activationDelay = 2 * 2300 * time.Millisecond // The running write, and that of the start entry.
 	owner.kill()

@@ -6,18 +6,8 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/controller/state"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
-
-// newCurrentCluster returns a cluster with one partition, at the highest cluster version.
-func newCurrentCluster(t *testing.T, nodeCount int) *modelCluster {
-	c := newSinglePartitionCluster(t, nodeCount)
-	c.restartWithVersion(ids.MaxClusterVersion, c.nodes...)
-	c.expectVersionAfterRaise(ids.MaxClusterVersion, ids.MaxClusterVersion, "every process is upgraded")
-	c.run(10 * time.Second)
-	return c
-}
 
 func TestLossOfACutOwnerNeedsForceBesideAnEmptyDisk(t *testing.T) {
 	c := newSinglePartitionCluster(t, 3)
@@ -57,7 +47,7 @@ func TestSecondOfTwoConcurrentLossesNeedsForce(t *testing.T) {
 }
 
 func TestApplySkipsAnUnforcedSecondLoss(t *testing.T) {
-	c := newCurrentCluster(t, 4)
+	c := newSinglePartitionCluster(t, 4)
 	_, owner, first, _ := c.getMembers()
 	command := &wire.Command{}
 	for _, n := range []*modelNode{owner, first} {
@@ -147,7 +137,7 @@ func TestSecondLossIsAcceptedIfTheCallPrecedesTheReports(t *testing.T) {
 }
 
 func TestSecondOfTwoConcurrentDrainsCountsOnlyWorkingNodes(t *testing.T) {
-	c := newCurrentCluster(t, 5)
+	c := newSinglePartitionCluster(t, 5)
 	c.nodes[4].kill()
 	c.run(3 * time.Second)
 	c.responses = nil

@@ -277,7 +277,7 @@ func TestPlannedOwnerIsAMemberAfterTheMembersChanged(t *testing.T) {
 }
 
 func TestLogProbeCommitsOneCommandAfterItsRevision(t *testing.T) {
-	c := newCurrentCluster(t, 3)
+	c := newSinglePartitionCluster(t, 3)
 	revision := c.mustCall(&wire.AdminRequest{ProbeLog: &wire.ProbeLogRequest{}}).Status.Revision
 	if c.expectNoEpochChange(time.Second); c.index != revision+1 {
 		t.Errorf("last index %d, expected %d", c.index, revision+1)

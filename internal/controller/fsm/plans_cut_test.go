@@ -16,7 +16,7 @@ func (n *modelNode) isActiveMember() bool {
 }
 
 func TestRepairEndsIfTheOwnerCannotReachTheOnlySpareNode(t *testing.T) {
-	c := newCurrentCluster(t, 4)
+	c := newSinglePartitionCluster(t, 4)
 	p, owner, failed, _ := c.getMembers()
 	spare := c.findNonMember(p)
 	c.cut(owner, spare)
@@ -28,7 +28,7 @@ func TestRepairEndsIfTheOwnerCannotReachTheOnlySpareNode(t *testing.T) {
 
 func TestRepairPrefersASpareNodeThatTheOwnerReaches(t *testing.T) {
 	for spareIndex := range 2 {
-		c := newCurrentCluster(t, 5)
+		c := newSinglePartitionCluster(t, 5)
 		_, owner, failed, _ := c.getMembers()
 		cutOff := slices.DeleteFunc(slices.Clone(c.nodes), func(n *modelNode) bool { return n.isActiveMember() })[spareIndex]
 		c.cut(owner, cutOff)
@@ -40,7 +40,7 @@ func TestRepairPrefersASpareNodeThatTheOwnerReaches(t *testing.T) {
 }
 
 func TestDrainEndsIfTheOwnerCannotReachTheOnlySpareNode(t *testing.T) {
-	c := newCurrentCluster(t, 4)
+	c := newSinglePartitionCluster(t, 4)
 	p, owner, leaving, _ := c.getMembers()
 	c.cut(owner, c.findNonMember(p))
 	c.mustCall(newDrain(leaving, true))
@@ -51,7 +51,7 @@ func TestDrainEndsIfTheOwnerCannotReachTheOnlySpareNode(t *testing.T) {
 }
 
 func TestSlowReplicaThatAloneReachesTheLearnerCausesNoHandoverLoop(t *testing.T) {
-	c := newCurrentCluster(t, 4)
+	c := newSinglePartitionCluster(t, 4)
 	p, owner, failed, slow := c.getMembers()
 	slow.setSpeed(delayed, 1000)
 	c.run(c.leader.policy.PinDuration)
@@ -68,7 +68,7 @@ func TestSlowReplicaThatAloneReachesTheLearnerCausesNoHandoverLoop(t *testing.T)
 
 func TestRepairFindsTheSpareNodeThatTheOwnerReachesBesideTwoCuts(t *testing.T) {
 	for reachableIndex := range 3 {
-		c := newCurrentCluster(t, 6)
+		c := newSinglePartitionCluster(t, 6)
 		_, owner, failed, _ := c.getMembers()
 		for index, spare := range slices.DeleteFunc(slices.Clone(c.nodes), (*modelNode).isActiveMember) {
 			if index != reachableIndex {
@@ -131,7 +131,7 @@ func TestBalancingSeldomRetriesACutLinkAndResumesWhenItHeals(t *testing.T) {
 }
 
 func TestShortCutKeepsTheLearner(t *testing.T) {
-	c := newCurrentCluster(t, 5)
+	c := newSinglePartitionCluster(t, 5)
 	p, owner, leaving, _ := c.getMembers()
 	c.transferTime = 10 * time.Second
 	c.mustCall(newDrain(leaving, true))
@@ -143,7 +143,7 @@ func TestShortCutKeepsTheLearner(t *testing.T) {
 }
 
 func TestOwnerThatBecomesSlowInARepairHandsOverIfAnotherSpareNodeExists(t *testing.T) {
-	c := newCurrentCluster(t, 5)
+	c := newSinglePartitionCluster(t, 5)
 	p, owner, failed, fast := c.getMembers()
 	owner.setSpeed(delayed, 1000)
 	c.run(c.leader.policy.PinDuration)
@@ -161,7 +161,7 @@ func TestOwnerThatBecomesSlowInARepairHandsOverIfAnotherSpareNodeExists(t *testi
 }
 
 func TestDrainOfAnOwnerSkipsASpareNodeThatNoReplicaReaches(t *testing.T) {
-	c := newCurrentCluster(t, 5)
+	c := newSinglePartitionCluster(t, 5)
 	_, owner, first, second := c.getMembers()
 	spares := slices.DeleteFunc(slices.Clone(c.nodes), (*modelNode).isActiveMember)
 	c.transferTime = 5 * time.Second
@@ -173,7 +173,7 @@ func TestDrainOfAnOwnerSkipsASpareNodeThatNoReplicaReaches(t *testing.T) {
 }
 
 func TestSilentOwnerIsReplacedOnlyIfARepairCanFollow(t *testing.T) {
-	c := newCurrentCluster(t, 7)
+	c := newSinglePartitionCluster(t, 7)
 	_, owner, failed, _ := c.getMembers()
 	owner.dropsOutbound = true
 	c.expectNoEpochChange(time.Minute)
@@ -181,7 +181,7 @@ func TestSilentOwnerIsReplacedOnlyIfARepairCanFollow(t *testing.T) {
 	c.expectNoEpochChange(25 * time.Second)
 	c.waitUntil(15*time.Second, "the repair", func() bool { return !failed.isActiveMember() })
 
-	c = newCurrentCluster(t, 3)
+	c = newSinglePartitionCluster(t, 3)
 	_, owner, failed, _ = c.getMembers()
 	owner.dropsOutbound = true
 	failed.kill()
@@ -194,7 +194,7 @@ func TestSilenceOfTheOwnerDoesNotPostponeARepair(t *testing.T) {
 		"cut link":     func(owner, replica *modelNode) { owner.cluster.cut(owner, replica) },
 	} {
 		for _, silence := range []time.Duration{4 * time.Second, 20 * time.Second} {
-			c := newCurrentCluster(t, 7)
+			c := newSinglePartitionCluster(t, 7)
 			p, owner, failed, _ := c.getMembers()
 			firstEpoch := p.Info.Active.Number
 			injectFault(owner, failed)
@@ -215,7 +215,7 @@ func TestSilenceOfTheOwnerDoesNotPostponeARepair(t *testing.T) {
 }
 
 func TestSilentOwnerStaysBesideAWorkingReplica(t *testing.T) {
-	c := newCurrentCluster(t, 7)
+	c := newSinglePartitionCluster(t, 7)
 	_, owner, replica, _ := c.getMembers()
 	owner.dropsOutbound = true
 	for range 6 {
@@ -228,7 +228,7 @@ func TestSilentOwnerStaysBesideAWorkingReplica(t *testing.T) {
 
 func TestHandoverReconnectsACutReplicaWithoutASpareNode(t *testing.T) {
 	issue := xfail.Mark(t)
-	c := newCurrentCluster(t, 3)
+	c := newSinglePartitionCluster(t, 3)
 	p, owner, cutOff, linked := c.getMembers()
 	c.cut(owner, cutOff)
 	if c.run(10 * time.Minute); p.Info.Active.Owner != linked.id {
@@ -238,7 +238,7 @@ func TestHandoverReconnectsACutReplicaWithoutASpareNode(t *testing.T) {
 
 func TestSilentReplicaThatIsCutFromItsSilentOwnerIsReplaced(t *testing.T) {
 	issue := xfail.Mark(t)
-	c := newCurrentCluster(t, 7)
+	c := newSinglePartitionCluster(t, 7)
 	_, owner, cutOff, _ := c.getMembers()
 	c.cut(owner, cutOff)
 	owner.dropsOutbound, cutOff.dropsOutbound = true, true
@@ -251,7 +251,7 @@ func TestSilentReplicaThatIsCutFromItsSilentOwnerIsReplaced(t *testing.T) {
 
 func TestStalledReplicaIsReplacedBesideTwoSilentMembers(t *testing.T) {
 	issue := xfail.Mark(t)
-	c := newCurrentCluster(t, 7)
+	c := newSinglePartitionCluster(t, 7)
 	p, owner, stalled, silent := c.getMembers()
 	owner.dropsOutbound, silent.dropsOutbound, stalled.isStalled = true, true, true
 	if c.run(6 * time.Minute); stalled.isActiveMember() {

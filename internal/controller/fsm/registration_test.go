@@ -19,7 +19,7 @@ func TestNodeThatStartsAfterAMajorityLossGetsAHigherIncarnation(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCurrentCluster(t, 3)
+			c := newSinglePartitionCluster(t, 3)
 			_, owner, replica, restarted := c.getMembers()
 			rollBack := c.takeSnapshotForMajorityLoss()
 			for range 5 {
@@ -41,7 +41,7 @@ func TestNodeThatStartsAfterAMajorityLossGetsAHigherIncarnation(t *testing.T) {
 }
 
 func TestLostMoveIsAdoptedAfterAFormerMemberHasRegistered(t *testing.T) {
-	c := newCurrentCluster(t, 4)
+	c := newSinglePartitionCluster(t, 4)
 	p, formerOwner, _, _ := c.getMembers()
 	owner := c.findNonMember(p)
 	rollBack := c.takeSnapshotForMajorityLoss()

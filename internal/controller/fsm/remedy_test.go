@@ -22,7 +22,7 @@ func TestStatusDoesNotAdviseDeclaringRunningNodesLost(t *testing.T) {
 }
 
 func TestRemedyAwaitsTheFirstReportOfANode(t *testing.T) {
-	c := newCurrentCluster(t, 3)
+	c := newSinglePartitionCluster(t, 3)
 	c.nodes[0].dropsOutbound = true
 	c.changeLeader()
 	for _, expected := range []string{"wait a moment", "--lost"} {

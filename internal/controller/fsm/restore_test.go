@@ -11,7 +11,7 @@ import (
 )
 
 func newClusterAwaitingRestore(t *testing.T) *modelCluster {
-	c := newCurrentCluster(t, 3)
+	c := newSinglePartitionCluster(t, 3)
 	for _, m := range []*Machine{c.leader, c.follower} {
 		m.Restore = c.newMachine(state.Identity{RootCount: 1, AwaitsRestore: true}, policy.Policy{}).Restore
 	}

@@ -38,7 +38,7 @@ func TestExclusionWhoseEndWasLostEndsAgain(t *testing.T) {
 
 // newRolledBackCluster returns a cluster of four nodes whose controller has lost the effects of change.
 func newRolledBackCluster(t *testing.T, change func(*modelCluster)) *modelCluster {
-	c := newCurrentCluster(t, 4)
+	c := newSinglePartitionCluster(t, 4)
 	rollBack := c.takeSnapshot()
 	change(c)
 	c.waitUntilHealthy(5 * time.Second)
@@ -87,7 +87,7 @@ func TestLostChangesAreAdoptedWithoutANewEpoch(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCurrentCluster(t, 4)
+			c := newSinglePartitionCluster(t, 4)
 			rollBack := c.takeSnapshot()
 			change(c)
 			c.waitUntilHealthy(5 * time.Second)
@@ -101,7 +101,7 @@ func TestLostChangesAreAdoptedWithoutANewEpoch(t *testing.T) {
 }
 
 func TestEmptyMapIsRebuiltFromTheNodes(t *testing.T) {
-	c := newCurrentCluster(t, 4)
+	c := newSinglePartitionCluster(t, 4)
 	c.splitPartition(1)
 	c.moveToNonMember(3)
 	expected, snapshot := c.listActiveEpochs(), &wire.ControlSnapshot{}
@@ -133,7 +133,7 @@ func TestPartitionWhoseMoveWasLostServesAfterARestart(t *testing.T) {
 }
 
 func TestPartitionWhoseFailoverWasLostServesAfterARestart(t *testing.T) {
-	c := newCurrentCluster(t, 3)
+	c := newSinglePartitionCluster(t, 3)
 	rollBack := c.takeSnapshotForMajorityLoss()
 	c.nodesByID[c.getPartition(1).Info.Active.Owner].kill()
 	c.run(5 * time.Second)
@@ -167,7 +167,7 @@ func TestLostActivationIsAdopted(t *testing.T) {
 		"split": func(*modelCluster) *wire.AdminRequest { return wire.NewSplitRequest(1) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCurrentCluster(t, 4)
+			c := newSinglePartitionCluster(t, 4)
 			c.runUntilBegin(newRequest(c))
 			rollBack := c.takeSnapshot()
 			c.holdsProposals = false
@@ -182,7 +182,7 @@ func TestLostActivationIsAdopted(t *testing.T) {
 }
 
 func TestFailoverIsPromptAfterManyLostHandovers(t *testing.T) {
-	c := newCurrentCluster(t, 3)
+	c := newSinglePartitionCluster(t, 3)
 	rollBack := c.takeSnapshotForMajorityLoss()
 	for index := range 15 {
 		c.mustCall(newMove(c.getPartition(1), c.nodes[index%3]))
@@ -209,7 +209,7 @@ func TestOwnerOfALostMoveIsDrainedBeforeItsRemoval(t *testing.T) {
 }
 
 func TestStatusNamesTheAbsentMemberOfAPendingMove(t *testing.T) {
-	c := newCurrentCluster(t, 4)
+	c := newSinglePartitionCluster(t, 4)
 	p := c.getPartition(1)
 	learner := c.findNonMember(p)
 	c.runUntilBegin(newMove(p, learner))

@@ -7,7 +7,7 @@ import (
 )
 
 func TestNodeIDOfAStoppedNodeIsNotReusedAfterAMajorityLoss(t *testing.T) {
-	c := newCurrentCluster(t, 3)
+	c := newSinglePartitionCluster(t, 3)
 	registerNode := func() *modelNode {
 		c.addNodes(1, 1)
 		n := c.nodes[len(c.nodes)-1]
@@ -38,7 +38,7 @@ func TestFormerMembersDoNotServeAfterARollbackWithEmptyDisks(t *testing.T) {
 
 // testFormerMembersAfterRollback loses the replacement of both replicas, which then return while the present members are cut off.
 func testFormerMembersAfterRollback(t *testing.T, takeSnapshot func(*modelCluster) func(), reportSecondOwner func(string, ...any)) {
-	c := newCurrentCluster(t, 5)
+	c := newSinglePartitionCluster(t, 5)
 	_, owner, first, second := c.getMembers()
 	rollBack := takeSnapshot(c)
 	for _, replica := range []*modelNode{first, second} {

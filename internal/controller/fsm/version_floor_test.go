@@ -22,7 +22,7 @@ func (c *modelCluster) expectFloorAbove(floor, earlierFloor uint64, earlierAt ti
 
 func TestRestoreOfAnAncestorsBackupHasAHigherFloor(t *testing.T) {
 	const ancestorVersion = 7
-	c := newCurrentCluster(t, 3)
+	c := newSinglePartitionCluster(t, 3)
 	// This is beyond 15 successive restores and 100 accepted losses under release 0.3.0.
 	floor, chosenAt := uint64(15<<48+115<<40), c.now
 	for _, isAncestor := range []bool{true, false, false, true, false, true} {
@@ -41,7 +41,7 @@ func TestRestoreOfAnAncestorsBackupHasAHigherFloor(t *testing.T) {
 
 func TestAcceptedLossPassesAnUnreportedEarlierOne(t *testing.T) {
 	for _, isRolledBack := range []bool{false, true} {
-		c := newCurrentCluster(t, 3)
+		c := newSinglePartitionCluster(t, 3)
 		rollBack := c.takeSnapshot()
 		firstFloor, firstAt := c.acceptLossOfAllCopies(c.getPartition(1)), c.now
 		if isRolledBack {
@@ -57,7 +57,7 @@ func TestAcceptedLossPassesAnUnreportedEarlierOne(t *testing.T) {
 
 // The controller returns to the moment at which the loss was begun, and every copy that has served since is lost.
 func TestAcceptedLossThatARollbackResumesHasANewFloor(t *testing.T) {
-	c := newCurrentCluster(t, 3)
+	c := newSinglePartitionCluster(t, 3)
 	for _, n := range c.nodes {
 		n.restartEmpty()
 	}
@@ -98,7 +98,7 @@ func TestVersionFloorNeedsClocksThatAgree(t *testing.T) {
 		"version ahead of the clock": {versionLead: time.Hour, reason: "already ahead"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCurrentCluster(t, 3)
+			c := newSinglePartitionCluster(t, 3)
 			for index, n := range c.nodes {
 				n.clockError = test.nodeErrors[index]
 			}
@@ -137,7 +137,7 @@ func TestAcceptedLossPassesTheUnreportedFloorOfARestore(t *testing.T) {
 }
 
 func TestAcceptedLossRejectsALongerDelayThatItWouldIgnore(t *testing.T) {
-	c := newCurrentCluster(t, 3)
+	c := newSinglePartitionCluster(t, 3)
 	c.acceptLossOfAllCopies(c.getPartition(1))
 	request := c.newAcceptLoss(c.getPartition(1))
 	request.AcceptLoss.Recovery.LeaseDelayMs++

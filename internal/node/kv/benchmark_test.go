@@ -160,7 +160,7 @@ func BenchmarkSnapshot(b *testing.B) {
 	b.Run("write", func(b *testing.B) {
 		b.SetBytes(source.LiveBytes())
 		for b.Loop() {
-			for index, cursor := 0, source.NewCursor(ids.MaxClusterVersion); !cursor.IsClosed(); index++ {
+			for index, cursor := 0, source.NewCursor(); !cursor.IsClosed(); index++ {
 				chunks[index], _ = cursor.Next(chunks[index], 256<<10, 0)
 			}
 		}

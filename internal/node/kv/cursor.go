@@ -74,9 +74,9 @@ type Cursor struct {
 	err                 error
 }
 
-// NewCursor starts a snapshot of the state at AppliedIndex, in a format that the cluster version permits.
+// NewCursor starts a snapshot of the state at AppliedIndex.
 // Several cursors can be open at once.
-func (s *Store) NewCursor(ids.ClusterVersion) *Cursor {
+func (s *Store) NewCursor() *Cursor {
 	s.FinishSplit()
 	cursor := &Cursor{store: s, version: s.version, contentHash: s.getContentHash()}
 	cursor.history = historyCursor{version: s.version, unreadLogCount: eventLogCount}
@@ -98,7 +98,7 @@ func (s *Store) NewCursor(ids.ClusterVersion) *Cursor {
 
 // NewScrubCursor returns a cursor whose only result is Err. It saves no items, so its chunks are no snapshot.
 func (s *Store) NewScrubCursor() *Cursor {
-	cursor := s.NewCursor(ids.MaxClusterVersion)
+	cursor := s.NewCursor()
 	cursor.isScrub, cursor.history = true, historyCursor{}
 	return cursor
 }

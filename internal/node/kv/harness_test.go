@@ -192,7 +192,7 @@ func (o *testOwner) resign() { o.evaluator.Close(func(CallRef, ids.Version) {}) 
 // copyStore loads a snapshot of source, taken at sourceNow, on a copy whose clock is at 0.
 func copyStore(t reporter, source *Store, sourceNow time.Duration, hashes routing.Range, keepsRemainingTTL bool) *Store {
 	t.Helper()
-	cursor, loader := source.NewCursor(ids.MaxClusterVersion), NewLoader(hashes, keepsRemainingTTL)
+	cursor, loader := source.NewCursor(), NewLoader(hashes, keepsRemainingTTL)
 	var chunk []byte
 	for !cursor.IsClosed() {
 		chunk, _ = cursor.Next(chunk, 64<<10, sourceNow)

@@ -44,7 +44,7 @@ func TestSnapshotHasEveryEventThatItsSourceKeeps(t *testing.T) {
 			owner.writeEachEventType(random)
 		}
 		hashes, chunkBytes := []routing.Range{allHashes, childRanges[0]}[random.IntN(2)], 1+random.IntN(4000)
-		cursor, loader := owner.store.NewCursor(ids.MaxClusterVersion), NewLoader(hashes, true)
+		cursor, loader := owner.store.NewCursor(), NewLoader(hashes, true)
 		for !cursor.IsClosed() {
 			chunk, _ := cursor.Next(nil, chunkBytes, owner.now)
 			requireNoError(t, loader.Add(chunk, 0))
@@ -76,7 +76,7 @@ func TestSkippedHistoryLeavesNoGap(t *testing.T) {
 		owner.writeEachEventType(random)
 	}
 	for skipIndex := range 60 {
-		cursor, loader := owner.store.NewCursor(ids.MaxClusterVersion), NewLoader(allHashes, true)
+		cursor, loader := owner.store.NewCursor(), NewLoader(allHashes, true)
 		for index := 0; !cursor.IsClosed(); index++ {
 			if index == skipIndex {
 				cursor.SkipHistory()
@@ -110,7 +110,7 @@ func loadFirstSnapshotFormat(t *testing.T, owner *testOwner) *Store {
 	} {
 		header = binary.AppendUvarint(header, field)
 	}
-	cursor, loader := source.NewCursor(ids.MinClusterVersion), NewRecoveryLoader()
+	cursor, loader := source.NewCursor(), NewRecoveryLoader()
 	cursor.saved.pop()
 	cursor.history = historyCursor{}
 	items, _ := cursor.Next(nil, 1<<20, owner.now)

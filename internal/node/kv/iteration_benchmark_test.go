@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/ids"
 )
 
 // iterationLength is the number of requests or entries that a node prefetches and then handles together.
@@ -133,7 +132,7 @@ func BenchmarkIterations(b *testing.B) {
 		var chunk []byte
 		for b.Loop() {
 			for _, store := range d.replicas {
-				for cursor := store.NewCursor(ids.MaxClusterVersion); !cursor.IsClosed(); {
+				for cursor := store.NewCursor(); !cursor.IsClosed(); {
 					chunk, _ = cursor.Next(chunk, 128<<10, d.now)
 				}
 			}

@@ -303,7 +303,7 @@ func (m *machine) checkVersionsRise() {
 
 func (m *machine) startTransfer() {
 	if len(m.transfers) < 3 {
-		m.transfers = append(m.transfers, transfer{m.store.NewCursor(ids.MaxClusterVersion), NewLoader(choose(m, allHashes, childRanges[0], childRanges[1]), true)})
+		m.transfers = append(m.transfers, transfer{m.store.NewCursor(), NewLoader(choose(m, allHashes, childRanges[0], childRanges[1]), true)})
 	}
 }
 

@@ -32,7 +32,7 @@ func TestLargeResultsEvictNoOtherOutcome(t *testing.T) {
 			medium, large := owner.commitReadOf("{t}medium", budgetBytes), owner.commitReadOf("{t}large", budgetBytes)
 
 			// A snapshot from before the evictions, and the later entries, must give the same state as one from after them.
-			cursor, loader := owner.store.NewCursor(ids.MaxClusterVersion), NewLoader(allHashes, true)
+			cursor, loader := owner.store.NewCursor(), NewLoader(allHashes, true)
 			var latest *api.Request
 			for range maxOutcomeDetailBytes/api.MaxValueBytes + 1 {
 				latest = owner.commitReadOf("{t}large", budgetBytes)

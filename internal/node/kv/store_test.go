@@ -58,7 +58,7 @@ func FuzzApplyRejectsOrAppliesWholeEntry(f *testing.F) {
 
 func FuzzLoaderRejectsDamagedContent(f *testing.F) {
 	source := newSampleOwner(f).store
-	chunk, _ := source.NewCursor(ids.MaxClusterVersion).Next(nil, 1<<20, 0)
+	chunk, _ := source.NewCursor().Next(nil, 1<<20, 0)
 	addMutations(chunk, func(mutated []byte) { f.Add(mutated) })
 	f.Fuzz(func(t *testing.T, chunk []byte) {
 		loader := NewLoader(allHashes, true)
@@ -81,7 +81,7 @@ func TestApplyRejectsAGap(t *testing.T) {
 }
 
 func TestLoaderRejectsAnotherRangeAndANewerFormat(t *testing.T) {
-	sibling, _ := New(childRanges[1]).NewCursor(ids.MaxClusterVersion).Next(nil, 1000, 0)
+	sibling, _ := New(childRanges[1]).NewCursor().Next(nil, 1000, 0)
 	for expected, chunk := range map[string][]byte{"does not include": sibling, "format 3": {byte(itemHeader), snapshotFormat + 1}} {
 		if err := NewLoader(childRanges[0], false).Add(chunk, 0); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Add(%x): error %v, expected one with %q", chunk, err, expected)
@@ -91,7 +91,7 @@ func TestLoaderRejectsAnotherRangeAndANewerFormat(t *testing.T) {
 
 func TestSplitAbortsCursors(t *testing.T) {
 	store := New(allHashes)
-	first, second := store.NewCursor(ids.MaxClusterVersion), store.NewCursor(ids.MaxClusterVersion)
+	first, second := store.NewCursor(), store.NewCursor()
 	store.Split(childRanges[0], childRanges[1])
 	requireEqual(t, "cursors are closed", first.IsClosed() && second.IsClosed(), true)
 }
@@ -141,7 +141,7 @@ func TestSteadyGetsAndRenewalsDoNotAllocate(t *testing.T) {
 }
 
 func TestRecoveryLoaderAdoptsTheSnapshotsRange(t *testing.T) {
-	chunk, _ := New(childRanges[1]).NewCursor(ids.MaxClusterVersion).Next(nil, 1000, 0)
+	chunk, _ := New(childRanges[1]).NewCursor().Next(nil, 1000, 0)
 	loader := NewRecoveryLoader()
 	requireNoError(t, loader.Add(chunk, 0))
 	store, err := loader.Finish()
