@@ -323,7 +323,7 @@ type NodeChange struct {
 	IsLost      bool                   `protobuf:"varint,5,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
 	// From cluster version 3 on, is_lost applies without is_forced only if no other member of the node's partitions is removed.
 	IsForced bool `protobuf:"varint,6,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
-	// is_retiring accompanies is_draining, from cluster version 3 on. The leader removes the node once it holds no copy.
+	// is_retiring accompanies is_draining. The leader removes the node once it holds no copy.
 	IsRetiring    bool `protobuf:"varint,7,opt,name=is_retiring,json=isRetiring,proto3" json:"is_retiring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -428,15 +428,15 @@ type PartitionChange struct {
 	// exclusion replaces that of the PartitionInfo, and ends_exclusion removes it. Neither applies if there is a target.
 	Exclusion     *Exclusion `protobuf:"bytes,10,opt,name=exclusion,proto3" json:"exclusion,omitempty"`
 	EndsExclusion bool       `protobuf:"varint,11,opt,name=ends_exclusion,json=endsExclusion,proto3" json:"ends_exclusion,omitempty"`
-	// is_rolled_back sets that of the PartitionRecord. It needs cluster version 3.
+	// is_rolled_back sets that of the PartitionRecord.
 	IsRolledBack bool `protobuf:"varint,12,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
-	// If sets_mismatched_members is set, mismatched_members replaces that of the PartitionRecord. It needs cluster version 3.
+	// If sets_mismatched_members is set, mismatched_members replaces that of the PartitionRecord.
 	SetsMismatchedMembers bool     `protobuf:"varint,13,opt,name=sets_mismatched_members,json=setsMismatchedMembers,proto3" json:"sets_mismatched_members,omitempty"`
 	MismatchedMembers     []uint32 `protobuf:"varint,14,rep,packed,name=mismatched_members,json=mismatchedMembers,proto3" json:"mismatched_members,omitempty"`
 	// recovers_split replaces a record that is_rolled_back by its children, which the members already have.
 	RecoversSplit bool `protobuf:"varint,15,opt,name=recovers_split,json=recoversSplit,proto3" json:"recovers_split,omitempty"`
 	// may_lack_epoch sets the owner_incarnation of the record's epochs to 0, and voids the confirmation of its exclusion.
-	// No single reply then completes the next seal. It needs cluster version 3.
+	// No single reply then completes the next seal.
 	MayLackEpoch  bool `protobuf:"varint,16,opt,name=may_lack_epoch,json=mayLackEpoch,proto3" json:"may_lack_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

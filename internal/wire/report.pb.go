@@ -104,15 +104,14 @@ type Report struct {
 	MemoryBytes uint64        `protobuf:"varint,9,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	DiskBytes   uint64        `protobuf:"varint,10,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	IsOverQuota bool          `protobuf:"varint,11,opt,name=is_over_quota,json=isOverQuota,proto3" json:"is_over_quota,omitempty"`
-	// max_cluster_version is as in Register. The registry cannot hold it, because a version 1 member would drop it.
-	MaxClusterVersion uint32 `protobuf:"varint,12,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	// responsiveness is absent from the reports of version 0.1.0.
-	Responsiveness *Responsiveness `protobuf:"bytes,15,opt,name=responsiveness,proto3" json:"responsiveness,omitempty"`
+	// max_cluster_version is as in Register.
+	MaxClusterVersion uint32          `protobuf:"varint,12,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	Responsiveness    *Responsiveness `protobuf:"bytes,15,opt,name=responsiveness,proto3" json:"responsiveness,omitempty"`
 	// restore is the latest state that the node knows, from which the controller recovers a lost one.
 	Restore *RestoreState `protobuf:"bytes,16,opt,name=restore,proto3" json:"restore,omitempty"`
 	// stalled_peers are reachable, share a partition with the node, and say that their disks are stalled.
 	StalledPeers []uint32 `protobuf:"varint,17,rep,packed,name=stalled_peers,json=stalledPeers,proto3" json:"stalled_peers,omitempty"`
-	// probed_revision is that of the last MapUpdate whose requests_disk_probe the node has fulfilled. Nodes before 0.3.0 omit it.
+	// probed_revision is that of the last MapUpdate whose requests_disk_probe the node has fulfilled.
 	ProbedRevision *uint64 `protobuf:"varint,19,opt,name=probed_revision,json=probedRevision,proto3,oneof" json:"probed_revision,omitempty"`
 	// removed_digest is the sum of ids.Node.Hash over the removed nodes that the node knows.
 	RemovedDigest uint64 `protobuf:"fixed64,20,opt,name=removed_digest,json=removedDigest,proto3" json:"removed_digest,omitempty"`
