@@ -211,7 +211,7 @@ func TestRolesAndPrefixesAreEnforcedOnEachInterface(t *testing.T) {
 			expectDenial(t, "condition", getError(store.Commit(c.ctx, client.NewTransaction().IfAbsent("b/{t}").Put("a/{t}", nil))), "may not read")
 			expectDenial(t, "operation", getError(store.Commit(c.ctx, client.NewTransaction().Put("a/{t}", nil).Get("b/{t}"))), "may not read")
 			expectDenial(t, "RevokeLease", getError(store.RevokeLease(c.ctx, "a/key")), "role client")
-			raise := &api.Request{Operation: api.Operation_OPERATION_RAISE_VERSION, Partition: 16, AfterVersion: 1 << 40}
+			raise := &api.Request{Operation: api.Operation_OPERATION_RAISE_VERSION, Partition: 16, LeaseDelayMs: new(uint64(0))}
 			expectDenial(t, "RAISE_VERSION", getError(store.Do(c.ctx, raise)), "role client")
 		}
 		expectDenial(t, "a monitor's Get", getError(monitor.client.Get(c.ctx, "a/key")), "role monitor")
