@@ -21,9 +21,15 @@ const (
 	observationTime = 5 * time.Second
 )
 
-// nodeCapacities holds the calls a second that each node sustains in two and in three zones of four nodes, at a slowdown
-// of 1. They are BenchmarkPeakCapacity's for release 0.3.0's load control, and fixed so that all versions get the same load.
-var nodeCapacities = map[int]float64{zoneCount - 1: 37_500, zoneCount: 32_000}
+// getNodeCapacity returns the calls a second that each node sustains in zones of four nodes, multiplied by slowdown.
+// The values are BenchmarkPeakCapacity's at slowdowns of 10 and 100, with release 0.3.0's load control. They are fixed,
+// so that all versions get the same load.
+func getNodeCapacity(slowdown float64, usedZoneCount int) float64 {
+	if slowdown <= 10 {
+		return map[int]float64{zoneCount - 1: 45_000, zoneCount: 40_000}[usedZoneCount]
+	}
+	return map[int]float64{zoneCount - 1: 37_500, zoneCount: 32_000}[usedZoneCount]
+}
 
 // peakOptions sizes a scenario at peak load.
 type peakOptions struct {
@@ -87,7 +93,8 @@ func (s *simulation) startPeak(options peakOptions, usedZoneCount, survivingZone
 	for index, m := range s.nodes {
 		m.site, m.costs = p.zones[index%usedZoneCount], &p.costs
 	}
-	rate := options.loadShare * nodeCapacities[survivingZoneCount] * float64(survivingZoneCount*options.nodesPerZone) / options.slowdown
+	capacity := getNodeCapacity(options.slowdown, survivingZoneCount) * float64(survivingZoneCount*options.nodesPerZone)
+	rate := options.loadShare * capacity / options.slowdown
 	p.peakWorkload = s.newPeakWorkload(options, cmp.Or(options.workerCount, int(rate/callsPerWorkerSecond)), p.clientSite)
 	s.waitUntilHealthy()
 	s.runFor(time.Second - s.now%time.Second)

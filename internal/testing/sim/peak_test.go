@@ -108,6 +108,9 @@ func runCapacityTrial(t testing.TB, options peakOptions, usedZoneCount int) (tri
 func BenchmarkPeakCapacity(b *testing.B) {
 	for _, usedZoneCount := range []int{zoneCount - 1, zoneCount} {
 		b.Run(fmt.Sprintf("zones=%d", usedZoneCount), func(b *testing.B) {
+			if *peakWorkerCount != 0 {
+				b.Fatalf("-workers is %d, expected 0, because the trials vary the load", *peakWorkerCount)
+			}
 			for b.Loop() {
 				for options := getPeakOptions(); ; options.loadShare += 0.05 {
 					trial := runCapacityTrial(b, options, usedZoneCount)
