@@ -207,7 +207,9 @@ func (c *client) checkEpoch(address string, response *api.Response) {
 // resetConnections fails all of the client's connections. Requests in flight still arrive.
 func (c *client) resetConnections() {
 	for _, address := range slices.Sorted(maps.Keys(c.connections)) {
-		c.connections[address].fail(true, syscall.ECONNRESET)
+		if current := c.connections[address]; current != nil { // The client can close it on an earlier failure.
+			current.fail(true, syscall.ECONNRESET)
+		}
 	}
 }
 
