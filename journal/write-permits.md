@@ -88,6 +88,7 @@ A contended put now takes three round trips instead of two. The always-ordered l
 
 - A write with a permit stores an outcome for 11 minutes, as any idempotency key does. The 27 s outcomes of request IDs are far smaller, but then a permit's repetition would be
   unknown after 20 s. Frequent renewals should use `if_version`, as the load generator now does.
+- A caller that has no permit from an earlier answer pays a second round trip. In one run of `bench/features interfaces`, a gRPC put took 1.65 ms, against 0.80 ms for an acquisition.
 - Each removal, and each write that finds no key or fails its condition, inserts into a map on the owner. This was not measured.
 
 ## The upgrade

@@ -41,7 +41,7 @@ func (c call) getLeaseArguments() []string {
 		opRenew:     {"lease", "renew", c.key, token, "--value", string(c.value)},
 		opGetLeader: {"lease", "get", c.key},
 		opRelease:   {"lease", "release", c.key, token},
-		opRevoke:    {"lease", "revoke", c.key},
+		opRevoke:    {"lease", "revoke", "--immediate", c.key},
 		opLock:      {"lock", c.key, "--", "sh", "-c", `printf '{"version":"%s"}' "$EPOCHKV_TOKEN"`},
 	}[c.operation]
 }

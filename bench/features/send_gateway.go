@@ -13,11 +13,15 @@ import (
 	"strconv"
 	"strings"
 
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/epochkv/epochkv/api"
 )
+
+// unorderedHeader is for BatchRenew, whose elements all write one key. Every other write gets a permit from its first attempt.
+const unorderedHeader = "Epochkv-Unordered"
 
 // newMessages returns the request of c, an empty response, and the HTTP path that takes them as JSON.
 func (c call) newMessages() (request, response proto.Message, path string) {
@@ -49,7 +53,7 @@ func (c call) newMessages() (request, response proto.Message, path string) {
 	case opRelease:
 		return &api.ReleaseLeaseRequest{Key: c.key, Token: c.token}, &api.Entry{}, "lease/release"
 	case opRevoke:
-		return &api.RevokeLeaseRequest{Key: c.key}, &api.Entry{}, "lease/revoke"
+		return &api.RevokeLeaseRequest{Key: c.key, Immediate: true}, &api.Entry{}, "lease/revoke"
 	default:
 		return &api.LockRequest{Key: c.key, Holder: holder, Value: c.value}, &api.Entry{}, "lock"
 	}
@@ -85,6 +89,9 @@ func toAnswer(response proto.Message) (result answer) {
 
 func (e *environment) sendGRPC(ctx context.Context, c call) (answer, error) {
 	request, response, _ := c.newMessages()
+	if c.operation == opBatchRenew {
+		ctx = metadata.AppendToOutgoingContext(ctx, unorderedHeader, "true")
+	}
 	if c.operation != opWatch {
 		err := e.gateway.Invoke(ctx, "/epochkv.v1.Store/"+string(c.operation), request, response)
 		return toAnswer(response), err
@@ -139,6 +146,9 @@ func (e *environment) exchangeHTTP(ctx context.Context, method, path string, bod
 		return answer{}, err
 	}
 	request.Header.Set("Content-Type", "application/json")
+	if path == "/v1/batch/renew" {
+		request.Header.Set(unorderedHeader, "true")
+	}
 	response, err := e.httpClient.Do(request)
 	if err != nil {
 		return answer{}, err

@@ -60,7 +60,7 @@ func (c call) newOperation() client.Operation {
 	case opRelease:
 		return client.OpRelease(c.key, c.token)
 	case opRevoke:
-		return client.OpRevoke(c.key)
+		return client.OpRevoke(c.key, client.Immediately())
 	default:
 		return client.OpGet(c.key)
 	}
