@@ -200,6 +200,8 @@ var alterations = []struct {
 	{"release event is missing", "watch-gap", func(f *fixture) {
 		f.Watches[0] = &trace.Watch{Key: "p/leases/{y}/lease", Events: []trace.Event{newEvent("ACQUIRE", "p/leases/{y}/lease", "", 1), newEvent("ACQUIRE", "p/leases/{y}/lease", "", 2)}}
 	}},
+	{"lease ends twice without a revocation", "watch-gap", repeatEndEvent(leaseKey, 23, 2)},
+	{"revoked lease ends three times", "watch-gap", repeatEndEvent(revokedKey, 70, 3)},
 	{"events are reversed", "watch-order", func(f *fixture) { slices.Reverse(f.Watches[0].Events) }},
 	{"event is repeated", "watch-order", func(f *fixture) { f.Watches[0].Events = append(f.Watches[0].Events, f.Watches[0].Events[4]) }},
 	{"event of a failed write", "watch-source", func(f *fixture) { f.Watches[0].Events[0].Record.Value = "v3" }},
@@ -244,6 +246,26 @@ func TestCorrectTraceHasNoViolation(t *testing.T) {
 	f := newFixture()
 	if violations := Check(f.Trace, nil).Violations; len(violations) > 0 {
 		t.Errorf("violations %v, expected none", violations)
+	}
+}
+
+// repeatEndEvent replaces the first watch by one with count RELEASE events of a lease.
+func repeatEndEvent(key string, token uint64, count uint64) func(*fixture) {
+	return func(f *fixture) {
+		f.Watches[0] = &trace.Watch{} // Without a key, only the sequence of its events is checked.
+		for index := range count {
+			event := newEvent("RELEASE", key, "", token+1+index)
+			event.Record.Token = token
+			f.Watches[0].Events = append(f.Watches[0].Events, event)
+		}
+	}
+}
+
+func TestRevokedLeaseMayEndTwice(t *testing.T) {
+	f := newFixture()
+	repeatEndEvent(revokedKey, 70, 2)(f)
+	if rules := f.getViolatedRules(); len(rules) > 0 {
+		t.Errorf("violated rules %v, expected none", rules)
 	}
 }
 
