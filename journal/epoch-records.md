@@ -76,3 +76,17 @@ outdated nodes among one partition's members, and often hiding all others, raise
 A change has three witnesses: the controller, and two members. If the controller and one of them both forget it, the restarted member restores an outdated
 promise, and can form a quorum with the third member. Closing that needs a restarted member to hear from both others, which would undo
 [exclusions](absent-member.md), and stop a partition at every reboot beside an absent node.
+
+## Measurements
+
+The simulator's time until the next activation, with 0.5 ms messages and 1 ms disks, over 150 seeds. A handover and a move count from their Begin.
+
+| Change | 0.3.0: median, maximum | With records |
+|---|---|---|
+| The owner is killed | 9.8 ms, 18.5 ms | 9.9 ms, 20.7 ms |
+| The owner loses power | 505 ms, 521 ms | 505 ms, 521 ms |
+| Handover | 6.2 ms, 14.6 ms | 6.2 ms, 15.7 ms |
+| Move | 6.5 ms, 18.2 ms | 6.6 ms, 16.6 ms |
+| The owner reboots beside an excluded replica | 23.7 ms, 41.5 ms | 24.6 ms, 53.1 ms |
+
+The cost of the larger reports to the controller's leader was not measured.
