@@ -209,7 +209,14 @@ func runSupersededFirstPlacement(s *simulation) {
 
 // runLostSplitKnownToOutsider loses a split that has reached no member, but another node and its client.
 func runLostSplitKnownToOutsider(s *simulation) {
-	s.config.nodeCount, s.config.partitionCount, s.config.policy.MaxSharedPartitions = 4, 1, s.drawInt(0, 1)
+	forwarded, _ := s.loseSplitKnownToOutsider(s.drawInt(0, 1))
+	s.runFor(3 * time.Second)
+	s.requireAnswer(forwarded, newGetRequest(probeKey))
+	s.endRollbacks()
+}
+
+func (s *simulation) loseSplitKnownToOutsider(maxSharedPartitions int) (forwarded *client, outsider *machine) {
+	s.config.nodeCount, s.config.partitionCount, s.config.policy.MaxSharedPartitions = 4, 1, maxSharedPartitions
 	s.startCluster()
 	s.backUpControllers()
 	members, outsider := s.getMembers(s.getTarget()), s.findOutsider()
@@ -220,7 +227,7 @@ func runLostSplitKnownToOutsider(s *simulation) {
 		}
 	}
 	s.runFor(100 * time.Millisecond)
-	forwarded := s.addClientWith([]string{outsider.address}, true)
+	forwarded = s.addClientWith([]string{outsider.address}, true)
 	forwarded.startCall(newGetRequest(probeKey), time.Second)
 	s.runFor(100 * time.Millisecond)
 	s.require(s.getTarget().Partition > 1, "the map has %v, expected a child", s.getTarget())
@@ -228,7 +235,5 @@ func runLostSplitKnownToOutsider(s *simulation) {
 		m.cutPower(time.Second)
 	}
 	s.rollBackControllers(s.controllers, false)
-	s.runFor(3 * time.Second)
-	s.requireAnswer(forwarded, newGetRequest(probeKey))
-	s.endRollbacks()
+	return forwarded, outsider
 }

@@ -1,0 +1,63 @@
+//go:build !race
+
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/testing/xfail"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+func TestNodeWhoseLostIncarnationOnlyItsPeersKnowKeepsRunning(t *testing.T) {
+	t.Parallel()
+	issue := xfail.Mark(t)
+	err := Run(Scenario{run: func(s *simulation) {
+		s.startCluster()
+		s.backUpControllers()
+		_, restarted, _ := s.getTargetMembers()
+		restarted.kill(indefinitely)
+		// Each leader's skip raises the incarnations of the history that is lost.
+		for range 8 {
+			s.findLeader().kill(100 * time.Millisecond)
+			s.runFor(2 * time.Second)
+			s.waitForNextEpoch(func() { s.getOwner(s.getTarget()).kill(time.Millisecond) })
+		}
+		s.observer.onMessage = func(to *machine, envelope *wire.Envelope) {
+			if to == restarted && envelope.RegisterReply.GetIncarnation() != 0 {
+				s.observer.onMessage = nil
+				s.schedule(0, func() { restarted.kill(indefinitely) })
+			}
+		}
+		restarted.start()
+		s.runFor(2 * time.Second)
+		peers := getEndpoints(filter(s.nodes, func(m *machine) bool { return m != restarted }))
+		s.cutLinks(peers, getEndpoints(s.controllers), 5*time.Second)
+		s.rollBackControllers(s.controllers, false)
+		restarted.start()
+		s.runFor(5 * time.Second)
+		s.endRollbacks()
+	}}, 1, nil).Err
+	if err != nil && strings.Contains(err.Error(), "another process has registered") {
+		issue.Errorf("%v, expected that the only process of the node keeps running", err)
+	} else if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestClientThatAloneKnowsALostSplitIsServed(t *testing.T) {
+	issue := xfail.Mark(t)
+	runWithTwoSeeds(t, func(s *simulation) {
+		forwarded, outsider := s.loseSplitKnownToOutsider(0)
+		outsider.kill(time.Millisecond)
+		s.runFor(3 * time.Second)
+		if forwarded.countUnanswered(newGetRequest(probeKey)) > 0 {
+			issue.Errorf("%s got no answer, expected it to return to the parent's route", forwarded.name)
+		}
+		s.endRollbacks()
+		// The final checks need every client to be served.
+		s.splitTarget()
+	})
+}
