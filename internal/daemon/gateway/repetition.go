@@ -72,12 +72,12 @@ func coverEarlierAttempts(err error) error {
 }
 
 func (s *service) ResolveWrite(ctx context.Context, request *api.ResolveWriteRequest) (*api.Resolution, error) {
-	if request.GetIdempotencyKey() == "" || request.Permit == "" {
-		return nil, newInvalidError("expected the idempotency_key and the permit of the write")
-	}
 	call := newKeyCall(request, nil, &api.Request{Operation: api.Operation_OPERATION_RESOLVE})
 	if err := call.prepareRequest(ctx); err != nil {
 		return nil, err
+	}
+	if request.GetIdempotencyKey() == "" || request.Permit == "" {
+		return nil, newInvalidError("expected the idempotency_key and the permit of the write")
 	}
 	if call.missingProof != "" {
 		return nil, newInvalidError("%s", call.missingProof)
