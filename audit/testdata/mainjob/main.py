@@ -30,7 +30,9 @@ def run_worker(client: epochkv.Client, key: str, stop: threading.Event) -> int:
 def main() -> None:
     stop = threading.Event()
     with epochkv.Client(sys.argv[1]) as client, ThreadPoolExecutor(WORKER_COUNT) as pool:
-        workers = [pool.submit(run_worker, client, f"python/{os.getpid()}/{index}", stop) for index in range(WORKER_COUNT)]
+        workers = [
+            pool.submit(run_worker, client, f"python/{os.getpid()}/{index}", stop) for index in range(WORKER_COUNT)
+        ]
         sys.stdin.read()
         stop.set()
         print(sum(worker.result() for worker in workers))
