@@ -67,7 +67,7 @@ In the last two runs, a failed disk was `chattr +i` on its files. Each machine l
 |---|---|
 | After an operator's move, a partition kept two copies in one rack for minutes. Two losses of that rack stopped it for 17 and 40 s. | Fixed: the move's pin had blocked diversity. |
 | The controller lost its majority during an automatic handover, and later during a move. The partitions waited 30 and 34 s, and the load lost 938 and 299 leases. | Postponing changes only narrowed it. Fixed by [provisional service](provisional-service.md): in 11 outages during bursts, the longest wait was 0.75 s. |
-| On `abe0b8b`, `node remove` found no leader for 12 s, although three of five members were healthy. Repeated with a killed owner, that was two defects, each without a failover for the whole cut of 20 s: a leader that the surviving copies cannot reach, and a leader whose majority includes a stalled disk. | [Fixed](../docs/operations/controller.md#partial-cuts). Eight variants failed before, and wait at most 1.8 s now. |
+| On `abe0b8b`, `node remove` found no leader for 12 s, although three of five members were healthy. Repeated with a killed owner, that was two defects, each without a failover for the whole cut of 20 s: a leader that the surviving copies cannot reach, and a leader whose majority includes a stalled disk. | [Fixed](../docs/internals/controller.md#partial-cuts). Eight variants failed before, and wait at most 1.8 s now. |
 | One of 100,000 simulator seeds on `cc30813` placed no partition. A node that was drained before the first placement did not count as registered. | Fixed |
 | A watch cursor from before a move to a node without a copy gets `HISTORY_LOST`, if the partition had a write in between. | Documented |
 | Deletes do not always make room under a quota at once: a put can be refused just after them. It succeeded within 22 ms in 40 trials. | The documentation and its test were changed to "within a second"; the system is unchanged. |

@@ -27,7 +27,7 @@ The [independent audit](independent-audit.md) hit this gap. It killed three of f
 handovers to balance owners. One was never activated, and its partition refused requests for the 30 s of the outage. The failures did not cause the handovers: an
 operator's move had just taken a partition from one node, and the next planning round evened that out. But the leader had seen two resets and ignored them.
 
-It now [postpones planned changes](../docs/operations/controller.md#planned-changes-during-failures) for 2 s after an election or a voter's failure. That only delays a proposal, so it touches no safety rule.
+It now [postpones planned changes](../docs/internals/controller.md#planned-changes-during-failures) for 2 s after an election or a voter's failure. That only delays a proposal, so it touches no safety rule.
 The simulator's `staggered-outage` fails without it. We rejected two alternatives:
 
 - No planned change with a bare majority. A group of three with one member down would never repair or drain.

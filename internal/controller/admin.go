@@ -173,10 +173,8 @@ func (m *Member) bootstrap(request *wire.GroupRequest) (waitingFor string, err e
 		}
 	}
 	genesis := m.store.state.Membership.Genesis
-	if genesis.GroupGeneration != 0 {
-		return "", fmt.Errorf("controller %q already belongs to the recovered cluster %016x", m.config.Name, genesis.ClusterId)
-	}
-	if genesis.RootCount != request.RootCount || genesis.InitialNodeCount != request.InitialNodeCount {
+	// A recovered group does not know the initial node count.
+	if genesis.RootCount != request.RootCount || genesis.GroupGeneration == 0 && genesis.InitialNodeCount != request.InitialNodeCount {
 		return "", fmt.Errorf("controller %q already belongs to cluster %016x, which was created with %d partitions and %d nodes",
 			m.config.Name, genesis.ClusterId, genesis.RootCount, genesis.InitialNodeCount)
 	}

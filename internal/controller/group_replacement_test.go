@@ -94,6 +94,7 @@ func TestRecoveryFormsOneGroupThatSurvivesRestarts(t *testing.T) {
 				}
 				lastGeneration, node.GroupGeneration = generation, generation
 				c.completeOperation(newRecoverRequest())
+				c.completeOperation(newBootstrapRequest())
 				for _, h := range c.hosts {
 					h.losePower()
 					h.start()

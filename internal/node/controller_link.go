@@ -177,3 +177,13 @@ func (l *controllerLink) admitQuery(id routing.Partition, self ids.Node, now tim
 func isFromController(envelope *wire.Envelope) bool {
 	return len(envelope.MapUpdate.GetControllerAddresses()) > 0 || envelope.LeaderHint != nil || envelope.AsksForRegistry
 }
+
+// notifyReplacedGroup tells the members of an earlier group that there is a later one, if hint is their leader's search
+// for its nodes. hint can be nil.
+func (n *Node) notifyReplacedGroup(hint *wire.LeaderHint) {
+	if hint.GetIsUnsolicited() {
+		for _, address := range hint.ControllerAddresses {
+			n.sendEnvelope(address, &wire.Envelope{GroupGeneration: n.registry.groupGeneration})
+		}
+	}
+}

@@ -127,6 +127,7 @@ func (n *Node) HandleMessage(payload []byte) error {
 	case message != nil:
 		return n.handleNodeItems(message)
 	case isFromController(envelope) && !n.registry.admitGeneration(envelope.GroupGeneration):
+		n.notifyReplacedGroup(envelope.LeaderHint)
 	case envelope.AsksForRegistry:
 		n.registry.isRequested, n.controller.isAwaitingAnswer = true, false
 		n.requestReport()

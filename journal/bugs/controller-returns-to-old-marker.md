@@ -28,3 +28,9 @@ A backup of a directory together with its marker, from the member's present gene
 ## Cost
 
 One round trip after a crash. In a group of five, a member that reaches only the leader needs [a relay](restarted-follower-needs-a-second-peer.md). New fields in the state and the messages, which earlier releases ignore.
+
+## Outcome
+
+A restore together with the marker still loses Raft commits, since it equals a crash. It no longer loses a write or starts a second owner: the leader
+[takes the lost changes from the nodes](../controller-recovery.md). `TestDirectoryThatIsRestoredWithItsMarkerLosesNoCommit` asked for the impossible, and the simulator's
+`restored-controller-marker` and a test of the member that has the lost commits replace it.

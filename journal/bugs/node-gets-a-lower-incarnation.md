@@ -36,3 +36,8 @@ The skip alone made the owner of a lost move delete its copy, which the third te
 The ID of a stopped node can still pass to another, which its peers take for a restart with an empty disk. Nothing is skipped if the members do not detect their loss.
 In one run of that reuse on real processes, after three lost moves to the stopped node, every key kept its last value through a rolling restart.
 `TestNodeIDOfAStoppedNodeIsNotReusedAfterAMajorityLoss` is the expected failure for the reuse.
+
+## Outcome
+
+From cluster version 4 on, a node's ID is a hash of its name, each leader skips a random number of revisions, and the leader adopts lost registrations from the nodes.
+The expected failure passes. See [the decision](../controller-recovery.md).
