@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/storage/vfs"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -209,5 +211,17 @@ func TestInterruptedRecoveryEndsInOneGroup(t *testing.T) {
 			c.completeOperation(newRecoverRequest())
 			c.waitForNewGroup(node.ClusterId, c.hosts...)
 		})
+	}
+}
+
+func TestNewGroupIgnoresRaftMessagesOfTheFormerOne(t *testing.T) {
+	c, node := newClusterWithNode(t, 1, 3)
+	c.emptyDisks(c.hosts...)
+	c.completeOperation(newRecoverRequest())
+	c.waitForNewGroup(node.ClusterId, c.hosts...)
+	h, term := c.hosts[0], c.hosts[0].member.getTerm()
+	assertSuccess(h.receiveRaft(c.hosts[1], &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(term + 10)}))
+	if c.runFor(100 * time.Millisecond); h.member.getTerm() != term {
+		t.Errorf("term %d after a heartbeat of generation 0, expected %d", h.member.getTerm(), term)
 	}
 }

@@ -22,7 +22,8 @@ func TestNodeThatStartsAfterAMajorityLossGetsAHigherIncarnation(t *testing.T) {
 			c := newSinglePartitionCluster(t, 3)
 			_, owner, replica, restarted := c.getMembers()
 			rollBack := c.takeSnapshotForMajorityLoss()
-			for range 5 {
+			for range 20 {
+				c.changeLeader() // The lost leaders skip further than the next one.
 				restarted.start()
 				c.waitUntilHealthy(10 * time.Second)
 			}

@@ -243,3 +243,18 @@ func TestNodeThatWasChallengedWithALostIncarnationRegisters(t *testing.T) {
 		c.waitUntil(3*time.Second, "a higher incarnation", func() bool { return spare.incarnation > lostIncarnation })
 	})
 }
+
+func TestNodesDropALostChangeThatBeganNoEpoch(t *testing.T) {
+	c := newSinglePartitionCluster(t, 4)
+	c.transferTime = time.Hour
+	rollBack := c.takeSnapshot()
+	_, owner, _, _ := c.getMembers()
+	c.mustCall(newMove(c.getPartition(1), c.findNonMember(c.getPartition(1))))
+	if c.run(time.Second); len(owner.findCopy(1).info.Learners) != 1 {
+		t.Fatalf("the owner has the record %v, expected a learner", owner.findCopy(1).info)
+	}
+	rollBack()
+	if c.run(2 * time.Second); !owner.findCopy(1).info.EqualVT(c.getPartition(1).Info) {
+		t.Errorf("the owner has the record %v, expected the controller's %v", owner.findCopy(1).info, c.getPartition(1).Info)
+	}
+}
