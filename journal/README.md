@@ -18,6 +18,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 
 - [A reboot while another member is absent](absent-member.md)
 - [Epoch records: the members make a rollback of the controller harmless](epoch-records.md)
+- [A new controller group, and a registry that the nodes can rebuild](controller-recovery.md)
 - [The longest wait in a failover under load](failover-time.md)
 - [Deciding that an owner has failed](failure-detection.md)
 - [Failover to a lagging survivor](lagging-survivor.md)

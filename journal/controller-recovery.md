@@ -77,6 +77,15 @@ and none that is ahead of the map. For a node that does not report, it needs new
 the command returned 2.9 s after the loss of two disks, and 4.4 s after that of all three. Two of those seconds are the confirmation of the loss.
 The longest of 5,860 requests waited 4.3 s, none failed, no lease was lost, and the history had no violation. With old images (`controller-rollback`) the longest waited 0.2 s.
 
+The leader's work has grown. `BenchmarkScale` before the division of the package and after this change, with the epoch records, in two runs each on a busy machine:
+
+| Phase | Leader's time before | After | Bytes sent before | After |
+|---|---|---|---|---|
+| Failover of a rack, 1,000 nodes | 108 and 111 ms | 149 ms twice | 269 KB | 485 KB |
+| Its repair | 1.5 and 1.7 s | 2.1 and 2.3 s | 4.2 MB | 7.7 MB |
+
+A node ID now takes five bytes and a revision about as many, and a lookup of a node is one in a map. I did not separate those costs from that of the records in each report.
+
 ## Limits
 
 - Below cluster version 4, a majority of empty disks now needs a backup. Release 0.3.0 went on, with the faults above.

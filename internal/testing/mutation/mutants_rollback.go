@@ -20,6 +20,10 @@ func listRollbackMutants() []mutant {
 		).withoutSimulator(),
 		newScriptedMutant("rollback-reuses-an-epoch-number",
 			insertAfter("replication", "&& !IsSameEpoch(other, epoch)", " && false")).withoutSimulator(),
+		newMutant("rollback-repeats-revisions",
+			substitution{"controller/planner", "command.RevisionFloor = b.proposedFloor", ""}),
+		newMutant("rollback-repeats-node-ids",
+			substitution{"controller/state", "ids.DeriveNode(s.Identity.ClusterID, register.Name)", "len(s.Nodes) + 1"}),
 		newMutant("rollback-adopts-nothing",
 			insertAfter("controller/planner", "if active == nil || !b.Layout.IsValid(id)", " || true")),
 	}

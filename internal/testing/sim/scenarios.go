@@ -26,6 +26,7 @@ func ListScenarios() []Scenario {
 		{"superseded-first-placement", runSupersededFirstPlacement},
 		{"lost-split-known-to-outsider", runLostSplitKnownToOutsider},
 		{"restored-controller-marker", runRestoredControllerMarker},
+		{"lost-registrations", runLostRegistrations},
 		{"read-at-old-replica", runReadAtOldReplica},
 		{"read-before-commit", runReadBeforeCommit},
 		{"read-at-divergent-replica", runReadAtDivergentReplica},
