@@ -89,5 +89,5 @@ A node ID now takes five bytes and a revision about as many, and a lookup of a n
 ## Limits
 
 - Below cluster version 4, a majority of empty disks now needs a backup. Release 0.3.0 went on, with the faults above.
-- A node with an empty disk can get a lower incarnation than a lost one if no peer reports within 2 s. It exits when it meets a peer that knows the lost one, and its next start succeeds.
+- A node with an empty disk can get a lower incarnation than a lost one if no peer reports within 2 s. So can one whose last registration never reached its disk. It [exits](bugs/lost-incarnation-supersedes-a-node.md) when it meets a peer that knows the lost one, and its next start succeeds once that peer has reported.
 - A drain from before cluster version 4 is stored only after the node's record has changed once.

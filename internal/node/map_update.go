@@ -35,7 +35,7 @@ func (n *Node) handleMapUpdate(update *wire.MapUpdate) error {
 		}
 		n.router.ownInfo = info
 		n.registry.learnDrain(info)
-		if !n.checkOwnRegistration(ids.Incarnation(info.Incarnation), info.IsRemoved) {
+		if !n.checkOwnRegistration(info) {
 			return nil
 		}
 	}
@@ -102,13 +102,24 @@ func (n *Node) validateInfo(info *wire.PartitionInfo) error {
 }
 
 // checkOwnRegistration stops the node, and returns false, if it was removed or another process has registered with its ID.
-func (e *environment) checkOwnRegistration(latest ids.Incarnation, isRemoved bool) bool {
-	switch {
-	case isRemoved:
+func (e *environment) checkOwnRegistration(info *wire.NodeInfo) bool {
+	switch latest := ids.Incarnation(info.Incarnation); {
+	case info.IsRemoved:
 		e.stop(host.NewPermanentError("node %q was removed from the cluster; start it with a new ID and an empty data directory", e.config.Name))
+	case info.IsSecondhand:
+		e.checkPeersAccount(latest)
 	case latest > e.incarnation:
 		e.stop(host.NewPermanentError("another process has registered as node %q: incarnation %d supersedes %d",
 			e.config.Name, latest, e.incarnation))
+	}
+	return !e.isStopped.Load()
+}
+
+// checkPeersAccount stops the node, and returns false, if a peer knows a later incarnation of it. The error permits a restart:
+// that can be an earlier process, whose registration the controller has lost. If a second process runs, the controller then stops that one for good.
+func (e *environment) checkPeersAccount(latest ids.Incarnation) bool {
+	if latest > e.incarnation {
+		e.stop(fmt.Errorf("a peer knows incarnation %d of node %q, which supersedes %d: start the node again", latest, e.config.Name, e.incarnation))
 	}
 	return !e.isStopped.Load()
 }

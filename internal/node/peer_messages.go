@@ -77,7 +77,7 @@ func (s *shard) handlePeerMessage(message *wire.PeerMessage) error {
 func (s *outboxSet) handleHeader(message *wire.PeerMessage) *peer {
 	from, incarnation := ids.Node(message.From), ids.Incarnation(message.FromIncarnation)
 	if ids.Node(message.To) != s.self || from == s.self ||
-		!s.checkOwnRegistration(ids.Incarnation(message.ToIncarnation), false) {
+		!s.checkPeersAccount(ids.Incarnation(message.ToIncarnation)) {
 		return nil
 	}
 	sender := s.get(from)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"log/slog"
 	"slices"
 	"testing"
@@ -44,5 +45,16 @@ func TestNodeIgnoresAndNotifiesAReplacedGroup(t *testing.T) {
 	}
 	if expected := []string{"old1", "old2"}; !slices.Equal(recorder.addresses, expected) {
 		t.Errorf("the node has sent its generation to %q, expected %q", recorder.addresses, expected)
+	}
+}
+
+func TestOnlyARegisteredSuccessorStopsANodeForGood(t *testing.T) {
+	for _, isSecondhand := range []bool{false, true} {
+		n, recorder := newUnregisteredNode(7)
+		n.self, n.incarnation, n.registry.own = 1, 5, &wire.NodeInfo{}
+		err := n.handleMapUpdate(&wire.MapUpdate{Revision: 9, Nodes: []*wire.NodeInfo{{Node: 1, Incarnation: 8, IsSecondhand: isSecondhand}}})
+		if _, isPermanent := errors.AsType[host.PermanentError](recorder.cause); err != nil || recorder.cause == nil || isPermanent == isSecondhand {
+			t.Errorf("is_secondhand %t: error %v and stop cause %#v, expected a permanent one only without that flag", isSecondhand, err, recorder.cause)
+		}
 	}
 }

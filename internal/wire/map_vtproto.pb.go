@@ -147,6 +147,7 @@ func (m *NodeInfo) CloneVT() *NodeInfo {
 	r.IsDraining = m.IsDraining
 	r.IsRetiring = m.IsRetiring
 	r.DrainRevision = m.DrainRevision
+	r.IsSecondhand = m.IsSecondhand
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -480,6 +481,9 @@ func (this *NodeInfo) EqualVT(that *NodeInfo) bool {
 		return false
 	}
 	if this.DrainRevision != that.DrainRevision {
+		return false
+	}
+	if this.IsSecondhand != that.IsSecondhand {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -976,6 +980,16 @@ func (m *NodeInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSecondhand {
+		i--
+		if m.IsSecondhand {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.DrainRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DrainRevision))
@@ -1545,6 +1559,9 @@ func (m *NodeInfo) SizeVT() (n int) {
 	}
 	if m.DrainRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DrainRevision))
+	}
+	if m.IsSecondhand {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2578,6 +2595,26 @@ func (m *NodeInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSecondhand", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSecondhand = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4411,6 +4448,26 @@ func (m *NodeInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSecondhand", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSecondhand = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,3 +21,10 @@ which alone knows whether it has issued that incarnation.
 ## Test
 
 `TestNodeWhoseLostIncarnationOnlyItsPeersKnowKeepsRunning`, an expected failure.
+
+## Outcome
+
+The node still exits, but with status 1 instead of 6 if only a peer knows the later incarnation, so that a supervisor restarts it. A registration that the controller has
+itself received still stops it for good, which ends any alternation of two real processes.
+
+The node's wall clock as a floor of its incarnation would avoid the exit. It would add about four bytes to each incarnation and revision in every message and report, so I did not build it.

@@ -79,6 +79,7 @@ func (s *State) CanHaveName(id uint32, name string) bool {
 func (s *State) publishNode(n *Node) {
 	if s.ClusterVersion >= ids.ClusterVersion4 {
 		n.Info.IsLost, n.Info.IsDraining, n.Info.IsRetiring = n.IsLost, n.IsDraining, n.IsRetiring
+		n.Info.IsSecondhand = n.Nonce == 0
 	}
 	if n.Info.Revision == s.Revision {
 		return

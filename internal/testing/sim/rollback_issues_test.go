@@ -40,7 +40,7 @@ func TestNodeWhoseLostIncarnationOnlyItsPeersKnowKeepsRunning(t *testing.T) {
 		s.runFor(5 * time.Second)
 		s.endRollbacks()
 	}}, 1, nil).Err
-	if err != nil && strings.Contains(err.Error(), "another process has registered") {
+	if err != nil && strings.Contains(err.Error(), "start the node again") {
 		issue.Errorf("%v, expected that the only process of the node keeps running", err)
 	} else if err != nil {
 		t.Error(err)
