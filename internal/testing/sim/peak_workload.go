@@ -114,6 +114,9 @@ func (w *peakWorkload) acquireLease(worker *client, index int) {
 				retry()
 			}
 		}
+		if w.isStopped {
+			handle.Detach()
+		}
 	})
 }
 
