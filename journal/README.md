@@ -18,7 +18,6 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 
 - [A reboot while another member is absent](absent-member.md)
 - [Epoch records: the members make a rollback of the controller harmless](epoch-records.md)
-- [A new controller group, and a registry that the nodes can rebuild](controller-recovery.md)
 - [The longest wait in a failover under load](failover-time.md)
 - [Deciding that an owner has failed](failure-detection.md)
 - [Failover to a lagging survivor](lagging-survivor.md)
@@ -27,6 +26,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [A learner that is slower than the writes](slow-learner.md)
 - [A split is a fork of whatever each member has](split-as-fork.md)
 - [Hot keys](hot-keys.md)
+- [A diverged copy never becomes the owner](diverged-successor.md)
 
 ## The controller
 
@@ -38,6 +38,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [A node's return with 2,048 partitions](node-return.md)
 - [A node that is slow, but not dead](slow-node.md)
 - [Checks before an operator proceeds](safe-to-stop.md)
+- [A new controller group, and a registry that the nodes can rebuild](controller-recovery.md)
 
 ## Leases, locks, writes and watches
 
@@ -51,11 +52,12 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Fences for keys of any tag](fences.md)
 - [Ordering an unknown write that has an idempotency key](unknown-keyed-writes.md)
 - [Telling an abandoned HTTP or gRPC write from a new one](abandoned-writes.md)
-- [Write permits](write-permits.md)
 - [Watches and their history](watch-history.md)
 - [One change to 10,000 watchers](watch-fan-out.md)
 - [Idle prefix watches](idle-watchers.md)
 - [A resumed watch that stalled after a split](stalled-watch.md)
+- [Letting the kernel end the descendants of `lock`'s command](lock-containment.md)
+- [Write permits](write-permits.md)
 
 ## Storage, backup and upgrades
 
@@ -68,6 +70,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Keeping clients out until a restore completes](awaited-restore.md)
 - [Versions and upgrades](versions.md)
 - [One version floor and one lease delay for restores and accepted losses](recovery-floor-and-delay.md)
+- [The oldest supported release](oldest-supported-release.md)
 
 ## Clients and interfaces
 
@@ -75,7 +78,6 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [A client keeps its cluster](client-cluster-identity.md)
 - [Suspicion belongs to the connection](client-connections.md)
 - [When the client retries, and what that costs](client-retries.md)
-- [Dividing the client's core](client-core-parts.md)
 - [The Python client](python-client.md)
 - [The gRPC and HTTP gateway](gateway.md)
 - [Gateway connections in rounds and classes](gateway-connections.md)
@@ -85,6 +87,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Rights in certificates, and a scope for outcomes](security.md)
 - [Metrics, the status page and service restarts](operability.md)
 - [Lease times, lease history, bulk removal and top](operator-tools.md)
+- [Dividing the client's core](client-core-parts.md)
 
 ## Speed
 
@@ -115,6 +118,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [The backlog of a gRPC flood](grpc-flood-backlog.md)
 - [Who gets a slow disk](overload-fairness.md)
 - [Overload and a slow node on separate machines](overload-on-separate-machines.md)
+- [Failures at peak load, in the simulator](simulated-peak.md)
 
 ## Testing and measuring
 
