@@ -28,14 +28,16 @@ func TestAnswerThatShowsAnAbsenceEndsTheLease(t *testing.T) {
 			return getError(store.Commit(ctx, client.NewTransaction().IfAbsent(key).IfVersion(key+"/other", 1<<60)))
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			lease := expectSuccess(store.TryLock(ctx, "{"+name+"}", client.LeaseOptions{TTL: time.Hour}))(t)
-			_ = use(lease.Key())
-			expectError(t, lease.Err(), nil)
-			expectSuccess(other.RevokeLease(ctx, lease.Key(), client.Immediately()))(t)
-			_ = use(lease.Key())
-			expectError(t, lease.Err(), client.ErrLeaseLost)
-		})
+		for state, options := range map[string][]client.Option{"free": {client.Immediately()}, "reserved": nil} {
+			t.Run(name+"/"+state, func(t *testing.T) {
+				lease := expectSuccess(store.TryLock(ctx, "{"+name+state+"}", client.LeaseOptions{TTL: time.Hour}))(t)
+				_ = use(lease.Key())
+				expectError(t, lease.Err(), nil)
+				expectSuccess(other.RevokeLease(ctx, lease.Key(), options...))(t)
+				_ = use(lease.Key())
+				expectError(t, lease.Err(), client.ErrLeaseLost)
+			})
+		}
 	}
 }
 
@@ -77,7 +79,7 @@ func TestListOfItsHolderEndsTheLease(t *testing.T) {
 	for _, expected := range []error{nil, client.ErrLeaseLost} {
 		for _, err := range cluster.Client.ListLeases(ctx, "lock", "worker", client.ListOptions{}) {
 			expectError(t, err, nil)
-			expectSuccess(cluster.NewClient().RevokeLease(ctx, "lock", client.Immediately()))(t)
+			expectSuccess(cluster.NewClient().RevokeLease(ctx, "lock"))(t)
 		}
 		expectError(t, lease.Err(), expected)
 	}

@@ -23,6 +23,10 @@ func TestAnyAnswerThatShowsTheLossEndsTheLease(t *testing.T) {
 		"TryLock": func(lease *client.Lease) error {
 			return getError(store.TryLock(ctx, lease.Key(), client.LeaseOptions{}))
 		},
+		"Put without a token": func(lease *client.Lease) error { return getError(store.Put(ctx, lease.Key(), nil)) },
+		"Commit with Put": func(lease *client.Lease) error {
+			return getError(store.Commit(ctx, client.NewTransaction().Put(lease.Key(), nil)))
+		},
 		"RenewLease": func(lease *client.Lease) error {
 			return getError(store.RenewLease(ctx, lease.Key(), lease.Token(), nil))
 		},
@@ -37,13 +41,17 @@ func TestAnyAnswerThatShowsTheLossEndsTheLease(t *testing.T) {
 		},
 	}
 	for name, use := range uses {
-		for _, state := range []string{"free", "taken"} {
+		for _, state := range []string{"reserved", "free", "taken"} {
 			t.Run(name+"/"+state, func(t *testing.T) {
 				key := "{job}" + name + state
 				lease := expectSuccess(store.TryLock(ctx, key, client.LeaseOptions{TTL: time.Hour}))(t)
 				_ = use(lease)
 				expectError(t, lease.Err(), nil)
-				expectSuccess(other.RevokeLease(ctx, key, client.Immediately()))(t)
+				option := client.Immediately()
+				if state == "reserved" {
+					option = client.Option{}
+				}
+				expectSuccess(other.RevokeLease(ctx, key, option))(t)
 				if state == "taken" {
 					expectSuccess(other.AcquireLease(ctx, key, "successor", time.Hour, nil))(t)
 				}
@@ -61,7 +69,7 @@ func TestWatchedRevocationEndsTheLease(t *testing.T) {
 	lease := expectSuccess(cluster.Client.TryLock(ctx, "lock", client.LeaseOptions{TTL: time.Hour}))(t)
 	watcher := expectSuccess(cluster.Client.Watch(ctx, "lock", client.WatchOptions{}))(t)
 	defer watcher.Close()
-	expectSuccess(cluster.NewClient().RevokeLease(ctx, "lock", client.Immediately()))(t)
+	expectSuccess(cluster.NewClient().RevokeLease(ctx, "lock"))(t)
 	expectSuccess(watcher.Next(ctx))(t)
 	expectError(t, lease.Err(), client.ErrLeaseLost)
 }
@@ -82,7 +90,7 @@ func TestFalseTokenAfterAnotherFalseConditionEndsTheLease(t *testing.T) {
 	cluster, ctx := epochkvtest.Start(t), t.Context()
 	held := expectSuccess(cluster.Client.TryLock(ctx, "{job}held", client.LeaseOptions{TTL: time.Hour}))(t)
 	revoked := expectSuccess(cluster.Client.TryLock(ctx, "{job}revoked", client.LeaseOptions{TTL: time.Hour}))(t)
-	expectSuccess(cluster.NewClient().RevokeLease(ctx, revoked.Key(), client.Immediately()))(t)
+	expectSuccess(cluster.NewClient().RevokeLease(ctx, revoked.Key()))(t)
 	result, err := cluster.Client.Commit(ctx, client.NewTransaction().IfVersion("{job}state", 1).
 		IfToken(held.Key(), held.Token()).IfToken(revoked.Key(), revoked.Token()))
 	expectError(t, err, client.ErrLeaseLost)

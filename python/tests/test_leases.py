@@ -87,11 +87,13 @@ def test_revoked_key_is_free_once_its_holder_releases_it(client, other_client, k
     assert other_client.acquire_lease(key).token > lease.token
 
 
-@pytest.mark.parametrize(("call_name", "has_successor"), list(itertools.product(CALLS_THAT_SHOW_LOSS, [False, True])))
-def test_answer_that_shows_loss_ends_handle(client, other_client, key, call_name, has_successor):
+@pytest.mark.parametrize(
+    ("call_name", "state"), list(itertools.product(CALLS_THAT_SHOW_LOSS, ["reserved", "free", "taken"]))
+)
+def test_answer_that_shows_loss_ends_handle(client, other_client, key, call_name, state):
     lease = client.acquire_lease(key, ttl=LONG_TTL)
-    other_client.revoke_lease(key, immediate=True)
-    if has_successor:
+    other_client.revoke_lease(key, immediate=state != "reserved")
+    if state == "taken":
         other_client.acquire_lease(key)
     assert lease.is_held()
     with contextlib.suppress(epochkv.NotAppliedError):
@@ -101,7 +103,7 @@ def test_answer_that_shows_loss_ends_handle(client, other_client, key, call_name
 
 def test_bulk_calls_end_only_the_handles_whose_loss_they_show(client, other_client, key):
     revoked, own, kept = (client.acquire_lease(key + holder, holder=holder, ttl=LONG_TTL) for holder in "abc")
-    other_client.revoke_lease(revoked.key, immediate=True)
+    other_client.revoke_lease(revoked.key)
     client.delete_prefix(key)
     assert [revoked.is_held(), own.is_held()] == [False, True]
     client.revoke_leases("b", prefix=key)
@@ -111,13 +113,13 @@ def test_bulk_calls_end_only_the_handles_whose_loss_they_show(client, other_clie
 def test_watch_event_ends_handle(client, other_client, key):
     lease = client.acquire_lease(key, ttl=LONG_TTL)
     with client.cache_prefix(key):
-        other_client.revoke_lease(key, immediate=True)
+        other_client.revoke_lease(key)
         assert lease.wait_until_ended(TIMEOUT_SECONDS)
 
 
 def test_renewal_detects_revocation(client, other_client, key):
     lease = client.acquire_lease(key, ttl=3)
-    other_client.revoke_lease(key, immediate=True)
+    other_client.revoke_lease(key)
     assert lease.wait_until_ended(TIMEOUT_SECONDS)
     with pytest.raises(epochkv.LeaseLostError) as failure:
         lease.check_held()
@@ -126,7 +128,7 @@ def test_renewal_detects_revocation(client, other_client, key):
 
 def test_with_block_reports_undetected_loss(client, other_client, key):
     with pytest.raises(epochkv.LeaseLostError), client.acquire_lease(key, ttl=LONG_TTL):
-        other_client.revoke_lease(key, immediate=True)
+        other_client.revoke_lease(key)
 
 
 def test_validity_counts_from_the_send(proxied_client, proxy, key):
@@ -252,7 +254,7 @@ def test_replayed_delete_ends_only_a_lost_handle(client, other_client, key):
     with pytest.raises(epochkv.NotFoundError):
         client.delete(key, idempotency_key="first")
     assert lease.is_held()
-    other_client.revoke_lease(key, immediate=True)
+    other_client.revoke_lease(key)
     with pytest.raises(epochkv.NotFoundError):
         client.delete(key, idempotency_key="second")
     assert not lease.is_held()
@@ -264,7 +266,7 @@ def test_replayed_absence_ends_only_a_lost_handle(client, other_client, key):
     lease = client.acquire_lease(key, ttl=LONG_TTL)
     client.commit(transaction, idempotency_key="first")
     assert lease.is_held()
-    other_client.revoke_lease(key, immediate=True)
+    other_client.revoke_lease(key)
     client.commit(transaction, idempotency_key="second")
     assert not lease.is_held()
 

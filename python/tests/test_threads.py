@@ -23,7 +23,7 @@ def test_lease_is_renewed_and_its_loss_signalled_while_no_thread_can_start(clien
     lease.add_loss_callback(lost.set)
     monkeypatch.setattr(threading.Thread, "start", reject_start)
     assert not lease.wait_until_ended(lease.ttl + 0.5)
-    other_client.revoke_lease(key, immediate=True)
+    other_client.revoke_lease(key)
     assert lost.wait(TIMEOUT_SECONDS)
 
 

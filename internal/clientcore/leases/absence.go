@@ -22,7 +22,11 @@ func (x leaseIndex) observeAbsences(call *calls.Call, response *api.Response) {
 	}
 	trueConditions := request.Transaction.GetConditions()
 	switch response.Status {
-	case api.Status_STATUS_OK, api.Status_STATUS_LEASE_HELD: // All conditions are true.
+	case api.Status_STATUS_OK: // All conditions are true, as in the next case.
+	case api.Status_STATUS_LEASE_HELD:
+		if response.Version == 0 { // The key is reserved after a revocation.
+			endHandles(findHeldKey(request, response))
+		}
 	case api.Status_STATUS_NOT_FOUND:
 		if request.Operation == api.Operation_OPERATION_DELETE || request.Operation == api.Operation_OPERATION_LEASE_REVOKE {
 			endHandles(request.Key)

@@ -15,7 +15,7 @@ from ._clock import Deadline, Instant, read_clocks
 from ._connection import Traffic
 from ._endpoints import Route
 from ._entry import Entry, decode_entry, encode_key
-from ._errors import ClosedError, ConditionFailedError, Error, LeaseLostError, NotFoundError
+from ._errors import ClosedError, ConditionFailedError, Error, LeaseHeldError, LeaseLostError, NotFoundError
 from ._failure import FailedAttempt, decode_failure, get_pushback
 from ._lease import Lease
 from ._process import is_forked
@@ -144,7 +144,7 @@ class Renewer:
                 lease._end(str(error))
             elif error.current and not isinstance(error, LeaseLostError):
                 self.observe_entry(error.current)
-            elif lease and isinstance(error, ConditionFailedError):
+            elif lease and isinstance(error, ConditionFailedError | LeaseHeldError):
                 self.verify_leases([lease])
             raise
 
