@@ -59,6 +59,13 @@ func newHoldHistory() []Operation {
 		newGet(0, 0), newAcquire(3), Operation{Key: testKey, Kind: KindHold, Token: 3, Client: 8, Call: 35, Return: 50})
 }
 
+// newRevocationHistory has an acquisition that fails while the revoked holder's key is reserved, and one after its hold.
+func newRevocationHistory() []Operation {
+	return schedule(newAcquire(1), Operation{Key: testKey, Kind: KindRevoke, ReservesKey: true, Result: Record{Version: 2}},
+		Operation{Key: testKey, Kind: KindAcquire, Outcome: OutcomeLeaseHeld}, newAcquire(4),
+		Operation{Key: testKey, Kind: KindHold, Token: 1, Client: 7, Call: 5, Return: 28})
+}
+
 // newHandoffHistory ends with an observation of a lock that was released at version 3, and granted at version 4.
 func newHandoffHistory(observation Operation) []Operation {
 	return schedule(newAcquire(1), Operation{Key: testKey, Kind: KindEnqueue, Value: 5},
@@ -104,6 +111,8 @@ func TestEachCheckRejectsADoctoredHistory(t *testing.T) {
 		{"handoff's events share a version", newHandoffHistory(handoffWatch), func(o []Operation) { o[3].Detail.Items[1].Version = 3 }, PromiseWatches},
 		{"holders overlap", newHoldHistory(), func(o []Operation) { o[1].Return, o[2].Outcome = 40, OutcomeNotApplied }, PromiseLeases},
 		{"lease expires early", newHoldHistory(), func(o []Operation) { o[1].Return = 28 }, PromiseLeases},
+		{"revoked holder overlaps", newRevocationHistory(), func(o []Operation) { o[4].Return = 40 }, PromiseLeases},
+		{"key is reserved before its revocation", newRevocationHistory(), func(o []Operation) { o[2].Call, o[2].Return = 6, 8 }, PromiseLinearizability},
 		{"token falls", newHoldHistory(), func(o []Operation) { o[1].Token = 4 }, PromiseLeases},
 		{"token is shared", newHoldHistory(), func(o []Operation) { o[1].Token = 3 }, PromiseLeases},
 		{"watch has a gap", newWatchHistory(), func(o []Operation) { o[3].Detail = newWatch(1, 3).Detail }, PromiseWatches},

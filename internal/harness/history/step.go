@@ -153,6 +153,7 @@ func (b *stepBuilder) addRejection(o *Operation) {
 		}
 	case OutcomeLeaseHeld:
 		if o.Result.Version == 0 && b.mayBeReserved[o.Key] {
+			b.add(o.Key, expectAbsent, Record{})
 			return
 		}
 		b.add(o.Key, expectLease, Record{Token: o.Result.Token})
