@@ -2,6 +2,7 @@ package backup
 
 import (
 	"encoding/hex"
+	"errors"
 	"reflect"
 	"testing"
 	"time"
@@ -49,5 +50,19 @@ func TestResumedRestoreRaisesALeaseThatEndsMeanwhile(t *testing.T) {
 		if lease, err := target.Get(t.Context(), "lease"); err != nil || lease.Token <= file.aboveVersion {
 			t.Errorf("end before %v: lease %+v, error %v, expected a token above %d", operation, lease, err, file.aboveVersion)
 		}
+	}
+}
+
+func TestRestoreIsIncompleteIfAnIdempotencyKeyIsRejected(t *testing.T) {
+	source, target := epochkvtest.Start(t).Client, epochkvtest.Start(t).Client
+	execute(t, source, client.OpPut("key", nil, client.WithIdempotencyKey("once")))
+	rejecter := interceptor{target, func(request *api.Request) error {
+		if request.Operation == api.Operation_OPERATION_IDEMPOTENCY_RESTORE {
+			return client.ErrInvalid
+		}
+		return nil
+	}}
+	if err := createAndOpen(t, source).writeRecords(t.Context(), rejecter); !errors.Is(err, ErrIncomplete) {
+		t.Errorf("error %v, expected %v", err, ErrIncomplete)
 	}
 }
