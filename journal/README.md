@@ -49,6 +49,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Renewals during a mass expiry](mass-expiry.md)
 - [The lock queue](lock-queue.md)
 - [Supervising a locked command](lock-supervision.md)
+- [Letting the kernel end the descendants of a locked command](lock-containment.md)
 - [Fences for keys of any tag](fences.md)
 - [Ordering an unknown write that has an idempotency key](unknown-keyed-writes.md)
 - [Telling an abandoned HTTP or gRPC write from a new one](abandoned-writes.md)
@@ -129,6 +130,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Checks for overload of the CPU and the network](overload-checks.md)
 - [Tests that had been relaxed](relaxed-tests.md)
 - [The independent audit](independent-audit.md)
+- [An independent test of revocations, lease delays and containment](lease-mechanisms-test.md)
 - [Bugs found](bugs-found.md)
 - [The load generator](load-generator.md)
 - [Giving etcd its best rate](etcd-comparison.md)

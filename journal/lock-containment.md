@@ -72,8 +72,8 @@ child's event wakes that call, and the supervisor cannot cause one if it may not
 ## Limits
 
 `wait4` scans all tracees, so a command takes about 10 s longer to start 10,000 threads that all stay alive. Its kill was still 387 to
-401 ms before the next holder, with a TTL of 1 s. A traced process also receives the signals that it ignores, so a call
-such as `epoll_wait` can return `EINTR` more often. A stopped supervisor delays forks and signals by up to a hundredth of the TTL.
+401 ms before the next holder, with a TTL of 1 s. A traced process also receives the signals that it ignores, which
+[truncated the output of `python -u`](bugs/ignored-signal-shortens-write.md), and still causes `EINTR`. A stopped supervisor delays forks and signals by up to a hundredth of the TTL.
 
 ## A wrong guess
 

@@ -86,11 +86,14 @@ func (t *processTree) signalAll(number syscall.Signal, skipsGroup bool) []int {
 }
 
 // isIgnored reports whether pid ignores number.
-func isIgnored(pid int, number syscall.Signal) bool {
+func isIgnored(pid int, number syscall.Signal) bool { return isInSignalSet(pid, "SigIgn", number) }
+
+// isInSignalSet reports whether the field name of the status file of pid has number.
+func isInSignalSet(pid int, name string, number syscall.Signal) bool {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)) // It may have exited.
-	_, field, _ := strings.Cut(string(status), "\nSigIgn:")
+	_, field, _ := strings.Cut(string(status), "\n"+name+":")
 	var mask uint64
-	_, _ = fmt.Sscanf(field, "%x", &mask) // A missing field ignores nothing.
+	_, _ = fmt.Sscanf(field, "%x", &mask) // A missing field is an empty set.
 	return number > 0 && mask>>(number-1)&1 != 0
 }
 

@@ -5,6 +5,7 @@ package lockexec
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"os/signal"
 	"syscall"
 	"time"
@@ -22,9 +23,13 @@ func resumePeriodically(time.Duration) error { return nil }
 
 var errUnsupportedPlatform = errors.New("only Linux has a mechanism for that")
 
+func startSubprocess(process *exec.Cmd) error { return process.Start() }
+
+func unblockSuspendSignal() {}
+
 func traceProcess(int) error { return errUnsupportedPlatform }
 
-func resumeTracee(int, syscall.WaitStatus) (warning string) { return "" }
+func resumeTracee(int, syscall.WaitStatus, shortWrites) (warning string) { return "" }
 
 func requestNamespaces(*syscall.SysProcAttr) (hasUserNamespace bool) { return false }
 

@@ -39,7 +39,7 @@ func startReaper(commandPID int, shouldTrace bool) (*reaper, error) {
 func (r *reaper) handleEvents(commandPID int) {
 	childEvents := make(chan os.Signal, 1)
 	signal.Notify(childEvents, syscall.SIGCHLD) // signal.Stop would delay the thread's exit.
-	warnings := r.firstWarning
+	warnings, writes := r.firstWarning, shortWrites{}
 	for {
 		select {
 		case <-r.stopRequested:
@@ -54,13 +54,15 @@ func (r *reaper) handleEvents(commandPID int) {
 			case <-r.stopRequested:
 			}
 		case status.Stopped():
-			if warning := resumeTracee(pid, status); warning != "" && warnings != nil {
+			if warning := resumeTracee(pid, status, writes); warning != "" && warnings != nil {
 				warnings <- warning
 				warnings = nil
 			}
 		case pid == commandPID:
 			r.commandStatus = &status
 			return
+		default:
+			delete(writes, pid) // The ID can be reused.
 		}
 	}
 }

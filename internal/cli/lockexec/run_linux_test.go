@@ -16,19 +16,25 @@ import (
 
 	"github.com/epochkv/epochkv/internal/clock"
 	"github.com/epochkv/epochkv/internal/clock/clocktest"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // terminatedRoleVariable names the subprocess that receives SIGTERM before it handles signals.
 const terminatedRoleVariable = "LOCKEXEC_TEST_TERMINATED_ROLE"
+
+// quitRoleVariable names the subprocess that receives SIGQUIT then.
+const quitRoleVariable = "LOCKEXEC_TEST_QUIT_ROLE"
 
 // TestMain runs the subprocesses, in which SIGWINCH simulates a suspend of an hour.
 func TestMain(m *testing.M) {
 	if len(os.Args) < 2 || os.Args[1] != SubprocessArgument {
 		os.Exit(m.Run())
 	}
-	if os.Getenv(terminatedRoleVariable) == os.Args[2] {
-		_ = syscall.Kill(os.Getpid(), syscall.SIGTERM) // A process may always signal itself.
-		time.Sleep(time.Minute)
+	for variable, number := range map[string]syscall.Signal{terminatedRoleVariable: syscall.SIGTERM, quitRoleVariable: syscall.SIGQUIT} {
+		if os.Getenv(variable) == os.Args[2] {
+			_ = syscall.Kill(os.Getpid(), number) // A process may always signal itself.
+			time.Sleep(time.Minute)
+		}
 	}
 	source, suspends := &clocktest.Source{}, make(chan os.Signal, 1)
 	signal.Notify(suspends, syscall.SIGWINCH)
@@ -164,5 +170,28 @@ func TestSupervisorHasItsThreadsBeforeTheCommandStarts(t *testing.T) {
 	_, err := Run(t.Context(), command, config)
 	if count := len(strings.Fields(output.String())); err != nil || count <= reservedThreadCount {
 		t.Errorf("%d threads and error %v, expected over %d", count, err, reservedThreadCount)
+	}
+}
+
+func TestQuitSignalThatKillsAStartingSubprocessSetsTheStatus(t *testing.T) {
+	config := newTestConfig(func() time.Time { return time.Now().Add(time.Hour) })
+	issue := xfail.Mark(t)
+	t.Setenv(quitRoleVariable, supervisorRole)
+	if result, err := Run(t.Context(), exec.Command("true"), config); err != nil || result.Status != GetSignalStatus(syscall.SIGQUIT) {
+		issue.Errorf("result %+v and error %v, expected the status of SIGQUIT", result, err)
+	}
+}
+
+func TestSuspendSignalIsBlockedInAStartingSubprocessButNotInTheCommand(t *testing.T) {
+	config := newTestConfig(func() time.Time { return time.Now().Add(time.Hour) })
+	for expected, run := range map[string]func(*exec.Cmd) error{
+		"0000000000080000": func(command *exec.Cmd) error { return errors.Join(startSubprocess(command), command.Wait()) },
+		"0000000000000000": func(command *exec.Cmd) error { _, err := Run(t.Context(), command, config); return err },
+	} {
+		command, output := exec.Command("grep", "SigBlk", "/proc/self/status"), &strings.Builder{}
+		command.Stdout = output
+		if err := run(command); err != nil || !strings.Contains(output.String(), expected) {
+			t.Errorf("output %q and error %v, expected the mask %s", output, err, expected)
+		}
 	}
 }

@@ -32,7 +32,7 @@ func startSignalMonitor() (*signalMonitor, error) {
 	if err := errors.Join(inputErr, outputErr); err != nil {
 		return nil, err
 	}
-	return &signalMonitor{Cmd: process, input: input, output: output, received: map[syscall.Signal]bool{}}, process.Start()
+	return &signalMonitor{Cmd: process, input: input, output: output, received: map[syscall.Signal]bool{}}, startSubprocess(process)
 }
 
 // joinGroup returns once the monitor reports the signals of group. A second call does nothing.

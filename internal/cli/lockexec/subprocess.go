@@ -34,6 +34,7 @@ func init() {
 
 // RunSubprocess is the main function of the processes that Run starts. The main goroutine must call it.
 func RunSubprocess(arguments []string, machine *clock.Machine) error {
+	unblockSuspendSignal()
 	switch {
 	case len(arguments) == 2 && arguments[0] == monitorRole:
 		setProcessName(monitorRole)
@@ -100,7 +101,7 @@ func startSupervisor(command *exec.Cmd, group int, mechanism Containment) (*supe
 	process := newSubprocess(group, append(getSubprocessArguments(supervisorRole, mechanism), strconv.Itoa(childDescriptor)))
 	process.Env, process.Stdin, process.Stdout, process.Stderr = command.Env, command.Stdin, command.Stdout, command.Stderr
 	hasUserNamespace := mechanism == ContainmentNamespace && requestNamespaces(process.SysProcAttr)
-	if err := process.Start(); err != nil {
+	if err := startSubprocess(process); err != nil {
 		socket.Close()
 		return nil, err
 	}

@@ -12,9 +12,12 @@ import (
 )
 
 // traceOptions make the kernel attach each new process and thread before it runs, and kill all of them when the tracing
-// thread exits, whatever their users are. System calls are not traced.
+// thread exits, whatever their users are. No system call is traced, except the remainder of a short write.
 const traceOptions = unix.PTRACE_O_EXITKILL | unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE |
-	unix.PTRACE_O_TRACEEXEC
+	unix.PTRACE_O_TRACEEXEC | unix.PTRACE_O_TRACESYSGOOD
+
+// systemCallStopSignal marks a stop at the entry or the exit of a system call.
+const systemCallStopSignal = syscall.SIGTRAP | 0x80
 
 // traceProcess makes the calling thread the tracer of the main thread of pid, and of all that it creates.
 func traceProcess(pid int) error {
@@ -30,10 +33,12 @@ func callPtrace(request, threadID int, data uintptr) error {
 
 // resumeTracee lets threadID, which has stopped with status, proceed as it would without a tracer.
 // It returns a warning for the user, or "".
-func resumeTracee(threadID int, status syscall.WaitStatus) (warning string) {
+func resumeTracee(threadID int, status syscall.WaitStatus, writes shortWrites) (warning string) {
 	request, injectedSignal := unix.PTRACE_CONT, syscall.Signal(0)
 	switch event := status >> 16; {
-	case event == 0:
+	case writes.continueWrite(threadID, status):
+		request = unix.PTRACE_SYSCALL
+	case event == 0 && status.StopSignal() != systemCallStopSignal:
 		injectedSignal = status.StopSignal()
 	case event == unix.PTRACE_EVENT_STOP && status.StopSignal() != syscall.SIGTRAP:
 		request = unix.PTRACE_LISTEN // Job control has stopped it, until SIGCONT.

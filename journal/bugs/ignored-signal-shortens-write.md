@@ -1,0 +1,48 @@
+# Under `lock`, an ignored signal shortened a write
+
+## Found by
+
+An independent test of the containment, by a model.
+
+## Symptom
+
+`python3 -u` printed 1,000,000 bytes to a slow pipe while a child of it exited. The reader got 65,537 bytes, and the exit status was 0.
+Release 0.3.0 delivered all of them. In the same situation, `epoll_wait` and a `recv` with `SO_RCVTIMEO` fail with `EINTR`.
+
+## Cause
+
+The kernel discards an ignored signal when it is sent, unless the target is traced. It then wakes the thread, so a write that has
+copied some bytes returns their count. Unbuffered Python, like any program that has no handler and expects no short write, drops the rest.
+
+## Options
+
+Only the last was built.
+
+| Option | Objection |
+|---|---|
+| Make the PID namespace the default | It changes PIDs, mounts and file owners for every command, [also silently](../lock-containment.md). |
+| Block those signals in the tracee | The tracer does not see a later `sigaction`, so a handler would never run. |
+| Restart calls that fail with `EINTR` | Their timeouts would start again, so frequent signals would stop an event loop's timers. |
+| **Let the tracee write the remainder** | It edits registers, so each architecture needs its own code. |
+
+## Fix
+
+At the stop for an ignored signal, the supervisor checks whether the thread has just returned from a short `write` or `sendto`. It then
+repeats the call for the remainder, stops the thread at its exit, and restores the registers with the sum as the result.
+Any other stop in between restores them too, so a handled signal still ends the write.
+
+Writes of 3 MiB, under up to a few thousand ignored signals a second. No run had a wrong byte, also with handled signals among them.
+
+| Writing threads | Buffers | Short writes before | After |
+|---|---|---|---|
+| 1 | 15 | 245 | 0 |
+| 4 | 60 | 380 | 75 |
+
+## Still open
+
+- `EINTR`, other calls such as `writev`, and architectures other than amd64.
+- Several threads. We presume that the kernel wakes one thread and another takes the signal, so that the first has no stop.
+
+## Tests
+
+`TestOnlyAHandledSignalShortensATracedWrite`. `TestIgnoredSignalDoesNotInterruptATracedReadWithATimeout` is an expected failure.
