@@ -55,3 +55,8 @@ The table has the lease losses of all comparisons at a fixed capacity of 6,500, 
 | Only 16 accepts for each round | | | | 4,351; 39 |
 
 One variant's runs differ a hundredfold, so the one run of 0.2.0 neither shows nor excludes a regression.
+
+## Later findings
+
+The simulator now has [costs for handshakes](../simulated-peak.md), and loses leases in the `TestPeak` tests. That entry also traces the waits of
+`TestBusyFullSizeClusterRecoversFromAClientOutage`: they come mostly from the older model's bound of 8 requests in an iteration.

@@ -33,6 +33,8 @@ type costs struct {
 	maxRequestCount, maxListenQueueCount int
 	// logEntry is what each copy pays to replicate, log and apply an entry.
 	logEntry time.Duration
+	// handshakeBurst is the time for which queued handshakes can keep the core from the next iteration.
+	handshakeBurst time.Duration
 }
 
 // newCosts returns the costs on one core that is slowdown times slower than a real one, for a cluster with that many
@@ -156,10 +158,10 @@ func (m *meter) addHandshakeStep(queue *fifo.Queue[handshakeStep], cost time.Dur
 }
 
 // finishIteration runs handshakes for as long as the iteration has taken, as the server's pacing of accepts intends,
-// or else for the rest of minIterationInterval.
+// or for handshakeBurst or the rest of minIterationInterval if that is longer.
 func (m *meter) finishIteration() {
 	c, p := m.processor, m.processor.process
-	for end := max(2*c.cost, minIterationInterval); c.cost < end && m.countHandshakeSteps() > 0 && !p.isDead; {
+	for end := max(2*c.cost, c.cost+m.costs.handshakeBurst, minIterationInterval); c.cost < end && m.countHandshakeSteps() > 0 && !p.isDead; {
 		queue := &m.acceptedSteps
 		if queue.Len() == 0 {
 			queue = &m.listenQueue

@@ -47,6 +47,8 @@ type peakOptions struct {
 	resumesSessions bool
 	// handshakeScale is a factor for the costs of handshakes. A run with 0 shows which failures have another cause.
 	handshakeScale float64
+	// handshakeBurst is that of costs. It stands for a run queue full of handshakes' goroutines.
+	handshakeBurst time.Duration
 	// timeline, if not nil, gets a line for each second.
 	timeline io.Writer
 }
@@ -103,6 +105,7 @@ func (s *simulation) startPeak(options peakOptions, usedZoneCount, survivingZone
 
 func (p *peak) enableCosts(handshakeScale float64) {
 	p.costs = newCosts(p.options.slowdown)
+	p.costs.handshakeBurst = p.options.handshakeBurst
 	for _, cost := range []*time.Duration{&p.costs.fullHandshake, &p.costs.resumedHandshake} {
 		*cost = time.Duration(float64(*cost) * handshakeScale)
 	}

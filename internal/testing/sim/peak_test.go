@@ -22,6 +22,7 @@ var (
 	peakWorkerCount    = flag.Int("workers", 0, "at peak: the number of workers, in place of -load")
 	peakReadShare      = flag.Float64("reads", 1, "at peak: the share of the main job's reads that is sent")
 	peakHandshakeScale = flag.Float64("handshakes", 1, "at peak: a factor for the cost of handshakes")
+	peakHandshakeBurst = flag.Duration("handshake-burst", 0, "at peak: the time for which queued handshakes can delay a node's other work")
 	isPeakResuming     = flag.Bool("resumption", false, "at peak: each handshake after a client's first is resumed")
 	isPeakFull         = flag.Bool("full", false, "at peak: run the full length of each fault")
 	printsTimeline     = flag.Bool("timeline", false, "at peak: print a line for each second")
@@ -31,7 +32,7 @@ func getPeakOptions() peakOptions {
 	options := peakOptions{
 		slowdown: *peakSlowdown, nodesPerZone: *peakNodeCount / zoneCount, partitionCount: *peakPartitionCount,
 		loadShare: *peakLoadShare, workerCount: *peakWorkerCount, readShare: *peakReadShare, isShort: !*isPeakFull,
-		resumesSessions: *isPeakResuming, handshakeScale: *peakHandshakeScale,
+		resumesSessions: *isPeakResuming, handshakeScale: *peakHandshakeScale, handshakeBurst: *peakHandshakeBurst,
 	}
 	if *printsTimeline {
 		options.timeline = os.Stdout
