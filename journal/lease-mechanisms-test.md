@@ -25,7 +25,8 @@ The audit's checker still ends a hold at its revocation, so only the simulator c
 | Promise | Check | Result |
 |---|---|---|
 | No overlap across `accept-loss` | Four losses with servers built with the race detector: two disks emptied, and the third 6 s old. Two electors of client-go, whose leader changed in the lost writes, and Go and Python waiters on 8 locks. | 340 holds and terms, no violation, no race report. Every waiting client held locks again. |
-| The check can fail | Two losses with a delay of 0 | The leaders overlapped both times. The locks did not, so for them only the next row is evidence. |
+| The check can fail | Two losses with a delay of 0 | The leaders overlapped both times. The locks did not, so the next row tests them again. |
+| No overlap of lost locks | Three more Go clients on 64 keys that the surviving disk lacks, in one loss for each delay | With 13 s, no violation in 484 holds; with 0, 16 in 427 |
 | The delay lasts, also across a move | Delays of 13, 20, 13 and 14 s | First grants after 13.3, 20.2, 13.1 and 14.3 s |
 | Concurrent commands, with 13 and 20 s | Each won once | If 20 s won, both succeeded. Otherwise the other failed, and named the delay. Nothing lengthens it then. |
 | `shorten-delay` needs the administrator role | Client, monitor and administrator under TLS | Denied, denied, and a grant 3.4 s after `shorten-delay 3s` |
