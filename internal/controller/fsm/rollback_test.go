@@ -125,26 +125,38 @@ func TestPartitionWhoseSplitWasLostServesAfterARestart(t *testing.T) {
 }
 
 func TestPartitionWhoseMoveWasLostServesAfterARestart(t *testing.T) {
-	c := newRolledBackCluster(t, func(c *modelCluster) { c.mustCall(newMove(c.getPartition(1), c.findNonMember(c.getPartition(1)))) })
-	c.restartWithVersion(c.leader.ClusterVersion, c.nodes...)
-	if c.run(time.Minute); !c.isAllServed() {
-		t.Errorf("a partition is not served, although its three copies are intact")
-	}
+	t.Run("after the adoption", func(t *testing.T) {
+		c := newRolledBackCluster(t, func(c *modelCluster) { c.moveToNonMember(1) })
+		c.restartWithVersion(c.leader.ClusterVersion, c.nodes...)
+		c.waitUntilServed(time.Minute)
+	})
+	testRestartBeforeAdoption(t, 4, func(c *modelCluster) { c.moveToNonMember(1) })
 }
 
 func TestPartitionWhoseFailoverWasLostServesAfterARestart(t *testing.T) {
-	c := newSinglePartitionCluster(t, 3)
-	rollBack := c.takeSnapshotForMajorityLoss()
-	c.nodesByID[c.getPartition(1).Info.Active.Owner].kill()
-	c.run(5 * time.Second)
-	for _, n := range c.nodes {
-		n.kill()
-	}
-	rollBack()
-	c.restartWithVersion(c.leader.ClusterVersion, c.nodes...)
-	if c.run(time.Minute); !c.isAllServed() {
-		t.Errorf("record %v does not serve after a minute, expected a failover among its three copies", c.getPartition(1).Info)
-	}
+	testRestartBeforeAdoption(t, 3, func(c *modelCluster) {
+		c.nodesByID[c.getPartition(1).Info.Active.Owner].kill()
+		c.run(5 * time.Second)
+	})
+}
+
+// testRestartBeforeAdoption stops every node before the controller loses the epoch that change activates.
+func testRestartBeforeAdoption(t *testing.T, nodeCount int, change func(*modelCluster)) {
+	runForEachLoss(t, func(t *testing.T, takeSnapshot func(*modelCluster) func()) {
+		c := newSinglePartitionCluster(t, nodeCount)
+		rollBack := takeSnapshot(c)
+		change(c)
+		lost := c.getPartition(1).Info.Active.CloneVT()
+		for _, n := range c.nodes {
+			n.kill()
+		}
+		rollBack()
+		c.restartWithVersion(c.leader.ClusterVersion, c.nodes...)
+		c.waitUntilServed(time.Minute)
+		if active := c.getPartition(1).Info.Active; active.Number <= lost.Number || active.AcceptsLoss {
+			t.Errorf("%v is active, expected an epoch above the lost %v that accepts no loss", active, lost)
+		}
+	})
 }
 
 // runUntilBegin commits the leader's proposals until it has begun an epoch for request, and holds all later ones.

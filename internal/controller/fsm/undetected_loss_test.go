@@ -7,20 +7,23 @@ import (
 )
 
 func TestNodeIDOfAStoppedNodeIsNotReusedAfterAMajorityLoss(t *testing.T) {
+	runForEachLoss(t, testNodeIDOfAStoppedNode)
+}
+
+func testNodeIDOfAStoppedNode(t *testing.T, takeSnapshot func(*modelCluster) func()) {
 	c := newSinglePartitionCluster(t, 3)
 	registerNode := func() *modelNode {
 		c.addNodes(1, 1)
 		n := c.nodes[len(c.nodes)-1]
 		n.maxVersion = c.nodes[0].maxVersion
 		n.start()
-		c.run(time.Minute)
+		if c.run(time.Minute); n.id == 0 {
+			t.Fatalf("%s has no ID, expected a registration; rejection %q", n.name, n.rejection)
+		}
 		return n
 	}
-	rollBack := c.takeSnapshotForMajorityLoss()
+	rollBack := takeSnapshot(c)
 	stopped := registerNode()
-	if stopped.id == 0 {
-		t.Fatalf("%s has no ID, expected a registration; rejection %q", stopped.name, stopped.rejection)
-	}
 	stopped.kill()
 	rollBack()
 	if added := registerNode(); added.id == stopped.id {
@@ -29,15 +32,15 @@ func TestNodeIDOfAStoppedNodeIsNotReusedAfterAMajorityLoss(t *testing.T) {
 }
 
 func TestFormerMembersDoNotServeAfterARollbackToOldImages(t *testing.T) {
-	testFormerMembersAfterRollback(t, (*modelCluster).takeSnapshot, t.Errorf)
+	testFormerMembersAfterRollback(t, (*modelCluster).takeSnapshot)
 }
 
 func TestFormerMembersDoNotServeAfterARollbackWithEmptyDisks(t *testing.T) {
-	testFormerMembersAfterRollback(t, (*modelCluster).takeSnapshotForMajorityLoss, t.Errorf)
+	testFormerMembersAfterRollback(t, (*modelCluster).takeSnapshotForMajorityLoss)
 }
 
 // testFormerMembersAfterRollback loses the replacement of both replicas, which then return while the present members are cut off.
-func testFormerMembersAfterRollback(t *testing.T, takeSnapshot func(*modelCluster) func(), reportSecondOwner func(string, ...any)) {
+func testFormerMembersAfterRollback(t *testing.T, takeSnapshot func(*modelCluster) func()) {
 	c := newSinglePartitionCluster(t, 5)
 	_, owner, first, second := c.getMembers()
 	rollBack := takeSnapshot(c)
@@ -67,7 +70,7 @@ func testFormerMembersAfterRollback(t *testing.T, takeSnapshot func(*modelCluste
 		t.Fatalf("the owner %s cannot commit, expected it to serve without the controller", owner.name)
 	}
 	if canCommit(first) || canCommit(second) {
-		reportSecondOwner("the former members %s and %s serve epoch %v, expected only %s to serve",
+		t.Errorf("the former members %s and %s serve epoch %v, expected only %s to serve",
 			first.name, second.name, c.getPartition(1).Info.Active, owner.name)
 	}
 }
