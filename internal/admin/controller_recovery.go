@@ -17,6 +17,9 @@ func (c *Client) RecoverController(ctx context.Context, clusterID uint64, wait W
 		if rejection, isRejected := errors.AsType[*RejectedError](err); isRejected {
 			return nil, rejection // A member forms no group before its last check.
 		}
+		if errors.Is(err, context.DeadlineExceeded) {
+			return nil, UnfinishedError{fmt.Errorf("the new group may not be formed, so repeat the command: %w", err)}
+		}
 		return nil, err
 	}
 	statusRequest := &wire.AdminRequest{GetStatus: &wire.GetStatusRequest{}}

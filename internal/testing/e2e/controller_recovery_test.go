@@ -34,9 +34,11 @@ func TestControllerIsRecoveredFromTheNodesDisks(t *testing.T) {
 	check(t, err)
 	monitor := security.Identity{Name: "monitor", Role: security.RoleMonitor}
 	check(t, authority.Issue(c.GetIdentityDirectory(monitor.Role), monitor, nil, security.DefaultAuthorityValidity))
-	runRecover := func(role security.Role) (output string, status int) {
-		return runCommand(t, "", "controller", "recover", "--controllers", c.GetProcess("c2").Address,
-			"--tls-dir", c.GetIdentityDirectory(role), "--timeout", "1m")
+	runRecover := func(role security.Role, flags ...string) (output string, status int) {
+		return runCommand(t, "", append([]string{
+			"controller", "recover", "--controllers", c.GetProcess("c2").Address,
+			"--tls-dir", c.GetIdentityDirectory(role), "--timeout", "1m",
+		}, flags...)...)
 	}
 	if output, status := runRecover(security.RoleAdmin); status != 1 || !strings.Contains(output, "nothing to recover") {
 		t.Fatalf("status %d and output %q with a working controller, expected a rejection", status, output)
@@ -60,6 +62,10 @@ func TestControllerIsRecoveredFromTheNodesDisks(t *testing.T) {
 	waitUntil(t, "c2 answers", func() bool { return c.getGroupStatus("c2") != nil })
 	if output, status := runRecover(security.RoleMonitor); status != 1 || !strings.Contains(output, "role admin does") {
 		t.Fatalf("status %d and output %q for a monitor's certificate, expected a denial", status, output)
+	}
+	// The members confirm the loss for longer than this timeout, and only while the command runs.
+	if output, status := runRecover(security.RoleAdmin, "--timeout", "500ms"); status != 5 || !strings.Contains(output, "repeat the command") {
+		t.Fatalf("status %d and output %q after a timeout, expected the advice to repeat the command", status, output)
 	}
 	for range 2 {
 		if output, status := runRecover(security.RoleAdmin); status != 0 {
