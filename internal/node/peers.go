@@ -170,6 +170,12 @@ func (s *peerSet) IsRemoved(node ids.Node) bool {
 	return p != nil && p.info.GetIsRemoved()
 }
 
+// IsRemovalAdopted implements replication.Peers.
+func (s *peerSet) IsRemovalAdopted(node ids.Node) bool {
+	p := s.byNode[node]
+	return p != nil && p.info.GetIsRemovalAdopted()
+}
+
 // GetIncarnation implements replication.Peers.
 func (s *peerSet) GetIncarnation(node ids.Node) ids.Incarnation {
 	if p := s.byNode[node]; p != nil {

@@ -20,6 +20,8 @@ type Peers interface {
 	IsReachable(node ids.Node) bool
 	// IsRemoved reports whether node is known to have been removed from the cluster, or declared lost.
 	IsRemoved(node ids.Node) bool
+	// IsRemovalAdopted reports whether that is known only from a controller that had lost the removal.
+	IsRemovalAdopted(node ids.Node) bool
 	// GetIncarnation returns the incarnation to which messages for node are addressed.
 	GetIncarnation(node ids.Node) ids.Incarnation
 	// GetOutbox returns the next message for node, to which the caller adds items.

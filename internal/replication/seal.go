@@ -175,7 +175,10 @@ func (c *Copy) hasSealedPendingMoves() bool {
 		tally := o.tallyReplies(move, c.config.Peers.IsRemoved)
 		// No copy is current before a partition's first epoch.
 		hasQuorum := tally.currentCount >= quorumSize || o.previous == nil && tally.replyCount >= quorumSize
-		return !hasQuorum && tally.isAwaitingReply
+		// Two members whose removal the controller had lost can have left in later epochs.
+		lacksWitness := tally.replyCount < quorumSize && !o.epoch.AcceptsLoss &&
+			slices.ContainsFunc(move.Members, func(member uint32) bool { return c.config.Peers.IsRemovalAdopted(ids.Node(member)) })
+		return !hasQuorum && tally.isAwaitingReply || lacksWitness
 	})
 }
 

@@ -349,9 +349,11 @@ type NodeInfo struct {
 	// drain_revision is the revision at which is_draining or is_retiring last changed.
 	DrainRevision uint64 `protobuf:"varint,10,opt,name=drain_revision,json=drainRevision,proto3" json:"drain_revision,omitempty"`
 	// is_secondhand is set if the controller knows of the incarnation only from another node, so that it may be a lost one.
-	IsSecondhand  bool `protobuf:"varint,11,opt,name=is_secondhand,json=isSecondhand,proto3" json:"is_secondhand,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSecondhand bool `protobuf:"varint,11,opt,name=is_secondhand,json=isSecondhand,proto3" json:"is_secondhand,omitempty"`
+	// is_removal_adopted is set if the controller has the removal from a node. It may then lack the moves that preceded it.
+	IsRemovalAdopted bool `protobuf:"varint,12,opt,name=is_removal_adopted,json=isRemovalAdopted,proto3" json:"is_removal_adopted,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeInfo) Reset() {
@@ -457,6 +459,13 @@ func (x *NodeInfo) GetDrainRevision() uint64 {
 func (x *NodeInfo) GetIsSecondhand() bool {
 	if x != nil {
 		return x.IsSecondhand
+	}
+	return false
+}
+
+func (x *NodeInfo) GetIsRemovalAdopted() bool {
+	if x != nil {
+		return x.IsRemovalAdopted
 	}
 	return false
 }
@@ -842,7 +851,7 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\arestore\x18\n" +
 	" \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x12\x1c\n" +
 	"\trecipient\x18\v \x01(\rR\trecipient\x12.\n" +
-	"\x13requests_disk_probe\x18\r \x01(\bR\x11requestsDiskProbeJ\x05\bn\x10\xc8\x01J\x04\b\f\x10\r\"\xd7\x02\n" +
+	"\x13requests_disk_probe\x18\r \x01(\bR\x11requestsDiskProbeJ\x05\bn\x10\xc8\x01J\x04\b\f\x10\r\"\x85\x03\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
@@ -858,7 +867,8 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"isRetiring\x12%\n" +
 	"\x0edrain_revision\x18\n" +
 	" \x01(\x04R\rdrainRevision\x12#\n" +
-	"\ris_secondhand\x18\v \x01(\bR\fisSecondhandJ\x05\bn\x10\xc8\x01\"\xc0\x02\n" +
+	"\ris_secondhand\x18\v \x01(\bR\fisSecondhand\x12,\n" +
+	"\x12is_removal_adopted\x18\f \x01(\bR\x10isRemovalAdoptedJ\x05\bn\x10\xc8\x01\"\xc0\x02\n" +
 	"\rPartitionInfo\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12/\n" +

@@ -148,6 +148,7 @@ func (m *NodeInfo) CloneVT() *NodeInfo {
 	r.IsRetiring = m.IsRetiring
 	r.DrainRevision = m.DrainRevision
 	r.IsSecondhand = m.IsSecondhand
+	r.IsRemovalAdopted = m.IsRemovalAdopted
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -484,6 +485,9 @@ func (this *NodeInfo) EqualVT(that *NodeInfo) bool {
 		return false
 	}
 	if this.IsSecondhand != that.IsSecondhand {
+		return false
+	}
+	if this.IsRemovalAdopted != that.IsRemovalAdopted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -980,6 +984,16 @@ func (m *NodeInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRemovalAdopted {
+		i--
+		if m.IsRemovalAdopted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.IsSecondhand {
 		i--
@@ -1561,6 +1575,9 @@ func (m *NodeInfo) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DrainRevision))
 	}
 	if m.IsSecondhand {
+		n += 2
+	}
+	if m.IsRemovalAdopted {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2615,6 +2632,26 @@ func (m *NodeInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSecondhand = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRemovalAdopted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRemovalAdopted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4468,6 +4505,26 @@ func (m *NodeInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSecondhand = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRemovalAdopted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRemovalAdopted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -169,7 +169,7 @@ func (a *adminHandler) checkDispensable(n *state.Node) error {
 	if a.health.IsAwaited(n) || a.health.IsAheadOfMap(n) {
 		return planner.ErrNotYet
 	}
-	if (a.Partitions.Len() > 0 || a.Identity.IsRecovered()) && !a.IsMapComplete() {
+	if a.LacksPartitions() {
 		return fmt.Errorf("node %q may hold a copy of a partition that the map lacks: see `epochkv status`", n.Info.Name)
 	}
 	return nil
@@ -244,6 +244,10 @@ func (a *adminHandler) checkLosable(n *state.Node, isForced bool) error {
 	}
 	if isForced {
 		return nil
+	}
+	if a.LacksPartitions() {
+		return fmt.Errorf("node %q may hold a copy of a partition that the map lacks: start the nodes that are down, "+
+			"or add --force and accept that acknowledged writes may be lost", n.Info.Name)
 	}
 	// A proposed change of another member may be its removal.
 	if p, _ := a.FindOtherMember(n, func(_ *state.Partition, other *state.Node) bool {

@@ -84,7 +84,7 @@ func (s *statusReporter) listProblems(unhealthy []health.Partition) []*wire.Prob
 		return []*wire.Problem{s.describeMigration()}
 	}
 	list := &problemList{entryByText: map[[2]string]*problemEntry{}, countsByCode: map[string]int{}}
-	if s.Partitions.Len() > 0 && !s.IsMapComplete() || s.Partitions.Len() == 0 && s.Identity.IsRecovered() {
+	if s.LacksPartitions() {
 		list.add(nil, "map_incomplete", "the controller has lost the records of some partitions, and no node with a copy has reported yet",
 			"start the nodes that are down, with the present --controllers")
 	} else if requiredCount := s.GetRequiredNodeCount(); s.Partitions.Len() == 0 {
@@ -129,6 +129,10 @@ func (s *statusReporter) addOutage(list *problemList, p *state.Partition) {
 		list.add(p, "partition_waiting",
 			fmt.Sprintf("not serving: too few current copies without %s", strings.Join(names, " and ")),
 			s.describeRemedy(absent[0]))
+	case s.health.IsLossUnconfirmed(p):
+		list.add(p, "partition_waiting", "not serving: two of its members were removed, and the controller may have lost their replacement",
+			"start every node that is down, and repair the network; only if no other node has a copy, run "+
+				"`epochkv partition accept-loss ID --lease-delay DURATION`")
 	case p.Info.Active != nil && state.CountFunc(p.Info.Active.Members, s.IsRemoved) >= health.QuorumSize &&
 		s.planner.Successors.CanAnyMemberSeal(p):
 		list.add(p, "partition_no_quorum", "not serving: the remaining copy has every write, but no other node can take a second",

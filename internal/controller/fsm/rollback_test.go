@@ -220,6 +220,42 @@ func TestOwnerOfALostMoveIsDrainedBeforeItsRemoval(t *testing.T) {
 	c.waitUntilHealthy(5 * time.Second)
 }
 
+func TestOwnerNeedsAnAcceptedLossIfTheLossOfBothReplicasWasAdopted(t *testing.T) {
+	runForEachLoss(t, func(t *testing.T, takeSnapshot func(*modelCluster) func()) {
+		c := newSinglePartitionCluster(t, 3)
+		_, _, first, second := c.getMembers()
+		rollBack := takeSnapshot(c)
+		first.kill()
+		second.kill()
+		c.run(3 * time.Second)
+		c.mustCall(newRemoval(first, true, true))
+		c.mustCall(newRemoval(second, true, true))
+		c.run(3 * time.Second)
+		rollBack()
+		c.run(5 * time.Second)
+		c.addNodes(2, 2)
+		c.expectNoEpochChange(time.Minute)
+		c.expectProblem("partition_waiting", "accept-loss")
+		c.mustCall(c.newAcceptLoss(c.getPartition(1)))
+		c.waitUntilHealthy(time.Minute)
+	})
+}
+
+func TestLostDeclarationNeedsForceWhileTheMapLacksPartitions(t *testing.T) {
+	c := newSinglePartitionCluster(t, 4)
+	p, owner, first, second := c.getMembers()
+	outsider := c.findNonMember(p)
+	for _, n := range []*modelNode{owner, first, second} {
+		n.kill()
+	}
+	c.recoverController()
+	c.run(5 * time.Second)
+	outsider.kill()
+	c.run(5 * time.Second)
+	c.expectRejection(newRemoval(outsider, true, false), "the map lacks")
+	c.mustCall(newRemoval(outsider, true, true))
+}
+
 func TestStatusNamesTheAbsentMemberOfAPendingMove(t *testing.T) {
 	c := newSinglePartitionCluster(t, 4)
 	p := c.getPartition(1)

@@ -134,6 +134,12 @@ func (h *View) ListPendingMoves(p *state.Partition, mayReply func(*state.Node) b
 	return moves
 }
 
+// IsLossUnconfirmed reports whether HasUnconfirmedLoss holds for an epoch that a seal of p must include.
+func (h *View) IsLossUnconfirmed(p *state.Partition) bool {
+	return h.HasUnconfirmedLoss(p.Info.Active) ||
+		slices.ContainsFunc(h.ListPendingMoves(p, func(n *state.Node) bool { return !n.Info.IsRemoved }), h.HasUnconfirmedLoss)
+}
+
 // ListSealedNodes returns the members of p, and then those of its pending moves.
 func (h *View) ListSealedNodes(p *state.Partition) (nodes []*state.Node) {
 	moves := h.ListPendingMoves(p, func(n *state.Node) bool { return !n.Info.IsRemoved })

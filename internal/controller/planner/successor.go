@@ -138,7 +138,8 @@ func (s *SuccessorSelector) canSeal(p *state.Partition, owner *state.Node, accep
 	hasAllReplies := replyCount+lostCount == placement.CopyCount
 	hasEveryCommit = hasEveryCommit || max(currentCount, remainingCopyCount) >= health.QuorumSize ||
 		hasAllReplies && (copyCount >= health.QuorumSize || acceptsLoss)
-	return hasEveryCommit && (replyCount >= health.QuorumSize || hasAllReplies) && s.canSealPendingMoves(p, owner)
+	return hasEveryCommit && (replyCount >= health.QuorumSize || hasAllReplies) && s.canSealPendingMoves(p, owner) &&
+		(acceptsLoss || !s.health.IsLossUnconfirmed(p))
 }
 
 // canSealPendingMoves predicts whether owner gets two current replies, or all, from the members of each pending move of p.

@@ -27,6 +27,8 @@ func (s *State) canApply(p *Partition, change *wire.PartitionChange) bool {
 		return false
 	case p.IsRolledBack && !change.Begin.GetAcceptsLoss() && (change.Begin != nil || change.ActivatedEpoch != 0):
 		return false
+	case change.Begin != nil && !change.Begin.AcceptsLoss && s.HasUnconfirmedLoss(p.Info.Active):
+		return false
 	case change.Begin != nil:
 		return change.Begin.Number > p.GetLatestEpoch().GetNumber() &&
 			(!change.Begin.IsSplit || s.Layout.Depth(p.GetID()) < routing.MaxDepth)

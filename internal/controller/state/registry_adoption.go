@@ -84,10 +84,23 @@ func (s *State) adoptNode(record *wire.NodeRecord) {
 	}
 	if info.IsRemoved && !n.Info.IsRemoved {
 		n.Info.IsRemoved, n.IsLost, n.IsDraining, n.IsRetiring = true, info.IsLost, false, false
+		n.Info.IsRemovalAdopted = true
 		s.countRemoval(n)
 	}
 	s.publishNode(n)
 	s.observer.OnNodeAdopted(n, isNewProcess)
+}
+
+// HasUnconfirmedLoss reports whether two members of epoch, which can be nil, are removed, and one of those removals was
+// adopted. They can then have left in later epochs, of which the third member knows nothing. So it must not seal alone.
+func (s *State) HasUnconfirmedLoss(epoch *wire.EpochInfo) bool {
+	removedCount, hasAdoptedRemoval := 0, false
+	for _, id := range epoch.GetMembers() {
+		if n := s.FindNode(id); n != nil && n.Info.IsRemoved {
+			removedCount, hasAdoptedRemoval = removedCount+1, hasAdoptedRemoval || n.Info.IsRemovalAdopted
+		}
+	}
+	return removedCount > 1 && hasAdoptedRemoval
 }
 
 // adoptDrain continues or ends a drain as in stored, which can be nil, if that is the later change.
@@ -108,6 +121,11 @@ func (s *State) republish() {
 		}
 	}
 	s.observer.OnRepublished()
+}
+
+// LacksPartitions reports whether the controller has lost the records of partitions, as opposed to not having placed them yet.
+func (s *State) LacksPartitions() bool {
+	return (s.Partitions.Len() > 0 || s.Identity.IsRecovered()) && !s.IsMapComplete()
 }
 
 // IsMapComplete reports whether a partition covers each key. It visits every partition.

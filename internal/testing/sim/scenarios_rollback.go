@@ -156,6 +156,27 @@ func (s *simulation) requireNoServer(machines []*machine, duration time.Duration
 		"a former member serves after a rollback, beside %s", s.getOwner(s.getTarget()).name)
 }
 
+// runRestartBeforeAdoption stops every node, and then loses a move or a failover. The copies must serve unaided.
+func runRestartBeforeAdoption(s *simulation) {
+	s.config.nodeCount, s.config.partitionCount = 4, 1
+	s.startCluster()
+	s.backUpControllers()
+	s.waitForNextEpoch(pick(s.random,
+		func() { s.requestMove(s.findOutsider()) }, func() { s.getOwner(s.getTarget()).kill(indefinitely) }))
+	s.runFor(time.Second)
+	lostEpoch := s.getTarget().Active.Number
+	for _, m := range s.nodes {
+		pick(s.random, m.kill, m.cutPower)(s.drawDuration(time.Second, 2*time.Second))
+	}
+	if s.drawBool(0.5) {
+		s.emptyControllers(s.controllers[:s.drawInt(len(s.controllers)/2+1, len(s.controllers))])
+	} else {
+		s.rollBackControllers(s.controllers, s.drawBool(0.5))
+	}
+	s.waitUntil(maxOutage, "an epoch above the lost one", func() bool { return s.getTarget().Active.Number > lostEpoch })
+	s.endRollbacks()
+}
+
 // runRestoredControllerMarker loses a committed move: one member that has it is cut off, and the other returns with an
 // earlier directory and its marker.
 func runRestoredControllerMarker(s *simulation) {
