@@ -40,9 +40,12 @@ func (c *Client) DeletePrefix(ctx context.Context, prefix string, options BulkOp
 	if prefix == "" && !options.AllowEmptyPrefix {
 		return BulkResult{}, fmt.Errorf("%w: the empty prefix must be allowed explicitly", ErrInvalid)
 	}
+	if err := c.endEarlierWrites(ctx, prefix); err != nil {
+		return BulkResult{}, err
+	}
 	lister := c.NewLister(prefix, options.getListOptions())
 	return c.removeListed(ctx, lister, func(record Record) Operation {
-		if options.GetMaxVersion == nil {
+		if options.GetMaxVersion == nil && !c.ordersWrites {
 			return OpDelete(record.Key)
 		}
 		return OpDelete(record.Key, IfVersion(record.Version))
@@ -59,6 +62,9 @@ func (c *Client) DeletePrefix(ctx context.Context, prefix string, options BulkOp
 func (c *Client) RevokeLeases(ctx context.Context, prefix, holder string, options BulkOptions) (BulkResult, error) {
 	if holder == "" {
 		return BulkResult{}, fmt.Errorf("%w: holder is empty", ErrInvalid)
+	}
+	if err := c.endEarlierWrites(ctx, prefix); err != nil {
+		return BulkResult{}, err
 	}
 	filter := clientcore.ListOptions{Kind: api.ListKind_LIST_KIND_LEASES, Holder: []byte(holder)}
 	lister := c.newLister(prefix, options.getListOptions(), filter)

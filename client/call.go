@@ -34,8 +34,10 @@ type call struct {
 	callback     func(Result, error)
 	onResponse   func(*api.Response, error)
 	borrowsValue bool
-	done         chan struct{}
-	next         *call
+	// hasNewIdempotencyKey is true if no earlier call can have applied the write.
+	hasNewIdempotencyKey bool
+	done                 chan struct{}
+	next                 *call
 }
 
 // callPool is shared by all Clients, because a process can have thousands that are mostly idle.
@@ -56,6 +58,7 @@ func (c *Client) newCall() *call {
 	}
 	current.client, current.coreCall.Request, current.coreCall.Timeout = c, &current.request, c.requestTimeout
 	current.coreCall.IsSheddable, current.coreCall.ReturnsOverload, current.coreCall.CallerTimeout, current.callerDeadline = true, false, 0, 0
+	current.hasNewIdempotencyKey = false
 	return current
 }
 
@@ -87,7 +90,7 @@ func (c *call) start() {
 // HandleEnd implements clientcore.Handler.
 func (c *call) HandleEnd(result clientcore.Result) {
 	c.result = result
-	if result.Err != nil && !c.coreCall.ReturnsOverload {
+	if result.Err != nil && !c.coreCall.ReturnsOverload && !c.hasNewIdempotencyKey {
 		c.result.Err = clientcore.IncludeEarlierCalls(c.coreCall.Request, result)
 	}
 	if result.Response != nil && latency.ShouldSample() {
@@ -186,6 +189,11 @@ func (c *call) recycle() clientcore.Result {
 // Execute runs operation and waits for its result.
 func (c *Client) Execute(ctx context.Context, operation Operation) (Result, error) {
 	current := c.newOperationCall(&operation)
+	if c.ordersWrites && current.err == nil && current.request.CanOverwrite() {
+		defer current.recycle()
+		response, err := c.writeInOrder(ctx, &current.request)
+		return newResult(operation.key, response, ""), err
+	}
 	current.run(ctx)
 	return current.takeResult()
 }

@@ -55,6 +55,10 @@ type Config struct {
 	// FailFast returns ErrUnavailable at once if no endpoint accepts the first connection. It suits short-lived
 	// commands. It is off by default so that a service can start before its cluster. See journal/client-retries.md.
 	FailFast bool
+	// OrdersWrites keeps an unknown write from overwriting a later one even after the process has exited. It applies to
+	// Execute, Commit, the methods for one key and bulk removals, and suits short-lived commands. It is off by default because
+	// each such write then stores an idempotency key, and can starve on a contended key. See journal/write-order-audit.md.
+	OrdersWrites bool
 	// TCPOnly keeps small reads and renewals off UDP. A network that blocks UDP does not need it.
 	TCPOnly bool
 	// Poller, if not nil, reads the Client's connections and runs its callbacks. It is off by default because it
@@ -76,6 +80,7 @@ type Client struct {
 	*driver
 	identity       *identity
 	requestTimeout time.Duration
+	ordersWrites   bool
 	maxPending     int
 	// pendingCount counts the unfinished operations. The driver's mutex guards it.
 	pendingCount int
@@ -108,6 +113,7 @@ func New(config Config) (*Client, error) {
 		}),
 		identity:       own,
 		requestTimeout: cmp.Or(config.RequestTimeout, DefaultRequestTimeout),
+		ordersWrites:   config.OrdersWrites,
 		maxPending:     cmp.Or(config.MaxPendingRequests, DefaultMaxPendingRequests),
 	}
 	c.getWriteInterval = config.GetWriteInterval

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 
@@ -83,29 +84,93 @@ func forwardResponses(upstream io.Reader, downstream io.Writer, isCut <-chan str
 	}
 }
 
-func TestDelayedWriteWithAnIdempotencyKeyOverwritesNoLaterWrite(t *testing.T) {
-	t.Parallel()
-	cluster, ctx, once := epochkvtest.Start(t), t.Context(), client.WithIdempotencyKey("once")
-	endpoint, other := cluster.ListEndpoints()[0], cluster.Client
-	cancelledCtx, cancel := context.WithCancel(ctx)
+// delayWrite runs write with a new client of config, and cancels it once a proxy has kept its frame with the text "delayed".
+// deliver sends that frame, and returns its response.
+func delayWrite(t *testing.T, cluster *epochkvtest.Cluster, config client.Config, write func(context.Context, *client.Client) error,
+) (writer *client.Client, deliver func() *api.Response) {
+	cancelledCtx, cancel := context.WithCancel(t.Context())
 	hasEnded := make(chan struct{})
-	proxy := &delayingProxy{target: endpoint, marker: "delayed", deliveries: make(chan func() *api.Response, 1)}
+	proxy := &delayingProxy{target: cluster.ListEndpoints()[0], marker: "delayed", deliveries: make(chan func() *api.Response, 1)}
 	proxy.onCut = func() {
 		cancel()
 		<-hasEnded
 	}
-	writer := expectSuccess(client.New(client.Config{Endpoints: []string{proxy.listen(t)}, SingleConnection: true, TCPOnly: true}))(t)
-	defer writer.Close()
-	expectSuccess(other.Put(ctx, "k", []byte("first")))(t) // The seen version of other now precedes the resolution.
-
-	_, err := writer.Put(cancelledCtx, "k", []byte("delayed"), once)
+	config.Endpoints, config.SingleConnection, config.TCPOnly = []string{proxy.listen(t)}, true, true
+	writer = expectSuccess(client.New(config))(t)
+	t.Cleanup(func() { writer.Close() })
+	err := write(cancelledCtx, writer)
+	if config.OrdersWrites {
+		writer.Close() // Its process exits.
+	}
 	close(hasEnded)
 	expectError(t, err, client.ErrUnknown)
+	return writer, <-proxy.deliveries
+}
+
+func putDelayed(options ...client.Option) func(context.Context, *client.Client) error {
+	return func(ctx context.Context, writer *client.Client) error {
+		_, err := writer.Put(ctx, "k", []byte("delayed"), options...)
+		return err
+	}
+}
+
+func TestDelayedWriteWithAnIdempotencyKeyOverwritesNoLaterWrite(t *testing.T) {
+	t.Parallel()
+	cluster, ctx, once := epochkvtest.Start(t), t.Context(), client.WithIdempotencyKey("once")
+	other := cluster.Client
+	expectSuccess(other.Put(ctx, "k", []byte("first")))(t) // The seen version of other now precedes the resolution.
+
+	writer, deliver := delayWrite(t, cluster, client.Config{}, putDelayed(once))
 	expectSuccess(writer.Put(ctx, "k", []byte("next")))(t)
-	response := (<-proxy.deliveries)()
-	expectEqual(t, "status of the delayed attempt", response.GetStatus(), api.Status_STATUS_OUTCOME_EXPIRED)
+	expectEqual(t, "status of the delayed attempt", deliver().GetStatus(), api.Status_STATUS_OUTCOME_EXPIRED)
 	expectEqual(t, "value", string(expectSuccess(writer.Get(ctx, "k"))(t).Value), "next")
 
 	version := expectSuccess(other.Put(ctx, "k", []byte("delayed"), once))(t).Version
 	expectEqual(t, "version of a further repetition", expectSuccess(writer.Put(ctx, "k", []byte("delayed"), once))(t).Version, version)
+}
+
+func TestDelayedWriteWithAnIdempotencyKeyDoesNotFollowABulkRemoval(t *testing.T) {
+	t.Parallel()
+	writer, deliver := delayWrite(t, epochkvtest.Start(t), client.Config{}, putDelayed(client.WithIdempotencyKey("once")))
+	expectSuccess(writer.DeletePrefix(t.Context(), "k", client.BulkOptions{}))(t)
+	expectEqual(t, "status of the delayed attempt", deliver().GetStatus(), api.Status_STATUS_OUTCOME_EXPIRED)
+}
+
+func TestConcurrentRepetitionsOfAnUnknownWriteApplyOnce(t *testing.T) {
+	t.Parallel()
+	cluster, ctx, once := epochkvtest.Start(t), t.Context(), client.WithIdempotencyKey("once")
+	writer, deliver := delayWrite(t, cluster, client.Config{}, putDelayed(once))
+	var group sync.WaitGroup
+	versions := make([]uint64, 16)
+	for index := range versions {
+		store := []*client.Client{writer, cluster.Client}[index%2]
+		group.Go(func() { _, _ = writer.Put(ctx, "k", []byte("next")) }) // It only starts the resolution.
+		group.Go(func() {
+			result, err := store.Put(ctx, "k", []byte("delayed"), once)
+			if versions[index] = result.Version; err != nil {
+				t.Errorf("repetition %d: %v", index, err)
+			}
+		})
+	}
+	group.Wait()
+	expectEqual(t, "versions of the repetitions", len(slices.Compact(versions)), 1)
+	expectEqual(t, "version of the delayed attempt", deliver().GetVersion(), versions[0])
+}
+
+func TestOrderedWriteOfAnExitedProcessFollowsNoLaterWrite(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := epochkvtest.Start(t), t.Context()
+	config := client.Config{Endpoints: cluster.ListEndpoints(), OrdersWrites: true}
+	next := expectSuccess(client.New(config))(t)
+	defer next.Close()
+	for name, writeLater := range map[string]func(){
+		"put":          func() { expectSuccess(next.Put(ctx, "k", nil))(t) },
+		"bulk removal": func() { expectSuccess(next.DeletePrefix(ctx, "k", client.BulkOptions{}))(t) },
+	} {
+		_, deliver := delayWrite(t, cluster, config, putDelayed())
+		writeLater()
+		expectEqual(t, "status after a "+name, deliver().GetStatus(), api.Status_STATUS_NEVER_APPLIED)
+	}
+	expectSuccess(cluster.Client.Put(ctx, "k", nil))(t) // It overtakes the seen version of next.
+	expectSuccess(next.Put(ctx, "k", nil))(t)
 }

@@ -91,7 +91,11 @@ func (c *Client) Commit(ctx context.Context, transaction *Transaction, options .
 	if err := option.fill(request); err != nil {
 		return TransactionResult{}, err
 	}
-	response, err := c.Do(ctx, request)
+	send := c.Do
+	if c.ordersWrites && request.CanOverwrite() {
+		send = c.writeInOrder
+	}
+	response, err := send(ctx, request)
 	result := TransactionResult{
 		Version:         response.GetVersion(),
 		Epoch:           response.GetEpoch(),

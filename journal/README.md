@@ -59,6 +59,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [A resumed watch that stalled after a split](stalled-watch.md)
 - [Letting the kernel end the descendants of `lock`'s command](lock-containment.md)
 - [Write permits](write-permits.md)
+- [An independent record of delayed and repeated writes, and ordered commands](write-order-audit.md)
 
 ## Storage, backup and upgrades
 

@@ -28,6 +28,7 @@ type globals struct {
 	tlsDirectory       string
 	clusterID          clusterIDFlag
 	isSingleConnection bool
+	isUnordered        bool
 }
 
 // connectionSettings tells a client or an administrative client how to reach the cluster.
@@ -44,6 +45,8 @@ func (g *globals) addFlags(root *cobra.Command) {
 	flags.Var(&g.clusterID, "cluster-id", "ID of the cluster to use, as status prints it (default: the first that answers)")
 	flags.BoolVar(&g.isSingleConnection, "single-connection", false,
 		"connect only to --endpoints, such as a tunnel to one node, which relays every request")
+	flags.BoolVar(&g.isUnordered, "unordered", false,
+		"never wait for other writers of a key; after exit status 5, the write can then overwrite a later one")
 	flags.DurationVar(&g.timeout, "timeout", 15*time.Second, "time limit of a request, retries included")
 	flags.StringVar(&g.tlsDirectory, "tls-dir", "", "identity for mutual TLS: a directory with ca.crt, tls.crt and tls.key (default: plaintext)")
 	flags.StringVarP(&g.output, "output", "o", outputText, "output format: text or json")
@@ -99,12 +102,22 @@ func (g *globals) newClient() (*client.Client, error) {
 	return client.New(config)
 }
 
+// newOrderedClient is newClient for a command whose unknown write must not overwrite that of the next command.
+func (g *globals) newOrderedClient() (*client.Client, error) {
+	config, err := g.getClientConfig()
+	if err != nil {
+		return nil, err
+	}
+	config.OrdersWrites = !g.isUnordered
+	return client.New(config)
+}
+
 // withClient returns a RunE that calls run with a new client, and with the first argument or "".
 func (g *globals) withClient(
 	run func(command *cobra.Command, store *client.Client, argument string) error,
 ) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, _ []string) error {
-		store, err := g.newClient()
+		store, err := g.newOrderedClient()
 		if err != nil {
 			return err
 		}

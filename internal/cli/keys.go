@@ -196,7 +196,7 @@ func awaitRead(ctx context.Context, read func() error) error {
 
 // execute runs operation on key with a new client.
 func (g *globals) execute(command *cobra.Command, key string, operation client.Operation) (client.Result, error) {
-	store, err := g.newClient()
+	store, err := g.newOrderedClient()
 	if err != nil {
 		return client.Result{}, err
 	}

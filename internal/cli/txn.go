@@ -65,7 +65,7 @@ func newTxnCommand(g *globals) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			store, err := g.newClient()
+			store, err := g.newOrderedClient()
 			if err != nil {
 				return err
 			}

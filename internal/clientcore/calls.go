@@ -50,6 +50,9 @@ func (c *Core) HandleResponse(address string, response *api.Response) {
 // FindCall returns the call that a response with callID would go to, or nil. It lets a driver prefetch that call.
 func (c *Core) FindCall(callID uint64) *Call { return c.calls.FindCall(callID) }
 
+// ListUnresolvedKeys returns the keys with prefix that an unknown write with an idempotency key may still write.
+func (c *Core) ListUnresolvedKeys(prefix string) []string { return c.calls.ListUnresolvedKeys(prefix) }
+
 // HasRenewals reports whether a renewal has started and not ended.
 func (c *Core) HasRenewals() bool { return c.calls.CountRenewals() > 0 }
 

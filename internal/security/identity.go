@@ -136,6 +136,7 @@ func (c *Caller) authorizeClient(request *api.Request) error {
 		api.Operation_OPERATION_LOCK_WAIT, api.Operation_OPERATION_LEASE_HISTORY:
 		return c.checkKey(request.Key, false)
 	case api.Operation_OPERATION_PUT, api.Operation_OPERATION_DELETE, api.Operation_OPERATION_FENCE_RESET,
+		api.Operation_OPERATION_MARK_PREFIX,
 		api.Operation_OPERATION_LEASE_ACQUIRE, api.Operation_OPERATION_LEASE_RENEW, api.Operation_OPERATION_LEASE_RELEASE,
 		api.Operation_OPERATION_LOCK_ENQUEUE, api.Operation_OPERATION_LOCK_REFRESH, api.Operation_OPERATION_LOCK_CANCEL:
 		return c.checkKey(request.Key, true)

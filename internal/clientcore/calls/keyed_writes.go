@@ -3,6 +3,7 @@ package calls
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore/failure"
@@ -46,6 +47,17 @@ func (w *keyedWrite) isRepeatedBy(request *api.Request) bool {
 func (e *Engine) listKeyedWrites(request *api.Request) (writes []*keyedWrite) {
 	visitKeys(request, func(key []byte) { writes = append(writes, e.keyedWrites[string(key)]...) })
 	return writes
+}
+
+// ListUnresolvedKeys returns the keys with prefix that have a keyedWrite, in order.
+func (e *Engine) ListUnresolvedKeys(prefix string) (keys []string) {
+	for key := range e.keyedWrites {
+		if strings.HasPrefix(key, prefix) {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	return keys
 }
 
 // addKeyedWrite records that an attempt of request may still apply.

@@ -50,6 +50,7 @@ func (s *service) BatchRenew(ctx context.Context, request *api.BatchRenewRequest
 func (s *service) forwardElement(ctx context.Context, call keyCall, permitText string) (*api.Entry, error) {
 	// A strict JSON decoder with the schema of 0.3.0 would reject the field, and an element has no header.
 	call.omitsPermit = getSender(ctx).httpMethod != "" && permitText == ""
+	call.isElement = true
 	return s.forward(ctx, call)
 }
 

@@ -54,7 +54,7 @@ func (s *senderContext) decodeBulkPermit(text, prefix string) (func(key string) 
 			s.gateway.config.WriteCounts.permit.Add(1)
 			return decoded.getVersion, nil
 		}
-		missingProof = "the permit does not cover the prefix"
+		missingProof = "the permit was not issued for this prefix"
 	}
 	// The rejection offers no permit, because one for thousands of partitions would not fit in a header or a trailer.
 	s.gateway.config.WriteCounts.missing.Add(1)

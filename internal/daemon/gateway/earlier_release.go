@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 	"strconv"
 	"strings"
 
@@ -54,10 +53,4 @@ func isEarlierPythonCall(ctx context.Context, methodName string) bool {
 	}
 	userAgents := metadata.ValueFromIncomingContext(ctx, "user-agent")
 	return len(userAgents) > 0 && strings.HasPrefix(userAgents[0], "grpc-python/")
-}
-
-// isFromEarlierOwner reports whether message has the rejection of is_ordered or MARK_PREFIX by an owner of 0.3.0.
-func isFromEarlierOwner(message string) bool {
-	return strings.Contains(message, "which this server does not know") ||
-		strings.Contains(message, fmt.Sprintf("operation %d is unknown", api.Operation_OPERATION_MARK_PREFIX))
 }

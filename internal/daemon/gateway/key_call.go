@@ -20,6 +20,8 @@ type keyCall struct {
 	request   *api.Request
 	// omitsPermit leaves the permit out of each result but PERMIT_REQUIRED.
 	omitsPermit bool
+	// isElement is true in a batch, whose headers cannot hold a permit.
+	isElement bool
 	// key and sender are set by prepareRequest.
 	key    string
 	sender *senderContext

@@ -5,15 +5,14 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sync"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/clientcore"
 	"github.com/epochkv/epochkv/internal/fanout"
 	"github.com/epochkv/epochkv/internal/routing"
 )
@@ -24,14 +23,12 @@ const (
 	// An encoded permit is its cluster ID and its nonce, and then each span's first hash, last hash and version.
 	permitHeadBytes = 2 * 8
 	permitSpanBytes = 3 * 8
-	// markConcurrency bounds the requests that one permit for a prefix has in flight.
-	markConcurrency = 64
 )
 
 // permit proves that its write was sent after some versions had committed. It grants no right, and so has no signature.
 type permit struct {
 	clusterID uint64
-	// nonce distinguishes two writes with the same content.
+	// nonce distinguishes two writes with the same content. In the permit of a prefix, its lower half is hashPrefix.
 	nonce uint64
 	// spans is in hash order. The permit of a key has one, with only the key's routing hash.
 	spans []permitSpan
@@ -43,10 +40,11 @@ type permitSpan struct {
 	version uint64
 }
 
-// encodePermit returns a new permit with spans.
-func encodePermit(clusterID uint64, spans ...permitSpan) string {
+func hashPrefix(prefix string) uint32 { return uint32(xxh3.HashString(prefix)) }
+
+func encodePermit(clusterID, nonce uint64, spans ...permitSpan) string {
 	data := make([]byte, 0, permitHeadBytes+permitSpanBytes)
-	data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, clusterID), rand.Uint64())
+	data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, clusterID), nonce)
 	for _, span := range spans {
 		for _, number := range [...]uint64{span.hashes.First, span.hashes.Last, span.version} {
 			data = binary.BigEndian.AppendUint64(data, number)
@@ -78,8 +76,11 @@ func (p permit) getVersion(key string) uint64 {
 	return p.spans[index].version
 }
 
-// coversPrefix reports whether the permit covers every key that starts with prefix.
+// coversPrefix reports whether the permit was issued for prefix, and so has marked it, and covers all its keys.
 func (p permit) coversPrefix(prefix string) bool {
+	if uint32(p.nonce) != hashPrefix(prefix) {
+		return false
+	}
 	if routing.FindTag([]byte(prefix)) != nil {
 		return p.getVersion(prefix) != 0
 	}
@@ -100,7 +101,7 @@ func (c *keyCall) issuePermit(response *api.Response) string {
 		return ""
 	}
 	hash := routing.HashKey([]byte(c.key))
-	return encodePermit(c.sender.getClusterID(), permitSpan{routing.Range{First: hash, Last: hash}, response.CommitVersion})
+	return encodePermit(c.sender.getClusterID(), rand.Uint64(), permitSpan{routing.Range{First: hash, Last: hash}, response.CommitVersion})
 }
 
 // isDecision reports whether response, which can be nil, is the result of the owner's evaluation.
@@ -155,44 +156,17 @@ func (s *service) getPrefixPermit(ctx context.Context, request *api.PermitReques
 		return nil, err
 	}
 	defer release()
-	spans, err := s.markPrefix(ctx, []byte(prefix))
+	var spans []permitSpan
+	err = fanout.MarkPrefix(ctx, s.backend, []byte(prefix), func(hashes routing.Range, version uint64) {
+		spans = append(spans, permitSpan{hashes, version})
+	})
 	switch {
-	case errors.Is(err, client.ErrUnknown): // A mark changes no key.
-		return nil, fmt.Errorf("%w: %s", client.ErrUnavailable, err.Error())
-	case errors.Is(err, client.ErrInvalid) && isFromEarlierOwner(err.Error()):
+	case clientcore.IsOrderUnsupported(err):
 		return nil, errEarlierOwner
 	case err != nil:
 		return nil, err
 	}
 	slices.SortFunc(spans, func(a, b permitSpan) int { return cmp.Compare(a.hashes.First, b.hashes.First) })
-	return &api.Permit{Permit: encodePermit(getSender(ctx).getClusterID(), spans...)}, nil
-}
-
-// markPrefix sends MARK_PREFIX to each partition that can have a key with prefix, and returns their versions in any order.
-func (s *service) markPrefix(ctx context.Context, prefix []byte) (spans []permitSpan, _ error) {
-	hash := routing.HashKey(prefix)
-	newRequest := func() *api.Request {
-		return &api.Request{Operation: api.Operation_OPERATION_MARK_PREFIX, Key: prefix, RouteHash: hash}
-	}
-	if routing.FindTag(prefix) != nil {
-		response, err := s.backend.Do(ctx, newRequest())
-		return []permitSpan{{routing.Range{First: hash, Last: hash}, response.GetCommitVersion()}}, err
-	}
-	routes, err := s.backend.Do(ctx, &api.Request{Operation: api.Operation_OPERATION_ROUTES})
-	if err != nil {
-		return nil, err
-	}
-	var mutex sync.Mutex
-	_, err = fanout.VisitPartitions(ctx, s.backend, markConcurrency, func(send fanout.Sender) error {
-		request := newRequest()
-		response, err := send(request)
-		if err == nil {
-			mutex.Lock()
-			defer mutex.Unlock()
-			hashes := routing.Layout(routes.RootCount).Range(routing.Partition(request.Partition))
-			spans = append(spans, permitSpan{hashes, response.CommitVersion})
-		}
-		return err
-	})
-	return spans, err
+	nonce := rand.Uint64()<<32 | uint64(hashPrefix(prefix))
+	return &api.Permit{Permit: encodePermit(getSender(ctx).getClusterID(), nonce, spans...)}, nil
 }

@@ -294,7 +294,27 @@ func TestZeroTokenOfAnEarlierStubIsRejected(t *testing.T) {
 	request := dynamicpb.NewMessage(file.Messages().Get(0))
 	request.Set(request.Descriptor().Fields().ByName("key"), protoreflect.ValueOfString("a"))
 	request.Set(request.Descriptor().Fields().ByName("token"), protoreflect.ValueOfUint64(0))
-	if err := e.connection.Invoke(t.Context(), api.Store_Put_FullMethodName, request, &api.Entry{}); err == nil {
-		t.Errorf("a Put with token 0 has applied, expected a rejection")
+	expectPermitRequired(t)(nil, e.connection.Invoke(t.Context(), api.Store_Put_FullMethodName, request, &api.Entry{}))
+	e.expect(404, "", "GET", "/v1/kv/a", "")
+}
+
+func TestElementOfAnHTTPBatchGetsARemedyThatABatchAccepts(t *testing.T) {
+	_, e := startDefaultCluster(t)
+	lease, err := e.store.AcquireLease(t.Context(), &api.AcquireLeaseRequest{Key: "a", Holder: "h"})
+	check(t, err)
+	const batch = `{"requests": [{"key": "a", "token": %d, "value": "", "permit": %q}]}`
+	const remedy = "the field permit set to "
+	_, permit, _ := strings.Cut(e.expect(200, remedy, "POST", "/v1/batch/renew", fmt.Sprintf(batch, lease.Token, "")).body, remedy)
+	permit, _, _ = strings.Cut(permit, ".")
+	e.expect(200, `"entry"`, "POST", "/v1/batch/renew", fmt.Sprintf(batch, lease.Token, permit))
+}
+
+// Only the permit of its own prefix has ended the earlier writes that would follow the removal.
+func TestBulkRemovalRejectsThePermitOfAKeyOrOfAnotherPrefix(t *testing.T) {
+	_, e := startDefaultCluster(t)
+	for prefix, request := range map[string]*api.PermitRequest{"{tag}/": {Key: "{tag}/"}, "jobs/": {Key: "other/", Prefix: true}} {
+		permit, err := e.store.GetPermit(t.Context(), request)
+		check(t, err)
+		expectPermitRequired(t)(e.store.DeletePrefix(t.Context(), &api.DeletePrefixRequest{Prefix: prefix, Permit: permit.Permit}))
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/clientcore"
 	"github.com/epochkv/epochkv/internal/validation"
 )
 
@@ -146,11 +147,11 @@ func deriveIdempotencyKey(source permit, request *api.Request) []byte {
 func (c *keyCall) explainOrderFailure(response *api.Response, err error, permitText string) error {
 	switch {
 	case c.missingProof != "" && permitText != "":
-		return c.sender.newPermitError(c.missingProof, permitText)
+		return c.newPermitError(c.missingProof, permitText)
 	case response.GetStatus() == api.Status_STATUS_NEVER_APPLIED && response.IsSeenVersionStale:
 		c.sender.gateway.config.WriteCounts.stalePermit.Add(1)
-		return c.sender.newPermitError("the key may have been written since the permit was issued", permitText)
-	case c.request.IsOrdered && response.GetStatus() == api.Status_STATUS_INVALID && isFromEarlierOwner(response.Message):
+		return c.newPermitError("the key may have been written since the permit was issued", permitText)
+	case c.request.IsOrdered && clientcore.IsOrderUnsupported(err):
 		return errEarlierOwner
 	default:
 		return err
@@ -158,8 +159,8 @@ func (c *keyCall) explainOrderFailure(response *api.Response, err error, permitT
 }
 
 // newPermitError returns the rejection of a write, with its remedy.
-func (s *senderContext) newPermitError(reason, permitText string) error {
-	if s.httpMethod != "" {
+func (c *keyCall) newPermitError(reason, permitText string) error {
+	if c.sender.httpMethod != "" && !c.isElement {
 		return formatPermitError(reason, fmt.Sprintf("the header '%s: %s'", permitHeader, permitText))
 	}
 	return formatPermitError(reason, "the field permit set to "+permitText)
