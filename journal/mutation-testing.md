@@ -107,3 +107,8 @@ Three bugs have only a script. None is proven unreachable in the simulator; each
 - `watch-skips-event` first skipped so many events that most runs ended in a timeout. It now skips one only if another follows.
 - Without its old-disk rule the controller once kept a run busy for five minutes. A run now has a timeout.
 - `renewed-grant-times-out` was missed in 300 runs, although `exited-waiter` tests it: the failure message matched no promise.
+
+## Rules for a rollback of the controller
+
+Each `rollback-` mutant fails its script. In 1,000 seeds of `random-rollbacks`, the simulator also killed five of the six, but four of those only after 900 runs, so the
+command does not ask it to. The leader adopts a lost change before a stale seal can do harm, unless it hears no node that knows it.

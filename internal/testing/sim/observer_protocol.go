@@ -54,7 +54,10 @@ func (o *observer) checkPeerMessage(from *machine, message *wire.PeerMessage) {
 		o.checkOwnership(from, message, item.Partition, item.Epoch)
 	}
 	for _, reply := range message.SealReplies {
-		o.checkPromise(from, reply.Partition, reply.Epoch)
+		// A reply without a position only names a later activation, and promises nothing.
+		if reply.Last != nil || reply.Records.GetActive() == nil {
+			o.checkPromise(from, reply.Partition, reply.Epoch)
+		}
 	}
 	for _, reply := range message.AppendReplies {
 		if !reply.IsRejected {
