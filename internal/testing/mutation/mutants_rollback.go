@@ -19,5 +19,9 @@ func listRollbackMutants() []mutant {
 			substitution{"replication", "return records.GetActive().GetNumber() > active.GetNumber()", "return false"}),
 		newScriptedMutant("rollback-reuses-an-epoch-number",
 			insertAfter("replication", "&& !IsSameEpoch(other, epoch)", " && false")).withoutSimulator(),
+		newMutant("rollback-repeats-revisions",
+			substitution{"controller/planner", "command.RevisionFloor = b.proposedFloor", ""}),
+		newMutant("rollback-repeats-node-ids",
+			substitution{"controller/state", "ids.DeriveNode(s.Identity.ClusterID, register.Name)", "len(s.Nodes) + 1"}),
 	}
 }
