@@ -144,7 +144,14 @@ A scheduler sends no call to a suspected owner before its query is answered, whi
 ## Size
 
 A worker on 48 nodes takes about 74 KB of heap, of which about three quarters are the client core's peers, routes and leases. In a profile with 5,000 workers, clients had a tenth of the time, and the nodes two thirds.
-**130,000 workers do not fit in 21 GiB.** That run had not finished its first 12 simulated seconds after 13 minutes, and we stopped it.
+
+These are reconnects on 48 nodes with 512 partitions, on a shared machine. **The target's 130,000 workers are out of reach,** and 1,625 at a slowdown of 20 stand for them.
+
+| Workers | Slowdown, reads | Wall time | Memory | Result |
+|---|---|---|---|---|
+| 1,625 | 20, all | 4 minutes | 1.8 GiB | Complete: 18,872 of 24,375 leases lost, no needless failover |
+| 32,500 | 1, 2% | 14.5 minutes | 13.7 GiB | Stopped 15 s after the cut, when the first 1,008 leases had ended. Each second of the fault took 40 s. |
+| 130,000 | 0.25, 2% | 14 minutes | 21.9 GiB | Stopped before the fault, in its first 12 simulated seconds |
 
 ## What we had wrong
 
