@@ -6,7 +6,7 @@ The project's own journal.
 
 ## Symptom
 
-A majority runs with intact disks, and [waits](../../docs/guide/guarantees.md#restarts-while-a-member-is-absent).
+A majority runs with intact disks, and [waits](../../docs/operations/operations.md#restarts-while-a-member-is-absent).
 
 ## Cause
 
