@@ -59,7 +59,8 @@ func runRevocation(s *simulation) {
 		s.getOwner(s.getTarget()).kill(500 * time.Millisecond)
 	}
 	s.waitUntil(maxOutage+2*ttl, "the waiter to acquire", func() bool { return second.lease != nil })
-	s.require(first.endCount == 1, "the waiter acquired at %v, before the deadline %v", second.acquiredAt, first.lease.Deadline())
+	s.require(first.endCount == 1, "two holders: token %d is granted while its holder relies on the revoked token %d",
+		second.lease.Token(), first.lease.Token())
 
 	third := s.clients[1].startHolder(key, true, func(*holder) {})
 	s.runFor(2 * time.Second)
