@@ -26,10 +26,27 @@ There was also an indirect way. A correct replica that lags beyond the diverged 
 | **Exclude the suspects, and whoever would need a suspect's snapshot** | Chosen |
 
 The partition then waits for a correct copy. If none can return, `status` shows `partition_lost`, and `accept-loss` serves from the diverged one.
-An operator's `partition move` may still select any member, because the runbook compares their data that way.
 The simulator injects no divergence, so this rule has no mutant. The model tests in `diverged_successor_test.go` failed without it.
 
-An outvoted owner that is running still serves until an operator stops it, as before.
+## An outvoted owner that keeps running
+
+At first such an owner served until an operator stopped it, and `partition move` could select any member, because the runbook compares the copies' data that way.
+Both gave wrong answers from a copy that `status` had already named. A copy can become the owner before its first comparison, up to 5 s after its start.
+
+| Option | Verdict |
+|---|---|
+| Fail over whenever both replicas differ | No. If one replica was copied from the other, the two are one vote. The runbook then has the operator move the partition to the minority and empty the others, and a failover would destroy the only correct copy. |
+| Also leave an operator's move alone, as for a slow owner | No. A move to the copy that `status` names serves wrong answers for the 10 minutes of its pin. |
+| **Fail over, and abandon a move to that member, exactly if `status` names it** | Chosen. That needs three current copies, and no voter that was copied since all three last agreed. |
+
+Replicas compare only with the owner, so two that differ from it need not agree. With three different copies, every owner would be outvoted in turn.
+The leader therefore replaces only the first outvoted owner, until all three agree again. That memory also keeps the remedy: the successor may fetch
+the last entries from another member, which would otherwise count as a copy, and turn the remedy into "no majority".
+
+On real processes under writes, with a value changed in a stopped node's log, the owner was replaced 6 and 7 s after a move that preceded the first comparison.
+No read returned the changed value of a replica that had been outvoted: after a failover, a handover, either of those with the correct replica down, a drain, a move,
+a split, a restart of that replica or of all controller members, and a rollback of the controller.
+Model nodes used to keep their mismatch in a later epoch, which no real node does. The new failover then blamed its own successor, so the model now clears it.
 
 ## A vote from an earlier epoch
 

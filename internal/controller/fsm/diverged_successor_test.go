@@ -41,6 +41,9 @@ func TestDivergedReplicaNeverBecomesTheOwner(t *testing.T) {
 		"drain": func(c *divergedCluster) {
 			c.mustCall(newDrain(c.owner, true))
 		},
+		"operator's move": func(c *divergedCluster) {
+			c.mustCall(newMove(c.getPartition(1), c.wrong))
+		},
 		"handover while the other replica is down": func(c *divergedCluster) {
 			c.correct.kill()
 			c.run(time.Second)
@@ -69,8 +72,7 @@ func TestDivergedReplicaNeverBecomesTheOwner(t *testing.T) {
 func TestOutvotedOwnerIsNotSelectedAgain(t *testing.T) {
 	c := newSinglePartitionCluster(t, 3)
 	_, owner, first, second := c.getMembers()
-	first.copies[0].HasHashMismatch, second.copies[0].HasHashMismatch = true, true
-	c.run(2 * time.Second)
+	c.outvoteOwnerByDependentCopies()
 	first.dropsOutbound, second.dropsOutbound = true, true
 	c.run(5 * time.Second)
 	owner.start()
@@ -164,4 +166,50 @@ func TestUpgradeKeepsOutliersThatAreCopiesOfEachOther(t *testing.T) {
 	c.expectVersionAfterRaise(ids.MaxClusterVersion, ids.MaxClusterVersion, "both replicas have compared their hashes")
 	third.kill()
 	c.expectNoEpochAt(original, rebuilt)
+}
+
+// outvoteOwner makes both replicas of the only partition report a mismatch.
+func (c *modelCluster) outvoteOwner() (owner *modelNode, isReplaced bool) {
+	p, owner, first, second := c.getMembers()
+	first.copies[0].HasHashMismatch, second.copies[0].HasHashMismatch = true, true
+	c.run(2 * time.Second)
+	return owner, p.Info.Active.Owner != owner.id
+}
+
+// outvoteOwnerByDependentCopies records the owner as the outlier, by a vote that does not replace it while it runs.
+func (c *modelCluster) outvoteOwnerByDependentCopies() {
+	c.t.Helper()
+	_, _, rebuilt, _ := c.getMembers()
+	rebuilt.copies[0].CopiedIndex = 10
+	if owner, isReplaced := c.outvoteOwner(); isReplaced {
+		c.t.Fatalf("%s was replaced, expected it to stay the owner", owner.name)
+	}
+}
+
+func TestOutvotedOwnerIsReplacedWhileItRuns(t *testing.T) {
+	c := newSinglePartitionCluster(t, 3)
+	outlier, isReplaced := c.outvoteOwner()
+	if !isReplaced {
+		t.Fatalf("%s is still the owner, expected a replica", outlier.name)
+	}
+	// The successor has fetched the last entries, which does not revoke the vote.
+	_, successor, _, _ := c.getMembers()
+	successor.copies[0].CopiedIndex = 10
+	c.expectNoEpochChange(time.Minute)
+	c.expectProblem("hash_mismatch", "stop "+outlier.name)
+}
+
+func TestOwnerIsNotOutvotedByACopyAndItsSource(t *testing.T) {
+	c := newSinglePartitionCluster(t, 3)
+	c.outvoteOwnerByDependentCopies()
+	c.expectNoEpochChange(time.Minute)
+	c.expectProblem("hash_mismatch", "no majority")
+}
+
+func TestThreeDifferentCopiesChangeTheOwnerOnce(t *testing.T) {
+	c := newSinglePartitionCluster(t, 3)
+	_, isFirstReplaced := c.outvoteOwner()
+	if _, isSecondReplaced := c.outvoteOwner(); !isFirstReplaced || isSecondReplaced {
+		t.Errorf("first owner replaced: %t, second: %t; expected only the first", isFirstReplaced, isSecondReplaced)
+	}
 }

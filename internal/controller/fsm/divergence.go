@@ -11,14 +11,11 @@ func (s *statusReporter) describeMismatchRemedy(p *state.Partition) string {
 		return "get three current copies first, by starting the absent member: only its copy can identify the one that differs"
 	}
 	outliers := s.health.ListOutliers(p)
-	outlier := s.GetNode(outliers[0]).Info.Name
-	for _, id := range p.Info.Active.Members {
-		if member := s.GetNode(id); (member.Info.Name != outlier || len(outliers) > 1) &&
-			s.health.FindCopy(member, p).GetCopiedIndex() > s.planner.GetProgress(p).VerifiedIndex {
-			return "the copy on " + member.Info.Name + " was copied from another since all three last agreed, so no majority shows which is wrong: " +
-				"take a backup with each member as the owner, and compare the data; move the partition to a correct member, " +
-				"and only then empty the wrong nodes one at a time, waiting for three current copies after each"
-		}
+	if member := s.planner.FindDependentVoter(p, outliers); member != nil {
+		return "the copy on " + member.Info.Name + " was copied from another since all three last agreed, so no majority shows which is wrong: " +
+			"take a backup with each member as the owner, and compare the data; move the partition to a correct member, " +
+			"and only then empty the wrong nodes one at a time, waiting for three current copies after each"
 	}
-	return "if this lasts 15 s, stop " + outlier + ", set its data directory aside for a bug report, and start it with an empty one"
+	return "if this lasts 15 s, stop " + s.GetNode(outliers[0]).Info.Name +
+		", set its data directory aside for a bug report, and start it with an empty one"
 }

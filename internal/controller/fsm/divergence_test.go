@@ -93,8 +93,7 @@ func TestMismatchLastsUntilTheMemberMatches(t *testing.T) {
 func TestAbsentReplicasOfADivergedOwnerAreNotReplaced(t *testing.T) {
 	c := newSinglePartitionCluster(t, 5)
 	_, _, first, second := c.getMembers()
-	first.copies[0].HasHashMismatch, second.copies[0].HasHashMismatch = true, true
-	c.run(2 * time.Second)
+	c.outvoteOwnerByDependentCopies()
 	first.kill()
 	second.kill()
 	c.expectNoEpochChange(10 * time.Minute)
@@ -200,6 +199,7 @@ func TestBalancingWaitsUntilAnOutlierMatches(t *testing.T) {
 	diverged.kill()
 	c.waitUntilServed(0)
 	diverged.start()
+	c.run(time.Second) // It joins the present epochs.
 	c.restartAfterMismatch(diverged, planner.MismatchMemory)
 	c.expectNoEpochChange(5 * time.Minute)
 	for _, report := range diverged.copies {
@@ -212,8 +212,7 @@ func TestBalancingWaitsUntilAnOutlierMatches(t *testing.T) {
 // failOverFromOutvotedOwner kills an owner from which both replicas differ.
 func (c *modelCluster) failOverFromOutvotedOwner() (outlier, successor, replica *modelNode) {
 	p, outlier, successor, replica := c.getMembers()
-	successor.copies[0].HasHashMismatch, replica.copies[0].HasHashMismatch = true, true
-	c.run(2 * time.Second)
+	c.outvoteOwnerByDependentCopies()
 	outlier.kill()
 	successor.copies[0].HasHashMismatch, replica.copies[0].HasHashMismatch = false, false
 	if c.waitUntilServed(0); p.Info.Active.Owner == replica.id {

@@ -108,7 +108,8 @@ func (c *modelCopy) resign() { c.OwnerPhase, c.OwnerEpoch, c.InSyncFollowers = 0
 
 func (c *modelCopy) promise(epoch uint64) bool {
 	if epoch > c.PromisedEpoch {
-		c.PromisedEpoch = epoch
+		// A node reports only a mismatch with the owner of the epoch that it has promised.
+		c.PromisedEpoch, c.HasHashMismatch = epoch, false
 		c.resign()
 	}
 	return epoch == c.PromisedEpoch

@@ -1,10 +1,12 @@
 package planner
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/controller/placement"
 	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -21,11 +23,16 @@ type hashComparisons struct {
 	VerifiedIndex uint64
 	// mismatchUntil is the time until which a reported mismatch counts.
 	mismatchUntil time.Duration
+	// outvotedOwner is the owner that two independent copies have outvoted since all three last agreed, or 0.
+	outvotedOwner uint32
 }
 
 // recordMismatches proposes the present outliers of p, and returns false if its record has them.
 func (r *reconciler) recordMismatches(p *state.Partition) bool {
 	outliers := r.health.ListOutliers(p)
+	if len(outliers) == 0 {
+		r.GetProgress(p).outvotedOwner = 0
+	}
 	if slices.Equal(outliers, p.MismatchedMembers) {
 		return false
 	}
@@ -57,6 +64,39 @@ func (l *Planner) ReplaceOldOutliers() bool {
 		}
 	}
 	return true
+}
+
+// FindDependentVoter returns a member whose copy may stem from another since all three last agreed, and which is not
+// the only one of outliers. It returns nil if the vote that has selected outliers is independent.
+func (c *planning) FindDependentVoter(p *state.Partition, outliers []uint32) *state.Node {
+	// The successor of an outvoted owner may have fetched entries, but only after the vote.
+	if slices.Equal(outliers, []uint32{c.GetProgress(p).outvotedOwner}) {
+		return nil
+	}
+	for _, id := range p.Info.Active.Members {
+		if member := c.GetNode(id); !slices.Equal(outliers, []uint32{id}) &&
+			c.health.FindCopy(member, p).GetCopiedIndex() > c.GetProgress(p).VerifiedIndex {
+			return member
+		}
+	}
+	return nil
+}
+
+// isProvenOutlier reports whether two current and independent copies of p have outvoted the member id.
+func (c *planning) isProvenOutlier(p *state.Partition, id uint32) bool {
+	return slices.Equal(p.MismatchedMembers, []uint32{id}) && c.AssessHealth(p).CurrentCount == placement.CopyCount &&
+		c.FindDependentVoter(p, p.MismatchedMembers) == nil
+}
+
+// noteOutvotedOwner reports whether the owner of p is the first proven outlier among its owners.
+// A second one shows that all three copies differ, and each further owner would be outvoted too.
+func (r *reconciler) noteOutvotedOwner(p *state.Partition) bool {
+	owner, progress := p.Info.Active.Owner, r.GetProgress(p)
+	if !r.isProvenOutlier(p, owner) {
+		return false
+	}
+	progress.outvotedOwner = cmp.Or(progress.outvotedOwner, owner)
+	return progress.outvotedOwner == owner
 }
 
 // mayServeDivergedCopy reports whether n is a suspect, or would fetch the snapshot of one as the new owner of p.
@@ -94,9 +134,12 @@ func (c *planning) IsDiverged(p *state.Partition) bool {
 }
 
 // findHashPlanFault returns the reason for which the plan of p must not go on while its copies differ, or "".
-// An operator may still choose the owner, and the copy of a lost member is still rebuilt.
+// An operator may still choose an owner that is no proven outlier, and the copy of a lost member is still rebuilt.
 func (c *planning) findHashPlanFault(p *state.Partition) string {
 	plan := p.Plan
+	if c.isProvenOutlier(p, plan.Owner) {
+		return "the copy on " + c.GetNode(plan.Owner).Info.Name + " differs from both others: see `epochkv status`"
+	}
 	if !c.IsDiverged(p) || plan.Learner == 0 && plan.IsRequested || plan.Learner != 0 && c.IsRemoved(plan.Replaced) {
 		return ""
 	}

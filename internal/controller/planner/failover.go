@@ -44,6 +44,8 @@ func (r *reconciler) findOwnerFault(p *state.Partition, owner *state.Node) owner
 		return ownerFault{"%s was declared lost", true}
 	case owner.Info.Incarnation != active.OwnerIncarnation:
 		return ownerFault{"%s restarted", true}
+	case r.noteOutvotedOwner(p):
+		return ownerFault{"the state of %s differed from that of both replicas", true}
 	case r.health.IsCutFromAll(owner, active.Members):
 		return ownerFault{"%s was unreachable from both replicas", r.areReplicasCertain(p, owner)}
 	case r.health.IsStalled(owner):

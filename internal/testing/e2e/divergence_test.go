@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/epochkv/epochkv/internal/harness/localcluster"
 	"github.com/epochkv/epochkv/internal/storage/vfs"
 	"github.com/epochkv/epochkv/internal/storage/wal"
+	"github.com/epochkv/epochkv/internal/wire"
 )
 
 // fetch returns the body that the process id serves at path, or "" if it does not answer.
@@ -120,11 +122,25 @@ func TestDivergedCopyIsReportedAndCured(t *testing.T) {
 		t.Errorf("the status page does not name n3:\n%s", page)
 	}
 
-	// A diverged owner is reported by both replicas, and not by itself.
+	expectFailure(t, 1, "differs from both others", "", "partition", "move", "1", "--to", "n3", c.getEndpointsFlag())
+	c.expectValue("key", "right value")
+
+	// Without the third vote, an operator may select either copy. A diverged owner is reported by its replica, and not by itself.
+	c.Kill("n2")
+	waitUntil(t, "status asked for the third copy", func() bool {
+		status, err := c.Admin().GetStatus(c.ctx)
+		check(t, err)
+		return slices.ContainsFunc(status.Problems, func(p *wire.Problem) bool { return strings.Contains(p.Remedy, "three current copies") })
+	})
 	c.moveKeyAtOnce("key", "n3")
 	c.waitForMetric("n1", "epochkv_mismatched_copies 1")
-	c.waitForMetric("n2", "epochkv_mismatched_copies 1")
 	c.waitForMetric("n3", "epochkv_mismatched_copies 0")
+	c.expectValue("key", "wrong value")
+
+	// The third vote replaces the owner, which keeps running.
+	c.restart("n2")
+	waitUntil(t, "a replica replaced the outvoted owner", func() bool { return c.getOwner("key") != "n3" })
+	c.expectValue("key", "right value")
 	c.waitForProblems("stop n3")
 
 	c.Kill("n3")
