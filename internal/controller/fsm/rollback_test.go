@@ -194,17 +194,19 @@ func TestLostActivationIsAdopted(t *testing.T) {
 }
 
 func TestFailoverIsPromptAfterManyLostHandovers(t *testing.T) {
-	c := newSinglePartitionCluster(t, 3)
-	rollBack := c.takeSnapshotForMajorityLoss()
-	for index := range 15 {
-		c.mustCall(newMove(c.getPartition(1), c.nodes[index%3]))
-		c.waitUntilHealthy(5 * time.Second)
-	}
-	rollBack()
-	c.run(4 * time.Second)
-	c.nodes[2].kill()
-	c.run(time.Second)
-	c.waitUntilServed(time.Second)
+	runForEachLoss(t, func(t *testing.T, takeSnapshot func(*modelCluster) func()) {
+		c := newSinglePartitionCluster(t, 3)
+		rollBack := takeSnapshot(c)
+		for index := range 15 {
+			c.mustCall(newMove(c.getPartition(1), c.nodes[index%3]))
+			c.waitUntilHealthy(5 * time.Second)
+		}
+		rollBack()
+		c.run(4 * time.Second)
+		c.nodes[2].kill()
+		c.run(time.Second)
+		c.waitUntilServed(time.Second)
+	})
 }
 
 func TestOwnerOfALostMoveIsDrainedBeforeItsRemoval(t *testing.T) {
