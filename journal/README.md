@@ -39,6 +39,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [A node that is slow, but not dead](slow-node.md)
 - [Checks before an operator proceeds](safe-to-stop.md)
 - [A new controller group, and a registry that the nodes can rebuild](controller-recovery.md)
+- [Losing and rolling back the controller on real processes](controller-faults.md)
 
 ## Leases, locks, writes and watches
 

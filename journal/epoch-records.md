@@ -76,6 +76,7 @@ outdated nodes among one partition's members, and often hiding all others, raise
 A change has three witnesses: the controller, and two members. If the controller and one of them both forget it, the restarted member restores an outdated
 promise, and can form a quorum with the third member. Closing that needs a restarted member to hear from both others, which would undo
 [exclusions](absent-member.md), and stop a partition at every reboot beside an absent node.
+[A later review](controller-faults.md) found two more ways to lose a witness: its removal, and the new disk of a former member.
 
 ## Measurements
 
