@@ -48,6 +48,21 @@ No read returned the changed value of a replica that had been outvoted: after a 
 a split, a restart of that replica or of all controller members, and a rollback of the controller.
 Model nodes used to keep their mismatch in a later epoch, which no real node does. The new failover then blamed its own successor, so the model now clears it.
 
+## A rollback of the controller beside a restart
+
+The mismatch was in two places: the replica's memory, and the controller's record. A restart of the replica erased the first, and a rollback the second.
+If the owner then died before the next comparison, the diverged copy served: 158 wrong reads in one run. The first five runs had all passed, and for the wrong reason:
+a tie between candidates selects the first member, and the script had always changed the second.
+
+| Option | Verdict |
+|---|---|
+| Rank a replica that has matched since its start above one that has not | No. It still selects the diverged copy if the correct one does not report. |
+| Report a mismatch beyond its epoch | No. That is how a [stale mismatch blamed the new owner](bugs/stale-mismatch-blames-the-new-owner.md). |
+| **Log the mismatch and its epoch in the copy's state** | Chosen. It costs one record for each change of the result. Both runs that had failed then passed twice, and `TestMismatchOutlastsARestart` fails without it. |
+
+Two gaps remain. A copy that has never been compared can become the owner, and serves until both replicas have outvoted it. And, by reasoning only: after such a rollback,
+a replica that promises a later epoch before its first report no longer reports the mismatch.
+
 ## A vote from an earlier epoch
 
 After a failover from an outvoted owner, one more mismatch made the count two: the recorded outlier, and the replica that reported it. That outvoted the correct

@@ -113,5 +113,18 @@ func (p *partition) compareStateHash() {
 		p.matchedHashAt = replication.Position{Epoch: p.expectedHashEpoch, Index: p.expectedHashIndex}
 	}
 	p.shard.counters.HashComparisons++
+	previousEpoch := p.getHashMismatchEpoch()
 	p.hasHashMismatch, p.comparedHashEpoch, p.expectedHashIndex = actual != p.expectedHash, p.expectedHashEpoch, 0
+	// The result must outlast a restart, because a rollback of the controller erases the record there.
+	if p.getHashMismatchEpoch() != previousEpoch {
+		p.copy.SaveState()
+	}
+}
+
+// getHashMismatchEpoch returns the epoch from whose owner the copy differed in its last comparison, or 0.
+func (p *partition) getHashMismatchEpoch() ids.Epoch {
+	if !p.hasHashMismatch {
+		return 0
+	}
+	return p.comparedHashEpoch
 }

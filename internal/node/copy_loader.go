@@ -142,6 +142,7 @@ func (l *copyLoader) finish() error {
 			Promised: promised, Records: state.Records, HasCopy: true, IsCurrent: state.IsCurrent,
 			IsPartial: state.IsPartial, CopiedIndex: ids.LogIndex(state.CopiedIndex),
 		})
+		p.hasHashMismatch, p.comparedHashEpoch = state.HashMismatchEpoch != 0, ids.Epoch(state.HashMismatchEpoch)
 	case errors.Is(l.damage, errInvalidEntry):
 		s.counters.DamagedCopies++
 		s.logger.Warn("discarded the end of a copy's log; the node recovers it from its peers", "partition", p.id, "error", l.damage)

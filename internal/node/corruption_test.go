@@ -86,3 +86,18 @@ func TestMismatchIsReportedOnlyInItsEpoch(t *testing.T) {
 		t.Errorf("report {%v}, expected promised_epoch 2 and no has_hash_mismatch", report)
 	}
 }
+
+// After a rollback of the controller, only the node knows that its copy must not become the owner.
+func TestMismatchOutlastsARestart(t *testing.T) {
+	c := newCluster(t)
+	c.machines[2].node.CompareWithWrongHash()
+	c.runSteps("write A value=1\nsettle A B C\nrestart C\nnotify C")
+	if report := c.machines[2].node.ListCopyReports()[0]; !report.HasHashMismatch {
+		t.Errorf("report {%v} after a restart, expected has_hash_mismatch", report)
+	}
+	c.settle(c.machines, 12*time.Second)
+	c.runSteps("restart C\nnotify C")
+	if report := c.machines[2].node.ListCopyReports()[0]; report.HasHashMismatch {
+		t.Errorf("report {%v} after a match and a restart, expected no has_hash_mismatch", report)
+	}
+}

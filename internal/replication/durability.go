@@ -97,6 +97,9 @@ func (c *Copy) writeState() {
 	c.needsSync = true
 }
 
+// SaveState logs the state, with what the Storage adds to it, and makes the next Flush sync it.
+func (c *Copy) SaveState() { c.writeState() }
+
 // WriteEntries logs the entries that are not logged yet. A caller that logs GetState itself calls it first.
 func (c *Copy) WriteEntries() {
 	for c.writtenIndex < c.log.LastIndex() {

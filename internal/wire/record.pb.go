@@ -189,9 +189,12 @@ type CopyState struct {
 	// copied_index is the index up to which the copy may hold another member's snapshot or stored entries.
 	CopiedIndex uint64 `protobuf:"varint,9,opt,name=copied_index,json=copiedIndex,proto3" json:"copied_index,omitempty"`
 	// records is skipped by release 0.3.0.
-	Records       *EpochRecords `protobuf:"bytes,10,opt,name=records,proto3" json:"records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Records *EpochRecords `protobuf:"bytes,10,opt,name=records,proto3" json:"records,omitempty"`
+	// hash_mismatch_epoch is the epoch from whose owner the copy differed in its last comparison, or 0.
+	// Release 0.3.0 skips it.
+	HashMismatchEpoch uint64 `protobuf:"varint,11,opt,name=hash_mismatch_epoch,json=hashMismatchEpoch,proto3" json:"hash_mismatch_epoch,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CopyState) Reset() {
@@ -294,6 +297,13 @@ func (x *CopyState) GetRecords() *EpochRecords {
 	return nil
 }
 
+func (x *CopyState) GetHashMismatchEpoch() uint64 {
+	if x != nil {
+		return x.HashMismatchEpoch
+	}
+	return 0
+}
+
 var File_internal_wire_record_proto protoreflect.FileDescriptor
 
 const file_internal_wire_record_proto_rawDesc = "" +
@@ -311,7 +321,7 @@ const file_internal_wire_record_proto_rawDesc = "" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"root_count\x18\x04 \x01(\rR\trootCount\x124\n" +
-	"\arestore\x18\x05 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\"\x91\x03\n" +
+	"\arestore\x18\x05 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\"\xc1\x03\n" +
 	"\tCopyState\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12%\n" +
 	"\x0epromised_epoch\x18\x02 \x01(\x04R\rpromisedEpoch\x12\x19\n" +
@@ -325,7 +335,8 @@ const file_internal_wire_record_proto_rawDesc = "" +
 	"is_partial\x18\b \x01(\bR\tisPartial\x12!\n" +
 	"\fcopied_index\x18\t \x01(\x04R\vcopiedIndex\x124\n" +
 	"\arecords\x18\n" +
-	" \x01(\v2\x1a.epochkv.wire.EpochRecordsR\arecordsB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
+	" \x01(\v2\x1a.epochkv.wire.EpochRecordsR\arecords\x12.\n" +
+	"\x13hash_mismatch_epoch\x18\v \x01(\x04R\x11hashMismatchEpochB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_record_proto_rawDescOnce sync.Once

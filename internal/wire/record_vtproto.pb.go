@@ -83,6 +83,7 @@ func (m *CopyState) CloneVT() *CopyState {
 	r.IsPartial = m.IsPartial
 	r.CopiedIndex = m.CopiedIndex
 	r.Records = m.Records.CloneVT()
+	r.HashMismatchEpoch = m.HashMismatchEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -201,6 +202,9 @@ func (this *CopyState) EqualVT(that *CopyState) bool {
 		return false
 	}
 	if !this.Records.EqualVT(that.Records) {
+		return false
+	}
+	if this.HashMismatchEpoch != that.HashMismatchEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -384,6 +388,11 @@ func (m *CopyState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HashMismatchEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HashMismatchEpoch))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Records != nil {
 		size, err := m.Records.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -557,6 +566,9 @@ func (m *CopyState) SizeVT() (n int) {
 	if m.Records != nil {
 		l = m.Records.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HashMismatchEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HashMismatchEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1191,6 +1203,25 @@ func (m *CopyState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HashMismatchEpoch", wireType)
+			}
+			m.HashMismatchEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HashMismatchEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1850,6 +1881,25 @@ func (m *CopyState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HashMismatchEpoch", wireType)
+			}
+			m.HashMismatchEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HashMismatchEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
