@@ -291,7 +291,8 @@ func testRecordedClients(t *testing.T, previous, current programs) {
 	}
 	for _, server := range []process{servers[0], servers[len(servers)-1]} {
 		stopServer(t, server)
-		requireServerExit(t, server, previous, fmt.Sprint("version ", current.clusterVersion))
+		// A rejection of the log precedes any write, and has exit status 6, at which systemd does not restart the server.
+		requireServerExit(t, server, previous, fmt.Sprint("log has a newer format: version ", current.clusterVersion))
 	}
 }
 

@@ -214,6 +214,9 @@ func (m *Member) Flush() {
 	}
 	m.leaveGroupIfReplaced()
 	m.discardLogIfForked()
+	if m.machine != nil {
+		m.store.log.RaiseFormat(uint32(m.machine.GetClusterVersion()))
+	}
 	m.store.flush()
 	if m.isStopping {
 		m.stopIfDue()

@@ -41,7 +41,10 @@ func (h *testHost) expectMigrationRemedy(t *testing.T) {
 
 func TestMemberBelowTheMinimumVersionExitsUnchangedBesideAnEarlierRelease(t *testing.T) {
 	for _, memberCount := range []int{1, 3} {
-		c := newRunningCluster(t, 1, memberCount)
+		c := newTestCluster(t, 1, memberCount)
+		c.hosts[memberCount-1].raisedIndex = 1 << 20 // Its log gets the format of cluster version 2.
+		c.completeOperation(newBootstrapRequest())
+		c.waitForConvergence()
 		upgraded := c.upgradeMember(1 << 20)
 		before := upgraded.readFiles()
 		upgraded.start()
