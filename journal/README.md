@@ -133,6 +133,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Tests that had been relaxed](relaxed-tests.md)
 - [The independent audit](independent-audit.md)
 - [An independent test of revocations, lease delays and containment](lease-mechanisms-test.md)
+- [An independent test of the guide and of upgrades](guide-and-upgrade-test.md)
 - [Bugs found](bugs-found.md)
 - [The load generator](load-generator.md)
 - [Giving etcd its best rate](etcd-comparison.md)
