@@ -23,6 +23,17 @@ Every few seconds a partition is moved or split, or a node is killed, stopped or
 | Before the fixes below: commands | 480 | 281 | 144 |
 | Before the fixes below: Go | 783 | 230 | 2 |
 | After them: commands and Go | 1,926 | 837 | 0 |
+| All five, 5 minutes, 68 faults | 8,299 | 5,405 | 3 false conditions |
+| All five, TLS, 13 minutes | 20,961 | 13,716 | 1 false condition, and 71 that I attribute to the recorder |
+| All five, TLS, 12 minutes, 173 faults, with the corrected recorder | 20,014 | 13,253 | 0 |
+
+The proxies end TLS, so it covers only their connections to the nodes. The last run repeated 51,576 requests, the oldest after 12 minutes, when their outcomes were gone.
+
+A false condition is the answer to the second copy of a gRPC swap without a key, whose first copy has applied. It is now a [known issue](../docs/known-issues.md),
+and the checker exempts exactly that case.
+
+The 71 were all leases of Python from the run's start, whose last value appeared twice. Their TTL was an hour, so their handles renewed them after 13 to 15 minutes,
+and the event of a plain renewal repeats the value. That run did not keep its events, so this is an inference. The corrected recorder has a TTL of 7 days.
 
 The record leaves out three things that the design permits.
 
