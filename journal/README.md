@@ -129,6 +129,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Checking histories](history-checking.md)
 - [Planted bugs](mutation-testing.md)
 - [Faults on real processes](real-process-faults.md)
+- [Yardsticks for a wide cluster and for failures at peak load](peak-scenarios.md)
 - [Checks for overload of the CPU and the network](overload-checks.md)
 - [Tests that had been relaxed](relaxed-tests.md)
 - [The independent audit](independent-audit.md)
