@@ -20,7 +20,7 @@ The test machines' kernel has no netem. Only the last option was built.
 | nftables | Loss and cuts, but no delay |
 | A namespace and a TUN device for each zone, with a relay of IP packets | It knows no protocol, so it survives a redesign of the transport. Its state does not grow with the connections. |
 
-Clients take a veth pair until their link has a fault, so that the relays carry only the peers' packets: about 25,000 to 75,000 a second in the runs below.
+Clients take a veth pair until their link has a fault, so that the relays carry only the peers' packets: up to about 100,000 a second in the runs below.
 The price is that clients have no delay to any zone. A relay polls every 50 µs, because a blocking read would make the sending node pay for the wake-up.
 
 ## Wrong guesses
