@@ -54,7 +54,7 @@ None got stuck. The two runs were not alternated, and the machine's load differe
 The random runs found no wrong answer. Both came from asking where the code counts fewer than two members that remember a change.
 
 - [Adopted removals let a former member seal alone](bugs/adopted-removals-let-one-member-seal.md). It lost 19 to 27 keys in each of 4 runs, and is fixed.
-- [A former member with a new disk joins a former owner](bugs/emptied-former-member-joins-a-former-owner.md). It is open.
+- [A former member with a new disk joins a former owner](bugs/emptied-former-member-joins-a-former-owner.md). It was fixed later.
 - A `recover` that timed out before the group was formed said that the operation goes on. It does not, and the error now says to repeat it.
 - Images from before a recovery need another one, although the manual said that old images need no command. `status` names it.
 

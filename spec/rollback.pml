@@ -8,7 +8,7 @@
  * Logs are bit masks, as in partition.pml. An owner is no node here, so no rule can depend on its own promise.
  * README.md explains the abstractions.
  *
- * Optional features: DUPLICATE=<epoch that has the number of the one before it>, OLD_DISK, DELETION.
+ * Optional features: DUPLICATE=<epoch that has the number of the one before it>, OLD_DISK, FORMER_DISK, DELETION.
  */
 
 #ifndef MAX_EPOCH
@@ -61,7 +61,7 @@ Epoch epochs[MAX_EPOCH + 1];
 
 /* The controller's state, until its first rollback. */
 byte active_epoch, latest_epoch;
-#ifdef OLD_DISK
+#if defined(OLD_DISK) || defined(FORMER_DISK)
 bit is_rolled_back;
 #else
 bit is_rolled_back = 1;	/* the correct behavior is among those after a rollback */
@@ -253,6 +253,31 @@ inline restart_with_old_disk(p, old_log) {
 #define CAN_DAMAGE_DISK (!has_damaged_disk && !is_rolled_back)
 #endif
 
+#define IS_LISTED(p, e) (e >= active_epoch && IS_MEMBER(p, e))
+#define IS_FORMER(p) (!IS_LISTED(p, 0) && !IS_LISTED(p, 1) && !IS_LISTED(p, MAX_EPOCH - 1) && !IS_LISTED(p, MAX_EPOCH))
+
+inline roll_back() { is_rolled_back = 1; active_epoch = 0; latest_epoch = 0 }
+
+/*
+ * A former member registers on an empty disk, and gets only its departure: the first activation after the last epoch
+ * that lists it. It would take the rest from the controller before it answers, so the rollback follows at once.
+ */
+inline empty_former_disk(p) {
+	copies[p].log = 0; copies[p].promised_number = 0; copies[p].activated = 0; copies[p].pending = 0;
+#ifndef MUTANT_RESTORES_NO_DEPARTURE
+	i = 0;
+	for (j : 0 .. MAX_EPOCH) {
+#ifdef MUTANT_SUPERSEDED_MEMBER_HAS_NO_DEPARTURE
+		i = (IS_MEMBER(p, j) && epochs[j].phase == ACTIVATED -> NONE : (i == NONE && epochs[j].phase == ACTIVATED -> j : i))
+#else
+		i = (IS_MEMBER(p, j) -> NONE : (i == NONE && epochs[j].phase == ACTIVATED -> j : i))
+#endif
+	}
+	learn_activation(p, i);
+#endif
+	roll_back()
+}
+
 /* ---- Invariant: once a later epoch has completed its seal, no quorum would confirm a read to an earlier one's owner ---- */
 
 inline check_reads() {
@@ -305,6 +330,9 @@ proctype run_node(byte p) {
 	STEP(CAN_DAMAGE_DISK, restart_with_old_disk(p, 0))
 	FOR_EPOCHS(OLD_DISK_STEPS)
 #endif
+#ifdef FORMER_DISK
+	STEP(!is_rolled_back && IS_FORMER(p), empty_former_disk(p))
+#endif
 #ifdef MUTANT_FORK_DISCARDS_RECORDS
 	STEP(true, copies[p].activated = 0; copies[p].pending = 0)
 #endif
@@ -328,7 +356,7 @@ init {
 	}
 	do
 	FOR_EPOCHS(CONTROLLER_STEPS)
-	STEP(!is_rolled_back && damaged_node == NONE, is_rolled_back = 1; active_epoch = 0; latest_epoch = 0)
+	STEP(!is_rolled_back && damaged_node == NONE, roll_back())
 	:: d_step { check_reads(); skip }
 	od
 }

@@ -41,6 +41,26 @@ func (p *partition) restorePromise(info *wire.PartitionInfo) {
 	}
 }
 
+// restoreDeparture stores that the node has left a partition, in case its disk has lost that record.
+// No map update would restore it, since the node neither takes part in that partition nor reports it.
+// id is the partition of departure, or a descendant.
+func (s *partitionSet) restoreDeparture(id routing.Partition, departure *wire.Departure) {
+	switch {
+	case !s.layout.IsValid(id):
+	case s.table.IsSplit(id):
+		for _, child := range id.Children() {
+			s.restoreDeparture(child, departure)
+		}
+	default:
+		p := s.findPartition(id)
+		if p == nil {
+			p = s.createPartition(id)
+		}
+		p.copy.RestorePromise(&wire.PartitionInfo{Active: departure.Successor, ResetEpoch: departure.ResetEpoch})
+		p.markDirty()
+	}
+}
+
 // findPartition returns the partition with id, or nil. An ID is evidence that its ancestors were split,
 // so a copy of one of them is forked first.
 func (s *partitionSet) findPartition(id routing.Partition) *partition {

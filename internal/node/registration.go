@@ -124,6 +124,9 @@ func (n *Node) completeRegistration(clusterID uint64, reply *wire.RegisterReply)
 		n.partitions.markRecovering()
 	}
 	n.startStorage()
+	for _, departure := range reply.Departures {
+		n.partitions.restoreDeparture(routing.Partition(departure.Partition), departure)
+	}
 	now := n.host.Now()
 	n.housekeepingAt, n.peers.detector.tickedAt = now, now
 	n.controller.isAwaitingAnswer, n.controller.isReportDue, n.controller.heardAt = false, true, now

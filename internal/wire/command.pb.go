@@ -771,8 +771,10 @@ type NodeRecord struct {
 	IsDraining          bool   `protobuf:"varint,7,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	IsLost              bool   `protobuf:"varint,8,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
 	IsRetiring          bool   `protobuf:"varint,9,opt,name=is_retiring,json=isRetiring,proto3" json:"is_retiring,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// departures holds the latest one from each partition, ordered by partition, from cluster version 4 on.
+	Departures    []*Departure `protobuf:"bytes,10,rep,name=departures,proto3" json:"departures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -868,6 +870,13 @@ func (x *NodeRecord) GetIsRetiring() bool {
 	return false
 }
 
+func (x *NodeRecord) GetDepartures() []*Departure {
+	if x != nil {
+		return x.Departures
+	}
+	return nil
+}
+
 type PartitionRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Info  *PartitionInfo         `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
@@ -882,8 +891,10 @@ type PartitionRecord struct {
 	IsRolledBack bool `protobuf:"varint,6,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
 	// mismatched_members have a state hash that the other members have outvoted, and no match with those since.
 	MismatchedMembers []uint32 `protobuf:"varint,7,rep,packed,name=mismatched_members,json=mismatchedMembers,proto3" json:"mismatched_members,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// target_members are the members of all epochs begun since the last activation, from cluster version 4 on.
+	TargetMembers []uint32 `protobuf:"varint,8,rep,packed,name=target_members,json=targetMembers,proto3" json:"target_members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionRecord) Reset() {
@@ -965,6 +976,13 @@ func (x *PartitionRecord) GetMismatchedMembers() []uint32 {
 	return nil
 }
 
+func (x *PartitionRecord) GetTargetMembers() []uint32 {
+	if x != nil {
+		return x.TargetMembers
+	}
+	return nil
+}
+
 var File_internal_wire_command_proto protoreflect.FileDescriptor
 
 const file_internal_wire_command_proto_rawDesc = "" +
@@ -1039,7 +1057,7 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"partitions\x124\n" +
 	"\arestore\x18\x04 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x12'\n" +
 	"\x0frevision_offset\x18\x05 \x01(\x04R\x0erevisionOffset\x12%\n" +
-	"\x0ehistory_digest\x18\x06 \x01(\x06R\rhistoryDigestJ\x05\bn\x10\xc8\x01\"\xad\x02\n" +
+	"\x0ehistory_digest\x18\x06 \x01(\x06R\rhistoryDigestJ\x05\bn\x10\xc8\x01\"\xe6\x02\n" +
 	"\n" +
 	"NodeRecord\x12*\n" +
 	"\x04info\x18\x01 \x01(\v2\x16.epochkv.wire.NodeInfoR\x04info\x12\x12\n" +
@@ -1052,7 +1070,11 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"isDraining\x12\x17\n" +
 	"\ais_lost\x18\b \x01(\bR\x06isLost\x12\x1f\n" +
 	"\vis_retiring\x18\t \x01(\bR\n" +
-	"isRetiring\"\x9f\x02\n" +
+	"isRetiring\x127\n" +
+	"\n" +
+	"departures\x18\n" +
+	" \x03(\v2\x17.epochkv.wire.DepartureR\n" +
+	"departures\"\xc6\x02\n" +
 	"\x0fPartitionRecord\x12/\n" +
 	"\x04info\x18\x01 \x01(\v2\x1b.epochkv.wire.PartitionInfoR\x04info\x12&\n" +
 	"\x04plan\x18\x02 \x01(\v2\x12.epochkv.wire.PlanR\x04plan\x12\x16\n" +
@@ -1060,7 +1082,8 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"\fabort_reason\x18\x04 \x01(\tR\vabortReason\x12#\n" +
 	"\rknown_version\x18\x05 \x01(\x04R\fknownVersion\x12$\n" +
 	"\x0eis_rolled_back\x18\x06 \x01(\bR\fisRolledBack\x12-\n" +
-	"\x12mismatched_members\x18\a \x03(\rR\x11mismatchedMembersB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
+	"\x12mismatched_members\x18\a \x03(\rR\x11mismatchedMembers\x12%\n" +
+	"\x0etarget_members\x18\b \x03(\rR\rtargetMembersB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_command_proto_rawDescOnce sync.Once
@@ -1091,7 +1114,8 @@ var file_internal_wire_command_proto_goTypes = []any{
 	(*Register)(nil),        // 12: epochkv.wire.Register
 	(*Exclusion)(nil),       // 13: epochkv.wire.Exclusion
 	(*NodeInfo)(nil),        // 14: epochkv.wire.NodeInfo
-	(*PartitionInfo)(nil),   // 15: epochkv.wire.PartitionInfo
+	(*Departure)(nil),       // 15: epochkv.wire.Departure
+	(*PartitionInfo)(nil),   // 16: epochkv.wire.PartitionInfo
 }
 var file_internal_wire_command_proto_depIdxs = []int32{
 	3,  // 0: epochkv.wire.Command.registrations:type_name -> epochkv.wire.Registration
@@ -1110,13 +1134,14 @@ var file_internal_wire_command_proto_depIdxs = []int32{
 	9,  // 13: epochkv.wire.ControlSnapshot.partitions:type_name -> epochkv.wire.PartitionRecord
 	10, // 14: epochkv.wire.ControlSnapshot.restore:type_name -> epochkv.wire.RestoreState
 	14, // 15: epochkv.wire.NodeRecord.info:type_name -> epochkv.wire.NodeInfo
-	15, // 16: epochkv.wire.PartitionRecord.info:type_name -> epochkv.wire.PartitionInfo
-	6,  // 17: epochkv.wire.PartitionRecord.plan:type_name -> epochkv.wire.Plan
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	15, // 16: epochkv.wire.NodeRecord.departures:type_name -> epochkv.wire.Departure
+	16, // 17: epochkv.wire.PartitionRecord.info:type_name -> epochkv.wire.PartitionInfo
+	6,  // 18: epochkv.wire.PartitionRecord.plan:type_name -> epochkv.wire.Plan
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_command_proto_init() }

@@ -155,8 +155,10 @@ type RegisterReply struct {
 	Restore   *RestoreState `protobuf:"bytes,8,opt,name=restore,proto3" json:"restore,omitempty"`
 	// cluster_version is 0 from releases up to 0.3.0, which send it only in the MapUpdate that follows.
 	ClusterVersion uint32 `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// departures are those in the node's NodeRecord. It stores them before it answers any peer.
+	Departures    []*Departure `protobuf:"bytes,10,rep,name=departures,proto3" json:"departures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegisterReply) Reset() {
@@ -252,6 +254,76 @@ func (x *RegisterReply) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *RegisterReply) GetDepartures() []*Departure {
+	if x != nil {
+		return x.Departures
+	}
+	return nil
+}
+
+// Departure is the activation that ended a node's membership of a partition, which may since have been split.
+type Departure struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint64                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// successor is the first epoch that was activated after the last one that lists the node.
+	Successor *EpochInfo `protobuf:"bytes,2,opt,name=successor,proto3" json:"successor,omitempty"`
+	// reset_epoch is as in PartitionInfo.
+	ResetEpoch    uint64 `protobuf:"varint,3,opt,name=reset_epoch,json=resetEpoch,proto3" json:"reset_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Departure) Reset() {
+	*x = Departure{}
+	mi := &file_internal_wire_registration_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Departure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Departure) ProtoMessage() {}
+
+func (x *Departure) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_registration_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Departure.ProtoReflect.Descriptor instead.
+func (*Departure) Descriptor() ([]byte, []int) {
+	return file_internal_wire_registration_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Departure) GetPartition() uint64 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *Departure) GetSuccessor() *EpochInfo {
+	if x != nil {
+		return x.Successor
+	}
+	return nil
+}
+
+func (x *Departure) GetResetEpoch() uint64 {
+	if x != nil {
+		return x.ResetEpoch
+	}
+	return 0
+}
+
 // StoredRegistry is the part of the controller's registry that a node keeps on its disk, from cluster version 4 on.
 // A controller that has lost records adopts them from there.
 type StoredRegistry struct {
@@ -268,7 +340,7 @@ type StoredRegistry struct {
 
 func (x *StoredRegistry) Reset() {
 	*x = StoredRegistry{}
-	mi := &file_internal_wire_registration_proto_msgTypes[2]
+	mi := &file_internal_wire_registration_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -280,7 +352,7 @@ func (x *StoredRegistry) String() string {
 func (*StoredRegistry) ProtoMessage() {}
 
 func (x *StoredRegistry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_registration_proto_msgTypes[2]
+	mi := &file_internal_wire_registration_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -293,7 +365,7 @@ func (x *StoredRegistry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRegistry.ProtoReflect.Descriptor instead.
 func (*StoredRegistry) Descriptor() ([]byte, []int) {
-	return file_internal_wire_registration_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_registration_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoredRegistry) GetOwn() *NodeInfo {
@@ -337,7 +409,7 @@ type ClusterSummary struct {
 
 func (x *ClusterSummary) Reset() {
 	*x = ClusterSummary{}
-	mi := &file_internal_wire_registration_proto_msgTypes[3]
+	mi := &file_internal_wire_registration_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +421,7 @@ func (x *ClusterSummary) String() string {
 func (*ClusterSummary) ProtoMessage() {}
 
 func (x *ClusterSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_registration_proto_msgTypes[3]
+	mi := &file_internal_wire_registration_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +434,7 @@ func (x *ClusterSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSummary.ProtoReflect.Descriptor instead.
 func (*ClusterSummary) Descriptor() ([]byte, []int) {
-	return file_internal_wire_registration_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_registration_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClusterSummary) GetRootCount() uint32 {
@@ -400,7 +472,7 @@ const file_internal_wire_registration_proto_rawDesc = "" +
 	"\x16superseded_incarnation\x18\x06 \x01(\x04R\x15supersededIncarnation\x12.\n" +
 	"\x13max_cluster_version\x18\a \x01(\rR\x11maxClusterVersion\x12-\n" +
 	"\x12logged_incarnation\x18\b \x01(\x04R\x11loggedIncarnation\x12.\n" +
-	"\x06stored\x18\t \x01(\v2\x16.epochkv.wire.NodeInfoR\x06storedJ\x05\bn\x10\xc8\x01\"\xc0\x02\n" +
+	"\x06stored\x18\t \x01(\v2\x16.epochkv.wire.NodeInfoR\x06storedJ\x05\bn\x10\xc8\x01\"\xf9\x02\n" +
 	"\rRegisterReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x12\n" +
@@ -411,7 +483,16 @@ const file_internal_wire_registration_proto_rawDesc = "" +
 	"root_count\x18\x06 \x01(\rR\trootCount\x12\x1c\n" +
 	"\tchallenge\x18\a \x01(\x04R\tchallenge\x124\n" +
 	"\arestore\x18\b \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x12'\n" +
-	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\"\xbe\x01\n" +
+	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\x127\n" +
+	"\n" +
+	"departures\x18\n" +
+	" \x03(\v2\x17.epochkv.wire.DepartureR\n" +
+	"departures\"\x81\x01\n" +
+	"\tDeparture\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\x04R\tpartition\x125\n" +
+	"\tsuccessor\x18\x02 \x01(\v2\x17.epochkv.wire.EpochInfoR\tsuccessor\x12\x1f\n" +
+	"\vreset_epoch\x18\x03 \x01(\x04R\n" +
+	"resetEpoch\"\xbe\x01\n" +
 	"\x0eStoredRegistry\x12(\n" +
 	"\x03own\x18\x01 \x01(\v2\x16.epochkv.wire.NodeInfoR\x03own\x12.\n" +
 	"\x06others\x18\x02 \x03(\v2\x16.epochkv.wire.NodeInfoR\x06others\x12)\n" +
@@ -436,25 +517,29 @@ func file_internal_wire_registration_proto_rawDescGZIP() []byte {
 	return file_internal_wire_registration_proto_rawDescData
 }
 
-var file_internal_wire_registration_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_wire_registration_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_wire_registration_proto_goTypes = []any{
 	(*Register)(nil),       // 0: epochkv.wire.Register
 	(*RegisterReply)(nil),  // 1: epochkv.wire.RegisterReply
-	(*StoredRegistry)(nil), // 2: epochkv.wire.StoredRegistry
-	(*ClusterSummary)(nil), // 3: epochkv.wire.ClusterSummary
-	(*NodeInfo)(nil),       // 4: epochkv.wire.NodeInfo
-	(*RestoreState)(nil),   // 5: epochkv.wire.RestoreState
+	(*Departure)(nil),      // 2: epochkv.wire.Departure
+	(*StoredRegistry)(nil), // 3: epochkv.wire.StoredRegistry
+	(*ClusterSummary)(nil), // 4: epochkv.wire.ClusterSummary
+	(*NodeInfo)(nil),       // 5: epochkv.wire.NodeInfo
+	(*RestoreState)(nil),   // 6: epochkv.wire.RestoreState
+	(*EpochInfo)(nil),      // 7: epochkv.wire.EpochInfo
 }
 var file_internal_wire_registration_proto_depIdxs = []int32{
-	4, // 0: epochkv.wire.Register.stored:type_name -> epochkv.wire.NodeInfo
-	5, // 1: epochkv.wire.RegisterReply.restore:type_name -> epochkv.wire.RestoreState
-	4, // 2: epochkv.wire.StoredRegistry.own:type_name -> epochkv.wire.NodeInfo
-	4, // 3: epochkv.wire.StoredRegistry.others:type_name -> epochkv.wire.NodeInfo
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 0: epochkv.wire.Register.stored:type_name -> epochkv.wire.NodeInfo
+	6, // 1: epochkv.wire.RegisterReply.restore:type_name -> epochkv.wire.RestoreState
+	2, // 2: epochkv.wire.RegisterReply.departures:type_name -> epochkv.wire.Departure
+	7, // 3: epochkv.wire.Departure.successor:type_name -> epochkv.wire.EpochInfo
+	5, // 4: epochkv.wire.StoredRegistry.own:type_name -> epochkv.wire.NodeInfo
+	5, // 5: epochkv.wire.StoredRegistry.others:type_name -> epochkv.wire.NodeInfo
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_registration_proto_init() }
@@ -470,7 +555,7 @@ func file_internal_wire_registration_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_registration_proto_rawDesc), len(file_internal_wire_registration_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,6 @@
 # A former member with a new disk joins a former owner
 
-Open. `TestFormerOwnerDoesNotServeWithAFormerMemberWhoseDiskWasEmptied` shows it in the simulator, where 7 of 8 seeds had a second owner. It has not been run on real processes.
+Fixed, within [the limits below](#not-covered). `TestFormerOwnerDoesNotServeWithAFormerMemberWhoseDiskWasEmptied` showed it in the simulator, where 7 of 8 seeds had a second owner. It has not been run on real processes.
 
 1. A partition has the members A, B and C. Its owner A is cut off, keeps running, and is replaced.
 2. B and C leave too. B later starts on an empty disk, under its ID. It holds no copy, so `safe-to-stop` permits that, and the controller sends it no epoch record.
@@ -10,7 +10,7 @@ Open. `TestFormerOwnerDoesNotServeWithAFormerMemberWhoseDiskWasEmptied` shows it
 [The argument](../epoch-records.md) needs two members that remember each change. A member that loses its disk gets its records back with its copy, but a former member
 never does. The two losses can therefore be any time apart, which the table of faults did not say.
 
-## Options, none of them built
+## The first options, none of them built
 
 | Option | Problem |
 |---|---|
@@ -20,3 +20,41 @@ never does. The two losses can therefore be any time apart, which the table of f
 | A disk is a node's identity, so that a new disk needs a new ID | Simple and complete for empty disks, since B's ID then never answers again. It ends the documented replacement of a disk, and the recovery beside an absent member. |
 
 The third needs a change to `spec/rollback.pml` first: `OLD_DISK` together with a rollback, at a node that is no member any more.
+
+## Fix: departures
+
+All four options change what a node does after the rollback. But B registered its new disk while the controller still knew everything, so the controller can return the record then.
+
+| Option | Outcome |
+|---|---|
+| Each partition keeps its former members, and a registration returns its present record | Children inherit the set. The first nodes of a cluster that has grown to 16,384 partitions would get and store all of them. Not built. |
+| Send the records only to a disk that may have lost them | Every reboot is such a case, so it saves little, and adds a branch. Not built. |
+| **Each node's record keeps its departures** | A departure is the partition and the activation that ended the membership. That is what the intact disk has, under the ID of that time, so splits add nothing. |
+
+Each activation or adoption gives a departure to the members that it omits. `RegisterReply` carries them, so the node has them before it answers a peer, and no step waits
+for another message. A node whose disk has them writes nothing. They are recorded from cluster version 4 on, so members of release 0.3.0 keep equal states.
+
+The members of a superseded epoch need a departure too, because a rollback can activate that epoch. `PartitionRecord.target_members` collects them until the next activation.
+
+The model had hidden the bug: `OLD_DISK` restored the records of every node, which the code did only on first use. `FORMER_DISK` restores only the departure.
+
+| Search | Result |
+|---|---|
+| Without departures | A counterexample after 5,975 states |
+| Without those of a superseded epoch | None with two epochs, against my guess. With three, a counterexample after 5,976,143 states. |
+| With both | No violation in 47,375 states with two epochs and deletions, or in 8,535,946 with three |
+
+The expected failure is now the scenario `emptied-former-member`, which kills the mutant `rollback-restores-no-departure` with its first seed.
+It passed 300 new seeds, and `random-rollbacks` and `random` passed 600 each.
+
+**Cost.** The controller keeps about 50 encoded bytes for each pair of a node and a partition that it has left, until the node is removed. That would be 15 MB for
+300,000 such moves. These are estimates: nothing was measured at scale.
+
+### Not covered
+
+The controller must have the departure when the new disk registers. It lacks it in three cases, and [the table of faults](../../docs/internals/architecture.md#a-controller-that-has-lost-changes) lists them:
+
+- It has lost that change before. Nodes do not report their departures, so it learns only those that an adoption implies. A second owner then needs two losses of
+  the controller, B's new disk between them, and A cut off throughout. Adding the departures to the registry that a node returns would close this.
+- The node left below cluster version 4.
+- The node was a member only of a superseded epoch, and registered before the next activation. It gets the departure at its next start.

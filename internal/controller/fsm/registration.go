@@ -82,7 +82,7 @@ func (r *registrar) answerRegister(address string, register *wire.Register) bool
 	case n.Nonce == register.Nonce:
 		reply.Node, reply.Incarnation, reply.PreviousIncarnation = n.Info.Node, n.Info.Incarnation, n.PreviousIncarnation
 		reply.RootCount, reply.Restore = r.Identity.RootCount, r.Restore
-		reply.ClusterVersion = uint32(r.ClusterVersion)
+		reply.ClusterVersion, reply.Departures = uint32(r.ClusterVersion), n.Departures
 	case n.Info.Incarnation > register.SupersededIncarnation:
 		reply.Challenge = n.Info.Incarnation
 	default:

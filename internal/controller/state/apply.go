@@ -168,6 +168,7 @@ func (s *State) applyBegin(p *Partition, change *wire.PartitionChange) {
 		p.Info.ResetEpoch, target.KnownVersion = target.Number, p.KnownVersion
 	}
 	p.Info.Target, p.Reason = target, change.Reason
+	s.addTargetMembers(p)
 	p.EpochChangedAt = s.clock.Now()
 	s.observer.OnEpochBegun(p)
 }
@@ -194,6 +195,7 @@ func (s *State) setActive(p *Partition, epoch *wire.EpochInfo) {
 		entry.PreviousOwner = s.GetNode(info.Active.Owner).Info.Name
 	}
 	s.RecentChanges = append(s.RecentChanges[max(len(s.RecentChanges)+1-maxRecentChanges, 0):], recentChange{entry, now})
+	s.recordDepartures(p, epoch)
 	info.Active, info.IsComplete, info.Exclusion = epoch, false, nil
 	p.EpochChangedAt = now
 	s.observer.OnEpochActivated(p, entry)

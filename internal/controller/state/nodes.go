@@ -35,6 +35,7 @@ func (s *State) applyNodeChange(change *wire.NodeChange) {
 }
 
 func (s *State) countRemoval(n *Node) {
+	n.Departures = nil // A removed node never registers again.
 	s.RemovedCount++
 	s.RemovedDigest += ids.Node(n.Info.Node).Hash()
 }

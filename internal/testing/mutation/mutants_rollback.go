@@ -23,6 +23,8 @@ func listRollbackMutants() []mutant {
 			insertAfter("controller/state", "return removedCount > 1 && hasAdoptedRemoval", " && false")),
 		newMutant("rollback-skips-removed-pending-members",
 			insertAfter("replication", "tally.isAwaitingReply || lacksWitness", " && false")),
+		newMutant("rollback-restores-no-departure",
+			substitution{"controller/fsm", "uint32(r.ClusterVersion), n.Departures", "uint32(r.ClusterVersion), nil"}),
 		newMutant("rollback-repeats-revisions",
 			substitution{"controller/planner", "command.RevisionFloor = b.proposedFloor", ""}),
 		newMutant("rollback-repeats-node-ids",

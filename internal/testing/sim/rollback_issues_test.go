@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochkv/epochkv/internal/storage/vfs"
 	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -61,32 +60,4 @@ func TestClientThatAloneKnowsALostSplitIsServed(t *testing.T) {
 		// The final checks need every client to be served.
 		s.splitTarget()
 	})
-}
-
-func TestFormerOwnerDoesNotServeWithAFormerMemberWhoseDiskWasEmptied(t *testing.T) {
-	t.Parallel()
-	issue := xfail.Mark(t)
-	for seed := range uint64(3) {
-		err := Run(Scenario{run: func(s *simulation) {
-			s.startClusterWithSpareNodes()
-			owner, emptied, stopped := s.getTargetMembers()
-			s.isolate(&owner.endpoint, indefinitely)
-			s.waitForReplacement(owner)
-			for _, m := range []*machine{emptied, stopped} {
-				s.requestChange(wire.NewDrainRequest(m.name, true))
-				s.waitForReplacement(m)
-			}
-			s.runFor(time.Second)
-			emptied.replaceDisk(vfs.NewMemory(s.random), time.Millisecond)
-			s.runFor(5 * time.Second)
-			stopped.kill(indefinitely)
-			s.reconnect(owner, s.isolateMembers())
-			s.requireNoSecondOwner()
-		}}, seed+1, nil).Err
-		if err != nil && (strings.Contains(err.Error(), "was issued twice") || strings.Contains(err.Error(), "a second owner")) {
-			issue.Errorf("seed %d: %v, expected that only the present members serve", seed+1, err)
-		} else if err != nil {
-			t.Errorf("seed %d: %v", seed+1, err)
-		}
-	}
 }

@@ -25,6 +25,7 @@ func ListScenarios() []Scenario {
 		{"former-members-after-rollback", runFormerMembersAfterRollback},
 		{"removed-replicas", runRemovedReplicas},
 		{"removed-pending-members", runRemovedPendingMembers},
+		{"emptied-former-member", runEmptiedFormerMember},
 		{"restart-before-adoption", runRestartBeforeAdoption},
 		{"superseded-first-placement", runSupersededFirstPlacement},
 		{"lost-split-known-to-outsider", runLostSplitKnownToOutsider},

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/harness/epochtrace"
+	"github.com/epochkv/epochkv/internal/storage/vfs"
+	"github.com/epochkv/epochkv/internal/wire"
 )
 
 func (s *simulation) startClusterWithSpareNodes() {
@@ -101,5 +103,24 @@ func runRemovedPendingMembers(s *simulation) {
 	others, isReported := s.isolateMembers(), s.drawBool(0.3)
 	s.reconnect(replaced, others)
 	s.reconnect(staying, filter(others, func(m *machine) bool { return isReported || !slices.Contains(s.controllers, m) }))
+	s.requireNoSecondOwner()
+}
+
+// runEmptiedFormerMember drains both replicas of an owner that is cut off, and gives one of them an empty disk. These
+// two meet under a controller that has lost their replacement.
+func runEmptiedFormerMember(s *simulation) {
+	s.startClusterWithSpareNodes()
+	owner, emptied, stopped := s.getTargetMembers()
+	s.isolate(&owner.endpoint, indefinitely)
+	s.waitForReplacement(owner)
+	for _, m := range []*machine{emptied, stopped} {
+		s.requestChange(wire.NewDrainRequest(m.name, true))
+		s.waitForReplacement(m)
+	}
+	s.runFor(time.Second)
+	emptied.replaceDisk(vfs.NewMemory(s.random), time.Millisecond)
+	s.runFor(5 * time.Second)
+	stopped.kill(indefinitely)
+	s.reconnect(owner, s.isolateMembers())
 	s.requireNoSecondOwner()
 }
