@@ -119,3 +119,18 @@ The first row is from `bench/compare lock`, and the others from `go run ./bench/
 | 10,000 watchers of one key | A change reaches them after 13 to 15 ms at p50, and 22 ms (21 to 26) at p99 |
 | 10,000 watchers with a key each, all written at once | p50 38 ms and p99 87 ms from the first write, in one run |
 | A list page of 1,000 keys | p50 1.5 to 1.8 ms at 1 million keys, and 1.7 to 1.8 ms at 10 million |
+
+## The cost of the safety changes and the restructuring
+
+`bench/run --rates 520000 -- --warmup 5s` ran alternately on `53f6f53` and on the new code, for 60 s each, in two series. The first series had `81134238`, and the
+second `646365ab` with [a patch](bugs/emptied-former-member-joins-a-former-owner.patch) that only changes reports. Steal time was not recorded for 0.3.0 in the first.
+
+| | 0.3.0, first series | New | 0.3.0, second series | New |
+|---|---|---|---|---|
+| Steal time, % | | 1.8, 3.8, 2.7, 1.8 | 1.85, 0.56, 0.03 | 0.75, 0.08, 0.04 |
+| Server CPU time for each operation, µs | 16.97, 17.04, 16.31, 16.52 | 17.14, 17.09, 16.64, 16.44 | 16.90, 16.89, 15.66 | 16.42, 16.22, 15.81 |
+| Renewal p99, ms | 463, 345, 32, 29 | 9.2, 67, 201, 54 | 10.1, 7.6, 5.9 | 7.6, 6.6, 6.0 |
+| Read p99, ms | 678, 533, 28, 25 | 8.8, 65, 279, 42 | 9.5, 7.7, 6.2 | 7.4, 6.9, 6.3 |
+| Failed operations | 187,380, 38,054, 0, 0 | 0 | 0 | 0 |
+
+CPU time follows steal time more than the code. The medians of all seven runs are 16.9 and 16.4 µs, and the quietest pair has the new code 0.9% higher. So no cost shows, but one of 1% could hide.

@@ -52,9 +52,14 @@ It passed 300 new seeds, and `random-rollbacks` and `random` passed 600 each.
 
 ### Not covered
 
-The controller must have the departure when the new disk registers. It lacks it in three cases, and [the table of faults](../../docs/internals/architecture.md#a-controller-that-has-lost-changes) lists them:
+The controller must have the departure when the new disk registers. It lacks it in three cases, of which only the first has a test:
 
-- It has lost that change before. Nodes do not report their departures, so it learns only those that an adoption implies. A second owner then needs two losses of
-  the controller, B's new disk between them, and A cut off throughout. Adding the departures to the registry that a node returns would close this.
+- It has lost that change before. Two losses of the controller, with B's new disk between them and A cut off throughout, issue an epoch twice in 2 of 4 seeds:
+  `TestFormerMemberWhoseDiskIsEmptiedBetweenTwoControllerLossesJoinsNoFormerOwner`.
 - The node left below cluster version 4.
 - The node was a member only of a superseded epoch, and registered before the next activation. It gets the departure at its next start.
+
+[A patch](emptied-former-member-joins-a-former-owner.patch) closes the first, unless the node loses its disk before its next report. Each report gets a digest of the node's departures,
+and a leader asks for them when it changes, and adopts those that it lacks. It needs `go generate ./api`. With it the test passes, and so do 400 new seeds each of `random`,
+`random-rollbacks`, `lost-registrations` and `emptied-former-member`. It is not applied, because the simulator then missed the mutant `rollback-ignores-later-activation`
+in 2,000 runs. The likely cause is that the new messages change the random schedules, so that mutant needs a directed scenario first.

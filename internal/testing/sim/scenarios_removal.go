@@ -108,7 +108,9 @@ func runRemovedPendingMembers(s *simulation) {
 
 // runEmptiedFormerMember drains both replicas of an owner that is cut off, and gives one of them an empty disk. These
 // two meet under a controller that has lost their replacement.
-func runEmptiedFormerMember(s *simulation) {
+func runEmptiedFormerMember(s *simulation) { s.emptyFormerMember(func() {}) }
+
+func (s *simulation) emptyFormerMember(beforeEmptying func()) {
 	s.startClusterWithSpareNodes()
 	owner, emptied, stopped := s.getTargetMembers()
 	s.isolate(&owner.endpoint, indefinitely)
@@ -118,6 +120,7 @@ func runEmptiedFormerMember(s *simulation) {
 		s.waitForReplacement(m)
 	}
 	s.runFor(time.Second)
+	beforeEmptying()
 	emptied.replaceDisk(vfs.NewMemory(s.random), time.Millisecond)
 	s.runFor(5 * time.Second)
 	stopped.kill(indefinitely)
