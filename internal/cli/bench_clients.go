@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -29,8 +30,9 @@ const (
 
 // benchClientFlags selects how the clients of bench reach the cluster.
 type benchClientFlags struct {
-	interfaceName string
-	gateways      []string
+	interfaceName     string
+	gateways          []string
+	adminTLSDirectory string
 }
 
 func addBenchClientFlags(command *cobra.Command) *benchClientFlags {
@@ -38,6 +40,8 @@ func addBenchClientFlags(command *cobra.Command) *benchClientFlags {
 	flags.StringVar(&f.interfaceName, "interface", interfaceNative,
 		"native or blocking (the Go client, with callbacks or blocking calls), grpc, grpc-stream or http")
 	flags.StringSliceVar(&f.gateways, "gateways", nil, "`addresses` for grpc and http (default: each node's HTTP address)")
+	flags.StringVar(&f.adminTLSDirectory, "admin-tls-dir", "",
+		"`directory` of an identity that may list the nodes and read their metrics (default: --tls-dir)")
 	return f
 }
 
@@ -97,7 +101,9 @@ func (f *benchClientFlags) findTarget(command *cobra.Command, g *globals) (launc
 	if err := f.validate(g); err != nil {
 		return launch.Target{}, err
 	}
-	nodes, err := probeNodes(command, g)
+	administrator := *g
+	administrator.tlsDirectory = cmp.Or(f.adminTLSDirectory, g.tlsDirectory)
+	nodes, err := probeNodes(command, &administrator)
 	if err != nil {
 		return launch.Target{}, err
 	}
@@ -118,7 +124,7 @@ func (f *benchClientFlags) findTarget(command *cobra.Command, g *globals) (launc
 	if err != nil {
 		return launch.Target{}, err
 	}
-	target.MetricsClient, target.MetricsURLs, err = findNodeMetrics(g, nodes)
+	target.MetricsClient, target.MetricsURLs, err = findNodeMetrics(&administrator, nodes)
 	return target, err
 }
 

@@ -49,6 +49,8 @@ type latencies struct {
 	Writes  histogram     `json:"writes"`
 	Reads   histogram     `json:"reads"`
 	MaxWait time.Duration `json:"max_wait_ns"`
+	// MaxWriteWait is the same for the writes alone.
+	MaxWriteWait time.Duration `json:"max_write_wait_ns"`
 }
 
 func newLatencies(digits int) latencies {
@@ -60,11 +62,12 @@ func (l *latencies) add(isRead bool, latency time.Duration) {
 		l.Reads.record(latency)
 	} else {
 		l.Writes.record(latency)
+		l.MaxWriteWait = max(l.MaxWriteWait, latency)
 	}
 }
 
 func (l *latencies) merge(other *latencies) {
 	l.Writes.merge(other.Writes)
 	l.Reads.merge(other.Reads)
-	l.MaxWait = max(l.MaxWait, other.MaxWait)
+	l.MaxWait, l.MaxWriteWait = max(l.MaxWait, other.MaxWait), max(l.MaxWriteWait, other.MaxWriteWait)
 }

@@ -24,7 +24,9 @@ type lease struct {
 	token uint64
 	// The worker believes that it holds the lease from heldSince until validUntil. validUntil is 0 if it does not.
 	heldSince, validUntil time.Duration
-	_                     [16]byte
+	// isStarting is set in a cold start until the lease's first acquisition has ended. Its renewals are omitted meanwhile.
+	isStarting atomic.Bool
+	_          [12]byte
 }
 
 // observe stores an answer, and returns an error if it contradicts an earlier one.

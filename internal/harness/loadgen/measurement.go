@@ -57,8 +57,10 @@ type Measurement struct {
 	ServerCPU      time.Duration `json:"server_cpu_ns"`
 	ServerRSSBytes int64         `json:"server_rss_bytes"`
 	// SentPacketCount counts the IP packets that the generators' machines have sent, for any process.
-	SentPacketCount int64  `json:"sent_packet_count"`
-	Stages          Stages `json:"stages"`
+	SentPacketCount int64 `json:"sent_packet_count"`
+	// StealPercent is the highest share of a generator machine's CPU time that its hypervisor withheld.
+	StealPercent float64 `json:"steal_percent"`
+	Stages       Stages  `json:"stages"`
 	Counts
 	latencies
 	// Lag holds the times from schedule to send.
@@ -123,6 +125,7 @@ func Merge(parts []*Measurement) (*Measurement, error) {
 		total.addCost(part.GeneratorCost, 1)
 		total.Stages.Merge(part.Stages)
 		total.SentPacketCount += part.SentPacketCount
+		total.StealPercent = max(total.StealPercent, part.StealPercent)
 		total.ServerCPU += part.ServerCPU
 		total.ServerRSSBytes = max(total.ServerRSSBytes, part.ServerRSSBytes)
 	}

@@ -9,6 +9,9 @@ type Period struct {
 	// The remaining fields describe the operations that were scheduled in the period, failed ones included.
 	OperationCount, FailureCount int64
 	Median, P99, MaxWait         time.Duration
+	// WriteFailureCount and MaxWriteWait are for the writes alone.
+	WriteFailureCount int64
+	MaxWriteWait      time.Duration
 	// WriteP99 counts a failed write as slower than all others. It is an hour if over 1% have failed.
 	WriteP99 time.Duration
 }
@@ -32,6 +35,7 @@ func (m *Measurement) GetPeriod(start, end time.Time) Period {
 		Goodput:        divide(float64(total.SuccessCount), float64(endIndex-firstIndex)*length.Seconds()),
 		OperationCount: all.values.TotalCount(), FailureCount: total.FailureCount,
 		Median: getPercentile(all, 50), P99: getPercentile(all, 99), MaxWait: total.MaxWait, WriteP99: maxLatency,
+		WriteFailureCount: total.WriteFailureCount, MaxWriteWait: total.MaxWriteWait,
 	}
 	if percentile := 99 + divide(100*float64(total.WriteFailureCount), float64(total.Writes.values.TotalCount())); percentile <= 100 {
 		period.WriteP99 = getPercentile(total.Writes, percentile)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/harness/history"
 )
 
 // The rates above which a shard gets a further sender. They keep a sender under half busy, since an unbatched request takes it
@@ -32,6 +33,8 @@ const (
 	maxPendingBytesPerSender = 512 << 20
 	// maxOverrun is the time after the end of the load from which a sender that is behind sends nothing more.
 	maxOverrun = time.Second
+	// neverOffset is the next time of a stream without further slots.
+	neverOffset = math.MaxInt64 / 2
 )
 
 var (
@@ -56,7 +59,7 @@ func (s *stream) advance(random *rand.Rand) {
 	if s.burstPeriod != 0 {
 		offset -= math.Mod(offset, s.burstPeriod) * (1 - s.burstShare)
 	}
-	if s.next = math.MaxInt64 / 2; offset < float64(s.next) {
+	if s.next = neverOffset; offset < float64(s.next) {
 		s.next = time.Duration(offset)
 	}
 }
@@ -70,6 +73,8 @@ type sender struct {
 	poller          *client.Poller
 	random          *rand.Rand
 	renewals, reads stream
+	// starts has a slot for each worker in a cold start.
+	starts stream
 	// nextLease is the lease of the next renewal slot. With PhaseWorker it is the first lease of that slot's worker.
 	nextLease int
 	// nextRoundAt is the earliest time at which the sender sends again.
@@ -131,6 +136,10 @@ func newSender(g *Generator, shard Shard) *sender {
 	l.reads.slotLength = float64(time.Second) / readRate
 	l.renewals.advance(l.random)
 	l.reads.advance(l.random)
+	if l.starts.next = neverOffset; config.StartsCold {
+		l.starts.slotLength = float64(coldStartSpread) / float64(shard.GetWorkerCount())
+		l.starts.advance(l.random)
+	}
 	for range 2 * len(l.draws) {
 		l.drawLease() // It fills draws.
 	}
@@ -179,10 +188,16 @@ func (l *sender) sendRound(start, end time.Duration) time.Duration {
 	return 0
 }
 
-func (l *sender) getNextOffset() time.Duration { return min(l.renewals.next, l.reads.next) }
+func (l *sender) getNextOffset() time.Duration {
+	return min(l.renewals.next, l.reads.next, l.starts.next)
+}
 
 func (l *sender) sendNext(scheduledAt, now, end time.Duration) {
 	g := l.generator
+	if l.starts.next == l.getNextOffset() {
+		l.startWorker(scheduledAt)
+		return
+	}
 	if l.reads.next <= l.renewals.next {
 		l.reads.advance(l.random)
 		if l.reserve(scheduledAt, now, end, l.maxPendingCount*3/4) {
@@ -197,12 +212,24 @@ func (l *sender) sendNext(scheduledAt, now, end time.Duration) {
 		stride = g.config.WorkerCount
 	}
 	for index := l.nextLease; index < g.config.LeaseCount; index += stride {
-		if l.reserve(scheduledAt, now, end, l.maxPendingCount) {
+		if !g.leases[index].isStarting.Load() && l.reserve(scheduledAt, now, end, l.maxPendingCount) {
 			l.send(g.newLeaseWrite(index), scheduledAt)
 		}
 	}
 	l.advanceLease()
 	g.prefetchLease(l.nextLease)
+}
+
+// startWorker sends the acquisitions of the next worker of a cold start.
+func (l *sender) startWorker(scheduledAt time.Duration) {
+	end := l.shard.Workers.First + l.starts.slotIndex
+	for index := range l.generator.listLeases(Range{First: end - 1, End: end}) {
+		l.pendingCount.Add(1)
+		l.send(l.generator.newLeaseWrite(index), scheduledAt)
+	}
+	if l.starts.advance(l.random); end == l.shard.Workers.End {
+		l.starts.next = neverOffset
+	}
 }
 
 // advanceLease moves nextLease to the sender's next worker, and after the last one to the first one's next lease.
@@ -248,6 +275,13 @@ func (l *sender) send(c *call, scheduledAt time.Duration) {
 }
 
 func (l *sender) handleEnd(c *call, now time.Duration, err, wrongAnswer error) {
+	if g := l.generator; g.config.StartsCold {
+		if c.request.Kind == history.KindAcquire {
+			g.leases[c.index].isStarting.Store(false)
+		} else if c.knownVersion == 0 && errors.Is(err, client.ErrNotFound) {
+			err = nil // The lease may not have been acquired yet. The history's check decides.
+		}
+	}
 	l.recorder.addCall(c, now, err, wrongAnswer)
 	l.pendingCount.Add(-1)
 }

@@ -5,6 +5,7 @@ package loadgen
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -40,6 +41,7 @@ const (
 	maxItemCount       = 99_999_999
 	maxIntervalCount   = 100_000
 	maxRate            = 1e9
+	coldStartSpread    = time.Second
 )
 
 // Settings describes a whole run, over all its processes and machines. Durations are nanoseconds in JSON.
@@ -71,6 +73,8 @@ type Settings struct {
 	BurstShare   float64       `json:"burst_share"`
 	// TTL is the leases' time to live. With 0, GetTTL chooses it.
 	TTL time.Duration `json:"ttl_ns"`
+	// StartsCold makes the workers connect and acquire their leases within the load's first coldStartSpread, not in the set-up.
+	StartsCold bool `json:"cold_start,omitempty"`
 }
 
 // NewSettings returns the settings of profile, scaled to leaseCount leases. The caller sets Seed.
@@ -94,6 +98,9 @@ func (s *Settings) Validate() error {
 	}
 	if !slices.Contains([]string{PhaseSpread, PhaseWorker, PhaseBurst, PhaseHandles}, s.RenewalPhase) {
 		return fmt.Errorf("renewal-phase %q: expected spread, worker, burst or handles", s.RenewalPhase)
+	}
+	if s.StartsCold && s.RenewalPhase == PhaseHandles {
+		return errors.New("cold-start excludes renewal-phase handles")
 	}
 	err := cmp.Or(
 		checkRange("rate", s.Rate, 0.001, maxRate),

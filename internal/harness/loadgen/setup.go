@@ -47,6 +47,12 @@ func (g *Generator) setUp(ctx context.Context) error {
 	if err := g.connectAndStoreRecords(ctx); err != nil {
 		return err
 	}
+	if g.config.StartsCold {
+		for index := range g.listLeases(g.config.Shard.Workers) {
+			g.leases[index].isStarting.Store(true)
+		}
+		return nil
+	}
 	if g.handles == nil {
 		g.startKeepAlive(ctx)
 	}

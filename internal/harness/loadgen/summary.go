@@ -7,12 +7,21 @@ import (
 	"time"
 )
 
+const (
+	// MaxStealPercent and maxLagP99Ms are the exclusive limits of a valid run.
+	MaxStealPercent = 1
+	maxLagP99Ms     = 2
+)
+
 // Summary is the output of a run. Scripts compare it between versions, so fields are only ever added.
 type Summary struct {
 	// OpsPerSecond counts the right answers that arrived within the measured time.
 	OpsPerSecond float64 `json:"ops_per_second"`
 	Percentiles
 	Counts
+	// IsValid is set if neither the steal time nor the generator's lag can have distorted the latencies.
+	IsValid      bool    `json:"is_valid"`
+	StealPercent float64 `json:"steal_percent"`
 	// The lag is the generator's own part of the latency.
 	LagP50Ms                  float64 `json:"lag_p50_ms"`
 	LagP99Ms                  float64 `json:"lag_p99_ms"`
@@ -105,6 +114,8 @@ func (m *Measurement) Summarize() Summary {
 	s.GeneratorAllocationsPerOp = divide(float64(m.GeneratorAllocationCount), count)
 	s.ServerCPUCores, s.ServerCPUUsPerOp = divide(m.ServerCPU.Seconds(), seconds), divide(m.ServerCPU.Seconds()*1e6, count)
 	s.SentPacketsPerOp, s.Stages = divide(float64(m.SentPacketCount), count), m.summarizeStages()
+	s.StealPercent = divide(m.StealPercent, 1)
+	s.IsValid = s.StealPercent < MaxStealPercent && s.LagP99Ms < maxLagP99Ms
 	return s
 }
 
@@ -121,6 +132,8 @@ func (s *Summary) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "generator   %d processes, %.2f cores, %.2f µs/op, %.3f allocations/op, %d collections, set-up %.1f s\n",
 		s.ProcessCount, s.GeneratorCPUCores, s.GeneratorCPUUsPerOp, s.GeneratorAllocationsPerOp, s.GeneratorGCCount, s.SetupSeconds)
 	fmt.Fprintf(output, "send lag    p50 %.3f ms, p99 %.3f ms, p99.9 %.3f ms\n", s.LagP50Ms, s.LagP99Ms, s.LagP999Ms)
+	fmt.Fprintf(output, "valid       %v: steal time %.2f%%, expected under %d%%, and a lag p99 under %d ms\n",
+		s.IsValid, s.StealPercent, MaxStealPercent, maxLagP99Ms)
 	if s.ServerRSSBytes != 0 {
 		fmt.Fprintf(output, "servers     %.2f cores, %.2f µs/op, largest peak RSS %d MiB\n", s.ServerCPUCores, s.ServerCPUUsPerOp, s.ServerRSSBytes>>20)
 	}

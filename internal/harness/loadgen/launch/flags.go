@@ -66,6 +66,7 @@ func newSettingFlags(s *loadgen.Settings) *pflag.FlagSet {
 	set.DurationVar(&s.BurstPeriod, "burst-period", s.BurstPeriod, "time between bursts")
 	set.Float64Var(&s.BurstShare, "burst-share", s.BurstShare, "share of the burst period that a burst lasts")
 	set.DurationVar(&s.TTL, "ttl", 0, "lease TTL (default: 20s, or four renewal periods if that is longer)")
+	set.BoolVar(&s.StartsCold, "cold-start", false, "connect and acquire the leases in the first second of the load, not in the set-up")
 	return set
 }
 

@@ -20,6 +20,7 @@ type observer struct {
 
 	usage       readings[Usage]
 	packetCount readings[int64]
+	machineCPU  readings[procfs.CPUStat]
 	nodeStages  []readings[loadgen.StageTotals]
 }
 
@@ -34,6 +35,7 @@ func startObserver(ctx context.Context, plan *Plan, target *Target, start time.T
 	o := &observer{ctx: ctx, start: start, end: start.Add(plan.Settings.Duration)}
 	o.usage.start(o, func() (Usage, error) { return ReadUsage(plan.ServerPIDs) })
 	o.packetCount.start(o, readSentPacketCount)
+	o.machineCPU.start(o, readMachineCPU)
 	if plan.Shard.Workers.First == 0 {
 		o.nodeStages = make([]readings[loadgen.StageTotals], len(target.MetricsURLs))
 		for index, url := range target.MetricsURLs {
@@ -72,6 +74,7 @@ func (o *observer) addTo(measurement *loadgen.Measurement, log io.Writer) {
 	if o.packetCount.err == nil {
 		measurement.SentPacketCount = o.packetCount.last - o.packetCount.first
 	}
+	measurement.StealPercent = getStealPercent(o.machineCPU.first, o.machineCPU.last)
 	var errs []error
 	for _, node := range o.nodeStages {
 		if node.err != nil {
@@ -83,6 +86,24 @@ func (o *observer) addTo(measurement *loadgen.Measurement, log io.Writer) {
 	if len(errs) > 0 {
 		fmt.Fprintf(log, "no stages from %d of %d nodes: %v\n", len(errs), len(o.nodeStages), errs[0])
 	}
+}
+
+// readMachineCPU returns the times of all cores together. It needs Linux.
+func readMachineCPU() (procfs.CPUStat, error) {
+	stat, err := ReadMachineStat()
+	return stat.CPUTotal, err
+}
+
+// getStealPercent returns 0 if no time lies between the readings.
+func getStealPercent(first, last procfs.CPUStat) float64 {
+	sumTimes := func(s procfs.CPUStat) float64 {
+		return s.User + s.Nice + s.System + s.Idle + s.Iowait + s.IRQ + s.SoftIRQ + s.Steal
+	}
+	total := sumTimes(last) - sumTimes(first)
+	if total <= 0 {
+		return 0
+	}
+	return 100 * (last.Steal - first.Steal) / total
 }
 
 // readSentPacketCount returns the number of IP packets that this machine has sent. It needs Linux.

@@ -24,6 +24,15 @@ func ReadUsage(pids []int) (Usage, error) {
 	return total, nil
 }
 
+// ReadMachineStat returns the content of /proc/stat.
+func ReadMachineStat() (procfs.Stat, error) {
+	files, err := procfs.NewDefaultFS()
+	if err != nil {
+		return procfs.Stat{}, err
+	}
+	return files.Stat()
+}
+
 func (u *Usage) addProcess(pid int) error {
 	process, err := procfs.NewProc(pid)
 	if err != nil {
