@@ -56,7 +56,7 @@ func listCommands(g *globals) []*cobra.Command {
 		newBenchCommand(g),
 		newCheckCommand(g),
 		newVerifyCommand(g),
-		newVerifyChildCommand(g),
+		newVerifyChildCommand(g), newVerifyIsolatedCommand(),
 		newVersionCommand(g),
 	}
 }

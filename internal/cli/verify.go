@@ -26,8 +26,9 @@ const (
 
 const verifyHelp = `Start a cluster of child processes on loopback, inject a scenario's faults under load, and check
 what clients sent and received against every promise. It uses no existing cluster, and needs no privileges.
+The scenarios at peak, such as zone-loss, run in network namespaces of their own instead.
 
-The exit status is 1 unless violation_count is 0. The figures are measurements, which depend on the machine.`
+The exit status is 1 unless violation_count is 0 and each run is valid. The figures are measurements, which depend on the machine.`
 
 type verifyFlags struct {
 	faulttest.Options
@@ -65,6 +66,8 @@ func newVerifyCommand(g *globals) *cobra.Command {
 	flags.StringVar(&f.reportPath, "report", "", "write an HTML report to this `file`")
 	flags.BoolVar(&f.printsTimeline, "timeline", false, "also print the faults, and latency over time")
 	flags.StringVar(&f.Executable, "binary", "", "run the servers, and bench's Go clients, from this epochkv `file` (default: this program)")
+	flags.Float64Var(&f.Rate, "rate", 0, "operations per second of a scenario at peak (default: 75% of the measured capacity)")
+	flags.BoolVar(&f.SearchesRate, "search", false, "find the highest rate at which a scenario at peak passes")
 	flags.IntVar(&f.parallelCount, "parallel", 0, "scenarios to run at once (default: 1, or with --short one for each 6 cores)")
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("scenario",
 		cobra.FixedCompletions(append(listScenarioNames(), allScenarios), cobra.ShellCompDirectiveNoFileComp)))
@@ -80,6 +83,16 @@ func newVerifyChildCommand(g *globals) *cobra.Command {
 	return command
 }
 
+// newVerifyIsolatedCommand returns the command under which verify runs a cluster in network namespaces.
+func newVerifyIsolatedCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: faulttest.IsolatedCommandName, Hidden: true, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return faulttest.ServeIsolatedRun(command.Context(), command.InOrStdin(), command.OutOrStdout())
+		},
+	}
+}
+
 func listScenarioNames() (names []string) {
 	for _, scenario := range faulttest.ListScenarios() {
 		names = append(names, scenario.Name)
@@ -91,12 +104,15 @@ func (f *verifyFlags) run(g *globals, command *cobra.Command) error {
 	if f.listsOnly {
 		return g.printResult(command, faulttest.ListScenarios(), func(output io.Writer) {
 			for _, scenario := range faulttest.ListScenarios() {
-				fmt.Fprintf(output, "%-18s %s\n", scenario.Name, scenario.Summary)
+				fmt.Fprintf(output, "%-21s %s\n", scenario.Name, scenario.Summary)
 			}
 		})
 	}
 	scenarios, err := f.selectScenarios()
 	if err != nil {
+		return err
+	}
+	if err := f.validateRate(command, scenarios); err != nil {
 		return err
 	}
 	if err := f.applyDefaults(command); err != nil {
@@ -119,6 +135,11 @@ func (f *verifyFlags) run(g *globals, command *cobra.Command) error {
 	if total.ViolationCount > 0 {
 		err = errors.Join(fmt.Errorf("violation_count is %d", total.ViolationCount), err)
 	}
+	for _, result := range total.Scenarios {
+		if len(result.InvalidReasons) > 0 {
+			err = errors.Join(err, fmt.Errorf("the run of %s is invalid: %s", result.Scenario, result.InvalidReasons[0]))
+		}
+	}
 	return err
 }
 
@@ -132,14 +153,33 @@ func (f *verifyFlags) selectScenarios() ([]faulttest.Scenario, error) {
 		}
 	}
 	return slices.DeleteFunc(faulttest.ListScenarios(), func(scenario faulttest.Scenario) bool {
-		return !slices.Contains(f.names, scenario.Name) && (scenario.RunsOnlyByName() || !slices.Contains(f.names, allScenarios))
+		return !slices.Contains(f.names, scenario.Name) && (scenario.RunsOnlyByName(f.IsShort) || !slices.Contains(f.names, allScenarios))
 	}), nil
 }
 
-// assignCores sets coreSets. If there are none, it omits the scenarios that need one, and fails for one that was named.
-func (f *verifyFlags) assignCores(command *cobra.Command, scenarios []faulttest.Scenario) (runnable []faulttest.Scenario, err error) {
-	f.coreSets, err = faulttest.SplitCores(f.parallelCount)
+func (f *verifyFlags) validateRate(command *cobra.Command, scenarios []faulttest.Scenario) error {
+	const maxRate = 1e9
+	hasRate := command.Flags().Changed("rate")
+	if isInRange := f.Rate >= faulttest.MinPeakRate && f.Rate <= maxRate; hasRate && !isInRange {
+		return newUsageError("--rate %v: expected %d to %.0f", f.Rate, faulttest.MinPeakRate, maxRate)
+	}
 	for _, scenario := range scenarios {
+		if (hasRate || f.SearchesRate) && !scenario.IsAtPeak() {
+			return newUsageError("--rate and --search need a scenario at peak, such as zone-loss, not %s", scenario.Name)
+		}
+	}
+	return nil
+}
+
+// assignCores sets coreSets. It omits the scenarios that this machine cannot run, and fails for one that was named.
+func (f *verifyFlags) assignCores(command *cobra.Command, scenarios []faulttest.Scenario) (runnable []faulttest.Scenario, _ error) {
+	var splitErr error
+	f.coreSets, splitErr = faulttest.SplitCores(f.parallelCount)
+	for _, scenario := range scenarios {
+		err := splitErr
+		if err == nil {
+			err = scenario.CheckSupport(f.IsShort, f.coreSets[0])
+		}
 		switch {
 		case err == nil || !scenario.NeedsCores():
 			runnable = append(runnable, scenario)
@@ -163,6 +203,9 @@ func (f *verifyFlags) applyDefaults(command *cobra.Command) error {
 	}
 	if f.parallelCount < 1 {
 		return newUsageError("--parallel %d: expected at least 1", f.parallelCount)
+	}
+	if f.parallelCount == 1 {
+		f.Capacities = map[int]float64{}
 	}
 	return nil
 }

@@ -29,8 +29,10 @@ type setup struct {
 	spareNodeCount int
 	// hasNoProxies connects all processes directly, so that the network has no faults and the observer sees nothing.
 	hasNoProxies bool
-	// listCores, if not nil, returns the cores of a process.
-	listCores func(*localcluster.Process) []int
+	// wrapCommand, if not nil, returns a command that runs that of a process on its own cores.
+	wrapCommand func(*localcluster.Process) []string
+	// rackHosts is as in localcluster.Config.
+	rackHosts []string
 	// rate is the open-loop requests per second, which clientCount clients send to the keys of tagCount tags.
 	rate, clientCount, tagCount int
 	// isSwapLoad makes nearly all of them conditional writes.
@@ -77,7 +79,7 @@ func (r *run) startCluster(s setup) {
 	defer cancel()
 	var err error
 	r.cluster, err = localcluster.Start(ctx, localcluster.Config{
-		Layout: s.Layout, SpareNodeCount: s.spareNodeCount, OnExit: r.handleExit, Executable: r.Executable,
+		Layout: s.Layout, SpareNodeCount: s.spareNodeCount, OnExit: r.handleExit, Executable: r.Executable, RackHosts: s.rackHosts,
 		Advertise: func(process localcluster.Process) (string, error) {
 			if s.hasNoProxies {
 				return process.ListenAddress, nil
@@ -89,8 +91,8 @@ func (r *run) startCluster(s setup) {
 			// A variable replaces the flag, because an Executable of another version may lack that.
 			process.Command = slices.DeleteFunc(process.Command, func(argument string) bool { return argument == "--unsafe-volatile-storage" })
 			process.Environment = []string{"EPOCHKV_UNSAFE_VOLATILE_STORAGE=true"}
-			if s.listCores != nil {
-				process.Command = confineCommand(s.listCores(process), process.Command...)
+			if s.wrapCommand != nil {
+				process.Command = s.wrapCommand(process)
 				return
 			}
 			process.Environment = append(process.Environment, fmt.Sprintf("GOMAXPROCS=%d", min(runtime.GOMAXPROCS(0), maxCoresPerProcess)))
@@ -155,6 +157,21 @@ func (r *run) kill(ids ...string) time.Duration {
 	r.setState(stateDown, ids...)
 	now := r.addEvent("kill %v", ids)
 	r.cluster.Kill(ids...)
+	return now
+}
+
+// terminate sends SIGTERM to the processes, requires that they exit with status 0, and returns the time of the signal.
+func (r *run) terminate(ids ...string) time.Duration {
+	r.setState(stateDown, ids...)
+	now := r.addEvent("send SIGTERM to %v", ids)
+	for _, id := range ids {
+		r.requireNoError(r.cluster.Signal(id, syscall.SIGTERM))
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, requestTimeout)
+	defer cancel()
+	for _, id := range ids {
+		r.requireNoError(r.cluster.WaitForExit(ctx, id))
+	}
 	return now
 }
 

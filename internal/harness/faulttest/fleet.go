@@ -79,29 +79,39 @@ type fleet struct {
 	ttl time.Duration
 	// ownExecutable is the running program.
 	ownExecutable string
-	jobs          []*job
+	// tlsDirectory holds the clients' identity, or is empty for plaintext.
+	tlsDirectory string
+	jobs         []*job
 }
 
 // startFleet starts the cluster, without load.
 func (r *run) startFleet(s fleetSetup) *fleet {
 	r.require(len(r.Cores) > s.nodeCoreCount, "the run has the cores %v, expected more than %d", r.Cores, s.nodeCoreCount)
+	s.wrapCommand = func(process *localcluster.Process) []string {
+		cores := r.Cores[:s.nodeCoreCount]
+		if process.Role != localcluster.RoleNode {
+			cores = r.Cores[s.nodeCoreCount:]
+		} else if s.separatesNodes {
+			cores = []int{cores[getProcessNumber(*process)%s.nodeCoreCount]}
+		}
+		return confineCommand(cores, process.Command...)
+	}
+	return r.startFleetCluster(s.setup, s.interfaceName, r.Cores[s.nodeCoreCount:])
+}
+
+// getProcessNumber returns the number in an ID such as n1.
+func getProcessNumber(process localcluster.Process) int {
+	number, _ := strconv.Atoi(process.ID[1:])
+	return number
+}
+
+func (r *run) startFleetCluster(s setup, interfaceName string, generatorCores []int) *fleet {
 	executable, err := os.Executable()
 	r.requireNoError(err)
 	r.Executable = cmp.Or(r.Executable, executable)
-	s.listCores = func(process *localcluster.Process) []int {
-		switch {
-		case process.Role != localcluster.RoleNode:
-			return r.Cores[s.nodeCoreCount:]
-		case s.separatesNodes:
-			number, _ := strconv.Atoi(process.ID[1:]) // The IDs are n1, n2 and so on.
-			return []int{r.Cores[number%s.nodeCoreCount]}
-		default:
-			return r.Cores[:s.nodeCoreCount]
-		}
-	}
-	r.startCluster(s.setup)
+	r.startCluster(s)
 	r.fleet = &fleet{
-		run: r, interfaceName: s.interfaceName, generatorCores: r.Cores[s.nodeCoreCount:],
+		run: r, interfaceName: interfaceName, generatorCores: generatorCores,
 		ttl: chooseForm(r, 8*time.Second, api.DefaultTTL), ownExecutable: executable,
 	}
 	return r.fleet

@@ -9,9 +9,10 @@ const (
 	// maxSustainedP99 bounds the latency at a rate that counts as sustained.
 	maxSustainedP99 = 500 * time.Millisecond
 	// fullGoodputShare allows for the answers that cross the ends of a period.
-	fullGoodputShare = 0.97
-	minCapacity      = 200
-	trialRateStep    = 1.5
+	fullGoodputShare  = 0.97
+	minCapacity       = 200
+	trialRateStep     = 1.5
+	capacityPrecision = 1.06
 	// leasesPerTrialWorker is low, so that a trial's set-up is quick, and the expiry of its leases disturbs no later job.
 	leasesPerTrialWorker = 4
 )
@@ -19,27 +20,37 @@ const (
 // measureCapacity returns the highest rate that the cluster sustains with no failure and p99 within maxSustainedP99.
 // It searches from initialRate. duringTrial, if not nil, is called with each trial's duration, and can inject a fault.
 func (f *fleet) measureCapacity(initialRate, readShare float64, duringTrial func(time.Duration)) float64 {
-	sustained, excessive := 0.0, math.Inf(1)
-	for rate := initialRate; excessive > chooseForm(f.run, 1.25, 1.06)*sustained; {
-		f.require(rate >= minCapacity, "the cluster does not sustain %.0f operations a second", excessive)
+	capacity := searchRate(initialRate, minCapacity, chooseForm(f.run, 1.25, capacityPrecision), func(rate float64) bool {
 		// One disturbed trial would lower the capacity, and so every load that is derived from it.
-		isSustained := f.runTrial(rate, readShare, duringTrial) || !f.IsShort && f.runTrial(rate, readShare, duringTrial)
-		if isSustained {
-			sustained = rate
+		return f.runTrial(rate, readShare, duringTrial) || !f.IsShort && f.runTrial(rate, readShare, duringTrial)
+	})
+	f.require(capacity > 0, "the cluster does not sustain %d operations a second", minCapacity)
+	f.addFigure("capacity_per_second", capacity)
+	return capacity
+}
+
+// searchRate returns a rate that passes, and is within a factor of precision below one that does not.
+// It returns 0 if no rate from initialRate down to minRate passes.
+func searchRate(initialRate, minRate, precision float64, passes func(rate float64) bool) float64 {
+	passed, failed := 0.0, math.Inf(1)
+	for rate := initialRate; failed > precision*passed; {
+		if passes(rate) {
+			passed = rate
 		} else {
-			excessive = rate
+			failed = rate
 		}
 		switch {
-		case sustained == 0:
-			rate /= trialRateStep
-		case math.IsInf(excessive, 1):
+		case passed == 0 && rate <= minRate:
+			return 0
+		case passed == 0:
+			rate = max(minRate, rate/trialRateStep)
+		case math.IsInf(failed, 1):
 			rate *= trialRateStep
 		default:
-			rate = math.Sqrt(sustained * excessive)
+			rate = math.Sqrt(passed * failed)
 		}
 	}
-	f.addFigure("capacity_per_second", sustained)
-	return sustained
+	return passed
 }
 
 // measureRenewalThroughput returns the highest goodput of renewals at any latency, and at least sustainedRate.

@@ -44,33 +44,49 @@ func (f *fleet) expectRecovery(prefix string, j *job, before, after period) {
 	f.addDuration(prefix+"p99_after", later.P99)
 }
 
-// checkJobs stops the jobs, and checks their answers, their leases, their histories and the nodes' memory.
+// checkJobs stops the jobs, and checks their answers, their leases and their histories.
 func (f *fleet) checkJobs() {
 	var historyPaths []string
 	var leaseLossCount int64
-	var longestLag time.Duration
 	for _, j := range f.jobs {
 		j.stop()
 		f.expect(j.result.WrongCount == 0, "the %s had %d wrong answers: %s", j.name, j.result.WrongCount, j.result.FirstWrongAnswer)
 		if j.isTrial {
 			continue
 		}
-		lag := time.Duration(j.result.Summarize().LagP99Ms * float64(time.Millisecond))
-		f.expectUnlessKnown(symptomGeneratorLag, lag <= maxGeneratorLag || f.IsShort,
-			"the generator of the %s was the limit: its lag had a p99 of %v", j.name, lag)
 		f.expectUnlessKnown(symptomLeaseLoss, j.result.LeaseLossCount == 0, "the %s had %d losses among %d leases; its first error was: %s",
 			j.name, j.result.LeaseLossCount, j.leaseCount, j.result.FirstError)
-		historyPaths = append(historyPaths, j.pathPrefix+".history")
-		leaseLossCount, longestLag = leaseLossCount+j.result.LeaseLossCount, max(longestLag, lag)
+		historyPaths = append(historyPaths, j.getHistoryPath())
+		leaseLossCount += j.result.LeaseLossCount
 	}
 	peakBytes := f.readNodeUsage().PeakRSSBytes
-	f.expect(peakBytes <= maxOverloadMemory, "a node used %d bytes, expected at most %d", peakBytes, maxOverloadMemory)
 	f.addFigure("peak_node_memory_mb", float64(peakBytes)/1e6)
 	f.addCount("lease_loss_count", int(leaseLossCount))
-	f.addDuration("generator_lag_p99", longestLag)
 	check, err := history.CheckFiles(f.ctx, historyPaths, history.Options{}, &history.Progress{})
 	f.requireNoError(err)
 	f.addCheck(&check, f.listIntervals())
+	if f.peak == nil {
+		f.checkOverloadLimits(peakBytes)
+		return
+	}
+	f.expectUnlessKnown(symptomSlowService, check.FinalReadKeyCount == check.WrittenKeyCount,
+		"the final read covered %d of %d keys", check.FinalReadKeyCount, check.WrittenKeyCount)
+}
+
+// checkOverloadLimits checks the nodes' memory, and the lag of the jobs, which have ended.
+func (f *fleet) checkOverloadLimits(peakBytes int64) {
+	f.expect(peakBytes <= maxOverloadMemory, "a node used %d bytes, expected at most %d", peakBytes, maxOverloadMemory)
+	var longestLag time.Duration
+	for _, j := range f.jobs {
+		if j.isTrial {
+			continue
+		}
+		lag := time.Duration(j.result.Summarize().LagP99Ms * float64(time.Millisecond))
+		f.expectUnlessKnown(symptomGeneratorLag, lag <= maxGeneratorLag || f.IsShort,
+			"the generator of the %s was the limit: its lag had a p99 of %v", j.name, lag)
+		longestLag = max(longestLag, lag)
+	}
+	f.addDuration("generator_lag_p99", longestLag)
 }
 
 // listIntervals returns each second of the first job that is no trial.

@@ -31,6 +31,9 @@ type jobSpec struct {
 	// With a ttl of 0, bench chooses it.
 	ttl, warmup, duration, timeout time.Duration
 	cores                          []int
+	// With a processCount of 0, bench chooses it.
+	processCount int
+	startsCold   bool
 	// isTrial exempts the job from the history check, and from the checks for lost leases and for the generator's lag.
 	isTrial bool
 }
@@ -65,15 +68,19 @@ func (f *fleet) buildJobCommand(j *job) []string {
 	for name, value := range map[string]any{
 		"rate": j.rate, "read-share": j.readShare, "leases": j.leaseCount, "workers": min(j.workerCount, j.leaseCount),
 		"schedulers": j.schedulerCount, "ttl": j.ttl, "warmup": j.warmup, "duration": j.duration, "timeout": j.timeout,
-		"interval": jobInterval, "seed": f.random.Uint64(), "result": j.pathPrefix + ".result", "tls-dir": "",
+		"interval": jobInterval, "seed": f.random.Uint64(), "result": j.pathPrefix + ".result", "tls-dir": f.tlsDirectory,
+		"processes": j.processCount,
 	} {
 		command = append(command, fmt.Sprintf("--%s=%v", name, value))
 	}
 	for _, endpoint := range f.cluster.ListEndpoints() {
 		command = append(command, "--endpoints", endpoint)
 	}
+	if j.startsCold {
+		command = append(command, "--cold-start")
+	}
 	if !j.isTrial {
-		command = append(command, "--history", j.pathPrefix+".history")
+		command = append(command, "--history", j.getHistoryPath())
 	}
 	return confineCommand(j.cores, command...)
 }
@@ -105,6 +112,8 @@ func (f *fleet) startJob(spec jobSpec) *job {
 	f.sleep(launch.StartDelay + j.warmup)
 	return j
 }
+
+func (j *job) getHistoryPath() string { return j.pathPrefix + ".history" }
 
 func (j *job) readLog() []byte {
 	output, _ := os.ReadFile(j.pathPrefix + ".log") // startJob has created it.

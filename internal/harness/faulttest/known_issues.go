@@ -15,6 +15,7 @@ const (
 	symptomGeneratorLag
 	// symptomLateRenewal is a holder that renews over 1 s after an outage, but keeps its lease.
 	symptomLateRenewal
+	allSymptoms = ^symptoms(0)
 )
 
 // knownIssue holds the symptoms that some runs of a scenario's two forms show. docs/known-issues.md lists each such scenario.
@@ -34,6 +35,15 @@ var knownIssues = map[string]knownIssue{
 	"load-curve":            {floodSymptoms, floodSymptoms},
 	"node-return":           {symptomSlowService, symptomSlowService},
 	"reconnect-storm-fleet": {full: overloadSymptoms | symptomGeneratorLag},
+	"zone-loss":             {floodSymptoms, floodSymptoms},
+	"zone-loss-permanent":   {floodSymptoms, floodSymptoms},
+	"zone-gray-slow":        {floodSymptoms, floodSymptoms},
+	"zone-gray-lossy":       {floodSymptoms, floodSymptoms},
+	"zone-gray-cut":         {floodSymptoms, floodSymptoms},
+	"zone-gray-paused":      {floodSymptoms, floodSymptoms},
+	"zone-restart":          {floodSymptoms, floodSymptoms},
+	"fleet-reconnect":       {floodSymptoms, floodSymptoms},
+	"fleet-cold-start":      {floodSymptoms, floodSymptoms},
 	"slow-node":             {full: symptomSlowService},
 	"rack-loss":             {full: symptomSlowService},
 	"empty-disk":            {full: symptomLateRenewal},
@@ -43,7 +53,7 @@ var knownIssues = map[string]knownIssue{
 // HasKnownIssue reports whether a form of the scenario is an expected failure under Options.ExpectsKnownIssues.
 func (s Scenario) HasKnownIssue() bool { return knownIssues[s.Name] != knownIssue{} }
 
-func (r *run) getExpectedSymptoms() symptoms {
+func (r *run) getKnownSymptoms() symptoms {
 	if !r.ExpectsKnownIssues {
 		return 0
 	}
@@ -53,7 +63,7 @@ func (r *run) getExpectedSymptoms() symptoms {
 
 // expectUnlessKnown is like expect, but records an expected failure instead if the run expects symptom.
 func (r *run) expectUnlessKnown(symptom symptoms, condition bool, format string, arguments ...any) {
-	if condition || r.getExpectedSymptoms()&symptom == 0 {
+	if condition || r.expectedSymptoms&symptom == 0 {
 		r.expect(condition, format, arguments...)
 		return
 	}

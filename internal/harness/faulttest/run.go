@@ -46,6 +46,10 @@ type run struct {
 	// At most one of load and fleet is set.
 	load  *load
 	fleet *fleet
+	// peak is set beside fleet in a scenario with zones.
+	peak *peak
+	// expectedSymptoms are expected failures instead of violations.
+	expectedSymptoms symptoms
 	// probe sends the scenario's own requests.
 	probe *caller
 	// checkedOperations is the history of load, once checkHistory has run.
@@ -63,7 +67,8 @@ func newRun(ctx context.Context, name string, options Options) *run {
 		Options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), recorder: newRecorder(), processes: map[string]processState{},
 		result: &report.Result{Scenario: name, Seed: options.Seed, IsShort: options.IsShort, Violations: []report.Violation{}},
 	}
-	r.result.ExpectsFailure = r.getExpectedSymptoms() != 0
+	r.expectedSymptoms = r.getKnownSymptoms()
+	r.result.ExpectsFailure = r.expectedSymptoms != 0
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	r.observer = &observer{addFailure: r.addFailure}
 	r.network = faultnet.New(r.observer.observeEnvelope)
@@ -194,6 +199,9 @@ func (r *run) close() {
 	}
 	r.network.Close()
 	r.tasks.Wait()
+	if r.peak != nil {
+		r.peak.zones.Close()
+	}
 	if counts := &r.network.Datagrams; counts.Received.Load() > 0 {
 		r.addCount("datagrams", int(counts.Received.Load()))
 		r.addCount("datagrams_lost", int(counts.Lost.Load()))

@@ -3,10 +3,12 @@ package faulttest
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 
 	"github.com/epochkv/epochkv/internal/harness/faulttest/report"
+	"github.com/epochkv/epochkv/internal/harness/faulttest/zonenet"
 )
 
 // Scenario starts a cluster, injects faults under load, and asserts that they happened and had the expected result.
@@ -17,15 +19,41 @@ type Scenario struct {
 }
 
 // ListScenarios returns every scenario.
-func ListScenarios() []Scenario { return slices.Concat(listLightScenarios(), listFleetScenarios()) }
+func ListScenarios() []Scenario {
+	scenarios := slices.Concat(listLightScenarios(), listFleetScenarios())
+	for _, s := range listPeakScenarios() {
+		scenarios = append(scenarios, Scenario{Name: s.name, Summary: s.summary})
+	}
+	return scenarios
+}
 
 // NeedsCores reports whether the scenario needs Options.Cores for itself.
 func (s Scenario) NeedsCores() bool {
-	return slices.ContainsFunc(listFleetScenarios(), func(other Scenario) bool { return other.Name == s.Name })
+	return !slices.ContainsFunc(listLightScenarios(), func(other Scenario) bool { return other.Name == s.Name })
 }
 
-// RunsOnlyByName reports whether `--scenario all` omits the scenario, which is then a measurement.
-func (s Scenario) RunsOnlyByName() bool { return s.Name == "load-curve" }
+// IsAtPeak reports whether the scenario runs in zones, and so obeys Options.Rate and Options.SearchesRate.
+func (s Scenario) IsAtPeak() bool {
+	_, exists := findPeakScenario(s.Name)
+	return exists
+}
+
+// CheckSupport returns an error unless this machine can run a form of the scenario on cores, a set from SplitCores.
+func (s Scenario) CheckSupport(isShort bool, cores []int) error {
+	if !s.IsAtPeak() {
+		return nil
+	}
+	if minCount := getPeakLayout(isShort).minCoreCount; len(cores) < minCount {
+		return fmt.Errorf("%d cores can be assigned to it, expected at least %d", len(cores), minCount)
+	}
+	return zonenet.CheckSupport()
+}
+
+// RunsOnlyByName reports whether `--scenario all` omits a form of the scenario. That is a measurement, or takes too long for CI.
+func (s Scenario) RunsOnlyByName(isShort bool) bool {
+	return s.Name == "load-curve" || s.Name == "peak-capacity" ||
+		isShort && s.IsAtPeak() && !slices.Contains([]string{"zone-loss", "fleet-reconnect", "fleet-cold-start"}, s.Name)
+}
 
 // listFleetScenarios returns the scenarios that call startFleet.
 func listFleetScenarios() []Scenario {
@@ -87,17 +115,34 @@ type Options struct {
 	Cores []int
 	// Executable, if not empty, replaces the running program for the servers, and for the Go clients of `epochkv bench`.
 	Executable string
+	// Rate, if not 0, replaces the load of a scenario at peak. It is in operations a second, and at least MinPeakRate.
+	Rate float64
+	// SearchesRate makes such a scenario search for the highest rate at which it passes, from that load.
+	SearchesRate bool
+	// Capacities, if not nil, keeps the measured capacity of each count of zones for later runs, which must not be concurrent.
+	Capacities map[int]float64
 }
 
 // Run runs the scenario. The running program must be epochkv, because the servers are its children.
 // Every failure, the end of ctx included, is a violation in the result.
 func (s Scenario) Run(ctx context.Context, options Options) *report.Result {
+	if atPeak, exists := findPeakScenario(s.Name); exists {
+		return runPeakScenario(ctx, atPeak, options)
+	}
 	r := newRun(ctx, s.Name, options)
-	// A failed requirement ends the goroutine of its phase.
-	for _, phase := range []func(){func() { s.run(r); r.checkRecovery() }, r.checkHistory, r.close} {
+	r.runScenario(s.run)
+	return r.result
+}
+
+func (r *run) runScenario(scenario func(*run)) {
+	runPhases(func() { scenario(r); r.checkRecovery() }, r.checkHistory, r.close)
+}
+
+// runPhases gives each phase a goroutine, which a failed requirement ends.
+func runPhases(phases ...func()) {
+	for _, phase := range phases {
 		var tasks sync.WaitGroup
 		tasks.Go(phase)
 		tasks.Wait()
 	}
-	return r.result
 }

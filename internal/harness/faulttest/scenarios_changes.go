@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/harness/epochtrace"
@@ -191,13 +190,7 @@ func runRollingRestart(r *run) {
 	ids := r.listRunning(localcluster.RoleNode, localcluster.RoleController)
 	for _, index := range r.random.Perm(len(ids)) {
 		id := ids[index]
-		r.setState(stateDown, id)
-		r.addEvent("send SIGTERM to %s", id)
-		r.requireNoError(r.cluster.Signal(id, syscall.SIGTERM))
-		ctx, cancel := context.WithTimeout(r.ctx, requestTimeout)
-		err := r.cluster.WaitForExit(ctx, id)
-		cancel()
-		r.requireNoError(err)
+		r.terminate(id)
 		r.restart(id)
 		r.waitUntilHealthy()
 		r.sleep(chooseForm(r, 200*time.Millisecond, 2*time.Second))

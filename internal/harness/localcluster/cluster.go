@@ -32,6 +32,8 @@ type Config struct {
 	SpareNodeCount int
 	// AwaitsRestore bootstraps a new cluster with --await-restore.
 	AwaitsRestore bool
+	// RackHosts, if not nil, holds the IP address on which the processes of each rack listen, instead of loopback.
+	RackHosts []string
 	// Advertise, if not nil, returns the address at which all others reach process.ListenAddress, such as a proxy's.
 	Advertise func(process Process) (string, error)
 	// Prepare, if not nil, may change the Command and the Environment of a process before its first start.
@@ -183,7 +185,7 @@ func (c *Cluster) prepareProcesses() (err error) {
 			return err
 		}
 	}
-	c.processes = c.layout.listProcesses(c.directory)
+	c.processes = c.layout.listProcesses(c.directory, c.config.RackHosts)
 	for index := range c.processes {
 		if process := &c.processes[index]; c.config.Advertise != nil {
 			if process.Address, err = c.config.Advertise(*process); err != nil {

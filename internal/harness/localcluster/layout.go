@@ -17,6 +17,7 @@ const (
 const (
 	maxPort      = 65535
 	maxNodeCount = 1000
+	loopbackHost = "127.0.0.1"
 )
 
 // Layout is the shape of a cluster. It is fixed when the cluster is created.
@@ -56,8 +57,8 @@ func (l Layout) Validate() error {
 
 func (l Layout) countPorts() int { return 2 * (l.NodeCount + l.ControllerCount) }
 
-func (l Layout) getAddress(portOffset int) string {
-	return net.JoinHostPort("127.0.0.1", strconv.Itoa(l.BasePort+portOffset))
+func (l Layout) getAddress(host string, portOffset int) string {
+	return net.JoinHostPort(host, strconv.Itoa(l.BasePort+portOffset))
 }
 
 // Process describes one process of the cluster, as cluster.json does.
@@ -81,18 +82,21 @@ type Process struct {
 
 // listProcesses returns the controller members c1, c2, ... and the nodes n1, n2, ..., without their commands.
 // The members of each role take the racks r1, r2, ... in turn.
-func (l Layout) listProcesses(directory string) []Process {
+func (l Layout) listProcesses(directory string, rackHosts []string) []Process {
 	var processes []Process
 	addRole := func(role string, count, portOffset int) {
 		for index := range count {
-			id := role[:1] + strconv.Itoa(index+1)
+			id, host := role[:1]+strconv.Itoa(index+1), loopbackHost
+			if rackHosts != nil {
+				host = rackHosts[index%l.RackCount]
+			}
 			processes = append(processes, Process{
 				ID:            id,
 				Role:          role,
 				Rack:          "r" + strconv.Itoa(index%l.RackCount+1),
-				Address:       l.getAddress(portOffset + index),
-				ListenAddress: l.getAddress(portOffset + index),
-				HTTPAddress:   l.getAddress(portOffset + count + index),
+				Address:       l.getAddress(host, portOffset+index),
+				ListenAddress: l.getAddress(host, portOffset+index),
+				HTTPAddress:   l.getAddress(host, portOffset+count+index),
 				DataDirectory: filepath.Join(directory, id),
 				LogFile:       filepath.Join(directory, id+".log"),
 			})

@@ -32,7 +32,7 @@ func (c *Cluster) choosePorts() error {
 
 func (l Layout) checkPorts() error {
 	for offset := range l.countPorts() {
-		listener, err := net.Listen("tcp", l.getAddress(offset))
+		listener, err := net.Listen("tcp", l.getAddress(loopbackHost, offset))
 		if err != nil {
 			return fmt.Errorf("the cluster needs ports %d to %d (is it already running? --base-port selects others for a new cluster): %w",
 				l.BasePort, l.BasePort+l.countPorts()-1, err)
@@ -45,7 +45,7 @@ func (l Layout) checkPorts() error {
 // reservePorts holds a socket for each of the layout's ports, so that no other search takes the port of a process that is down.
 func (c *Cluster) reservePorts() error {
 	for offset := range c.layout.countPorts() {
-		network, address := "udp", c.layout.getAddress(offset)
+		network, address := "udp", c.layout.getAddress(loopbackHost, offset)
 		if runtime.GOOS == "linux" { // A node needs the UDP port itself.
 			network, address = "unixgram", "@epochkv-port-"+address
 		}

@@ -19,6 +19,17 @@ func (c *Cluster) GetIdentityDirectory(role security.Role) string {
 	return filepath.Join(c.directory, "tls", string(role))
 }
 
+// IssueClientIdentity returns the --tls-dir of a new identity that may write every key. The cluster must use TLS.
+func (c *Cluster) IssueClientIdentity() (string, error) {
+	authority, err := security.LoadAuthority(c.GetAuthorityDirectory())
+	if err != nil {
+		return "", err
+	}
+	directory := c.GetIdentityDirectory(security.RoleClient)
+	identity := security.Identity{Name: string(security.RoleClient), Role: security.RoleClient, WritePrefixes: []string{""}}
+	return directory, authority.Issue(directory, identity, nil, security.DefaultAuthorityValidity)
+}
+
 // prepareTLS creates the authority and the identities that the directory lacks, and loads the administrator's.
 func (c *Cluster) prepareTLS() error {
 	if !c.layout.UsesTLS {
@@ -31,7 +42,8 @@ func (c *Cluster) prepareTLS() error {
 	if err != nil {
 		return err
 	}
-	for role, hosts := range map[security.Role][]string{security.RoleMember: {"127.0.0.1", "localhost"}, security.RoleAdmin: nil} {
+	memberHosts := append([]string{loopbackHost, "localhost"}, c.config.RackHosts...)
+	for role, hosts := range map[security.Role][]string{security.RoleMember: memberHosts, security.RoleAdmin: nil} {
 		identity := security.Identity{Name: string(role), Role: role}
 		if err := authority.Issue(c.GetIdentityDirectory(role), identity, hosts, security.DefaultAuthorityValidity); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err

@@ -25,6 +25,13 @@ type Result struct {
 	ExpectsFailure   bool     `json:"-"`
 	ExpectedFailures []string `json:"expected_failures,omitempty"`
 	Figures          Figures  `json:"figures"`
+	// InvalidReasons says why something other than the servers may have been the limit. Such a run is no pass.
+	InvalidReasons []string `json:"invalid_reasons,omitempty"`
+	// Trials holds the runs of a search for a rate.
+	Trials []Trial `json:"trials,omitempty"`
+	// Rate and SearchesRate are the values of those flags.
+	Rate         float64 `json:"-"`
+	SearchesRate bool    `json:"-"`
 	// LogDirectory holds the servers' logs after a failure.
 	LogDirectory string        `json:"log_directory,omitempty"`
 	Duration     time.Duration `json:"-"`
@@ -102,9 +109,11 @@ func (r *Result) AddCheck(check *history.Report) {
 	}
 }
 
-// GetVerdict returns PASS or FAIL, or for a scenario that is expected to fail, XFAIL or XPASS instead of PASS.
+// GetVerdict returns INVALID, FAIL or PASS, or for a scenario that is expected to fail, XFAIL or XPASS instead of PASS.
 func (r *Result) GetVerdict() string {
 	switch {
+	case len(r.InvalidReasons) > 0:
+		return "INVALID"
 	case r.ViolationCount > 0:
 		return "FAIL"
 	case len(r.ExpectedFailures) > 0:
@@ -121,6 +130,12 @@ func (r *Result) FormatCommand() string {
 	command := fmt.Sprintf("epochkv verify --scenario %s --seed %d", r.Scenario, r.Seed)
 	if r.IsShort {
 		command += " --short"
+	}
+	if r.Rate != 0 {
+		command += fmt.Sprintf(" --rate %.0f", r.Rate)
+	}
+	if r.SearchesRate {
+		command += " --search"
 	}
 	return command
 }
@@ -145,6 +160,12 @@ func (r *Result) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "%s %s in %.0f s (%s)\n", r.GetVerdict(), r.Scenario, r.Duration.Seconds(), r.FormatCommand())
 	for _, figure := range append(Figures{{"violation_count", float64(r.ViolationCount)}}, r.Figures...) {
 		fmt.Fprintf(output, "  %-36s %s\n", figure.Name, figure.FormatValue())
+	}
+	for _, trial := range r.Trials {
+		fmt.Fprintf(output, "  trial at %.0f: %s\n", trial.Rate, trial.describe())
+	}
+	for _, reason := range r.InvalidReasons {
+		fmt.Fprintf(output, "  invalid: %s\n", reason)
 	}
 	for _, violation := range r.Violations {
 		fmt.Fprintf(output, "  violation: %s\n", violation.Message)
