@@ -68,6 +68,7 @@ func newVerifyCommand(g *globals) *cobra.Command {
 	flags.StringVar(&f.Executable, "binary", "", "run the servers, and bench's Go clients, from this epochkv `file` (default: this program)")
 	flags.Float64Var(&f.Rate, "rate", 0, "operations per second of a scenario at peak (default: 75% of the measured capacity)")
 	flags.BoolVar(&f.SearchesRate, "search", false, "find the highest rate at which a scenario at peak passes")
+	flags.IntVar(&f.ZoneCoreCount, "zone-cores", faulttest.DefaultZoneCoreCount, "cores for the four nodes of each zone, in a full scenario at peak")
 	flags.IntVar(&f.parallelCount, "parallel", 0, "scenarios to run at once (default: 1, or with --short one for each 6 cores)")
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("scenario",
 		cobra.FixedCompletions(append(listScenarioNames(), allScenarios), cobra.ShellCompDirectiveNoFileComp)))
@@ -112,7 +113,7 @@ func (f *verifyFlags) run(g *globals, command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if err := f.validateRate(command, scenarios); err != nil {
+	if err := f.validatePeakFlags(command, scenarios); err != nil {
 		return err
 	}
 	if err := f.applyDefaults(command); err != nil {
@@ -157,11 +158,14 @@ func (f *verifyFlags) selectScenarios() ([]faulttest.Scenario, error) {
 	}), nil
 }
 
-func (f *verifyFlags) validateRate(command *cobra.Command, scenarios []faulttest.Scenario) error {
+func (f *verifyFlags) validatePeakFlags(command *cobra.Command, scenarios []faulttest.Scenario) error {
 	const maxRate = 1e9
 	hasRate := command.Flags().Changed("rate")
 	if isInRange := f.Rate >= faulttest.MinPeakRate && f.Rate <= maxRate; hasRate && !isInRange {
 		return newUsageError("--rate %v: expected %d to %.0f", f.Rate, faulttest.MinPeakRate, maxRate)
+	}
+	if f.ZoneCoreCount < 1 || f.ZoneCoreCount > faulttest.MaxZoneCoreCount {
+		return newUsageError("--zone-cores %d: expected 1 to %d", f.ZoneCoreCount, faulttest.MaxZoneCoreCount)
 	}
 	for _, scenario := range scenarios {
 		if (hasRate || f.SearchesRate) && !scenario.IsAtPeak() {
@@ -178,7 +182,9 @@ func (f *verifyFlags) assignCores(command *cobra.Command, scenarios []faulttest.
 	for _, scenario := range scenarios {
 		err := splitErr
 		if err == nil {
-			err = scenario.CheckSupport(f.IsShort, f.coreSets[0])
+			options := f.Options
+			options.Cores = f.coreSets[0]
+			err = scenario.CheckSupport(options)
 		}
 		switch {
 		case err == nil || !scenario.NeedsCores():

@@ -20,23 +20,6 @@ const (
 	ratePerWorker = 13
 )
 
-// peakLayout divides a run's cores.
-type peakLayout struct {
-	nodesPerZone, coresPerZone int
-	// The controller members share the core after those of the relays. With hasControllerCore unset, they use the first relay's.
-	relayCoreCount    int
-	hasControllerCore bool
-	// minCoreCount includes the generators' cores.
-	minCoreCount int
-}
-
-func getPeakLayout(isShort bool) peakLayout {
-	if isShort {
-		return peakLayout{nodesPerZone: 2, coresPerZone: 1, relayCoreCount: 1, minCoreCount: minFleetCoreCount}
-	}
-	return peakLayout{nodesPerZone: 4, coresPerZone: 4, relayCoreCount: 3, hasControllerCore: true, minCoreCount: 28}
-}
-
 // peak is a fleet with TLS in three zones, under the wide profile's load. It runs in a process of its own; see runIsolated.
 type peak struct {
 	*fleet
@@ -56,20 +39,11 @@ type zoneFault struct {
 
 // startPeak starts a cluster whose nodes are in the first zoneCount zones, without load.
 func (r *run) startPeak(zoneCount int) *peak {
-	layout := getPeakLayout(r.IsShort)
-	remainingCores := r.Cores
-	takeCores := func(count int) (cores []int) {
-		cores, remainingCores = remainingCores[:count], remainingCores[count:]
-		return cores
-	}
-	nodeCores, relayCores := takeCores(zonenet.ZoneCount*layout.coresPerZone), takeCores(layout.relayCoreCount)
-	controllerCores := relayCores[:1]
-	if layout.hasControllerCore {
-		controllerCores = takeCores(1)
-	}
-	zones, err := zonenet.New(relayCores)
+	layout, err := newPeakLayout(r.Options)
 	r.requireNoError(err)
-	p := &peak{zones: zones, nodeCores: nodeCores[:zoneCount*layout.coresPerZone]}
+	zones, err := zonenet.New(layout.relayCores)
+	r.requireNoError(err)
+	p := &peak{zones: zones, nodeCores: slices.Concat(layout.zoneCores[:zoneCount]...)}
 
 	s := setup{Layout: localcluster.GetDefaultLayout(), hasNoProxies: true}
 	s.NodeCount, s.RackCount, s.UsesTLS = zoneCount*layout.nodesPerZone, zoneCount, true
@@ -78,15 +52,15 @@ func (r *run) startPeak(zoneCount int) *peak {
 		s.rackHosts = append(s.rackHosts, (zone + 1).GetHost())
 	}
 	s.wrapCommand = func(process *localcluster.Process) []string {
-		zone, cores := getZone(*process), controllerCores
+		zone, cores := getZone(*process), layout.controllerCores
 		if process.Role == localcluster.RoleNode {
 			indexInZone := (getProcessNumber(*process) - 1) / zoneCount
-			cores = []int{nodeCores[int(zone-1)*layout.coresPerZone+indexInZone%layout.coresPerZone]}
+			cores = []int{layout.zoneCores[zone-1][indexInZone%len(layout.zoneCores[zone-1])]}
 		}
 		return zones.WrapCommand(zone, confineCommand(cores, append(process.Command, "--log-format=json")...)...)
 	}
 	r.peak = p
-	p.fleet = r.startFleetCluster(s, interfaceNative, remainingCores)
+	p.fleet = r.startFleetCluster(s, interfaceNative, layout.generatorCores)
 	p.ttl = api.DefaultTTL
 	p.tlsDirectory, err = r.cluster.IssueClientIdentity()
 	r.requireNoError(err)
@@ -129,7 +103,9 @@ func (p *peak) startMainJob(spec jobSpec) {
 // startLoad starts the main job, and returns a period without a fault.
 func (p *peak) startLoad() period {
 	p.startMainJob(p.newMainJobSpec())
-	return p.observePeriod()
+	before := p.observePeriod()
+	p.sleep(2 * maxSustainedP99) // The period's last calls must end before the fault.
+	return before
 }
 
 func (p *peak) setFault(fault zonenet.Fault, site zonenet.Site, others ...zonenet.Site) time.Duration {
@@ -169,12 +145,11 @@ func (p *peak) waitForRepair(returningZones ...zonenet.Site) time.Duration {
 func (p *peak) getZoneShare() int { return p.setup.PartitionCount / zonenet.ZoneCount }
 
 // finishLoad ends the main job once it has shown the recovery from a cause that ended at causeEnd, and each lease that
-// the fault at faultStart has ended. It expects the recovery, and returns the time from faultStart until then.
+// the fault at faultStart has ended. It expects the recovery, and returns the time since before.
 func (p *peak) finishLoad(before period, faultStart, causeEnd time.Duration) period {
 	after := p.observeRecovery(causeEnd)
 	p.sleep(faultStart + p.ttl - p.readClock())
-	// A call that was scheduled just before the fault also waits for its end.
-	whole := period{faultStart - 2*jobInterval, p.readClock()}
+	whole := period{before.end, p.readClock()}
 	p.stopMainJob()
 	p.expectRecovery("", p.mainJob, before, after)
 	measured := p.mainJob.measure(whole)

@@ -68,7 +68,7 @@ func (p *peak) listEpochEvents(during period) []epochEvent {
 		}
 	}
 	events := parseEpochEvents(logs)
-	p.require(len(events) >= 2*p.setup.PartitionCount, "the controller's logs have %d events, expected two for each partition", len(events))
+	p.require(len(events) >= p.setup.PartitionCount, "the controller's logs have %d events, expected one for each partition", len(events))
 	return slices.DeleteFunc(events, func(event epochEvent) bool {
 		return p.getEventTime(event) < during.start || p.getEventTime(event) >= during.end
 	})

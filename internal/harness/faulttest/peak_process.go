@@ -46,7 +46,13 @@ func exchangeWithChild(ctx context.Context, request isolatedRequest, result *rep
 	if err := gob.NewEncoder(&input).Encode(request); err != nil {
 		return err
 	}
-	command := exec.CommandContext(ctx, executable, IsolatedCommandName)
+	layout, err := newPeakLayout(request.Options)
+	if err != nil {
+		return err
+	}
+	// The kernel would otherwise run the child's own work on the relays' cores, which look idle.
+	arguments := confineCommand(layout.generatorCores, executable, IsolatedCommandName)
+	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Stdin, command.Stdout, command.Stderr = &input, &output, os.Stderr
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	if err := zonenet.Isolate(command); err != nil {

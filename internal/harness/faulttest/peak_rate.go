@@ -20,8 +20,8 @@ const (
 	shortPeakRate     = 2000 * ratePerWorker
 	peakLoadShare     = 0.75
 	peakTrialDuration = 10 * time.Second
-	// initialRatePerZone starts the search for a capacity.
-	initialRatePerZone = 100_000
+	// initialRatePerCore starts the search for a capacity.
+	initialRatePerCore = 25_000
 	// guardPrecision is the ratio between the lowest failing and the highest passing rate that ends a search.
 	guardPrecision = 1.1
 )
@@ -67,8 +67,9 @@ func (d *peakDriver) getCapacity(zoneCount int) float64 {
 	capacity := d.options.Capacities[zoneCount]
 	if capacity == 0 {
 		request := isolatedRequest{TrialZoneCount: zoneCount}
+		coreCount := zoneCount * cmp.Or(d.options.ZoneCoreCount, DefaultZoneCoreCount)
 		// One disturbed trial would lower the capacity, and so the scenario's load.
-		capacity = d.search(request, cmp.Or(d.options.Rate, float64(initialRatePerZone*zoneCount)), capacityPrecision, 2)
+		capacity = d.search(request, cmp.Or(d.options.Rate, float64(initialRatePerCore*coreCount)), capacityPrecision, 2)
 		if capacity == 0 {
 			d.result.AddFailure(fmt.Sprintf("%d zones do not sustain %d operations a second", zoneCount, minSearchRate))
 		} else if d.options.Capacities != nil && d.result.ViolationCount+len(d.result.InvalidReasons) == 0 {

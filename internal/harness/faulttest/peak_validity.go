@@ -67,11 +67,14 @@ func (p *peak) stopMainJob() {
 	counts, initial := p.zones.GetCounts(), p.monitor.initialCounts
 	p.mainJob.stop()
 	var mean, highest coreUsage
+	var series []string
 	for _, sample := range p.monitor.samples {
+		series = append(series, fmt.Sprintf("%.0f/%.0f", 100*sample.nodes, 100*sample.generators))
 		count := float64(len(p.monitor.samples))
 		mean = coreUsage{mean.generators + sample.generators/count, mean.nodes + sample.nodes/count}
 		highest = coreUsage{max(highest.generators, sample.generators), max(highest.nodes, sample.nodes)}
 	}
+	p.addEvent("the nodes' and the generators' use of their cores in each second, in percent: %v", series)
 	summary := p.mainJob.result.Summarize()
 	lateShare := float64(counts.LateCount-initial.LateCount) / float64(max(1, counts.ForwardedCount-initial.ForwardedCount))
 	p.addFigure("node_cpu_mean_percent", 100*mean.nodes)

@@ -3,7 +3,6 @@ package faulttest
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -38,13 +37,13 @@ func (s Scenario) IsAtPeak() bool {
 	return exists
 }
 
-// CheckSupport returns an error unless this machine can run a form of the scenario on cores, a set from SplitCores.
-func (s Scenario) CheckSupport(isShort bool, cores []int) error {
+// CheckSupport returns an error unless this machine can run the scenario with options.
+func (s Scenario) CheckSupport(options Options) error {
 	if !s.IsAtPeak() {
 		return nil
 	}
-	if minCount := getPeakLayout(isShort).minCoreCount; len(cores) < minCount {
-		return fmt.Errorf("%d cores can be assigned to it, expected at least %d", len(cores), minCount)
+	if _, err := newPeakLayout(options); err != nil {
+		return err
 	}
 	return zonenet.CheckSupport()
 }
@@ -119,6 +118,8 @@ type Options struct {
 	Rate float64
 	// SearchesRate makes such a scenario search for the highest rate at which it passes, from that load.
 	SearchesRate bool
+	// ZoneCoreCount, if not 0, replaces DefaultZoneCoreCount in the full form of such a scenario.
+	ZoneCoreCount int
 	// Capacities, if not nil, keeps the measured capacity of each count of zones for later runs, which must not be concurrent.
 	Capacities map[int]float64
 }

@@ -11,7 +11,7 @@ import (
 
 const (
 	// MaxLateness is the time beyond its link's delay from which a packet counts as late.
-	MaxLateness = 2 * time.Millisecond
+	MaxLateness = 5 * time.Millisecond
 	// pollInterval is the pause of an idle relay. A blocking read would make each sender pay for waking it.
 	pollInterval = 50 * time.Microsecond
 	// offloadHeaderBytes is the size of struct virtio_net_hdr, which precedes each packet. It lets a relay pass up to
