@@ -233,6 +233,11 @@ func (f *verifyFlags) runScenarios(g *globals, command *cobra.Command, scenarios
 		}
 		group.Go(func() error {
 			options := f.Options
+			options.OnTrial = func(trial report.Trial) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				command.PrintErrf("%s: %v\n", scenario.Name, trial)
+			}
 			if scenario.NeedsCores() {
 				options.Cores = <-freeCores
 				defer func() { freeCores <- options.Cores }()

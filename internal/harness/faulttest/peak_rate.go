@@ -68,8 +68,7 @@ func (d *peakDriver) getCapacity(zoneCount int) float64 {
 	if capacity == 0 {
 		request := isolatedRequest{TrialZoneCount: zoneCount}
 		coreCount := zoneCount * cmp.Or(d.options.ZoneCoreCount, DefaultZoneCoreCount)
-		// One disturbed trial would lower the capacity, and so the scenario's load.
-		capacity = d.search(request, cmp.Or(d.options.Rate, float64(initialRatePerCore*coreCount)), capacityPrecision, 2)
+		capacity = d.search(request, cmp.Or(d.options.Rate, float64(initialRatePerCore*coreCount)), capacityPrecision)
 		if capacity == 0 {
 			d.result.AddFailure(fmt.Sprintf("%d zones do not sustain %d operations a second", zoneCount, minSearchRate))
 		} else if d.options.Capacities != nil && d.result.ViolationCount+len(d.result.InvalidReasons) == 0 {
@@ -81,24 +80,29 @@ func (d *peakDriver) getCapacity(zoneCount int) float64 {
 }
 
 func (d *peakDriver) searchPassingRate(name string, initialRate float64) {
-	rate := d.search(isolatedRequest{ScenarioName: name}, initialRate, guardPrecision, 1)
+	rate := d.search(isolatedRequest{ScenarioName: name}, initialRate, guardPrecision)
 	d.result.Figures = append(d.result.Figures, report.Figure{Name: "highest_passing_rate_per_second", Value: rate})
 }
 
-// search returns the highest rate at which one of attemptCount runs of request has no symptom, or 0.
+// search returns the highest rate at which a run of request has no symptom, or 0. It repeats a failed invalid run once.
 // The result is invalid if the last run at that rate, or at the next higher one, was.
-func (d *peakDriver) search(request isolatedRequest, initialRate, precision float64, attemptCount int) float64 {
+func (d *peakDriver) search(request isolatedRequest, initialRate, precision float64) float64 {
 	request.Options, request.ExpectsAllSymptoms = d.options, true
 	var lastPassed, lastFailed report.Trial
 	rate := searchRate(initialRate, minSearchRate, precision, func(rate float64) bool {
 		request.Options.Rate = rate
-		for attempt := 0; attempt < attemptCount && d.ctx.Err() == nil; attempt++ {
+		for attempt := 0; attempt < 2 && d.ctx.Err() == nil; attempt++ {
 			trial := d.result.AddTrial(rate, runIsolated(d.ctx, request))
+			if d.options.OnTrial != nil {
+				d.options.OnTrial(trial)
+			}
 			if trial.HasPassed {
 				lastPassed = trial
 				return true
 			}
-			lastFailed = trial
+			if lastFailed = trial; len(trial.InvalidReasons) == 0 {
+				break
+			}
 		}
 		return false
 	})
@@ -121,6 +125,7 @@ func (p *peak) runCapacityTrial() {
 	p.stopMainJob()
 	result, measured := p.mainJob.result, p.mainJob.measure(during)
 	p.expect(result.WrongCount == 0, "the trial had %d wrong answers: %s", result.WrongCount, result.FirstWrongAnswer)
-	p.expectUnlessKnown(symptomSlowService, p.mainJob.isSustained(during, fullGoodputShare), "the rate was not sustained: %+v", measured)
+	p.expectUnlessKnown(symptomSlowService, p.mainJob.isSustained(during, fullGoodputShare),
+		"%d failures, a goodput of %.0f and a p99 of %v", measured.FailureCount, measured.Goodput, max(measured.P99, measured.WriteP99))
 	p.addDuration("p99", measured.P99)
 }

@@ -122,6 +122,8 @@ type Options struct {
 	ZoneCoreCount int
 	// Capacities, if not nil, keeps the measured capacity of each count of zones for later runs, which must not be concurrent.
 	Capacities map[int]float64
+	// OnTrial, if not nil, is called after each run of a search for a rate.
+	OnTrial func(report.Trial)
 }
 
 // Run runs the scenario. The running program must be epochkv, because the servers are its children.

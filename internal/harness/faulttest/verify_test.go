@@ -57,6 +57,10 @@ func TestBadArgumentsFailBeforeAnyRun(t *testing.T) {
 		"missing --scenario": nil,
 		`--scenario "owner"`: {"--scenario", "owner"},
 		"--parallel 0":       {"--scenario", "all", "--parallel", "0"},
+		"--rate 5":           {"--scenario", "zone-loss", "--rate", "5"},
+		"--rate NaN":         {"--scenario", "zone-loss", "--rate", "NaN"},
+		"--zone-cores 5":     {"--scenario", "zone-loss", "--zone-cores", "5"},
+		"not owner-kill":     {"--scenario", "owner-kill", "--search"},
 		"--report":           {"--scenario", "all", "--report", t.TempDir()},
 	} {
 		if status, _, stderr := runVerify(t, arguments...); status == 0 || !strings.Contains(stderr, expected) || strings.Contains(stderr, "running") {

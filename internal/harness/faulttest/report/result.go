@@ -161,9 +161,6 @@ func (r *Result) WriteText(output io.Writer) {
 	for _, figure := range append(Figures{{"violation_count", float64(r.ViolationCount)}}, r.Figures...) {
 		fmt.Fprintf(output, "  %-36s %s\n", figure.Name, figure.FormatValue())
 	}
-	for _, trial := range r.Trials {
-		fmt.Fprintf(output, "  trial at %.0f: %s\n", trial.Rate, trial.describe())
-	}
 	for _, reason := range r.InvalidReasons {
 		fmt.Fprintf(output, "  invalid: %s\n", reason)
 	}

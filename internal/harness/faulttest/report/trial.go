@@ -3,7 +3,6 @@ package report
 import (
 	"fmt"
 	"math"
-	"strings"
 )
 
 // Trial is one run of a search for a rate.
@@ -30,13 +29,17 @@ func (r *Result) AddTrial(rate float64, run *Result) Trial {
 	return trial
 }
 
-func (t Trial) describe() string {
-	parts := []string{"failed"}
+// String returns one line with the rate, the verdict and the first reason of each kind.
+func (t Trial) String() string {
+	text := fmt.Sprintf("the trial at %.0f failed", t.Rate)
 	if t.HasPassed {
-		parts[0] = "passed"
+		text = fmt.Sprintf("the trial at %.0f passed", t.Rate)
 	}
-	for _, reason := range t.InvalidReasons {
-		parts = append(parts, "invalid: "+reason)
+	if len(t.InvalidReasons) > 0 {
+		text += "; it is invalid: " + t.InvalidReasons[0]
 	}
-	return strings.Join(append(parts, t.Symptoms...), "; ")
+	if len(t.Symptoms) > 0 {
+		text += "; " + t.Symptoms[0]
+	}
+	return text
 }
