@@ -20,6 +20,9 @@ const (
 	// maxFullWindowCount bounds the sum of all shards' windows, because closed loops queue at the slowest node.
 	maxFullWindowCount  = 8
 	minClosedLoopWindow = 4
+	// maxConnectingWorkerCount bounds the workers of all shards that acquire their leases at once. Each has a handshake
+	// with each of its owners, and more of those would make the set-up a cold start.
+	maxConnectingWorkerCount = 128
 	// A closed loop saturates the cluster, so it repeats a call that its client has shed, up to maxRepeatCount times.
 	maxRepeatCount = 100
 	repeatDelay    = 100 * time.Millisecond
@@ -56,7 +59,7 @@ func (g *Generator) setUp(ctx context.Context) error {
 	if g.handles == nil {
 		g.startKeepAlive(ctx)
 	}
-	err := g.runClosedLoop(ctx, g.listLeaseCalls(g.newLeaseWrite))
+	err := g.runClosedLoopWithWindow(ctx, getAcquisitionWindow(&g.config), g.listLeaseCalls(g.newLeaseWrite))
 	if errors.Is(err, client.ErrLeaseHeld) {
 		return fmt.Errorf("the leases of an earlier run with seed %d are still held: %w", g.config.Seed, err)
 	} else if err != nil {
@@ -190,9 +193,19 @@ func getClosedLoopWindow(config *Config) int {
 	return min(window, max(shardWindow, minClosedLoopWindow))
 }
 
+func getAcquisitionWindow(config *Config) int {
+	leasesPerWorker := (config.LeaseCount + config.WorkerCount - 1) / config.WorkerCount
+	window := leasesPerWorker * maxConnectingWorkerCount * config.Shard.Workers.getLength() / config.WorkerCount
+	return min(getClosedLoopWindow(config), max(window, minClosedLoopWindow))
+}
+
 // runClosedLoop sends calls until one fails or ctx ends, and waits for those sent.
 func (g *Generator) runClosedLoop(ctx context.Context, calls iter.Seq[*call]) error {
-	results := make(closedLoop, getClosedLoopWindow(&g.config))
+	return g.runClosedLoopWithWindow(ctx, getClosedLoopWindow(&g.config), calls)
+}
+
+func (g *Generator) runClosedLoopWithWindow(ctx context.Context, window int, calls iter.Seq[*call]) error {
+	results := make(closedLoop, window)
 	callBatcher := callBatcher{generator: g, sink: results}
 	pendingCount := 0
 	var err error
