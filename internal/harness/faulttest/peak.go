@@ -126,9 +126,9 @@ func (p *peak) countOwned(zone zonenet.Site) (count int) {
 
 // waitForRepair waits until the cluster is healthy, and each of returningZones owns three quarters of its share of the partitions.
 // It returns that time.
-func (p *peak) waitForRepair(returningZones ...zonenet.Site) time.Duration {
+func (p *peak) waitForRepair(timeout time.Duration, returningZones ...zonenet.Site) time.Duration {
 	var err error
-	p.waitWithin(settleTimeout, func() bool {
+	p.waitWithin(timeout, func() bool {
 		p.sleep(time.Second / 2)
 		err = p.checkStatus()
 		for _, zone := range returningZones {
@@ -138,7 +138,7 @@ func (p *peak) waitForRepair(returningZones ...zonenet.Site) time.Duration {
 		}
 		return err == nil
 	})
-	p.expectUnlessKnown(symptomSlowService, err == nil, "timeout after %v: %v", settleTimeout, err)
+	p.expectUnlessKnown(symptomSlowService, err == nil, "timeout after %v: %v", timeout, err)
 	return p.addEvent("the repair has ended with the error %v", err)
 }
 

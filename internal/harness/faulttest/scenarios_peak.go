@@ -78,7 +78,7 @@ func runZoneLoss(p *peak) {
 	returnedAt := p.setFault(zonenet.Fault{}, zone)
 	p.restart(p.listZone(zone)...)
 	p.faults = append(p.faults, zoneFault{zone, period{lostAt, returnedAt}})
-	repairedAt := p.waitForRepair(zone)
+	repairedAt := p.waitForRepair(chooseForm(p.run, 40*time.Second, settleTimeout), zone) // The short form must fit in CI.
 	p.addDuration("return_time", repairedAt-returnedAt)
 	p.finishZoneLoss(before, lostAt, repairedAt)
 }
@@ -88,7 +88,7 @@ func runPermanentZoneLoss(p *peak) {
 	zone, lostAt := p.powerOffLeaderZone()
 	p.faults = append(p.faults, zoneFault{zone, period{lostAt, wholeRun.end}})
 	p.sleep(maxOutage) // Until the controller has noticed the loss, the cluster counts as healthy.
-	repairedAt := p.waitForRepair()
+	repairedAt := p.waitForRepair(settleTimeout)
 	p.addDuration("repair_time", repairedAt-lostAt)
 	p.finishZoneLoss(before, lostAt, repairedAt)
 }
@@ -135,7 +135,7 @@ func (p *peak) finishGrayZone(before, fault period, zones ...zonenet.Site) {
 		p.faults = append(p.faults, zoneFault{zone, fault})
 		remainingCount = min(remainingCount, p.countOwned(zone))
 	}
-	returnedAt := p.waitForRepair(zones...)
+	returnedAt := p.waitForRepair(settleTimeout, zones...)
 	whole := p.finishLoad(before, fault.start, fault.end)
 	p.expectRenewalsWithin(maxPeakRenewalWait, whole)
 
@@ -185,7 +185,7 @@ func runZoneRestart(p *peak) {
 		p.restart(ids...)
 		p.waitForSuccess(settleTimeout, p.checkProcesses)
 		p.faults = append(p.faults, zoneFault{zone, period{stoppedAt, p.readClock()}})
-		end = p.waitForRepair(zone)
+		end = p.waitForRepair(settleTimeout, zone)
 	}
 	whole := p.finishLoad(before, start, end)
 	p.expectNoFailure("the restarts", whole)

@@ -38,7 +38,7 @@ const (
 )
 
 // GetHost returns the site's IP address, which exists only in the Network's namespaces.
-func (s Site) GetHost() string { return fmt.Sprintf("10.77.0.%d", s+1) }
+func (s Site) GetHost() string { return fmt.Sprintf("10.201.0.%d", s+1) }
 
 // getDestination returns the site to which an IP packet is addressed.
 func getDestination(packet []byte) (_ Site, exists bool) {
