@@ -41,6 +41,17 @@ func (p *partition) restorePromise(info *wire.PartitionInfo) {
 	}
 }
 
+// iterateDeparted yields the partitions of which the node keeps only the record of an epoch that does not list it.
+func (s *partitionSet) iterateDeparted(yield func(*partition) bool) {
+	for _, p := range s.partitionList {
+		state := p.copy.GetState()
+		active := state.Records.GetActive()
+		if !state.HasCopy && active != nil && !slices.Contains(active.Members, uint32(s.self)) && !s.isParticipant(p.info) && !yield(p) {
+			return
+		}
+	}
+}
+
 // restoreDeparture stores that the node has left a partition, in case its disk has lost that record.
 // No map update would restore it, since the node neither takes part in that partition nor reports it.
 // id is the partition of departure, or a descendant.

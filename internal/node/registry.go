@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -108,8 +110,16 @@ func (n *Node) logRegistryIfChanged() {
 func (n *Node) addRegistry(report *wire.Report) {
 	r := &n.registry
 	report.RemovedDigest, report.DrainRevision = r.removedDigest, r.own.DrainRevision
+	for p := range n.partitions.iterateDeparted {
+		report.DepartureDigest += xxh3.HashSeed(nil, uint64(p.id)) * p.copy.GetState().Records.Active.Number
+	}
 	if r.isRequested {
 		r.isRequested = false
+		for p := range n.partitions.iterateDeparted {
+			records := p.copy.GetState().Records
+			report.Departures = append(report.Departures,
+				&wire.Departure{Partition: uint64(p.id), Successor: records.Active, ResetEpoch: records.ResetEpoch})
+		}
 		n.collectPeers()
 		report.Registry, report.Register = n.encodeRegistry(), n.newRegister()
 	}

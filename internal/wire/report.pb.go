@@ -124,6 +124,9 @@ type Report struct {
 	WallTimeUs *uint64 `protobuf:"varint,25,opt,name=wall_time_us,json=wallTimeUs,proto3,oneof" json:"wall_time_us,omitempty"`
 	// split_partitions are those that the node knows to be split, although the controller has since sent their records.
 	SplitPartitions []uint64 `protobuf:"varint,26,rep,packed,name=split_partitions,json=splitPartitions,proto3" json:"split_partitions,omitempty"`
+	// departure_digest changes with the departures that the node has stored, and is 0 without any. They come with registry.
+	DepartureDigest uint64       `protobuf:"fixed64,27,opt,name=departure_digest,json=departureDigest,proto3" json:"departure_digest,omitempty"`
+	Departures      []*Departure `protobuf:"bytes,28,rep,name=departures,proto3" json:"departures,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -308,6 +311,20 @@ func (x *Report) GetWallTimeUs() uint64 {
 func (x *Report) GetSplitPartitions() []uint64 {
 	if x != nil {
 		return x.SplitPartitions
+	}
+	return nil
+}
+
+func (x *Report) GetDepartureDigest() uint64 {
+	if x != nil {
+		return x.DepartureDigest
+	}
+	return 0
+}
+
+func (x *Report) GetDepartures() []*Departure {
+	if x != nil {
+		return x.Departures
 	}
 	return nil
 }
@@ -639,7 +656,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\"\xce\a\n" +
+	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\"\xb2\b\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
@@ -666,7 +683,11 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\bregister\x18\x17 \x01(\v2\x16.epochkv.wire.RegisterR\bregister\x12%\n" +
 	"\fwall_time_us\x18\x19 \x01(\x04H\x01R\n" +
 	"wallTimeUs\x88\x01\x01\x12)\n" +
-	"\x10split_partitions\x18\x1a \x03(\x04R\x0fsplitPartitionsB\x12\n" +
+	"\x10split_partitions\x18\x1a \x03(\x04R\x0fsplitPartitions\x12)\n" +
+	"\x10departure_digest\x18\x1b \x01(\x06R\x0fdepartureDigest\x127\n" +
+	"\n" +
+	"departures\x18\x1c \x03(\v2\x17.epochkv.wire.DepartureR\n" +
+	"departuresB\x12\n" +
 	"\x10_probed_revisionB\x0f\n" +
 	"\r_wall_time_usJ\x05\bn\x10\xc8\x01J\x04\b\x12\x10\x13\"\xb7\x01\n" +
 	"\x0eResponsiveness\x12,\n" +
@@ -739,8 +760,9 @@ var file_internal_wire_report_proto_goTypes = []any{
 	(*RestoreState)(nil),   // 4: epochkv.wire.RestoreState
 	(*StoredRegistry)(nil), // 5: epochkv.wire.StoredRegistry
 	(*Register)(nil),       // 6: epochkv.wire.Register
-	(*Position)(nil),       // 7: epochkv.wire.Position
-	(*EpochRecords)(nil),   // 8: epochkv.wire.EpochRecords
+	(*Departure)(nil),      // 7: epochkv.wire.Departure
+	(*Position)(nil),       // 8: epochkv.wire.Position
+	(*EpochRecords)(nil),   // 9: epochkv.wire.EpochRecords
 }
 var file_internal_wire_report_proto_depIdxs = []int32{
 	3, // 0: epochkv.wire.Report.copies:type_name -> epochkv.wire.CopyReport
@@ -748,14 +770,15 @@ var file_internal_wire_report_proto_depIdxs = []int32{
 	4, // 2: epochkv.wire.Report.restore:type_name -> epochkv.wire.RestoreState
 	5, // 3: epochkv.wire.Report.registry:type_name -> epochkv.wire.StoredRegistry
 	6, // 4: epochkv.wire.Report.register:type_name -> epochkv.wire.Register
-	7, // 5: epochkv.wire.CopyReport.last:type_name -> epochkv.wire.Position
-	0, // 6: epochkv.wire.CopyReport.owner_phase:type_name -> epochkv.wire.OwnerPhase
-	8, // 7: epochkv.wire.CopyReport.records:type_name -> epochkv.wire.EpochRecords
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	7, // 5: epochkv.wire.Report.departures:type_name -> epochkv.wire.Departure
+	8, // 6: epochkv.wire.CopyReport.last:type_name -> epochkv.wire.Position
+	0, // 7: epochkv.wire.CopyReport.owner_phase:type_name -> epochkv.wire.OwnerPhase
+	9, // 8: epochkv.wire.CopyReport.records:type_name -> epochkv.wire.EpochRecords
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_report_proto_init() }

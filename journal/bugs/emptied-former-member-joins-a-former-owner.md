@@ -50,16 +50,26 @@ It passed 300 new seeds, and `random-rollbacks` and `random` passed 600 each.
 **Cost.** The controller keeps about 50 encoded bytes for each pair of a node and a partition that it has left, until the node is removed. That would be 15 MB for
 300,000 such moves. These are estimates: nothing was measured at scale.
 
+### A controller that has lost the departure
+
+The controller must have the departure when the new disk registers. The first fix lacked it in three cases:
+
+1. The controller has lost that change before. Two losses of the controller, with B's new disk between them and A cut off throughout, issued an epoch twice in 2 of 4 seeds.
+2. The node left below cluster version 4.
+3. The node was a member only of a superseded epoch, and registered before the next activation. It gets the departure at its next start.
+
+Each report now has a digest of the node's departures. A leader asks for them when it changes, and adopts those that it lacks. The scenario `emptied-between-losses` shows
+case 1, and kills the mutant `rollback-adopts-no-departure` with its first seed. Case 2 is closed only as far as the node's disk has the epoch record, which release 0.3.0 did not write. It has no test.
+
+With this change the random runs missed the mutant `rollback-ignores-later-activation`, which they had only found by chance. Its directed scenario, `unreported-activation`, took four attempts:
+
+| Attempt | Why the mutant survived |
+|---|---|
+| A replaced replica meets a staying member that cannot report | The controller needs the reports of both replicas in order to suspect the owner, so it began no epoch. |
+| The same, with the staying member's old reports delayed past the rollback | One run of 30 ended without progress, which is no kill. |
+| A replaced owner restarts, which is a certain fault | It sealed, but the staying member had trimmed its log, and sent no snapshot. |
+| The same, cut off before the move is complete | Killed by seed 4. |
+
 ### Not covered
 
-The controller must have the departure when the new disk registers. It lacks it in three cases, of which only the first has a test:
-
-- It has lost that change before. Two losses of the controller, with B's new disk between them and A cut off throughout, issue an epoch twice in 2 of 4 seeds:
-  `TestFormerMemberWhoseDiskIsEmptiedBetweenTwoControllerLossesJoinsNoFormerOwner`.
-- The node left below cluster version 4.
-- The node was a member only of a superseded epoch, and registered before the next activation. It gets the departure at its next start.
-
-[A patch](emptied-former-member-joins-a-former-owner.patch) closes the first, unless the node loses its disk before its next report. Each report gets a digest of the node's departures,
-and a leader asks for them when it changes, and adopts those that it lacks. It needs `go generate ./api`. With it the test passes, and so do 400 new seeds each of `random`,
-`random-rollbacks`, `lost-registrations` and `emptied-former-member`. It is not applied, because the simulator then missed the mutant `rollback-ignores-later-activation`
-in 2,000 runs. The likely cause is that the new messages change the random schedules, so that mutant needs a directed scenario first.
+Case 3, and a node that loses its disk before its first report to the controller that lost the departure. Then no disk that the controller can reach has the record.

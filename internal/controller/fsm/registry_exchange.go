@@ -14,6 +14,8 @@ import (
 type registryExchange struct {
 	// answeredRevision is the revision at the node's last answer.
 	answeredRevision uint64
+	// departureDigest is that of the report with the last answer.
+	departureDigest uint64
 	// hasOtherRemovals is set if the node's last report had other removed nodes than the registry.
 	hasOtherRemovals bool
 }
@@ -24,7 +26,7 @@ func (r *registrar) reconcileRegistry(address string, report *wire.Report) {
 	switch {
 	case r.ClusterVersion < ids.ClusterVersion4:
 	case report.Registry.GetOwn() != nil && report.Register != nil:
-		r.proposeAdoptions(detach(report.Registry), detach(report.Register))
+		r.proposeAdoptions(report)
 	case r.needsRegistry(report):
 		r.messenger.send(address, &wire.Envelope{AsksForRegistry: true})
 	}
@@ -40,22 +42,31 @@ func (r *registrar) needsRegistry(report *wire.Report) bool {
 	hadOtherRemovals := exchange.hasOtherRemovals
 	exchange.hasOtherRemovals = report.RemovedDigest != r.RemovedDigest
 	return report.Incarnation == n.Info.Incarnation && !n.Info.IsRemoved && (n.Nonce == 0 || report.DrainRevision > n.Info.DrainRevision ||
-		hadOtherRemovals && exchange.hasOtherRemovals || r.HasPlaceholderAfter(exchange.answeredRevision))
+		report.DepartureDigest != exchange.departureDigest || hadOtherRemovals && exchange.hasOtherRemovals ||
+		r.HasPlaceholderAfter(exchange.answeredRevision))
 }
 
-func (r *registrar) proposeAdoptions(registry *wire.StoredRegistry, register *wire.Register) {
-	if n := r.FindNode(registry.Own.Node); n != nil {
-		r.exchanges.Get(n).answeredRevision = r.Revision
+func (r *registrar) proposeAdoptions(report *wire.Report) {
+	registry, register := detach(report.Registry), detach(report.Register)
+	n := r.FindNode(registry.Own.Node)
+	if n != nil {
+		exchange := r.exchanges.Get(n)
+		exchange.answeredRevision, exchange.departureDigest = r.Revision, report.DepartureDigest
 	}
 	records := []*wire.NodeRecord{{
 		Info: registry.Own, Rack: register.Rack, Machine: register.Machine, HttpAddress: register.HttpAddress, Nonce: register.Nonce,
 	}}
+	for _, departure := range report.Departures {
+		if n != nil && n.LacksDeparture(departure) {
+			records[0].Departures = append(records[0].Departures, detach(departure))
+		}
+	}
 	for _, info := range registry.Others {
 		records = append(records, &wire.NodeRecord{Info: info})
 	}
 	for _, record := range records {
 		r.proposer.ObserveRevision(record.Info.Revision)
-		if r.LacksNodeRecord(record) {
+		if r.LacksNodeRecord(record) || len(record.Departures) > 0 {
 			command := r.proposer.GetCommand()
 			command.NodeAdoptions = append(command.NodeAdoptions, record)
 		}

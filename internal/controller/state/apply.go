@@ -69,6 +69,7 @@ func (s *State) Apply(index uint64, command []byte) error {
 	}
 	for _, record := range decoded.NodeAdoptions {
 		s.adoptNode(record)
+		s.adoptDepartures(record)
 	}
 	for _, registration := range decoded.Registrations {
 		s.applyRegistration(registration)

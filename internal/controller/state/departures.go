@@ -40,12 +40,30 @@ func (s *State) recordDepartures(p *Partition, successor *wire.EpochInfo) {
 	s.addTargetMembers(p) // A later target outlives an adoption.
 }
 
-// setDeparture adds departure, or replaces the earlier one from its partition.
-func (n *Node) setDeparture(departure *wire.Departure) {
-	index, exists := slices.BinarySearchFunc(n.Departures, departure.Partition, func(other *wire.Departure, id uint64) int {
+func (n *Node) findDeparture(partition uint64) (index int, exists bool) {
+	return slices.BinarySearchFunc(n.Departures, partition, func(other *wire.Departure, id uint64) int {
 		return cmp.Compare(other.Partition, id)
 	})
-	if exists {
+}
+
+// LacksDeparture reports whether the record of n has neither departure, which n has stored, nor a later one.
+func (n *Node) LacksDeparture(departure *wire.Departure) bool {
+	index, exists := n.findDeparture(departure.Partition)
+	return !n.Info.IsRemoved && (!exists || n.Departures[index].Successor.GetNumber() < departure.Successor.GetNumber())
+}
+
+// adoptDepartures adds those in record, which comes from the node that it describes.
+func (s *State) adoptDepartures(record *wire.NodeRecord) {
+	for _, departure := range record.Departures {
+		if n := s.FindNode(record.Info.Node); n != nil && n.LacksDeparture(departure) {
+			n.setDeparture(departure)
+		}
+	}
+}
+
+// setDeparture adds departure, or replaces the earlier one from its partition.
+func (n *Node) setDeparture(departure *wire.Departure) {
+	if index, exists := n.findDeparture(departure.Partition); exists {
 		n.Departures[index] = departure
 	} else {
 		n.Departures = slices.Insert(n.Departures, index, departure)

@@ -53,8 +53,10 @@ func (v *variant) runCommand(ctx context.Context, program string, arguments ...s
 }
 
 // runSimulator does every shardCount-th of the first runCount runs, from shardIndex, until one breaks a promise.
-func (v *variant) runSimulator(ctx context.Context, runCount, shardIndex, shardCount int) (result kill.Result, err error) {
-	output, err := v.runCommand(ctx, v.searchPath, fmt.Sprint("-runs=", runCount), fmt.Sprint("-shard=", shardIndex), fmt.Sprint("-shards=", shardCount))
+// An empty scenario selects the sequence of all.
+func (v *variant) runSimulator(ctx context.Context, scenario string, runCount, shardIndex, shardCount int) (result kill.Result, err error) {
+	output, err := v.runCommand(ctx, v.searchPath, "-scenario="+scenario,
+		fmt.Sprint("-runs=", runCount), fmt.Sprint("-shard=", shardIndex), fmt.Sprint("-shards=", shardCount))
 	if err == nil {
 		err = json.Unmarshal(output, &result)
 	}

@@ -86,7 +86,7 @@ func (r *runner) run(pattern string) error {
 			return nil
 		})
 	}
-	return errors.Join(group.Wait(), r.printOutcomes(mutants, outcomes), r.testUnmodified(ctx, unmodified, outcomes))
+	return errors.Join(group.Wait(), r.printOutcomes(mutants, outcomes), r.testUnmodified(ctx, unmodified, mutants, outcomes))
 }
 
 // testMutant fills in result, and returns an error unless every test that is meant to kill m does.
@@ -96,7 +96,7 @@ func (r *runner) testMutant(ctx context.Context, m mutant, result *outcome) erro
 		return err
 	}
 	if !m.isScriptOnly {
-		if result.Result, err = v.runSimulator(ctx, r.maxRunCount, 0, 1); err != nil {
+		if result.Result, err = v.runSimulator(ctx, m.scenario, r.maxRunCount, 0, 1); err != nil {
 			return err
 		}
 	}
@@ -134,12 +134,12 @@ func (r *runner) printOutcomes(mutants []mutant, outcomes []outcome) error {
 }
 
 // testUnmodified requires that v passes the scripts, and every simulator run up to the last that killed a mutant.
-func (r *runner) testUnmodified(ctx context.Context, v *variant, outcomes []outcome) error {
-	runCount := 0
-	for _, o := range outcomes {
+func (r *runner) testUnmodified(ctx context.Context, v *variant, mutants []mutant, outcomes []outcome) error {
+	runCounts := map[string]int{}
+	for index, o := range outcomes {
 		for _, found := range []*kill.Failure{o.Promise, o.Invariant} {
-			if found != nil {
-				runCount = max(runCount, found.RunCount)
+			if scenario := mutants[index].scenario; found != nil {
+				runCounts[scenario] = max(runCounts[scenario], found.RunCount)
 			}
 		}
 	}
@@ -147,18 +147,24 @@ func (r *runner) testUnmodified(ctx context.Context, v *variant, outcomes []outc
 		return errors.Join(fmt.Errorf("the unmodified code fails the scripts: %s", violation), err)
 	}
 	var group errgroup.Group
-	for shardIndex := range r.jobCount {
-		group.Go(func() error {
-			result, err := v.runSimulator(ctx, runCount, shardIndex, r.jobCount)
-			if failure := cmp.Or(result.Promise, result.Invariant, result.Other); failure != nil {
-				return fmt.Errorf("the unmodified code fails %v: %s", failure, failure.Message)
-			}
-			return err
-		})
+	group.SetLimit(r.jobCount)
+	totalRunCount := 0
+	for scenario, runCount := range runCounts {
+		totalRunCount += runCount
+		shardCount := min(r.jobCount, runCount)
+		for shardIndex := range shardCount {
+			group.Go(func() error {
+				result, err := v.runSimulator(ctx, scenario, runCount, shardIndex, shardCount)
+				if failure := cmp.Or(result.Promise, result.Invariant, result.Other); failure != nil {
+					return fmt.Errorf("the unmodified code fails %v: %s", failure, failure.Message)
+				}
+				return err
+			})
+		}
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	fmt.Printf("The unmodified code passes the scripts and runs 1 to %d.\n", runCount)
+	fmt.Printf("The unmodified code passes the scripts and the same %d runs.\n", totalRunCount)
 	return nil
 }

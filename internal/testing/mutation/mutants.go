@@ -8,6 +8,8 @@ type mutant struct {
 	substitutions []substitution
 	// script, if set, names a file in internal/node/testdata whose harness must kill the mutant too.
 	script string
+	// scenario, if set, is the only scenario of the simulator that is asked to kill the mutant.
+	scenario string
 	// isScriptOnly marks a mutant that the simulator is not asked to kill. journal/mutation-testing.md gives the reasons.
 	isScriptOnly bool
 }
@@ -23,6 +25,11 @@ func newScriptedMutant(name string, substitutions ...substitution) mutant {
 
 func (m mutant) withScript(script string) mutant {
 	m.script = script
+	return m
+}
+
+func (m mutant) withScenario(scenario string) mutant {
+	m.scenario = scenario
 	return m
 }
 
@@ -164,7 +171,8 @@ func listMoveAndSplitMutants() []mutant {
 		newScriptedMutant("delete-drops-promise",
 			insertAfter("replication", "func (c *Copy) Delete() {", "\nc.state.Promised = 0")),
 		newScriptedMutant("delete-ignores-epoch",
-			substitution{"replication", "&& c.state.Promised <= ids.Epoch(info.Active.GetNumber())", ""}),
+			substitution{"replication", "&& c.state.Promised <= ids.Epoch(info.Active.GetNumber())", ""},
+		).withScenario("delayed-deletion-order"),
 		newMutant("replay-swaps-split-halves",
 			insertAfter("node", "l.trimLog(len(l.members))", "\nstores[0], stores[1] = stores[1], stores[0]")),
 		newMutant("split-drops-outcomes",

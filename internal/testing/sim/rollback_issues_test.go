@@ -61,22 +61,3 @@ func TestClientThatAloneKnowsALostSplitIsServed(t *testing.T) {
 		s.splitTarget()
 	})
 }
-
-func TestFormerMemberWhoseDiskIsEmptiedBetweenTwoControllerLossesJoinsNoFormerOwner(t *testing.T) {
-	t.Parallel()
-	issue := xfail.Mark(t)
-	for seed := uint64(1); seed <= 4; seed++ {
-		err := Run(Scenario{run: func(s *simulation) {
-			s.emptyFormerMember(func() {
-				s.emptyControllers(s.controllers)
-				s.runFor(10 * time.Second)
-				s.reloadMap()
-			})
-		}}, seed, nil).Err
-		if err != nil && (strings.Contains(err.Error(), "was issued twice") || strings.Contains(err.Error(), "a second owner")) {
-			issue.Errorf("seed %d: %v, expected that only the present members serve", seed, err)
-		} else if err != nil {
-			t.Errorf("seed %d: %v", seed, err)
-		}
-	}
-}

@@ -110,6 +110,15 @@ func runRemovedPendingMembers(s *simulation) {
 // two meet under a controller that has lost their replacement.
 func runEmptiedFormerMember(s *simulation) { s.emptyFormerMember(func() {}) }
 
+// runEmptiedBetweenLosses adds an earlier loss of the controller, so that only the former member itself can restore its departure.
+func runEmptiedBetweenLosses(s *simulation) {
+	s.emptyFormerMember(func() {
+		s.emptyControllers(s.controllers)
+		s.runFor(10 * time.Second)
+		s.reloadMap()
+	})
+}
+
 func (s *simulation) emptyFormerMember(beforeEmptying func()) {
 	s.startClusterWithSpareNodes()
 	owner, emptied, stopped := s.getTargetMembers()
@@ -125,5 +134,25 @@ func (s *simulation) emptyFormerMember(beforeEmptying func()) {
 	s.runFor(5 * time.Second)
 	stopped.kill(indefinitely)
 	s.reconnect(owner, s.isolateMembers())
+	s.requireNoSecondOwner()
+}
+
+// runUnreportedActivation lets a replaced owner seal with a staying member, which knows of the move but cannot report it.
+func runUnreportedActivation(s *simulation) {
+	s.startClusterWithSpareNodes()
+	replaced, _, _ := s.getTargetMembers()
+	replaced.kill(indefinitely)
+	s.runUntilStep(epochtrace.StepLearner, func() {})
+	s.runUntilStep(epochtrace.StepPrepared, func() {})
+	// The staying member must not learn that the move is complete, or it would trim the log that the replaced one needs.
+	active := s.getMembers(s.getTarget())
+	staying := filter(active[1:], func(m *machine) bool { return m != replaced })[0]
+	s.cutLink(&active[0].endpoint, &staying.endpoint, indefinitely)
+	s.waitUntil(settleTimeout, "the activation", func() bool { return !slices.Contains(s.getMembers(s.getTarget()), replaced) })
+	s.runFor(time.Millisecond)
+	s.isolateMembers()
+	s.reconnect(replaced, []*machine{staying})
+	s.reconnect(staying, []*machine{replaced})
+	s.schedule(2*time.Second, replaced.start)
 	s.requireNoSecondOwner()
 }

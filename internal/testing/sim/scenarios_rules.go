@@ -192,3 +192,21 @@ func runExpiredTicket(s *simulation) {
 	response := s.requireAnswer(s.clients[1], newGetRequest(key)).Response
 	s.require(response.Status == api.Status_STATUS_NOT_FOUND, "%q was granted to an expired ticket: %v", key, response)
 }
+
+// runDelayedDeletionOrder delays the order to delete a copy until its node has become a member again.
+func runDelayedDeletionOrder(s *simulation) {
+	const delay = 4 * time.Second
+	s.config.nodeCount, s.config.partitionCount, s.config.policy.DisablesBalancing = 4, 1, true
+	s.startCluster()
+	_, returning, leaving := s.getTargetMembers()
+	for _, controller := range s.controllers {
+		s.delayLink(&controller.endpoint, &returning.endpoint, delay, 2*delay)
+	}
+	s.requestChange(wire.NewDrainRequest(returning.name, true))
+	s.waitForReplacement(returning)
+	s.runFor(300 * time.Millisecond)
+	s.requestChange(wire.NewDrainRequest(returning.name, false))
+	s.requestChange(wire.NewDrainRequest(leaving.name, true))
+	s.waitForReplacement(leaving)
+	s.runFor(2 * delay)
+}

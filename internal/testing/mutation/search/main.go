@@ -20,6 +20,7 @@ const (
 	// randomRunsPerRound is the number of seeds of the random scenario for each seed of the directed ones.
 	randomRunsPerRound = 25
 	// followUpRunCount bounds the search for a wrong answer once an invariant has killed the mutant.
+	// A single scenario gets ten further seeds.
 	followUpRunCount = 300
 	// runTimeout ends the search if a mutant keeps simulated time from advancing.
 	runTimeout = time.Minute
@@ -31,13 +32,20 @@ func main() {
 	runCount := flag.Int("runs", 1000, "the length of the sequence")
 	shardIndex := flag.Int("shard", 0, "the index of the first run")
 	shardCount := flag.Int("shards", 1, "the distance between two runs")
+	name := flag.String("scenario", "", "the only scenario of the sequence")
 	flag.Parse()
 
 	var result kill.Result
 	scenarios := listRound()
+	if *name != "" {
+		scenarios = slices.DeleteFunc(sim.ListScenarios(), func(scenario sim.Scenario) bool { return scenario.Name != *name })
+	}
+	if len(scenarios) == 0 {
+		log.Fatalf("-scenario %q names no scenario", *name)
+	}
 	seeds := map[string]uint64{}
 	for index := 0; index < *runCount && result.Promise == nil; index++ {
-		if result.Invariant != nil && index >= result.Invariant.RunCount+followUpRunCount {
+		if result.Invariant != nil && index >= result.Invariant.RunCount+min(followUpRunCount, 10*len(scenarios)) {
 			break
 		}
 		scenario := scenarios[index%len(scenarios)]
