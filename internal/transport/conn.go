@@ -87,6 +87,8 @@ type socket struct {
 	isCapturing bool
 	// attempt holds the arguments and result of a non-blocking write through the Go runtime.
 	attempt *writeAttempt
+	// beforeWrite, if set, is called once, by the next write of the TLS handshake or by Close.
+	beforeWrite func()
 
 	// The remaining fields belong to the event loop. isReadable is cleared by a read that empties the socket,
 	// unless hasHungUp: the end of the stream is announced only once.
@@ -124,6 +126,7 @@ func (s *socket) readRaw(buffer []byte) (int, error) {
 
 func (s *socket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
+	s.runBeforeWriteLocked()
 	isCaptured := s.isCapturing || s.isDetached
 	if isCaptured {
 		s.captured = append(s.captured, data...)
@@ -133,6 +136,13 @@ func (s *socket) Write(data []byte) (int, error) {
 		return len(data), nil
 	}
 	return s.Conn.Write(data)
+}
+
+func (s *socket) runBeforeWriteLocked() {
+	if s.beforeWrite != nil {
+		s.beforeWrite()
+		s.beforeWrite = nil
+	}
 }
 
 // writeSome returns the number of bytes that the socket accepts at once. A following writeAll finds any error.
@@ -204,6 +214,7 @@ func (s *socket) closeWrite() error {
 func (s *socket) Close() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.runBeforeWriteLocked()
 	if s.isDetached {
 		return shutDown(s.descriptor, syscall.SHUT_RDWR)
 	}

@@ -61,6 +61,9 @@ func (d Dialer) shakeHands(ctx context.Context, plain net.Conn, address string) 
 	certificates := &certificateRecord{}
 	if d.TLS != nil {
 		config = newDialConfig(d.TLS, address, certificates)
+		if d.MemberName != "" {
+			config.NextProtos = []string{linkProtocol}
+		}
 	}
 	connection := newConn(plain, config, tls.Client)
 	connection.certificates = certificates

@@ -2,12 +2,12 @@ package reactor
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -20,10 +20,6 @@ import (
 const (
 	defaultHelloTimeout = 5 * time.Second
 	acceptRetryDelay    = 100 * time.Millisecond
-	// acceptsPerRound handshakes take about as much CPU time as a full round of an event loop.
-	acceptsPerRound = 64
-	// maxAcceptPause empties a full listen queue before its clients give up and dial again.
-	maxAcceptPause = 25 * time.Millisecond
 )
 
 // rejection is an error that ends a connection, and that the remote side is told.
@@ -39,10 +35,8 @@ type wrongServerError struct {
 }
 
 func (s *Server) acceptConnections() {
-	for acceptCount := 1; ; acceptCount++ {
-		if acceptCount%acceptsPerRound == 0 {
-			s.waitForRound()
-		}
+	for {
+		runtime.Gosched() // The goroutines of earlier connections run first, which keeps Go's run queues short.
 		connection, err := s.config.Listener.Accept()
 		switch {
 		case err == nil:
@@ -57,39 +51,11 @@ func (s *Server) acceptConnections() {
 	}
 }
 
-// roundSignal is closed by an event loop's next round.
-type roundSignal chan struct{}
-
-// Run implements eventloop.Task.
-func (signal roundSignal) Run(*[]*transport.Outbox) (hasMoreWork bool) {
-	close(signal)
-	return false
-}
-
-// waitForRound paces new connections by the clients' loops. Their handshakes run in goroutines, thousands of which would
-// otherwise take the CPU time of the established connections.
-func (s *Server) waitForRound() {
-	if s.clientPoller == nil {
-		return
-	}
-	signal := make(roundSignal)
-	s.clientPoller.Post(0, signal)
-	select {
-	case <-signal:
-	case <-time.After(maxAcceptPause):
-	case <-s.stopped.Done():
-	}
-}
-
 // serveConnection completes the handshake, and then reads the connection or leaves that to an event loop.
 // It calls removePending once the connection is admitted or closed.
 func (s *Server) serveConnection(socket net.Conn, removePending func()) {
 	defer removePending()
-	var config *tls.Config
-	if s.config.Security != nil {
-		config = s.config.Security.ServerTLS
-	}
-	conn := transport.NewServerConn(socket, config)
+	conn := transport.NewServerConn(socket, s.serverTLS)
 	defer context.AfterFunc(s.closed, func() { conn.Close() })()
 	accepted := &connection{conn: conn, output: transport.Outbox{MaxBytes: maxQueuedBytes}}
 	accepted.output.Attach(conn)

@@ -206,6 +206,14 @@ func TestQueuedDatagramRequestsAreBoundedAcrossTimeouts(t *testing.T) {
 	}
 }
 
+// roundSignal is closed by an event loop's next round.
+type roundSignal chan struct{}
+
+func (signal roundSignal) Run(*[]*transport.Outbox) (hasMoreWork bool) {
+	close(signal)
+	return false
+}
+
 // waitForClientLoops returns after each clients' loop has completed a round that started after the call.
 func (s testServer) waitForClientLoops() {
 	for index := range 2 * eventLoopCount {

@@ -129,7 +129,9 @@ type Stats struct {
 // Server is the host of one process.
 type Server struct {
 	config Config
-	clock  *clock.Clock
+	// serverTLS is nil for plaintext.
+	serverTLS *tls.Config
+	clock     *clock.Clock
 	// stopped is canceled when the process stops, and closed when the connections must end.
 	stopped, closed       context.Context
 	markStopped, closeAll context.CancelFunc
@@ -198,6 +200,9 @@ func Start(config Config, newProcess func(host.StrandHost) (host.Process, error)
 		clock:       clock.System.NewNodeClock(),
 		connections: map[host.Connection]*connection{},
 		links:       map[linkKey]*link{},
+	}
+	if config.Security != nil {
+		s.serverTLS = transport.LimitHandshakes(config.Security.ServerTLS, max(config.EventLoopCount, 1), config.HelloTimeout)
 	}
 	s.stopped, s.markStopped = context.WithCancel(context.Background())
 	s.closed, s.closeAll = context.WithCancel(context.Background())
