@@ -69,3 +69,47 @@ The bytes are those sent to nodes. The small cluster sends as many as the middle
 every node gets the whole map. The longest single `Flush` at full size was 166 ms, for the first placement, and 89 ms
 afterwards, against a Raft election timeout of 500 ms. A planning round visits every partition, and is the part to make
 incremental if the limits rise.
+
+## Load that looks like a failure
+
+At peak load, 0.3.0 failed over up to 213 healthy owners in one scenario. A peer was unreachable after 500 ms without an echo on its TCP link, and load caused that in two ways.
+
+### Handshakes starve the process
+
+Every accepted connection had a goroutine for its TLS handshake. Go's scheduler has no priorities, so thousands of runnable ones delayed the ticks and the members' loop.
+A heartbeat on its own socket would not have helped: the goroutine that answers it waits in the same run queue.
+
+The test was a `dev --tls` cluster, and 9,000 dialers on other cores that repeat a handshake with a timeout of 3 s, for 15 s. Each entry is one run.
+
+| Design | Three nodes on one core: handshakes | Unreachable peers, failovers | A core for each node: handshakes | Timeouts | Unreachable peers |
+|---|---|---|---|---|---|
+| A pause of up to 25 ms after 64 accepts (0.3.0) | 5,813; 10,050 | 7, 5; 4, 5 | 69,412 to 72,906 | 592 to 3,706 | 1; 2; 4 |
+| One handshake at a time for each event loop, newest first | | | 48,160 to 56,459 | About 36,000 | 0; 0; 0 |
+| **The same, oldest first until a client has left the queue** | 18,880; 14,461 | 0, 0; 0, 0 | 55,130 | 12,182 | 0 |
+
+Newest first was my first choice, because the oldest client is the next to time out. But where the whole queue fits within the timeout, it starves the old ones for no gain.
+A client that has closed its socket is evidence of a timeout, so only that reverses the order. The slot is held only from the ClientHello to the server's answer, so a slow client holds none.
+
+The cost is a fifth fewer handshakes on a core that does nothing else. I did not find out why; the dialers that time out and return are part of it.
+
+### Two lost segments take 600 ms
+
+TCP waits 200 ms for the first retransmission on a quiet link, and 400 ms for the second. A flood of reads at a packet limit causes such losses.
+
+| Option | Verdict |
+|---|---|
+| A timeout of 3 s | Every real failover takes 3 s, which is a renewal's whole limit in a zone's loss. |
+| 3 s only if the observer's links have stalled lately | Not built. Real failures at peak load would take 3 s, and the first seconds of a flood would still change owners. |
+| All heartbeats as datagrams | Not built. It adds 20 packets a second for each pair, where today they ride on other messages, and it needs UDP. |
+| **Datagrams only while a link has stalled** | A calm cluster sends none. A dead or paused peer answers none, so its failover takes 500 ms at any load. Where UDP is blocked, nothing changes. |
+
+Both ends notice a stall, so neither answers a packet directly, and nothing can be amplified. A link that TCP aborts is no failure while the peer answers datagrams.
+
+| Loss each way between all nodes | 5% | 10% | 20% | 30% | 40% |
+|---|---|---|---|---|---|
+| Simulator, epochs in 10 runs of 20 s: before | 2 | 27 | 335 | | 128 |
+| After | 0 | 0 | 7 | | 139 |
+| Real processes with TLS and nftables, failovers in 30 s, two runs: before | | 0; 0 | 19; 40 | 59; 67 | |
+| After | | 0; 0 | 0; 0 | 0; 5 | |
+
+At 40%, TCP itself stalls for over 3 s, and the link is of no use.

@@ -31,6 +31,8 @@ const (
 	// ChannelDiscovery carries the messages by which a process finds its cluster from configured addresses. They reach
 	// whichever server answers. The other channels reach only the member of the cluster that advertises the address.
 	ChannelDiscovery
+	// ChannelHeartbeat carries single datagrams to a HeartbeatHandler, once ChannelMain has reached the same address.
+	ChannelHeartbeat
 	// ChannelCount is the number of channels.
 	ChannelCount
 )
@@ -96,6 +98,11 @@ type Process interface {
 	Flush()
 	// Shutdown starts a graceful exit, which ends with a call to Stop.
 	Shutdown()
+}
+
+// HeartbeatHandler is a Process that receives the messages of ChannelHeartbeat. They are not authenticated.
+type HeartbeatHandler interface {
+	HandleHeartbeat(payload []byte)
 }
 
 // Prefetcher is a FrameHandler that handles requests faster if it sees a few dozen of them first.

@@ -22,7 +22,8 @@ type peerHealth struct {
 	// isShared is set if the two nodes take part in a common partition. Only then is the peer monitored.
 	isShared, isReachable bool
 	// hasFailed distinguishes an unreachable peer from one that was not monitored yet.
-	hasFailed bool
+	hasFailed  bool
+	heartbeats heartbeatExchange
 }
 
 // failureDetector decides which peers are reachable. Every message counts as a heartbeat.
@@ -71,7 +72,7 @@ func (s *outboxSet) queueDueHeartbeat(p *peer, now time.Duration) {
 
 // startMonitoring assumes that p is reachable, until a heartbeat shows otherwise.
 func (d *failureDetector) startMonitoring(p *peer) {
-	p.echoedAt = d.host.Now()
+	p.echoedAt, p.heartbeats.answeredUntil = d.host.Now(), 0
 	d.setReachable(p, true)
 	d.outboxes.enqueue(p)
 }
@@ -89,7 +90,8 @@ func (d *failureDetector) setReachable(p *peer, isReachable bool) {
 
 func (d *failureDetector) handleLinkFailure(address string) {
 	for _, p := range d.shared {
-		if p.address == address {
+		// TCP aborts a link that has stalled for long. It is dialed again.
+		if p.address == address && !p.isCongested(d.host.Now()) {
 			// Only the echo of a later message shows that the peer is back.
 			p.echoedRound = d.outboxes.lastRound.Load()
 			d.setReachable(p, false)
@@ -101,10 +103,11 @@ func (d *failureDetector) tick(now time.Duration) {
 	pause := max(now-d.tickedAt-maxTickGap, 0)
 	d.tickedAt = now
 	for _, p := range d.shared {
-		p.echoedAt = min(now, p.echoedAt+pause)
-		if now-p.echoedAt >= reachabilityTimeout {
+		p.echoedAt, p.heartbeats.answeredUntil = min(now, p.echoedAt+pause), p.heartbeats.answeredUntil+pause
+		if now-p.echoedAt >= reachabilityTimeout && !p.isCongested(now) {
 			d.setReachable(p, false)
 		}
+		d.sendDueDatagram(p, now)
 		d.outboxes.queueDueHeartbeat(p, now)
 	}
 }

@@ -106,7 +106,10 @@ func (m *machine) finishDiskJob() {
 
 func (m *machine) Now() time.Duration { return m.cluster.now }
 
-func (m *machine) Send(address string, _ host.Channel, message host.Message) {
+func (m *machine) Send(address string, channel host.Channel, message host.Message) {
+	if channel == host.ChannelHeartbeat {
+		return
+	}
 	switch envelope := message.(*wire.Envelope); {
 	case envelope.Peer != nil, envelope.AsksForRestore, envelope.Restore != nil:
 		m.cluster.enqueue(m.name, address, envelope)

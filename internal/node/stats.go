@@ -26,6 +26,7 @@ type Counters struct {
 	SnapshotsSaved, SnapshotsInstalled, SnapshotFailures, SnapshotBytesSent uint64
 	Forks, Deletions, ProvisionalEpochs                                     uint64
 	MarkerRestarts, DamagedLogs, DamagedCopies                              uint64
+	DatagramHeartbeats                                                      uint64
 	HashComparisons, HashMismatches                                         uint64
 
 	// ReadLatency and WriteLatency run from a request's evaluation to the release of its response.

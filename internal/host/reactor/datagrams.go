@@ -96,6 +96,10 @@ func (d *datagramServer) ReadInput(*eventloop.Reading) (hasMoreInput bool) {
 }
 
 func (d *datagramServer) handlePacket(packet []byte, source netip.AddrPort) {
+	if payload, isHeartbeat := datagram.CutHeartbeat(packet); isHeartbeat {
+		d.server.heartbeats.addReceived(payload)
+		return
+	}
 	d.mutex.Lock()
 	session := d.sessions[datagram.GetSPI(packet)]
 	d.mutex.Unlock()

@@ -1,7 +1,9 @@
 package reactor
 
 import (
+	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/host"
@@ -28,6 +30,8 @@ type link struct {
 	rotation transport.Rotation
 	// isAccepted is set if the member has dialed the connection.
 	isAccepted bool
+	// remoteAddress is where heartbeats go. It is nil until the link has connected.
+	remoteAddress atomic.Pointer[netip.AddrPort]
 
 	mutex sync.Mutex
 	// isClosed is set once the link has been replaced, or idle for linkIdleTimeout.

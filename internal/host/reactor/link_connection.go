@@ -60,6 +60,7 @@ func (s *Server) dialLink(ctx context.Context, target *link, offersSharing bool)
 	if err != nil {
 		return nil, err
 	}
+	target.setRemoteAddress(socket)
 	c := s.newLinkConnection(socket)
 	go func() {
 		if err := s.readLink(c, target, clusterID, offersSharing); err != nil {

@@ -130,8 +130,9 @@ type Stats struct {
 type Server struct {
 	config Config
 	// serverTLS is nil for plaintext.
-	serverTLS *tls.Config
-	clock     *clock.Clock
+	serverTLS  *tls.Config
+	heartbeats heartbeatSocket
+	clock      *clock.Clock
 	// stopped is canceled when the process stops, and closed when the connections must end.
 	stopped, closed       context.Context
 	markStopped, closeAll context.CancelFunc
@@ -212,6 +213,9 @@ func Start(config Config, newProcess func(host.StrandHost) (host.Process, error)
 	own.RequestFlush()
 	s.runQueue.startNext(0)
 	process, err := newProcess(own)
+	if err == nil && len(config.DatagramSockets) > 0 {
+		s.heartbeats.sender, err = net.ListenUDP("udp", nil)
+	}
 	if err == nil && config.EventLoopCount > 0 {
 		err = s.startPollers()
 	}
@@ -329,6 +333,9 @@ func (s *Server) Wait() error {
 	}
 	s.closeAll()
 	s.networkTasks.Wait()
+	if s.heartbeats.sender != nil {
+		s.heartbeats.sender.Close()
+	}
 	for _, poller := range []*eventloop.Poller[*connection]{s.clientPoller, s.memberPoller} {
 		if poller != nil {
 			poller.Close()
@@ -393,7 +400,7 @@ func (s *Server) runTicker() {
 			return
 		default:
 		}
-		s.post(s.process.Tick)
+		s.post(s.tickProcess)
 		s.backlog.measureAll()
 		if tickCount%ticksPerSweep == 0 {
 			s.Call(s.closeIdleLinks)

@@ -280,6 +280,7 @@ func TestSilentTLSConnectionIsClosedAtTheHelloTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		security := &Security{ServerTLS: &tls.Config{}}
 		server := &Server{closed: t.Context(), config: Config{HelloTimeout: defaultHelloTimeout, Security: security, Logger: slog.New(slog.DiscardHandler)}}
+		server.serverTLS = security.ServerTLS
 		socket, _ := net.Pipe()
 		startTime := time.Now()
 		server.serveConnection(socket, func() {})

@@ -77,6 +77,10 @@ func (t *strand) Now() time.Duration {
 }
 
 func (t *strand) Send(address string, channel host.Channel, message host.Message) {
+	if channel == host.ChannelHeartbeat {
+		t.server.sendHeartbeat(t.effects, address, message)
+		return
+	}
 	t.server.sendMessage(t.effects, linkKey{address, channel}, message, t.now)
 }
 

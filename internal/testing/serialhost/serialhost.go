@@ -14,6 +14,7 @@ import (
 type Program interface {
 	host.Process
 	host.Router
+	host.HeartbeatHandler
 }
 
 // Process presents a Program to its host as a process without strands. It implements host.Process and

@@ -146,6 +146,23 @@ func (s *simulation) sendMessage(sender *process, intended *machine, channel hos
 	}
 }
 
+// sendHeartbeat carries a datagram of host.ChannelHeartbeat through the receiver's packet queue.
+func (s *simulation) sendHeartbeat(l *link, to *machine, payload []byte) {
+	deliver := func() {
+		if receiver := to.process; receiver != nil {
+			receiver.run(func() { receiver.program.(host.HeartbeatHandler).HandleHeartbeat(payload) })
+		}
+	}
+	s.sendDatagram(l, func() {
+		var flow packetFlow
+		if to.packetLimit == nil {
+			deliver()
+		} else if to.packetLimit.enqueuePacket(&flow) {
+			s.schedule(flow.leavesAt-s.now, deliver)
+		}
+	})
+}
+
 // rejectDial fails the link from sender to the address of m, at most once in a tick.
 func (s *simulation) rejectDial(sender *process, m *machine, channel host.Channel) {
 	if l := sender.machine.getLink(&m.endpoint); channel == host.ChannelMain && s.now-l.rejectedAt >= host.TickInterval {

@@ -93,7 +93,11 @@ func (p *process) Send(address string, channel host.Channel, message host.Messag
 	if to == nil {
 		s.fail("%s sent a message to the unknown address %q", p.machine.name, address)
 	}
-	if !p.isDead {
+	switch {
+	case p.isDead:
+	case channel == host.ChannelHeartbeat:
+		s.sendHeartbeat(p.machine.getLink(&to.endpoint), to, encodeMessage(message))
+	default:
 		s.observer.observeMessage(p.machine, to, message.(*wire.Envelope))
 		s.sendMessage(p, to, channel, message.(*wire.Envelope))
 	}

@@ -1,0 +1,40 @@
+package reactor
+
+import (
+	"net"
+	"testing"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/transport/datagram"
+)
+
+func (p *echoProcess) HandleHeartbeat(payload []byte) { _ = p.HandleMessage(payload) }
+
+// startServerWithDatagrams returns a server whose TCP and UDP ports have the same number.
+func startServerWithDatagrams(t *testing.T) testServer {
+	reservation, err := net.Listen("tcp", anyPort)
+	requireNoError(t, err)
+	address := reservation.Addr().String()
+	sockets, err := datagram.ListenGroup(address, eventLoopCount)
+	requireNoError(t, err)
+	for _, opened := range sockets {
+		t.Cleanup(func() { _ = opened.Close() })
+	}
+	reservation.Close()
+	return startServer(t, address, Config{DatagramSockets: sockets})
+}
+
+func TestHeartbeatFollowsTheMainLinkInEitherDirection(t *testing.T) {
+	if eventLoopCount == 0 {
+		t.Skip("datagrams need event loops")
+	}
+	first, second := startServerWithDatagrams(t), startServerWithDatagrams(t)
+	for _, pair := range [][2]testServer{{first, second}, {second, first}} {
+		sender, receiver := pair[0], pair[1]
+		for _, channel := range []host.Channel{host.ChannelMain, host.ChannelHeartbeat} {
+			sender.Call(func() { sender.host.Send(receiver.address, channel, &api.Request{Key: []byte("hello")}) })
+			expectValue(t, receiver.messages, "hello")
+		}
+	}
+}
