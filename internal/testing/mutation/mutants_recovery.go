@@ -4,14 +4,19 @@ package main
 func listRecoveryMutants() []mutant {
 	return []mutant{
 		newMutant("loss-without-lease-delay",
-			substitution{"node", "ids.Version(epoch.VersionFloor), epoch.LeaseDelayMs)", "ids.Version(epoch.VersionFloor), 0)"}),
+			substitution{"node", "ids.Version(epoch.VersionFloor), epoch.LeaseDelayMs)", "ids.Version(epoch.VersionFloor), 0)"},
+		).withScenario("lost-lease"),
 		newMutant("loss-without-version-floor",
-			substitution{"node", "kv.EncodeVersionFloor(ids.Version(epoch.VersionFloor),", "kv.EncodeVersionFloor(0,"}),
+			substitution{"node", "kv.EncodeVersionFloor(ids.Version(epoch.VersionFloor),", "kv.EncodeVersionFloor(0,"},
+		).withScenario("accepted-loss"),
 		newMutant("handoff-in-lease-delay",
-			substitution{"node/kv", "(record.Key) && e.store.leaseDelay.isActive()", "(record.Key) && false"}),
+			substitution{"node/kv", "(record.Key) && e.store.leaseDelay.isActive()", "(record.Key) && false"},
+		).withScenario("lost-lease"),
 		newMutant("renewal-in-lease-delay",
-			substitution{"node/kv", "(request.StartsTTL() || request.StartsTerm)", "request.StartsTTL() && request.Token == 0"}),
+			substitution{"node/kv", "(request.StartsTTL() || request.StartsTerm)", "request.StartsTTL() && request.Token == 0"},
+		).withScenario("lost-lease"),
 		newMutant("snapshot-omits-lease-delay",
-			substitution{"node/kv", "l.store.leaseDelay.extend(reader.ReadUvarint(), now)", "reader.ReadUvarint()"}),
+			substitution{"node/kv", "l.store.leaseDelay.extend(reader.ReadUvarint(), now)", "reader.ReadUvarint()"},
+		).withScenario("lost-lease"),
 	}
 }

@@ -12,13 +12,14 @@ func listSubscriptionMutants() []mutant {
 		newMutant("topic-stays-disarmed",
 			substitution{"node/kv", "m.group.armed.add(source.slot)", "if m.groupIndex == 0 { m.group.armed.add(source.slot) }"}),
 		newMutant("checkpoint-unconfirmed",
-			substitution{"node/kv", "return source.GetConfirmedRound() >= s.round", "return true"}),
+			substitution{"node/kv", "return source.GetConfirmedRound() >= s.round", "return true"}).withScenario("watch-at-old-owner"),
 		newMutant("watch-overlooks-renewals",
-			substitution{"node/kv", "record.Version > after ||", ""}),
+			substitution{"node/kv", "record.Version > after ||", ""}).withScenario("sparse-watches"),
 		newMutant("progress-precedes-notification",
 			substitution{"clientcore/watches", "notified := u.applyNotifications(",
 				"if len(starting) == 0 { advanceSegments(u.segments, update.Progress) }\nnotified := u.applyNotifications("}),
 		newMutant("merge-forgets-versions",
-			substitution{"clientcore/watches", "encodePositions(positions[w], true)", "encodePositions(positions[w], false)"}),
+			substitution{"clientcore/watches", "encodePositions(positions[w], true)", "encodePositions(positions[w], false)"},
+		).withScenario("merged-watches"),
 	}
 }
