@@ -33,7 +33,7 @@ func TestHeartbeatFollowsTheMainLinkInEitherDirection(t *testing.T) {
 	for _, pair := range [][2]testServer{{first, second}, {second, first}} {
 		sender, receiver := pair[0], pair[1]
 		for _, channel := range []host.Channel{host.ChannelMain, host.ChannelHeartbeat} {
-			sender.Call(func() { sender.host.Send(receiver.address, channel, &api.Request{Key: []byte("hello")}) })
+			sender.Call(func() { sender.host.Send(receiver.address, channel, &api.Request{Value: []byte("hello")}) })
 			expectValue(t, receiver.messages, "hello")
 		}
 	}
