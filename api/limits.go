@@ -5,7 +5,7 @@ import "time"
 // The lowest and the highest version of the native protocol that this release speaks, as Hello carries them.
 const (
 	ProtocolVersion    = 2
-	MaxProtocolVersion = 2
+	MaxProtocolVersion = 3
 )
 
 // Limits on requests. A request that exceeds one is rejected with STATUS_TOO_LARGE.

@@ -11,9 +11,11 @@ import (
 
 func TestProtocolVersionIsNegotiated(t *testing.T) {
 	server := startServer(t, anyPort, Config{})
-	greeting := &api.Response{Greeting: &api.Greeting{
-		ProtocolVersion: 2, MemberName: "n1", Address: server.address, ClusterId: testClusterID,
-	}}
+	newGreeting := func(version uint32) *api.Response {
+		return &api.Response{Greeting: &api.Greeting{
+			ProtocolVersion: version, MemberName: "n1", Address: server.address, ClusterId: testClusterID,
+		}}
+	}
 	for _, test := range []struct {
 		hello              *api.Hello
 		expectedFirstFrame *api.Response
@@ -22,9 +24,9 @@ func TestProtocolVersionIsNegotiated(t *testing.T) {
 			Status:  api.Status_STATUS_INVALID,
 			Message: "protocol version 1 is not supported: upgrade the program that has connected to epochkv 0.3.0 or later",
 		}},
-		{&api.Hello{ProtocolVersion: 1, MaxProtocolVersion: 2}, greeting},
-		{&api.Hello{ProtocolVersion: 2, MaxProtocolVersion: 9}, greeting},
-		{&api.Hello{ProtocolVersion: 2, ExpectedMemberName: "n1", ExpectedClusterId: testClusterID}, greeting},
+		{&api.Hello{ProtocolVersion: 1, MaxProtocolVersion: 2}, newGreeting(2)},
+		{&api.Hello{ProtocolVersion: 2, MaxProtocolVersion: 9}, newGreeting(3)},
+		{&api.Hello{ProtocolVersion: 2, ExpectedMemberName: "n1", ExpectedClusterId: testClusterID}, newGreeting(2)},
 	} {
 		connection, err := net.Dial("tcp", server.address)
 		client := newTestClient(t, connection, err)

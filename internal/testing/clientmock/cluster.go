@@ -66,6 +66,9 @@ type Cluster struct {
 	// Foreign holds the nodes that belong to an unrelated cluster.
 	Foreign map[string]bool
 
+	// ProtocolVersion is the version in the greetings of all nodes.
+	ProtocolVersion uint32
+
 	ClusterID      uint64
 	PredecessorIDs []uint64
 	Layout         routing.Layout
@@ -86,7 +89,7 @@ type Cluster struct {
 func New(t *testing.T, layout routing.Layout) *Cluster {
 	c := &Cluster{
 		t: t, Time: time.Second, ClusterID: ClusterID, Layout: layout, Routes: routing.NewTable[*api.Route](layout),
-		CommitVersion: 10, Silent: map[string]bool{}, Dead: map[string]bool{},
+		ProtocolVersion: api.MaxProtocolVersion, CommitVersion: 10, Silent: map[string]bool{}, Dead: map[string]bool{},
 		Links: map[string]*Link{}, Resolved: map[string][]string{}, Foreign: map[string]bool{},
 		Serve:      func(Attempt) *api.Response { return &api.Response{} },
 		GetLatency: func() time.Duration { return RoundTrip },
@@ -158,7 +161,7 @@ func (c *Cluster) Send(address string, request *api.Request) {
 			delete(c.Links, address)
 			c.Client.HandleLinkFailure(address, false, errors.New("connection refused"))
 		case !c.Silent[link.Node]:
-			c.Client.HandleGreeting(address, &api.Greeting{MemberName: link.Node})
+			c.Client.HandleGreeting(address, &api.Greeting{ProtocolVersion: c.ProtocolVersion, MemberName: link.Node})
 			c.Reply(sent, c.Answer(sent))
 		}
 	})

@@ -161,7 +161,7 @@ func (c *client) dial(address string) *connection {
 			}
 		})
 	}
-	greeting := &api.Greeting{MemberName: target.name}
+	greeting := &api.Greeting{ProtocolVersion: api.MaxProtocolVersion, MemberName: target.name}
 	dialed.onResponse = func(response *api.Response) {
 		if s.trace != nil {
 			s.log("%s <- %s: %v", c.name, address, response)
