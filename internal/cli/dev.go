@@ -35,13 +35,14 @@ func newDevCommand() *cobra.Command {
 		Use:     "dev",
 		Short:   "Run a local cluster for development",
 		Long:    devHelp,
-		Example: "  epochkv dev\n  epochkv dev --nodes 48 --racks 8 --partitions 512 --data-dir ./epochkv-data",
+		Example: "  epochkv dev\n  epochkv dev --nodes 48 --zones 3 --racks 9 --partitions 512 --data-dir ./epochkv-data",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return runDev(command, config) },
 	}
 	flags := command.Flags()
 	flags.IntVar(&config.ControllerCount, "controllers", config.ControllerCount, "number of controller members: 1, 3 or 5")
 	flags.IntVar(&config.NodeCount, "nodes", config.NodeCount, "number of storage nodes")
+	flags.IntVar(&config.ZoneCount, "zones", 0, "number of zones, over which the nodes and controller members are spread (default: none)")
 	flags.IntVar(&config.RackCount, "racks", config.RackCount, "number of racks")
 	flags.IntVar(&config.PartitionCount, "partitions", config.PartitionCount, "initial number of partitions")
 	flags.IntVar(&config.BasePort, "base-port", devBasePort, "first port, which is a node's; 0 selects free ports")

@@ -17,6 +17,7 @@ type nodeResult struct {
 	ID               string   `json:"id"`
 	State            string   `json:"state"`
 	Draining         bool     `json:"draining"`
+	Zone             string   `json:"zone"`
 	Rack             string   `json:"rack"`
 	Machine          string   `json:"machine"`
 	Address          string   `json:"address"`
@@ -128,7 +129,7 @@ func (g *globals) printNode(command *cobra.Command, node *wire.NodeStatus, err e
 
 func newNodeResult(node *wire.NodeStatus) nodeResult {
 	return nodeResult{
-		ID: node.Name, State: node.State, Draining: node.IsDraining, Rack: node.Rack, Machine: node.Machine,
+		ID: node.Name, State: node.State, Draining: node.IsDraining, Zone: node.Zone, Rack: node.Rack, Machine: node.Machine,
 		Address: node.Address, HTTPAddress: node.HttpAddress, Incarnation: node.Incarnation,
 		OwnerCount: node.OwnerCount, CopyCount: node.CopyCount, MemoryBytes: node.MemoryBytes, DiskBytes: node.DiskBytes,
 		OverQuota: node.IsOverQuota, Slow: node.IsSlow, UnreachablePeers: append([]string{}, node.UnreachablePeers...),
@@ -151,7 +152,11 @@ func printNodeTable(output io.Writer, results ...nodeResult) {
 		if len(result.UnreachablePeers) > 0 {
 			state += ", cannot reach " + strings.Join(result.UnreachablePeers, ",")
 		}
-		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s", result.ID, cmp.Or(result.Rack, "-"), result.Address,
+		location := cmp.Or(result.Rack, "-")
+		if result.Zone != "" {
+			location = result.Zone + "/" + location
+		}
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s", result.ID, location, result.Address,
 			result.OwnerCount, result.CopyCount, formatMegabytes(result.MemoryBytes), formatMegabytes(result.DiskBytes), state))
 	}
 	printTable(output, "NODE\tRACK\tADDRESS\tOWNS\tCOPIES\tMEMORY\tDISK\tSTATE", rows)

@@ -55,7 +55,7 @@ func newNodeCommand(g *globals, start func(daemon.NodeSettings) (*daemon.Daemon,
 	hostname, _ := os.Hostname() // Without one, placement only considers racks.
 	flags := command.Flags()
 	flags.StringSliceVar(&settings.Controllers, "controllers", nil, "addresses of the controller members")
-	flags.StringVar(&settings.Rack, "rack", "", "failure domain; a partition's copies go to distinct racks where possible")
+	flags.StringVar(&settings.Rack, "rack", "", "failure domain within a zone; a partition's copies go to distinct racks where possible")
 	flags.StringVar(&settings.Machine, "machine", hostname, "name of the host; a partition's copies avoid sharing one")
 	flags.Var((*byteSize)(&settings.MemoryQuotaBytes), "memory-quota", "memory above which growth is rejected, such as 4GiB (default: 60% of the memory)")
 	flags.Var((*byteSize)(&settings.DiskQuotaBytes), "disk-quota", "disk space above which growth is rejected (default: 60% of the file system)")
@@ -125,6 +125,7 @@ func addServerFlags(command *cobra.Command, g *globals, settings *daemon.Setting
 	shared := &serverFlags{settings: settings}
 	flags := command.Flags()
 	flags.StringVar(&settings.Name, "id", "", "name of this process, unique in the cluster")
+	flags.StringVar(&settings.Zone, "zone", "", "failure domain above racks; each of three zones gets one copy of every partition")
 	flags.StringVar(&settings.DataDirectory, "data-dir", "", "data directory; it is created if missing")
 	flags.BoolVar(&settings.AllowsVolatileStorage, "unsafe-volatile-storage", false,
 		"allow a data directory on tmpfs or ramfs, where a reboot loses every write")

@@ -23,7 +23,7 @@ type Peer struct {
 
 // Config configures a Member.
 type Config struct {
-	Name string
+	Name, Zone string
 	// Address is the address that other processes dial. An entry for Name in Peers takes precedence.
 	Address string
 	// Peers are the members that a bootstrap creates, and from which an empty data directory learns its cluster.

@@ -37,7 +37,7 @@ func (m *Member) send(address string, channel host.Channel, message *wire.Consen
 	if m.machine != nil {
 		message.AppliedIndex, message.HistoryDigest = m.applied.Index, m.machine.GetHistoryDigest()
 	}
-	message.IsDiskStalled = m.peers.hasStalledDisk(message.From)
+	message.IsDiskStalled, message.Zone = m.peers.hasStalledDisk(message.From), m.config.Zone
 	m.host.Send(address, channel, &wire.Envelope{
 		ClusterId: m.GetClusterID(), GroupGeneration: m.getGroupGeneration(), ReplyAddress: m.config.Address,
 		Consensus: mustSucceed(message.MarshalVT()),

@@ -3,6 +3,7 @@ package controller
 import (
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/host"
@@ -31,6 +32,7 @@ type peerState struct {
 	// maxVersion is the highest cluster version that the member supported in its last message.
 	maxVersion    ids.ClusterVersion
 	isDiskStalled bool
+	zone          string
 }
 
 // peerTable records the other members' messages, and tells from them which members work.
@@ -58,6 +60,9 @@ func (t *peerTable) recordMessage(address string, message *wire.ConsensusMessage
 	peer.address, peer.heardAt, peer.knownCommit = address, t.clock.Now(), message.Committed
 	peer.maxVersion, peer.lostIDs = ids.ClusterVersion(message.MaxClusterVersion), message.LostIds
 	peer.isDiskStalled = message.IsDiskStalled
+	if peer.zone != message.Zone {
+		peer.zone = strings.Clone(message.Zone)
+	}
 	return peer
 }
 

@@ -94,10 +94,21 @@ func (m *Member) GetGroupStatus() *wire.GroupStatus {
 		status.Members = append(status.Members, &wire.GroupMemberStatus{
 			Id: member.Id, Name: member.Name, Address: member.Address, State: m.describeState(member), MatchIndex: matchIndexes[member.Id],
 			SilenceMs: uint64(m.peers.getSilence(member.Id).Milliseconds()), IsLearner: member.IsLearner,
-			IsDiskStalled: m.peers.hasStalledDisk(member.Id),
+			IsDiskStalled: m.peers.hasStalledDisk(member.Id), Zone: m.getZone(member.Id),
 		})
 	}
 	return status
+}
+
+// getZone returns "" for a member that has sent no message.
+func (m *Member) getZone(id uint64) string {
+	if peer := m.peers.find(id); peer != nil {
+		return peer.zone
+	}
+	if m.peers.isSelf(id) {
+		return m.config.Zone
+	}
+	return ""
 }
 
 // probeSilentVoters lets a later status show which voters a follower reaches. Followers otherwise exchange no messages.

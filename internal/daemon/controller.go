@@ -42,7 +42,7 @@ func StartController(settings ControllerSettings) (*Daemon, error) {
 		role: RoleController,
 		newProcess: func(d *Daemon, nonce uint64, h host.StrandHost) (_ host.Process, err error) {
 			member, err = controller.New(controller.Config{
-				Name: settings.Name, Address: d.address, Peers: settings.Peers,
+				Name: settings.Name, Zone: settings.Zone, Address: d.address, Peers: settings.Peers,
 				FS: d.directory, Marker: d.marker, Nonce: nonce, Logger: d.settings.Logger, Policy: settings.Policy, Tuning: settings.Tuning,
 			}, h)
 			return member, err

@@ -40,7 +40,9 @@ const (
 // Settings holds what a node and a controller member have in common.
 type Settings struct {
 	// Name is the process's ID.
-	Name          string
+	Name string
+	// Zone is the failure domain above racks, or empty.
+	Zone          string
 	DataDirectory string
 	// AllowsVolatileStorage permits a DataDirectory on a file system that is held in memory.
 	AllowsVolatileStorage bool

@@ -63,7 +63,7 @@ func StartNode(settings NodeSettings) (*Daemon, error) {
 		role: RoleNode,
 		newProcess: func(d *Daemon, nonce uint64, h host.StrandHost) (_ host.Process, err error) {
 			process, err = node.New(node.Config{
-				Name: settings.Name, Rack: settings.Rack, Machine: settings.Machine,
+				Name: settings.Name, Zone: settings.Zone, Rack: settings.Rack, Machine: settings.Machine,
 				Address: d.address, HTTPAddress: d.httpAddress, Controllers: settings.Controllers,
 				FS: d.directory, Marker: d.marker, Nonce: nonce, Logger: d.settings.Logger,
 				MemoryQuotaBytes: cmp.Or(settings.MemoryQuotaBytes, getDefaultMemoryQuota()),

@@ -13,7 +13,7 @@ import (
 
 // Config describes one start of a node.
 type Config struct {
-	Name, Rack, Machine string
+	Name, Zone, Rack, Machine string
 	// Address and HTTPAddress are the addresses at which others reach the node.
 	Address, HTTPAddress string
 	// Controllers holds the address of at least one controller member.

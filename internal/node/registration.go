@@ -26,7 +26,7 @@ func (n *Node) sendRegistration(now time.Duration) {
 
 func (n *Node) newRegister() *wire.Register {
 	return &wire.Register{
-		Name: n.config.Name, Rack: n.config.Rack, Machine: n.config.Machine,
+		Name: n.config.Name, Zone: n.config.Zone, Rack: n.config.Rack, Machine: n.config.Machine,
 		HttpAddress: n.config.HTTPAddress, Nonce: n.config.Nonce, SupersededIncarnation: n.controller.challenge,
 		MaxClusterVersion: uint32(ids.MaxClusterVersion), LoggedIncarnation: n.log.loggedIncarnation,
 		Stored: n.registry.own,

@@ -57,7 +57,7 @@ func (n *Node) sendReport(now time.Duration) {
 		MaxClusterVersion: uint32(ids.MaxClusterVersion),
 		MemoryBytes:       uint64(n.resources.memoryBytes), DiskBytes: uint64(n.resources.diskBytes),
 		Responsiveness: n.peers.delays.buildReport(now), Restore: n.restore, WallTimeUs: new(uint64(n.readWallClock().UnixMicro())),
-		ProbedRevision: new(n.resources.probe.revision),
+		ProbedRevision: new(n.resources.probe.revision), Zone: n.config.Zone,
 	}
 	report.Copies, report.SplitPartitions = n.partitions.listCopyReports(), n.partitionMap.listLostSplits()
 	n.addRegistry(report)

@@ -39,8 +39,9 @@ type Command struct {
 	// revision_floor is the least revision of the command. Each later entry adds at least 1.
 	RevisionFloor uint64 `protobuf:"varint,11,opt,name=revision_floor,json=revisionFloor,proto3" json:"revision_floor,omitempty"`
 	// republishes gives every node and partition the command's revision, once the other elements have applied.
-	Republishes   bool        `protobuf:"varint,12,opt,name=republishes,proto3" json:"republishes,omitempty"`
-	Adoptions     []*Adoption `protobuf:"bytes,20,rep,name=adoptions,proto3" json:"adoptions,omitempty"`
+	Republishes   bool          `protobuf:"varint,12,opt,name=republishes,proto3" json:"republishes,omitempty"`
+	Adoptions     []*Adoption   `protobuf:"bytes,20,rep,name=adoptions,proto3" json:"adoptions,omitempty"`
+	ZoneChanges   []*ZoneChange `protobuf:"bytes,180,rep,name=zone_changes,json=zoneChanges,proto3" json:"zone_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,6 +142,13 @@ func (x *Command) GetRepublishes() bool {
 func (x *Command) GetAdoptions() []*Adoption {
 	if x != nil {
 		return x.Adoptions
+	}
+	return nil
+}
+
+func (x *Command) GetZoneChanges() []*ZoneChange {
+	if x != nil {
+		return x.ZoneChanges
 	}
 	return nil
 }
@@ -313,6 +321,68 @@ func (x *Registration) GetAddress() string {
 	return ""
 }
 
+// ZoneChange records the zone of a process that registered below cluster version 4, or whose record was adopted.
+// It applies if incarnation is the node's.
+type ZoneChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Zone          string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZoneChange) Reset() {
+	*x = ZoneChange{}
+	mi := &file_internal_wire_command_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneChange) ProtoMessage() {}
+
+func (x *ZoneChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_command_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneChange.ProtoReflect.Descriptor instead.
+func (*ZoneChange) Descriptor() ([]byte, []int) {
+	return file_internal_wire_command_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ZoneChange) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *ZoneChange) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *ZoneChange) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 // NodeChange applies if incarnation is the node's, and the node is not removed.
 type NodeChange struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -331,7 +401,7 @@ type NodeChange struct {
 
 func (x *NodeChange) Reset() {
 	*x = NodeChange{}
-	mi := &file_internal_wire_command_proto_msgTypes[4]
+	mi := &file_internal_wire_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +413,7 @@ func (x *NodeChange) String() string {
 func (*NodeChange) ProtoMessage() {}
 
 func (x *NodeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_command_proto_msgTypes[4]
+	mi := &file_internal_wire_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +426,7 @@ func (x *NodeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeChange.ProtoReflect.Descriptor instead.
 func (*NodeChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_command_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeChange) GetNode() uint32 {
@@ -444,7 +514,7 @@ type PartitionChange struct {
 
 func (x *PartitionChange) Reset() {
 	*x = PartitionChange{}
-	mi := &file_internal_wire_command_proto_msgTypes[5]
+	mi := &file_internal_wire_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +526,7 @@ func (x *PartitionChange) String() string {
 func (*PartitionChange) ProtoMessage() {}
 
 func (x *PartitionChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_command_proto_msgTypes[5]
+	mi := &file_internal_wire_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +539,7 @@ func (x *PartitionChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionChange.ProtoReflect.Descriptor instead.
 func (*PartitionChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PartitionChange) GetPartition() uint64 {
@@ -602,7 +672,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_wire_command_proto_msgTypes[6]
+	mi := &file_internal_wire_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +684,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_command_proto_msgTypes[6]
+	mi := &file_internal_wire_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +697,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Plan) GetLearner() uint32 {
@@ -689,7 +759,7 @@ type ControlSnapshot struct {
 
 func (x *ControlSnapshot) Reset() {
 	*x = ControlSnapshot{}
-	mi := &file_internal_wire_command_proto_msgTypes[7]
+	mi := &file_internal_wire_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +771,7 @@ func (x *ControlSnapshot) String() string {
 func (*ControlSnapshot) ProtoMessage() {}
 
 func (x *ControlSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_command_proto_msgTypes[7]
+	mi := &file_internal_wire_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +784,7 @@ func (x *ControlSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlSnapshot.ProtoReflect.Descriptor instead.
 func (*ControlSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_wire_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ControlSnapshot) GetFormatVersion() uint32 {
@@ -779,7 +849,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_wire_command_proto_msgTypes[8]
+	mi := &file_internal_wire_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +861,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_command_proto_msgTypes[8]
+	mi := &file_internal_wire_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +874,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeRecord) GetInfo() *NodeInfo {
@@ -899,7 +969,7 @@ type PartitionRecord struct {
 
 func (x *PartitionRecord) Reset() {
 	*x = PartitionRecord{}
-	mi := &file_internal_wire_command_proto_msgTypes[9]
+	mi := &file_internal_wire_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +981,7 @@ func (x *PartitionRecord) String() string {
 func (*PartitionRecord) ProtoMessage() {}
 
 func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_command_proto_msgTypes[9]
+	mi := &file_internal_wire_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +994,7 @@ func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRecord.ProtoReflect.Descriptor instead.
 func (*PartitionRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PartitionRecord) GetInfo() *PartitionInfo {
@@ -987,7 +1057,7 @@ var File_internal_wire_command_proto protoreflect.FileDescriptor
 
 const file_internal_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/command.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1binternal/wire/restore.proto\"\xbc\x04\n" +
+	"\x1binternal/wire/command.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1binternal/wire/restore.proto\"\xfa\x04\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12@\n" +
 	"\rregistrations\x18\x02 \x03(\v2\x1a.epochkv.wire.RegistrationR\rregistrations\x12;\n" +
@@ -999,7 +1069,8 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	" \x03(\v2\x18.epochkv.wire.NodeRecordR\rnodeAdoptions\x12%\n" +
 	"\x0erevision_floor\x18\v \x01(\x04R\rrevisionFloor\x12 \n" +
 	"\vrepublishes\x18\f \x01(\bR\vrepublishes\x124\n" +
-	"\tadoptions\x18\x14 \x03(\v2\x16.epochkv.wire.AdoptionR\tadoptionsJ\x05\bn\x10\xc8\x01\"z\n" +
+	"\tadoptions\x18\x14 \x03(\v2\x16.epochkv.wire.AdoptionR\tadoptions\x12<\n" +
+	"\fzone_changes\x18\xb4\x01 \x03(\v2\x18.epochkv.wire.ZoneChangeR\vzoneChangesJ\x05\bn\x10\xb4\x01\"z\n" +
 	"\bAdoption\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12/\n" +
 	"\x06active\x18\x02 \x01(\v2\x17.epochkv.wire.EpochInfoR\x06active\x12\x1f\n" +
@@ -1010,7 +1081,12 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"\\\n" +
 	"\fRegistration\x122\n" +
 	"\bregister\x18\x01 \x01(\v2\x16.epochkv.wire.RegisterR\bregister\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xd9\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"V\n" +
+	"\n" +
+	"ZoneChange\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\"\xd9\x01\n" +
 	"\n" +
 	"NodeChange\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
@@ -1097,51 +1173,53 @@ func file_internal_wire_command_proto_rawDescGZIP() []byte {
 	return file_internal_wire_command_proto_rawDescData
 }
 
-var file_internal_wire_command_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_wire_command_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_wire_command_proto_goTypes = []any{
 	(*Command)(nil),         // 0: epochkv.wire.Command
 	(*Adoption)(nil),        // 1: epochkv.wire.Adoption
 	(*VersionChange)(nil),   // 2: epochkv.wire.VersionChange
 	(*Registration)(nil),    // 3: epochkv.wire.Registration
-	(*NodeChange)(nil),      // 4: epochkv.wire.NodeChange
-	(*PartitionChange)(nil), // 5: epochkv.wire.PartitionChange
-	(*Plan)(nil),            // 6: epochkv.wire.Plan
-	(*ControlSnapshot)(nil), // 7: epochkv.wire.ControlSnapshot
-	(*NodeRecord)(nil),      // 8: epochkv.wire.NodeRecord
-	(*PartitionRecord)(nil), // 9: epochkv.wire.PartitionRecord
-	(*RestoreState)(nil),    // 10: epochkv.wire.RestoreState
-	(*EpochInfo)(nil),       // 11: epochkv.wire.EpochInfo
-	(*Register)(nil),        // 12: epochkv.wire.Register
-	(*Exclusion)(nil),       // 13: epochkv.wire.Exclusion
-	(*NodeInfo)(nil),        // 14: epochkv.wire.NodeInfo
-	(*Departure)(nil),       // 15: epochkv.wire.Departure
-	(*PartitionInfo)(nil),   // 16: epochkv.wire.PartitionInfo
+	(*ZoneChange)(nil),      // 4: epochkv.wire.ZoneChange
+	(*NodeChange)(nil),      // 5: epochkv.wire.NodeChange
+	(*PartitionChange)(nil), // 6: epochkv.wire.PartitionChange
+	(*Plan)(nil),            // 7: epochkv.wire.Plan
+	(*ControlSnapshot)(nil), // 8: epochkv.wire.ControlSnapshot
+	(*NodeRecord)(nil),      // 9: epochkv.wire.NodeRecord
+	(*PartitionRecord)(nil), // 10: epochkv.wire.PartitionRecord
+	(*RestoreState)(nil),    // 11: epochkv.wire.RestoreState
+	(*EpochInfo)(nil),       // 12: epochkv.wire.EpochInfo
+	(*Register)(nil),        // 13: epochkv.wire.Register
+	(*Exclusion)(nil),       // 14: epochkv.wire.Exclusion
+	(*NodeInfo)(nil),        // 15: epochkv.wire.NodeInfo
+	(*Departure)(nil),       // 16: epochkv.wire.Departure
+	(*PartitionInfo)(nil),   // 17: epochkv.wire.PartitionInfo
 }
 var file_internal_wire_command_proto_depIdxs = []int32{
 	3,  // 0: epochkv.wire.Command.registrations:type_name -> epochkv.wire.Registration
-	4,  // 1: epochkv.wire.Command.node_changes:type_name -> epochkv.wire.NodeChange
-	5,  // 2: epochkv.wire.Command.partition_changes:type_name -> epochkv.wire.PartitionChange
+	5,  // 1: epochkv.wire.Command.node_changes:type_name -> epochkv.wire.NodeChange
+	6,  // 2: epochkv.wire.Command.partition_changes:type_name -> epochkv.wire.PartitionChange
 	2,  // 3: epochkv.wire.Command.version_change:type_name -> epochkv.wire.VersionChange
-	10, // 4: epochkv.wire.Command.restore:type_name -> epochkv.wire.RestoreState
-	8,  // 5: epochkv.wire.Command.node_adoptions:type_name -> epochkv.wire.NodeRecord
+	11, // 4: epochkv.wire.Command.restore:type_name -> epochkv.wire.RestoreState
+	9,  // 5: epochkv.wire.Command.node_adoptions:type_name -> epochkv.wire.NodeRecord
 	1,  // 6: epochkv.wire.Command.adoptions:type_name -> epochkv.wire.Adoption
-	11, // 7: epochkv.wire.Adoption.active:type_name -> epochkv.wire.EpochInfo
-	12, // 8: epochkv.wire.Registration.register:type_name -> epochkv.wire.Register
-	11, // 9: epochkv.wire.PartitionChange.begin:type_name -> epochkv.wire.EpochInfo
-	6,  // 10: epochkv.wire.PartitionChange.plan:type_name -> epochkv.wire.Plan
-	13, // 11: epochkv.wire.PartitionChange.exclusion:type_name -> epochkv.wire.Exclusion
-	8,  // 12: epochkv.wire.ControlSnapshot.nodes:type_name -> epochkv.wire.NodeRecord
-	9,  // 13: epochkv.wire.ControlSnapshot.partitions:type_name -> epochkv.wire.PartitionRecord
-	10, // 14: epochkv.wire.ControlSnapshot.restore:type_name -> epochkv.wire.RestoreState
-	14, // 15: epochkv.wire.NodeRecord.info:type_name -> epochkv.wire.NodeInfo
-	15, // 16: epochkv.wire.NodeRecord.departures:type_name -> epochkv.wire.Departure
-	16, // 17: epochkv.wire.PartitionRecord.info:type_name -> epochkv.wire.PartitionInfo
-	6,  // 18: epochkv.wire.PartitionRecord.plan:type_name -> epochkv.wire.Plan
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	4,  // 7: epochkv.wire.Command.zone_changes:type_name -> epochkv.wire.ZoneChange
+	12, // 8: epochkv.wire.Adoption.active:type_name -> epochkv.wire.EpochInfo
+	13, // 9: epochkv.wire.Registration.register:type_name -> epochkv.wire.Register
+	12, // 10: epochkv.wire.PartitionChange.begin:type_name -> epochkv.wire.EpochInfo
+	7,  // 11: epochkv.wire.PartitionChange.plan:type_name -> epochkv.wire.Plan
+	14, // 12: epochkv.wire.PartitionChange.exclusion:type_name -> epochkv.wire.Exclusion
+	9,  // 13: epochkv.wire.ControlSnapshot.nodes:type_name -> epochkv.wire.NodeRecord
+	10, // 14: epochkv.wire.ControlSnapshot.partitions:type_name -> epochkv.wire.PartitionRecord
+	11, // 15: epochkv.wire.ControlSnapshot.restore:type_name -> epochkv.wire.RestoreState
+	15, // 16: epochkv.wire.NodeRecord.info:type_name -> epochkv.wire.NodeInfo
+	16, // 17: epochkv.wire.NodeRecord.departures:type_name -> epochkv.wire.Departure
+	17, // 18: epochkv.wire.PartitionRecord.info:type_name -> epochkv.wire.PartitionInfo
+	7,  // 19: epochkv.wire.PartitionRecord.plan:type_name -> epochkv.wire.Plan
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_command_proto_init() }
@@ -1158,7 +1236,7 @@ func file_internal_wire_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_command_proto_rawDesc), len(file_internal_wire_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

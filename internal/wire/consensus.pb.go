@@ -394,6 +394,8 @@ type ConsensusMessage struct {
 	// history_digest is that of the sender's ControlSnapshot at applied_index. Release 0.3.0 omits both.
 	AppliedIndex  uint64 `protobuf:"varint,11,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	HistoryDigest uint64 `protobuf:"fixed64,12,opt,name=history_digest,json=historyDigest,proto3" json:"history_digest,omitempty"`
+	// zone is the sender's --zone, and is only for GroupMemberStatus.
+	Zone          string `protobuf:"bytes,180,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,6 +505,13 @@ func (x *ConsensusMessage) GetHistoryDigest() uint64 {
 		return x.HistoryDigest
 	}
 	return 0
+}
+
+func (x *ConsensusMessage) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 // MemberGeneration counts the starts of a member that no marker vouched for.
@@ -1233,7 +1242,7 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"Membership\x12/\n" +
 	"\agenesis\x18\x01 \x01(\v2\x15.epochkv.wire.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"\xe1\x03\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"\xf6\x03\n" +
 	"\x10ConsensusMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12)\n" +
@@ -1247,7 +1256,8 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\x0fis_disk_stalled\x18\n" +
 	" \x01(\bR\risDiskStalled\x12#\n" +
 	"\rapplied_index\x18\v \x01(\x04R\fappliedIndex\x12%\n" +
-	"\x0ehistory_digest\x18\f \x01(\x06R\rhistoryDigestJ\x04\b\t\x10\n" +
+	"\x0ehistory_digest\x18\f \x01(\x06R\rhistoryDigest\x12\x13\n" +
+	"\x04zone\x18\xb4\x01 \x01(\tR\x04zoneJ\x04\b\t\x10\n" +
 	"\"B\n" +
 	"\x10MemberGeneration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +

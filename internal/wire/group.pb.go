@@ -373,6 +373,8 @@ type GroupMemberStatus struct {
 	IsLearner bool `protobuf:"varint,7,opt,name=is_learner,json=isLearner,proto3" json:"is_learner,omitempty"`
 	// is_disk_stalled is set if a write of the member had waited for 4 s at its last message.
 	IsDiskStalled bool `protobuf:"varint,8,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
+	// zone is empty if the member has none, or has sent the reporting one no message.
+	Zone          string `protobuf:"bytes,180,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,6 +465,13 @@ func (x *GroupMemberStatus) GetIsDiskStalled() bool {
 	return false
 }
 
+func (x *GroupMemberStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 var File_internal_wire_group_proto protoreflect.FileDescriptor
 
 const file_internal_wire_group_proto_rawDesc = "" +
@@ -495,7 +504,7 @@ const file_internal_wire_group_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x129\n" +
 	"\amembers\x18\x05 \x03(\v2\x1f.epochkv.wire.GroupMemberStatusR\amembers\x12\x1f\n" +
 	"\vwaiting_for\x18\x06 \x01(\tR\n" +
-	"waitingFor\"\xee\x01\n" +
+	"waitingFor\"\x83\x02\n" +
 	"\x11GroupMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -507,7 +516,8 @@ const file_internal_wire_group_proto_rawDesc = "" +
 	"silence_ms\x18\x06 \x01(\x04R\tsilenceMs\x12\x1d\n" +
 	"\n" +
 	"is_learner\x18\a \x01(\bR\tisLearner\x12&\n" +
-	"\x0fis_disk_stalled\x18\b \x01(\bR\risDiskStalled*\xfb\x01\n" +
+	"\x0fis_disk_stalled\x18\b \x01(\bR\risDiskStalled\x12\x13\n" +
+	"\x04zone\x18\xb4\x01 \x01(\tR\x04zone*\xfb\x01\n" +
 	"\x0eGroupOperation\x12\x1c\n" +
 	"\x18GROUP_OPERATION_DESCRIBE\x10\x00\x12\x1d\n" +
 	"\x19GROUP_OPERATION_BOOTSTRAP\x10\x01\x12\x17\n" +

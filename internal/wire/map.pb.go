@@ -352,8 +352,10 @@ type NodeInfo struct {
 	IsSecondhand bool `protobuf:"varint,11,opt,name=is_secondhand,json=isSecondhand,proto3" json:"is_secondhand,omitempty"`
 	// is_removal_adopted is set if the controller has the removal from a node. It may then lack the moves that preceded it.
 	IsRemovalAdopted bool `protobuf:"varint,12,opt,name=is_removal_adopted,json=isRemovalAdopted,proto3" json:"is_removal_adopted,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// zone is the failure domain above racks, or empty. It is set from cluster version 4 on.
+	Zone          string `protobuf:"bytes,180,opt,name=zone,proto3" json:"zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeInfo) Reset() {
@@ -468,6 +470,13 @@ func (x *NodeInfo) GetIsRemovalAdopted() bool {
 		return x.IsRemovalAdopted
 	}
 	return false
+}
+
+func (x *NodeInfo) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type PartitionInfo struct {
@@ -851,7 +860,7 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\arestore\x18\n" +
 	" \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x12\x1c\n" +
 	"\trecipient\x18\v \x01(\rR\trecipient\x12.\n" +
-	"\x13requests_disk_probe\x18\r \x01(\bR\x11requestsDiskProbeJ\x05\bn\x10\xc8\x01J\x04\b\f\x10\r\"\x85\x03\n" +
+	"\x13requests_disk_probe\x18\r \x01(\bR\x11requestsDiskProbeJ\x05\bn\x10\xc8\x01J\x04\b\f\x10\r\"\x9a\x03\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
@@ -868,7 +877,8 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\x0edrain_revision\x18\n" +
 	" \x01(\x04R\rdrainRevision\x12#\n" +
 	"\ris_secondhand\x18\v \x01(\bR\fisSecondhand\x12,\n" +
-	"\x12is_removal_adopted\x18\f \x01(\bR\x10isRemovalAdoptedJ\x05\bn\x10\xc8\x01\"\xc0\x02\n" +
+	"\x12is_removal_adopted\x18\f \x01(\bR\x10isRemovalAdopted\x12\x13\n" +
+	"\x04zone\x18\xb4\x01 \x01(\tR\x04zoneJ\x05\bn\x10\xb4\x01\"\xc0\x02\n" +
 	"\rPartitionInfo\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12/\n" +

@@ -40,7 +40,9 @@ type Register struct {
 	// logged_incarnation is the last one in the node's data directory, or 0. The controller's log omits it.
 	LoggedIncarnation uint64 `protobuf:"varint,8,opt,name=logged_incarnation,json=loggedIncarnation,proto3" json:"logged_incarnation,omitempty"`
 	// stored is the node's own record in its data directory, if any.
-	Stored        *NodeInfo `protobuf:"bytes,9,opt,name=stored,proto3" json:"stored,omitempty"`
+	Stored *NodeInfo `protobuf:"bytes,9,opt,name=stored,proto3" json:"stored,omitempty"`
+	// zone is as in Report.
+	Zone          string `protobuf:"bytes,180,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -136,6 +138,13 @@ func (x *Register) GetStored() *NodeInfo {
 		return x.Stored
 	}
 	return nil
+}
+
+func (x *Register) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type RegisterReply struct {
@@ -462,7 +471,7 @@ var File_internal_wire_registration_proto protoreflect.FileDescriptor
 
 const file_internal_wire_registration_proto_rawDesc = "" +
 	"\n" +
-	" internal/wire/registration.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a\x1binternal/wire/restore.proto\"\xd2\x02\n" +
+	" internal/wire/registration.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a\x1binternal/wire/restore.proto\"\xe7\x02\n" +
 	"\bRegister\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x14\n" +
@@ -472,7 +481,8 @@ const file_internal_wire_registration_proto_rawDesc = "" +
 	"\x16superseded_incarnation\x18\x06 \x01(\x04R\x15supersededIncarnation\x12.\n" +
 	"\x13max_cluster_version\x18\a \x01(\rR\x11maxClusterVersion\x12-\n" +
 	"\x12logged_incarnation\x18\b \x01(\x04R\x11loggedIncarnation\x12.\n" +
-	"\x06stored\x18\t \x01(\v2\x16.epochkv.wire.NodeInfoR\x06storedJ\x05\bn\x10\xc8\x01\"\xf9\x02\n" +
+	"\x06stored\x18\t \x01(\v2\x16.epochkv.wire.NodeInfoR\x06stored\x12\x13\n" +
+	"\x04zone\x18\xb4\x01 \x01(\tR\x04zoneJ\x05\bn\x10\xb4\x01\"\xf9\x02\n" +
 	"\rRegisterReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x12\n" +

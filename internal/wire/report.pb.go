@@ -127,8 +127,10 @@ type Report struct {
 	// departure_digest changes with the departures that the node has stored, and is 0 without any. They come with registry.
 	DepartureDigest uint64       `protobuf:"fixed64,27,opt,name=departure_digest,json=departureDigest,proto3" json:"departure_digest,omitempty"`
 	Departures      []*Departure `protobuf:"bytes,28,rep,name=departures,proto3" json:"departures,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// zone is the node's --zone. The leader records it from cluster version 4 on.
+	Zone          string `protobuf:"bytes,180,opt,name=zone,proto3" json:"zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -327,6 +329,13 @@ func (x *Report) GetDepartures() []*Departure {
 		return x.Departures
 	}
 	return nil
+}
+
+func (x *Report) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 // Responsiveness describes a node's delays: round trips to its median peer, its pauses, and its queue under overload.
@@ -656,7 +665,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\"\xb2\b\n" +
+	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\"\xc7\b\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
@@ -687,9 +696,10 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x10departure_digest\x18\x1b \x01(\x06R\x0fdepartureDigest\x127\n" +
 	"\n" +
 	"departures\x18\x1c \x03(\v2\x17.epochkv.wire.DepartureR\n" +
-	"departuresB\x12\n" +
+	"departures\x12\x13\n" +
+	"\x04zone\x18\xb4\x01 \x01(\tR\x04zoneB\x12\n" +
 	"\x10_probed_revisionB\x0f\n" +
-	"\r_wall_time_usJ\x05\bn\x10\xc8\x01J\x04\b\x12\x10\x13\"\xb7\x01\n" +
+	"\r_wall_time_usJ\x05\bn\x10\xb4\x01J\x04\b\x12\x10\x13\"\xb7\x01\n" +
 	"\x0eResponsiveness\x12,\n" +
 	"\x12sustained_delay_us\x18\x01 \x01(\x04R\x10sustainedDelayUs\x12\"\n" +
 	"\rpeak_delay_us\x18\x02 \x01(\x04R\vpeakDelayUs\x12#\n" +

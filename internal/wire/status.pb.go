@@ -393,7 +393,8 @@ type NodeStatus struct {
 	// probed_revision is a Raft index after which the node has begun and completed a log write.
 	ProbedRevision *uint64 `protobuf:"varint,19,opt,name=probed_revision,json=probedRevision,proto3,oneof" json:"probed_revision,omitempty"`
 	// is_ahead_of_map is set if the node's report shows a partition or an epoch that the controller has yet to adopt.
-	IsAheadOfMap  bool `protobuf:"varint,20,opt,name=is_ahead_of_map,json=isAheadOfMap,proto3" json:"is_ahead_of_map,omitempty"`
+	IsAheadOfMap  bool   `protobuf:"varint,20,opt,name=is_ahead_of_map,json=isAheadOfMap,proto3" json:"is_ahead_of_map,omitempty"`
+	Zone          string `protobuf:"bytes,180,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,6 +567,13 @@ func (x *NodeStatus) GetIsAheadOfMap() bool {
 		return x.IsAheadOfMap
 	}
 	return false
+}
+
+func (x *NodeStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type PartitionStatus struct {
@@ -815,7 +823,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\x0eprevious_owner\x18\x03 \x01(\tR\rpreviousOwner\x12\x14\n" +
 	"\x05owner\x18\x04 \x01(\tR\x05owner\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x15\n" +
-	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\"\x9d\x05\n" +
+	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\"\xb2\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -844,7 +852,8 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\vis_retiring\x18\x12 \x01(\bR\n" +
 	"isRetiring\x12,\n" +
 	"\x0fprobed_revision\x18\x13 \x01(\x04H\x00R\x0eprobedRevision\x88\x01\x01\x12%\n" +
-	"\x0fis_ahead_of_map\x18\x14 \x01(\bR\fisAheadOfMapB\x12\n" +
+	"\x0fis_ahead_of_map\x18\x14 \x01(\bR\fisAheadOfMap\x12\x13\n" +
+	"\x04zone\x18\xb4\x01 \x01(\tR\x04zoneB\x12\n" +
 	"\x10_probed_revision\"\xc2\x03\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +

@@ -101,7 +101,7 @@ func (s *statusReporter) newNodesReply(nodes ...*state.Node) *wire.AdminReply {
 	reply := &wire.AdminReply{}
 	for _, n := range nodes {
 		status := &wire.NodeStatus{
-			Name: n.Info.Name, Rack: n.Rack, Machine: n.Machine, Address: n.Info.Address, HttpAddress: n.HttpAddress,
+			Name: n.Info.Name, Zone: n.Info.Zone, Rack: n.Rack, Machine: n.Machine, Address: n.Info.Address, HttpAddress: n.HttpAddress,
 			Incarnation: n.Info.Incarnation, State: s.health.DescribeNodeState(n),
 			IsDraining: n.IsDraining, IsRetiring: n.IsRetiring, IsRemoved: n.Info.IsRemoved,
 			OwnerCount:  uint32(state.CountFunc(n.Partitions, func(p *state.Partition) bool { return p.Info.Active.GetOwner() == n.Info.Node })),

@@ -18,8 +18,8 @@ const CopyCount = 3
 
 // Node describes a storage node.
 type Node struct {
-	ID            ids.Node
-	Rack, Machine string
+	ID                  ids.Node
+	Zone, Rack, Machine string
 	// IsEligible is set if the node may receive copies and ownership.
 	IsEligible bool
 	// OwnerLimit, unless it is 0, is the owner count up to which handovers may bring the node.
@@ -56,9 +56,9 @@ type Move struct {
 
 type node struct {
 	Node
-	// rack and machine number the failure domains.
-	rack, machine int
-	copyCount     int
+	// zone, rack and machine number the failure domains. Racks of different zones differ, whatever their names.
+	zone, rack, machine int
+	copyCount           int
 	// rank orders nodes with equal copy counts. It is a hash of the ID and that count, so that the same nodes do not
 	// end up together again and again.
 	rank       uint64
@@ -83,8 +83,8 @@ type Cluster struct {
 	partitionByID map[routing.Partition]*partition
 	// eligible holds the eligible nodes by rising copy count, and eligibleByRack holds them by rack first.
 	eligible, eligibleByRack *btree.BTreeG[*node]
-	// rackCount and machineCount count the failure domains that have an eligible node.
-	rackCount, machineCount int
+	// zoneCount, rackCount and machineCount count the failure domains that have an eligible node.
+	zoneCount, rackCount, machineCount int
 }
 
 // NewCluster returns a model. nodes must include every member of partitions.
@@ -116,24 +116,34 @@ func hasFewerCopies(a, b *node) bool {
 }
 
 func (c *Cluster) addNodes(nodes []Node) {
-	racks, machines := map[string]int{}, map[string]int{}
-	eligibleRacks, eligibleMachines := map[int]bool{}, map[int]bool{}
+	zones, racks, machines := map[string]int{}, map[[2]string]int{}, map[string]int{}
+	eligibleZones, eligibleRacks, eligibleMachines := map[int]bool{}, map[int]bool{}, map[int]bool{}
+	hasAllZones := !slices.ContainsFunc(nodes, func(n Node) bool { return n.IsEligible && n.Zone == "" })
 	for index, description := range nodes {
-		n := &node{Node: description, rack: internName(racks, description.Rack), machine: -1 - index}
+		// A node without a zone shares none, so a rolling restart that adds the zones moves no copy needlessly.
+		n := &node{Node: description, zone: -1 - index, machine: -1 - index}
+		if n.Zone != "" {
+			n.zone = internName(zones, n.Zone)
+		}
+		rackName := [2]string{n.Rack}
+		if hasAllZones {
+			rackName[1] = n.Zone
+		}
+		n.rack = internName(racks, rackName)
 		n.load = n.ReplicaLoad
 		if n.Machine != "" {
 			n.machine = internName(machines, n.Machine)
 		}
 		if n.IsEligible {
-			eligibleRacks[n.rack], eligibleMachines[n.machine] = true, true
+			eligibleZones[n.zone], eligibleRacks[n.rack], eligibleMachines[n.machine] = true, true, true
 		}
 		c.nodes = append(c.nodes, n)
 		c.nodesByID[n.ID] = n
 	}
-	c.rackCount, c.machineCount = len(eligibleRacks), len(eligibleMachines)
+	c.zoneCount, c.rackCount, c.machineCount = len(eligibleZones), len(eligibleRacks), len(eligibleMachines)
 }
 
-func internName(numbers map[string]int, name string) int {
+func internName[Name comparable](numbers map[Name]int, name Name) int {
 	number, exists := numbers[name]
 	if !exists {
 		number = len(numbers)

@@ -9,20 +9,23 @@ import (
 )
 
 const (
-	// machineConflict outweighs all three pairs of members sharing a rack.
-	machineConflict = 4
+	// zoneConflict outweighs all three pairs of members sharing a rack, and machineConflict all of them sharing both.
+	zoneConflict, machineConflict = 4, 16
 	// candidateCount is the number of least-loaded nodes that a search compares.
 	candidateCount = 16
 	// maxFailedSearches bounds RestoreDiversity where racks and machines cannot both be distinct.
 	maxFailedSearches = 64
 )
 
-// getConflict returns the penalty for n sharing a partition with others: 1 a rack, and machineConflict a machine.
+// getConflict returns the penalty for n sharing a partition with others: 1 a rack, and more a zone or a machine.
 func getConflict(n *node, others []*node) int {
 	conflict := 0
 	for _, other := range others {
 		if n.rack == other.rack {
 			conflict++
+		}
+		if n.zone == other.zone {
+			conflict += zoneConflict
 		}
 		if n.machine == other.machine {
 			conflict += machineConflict
@@ -47,7 +50,7 @@ func (c *Cluster) getMinConflict(memberCount int) int {
 		}
 		return max(memberCount-domainCount, 0)
 	}
-	return countPairs(c.rackCount) + machineConflict*countPairs(c.machineCount)
+	return countPairs(c.rackCount) + zoneConflict*countPairs(c.zoneCount) + machineConflict*countPairs(c.machineCount)
 }
 
 // findMember returns the best eligible node to join kept, other than excluded, or nil. It minimizes, in this order:

@@ -65,7 +65,8 @@ func (c *planning) describeNodes(isEligible func(*state.Node) bool) []placement.
 	nodes := make([]placement.Node, len(c.Nodes))
 	for index, n := range c.Nodes {
 		nodes[index] = placement.Node{
-			ID: ids.Node(n.Info.Node), Rack: n.Rack, Machine: n.Machine, IsEligible: isEligible(n), OwnerLimit: c.getOwnerLimit(n),
+			ID: ids.Node(n.Info.Node), Zone: n.Info.Zone, Rack: n.Rack, Machine: n.Machine,
+			IsEligible: isEligible(n), OwnerLimit: c.getOwnerLimit(n),
 			ReplicaLoad: c.GetPlanning(n).replicaLoad, IsBusy: c.GetPlanning(n).isBusy, CutPeers: c.health.ListCutPeers(n),
 		}
 	}

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/ids"
@@ -87,6 +88,17 @@ func (b *Proposer) ProposeNodeChange(n *state.Node, change *wire.NodeChange) err
 	command.NodeChanges = append(command.NodeChanges, change)
 	b.logger.Info("changing node", "node", n.Info.Name, "draining", change.IsDraining, "removed", change.IsRemoved, "lost", change.IsLost)
 	return ErrNotYet
+}
+
+// ProposeZone records zone for n, unless the registry has it. A node can register with a zone below cluster version 4.
+func (b *Proposer) ProposeZone(n *state.Node, zone string) {
+	if zone == n.Info.Zone || b.ClusterVersion < ids.ClusterVersion4 || b.GetPlanning(n).IsProposed {
+		return
+	}
+	b.GetPlanning(n).IsProposed = true
+	command := b.GetCommand()
+	command.ZoneChanges = append(command.ZoneChanges,
+		&wire.ZoneChange{Node: n.Info.Node, Incarnation: n.Info.Incarnation, Zone: strings.Clone(zone)})
 }
 
 // ErrNotYet makes an administrative call wait. Calls are idempotent, so a waiting one is executed again in each Flush

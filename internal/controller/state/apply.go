@@ -77,6 +77,9 @@ func (s *State) Apply(index uint64, command []byte) error {
 	for _, change := range decoded.NodeChanges {
 		s.applyNodeChange(change)
 	}
+	for _, change := range decoded.ZoneChanges {
+		s.applyZoneChange(change)
+	}
 	for _, adoption := range decoded.Adoptions {
 		s.applyAdoption(routing.Partition(adoption.Partition), adoption)
 	}

@@ -34,6 +34,15 @@ func (s *State) applyNodeChange(change *wire.NodeChange) {
 	}
 }
 
+func (s *State) applyZoneChange(change *wire.ZoneChange) {
+	n := s.GetNode(change.Node)
+	s.observer.OnNodeChangeCommitted(n)
+	if n.Info.Incarnation == change.Incarnation && !n.Info.IsRemoved {
+		n.Info.Zone = change.Zone
+		s.publishNode(n)
+	}
+}
+
 func (s *State) countRemoval(n *Node) {
 	n.Departures = nil // A removed node never registers again.
 	s.RemovedCount++
@@ -116,6 +125,9 @@ func (s *State) startIncarnation(n *Node, registration *wire.Registration) {
 	}
 	s.setProcess(n, s.Revision, registration.Address)
 	n.Nonce, n.Rack, n.Machine, n.HttpAddress = register.Nonce, register.Rack, register.Machine, register.HttpAddress
+	if s.ClusterVersion >= ids.ClusterVersion4 {
+		n.Info.Zone = register.Zone
+	}
 	s.ApplyCounters.Registrations++
 	s.publishNode(n)
 	s.observer.OnIncarnationStarted(n)

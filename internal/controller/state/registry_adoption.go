@@ -80,7 +80,7 @@ func (s *State) adoptNode(record *wire.NodeRecord) {
 	if n.lacksProcess(record) {
 		s.setProcess(n, info.Incarnation, info.Address)
 		n.Nonce, n.Rack, n.Machine, n.HttpAddress = record.Nonce, record.Rack, record.Machine, record.HttpAddress
-		n.PreviousIncarnation = 0
+		n.PreviousIncarnation, n.Info.Zone = 0, info.Zone
 	}
 	if info.IsRemoved && !n.Info.IsRemoved {
 		n.Info.IsRemoved, n.IsLost, n.IsDraining, n.IsRetiring = true, info.IsLost, false, false

@@ -46,7 +46,7 @@ func (r *run) startPeak(zoneCount int) *peak {
 	p := &peak{zones: zones, nodeCores: slices.Concat(layout.zoneCores[:zoneCount]...)}
 
 	s := setup{Layout: localcluster.GetDefaultLayout(), hasNoProxies: true}
-	s.NodeCount, s.RackCount, s.UsesTLS = zoneCount*layout.nodesPerZone, zoneCount, true
+	s.NodeCount, s.ZoneCount, s.RackCount, s.UsesTLS = zoneCount*layout.nodesPerZone, zoneCount, zoneCount, true
 	s.PartitionCount = chooseForm(r, widePartitionCount/4, widePartitionCount)
 	for zone := range zonenet.Site(zoneCount) {
 		s.rackHosts = append(s.rackHosts, (zone + 1).GetHost())
@@ -57,6 +57,9 @@ func (r *run) startPeak(zoneCount int) *peak {
 			indexInZone := (getProcessNumber(*process) - 1) / zoneCount
 			cores = []int{layout.zoneCores[zone-1][indexInZone%len(layout.zoneCores[zone-1])]}
 		}
+		// Release 0.3.0 ignores the variable, and would reject the flag. It takes each zone for a rack.
+		process.Command = slices.DeleteFunc(process.Command, func(argument string) bool { return argument == "--zone="+process.Zone })
+		process.Environment = append(process.Environment, "EPOCHKV_ZONE="+process.Zone)
 		return zones.WrapCommand(zone, confineCommand(cores, append(process.Command, "--log-format=json")...)...)
 	}
 	r.peak = p
@@ -68,9 +71,9 @@ func (r *run) startPeak(zoneCount int) *peak {
 	return p
 }
 
-// getZone returns the zone of a process in the rack r1, r2 or r3.
+// getZone returns the zone of a process in z1, z2 or z3.
 func getZone(process localcluster.Process) zonenet.Site {
-	number, _ := strconv.Atoi(process.Rack[1:])
+	number, _ := strconv.Atoi(process.Zone[1:])
 	return zonenet.Site(number)
 }
 

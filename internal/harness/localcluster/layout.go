@@ -26,6 +26,8 @@ type Layout struct {
 	NodeCount       int `json:"nodes"`
 	RackCount       int `json:"racks"`
 	PartitionCount  int `json:"partitions"`
+	// ZoneCount is 0 for a cluster without zones.
+	ZoneCount int `json:"zones,omitempty"`
 	// BasePort starts a block of ports: the nodes' native ports, their HTTP ports, and the same for the controllers.
 	// 0 selects a free block.
 	BasePort int `json:"base_port"`
@@ -47,6 +49,8 @@ func (l Layout) Validate() error {
 		return fmt.Errorf("%d nodes: expected 3 to %d, because each partition has three copies", l.NodeCount, maxNodeCount)
 	case l.RackCount < 1:
 		return fmt.Errorf("%d racks: expected at least 1", l.RackCount)
+	case l.ZoneCount < 0 || l.ZoneCount > l.NodeCount:
+		return fmt.Errorf("%d zones: expected 0 to %d, the number of nodes", l.ZoneCount, l.NodeCount)
 	case l.PartitionCount < 1:
 		return fmt.Errorf("%d partitions: expected at least 1", l.PartitionCount)
 	case l.BasePort < 0 || l.BasePort > maxPort+1-l.countPorts():
@@ -65,6 +69,7 @@ func (l Layout) getAddress(host string, portOffset int) string {
 type Process struct {
 	ID   string `json:"id"`
 	Role string `json:"role"`
+	Zone string `json:"zone,omitempty"`
 	Rack string `json:"rack"`
 	PID  int    `json:"pid"`
 	// Address is the advertised address of the native protocol.
@@ -81,7 +86,7 @@ type Process struct {
 }
 
 // listProcesses returns the controller members c1, c2, ... and the nodes n1, n2, ..., without their commands.
-// The members of each role take the racks r1, r2, ... in turn.
+// The members of each role take the racks r1, r2, ... in turn, and the zones z1, z2, ... likewise.
 func (l Layout) listProcesses(directory string, rackHosts []string) []Process {
 	var processes []Process
 	addRole := func(role string, count, portOffset int) {
@@ -90,9 +95,14 @@ func (l Layout) listProcesses(directory string, rackHosts []string) []Process {
 			if rackHosts != nil {
 				host = rackHosts[index%l.RackCount]
 			}
+			zone := ""
+			if l.ZoneCount > 0 {
+				zone = "z" + strconv.Itoa(index%l.ZoneCount+1)
+			}
 			processes = append(processes, Process{
 				ID:            id,
 				Role:          role,
+				Zone:          zone,
 				Rack:          "r" + strconv.Itoa(index%l.RackCount+1),
 				Address:       l.getAddress(host, portOffset+index),
 				ListenAddress: l.getAddress(host, portOffset+index),
@@ -113,6 +123,9 @@ func buildCommand(executable string, process Process, processes []Process) []str
 		"--listen", process.ListenAddress, "--http-listen", process.HTTPAddress, "--unsafe-volatile-storage"}
 	if process.Address != process.ListenAddress {
 		command = append(command, "--advertise", process.Address)
+	}
+	if process.Zone != "" {
+		command = append(command, "--zone="+process.Zone)
 	}
 	var peers []string
 	for _, peer := range processes {

@@ -14,9 +14,11 @@ const maxClockDrift = 0.0049
 // config holds the parameters of one run.
 type config struct {
 	controllerCount, nodeCount, rackCount, partitionCount int
-	nodeTuning                                            node.Tuning
-	controllerTuning                                      controller.Tuning
-	policy                                                fsm.Policy
+	// zoneCount is 0 for a cluster without zones.
+	zoneCount        int
+	nodeTuning       node.Tuning
+	controllerTuning controller.Tuning
+	policy           fsm.Policy
 
 	// diskQuotaBytes and memoryQuotaBytes are those of each node that starts, or 0.
 	diskQuotaBytes, memoryQuotaBytes int64

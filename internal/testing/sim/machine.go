@@ -20,9 +20,9 @@ const indefinitely = 1000 * time.Hour
 // machine has a disk and an address, and runs a node or a controller member.
 type machine struct {
 	endpoint
-	simulation    *simulation
-	address, rack string
-	isController  bool
+	simulation          *simulation
+	address, zone, rack string
+	isController        bool
 	// process is nil while none runs.
 	process *process
 	// stopCount identifies the latest stop, whose restart is the one that counts.
@@ -53,12 +53,17 @@ type machine struct {
 
 func (s *simulation) addMachine(isController bool) *machine {
 	m := &machine{simulation: s, isController: isController, disk: vfs.NewMemory(s.random)}
+	index := len(s.nodes)
 	if isController {
+		index = len(s.controllers)
 		m.endpoint = newEndpoint(fmt.Sprintf("c%d", len(s.controllers)+1))
 		s.controllers = append(s.controllers, m)
 	} else {
 		m.endpoint, m.rack = newEndpoint(fmt.Sprintf("n%d", len(s.nodes)+1)), fmt.Sprintf("r%d", len(s.nodes)%s.config.rackCount+1)
 		s.nodes = append(s.nodes, m)
+	}
+	if s.config.zoneCount > 0 {
+		m.zone = fmt.Sprintf("z%d", index%s.config.zoneCount+1)
 	}
 	m.address = m.name + ":1"
 	s.machines, s.machinesByAddress[m.address] = append(s.machines, m), m
@@ -121,14 +126,14 @@ func (p *process) createProgram() (err error) {
 	p.configuredControllers = controllers
 	if !m.isController {
 		return p.createNode(node.Config{
-			Name: m.name, Rack: m.rack, Machine: m.name, Address: m.address, Controllers: listAddresses(controllers),
+			Name: m.name, Zone: m.zone, Rack: m.rack, Machine: m.name, Address: m.address, Controllers: listAddresses(controllers),
 			FS: m.disk, Marker: &m.marker, Nonce: s.random.Uint64(), Logger: logger, Tuning: s.config.nodeTuning,
 			UsesReadLeases: s.config.usesReadLeases, DiskQuotaBytes: s.config.diskQuotaBytes, MemoryQuotaBytes: s.config.memoryQuotaBytes,
 			ReadWallClock: s.readWallClock,
 		})
 	}
 	config := controller.Config{
-		Name: m.name, Address: m.address, FS: m.disk, Marker: &m.marker, Nonce: s.random.Uint64(), Logger: logger,
+		Name: m.name, Zone: m.zone, Address: m.address, FS: m.disk, Marker: &m.marker, Nonce: s.random.Uint64(), Logger: logger,
 		Policy: s.config.policy, Tuning: s.config.controllerTuning,
 	}
 	for _, peer := range controllers {

@@ -74,7 +74,8 @@ type peak struct {
 // startPeak starts a cluster in usedZoneCount zones, and adds clients for survivingZoneCount of them. Nothing costs CPU time yet.
 func (s *simulation) startPeak(options peakOptions, usedZoneCount, survivingZoneCount int) *peak {
 	c, scale := &s.config, func(value int) int { return int(float64(value) / max(options.slowdown, 1)) }
-	c.nodeCount, c.rackCount, c.partitionCount = usedZoneCount*options.nodesPerZone, usedZoneCount, options.partitionCount
+	c.nodeCount, c.partitionCount = usedZoneCount*options.nodesPerZone, options.partitionCount
+	c.zoneCount, c.rackCount = usedZoneCount, usedZoneCount
 	c.clientCount, c.workerCount, c.latency, c.diskLatency = 0, 0, 100*time.Microsecond, 400*time.Microsecond
 	c.maxDrift, c.strandDelayProbability = 0, 0
 	// The defaults that are amounts of data or of requests shrink with the load.
