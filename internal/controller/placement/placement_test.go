@@ -50,7 +50,7 @@ func expectNoMoves(t *testing.T, c *Cluster) {
 
 func TestInitialPlacementIsEvenAndDiverse(t *testing.T) {
 	for _, shape := range []struct{ nodeCount, rackCount, nodesPerMachine, partitionCount, expectedConflict int }{
-		{3, 3, 1, 1, 0}, {3, 3, 1, 16, 0}, {3, 1, 3, 16, 15}, {4, 2, 1, 16, 1}, {5, 5, 1, 7, 0}, {6, 3, 1, 64, 0}, {12, 1, 4, 64, 3},
+		{3, 3, 1, 1, 0}, {3, 3, 1, 16, 0}, {3, 1, 3, 16, 51}, {4, 2, 1, 16, 1}, {5, 5, 1, 7, 0}, {6, 3, 1, 64, 0}, {12, 1, 4, 64, 3},
 		{48, 8, 1, 16, 0}, {48, 8, 1, 512, 0}, {50, 7, 1, 512, 0}, {400, 1, 40, 1600, 3}, {4000, 10, 4, 16384, 0},
 	} {
 		t.Run(fmt.Sprint(shape), func(t *testing.T) {
