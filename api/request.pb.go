@@ -164,9 +164,11 @@ type Request struct {
 	// seen_version. An owner of release 0.3.0 answers INVALID.
 	IsOrdered bool `protobuf:"varint,52,opt,name=is_ordered,json=isOrdered,proto3" json:"is_ordered,omitempty"`
 	// is_immediate states that the holder of a LEASE_REVOKE is dead, so that the key is free at once.
-	IsImmediate   bool `protobuf:"varint,56,opt,name=is_immediate,json=isImmediate,proto3" json:"is_immediate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsImmediate bool `protobuf:"varint,56,opt,name=is_immediate,json=isImmediate,proto3" json:"is_immediate,omitempty"`
+	// requested_class lowers the class that the operation has. It cannot raise it. It needs protocol version 3.
+	RequestedClass RequestClass `protobuf:"varint,110,opt,name=requested_class,json=requestedClass,proto3,enum=epochkv.v1.RequestClass" json:"requested_class,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -507,6 +509,13 @@ func (x *Request) GetIsImmediate() bool {
 	return false
 }
 
+func (x *Request) GetRequestedClass() RequestClass {
+	if x != nil {
+		return x.RequestedClass
+	}
+	return RequestClass_REQUEST_CLASS_RENEWAL
+}
+
 type Response struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	CallId uint64                 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
@@ -565,8 +574,11 @@ type Response struct {
 	// failed_operation_number comes with a transaction's LEASE_HELD or LEASE_LOST. It is the index, plus 1, of the
 	// operation that lacks its key's current token.
 	FailedOperationNumber uint32 `protobuf:"varint,37,opt,name=failed_operation_number,json=failedOperationNumber,proto3" json:"failed_operation_number,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// window, if not 0, bounds the unanswered requests of this one's class that the client should have at this node.
+	// It replaces the last value. docs/internals/load-control.md has the rules.
+	Window        uint32 `protobuf:"varint,110,opt,name=window,proto3" json:"window,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -823,12 +835,19 @@ func (x *Response) GetFailedOperationNumber() uint32 {
 	return 0
 }
 
+func (x *Response) GetWindow() uint32 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
 var File_api_request_proto protoreflect.FileDescriptor
 
 const file_api_request_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/request.proto\x12\n" +
-	"epochkv.v1\x1a\x14api/connection.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x16api/subscription.proto\x1a\x11api/traffic.proto\"\x85\f\n" +
+	"epochkv.v1\x1a\x14api/connection.proto\x1a\x0eapi/flow.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x16api/subscription.proto\x1a\x11api/traffic.proto\"\xc8\f\n" +
 	"\aRequest\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x15.epochkv.v1.OperationR\toperation\x12\x1d\n" +
@@ -882,8 +901,10 @@ const file_api_request_proto_rawDesc = "" +
 	"\x0elease_delay_ms\x187 \x01(\x04H\x00R\fleaseDelayMs\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"is_ordered\x184 \x01(\bR\tisOrdered\x12!\n" +
-	"\fis_immediate\x188 \x01(\bR\visImmediateB\x11\n" +
-	"\x0f_lease_delay_msJ\x05\bn\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b2\x103J\x04\b3\x104\"\xfe\t\n" +
+	"\fis_immediate\x188 \x01(\bR\visImmediate\x12A\n" +
+	"\x0frequested_class\x18n \x01(\x0e2\x18.epochkv.v1.RequestClassR\x0erequestedClassB\x11\n" +
+	"\x0f_lease_delay_msJ\x05\bx\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b2\x103J\x04\b3\x104\"\x96\n" +
+	"\n" +
 	"\bResponse\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12*\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x12.epochkv.v1.StatusR\x06status\x12\x14\n" +
@@ -922,7 +943,8 @@ const file_api_request_proto_rawDesc = "" +
 	"\vbatch_limit\x18# \x01(\rR\n" +
 	"batchLimit\x121\n" +
 	"\x15is_seen_version_stale\x18$ \x01(\bR\x12isSeenVersionStale\x126\n" +
-	"\x17failed_operation_number\x18% \x01(\rR\x15failedOperationNumberJ\x05\bn\x10\xc8\x01*\x82\x01\n" +
+	"\x17failed_operation_number\x18% \x01(\rR\x15failedOperationNumber\x12\x16\n" +
+	"\x06window\x18n \x01(\rR\x06windowJ\x05\bx\x10\xc8\x01*\x82\x01\n" +
 	"\bListKind\x12\x12\n" +
 	"\x0eLIST_KIND_KEYS\x10\x00\x12\x14\n" +
 	"\x10LIST_KIND_LEASES\x10\x01\x12\x14\n" +
@@ -951,35 +973,37 @@ var file_api_request_proto_goTypes = []any{
 	(Operation)(0),             // 3: epochkv.v1.Operation
 	(*Transaction)(nil),        // 4: epochkv.v1.Transaction
 	(*Subscription)(nil),       // 5: epochkv.v1.Subscription
-	(Status)(0),                // 6: epochkv.v1.Status
-	(*Record)(nil),             // 7: epochkv.v1.Record
-	(*Event)(nil),              // 8: epochkv.v1.Event
-	(*Route)(nil),              // 9: epochkv.v1.Route
-	(*Greeting)(nil),           // 10: epochkv.v1.Greeting
-	(*SubscriptionUpdate)(nil), // 11: epochkv.v1.SubscriptionUpdate
-	(*LeaseTimes)(nil),         // 12: epochkv.v1.LeaseTimes
-	(*Traffic)(nil),            // 13: epochkv.v1.Traffic
-	(*RouteChanges)(nil),       // 14: epochkv.v1.RouteChanges
+	(RequestClass)(0),          // 6: epochkv.v1.RequestClass
+	(Status)(0),                // 7: epochkv.v1.Status
+	(*Record)(nil),             // 8: epochkv.v1.Record
+	(*Event)(nil),              // 9: epochkv.v1.Event
+	(*Route)(nil),              // 10: epochkv.v1.Route
+	(*Greeting)(nil),           // 11: epochkv.v1.Greeting
+	(*SubscriptionUpdate)(nil), // 12: epochkv.v1.SubscriptionUpdate
+	(*LeaseTimes)(nil),         // 13: epochkv.v1.LeaseTimes
+	(*Traffic)(nil),            // 14: epochkv.v1.Traffic
+	(*RouteChanges)(nil),       // 15: epochkv.v1.RouteChanges
 }
 var file_api_request_proto_depIdxs = []int32{
 	3,  // 0: epochkv.v1.Request.operation:type_name -> epochkv.v1.Operation
 	4,  // 1: epochkv.v1.Request.transaction:type_name -> epochkv.v1.Transaction
 	5,  // 2: epochkv.v1.Request.subscription:type_name -> epochkv.v1.Subscription
 	0,  // 3: epochkv.v1.Request.list_kind:type_name -> epochkv.v1.ListKind
-	6,  // 4: epochkv.v1.Response.status:type_name -> epochkv.v1.Status
-	7,  // 5: epochkv.v1.Response.records:type_name -> epochkv.v1.Record
-	8,  // 6: epochkv.v1.Response.events:type_name -> epochkv.v1.Event
-	9,  // 7: epochkv.v1.Response.routes:type_name -> epochkv.v1.Route
-	10, // 8: epochkv.v1.Response.greeting:type_name -> epochkv.v1.Greeting
-	11, // 9: epochkv.v1.Response.subscription_update:type_name -> epochkv.v1.SubscriptionUpdate
-	12, // 10: epochkv.v1.Response.lease_times:type_name -> epochkv.v1.LeaseTimes
-	13, // 11: epochkv.v1.Response.traffic:type_name -> epochkv.v1.Traffic
-	14, // 12: epochkv.v1.Response.route_changes:type_name -> epochkv.v1.RouteChanges
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	6,  // 4: epochkv.v1.Request.requested_class:type_name -> epochkv.v1.RequestClass
+	7,  // 5: epochkv.v1.Response.status:type_name -> epochkv.v1.Status
+	8,  // 6: epochkv.v1.Response.records:type_name -> epochkv.v1.Record
+	9,  // 7: epochkv.v1.Response.events:type_name -> epochkv.v1.Event
+	10, // 8: epochkv.v1.Response.routes:type_name -> epochkv.v1.Route
+	11, // 9: epochkv.v1.Response.greeting:type_name -> epochkv.v1.Greeting
+	12, // 10: epochkv.v1.Response.subscription_update:type_name -> epochkv.v1.SubscriptionUpdate
+	13, // 11: epochkv.v1.Response.lease_times:type_name -> epochkv.v1.LeaseTimes
+	14, // 12: epochkv.v1.Response.traffic:type_name -> epochkv.v1.Traffic
+	15, // 13: epochkv.v1.Response.route_changes:type_name -> epochkv.v1.RouteChanges
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_request_proto_init() }
@@ -988,6 +1012,7 @@ func file_api_request_proto_init() {
 		return
 	}
 	file_api_connection_proto_init()
+	file_api_flow_proto_init()
 	file_api_protocol_proto_init()
 	file_api_route_proto_init()
 	file_api_subscription_proto_init()

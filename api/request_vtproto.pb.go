@@ -63,6 +63,7 @@ func (m *Request) CloneVT() *Request {
 	r.IdempotencyHash = m.IdempotencyHash
 	r.IsOrdered = m.IsOrdered
 	r.IsImmediate = m.IsImmediate
+	r.RequestedClass = m.RequestedClass
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -137,6 +138,7 @@ func (m *Response) CloneVT() *Response {
 	r.BatchLimit = m.BatchLimit
 	r.IsSeenVersionStale = m.IsSeenVersionStale
 	r.FailedOperationNumber = m.FailedOperationNumber
+	r.Window = m.Window
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -338,6 +340,9 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.IsImmediate != that.IsImmediate {
 		return false
 	}
+	if this.RequestedClass != that.RequestedClass {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -504,6 +509,9 @@ func (this *Response) EqualVT(that *Response) bool {
 	if this.FailedOperationNumber != that.FailedOperationNumber {
 		return false
 	}
+	if this.Window != that.Window {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -543,6 +551,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequestedClass != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestedClass))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.IsImmediate {
 		i--
@@ -953,6 +968,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Window != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Window))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.FailedOperationNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedOperationNumber))
@@ -1385,6 +1407,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.IsImmediate {
 		n += 3
 	}
+	if m.RequestedClass != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestedClass))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1512,6 +1537,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.FailedOperationNumber != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailedOperationNumber))
+	}
+	if m.Window != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Window))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2494,6 +2522,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsImmediate = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedClass", wireType)
+			}
+			m.RequestedClass = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestedClass |= RequestClass(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3421,6 +3468,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FailedOperationNumber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Window", wireType)
+			}
+			m.Window = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Window |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4409,6 +4475,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsImmediate = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedClass", wireType)
+			}
+			m.RequestedClass = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestedClass |= RequestClass(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5331,6 +5416,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FailedOperationNumber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Window", wireType)
+			}
+			m.Window = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Window |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

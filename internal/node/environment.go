@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/node/admission"
 	"github.com/epochkv/epochkv/internal/replication"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -38,6 +39,9 @@ type nodeIdentity struct {
 	clusterVersion ids.ClusterVersion
 	// restore is nil unless the cluster was bootstrapped to await one.
 	restore *wire.RestoreState
+
+	// background tells snapshots, catch-up, expiry and other deferrable work when to run.
+	background admission.BackgroundShare
 
 	isStopped atomic.Bool
 	// hasSpaceError is set if a disk job has failed with ENOSPC since the last checkDiskSpace.

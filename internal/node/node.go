@@ -182,8 +182,10 @@ func (n *Node) Tick() {
 
 // tickShards advances their admission, and returns the number of requests that the node has received.
 func (n *Node) tickShards(now time.Duration) (requestCount uint64) {
+	isOverloaded := false
 	for _, s := range n.shards {
 		s.admission.Advance(now)
+		isOverloaded = isOverloaded || s.admission.IsOverloaded()
 		s.admission.PublishPending()
 		if s.overloadDelay > 0 {
 			n.peers.delays.observeOverload(s.overloadDelay, now)
@@ -191,6 +193,7 @@ func (n *Node) tickShards(now time.Duration) (requestCount uint64) {
 		}
 		requestCount += s.counters.ReceivedRequests
 	}
+	n.background.Advance(now, isOverloaded)
 	return requestCount + n.counters.ReceivedRequests
 }
 
