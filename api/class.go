@@ -15,7 +15,7 @@ func deriveClass(operation Operation, valueBytes int, requested RequestClass) Re
 	switch operation {
 	case Operation_OPERATION_LEASE_RENEW, Operation_OPERATION_LEASE_RELEASE,
 		Operation_OPERATION_LOCK_REFRESH, Operation_OPERATION_LOCK_CANCEL,
-		Operation_OPERATION_RESOLVE, Operation_OPERATION_PROBE, Operation_OPERATION_ROUTES:
+		Operation_OPERATION_RESOLVE, Operation_OPERATION_PROBE, Operation_OPERATION_ROUTES, Operation_OPERATION_PING:
 		if valueBytes <= MaxRenewalValueBytes {
 			class = RequestClass_REQUEST_CLASS_RENEWAL
 		}

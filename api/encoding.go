@@ -26,7 +26,7 @@ func CheckElementCount(field string, count int) error {
 	switch field {
 	case "conditions", "operations":
 		limit = MaxTransactionOperations
-	case "partitions", "versions", "other_route_hashes":
+	case "partitions", "versions", "epochs", "other_route_hashes":
 		limit = MaxSubscribedPairs
 	}
 	if count > limit {

@@ -55,6 +55,8 @@ const (
 	Operation_OPERATION_PROBE Operation = 16
 	// ROUTES returns the route that covers route_hash, and up to limit - 1 others. Any node answers it.
 	Operation_OPERATION_ROUTES Operation = 17
+	// PING is answered by the thread that reads it, with request_delay_ms. It needs no route, and no cluster_id.
+	Operation_OPERATION_PING Operation = 32
 	// ADMIN carries an administrative call in value, and its reply in value.
 	// A node answers with the controller members' addresses in message. If key is one of them, it relays the call there.
 	Operation_OPERATION_ADMIN Operation = 18
@@ -102,6 +104,7 @@ var (
 		15: "OPERATION_RESOLVE",
 		16: "OPERATION_PROBE",
 		17: "OPERATION_ROUTES",
+		32: "OPERATION_PING",
 		18: "OPERATION_ADMIN",
 		19: "OPERATION_RAISE_VERSION",
 		20: "OPERATION_SUBSCRIBE",
@@ -131,6 +134,7 @@ var (
 		"OPERATION_RESOLVE":             15,
 		"OPERATION_PROBE":               16,
 		"OPERATION_ROUTES":              17,
+		"OPERATION_PING":                32,
 		"OPERATION_ADMIN":               18,
 		"OPERATION_RAISE_VERSION":       19,
 		"OPERATION_SUBSCRIBE":           20,
@@ -878,7 +882,7 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\x05Event\x12)\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x15.epochkv.v1.EventTypeR\x04type\x12*\n" +
 	"\x06record\x18\x02 \x01(\v2\x12.epochkv.v1.RecordR\x06record\x12#\n" +
-	"\ris_revocation\x18\x03 \x01(\bR\fisRevocationJ\x05\bn\x10\xc8\x01*\xc6\x05\n" +
+	"\ris_revocation\x18\x03 \x01(\bR\fisRevocationJ\x05\bn\x10\xc8\x01*\xda\x05\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOPERATION_GET\x10\x01\x12\x11\n" +
@@ -898,7 +902,8 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\x0fOPERATION_WATCH\x10\x0e\x12\x15\n" +
 	"\x11OPERATION_RESOLVE\x10\x0f\x12\x13\n" +
 	"\x0fOPERATION_PROBE\x10\x10\x12\x14\n" +
-	"\x10OPERATION_ROUTES\x10\x11\x12\x13\n" +
+	"\x10OPERATION_ROUTES\x10\x11\x12\x12\n" +
+	"\x0eOPERATION_PING\x10 \x12\x13\n" +
 	"\x0fOPERATION_ADMIN\x10\x12\x12\x1b\n" +
 	"\x17OPERATION_RAISE_VERSION\x10\x13\x12\x17\n" +
 	"\x13OPERATION_SUBSCRIBE\x10\x14\x12\x1b\n" +
@@ -907,7 +912,7 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\x11OPERATION_TRAFFIC\x10\x17\x12!\n" +
 	"\x1dOPERATION_IDEMPOTENCY_RESTORE\x10\x18\x12!\n" +
 	"\x1dOPERATION_SHORTEN_LEASE_DELAY\x10\x19\x12\x19\n" +
-	"\x15OPERATION_MARK_PREFIX\x10\x1a\"\x04\b \x10?*\x9e\x03\n" +
+	"\x15OPERATION_MARK_PREFIX\x10\x1a\"\x04\b$\x10?*\x9e\x03\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x14\n" +
 	"\x10STATUS_NOT_FOUND\x10\x01\x12\x1b\n" +

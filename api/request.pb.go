@@ -153,6 +153,9 @@ type Request struct {
 	AllowReplica bool `protobuf:"varint,38,opt,name=allow_replica,json=allowReplica,proto3" json:"allow_replica,omitempty"`
 	// other_route_hashes makes ROUTES also return the routes of these hashes, as far as the node knows them.
 	OtherRouteHashes []uint64 `protobuf:"fixed64,39,rep,packed,name=other_route_hashes,json=otherRouteHashes,proto3" json:"other_route_hashes,omitempty"`
+	// known_routes makes ROUTES answer with route_changes. If it lists partitions, the answer has only newer routes for
+	// those, and waits up to wait_ms for the first.
+	KnownRoutes *KnownRoutes `protobuf:"bytes,120,opt,name=known_routes,json=knownRoutes,proto3" json:"known_routes,omitempty"`
 	// starts_term marks a write with which a candidate becomes the leader of an election that is kept in a plain key.
 	// A lease delay rejects it, as it does an acquisition.
 	StartsTerm bool `protobuf:"varint,40,opt,name=starts_term,json=startsTerm,proto3" json:"starts_term,omitempty"`
@@ -474,6 +477,13 @@ func (x *Request) GetOtherRouteHashes() []uint64 {
 	return nil
 }
 
+func (x *Request) GetKnownRoutes() *KnownRoutes {
+	if x != nil {
+		return x.KnownRoutes
+	}
+	return nil
+}
+
 func (x *Request) GetStartsTerm() bool {
 	if x != nil {
 		return x.StartsTerm
@@ -564,8 +574,10 @@ type Response struct {
 	// read_replicas comes with an owner's answer to a GET. Bit i asks the client to send members[i] of the route
 	// an equal share of the partition's GETs, with allow_replica.
 	ReadReplicas uint32 `protobuf:"varint,28,opt,name=read_replicas,json=readReplicas,proto3" json:"read_replicas,omitempty"`
-	// route_changes is the content of a route notice.
+	// route_changes replaces routes in the answer to a request with known_routes.
 	RouteChanges *RouteChanges `protobuf:"bytes,29,opt,name=route_changes,json=routeChanges,proto3" json:"route_changes,omitempty"`
+	// request_delay_ms comes with the answer to PING. It is the longest time for which the node has recently kept a request.
+	RequestDelayMs uint32 `protobuf:"varint,120,opt,name=request_delay_ms,json=requestDelayMs,proto3" json:"request_delay_ms,omitempty"`
 	// batch_limit, if not 0, bounds the requests that the client should send together when retry_after_ms has passed.
 	BatchLimit uint32 `protobuf:"varint,35,opt,name=batch_limit,json=batchLimit,proto3" json:"batch_limit,omitempty"`
 	// is_seen_version_stale comes with OUTCOME_EXPIRED for a write with an idempotency_key, if its seen_version is the only
@@ -814,6 +826,13 @@ func (x *Response) GetRouteChanges() *RouteChanges {
 	return nil
 }
 
+func (x *Response) GetRequestDelayMs() uint32 {
+	if x != nil {
+		return x.RequestDelayMs
+	}
+	return 0
+}
+
 func (x *Response) GetBatchLimit() uint32 {
 	if x != nil {
 		return x.BatchLimit
@@ -847,7 +866,7 @@ var File_api_request_proto protoreflect.FileDescriptor
 const file_api_request_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/request.proto\x12\n" +
-	"epochkv.v1\x1a\x14api/connection.proto\x1a\x0eapi/flow.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x16api/subscription.proto\x1a\x11api/traffic.proto\"\xc8\f\n" +
+	"epochkv.v1\x1a\x14api/connection.proto\x1a\x0eapi/flow.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x16api/subscription.proto\x1a\x11api/traffic.proto\"\x85\r\n" +
 	"\aRequest\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x15.epochkv.v1.OperationR\toperation\x12\x1d\n" +
@@ -894,7 +913,8 @@ const file_api_request_proto_rawDesc = "" +
 	"\x10with_lease_times\x18$ \x01(\bR\x0ewithLeaseTimes\x122\n" +
 	"\x15accepts_route_notices\x18% \x01(\bR\x13acceptsRouteNotices\x12#\n" +
 	"\rallow_replica\x18& \x01(\bR\fallowReplica\x12,\n" +
-	"\x12other_route_hashes\x18' \x03(\x06R\x10otherRouteHashes\x12\x1f\n" +
+	"\x12other_route_hashes\x18' \x03(\x06R\x10otherRouteHashes\x12:\n" +
+	"\fknown_routes\x18x \x01(\v2\x17.epochkv.v1.KnownRoutesR\vknownRoutes\x12\x1f\n" +
 	"\vstarts_term\x18( \x01(\bR\n" +
 	"startsTerm\x12)\n" +
 	"\x10idempotency_hash\x181 \x01(\x06R\x0fidempotencyHash\x12)\n" +
@@ -903,7 +923,7 @@ const file_api_request_proto_rawDesc = "" +
 	"is_ordered\x184 \x01(\bR\tisOrdered\x12!\n" +
 	"\fis_immediate\x188 \x01(\bR\visImmediate\x12A\n" +
 	"\x0frequested_class\x18n \x01(\x0e2\x18.epochkv.v1.RequestClassR\x0erequestedClassB\x11\n" +
-	"\x0f_lease_delay_msJ\x05\bx\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b2\x103J\x04\b3\x104\"\x96\n" +
+	"\x0f_lease_delay_msJ\x06\b\x82\x01\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b2\x103J\x04\b3\x104\"\xc1\n" +
 	"\n" +
 	"\bResponse\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12*\n" +
@@ -939,12 +959,13 @@ const file_api_request_proto_rawDesc = "" +
 	"\x10next_start_after\x18\x1a \x01(\fR\x0enextStartAfter\x12-\n" +
 	"\atraffic\x18\x1b \x01(\v2\x13.epochkv.v1.TrafficR\atraffic\x12#\n" +
 	"\rread_replicas\x18\x1c \x01(\rR\freadReplicas\x12=\n" +
-	"\rroute_changes\x18\x1d \x01(\v2\x18.epochkv.v1.RouteChangesR\frouteChanges\x12\x1f\n" +
+	"\rroute_changes\x18\x1d \x01(\v2\x18.epochkv.v1.RouteChangesR\frouteChanges\x12(\n" +
+	"\x10request_delay_ms\x18x \x01(\rR\x0erequestDelayMs\x12\x1f\n" +
 	"\vbatch_limit\x18# \x01(\rR\n" +
 	"batchLimit\x121\n" +
 	"\x15is_seen_version_stale\x18$ \x01(\bR\x12isSeenVersionStale\x126\n" +
 	"\x17failed_operation_number\x18% \x01(\rR\x15failedOperationNumber\x12\x16\n" +
-	"\x06window\x18n \x01(\rR\x06windowJ\x05\bx\x10\xc8\x01*\x82\x01\n" +
+	"\x06window\x18n \x01(\rR\x06windowJ\x06\b\x82\x01\x10\xc8\x01*\x82\x01\n" +
 	"\bListKind\x12\x12\n" +
 	"\x0eLIST_KIND_KEYS\x10\x00\x12\x14\n" +
 	"\x10LIST_KIND_LEASES\x10\x01\x12\x14\n" +
@@ -973,37 +994,39 @@ var file_api_request_proto_goTypes = []any{
 	(Operation)(0),             // 3: epochkv.v1.Operation
 	(*Transaction)(nil),        // 4: epochkv.v1.Transaction
 	(*Subscription)(nil),       // 5: epochkv.v1.Subscription
-	(RequestClass)(0),          // 6: epochkv.v1.RequestClass
-	(Status)(0),                // 7: epochkv.v1.Status
-	(*Record)(nil),             // 8: epochkv.v1.Record
-	(*Event)(nil),              // 9: epochkv.v1.Event
-	(*Route)(nil),              // 10: epochkv.v1.Route
-	(*Greeting)(nil),           // 11: epochkv.v1.Greeting
-	(*SubscriptionUpdate)(nil), // 12: epochkv.v1.SubscriptionUpdate
-	(*LeaseTimes)(nil),         // 13: epochkv.v1.LeaseTimes
-	(*Traffic)(nil),            // 14: epochkv.v1.Traffic
-	(*RouteChanges)(nil),       // 15: epochkv.v1.RouteChanges
+	(*KnownRoutes)(nil),        // 6: epochkv.v1.KnownRoutes
+	(RequestClass)(0),          // 7: epochkv.v1.RequestClass
+	(Status)(0),                // 8: epochkv.v1.Status
+	(*Record)(nil),             // 9: epochkv.v1.Record
+	(*Event)(nil),              // 10: epochkv.v1.Event
+	(*Route)(nil),              // 11: epochkv.v1.Route
+	(*Greeting)(nil),           // 12: epochkv.v1.Greeting
+	(*SubscriptionUpdate)(nil), // 13: epochkv.v1.SubscriptionUpdate
+	(*LeaseTimes)(nil),         // 14: epochkv.v1.LeaseTimes
+	(*Traffic)(nil),            // 15: epochkv.v1.Traffic
+	(*RouteChanges)(nil),       // 16: epochkv.v1.RouteChanges
 }
 var file_api_request_proto_depIdxs = []int32{
 	3,  // 0: epochkv.v1.Request.operation:type_name -> epochkv.v1.Operation
 	4,  // 1: epochkv.v1.Request.transaction:type_name -> epochkv.v1.Transaction
 	5,  // 2: epochkv.v1.Request.subscription:type_name -> epochkv.v1.Subscription
 	0,  // 3: epochkv.v1.Request.list_kind:type_name -> epochkv.v1.ListKind
-	6,  // 4: epochkv.v1.Request.requested_class:type_name -> epochkv.v1.RequestClass
-	7,  // 5: epochkv.v1.Response.status:type_name -> epochkv.v1.Status
-	8,  // 6: epochkv.v1.Response.records:type_name -> epochkv.v1.Record
-	9,  // 7: epochkv.v1.Response.events:type_name -> epochkv.v1.Event
-	10, // 8: epochkv.v1.Response.routes:type_name -> epochkv.v1.Route
-	11, // 9: epochkv.v1.Response.greeting:type_name -> epochkv.v1.Greeting
-	12, // 10: epochkv.v1.Response.subscription_update:type_name -> epochkv.v1.SubscriptionUpdate
-	13, // 11: epochkv.v1.Response.lease_times:type_name -> epochkv.v1.LeaseTimes
-	14, // 12: epochkv.v1.Response.traffic:type_name -> epochkv.v1.Traffic
-	15, // 13: epochkv.v1.Response.route_changes:type_name -> epochkv.v1.RouteChanges
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	6,  // 4: epochkv.v1.Request.known_routes:type_name -> epochkv.v1.KnownRoutes
+	7,  // 5: epochkv.v1.Request.requested_class:type_name -> epochkv.v1.RequestClass
+	8,  // 6: epochkv.v1.Response.status:type_name -> epochkv.v1.Status
+	9,  // 7: epochkv.v1.Response.records:type_name -> epochkv.v1.Record
+	10, // 8: epochkv.v1.Response.events:type_name -> epochkv.v1.Event
+	11, // 9: epochkv.v1.Response.routes:type_name -> epochkv.v1.Route
+	12, // 10: epochkv.v1.Response.greeting:type_name -> epochkv.v1.Greeting
+	13, // 11: epochkv.v1.Response.subscription_update:type_name -> epochkv.v1.SubscriptionUpdate
+	14, // 12: epochkv.v1.Response.lease_times:type_name -> epochkv.v1.LeaseTimes
+	15, // 13: epochkv.v1.Response.traffic:type_name -> epochkv.v1.Traffic
+	16, // 14: epochkv.v1.Response.route_changes:type_name -> epochkv.v1.RouteChanges
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_request_proto_init() }

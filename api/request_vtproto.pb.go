@@ -59,6 +59,7 @@ func (m *Request) CloneVT() *Request {
 	r.WithLeaseTimes = m.WithLeaseTimes
 	r.AcceptsRouteNotices = m.AcceptsRouteNotices
 	r.AllowReplica = m.AllowReplica
+	r.KnownRoutes = m.KnownRoutes.CloneVT()
 	r.StartsTerm = m.StartsTerm
 	r.IdempotencyHash = m.IdempotencyHash
 	r.IsOrdered = m.IsOrdered
@@ -135,6 +136,7 @@ func (m *Response) CloneVT() *Response {
 	r.Traffic = m.Traffic.CloneVT()
 	r.ReadReplicas = m.ReadReplicas
 	r.RouteChanges = m.RouteChanges.CloneVT()
+	r.RequestDelayMs = m.RequestDelayMs
 	r.BatchLimit = m.BatchLimit
 	r.IsSeenVersionStale = m.IsSeenVersionStale
 	r.FailedOperationNumber = m.FailedOperationNumber
@@ -343,6 +345,9 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.RequestedClass != that.RequestedClass {
 		return false
 	}
+	if !this.KnownRoutes.EqualVT(that.KnownRoutes) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -512,6 +517,9 @@ func (this *Response) EqualVT(that *Response) bool {
 	if this.Window != that.Window {
 		return false
 	}
+	if this.RequestDelayMs != that.RequestDelayMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -551,6 +559,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KnownRoutes != nil {
+		size, err := m.KnownRoutes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.RequestedClass != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestedClass))
@@ -968,6 +988,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequestDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestDelayMs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Window != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Window))
@@ -1410,6 +1437,10 @@ func (m *Request) SizeVT() (n int) {
 	if m.RequestedClass != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestedClass))
 	}
+	if m.KnownRoutes != nil {
+		l = m.KnownRoutes.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1540,6 +1571,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.Window != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Window))
+	}
+	if m.RequestDelayMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestDelayMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2541,6 +2575,42 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 120:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownRoutes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.KnownRoutes == nil {
+				m.KnownRoutes = &KnownRoutes{}
+			}
+			if err := m.KnownRoutes.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3487,6 +3557,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Window |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestDelayMs", wireType)
+			}
+			m.RequestDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestDelayMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4494,6 +4583,42 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 120:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownRoutes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.KnownRoutes == nil {
+				m.KnownRoutes = &KnownRoutes{}
+			}
+			if err := m.KnownRoutes.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5435,6 +5560,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Window |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestDelayMs", wireType)
+			}
+			m.RequestDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestDelayMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

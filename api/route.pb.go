@@ -85,6 +85,68 @@ func (x *Route) GetMembers() []*Endpoint {
 	return nil
 }
 
+// KnownRoutes lists routes that a client has cached, each with one partition and one epoch.
+type KnownRoutes struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Partitions []uint64               `protobuf:"varint,1,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
+	Epochs     []uint64               `protobuf:"varint,2,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	// stalled_count is the number of leading routes for which calls wait. The node asks others about those if necessary.
+	StalledCount  uint32 `protobuf:"varint,3,opt,name=stalled_count,json=stalledCount,proto3" json:"stalled_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KnownRoutes) Reset() {
+	*x = KnownRoutes{}
+	mi := &file_api_route_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KnownRoutes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KnownRoutes) ProtoMessage() {}
+
+func (x *KnownRoutes) ProtoReflect() protoreflect.Message {
+	mi := &file_api_route_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KnownRoutes.ProtoReflect.Descriptor instead.
+func (*KnownRoutes) Descriptor() ([]byte, []int) {
+	return file_api_route_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *KnownRoutes) GetPartitions() []uint64 {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+func (x *KnownRoutes) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+func (x *KnownRoutes) GetStalledCount() uint32 {
+	if x != nil {
+		return x.StalledCount
+	}
+	return 0
+}
+
 // RouteChanges is a compact list of routes. Each partition has one epoch, and three member_indexes, its owner's first.
 type RouteChanges struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -99,7 +161,7 @@ type RouteChanges struct {
 
 func (x *RouteChanges) Reset() {
 	*x = RouteChanges{}
-	mi := &file_api_route_proto_msgTypes[1]
+	mi := &file_api_route_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -111,7 +173,7 @@ func (x *RouteChanges) String() string {
 func (*RouteChanges) ProtoMessage() {}
 
 func (x *RouteChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_api_route_proto_msgTypes[1]
+	mi := &file_api_route_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -124,7 +186,7 @@ func (x *RouteChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteChanges.ProtoReflect.Descriptor instead.
 func (*RouteChanges) Descriptor() ([]byte, []int) {
-	return file_api_route_proto_rawDescGZIP(), []int{1}
+	return file_api_route_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RouteChanges) GetPartitions() []uint64 {
@@ -165,7 +227,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_api_route_proto_msgTypes[2]
+	mi := &file_api_route_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -177,7 +239,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_route_proto_msgTypes[2]
+	mi := &file_api_route_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -190,7 +252,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_api_route_proto_rawDescGZIP(), []int{2}
+	return file_api_route_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Endpoint) GetName() string {
@@ -216,7 +278,13 @@ const file_api_route_proto_rawDesc = "" +
 	"\x05Route\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
-	"\amembers\x18\x03 \x03(\v2\x14.epochkv.v1.EndpointR\amembers\"\xa8\x01\n" +
+	"\amembers\x18\x03 \x03(\v2\x14.epochkv.v1.EndpointR\amembers\"j\n" +
+	"\vKnownRoutes\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x01 \x03(\x04R\n" +
+	"partitions\x12\x16\n" +
+	"\x06epochs\x18\x02 \x03(\x04R\x06epochs\x12#\n" +
+	"\rstalled_count\x18\x03 \x01(\rR\fstalledCount\"\xa8\x01\n" +
 	"\fRouteChanges\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\x04R\n" +
@@ -240,15 +308,16 @@ func file_api_route_proto_rawDescGZIP() []byte {
 	return file_api_route_proto_rawDescData
 }
 
-var file_api_route_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_api_route_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_api_route_proto_goTypes = []any{
 	(*Route)(nil),        // 0: epochkv.v1.Route
-	(*RouteChanges)(nil), // 1: epochkv.v1.RouteChanges
-	(*Endpoint)(nil),     // 2: epochkv.v1.Endpoint
+	(*KnownRoutes)(nil),  // 1: epochkv.v1.KnownRoutes
+	(*RouteChanges)(nil), // 2: epochkv.v1.RouteChanges
+	(*Endpoint)(nil),     // 3: epochkv.v1.Endpoint
 }
 var file_api_route_proto_depIdxs = []int32{
-	2, // 0: epochkv.v1.Route.members:type_name -> epochkv.v1.Endpoint
-	2, // 1: epochkv.v1.RouteChanges.endpoints:type_name -> epochkv.v1.Endpoint
+	3, // 0: epochkv.v1.Route.members:type_name -> epochkv.v1.Endpoint
+	3, // 1: epochkv.v1.RouteChanges.endpoints:type_name -> epochkv.v1.Endpoint
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -267,7 +336,7 @@ func file_api_route_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_route_proto_rawDesc), len(file_api_route_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,6 +6,9 @@ import (
 	"github.com/epochkv/epochkv/api"
 )
 
+// HandleDialProgress reports that the host at address has accepted the TCP connection, whose handshake goes on.
+func (c *Core) HandleDialProgress(address string) { c.pool.HandleDialProgress(address) }
+
 // HandleGreeting receives the identity of the server at address, before the connection's first response.
 func (c *Core) HandleGreeting(address string, greeting *api.Greeting) {
 	c.router.HandleGreeting(address, greeting)

@@ -63,6 +63,7 @@ func (n *Node) handleMapUpdate(update *wire.MapUpdate) error {
 		}
 		n.partitions.releaseHeld(n.host.Now(), true)
 		n.router.releaseLookups(n.host.Now())
+		n.router.wakeSubscriptions(changes)
 		n.router.announceChanges(hasLostPartition && !n.partitions.ownsAnyPartition())
 	}
 	return nil

@@ -171,10 +171,12 @@ func (n *Node) Tick() {
 	if n.skippedTickCount > min(n.partitions.countPartitions()/copiesPerTick, maxSkippedTickCount) {
 		n.skippedTickCount = 0
 		n.tickPartitions(now)
+		n.publishPingState(now)
 	}
 	n.answerLostRelays("")
 	n.partitions.releaseHeld(now, false)
 	n.router.releaseLookups(now)
+	n.router.expireSubscriptions(now)
 	if n.isStopping && n.isHandoverComplete(now) {
 		n.stop(nil)
 	}

@@ -15,6 +15,7 @@ import (
 // ObserveQueueDelay implements host.QueueObserver.
 func (s *shard) ObserveQueueDelay(delay time.Duration) {
 	s.counters.QueueDelay.Add(delay)
+	s.longestQueueDelay = max(s.longestQueueDelay, delay)
 	s.admission.ObserveDelay(s.host.Now(), delay)
 	if s.admission.IsOverloaded() {
 		s.overloadDelay = max(s.overloadDelay, delay)
@@ -70,7 +71,7 @@ func (n *Node) handleRequest(source replyAddress, request *api.Request, payload 
 	case !n.isRegistered():
 		message := fmt.Sprintf("node %q has not registered with the controller yet", n.config.Name)
 		n.router.rejectRequest(source, request, api.Status_STATUS_OVERLOADED, message)
-	case request.ClusterId != n.clusterID && (request.ClusterId != 0 || request.Operation != api.Operation_OPERATION_ROUTES):
+	case request.ClusterId != n.clusterID && (request.ClusterId != 0 || !isForRouter(request)):
 		response := n.router.newRouteResponse(request.CallId, api.Status_STATUS_WRONG_CLUSTER)
 		response.Message = fmt.Sprintf("request for cluster %016x, but node %q is in cluster %016x",
 			request.ClusterId, n.config.Name, n.clusterID)
@@ -115,7 +116,7 @@ func (s *partitionSet) handleRequest(source replyAddress, request *api.Request, 
 
 // serveRequest returns false if request is not for an epoch that the shard serves.
 func (s *shard) serveRequest(source replyAddress, request *api.Request) bool {
-	if request.Operation == api.Operation_OPERATION_ROUTES {
+	if isForRouter(request) {
 		return false
 	}
 	if status, message := validation.Validate(request); status != api.Status_STATUS_OK {

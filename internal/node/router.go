@@ -30,21 +30,35 @@ type router struct {
 	hasCopy func(routing.Partition) bool
 
 	// ownInfo is the node's entry in the controller's registry, or nil before it has arrived.
-	ownInfo     *wire.NodeInfo
-	lookups     []lookup
-	relays      relayTable
-	peerQueries queryLimiter
-	notices     routeNotices
-	budget      routeBudget
+	ownInfo       *wire.NodeInfo
+	lookups       []lookup
+	relays        relayTable
+	peerQueries   queryLimiter
+	notices       routeNotices
+	budget        routeBudget
+	subscriptions routeSubscriptions
+	pings         pingState
 	// lastChanges holds the infos from the last map update that had any news.
 	lastChanges []*wire.PartitionInfo
 	// routeBuffer is empty. The routes beyond its length are reused from one response to the next.
 	routeBuffer []*api.Route
 }
 
+// isForRouter reports whether request needs no partition, and no cluster_id.
+func isForRouter(request *api.Request) bool {
+	return request.Operation == api.Operation_OPERATION_ROUTES || request.Operation == api.Operation_OPERATION_PING
+}
+
 // redirectRequest relays or redirects request, which no shard serves or holds. payload is its encoding.
 func (r *router) redirectRequest(c call, request *api.Request, payload []byte) {
-	if request.Operation == api.Operation_OPERATION_ROUTES {
+	switch {
+	case request.Operation == api.Operation_OPERATION_PING:
+		r.sendResponse(c.source, r.pings.newAnswer(request.CallId))
+		return
+	case request.Operation == api.Operation_OPERATION_ROUTES && len(request.KnownRoutes.GetPartitions()) > 0:
+		r.subscribeToRoutes(c.source, request)
+		return
+	case request.Operation == api.Operation_OPERATION_ROUTES:
 		r.answerRoutes(c.source, request, c.pause)
 		return
 	}
@@ -74,6 +88,8 @@ type lookup struct {
 	deadline time.Duration
 	// pause is the response's retry_after_ms.
 	pause time.Duration
+	// isCompact selects route_changes in place of routes.
+	isCompact bool
 }
 
 // answerRoutes asks the controller first if the node lacks the route. A rejection would send the client to another node,
@@ -82,6 +98,7 @@ func (r *router) answerRoutes(source replyAddress, request *api.Request, pause t
 	l := lookup{
 		source: source, callID: request.CallId, hash: request.RouteHash, epoch: request.Epoch,
 		limit: min(max(request.Limit, 1), maxRouteCount), deadline: r.host.Now() + lookupTimeout, pause: pause,
+		isCompact: request.KnownRoutes != nil,
 	}
 	otherCount := r.budget.take(request.Scope, min(len(request.OtherRouteHashes), maxRouteCount-int(l.limit)), r.host.Now())
 	l.otherHashes = slices.Clone(request.OtherRouteHashes[:otherCount])
@@ -119,20 +136,25 @@ func (r *router) releaseLookups(now time.Duration) {
 func (r *router) sendRoutes(l lookup) {
 	response := r.newRouteResponse(l.callID, api.Status_STATUS_OK)
 	response.RetryAfterMs = uint32(l.pause.Milliseconds())
-	for info := range r.listFollowing(l.hash, int(l.limit)) {
-		response.Routes = r.appendRoute(response.Routes, info)
-		if len(response.Routes) == 0 {
-			break
-		}
+	var infos []*wire.PartitionInfo
+	if r.hasRoute(l.hash) {
+		infos = slices.Collect(r.listFollowing(l.hash, int(l.limit)))
 	}
 	var previous *wire.PartitionInfo
 	for _, hash := range l.otherHashes {
-		if _, info, _ := r.partitionMap.Find(hash); info != previous {
-			response.Routes, previous = r.appendRoute(response.Routes, info), info
+		if _, info, _ := r.partitionMap.Find(hash); info != previous && info.GetActive() != nil {
+			infos, previous = append(infos, info), info
 		}
 	}
-	if len(response.Routes) == 0 {
+	switch {
+	case len(infos) == 0:
 		response.Status, response.Message = api.Status_STATUS_OVERLOADED, "the route is not known yet"
+	case l.isCompact:
+		response.RouteChanges = r.describeRoutes(infos)
+	default:
+		for _, info := range infos {
+			response.Routes = r.appendRoute(response.Routes, info)
+		}
 	}
 	r.sendRouteResponse(l.source, response, l.epoch)
 }

@@ -32,6 +32,8 @@ type shard struct {
 	hasPostedMessage bool
 	// overloadDelay is the longest queue delay under overload since the last tick.
 	overloadDelay time.Duration
+	// longestQueueDelay is that since the last publishPingState.
+	longestQueueDelay time.Duration
 
 	leaseMonitor leaseMonitor
 	traffic      traffic.Sampler

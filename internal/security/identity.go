@@ -124,7 +124,7 @@ func (c *Caller) authorizeClient(request *api.Request) error {
 		return fmt.Errorf("%q has role %s, which does not permit a restore: role admin does", c.Name, c.Role)
 	}
 	switch request.Operation {
-	case api.Operation_OPERATION_ROUTES:
+	case api.Operation_OPERATION_ROUTES, api.Operation_OPERATION_PING:
 		return nil
 	case api.Operation_OPERATION_PROBE:
 		if len(request.Key) == 0 && !request.IsPrefix {

@@ -64,6 +64,8 @@ type connection struct {
 	// LastError is the reason for which health is not healthGood.
 	LastError error
 
+	// isConnected is true once the host at the address has accepted the connection.
+	isConnected bool
 	// IsDialCharged is true if the retry budget has paid for the connection.
 	IsDialCharged bool
 
@@ -129,7 +131,15 @@ func (p *Peer) ClearSuspicion() {
 	p.ResponseDueAt, p.SuspectedAt, p.RetryAt = 0, 0, 0
 }
 
+// HandleDialProgress reports that the host at address has accepted the connection.
+func (p *Pool) HandleDialProgress(address string) {
+	if peer := p.FindPeer(address); peer != nil {
+		peer.isConnected = true
+	}
+}
+
 func (c *connection) markClosed() {
+	c.isConnected = false
 	c.link, c.Greeting, c.ResponseDueAt, c.IsDialCharged = linkClosed, nil, 0, false
 }
 

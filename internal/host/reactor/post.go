@@ -45,6 +45,7 @@ func (s *Server) postBatch(batch *eventloop.Batch[*connection]) {
 
 // postInput passes each frame to its strands. The one that handles the last frame releases in.
 func (s *Server) postInput(in *input) {
+	s.answerPings(in)
 	receivers := in.routeFrames(s.router)
 	for _, receiver := range s.strands {
 		if receivers.Contains(receiver.index) {

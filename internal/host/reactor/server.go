@@ -158,6 +158,8 @@ type Server struct {
 	// process, router and strands are constant once the process is constructed. router is process, or nil.
 	process host.Process
 	router  host.Router
+	// pings is process, or nil.
+	pings host.PingAnswerer
 	// strands starts with that of the process itself.
 	strands []*strand
 	// isStopped ends the calls of the process and its strands. stopErr is valid once stopped is canceled.
@@ -224,6 +226,7 @@ func Start(config Config, newProcess func(host.StrandHost) (host.Process, error)
 	} else {
 		s.process = process
 		s.router, _ = process.(host.Router)
+		s.pings, _ = process.(host.PingAnswerer)
 		own.setTarget(process)
 	}
 	own.runIteration(pending)

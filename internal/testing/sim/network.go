@@ -184,10 +184,17 @@ func (p *process) receiveRequest(c *connection, kind packetKind, payload []byte)
 		p.getMeter().chargeRequest(kind, startsPacket)
 		return p.program.HandleRequest(c.id, nil, payload)
 	})
-	if p.processor != nil {
-		p.processor.addRequest(c.id, payload, input)
+	queueRequest := func() {
+		if p.processor != nil {
+			p.processor.addRequest(c.id, payload, input)
+		} else {
+			p.run(input)
+		}
+	}
+	if p.node != nil && host.IsPing(payload) {
+		p.readPing(c, payload, func() { p.getMeter().chargeRequest(kind, startsPacket) }, queueRequest)
 	} else {
-		p.run(input)
+		queueRequest()
 	}
 }
 
