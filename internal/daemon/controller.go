@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"crypto/rand"
 	"net/http"
 
 	"google.golang.org/grpc"
@@ -37,6 +38,7 @@ func StartController(settings ControllerSettings) (*Daemon, error) {
 		}
 		settings.AdvertisedAddress = peer.Address
 	}
+	settings.Policy.KeySource = rand.Reader
 	var member *controller.Member
 	return start(settings.Settings, assembly{
 		role: RoleController,

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/node/admission"
+	"github.com/epochkv/epochkv/internal/security/ticket"
 	"github.com/epochkv/epochkv/internal/storage/restartmarker"
 	"github.com/epochkv/epochkv/internal/storage/vfs"
 )
@@ -28,6 +29,8 @@ type Config struct {
 	ReadWallClock func() time.Time
 	// GetScopeName returns the certificate name that has a scope, or "". It is nil without TLS.
 	GetScopeName func(scope uint64) string
+	// ClusterKeys, if set, gets the keys that the controller distributes.
+	ClusterKeys *ticket.Keyring
 	// RelayAdmin, if set, serves the administrators who can reach only this node.
 	RelayAdmin AdminRelay
 	// MemoryQuotaBytes and DiskQuotaBytes are the usage above which growth is rejected. 0 means no quota.

@@ -60,6 +60,7 @@ func (n *Node) sendReport(now time.Duration) {
 		ProbedRevision: new(n.resources.probe.revision), Zone: n.config.Zone,
 	}
 	report.Copies, report.SplitPartitions = n.partitions.listCopyReports(), n.partitionMap.listLostSplits()
+	report.ClusterKeys = n.config.ClusterKeys.Export(now)
 	n.addRegistry(report)
 	n.sendToController(&wire.Envelope{Report: report})
 }

@@ -215,8 +215,10 @@ type MapUpdate struct {
 	Recipient uint32 `protobuf:"varint,11,opt,name=recipient,proto3" json:"recipient,omitempty"`
 	// requests_disk_probe makes the node append an empty record to its log, and report once that is durable.
 	RequestsDiskProbe bool `protobuf:"varint,13,opt,name=requests_disk_probe,json=requestsDiskProbe,proto3" json:"requests_disk_probe,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// cluster_keys comes in the answer to a report, from cluster version 4 on.
+	ClusterKeys   []*ClusterKey `protobuf:"bytes,130,rep,name=cluster_keys,json=clusterKeys,proto3" json:"cluster_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MapUpdate) Reset() {
@@ -331,6 +333,13 @@ func (x *MapUpdate) GetRequestsDiskProbe() bool {
 		return x.RequestsDiskProbe
 	}
 	return false
+}
+
+func (x *MapUpdate) GetClusterKeys() []*ClusterKey {
+	if x != nil {
+		return x.ClusterKeys
+	}
+	return nil
 }
 
 type NodeInfo struct {
@@ -830,7 +839,7 @@ var File_internal_wire_map_proto protoreflect.FileDescriptor
 
 const file_internal_wire_map_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/map.proto\x12\fepochkv.wire\x1a\x1binternal/wire/restore.proto\"6\n" +
+	"\x17internal/wire/map.proto\x12\fepochkv.wire\x1a\x1binternal/wire/restore.proto\x1a\x1ainternal/wire/ticket.proto\"6\n" +
 	"\n" +
 	"RouteQuery\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x14\n" +
@@ -844,7 +853,7 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"partitions\x18\x01 \x03(\v2\x1b.epochkv.wire.PartitionInfoR\n" +
 	"partitions\x12,\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x16.epochkv.wire.NodeInfoR\x05nodes\x12*\n" +
-	"\x11is_target_serving\x18\x03 \x01(\bR\x0fisTargetServing\"\x95\x04\n" +
+	"\x11is_target_serving\x18\x03 \x01(\bR\x0fisTargetServing\"\xdb\x04\n" +
 	"\tMapUpdate\x12#\n" +
 	"\rfrom_revision\x18\x01 \x01(\x04R\ffromRevision\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12;\n" +
@@ -860,7 +869,8 @@ const file_internal_wire_map_proto_rawDesc = "" +
 	"\arestore\x18\n" +
 	" \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x12\x1c\n" +
 	"\trecipient\x18\v \x01(\rR\trecipient\x12.\n" +
-	"\x13requests_disk_probe\x18\r \x01(\bR\x11requestsDiskProbeJ\x05\bn\x10\xc8\x01J\x04\b\f\x10\r\"\x9a\x03\n" +
+	"\x13requests_disk_probe\x18\r \x01(\bR\x11requestsDiskProbe\x12<\n" +
+	"\fcluster_keys\x18\x82\x01 \x03(\v2\x18.epochkv.wire.ClusterKeyR\vclusterKeysJ\x05\bn\x10\x82\x01J\x06\b\x8c\x01\x10\xc8\x01J\x04\b\f\x10\r\"\x9a\x03\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
@@ -936,6 +946,7 @@ var file_internal_wire_map_proto_goTypes = []any{
 	(*EpochInfo)(nil),      // 7: epochkv.wire.EpochInfo
 	(*EpochRecords)(nil),   // 8: epochkv.wire.EpochRecords
 	(*RestoreState)(nil),   // 9: epochkv.wire.RestoreState
+	(*ClusterKey)(nil),     // 10: epochkv.wire.ClusterKey
 }
 var file_internal_wire_map_proto_depIdxs = []int32{
 	5,  // 0: epochkv.wire.PeerRoute.partitions:type_name -> epochkv.wire.PartitionInfo
@@ -943,16 +954,17 @@ var file_internal_wire_map_proto_depIdxs = []int32{
 	5,  // 2: epochkv.wire.MapUpdate.partitions:type_name -> epochkv.wire.PartitionInfo
 	4,  // 3: epochkv.wire.MapUpdate.nodes:type_name -> epochkv.wire.NodeInfo
 	9,  // 4: epochkv.wire.MapUpdate.restore:type_name -> epochkv.wire.RestoreState
-	7,  // 5: epochkv.wire.PartitionInfo.active:type_name -> epochkv.wire.EpochInfo
-	7,  // 6: epochkv.wire.PartitionInfo.target:type_name -> epochkv.wire.EpochInfo
-	6,  // 7: epochkv.wire.PartitionInfo.exclusion:type_name -> epochkv.wire.Exclusion
-	7,  // 8: epochkv.wire.EpochRecords.active:type_name -> epochkv.wire.EpochInfo
-	7,  // 9: epochkv.wire.EpochRecords.pending:type_name -> epochkv.wire.EpochInfo
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 5: epochkv.wire.MapUpdate.cluster_keys:type_name -> epochkv.wire.ClusterKey
+	7,  // 6: epochkv.wire.PartitionInfo.active:type_name -> epochkv.wire.EpochInfo
+	7,  // 7: epochkv.wire.PartitionInfo.target:type_name -> epochkv.wire.EpochInfo
+	6,  // 8: epochkv.wire.PartitionInfo.exclusion:type_name -> epochkv.wire.Exclusion
+	7,  // 9: epochkv.wire.EpochRecords.active:type_name -> epochkv.wire.EpochInfo
+	7,  // 10: epochkv.wire.EpochRecords.pending:type_name -> epochkv.wire.EpochInfo
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_map_proto_init() }
@@ -961,6 +973,7 @@ func file_internal_wire_map_proto_init() {
 		return
 	}
 	file_internal_wire_restore_proto_init()
+	file_internal_wire_ticket_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -127,6 +127,8 @@ type Report struct {
 	// departure_digest changes with the departures that the node has stored, and is 0 without any. They come with registry.
 	DepartureDigest uint64       `protobuf:"fixed64,27,opt,name=departure_digest,json=departureDigest,proto3" json:"departure_digest,omitempty"`
 	Departures      []*Departure `protobuf:"bytes,28,rep,name=departures,proto3" json:"departures,omitempty"`
+	// cluster_keys are those that the node holds. A new leader has no other source.
+	ClusterKeys []*ClusterKey `protobuf:"bytes,130,rep,name=cluster_keys,json=clusterKeys,proto3" json:"cluster_keys,omitempty"`
 	// zone is the node's --zone. The leader records it from cluster version 4 on.
 	Zone          string `protobuf:"bytes,180,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -327,6 +329,13 @@ func (x *Report) GetDepartureDigest() uint64 {
 func (x *Report) GetDepartures() []*Departure {
 	if x != nil {
 		return x.Departures
+	}
+	return nil
+}
+
+func (x *Report) GetClusterKeys() []*ClusterKey {
+	if x != nil {
+		return x.ClusterKeys
 	}
 	return nil
 }
@@ -665,7 +674,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\"\xc7\b\n" +
+	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\x1a\x1ainternal/wire/ticket.proto\"\x8d\t\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
@@ -696,10 +705,11 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x10departure_digest\x18\x1b \x01(\x06R\x0fdepartureDigest\x127\n" +
 	"\n" +
 	"departures\x18\x1c \x03(\v2\x17.epochkv.wire.DepartureR\n" +
-	"departures\x12\x13\n" +
+	"departures\x12<\n" +
+	"\fcluster_keys\x18\x82\x01 \x03(\v2\x18.epochkv.wire.ClusterKeyR\vclusterKeys\x12\x13\n" +
 	"\x04zone\x18\xb4\x01 \x01(\tR\x04zoneB\x12\n" +
 	"\x10_probed_revisionB\x0f\n" +
-	"\r_wall_time_usJ\x05\bn\x10\xb4\x01J\x04\b\x12\x10\x13\"\xb7\x01\n" +
+	"\r_wall_time_usJ\x05\bn\x10\x82\x01J\x06\b\x8c\x01\x10\xb4\x01J\x04\b\x12\x10\x13\"\xb7\x01\n" +
 	"\x0eResponsiveness\x12,\n" +
 	"\x12sustained_delay_us\x18\x01 \x01(\x04R\x10sustainedDelayUs\x12\"\n" +
 	"\rpeak_delay_us\x18\x02 \x01(\x04R\vpeakDelayUs\x12#\n" +
@@ -771,24 +781,26 @@ var file_internal_wire_report_proto_goTypes = []any{
 	(*StoredRegistry)(nil), // 5: epochkv.wire.StoredRegistry
 	(*Register)(nil),       // 6: epochkv.wire.Register
 	(*Departure)(nil),      // 7: epochkv.wire.Departure
-	(*Position)(nil),       // 8: epochkv.wire.Position
-	(*EpochRecords)(nil),   // 9: epochkv.wire.EpochRecords
+	(*ClusterKey)(nil),     // 8: epochkv.wire.ClusterKey
+	(*Position)(nil),       // 9: epochkv.wire.Position
+	(*EpochRecords)(nil),   // 10: epochkv.wire.EpochRecords
 }
 var file_internal_wire_report_proto_depIdxs = []int32{
-	3, // 0: epochkv.wire.Report.copies:type_name -> epochkv.wire.CopyReport
-	2, // 1: epochkv.wire.Report.responsiveness:type_name -> epochkv.wire.Responsiveness
-	4, // 2: epochkv.wire.Report.restore:type_name -> epochkv.wire.RestoreState
-	5, // 3: epochkv.wire.Report.registry:type_name -> epochkv.wire.StoredRegistry
-	6, // 4: epochkv.wire.Report.register:type_name -> epochkv.wire.Register
-	7, // 5: epochkv.wire.Report.departures:type_name -> epochkv.wire.Departure
-	8, // 6: epochkv.wire.CopyReport.last:type_name -> epochkv.wire.Position
-	0, // 7: epochkv.wire.CopyReport.owner_phase:type_name -> epochkv.wire.OwnerPhase
-	9, // 8: epochkv.wire.CopyReport.records:type_name -> epochkv.wire.EpochRecords
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	3,  // 0: epochkv.wire.Report.copies:type_name -> epochkv.wire.CopyReport
+	2,  // 1: epochkv.wire.Report.responsiveness:type_name -> epochkv.wire.Responsiveness
+	4,  // 2: epochkv.wire.Report.restore:type_name -> epochkv.wire.RestoreState
+	5,  // 3: epochkv.wire.Report.registry:type_name -> epochkv.wire.StoredRegistry
+	6,  // 4: epochkv.wire.Report.register:type_name -> epochkv.wire.Register
+	7,  // 5: epochkv.wire.Report.departures:type_name -> epochkv.wire.Departure
+	8,  // 6: epochkv.wire.Report.cluster_keys:type_name -> epochkv.wire.ClusterKey
+	9,  // 7: epochkv.wire.CopyReport.last:type_name -> epochkv.wire.Position
+	0,  // 8: epochkv.wire.CopyReport.owner_phase:type_name -> epochkv.wire.OwnerPhase
+	10, // 9: epochkv.wire.CopyReport.records:type_name -> epochkv.wire.EpochRecords
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_report_proto_init() }
@@ -800,6 +812,7 @@ func file_internal_wire_report_proto_init() {
 	file_internal_wire_registration_proto_init()
 	file_internal_wire_replication_proto_init()
 	file_internal_wire_restore_proto_init()
+	file_internal_wire_ticket_proto_init()
 	file_internal_wire_report_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

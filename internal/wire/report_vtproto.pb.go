@@ -81,6 +81,13 @@ func (m *Report) CloneVT() *Report {
 		}
 		r.Departures = tmpContainer
 	}
+	if rhs := m.ClusterKeys; rhs != nil {
+		tmpContainer := make([]*ClusterKey, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ClusterKeys = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -281,6 +288,23 @@ func (this *Report) EqualVT(that *Report) bool {
 			}
 		}
 	}
+	if len(this.ClusterKeys) != len(that.ClusterKeys) {
+		return false
+	}
+	for i, vx := range this.ClusterKeys {
+		vy := that.ClusterKeys[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ClusterKey{}
+			}
+			if q == nil {
+				q = &ClusterKey{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	if this.Zone != that.Zone {
 		return false
 	}
@@ -457,6 +481,20 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xb
 		i--
 		dAtA[i] = 0xa2
+	}
+	if len(m.ClusterKeys) > 0 {
+		for iNdEx := len(m.ClusterKeys) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ClusterKeys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0x92
+		}
 	}
 	if len(m.Departures) > 0 {
 		for iNdEx := len(m.Departures) - 1; iNdEx >= 0; iNdEx-- {
@@ -1096,6 +1134,12 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if len(m.Departures) > 0 {
 		for _, e := range m.Departures {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.ClusterKeys) > 0 {
+		for _, e := range m.ClusterKeys {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1959,6 +2003,40 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Departures = append(m.Departures, &Departure{})
 			if err := m.Departures[len(m.Departures)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 130:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterKeys", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterKeys = append(m.ClusterKeys, &ClusterKey{})
+			if err := m.ClusterKeys[len(m.ClusterKeys)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3507,6 +3585,40 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Departures = append(m.Departures, &Departure{})
 			if err := m.Departures[len(m.Departures)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 130:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterKeys", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterKeys = append(m.ClusterKeys, &ClusterKey{})
+			if err := m.ClusterKeys[len(m.ClusterKeys)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

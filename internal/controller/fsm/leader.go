@@ -7,6 +7,7 @@ import (
 	"github.com/epochkv/epochkv/internal/controller/planner"
 	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/security/ticket"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -24,6 +25,8 @@ type leader struct {
 
 	// heldVersions has the highest cluster version of each node that waits to register during a migration.
 	heldVersions map[*state.Node]ids.ClusterVersion
+
+	clusterKeys ticket.Keyring
 
 	flushedAt time.Duration
 	// hintedAt is the time at which silent nodes were last told of the leader.
@@ -82,6 +85,7 @@ func (l *leader) handleReport(address string, report *wire.Report) {
 		return
 	}
 	l.counters.Reports++
+	clusterKeys := l.exchangeClusterKeys(report)
 	l.health.StoreReport(n, report)
 	l.planner.Proposer.ProposeAdoptions(report)
 	if len(report.Zone) <= maxLabelBytes { // A leader of release 0.3.0 has not checked the registration's.
@@ -93,6 +97,7 @@ func (l *leader) handleReport(address string, report *wire.Report) {
 		l.publisher.addRemovedNodes(update)
 	}
 	update.RequestsDiskProbe = l.ToIndex(report.GetProbedRevision()) < min(l.admin.probeIndex, l.GetIndex())
+	update.ClusterKeys = clusterKeys
 	l.publisher.sendUpdate(n, update)
 }
 

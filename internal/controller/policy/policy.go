@@ -3,11 +3,14 @@ package policy
 
 import (
 	"cmp"
+	"io"
 	"time"
 )
 
 // Policy holds the controller's timing and limits. A zero field takes its default.
 type Policy struct {
+	// KeySource supplies the secrets of the cluster keys. Without it, nodes issue no tickets.
+	KeySource io.Reader
 	// SilenceTimeout is the age at which a node's report no longer counts. It must exceed the report interval. Default 2 s.
 	SilenceTimeout time.Duration
 	// SettleDelay is the time for which ambiguous evidence against an owner must last. Default 200 ms.

@@ -1,0 +1,19 @@
+package fsm
+
+import (
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// exchangeClusterKeys takes the keys out of report, and returns those for its answer. The keys are in no log or snapshot,
+// so they reach no disk, and survive the loss of the controller. Below cluster version 4 there are none, because
+// clients with a ticket expect every node to answer a join.
+func (l *leader) exchangeClusterKeys(report *wire.Report) []*wire.ClusterKey {
+	now := l.clock.Now()
+	l.clusterKeys.Merge(report.ClusterKeys, now)
+	report.ClusterKeys = nil
+	if l.ClusterVersion >= ids.ClusterVersion4 && l.policy.KeySource != nil {
+		l.clusterKeys.RotateIfDue(l.policy.KeySource, now)
+	}
+	return l.clusterKeys.Export(now)
+}

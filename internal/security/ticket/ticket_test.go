@@ -1,0 +1,82 @@
+package ticket
+
+import (
+	"bytes"
+	"crypto/rand"
+	"testing"
+	"time"
+)
+
+// exchangeKeys is one report of node, and its answer.
+func exchangeKeys(node, leader *Keyring, now time.Duration) {
+	leader.Merge(node.Export(now), now)
+	leader.RotateIfDue(rand.Reader, now)
+	node.Merge(leader.Export(now), now)
+}
+
+func issueTicket(r *Keyring) []byte {
+	sealed, _ := r.Issue(rand.Reader, []byte("claims"), time.UnixMilli(7))
+	return sealed
+}
+
+func canOpen(r *Keyring, sealed []byte) bool {
+	_, isValid := r.Open(sealed)
+	return isValid
+}
+
+func TestAnotherNodeOpensOnlyTheUnchangedTicket(t *testing.T) {
+	var leader, issuer, other, foreign Keyring
+	exchangeKeys(&issuer, &leader, 0)
+	exchangeKeys(&other, &leader, 0)
+	exchangeKeys(&foreign, &Keyring{}, 0)
+	sealed, secret := issuer.Issue(rand.Reader, []byte("claims"), time.UnixMilli(7))
+	content, _ := other.Open(sealed)
+	if !bytes.Equal(content.Secret, secret) || string(content.Claims) != "claims" || content.ExpiresAt.UnixMilli() != 7 {
+		t.Errorf("Open returned %+v, expected the secret %x, the claims and the expiry", content, secret)
+	}
+	if canOpen(&foreign, sealed) || canOpen(nil, sealed) || bytes.Contains(sealed, secret) {
+		t.Error("the ticket can be read without its cluster's key")
+	}
+	for index := range sealed {
+		changed := bytes.Clone(sealed)
+		changed[index] ^= 1
+		if canOpen(&other, changed) || canOpen(&other, sealed[:index]) {
+			t.Errorf("a ticket that is changed or cut at byte %d is valid", index)
+		}
+	}
+}
+
+func TestTicketOutlivesRotationsAndLeadersButNotItsKey(t *testing.T) {
+	var issuer, other Keyring
+	tickets := map[time.Duration][]byte{}
+	for now := time.Duration(0); now < 100*time.Hour; now += time.Hour {
+		var leader Keyring
+		if now > 0 && now%(5*time.Hour) == 0 {
+			exchangeKeys(&Keyring{}, &leader, now) // A restarted node reports first.
+		}
+		exchangeKeys(&issuer, &leader, now)
+		tickets[now] = issueTicket(&issuer)
+		if now > 0 && !canOpen(&other, tickets[now]) {
+			t.Fatalf("at %v, a node seals with a key that another has yet to receive", now)
+		}
+		exchangeKeys(&other, &leader, now)
+		for issuedAt, sealed := range tickets {
+			age, isValid := now-issuedAt, canOpen(&other, sealed)
+			if age <= MaxLifetime && !isValid || age > maxKeyAge && isValid {
+				t.Fatalf("at %v, the ticket from %v has isValid %v", now, issuedAt, isValid)
+			}
+		}
+	}
+}
+
+func FuzzOpen(f *testing.F) {
+	var keys Keyring
+	keys.RotateIfDue(bytes.NewReader(make([]byte, secretBytes)), 0)
+	valid, _ := keys.Issue(bytes.NewReader(make([]byte, secretBytes+nonceBytes)), nil, time.UnixMilli(1))
+	f.Add(valid)
+	f.Fuzz(func(t *testing.T, sealed []byte) {
+		if isValid := canOpen(&keys, sealed); isValid != bytes.Equal(sealed, valid) {
+			t.Errorf("Open(%x): isValid %v", sealed, isValid)
+		}
+	})
+}
