@@ -1,6 +1,9 @@
 package fsm
 
 import (
+	"slices"
+
+	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -12,8 +15,15 @@ func (l *leader) exchangeClusterKeys(report *wire.Report) []*wire.ClusterKey {
 	now := l.clock.Now()
 	l.clusterKeys.Merge(report.ClusterKeys, now)
 	report.ClusterKeys = nil
-	if l.ClusterVersion >= ids.ClusterVersion4 && l.policy.KeySource != nil {
+	if l.ClusterVersion >= ids.ClusterVersion4 && l.policy.KeySource != nil && (!l.clusterKeys.IsEmpty() || !l.awaitsReport()) {
 		l.clusterKeys.RotateIfDue(l.policy.KeySource, now)
 	}
 	return l.clusterKeys.Export(now)
+}
+
+// awaitsReport reports whether a node that may hold keys has yet to report to this leader.
+func (l *leader) awaitsReport() bool {
+	return slices.ContainsFunc(l.Nodes, func(n *state.Node) bool {
+		return !n.Info.IsRemoved && l.health.GetReport(n) == nil && !l.health.IsSilent(n)
+	})
 }

@@ -85,7 +85,6 @@ func (l *leader) handleReport(address string, report *wire.Report) {
 		return
 	}
 	l.counters.Reports++
-	clusterKeys := l.exchangeClusterKeys(report)
 	l.health.StoreReport(n, report)
 	l.planner.Proposer.ProposeAdoptions(report)
 	if len(report.Zone) <= maxLabelBytes { // A leader of release 0.3.0 has not checked the registration's.
@@ -97,7 +96,7 @@ func (l *leader) handleReport(address string, report *wire.Report) {
 		l.publisher.addRemovedNodes(update)
 	}
 	update.RequestsDiskProbe = l.ToIndex(report.GetProbedRevision()) < min(l.admin.probeIndex, l.GetIndex())
-	update.ClusterKeys = clusterKeys
+	update.ClusterKeys = l.exchangeClusterKeys(report)
 	l.publisher.sendUpdate(n, update)
 }
 

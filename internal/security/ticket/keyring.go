@@ -26,7 +26,7 @@ const (
 	distributionDelay = 10 * time.Second
 	// maxKeyAge outlasts the last ticket that a key has sealed.
 	maxKeyAge = rotationInterval + MaxLifetime + time.Hour
-	// maxKeyCount leaves room for a key from a new leader whose first report came from a restarted node.
+	// maxKeyCount leaves room for a key from a new leader that has reached only restarted nodes.
 	maxKeyCount = 4
 
 	secretBytes = 32

@@ -51,8 +51,8 @@ func TestTicketOutlivesRotationsAndLeadersButNotItsKey(t *testing.T) {
 	tickets := map[time.Duration][]byte{}
 	for now := time.Duration(0); now < 100*time.Hour; now += time.Hour {
 		var leader Keyring
-		if now > 0 && now%(5*time.Hour) == 0 {
-			exchangeKeys(&Keyring{}, &leader, now) // A restarted node reports first.
+		if now == 5*time.Hour || now == 50*time.Hour {
+			exchangeKeys(&Keyring{}, &leader, now) // Only a restarted node reports in time.
 		}
 		exchangeKeys(&issuer, &leader, now)
 		tickets[now] = issueTicket(&issuer)
