@@ -73,3 +73,6 @@ const (
 
 // MaxPredecessorCount bounds the list of replaced clusters that accompanies every route.
 const MaxPredecessorCount = 16
+
+// SharedPermitCount is the permit_count of a reader, which any number of others may share.
+const SharedPermitCount = 1<<32 - 1

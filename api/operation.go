@@ -10,7 +10,7 @@ func (r *Request) IsWrite() bool {
 	switch r.Operation {
 	case Operation_OPERATION_PUT, Operation_OPERATION_DELETE,
 		Operation_OPERATION_LEASE_ACQUIRE, Operation_OPERATION_LEASE_RENEW,
-		Operation_OPERATION_LEASE_RELEASE, Operation_OPERATION_LEASE_REVOKE,
+		Operation_OPERATION_LEASE_RELEASE, Operation_OPERATION_LEASE_REVOKE, Operation_OPERATION_LEASE_TRANSFER, Operation_OPERATION_LEASE_CLAIM,
 		Operation_OPERATION_LOCK_ENQUEUE, Operation_OPERATION_LOCK_REFRESH, Operation_OPERATION_LOCK_CANCEL,
 		Operation_OPERATION_RESOLVE, Operation_OPERATION_RAISE_VERSION, Operation_OPERATION_FENCE_RESET,
 		Operation_OPERATION_MARK_PREFIX, Operation_OPERATION_IDEMPOTENCY_RESTORE, Operation_OPERATION_SHORTEN_LEASE_DELAY:
@@ -47,8 +47,8 @@ func (r *Request) CanOverwrite() bool {
 }
 
 func (t *Transaction) canOverwrite(operation *TransactionOperation) bool {
-	isRelease := operation.GetOperation() == Operation_OPERATION_DELETE && operation.GetToken() != 0
-	return operation.GetOperation() != Operation_OPERATION_GET && !isRelease &&
+	kind := operation.GetOperation()
+	return (kind == Operation_OPERATION_PUT || kind == Operation_OPERATION_DELETE && operation.GetToken() == 0) &&
 		!slices.ContainsFunc(t.Conditions, func(condition *Condition) bool {
 			return condition.GetVersion() != 0 && bytes.Equal(condition.GetKey(), operation.GetKey())
 		})
@@ -62,7 +62,29 @@ func (t *Transaction) HasFence() bool {
 // StartsTTL reports whether the caller may rely on a lease for its TTL, if the request succeeds and returns a token.
 func (r *Request) StartsTTL() bool {
 	return r.Operation == Operation_OPERATION_LEASE_ACQUIRE || r.Operation == Operation_OPERATION_LEASE_RENEW ||
-		r.Operation == Operation_OPERATION_LOCK_ENQUEUE
+		r.Operation == Operation_OPERATION_LOCK_ENQUEUE || r.Operation == Operation_OPERATION_LEASE_CLAIM ||
+		r.Transaction != nil && slices.ContainsFunc(r.Transaction.Operations, (*TransactionOperation).IsAcquisition)
+}
+
+// IsAcquisition reports whether the operation is a LEASE_ACQUIRE.
+func (o *TransactionOperation) IsAcquisition() bool {
+	return o.GetOperation() == Operation_OPERATION_LEASE_ACQUIRE
+}
+
+// IsGrant reports whether the operation gives its key a new token.
+func (o *TransactionOperation) IsGrant() bool {
+	return o.IsAcquisition() || o.GetOperation() == Operation_OPERATION_LEASE_TRANSFER
+}
+
+// EndsLease reports whether the operation gives up the lease that its token names.
+func (o *TransactionOperation) EndsLease() bool {
+	return o.GetToken() != 0 && IsRelease(o.GetOperation())
+}
+
+// IsRelease reports whether operation, with a token, gives up that lease.
+func IsRelease(operation Operation) bool {
+	return operation == Operation_OPERATION_DELETE || operation == Operation_OPERATION_LEASE_RELEASE ||
+		operation == Operation_OPERATION_LEASE_TRANSFER
 }
 
 // MaxRenewalValueBytes is the largest value with which a renewal has priority under overload.

@@ -81,6 +81,10 @@ const (
 	// MARK_PREFIX counts as a write of each of the partition's keys with the prefix in key, for requests with is_ordered.
 	// It changes no key, and needs the administrator role.
 	Operation_OPERATION_MARK_PREFIX Operation = 26
+	// LEASE_TRANSFER ends the lease with token, and offers the key to holder under a higher token, in one step.
+	Operation_OPERATION_LEASE_TRANSFER Operation = 44
+	// LEASE_CLAIM takes the lease that a transfer has offered to holder, restarts its TTL, and returns its token.
+	Operation_OPERATION_LEASE_CLAIM Operation = 45
 )
 
 // Enum value maps for Operation.
@@ -114,6 +118,8 @@ var (
 		24: "OPERATION_IDEMPOTENCY_RESTORE",
 		25: "OPERATION_SHORTEN_LEASE_DELAY",
 		26: "OPERATION_MARK_PREFIX",
+		44: "OPERATION_LEASE_TRANSFER",
+		45: "OPERATION_LEASE_CLAIM",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED":         0,
@@ -144,6 +150,8 @@ var (
 		"OPERATION_IDEMPOTENCY_RESTORE": 24,
 		"OPERATION_SHORTEN_LEASE_DELAY": 25,
 		"OPERATION_MARK_PREFIX":         26,
+		"OPERATION_LEASE_TRANSFER":      44,
+		"OPERATION_LEASE_CLAIM":         45,
 	}
 )
 
@@ -347,8 +355,18 @@ type Record struct {
 	LeaseTimes      *LeaseTimes            `protobuf:"bytes,7,opt,name=lease_times,json=leaseTimes,proto3" json:"lease_times,omitempty"`
 	Fence           *Fence                 `protobuf:"bytes,8,opt,name=fence,proto3" json:"fence,omitempty"`
 	IdempotencyHash *uint64                `protobuf:"fixed64,9,opt,name=idempotency_hash,json=idempotencyHash,proto3,oneof" json:"idempotency_hash,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// session_key and session_token name the session with which the record ends.
+	SessionKey   []byte `protobuf:"bytes,150,opt,name=session_key,json=sessionKey,proto3" json:"session_key,omitempty"`
+	SessionToken uint64 `protobuf:"varint,151,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
+	// holder_count is the number of holders of a shared key, and permit_count their limit, or 2^32 - 1 for readers.
+	PermitCount uint32 `protobuf:"varint,152,opt,name=permit_count,json=permitCount,proto3" json:"permit_count,omitempty"`
+	HolderCount uint32 `protobuf:"varint,153,opt,name=holder_count,json=holderCount,proto3" json:"holder_count,omitempty"`
+	// is_session marks a lease to which records may be attached.
+	IsSession bool `protobuf:"varint,154,opt,name=is_session,json=isSession,proto3" json:"is_session,omitempty"`
+	// is_offered marks a transferred lease that its holder has not claimed yet.
+	IsOffered     bool `protobuf:"varint,155,opt,name=is_offered,json=isOffered,proto3" json:"is_offered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -442,6 +460,48 @@ func (x *Record) GetIdempotencyHash() uint64 {
 		return *x.IdempotencyHash
 	}
 	return 0
+}
+
+func (x *Record) GetSessionKey() []byte {
+	if x != nil {
+		return x.SessionKey
+	}
+	return nil
+}
+
+func (x *Record) GetSessionToken() uint64 {
+	if x != nil {
+		return x.SessionToken
+	}
+	return 0
+}
+
+func (x *Record) GetPermitCount() uint32 {
+	if x != nil {
+		return x.PermitCount
+	}
+	return 0
+}
+
+func (x *Record) GetHolderCount() uint32 {
+	if x != nil {
+		return x.HolderCount
+	}
+	return 0
+}
+
+func (x *Record) GetIsSession() bool {
+	if x != nil {
+		return x.IsSession
+	}
+	return false
+}
+
+func (x *Record) GetIsOffered() bool {
+	if x != nil {
+		return x.IsOffered
+	}
+	return false
 }
 
 // LeaseTimes describes a lease to an observer. A holder must not derive its deadline from it.
@@ -704,12 +764,17 @@ func (x *Condition) GetFence() *Fence {
 
 type TransactionOperation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// operation is GET, PUT or DELETE.
+	// operation is GET, PUT, DELETE, LEASE_ACQUIRE or LEASE_TRANSFER. A DELETE with a token releases a lease.
 	Operation Operation `protobuf:"varint,1,opt,name=operation,proto3,enum=epochkv.v1.Operation" json:"operation,omitempty"`
 	Key       []byte    `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Value     []byte    `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	// token is needed to write a lease's key.
-	Token         uint64 `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
+	Token uint64 `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
+	// The remaining fields are as in the request of the same operation.
+	SessionKey    []byte `protobuf:"bytes,150,opt,name=session_key,json=sessionKey,proto3" json:"session_key,omitempty"`
+	SessionToken  uint64 `protobuf:"varint,151,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
+	Holder        []byte `protobuf:"bytes,156,opt,name=holder,proto3" json:"holder,omitempty"`
+	TtlMs         uint32 `protobuf:"varint,157,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -768,6 +833,34 @@ func (x *TransactionOperation) GetValue() []byte {
 func (x *TransactionOperation) GetToken() uint64 {
 	if x != nil {
 		return x.Token
+	}
+	return 0
+}
+
+func (x *TransactionOperation) GetSessionKey() []byte {
+	if x != nil {
+		return x.SessionKey
+	}
+	return nil
+}
+
+func (x *TransactionOperation) GetSessionToken() uint64 {
+	if x != nil {
+		return x.SessionToken
+	}
+	return 0
+}
+
+func (x *TransactionOperation) GetHolder() []byte {
+	if x != nil {
+		return x.Holder
+	}
+	return nil
+}
+
+func (x *TransactionOperation) GetTtlMs() uint32 {
+	if x != nil {
+		return x.TtlMs
 	}
 	return 0
 }
@@ -839,7 +932,7 @@ var File_api_protocol_proto protoreflect.FileDescriptor
 const file_api_protocol_proto_rawDesc = "" +
 	"\n" +
 	"\x12api/protocol.proto\x12\n" +
-	"epochkv.v1\"\xbd\x02\n" +
+	"epochkv.v1\"\x95\x04\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -850,8 +943,17 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\vlease_times\x18\a \x01(\v2\x16.epochkv.v1.LeaseTimesR\n" +
 	"leaseTimes\x12'\n" +
 	"\x05fence\x18\b \x01(\v2\x11.epochkv.v1.FenceR\x05fence\x12.\n" +
-	"\x10idempotency_hash\x18\t \x01(\x06H\x00R\x0fidempotencyHash\x88\x01\x01B\x13\n" +
-	"\x11_idempotency_hashJ\x05\bn\x10\xc8\x01\"\x8c\x01\n" +
+	"\x10idempotency_hash\x18\t \x01(\x06H\x00R\x0fidempotencyHash\x88\x01\x01\x12 \n" +
+	"\vsession_key\x18\x96\x01 \x01(\fR\n" +
+	"sessionKey\x12$\n" +
+	"\rsession_token\x18\x97\x01 \x01(\x04R\fsessionToken\x12\"\n" +
+	"\fpermit_count\x18\x98\x01 \x01(\rR\vpermitCount\x12\"\n" +
+	"\fholder_count\x18\x99\x01 \x01(\rR\vholderCount\x12\x1e\n" +
+	"\n" +
+	"is_session\x18\x9a\x01 \x01(\bR\tisSession\x12\x1e\n" +
+	"\n" +
+	"is_offered\x18\x9b\x01 \x01(\bR\tisOfferedB\x13\n" +
+	"\x11_idempotency_hashJ\x05\bn\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01\"\x8c\x01\n" +
 	"\n" +
 	"LeaseTimes\x12!\n" +
 	"\fremaining_ms\x18\x01 \x01(\rR\vremainingMs\x12$\n" +
@@ -873,16 +975,21 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06absent\x18\x03 \x01(\bR\x06absent\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\x04R\x05token\x12'\n" +
-	"\x05fence\x18\x05 \x01(\v2\x11.epochkv.v1.FenceR\x05fence\"\x90\x01\n" +
+	"\x05fence\x18\x05 \x01(\v2\x11.epochkv.v1.FenceR\x05fence\"\x91\x02\n" +
 	"\x14TransactionOperation\x123\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x15.epochkv.v1.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\x04R\x05tokenJ\x05\bn\x10\xc8\x01\"\x8a\x01\n" +
+	"\x05token\x18\x04 \x01(\x04R\x05token\x12 \n" +
+	"\vsession_key\x18\x96\x01 \x01(\fR\n" +
+	"sessionKey\x12$\n" +
+	"\rsession_token\x18\x97\x01 \x01(\x04R\fsessionToken\x12\x17\n" +
+	"\x06holder\x18\x9c\x01 \x01(\fR\x06holder\x12\x16\n" +
+	"\x06ttl_ms\x18\x9d\x01 \x01(\rR\x05ttlMsJ\x05\bn\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01\"\x8a\x01\n" +
 	"\x05Event\x12)\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x15.epochkv.v1.EventTypeR\x04type\x12*\n" +
 	"\x06record\x18\x02 \x01(\v2\x12.epochkv.v1.RecordR\x06record\x12#\n" +
-	"\ris_revocation\x18\x03 \x01(\bR\fisRevocationJ\x05\bn\x10\xc8\x01*\xda\x05\n" +
+	"\ris_revocation\x18\x03 \x01(\bR\fisRevocationJ\x05\bn\x10\xc8\x01*\x99\x06\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOPERATION_GET\x10\x01\x12\x11\n" +
@@ -912,7 +1019,9 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\x11OPERATION_TRAFFIC\x10\x17\x12!\n" +
 	"\x1dOPERATION_IDEMPOTENCY_RESTORE\x10\x18\x12!\n" +
 	"\x1dOPERATION_SHORTEN_LEASE_DELAY\x10\x19\x12\x19\n" +
-	"\x15OPERATION_MARK_PREFIX\x10\x1a\"\x04\b$\x10?*\x9e\x03\n" +
+	"\x15OPERATION_MARK_PREFIX\x10\x1a\x12\x1c\n" +
+	"\x18OPERATION_LEASE_TRANSFER\x10,\x12\x19\n" +
+	"\x15OPERATION_LEASE_CLAIM\x10-\"\x04\b$\x10+\"\x04\b8\x10?*\x9e\x03\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x14\n" +
 	"\x10STATUS_NOT_FOUND\x10\x01\x12\x1b\n" +

@@ -38,16 +38,22 @@ const (
 	// IDEMPOTENCY_KEYS returns the routing key and the idempotency_hash of each stored outcome.
 	// The next page follows the last of them, which it passes as start_after and idempotency_hash.
 	ListKind_LIST_KIND_IDEMPOTENCY_KEYS ListKind = 4
+	// ATTACHED returns the records of the session with session_key, and with session_token unless that is 0.
+	ListKind_LIST_KIND_ATTACHED ListKind = 16
+	// SESSIONS is LEASES for only those with is_session.
+	ListKind_LIST_KIND_SESSIONS ListKind = 17
 )
 
 // Enum value maps for ListKind.
 var (
 	ListKind_name = map[int32]string{
-		0: "LIST_KIND_KEYS",
-		1: "LIST_KIND_LEASES",
-		2: "LIST_KIND_FENCES",
-		3: "LIST_KIND_SNAPSHOT",
-		4: "LIST_KIND_IDEMPOTENCY_KEYS",
+		0:  "LIST_KIND_KEYS",
+		1:  "LIST_KIND_LEASES",
+		2:  "LIST_KIND_FENCES",
+		3:  "LIST_KIND_SNAPSHOT",
+		4:  "LIST_KIND_IDEMPOTENCY_KEYS",
+		16: "LIST_KIND_ATTACHED",
+		17: "LIST_KIND_SESSIONS",
 	}
 	ListKind_value = map[string]int32{
 		"LIST_KIND_KEYS":             0,
@@ -55,6 +61,8 @@ var (
 		"LIST_KIND_FENCES":           2,
 		"LIST_KIND_SNAPSHOT":         3,
 		"LIST_KIND_IDEMPOTENCY_KEYS": 4,
+		"LIST_KIND_ATTACHED":         16,
+		"LIST_KIND_SESSIONS":         17,
 	}
 )
 
@@ -170,8 +178,17 @@ type Request struct {
 	IsImmediate bool `protobuf:"varint,56,opt,name=is_immediate,json=isImmediate,proto3" json:"is_immediate,omitempty"`
 	// requested_class lowers the class that the operation has. It cannot raise it. It needs protocol version 3.
 	RequestedClass RequestClass `protobuf:"varint,110,opt,name=requested_class,json=requestedClass,proto3,enum=epochkv.v1.RequestClass" json:"requested_class,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// session_key and session_token attach a lease or a plain record to a session, so that it needs no renewal and ends
+	// with that session. In a LIST they select the attached records.
+	SessionKey   []byte `protobuf:"bytes,150,opt,name=session_key,json=sessionKey,proto3" json:"session_key,omitempty"`
+	SessionToken uint64 `protobuf:"varint,151,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
+	// permit_count makes an acquisition share its key with others that have the same count, up to that many holders.
+	// Readers have 2^32 - 1.
+	PermitCount uint32 `protobuf:"varint,152,opt,name=permit_count,json=permitCount,proto3" json:"permit_count,omitempty"`
+	// is_session makes LEASE_ACQUIRE open a session.
+	IsSession     bool `protobuf:"varint,154,opt,name=is_session,json=isSession,proto3" json:"is_session,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -526,6 +543,34 @@ func (x *Request) GetRequestedClass() RequestClass {
 	return RequestClass_REQUEST_CLASS_RENEWAL
 }
 
+func (x *Request) GetSessionKey() []byte {
+	if x != nil {
+		return x.SessionKey
+	}
+	return nil
+}
+
+func (x *Request) GetSessionToken() uint64 {
+	if x != nil {
+		return x.SessionToken
+	}
+	return 0
+}
+
+func (x *Request) GetPermitCount() uint32 {
+	if x != nil {
+		return x.PermitCount
+	}
+	return 0
+}
+
+func (x *Request) GetIsSession() bool {
+	if x != nil {
+		return x.IsSession
+	}
+	return false
+}
+
 type Response struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	CallId uint64                 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
@@ -588,7 +633,14 @@ type Response struct {
 	FailedOperationNumber uint32 `protobuf:"varint,37,opt,name=failed_operation_number,json=failedOperationNumber,proto3" json:"failed_operation_number,omitempty"`
 	// window, if not 0, bounds the unanswered requests of this one's class that the client should have at this node.
 	// It replaces the last value. docs/internals/load-control.md has the rules.
-	Window        uint32 `protobuf:"varint,110,opt,name=window,proto3" json:"window,omitempty"`
+	Window uint32 `protobuf:"varint,110,opt,name=window,proto3" json:"window,omitempty"`
+	// These are as in Record, and come with version or token.
+	SessionKey    []byte `protobuf:"bytes,150,opt,name=session_key,json=sessionKey,proto3" json:"session_key,omitempty"`
+	SessionToken  uint64 `protobuf:"varint,151,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
+	PermitCount   uint32 `protobuf:"varint,152,opt,name=permit_count,json=permitCount,proto3" json:"permit_count,omitempty"`
+	HolderCount   uint32 `protobuf:"varint,153,opt,name=holder_count,json=holderCount,proto3" json:"holder_count,omitempty"`
+	IsSession     bool   `protobuf:"varint,154,opt,name=is_session,json=isSession,proto3" json:"is_session,omitempty"`
+	IsOffered     bool   `protobuf:"varint,155,opt,name=is_offered,json=isOffered,proto3" json:"is_offered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -861,12 +913,54 @@ func (x *Response) GetWindow() uint32 {
 	return 0
 }
 
+func (x *Response) GetSessionKey() []byte {
+	if x != nil {
+		return x.SessionKey
+	}
+	return nil
+}
+
+func (x *Response) GetSessionToken() uint64 {
+	if x != nil {
+		return x.SessionToken
+	}
+	return 0
+}
+
+func (x *Response) GetPermitCount() uint32 {
+	if x != nil {
+		return x.PermitCount
+	}
+	return 0
+}
+
+func (x *Response) GetHolderCount() uint32 {
+	if x != nil {
+		return x.HolderCount
+	}
+	return 0
+}
+
+func (x *Response) GetIsSession() bool {
+	if x != nil {
+		return x.IsSession
+	}
+	return false
+}
+
+func (x *Response) GetIsOffered() bool {
+	if x != nil {
+		return x.IsOffered
+	}
+	return false
+}
+
 var File_api_request_proto protoreflect.FileDescriptor
 
 const file_api_request_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/request.proto\x12\n" +
-	"epochkv.v1\x1a\x14api/connection.proto\x1a\x0eapi/flow.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x16api/subscription.proto\x1a\x11api/traffic.proto\"\x85\r\n" +
+	"epochkv.v1\x1a\x14api/connection.proto\x1a\x0eapi/flow.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x16api/subscription.proto\x1a\x11api/traffic.proto\"\x99\x0e\n" +
 	"\aRequest\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x15.epochkv.v1.OperationR\toperation\x12\x1d\n" +
@@ -922,9 +1016,14 @@ const file_api_request_proto_rawDesc = "" +
 	"\n" +
 	"is_ordered\x184 \x01(\bR\tisOrdered\x12!\n" +
 	"\fis_immediate\x188 \x01(\bR\visImmediate\x12A\n" +
-	"\x0frequested_class\x18n \x01(\x0e2\x18.epochkv.v1.RequestClassR\x0erequestedClassB\x11\n" +
-	"\x0f_lease_delay_msJ\x06\b\x82\x01\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b2\x103J\x04\b3\x104\"\xc1\n" +
+	"\x0frequested_class\x18n \x01(\x0e2\x18.epochkv.v1.RequestClassR\x0erequestedClass\x12 \n" +
+	"\vsession_key\x18\x96\x01 \x01(\fR\n" +
+	"sessionKey\x12$\n" +
+	"\rsession_token\x18\x97\x01 \x01(\x04R\fsessionToken\x12\"\n" +
+	"\fpermit_count\x18\x98\x01 \x01(\rR\vpermitCount\x12\x1e\n" +
 	"\n" +
+	"is_session\x18\x9a\x01 \x01(\bR\tisSessionB\x11\n" +
+	"\x0f_lease_delay_msJ\x06\b\x82\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b2\x103J\x04\b3\x104\"\x99\f\n" +
 	"\bResponse\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12*\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x12.epochkv.v1.StatusR\x06status\x12\x14\n" +
@@ -965,13 +1064,24 @@ const file_api_request_proto_rawDesc = "" +
 	"batchLimit\x121\n" +
 	"\x15is_seen_version_stale\x18$ \x01(\bR\x12isSeenVersionStale\x126\n" +
 	"\x17failed_operation_number\x18% \x01(\rR\x15failedOperationNumber\x12\x16\n" +
-	"\x06window\x18n \x01(\rR\x06windowJ\x06\b\x82\x01\x10\xc8\x01*\x82\x01\n" +
+	"\x06window\x18n \x01(\rR\x06window\x12 \n" +
+	"\vsession_key\x18\x96\x01 \x01(\fR\n" +
+	"sessionKey\x12$\n" +
+	"\rsession_token\x18\x97\x01 \x01(\x04R\fsessionToken\x12\"\n" +
+	"\fpermit_count\x18\x98\x01 \x01(\rR\vpermitCount\x12\"\n" +
+	"\fholder_count\x18\x99\x01 \x01(\rR\vholderCount\x12\x1e\n" +
+	"\n" +
+	"is_session\x18\x9a\x01 \x01(\bR\tisSession\x12\x1e\n" +
+	"\n" +
+	"is_offered\x18\x9b\x01 \x01(\bR\tisOfferedJ\x06\b\x82\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01*\xb2\x01\n" +
 	"\bListKind\x12\x12\n" +
 	"\x0eLIST_KIND_KEYS\x10\x00\x12\x14\n" +
 	"\x10LIST_KIND_LEASES\x10\x01\x12\x14\n" +
 	"\x10LIST_KIND_FENCES\x10\x02\x12\x16\n" +
 	"\x12LIST_KIND_SNAPSHOT\x10\x03\x12\x1e\n" +
-	"\x1aLIST_KIND_IDEMPOTENCY_KEYS\x10\x04B Z\x1egithub.com/epochkv/epochkv/apib\x06proto3"
+	"\x1aLIST_KIND_IDEMPOTENCY_KEYS\x10\x04\x12\x16\n" +
+	"\x12LIST_KIND_ATTACHED\x10\x10\x12\x16\n" +
+	"\x12LIST_KIND_SESSIONS\x10\x11B Z\x1egithub.com/epochkv/epochkv/apib\x06proto3"
 
 var (
 	file_api_request_proto_rawDescOnce sync.Once

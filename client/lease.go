@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,7 +23,41 @@ type LeaseOptions struct {
 	TTL time.Duration
 	// Value is stored with the lease.
 	Value []byte
+	// Session, if set, keeps the lease alive instead of renewals, and ends it with itself. TTL then only limits a wait
+	// of a process that has died.
+	Session *Session
+	// Shared takes a read lock. Any number of readers hold it together, but none beside a holder without Shared.
+	Shared bool
+	// Permits, if not 0, makes the key a semaphore with up to that many holders. Holders with different counts
+	// exclude each other.
+	Permits int
 }
+
+// fill sets the fields of coreOptions that o describes. c is the Client that will hold the lease.
+func (o *LeaseOptions) fill(c *Client, coreOptions *clientcore.LeaseOptions) error {
+	switch {
+	case o.Permits < 0 || o.Permits >= api.SharedPermitCount || o.Permits != 0 && o.Shared:
+		return fmt.Errorf("%w: Permits is %d and Shared is %t, expected at most one of a positive count and Shared", ErrInvalid, o.Permits, o.Shared)
+	case o.Session != nil && o.Session.lease.client != c:
+		return fmt.Errorf("%w: session %q belongs to another Client", ErrInvalid, o.Session.Key())
+	case o.Session != nil && o.Session.Err() != nil:
+		return fmt.Errorf("session %q: %w", o.Session.Key(), o.Session.Err())
+	}
+	coreOptions.Holder, coreOptions.Value = []byte(cmp.Or(o.Holder, getDefaultHolder())), bytes.Clone(o.Value)
+	coreOptions.TTL = cmp.Or(o.TTL, api.DefaultTTL)
+	if coreOptions.PermitCount |= uint32(o.Permits); o.Shared {
+		coreOptions.PermitCount = api.SharedPermitCount
+	}
+	if o.Session != nil {
+		coreOptions.Session = o.Session.lease.core
+	}
+	return nil
+}
+
+var getDefaultHolder = sync.OnceValue(func() string {
+	hostname, _ := os.Hostname() // The PID alone is still a usable name.
+	return fmt.Sprintf("%s:%d", hostname, os.Getpid())
+})
 
 // Lease is a held lease. It renews itself every TTL/4 until it is released or lost.
 // Any answer to its Client that shows the loss ends it at once. It is safe for concurrent use.
@@ -61,7 +96,10 @@ func (c *Client) WaitForGrant(ctx context.Context, request *api.Request) (token 
 		Holder: string(request.Holder), TTL: time.Duration(request.TtlMs) * time.Millisecond, Value: request.Value,
 	}
 	return c.waitForToken(ctx, string(request.Key), options,
-		clientcore.LeaseOptions{IdempotencyKey: request.IdempotencyKey, Scope: request.Scope, SeenVersion: request.SeenVersion})
+		clientcore.LeaseOptions{
+			IdempotencyKey: request.IdempotencyKey, Scope: request.Scope, SeenVersion: request.SeenVersion,
+			PermitCount: request.PermitCount, SessionKey: request.SessionKey, SessionToken: request.SessionToken,
+		})
 }
 
 func (c *Client) waitForToken(ctx context.Context, key string, options LeaseOptions, coreOptions clientcore.LeaseOptions,
@@ -92,12 +130,10 @@ func (c *Client) acquire(ctx context.Context, key string, options LeaseOptions, 
 	if ctx.Err() != nil {
 		return nil, 0, getCause(ctx)
 	}
-	if options.Holder == "" {
-		hostname, _ := os.Hostname() // The PID alone is still a usable name.
-		options.Holder = fmt.Sprintf("%s:%d", hostname, os.Getpid())
+	coreOptions.Key = []byte(key)
+	if err := options.fill(c, &coreOptions); err != nil {
+		return nil, 0, err
 	}
-	coreOptions.Key, coreOptions.Holder = []byte(key), []byte(options.Holder)
-	coreOptions.Value, coreOptions.TTL = bytes.Clone(options.Value), cmp.Or(options.TTL, api.DefaultTTL)
 	var lease *Lease
 	var result clientcore.Result
 	done := make(chan struct{})
@@ -115,6 +151,9 @@ func (c *Client) acquire(ctx context.Context, key string, options LeaseOptions, 
 	case api.Status_STATUS_LEASE_HELD:
 		if result.Response.Version == 0 {
 			return nil, 0, fmt.Errorf("key %q: %w", key, result.Err)
+		}
+		if count := result.Response.HolderCount; count != 0 {
+			return nil, 0, fmt.Errorf("%w: key %q has %d holders", ErrLeaseHeld, key, count)
 		}
 		return nil, 0, fmt.Errorf("%w: key %q, holder %q", ErrLeaseHeld, key, result.Response.Holder)
 	case api.Status_STATUS_CONDITION_FAILED:
@@ -185,11 +224,14 @@ func (l *Lease) SetValue(ctx context.Context, value []byte) (Result, error) {
 
 // Release cancels Context, and then frees the lease for the next holder. It returns ErrLeaseLost if the lease had
 // already ended in the cluster. If ctx ends first, it returns ErrUnknown, and the release continues for up to
-// RequestTimeout, ahead of the Client's later operations on the key. A lease whose release fails expires by itself.
-func (l *Lease) Release(ctx context.Context) error {
+// RequestTimeout, ahead of the Client's later operations on the key. A lease whose release fails expires by itself,
+// or is released later if it has a Session.
+func (l *Lease) Release(ctx context.Context) error { return l.giveUp(ctx, l.core.Release) }
+
+func (l *Lease) giveUp(ctx context.Context, start func(time.Duration, func(clientcore.Result)) *clientcore.Call) error {
 	c, done := l.client, make(chan error, 1)
 	c.lock()
-	release := l.core.Release(c.requestTimeout, func(result clientcore.Result) { done <- result.Err })
+	release := start(c.requestTimeout, func(result clientcore.Result) { done <- result.Err })
 	c.unlock()
 	select {
 	case err := <-done:

@@ -56,13 +56,14 @@ func decodeUnixTime(milliseconds int64) time.Time {
 }
 
 // GetLease returns the lease on key, or ErrNotFound if the key is absent or holds a plain value.
+// For a shared key it has only Sharing; GetLeaseHistory returns the holders.
 func (c *Client) GetLease(ctx context.Context, key string) (LeaseInfo, error) {
 	request := &api.Request{Operation: api.Operation_OPERATION_GET, Key: []byte(key), WithLeaseTimes: true}
 	response, err := c.Do(ctx, request)
 	if err != nil {
 		return LeaseInfo{}, err
 	}
-	if response.Token == 0 {
+	if response.Token == 0 && response.HolderCount == 0 {
 		return LeaseInfo{}, fmt.Errorf("lease %w: the key holds a plain value", ErrNotFound)
 	}
 	info := newLeaseInfo(newResult(key, response, "").Record, LeaseHeld, response.LeaseTimes)
@@ -110,7 +111,12 @@ func getLeaseState(event *api.Event) LeaseState {
 func (c *Client) ListLeases(
 	ctx context.Context, prefix, holder string, options ListOptions,
 ) iter.Seq2[LeaseInfo, error] {
-	filter := clientcore.ListOptions{Kind: api.ListKind_LIST_KIND_LEASES, Holder: []byte(holder), PageSize: leasePageSize}
+	return c.listLeases(ctx, prefix, options, clientcore.ListOptions{Kind: api.ListKind_LIST_KIND_LEASES, Holder: []byte(holder)})
+}
+
+func (c *Client) listLeases(ctx context.Context, prefix string, options ListOptions, filter clientcore.ListOptions,
+) iter.Seq2[LeaseInfo, error] {
+	filter.PageSize = leasePageSize
 	start := func() *Lister { return c.newLister(prefix, options, filter) }
 	return iterateList(ctx, start, func(record *api.Record) LeaseInfo {
 		return newLeaseInfo(newRecord(record), LeaseHeld, record.LeaseTimes)

@@ -91,6 +91,18 @@ type Record struct {
 	Token  uint64
 	Holder string
 	TTL    time.Duration
+	// Session is the key of the session with which the record ends, or empty.
+	Session string
+	// Sharing is set for a semaphore or a read lock, and for each of its holders.
+	Sharing Sharing
+	// IsSession marks the lease of a session. IsOffered marks a lease that has been transferred, and not claimed yet.
+	IsSession, IsOffered bool
+}
+
+// Sharing describes a key that several can hold.
+type Sharing struct {
+	// Permits is the size of a semaphore, or api.SharedPermitCount for a read lock. HolderCount is 0 in a holder's own record.
+	Permits, HolderCount uint32
 }
 
 func newRecord(record *api.Record) Record {
@@ -101,6 +113,10 @@ func newRecord(record *api.Record) Record {
 		Token:   record.GetToken(),
 		Holder:  string(record.GetHolder()),
 		TTL:     time.Duration(record.GetTtlMs()) * time.Millisecond,
+		Session: string(record.GetSessionKey()),
+		Sharing: Sharing{record.GetPermitCount(), record.GetHolderCount()},
+
+		IsSession: record.GetIsSession(), IsOffered: record.GetIsOffered(),
 	}
 }
 

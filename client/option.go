@@ -16,6 +16,7 @@ type Option struct {
 	ifVersion      uint64
 	token          uint64
 	idempotencyKey string
+	session        *Session
 }
 
 // IfVersion makes a put, a delete or a renewal fail with ErrConditionFailed unless the key has that version.
@@ -58,6 +59,10 @@ func mergeOptions(merged Option, options []Option) Option {
 			merged.hasConflict = merged.hasConflict || isDifferent
 			merged.hasIdempotencyKey, merged.idempotencyKey = true, option.idempotencyKey
 		}
+		if option.session != nil {
+			merged.hasConflict = merged.hasConflict || merged.session != nil && merged.session != option.session
+			merged.session = option.session
+		}
 		merged.ifAbsent = merged.ifAbsent || option.ifAbsent
 		merged.isImmediate = merged.isImmediate || option.isImmediate
 	}
@@ -68,7 +73,7 @@ func mergeOptions(merged Option, options []Option) Option {
 func (o *Option) fill(request *api.Request) error {
 	switch {
 	case o.hasConflict:
-		return fmt.Errorf("%w: the options name two different versions, tokens or idempotency keys", ErrInvalid)
+		return fmt.Errorf("%w: the options name two different versions, tokens, sessions or idempotency keys", ErrInvalid)
 	case o.hasIfVersion && o.ifVersion == 0:
 		return fmt.Errorf("%w: no key has version 0; to require an absent key, use the if-absent condition", ErrInvalid)
 	case o.hasToken && o.token == 0:
@@ -78,6 +83,9 @@ func (o *Option) fill(request *api.Request) error {
 	}
 	request.IfVersion, request.IfAbsent, request.Token = o.ifVersion, o.ifAbsent, o.token
 	request.IsImmediate = o.isImmediate
+	if o.session != nil {
+		request.SessionKey, request.SessionToken, request.ClusterId = []byte(o.session.Key()), o.session.Token(), o.session.lease.ClusterID()
+	}
 	if o.hasIdempotencyKey {
 		request.IdempotencyKey = []byte(o.idempotencyKey)
 	}

@@ -36,6 +36,10 @@ func newResult(key string, response *api.Response, previousHolder string) Result
 		Version: response.GetVersion(),
 		Token:   response.GetToken(),
 		TTL:     time.Duration(response.GetTtlMs()) * time.Millisecond,
+		Session: string(response.GetSessionKey()),
+		Sharing: Sharing{response.GetPermitCount(), response.GetHolderCount()},
+
+		IsSession: response.GetIsSession(), IsOffered: response.GetIsOffered(),
 	}}
 	if value := response.GetValue(); len(value) > 0 {
 		result.Value = value[:len(value):len(value)]

@@ -1,15 +1,22 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/clientcore"
 )
 
 // Transaction is a list of conditions and a list of operations, on keys that all have the same {tag}.
 // If every condition holds, the operations apply atomically and in order. Its methods return the receiver.
-type Transaction struct{ message api.Transaction }
+type Transaction struct {
+	message api.Transaction
+	// clusterID is that of a session in the transaction, or 0.
+	clusterID uint64
+	isInvalid bool
+}
 
 // NewTransaction returns an empty Transaction.
 func NewTransaction() *Transaction { return &Transaction{} }
@@ -44,6 +51,48 @@ func (t *Transaction) Delete(key string) *Transaction {
 	return t.addOperation(api.Operation_OPERATION_DELETE, key, nil)
 }
 
+// PutInSession is Put for a record that ends with session.
+func (t *Transaction) PutInSession(key string, value []byte, session *Session) *Transaction {
+	return t.Put(key, value).attachLast(session)
+}
+
+// Acquire creates a lease on key. If that is not free, the transaction fails with ErrLeaseHeld, or with
+// ErrConditionFailed for a plain value. The operation's Record has the token, from which Client.ResumeLease makes a handle.
+// options.Shared and options.Permits are ErrInvalid.
+func (t *Transaction) Acquire(key string, options LeaseOptions) *Transaction {
+	t.isInvalid = t.isInvalid || options.Shared || options.Permits != 0
+	operation := t.addOperation(api.Operation_OPERATION_LEASE_ACQUIRE, key, options.Value).getLast()
+	operation.Holder = []byte(cmp.Or(options.Holder, getDefaultHolder()))
+	operation.TtlMs = clientcore.GetTTLMilliseconds(cmp.Or(options.TTL, api.DefaultTTL))
+	return t.attachLast(options.Session)
+}
+
+// Release ends the lease with token, or else the transaction fails with ErrLeaseLost. Its handle ends either way.
+func (t *Transaction) Release(key string, token uint64) *Transaction {
+	t.isInvalid = t.isInvalid || token == 0
+	t.Delete(key).getLast().Token = token
+	return t
+}
+
+// Transfer is Release for a lease that passes to the holder named successor, as with Lease.Transfer.
+func (t *Transaction) Transfer(key string, token uint64, successor string) *Transaction {
+	operation := t.addOperation(api.Operation_OPERATION_LEASE_TRANSFER, key, nil).getLast()
+	operation.Token, operation.Holder = token, []byte(successor)
+	return t
+}
+
+func (t *Transaction) getLast() *api.TransactionOperation {
+	return t.message.Operations[len(t.message.Operations)-1]
+}
+
+func (t *Transaction) attachLast(session *Session) *Transaction {
+	if session != nil {
+		t.getLast().SessionKey, t.getLast().SessionToken = []byte(session.Key()), session.Token()
+		t.clusterID = session.lease.ClusterID()
+	}
+	return t
+}
+
 func (t *Transaction) addCondition(condition *api.Condition) *Transaction {
 	t.message.Conditions = append(t.message.Conditions, condition)
 	for _, operation := range t.message.Operations {
@@ -63,7 +112,7 @@ func (t *Transaction) addOperation(kind api.Operation, key string, value []byte)
 
 // passToken gives a write the token that condition requires of its key.
 func passToken(condition *api.Condition, operation *api.TransactionOperation) {
-	if condition.Token != 0 && operation.Operation != api.Operation_OPERATION_GET && string(condition.Key) == string(operation.Key) {
+	if condition.Token != 0 && operation.Token == 0 && operation.Operation != api.Operation_OPERATION_GET && string(condition.Key) == string(operation.Key) {
 		operation.Token = condition.Token
 	}
 }
@@ -83,9 +132,12 @@ type TransactionResult struct {
 // If any IfToken is false, the error also matches ErrLeaseLost.
 // Any option but WithIdempotencyKey is ErrInvalid.
 func (c *Client) Commit(ctx context.Context, transaction *Transaction, options ...Option) (TransactionResult, error) {
-	request := &api.Request{Operation: api.Operation_OPERATION_TRANSACTION, Transaction: &transaction.message}
+	request := &api.Request{Operation: api.Operation_OPERATION_TRANSACTION, Transaction: &transaction.message, ClusterId: transaction.clusterID}
+	if transaction.isInvalid {
+		return TransactionResult{}, fmt.Errorf("%w: a transaction acquires only exclusive leases, and releases none with token 0", ErrInvalid)
+	}
 	option := mergeOptions(Option{}, options)
-	if option.hasIfVersion || option.hasToken || option.ifAbsent {
+	if option.hasIfVersion || option.hasToken || option.ifAbsent || option.session != nil {
 		return TransactionResult{}, fmt.Errorf("%w: Commit accepts only WithIdempotencyKey: add conditions to the Transaction", ErrInvalid)
 	}
 	if err := option.fill(request); err != nil {

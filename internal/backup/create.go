@@ -78,6 +78,11 @@ func copyPartition(send fanout.Sender, w *writer) error {
 		if key == markerKey || record.Token != 0 && strings.HasPrefix(key, lockPrefix) {
 			return errIncompleteSource
 		}
+		// No token survives a restore. So an attached lease keeps only its TTL, and what exists only for its holders ends.
+		if record.Token == 0 && (record.SessionToken != 0 || record.HolderCount != 0) {
+			delete(image.records, key)
+		}
+		record.SessionKey, record.SessionToken, record.IsSession, record.IsOffered = nil, 0, false, false
 	}
 	// The fences are read second, so that each is at least as high as it was at the image's version.
 	fences, err := readFences(send)

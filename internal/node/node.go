@@ -43,6 +43,7 @@ type Node struct {
 	peers        *peerSet
 	log          *nodeLog
 	resources    resourceState
+	sessions     sessionChecker
 
 	incidentWindow incidentWindow
 	// unversionedReply is a successful RegisterReply without a cluster version, or nil.
@@ -85,6 +86,7 @@ func assembleNode(config Config, h host.StrandHost) *Node {
 		responder:    responder{environment: e, peers: n.peers.outboxes},
 		partitionMap: &n.partitionMap, controller: &n.controller, hasCopy: n.partitions.hasCopy, notices: newRouteNotices(),
 	}
+	n.sessions = sessionChecker{node: n, unansweredSince: map[routing.Partition]time.Duration{}}
 	n.log.nodeWriter = n.log.addWriter(h)
 	ledger := admission.NewLedger[replyAddress](admission.Limits{
 		Client: config.ClientLimits, MaxPendingCount: e.tuning.MaxPendingCount, MaxPendingBytes: e.tuning.MaxPendingBytes,
@@ -177,6 +179,7 @@ func (n *Node) Tick() {
 	n.partitions.releaseHeld(now, false)
 	n.router.releaseLookups(now)
 	n.router.expireSubscriptions(now)
+	n.sessions.tick(now)
 	if n.isStopping && n.isHandoverComplete(now) {
 		n.stop(nil)
 	}

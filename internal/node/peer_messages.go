@@ -108,7 +108,8 @@ func (s *outboxSet) handleHeader(message *wire.PeerMessage) *peer {
 // hasNodeItems reports whether message has an item for handleNodeItems.
 func hasNodeItems(message *wire.PeerMessage) bool {
 	return message.SnapshotChunk != nil || message.BulkRound != 0 ||
-		len(message.SnapshotReplies)+len(message.RelayedRequests)+len(message.RelayedResponses) > 0
+		len(message.SnapshotReplies)+len(message.RelayedRequests)+len(message.RelayedResponses) > 0 ||
+		len(message.SessionQueries)+len(message.SessionAnswers) > 0
 }
 
 // handleNodeItems handles the snapshot transfers and the relays in message.
@@ -123,6 +124,7 @@ func (n *Node) handleNodeItems(message *wire.PeerMessage) error {
 	for _, reply := range message.SnapshotReplies {
 		n.partitions.sender.HandleReply(sender.node, reply)
 	}
+	n.sessions.handleMessage(sender.node, message)
 	if message.BulkRound != 0 {
 		n.peers.outboxes.echoBulkRound(sender, message.BulkRound)
 		// Only Node sends requests, so their rounds ascend. A shard's response can overtake one with a lower round.

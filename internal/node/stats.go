@@ -11,7 +11,7 @@ import (
 )
 
 // enumCapacity exceeds the highest api.Operation and api.Status.
-const enumCapacity = 32
+const enumCapacity = 64
 
 // Counters counts events since the node started.
 type Counters struct {
@@ -26,7 +26,7 @@ type Counters struct {
 	SnapshotsSaved, SnapshotsInstalled, SnapshotFailures, SnapshotBytesSent uint64
 	Forks, Deletions, ProvisionalEpochs                                     uint64
 	MarkerRestarts, DamagedLogs, DamagedCopies                              uint64
-	DatagramHeartbeats                                                      uint64
+	DatagramHeartbeats, SessionChecks                                       uint64
 	HashComparisons, HashMismatches                                         uint64
 
 	// ReadLatency and WriteLatency run from a request's evaluation to the release of its response.

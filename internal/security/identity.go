@@ -123,6 +123,9 @@ func (c *Caller) authorizeClient(request *api.Request) error {
 	if request.IsRestore {
 		return fmt.Errorf("%q has role %s, which does not permit a restore: role admin does", c.Name, c.Role)
 	}
+	if err := c.checkSession(request.SessionKey); err != nil {
+		return err
+	}
 	switch request.Operation {
 	case api.Operation_OPERATION_ROUTES, api.Operation_OPERATION_PING:
 		return nil
@@ -136,7 +139,7 @@ func (c *Caller) authorizeClient(request *api.Request) error {
 		api.Operation_OPERATION_LOCK_WAIT, api.Operation_OPERATION_LEASE_HISTORY:
 		return c.checkKey(request.Key, false)
 	case api.Operation_OPERATION_PUT, api.Operation_OPERATION_DELETE, api.Operation_OPERATION_FENCE_RESET,
-		api.Operation_OPERATION_MARK_PREFIX,
+		api.Operation_OPERATION_MARK_PREFIX, api.Operation_OPERATION_LEASE_TRANSFER, api.Operation_OPERATION_LEASE_CLAIM,
 		api.Operation_OPERATION_LEASE_ACQUIRE, api.Operation_OPERATION_LEASE_RENEW, api.Operation_OPERATION_LEASE_RELEASE,
 		api.Operation_OPERATION_LOCK_ENQUEUE, api.Operation_OPERATION_LOCK_REFRESH, api.Operation_OPERATION_LOCK_CANCEL:
 		return c.checkKey(request.Key, true)
@@ -171,8 +174,19 @@ func (c *Caller) authorizeTransaction(transaction *api.Transaction) error {
 		if err := c.checkKey(operation.GetKey(), operation.GetOperation() != api.Operation_OPERATION_GET); err != nil {
 			return err
 		}
+		if err := c.checkSession(operation.GetSessionKey()); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// checkSession requires the right to read a session's key, because an attached record shows when that session ends.
+func (c *Caller) checkSession(key []byte) error {
+	if len(key) == 0 {
+		return nil
+	}
+	return c.checkKey(key, false)
 }
 
 func (c *Caller) checkKey(key []byte, isWrite bool) error {

@@ -203,7 +203,7 @@ func TestClientRightsCoverEveryOperation(t *testing.T) {
 		"GET": readable, "LIST": readable, "WATCH": readable, "LOCK_WAIT": readable, "RESOLVE": readable,
 		"PUT": writable, "DELETE": writable, "LEASE_ACQUIRE": writable, "LEASE_RENEW": writable, "LEASE_RELEASE": writable,
 		"LOCK_ENQUEUE": writable, "LOCK_REFRESH": writable, "LOCK_CANCEL": writable, "TRANSACTION": writable,
-		"LEASE_HISTORY": readable, "FENCE_RESET": writable, "MARK_PREFIX": writable,
+		"LEASE_HISTORY": readable, "FENCE_RESET": writable, "MARK_PREFIX": writable, "LEASE_TRANSFER": writable, "LEASE_CLAIM": writable,
 	}
 	for name, operation := range api.Operation_value {
 		var allowed []string

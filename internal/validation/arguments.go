@@ -8,7 +8,7 @@ import (
 
 // argumentSet is a set of the fields of api.Request whose meaning depends on the operation.
 // The route, the request ID and the idempotency key are valid with every operation.
-type argumentSet uint32
+type argumentSet uint64
 
 const (
 	argumentKey argumentSet = 1 << iota
@@ -36,6 +36,9 @@ const (
 	argumentIdempotencyHash
 	argumentIsImmediate
 	argumentLeaseDelay
+	argumentSession
+	argumentPermitCount
+	argumentIsSession
 )
 
 // argumentNames is in the order of the constants.
@@ -43,11 +46,12 @@ var argumentNames = [...]string{
 	"key", "value", "token", "if_version", "if_absent", "holder", "ttl_ms", "ticket", "wait_ms", "transaction",
 	"start_after", "limit", "keys_only", "is_prefix", "after_version", "skip_renewals", "repeat_count", "subscription",
 	"list_kind", "with_lease_times", "fence", "other_route_hashes", "idempotency_hash", "is_immediate", "lease_delay_ms",
+	"session", "permit_count", "is_session",
 }
 
 const (
 	writeArguments   = argumentKey | argumentToken | argumentIfVersion
-	acquireArguments = argumentKey | argumentValue | argumentHolder | argumentTTL
+	acquireArguments = argumentKey | argumentValue | argumentHolder | argumentTTL | argumentSession | argumentPermitCount
 	pageArguments    = argumentKey | argumentIsPrefix | argumentLimit | argumentKeysOnly
 	watchArguments   = pageArguments | argumentAfterVersion | argumentWait | argumentSkipRenewals | argumentRepeatCount
 )
@@ -55,9 +59,9 @@ const (
 // acceptedArguments holds the arguments that each operation enforces. An operation that is missing accepts none.
 var acceptedArguments = [...]argumentSet{
 	api.Operation_OPERATION_GET:           argumentKey | argumentKeysOnly | argumentLeaseTimes,
-	api.Operation_OPERATION_PUT:           writeArguments | argumentValue | argumentIfAbsent,
+	api.Operation_OPERATION_PUT:           writeArguments | argumentValue | argumentIfAbsent | argumentSession,
 	api.Operation_OPERATION_DELETE:        writeArguments,
-	api.Operation_OPERATION_LEASE_ACQUIRE: acquireArguments | argumentIfAbsent, // It always requires a free key.
+	api.Operation_OPERATION_LEASE_ACQUIRE: acquireArguments | argumentIsSession | argumentIfAbsent, // It always requires a free key.
 	api.Operation_OPERATION_LEASE_RENEW:   writeArguments | argumentValue | argumentTTL,
 	api.Operation_OPERATION_LEASE_RELEASE: writeArguments,
 	api.Operation_OPERATION_LEASE_REVOKE:  writeArguments | argumentIsImmediate,
@@ -67,7 +71,7 @@ var acceptedArguments = [...]argumentSet{
 	api.Operation_OPERATION_LOCK_CANCEL:   argumentKey | argumentTicket,
 	api.Operation_OPERATION_TRANSACTION:   argumentTransaction,
 	api.Operation_OPERATION_LIST: pageArguments | argumentStartAfter | argumentListKind | argumentHolder |
-		argumentAfterVersion | argumentIdempotencyHash,
+		argumentAfterVersion | argumentIdempotencyHash | argumentSession,
 	api.Operation_OPERATION_WATCH:         watchArguments,
 	api.Operation_OPERATION_SUBSCRIBE:     argumentSubscription | argumentWait | argumentRepeatCount,
 	api.Operation_OPERATION_RESOLVE:       argumentKey,
@@ -80,6 +84,9 @@ var acceptedArguments = [...]argumentSet{
 
 	api.Operation_OPERATION_IDEMPOTENCY_RESTORE: argumentKey | argumentIdempotencyHash,
 	api.Operation_OPERATION_SHORTEN_LEASE_DELAY: argumentLeaseDelay,
+
+	api.Operation_OPERATION_LEASE_TRANSFER: writeArguments | argumentHolder | argumentTTL,
+	api.Operation_OPERATION_LEASE_CLAIM:    argumentKey | argumentHolder | argumentTTL | argumentSession,
 }
 
 func includeIf(isSet bool, argument argumentSet) argumentSet {
@@ -113,6 +120,9 @@ func getArguments(request *api.Request) argumentSet {
 		includeIf(request.WithLeaseTimes, argumentLeaseTimes) |
 		includeIf(len(request.OtherRouteHashes) > 0, argumentOtherRouteHashes) |
 		includeIf(request.IdempotencyHash != 0, argumentIdempotencyHash) |
+		includeIf(request.SessionToken != 0 || len(request.SessionKey) > 0, argumentSession) |
+		includeIf(request.PermitCount != 0, argumentPermitCount) |
+		includeIf(request.IsSession, argumentIsSession) |
 		includeIf(request.LeaseDelayMs != nil, argumentLeaseDelay)
 }
 
@@ -128,7 +138,7 @@ func checkArguments(request *api.Request) *rejection {
 		ignored &^= acceptedArguments[request.Operation]
 	}
 	if ignored != 0 {
-		return rejectAsInvalid("%v does not accept %s", request.Operation, argumentNames[bits.TrailingZeros32(uint32(ignored))])
+		return rejectAsInvalid("%v does not accept %s", request.Operation, argumentNames[bits.TrailingZeros64(uint64(ignored))])
 	}
 	if request.Operation == api.Operation_OPERATION_LEASE_RENEW && len(request.Value) > 0 && !request.HasValue {
 		return rejectAsInvalid("%v accepts a value only with has_value", request.Operation)
@@ -140,11 +150,10 @@ func checkArguments(request *api.Request) *rejection {
 		return rejectAsInvalid("%v", err)
 	}
 	for index, operation := range request.Transaction.GetOperations() {
-		if len(operation.Value) > 0 && operation.Operation != api.Operation_OPERATION_PUT {
-			return rejectAsInvalid("operation %d is %v, which does not accept value", index, operation.Operation)
-		}
-		if operation.Token != 0 && operation.Operation == api.Operation_OPERATION_GET {
-			return rejectAsInvalid("operation %d is %v, which does not accept token", index, operation.Operation)
+		ignored = getArguments(newOperationRequest(operation)) &^ acceptedArguments[operation.Operation]
+		if ignored != 0 {
+			return rejectAsInvalid("operation %d is %v, which does not accept %s",
+				index, operation.Operation, argumentNames[bits.TrailingZeros64(uint64(ignored))])
 		}
 	}
 	return nil

@@ -109,6 +109,8 @@ func checkSizes(request *api.Request) *rejection {
 		return rejectAsTooLarge("value", len(request.Value), "bytes", api.MaxValueBytes)
 	case len(request.Holder) > api.MaxHolderBytes:
 		return rejectAsTooLarge("holder", len(request.Holder), "bytes", api.MaxHolderBytes)
+	case len(request.SessionKey) > api.MaxKeyBytes:
+		return rejectAsTooLarge("session key", len(request.SessionKey), "bytes", api.MaxKeyBytes)
 	case len(request.StartAfter) > api.MaxKeyBytes:
 		return rejectAsTooLarge("start_after", len(request.StartAfter), "bytes", api.MaxKeyBytes)
 	case len(request.IdempotencyKey) > api.MaxIdempotencyKeyBytes:
@@ -129,12 +131,15 @@ func checkShape(request *api.Request) *rejection {
 	case api.Operation_OPERATION_TRAFFIC:
 		rejected = checkScopes(request.Value)
 	case api.Operation_OPERATION_PUT:
+		rejected = checkSession(request)
 		if request.IfAbsent && (request.IfVersion != 0 || request.Token != 0) {
 			rejected = rejectAsInvalid("if_absent excludes if_version (%d) and token (%d)", request.IfVersion, request.Token)
 		}
 	case api.Operation_OPERATION_DELETE, api.Operation_OPERATION_LEASE_REVOKE:
 	case api.Operation_OPERATION_LEASE_ACQUIRE, api.Operation_OPERATION_LOCK_ENQUEUE:
-		rejected = checkTTL(request.TtlMs)
+		rejected = cmp.Or(checkTTL(request.TtlMs), checkSession(request))
+	case api.Operation_OPERATION_LEASE_TRANSFER, api.Operation_OPERATION_LEASE_CLAIM:
+		rejected = checkTransfer(request)
 	case api.Operation_OPERATION_LEASE_RENEW, api.Operation_OPERATION_LEASE_RELEASE:
 		rejected = cmp.Or(checkRequired(request, "token", request.Token), checkTTL(request.TtlMs))
 	case api.Operation_OPERATION_LOCK_REFRESH, api.Operation_OPERATION_LOCK_WAIT, api.Operation_OPERATION_LOCK_CANCEL:
@@ -163,6 +168,9 @@ func checkListKind(request *api.Request) *rejection {
 		return rejectAsInvalid("list_kind %d is unknown", int32(request.ListKind))
 	case len(request.Holder) > 0 && request.ListKind != api.ListKind_LIST_KIND_LEASES:
 		return rejectAsInvalid("%v does not accept holder with %v", request.Operation, request.ListKind)
+	case (len(request.SessionKey) > 0) != (request.ListKind == api.ListKind_LIST_KIND_ATTACHED),
+		request.SessionToken != 0 && len(request.SessionKey) == 0:
+		return rejectAsInvalid("%v needs session_key with %v, and accepts a session only then", request.Operation, api.ListKind_LIST_KIND_ATTACHED)
 	case request.AfterVersion != 0 && request.ListKind != api.ListKind_LIST_KIND_SNAPSHOT:
 		return rejectAsInvalid("%v does not accept after_version with %v", request.Operation, request.ListKind)
 	case request.IdempotencyHash != 0 && request.ListKind != api.ListKind_LIST_KIND_IDEMPOTENCY_KEYS:
@@ -224,6 +232,7 @@ func checkTransaction(transaction *api.Transaction) *rejection {
 		}
 	}
 	for index, operation := range operations {
+		keys.totalBytes += len(operation.GetHolder()) + len(operation.GetSessionKey())
 		if rejected := cmp.Or(keys.add(operation.GetKey(), operation.GetValue()), checkOperation(operations, index)); rejected != nil {
 			return rejected
 		}
@@ -232,18 +241,23 @@ func checkTransaction(transaction *api.Transaction) *rejection {
 }
 
 func checkOperation(operations []*api.TransactionOperation, index int) *rejection {
-	switch operation := operations[index]; operation.GetOperation() {
-	case api.Operation_OPERATION_GET:
-	case api.Operation_OPERATION_PUT, api.Operation_OPERATION_DELETE:
-		// The release can grant the key to a waiter, whose lease a later write must not replace.
-		earlier := FindLastWrite(operations[:index], operation.Key)
-		if earlier.GetOperation() == api.Operation_OPERATION_DELETE && earlier.Token != 0 {
-			return rejectAsInvalid("operation %d writes key %q after the transaction has released its lease", index, operation.Key)
-		}
-	default:
-		return rejectAsInvalid("operation %d is %v, expected GET, PUT or DELETE", index, operation.GetOperation())
+	operation := operations[index]
+	switch kind := operation.GetOperation(); {
+	case kind == api.Operation_OPERATION_GET:
+		return nil
+	case kind != api.Operation_OPERATION_PUT && kind != api.Operation_OPERATION_DELETE && !operation.IsGrant():
+		return rejectAsInvalid("operation %d is %v, expected GET, PUT, DELETE, LEASE_ACQUIRE or LEASE_TRANSFER", index, kind)
 	}
-	return nil
+	switch earlier := FindLastWrite(operations[:index], operation.Key); {
+	case earlier == nil:
+	case earlier.IsGrant() || operation.IsGrant():
+		return rejectAsInvalid("operation %d writes key %q again, but an acquisition or a transfer must be its only write", index, operation.Key)
+	case earlier.EndsLease():
+		// The release can grant the key to a waiter, whose lease a later write must not replace.
+		return rejectAsInvalid("operation %d writes key %q after the transaction has released its lease", index, operation.Key)
+	}
+	request := newOperationRequest(operation)
+	return cmp.Or(checkSizes(request), checkShape(request))
 }
 
 // transactionKeys checks the keys and values of one transaction.

@@ -59,7 +59,7 @@ func TestValidateNamesWhatIsWrong(t *testing.T) {
 		{&api.Request{Operation: opTransaction}, statusInvalid, "no conditions"},
 		{&api.Request{Operation: opTransaction, Transaction: &api.Transaction{Conditions: []*api.Condition{{Key: key}}}}, statusInvalid, "exactly one"},
 		{newTransaction(nil, read), statusInvalid, "key is empty"},
-		{newTransaction(&api.TransactionOperation{Operation: opRenew, Key: key}), statusInvalid, "expected GET, PUT or DELETE"},
+		{newTransaction(&api.TransactionOperation{Operation: opRenew, Key: key}), statusInvalid, "expected GET, PUT, DELETE"},
 		{newTransaction(read, &api.TransactionOperation{Operation: opGet, Key: []byte("other")}), statusInvalid, "{tag}"},
 		{newTransaction(&api.TransactionOperation{Operation: opDelete, Key: key, Token: 1}, largeWrite), statusInvalid, "released its lease"},
 		{repeatInTransaction(read, 129), statusTooLarge, "129 operations"},

@@ -79,8 +79,12 @@ type PeerMessage struct {
 	LacksDiskSpace bool `protobuf:"varint,47,opt,name=lacks_disk_space,json=lacksDiskSpace,proto3" json:"lacks_disk_space,omitempty"`
 	// is_disk_stalled is as in Report. The receiver passes it on, since the sender may not reach the controller.
 	IsDiskStalled bool `protobuf:"varint,48,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// session_queries asks the owners of sessions whether those have ended. An owner sends session_answers at once, and
+	// again if a session ends within 20 s.
+	SessionQueries []*SessionCheck `protobuf:"bytes,150,rep,name=session_queries,json=sessionQueries,proto3" json:"session_queries,omitempty"`
+	SessionAnswers []*SessionCheck `protobuf:"bytes,151,rep,name=session_answers,json=sessionAnswers,proto3" json:"session_answers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -344,6 +348,20 @@ func (x *PeerMessage) GetIsDiskStalled() bool {
 	return false
 }
 
+func (x *PeerMessage) GetSessionQueries() []*SessionCheck {
+	if x != nil {
+		return x.SessionQueries
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetSessionAnswers() []*SessionCheck {
+	if x != nil {
+		return x.SessionAnswers
+	}
+	return nil
+}
+
 // Relay is a client's request or response on its way through a node that is not the owner.
 type Relay struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -397,11 +415,99 @@ func (x *Relay) GetPayload() []byte {
 	return nil
 }
 
+// SessionCheck concerns the session of one attached record.
+type SessionCheck struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SessionKey   []byte                 `protobuf:"bytes,1,opt,name=session_key,json=sessionKey,proto3" json:"session_key,omitempty"`
+	SessionToken uint64                 `protobuf:"varint,2,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
+	// partition and slot tell the asking node where that record was.
+	Partition uint64 `protobuf:"varint,3,opt,name=partition,proto3" json:"partition,omitempty"`
+	Slot      uint32 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
+	// has_ended, in an answer, states that the session's holder no longer relies on it. That never reverses.
+	HasEnded bool `protobuf:"varint,5,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	// remaining_ms, in any other answer, is the time before which the session does not expire.
+	RemainingMs   uint32 `protobuf:"varint,6,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SessionCheck) Reset() {
+	*x = SessionCheck{}
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SessionCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SessionCheck) ProtoMessage() {}
+
+func (x *SessionCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SessionCheck.ProtoReflect.Descriptor instead.
+func (*SessionCheck) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SessionCheck) GetSessionKey() []byte {
+	if x != nil {
+		return x.SessionKey
+	}
+	return nil
+}
+
+func (x *SessionCheck) GetSessionToken() uint64 {
+	if x != nil {
+		return x.SessionToken
+	}
+	return 0
+}
+
+func (x *SessionCheck) GetPartition() uint64 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *SessionCheck) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *SessionCheck) GetHasEnded() bool {
+	if x != nil {
+		return x.HasEnded
+	}
+	return false
+}
+
+func (x *SessionCheck) GetRemainingMs() uint32 {
+	if x != nil {
+		return x.RemainingMs
+	}
+	return 0
+}
+
 var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\fepochkv.wire\x1a\x1finternal/wire/replication.proto\x1a\x1cinternal/wire/snapshot.proto\"\xc7\v\n" +
+	"\x18internal/wire/peer.proto\x12\fepochkv.wire\x1a\x1finternal/wire/replication.proto\x1a\x1cinternal/wire/snapshot.proto\"\xdb\f\n" +
 	"\vPeerMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12)\n" +
 	"\x10from_incarnation\x18\x02 \x01(\x04R\x0ffromIncarnation\x12\x0e\n" +
@@ -439,12 +545,22 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"bulk_round\x18- \x01(\x04R\tbulkRound\x12*\n" +
 	"\x11echoed_bulk_round\x18. \x01(\x04R\x0fechoedBulkRound\x12(\n" +
 	"\x10lacks_disk_space\x18/ \x01(\bR\x0elacksDiskSpace\x12&\n" +
-	"\x0fis_disk_stalled\x180 \x01(\bR\risDiskStalledJ\x05\bn\x10\xc8\x01\"A\n" +
+	"\x0fis_disk_stalled\x180 \x01(\bR\risDiskStalled\x12D\n" +
+	"\x0fsession_queries\x18\x96\x01 \x03(\v2\x1a.epochkv.wire.SessionCheckR\x0esessionQueries\x12D\n" +
+	"\x0fsession_answers\x18\x97\x01 \x03(\v2\x1a.epochkv.wire.SessionCheckR\x0esessionAnswersJ\x05\bn\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01\"A\n" +
 	"\x05Relay\x12\x1e\n" +
 	"\n" +
 	"connection\x18\x01 \x01(\x04R\n" +
 	"connection\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayloadB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
+	"\apayload\x18\x02 \x01(\fR\apayload\"\xc6\x01\n" +
+	"\fSessionCheck\x12\x1f\n" +
+	"\vsession_key\x18\x01 \x01(\fR\n" +
+	"sessionKey\x12#\n" +
+	"\rsession_token\x18\x02 \x01(\x04R\fsessionToken\x12\x1c\n" +
+	"\tpartition\x18\x03 \x01(\x04R\tpartition\x12\x12\n" +
+	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x1b\n" +
+	"\thas_ended\x18\x05 \x01(\bR\bhasEnded\x12!\n" +
+	"\fremaining_ms\x18\x06 \x01(\rR\vremainingMsB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_peer_proto_rawDescOnce sync.Once
@@ -458,35 +574,38 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 	return file_internal_wire_peer_proto_rawDescData
 }
 
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(*PeerMessage)(nil),   // 0: epochkv.wire.PeerMessage
 	(*Relay)(nil),         // 1: epochkv.wire.Relay
-	(*Append)(nil),        // 2: epochkv.wire.Append
-	(*AppendReply)(nil),   // 3: epochkv.wire.AppendReply
-	(*Seal)(nil),          // 4: epochkv.wire.Seal
-	(*SealReply)(nil),     // 5: epochkv.wire.SealReply
-	(*Fetch)(nil),         // 6: epochkv.wire.Fetch
-	(*FetchReply)(nil),    // 7: epochkv.wire.FetchReply
-	(*SnapshotChunk)(nil), // 8: epochkv.wire.SnapshotChunk
-	(*SnapshotReply)(nil), // 9: epochkv.wire.SnapshotReply
+	(*SessionCheck)(nil),  // 2: epochkv.wire.SessionCheck
+	(*Append)(nil),        // 3: epochkv.wire.Append
+	(*AppendReply)(nil),   // 4: epochkv.wire.AppendReply
+	(*Seal)(nil),          // 5: epochkv.wire.Seal
+	(*SealReply)(nil),     // 6: epochkv.wire.SealReply
+	(*Fetch)(nil),         // 7: epochkv.wire.Fetch
+	(*FetchReply)(nil),    // 8: epochkv.wire.FetchReply
+	(*SnapshotChunk)(nil), // 9: epochkv.wire.SnapshotChunk
+	(*SnapshotReply)(nil), // 10: epochkv.wire.SnapshotReply
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	2,  // 0: epochkv.wire.PeerMessage.appends:type_name -> epochkv.wire.Append
-	3,  // 1: epochkv.wire.PeerMessage.append_replies:type_name -> epochkv.wire.AppendReply
-	4,  // 2: epochkv.wire.PeerMessage.seals:type_name -> epochkv.wire.Seal
-	5,  // 3: epochkv.wire.PeerMessage.seal_replies:type_name -> epochkv.wire.SealReply
-	6,  // 4: epochkv.wire.PeerMessage.fetches:type_name -> epochkv.wire.Fetch
-	7,  // 5: epochkv.wire.PeerMessage.fetch_replies:type_name -> epochkv.wire.FetchReply
-	8,  // 6: epochkv.wire.PeerMessage.snapshot_chunk:type_name -> epochkv.wire.SnapshotChunk
-	9,  // 7: epochkv.wire.PeerMessage.snapshot_replies:type_name -> epochkv.wire.SnapshotReply
+	3,  // 0: epochkv.wire.PeerMessage.appends:type_name -> epochkv.wire.Append
+	4,  // 1: epochkv.wire.PeerMessage.append_replies:type_name -> epochkv.wire.AppendReply
+	5,  // 2: epochkv.wire.PeerMessage.seals:type_name -> epochkv.wire.Seal
+	6,  // 3: epochkv.wire.PeerMessage.seal_replies:type_name -> epochkv.wire.SealReply
+	7,  // 4: epochkv.wire.PeerMessage.fetches:type_name -> epochkv.wire.Fetch
+	8,  // 5: epochkv.wire.PeerMessage.fetch_replies:type_name -> epochkv.wire.FetchReply
+	9,  // 6: epochkv.wire.PeerMessage.snapshot_chunk:type_name -> epochkv.wire.SnapshotChunk
+	10, // 7: epochkv.wire.PeerMessage.snapshot_replies:type_name -> epochkv.wire.SnapshotReply
 	1,  // 8: epochkv.wire.PeerMessage.relayed_requests:type_name -> epochkv.wire.Relay
 	1,  // 9: epochkv.wire.PeerMessage.relayed_responses:type_name -> epochkv.wire.Relay
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	2,  // 10: epochkv.wire.PeerMessage.session_queries:type_name -> epochkv.wire.SessionCheck
+	2,  // 11: epochkv.wire.PeerMessage.session_answers:type_name -> epochkv.wire.SessionCheck
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -502,7 +621,7 @@ func file_internal_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

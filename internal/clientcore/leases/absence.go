@@ -56,7 +56,7 @@ func (m *Manager) ObserveList(prefix, startAfter, holder []byte) (observePage fu
 	var covered listedLeases
 	for _, list := range m.leases {
 		for lease := list.first; lease != nil; lease = lease.next {
-			isHolderListed := len(holder) == 0 || string(holder) == lease.holder
+			isHolderListed := !lease.isShared && (len(holder) == 0 || string(holder) == lease.holder)
 			if isHolderListed && bytes.HasPrefix(lease.key, prefix) && bytes.Compare(lease.key, startAfter) > 0 {
 				covered = append(covered, lease)
 			}

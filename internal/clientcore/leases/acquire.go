@@ -1,6 +1,7 @@
 package leases
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"time"
@@ -31,11 +32,26 @@ type LeaseOptions struct {
 	Scope          uint64
 	// SeenVersion, if not 0, is the caller's proof of age for IdempotencyKey.
 	SeenVersion uint64
+	// PermitCount and IsSession are as in api.Request.
+	PermitCount uint32
+	IsSession   bool
+	// SessionKey and SessionToken attach the lease. Session is the handle of that session, and sets them. Without it,
+	// a Lease must be detached at once.
+	SessionKey   []byte
+	SessionToken uint64
+	Session      *Lease
+	// Claims takes the lease that a transfer has offered to Holder, instead of a free key.
+	Claims bool
+	// Token, if not 0, is that of a lease that the caller has. The Acquisition only renews it, and never gives it back.
+	Token uint64
 }
 
-// isShared reports whether another Acquisition can have the same ticket. This one then neither gives it back, which
+// isKeyed reports whether another Acquisition can have the same ticket. This one then neither gives it back, which
 // would end the other's lease, nor replaces it once it has ended.
-func (a *Acquisition) isShared() bool { return len(a.options.IdempotencyKey) > 0 }
+func (a *Acquisition) isKeyed() bool { return len(a.options.IdempotencyKey) > 0 }
+
+// mayRestart reports whether the Acquisition replaces a ticket or a lease that has ended.
+func (a *Acquisition) mayRestart() bool { return !a.isKeyed() && a.options.Token == 0 }
 
 // Acquisition obtains a lease. It has one call active at a time.
 type Acquisition struct {
@@ -61,7 +77,14 @@ func (m *Manager) Acquire(options LeaseOptions, onDone func(*Lease, calls.Result
 	a := &Acquisition{manager: m, options: options, onDone: onDone}
 	a.options.TTL = options.TTL.Truncate(time.Millisecond)
 	a.taskID = m.scheduler.AddTask(a.Cancel)
-	a.request()
+	if session := options.Session; session != nil {
+		a.options.SessionKey, a.options.SessionToken, a.clusterID = session.key, session.token, session.clusterID
+	}
+	if a.token = options.Token; a.token != 0 {
+		a.confirm()
+	} else {
+		a.request()
+	}
 	return a
 }
 
@@ -78,6 +101,12 @@ func (a *Acquisition) Cancel(cause error) {
 func (a *Acquisition) do(request *api.Request, handle func(calls.Result)) {
 	request.Key, request.ClusterId = a.options.Key, a.clusterID
 	a.call = &calls.Call{Request: request, Handler: calls.HandlerFunc(func(result calls.Result) {
+		if session := a.options.Session; a.cause == nil && session != nil && session.Err() != nil {
+			a.cause = session.describeSessionEnd(session.Err())
+			if result.Err == nil && a.token|a.ticket == 0 {
+				a.ticket, a.token = result.Response.Ticket, result.Response.Token
+			}
+		}
 		if a.cause != nil {
 			a.withdraw(result)
 		} else {
@@ -100,6 +129,12 @@ func (a *Acquisition) request() {
 		Holder:    a.options.Holder,
 		Value:     a.options.Value,
 		TtlMs:     calls.GetMilliseconds(a.options.TTL),
+
+		PermitCount: a.options.PermitCount, IsSession: a.options.IsSession,
+		SessionKey: a.options.SessionKey, SessionToken: a.options.SessionToken,
+	}
+	if a.options.Claims {
+		request.Operation = api.Operation_OPERATION_LEASE_CLAIM
 	}
 	if a.options.Waits {
 		request.Operation = api.Operation_OPERATION_LOCK_ENQUEUE
@@ -115,7 +150,7 @@ func (a *Acquisition) request() {
 		switch {
 		case a.token != 0:
 			a.handleConfirmation(result)
-		case a.isShared():
+		case a.isKeyed():
 			a.refresh() // A replayed ticket has an unknown part of its TTL left.
 		default:
 			a.handleRefresh(result)
@@ -169,17 +204,26 @@ func (a *Acquisition) handleConfirmation(result calls.Result) {
 	switch {
 	case result.Err != nil:
 		a.handleFailure(result)
-	case isReplayOfEndedLease(result.Response) && a.isShared():
+	case isReplayOfEndedLease(result.Response) && !a.mayRestart():
 		a.finish(nil, calls.Result{Err: failure.ErrLeaseLost})
 	case isReplayOfEndedLease(result.Response):
 		a.restart()
-	case m.scheduler.Now()-result.FirstAttemptAt > a.options.TTL/2:
+	case a.options.Token != 0 && !a.adoptLease(result.Response):
+		a.finish(nil, calls.Result{Err: fmt.Errorf("%w: the lease has session %q with token %d, expected %q with token %d", failure.ErrInvalid,
+			result.Response.SessionKey, result.Response.SessionToken, a.options.SessionKey, a.options.SessionToken)})
+	case a.options.SessionToken == 0 && m.scheduler.Now()-result.FirstAttemptAt > a.options.TTL/2:
 		a.confirm() // Too little of the TTL is left to be useful.
 	default:
-		lease := m.newLease(a.options.Key, a.options.TTL, a.token, result)
-		lease.holder = string(a.options.Holder)
-		a.finish(lease, result)
+		a.finish(m.newLease(&a.options, a.token, result), result)
 	}
+}
+
+// adoptLease completes the options from the renewal of an existing lease. It reports whether that has the expected session.
+func (a *Acquisition) adoptLease(renewal *api.Response) bool {
+	options := &a.options
+	options.TTL, options.Holder = time.Duration(renewal.TtlMs)*time.Millisecond, bytes.Clone(renewal.Holder)
+	options.PermitCount = renewal.PermitCount
+	return renewal.SessionToken == options.SessionToken && bytes.Equal(renewal.SessionKey, options.SessionKey)
 }
 
 func (a *Acquisition) handleFailure(result calls.Result) {
@@ -189,7 +233,7 @@ func (a *Acquisition) handleFailure(result calls.Result) {
 		a.confirm()
 	case isExpired && a.ticket != 0:
 		a.wait()
-	case !a.isShared() && (isExpired || isLeaseGone(result.Err) && a.token|a.ticket != 0):
+	case a.mayRestart() && (isExpired || isLeaseGone(result.Err) && a.token|a.ticket != 0):
 		a.restart()
 	default:
 		a.cause = result.Err
@@ -204,11 +248,11 @@ func (a *Acquisition) withdraw(result calls.Result) {
 		result.Err = a.cause
 	}
 	unknown, isUnknown := errors.AsType[*failure.UnknownError](result.Err)
-	if !isUnknown && a.token|a.ticket == 0 {
+	if !isUnknown && a.token|a.ticket == 0 || a.options.Token != 0 {
 		a.finish(nil, result)
 		return
 	}
-	if a.isShared() {
+	if a.isKeyed() {
 		if !isUnknown && !isLeaseGone(result.Err) {
 			result.Err = &failure.UnknownError{Cause: fmt.Errorf("%w; the waiter stays in the queue", result.Err)}
 		}
@@ -240,6 +284,9 @@ func (a *Acquisition) withdraw(result calls.Result) {
 	resolution.Scope = a.options.Scope
 	m.calls.Do(resolution, a.options.TTL, func(outcome calls.Result) {
 		if outcome.Err != nil {
+			if outcome.Response == nil || !failure.IsOutcome(outcome.Response.Status) {
+				a.options.Session.releaseLater(unknown.Write.NewResolveRequest())
+			}
 			handleEnd(outcome)
 			return
 		}
@@ -248,13 +295,19 @@ func (a *Acquisition) withdraw(result calls.Result) {
 	})
 }
 
-func (a *Acquisition) giveBack(onDone func(calls.Result)) {
-	request := &api.Request{Operation: api.Operation_OPERATION_LOCK_CANCEL, Ticket: a.ticket}
-	if a.ticket == 0 {
-		request = &api.Request{Operation: api.Operation_OPERATION_LEASE_RELEASE, Token: a.token}
+func newGiveBackRequest(key []byte, clusterID, ticket, token uint64) *api.Request {
+	if ticket != 0 {
+		return &api.Request{Operation: api.Operation_OPERATION_LOCK_CANCEL, ClusterId: clusterID, Key: key, Ticket: ticket}
 	}
-	request.Key, request.ClusterId = a.options.Key, a.clusterID
-	a.call = a.manager.calls.Do(request, a.options.TTL, func(result calls.Result) {
+	return &api.Request{Operation: api.Operation_OPERATION_LEASE_RELEASE, ClusterId: clusterID, Key: key, Token: token}
+}
+
+func (a *Acquisition) giveBack(onDone func(calls.Result)) {
+	request := newGiveBackRequest(a.options.Key, a.clusterID, a.ticket, a.token)
+	a.call = a.manager.calls.Do(request.CloneVT(), a.options.TTL, func(result calls.Result) {
+		if result.Err != nil && !isLeaseGone(result.Err) {
+			a.options.Session.releaseLater(request)
+		}
 		// Only the removal of a waiter is answered with its ticket.
 		a.mayHaveHeld = a.mayHaveHeld || result.Response.GetTicket() == 0
 		onDone(result)

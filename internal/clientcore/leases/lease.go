@@ -38,11 +38,18 @@ type Lease struct {
 	err     error
 	// next belongs to the leaseIndex.
 	next *Lease
+	// isShared is set if the key can have other holders.
+	isShared bool
+	attachment
 }
 
 // newLease returns the handle of a lease that the write with the result confirmation has acquired or renewed.
-func (m *Manager) newLease(key []byte, ttl time.Duration, token uint64, confirmation calls.Result) *Lease {
-	l := &Lease{manager: m, key: key, clusterID: confirmation.Response.ClusterId, token: token, ttl: ttl}
+func (m *Manager) newLease(options *LeaseOptions, token uint64, confirmation calls.Result) *Lease {
+	l := &Lease{
+		manager: m, key: options.Key, holder: string(options.Holder), clusterID: confirmation.Response.ClusterId,
+		token: token, ttl: options.TTL, isShared: options.PermitCount != 0,
+	}
+	l.attachTo(options.Session)
 	l.timer.Value = l
 	l.taskID = m.scheduler.AddTask(l.end)
 	m.leases.add(l)
@@ -62,6 +69,10 @@ func (l *Lease) Deadline() time.Duration { return l.deadline }
 // Err returns nil if the lease is valid now, by the clock. Otherwise it returns the same error for ever:
 // ErrLeaseUnconfirmed, ErrLeaseLost, ErrLeaseReleased, ErrWrongCluster or ErrClosed.
 func (l *Lease) Err() error {
+	if l.err == nil && l.session != nil {
+		_ = l.session.Err() // It ends the attached handles.
+		return l.err
+	}
 	if l.err == nil && l.manager.scheduler.Now() >= l.deadline {
 		cause := l.NewUnconfirmedError()
 		if l.renewal != nil {
@@ -94,9 +105,28 @@ func (l *Lease) SetValue(value []byte, timeout time.Duration, onDone func(calls.
 // Release ends the handle, and then sends the release. It does so even if the handle has already ended,
 // because the lease may outlive it.
 func (l *Lease) Release(timeout time.Duration, onDone func(calls.Result)) *calls.Call {
-	l.endWith(failure.ErrLeaseReleased)
-	return l.manager.calls.Do(l.newRequest(api.Operation_OPERATION_LEASE_RELEASE), timeout, onDone)
+	return l.giveUp(l.newRequest(api.Operation_OPERATION_LEASE_RELEASE), timeout, onDone)
 }
+
+// Transfer is Release for a lease that passes to the holder named successor.
+func (l *Lease) Transfer(successor []byte, timeout time.Duration, onDone func(calls.Result)) *calls.Call {
+	request := l.newRequest(api.Operation_OPERATION_LEASE_TRANSFER)
+	request.Holder = successor
+	return l.giveUp(request, timeout, onDone)
+}
+
+func (l *Lease) giveUp(request *api.Request, timeout time.Duration, onDone func(calls.Result)) *calls.Call {
+	l.endWith(failure.ErrLeaseReleased)
+	return l.manager.calls.Do(request, timeout, func(result calls.Result) {
+		if result.Err != nil && !isLeaseGone(result.Err) {
+			l.session.releaseLater(l.newRequest(api.Operation_OPERATION_LEASE_RELEASE))
+		}
+		onDone(result)
+	})
+}
+
+// IsShared reports whether the key can have other holders.
+func (l *Lease) IsShared() bool { return l.isShared }
 
 func (l *Lease) newRequest(operation api.Operation) *api.Request {
 	return &api.Request{Operation: operation, ClusterId: l.clusterID, Key: l.key, Token: l.token}
@@ -128,16 +158,27 @@ func isLeaseGone(err error) bool {
 }
 
 func (l *Lease) extend(confirmedAt time.Duration) {
+	if l.session != nil {
+		l.setDeadline(l.session.deadline)
+		return
+	}
 	m := l.manager
 	validity := GetLeaseValidity(l.ttl)
-	l.deadline = max(l.deadline, confirmedAt+validity)
-	if l.OnExtend != nil {
-		l.OnExtend()
-	}
+	l.setDeadline(max(l.deadline, confirmedAt+validity))
 	if l.renewal != nil {
 		m.scheduler.SetTimer(&l.timer, l.deadline)
 	} else {
 		m.scheduler.SetTimer(&l.timer, l.chooseRenewalTime(l.deadline-validity))
+	}
+}
+
+func (l *Lease) setDeadline(deadline time.Duration) {
+	l.deadline = deadline
+	if l.OnExtend != nil {
+		l.OnExtend()
+	}
+	for _, attached := range l.attached {
+		attached.setDeadline(deadline)
 	}
 }
 
@@ -159,6 +200,7 @@ func (l *Lease) end(cause error) {
 	l.manager.scheduler.StopTimer(&l.timer)
 	l.manager.scheduler.RemoveTask(l.taskID)
 	l.manager.leases.remove(l)
+	l.endAttachments(cause)
 	if l.OnEnd != nil {
 		l.OnEnd(cause)
 	}

@@ -55,7 +55,7 @@ func (x leaseIndex) storeList(hash uint64, first *Lease) {
 // the next holder's can precede it.
 func (x leaseIndex) endReleased(request *api.Request) (hasEnded bool) {
 	endHandle := func(operation api.Operation, key []byte, token uint64) {
-		if token == 0 || operation != api.Operation_OPERATION_LEASE_RELEASE && operation != api.Operation_OPERATION_DELETE {
+		if token == 0 || !api.IsRelease(operation) {
 			return
 		}
 		for lease := x[xxh3.Hash(key)].first; lease != nil; lease = lease.next {
@@ -148,11 +148,12 @@ func (x leaseIndex) observeTransaction(operations []*api.TransactionOperation, r
 }
 
 // observeState ends the handles that began before version and lack token, which is that of key at version, or 0.
+// It shows nothing about the holders of a shared key.
 func (x leaseIndex) observeState(key []byte, version, token uint64) {
 	if list := x[xxh3.Hash(key)]; list.first == nil || token != 0 && token == list.soleToken {
 		return
 	}
-	x.endMatching(key, func(lease *Lease) bool { return lease.token < version && lease.token != token })
+	x.endMatching(key, func(lease *Lease) bool { return lease.token < version && lease.token != token && !lease.isShared })
 }
 
 func (x leaseIndex) endToken(key []byte, token uint64) {

@@ -26,7 +26,10 @@ type ListOptions struct {
 	Kind     api.ListKind
 	// Holder, if not empty, restricts a list of leases.
 	Holder []byte
-	Proxy  *Proxy
+	// SessionKey and SessionToken select the records of a list of attached ones.
+	SessionKey   []byte
+	SessionToken uint64
+	Proxy        *Proxy
 }
 
 // Lister reads the keys with a prefix in key order, merging the partitions that can hold them.
@@ -49,7 +52,7 @@ func (m *Manager) List(options ListOptions, onReady func()) *Lister {
 	}
 	options.PageSize = min(options.PageSize, maxPageSize)
 	l := &Lister{reader: reader{manager: m, scope: scope{options.Prefix, true}, onReady: onReady, proxy: options.Proxy}, options: options}
-	if options.Kind != api.ListKind_LIST_KIND_FENCES {
+	if options.Kind == api.ListKind_LIST_KIND_KEYS || options.Kind == api.ListKind_LIST_KIND_LEASES {
 		l.observePage = m.observer.ObserveList(options.Prefix, options.StartAfter, options.Holder)
 	}
 	l.discover(func(layout routing.Layout) {
@@ -126,6 +129,7 @@ func (l *Lister) fetch(source *stream) {
 	request := l.scope.newRequest(api.Operation_OPERATION_LIST, l.clusterID, source.partition)
 	request.StartAfter, request.KeysOnly, request.Limit = source.startAfter, l.options.KeysOnly, uint32(share-len(source.records))
 	request.ListKind, request.Holder = l.options.Kind, l.options.Holder
+	request.SessionKey, request.SessionToken = l.options.SessionKey, l.options.SessionToken
 	l.call(source, request, func(response *api.Response) {
 		if !source.hasVersion {
 			source.version, source.hasVersion = response.CommitVersion, true

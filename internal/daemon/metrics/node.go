@@ -42,6 +42,7 @@ func (w writer) writeRequests(stats *node.Stats) {
 	w.writeHistogram("request_duration_seconds", durationHelp, prometheus.Labels{"kind": "write"}, &stats.WriteLatency)
 	w.writeGauge("pending_requests", "Requests that wait for a commit, a confirmation or an epoch change.", float64(stats.PendingCount))
 	w.writeCounter("datagram_heartbeats_total", "Heartbeats that the node sent over UDP because a link had stalled.", stats.DatagramHeartbeats)
+	w.writeCounter("session_checks_total", "Questions about the session of an attached record.", stats.SessionChecks)
 	w.writeCounter("held_requests_total", "Requests that were held during an epoch change.", stats.HeldRequests)
 	w.writeCounter("replica_reads_total", "Reads that the node answered as a replica.", stats.ReplicaReads)
 	w.writeCounter("relayed_requests_total", "Requests that the node relayed to their owner.", stats.RelayedRequests)

@@ -63,6 +63,7 @@ type Evaluator struct {
 	// monitor is nil until SetLeaseMonitor.
 	monitor       LeaseMonitor
 	listSnapshots []*listSnapshot
+	sessions      sessionState
 	// mayGrow is the value that the last Evaluate was given.
 	mayGrow bool
 
@@ -119,7 +120,10 @@ func (e *Evaluator) Evaluate(request *api.Request, response *api.Response, callR
 	if key := validation.GetRoutedKey(request); key != nil {
 		e.requests.observe(key)
 	}
-	if e.isHeldBack(request) {
+	if e.clusterVersion < ids.ClusterVersion4 && needsVersion4(request) {
+		response.Status = api.Status_STATUS_INVALID
+		response.Message = "sessions, transfers, shared locks and leases in transactions need cluster version 4: upgrade every server to release 0.4.0 or later"
+	} else if e.isHeldBack(request) {
 		e.rejectDuringLeaseDelay(response)
 	} else if request.IsWrite() {
 		e.evaluateWrite(request, response)
@@ -221,14 +225,13 @@ func (e *Evaluator) lookUp(key records.Key, found *tailRecord) {
 // isExpired reports whether the deadline of a record has passed. A pending record has no deadline yet.
 // A waiter holds nothing, and so needs no margin. During a lease delay it counts as expired, so a handoff drops it.
 func (e *Evaluator) isExpired(record *tailRecord) bool {
-	if record.Key.Space == records.SpaceWaiter && !isReservation(record.Key) && e.store.leaseDelay.isActive() {
+	now := e.now
+	if !isWaiter(record.Key) {
+		now -= e.expiryMargin
+	} else if e.store.leaseDelay.isActive() {
 		return true
 	}
-	now := e.now
-	if record.Key.Space == records.SpaceUser || isReservation(record.Key) {
-		now -= e.expiryMargin
-	}
-	return e.store.table.GetDeadline(record.slot) <= now
+	return e.store.table.GetDeadline(record.slot) <= now && !isAttached(&record.Record)
 }
 
 // write adds the effect of storing or removing record to the entry, and to the tail.
@@ -275,6 +278,9 @@ func (e *Evaluator) stage(record *records.Record) []byte {
 // publishWrite wakes the requests and subscribers that wait for the write of record, which the store has applied.
 func (e *Evaluator) publishWrite(record *records.Record, event api.EventType) {
 	e.parked.wake(record, event)
+	if record.IsRemoved && record.Key.Space == records.SpaceUser {
+		e.noteLeaseEnd(record, event)
+	}
 	if e.source != nil && record.Key.Space == records.SpaceUser {
 		e.source.publish(record.Key.Name, event, e.store.version)
 	}

@@ -49,6 +49,8 @@ func (e *Evaluator) evaluateWithIdempotencyKey(request *api.Request, response *a
 		e.evaluateAfterResolution(request, key, fingerprint, response)
 	case response.Status == api.Status_STATUS_OK && response.Token != 0:
 		e.revalidateLease(request, response)
+	case response.Status == api.Status_STATUS_OK && request.Transaction != nil && request.StartsTTL():
+		e.revalidateAcquisitions(request.Transaction, response)
 	}
 }
 
@@ -92,7 +94,7 @@ func (e *Evaluator) executeWithIdempotencyKey(request *api.Request, key records.
 	usesRecentRenewals := !e.mayGrow && !hasRecord
 	switch {
 	case response.Status == api.Status_STATUS_OVERLOADED:
-	case usesRecentRenewals && isApplied && request.Operation == api.Operation_OPERATION_LEASE_RENEW:
+	case usesRecentRenewals && isApplied && request.Operation == api.Operation_OPERATION_LEASE_RENEW && response.PermitCount == 0:
 		e.addRecentRenewal(request, key.Number, fingerprint)
 	case !e.mayGrow && response.Status == api.Status_STATUS_LEASE_LOST && e.isPastVersion(request.Token):
 		// The token can never become current, so each repetition fails in the same way without a record.
@@ -123,7 +125,7 @@ func rejectIdempotencyKey(response *api.Response) {
 // start its caller counts the TTL. So it restarts the TTL, or fails if the lease has ended. See journal/replayed-leases.md.
 func (e *Evaluator) revalidateLease(request *api.Request, response *api.Response) {
 	var lease tailRecord
-	e.lookUp(records.Key{Name: request.Key}, &lease)
+	e.lookUpLease(request.Key, response.Token, &lease)
 	if lease.Token == response.Token {
 		describeLease(&lease.Record, response)
 		switch {
@@ -145,6 +147,33 @@ func (e *Evaluator) revalidateLease(request *api.Request, response *api.Response
 	}
 }
 
+// revalidateAcquisitions is revalidateLease for the leases that transaction has acquired, whose token is its version.
+func (e *Evaluator) revalidateAcquisitions(transaction *api.Transaction, response *api.Response) {
+	var leases []tailRecord
+	for _, operation := range transaction.Operations {
+		if !operation.IsAcquisition() {
+			continue
+		}
+		var lease tailRecord
+		if e.lookUp(records.Key{Name: operation.Key}, &lease); lease.Token != response.Version {
+			*response = api.Response{
+				Status: api.Status_STATUS_LEASE_LOST, Version: response.Version,
+				Message: fmt.Sprintf("the transaction with this idempotency key applied at version %d, and its lease of key %.200q has ended since",
+					response.Version, operation.Key),
+			}
+			return
+		}
+		if !e.mayOmitValue(&lease.Record) {
+			*response = api.Response{Status: api.Status_STATUS_OVERLOADED, Message: "the partition has too many uncommitted bytes"}
+			return
+		}
+		leases = append(leases, lease)
+	}
+	for index := range leases {
+		e.restartTTL(&leases[index].Record)
+	}
+}
+
 // getFingerprint returns a non-zero hash of the fields that determine the effect of a write.
 func getFingerprint(request *api.Request) uint64 {
 	var buffer []byte
@@ -157,6 +186,10 @@ func getFingerprint(request *api.Request) uint64 {
 	add(request.Key, request.Value, uint64(request.Operation), request.Token, request.IfVersion, request.Ticket)
 	add(request.Holder, nil, uint64(request.TtlMs), countTrue(request.IfAbsent, request.IsImmediate), countTrue(request.HasValue),
 		uint64(len(request.Transaction.GetConditions())))
+	// Requests of release 0.3.0 keep their fingerprints.
+	if request.SessionToken != 0 || request.PermitCount != 0 || request.IsSession {
+		add(request.SessionKey, nil, request.SessionToken, uint64(request.PermitCount), countTrue(request.IsSession))
+	}
 	for _, condition := range request.Transaction.GetConditions() {
 		add(condition.Key, nil, condition.Version, condition.Token)
 		if fence := condition.Fence; fence != nil {
@@ -165,6 +198,9 @@ func getFingerprint(request *api.Request) uint64 {
 	}
 	for _, operation := range request.Transaction.GetOperations() {
 		add(operation.Key, operation.Value, uint64(operation.Operation), operation.Token)
+		if operation.SessionToken != 0 || operation.IsGrant() {
+			add(operation.SessionKey, operation.Holder, operation.SessionToken, uint64(operation.TtlMs))
+		}
 	}
 	return xxh3.Hash(buffer) | 1
 }

@@ -33,7 +33,7 @@ func (e *Evaluator) restoreIdempotencyKey(request *api.Request, response *api.Re
 	case stored.exists():
 	case !e.hasReserve():
 		response.Status = api.Status_STATUS_QUOTA_EXCEEDED
-		e.describeFailure(request.Key, response)
+		e.describeFailure(request.Key, 0, response)
 	default:
 		outcome := marshalResponse(&api.Response{Status: api.Status_STATUS_OUTCOME_EXPIRED})
 		e.writeRetained(&records.Record{Key: key, Value: outcome})

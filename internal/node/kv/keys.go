@@ -36,22 +36,22 @@ func (s *Store) answerGet(record *records.Record, isKeysOnly bool, response *api
 		response.Status = api.Status_STATUS_NOT_FOUND
 		return
 	}
-	response.Version, response.Token = uint64(record.Version), record.Token
-	response.Holder, response.TtlMs = record.Holder, record.TTLMs
+	response.Version = uint64(record.Version)
+	describeLease(record, response)
 	if !isKeysOnly {
 		s.table.VerifyValue(record)
 		response.Value = record.Value
 	}
 }
 
-// describeFailure adds the state of the key name, without its value, to the response to a failed write.
-func (e *Evaluator) describeFailure(name []byte, response *api.Response) {
+// describeFailure adds the state of the key name, or of its holder with token, to the response to a failed write.
+func (e *Evaluator) describeFailure(name []byte, token uint64, response *api.Response) {
 	if response.Status == api.Status_STATUS_QUOTA_EXCEEDED {
 		response.Message = fmt.Sprintf("the write to key %q adds data, and the node is at its memory or disk quota", name)
 	}
 	if response.Status == api.Status_STATUS_CONDITION_FAILED || response.Status == api.Status_STATUS_LEASE_HELD {
 		var current tailRecord
-		e.lookUp(records.Key{Name: name}, &current)
+		e.lookUpLease(name, token, &current)
 		response.Version = uint64(current.Version)
 		describeLease(&current.Record, response)
 		if response.Status == api.Status_STATUS_LEASE_HELD {
@@ -62,7 +62,7 @@ func (e *Evaluator) describeFailure(name []byte, response *api.Response) {
 
 // checkWrite tests the token and the conditions of a single-key write.
 func checkWrite(request *api.Request, current *tailRecord) api.Status {
-	tokenStatus := checkToken(request.Token, current.Token)
+	tokenStatus := checkToken(request.Token, current)
 	isConditionFalse := request.IfAbsent && current.exists() || request.IfVersion != 0 && request.IfVersion != uint64(current.Version)
 	if isConditionFalse && tokenStatus != api.Status_STATUS_LEASE_LOST {
 		return api.Status_STATUS_CONDITION_FAILED
@@ -70,12 +70,12 @@ func checkWrite(request *api.Request, current *tailRecord) api.Status {
 	return tokenStatus
 }
 
-// checkToken tests whether token permits a write to a key with currentToken. Both are 0 if no lease is involved.
-func checkToken(token, currentToken uint64) api.Status {
-	switch token {
-	case currentToken:
+// checkToken tests whether token permits a write to current. It is 0 if no lease is involved.
+func checkToken(token uint64, current *tailRecord) api.Status {
+	switch {
+	case token == current.Token && !current.isShared():
 		return api.Status_STATUS_OK
-	case 0:
+	case token == 0:
 		return api.Status_STATUS_LEASE_HELD
 	default:
 		return api.Status_STATUS_LEASE_LOST
@@ -94,16 +94,28 @@ func (e *Evaluator) put(request *api.Request, current *tailRecord, response *api
 	if status := checkWrite(request, current); status != api.Status_STATUS_OK {
 		return status
 	}
-	if e.isReserved(current) {
+	switch {
+	case e.isReserved(current):
 		return api.Status_STATUS_LEASE_HELD
-	}
-	if !e.mayGrow && getGrowth(current, request.Value) > 0 {
+	case current.isHolder():
+		response.Message = sharedPutMessage
+		return api.Status_STATUS_CONDITION_FAILED
+	case !e.mayGrow && getGrowth(current, request.Value)+len(request.SessionKey) > len(current.SessionKey):
 		return api.Status_STATUS_QUOTA_EXCEEDED
 	}
+	setValue(current, request.Value, request.SessionKey, request.SessionToken)
 	describeLease(&current.Record, response)
-	current.Value = request.Value
 	e.write(&current.Record, api.EventType_EVENT_TYPE_PUT)
 	return api.Status_STATUS_OK
+}
+
+const sharedPutMessage = "a shared key has no value of its own: a holder sets its value with a renewal"
+
+// setValue changes record as a put does. A lease keeps its session, and a plain record gets that of the put, or none.
+func setValue(record *tailRecord, value, sessionKey []byte, sessionToken uint64) {
+	if record.Value = value; !record.isLease() {
+		record.SessionKey, record.SessionToken = sessionKey, sessionToken
+	}
 }
 
 func (e *Evaluator) delete(request *api.Request, current *tailRecord, _ *api.Response) api.Status {

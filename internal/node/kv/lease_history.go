@@ -16,9 +16,18 @@ const (
 	endedLeaseBudgetDivisor = 4
 )
 
-// addEndedLease logs the encoded removal of a lease. Its start time and its end time become the record's value.
-func (s *Store) addEndedLease(event api.EventType, removal []byte, startTime records.StartTime) {
-	s.encoded = binary.AppendUvarint(append(s.encoded[:0], removal...), uint64(startTime))
+// logEndedLease logs the removal or the transfer of the encoded record old, if that is a lease. Its start time and its
+// end time become the record's value.
+func (s *Store) logEndedLease(event api.EventType, old []byte, startTime records.StartTime) {
+	var lease records.Record
+	if lease.MustDecode(old); lease.TTLMs == 0 || lease.Key.Space != records.SpaceUser && !isHolderKey(lease.Key) {
+		return
+	}
+	if event == api.EventType_EVENT_TYPE_ACQUIRE {
+		event = api.EventType_EVENT_TYPE_RELEASE
+	}
+	lease.Key, lease.Value, lease.Version, lease.IsRemoved = records.Key{Name: lease.Key.Name}, nil, s.version, true
+	s.encoded = binary.AppendUvarint(lease.Encode(s.encoded[:0]), uint64(startTime))
 	s.encoded = binary.AppendUvarint(s.encoded, uint64(s.entryTimeMs))
 	s.history.endedLeases.add(storedEvent{version: s.version, kind: event, encoded: s.encoded}, 0)
 }
@@ -66,8 +75,9 @@ func (e *Evaluator) answerLeaseHistory(read *query, response *api.Response) (isF
 		lease.MustDecode(encoded)
 	}
 	if lease.isLease() {
-		result := e.addEvent(api.EventType_EVENT_TYPE_ACQUIRE, &lease.Record).Record
-		result.Value, result.LeaseTimes = nil, e.getLeaseTimes(&lease, e.readWallTime())
+		e.addCurrentLease(&lease)
+	} else if lease.isShared() {
+		e.addHolderEvents(read.key, response)
 	}
 	for _, stored := range ended[:min(len(ended), api.MaxLeaseHistoryLength)] {
 		lease.MustDecode(stored.encoded)
@@ -80,4 +90,9 @@ func (e *Evaluator) answerLeaseHistory(read *query, response *api.Response) (isF
 	}
 	response.Events = e.results.events.getAll()
 	return true
+}
+
+func (e *Evaluator) addCurrentLease(lease *tailRecord) {
+	result := e.addEvent(api.EventType_EVENT_TYPE_ACQUIRE, &lease.Record).Record
+	result.Value, result.LeaseTimes = nil, e.getLeaseTimes(lease, e.readWallTime())
 }

@@ -39,13 +39,16 @@ func (e *Evaluator) reportIncident(incident LeaseIncident, lease *tailRecord) {
 	}
 }
 
-// getRemainingTTL returns the whole TTL for a pending lease.
+// getRemainingTTL returns the whole TTL for a pending lease, and for an attached one.
 func (e *Evaluator) getRemainingTTL(lease *tailRecord) time.Duration {
+	if isAttached(&lease.Record) {
+		return lease.getTTL()
+	}
 	return max(min(e.store.table.GetDeadline(lease.slot)-e.now, lease.getTTL()), 0)
 }
 
 func (e *Evaluator) isRenewalLate(lease *tailRecord) bool {
-	return e.getRemainingTTL(lease) < lease.getTTL()/lateRenewalDivisor && !isUnrenewedGrant(&lease.Record)
+	return e.getRemainingTTL(lease) < lease.getTTL()/lateRenewalDivisor && !isUnrenewedGrant(&lease.Record) && lease.SessionToken == 0
 }
 
 // writeWallTime sets the time of the entry's further effects.

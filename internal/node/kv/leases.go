@@ -1,26 +1,38 @@
 package kv
 
 import (
+	"cmp"
+
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/node/kv/codec"
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 )
 
-// describeLease copies the token, holder and TTL of lease, which are zero for a plain record, to response.
+// describeLease copies the token, holder and TTL of lease, which are zero for a plain record, and its extension to response.
 func describeLease(lease *records.Record, response *api.Response) {
 	response.Token, response.Holder, response.TtlMs = lease.Token, lease.Holder, lease.TTLMs
+	if lease.HasExtension() {
+		response.SessionKey, response.SessionToken = lease.SessionKey, lease.SessionToken
+		response.PermitCount, response.HolderCount = lease.PermitCount, lease.HolderCount
+		response.IsSession, response.IsOffered = lease.Marks&records.MarkSession != 0, lease.Marks&records.MarkOffered != 0
+	}
+}
+
+// getTTLOrDefault returns the TTL of a lease for which a request has asked ttlMs.
+func getTTLOrDefault(ttlMs uint32) uint32 {
+	return cmp.Or(ttlMs, uint32(api.DefaultTTL.Milliseconds()))
 }
 
 // acquire evaluates LEASE_ACQUIRE and LOCK_ENQUEUE.
 func (e *Evaluator) acquire(request *api.Request, current *tailRecord, response *api.Response) api.Status {
 	isEnqueue := request.Operation == api.Operation_OPERATION_LOCK_ENQUEUE
 	reservation := e.findReservation(current)
-	isHeld, isExpired := current.exists() || reservation.exists(), e.isExpired(current)
+	isHeld, isExpired := current.exists() && !e.canJoin(current, request.PermitCount) || reservation.exists(), e.isExpired(current)
 	if reservation.exists() {
 		isExpired = e.isExpired(&reservation)
 	}
 	switch {
-	case current.exists() && !current.isLease():
+	case current.exists() && !current.isLease() && !current.isShared():
 		return api.Status_STATUS_CONDITION_FAILED
 	case isHeld && !isExpired && !isEnqueue:
 		return api.Status_STATUS_LEASE_HELD
@@ -34,14 +46,17 @@ func (e *Evaluator) acquire(request *api.Request, current *tailRecord, response 
 			e.removeLease(current, api.EventType_EVENT_TYPE_EXPIRE)
 		}
 		e.advanceVersion()
-		isHeld = e.grantToFirstWaiter(request.Key)
+		e.grantToWaiters(request.Key)
+		e.lookUp(records.Key{Name: request.Key}, current)
+		isHeld = current.exists() && !e.canJoin(current, request.PermitCount)
 	}
 	if isHeld && !isEnqueue {
 		return api.Status_STATUS_LEASE_HELD
 	}
-	lease := records.Record{Key: current.Key, Value: request.Value, Holder: request.Holder, TTLMs: request.TtlMs}
-	if lease.TTLMs == 0 {
-		lease.TTLMs = uint32(api.DefaultTTL.Milliseconds())
+	lease := records.Record{Key: current.Key, Value: request.Value, Holder: request.Holder, TTLMs: getTTLOrDefault(request.TtlMs)}
+	lease.SessionKey, lease.SessionToken, lease.PermitCount = request.SessionKey, request.SessionToken, request.PermitCount
+	if request.IsSession {
+		lease.Marks = records.MarkSession
 	}
 	if isEnqueue {
 		lease.Ticket = uint64(e.getNextVersion())
@@ -49,6 +64,7 @@ func (e *Evaluator) acquire(request *api.Request, current *tailRecord, response 
 	}
 	if isHeld {
 		e.addWaiter(&lease)
+		e.resumeHandoff(request.Key)
 		return api.Status_STATUS_OK
 	}
 	e.grant(&lease)
@@ -60,6 +76,9 @@ func (e *Evaluator) acquire(request *api.Request, current *tailRecord, response 
 func (e *Evaluator) grant(lease *records.Record) {
 	lease.Token = uint64(e.getNextVersion())
 	e.writeWallTime()
+	if lease.PermitCount != 0 {
+		e.addHolder(lease)
+	}
 	e.write(lease, api.EventType_EVENT_TYPE_ACQUIRE)
 }
 
@@ -74,7 +93,10 @@ func (e *Evaluator) renew(request *api.Request, current *tailRecord, response *a
 	if e.isRenewalLate(current) {
 		e.reportIncident(LeaseRenewedLate, current)
 	}
-	current.TTLMs = max(current.TTLMs, request.TtlMs)
+	current.TTLMs, current.Marks = max(current.TTLMs, request.TtlMs), current.Marks&^records.MarkOffered
+	if current.isHolder() {
+		e.noteHolderRenewal(request)
+	}
 	describeLease(&current.Record, response)
 	if request.HasValue {
 		current.Value = request.Value
@@ -87,6 +109,10 @@ func (e *Evaluator) renew(request *api.Request, current *tailRecord, response *a
 
 // restartTTL restarts the TTL of lease and keeps its version, on which its holder may make a later write conditional.
 func (e *Evaluator) restartTTL(lease *records.Record) {
+	if lease.Key.Space != records.SpaceUser {
+		e.writeKeepingValue(lease, api.EventType_EVENT_TYPE_RENEW) // The effect can name only a user's key.
+		return
+	}
 	e.entry = codec.AppendBytes(append(e.entry, byte(effectRestartTTL)), lease.Key.Name)
 	e.store.table.VerifyValue(lease)
 	e.pending.add(lease, e.getNextVersion()) // A pending record does not expire.
@@ -106,4 +132,7 @@ func (e *Evaluator) removeLease(lease *tailRecord, event api.EventType) {
 	removal := lease.Record
 	removal.Value, removal.IsRemoved = nil, true
 	e.write(&removal, event)
+	if lease.isHolder() {
+		e.removeHolder(lease, event)
+	}
 }

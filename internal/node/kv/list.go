@@ -49,7 +49,7 @@ func (e *Evaluator) listRecords(read *query, response *api.Response) {
 	slots := table.Ascend(first)
 	if read.holder != "" {
 		slots = table.AscendHolder(first, []byte(read.holder))
-	} else if read.listKind == api.ListKind_LIST_KIND_LEASES {
+	} else if read.listKind == api.ListKind_LIST_KIND_LEASES || read.listKind == api.ListKind_LIST_KIND_SESSIONS {
 		slots = table.AscendLeases(first)
 	}
 	for record.slot = range slots {
@@ -89,8 +89,13 @@ func (e *Evaluator) addListResult(read *query, record *tailRecord, nowMs int64) 
 		result.Key, result.Fence = record.Key.Name, &api.Fence{}
 		result.Fence.Token, result.Fence.LeaseKey = decodeFence(record.Value)
 		return getRecordBytes(&record.Record)
-	case api.ListKind_LIST_KIND_LEASES:
-		if !record.isLease() || len(read.holder) > 0 && read.holder != string(record.Holder) {
+	case api.ListKind_LIST_KIND_ATTACHED:
+		if string(record.SessionKey) != read.sessionKey || read.sessionToken != 0 && read.sessionToken != record.SessionToken {
+			return 0
+		}
+	case api.ListKind_LIST_KIND_LEASES, api.ListKind_LIST_KIND_SESSIONS:
+		if !record.isLease() || len(read.holder) > 0 && read.holder != string(record.Holder) ||
+			read.listKind == api.ListKind_LIST_KIND_SESSIONS && record.Marks&records.MarkSession == 0 {
 			return 0
 		}
 		times = e.getLeaseTimes(record, nowMs)

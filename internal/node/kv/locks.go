@@ -29,6 +29,10 @@ func getWaiterKey(name []byte, ticket uint64) records.Key {
 	return records.Key{Space: records.SpaceWaiter, Name: name, Number: ticket}
 }
 
+func isWaiter(key records.Key) bool {
+	return key.Space == records.SpaceWaiter && !isReservation(key) && !isHolderKey(key)
+}
+
 func getLinkKey(name []byte, ticket uint64) records.Key {
 	return records.Key{Space: records.SpaceLink, Name: name, Number: ticket}
 }
@@ -77,9 +81,21 @@ func (e *Evaluator) removeWaiter(name []byte, ticket uint64) {
 	e.joinLinks(name, neighbors.previous, neighbors.next)
 }
 
+func (e *Evaluator) hasWaiters(name []byte) bool {
+	return e.getLink(name, sentinelTicket).next != sentinelTicket
+}
+
+// findWaiter returns the waiter with ticket. It does not exist if that ticket has been granted, or has ended.
+func (e *Evaluator) findWaiter(name []byte, ticket uint64) (waiter tailRecord) {
+	if ticket < holderNumberBase {
+		e.lookUp(getWaiterKey(name, ticket), &waiter)
+	}
+	return waiter
+}
+
 // scheduleHandoff makes the entry's next handOffLocks grant the key name, if it has waiters.
 func (e *Evaluator) scheduleHandoff(name []byte) {
-	if e.getLink(name, sentinelTicket).next != sentinelTicket {
+	if e.hasWaiters(name) {
 		e.freedLocks = append(e.freedLocks, name)
 	}
 }
@@ -92,7 +108,7 @@ func (e *Evaluator) handOffLocks() {
 	}
 	e.advanceVersion()
 	for _, name := range e.freedLocks {
-		e.grantToFirstWaiter(name)
+		e.grantToWaiters(name)
 	}
 	clear(e.freedLocks)
 	e.freedLocks = e.freedLocks[:0]
@@ -104,23 +120,31 @@ func isUnrenewedGrant(record *records.Record) bool {
 	return record.Ticket != 0 && record.Ticket < record.Token && record.Token == uint64(record.Version)
 }
 
-// grantToFirstWaiter gives the free key name to its first live waiter, and drops the expired ones before it.
-// prepareHandoffs has bounded their number.
-func (e *Evaluator) grantToFirstWaiter(name []byte) (isGranted bool) {
-	for !isGranted {
+// grantToWaiters gives the key name to its first live waiter if it is free, and drops the expired ones before that.
+// prepareHandoffs has bounded their number. It then admits further waiters that can share the key, within the bounds
+// of one entry. Those renew their grants at once, which resumes the handoff.
+func (e *Evaluator) grantToWaiters(name []byte) {
+	for stepCount, firstBytes := 0, len(e.entry); ; stepCount++ {
+		var current, waiter tailRecord
+		e.lookUp(records.Key{Name: name}, &current)
 		ticket := e.getLink(name, sentinelTicket).next
-		if ticket == sentinelTicket {
-			return false
+		isFull := stepCount >= maxSharedGrantCount || len(e.entry)-firstBytes >= maxSharedGrantBytes
+		if ticket == sentinelTicket || current.exists() && (isFull || !current.hasFreePermit()) {
+			return
 		}
-		var waiter tailRecord
-		e.lookUp(getWaiterKey(name, ticket), &waiter)
-		if isGranted = !e.isExpired(&waiter); isGranted {
+		if e.lookUp(getWaiterKey(name, ticket), &waiter); !e.isExpired(&waiter) {
+			if current.exists() && current.PermitCount != waiter.PermitCount {
+				return
+			}
 			waiter.Key = records.Key{Name: name}
 			e.grant(&waiter.Record)
 		}
 		e.removeWaiter(name, ticket)
+		if waiter.isHolder() {
+			e.setLink(name, ticket, link{next: waiter.Token})
+			e.advanceVersion() // The next holder needs another token.
+		}
 	}
-	return true
 }
 
 // prepareHandoffs reports whether the entry has room to drop the expired waiters that precede the first live one in the
@@ -161,7 +185,7 @@ func (e *Evaluator) prepareTransactionHandoffs(request *api.Request) (isReady bo
 	return e.prepareHandoffs(names...)
 }
 
-// getHandoffBytes returns an upper bound on the size of the lease that grantToFirstWaiter would store.
+// getHandoffBytes returns an upper bound on the size of the lease that grantToWaiters would store.
 func (e *Evaluator) getHandoffBytes(name []byte) int {
 	handoffBytes := 0
 	for ticket := e.getLink(name, sentinelTicket).next; ticket != sentinelTicket; ticket = e.getLink(name, ticket).next {
@@ -176,30 +200,31 @@ func (e *Evaluator) getHandoffBytes(name []byte) int {
 }
 
 // refreshTicket restarts the TTL of a waiter. For a ticket that has been granted, it succeeds without an effect.
-func (e *Evaluator) refreshTicket(request *api.Request, lease *tailRecord, response *api.Response) api.Status {
-	if lease.Ticket != request.Ticket {
-		var waiter tailRecord
-		if e.lookUp(getWaiterKey(request.Key, request.Ticket), &waiter); !waiter.exists() {
+func (e *Evaluator) refreshTicket(request *api.Request, current *tailRecord, response *api.Response) api.Status {
+	if lease := e.findGrant(current, request.Ticket); !lease.exists() || lease.isRevoked() {
+		waiter := e.findWaiter(request.Key, request.Ticket)
+		if !waiter.exists() {
 			return api.Status_STATUS_LEASE_LOST
 		}
 		e.writeKeepingValue(&waiter.Record, api.EventType_EVENT_TYPE_UNSPECIFIED)
+		e.resumeHandoff(request.Key)
 	}
 	response.Ticket = request.Ticket
 	return api.Status_STATUS_OK
 }
 
 // cancelTicket returns the ticket only if it has had no grant.
-func (e *Evaluator) cancelTicket(request *api.Request, lease *tailRecord, response *api.Response) api.Status {
-	if lease.Ticket == request.Ticket {
-		e.endLease(lease, api.EventType_EVENT_TYPE_RELEASE)
+func (e *Evaluator) cancelTicket(request *api.Request, current *tailRecord, response *api.Response) api.Status {
+	if lease := e.findGrant(current, request.Ticket); lease.exists() && !lease.isRevoked() {
+		e.endLease(&lease, api.EventType_EVENT_TYPE_RELEASE)
 		return api.Status_STATUS_OK
 	}
-	var waiter tailRecord
-	if e.lookUp(getWaiterKey(request.Key, request.Ticket), &waiter); !waiter.exists() {
-		e.acknowledgeRevocation(request, lease)
+	if waiter := e.findWaiter(request.Key, request.Ticket); !waiter.exists() {
+		e.acknowledgeRevocation(request, current)
 		return api.Status_STATUS_LEASE_LOST
 	}
 	e.removeWaiter(request.Key, request.Ticket)
+	e.resumeHandoff(request.Key)
 	response.Ticket = request.Ticket
 	return api.Status_STATUS_OK
 }
@@ -207,13 +232,14 @@ func (e *Evaluator) cancelTicket(request *api.Request, lease *tailRecord, respon
 // answerLockWait sets response to the state of a ticket, and reports whether that state is final.
 func (e *Evaluator) answerLockWait(query *query, response *api.Response) (isFinal bool) {
 	response.Ticket = query.lockTicket
-	var record tailRecord
-	if e.lookUp(records.Key{Name: query.key}, &record); record.Ticket == query.lockTicket {
-		response.Version = uint64(record.Version)
-		describeLease(&record.Record, response)
+	var current tailRecord
+	e.lookUp(records.Key{Name: query.key}, &current)
+	if lease := e.findGrant(&current, query.lockTicket); lease.exists() && !lease.isRevoked() {
+		response.Version = uint64(lease.Version)
+		describeLease(&lease.Record, response)
 		return true
 	}
-	if e.lookUp(getWaiterKey(query.key, query.lockTicket), &record); !record.exists() {
+	if waiter := e.findWaiter(query.key, query.lockTicket); !waiter.exists() {
 		response.Status = api.Status_STATUS_LEASE_LOST
 		return true
 	}

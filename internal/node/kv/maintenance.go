@@ -21,6 +21,7 @@ func (e *Evaluator) NextMaintenanceEntry(now time.Duration, batchBytes int) []by
 	e.beginCall(now)
 	e.expireListSnapshots()
 	e.expireMarks()
+	e.expireSessionState()
 	if e.evictionVersion <= e.store.version {
 		e.writeEvictions()
 	}
@@ -76,21 +77,25 @@ func (e *Evaluator) expire(slot records.Slot) {
 	if e.lookUp(records.DecodeKey(e.store.table.Get(slot)), &current); current.slot != slot {
 		return
 	}
-	switch space := current.Key.Space; {
-	case space == records.SpaceUser || isReservation(current.Key):
-		if !e.prepareHandoffs(current.Key.Name) {
-			e.due = append(e.due, slot)
-			return
-		}
-		if space == records.SpaceUser {
-			e.endLease(&current, api.EventType_EVENT_TYPE_EXPIRE)
-		} else {
-			e.endReservation(&current, api.EventType_EVENT_TYPE_EXPIRE)
-		}
-		e.handOffLocks() // The grant counts toward the entry's size.
-	case space == records.SpaceWaiter:
+	entryBytes := len(e.entry)
+	switch {
+	case isWaiter(current.Key):
 		e.removeWaiter(current.Key.Name, current.Key.Number)
-	default:
+		e.resumeHandoff(current.Key.Name)
+	case isRetained(current.Key, e.store.table.GetDeadline(slot)):
 		e.expireRetained(&current.Record)
+	case isAttached(&current.Record) && !e.hasSessionEnded(&current):
+	case !e.prepareHandoffs(current.Key.Name):
+		e.due = append(e.due, slot)
+	case isReservation(current.Key) || current.isRevoked():
+		e.endReservation(&current, api.EventType_EVENT_TYPE_EXPIRE)
+	case current.isLease():
+		e.endLease(&current, api.EventType_EVENT_TYPE_EXPIRE)
+	default:
+		e.write(&records.Record{Key: current.Key, IsRemoved: true}, api.EventType_EVENT_TYPE_EXPIRE)
+	}
+	e.handOffLocks() // The grant counts toward the entry's size.
+	if current.isHolder() && len(e.entry) > entryBytes {
+		e.advanceVersion() // The next holder's expiry writes the shared key again.
 	}
 }

@@ -2,10 +2,10 @@ package kv
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/ids"
-	"github.com/epochkv/epochkv/internal/node/kv/records"
 )
 
 // operation describes how an Evaluator handles one api.Operation. A read sets read or query, and a write sets one of
@@ -65,6 +65,8 @@ func init() {
 		api.Operation_OPERATION_LEASE_REVOKE: {
 			writeKey: (*e).revoke, prepareHandoffs: (*e).prepareKeyHandoff, storesOutcomeWithKey: true, isBoundedByRecordCount: true,
 		},
+		api.Operation_OPERATION_LEASE_TRANSFER: {writeKey: (*e).transfer, storesOutcomeWithKey: true},
+		api.Operation_OPERATION_LEASE_CLAIM:    {writeKey: (*e).claim, storesOutcomeWithKey: true},
 
 		api.Operation_OPERATION_LOCK_ENQUEUE: {writeKey: (*e).acquire, prepareHandoffs: (*e).prepareKeyHandoff},
 		api.Operation_OPERATION_LOCK_REFRESH: {writeKey: (*e).refreshTicket},
@@ -112,16 +114,25 @@ func (e *Evaluator) execute(request *api.Request, response *api.Response) {
 	if operation.writeKey == nil {
 		operation.write(e, request, response)
 	} else {
-		e.lookUp(records.Key{Name: request.Key}, &e.current)
+		e.lookUpLease(request.Key, request.Token, &e.current)
 		previousVersion = e.current.Version
 		response.Status = operation.writeKey(e, request, &e.current, response)
 		e.current = tailRecord{}
 		if response.Status != api.Status_STATUS_OK {
-			e.describeFailure(request.Key, response)
+			e.describeFailure(request.Key, request.Token, response)
 		}
 	}
 	e.markExecutedWrite(request, response.Status, previousVersion)
 	if response.Status == api.Status_STATUS_OK {
 		response.Version = uint64(e.getNextVersion())
 	}
+}
+
+// needsVersion4 reports whether request can store a records.Extension, or change a token without a removal.
+func needsVersion4(request *api.Request) bool {
+	return request.SessionToken != 0 || request.PermitCount != 0 || request.IsSession ||
+		request.Operation == api.Operation_OPERATION_LEASE_TRANSFER ||
+		slices.ContainsFunc(request.Transaction.GetOperations(), func(operation *api.TransactionOperation) bool {
+			return operation.SessionToken != 0 || operation.IsGrant()
+		})
 }

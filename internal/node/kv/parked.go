@@ -89,7 +89,9 @@ type parkedSet struct {
 	keyBytes int
 }
 
-func (q *query) getKeyBytes() int { return len(q.key) + len(q.startAfter) + len(q.holder) }
+func (q *query) getKeyBytes() int {
+	return len(q.key) + len(q.startAfter) + len(q.holder) + len(q.sessionKey)
+}
 
 func (p *parkedSet) hasCapacity(read *query) bool {
 	return p.count < maxParkedCount && p.keyBytes+read.getKeyBytes() <= maxParkedKeyBytes

@@ -29,6 +29,9 @@ type query struct {
 	// after is the cursor of a WATCH, or the version that must be applied before a LIST is answered.
 	after      ids.Version
 	lockTicket uint64
+	// sessionKey and sessionToken select the records of a LIST of attached ones.
+	sessionKey   string
+	sessionToken uint64
 	// snapshotVersion and startAfterHash continue a LIST of a snapshot and of idempotency keys.
 	snapshotVersion ids.Version
 	startAfterHash  uint64
@@ -48,6 +51,7 @@ func (e *Evaluator) answerOrPark(request *api.Request, response *api.Response, c
 		after: ids.Version(request.AfterVersion), lockTicket: request.Ticket, limit: int(min(request.Limit, maxPageLength)),
 		isPrefix: request.IsPrefix, omitsValues: request.KeysOnly, skipsRenewals: request.SkipRenewals,
 		repeatCount: min(request.RepeatCount, api.MaxRepeatCount), listKind: request.ListKind, holder: string(request.Holder),
+		sessionKey: string(request.SessionKey), sessionToken: request.SessionToken,
 	}
 	if read.limit == 0 {
 		read.limit = defaultPageLength

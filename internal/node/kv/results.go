@@ -52,8 +52,13 @@ func setResult(result *api.Record, record *records.Record) {
 	result.Key, result.Version = record.Key.Name, uint64(record.Version)
 	result.Token, result.Holder, result.TtlMs = record.Token, record.Holder, record.TTLMs
 	result.Value = record.Value
+	if record.HasExtension() {
+		result.SessionKey, result.SessionToken = record.SessionKey, record.SessionToken
+		result.PermitCount, result.HolderCount = record.PermitCount, record.HolderCount
+		result.IsSession, result.IsOffered = record.Marks&records.MarkSession != 0, record.Marks&records.MarkOffered != 0
+	}
 }
 
 func getRecordBytes(record *records.Record) int {
-	return len(record.Key.Name) + len(record.Value) + len(record.Holder)
+	return len(record.Key.Name) + len(record.Value) + len(record.Holder) + len(record.SessionKey)
 }

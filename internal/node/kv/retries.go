@@ -53,8 +53,10 @@ func (e *Evaluator) evaluateWithRequestID(request *api.Request, response *api.Re
 		return
 	}
 	if len(e.entry) > 0 || !isFirstAttempt || response.Status == api.Status_STATUS_OK {
-		if request.Operation == api.Operation_OPERATION_LOCK_CANCEL && response.Ticket != 0 {
-			result.tag |= outcomeHasDetail // Only the ticket tells a removed waiter from a released grant.
+		// Only the ticket tells a removed waiter from a released grant, and a claim's token is not its version.
+		if request.Operation == api.Operation_OPERATION_LOCK_CANCEL && response.Ticket != 0 ||
+			request.Operation == api.Operation_OPERATION_LEASE_CLAIM {
+			result.tag |= outcomeHasDetail
 		}
 		e.writeOutcome(result, response)
 	}
@@ -64,7 +66,7 @@ func (e *Evaluator) evaluateWithRequestID(request *api.Request, response *api.Re
 func (e *Evaluator) getSearchLimit(request *api.Request) ids.Version {
 	if getOperation(request.Operation).storesOutcomeWithKey {
 		var current tailRecord
-		if e.lookUp(records.Key{Name: request.Key}, &current); current.exists() {
+		if e.lookUp(records.Key{Name: request.Key}, &current); current.exists() && !current.isShared() {
 			return current.Version
 		}
 	}
@@ -112,7 +114,7 @@ func (e *Evaluator) replayOutcome(request *api.Request, stored outcome, detail [
 		return
 	}
 	var current tailRecord
-	if e.lookUp(records.Key{Name: request.Key}, &current); current.Token == response.Token {
+	if e.lookUpLease(request.Key, response.Token, &current); current.Token == response.Token {
 		describeLease(&current.Record, response)
 	}
 }

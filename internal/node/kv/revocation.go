@@ -34,8 +34,12 @@ func (e *Evaluator) isReserved(current *tailRecord) bool {
 	return reservation.exists()
 }
 
-func (e *Evaluator) revoke(request *api.Request, current *tailRecord, _ *api.Response) api.Status {
-	if !current.exists() {
+func (e *Evaluator) revoke(request *api.Request, current *tailRecord, response *api.Response) api.Status {
+	if current.isShared() && request.Token == 0 {
+		response.Message = "a shared key has several holders: give the token of the one to revoke"
+		return api.Status_STATUS_CONDITION_FAILED
+	}
+	if !current.exists() || current.isShared() {
 		return e.revokeReservation(request, current)
 	}
 	switch {
@@ -43,6 +47,10 @@ func (e *Evaluator) revoke(request *api.Request, current *tailRecord, _ *api.Res
 		return api.Status_STATUS_CONDITION_FAILED
 	case request.Token != 0 && request.Token != current.Token:
 		return api.Status_STATUS_LEASE_LOST
+	case isAttached(&current.Record) && !request.IsImmediate:
+		response.Message = fmt.Sprintf("the lease is attached to session %.200q, so its holder would not notice: "+
+			"revoke that session, or state that the holder is dead", current.SessionKey)
+		return api.Status_STATUS_CONDITION_FAILED
 	}
 	e.reportIncident(LeaseRevoked, current)
 	if request.IsImmediate || e.isExpired(current) || e.clusterVersion < ids.ClusterVersion4 {
@@ -50,6 +58,11 @@ func (e *Evaluator) revoke(request *api.Request, current *tailRecord, _ *api.Res
 		return api.Status_STATUS_OK
 	}
 	remainingMs := uint32((e.getRemainingTTL(current) + time.Millisecond - 1).Milliseconds())
+	if current.isHolder() {
+		current.TTLMs, current.Marks, current.SessionKey, current.SessionToken = max(remainingMs, 1), records.MarkRevoked, nil, 0
+		e.write(&current.Record, api.EventType_EVENT_TYPE_UNSPECIFIED)
+		return api.Status_STATUS_OK
+	}
 	e.removeLease(current, eventRevoke)
 	e.write(&records.Record{
 		Key: getReservationKey(current.Key.Name), TTLMs: max(remainingMs, 1),
@@ -58,10 +71,12 @@ func (e *Evaluator) revoke(request *api.Request, current *tailRecord, _ *api.Res
 	return api.Status_STATUS_OK
 }
 
-// revokeReservation evaluates the revocation of an absent key. An immediate one ends the wait of an earlier one.
+// revokeReservation evaluates the revocation of a lease that has ended. An immediate one ends the wait of an earlier one.
 func (e *Evaluator) revokeReservation(request *api.Request, current *tailRecord) api.Status {
-	reservation := e.findReservation(current)
+	reservation := e.findRevoked(request, current)
 	switch {
+	case current.isShared() && (!request.IsImmediate || !reservation.exists()):
+		return api.Status_STATUS_LEASE_LOST
 	case !request.IsImmediate || !reservation.exists() || request.IfVersion != 0:
 		return api.Status_STATUS_NOT_FOUND
 	case request.Token != 0 && request.Token != reservation.Token:
@@ -71,10 +86,21 @@ func (e *Evaluator) revokeReservation(request *api.Request, current *tailRecord)
 	return api.Status_STATUS_OK
 }
 
+// findRevoked returns the reservation of the key whose state is current, or the revoked holder that request names.
+func (e *Evaluator) findRevoked(request *api.Request, current *tailRecord) tailRecord {
+	if !current.isShared() {
+		return e.findReservation(current)
+	}
+	if request.Ticket != 0 {
+		return e.findGrant(current, request.Ticket)
+	}
+	return e.findHolder(current, request.Token)
+}
+
 // acknowledgeRevocation ends the key's reservation if request gives up that lease, by its token or its ticket.
 // The request still fails, because the lease had ended before.
 func (e *Evaluator) acknowledgeRevocation(request *api.Request, current *tailRecord) {
-	reservation := e.findReservation(current)
+	reservation := e.findRevoked(request, current)
 	isNamed := request.Token == reservation.Token || request.Ticket != 0 && request.Ticket == reservation.Ticket
 	if reservation.exists() && isNamed && request.IfVersion == 0 {
 		e.endReservation(&reservation, api.EventType_EVENT_TYPE_RELEASE)
@@ -83,6 +109,10 @@ func (e *Evaluator) acknowledgeRevocation(request *api.Request, current *tailRec
 
 // endReservation is endLease for a reservation.
 func (e *Evaluator) endReservation(reservation *tailRecord, event api.EventType) {
+	if reservation.isHolder() {
+		e.endLease(reservation, eventRevoke)
+		return
+	}
 	e.removeReservation(reservation, event)
 	e.scheduleHandoff(reservation.Key.Name)
 }

@@ -268,11 +268,11 @@ func (s *Store) applyWrite(write *effect, now time.Duration) {
 		if write.kind == effectWriteKeepingValue {
 			encoded = s.restoreValue(encoded, old)
 		}
-		if write.event == api.EventType_EVENT_TYPE_PUT && record.TTLMs != 0 {
+		if write.event == api.EventType_EVENT_TYPE_PUT && record.TTLMs != 0 && !isAttached(record) {
 			deadline = s.table.GetDeadline(slot) // a put under a lease is no renewal
 		}
-		if record.IsRemoved && record.Key.Space == records.SpaceUser && record.TTLMs != 0 {
-			s.addEndedLease(write.event, encoded, s.table.GetStartTime(slot))
+		if record.IsRemoved || write.event == api.EventType_EVENT_TYPE_ACQUIRE {
+			s.logEndedLease(write.event, old, s.table.GetStartTime(slot))
 		}
 		if record.IsRemoved && isRetained(record.Key, s.table.GetDeadline(slot)) {
 			s.retentionFloor = max(s.retentionFloor, records.GetVersion(old))
@@ -318,6 +318,9 @@ func storeRecord(table *records.Table, slot records.Slot, isRemoved bool, encode
 
 // getDeadline returns the deadline of a record whose TTL starts at now.
 func getDeadline(record *records.Record, now time.Duration) time.Duration {
+	if isAttached(record) {
+		return now
+	}
 	if record.TTLMs == 0 {
 		return records.NoDeadline
 	}

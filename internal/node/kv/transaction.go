@@ -15,7 +15,7 @@ func (e *Evaluator) runTransaction(request *api.Request, response *api.Response)
 		if !e.isConditionTrue(condition) {
 			response.Status, response.FailedCondition = api.Status_STATUS_CONDITION_FAILED, uint32(index)
 			response.FailedTokenConditions = e.listFailedTokenConditions(transaction)
-			e.describeFailure(condition.Key, response)
+			e.describeFailure(condition.Key, 0, response)
 			if condition.Fence != nil {
 				response.Message = e.describeFenceFailure(condition)
 			}
@@ -25,9 +25,12 @@ func (e *Evaluator) runTransaction(request *api.Request, response *api.Response)
 	plan := transactionPlan{operations: transaction.Operations, growthBytes: e.getFenceGrowth(transaction.Conditions)}
 	for index, operation := range plan.operations {
 		if response.Status = e.planOperation(&plan, index); response.Status != api.Status_STATUS_OK {
-			response.Message = fmt.Sprintf("operation %d lacks the current token of key %q", index, operation.Key)
+			response.Message = describeFailedOperation(operation, index, response.Status)
+			if response.Status == api.Status_STATUS_CONDITION_FAILED {
+				response.FailedCondition = uint32(len(transaction.Conditions))
+			}
 			response.FailedOperationNumber = uint32(index + 1)
-			e.describeFailure(operation.Key, response)
+			e.describeFailure(operation.Key, operation.Token, response)
 			return
 		}
 	}
@@ -38,7 +41,7 @@ func (e *Evaluator) runTransaction(request *api.Request, response *api.Response)
 			plan.resultBytes, plan.eventBytes, api.MaxTransactionBytes)
 	case !e.mayGrow && plan.growthBytes > 0:
 		response.Status = api.Status_STATUS_QUOTA_EXCEEDED
-		e.describeFailure(validation.GetFirstKey(transaction), response)
+		e.describeFailure(validation.GetFirstKey(transaction), 0, response)
 	case plan.resultBytes > maxSmallResultBytes && request.IsWrite() && len(request.IdempotencyKey) > 0 &&
 		e.resultLimits.RejectsLargeKeyedResults:
 		response.Status = api.Status_STATUS_OVERLOADED
@@ -48,6 +51,19 @@ func (e *Evaluator) runTransaction(request *api.Request, response *api.Response)
 		response.Records = e.results.records.getAll()
 		e.commitPlan(&plan)
 		e.raiseFences(transaction.Conditions)
+	}
+}
+
+func describeFailedOperation(operation *api.TransactionOperation, index int, status api.Status) string {
+	switch {
+	case operation.IsAcquisition():
+		return fmt.Sprintf("operation %d acquires key %q, which is not free", index, operation.Key)
+	case status != api.Status_STATUS_CONDITION_FAILED:
+		return fmt.Sprintf("operation %d lacks the current token of key %q", index, operation.Key)
+	case operation.IsGrant():
+		return fmt.Sprintf("operation %d, on key %q: %s", index, operation.Key, untransferableMessage)
+	default:
+		return fmt.Sprintf("operation %d, on key %q: %s", index, operation.Key, sharedPutMessage)
 	}
 }
 
@@ -65,7 +81,7 @@ func (e *Evaluator) isConditionTrue(condition *api.Condition) bool {
 		return e.isFenceAccepted(condition)
 	}
 	var current tailRecord
-	e.lookUp(records.Key{Name: condition.Key}, &current)
+	e.lookUpLease(condition.Key, condition.Token, &current)
 	switch {
 	case condition.Absent:
 		return !current.exists()
@@ -84,10 +100,44 @@ type transactionPlan struct {
 
 // simulateWrite changes record as operation would.
 func (e *Evaluator) simulateWrite(operation *api.TransactionOperation, record *tailRecord) {
-	if operation.Operation == api.Operation_OPERATION_DELETE {
-		record.Record = records.Record{Key: record.Key}
-	} else {
-		record.Value, record.Version = operation.Value, e.getNextVersion()
+	version := e.getNextVersion()
+	switch {
+	case operation.IsGrant():
+		record.Record = newGrant(operation, record)
+		record.Token = uint64(version)
+	case operation.Operation == api.Operation_OPERATION_PUT:
+		setValue(record, operation.Value, operation.SessionKey, operation.SessionToken)
+	case record.HolderCount > 1:
+		record.HolderCount--
+	default:
+		record.Record, version = records.Record{Key: record.Key}, 0
+	}
+	record.Version = version
+}
+
+// newGrant returns the lease, without its token, by which operation replaces current.
+func newGrant(operation *api.TransactionOperation, current *tailRecord) records.Record {
+	if !operation.IsAcquisition() {
+		return newOffer(current, operation.Holder, operation.TtlMs)
+	}
+	lease := records.Record{Key: current.Key, Value: operation.Value, Holder: operation.Holder, TTLMs: getTTLOrDefault(operation.TtlMs)}
+	lease.SessionKey, lease.SessionToken = operation.SessionKey, operation.SessionToken
+	return lease
+}
+
+// checkOperation tests whether the write operation may replace current.
+func (e *Evaluator) checkOperation(operation *api.TransactionOperation, current *tailRecord) api.Status {
+	switch status := checkToken(operation.Token, current); {
+	case status != api.Status_STATUS_OK:
+		return status
+	case operation.Operation == api.Operation_OPERATION_DELETE:
+		return api.Status_STATUS_OK
+	case e.isReserved(current):
+		return api.Status_STATUS_LEASE_HELD
+	case current.isHolder(), operation.IsAcquisition() && current.exists(), operation.IsGrant() && !current.isTransferable():
+		return api.Status_STATUS_CONDITION_FAILED
+	default:
+		return api.Status_STATUS_OK
 	}
 }
 
@@ -95,7 +145,7 @@ func (e *Evaluator) simulateWrite(operation *api.TransactionOperation, record *t
 func (e *Evaluator) planOperation(plan *transactionPlan, index int) api.Status {
 	operation := plan.operations[index]
 	var current tailRecord
-	e.lookUp(records.Key{Name: operation.Key}, &current)
+	e.lookUpLease(operation.Key, operation.Token, &current)
 	if earlier := validation.FindLastWrite(plan.operations[:index], operation.Key); earlier != nil {
 		e.simulateWrite(earlier, &current)
 	}
@@ -107,23 +157,28 @@ func (e *Evaluator) planOperation(plan *transactionPlan, index int) api.Status {
 		}
 		return api.Status_STATUS_OK
 	}
-	if status := checkToken(operation.Token, current.Token); status != api.Status_STATUS_OK {
+	if status := e.checkOperation(operation, &current); status != api.Status_STATUS_OK {
 		return status
-	}
-	if operation.Operation == api.Operation_OPERATION_PUT && e.isReserved(&current) {
-		return api.Status_STATUS_LEASE_HELD
 	}
 	plan.hasWrite = true
 	plan.resultBytes += len(operation.Key)
-	plan.eventBytes += len(operation.Key) + len(operation.Value) + len(current.Holder)
-	*result = api.Record{Key: operation.Key}
-	if operation.Operation == api.Operation_OPERATION_PUT {
-		plan.growthBytes += getGrowth(&current, operation.Value)
-		result.Version = uint64(e.getNextVersion())
-	} else if current.exists() {
+	addedBytes := len(operation.Holder) + len(operation.SessionKey)
+	plan.eventBytes += len(operation.Key) + len(operation.Value) + len(current.Holder) + len(current.SessionKey) + addedBytes
+	*result = api.Record{Key: operation.Key, Version: uint64(e.getNextVersion())}
+	switch {
+	case operation.Operation == api.Operation_OPERATION_LEASE_TRANSFER:
+		plan.growthBytes += addedBytes - len(current.Holder)
+		plan.eventBytes += len(current.Value)
+	case operation.IsAcquisition():
+		plan.growthBytes += getGrowth(&current, operation.Value) + addedBytes
+		result.Token, result.TtlMs = result.Version, getTTLOrDefault(operation.TtlMs)
+	case operation.Operation == api.Operation_OPERATION_PUT:
+		plan.growthBytes += getGrowth(&current, operation.Value) + addedBytes - len(current.SessionKey)
+	case current.exists():
 		plan.growthBytes -= len(operation.Key) + len(current.Value)
 		plan.eventBytes += e.getHandoffBytes(operation.Key)
-		result.Version = uint64(e.getNextVersion())
+	default:
+		result.Version = 0
 	}
 	return api.Status_STATUS_OK
 }
@@ -138,11 +193,14 @@ func (e *Evaluator) commitPlan(plan *transactionPlan) {
 			continue
 		}
 		var current tailRecord
-		e.lookUp(records.Key{Name: operation.Key}, &current)
-		if operation.Operation == api.Operation_OPERATION_PUT {
-			current.Value = operation.Value
+		switch e.lookUpLease(operation.Key, operation.Token, &current); {
+		case operation.IsGrant():
+			lease := newGrant(operation, &current)
+			e.grant(&lease)
+		case operation.Operation == api.Operation_OPERATION_PUT:
+			setValue(&current, operation.Value, operation.SessionKey, operation.SessionToken)
 			e.write(&current.Record, api.EventType_EVENT_TYPE_PUT)
-		} else if current.exists() {
+		case current.exists():
 			e.deleteRecord(&current)
 		}
 	}

@@ -223,7 +223,7 @@ func (e *Evaluator) isCertainToFail(request *api.Request) bool {
 		}
 	}
 	var current tailRecord
-	e.lookUp(records.Key{Name: request.Key}, &current)
+	e.lookUpLease(request.Key, request.Token, &current)
 	switch request.Operation {
 	case api.Operation_OPERATION_PUT, api.Operation_OPERATION_LEASE_RENEW:
 		return checkWrite(request, &current) != api.Status_STATUS_OK

@@ -206,7 +206,7 @@ func listStateMutants() []mutant {
 		newMutant("watch-skips-event",
 			insertAfter("node/kv", "reader.event.version <= after", " || reader.event.version == after+1 && len(reader.unread) > 0")),
 		newMutant("lock-granted-to-expired-waiter",
-			substitution{"node/kv", "isGranted = !e.isExpired(&waiter)", "isGranted = true"},
+			substitution{"node/kv", "&waiter); !e.isExpired(&waiter) {\n\t\t\tif current", "&waiter); true {\n\t\t\tif current"},
 			substitution{"node/kv", "e.removeWaiter(current.Key.Name, current.Key.Number)", ""}).withScenario("lost-lease"),
 		newMutant("fence-accepts-lower-token",
 			substitution{"node/kv", "condition.Fence.Token >= token && ", ""}).withScript("fence").withoutSimulator(),

@@ -10,7 +10,7 @@ func listRecoveryMutants() []mutant {
 			substitution{"node", "kv.EncodeVersionFloor(ids.Version(epoch.VersionFloor),", "kv.EncodeVersionFloor(0,"},
 		).withScenario("accepted-loss"),
 		newMutant("handoff-in-lease-delay",
-			substitution{"node/kv", "(record.Key) && e.store.leaseDelay.isActive()", "(record.Key) && false"},
+			substitution{"node/kv", "else if e.store.leaseDelay.isActive()", "else if false"},
 		).withScenario("lost-lease"),
 		newMutant("renewal-in-lease-delay",
 			substitution{"node/kv", "(request.StartsTTL() || request.StartsTerm)", "request.StartsTTL() && request.Token == 0"},

@@ -68,23 +68,26 @@ type Record struct {
 	Ticket uint64
 	// IsRemoved marks the removal of the key at Version.
 	IsRemoved bool
+	Extension
 }
 
 // An encoded record is: flags, name length (2 bytes), name, number (8 bytes, hidden spaces only),
-// version, then with flagHasTTL the TTL, token, ticket and holder, and last the value.
+// version, then with flagHasTTL the TTL, token, ticket and holder, with flagHasExtension the Extension, and last the value.
 const (
 	spaceMask     = 0b0011
 	flagHasTTL    = 0b0100
 	flagIsRemoved = 0b1000
-	nameOffset    = 3
-	numberBytes   = 8
+	// flagHasExtension needs ids.ClusterVersion4.
+	flagHasExtension = 0b10000
+	nameOffset       = 3
+	numberBytes      = 8
 	// maxFieldBytes bounds an encoded record without its name, holder and value.
 	maxFieldBytes = nameOffset + numberBytes + 5*binary.MaxVarintLen64
 )
 
 // GetMaxEncodedBytes returns an upper bound on the size of the record's encoding.
 func (r *Record) GetMaxEncodedBytes() int {
-	return maxFieldBytes + len(r.Key.Name) + len(r.Holder) + len(r.Value)
+	return maxFieldBytes + maxExtensionBytes + len(r.Key.Name) + len(r.Holder) + len(r.SessionKey) + len(r.Value)
 }
 
 // Encode appends the record's encoding to buffer.
@@ -95,6 +98,9 @@ func (r *Record) Encode(buffer []byte) []byte {
 	}
 	if r.IsRemoved {
 		flags |= flagIsRemoved
+	}
+	if r.HasExtension() {
+		flags |= flagHasExtension
 	}
 	buffer = binary.LittleEndian.AppendUint16(append(buffer, flags), uint16(len(r.Key.Name)))
 	buffer = append(buffer, r.Key.Name...)
@@ -108,12 +114,15 @@ func (r *Record) Encode(buffer []byte) []byte {
 		buffer = binary.AppendUvarint(buffer, r.Ticket)
 		buffer = codec.AppendBytes(buffer, r.Holder)
 	}
+	if flags&flagHasExtension != 0 {
+		buffer = r.encodeExtension(buffer)
+	}
 	return append(buffer, r.Value...)
 }
 
 // Decode replaces the record by one whose slices alias encoded.
 func (r *Record) Decode(encoded []byte) error {
-	if len(encoded) < nameOffset || encoded[0] > spaceMask|flagHasTTL|flagIsRemoved {
+	if len(encoded) < nameOffset || encoded[0] > spaceMask|flagHasTTL|flagIsRemoved|flagHasExtension {
 		return fmt.Errorf("record of %d bytes has no valid header", len(encoded))
 	}
 	flags := encoded[0]
@@ -134,6 +143,9 @@ func (r *Record) Decode(encoded []byte) error {
 		r.Token = reader.ReadUvarint()
 		r.Ticket = reader.ReadUvarint()
 		r.Holder = reader.ReadBytes()
+	}
+	if r.Extension = (Extension{}); flags&flagHasExtension != 0 {
+		r.decodeExtension(&reader)
 	}
 	r.Value = reader.ReadRest()
 	if reader.HasFailed() {

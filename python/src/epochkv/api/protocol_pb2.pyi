@@ -18,10 +18,12 @@ OPERATION_FENCE_RESET: Operation
 OPERATION_GET: Operation
 OPERATION_IDEMPOTENCY_RESTORE: Operation
 OPERATION_LEASE_ACQUIRE: Operation
+OPERATION_LEASE_CLAIM: Operation
 OPERATION_LEASE_HISTORY: Operation
 OPERATION_LEASE_RELEASE: Operation
 OPERATION_LEASE_RENEW: Operation
 OPERATION_LEASE_REVOKE: Operation
+OPERATION_LEASE_TRANSFER: Operation
 OPERATION_LIST: Operation
 OPERATION_LOCK_CANCEL: Operation
 OPERATION_LOCK_ENQUEUE: Operation
@@ -103,26 +105,38 @@ class LeaseTimes(_message.Message):
     def __init__(self, remaining_ms: _Optional[int] = ..., acquired_at_ms: _Optional[int] = ..., ended_at_ms: _Optional[int] = ..., age_ms: _Optional[int] = ...) -> None: ...
 
 class Record(_message.Message):
-    __slots__ = ["fence", "holder", "idempotency_hash", "key", "lease_times", "token", "ttl_ms", "value", "version"]
+    __slots__ = ["fence", "holder", "holder_count", "idempotency_hash", "is_offered", "is_session", "key", "lease_times", "permit_count", "session_key", "session_token", "token", "ttl_ms", "value", "version"]
     FENCE_FIELD_NUMBER: _ClassVar[int]
+    HOLDER_COUNT_FIELD_NUMBER: _ClassVar[int]
     HOLDER_FIELD_NUMBER: _ClassVar[int]
     IDEMPOTENCY_HASH_FIELD_NUMBER: _ClassVar[int]
+    IS_OFFERED_FIELD_NUMBER: _ClassVar[int]
+    IS_SESSION_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     LEASE_TIMES_FIELD_NUMBER: _ClassVar[int]
+    PERMIT_COUNT_FIELD_NUMBER: _ClassVar[int]
+    SESSION_KEY_FIELD_NUMBER: _ClassVar[int]
+    SESSION_TOKEN_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     TTL_MS_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     fence: Fence
     holder: bytes
+    holder_count: int
     idempotency_hash: int
+    is_offered: bool
+    is_session: bool
     key: bytes
     lease_times: LeaseTimes
+    permit_count: int
+    session_key: bytes
+    session_token: int
     token: int
     ttl_ms: int
     value: bytes
     version: int
-    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., version: _Optional[int] = ..., token: _Optional[int] = ..., holder: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ..., lease_times: _Optional[_Union[LeaseTimes, _Mapping]] = ..., fence: _Optional[_Union[Fence, _Mapping]] = ..., idempotency_hash: _Optional[int] = ...) -> None: ...
+    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., version: _Optional[int] = ..., token: _Optional[int] = ..., holder: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ..., lease_times: _Optional[_Union[LeaseTimes, _Mapping]] = ..., fence: _Optional[_Union[Fence, _Mapping]] = ..., idempotency_hash: _Optional[int] = ..., session_key: _Optional[bytes] = ..., session_token: _Optional[int] = ..., permit_count: _Optional[int] = ..., holder_count: _Optional[int] = ..., is_session: bool = ..., is_offered: bool = ...) -> None: ...
 
 class Transaction(_message.Message):
     __slots__ = ["conditions", "operations"]
@@ -133,16 +147,24 @@ class Transaction(_message.Message):
     def __init__(self, conditions: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., operations: _Optional[_Iterable[_Union[TransactionOperation, _Mapping]]] = ...) -> None: ...
 
 class TransactionOperation(_message.Message):
-    __slots__ = ["key", "operation", "token", "value"]
+    __slots__ = ["holder", "key", "operation", "session_key", "session_token", "token", "ttl_ms", "value"]
+    HOLDER_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     OPERATION_FIELD_NUMBER: _ClassVar[int]
+    SESSION_KEY_FIELD_NUMBER: _ClassVar[int]
+    SESSION_TOKEN_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
+    TTL_MS_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
+    holder: bytes
     key: bytes
     operation: Operation
+    session_key: bytes
+    session_token: int
     token: int
+    ttl_ms: int
     value: bytes
-    def __init__(self, operation: _Optional[_Union[Operation, str]] = ..., key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., token: _Optional[int] = ...) -> None: ...
+    def __init__(self, operation: _Optional[_Union[Operation, str]] = ..., key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., token: _Optional[int] = ..., session_key: _Optional[bytes] = ..., session_token: _Optional[int] = ..., holder: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ...) -> None: ...
 
 class Operation(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = []

@@ -1,0 +1,65 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/clientcore"
+)
+
+// Session keeps any number of leases and records alive, in any partitions, with one renewal. When it expires, is closed
+// or is revoked, they all end. Attach them with LeaseOptions.Session or InSession. It is safe for concurrent use.
+type Session struct{ lease *Lease }
+
+// OpenSession acquires the lease on key as a session, such as "hosts/web-17", or fails with ErrLeaseHeld.
+// ctx does not limit the returned Session.
+func (c *Client) OpenSession(ctx context.Context, key string, options LeaseOptions) (*Session, error) {
+	ctx, cancel := c.limitContext(ctx)
+	defer cancel()
+	lease, _, err := c.acquire(ctx, key, options, clientcore.LeaseOptions{IsSession: true})
+	if err != nil {
+		return nil, err
+	}
+	return &Session{lease}, nil
+}
+
+// Key returns the key of the session's own lease.
+func (s *Session) Key() string { return s.lease.Key() }
+
+// Token returns the fencing token of that lease.
+func (s *Session) Token() uint64 { return s.lease.Token() }
+
+// Context is as in Lease. The contexts of the attached leases are cancelled with it.
+func (s *Session) Context() context.Context { return s.lease.Context() }
+
+// Err is as in Lease.
+func (s *Session) Err() error { return s.lease.Err() }
+
+// Deadline is as in Lease, and is also that of each attached lease.
+func (s *Session) Deadline() time.Time { return s.lease.Deadline() }
+
+// SetValue is as in Lease.
+func (s *Session) SetValue(ctx context.Context, value []byte) (Result, error) {
+	return s.lease.SetValue(ctx, value)
+}
+
+// Close ends the handles of the attached leases, and then releases the session. Its keys are free shortly afterwards.
+// Errors are as in Lease.Release.
+func (s *Session) Close(ctx context.Context) error { return s.lease.Release(ctx) }
+
+// InSession makes the record of a put or an acquisition end with session. A later put without it keeps the record for good.
+func InSession(session *Session) Option { return Option{session: session} }
+
+// ListSessions is ListLeases for the leases that are sessions.
+func (c *Client) ListSessions(ctx context.Context, prefix string, options ListOptions) iter.Seq2[LeaseInfo, error] {
+	return c.listLeases(ctx, prefix, options, clientcore.ListOptions{Kind: api.ListKind_LIST_KIND_SESSIONS})
+}
+
+// ListAttached yields the records under prefix that are attached to a session with sessionKey. It examines every key
+// under prefix, and omits the holders of shared keys. An error ends the sequence.
+func (c *Client) ListAttached(ctx context.Context, sessionKey, prefix string, options ListOptions) iter.Seq2[Record, error] {
+	filter := clientcore.ListOptions{Kind: api.ListKind_LIST_KIND_ATTACHED, SessionKey: []byte(sessionKey), PageSize: leasePageSize}
+	return iterateList(ctx, func() *Lister { return c.newLister(prefix, options, filter) }, newRecord)
+}

@@ -1,0 +1,126 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/epochkvtest"
+)
+
+func mustSucceed[T any](t *testing.T) func(T, error) T {
+	return func(value T, err error) T {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return value
+	}
+}
+
+func TestSessionKeepsItsKeysThroughAFailoverAndEndsThemAll(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := epochkvtest.Start(t), t.Context()
+	host, other := cluster.NewClient(), cluster.Client
+	session := mustSucceed[*client.Session](t)(host.OpenSession(ctx, "hosts/a", client.LeaseOptions{TTL: 4 * time.Second}))
+	var leases []*client.Lease
+	for index := range 8 {
+		options := client.LeaseOptions{Session: session, TTL: time.Second}
+		leases = append(leases, mustSucceed[*client.Lease](t)(host.TryLock(ctx, fmt.Sprint("jobs/", index), options)))
+	}
+	mustSucceed[client.Result](t)(host.Put(ctx, "jobs/member", nil, client.InSession(session)))
+	cluster.KillNode(cluster.GetOwner("hosts/a"))
+	time.Sleep(2 * time.Second) // It exceeds the leases' own TTL.
+	attachedCount := 0
+	for record, err := range other.ListAttached(ctx, "hosts/a", "", client.ListOptions{}) {
+		if attachedCount++; err != nil || record.Session != "hosts/a" {
+			t.Fatalf("record %+v, error %v, expected one of the session", record, err)
+		}
+	}
+	if err := leases[0].Err(); err != nil || attachedCount != 9 {
+		t.Fatalf("%d attached records, and a lease has error %v, expected 9 and none", attachedCount, err)
+	}
+
+	watcher := mustSucceed[*client.Watcher](t)(other.Watch(ctx, "jobs/", client.WatchOptions{Prefix: true}))
+	defer watcher.Close()
+	host.Close() // The session expires.
+	successor := mustSucceed[*client.Lease](t)(other.Lock(ctx, "jobs/0", client.LeaseOptions{}))
+	if leases[0].Err() == nil || successor.Token() <= leases[0].Token() {
+		t.Errorf("token %d follows token %d, whose handle has error %v", successor.Token(), leases[0].Token(), leases[0].Err())
+	}
+	for expiryCount := 0; expiryCount < attachedCount; {
+		for _, event := range mustSucceed[[]client.Event](t)(watcher.Next(ctx)) {
+			if event.Type == client.EventExpire {
+				expiryCount++
+			}
+		}
+	}
+}
+
+func TestClosedSessionEndsItsHandlesAndFreesItsKeysBeforeItsTTL(t *testing.T) {
+	t.Parallel()
+	store := epochkvtest.Start(t).Client
+	ctx, cancel := context.WithTimeout(t.Context(), 12*time.Second)
+	defer cancel()
+	session := mustSucceed[*client.Session](t)(store.OpenSession(ctx, "hosts/a", client.LeaseOptions{TTL: time.Hour}))
+	lease := mustSucceed[*client.Lease](t)(store.Lock(ctx, "job", client.LeaseOptions{Session: session}))
+	time.Sleep(500 * time.Millisecond) // The lease's owner has had its answer.
+	if err := session.Close(ctx); err != nil || !errors.Is(lease.Err(), client.ErrLeaseReleased) {
+		t.Fatalf("Close: %v, and the lease has error %v, expected that it is released", err, lease.Err())
+	}
+	if _, err := store.TryLock(ctx, "late", client.LeaseOptions{Session: session}); !errors.Is(err, client.ErrLeaseReleased) {
+		t.Errorf("TryLock in a closed session: %v, expected %v", err, client.ErrLeaseReleased)
+	}
+	mustSucceed[*client.Lease](t)(store.Lock(ctx, "job", client.LeaseOptions{}))
+}
+
+func TestHoldersOfOneClientStayWithinThePermits(t *testing.T) {
+	t.Parallel()
+	store, ctx := epochkvtest.Start(t).Client, t.Context()
+	var holderCount atomic.Int32
+	var isFull atomic.Bool
+	var workers sync.WaitGroup
+	for range 12 {
+		workers.Go(func() {
+			lease, err := store.Lock(ctx, "pool", client.LeaseOptions{Permits: 3})
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			count := holderCount.Add(1)
+			isFull.CompareAndSwap(false, count == 3)
+			time.Sleep(200 * time.Millisecond)
+			_, err = store.Get(ctx, "pool") // An answer about the key must not end a handle.
+			holderCount.Add(-1)
+			if err := errors.Join(err, lease.Err(), lease.Release(ctx)); err != nil || count > 3 {
+				t.Errorf("%d holders, error %v, expected at most 3 and none", count, err)
+			}
+		})
+	}
+	if workers.Wait(); !isFull.Load() {
+		t.Error("the semaphore never had 3 holders")
+	}
+}
+
+func TestClaimWaitsForTheTransfer(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := epochkvtest.Start(t), t.Context()
+	transaction := client.NewTransaction().Acquire("job", client.LeaseOptions{Value: []byte("state")})
+	token := mustSucceed[client.TransactionResult](t)(cluster.Client.Commit(ctx, transaction)).Records[0].Token
+	first := mustSucceed[*client.Lease](t)(cluster.Client.ResumeLease(ctx, "job", token, nil))
+	timer := time.AfterFunc(100*time.Millisecond, func() { _ = first.Transfer(ctx, "next") })
+	defer timer.Stop()
+	second := mustSucceed[*client.Lease](t)(cluster.NewClient().Claim(ctx, "job", client.LeaseOptions{Holder: "next"}))
+	record := mustSucceed[client.Result](t)(cluster.Client.Get(ctx, "job"))
+	if first.Err() == nil || second.Token() <= token || record.Token != second.Token() || string(record.Value) != "state" || record.IsOffered {
+		t.Errorf("record %+v after token %d, whose handle has error %v", record, token, first.Err())
+	}
+	if _, err := cluster.Client.ResumeLease(ctx, "job", token, nil); !errors.Is(err, client.ErrLeaseLost) {
+		t.Errorf("ResumeLease with the old token: %v, expected %v", err, client.ErrLeaseLost)
+	}
+}
