@@ -65,7 +65,8 @@ func (s *Server) sendMessage(pending *effects, key linkKey, message host.Message
 	if target.output == nil {
 		s.openLinkLocked(pending, target, now)
 	}
-	target.lastSendAt = now
+	s.linkCounter.countSend(target.lastSendAt, now)
+	target.lastSendAt = max(target.lastSendAt, now)
 	isQueued, needsTransmit := target.output.AddMessage(message)
 	switch {
 	case !isQueued:

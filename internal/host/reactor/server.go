@@ -108,6 +108,8 @@ type Config struct {
 	// EventLoopCount is the number of event loops that read the clients' connections. It needs eventloop.CanPoll.
 	// With 0, each connection has a goroutine.
 	EventLoopCount int
+	// HasOneCore makes a single clients' loop share the thread of the members' loop.
+	HasOneCore bool
 	// HasBatchedInput is as in eventloop.Pace.
 	HasBatchedInput func() bool
 }
@@ -145,8 +147,9 @@ type Server struct {
 	// logWorker runs host.QueueLog if there are event loops.
 	logWorker      *eventloop.Worker
 	closeLogWorker sync.Once
-	// pace is that of all event loops.
-	pace eventloop.Pace
+	// pace is that of all event loops. linkCounter adapts it for the members' loop.
+	pace        eventloop.Pace
+	linkCounter linkCounter
 	// clientPoller and memberPoller are nil if each connection has its own goroutine.
 	clientPoller, memberPoller *eventloop.Poller[*connection]
 	effectPool                 sync.Pool
@@ -252,14 +255,22 @@ func (s *Server) startPollers() (err error) {
 	s.pace.MaxInterval, s.pace.HasBatchedInput = maxRoundInterval, s.config.HasBatchedInput
 	cores := &eventloop.CoreTable{}
 	// A write passes members' loops four times, and clients' loops twice.
-	members := eventloop.PollerConfig{LoopCount: 1, Pace: &s.pace, RoundsPerInterval: 2, Cores: cores}
+	members := eventloop.PollerConfig{LoopCount: 1, Pace: &s.pace, ScaleInterval: s.linkCounter.getMemberInterval, Cores: cores}
 	clients := eventloop.PollerConfig{LoopCount: s.config.EventLoopCount, Pace: &s.pace, CountsCallers: true, Cores: cores}
-	if len(s.strands) > 1 {
-		clients.EndRound = s.stealIterations
-	}
-	s.memberPoller, err = eventloop.NewPoller(members, s.postBatch)
-	if err == nil {
-		s.clientPoller, err = eventloop.NewPoller(clients, s.postBatch)
+	if s.config.HasOneCore && s.config.EventLoopCount == 1 {
+		members.Cores = nil
+		members.ScaleInterval = func(interval time.Duration) time.Duration {
+			return max(interval, s.linkCounter.getMemberInterval(interval))
+		}
+		s.memberPoller, s.clientPoller, err = eventloop.NewPollerPair(members, clients, s.postBatch)
+	} else {
+		if len(s.strands) > 1 {
+			clients.EndRound = s.stealIterations
+		}
+		s.memberPoller, err = eventloop.NewPoller(members, s.postBatch)
+		if err == nil {
+			s.clientPoller, err = eventloop.NewPoller(clients, s.postBatch)
+		}
 	}
 	if err == nil {
 		s.startDatagramServers()

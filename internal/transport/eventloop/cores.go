@@ -74,6 +74,9 @@ func (c *coreClaim) recordRound(now time.Duration, core int) {
 	c.expectedCore.Store(int64(core))
 }
 
+// postponeRound keeps a thread that sleeps until roundAt from counting as starved.
+func (c *coreClaim) postponeRound(roundAt time.Duration) { c.roundAt.Store(int64(roundAt)) }
+
 // takeCore returns false if another goroutine has claimed core.
 func (c *coreClaim) takeCore(core int) bool {
 	if c.hasCore && c.core == core {

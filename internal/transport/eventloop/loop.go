@@ -68,8 +68,8 @@ func (l *loop) QueueOutboxes(outboxes []*transport.Outbox) {
 	l.wakeLocked()
 }
 
-func (l *loop) markAwake() {
-	l.polledAt = readClock()
+func (l *loop) markAwake(polledAt time.Duration) {
+	l.polledAt = polledAt
 	l.mutex.Lock()
 	l.isSleeping = false
 	l.mutex.Unlock()
@@ -96,7 +96,9 @@ type streamLoop[T any] struct {
 	spareBatches  []*Batch[T]
 	scratch       []byte
 	spareReleased []*Batch[T]
-	isClosing     bool
+	// hasEnded is set, and ended is closed, once a closing loop has no stream.
+	isClosing, hasEnded bool
+	ended               chan struct{}
 }
 
 // updateStreams takes over the streams that have been released or added, and ends all once the Poller is closed.
@@ -118,17 +120,6 @@ func (l *streamLoop[T]) updateStreams() {
 	}
 }
 
-// collectEvents empties epoll's list, so that the loop can choose the order of the reads.
-func (l *streamLoop[T]) collectEvents() {
-	for range 1 + l.streamCount/maxEventCount {
-		eventCount := l.selector.poll()
-		l.selector.visitEvents(eventCount, l.handleEvent)
-		if eventCount < maxEventCount {
-			break
-		}
-	}
-}
-
 func (l *streamLoop[T]) register(stream *Stream[T]) {
 	descriptor := stream.descriptor
 	l.streams = slices.Grow(l.streams, max(descriptor+1-len(l.streams), 0))[:max(descriptor+1, len(l.streams))]
@@ -141,9 +132,10 @@ func (l *streamLoop[T]) register(stream *Stream[T]) {
 	l.handleEvent(descriptor, hasFailed)
 }
 
+// handleEvent ignores a descriptor of another loop.
 func (l *streamLoop[T]) handleEvent(descriptor int, hasHungUp bool) {
 	isSource := l.sources.handleEvent(descriptor)
-	if isSource {
+	if isSource || descriptor >= len(l.streams) || l.streams[descriptor] == nil {
 		return
 	}
 	stream := l.streams[descriptor]

@@ -4,7 +4,6 @@ package eventloop
 import (
 	"cmp"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -91,8 +90,8 @@ type PollerConfig struct {
 	LoopCount int
 	// Pace, if set, spaces the rounds of the loops. Several Pollers can share it.
 	Pace *Pace
-	// RoundsPerInterval divides the Pace's interval. The default is 1.
-	RoundsPerInterval int
+	// ScaleInterval, if set, turns the Pace's interval into that of these loops.
+	ScaleInterval func(time.Duration) time.Duration
 	// CountsCallers makes the input of this Poller determine the Pace.
 	CountsCallers bool
 	// Cores, if set, keeps the busy threads of all Pollers that share it on separate cores.
@@ -104,33 +103,54 @@ type PollerConfig struct {
 // Poller reads many connections with a few event loops, and needs neither a goroutine for each nor a failed read
 // after each message. It works on Linux only.
 type Poller[T any] struct {
-	loops     []*streamLoop[T]
-	addCount  atomic.Uint64
-	loopTasks sync.WaitGroup
+	loops    []*streamLoop[T]
+	addCount atomic.Uint64
 }
 
 // NewPoller starts the event loops. Each passes its batches to handle, which must take all complete frames and not block.
 // The batch can be released later, by another goroutine. Meanwhile the loop serves its other connections.
 func NewPoller[T any](config PollerConfig, handle func(*Batch[T])) (*Poller[T], error) {
-	config.Pace, config.RoundsPerInterval = cmp.Or(config.Pace, &Pace{}), cmp.Or(config.RoundsPerInterval, 1)
-	p := &Poller[T]{}
-	for range config.LoopCount {
-		selector, err := newSelector()
-		if err != nil {
-			for _, l := range p.loops {
-				l.selector.close()
+	threads := make([]thread[T], config.LoopCount)
+	for index := range threads {
+		var err error
+		if threads[index].selector, err = newSelector(); err != nil {
+			for _, opened := range threads[:index] {
+				opened.selector.close()
 			}
 			return nil, err
 		}
-		p.loops = append(p.loops, &streamLoop[T]{loop: loop{selector: selector, config: config, polledAt: readClock()}, handle: handle})
 	}
-	for _, l := range p.loops {
-		p.loopTasks.Go(func() {
-			defer l.selector.close()
-			l.run()
-		})
+	p := &Poller[T]{}
+	for index := range threads {
+		p.loops = append(p.loops, threads[index].addLoop(config, handle))
+		go threads[index].run()
 	}
 	return p, nil
+}
+
+// NewPollerPair is NewPoller for two Pollers with one loop each, whatever their LoopCount, which share a thread and its
+// rounds. A round reads both, and then runs the tasks of the first and of the second. first times the rounds.
+func NewPollerPair[T any](first, second PollerConfig, handle func(*Batch[T])) (_, _ *Poller[T], _ error) {
+	selector, err := newSelector()
+	if err != nil {
+		return nil, nil, err
+	}
+	shared := &thread[T]{selector: selector}
+	firstLoop, secondLoop := shared.addLoop(first, handle), shared.addLoop(second, handle)
+	go shared.run()
+	return &Poller[T]{loops: []*streamLoop[T]{firstLoop}}, &Poller[T]{loops: []*streamLoop[T]{secondLoop}}, nil
+}
+
+func (t *thread[T]) addLoop(config PollerConfig, handle func(*Batch[T])) *streamLoop[T] {
+	config.Pace = cmp.Or(config.Pace, &Pace{})
+	if config.ScaleInterval == nil {
+		config.ScaleInterval = func(interval time.Duration) time.Duration { return interval }
+	}
+	added := &streamLoop[T]{
+		loop: loop{selector: t.selector, config: config, polledAt: readClock()}, handle: handle, ended: make(chan struct{}),
+	}
+	t.loops = append(t.loops, added)
+	return added
 }
 
 // Add makes an event loop read conn through reader, which may hold buffered input, and write outbox for TransmitAll.
@@ -187,5 +207,7 @@ func (p *Poller[T]) Close() {
 		l.wakeLocked()
 		l.mutex.Unlock()
 	}
-	p.loopTasks.Wait()
+	for _, l := range p.loops {
+		<-l.ended
+	}
 }

@@ -18,17 +18,19 @@ import (
 
 const deliveryTimeout = 20 * time.Second
 
-// startCollector returns a Poller that sends a copy of each payload to its stream's channel.
+// collectPayloads sends a copy of each payload to its stream's channel.
+func collectPayloads(batch *Batch[chan []byte]) {
+	for _, stream := range batch.Streams {
+		for payload, isComplete, _ := stream.Reader.Next(); isComplete; payload, isComplete, _ = stream.Reader.Next() {
+			stream.Value <- bytes.Clone(payload)
+		}
+	}
+	batch.Release()
+}
+
 func startCollector(t *testing.T, config PollerConfig) *Poller[chan []byte] {
 	t.Helper()
-	poller, err := NewPoller(config, func(batch *Batch[chan []byte]) {
-		for _, stream := range batch.Streams {
-			for payload, isComplete, _ := stream.Reader.Next(); isComplete; payload, isComplete, _ = stream.Reader.Next() {
-				stream.Value <- bytes.Clone(payload)
-			}
-		}
-		batch.Release()
-	})
+	poller, err := NewPoller(config, collectPayloads)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,57 +1,131 @@
 package eventloop
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/transport"
 )
 
-// run repeats rounds until the loop is closed. Between two rounds it follows the Pace, or else waits for work.
-func (l *streamLoop[T]) run() {
-	pace, claim := l.config.Pace, coreClaim{table: l.config.Cores}
+// maxPacedBatchCount bounds the batches of a paced round. With only one, a backlog would cause many short rounds, each
+// with its own output.
+const maxPacedBatchCount = 8
+
+// thread runs the rounds of one loop, or of several that share a selector. The first loop's configuration times them.
+type thread[T any] struct {
+	selector *selector
+	loops    []*streamLoop[T]
+}
+
+// run repeats rounds until all loops are closed. Between two rounds it follows the Pace, or else waits for work.
+func (t *thread[T]) run() {
+	config := &t.loops[0].config
+	claim := coreClaim{table: config.Cores}
 	var activity activityMeter
 	defer claim.setActive(false)
-	for {
+	for interval := time.Duration(0); ; {
 		startedAt := readClock()
-		l.updateStreams()
-		hasMoreInput := l.readInput()
-		hasMoreWork := l.runPosted()
-		if l.config.EndRound != nil {
-			hasMoreWork = l.config.EndRound() || hasMoreWork
-		}
-		timeout := l.runStep()
+		hasMoreInput := t.readInput(interval > 0)
+		hasMoreWork := t.runTasks()
+		timeout := t.loops[0].runStep()
 		now := readClock()
-		interval := pace.getIntervalAt(now)
-		claim.setActive(interval > 0 && interval == pace.MaxInterval)
+		interval = config.Pace.getIntervalAt(now)
+		claim.setActive(interval > 0 && interval == config.Pace.MaxInterval)
 		isQuiet := activity.recordRound(now, interval > 0 || timeout != noTimeout)
 		if !isQuiet {
-			l.selector.leaveRuntime()
+			t.selector.leaveRuntime()
 		}
-		pause := startedAt + interval/time.Duration(l.config.RoundsPerInterval) - now
+		pause := startedAt + config.ScaleInterval(interval) - now
 		switch {
-		case l.isClosing && l.streamCount == 0:
+		case t.reportEndedLoops():
 			return
 		case hasMoreInput || hasMoreWork || timeout == 0 || interval > 0 && pause <= 0:
 			claim.yield()
 		case interval > 0:
+			claim.postponeRound(now + pause)
 			sleep(pause)
 		default:
-			l.waitForWork(timeout, isQuiet)
+			t.waitForWork(timeout, isQuiet)
 		}
 		claim.maintain()
 	}
 }
 
-// readInput handles one batch, and reports whether that has left input behind.
-func (l *streamLoop[T]) readInput() (hasMoreInput bool) {
-	l.collectEvents()
+// reportEndedLoops releases the Close of each loop whose last stream has ended. The thread still serves the others.
+func (t *thread[T]) reportEndedLoops() (haveAllEnded bool) {
+	haveAllEnded = true
+	for _, l := range t.loops {
+		haveAllEnded = haveAllEnded && l.isClosing && l.streamCount == 0
+	}
+	if haveAllEnded {
+		t.selector.close()
+	}
+	for _, l := range t.loops {
+		if l.isClosing && l.streamCount == 0 && !l.hasEnded {
+			l.hasEnded = true
+			close(l.ended)
+		}
+	}
+	return haveAllEnded
+}
+
+// readInput hands each loop's input to its handler, and reports whether that has left some behind.
+// The first loop is read last, so that its input is the freshest when its tasks run.
+func (t *thread[T]) readInput(isPaced bool) (hasMoreInput bool) {
+	batchCount := 1
+	if isPaced {
+		batchCount = maxPacedBatchCount
+	}
+	for index, l := range slices.Backward(t.loops) {
+		l.updateStreams()
+		if isPaced || index == len(t.loops)-1 {
+			t.collectEvents()
+		}
+		hasMoreInput = l.readInput(batchCount) || hasMoreInput
+	}
+	return hasMoreInput
+}
+
+// readInput follows a poll, and handles up to batchCount batches.
+func (l *streamLoop[T]) readInput(batchCount int) (hasMoreInput bool) {
 	polledAt := readClock()
 	hasMoreInput = l.readSources()
 	l.polledAt = polledAt // The frames that the sources have injected wait since the previous poll.
-	if l.canRead() {
+	for ; batchCount > 0 && l.canRead(); batchCount-- {
 		hasMoreInput = l.readBatch() || hasMoreInput
 	}
 	return hasMoreInput || l.canRead()
+}
+
+// collectEvents empties epoll's list, so that the loops can choose the order of the reads.
+func (t *thread[T]) collectEvents() {
+	streamCount := 0
+	for _, l := range t.loops {
+		streamCount += l.streamCount
+	}
+	for range 1 + streamCount/maxEventCount {
+		eventCount := t.selector.poll()
+		t.selector.visitEvents(eventCount, t.dispatchEvent)
+		if eventCount < maxEventCount {
+			break
+		}
+	}
+}
+
+func (t *thread[T]) dispatchEvent(descriptor int, hasHungUp bool) {
+	for _, l := range t.loops {
+		l.handleEvent(descriptor, hasHungUp)
+	}
+}
+
+func (t *thread[T]) runTasks() (hasMoreWork bool) {
+	for _, l := range t.loops {
+		hasMoreWork = l.runPosted() || hasMoreWork
+		if l.config.EndRound != nil {
+			hasMoreWork = l.config.EndRound() || hasMoreWork
+		}
+	}
+	return hasMoreWork
 }
 
 // runPosted runs the tasks, and transmits the outboxes, that have been left to the loop.
@@ -71,21 +145,34 @@ func (l *loop) runPosted() (hasMoreWork bool) {
 }
 
 // waitForWork blocks until the next round has something to do, or for timeout.
-func (l *streamLoop[T]) waitForWork(timeout time.Duration, isQuiet bool) {
-	l.updateStreams()
-	l.mutex.Lock()
-	l.needsRelease = l.waitingCount > 0 || l.ready.IsOrdinaryPaused
-	hasWork := l.canRead() || len(l.outboxes)+len(l.tasks)+len(l.added) > 0 || l.needsRelease && len(l.released) > 0 ||
-		l.isClosed && (!l.isClosing || l.streamCount == 0)
-	l.isSleeping = !hasWork
-	l.mutex.Unlock()
-	if hasWork {
-		return
+func (t *thread[T]) waitForWork(timeout time.Duration, isQuiet bool) {
+	for index, l := range t.loops {
+		if canSleep := l.markSleeping(); !canSleep {
+			for _, earlier := range t.loops[:index] {
+				earlier.markAwake(earlier.polledAt)
+			}
+			return
+		}
 	}
 	if isQuiet {
-		l.selector.waitInRuntime()
+		t.selector.waitInRuntime()
 	} else {
-		l.selector.waitUntilReady(timeout)
+		t.selector.waitUntilReady(timeout)
 	}
-	l.markAwake()
+	now := readClock()
+	for _, l := range t.loops {
+		l.markAwake(now)
+	}
+}
+
+// markSleeping makes further work wake the thread. It returns false, instead, if the loop has work already.
+func (l *streamLoop[T]) markSleeping() bool {
+	l.updateStreams()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.needsRelease = l.waitingCount > 0 || l.ready.IsOrdinaryPaused
+	hasWork := l.canRead() || len(l.sources.ready)+len(l.outboxes)+len(l.tasks)+len(l.added) > 0 ||
+		l.needsRelease && len(l.released) > 0 || l.isClosed && (!l.isClosing || l.streamCount == 0 && !l.hasEnded)
+	l.isSleeping = !hasWork
+	return l.isSleeping
 }

@@ -12,6 +12,10 @@ import (
 // workerTimeSlice is the shortest time slice that Linux grants. A thread that wakes preempts one with a longer slice.
 const workerTimeSlice = 100 * time.Microsecond
 
+// workerYieldInterval keeps a busy worker below the 10 ms after which the Go runtime's monitor thread takes the processor
+// from a goroutine that has not passed the scheduler. That thread would then wake more than 50 times.
+const workerYieldInterval = 8 * time.Millisecond
+
 // Worker is a thread for short jobs that mostly wait for a disk. Beside busy event loops, a new goroutine would wait for
 // the Go scheduler and then for a core, and again for a core when its disk has finished. See journal/pacing.md.
 type Worker struct {
@@ -39,6 +43,7 @@ func (w *Worker) runJobs() {
 	}
 	defer unix.Close(w.semaphore)
 	var count [8]byte
+	var yieldedAt time.Duration
 	for {
 		if _, err := unix.Read(w.semaphore, count[:]); errors.Is(err, unix.EINTR) {
 			continue
@@ -48,6 +53,10 @@ func (w *Worker) runJobs() {
 			return
 		}
 		job()
+		if now := readClock(); now-yieldedAt >= workerYieldInterval {
+			yieldedAt = now
+			runtime.Gosched()
+		}
 	}
 }
 

@@ -1,0 +1,47 @@
+package reactor
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/host"
+)
+
+// A round of the members' loop writes to each busy link, and to the log. These have a fixed cost, so the interval
+// grows with the number of links.
+const (
+	intervalPerLink   = 125 * time.Microsecond
+	minPacedLinkCount = 2
+	maxPacedLinkCount = 8
+)
+
+// linkCounter counts the links that carry messages in every host.TickInterval. It is safe for concurrent use.
+type linkCounter struct {
+	// busyCount is the lower count of the last two whole periods, which omits a link with only reports or heartbeats.
+	busyCount atomic.Int64
+
+	mutex                        sync.Mutex
+	period, count, previousCount int64
+}
+
+// countSend takes the times of a link's previous message and of its current one.
+func (c *linkCounter) countSend(previousSendAt, now time.Duration) {
+	period := int64(now / host.TickInterval)
+	if period <= int64(previousSendAt/host.TickInterval) {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if period > c.period {
+		c.busyCount.Store(min(c.count, c.previousCount))
+		c.period, c.count, c.previousCount = period, 0, c.count
+	}
+	c.count++
+}
+
+// getMemberInterval returns the interval of the members' loop while the clients' loops have clientInterval.
+func (c *linkCounter) getMemberInterval(clientInterval time.Duration) time.Duration {
+	linkCount := min(max(c.busyCount.Load(), minPacedLinkCount), maxPacedLinkCount)
+	return time.Duration(linkCount) * intervalPerLink * clientInterval / maxRoundInterval
+}
