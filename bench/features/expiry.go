@@ -24,11 +24,7 @@ const (
 func (e *environment) measureExpiry(ctx context.Context) error {
 	prefix := e.prefix + "expiring/"
 	deadline := time.Now().Add(3*time.Second + time.Duration(e.leaseCount)*20*time.Microsecond)
-	err := e.executeRange(ctx, 0, e.leaseCount, func(index int) client.Operation {
-		ttl := time.Until(deadline).Truncate(time.Millisecond) + time.Millisecond
-		return client.OpAcquire(prefix+strconv.Itoa(index), "expiring", ttl, make([]byte, 128))
-	})
-	if err != nil {
+	if err := e.acquireUntil(ctx, prefix, e.leaseCount, deadline); err != nil {
 		return err
 	}
 	// The observer has its own client, so that its events do not queue before the renewals' answers.
@@ -61,6 +57,14 @@ func (e *environment) measureExpiry(ctx context.Context) error {
 	fmt.Printf("expiry, %d renewals/s: %v in the second before; %v in the second after\n",
 		e.renewalRate, renewals[:len(renewals)/2], renewals[len(renewals)/2:])
 	return nil
+}
+
+// acquireUntil acquires leaseCount leases under prefix, whose TTLs end at deadline.
+func (e *environment) acquireUntil(ctx context.Context, prefix string, leaseCount int, deadline time.Time) error {
+	return e.executeRange(ctx, 0, leaseCount, func(index int) client.Operation {
+		ttl := time.Until(deadline).Truncate(time.Millisecond) + time.Millisecond
+		return client.OpAcquire(prefix+strconv.Itoa(index), "expiring", ttl, make([]byte, 128))
+	})
 }
 
 // receiveExpiries returns the time from deadline to the event of each of leaseCount leases.

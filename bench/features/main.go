@@ -1,7 +1,7 @@
 // Features measures lease expiry, watches, lists, and single operations on each interface, against a real cluster.
 // It checks every answer. docs/internals/benchmarking.md has the method.
 //
-//	go run ./bench/features [FLAGS] [idle|interfaces|throughput|watch|watch-prefix|watch-keys|watch-grpc|expiry|list]...
+//	go run ./bench/features [FLAGS] [idle|interfaces|throughput|watch|watch-prefix|watch-keys|watch-grpc|expiry|mass-expiry|list]...
 package main
 
 import (
@@ -41,7 +41,8 @@ type environment struct {
 	// prefix starts every key, and differs between runs.
 	prefix string
 
-	leaseCount, renewalRate        int
+	leaseCount, massLeaseCount     int
+	renewalRate                    int
 	watcherCount, watchClientCount int
 	listKeyCount, otherKeyCount    int
 }
@@ -49,8 +50,10 @@ type environment struct {
 func main() {
 	e := &environment{prefix: fmt.Sprintf("f%x/", time.Now().Unix())}
 	manifestPath := flag.String("cluster", "", "cluster.json of a running `epochkv dev` (default: start a cluster in $TMPDIR)")
+	flag.StringVar(&e.executable, "executable", "", "the epochkv binary to measure (default: build the checkout)")
 	flag.IntVar(&e.leaseCount, "leases", 150_000, "expiry: leases that expire at once")
-	flag.IntVar(&e.renewalRate, "renewal-rate", 20_000, "expiry: renewals of other leases per second")
+	flag.IntVar(&e.massLeaseCount, "mass-leases", 2_000_000, "mass-expiry: leases that expire at once")
+	flag.IntVar(&e.renewalRate, "renewal-rate", 20_000, "expiry, mass-expiry: renewals of other leases per second")
 	flag.IntVar(&e.watcherCount, "watchers", 10_000, "watch: watchers of the key")
 	flag.IntVar(&e.watchClientCount, "watch-clients", 5_000, "watch: clients, each with its own connections, that share the watchers")
 	flag.IntVar(&e.listKeyCount, "keys", 10_000_000, "list: keys of the second measurement; the first has a tenth")
@@ -69,16 +72,18 @@ func (e *environment) run(ctx context.Context, manifestPath string, names []stri
 	benchmarks := map[string]func(context.Context) error{
 		"idle": e.measureIdleClient, "interfaces": e.measureInterfaces, "throughput": e.measureThroughput,
 		"watch": e.measureKeyWatchers, "watch-prefix": e.measurePrefixWatchers, "watch-keys": e.measureSeparateWatchers,
-		"watch-grpc": e.measureGRPCWatchers, "expiry": e.measureExpiry, "list": e.measureList,
+		"watch-grpc": e.measureGRPCWatchers, "expiry": e.measureExpiry, "mass-expiry": e.measureMassExpiry, "list": e.measureList,
 	}
-	allNames := []string{"idle", "interfaces", "throughput", "watch", "watch-prefix", "watch-keys", "watch-grpc", "expiry", "list"}
+	allNames := []string{
+		"idle", "interfaces", "throughput", "watch", "watch-prefix", "watch-keys", "watch-grpc", "expiry", "mass-expiry", "list",
+	}
 	if len(names) == 0 {
 		names = allNames
 	}
 	if index := slices.IndexFunc(names, func(name string) bool { return benchmarks[name] == nil }); index >= 0 {
 		return fmt.Errorf("benchmark %q: expected one of %q", names[index], allNames)
 	}
-	if min(e.leaseCount, e.renewalRate, e.watcherCount, e.watchClientCount) < 1 || e.listKeyCount < 20*maxPageLength {
+	if min(e.leaseCount, e.massLeaseCount, e.renewalRate, e.watcherCount, e.watchClientCount) < 1 || e.listKeyCount < 20*maxPageLength {
 		return fmt.Errorf("every count must be positive, and -keys at least %d", 20*maxPageLength)
 	}
 
@@ -115,6 +120,9 @@ func (e *environment) run(ctx context.Context, manifestPath string, names []stri
 }
 
 func (e *environment) buildExecutable(ctx context.Context, directory string) error {
+	if e.executable != "" {
+		return nil
+	}
 	e.executable = filepath.Join(directory, "epochkv")
 	command := exec.CommandContext(ctx, "go", "build", "-o", e.executable, "github.com/epochkv/epochkv/cmd/epochkv")
 	command.Env, command.Stderr = append(os.Environ(), "CGO_ENABLED=0"), os.Stderr
