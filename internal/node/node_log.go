@@ -35,6 +35,7 @@ type nodeLog struct {
 	startOffset, markedOffset, endOffset atomic.Uint64
 	// writtenBytes repeats WrittenBytes.
 	writtenBytes atomic.Int64
+	speed        logSpeed
 
 	// mutex guards isWriteRequested, and the records that Log has buffered.
 	mutex            sync.Mutex
@@ -81,11 +82,13 @@ func (l *nodeLog) Flush() {
 // handleDurable updates the marker before any writer can acknowledge the write.
 func (l *nodeLog) handleDurable() {
 	durable := l.Durable()
+	writtenBytes := int(uint64(durable) - l.markedOffset.Load())
 	l.config.Marker.Store(restartmarker.Value{Incarnation: uint64(l.incarnation), Offset: uint64(durable)})
 	l.markedOffset.Store(uint64(durable))
 	l.counters.LogSyncs++
 	startedAt, _ := l.WriteStartedAt()
 	l.counters.LogWriteLatency.Add(l.host.Now() - startedAt)
+	l.speed.addWrite(writtenBytes, l.host.Now()-startedAt, 2*l.tuning.AppendBytes/minWindowDivisor)
 	for _, writer := range l.writers {
 		writer.requestFlushIfDurable()
 	}

@@ -32,10 +32,10 @@ type peer struct {
 	// receivedRound is the highest round received from the peer, and requestRate that message's requests_per_second.
 	receivedRound, requestRate uint64
 	// echoedRound is the highest round that the peer has echoed, at echoedAt.
-	echoedRound          uint64
-	echoedAt, sentAt     time.Duration
-	timer                roundTripTimer
-	catchUp, fetchWindow catchUpWindow
+	echoedRound      uint64
+	echoedAt, sentAt time.Duration
+	timer            roundTripTimer
+	fetchWindow      fetchWindow
 	// mainRelays is for host.ChannelMain, and the other two for host.ChannelBulk.
 	mainRelays, largeRelays, otherRelays relayWindow
 	// receivedBulkRound is receivedRound for host.ChannelBulk.
@@ -138,7 +138,6 @@ func (s *outboxSet) observe(p *peer, message *wire.PeerMessage) {
 		if roundTrip > 0 {
 			s.counters.PeerRoundTrip.Add(roundTrip)
 		}
-		p.catchUp.observeEcho(message.EchoedRound)
 		p.fetchWindow.observeEcho(message.EchoedRound)
 		p.mainRelays.observeEcho(message.EchoedRound)
 		p.largeRelays.observeEcho(message.EchoedBulkRound)

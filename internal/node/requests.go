@@ -15,6 +15,7 @@ import (
 // ObserveQueueDelay implements host.QueueObserver.
 func (s *shard) ObserveQueueDelay(delay time.Duration) {
 	s.counters.QueueDelay.Add(delay)
+	s.background.ObserveQueueDelay(delay)
 	s.longestQueueDelay = max(s.longestQueueDelay, delay)
 	s.admission.ObserveDelay(s.host.Now(), delay)
 	if s.admission.IsOverloaded() {
@@ -153,7 +154,7 @@ func (s *shard) serveRequest(source replyAddress, request *api.Request) bool {
 	ticket, rejection := s.admission.Admit(source, request, &admission.Partition{
 		Budget: &p.serving.budget, PendingCount: p.serving.countPending(),
 		UncommittedBytes: p.copy.GetUncommittedBytes(), UnwrittenBytes: s.log.PendingBytes(),
-		LacksLogSpace: p.lacksLogSpace(request),
+		LacksLogSpace: p.lacksLogSpace(request), IsRenewalDeferrable: p.isRenewalDeferrable(request),
 	})
 	if rejection.Reason == admission.ReasonNone {
 		p.serving.evaluate(source, ticket, request, rejection)

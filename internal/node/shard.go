@@ -53,7 +53,8 @@ func newShard(n *Node, index int, ledger *admission.Ledger[replyAddress]) *shard
 	s.responder = responder{environment: s.environment, peers: s.peers}
 	s.leaseMonitor = leaseMonitor{environment: s.environment, window: &n.incidentWindow}
 	s.replication = replication.Config{
-		Peers: s.peers, MaxAppendBytes: s.tuning.AppendBytes, ActivationTimeout: s.tuning.ActivationTimeout,
+		Peers: s.peers, Background: catchUpCapacity{s.environment, n.log},
+		MaxAppendBytes: s.tuning.AppendBytes, ActivationTimeout: s.tuning.ActivationTimeout,
 		EncodeLossEntry: encodeLossEntry,
 	}
 	return s

@@ -41,6 +41,10 @@ func (n transferNode) CountSentBytes(byteCount int) {
 	n.set.counters.SnapshotBytesSent += uint64(byteCount)
 }
 
+func (n transferNode) GetBackground() replication.Background {
+	return catchUpCapacity{n.set.environment, n.set.log}
+}
+
 func (n transferNode) GetPartition(index int) transfer.Partition {
 	return transferPartition{n.set.partitionList[index]}
 }

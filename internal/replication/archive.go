@@ -96,9 +96,9 @@ func (c *Copy) getPosition(index ids.LogIndex) Position {
 
 // readEntries is Log.getEntries for a message to node. after is at least GetArchiveBase.
 // It returns no entries while the next one is yet to be loaded from the archive.
-func (c *Copy) readEntries(node ids.Node, after, limit ids.LogIndex) ([]byte, ids.LogIndex) {
+func (c *Copy) readEntries(node ids.Node, after, limit ids.LogIndex, maxBytes int) ([]byte, ids.LogIndex) {
 	if after >= c.log.base.Index {
-		return c.log.getEntries(after, limit, c.config.MaxAppendBytes)
+		return c.log.getEntries(after, limit, maxBytes)
 	}
 	reader := c.archive.findReader(node)
 	if reader == nil {
@@ -108,7 +108,7 @@ func (c *Copy) readEntries(node ids.Node, after, limit ids.LogIndex) ([]byte, id
 		reader.log, reader.NextOffset = newLog(position, c.config), 0
 	}
 	reader.usedAt = c.config.Peers.Now()
-	return reader.log.getEntries(after, min(limit, reader.log.LastIndex()), c.config.MaxAppendBytes)
+	return reader.log.getEntries(after, min(limit, reader.log.LastIndex()), maxBytes)
 }
 
 // countBytes returns the size of the entries in (after, last] that are in memory or loaded for node.

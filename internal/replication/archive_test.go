@@ -50,7 +50,7 @@ func TestArchiveSkipsTruncatedAndRepeatedEntries(t *testing.T) {
 	parent := newArchivedCopy(t, math.MaxInt, records...)
 	expected := newRecord(Position{1, 1}, 1, 2, 2, 5, 5, 6).Entries
 	for name, c := range map[string]*Copy{"parent": parent, "child": parent.Fork(2, nil, nil)} {
-		if entries, _ := c.readEntries(7, 1, 7); len(entries) > 0 {
+		if entries, _ := c.readEntries(7, 1, 7, c.config.MaxAppendBytes); len(entries) > 0 {
 			t.Fatalf("%s: got entries %q before any record was loaded", name, entries)
 		}
 		for _, record := range records {
@@ -58,7 +58,7 @@ func TestArchiveSkipsTruncatedAndRepeatedEntries(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if entries, _ := c.readEntries(7, 1, 7); !bytes.Equal(entries, expected) {
+		if entries, _ := c.readEntries(7, 1, 7, c.config.MaxAppendBytes); !bytes.Equal(entries, expected) {
 			t.Errorf("%s: entries %q, expected %q", name, entries, expected)
 		}
 	}

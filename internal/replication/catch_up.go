@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -12,16 +11,11 @@ import (
 // A follower that takes data more slowly than the owner appends it never catches up. See journal/slow-learner.md.
 const (
 	// paceInterval is the period over which an owner compares the two rates.
-	paceInterval = time.Second
-	// slowIntervalLimit is the number of consecutive intervals in which a follower hardly gains before writes are limited.
-	// A slow disk acknowledges whole windows, so two intervals can overstate its rate by half.
-	slowIntervalLimit = 3
+	paceInterval = 2 * time.Second
 	// maxSlowdown is the ratio of the two rates beyond which the owner does not wait for a follower.
 	maxSlowdown = 4
 	// maxSnapshotCount is the number of snapshots after which a catch-up no longer counts as progress.
 	maxSnapshotCount = 3
-	// steadyIntervalLimit is the number of consecutive intervals with a bounded lag after which a learner may replace an absent member.
-	steadyIntervalLimit = 10
 )
 
 // catchUp is an owner's record of a follower that is not nearly in sync.
@@ -31,38 +25,24 @@ type catchUp struct {
 	lowestLag ids.LogIndex
 	// storedBytes is the size of the chunks and entries that it has acknowledged in the present paceInterval.
 	storedBytes int
-	// recentIndexes holds the owner's last index at the end of each of the last intervals, the oldest first.
-	recentIndexes [3]ids.LogIndex
-	// steadyIntervalCount counts the consecutive intervals at whose end it had reached the oldest of them.
-	steadyIntervalCount int
 }
 
-// endInterval records the follower's matchIndex and the owner's lastIndex at the end of a paceInterval.
-func (u *catchUp) endInterval(matchIndex, lastIndex ids.LogIndex) {
-	u.steadyIntervalCount++
-	if oldest := u.recentIndexes[0]; oldest == 0 || matchIndex < oldest {
-		u.steadyIntervalCount = 0
-	}
-	u.storedBytes, u.recentIndexes = 0, [...]ids.LogIndex{u.recentIndexes[1], u.recentIndexes[2], lastIndex}
-}
-
-// isSteadyReplacement reports whether f is a learner that keeps pace while a member is unreachable. If its disk has
-// a latency above inSyncInterval, it comes no nearer, and a third copy is worth the longer epoch change.
-func (c *Copy) isSteadyReplacement(f *follower) bool {
-	return !f.isMember && f.catchUp.steadyIntervalCount >= steadyIntervalLimit && slices.ContainsFunc(c.owner.followers, func(other follower) bool {
-		return other.isMember && !c.config.Peers.IsReachable(other.node)
-	})
+// hasOnlyLatency reports whether f is a learner whose window, which is a few of its writes, reaches the log's end,
+// while a member is unreachable. It can come no nearer, and a third copy is worth the longer epoch change.
+func (c *Copy) hasOnlyLatency(f *follower) bool {
+	return !f.isMember && f.state == stateStreaming && f.sentIndex >= c.owner.inSyncIndex && f.windowBytes != 0 &&
+		slices.ContainsFunc(c.owner.followers, func(other follower) bool {
+			return other.isMember && !c.config.Peers.IsReachable(other.node)
+		})
 }
 
 // pace is an owner's limit on the rate of writes.
 type pace struct {
 	measuredAt time.Duration
 	// measuredOffset is the log's end at measuredAt.
-	measuredOffset    int
-	slowIntervalCount int
-	// These are in bytes a second. storedRate is a moving average, demandedRate is that of the writes before the limit,
-	// and limit is 0 if there is none.
-	storedRate, demandedRate, limit int
+	measuredOffset int
+	// These are in bytes a second. demandedRate is that of the writes before the limit, and limit is 0 if there is none.
+	demandedRate, limit int
 }
 
 // GetWriteLimit returns the bytes a second that a serving owner should append so that its followers catch up, or 0 for any number.
@@ -133,39 +113,36 @@ func (c *Copy) mayLimitWrites(f *follower) bool {
 	return f.catchUp.snapshotCount > 1 || !f.isMember && f.state <= stateProbing
 }
 
+// measurePace ends a paceInterval, which lasts only while some follower may limit the writes.
 func (c *Copy) measurePace(now time.Duration) {
-	p := &c.owner.pace
-	elapsed, offset := now-p.measuredAt, c.log.data.getEnd()
-	if elapsed < paceInterval {
-		return
-	}
-	toRate := func(byteCount int) int { return int(float64(byteCount) / elapsed.Seconds()) }
-	storedRate := math.MaxInt
-	for index := range c.owner.followers {
-		f := &c.owner.followers[index]
-		if c.mayLimitWrites(f) {
-			storedRate = min(storedRate, toRate(f.catchUp.storedBytes))
+	o, storedBytes := c.owner, math.MaxInt
+	for index := range o.followers {
+		if f := &o.followers[index]; c.mayLimitWrites(f) {
+			storedBytes = min(storedBytes, f.catchUp.storedBytes)
 		}
-		f.catchUp.endInterval(f.matchIndex, c.log.LastIndex())
 	}
-	p.adjust(toRate(offset-p.measuredOffset), storedRate)
+	p, offset := &o.pace, c.log.data.getEnd()
+	switch elapsed := now - p.measuredAt; {
+	case storedBytes == math.MaxInt:
+		p.limit = 0
+	case elapsed < paceInterval:
+		return
+	default:
+		p.adjust(int(float64(offset-p.measuredOffset)/elapsed.Seconds()), int(float64(storedBytes)/elapsed.Seconds()))
+	}
 	p.measuredAt, p.measuredOffset = now, offset
+	for index := range o.followers {
+		o.followers[index].catchUp.storedBytes = 0
+	}
 }
 
-// adjust limits the writes to half of what the slowest follower stores. storedRate is math.MaxInt if none is behind.
+// adjust limits the writes to half of what the slowest follower stores, if that takes under half of the gain that it is offered.
 func (p *pace) adjust(writtenRate, storedRate int) {
-	if storedRate == math.MaxInt {
-		*p = pace{}
-		return
-	}
-	// A slow disk acknowledges a whole window at a time, and nothing in some intervals.
-	p.storedRate = (2*cmp.Or(p.storedRate, storedRate) + storedRate) / 3
 	if p.limit == 0 {
 		p.demandedRate = writtenRate
 	}
-	if hasHeadroom := p.storedRate-p.storedRate/4 >= p.demandedRate; hasHeadroom || p.storedRate < p.demandedRate/maxSlowdown {
-		p.slowIntervalCount, p.limit = 0, 0
-	} else if p.slowIntervalCount++; p.slowIntervalCount >= slowIntervalLimit {
-		p.limit = p.storedRate / 2
+	p.limit = 0
+	if storedRate >= p.demandedRate/maxSlowdown && storedRate < p.demandedRate+p.demandedRate/gainDivisor/2 {
+		p.limit = storedRate / 2
 	}
 }

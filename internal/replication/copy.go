@@ -30,10 +30,6 @@ type Peers interface {
 	AddAppend(node ids.Node, entryBytes int) *wire.Append
 	// AddAppendReply adds a zeroed item to the next message for node.
 	AddAppendReply(node ids.Node) *wire.AppendReply
-	// HasCatchUpWindow reports whether the window that all copies share for the entries that node has missed has room.
-	HasCatchUpWindow(node ids.Node) bool
-	// CountCatchUp adds entryBytes to that window.
-	CountCatchUp(node ids.Node, entryBytes int)
 	// ReserveFetchReply is GetOutbox for a reply with entryBytes of entries. It returns nil while the window that all
 	// copies share for such replies to node is full.
 	ReserveFetchReply(node ids.Node, entryBytes int) *wire.PeerMessage
@@ -59,6 +55,7 @@ type Config struct {
 	Self        ids.Node
 	Incarnation ids.Incarnation
 	Peers       Peers
+	Background  Background
 	// MaxAppendBytes is the size at which a message or log record takes no further entry.
 	MaxAppendBytes int
 	// ActivationTimeout is the time for which a prepared owner waits for the controller before it serves provisionally.
@@ -66,6 +63,8 @@ type Config struct {
 	// EncodeLossEntry returns the payload of the entry that starts an epoch in which loss is accepted.
 	EncodeLossEntry func(epoch *wire.EpochInfo) []byte
 	Counters        Counters
+
+	backlogCredits map[ids.Node]*backlogCredit
 }
 
 // Counters counts protocol events.
@@ -112,6 +111,8 @@ type Copy struct {
 
 	// matchIndex is the index up to which the log is known to equal that of the promised epoch's owner.
 	matchIndex ids.LogIndex
+	// isBehind is set if the last append began before its owner's commit index.
+	isBehind   bool
 	nextSync   syncPoint
 	needsSync  bool
 	syncPoints fifo.Queue[syncPoint]

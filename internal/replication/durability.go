@@ -82,6 +82,7 @@ func (c *Copy) acknowledge(point syncPoint) {
 	reply := c.config.Peers.AddAppendReply(point.acknowledgeTo)
 	reply.Partition, reply.Epoch = uint64(c.partition), uint64(point.state.Promised)
 	reply.Index, reply.IsCurrent = uint64(point.matchIndex), point.state.IsCurrent
+	c.addCredits(reply)
 }
 
 // requestAcknowledgement tells owner, once the log is durable, that it matches up to index.

@@ -50,6 +50,8 @@ type follower struct {
 	confirmedRound uint64
 	// windowIndex is the index after which sent entries count toward the window.
 	windowIndex ids.LogIndex
+	// windowBytes is the last window that it has granted, or 0. allowanceBytes is what it may be sent without a credit.
+	windowBytes, allowanceBytes int
 	// waitingSince is the time of the last probe, of the last progress, or at which entries became outstanding.
 	waitingSince time.Duration
 	// needsMessage asks for an append even if there is no new entry.
@@ -99,9 +101,10 @@ func (c *Copy) sendToFollowers() {
 		}
 	}
 	for index := range o.followers {
+		c.addAllowance(&o.followers[index], o.appendedBytes)
 		c.sendEntries(&o.followers[index])
 	}
-	o.hashIndex = 0
+	o.hashIndex, o.appendedBytes = 0, 0
 	if o.needsConfirmation {
 		c.sendConfirmationRequests()
 	}
@@ -119,42 +122,49 @@ func (c *Copy) sendEntries(f *follower) {
 			f.waitingSince = c.config.Peers.Now()
 		}
 		f.needsMessage = f.needsMessage || c.owner.hashIndex != 0
-		for f.sentIndex < c.log.LastIndex() && c.hasWindow(f) {
-			entries, last := c.readEntries(f.node, f.sentIndex, c.log.LastIndex())
-			if len(entries) == 0 {
-				break
-			}
-			if c.usesSharedWindow(f) {
-				c.config.Peers.CountCatchUp(f.node, len(entries))
-			}
-			c.sendAppend(f, entries)
-			f.sentIndex = last
-		}
+		c.streamEntries(f)
 	}
 	if f.needsMessage {
 		c.sendAppend(f, nil)
 	}
 }
 
-// hasWindow reports whether f may be sent more entries. Committed ones get a larger window: the normal one can be what
-// limits the rate of commits, and a follower that is behind would then keep pace, but never catch up.
-func (c *Copy) hasWindow(f *follower) bool {
-	if c.usesSharedWindow(f) && !c.config.Peers.HasCatchUpWindow(f.node) {
-		return false
+func (c *Copy) streamEntries(f *follower) {
+	for f.sentIndex < c.log.LastIndex() {
+		isBackground := c.isBackground(f)
+		maxBytes, isBacklog := min(c.getFreeWindow(f, isBackground), c.config.MaxAppendBytes), isBackground && f.sentIndex < c.commitIndex
+		if isBacklog && maxBytes > 0 {
+			maxBytes = min(maxBytes, c.getBacklogBudget(f))
+		}
+		if maxBytes <= 0 {
+			return
+		}
+		entries, last := c.readEntries(f.node, f.sentIndex, c.log.LastIndex(), maxBytes)
+		if len(entries) == 0 {
+			return
+		}
+		c.sendAppend(f, entries)
+		if isBacklog {
+			c.spendBacklogBudget(f, len(entries), int(last-f.sentIndex))
+		}
+		f.sentIndex = last
 	}
-	sentBytes, limit := c.countBytes(f.node, f.windowIndex, f.sentIndex), windowAppendCount*c.config.MaxAppendBytes
-	return sentBytes < limit || f.sentIndex < c.commitIndex && (sentBytes < 2*limit || f.sentIndex < f.windowIndex+catchUpEntryCount)
 }
 
-// usesSharedWindow reports whether the member f lacks entries from before its restart, while another one completes
-// the quorum. See journal/node-return.md.
-func (c *Copy) usesSharedWindow(f *follower) bool {
-	if !f.isMember || f.sentIndex >= min(f.catchUpIndex, c.commitIndex) || !c.IsServing() {
-		return false
+// getFreeWindow returns the further bytes that f may have unacknowledged. Committed entries get a larger window: the
+// normal one can be what limits the rate of commits, and a follower that is behind would then keep pace, but never catch up.
+func (c *Copy) getFreeWindow(f *follower, isBackground bool) int {
+	limit, isCommitted := windowAppendCount*c.config.MaxAppendBytes, f.sentIndex < c.commitIndex
+	if isBackground && f.windowBytes != 0 {
+		limit = f.windowBytes
+	} else if isCommitted {
+		limit *= 2
 	}
-	return slices.ContainsFunc(c.owner.followers, func(other follower) bool {
-		return other.isMember && other.isCurrent && other.matchIndex >= c.commitIndex && c.config.Peers.IsReachable(other.node)
-	})
+	freeBytes := limit - c.countBytes(f.node, f.windowIndex, f.sentIndex)
+	if isCommitted && f.sentIndex < f.windowIndex+catchUpEntryCount {
+		return max(freeBytes, 1)
+	}
+	return freeBytes
 }
 
 func (c *Copy) sendAppend(f *follower, entries []byte) {
@@ -213,6 +223,7 @@ func (c *Copy) HandleAppendReply(from ids.Node, message *wire.AppendReply) {
 		return
 	}
 	f.isCurrent = f.isCurrent || message.IsCurrent
+	c.acceptCredits(f, message)
 	if index > f.matchIndex {
 		c.countStoredEntries(f, index)
 		c.releaseLoadedEntries(f.node, index)
@@ -250,7 +261,7 @@ func (c *Copy) AppendInSyncFollowers(nodes []uint32) []uint32 {
 	}
 	for index := range c.owner.followers {
 		f := &c.owner.followers[index]
-		if f.isCurrent && (f.matchIndex >= c.owner.inSyncIndex || c.isSteadyReplacement(f)) && c.config.Peers.IsReachable(f.node) {
+		if f.isCurrent && (f.matchIndex >= c.owner.inSyncIndex || c.hasOnlyLatency(f)) && c.config.Peers.IsReachable(f.node) {
 			nodes = append(nodes, uint32(f.node))
 		}
 	}

@@ -53,6 +53,11 @@ type owner struct {
 	inSyncIndex, nextInSyncIndex ids.LogIndex
 	inSyncCheckedAt              time.Duration
 	pace                         pace
+	// appendedBytes is the size of the entries since the last Flush.
+	appendedBytes int
+	// committedAt is the last Tick at which no entry waited, or the commit index had risen, to trackedCommitIndex.
+	committedAt        time.Duration
+	trackedCommitIndex ids.LogIndex
 
 	// neededRound is the highest round for which a read waits, and confirmedRound the highest that a quorum confirmed.
 	neededRound, confirmedRound uint64
@@ -193,6 +198,7 @@ func (c *Copy) HasQuorumAmong(isAvailable func(ids.Node) bool) bool {
 // Propose appends an entry to the log of an owner, and returns its index.
 func (c *Copy) Propose(payload []byte) ids.LogIndex {
 	c.log.appendEntry(c.state.Promised, payload)
+	c.owner.appendedBytes += entryHeaderBytes + len(payload)
 	c.requestAcknowledgement(c.config.Self, c.log.LastIndex())
 	return c.matchIndex
 }
@@ -294,6 +300,7 @@ func (c *Copy) Tick() {
 		o.inSyncIndex, o.nextInSyncIndex, o.inSyncCheckedAt = o.nextInSyncIndex, c.log.LastIndex(), now
 	}
 	c.checkActivationTimeout(now)
+	c.trackCommits(now)
 	c.measurePace(now)
 	for index := range o.followers {
 		c.tickFollower(&o.followers[index], now)

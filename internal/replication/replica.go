@@ -33,6 +33,7 @@ func (c *Copy) HandleAppend(from ids.Node, message *wire.Append) error {
 		}
 	}
 	c.learnIndexes(message, last)
+	c.observeBacklog(message, last)
 	c.requestAcknowledgement(from, last)
 	if c.matchIndex >= ids.LogIndex(message.CatchUpIndex) {
 		c.markCurrent()
@@ -85,7 +86,7 @@ func (c *Copy) HandleFetch(from ids.Node, message *wire.Fetch) {
 		}
 		after := min(max(ids.LogIndex(message.AfterIndex), c.GetArchiveBase()), last.Index)
 		c.releaseLoadedEntries(from, after)
-		entries, _ := c.readEntries(from, after, last.Index)
+		entries, _ := c.readEntries(from, after, last.Index, c.config.MaxAppendBytes)
 		if len(entries) == 0 && after < last.Index {
 			// The entries are being loaded, and the new owner repeats the fetch.
 			return

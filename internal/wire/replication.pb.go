@@ -218,7 +218,12 @@ type AppendReply struct {
 	// needs_snapshot is set if no previous_index can match.
 	NeedsSnapshot bool `protobuf:"varint,7,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
 	// is_superseded is set if the sender has promised a later epoch. index is then above that of any entry.
-	IsSuperseded  bool `protobuf:"varint,8,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	IsSuperseded bool `protobuf:"varint,8,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	// A follower that lacks committed entries grants credits, which hold while no quorum needs it. 0 keeps the last value.
+	// window_bytes bounds this partition's unacknowledged entries.
+	WindowBytes uint64 `protobuf:"varint,110,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
+	// backlog_bytes bounds, for each round trip and over all partitions, the committed entries beyond the owner's new writes.
+	BacklogBytes  uint64 `protobuf:"varint,111,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +312,20 @@ func (x *AppendReply) GetIsSuperseded() bool {
 		return x.IsSuperseded
 	}
 	return false
+}
+
+func (x *AppendReply) GetWindowBytes() uint64 {
+	if x != nil {
+		return x.WindowBytes
+	}
+	return 0
+}
+
+func (x *AppendReply) GetBacklogBytes() uint64 {
+	if x != nil {
+		return x.BacklogBytes
+	}
+	return 0
 }
 
 type Seal struct {
@@ -640,7 +659,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
 	"state_hash\x18\n" +
 	" \x01(\x06R\tstateHash\x12\x1a\n" +
-	"\bchecksum\x18\v \x01(\aR\bchecksum\"\x89\x02\n" +
+	"\bchecksum\x18\v \x01(\aR\bchecksum\"\xd1\x02\n" +
 	"\vAppendReply\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -652,7 +671,9 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
 	"hint_index\x18\x06 \x01(\x04R\thintIndex\x12%\n" +
 	"\x0eneeds_snapshot\x18\a \x01(\bR\rneedsSnapshot\x12#\n" +
-	"\ris_superseded\x18\b \x01(\bR\fisSupersededJ\x05\bn\x10\xc8\x01\"\x9c\x01\n" +
+	"\ris_superseded\x18\b \x01(\bR\fisSuperseded\x12!\n" +
+	"\fwindow_bytes\x18n \x01(\x04R\vwindowBytes\x12#\n" +
+	"\rbacklog_bytes\x18o \x01(\x04R\fbacklogBytesJ\x05\bp\x10\xc8\x01\"\x9c\x01\n" +
 	"\x04Seal\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12/\n" +

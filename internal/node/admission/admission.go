@@ -80,6 +80,8 @@ type Partition struct {
 	PendingCount, UncommittedBytes, UnwrittenBytes int
 	// LacksLogSpace is set if the log on disk has no room for the request.
 	LacksLogSpace bool
+	// IsRenewalDeferrable is set if a follower limits the writes, and the request's lease can wait.
+	IsRenewalDeferrable bool
 }
 
 // Ticket tells Charge whom an admitted request belongs to.
@@ -114,7 +116,7 @@ func (c *Controller[Source]) checkQueues(source Source, request *api.Request, pa
 	}
 	// Far below any limit, small requests share one account, which saves two cache misses for each unbatched request.
 	ticket := c.GetSharedTicket()
-	isSmall := request.Operation == api.Operation_OPERATION_GET || isRenewal && !isContended
+	isSmall := request.Operation == api.Operation_OPERATION_GET || isRenewal && !isContended && !partition.IsRenewalDeferrable
 	if !isSmall || !c.isNearlyEmpty() {
 		ticket.account = c.getAccount(source, request.Scope)
 		if reason := ticket.account.checkLimits(request, &c.limits.Client, eighths); reason != ReasonNone {
@@ -132,7 +134,7 @@ func (c *Controller[Source]) checkQueues(source Source, request *api.Request, pa
 		return ticket, ReasonPartitionQueue
 	case isRenewal && c.IsOverloaded(): // Commits wait for CPU time too, which a retry would take.
 	case (isContended || partition.Budget.throttle.roundBytes != 0) && request.IsWrite():
-		return partition.Budget.admitWrite(ticket, request.SizeVT(), isRenewal, isContended)
+		return partition.Budget.admitWrite(ticket, request.SizeVT(), isRenewal, partition.IsRenewalDeferrable, isContended)
 	}
 	return ticket, ReasonNone
 }

@@ -32,7 +32,7 @@ func (w *WriteBudget) isContended(uncommittedBytes int) bool {
 }
 
 // admitWrite returns ticket with the rank of a write of byteCount, or the reason to reject it.
-func (w *WriteBudget) admitWrite(ticket Ticket, byteCount int, isRenewal, isContended bool) (Ticket, Reason) {
+func (w *WriteBudget) admitWrite(ticket Ticket, byteCount int, isRenewal, isDeferrable, isContended bool) (Ticket, Reason) {
 	account := ticket.account
 	if isContended {
 		ticket.rank = rankWrite(account.getIdentityUsage().getByteCount()+byteCount, account.getByteCount()+byteCount, isRenewal)
@@ -40,7 +40,7 @@ func (w *WriteBudget) admitWrite(ticket Ticket, byteCount int, isRenewal, isCont
 			return ticket, ReasonCommitDelay
 		}
 	}
-	if w.throttle.roundBytes != 0 && !isRenewal && !w.throttle.admit(account, byteCount) {
+	if w.throttle.roundBytes != 0 && (!isRenewal || isDeferrable) && !w.throttle.admit(account, byteCount) {
 		return ticket, ReasonCatchUp
 	}
 	return ticket, ReasonNone

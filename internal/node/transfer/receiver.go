@@ -145,6 +145,9 @@ func (s *Receiver) chooseQueue(isUrgent bool) host.Queue {
 func (r *snapshotReceipt) sendReply(reply *wire.SnapshotReply) {
 	if r.receiver.node.GetIncarnation(r.sender) == r.senderIncarnation {
 		reply.TransferId, reply.ChunkCount, reply.WindowCount = r.header.TransferId, r.storedCount, chunkWindowCount
+		if !r.isUrgent && !r.receiver.node.GetBackground().MayRun() {
+			reply.WindowCount = 1
+		}
 		r.receiver.node.SendReply(r.sender, reply)
 	}
 }
@@ -158,6 +161,7 @@ func (r *snapshotReceipt) handleChunk(chunk *wire.SnapshotChunk) {
 	slot := chunk.ChunkIndex - r.storedCount
 	isRepeated := r.window[slot] != nil
 	if !isRepeated {
+		r.receiver.node.GetBackground().Charge(len(chunk.Data), 0)
 		r.window[slot] = &wire.SnapshotChunk{Data: append(r.spareBuffers.popBuffer(), chunk.Data...), IsLast: chunk.IsLast}
 	}
 	var missingIndexes []uint64

@@ -14,9 +14,9 @@ import (
 const (
 	// maxLearnerSendCount bounds concurrent transfers to learners. Members may use as many again.
 	maxLearnerSendCount = 2
-	// preemptedChunkInterval is the time between two chunks of a transfer that yields to urgent ones.
+	// maxChunkInterval is the time between two chunks of a transfer that yields to other work.
 	// It is below receiptTimeout.
-	preemptedChunkInterval = time.Second
+	maxChunkInterval = time.Second
 	// replyTimeout is the time without a reply to any chunk in flight after which a transfer ends.
 	replyTimeout = 5 * time.Second
 )
@@ -182,18 +182,30 @@ func (send *snapshotSend) isUrgent() bool {
 	return send.isMember && send.partition.GetCopy().IsAwaitingQuorum()
 }
 
-// isChunkDue is false while the window is full, urgent transfers preempt send, or the rate limit holds a learner back.
-func (send *snapshotSend) isChunkDue(now time.Duration) bool {
-	s := send.sender
-	if len(send.inFlight) >= send.windowCount || send.cursor.IsClosed() || !send.isMember && now < s.learnerReadyAt {
+// admitChunk is false while the window is full, urgent transfers preempt send, or background work has to wait.
+// The caller sends a chunk if it is true.
+func (send *snapshotSend) admitChunk(now time.Duration) bool {
+	s, background := send.sender, send.sender.node.GetBackground()
+	switch {
+	case len(send.inFlight) >= send.windowCount || send.cursor.IsClosed() || !send.isMember && now < s.learnerReadyAt:
+		return false
+	case send.isUrgent() || now-send.activeAt >= maxChunkInterval:
+		return true
+	case s.countUrgentSends() > 0:
+		return false
+	case send.partition.GetCopy().TakeAllowance(send.receiver, s.chunkBytes):
+		return true
+	case background.MayRun():
+		background.Charge(s.chunkBytes, 0)
+		return true
+	default:
 		return false
 	}
-	return send.isUrgent() || s.countUrgentSends() == 0 || now-send.activeAt >= preemptedChunkInterval
 }
 
 func (send *snapshotSend) fillWindow() {
 	p, s := send.partition, send.sender
-	for now := s.node.Now(); send.isChunkDue(now); send.header.ChunkIndex++ {
+	for now := s.node.Now(); send.admitChunk(now); send.header.ChunkIndex++ {
 		chunk := send.header.CloneVT()
 		chunk.Data, chunk.IsLast = send.cursor.Next(send.spareBuffers.popBuffer(), s.chunkBytes, p.ReadLeaseClock(now))
 		if !p.CheckCursor(send.cursor) {
@@ -263,7 +275,7 @@ func (send *snapshotSend) handleReply(reply *wire.SnapshotReply) {
 			}
 		}
 	}
-	send.windowCount = max(send.windowCount, int(min(reply.WindowCount, chunkWindowCount)))
+	send.windowCount = int(min(max(reply.WindowCount, 1), chunkWindowCount))
 	send.fillWindow()
 }
 

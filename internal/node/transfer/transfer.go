@@ -36,6 +36,7 @@ type Node interface {
 	// HasMemory reports whether the node has room for a further transfer of byteCount bytes.
 	HasMemory(byteCount int64) bool
 	IsReachable(peer ids.Node) bool
+	GetBackground() replication.Background
 	GetIncarnation(peer ids.Node) ids.Incarnation
 	GetPeerName(peer ids.Node) string
 	SendChunk(peer ids.Node, chunk *wire.SnapshotChunk)

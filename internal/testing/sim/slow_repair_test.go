@@ -31,8 +31,7 @@ func repairOnASlowLearner(t *testing.T, report func(string, ...any), slowDown fu
 }
 
 func TestRepairEndsOnASlowLearner(t *testing.T) {
-	issue := xfail.Mark(t)
-	repairOnASlowLearner(t, issue.Errorf, func(f *flood, learner *machine) {
+	repairOnASlowLearner(t, t.Errorf, func(f *flood, learner *machine) {
 		learner.diskBytesPerSecond = slowDiskBytesPerSecond / 4
 		f.startRenewals(4<<10, slowDiskBytesPerSecond*3/8)
 	})

@@ -5,48 +5,24 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// catchUpAppendCount is the size of a catchUpWindow, in units of Tuning.AppendBytes.
-const catchUpAppendCount = 2
-
-// fetchAppendCount is the size of the window for fetch replies, in the same units.
+// fetchAppendCount is the size of a fetchWindow, in units of Tuning.AppendBytes.
 const fetchAppendCount = 16
 
-// catchUpWindow bounds the missed entries in flight to a restarted peer, over all partitions. Their own windows add up to
-// the whole backlog, and the node would serve no request while it encodes that.
-type catchUpWindow struct {
+// fetchWindow bounds the fetch replies in flight to a new owner, over all partitions.
+type fetchWindow struct {
 	byteCount int
-	// lastRound is at most the round of the last message with such entries.
+	// lastRound is at most the round of the last message with such a reply.
 	lastRound uint64
 }
 
-func (w *catchUpWindow) observeEcho(round uint64) {
+func (w *fetchWindow) observeEcho(round uint64) {
 	if round >= w.lastRound {
 		w.byteCount = 0
 	}
 }
 
-// HasCatchUpWindow implements replication.Peers.
-func (s *peerSet) HasCatchUpWindow(node ids.Node) bool {
-	p := s.find(node)
-	if p == nil {
-		return false
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.catchUp.byteCount < catchUpAppendCount*s.tuning.AppendBytes
-}
-
-// CountCatchUp implements replication.Peers.
-func (s *peerSet) CountCatchUp(node ids.Node, entryBytes int) {
-	p := s.find(node)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	w := &p.catchUp
-	w.byteCount, w.lastRound = w.byteCount+entryBytes, s.getNextRound()
-}
-
 // reserve adds byteCount to the window, unless that has reached maxBytes. round is at most that of their message.
-func (w *catchUpWindow) reserve(byteCount, maxBytes int, round uint64) (isReserved bool) {
+func (w *fetchWindow) reserve(byteCount, maxBytes int, round uint64) (isReserved bool) {
 	if w.byteCount >= maxBytes {
 		return false
 	}

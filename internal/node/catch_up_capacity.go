@@ -1,0 +1,51 @@
+package node
+
+import (
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/host"
+)
+
+const (
+	// minWindowDivisor gives the bytes that any disk is taken to store in windowDuration, as a part of Tuning.AppendBytes.
+	minWindowDivisor = 8
+	// A window is what the log stores in windowDuration, or in windowWriteCount times its latency if that is longer.
+	windowDuration   = 50 * time.Millisecond
+	windowWriteCount = 4
+	// entryCostBytes is the size below which an entry takes no less CPU time.
+	entryCostBytes = 512
+)
+
+// catchUpCapacity implements replication.Background.
+type catchUpCapacity struct {
+	*environment
+	log *nodeLog
+}
+
+func (c catchUpCapacity) MayRun() bool { return c.background.MayRun() }
+
+func (c catchUpCapacity) Charge(byteCount, entryCount int) {
+	byteCount = max(byteCount, entryCount*entryCostBytes)
+	c.background.Charge(time.Duration(byteCount) * time.Second / time.Duration(c.tuning.LearnerBytesPerSecond))
+}
+
+// GrantCredits grants the backlog that takes half of a tick's share, or only one entry while the disk or the CPU is behind.
+func (c catchUpCapacity) GrantCredits() (windowBytes, backlogBytes int) {
+	duration := max(windowDuration, windowWriteCount*c.log.speed.getLatency())
+	// The throughput of writes that were small says little, if they took long.
+	minBytes := c.tuning.AppendBytes / minWindowDivisor * int(duration/windowDuration)
+	windowBytes = max(c.log.speed.countBytesIn(duration), minBytes, 1)
+	if !c.MayRun() || c.log.nodeWriter.PendingBytes() >= windowBytes {
+		return windowBytes, 1
+	}
+	shareBytes := int(float64(c.tuning.LearnerBytesPerSecond) * c.background.GetShare() * host.TickInterval.Seconds() / 2)
+	return windowBytes, max(min(shareBytes, 2*c.tuning.AppendBytes, windowBytes), 1)
+}
+
+// isRenewalDeferrable reports whether request is a renewal that counts toward the write limit of a serving owner.
+// A lease with half of its TTL left survives a rejection, so a slow follower can halve the renewals, and end no lease.
+func (p *partition) isRenewalDeferrable(request *api.Request) bool {
+	return request.Operation == api.Operation_OPERATION_LEASE_RENEW && p.copy.GetWriteLimit() != 0 &&
+		p.serving.evaluator.HasHalfOfTTL(request.Key, p.clock.read(p.shard.host.Now()))
+}
