@@ -10,10 +10,6 @@ import (
 )
 
 const (
-	// maintenanceBytes is the size that a node's unapplied entries of expiries share, and minMaintenanceBytes the
-	// smallest share. See journal/mass-expiry.md.
-	maintenanceBytes    = 16 << 10
-	minMaintenanceBytes = 512
 	// maxWokenBytes bounds one partition's unsent responses to parked requests, so that many watchers of a large value
 	// are answered in batches.
 	maxWokenBytes = 2 << 20
@@ -33,8 +29,7 @@ type ownerState struct {
 	budget                 admission.WriteBudget
 	hashSharedAt           time.Duration
 	wokenBytes             int
-	// maintenanceIndex is the index of the unapplied entry of expiries or evictions, or 0.
-	maintenanceIndex ids.LogIndex
+	maintenance            maintenance
 	// feedRound is the round whose confirmation the feed awaits, or 0.
 	feedRound uint64
 	// visitReady is queueWoken, bound once.
@@ -185,34 +180,11 @@ func (o *ownerState) advance(now time.Duration) {
 	o.notifyFeed()
 	o.budget.Advance(now, o.committing.getOldestQueuedAt(now), p.copy)
 	leaseTime := p.clock.read(now)
-	o.proposeMaintenance(leaseTime)
+	o.proposeMaintenance(now, leaseTime)
 	budgetBytes := min(maxIterationWokenBytes, maxWokenBytes-o.wokenBytes, s.tuning.MaxPendingBytes/2-s.admission.GetNodePendingBytes())
 	o.evaluator.TakeReady(leaseTime, budgetBytes, o.visitReady)
 	if now-o.hashSharedAt >= s.tuning.HashInterval {
 		o.hashSharedAt = now
 		p.copy.ShareStateHash(p.store.AppliedIndex(), p.store.StateHash())
-	}
-}
-
-// proposeMaintenance keeps one short entry in flight, so that requests pass between the entries of a mass expiry.
-// Partitions share a size and not a queue, so one that cannot commit does not stop the others.
-func (o *ownerState) proposeMaintenance(leaseTime time.Duration) {
-	p := o.partition
-	if o.maintenanceIndex > p.store.AppliedIndex() {
-		return
-	}
-	o.endMaintenance()
-	batchBytes := max(maintenanceBytes/(int(p.set.maintenanceCount.Load())+1), minMaintenanceBytes)
-	o.updateEvaluator()
-	if entry := o.evaluator.NextMaintenanceEntry(leaseTime, batchBytes); entry != nil {
-		o.maintenanceIndex = p.copy.Propose(entry)
-		p.set.maintenanceCount.Add(1)
-	}
-}
-
-func (o *ownerState) endMaintenance() {
-	if o.maintenanceIndex != 0 {
-		o.maintenanceIndex = 0
-		o.partition.set.maintenanceCount.Add(-1)
 	}
 }

@@ -53,10 +53,9 @@ type Evaluator struct {
 	marks             markTable
 	// due holds slots of the store whose deadlines have passed, and that have yet to be examined.
 	due []records.Slot
-	// hasBacklog is true if every entry of expiries since backlogStartedAt has been full.
-	hasBacklog       bool
-	backlogStartedAt time.Duration
-	parked           parkedSet
+	// hasBacklog is true if the last entry of expiries was full.
+	hasBacklog bool
+	parked     parkedSet
 	// source is nil until JoinFeed.
 	source   *feedSource
 	requests requestSampler

@@ -7,16 +7,13 @@ import (
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 )
 
-// While every entry of expiries is full, their size doubles after each backlogPeriod, up to maxBacklogDoublingCount times.
-// A mass expiry thus delays requests little, and a steady flow of expiries cannot outrun the entries.
-const (
-	backlogPeriod           = 250 * time.Millisecond
-	maxBacklogDoublingCount = 6
-)
+// maxExtraExpiryCount bounds the expiries that an entry takes beyond its size.
+const maxExtraExpiryCount = 16 << 10
 
 // NextMaintenanceEntry returns an entry of expiries or an outcome eviction, which must be appended as the next entry,
-// or nil. The entry takes no further expiry once it has batchBytes, or more during a backlog. It is valid until the
-// next call on the Evaluator. The call takes O(1) time when nothing is due.
+// or nil. During a backlog, the entry exceeds batchBytes by one expiry for each record that was inserted since the last
+// call, so that no steady flow outruns the entries. It is valid until the next call on the Evaluator.
+// The call takes O(1) time when nothing is due.
 func (e *Evaluator) NextMaintenanceEntry(now time.Duration, batchBytes int) []byte {
 	e.beginCall(now)
 	e.expireListSnapshots()
@@ -26,11 +23,11 @@ func (e *Evaluator) NextMaintenanceEntry(now time.Duration, batchBytes int) []by
 		e.writeEvictions()
 	}
 	e.advanceLeaseDelay()
-	if !e.hasBacklog {
-		e.backlogStartedAt = now
-	}
-	batchBytes <<= min((now-e.backlogStartedAt)/backlogPeriod, maxBacklogDoublingCount)
-	for len(e.entry) < batchBytes {
+	extraCount := min(e.store.table.TakeInsertCount(), maxExtraExpiryCount)
+	for len(e.entry) < batchBytes || e.hasBacklog && extraCount > 0 {
+		if len(e.entry) >= batchBytes {
+			extraCount--
+		}
 		if len(e.due) == 0 {
 			if e.due = e.store.table.CollectDue(e.due, now-e.expiryMargin); len(e.due) == 0 {
 				break

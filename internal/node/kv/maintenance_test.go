@@ -11,7 +11,6 @@ import (
 
 func TestSteadyExpiriesStarveNoLeaseAndBuildNoBacklog(t *testing.T) {
 	const roundTrip, leasesPerRoundTrip = 10 * time.Millisecond, 100
-	// With the smaller size, even the largest entries cannot keep up.
 	for _, batchBytes := range []int{512, 16} {
 		owner := newTestOwner(t)
 		for round := range 500 {
@@ -26,7 +25,7 @@ func TestSteadyExpiriesStarveNoLeaseAndBuildNoBacklog(t *testing.T) {
 				owner.log = append(owner.log, bytes.Clone(entry))
 			}
 			owner.commit()
-			if count := owner.store.RecordCount(); batchBytes == 512 && count > 100*leasesPerRoundTrip {
+			if count := owner.store.RecordCount(); count > 100*leasesPerRoundTrip {
 				t.Fatalf("%d leases exist after %v, expected at most those of one second", count, owner.now)
 			}
 		}

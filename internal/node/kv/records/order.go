@@ -28,17 +28,29 @@ func (t *Table) getKey(slot Slot) Key { return DecodeKey(t.GetUnverified(slot)) 
 
 // seek returns the position of the first key that is not below key. leafIndex is len(order) if there is none.
 func (t *Table) seek(order orderedIndex, key Key) (leafIndex, index int) {
+	if leafIndex = t.seekLeaf(order, key); leafIndex == len(order) {
+		return leafIndex, 0
+	}
+	leaf := order[leafIndex]
+	return leafIndex, sort.Search(len(leaf)-1, func(index int) bool { return t.getKey(leaf[index]).Compare(key) >= 0 })
+}
+
+// locate is seek for the key of slot, which order has. A scan of the leaf is faster than the cache misses of its keys.
+func (t *Table) locate(order orderedIndex, key Key, slot Slot) (leafIndex, index int) {
+	leafIndex = t.seekLeaf(order, key)
+	return leafIndex, slices.Index(order[leafIndex], slot)
+}
+
+func (t *Table) seekLeaf(order orderedIndex, key Key) (leafIndex int) {
 	isLastNotBelow := func(leafIndex int) bool {
 		leaf := order[leafIndex]
 		return t.getKey(leaf[len(leaf)-1]).Compare(key) >= 0
 	}
 	// A snapshot is loaded in key order, so test the end first.
 	if len(order) == 0 || !isLastNotBelow(len(order)-1) {
-		return len(order), 0
+		return len(order)
 	}
-	leafIndex = sort.Search(len(order)-1, isLastNotBelow)
-	leaf := order[leafIndex]
-	return leafIndex, sort.Search(len(leaf)-1, func(index int) bool { return t.getKey(leaf[index]).Compare(key) >= 0 })
+	return sort.Search(len(order)-1, isLastNotBelow)
 }
 
 func (t *Table) insertInOrder(order *orderedIndex, key Key, slot Slot) {
@@ -58,8 +70,8 @@ func (t *Table) insertInOrder(order *orderedIndex, key Key, slot Slot) {
 	(*order)[leafIndex] = slices.Insert((*order)[leafIndex], index, slot)
 }
 
-func (t *Table) removeFromOrder(order *orderedIndex, key Key) {
-	leafIndex, index := t.seek(*order, key)
+func (t *Table) removeFromOrder(order *orderedIndex, key Key, slot Slot) {
+	leafIndex, index := t.locate(*order, key, slot)
 	(*order)[leafIndex] = slices.Delete((*order)[leafIndex], index, index+1)
 	if len((*order)[leafIndex]) == 0 {
 		order.deleteLeaf(leafIndex)

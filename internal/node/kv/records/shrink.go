@@ -37,10 +37,10 @@ func (t *Table) shrinkSlots() {
 // renumber gives the record in source the unused slot target, and releases source.
 func (t *Table) renumber(source, target Slot) {
 	key := t.getKey(source)
-	leafIndex, index := t.seek(t.order, key)
+	leafIndex, index := t.locate(t.order, key, source)
 	t.order[leafIndex][index] = target
 	if isLease(t.Get(source)) {
-		leafIndex, index = t.seek(t.leaseOrder, key)
+		leafIndex, index = t.locate(t.leaseOrder, key, source)
 		t.leaseOrder[leafIndex][index] = target
 	}
 	hash := key.Hash()

@@ -14,6 +14,8 @@ type Table struct {
 	order  orderedIndex
 	bounds deadlineBounds
 	count  int
+	// insertCount is the number of calls of Insert since the last TakeInsertCount.
+	insertCount int
 
 	metadata   metadataTable
 	leaseOrder orderedIndex
@@ -29,6 +31,12 @@ func NewTable() *Table {
 
 // Len returns the number of records.
 func (t *Table) Len() int { return t.count }
+
+// TakeInsertCount returns the number of records that were inserted since its last call.
+func (t *Table) TakeInsertCount() (count int) {
+	count, t.insertCount = t.insertCount, 0
+	return count
+}
 
 // MemoryBytes returns the size of the table's pages and indexes.
 func (t *Table) MemoryBytes() int {
@@ -76,6 +84,7 @@ func (t *Table) getCell(slot Slot) []byte { return t.slabs.getCell(t.slots.at(sl
 func (t *Table) Insert(encoded []byte, deadline time.Duration) Slot {
 	key := DecodeKey(encoded)
 	slot := t.addCell(t.slabs.allocate(len(encoded)), encoded, deadline)
+	t.insertCount++
 	t.hashes.insert(hashEntry{hash: key.Hash(), slot: slot})
 	t.insertInOrder(&t.order, key, slot)
 	t.updateLeaseOrder(slot, false, isLease(encoded))
@@ -122,7 +131,7 @@ func (t *Table) freeCell(at location) {
 // Remove deletes the record in slot.
 func (t *Table) Remove(slot Slot) {
 	key := t.getKey(slot)
-	t.removeFromOrder(&t.order, key)
+	t.removeFromOrder(&t.order, key, slot)
 	t.updateLeaseOrder(slot, isLease(t.GetUnverified(slot)), false)
 	t.hashes.remove(hashEntry{hash: key.Hash(), slot: slot})
 	t.freeCell(t.slots.at(slot).location)
@@ -138,7 +147,7 @@ func (t *Table) updateLeaseOrder(slot Slot, wasLease, becomesLease bool) {
 		t.insertInOrder(&t.leaseOrder, t.getKey(slot), slot)
 		t.leaseCount++
 	case wasLease && !becomesLease:
-		t.removeFromOrder(&t.leaseOrder, t.getKey(slot))
+		t.removeFromOrder(&t.leaseOrder, t.getKey(slot), slot)
 		t.leaseCount--
 	}
 }
