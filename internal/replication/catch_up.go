@@ -39,8 +39,8 @@ func (c *Copy) hasOnlyLatency(f *follower) bool {
 // pace is an owner's limit on the rate of writes.
 type pace struct {
 	measuredAt time.Duration
-	// measuredOffset is the log's end at measuredAt.
-	measuredOffset int
+	// measuredOffset is the log's end at measuredAt. storedBytes is what the slowest follower had stored since, at the last Tick.
+	measuredOffset, storedBytes int
 	// These are in bytes a second. demandedRate is that of the writes before the limit, and limit is 0 if there is none.
 	demandedRate, limit int
 }
@@ -61,7 +61,9 @@ func (c *Copy) CountStoredChunk(node ids.Node, byteCount int) {
 		return
 	}
 	f := c.owner.findFollower(node)
-	f.catchUp.storedBytes += byteCount
+	if c.mayLimitWrites(f) {
+		f.catchUp.storedBytes += byteCount
+	}
 	c.countProgress(f, true)
 }
 
@@ -125,12 +127,14 @@ func (c *Copy) measurePace(now time.Duration) {
 	switch elapsed := now - p.measuredAt; {
 	case storedBytes == math.MaxInt:
 		p.limit = 0
-	case elapsed < paceInterval:
+	case elapsed < paceInterval || storedBytes == p.storedBytes && elapsed < 2*paceInterval:
+		// A slow disk acknowledges a whole window at a time, so an interval ends at an acknowledgement.
+		p.storedBytes = storedBytes
 		return
 	default:
 		p.adjust(int(float64(offset-p.measuredOffset)/elapsed.Seconds()), int(float64(storedBytes)/elapsed.Seconds()))
 	}
-	p.measuredAt, p.measuredOffset = now, offset
+	p.measuredAt, p.measuredOffset, p.storedBytes = now, offset, 0
 	for index := range o.followers {
 		o.followers[index].catchUp.storedBytes = 0
 	}
