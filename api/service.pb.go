@@ -195,7 +195,16 @@ type Entry struct {
 	// epoch is the partition's epoch in which the owner answered.
 	Epoch uint64 `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// permit suits the next write of the key. Lists, watches and the results of a transaction have none.
-	Permit        string `protobuf:"bytes,10,opt,name=permit,proto3" json:"permit,omitempty"`
+	Permit string `protobuf:"bytes,10,opt,name=permit,proto3" json:"permit,omitempty"`
+	// session is the key of the session with which this one ends. Such a lease is valid as long as that, and has no valid_ms.
+	Session string `protobuf:"bytes,11,opt,name=session,proto3" json:"session,omitempty"`
+	// permits or shared is set for a key that several can hold. Its own entry has holder_count, and no token.
+	Permits     uint32 `protobuf:"varint,12,opt,name=permits,proto3" json:"permits,omitempty"`
+	Shared      bool   `protobuf:"varint,13,opt,name=shared,proto3" json:"shared,omitempty"`
+	HolderCount uint32 `protobuf:"varint,14,opt,name=holder_count,json=holderCount,proto3" json:"holder_count,omitempty"`
+	// is_session marks the lease of a session. is_offered marks one that has been transferred, and not claimed yet.
+	IsSession     bool `protobuf:"varint,15,opt,name=is_session,json=isSession,proto3" json:"is_session,omitempty"`
+	IsOffered     bool `protobuf:"varint,16,opt,name=is_offered,json=isOffered,proto3" json:"is_offered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +307,48 @@ func (x *Entry) GetPermit() string {
 		return x.Permit
 	}
 	return ""
+}
+
+func (x *Entry) GetSession() string {
+	if x != nil {
+		return x.Session
+	}
+	return ""
+}
+
+func (x *Entry) GetPermits() uint32 {
+	if x != nil {
+		return x.Permits
+	}
+	return 0
+}
+
+func (x *Entry) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
+}
+
+func (x *Entry) GetHolderCount() uint32 {
+	if x != nil {
+		return x.HolderCount
+	}
+	return 0
+}
+
+func (x *Entry) GetIsSession() bool {
+	if x != nil {
+		return x.IsSession
+	}
+	return false
+}
+
+func (x *Entry) GetIsOffered() bool {
+	if x != nil {
+		return x.IsOffered
+	}
+	return false
 }
 
 // Failure describes a failed call. It is the detail of a gRPC status, and the field `error` of an HTTP body.
@@ -710,8 +761,11 @@ type PutRequest struct {
 	// idempotency_key makes a repetition of the call within 10 minutes return the first outcome. It is never empty.
 	IdempotencyKey *string `protobuf:"bytes,7,opt,name=idempotency_key,json=idempotencyKey,proto3,oneof" json:"idempotency_key,omitempty"`
 	Permit         string  `protobuf:"bytes,8,opt,name=permit,proto3" json:"permit,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// session and session_token name a session, with which the key then ends.
+	Session       *string `protobuf:"bytes,9,opt,name=session,proto3,oneof" json:"session,omitempty"`
+	SessionToken  *uint64 `protobuf:"varint,10,opt,name=session_token,json=sessionToken,proto3,oneof" json:"session_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutRequest) Reset() {
@@ -798,6 +852,20 @@ func (x *PutRequest) GetPermit() string {
 		return x.Permit
 	}
 	return ""
+}
+
+func (x *PutRequest) GetSession() string {
+	if x != nil && x.Session != nil {
+		return *x.Session
+	}
+	return ""
+}
+
+func (x *PutRequest) GetSessionToken() uint64 {
+	if x != nil && x.SessionToken != nil {
+		return *x.SessionToken
+	}
+	return 0
 }
 
 type DeleteRequest struct {
@@ -1547,8 +1615,16 @@ type AcquireLeaseRequest struct {
 	Value          []byte  `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
 	IdempotencyKey *string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3,oneof" json:"idempotency_key,omitempty"`
 	Permit         string  `protobuf:"bytes,7,opt,name=permit,proto3" json:"permit,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// session and session_token name a session, with which the key then ends.
+	Session      *string `protobuf:"bytes,8,opt,name=session,proto3,oneof" json:"session,omitempty"`
+	SessionToken *uint64 `protobuf:"varint,9,opt,name=session_token,json=sessionToken,proto3,oneof" json:"session_token,omitempty"`
+	// permits makes the key a semaphore with up to that many holders. shared takes a read lock instead.
+	Permits uint32 `protobuf:"varint,10,opt,name=permits,proto3" json:"permits,omitempty"`
+	Shared  bool   `protobuf:"varint,11,opt,name=shared,proto3" json:"shared,omitempty"`
+	// is_session opens a session, which RenewLease keeps alive and ReleaseLease closes.
+	IsSession     bool `protobuf:"varint,12,opt,name=is_session,json=isSession,proto3" json:"is_session,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AcquireLeaseRequest) Reset() {
@@ -1628,6 +1704,41 @@ func (x *AcquireLeaseRequest) GetPermit() string {
 		return x.Permit
 	}
 	return ""
+}
+
+func (x *AcquireLeaseRequest) GetSession() string {
+	if x != nil && x.Session != nil {
+		return *x.Session
+	}
+	return ""
+}
+
+func (x *AcquireLeaseRequest) GetSessionToken() uint64 {
+	if x != nil && x.SessionToken != nil {
+		return *x.SessionToken
+	}
+	return 0
+}
+
+func (x *AcquireLeaseRequest) GetPermits() uint32 {
+	if x != nil {
+		return x.Permits
+	}
+	return 0
+}
+
+func (x *AcquireLeaseRequest) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
+}
+
+func (x *AcquireLeaseRequest) GetIsSession() bool {
+	if x != nil {
+		return x.IsSession
+	}
+	return false
 }
 
 type RenewLeaseRequest struct {
@@ -1897,8 +2008,14 @@ type LockRequest struct {
 	// idempotency_key makes a repetition continue the same wait, or return the same lease.
 	// The waiter then stays in the queue for up to ttl_ms after its call has ended.
 	IdempotencyKey *string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3,oneof" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// session and session_token name a session, with which the key then ends.
+	Session      *string `protobuf:"bytes,7,opt,name=session,proto3,oneof" json:"session,omitempty"`
+	SessionToken *uint64 `protobuf:"varint,8,opt,name=session_token,json=sessionToken,proto3,oneof" json:"session_token,omitempty"`
+	// permits makes the key a semaphore with up to that many holders. shared takes a read lock instead.
+	Permits       uint32 `protobuf:"varint,9,opt,name=permits,proto3" json:"permits,omitempty"`
+	Shared        bool   `protobuf:"varint,10,opt,name=shared,proto3" json:"shared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LockRequest) Reset() {
@@ -1971,6 +2088,34 @@ func (x *LockRequest) GetIdempotencyKey() string {
 		return *x.IdempotencyKey
 	}
 	return ""
+}
+
+func (x *LockRequest) GetSession() string {
+	if x != nil && x.Session != nil {
+		return *x.Session
+	}
+	return ""
+}
+
+func (x *LockRequest) GetSessionToken() uint64 {
+	if x != nil && x.SessionToken != nil {
+		return *x.SessionToken
+	}
+	return 0
+}
+
+func (x *LockRequest) GetPermits() uint32 {
+	if x != nil {
+		return x.Permits
+	}
+	return 0
+}
+
+func (x *LockRequest) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
 }
 
 type LeaseInfo struct {
@@ -2094,9 +2239,11 @@ type ListLeasesRequest struct {
 	// holder, if set, selects only that holder's leases.
 	Holder string `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
 	// limit, keys_only and page_token are as in ListRequest.
-	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	KeysOnly      bool   `protobuf:"varint,5,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
-	PageToken     string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	Limit     uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	KeysOnly  bool   `protobuf:"varint,5,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	PageToken string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// sessions_only selects the leases that are sessions. It excludes holder.
+	SessionsOnly  bool `protobuf:"varint,7,opt,name=sessions_only,json=sessionsOnly,proto3" json:"sessions_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2171,6 +2318,13 @@ func (x *ListLeasesRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *ListLeasesRequest) GetSessionsOnly() bool {
+	if x != nil {
+		return x.SessionsOnly
+	}
+	return false
 }
 
 type ListLeasesResponse struct {
@@ -2520,6 +2674,331 @@ func (x *ResetFenceRequest) GetPermit() string {
 	return ""
 }
 
+type TransferLeaseRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Key      string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	KeyBytes []byte                 `protobuf:"bytes,2,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
+	Token    uint64                 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
+	// successor is the holder that must claim the lease within its TTL.
+	Successor      string  `protobuf:"bytes,4,opt,name=successor,proto3" json:"successor,omitempty"`
+	IdempotencyKey *string `protobuf:"bytes,5,opt,name=idempotency_key,json=idempotencyKey,proto3,oneof" json:"idempotency_key,omitempty"`
+	Permit         string  `protobuf:"bytes,6,opt,name=permit,proto3" json:"permit,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *TransferLeaseRequest) Reset() {
+	*x = TransferLeaseRequest{}
+	mi := &file_api_service_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransferLeaseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransferLeaseRequest) ProtoMessage() {}
+
+func (x *TransferLeaseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_service_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransferLeaseRequest.ProtoReflect.Descriptor instead.
+func (*TransferLeaseRequest) Descriptor() ([]byte, []int) {
+	return file_api_service_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *TransferLeaseRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *TransferLeaseRequest) GetKeyBytes() []byte {
+	if x != nil {
+		return x.KeyBytes
+	}
+	return nil
+}
+
+func (x *TransferLeaseRequest) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *TransferLeaseRequest) GetSuccessor() string {
+	if x != nil {
+		return x.Successor
+	}
+	return ""
+}
+
+func (x *TransferLeaseRequest) GetIdempotencyKey() string {
+	if x != nil && x.IdempotencyKey != nil {
+		return *x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *TransferLeaseRequest) GetPermit() string {
+	if x != nil {
+		return x.Permit
+	}
+	return ""
+}
+
+type ClaimLeaseRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Key      string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	KeyBytes []byte                 `protobuf:"bytes,2,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
+	Holder   string                 `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	// ttl_ms is that of the transferred lease by default.
+	TtlMs          uint32  `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	IdempotencyKey *string `protobuf:"bytes,5,opt,name=idempotency_key,json=idempotencyKey,proto3,oneof" json:"idempotency_key,omitempty"`
+	Permit         string  `protobuf:"bytes,6,opt,name=permit,proto3" json:"permit,omitempty"`
+	// session and session_token name a session, with which the key then ends.
+	Session       *string `protobuf:"bytes,7,opt,name=session,proto3,oneof" json:"session,omitempty"`
+	SessionToken  *uint64 `protobuf:"varint,8,opt,name=session_token,json=sessionToken,proto3,oneof" json:"session_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimLeaseRequest) Reset() {
+	*x = ClaimLeaseRequest{}
+	mi := &file_api_service_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimLeaseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimLeaseRequest) ProtoMessage() {}
+
+func (x *ClaimLeaseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_service_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimLeaseRequest.ProtoReflect.Descriptor instead.
+func (*ClaimLeaseRequest) Descriptor() ([]byte, []int) {
+	return file_api_service_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ClaimLeaseRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ClaimLeaseRequest) GetKeyBytes() []byte {
+	if x != nil {
+		return x.KeyBytes
+	}
+	return nil
+}
+
+func (x *ClaimLeaseRequest) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *ClaimLeaseRequest) GetTtlMs() uint32 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *ClaimLeaseRequest) GetIdempotencyKey() string {
+	if x != nil && x.IdempotencyKey != nil {
+		return *x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *ClaimLeaseRequest) GetPermit() string {
+	if x != nil {
+		return x.Permit
+	}
+	return ""
+}
+
+func (x *ClaimLeaseRequest) GetSession() string {
+	if x != nil && x.Session != nil {
+		return *x.Session
+	}
+	return ""
+}
+
+func (x *ClaimLeaseRequest) GetSessionToken() uint64 {
+	if x != nil && x.SessionToken != nil {
+		return *x.SessionToken
+	}
+	return 0
+}
+
+type ListAttachedRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
+	// The other fields are as in ListRequest.
+	Prefix        string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	PrefixBytes   []byte `protobuf:"bytes,3,opt,name=prefix_bytes,json=prefixBytes,proto3" json:"prefix_bytes,omitempty"`
+	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	KeysOnly      bool   `protobuf:"varint,5,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	PageToken     string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAttachedRequest) Reset() {
+	*x = ListAttachedRequest{}
+	mi := &file_api_service_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAttachedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAttachedRequest) ProtoMessage() {}
+
+func (x *ListAttachedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_service_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAttachedRequest.ProtoReflect.Descriptor instead.
+func (*ListAttachedRequest) Descriptor() ([]byte, []int) {
+	return file_api_service_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ListAttachedRequest) GetSession() string {
+	if x != nil {
+		return x.Session
+	}
+	return ""
+}
+
+func (x *ListAttachedRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListAttachedRequest) GetPrefixBytes() []byte {
+	if x != nil {
+		return x.PrefixBytes
+	}
+	return nil
+}
+
+func (x *ListAttachedRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListAttachedRequest) GetKeysOnly() bool {
+	if x != nil {
+		return x.KeysOnly
+	}
+	return false
+}
+
+func (x *ListAttachedRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListAttachedResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Entries []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// next_page_token is empty on the last page, which can have no entries.
+	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAttachedResponse) Reset() {
+	*x = ListAttachedResponse{}
+	mi := &file_api_service_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAttachedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAttachedResponse) ProtoMessage() {}
+
+func (x *ListAttachedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_service_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAttachedResponse.ProtoReflect.Descriptor instead.
+func (*ListAttachedResponse) Descriptor() ([]byte, []int) {
+	return file_api_service_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *ListAttachedResponse) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *ListAttachedResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
 // Condition tests one key. Exactly one of version, absent, token and fence is set.
 type CommitRequest_Condition struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2537,7 +3016,7 @@ type CommitRequest_Condition struct {
 
 func (x *CommitRequest_Condition) Reset() {
 	*x = CommitRequest_Condition{}
-	mi := &file_api_service_proto_msgTypes[34]
+	mi := &file_api_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +3028,7 @@ func (x *CommitRequest_Condition) String() string {
 func (*CommitRequest_Condition) ProtoMessage() {}
 
 func (x *CommitRequest_Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[34]
+	mi := &file_api_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +3098,7 @@ type CommitRequest_Fence struct {
 
 func (x *CommitRequest_Fence) Reset() {
 	*x = CommitRequest_Fence{}
-	mi := &file_api_service_proto_msgTypes[35]
+	mi := &file_api_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +3110,7 @@ func (x *CommitRequest_Fence) String() string {
 func (*CommitRequest_Fence) ProtoMessage() {}
 
 func (x *CommitRequest_Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[35]
+	mi := &file_api_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2678,7 +3157,7 @@ type CommitRequest_Key struct {
 
 func (x *CommitRequest_Key) Reset() {
 	*x = CommitRequest_Key{}
-	mi := &file_api_service_proto_msgTypes[36]
+	mi := &file_api_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +3169,7 @@ func (x *CommitRequest_Key) String() string {
 func (*CommitRequest_Key) ProtoMessage() {}
 
 func (x *CommitRequest_Key) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[36]
+	mi := &file_api_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2721,17 +3200,20 @@ func (x *CommitRequest_Key) GetKeyBytes() []byte {
 }
 
 type CommitRequest_Write struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	KeyBytes      []byte                 `protobuf:"bytes,2,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
-	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Key      string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	KeyBytes []byte                 `protobuf:"bytes,2,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
+	Value    []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	// session and session_token name a session, with which the key then ends.
+	Session       *string `protobuf:"bytes,4,opt,name=session,proto3,oneof" json:"session,omitempty"`
+	SessionToken  *uint64 `protobuf:"varint,5,opt,name=session_token,json=sessionToken,proto3,oneof" json:"session_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitRequest_Write) Reset() {
 	*x = CommitRequest_Write{}
-	mi := &file_api_service_proto_msgTypes[37]
+	mi := &file_api_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +3225,7 @@ func (x *CommitRequest_Write) String() string {
 func (*CommitRequest_Write) ProtoMessage() {}
 
 func (x *CommitRequest_Write) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[37]
+	mi := &file_api_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2780,6 +3262,183 @@ func (x *CommitRequest_Write) GetValue() []byte {
 	return nil
 }
 
+func (x *CommitRequest_Write) GetSession() string {
+	if x != nil && x.Session != nil {
+		return *x.Session
+	}
+	return ""
+}
+
+func (x *CommitRequest_Write) GetSessionToken() uint64 {
+	if x != nil && x.SessionToken != nil {
+		return *x.SessionToken
+	}
+	return 0
+}
+
+// Acquire needs a free key. Its result has the token and valid_ms.
+type CommitRequest_Acquire struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Key      string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	KeyBytes []byte                 `protobuf:"bytes,2,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
+	Holder   string                 `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	TtlMs    uint32                 `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	Value    []byte                 `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
+	// session and session_token name a session, with which the key then ends.
+	Session       *string `protobuf:"bytes,6,opt,name=session,proto3,oneof" json:"session,omitempty"`
+	SessionToken  *uint64 `protobuf:"varint,7,opt,name=session_token,json=sessionToken,proto3,oneof" json:"session_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitRequest_Acquire) Reset() {
+	*x = CommitRequest_Acquire{}
+	mi := &file_api_service_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitRequest_Acquire) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitRequest_Acquire) ProtoMessage() {}
+
+func (x *CommitRequest_Acquire) ProtoReflect() protoreflect.Message {
+	mi := &file_api_service_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitRequest_Acquire.ProtoReflect.Descriptor instead.
+func (*CommitRequest_Acquire) Descriptor() ([]byte, []int) {
+	return file_api_service_proto_rawDescGZIP(), []int{10, 4}
+}
+
+func (x *CommitRequest_Acquire) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *CommitRequest_Acquire) GetKeyBytes() []byte {
+	if x != nil {
+		return x.KeyBytes
+	}
+	return nil
+}
+
+func (x *CommitRequest_Acquire) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *CommitRequest_Acquire) GetTtlMs() uint32 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *CommitRequest_Acquire) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *CommitRequest_Acquire) GetSession() string {
+	if x != nil && x.Session != nil {
+		return *x.Session
+	}
+	return ""
+}
+
+func (x *CommitRequest_Acquire) GetSessionToken() uint64 {
+	if x != nil && x.SessionToken != nil {
+		return *x.SessionToken
+	}
+	return 0
+}
+
+// Release ends the lease with token, or transfers it if successor is set.
+type CommitRequest_Release struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	KeyBytes      []byte                 `protobuf:"bytes,2,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
+	Token         uint64                 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
+	Successor     *string                `protobuf:"bytes,4,opt,name=successor,proto3,oneof" json:"successor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitRequest_Release) Reset() {
+	*x = CommitRequest_Release{}
+	mi := &file_api_service_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitRequest_Release) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitRequest_Release) ProtoMessage() {}
+
+func (x *CommitRequest_Release) ProtoReflect() protoreflect.Message {
+	mi := &file_api_service_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitRequest_Release.ProtoReflect.Descriptor instead.
+func (*CommitRequest_Release) Descriptor() ([]byte, []int) {
+	return file_api_service_proto_rawDescGZIP(), []int{10, 5}
+}
+
+func (x *CommitRequest_Release) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *CommitRequest_Release) GetKeyBytes() []byte {
+	if x != nil {
+		return x.KeyBytes
+	}
+	return nil
+}
+
+func (x *CommitRequest_Release) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *CommitRequest_Release) GetSuccessor() string {
+	if x != nil && x.Successor != nil {
+		return *x.Successor
+	}
+	return ""
+}
+
 // Operation sets exactly one field. A write of a lease's key needs a condition on its token.
 type CommitRequest_Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2788,6 +3447,8 @@ type CommitRequest_Operation struct {
 	//	*CommitRequest_Operation_Get
 	//	*CommitRequest_Operation_Put
 	//	*CommitRequest_Operation_Delete
+	//	*CommitRequest_Operation_Acquire
+	//	*CommitRequest_Operation_Release
 	Kind          isCommitRequest_Operation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2795,7 +3456,7 @@ type CommitRequest_Operation struct {
 
 func (x *CommitRequest_Operation) Reset() {
 	*x = CommitRequest_Operation{}
-	mi := &file_api_service_proto_msgTypes[38]
+	mi := &file_api_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2807,7 +3468,7 @@ func (x *CommitRequest_Operation) String() string {
 func (*CommitRequest_Operation) ProtoMessage() {}
 
 func (x *CommitRequest_Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[38]
+	mi := &file_api_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2820,7 +3481,7 @@ func (x *CommitRequest_Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Operation.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Operation) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{10, 4}
+	return file_api_service_proto_rawDescGZIP(), []int{10, 6}
 }
 
 func (x *CommitRequest_Operation) GetKind() isCommitRequest_Operation_Kind {
@@ -2857,6 +3518,24 @@ func (x *CommitRequest_Operation) GetDelete() *CommitRequest_Key {
 	return nil
 }
 
+func (x *CommitRequest_Operation) GetAcquire() *CommitRequest_Acquire {
+	if x != nil {
+		if x, ok := x.Kind.(*CommitRequest_Operation_Acquire); ok {
+			return x.Acquire
+		}
+	}
+	return nil
+}
+
+func (x *CommitRequest_Operation) GetRelease() *CommitRequest_Release {
+	if x != nil {
+		if x, ok := x.Kind.(*CommitRequest_Operation_Release); ok {
+			return x.Release
+		}
+	}
+	return nil
+}
+
 type isCommitRequest_Operation_Kind interface {
 	isCommitRequest_Operation_Kind()
 }
@@ -2873,11 +3552,23 @@ type CommitRequest_Operation_Delete struct {
 	Delete *CommitRequest_Key `protobuf:"bytes,3,opt,name=delete,proto3,oneof"`
 }
 
+type CommitRequest_Operation_Acquire struct {
+	Acquire *CommitRequest_Acquire `protobuf:"bytes,4,opt,name=acquire,proto3,oneof"`
+}
+
+type CommitRequest_Operation_Release struct {
+	Release *CommitRequest_Release `protobuf:"bytes,5,opt,name=release,proto3,oneof"`
+}
+
 func (*CommitRequest_Operation_Get) isCommitRequest_Operation_Kind() {}
 
 func (*CommitRequest_Operation_Put) isCommitRequest_Operation_Kind() {}
 
 func (*CommitRequest_Operation_Delete) isCommitRequest_Operation_Kind() {}
+
+func (*CommitRequest_Operation_Acquire) isCommitRequest_Operation_Kind() {}
+
+func (*CommitRequest_Operation_Release) isCommitRequest_Operation_Kind() {}
 
 type WatchResponse_Change struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2892,7 +3583,7 @@ type WatchResponse_Change struct {
 
 func (x *WatchResponse_Change) Reset() {
 	*x = WatchResponse_Change{}
-	mi := &file_api_service_proto_msgTypes[39]
+	mi := &file_api_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +3595,7 @@ func (x *WatchResponse_Change) String() string {
 func (*WatchResponse_Change) ProtoMessage() {}
 
 func (x *WatchResponse_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[39]
+	mi := &file_api_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2952,7 +3643,7 @@ type BatchResponse_Result struct {
 
 func (x *BatchResponse_Result) Reset() {
 	*x = BatchResponse_Result{}
-	mi := &file_api_service_proto_msgTypes[40]
+	mi := &file_api_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3655,7 @@ func (x *BatchResponse_Result) String() string {
 func (*BatchResponse_Result) ProtoMessage() {}
 
 func (x *BatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[40]
+	mi := &file_api_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3007,7 +3698,7 @@ type PipelineRequest_Call struct {
 
 func (x *PipelineRequest_Call) Reset() {
 	*x = PipelineRequest_Call{}
-	mi := &file_api_service_proto_msgTypes[41]
+	mi := &file_api_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3019,7 +3710,7 @@ func (x *PipelineRequest_Call) String() string {
 func (*PipelineRequest_Call) ProtoMessage() {}
 
 func (x *PipelineRequest_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[41]
+	mi := &file_api_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3070,7 +3761,7 @@ type PipelineResponse_Result struct {
 
 func (x *PipelineResponse_Result) Reset() {
 	*x = PipelineResponse_Result{}
-	mi := &file_api_service_proto_msgTypes[42]
+	mi := &file_api_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3082,7 +3773,7 @@ func (x *PipelineResponse_Result) String() string {
 func (*PipelineResponse_Result) ProtoMessage() {}
 
 func (x *PipelineResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[42]
+	mi := &file_api_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3822,7 @@ var File_api_service_proto protoreflect.FileDescriptor
 const file_api_service_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/service.proto\x12\n" +
-	"epochkv.v1\x1a\x12api/protocol.proto\"\xf4\x01\n" +
+	"epochkv.v1\x1a\x12api/protocol.proto\"\xa1\x03\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12\x14\n" +
@@ -3143,7 +3834,15 @@ const file_api_service_proto_rawDesc = "" +
 	"\bvalid_ms\x18\b \x01(\rR\avalidMs\x12\x14\n" +
 	"\x05epoch\x18\t \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06permit\x18\n" +
-	" \x01(\tR\x06permit\"\x80\x04\n" +
+	" \x01(\tR\x06permit\x12\x18\n" +
+	"\asession\x18\v \x01(\tR\asession\x12\x18\n" +
+	"\apermits\x18\f \x01(\rR\apermits\x12\x16\n" +
+	"\x06shared\x18\r \x01(\bR\x06shared\x12!\n" +
+	"\fholder_count\x18\x0e \x01(\rR\vholderCount\x12\x1d\n" +
+	"\n" +
+	"is_session\x18\x0f \x01(\bR\tisSession\x12\x1d\n" +
+	"\n" +
+	"is_offered\x18\x10 \x01(\bR\tisOffered\"\x80\x04\n" +
 	"\aFailure\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.epochkv.v1.Failure.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -3192,7 +3891,7 @@ const file_api_service_proto_rawDesc = "" +
 	"\n" +
 	"is_applied\x18\x01 \x01(\bR\tisApplied\"0\n" +
 	"\vSeenVersion\x12!\n" +
-	"\fseen_version\x18\x01 \x01(\x04R\vseenVersion\"\xa0\x02\n" +
+	"\fseen_version\x18\x01 \x01(\x04R\vseenVersion\"\x87\x03\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
@@ -3203,10 +3902,16 @@ const file_api_service_proto_rawDesc = "" +
 	"\tif_absent\x18\x05 \x01(\bR\bifAbsent\x12\x19\n" +
 	"\x05token\x18\x06 \x01(\x04H\x01R\x05token\x88\x01\x01\x12,\n" +
 	"\x0fidempotency_key\x18\a \x01(\tH\x02R\x0eidempotencyKey\x88\x01\x01\x12\x16\n" +
-	"\x06permit\x18\b \x01(\tR\x06permitB\r\n" +
+	"\x06permit\x18\b \x01(\tR\x06permit\x12\x1d\n" +
+	"\asession\x18\t \x01(\tH\x03R\asession\x88\x01\x01\x12(\n" +
+	"\rsession_token\x18\n" +
+	" \x01(\x04H\x04R\fsessionToken\x88\x01\x01B\r\n" +
 	"\v_if_versionB\b\n" +
 	"\x06_tokenB\x12\n" +
-	"\x10_idempotency_key\"\xf0\x01\n" +
+	"\x10_idempotency_keyB\n" +
+	"\n" +
+	"\b_sessionB\x10\n" +
+	"\x0e_session_token\"\xf0\x01\n" +
 	"\rDeleteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12\"\n" +
@@ -3217,7 +3922,7 @@ const file_api_service_proto_rawDesc = "" +
 	"\x06permit\x18\x06 \x01(\tR\x06permitB\r\n" +
 	"\v_if_versionB\b\n" +
 	"\x06_tokenB\x12\n" +
-	"\x10_idempotency_key\"\xee\x06\n" +
+	"\x10_idempotency_key\"\xbc\v\n" +
 	"\rCommitRequest\x12C\n" +
 	"\n" +
 	"conditions\x18\x01 \x03(\v2#.epochkv.v1.CommitRequest.ConditionR\n" +
@@ -3243,15 +3948,40 @@ const file_api_service_proto_rawDesc = "" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x1a4\n" +
 	"\x03Key\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
-	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x1aL\n" +
+	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x1a\xb3\x01\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\x1a\xb4\x01\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1d\n" +
+	"\asession\x18\x04 \x01(\tH\x00R\asession\x88\x01\x01\x12(\n" +
+	"\rsession_token\x18\x05 \x01(\x04H\x01R\fsessionToken\x88\x01\x01B\n" +
+	"\n" +
+	"\b_sessionB\x10\n" +
+	"\x0e_session_token\x1a\xe4\x01\n" +
+	"\aAcquire\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
+	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12\x16\n" +
+	"\x06holder\x18\x03 \x01(\tR\x06holder\x12\x15\n" +
+	"\x06ttl_ms\x18\x04 \x01(\rR\x05ttlMs\x12\x14\n" +
+	"\x05value\x18\x05 \x01(\fR\x05value\x12\x1d\n" +
+	"\asession\x18\x06 \x01(\tH\x00R\asession\x88\x01\x01\x12(\n" +
+	"\rsession_token\x18\a \x01(\x04H\x01R\fsessionToken\x88\x01\x01B\n" +
+	"\n" +
+	"\b_sessionB\x10\n" +
+	"\x0e_session_token\x1a\x7f\n" +
+	"\aRelease\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
+	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\x04R\x05token\x12!\n" +
+	"\tsuccessor\x18\x04 \x01(\tH\x00R\tsuccessor\x88\x01\x01B\f\n" +
+	"\n" +
+	"_successor\x1a\xb2\x02\n" +
 	"\tOperation\x121\n" +
 	"\x03get\x18\x01 \x01(\v2\x1d.epochkv.v1.CommitRequest.KeyH\x00R\x03get\x123\n" +
 	"\x03put\x18\x02 \x01(\v2\x1f.epochkv.v1.CommitRequest.WriteH\x00R\x03put\x127\n" +
-	"\x06delete\x18\x03 \x01(\v2\x1d.epochkv.v1.CommitRequest.KeyH\x00R\x06deleteB\x06\n" +
+	"\x06delete\x18\x03 \x01(\v2\x1d.epochkv.v1.CommitRequest.KeyH\x00R\x06delete\x12=\n" +
+	"\aacquire\x18\x04 \x01(\v2!.epochkv.v1.CommitRequest.AcquireH\x00R\aacquire\x12=\n" +
+	"\arelease\x18\x05 \x01(\v2!.epochkv.v1.CommitRequest.ReleaseH\x00R\areleaseB\x06\n" +
 	"\x04kindB\x12\n" +
 	"\x10_idempotency_key\"\x85\x01\n" +
 	"\x0eCommitResponse\x12\x18\n" +
@@ -3307,7 +4037,7 @@ const file_api_service_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.epochkv.v1.EntryR\x05entry\x12)\n" +
 	"\x05error\x18\x03 \x01(\v2\x13.epochkv.v1.FailureR\x05error\x12$\n" +
-	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"\xe3\x01\n" +
+	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"\x9b\x03\n" +
 	"\x13AcquireLeaseRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12\x16\n" +
@@ -3315,8 +4045,18 @@ const file_api_service_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x04 \x01(\rR\x05ttlMs\x12\x14\n" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12,\n" +
 	"\x0fidempotency_key\x18\x06 \x01(\tH\x00R\x0eidempotencyKey\x88\x01\x01\x12\x16\n" +
-	"\x06permit\x18\a \x01(\tR\x06permitB\x12\n" +
-	"\x10_idempotency_key\"\x8a\x02\n" +
+	"\x06permit\x18\a \x01(\tR\x06permit\x12\x1d\n" +
+	"\asession\x18\b \x01(\tH\x01R\asession\x88\x01\x01\x12(\n" +
+	"\rsession_token\x18\t \x01(\x04H\x02R\fsessionToken\x88\x01\x01\x12\x18\n" +
+	"\apermits\x18\n" +
+	" \x01(\rR\apermits\x12\x16\n" +
+	"\x06shared\x18\v \x01(\bR\x06shared\x12\x1d\n" +
+	"\n" +
+	"is_session\x18\f \x01(\bR\tisSessionB\x12\n" +
+	"\x10_idempotency_keyB\n" +
+	"\n" +
+	"\b_sessionB\x10\n" +
+	"\x0e_session_token\"\x8a\x02\n" +
 	"\x11RenewLeaseRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12\x14\n" +
@@ -3344,15 +4084,23 @@ const file_api_service_proto_rawDesc = "" +
 	"\x05token\x18\x05 \x01(\x04H\x01R\x05token\x88\x01\x01\x12\x1c\n" +
 	"\timmediate\x18\x06 \x01(\bR\timmediateB\x12\n" +
 	"\x10_idempotency_keyB\b\n" +
-	"\x06_token\"\xc3\x01\n" +
+	"\x06_token\"\xdc\x02\n" +
 	"\vLockRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\tR\x06holder\x12\x15\n" +
 	"\x06ttl_ms\x18\x04 \x01(\rR\x05ttlMs\x12\x14\n" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12,\n" +
-	"\x0fidempotency_key\x18\x06 \x01(\tH\x00R\x0eidempotencyKey\x88\x01\x01B\x12\n" +
-	"\x10_idempotency_key\"\xe7\x01\n" +
+	"\x0fidempotency_key\x18\x06 \x01(\tH\x00R\x0eidempotencyKey\x88\x01\x01\x12\x1d\n" +
+	"\asession\x18\a \x01(\tH\x01R\asession\x88\x01\x01\x12(\n" +
+	"\rsession_token\x18\b \x01(\x04H\x02R\fsessionToken\x88\x01\x01\x12\x18\n" +
+	"\apermits\x18\t \x01(\rR\apermits\x12\x16\n" +
+	"\x06shared\x18\n" +
+	" \x01(\bR\x06sharedB\x12\n" +
+	"\x10_idempotency_keyB\n" +
+	"\n" +
+	"\b_sessionB\x10\n" +
+	"\x0e_session_token\"\xe7\x01\n" +
 	"\tLeaseInfo\x12'\n" +
 	"\x05entry\x18\x01 \x01(\v2\x11.epochkv.v1.EntryR\x05entry\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.epochkv.v1.LeaseInfo.StateR\x05state\x12,\n" +
@@ -3366,7 +4114,7 @@ const file_api_service_proto_rawDesc = "" +
 	"\fLeaseHistory\x12-\n" +
 	"\x06leases\x18\x01 \x03(\v2\x15.epochkv.v1.LeaseInfoR\x06leases\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
-	"isComplete\"\xb8\x01\n" +
+	"isComplete\"\xdd\x01\n" +
 	"\x11ListLeasesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12!\n" +
 	"\fprefix_bytes\x18\x02 \x01(\fR\vprefixBytes\x12\x16\n" +
@@ -3374,7 +4122,8 @@ const file_api_service_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1b\n" +
 	"\tkeys_only\x18\x05 \x01(\bR\bkeysOnly\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x06 \x01(\tR\tpageToken\"k\n" +
+	"page_token\x18\x06 \x01(\tR\tpageToken\x12#\n" +
+	"\rsessions_only\x18\a \x01(\bR\fsessionsOnly\"k\n" +
 	"\x12ListLeasesResponse\x12-\n" +
 	"\x06leases\x18\x01 \x03(\v2\x15.epochkv.v1.LeaseInfoR\x06leases\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xb5\x01\n" +
@@ -3402,7 +4151,39 @@ const file_api_service_proto_rawDesc = "" +
 	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12,\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\tH\x00R\x0eidempotencyKey\x88\x01\x01\x12\x16\n" +
 	"\x06permit\x18\x04 \x01(\tR\x06permitB\x12\n" +
-	"\x10_idempotency_key2\x8c\r\n" +
+	"\x10_idempotency_key\"\xd3\x01\n" +
+	"\x14TransferLeaseRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
+	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\x04R\x05token\x12\x1c\n" +
+	"\tsuccessor\x18\x04 \x01(\tR\tsuccessor\x12,\n" +
+	"\x0fidempotency_key\x18\x05 \x01(\tH\x00R\x0eidempotencyKey\x88\x01\x01\x12\x16\n" +
+	"\x06permit\x18\x06 \x01(\tR\x06permitB\x12\n" +
+	"\x10_idempotency_key\"\xb2\x02\n" +
+	"\x11ClaimLeaseRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
+	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12\x16\n" +
+	"\x06holder\x18\x03 \x01(\tR\x06holder\x12\x15\n" +
+	"\x06ttl_ms\x18\x04 \x01(\rR\x05ttlMs\x12,\n" +
+	"\x0fidempotency_key\x18\x05 \x01(\tH\x00R\x0eidempotencyKey\x88\x01\x01\x12\x16\n" +
+	"\x06permit\x18\x06 \x01(\tR\x06permit\x12\x1d\n" +
+	"\asession\x18\a \x01(\tH\x01R\asession\x88\x01\x01\x12(\n" +
+	"\rsession_token\x18\b \x01(\x04H\x02R\fsessionToken\x88\x01\x01B\x12\n" +
+	"\x10_idempotency_keyB\n" +
+	"\n" +
+	"\b_sessionB\x10\n" +
+	"\x0e_session_token\"\xbc\x01\n" +
+	"\x13ListAttachedRequest\x12\x18\n" +
+	"\asession\x18\x01 \x01(\tR\asession\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12!\n" +
+	"\fprefix_bytes\x18\x03 \x01(\fR\vprefixBytes\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1b\n" +
+	"\tkeys_only\x18\x05 \x01(\bR\bkeysOnly\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x06 \x01(\tR\tpageToken\"k\n" +
+	"\x14ListAttachedResponse\x12+\n" +
+	"\aentries\x18\x01 \x03(\v2\x11.epochkv.v1.EntryR\aentries\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken2\xea\x0e\n" +
 	"\x05Store\x125\n" +
 	"\x03Get\x12\x16.epochkv.v1.GetRequest\x1a\x11.epochkv.v1.Entry\"\x03\x90\x02\x01\x120\n" +
 	"\x03Put\x12\x16.epochkv.v1.PutRequest\x1a\x11.epochkv.v1.Entry\x126\n" +
@@ -3423,7 +4204,11 @@ const file_api_service_proto_rawDesc = "" +
 	"\n" +
 	"BatchRenew\x12\x1d.epochkv.v1.BatchRenewRequest\x1a\x19.epochkv.v1.BatchResponse\x12I\n" +
 	"\bPipeline\x12\x1b.epochkv.v1.PipelineRequest\x1a\x1c.epochkv.v1.PipelineResponse(\x010\x01\x12B\n" +
-	"\fReleaseLease\x12\x1f.epochkv.v1.ReleaseLeaseRequest\x1a\x11.epochkv.v1.Entry\x12@\n" +
+	"\fReleaseLease\x12\x1f.epochkv.v1.ReleaseLeaseRequest\x1a\x11.epochkv.v1.Entry\x12D\n" +
+	"\rTransferLease\x12 .epochkv.v1.TransferLeaseRequest\x1a\x11.epochkv.v1.Entry\x12>\n" +
+	"\n" +
+	"ClaimLease\x12\x1d.epochkv.v1.ClaimLeaseRequest\x1a\x11.epochkv.v1.Entry\x12V\n" +
+	"\fListAttached\x12\x1f.epochkv.v1.ListAttachedRequest\x1a .epochkv.v1.ListAttachedResponse\"\x03\x90\x02\x01\x12@\n" +
 	"\vRevokeLease\x12\x1e.epochkv.v1.RevokeLeaseRequest\x1a\x11.epochkv.v1.Entry\x12I\n" +
 	"\fRevokeLeases\x12\x1f.epochkv.v1.RevokeLeasesRequest\x1a\x18.epochkv.v1.BulkResponse\x12>\n" +
 	"\bGetLease\x12\x16.epochkv.v1.GetRequest\x1a\x15.epochkv.v1.LeaseInfo\"\x03\x90\x02\x01\x12P\n" +
@@ -3447,7 +4232,7 @@ func file_api_service_proto_rawDescGZIP() []byte {
 }
 
 var file_api_service_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_service_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_api_service_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_api_service_proto_goTypes = []any{
 	(Failure_Reason)(0),             // 0: epochkv.v1.Failure.Reason
 	(LeaseInfo_State)(0),            // 1: epochkv.v1.LeaseInfo.State
@@ -3485,103 +4270,118 @@ var file_api_service_proto_goTypes = []any{
 	(*RevokeLeasesRequest)(nil),     // 33: epochkv.v1.RevokeLeasesRequest
 	(*BulkResponse)(nil),            // 34: epochkv.v1.BulkResponse
 	(*ResetFenceRequest)(nil),       // 35: epochkv.v1.ResetFenceRequest
-	(*CommitRequest_Condition)(nil), // 36: epochkv.v1.CommitRequest.Condition
-	(*CommitRequest_Fence)(nil),     // 37: epochkv.v1.CommitRequest.Fence
-	(*CommitRequest_Key)(nil),       // 38: epochkv.v1.CommitRequest.Key
-	(*CommitRequest_Write)(nil),     // 39: epochkv.v1.CommitRequest.Write
-	(*CommitRequest_Operation)(nil), // 40: epochkv.v1.CommitRequest.Operation
-	(*WatchResponse_Change)(nil),    // 41: epochkv.v1.WatchResponse.Change
-	(*BatchResponse_Result)(nil),    // 42: epochkv.v1.BatchResponse.Result
-	(*PipelineRequest_Call)(nil),    // 43: epochkv.v1.PipelineRequest.Call
-	(*PipelineResponse_Result)(nil), // 44: epochkv.v1.PipelineResponse.Result
-	(*LeaseTimes)(nil),              // 45: epochkv.v1.LeaseTimes
-	(EventType)(0),                  // 46: epochkv.v1.EventType
+	(*TransferLeaseRequest)(nil),    // 36: epochkv.v1.TransferLeaseRequest
+	(*ClaimLeaseRequest)(nil),       // 37: epochkv.v1.ClaimLeaseRequest
+	(*ListAttachedRequest)(nil),     // 38: epochkv.v1.ListAttachedRequest
+	(*ListAttachedResponse)(nil),    // 39: epochkv.v1.ListAttachedResponse
+	(*CommitRequest_Condition)(nil), // 40: epochkv.v1.CommitRequest.Condition
+	(*CommitRequest_Fence)(nil),     // 41: epochkv.v1.CommitRequest.Fence
+	(*CommitRequest_Key)(nil),       // 42: epochkv.v1.CommitRequest.Key
+	(*CommitRequest_Write)(nil),     // 43: epochkv.v1.CommitRequest.Write
+	(*CommitRequest_Acquire)(nil),   // 44: epochkv.v1.CommitRequest.Acquire
+	(*CommitRequest_Release)(nil),   // 45: epochkv.v1.CommitRequest.Release
+	(*CommitRequest_Operation)(nil), // 46: epochkv.v1.CommitRequest.Operation
+	(*WatchResponse_Change)(nil),    // 47: epochkv.v1.WatchResponse.Change
+	(*BatchResponse_Result)(nil),    // 48: epochkv.v1.BatchResponse.Result
+	(*PipelineRequest_Call)(nil),    // 49: epochkv.v1.PipelineRequest.Call
+	(*PipelineResponse_Result)(nil), // 50: epochkv.v1.PipelineResponse.Result
+	(*LeaseTimes)(nil),              // 51: epochkv.v1.LeaseTimes
+	(EventType)(0),                  // 52: epochkv.v1.EventType
 }
 var file_api_service_proto_depIdxs = []int32{
 	0,  // 0: epochkv.v1.Failure.reason:type_name -> epochkv.v1.Failure.Reason
 	2,  // 1: epochkv.v1.Failure.current:type_name -> epochkv.v1.Entry
-	36, // 2: epochkv.v1.CommitRequest.conditions:type_name -> epochkv.v1.CommitRequest.Condition
-	40, // 3: epochkv.v1.CommitRequest.operations:type_name -> epochkv.v1.CommitRequest.Operation
+	40, // 2: epochkv.v1.CommitRequest.conditions:type_name -> epochkv.v1.CommitRequest.Condition
+	46, // 3: epochkv.v1.CommitRequest.operations:type_name -> epochkv.v1.CommitRequest.Operation
 	2,  // 4: epochkv.v1.CommitResponse.results:type_name -> epochkv.v1.Entry
 	2,  // 5: epochkv.v1.ListResponse.entries:type_name -> epochkv.v1.Entry
-	41, // 6: epochkv.v1.WatchResponse.events:type_name -> epochkv.v1.WatchResponse.Change
+	47, // 6: epochkv.v1.WatchResponse.events:type_name -> epochkv.v1.WatchResponse.Change
 	4,  // 7: epochkv.v1.BatchGetRequest.requests:type_name -> epochkv.v1.GetRequest
 	24, // 8: epochkv.v1.BatchRenewRequest.requests:type_name -> epochkv.v1.RenewLeaseRequest
-	42, // 9: epochkv.v1.BatchResponse.results:type_name -> epochkv.v1.BatchResponse.Result
-	43, // 10: epochkv.v1.PipelineRequest.requests:type_name -> epochkv.v1.PipelineRequest.Call
-	44, // 11: epochkv.v1.PipelineResponse.results:type_name -> epochkv.v1.PipelineResponse.Result
+	48, // 9: epochkv.v1.BatchResponse.results:type_name -> epochkv.v1.BatchResponse.Result
+	49, // 10: epochkv.v1.PipelineRequest.requests:type_name -> epochkv.v1.PipelineRequest.Call
+	50, // 11: epochkv.v1.PipelineResponse.results:type_name -> epochkv.v1.PipelineResponse.Result
 	2,  // 12: epochkv.v1.LeaseInfo.entry:type_name -> epochkv.v1.Entry
 	1,  // 13: epochkv.v1.LeaseInfo.state:type_name -> epochkv.v1.LeaseInfo.State
-	45, // 14: epochkv.v1.LeaseInfo.times:type_name -> epochkv.v1.LeaseTimes
+	51, // 14: epochkv.v1.LeaseInfo.times:type_name -> epochkv.v1.LeaseTimes
 	28, // 15: epochkv.v1.LeaseHistory.leases:type_name -> epochkv.v1.LeaseInfo
 	28, // 16: epochkv.v1.ListLeasesResponse.leases:type_name -> epochkv.v1.LeaseInfo
-	37, // 17: epochkv.v1.CommitRequest.Condition.fence:type_name -> epochkv.v1.CommitRequest.Fence
-	38, // 18: epochkv.v1.CommitRequest.Operation.get:type_name -> epochkv.v1.CommitRequest.Key
-	39, // 19: epochkv.v1.CommitRequest.Operation.put:type_name -> epochkv.v1.CommitRequest.Write
-	38, // 20: epochkv.v1.CommitRequest.Operation.delete:type_name -> epochkv.v1.CommitRequest.Key
-	46, // 21: epochkv.v1.WatchResponse.Change.type:type_name -> epochkv.v1.EventType
-	2,  // 22: epochkv.v1.WatchResponse.Change.entry:type_name -> epochkv.v1.Entry
-	2,  // 23: epochkv.v1.BatchResponse.Result.entry:type_name -> epochkv.v1.Entry
-	3,  // 24: epochkv.v1.BatchResponse.Result.error:type_name -> epochkv.v1.Failure
-	4,  // 25: epochkv.v1.PipelineRequest.Call.get:type_name -> epochkv.v1.GetRequest
-	24, // 26: epochkv.v1.PipelineRequest.Call.renew:type_name -> epochkv.v1.RenewLeaseRequest
-	2,  // 27: epochkv.v1.PipelineResponse.Result.entry:type_name -> epochkv.v1.Entry
-	3,  // 28: epochkv.v1.PipelineResponse.Result.error:type_name -> epochkv.v1.Failure
-	4,  // 29: epochkv.v1.Store.Get:input_type -> epochkv.v1.GetRequest
-	10, // 30: epochkv.v1.Store.Put:input_type -> epochkv.v1.PutRequest
-	11, // 31: epochkv.v1.Store.Delete:input_type -> epochkv.v1.DeleteRequest
-	32, // 32: epochkv.v1.Store.DeletePrefix:input_type -> epochkv.v1.DeletePrefixRequest
-	35, // 33: epochkv.v1.Store.ResetFence:input_type -> epochkv.v1.ResetFenceRequest
-	12, // 34: epochkv.v1.Store.Commit:input_type -> epochkv.v1.CommitRequest
-	14, // 35: epochkv.v1.Store.List:input_type -> epochkv.v1.ListRequest
-	16, // 36: epochkv.v1.Store.Watch:input_type -> epochkv.v1.WatchRequest
-	5,  // 37: epochkv.v1.Store.GetPermit:input_type -> epochkv.v1.PermitRequest
-	7,  // 38: epochkv.v1.Store.ResolveWrite:input_type -> epochkv.v1.ResolveWriteRequest
-	4,  // 39: epochkv.v1.Store.GetSeenVersion:input_type -> epochkv.v1.GetRequest
-	18, // 40: epochkv.v1.Store.BatchGet:input_type -> epochkv.v1.BatchGetRequest
-	23, // 41: epochkv.v1.Store.AcquireLease:input_type -> epochkv.v1.AcquireLeaseRequest
-	24, // 42: epochkv.v1.Store.RenewLease:input_type -> epochkv.v1.RenewLeaseRequest
-	19, // 43: epochkv.v1.Store.BatchRenew:input_type -> epochkv.v1.BatchRenewRequest
-	21, // 44: epochkv.v1.Store.Pipeline:input_type -> epochkv.v1.PipelineRequest
-	25, // 45: epochkv.v1.Store.ReleaseLease:input_type -> epochkv.v1.ReleaseLeaseRequest
-	26, // 46: epochkv.v1.Store.RevokeLease:input_type -> epochkv.v1.RevokeLeaseRequest
-	33, // 47: epochkv.v1.Store.RevokeLeases:input_type -> epochkv.v1.RevokeLeasesRequest
-	4,  // 48: epochkv.v1.Store.GetLease:input_type -> epochkv.v1.GetRequest
-	30, // 49: epochkv.v1.Store.ListLeases:input_type -> epochkv.v1.ListLeasesRequest
-	4,  // 50: epochkv.v1.Store.GetLeaseHistory:input_type -> epochkv.v1.GetRequest
-	27, // 51: epochkv.v1.Store.Lock:input_type -> epochkv.v1.LockRequest
-	4,  // 52: epochkv.v1.Store.GetLeader:input_type -> epochkv.v1.GetRequest
-	4,  // 53: epochkv.v1.Store.ObserveLeader:input_type -> epochkv.v1.GetRequest
-	2,  // 54: epochkv.v1.Store.Get:output_type -> epochkv.v1.Entry
-	2,  // 55: epochkv.v1.Store.Put:output_type -> epochkv.v1.Entry
-	2,  // 56: epochkv.v1.Store.Delete:output_type -> epochkv.v1.Entry
-	34, // 57: epochkv.v1.Store.DeletePrefix:output_type -> epochkv.v1.BulkResponse
-	2,  // 58: epochkv.v1.Store.ResetFence:output_type -> epochkv.v1.Entry
-	13, // 59: epochkv.v1.Store.Commit:output_type -> epochkv.v1.CommitResponse
-	15, // 60: epochkv.v1.Store.List:output_type -> epochkv.v1.ListResponse
-	17, // 61: epochkv.v1.Store.Watch:output_type -> epochkv.v1.WatchResponse
-	6,  // 62: epochkv.v1.Store.GetPermit:output_type -> epochkv.v1.Permit
-	8,  // 63: epochkv.v1.Store.ResolveWrite:output_type -> epochkv.v1.Resolution
-	9,  // 64: epochkv.v1.Store.GetSeenVersion:output_type -> epochkv.v1.SeenVersion
-	20, // 65: epochkv.v1.Store.BatchGet:output_type -> epochkv.v1.BatchResponse
-	2,  // 66: epochkv.v1.Store.AcquireLease:output_type -> epochkv.v1.Entry
-	2,  // 67: epochkv.v1.Store.RenewLease:output_type -> epochkv.v1.Entry
-	20, // 68: epochkv.v1.Store.BatchRenew:output_type -> epochkv.v1.BatchResponse
-	22, // 69: epochkv.v1.Store.Pipeline:output_type -> epochkv.v1.PipelineResponse
-	2,  // 70: epochkv.v1.Store.ReleaseLease:output_type -> epochkv.v1.Entry
-	2,  // 71: epochkv.v1.Store.RevokeLease:output_type -> epochkv.v1.Entry
-	34, // 72: epochkv.v1.Store.RevokeLeases:output_type -> epochkv.v1.BulkResponse
-	28, // 73: epochkv.v1.Store.GetLease:output_type -> epochkv.v1.LeaseInfo
-	31, // 74: epochkv.v1.Store.ListLeases:output_type -> epochkv.v1.ListLeasesResponse
-	29, // 75: epochkv.v1.Store.GetLeaseHistory:output_type -> epochkv.v1.LeaseHistory
-	2,  // 76: epochkv.v1.Store.Lock:output_type -> epochkv.v1.Entry
-	2,  // 77: epochkv.v1.Store.GetLeader:output_type -> epochkv.v1.Entry
-	2,  // 78: epochkv.v1.Store.ObserveLeader:output_type -> epochkv.v1.Entry
-	54, // [54:79] is the sub-list for method output_type
-	29, // [29:54] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	2,  // 17: epochkv.v1.ListAttachedResponse.entries:type_name -> epochkv.v1.Entry
+	41, // 18: epochkv.v1.CommitRequest.Condition.fence:type_name -> epochkv.v1.CommitRequest.Fence
+	42, // 19: epochkv.v1.CommitRequest.Operation.get:type_name -> epochkv.v1.CommitRequest.Key
+	43, // 20: epochkv.v1.CommitRequest.Operation.put:type_name -> epochkv.v1.CommitRequest.Write
+	42, // 21: epochkv.v1.CommitRequest.Operation.delete:type_name -> epochkv.v1.CommitRequest.Key
+	44, // 22: epochkv.v1.CommitRequest.Operation.acquire:type_name -> epochkv.v1.CommitRequest.Acquire
+	45, // 23: epochkv.v1.CommitRequest.Operation.release:type_name -> epochkv.v1.CommitRequest.Release
+	52, // 24: epochkv.v1.WatchResponse.Change.type:type_name -> epochkv.v1.EventType
+	2,  // 25: epochkv.v1.WatchResponse.Change.entry:type_name -> epochkv.v1.Entry
+	2,  // 26: epochkv.v1.BatchResponse.Result.entry:type_name -> epochkv.v1.Entry
+	3,  // 27: epochkv.v1.BatchResponse.Result.error:type_name -> epochkv.v1.Failure
+	4,  // 28: epochkv.v1.PipelineRequest.Call.get:type_name -> epochkv.v1.GetRequest
+	24, // 29: epochkv.v1.PipelineRequest.Call.renew:type_name -> epochkv.v1.RenewLeaseRequest
+	2,  // 30: epochkv.v1.PipelineResponse.Result.entry:type_name -> epochkv.v1.Entry
+	3,  // 31: epochkv.v1.PipelineResponse.Result.error:type_name -> epochkv.v1.Failure
+	4,  // 32: epochkv.v1.Store.Get:input_type -> epochkv.v1.GetRequest
+	10, // 33: epochkv.v1.Store.Put:input_type -> epochkv.v1.PutRequest
+	11, // 34: epochkv.v1.Store.Delete:input_type -> epochkv.v1.DeleteRequest
+	32, // 35: epochkv.v1.Store.DeletePrefix:input_type -> epochkv.v1.DeletePrefixRequest
+	35, // 36: epochkv.v1.Store.ResetFence:input_type -> epochkv.v1.ResetFenceRequest
+	12, // 37: epochkv.v1.Store.Commit:input_type -> epochkv.v1.CommitRequest
+	14, // 38: epochkv.v1.Store.List:input_type -> epochkv.v1.ListRequest
+	16, // 39: epochkv.v1.Store.Watch:input_type -> epochkv.v1.WatchRequest
+	5,  // 40: epochkv.v1.Store.GetPermit:input_type -> epochkv.v1.PermitRequest
+	7,  // 41: epochkv.v1.Store.ResolveWrite:input_type -> epochkv.v1.ResolveWriteRequest
+	4,  // 42: epochkv.v1.Store.GetSeenVersion:input_type -> epochkv.v1.GetRequest
+	18, // 43: epochkv.v1.Store.BatchGet:input_type -> epochkv.v1.BatchGetRequest
+	23, // 44: epochkv.v1.Store.AcquireLease:input_type -> epochkv.v1.AcquireLeaseRequest
+	24, // 45: epochkv.v1.Store.RenewLease:input_type -> epochkv.v1.RenewLeaseRequest
+	19, // 46: epochkv.v1.Store.BatchRenew:input_type -> epochkv.v1.BatchRenewRequest
+	21, // 47: epochkv.v1.Store.Pipeline:input_type -> epochkv.v1.PipelineRequest
+	25, // 48: epochkv.v1.Store.ReleaseLease:input_type -> epochkv.v1.ReleaseLeaseRequest
+	36, // 49: epochkv.v1.Store.TransferLease:input_type -> epochkv.v1.TransferLeaseRequest
+	37, // 50: epochkv.v1.Store.ClaimLease:input_type -> epochkv.v1.ClaimLeaseRequest
+	38, // 51: epochkv.v1.Store.ListAttached:input_type -> epochkv.v1.ListAttachedRequest
+	26, // 52: epochkv.v1.Store.RevokeLease:input_type -> epochkv.v1.RevokeLeaseRequest
+	33, // 53: epochkv.v1.Store.RevokeLeases:input_type -> epochkv.v1.RevokeLeasesRequest
+	4,  // 54: epochkv.v1.Store.GetLease:input_type -> epochkv.v1.GetRequest
+	30, // 55: epochkv.v1.Store.ListLeases:input_type -> epochkv.v1.ListLeasesRequest
+	4,  // 56: epochkv.v1.Store.GetLeaseHistory:input_type -> epochkv.v1.GetRequest
+	27, // 57: epochkv.v1.Store.Lock:input_type -> epochkv.v1.LockRequest
+	4,  // 58: epochkv.v1.Store.GetLeader:input_type -> epochkv.v1.GetRequest
+	4,  // 59: epochkv.v1.Store.ObserveLeader:input_type -> epochkv.v1.GetRequest
+	2,  // 60: epochkv.v1.Store.Get:output_type -> epochkv.v1.Entry
+	2,  // 61: epochkv.v1.Store.Put:output_type -> epochkv.v1.Entry
+	2,  // 62: epochkv.v1.Store.Delete:output_type -> epochkv.v1.Entry
+	34, // 63: epochkv.v1.Store.DeletePrefix:output_type -> epochkv.v1.BulkResponse
+	2,  // 64: epochkv.v1.Store.ResetFence:output_type -> epochkv.v1.Entry
+	13, // 65: epochkv.v1.Store.Commit:output_type -> epochkv.v1.CommitResponse
+	15, // 66: epochkv.v1.Store.List:output_type -> epochkv.v1.ListResponse
+	17, // 67: epochkv.v1.Store.Watch:output_type -> epochkv.v1.WatchResponse
+	6,  // 68: epochkv.v1.Store.GetPermit:output_type -> epochkv.v1.Permit
+	8,  // 69: epochkv.v1.Store.ResolveWrite:output_type -> epochkv.v1.Resolution
+	9,  // 70: epochkv.v1.Store.GetSeenVersion:output_type -> epochkv.v1.SeenVersion
+	20, // 71: epochkv.v1.Store.BatchGet:output_type -> epochkv.v1.BatchResponse
+	2,  // 72: epochkv.v1.Store.AcquireLease:output_type -> epochkv.v1.Entry
+	2,  // 73: epochkv.v1.Store.RenewLease:output_type -> epochkv.v1.Entry
+	20, // 74: epochkv.v1.Store.BatchRenew:output_type -> epochkv.v1.BatchResponse
+	22, // 75: epochkv.v1.Store.Pipeline:output_type -> epochkv.v1.PipelineResponse
+	2,  // 76: epochkv.v1.Store.ReleaseLease:output_type -> epochkv.v1.Entry
+	2,  // 77: epochkv.v1.Store.TransferLease:output_type -> epochkv.v1.Entry
+	2,  // 78: epochkv.v1.Store.ClaimLease:output_type -> epochkv.v1.Entry
+	39, // 79: epochkv.v1.Store.ListAttached:output_type -> epochkv.v1.ListAttachedResponse
+	2,  // 80: epochkv.v1.Store.RevokeLease:output_type -> epochkv.v1.Entry
+	34, // 81: epochkv.v1.Store.RevokeLeases:output_type -> epochkv.v1.BulkResponse
+	28, // 82: epochkv.v1.Store.GetLease:output_type -> epochkv.v1.LeaseInfo
+	31, // 83: epochkv.v1.Store.ListLeases:output_type -> epochkv.v1.ListLeasesResponse
+	29, // 84: epochkv.v1.Store.GetLeaseHistory:output_type -> epochkv.v1.LeaseHistory
+	2,  // 85: epochkv.v1.Store.Lock:output_type -> epochkv.v1.Entry
+	2,  // 86: epochkv.v1.Store.GetLeader:output_type -> epochkv.v1.Entry
+	2,  // 87: epochkv.v1.Store.ObserveLeader:output_type -> epochkv.v1.Entry
+	60, // [60:88] is the sub-list for method output_type
+	32, // [32:60] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_api_service_proto_init() }
@@ -3602,10 +4402,17 @@ func file_api_service_proto_init() {
 	file_api_service_proto_msgTypes[25].OneofWrappers = []any{}
 	file_api_service_proto_msgTypes[33].OneofWrappers = []any{}
 	file_api_service_proto_msgTypes[34].OneofWrappers = []any{}
-	file_api_service_proto_msgTypes[38].OneofWrappers = []any{
+	file_api_service_proto_msgTypes[35].OneofWrappers = []any{}
+	file_api_service_proto_msgTypes[38].OneofWrappers = []any{}
+	file_api_service_proto_msgTypes[41].OneofWrappers = []any{}
+	file_api_service_proto_msgTypes[42].OneofWrappers = []any{}
+	file_api_service_proto_msgTypes[43].OneofWrappers = []any{}
+	file_api_service_proto_msgTypes[44].OneofWrappers = []any{
 		(*CommitRequest_Operation_Get)(nil),
 		(*CommitRequest_Operation_Put)(nil),
 		(*CommitRequest_Operation_Delete)(nil),
+		(*CommitRequest_Operation_Acquire)(nil),
+		(*CommitRequest_Operation_Release)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3613,7 +4420,7 @@ func file_api_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_service_proto_rawDesc), len(file_api_service_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   43,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

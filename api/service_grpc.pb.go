@@ -44,6 +44,9 @@ const (
 	Store_BatchRenew_FullMethodName      = "/epochkv.v1.Store/BatchRenew"
 	Store_Pipeline_FullMethodName        = "/epochkv.v1.Store/Pipeline"
 	Store_ReleaseLease_FullMethodName    = "/epochkv.v1.Store/ReleaseLease"
+	Store_TransferLease_FullMethodName   = "/epochkv.v1.Store/TransferLease"
+	Store_ClaimLease_FullMethodName      = "/epochkv.v1.Store/ClaimLease"
+	Store_ListAttached_FullMethodName    = "/epochkv.v1.Store/ListAttached"
 	Store_RevokeLease_FullMethodName     = "/epochkv.v1.Store/RevokeLease"
 	Store_RevokeLeases_FullMethodName    = "/epochkv.v1.Store/RevokeLeases"
 	Store_GetLease_FullMethodName        = "/epochkv.v1.Store/GetLease"
@@ -94,6 +97,12 @@ type StoreClient interface {
 	Pipeline(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PipelineRequest, PipelineResponse], error)
 	// ReleaseLease ends a lease, and passes it to the first waiter.
 	ReleaseLease(ctx context.Context, in *ReleaseLeaseRequest, opts ...grpc.CallOption) (*Entry, error)
+	// TransferLease ends a lease, and offers it to a successor under a higher token. The key is never free in between.
+	TransferLease(ctx context.Context, in *TransferLeaseRequest, opts ...grpc.CallOption) (*Entry, error)
+	// ClaimLease takes the lease that TransferLease has offered to its holder, and returns the token.
+	ClaimLease(ctx context.Context, in *ClaimLeaseRequest, opts ...grpc.CallOption) (*Entry, error)
+	// ListAttached returns one page of the keys that end with a session. It examines every key with the prefix.
+	ListAttached(ctx context.Context, in *ListAttachedRequest, opts ...grpc.CallOption) (*ListAttachedResponse, error)
 	// RevokeLease ends a lease without its token. The key is free once the TTL has passed or the holder has released it.
 	// It needs the administrator role.
 	RevokeLease(ctx context.Context, in *RevokeLeaseRequest, opts ...grpc.CallOption) (*Entry, error)
@@ -306,6 +315,36 @@ func (c *storeClient) ReleaseLease(ctx context.Context, in *ReleaseLeaseRequest,
 	return out, nil
 }
 
+func (c *storeClient) TransferLease(ctx context.Context, in *TransferLeaseRequest, opts ...grpc.CallOption) (*Entry, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Entry)
+	err := c.cc.Invoke(ctx, Store_TransferLease_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeClient) ClaimLease(ctx context.Context, in *ClaimLeaseRequest, opts ...grpc.CallOption) (*Entry, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Entry)
+	err := c.cc.Invoke(ctx, Store_ClaimLease_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeClient) ListAttached(ctx context.Context, in *ListAttachedRequest, opts ...grpc.CallOption) (*ListAttachedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListAttachedResponse)
+	err := c.cc.Invoke(ctx, Store_ListAttached_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *storeClient) RevokeLease(ctx context.Context, in *RevokeLeaseRequest, opts ...grpc.CallOption) (*Entry, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Entry)
@@ -435,6 +474,12 @@ type StoreServer interface {
 	Pipeline(grpc.BidiStreamingServer[PipelineRequest, PipelineResponse]) error
 	// ReleaseLease ends a lease, and passes it to the first waiter.
 	ReleaseLease(context.Context, *ReleaseLeaseRequest) (*Entry, error)
+	// TransferLease ends a lease, and offers it to a successor under a higher token. The key is never free in between.
+	TransferLease(context.Context, *TransferLeaseRequest) (*Entry, error)
+	// ClaimLease takes the lease that TransferLease has offered to its holder, and returns the token.
+	ClaimLease(context.Context, *ClaimLeaseRequest) (*Entry, error)
+	// ListAttached returns one page of the keys that end with a session. It examines every key with the prefix.
+	ListAttached(context.Context, *ListAttachedRequest) (*ListAttachedResponse, error)
 	// RevokeLease ends a lease without its token. The key is free once the TTL has passed or the holder has released it.
 	// It needs the administrator role.
 	RevokeLease(context.Context, *RevokeLeaseRequest) (*Entry, error)
@@ -515,6 +560,15 @@ func (UnimplementedStoreServer) Pipeline(grpc.BidiStreamingServer[PipelineReques
 }
 func (UnimplementedStoreServer) ReleaseLease(context.Context, *ReleaseLeaseRequest) (*Entry, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReleaseLease not implemented")
+}
+func (UnimplementedStoreServer) TransferLease(context.Context, *TransferLeaseRequest) (*Entry, error) {
+	return nil, status.Error(codes.Unimplemented, "method TransferLease not implemented")
+}
+func (UnimplementedStoreServer) ClaimLease(context.Context, *ClaimLeaseRequest) (*Entry, error) {
+	return nil, status.Error(codes.Unimplemented, "method ClaimLease not implemented")
+}
+func (UnimplementedStoreServer) ListAttached(context.Context, *ListAttachedRequest) (*ListAttachedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListAttached not implemented")
 }
 func (UnimplementedStoreServer) RevokeLease(context.Context, *RevokeLeaseRequest) (*Entry, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeLease not implemented")
@@ -849,6 +903,60 @@ func _Store_ReleaseLease_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Store_TransferLease_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TransferLeaseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).TransferLease(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_TransferLease_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).TransferLease(ctx, req.(*TransferLeaseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Store_ClaimLease_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ClaimLeaseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).ClaimLease(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_ClaimLease_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).ClaimLease(ctx, req.(*ClaimLeaseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Store_ListAttached_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListAttachedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).ListAttached(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_ListAttached_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).ListAttached(ctx, req.(*ListAttachedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Store_RevokeLease_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RevokeLeaseRequest)
 	if err := dec(in); err != nil {
@@ -1052,6 +1160,18 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReleaseLease",
 			Handler:    _Store_ReleaseLease_Handler,
+		},
+		{
+			MethodName: "TransferLease",
+			Handler:    _Store_TransferLease_Handler,
+		},
+		{
+			MethodName: "ClaimLease",
+			Handler:    _Store_ClaimLease_Handler,
+		},
+		{
+			MethodName: "ListAttached",
+			Handler:    _Store_ListAttached_Handler,
 		},
 		{
 			MethodName: "RevokeLease",

@@ -59,6 +59,7 @@ func (c *Client) DeletePrefix(ctx context.Context, prefix string, options BulkOp
 
 // RevokeLeases is RevokeLease for each lease of holder whose key starts with prefix. It ends no lease that has passed
 // to another holder meanwhile, and does not stop holder from acquiring again. It fails as DeletePrefix does.
+// It omits the holders of shared keys. Without Immediately it skips attached leases, which end with their sessions.
 func (c *Client) RevokeLeases(ctx context.Context, prefix, holder string, options BulkOptions) (BulkResult, error) {
 	if holder == "" {
 		return BulkResult{}, fmt.Errorf("%w: holder is empty", ErrInvalid)
@@ -127,7 +128,7 @@ func (r *BulkResult) addOutcomes(outcomes []BatchResult) (err error) {
 		switch {
 		case outcome.Err == nil:
 			r.RemovedCount++
-		case errors.Is(outcome.Err, ErrLeaseHeld):
+		case errors.Is(outcome.Err, ErrLeaseHeld), errors.Is(outcome.Err, ErrConditionFailed) && outcome.Token != 0 && outcome.Session != "":
 			r.SkippedLeaseCount++
 		case errors.Is(outcome.Err, ErrNotFound), errors.Is(outcome.Err, ErrLeaseLost),
 			errors.Is(outcome.Err, ErrConditionFailed):

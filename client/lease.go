@@ -180,6 +180,9 @@ func (l *Lease) Key() string { return l.key }
 // Token returns the fencing token, which is higher than that of every earlier holder of the key.
 func (l *Lease) Token() uint64 { return l.core.Token() }
 
+// IsShared reports whether the key can have other holders.
+func (l *Lease) IsShared() bool { return l.core.IsShared() }
+
 // ClusterID returns the ID of the cluster that has granted the lease.
 func (l *Lease) ClusterID() uint64 { return l.core.ClusterID() }
 

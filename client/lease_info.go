@@ -87,7 +87,7 @@ func (c *Client) GetLeaseHistory(ctx context.Context, key string) (LeaseHistory,
 	}
 	history := LeaseHistory{IsComplete: !response.HasMore}
 	for _, event := range response.Events {
-		info := newLeaseInfo(newRecord(event.Record), getLeaseState(event), event.Record.GetLeaseTimes())
+		info := newLeaseInfo(NewRecord(event.Record), getLeaseState(event), event.Record.GetLeaseTimes())
 		history.Leases = append(history.Leases, info)
 	}
 	return history, nil
@@ -119,6 +119,6 @@ func (c *Client) listLeases(ctx context.Context, prefix string, options ListOpti
 	filter.PageSize = leasePageSize
 	start := func() *Lister { return c.newLister(prefix, options, filter) }
 	return iterateList(ctx, start, func(record *api.Record) LeaseInfo {
-		return newLeaseInfo(newRecord(record), LeaseHeld, record.LeaseTimes)
+		return newLeaseInfo(NewRecord(record), LeaseHeld, record.LeaseTimes)
 	})
 }

@@ -63,6 +63,16 @@ func OpRelease(key string, token uint64, options ...Option) Operation {
 	return Operation{kind: api.Operation_OPERATION_LEASE_RELEASE, key: key, option: mergeOptions(WithToken(token), options)}
 }
 
+// OpTransfer describes the passing of the lease with token to successor, as by Lease.Transfer.
+func OpTransfer(key string, token uint64, successor string, options ...Option) Operation {
+	return Operation{kind: api.Operation_OPERATION_LEASE_TRANSFER, key: key, holder: successor, option: mergeOptions(WithToken(token), options)}
+}
+
+// OpClaim describes TryClaim for a caller that renews the lease itself. The lease keeps its TTL.
+func OpClaim(key, holder string, options ...Option) Operation {
+	return Operation{kind: api.Operation_OPERATION_LEASE_CLAIM, key: key, holder: holder, option: mergeOptions(Option{}, options)}
+}
+
 // OpRevoke describes Client.RevokeLease.
 func OpRevoke(key string, options ...Option) Operation {
 	return Operation{kind: api.Operation_OPERATION_LEASE_REVOKE, key: key, option: mergeOptions(Option{}, options)}
@@ -105,7 +115,8 @@ type Sharing struct {
 	Permits, HolderCount uint32
 }
 
-func newRecord(record *api.Record) Record {
+// NewRecord converts a record in a response of Do. It shares the value.
+func NewRecord(record *api.Record) Record {
 	return Record{
 		Key:     string(record.GetKey()),
 		Value:   record.GetValue(),

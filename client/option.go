@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/epochkv/epochkv/api"
@@ -16,7 +17,9 @@ type Option struct {
 	ifVersion      uint64
 	token          uint64
 	idempotencyKey string
-	session        *Session
+	session        sessionName
+	permitCount    uint32
+	isSession      bool
 }
 
 // IfVersion makes a put, a delete or a renewal fail with ErrConditionFailed unless the key has that version.
@@ -29,6 +32,9 @@ func IfAbsent() Option { return Option{ifAbsent: true} }
 // Immediately makes a revocation free the key at once. It states that the holder is dead: a live one can rely on its
 // lease beside the next holder, until its next renewal.
 func Immediately() Option { return Option{isImmediate: true} }
+
+// WithPermits makes an acquisition share its key, as LeaseOptions.Permits does. api.SharedPermitCount takes a read lock.
+func WithPermits(count uint32) Option { return Option{permitCount: count} }
 
 // WithToken lets a put or a delete write the key of the lease that has this fencing token.
 // No lease has token 0, and WithToken(0) is ErrInvalid.
@@ -59,10 +65,11 @@ func mergeOptions(merged Option, options []Option) Option {
 			merged.hasConflict = merged.hasConflict || isDifferent
 			merged.hasIdempotencyKey, merged.idempotencyKey = true, option.idempotencyKey
 		}
-		if option.session != nil {
-			merged.hasConflict = merged.hasConflict || merged.session != nil && merged.session != option.session
+		if option.session != (sessionName{}) {
+			merged.hasConflict = merged.hasConflict || merged.session != (sessionName{}) && merged.session != option.session
 			merged.session = option.session
 		}
+		merged.permitCount, merged.isSession = cmp.Or(option.permitCount, merged.permitCount), merged.isSession || option.isSession
 		merged.ifAbsent = merged.ifAbsent || option.ifAbsent
 		merged.isImmediate = merged.isImmediate || option.isImmediate
 	}
@@ -83,8 +90,9 @@ func (o *Option) fill(request *api.Request) error {
 	}
 	request.IfVersion, request.IfAbsent, request.Token = o.ifVersion, o.ifAbsent, o.token
 	request.IsImmediate = o.isImmediate
-	if o.session != nil {
-		request.SessionKey, request.SessionToken, request.ClusterId = []byte(o.session.Key()), o.session.Token(), o.session.lease.ClusterID()
+	request.PermitCount, request.IsSession = o.permitCount, o.isSession
+	if o.session != (sessionName{}) {
+		request.SessionKey, request.SessionToken, request.ClusterId = []byte(o.session.key), o.session.token, o.session.clusterID
 	}
 	if o.hasIdempotencyKey {
 		request.IdempotencyKey = []byte(o.idempotencyKey)

@@ -28,6 +28,9 @@ func recycleResponse(response *api.Response) {
 	responsePool.Put(response)
 }
 
+// NewResult converts the response of Do to a request on key. It shares the value.
+func NewResult(key string, response *api.Response) Result { return newResult(key, response, "") }
+
 // newResult converts response, which can be nil. The result shares its Value. It also shares previousHolder if that
 // is equal, which saves an allocation.
 func newResult(key string, response *api.Response, previousHolder string) Result {

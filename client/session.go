@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"iter"
 	"time"
 
@@ -50,7 +52,27 @@ func (s *Session) SetValue(ctx context.Context, value []byte) (Result, error) {
 func (s *Session) Close(ctx context.Context) error { return s.lease.Release(ctx) }
 
 // InSession makes the record of a put or an acquisition end with session. A later put without it keeps the record for good.
-func InSession(session *Session) Option { return Option{session: session} }
+func InSession(session *Session) Option {
+	return Option{session: sessionName{session.Key(), session.Token(), session.lease.ClusterID()}}
+}
+
+type sessionName struct {
+	key              string
+	token, clusterID uint64
+}
+
+// AsSession makes AcquireLease open a session, which its caller renews.
+func AsSession() Option { return Option{isSession: true} }
+
+// FindSession returns InSession for the session with key and token, which another program can hold.
+// It fails with ErrLeaseLost unless that is a session now.
+func (c *Client) FindSession(ctx context.Context, key string, token uint64) (Option, error) {
+	response, err := c.Do(ctx, &api.Request{Operation: api.Operation_OPERATION_GET, Key: []byte(key), KeysOnly: true})
+	if errors.Is(err, ErrNotFound) || err == nil && (response.Token != token || !response.IsSession) {
+		err = fmt.Errorf("%w: key %q has no session with token %d", ErrLeaseLost, key, token)
+	}
+	return Option{session: sessionName{key, token, response.GetClusterId()}}, err
+}
 
 // ListSessions is ListLeases for the leases that are sessions.
 func (c *Client) ListSessions(ctx context.Context, prefix string, options ListOptions) iter.Seq2[LeaseInfo, error] {
@@ -61,5 +83,5 @@ func (c *Client) ListSessions(ctx context.Context, prefix string, options ListOp
 // under prefix, and omits the holders of shared keys. An error ends the sequence.
 func (c *Client) ListAttached(ctx context.Context, sessionKey, prefix string, options ListOptions) iter.Seq2[Record, error] {
 	filter := clientcore.ListOptions{Kind: api.ListKind_LIST_KIND_ATTACHED, SessionKey: []byte(sessionKey), PageSize: leasePageSize}
-	return iterateList(ctx, func() *Lister { return c.newLister(prefix, options, filter) }, newRecord)
+	return iterateList(ctx, func() *Lister { return c.newLister(prefix, options, filter) }, NewRecord)
 }

@@ -137,7 +137,7 @@ func (c *Client) Commit(ctx context.Context, transaction *Transaction, options .
 		return TransactionResult{}, fmt.Errorf("%w: a transaction acquires only exclusive leases, and releases none with token 0", ErrInvalid)
 	}
 	option := mergeOptions(Option{}, options)
-	if option.hasIfVersion || option.hasToken || option.ifAbsent || option.session != nil {
+	if option.hasIfVersion || option.hasToken || option.ifAbsent || option.session != (sessionName{}) || option.permitCount != 0 || option.isSession {
 		return TransactionResult{}, fmt.Errorf("%w: Commit accepts only WithIdempotencyKey: add conditions to the Transaction", ErrInvalid)
 	}
 	if err := option.fill(request); err != nil {
@@ -163,7 +163,7 @@ func (c *Client) Commit(ctx context.Context, transaction *Transaction, options .
 func newRecords(messages []*api.Record) []Record {
 	records := make([]Record, len(messages))
 	for index, message := range messages {
-		records[index] = newRecord(message)
+		records[index] = NewRecord(message)
 	}
 	return records
 }

@@ -164,7 +164,7 @@ func (w *Watcher) Next(ctx context.Context) ([]Event, error) {
 func newEvents(messages []*api.Event) (events []Event) {
 	events = slices.Grow(events, len(messages))
 	for _, message := range messages {
-		events = append(events, Event{message.Type, newRecord(message.Record), message.IsRevocation})
+		events = append(events, Event{message.Type, NewRecord(message.Record), message.IsRevocation})
 	}
 	return events
 }

@@ -45,6 +45,8 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 
 - [The clocks of holders and nodes](holder-clock.md)
 - [A revocation keeps the key until the holder's deadline](revocation.md)
+- [Sessions](sessions.md)
+- [Semaphores, read locks and transfers](shared-locks.md)
 - [Replayed acquisitions and renewals](replayed-leases.md)
 - [Renewals with idempotency keys at a quota](renewals-at-the-quota.md)
 - [Renewals during a mass expiry](mass-expiry.md)

@@ -40,6 +40,7 @@ The text output is the value's exact bytes. Only a terminal gets a final newline
 
 func newPutCommand(g *globals) *cobra.Command {
 	var flags writeFlags
+	var session sessionFlags
 	command := &cobra.Command{
 		Use:   "put KEY VALUE",
 		Short: "Set the value of a key",
@@ -53,9 +54,14 @@ func newPutCommand(g *globals) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return g.write(command, arguments[0], client.OpPut(arguments[0], value, flags.getOptions(command)...))
+			attachment, err := g.findSession(command, session)
+			if err != nil {
+				return err
+			}
+			return g.write(command, arguments[0], client.OpPut(arguments[0], value, append(flags.getOptions(command), attachment)...))
 		},
 	}
+	session.add(command)
 	flags.add(command)
 	command.Flags().BoolVar(&flags.ifAbsent, "if-absent", false, "write only if the key does not exist")
 	command.MarkFlagsMutuallyExclusive("if-version", "if-absent")
@@ -210,6 +216,8 @@ func (g *globals) execute(command *cobra.Command, key string, operation client.O
 		return result, nil
 	case result.Token != 0:
 		return result, fmt.Errorf("key %.100q: %w (holder %q, version %d)", key, err, result.Holder, result.Version)
+	case result.Sharing.HolderCount != 0:
+		return result, fmt.Errorf("key %.100q: %w (%d holders)", key, err, result.Sharing.HolderCount)
 	case result.Version != 0 && !errors.Is(err, client.ErrLeaseLost):
 		return result, fmt.Errorf("key %.100q: %w (a plain value with version %d)", key, err, result.Version)
 	default:

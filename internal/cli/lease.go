@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,18 +26,51 @@ To hold a lease while a program runs, use 'epochkv lock'.`,
 	}
 	command.AddCommand(newLeaseAcquireCommand(g), newLeaseRenewCommand(g), newLeaseReleaseCommand(g),
 		newLeaseGetCommand(g), withHeapHeadroom(newLeaseListCommand(g)), newLeaseHistoryCommand(g), newLeaseRevokeCommand(g),
-		newLeaseShortenDelayCommand(g))
+		newLeaseTransferCommand(g), newLeaseClaimCommand(g), newLeaseShortenDelayCommand(g))
 	return command
 }
 
 func newLeaseAcquireCommand(g *globals) *cobra.Command {
+	var session sessionFlags
+	var sharing client.LeaseOptions
+	command := newAcquisitionCommand(g, func(command *cobra.Command) ([]client.Option, error) {
+		if err := validateSharing(command, sharing); err != nil {
+			return nil, err
+		}
+		permitCount := uint32(sharing.Permits)
+		if sharing.Shared {
+			permitCount = api.SharedPermitCount
+		}
+		attachment, err := g.findSession(command, session)
+		return []client.Option{attachment, client.WithPermits(permitCount)}, err
+	})
+	command.Use, command.Short = "acquire KEY --holder ID", "Acquire a free lease, and print its token"
+	command.Example = `  token=$(epochkv lease acquire jobs/7 --holder worker-1 --ttl 30s -o json | jq -r .token)`
+	session.add(command)
+	addSharingFlags(command, &sharing)
+	return command
+}
+
+func addSharingFlags(command *cobra.Command, options *client.LeaseOptions) {
+	command.Flags().BoolVar(&options.Shared, "shared", false, "take a read lock, which excludes only holders without --shared")
+	command.Flags().IntVar(&options.Permits, "permits", 0, "share the key with other holders that state the same number, up to that many in all")
+	command.MarkFlagsMutuallyExclusive("shared", "permits")
+	ignoreEnvironment(command, "shared", "permits")
+}
+
+func validateSharing(command *cobra.Command, options client.LeaseOptions) error {
+	if command.Flags().Changed("permits") && (options.Permits < 1 || options.Permits > math.MaxInt32) {
+		return newUsageError("--permits %d: expected 1 to %d", options.Permits, math.MaxInt32)
+	}
+	return nil
+}
+
+// newAcquisitionCommand returns a command without a name, which acquires its KEY with the result of getOptions.
+func newAcquisitionCommand(g *globals, getOptions func(*cobra.Command) ([]client.Option, error)) *cobra.Command {
 	var holder, value, idempotencyKey string
 	var ttl time.Duration
 	command := &cobra.Command{
-		Use:     "acquire KEY --holder ID",
-		Short:   "Acquire a free lease, and print its token",
-		Example: `  token=$(epochkv lease acquire jobs/7 --holder worker-1 --ttl 30s -o json | jq -r .token)`,
-		Args:    requireArguments("KEY"),
+		Args: requireArguments("KEY"),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if err := validateTTL(ttl); err != nil {
 				return err
@@ -44,8 +78,12 @@ func newLeaseAcquireCommand(g *globals) *cobra.Command {
 			if holder == "" {
 				return newUsageError("--holder is empty")
 			}
+			options, err := getOptions(command)
+			if err != nil {
+				return err
+			}
 			key := arguments[0]
-			return g.startTTL(command, key, client.OpAcquire(key, holder, ttl, []byte(value), newIdempotencyOption(idempotencyKey)))
+			return g.startTTL(command, key, client.OpAcquire(key, holder, ttl, []byte(value), append(options, newIdempotencyOption(idempotencyKey))...))
 		},
 	}
 	command.Flags().StringVar(&holder, "holder", "", "name of the holder")
@@ -95,10 +133,14 @@ func newLeaseReleaseCommand(g *globals) *cobra.Command {
 func newLeaseRevokeCommand(g *globals) *cobra.Command {
 	var holder string
 	var isImmediate bool
+	var token uint64
 	revokeByHolder := g.withClient(func(command *cobra.Command, store *client.Client, prefix string) error {
 		result, err := store.RevokeLeases(command.Context(), prefix, holder, client.BulkOptions{Immediately: isImmediate})
 		if err != nil {
 			return err
+		}
+		if result.SkippedLeaseCount > 0 {
+			fmt.Fprintf(command.ErrOrStderr(), "%d leases remain until their sessions end\n", result.SkippedLeaseCount)
 		}
 		return g.printBulkResult(command, "revoked", result)
 	})
@@ -122,6 +164,8 @@ the lease would have expired, or earlier if the holder releases it. If you know 
 				return newUsageError("--holder is empty")
 			case len(arguments) == 0:
 				return newUsageError("missing KEY or --holder")
+			case command.Flags().Changed("lease-token"):
+				return g.write(command, arguments[0], client.OpRevoke(arguments[0], client.WithToken(token), newRevocationOption(isImmediate)))
 			default:
 				return g.withClient(func(command *cobra.Command, store *client.Client, key string) error {
 					return g.revokeLease(command, store, key, isImmediate)
@@ -131,7 +175,9 @@ the lease would have expired, or earlier if the holder releases it. If you know 
 	}
 	command.Flags().StringVar(&holder, "holder", "", "end all leases of this holder")
 	command.Flags().BoolVar(&isImmediate, "immediate", false, "free the key at once, because the holder is dead")
-	ignoreEnvironment(command, "holder", "immediate")
+	command.Flags().Uint64Var(&token, "lease-token", 0, "end only the lease with this token, as a shared key requires")
+	command.MarkFlagsMutuallyExclusive("holder", "lease-token")
+	ignoreEnvironment(command, "holder", "immediate", "lease-token")
 	return command
 }
 
@@ -168,10 +214,6 @@ func (g *globals) startTTL(command *cobra.Command, key string, operation client.
 func (g *globals) revokeLease(command *cobra.Command, store *client.Client, key string, isImmediate bool) error {
 	ctx, cancel := g.withTimeout(command)
 	defer cancel()
-	var option client.Option
-	if isImmediate {
-		option = client.Immediately()
-	}
 	for {
 		lease, err := store.Get(ctx, key)
 		if isImmediate && errors.Is(err, client.ErrNotFound) {
@@ -180,10 +222,14 @@ func (g *globals) revokeLease(command *cobra.Command, store *client.Client, key 
 		if err != nil {
 			return fmt.Errorf("key %.100q: %w", key, err)
 		}
+		if count := lease.Sharing.HolderCount; count != 0 {
+			return fmt.Errorf("key %.100q: %w: it has %d holders: name one with --lease-token, from 'epochkv lease history'",
+				key, client.ErrConditionFailed, count)
+		}
 		if lease.Token == 0 {
 			return fmt.Errorf("key %.100q: %w: it is no lease (version %d)", key, client.ErrConditionFailed, lease.Version)
 		}
-		result, err := store.RevokeLease(ctx, key, client.WithToken(lease.Token), option)
+		result, err := store.RevokeLease(ctx, key, client.WithToken(lease.Token), newRevocationOption(isImmediate))
 		if err == nil {
 			lease.Version, lease.Epoch = result.Version, result.Epoch
 			return g.printLease(command, lease)
@@ -192,6 +238,13 @@ func (g *globals) revokeLease(command *cobra.Command, store *client.Client, key 
 			return fmt.Errorf("key %.100q: %w", key, err)
 		}
 	}
+}
+
+func newRevocationOption(isImmediate bool) (option client.Option) {
+	if isImmediate {
+		option = client.Immediately()
+	}
+	return option
 }
 
 // findRevokedLease returns the revoked lease that keeps key from being free, or ErrNotFound.
@@ -213,6 +266,7 @@ func (g *globals) releaseLease(command *cobra.Command, key string, token uint64)
 	if err != nil {
 		return err
 	}
+	lease.Token = token // A shared key has none of its own.
 	lease.Version, lease.Epoch = result.Version, result.Epoch
 	return g.printLease(command, lease)
 }
@@ -231,6 +285,13 @@ func (g *globals) printLease(command *cobra.Command, result client.Result) error
 }
 
 func printLeaseText(output io.Writer, lease client.Record) {
+	if lease.Session != "" {
+		defer fmt.Fprintf(output, "session %s\n", quoteIfNeeded(lease.Session))
+	}
+	if lease.Token == 0 && lease.Sharing.HolderCount != 0 {
+		fmt.Fprintf(output, "holders %d\nversion %d\n", lease.Sharing.HolderCount, lease.Version)
+		return
+	}
 	fmt.Fprintf(output, "holder %s\ntoken %d\nttl %v\nversion %d\n",
 		quoteIfNeeded(lease.Holder), lease.Token, lease.TTL, lease.Version)
 }

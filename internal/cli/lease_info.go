@@ -70,7 +70,9 @@ func newLeaseGetCommand(g *globals) *cobra.Command {
 			}
 			return g.printResult(command, newLeaseInfoOutput(lease), func(output io.Writer) {
 				printLeaseText(output, lease.Record)
-				fmt.Fprintf(output, "remaining %v\nage %s\n", lease.Remaining, formatLeaseAge(lease))
+				if lease.Token != 0 {
+					fmt.Fprintf(output, "remaining %v\nage %s\n", lease.Remaining, formatLeaseAge(lease))
+				}
 			})
 		}),
 	}
@@ -93,15 +95,17 @@ A text line holds the key, holder, token, TTL, remaining time and age, separated
 			}
 			options := client.ListOptions{KeysOnly: g.output == outputText}
 			leases := store.ListLeases(command.Context(), prefix, holder, options)
-			return printSequence(g, command, leases, newLeaseInfoOutput, func(lease client.LeaseInfo) string {
-				return fmt.Sprintf("%s\t%s\t%d\t%v\t%v\t%s", quoteIfNeeded(lease.Key), quoteIfNeeded(lease.Holder),
-					lease.Token, lease.TTL, lease.Remaining, formatLeaseAge(lease))
-			})
+			return printSequence(g, command, leases, newLeaseInfoOutput, formatLeaseLine)
 		}),
 	}
 	command.Flags().StringVar(&holder, "holder", "", "print only the leases of this holder")
 	ignoreEnvironment(command, "holder")
 	return command
+}
+
+func formatLeaseLine(lease client.LeaseInfo) string {
+	return fmt.Sprintf("%s\t%s\t%d\t%v\t%v\t%s", quoteIfNeeded(lease.Key), quoteIfNeeded(lease.Holder),
+		lease.Token, lease.TTL, lease.Remaining, formatLeaseAge(lease))
 }
 
 // printSequence prints a line for each of items, as JSON or as text.

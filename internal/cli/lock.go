@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,6 +63,7 @@ func newLockCommand(g *globals) *cobra.Command {
 		Short: "Run a command while holding a lock",
 		Long:  lockHelp,
 		Example: `  epochkv lock migrations -- ./migrate.sh
+  epochkv lock uploads --permits 4 -- ./upload.sh
   epochkv lock nightly --try --ttl 1m -- sh -c 'report --fence "$EPOCHKV_TOKEN"'`,
 		Args: func(command *cobra.Command, arguments []string) error {
 			if command.ArgsLenAtDash() != 1 || len(arguments) < 2 {
@@ -74,6 +76,7 @@ func newLockCommand(g *globals) *cobra.Command {
 		},
 	}
 	addTTLFlag(command, &flags.options.TTL)
+	addSharingFlags(command, &flags.options)
 	command.Flags().StringVar(&flags.options.Holder, "holder", "", "name of the holder (default hostname:pid)")
 	command.Flags().BoolVar(&flags.isTry, "try", false, "exit with status 3 if the lock is held")
 	command.Flags().DurationVar(&flags.wait, "wait", 0, "exit with status 3 if the lock is still held after this time; 0 means never")
@@ -102,7 +105,7 @@ func isLockProcess(arguments []string) bool {
 }
 
 func (g *globals) runLocked(command *cobra.Command, flags lockFlags, key string, arguments []string) error {
-	if err := validateTTL(flags.options.TTL); err != nil {
+	if err := cmp.Or(validateTTL(flags.options.TTL), validateSharing(command, flags.options)); err != nil {
 		return err
 	}
 	if flags.wait < 0 {
@@ -184,8 +187,8 @@ func takeLock(ctx context.Context, store *client.Client, key string, flags lockF
 		return store.TryLock(ctx, key, flags.options)
 	}
 	// This read applies --timeout to an unreachable cluster, for which Lock would wait without limit.
-	_, err := store.Get(ctx, key)
-	isFree := errors.Is(err, client.ErrNotFound)
+	current, err := store.Get(ctx, key)
+	isFree := errors.Is(err, client.ErrNotFound) || current.Sharing.HolderCount < current.Sharing.Permits
 	if err != nil && !isFree {
 		return nil, err
 	}
@@ -226,7 +229,9 @@ func runUnderLease(command *cobra.Command, store *client.Client, lease *client.L
 		}
 	}
 	defer context.AfterFunc(lease.Context(), func() { handleLoss(context.Cause(lease.Context())) })()
-	go watchForRevocation(ctx, store, lease, handleLoss)
+	if !lease.IsShared() { // The record of a shared key shows no token.
+		go watchForRevocation(ctx, store, lease, handleLoss)
+	}
 	child := exec.Command(arguments[0], arguments[1:]...)
 	child.Stdin, child.Stdout, child.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
 	child.Env = getLockEnvironment(lease)

@@ -23,18 +23,21 @@ type recordOutput struct {
 	// KeyBase64 is set if the key is not UTF-8, which a JSON string cannot hold.
 	KeyBase64 []byte `json:"key_base64,omitempty"`
 	// Value is never nil, which JSON would show as null.
-	Value   []byte `json:"value"`
-	Version uint64 `json:"version,string"`
-	Epoch   uint64 `json:"epoch,string,omitempty"`
-	Holder  string `json:"holder,omitempty"`
-	Token   uint64 `json:"token,string,omitempty"`
-	TTLMs   int64  `json:"ttl_ms,omitempty"`
+	Value       []byte `json:"value"`
+	Version     uint64 `json:"version,string"`
+	Epoch       uint64 `json:"epoch,string,omitempty"`
+	Holder      string `json:"holder,omitempty"`
+	Token       uint64 `json:"token,string,omitempty"`
+	TTLMs       int64  `json:"ttl_ms,omitempty"`
+	Session     string `json:"session,omitempty"`
+	HolderCount uint32 `json:"holder_count,omitempty"`
 }
 
 func newRecordOutput(record client.Record, epoch uint64) recordOutput {
 	output := recordOutput{
 		Key: record.Key, Value: record.Value, Version: record.Version, Epoch: epoch,
 		Holder: record.Holder, Token: record.Token, TTLMs: record.TTL.Milliseconds(),
+		Session: record.Session, HolderCount: record.Sharing.HolderCount,
 	}
 	if output.Value == nil {
 		output.Value = []byte{}

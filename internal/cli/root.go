@@ -34,6 +34,7 @@ func listCommands(g *globals) []*cobra.Command {
 		withHeapHeadroom(newPutCommand(g)),
 		newDeleteCommand(g),
 		newLeaseCommand(g),
+		newSessionCommand(g),
 		newFenceCommand(g),
 		withHeapHeadroom(newListCommand(g)),
 		withHeapHeadroom(newWatchCommand(g)),

@@ -6,6 +6,7 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -25,11 +26,13 @@ a Go string literal ("a b\n\xff") and a line that starts with # is a comment.
   if-version KEY N    if-absent KEY    if-token KEY N
   get KEY             put KEY VALUE    delete KEY
   if-fence KEY LEASE-KEY N
+  acquire KEY HOLDER TTL    release KEY N    transfer KEY N HOLDER
 
 if-fence fails if KEY has seen a token above N, or one of another lease. LEASE-KEY may have any tag.
 
 The text output is the transaction's version if it wrote, and then a line for each get, as in 'epochkv list'.
-An absent key has version 0. A false condition gives exit status 3.`
+That version is the token of each acquired lease. An absent key has version 0.
+A false condition gives exit status 3.`
 
 // maxTransactionScriptBytes allows for a transaction whose every byte is escaped.
 const maxTransactionScriptBytes = 5 * api.MaxTransactionBytes
@@ -175,12 +178,12 @@ func (s *transactionScript) addStatements(words []string) error {
 		switch words[0] {
 		case "if-absent", "get", "delete":
 			wordCount = 2
-		case "if-version", "if-token", "put":
+		case "if-version", "if-token", "put", "release":
 			wordCount = 3
-		case "if-fence":
+		case "if-fence", "acquire", "transfer":
 			wordCount = 4
 		default:
-			const verbs = "if-version, if-absent, if-token, if-fence, get, put or delete"
+			const verbs = "if-version, if-absent, if-token, if-fence, get, put, delete, acquire, release or transfer"
 			return fmt.Errorf("unknown statement %.40q: expected %s", words[0], verbs)
 		}
 		if len(words) < wordCount {
@@ -210,13 +213,26 @@ func (s *transactionScript) addStatement(words []string) error {
 		s.transaction.Delete(key)
 	case "if-absent":
 		s.transaction.IfAbsent(key)
+	case "acquire":
+		ttl, err := time.ParseDuration(lastWord)
+		if err != nil || validateTTL(ttl) != nil || words[2] == "" {
+			return fmt.Errorf("acquire %.100q %.40q %.40q: expected a holder, and a TTL of %v to %v", key, words[2], lastWord, api.MinTTL, api.MaxTTL)
+		}
+		s.transaction.Acquire(key, client.LeaseOptions{Holder: words[2], TTL: ttl})
 	default:
+		if verb == "transfer" {
+			lastWord = words[2]
+		}
 		number, err := strconv.ParseUint(lastWord, 10, 64)
 		switch {
 		case err != nil || number == 0:
 			return fmt.Errorf("%s %.100q %.40q: expected a positive number", verb, key, lastWord)
 		case verb == "if-fence":
 			s.transaction.IfFence(key, words[2], number)
+		case verb == "release":
+			s.transaction.Release(key, number)
+		case verb == "transfer":
+			s.transaction.Transfer(key, number, words[3])
 		case verb == "if-version":
 			s.transaction.IfVersion(key, number)
 		default:

@@ -54,6 +54,7 @@ func newRoutes() map[string]route {
 		"AcquireLease":   "lease/acquire", "RenewLease": "lease/renew", "ReleaseLease": "lease/release", "RevokeLease": "lease/revoke",
 		"GetLease": "lease/get", "ListLeases": "lease/list", "GetLeaseHistory": "lease/history",
 		"RevokeLeases": "lease/revoke-holder", "DeletePrefix": "delete-prefix", "ResetFence": "fence/reset",
+		"TransferLease": "lease/transfer", "ClaimLease": "lease/claim", "ListAttached": "session/keys",
 		"Lock": "lock", "GetLeader": "election/leader", "ObserveLeader": "election/observe",
 	}
 	handlers := map[string]route{}

@@ -57,6 +57,9 @@ func (c *keyCall) prepareRequest(ctx context.Context) (err error) {
 		}
 		c.request.IfVersion = *c.ifVersion
 	}
+	if err := setLeaseFields(c.request, c.message); err != nil {
+		return err
+	}
 	return c.admitRequest(ctx, c.message)
 }
 
@@ -80,17 +83,13 @@ func (c *keyCall) admitRequest(ctx context.Context, message any) error {
 
 // convertResponse returns the result of the call whose request has ended with response and err.
 func (c *keyCall) convertResponse(response *api.Response, err error) (*api.Entry, error) {
-	ttl := toDuration(response.GetTtlMs())
-	entry := newEntry(client.Record{
-		Key: c.key, Value: response.GetValue(), Version: response.GetVersion(),
-		Token: response.GetToken(), Holder: string(response.GetHolder()), TTL: ttl,
-	})
+	entry := newEntry(client.NewResult(c.key, response).Record)
 	entry.Epoch = response.GetEpoch()
 	result := c.convertFailure(response, err)
 	if result == nil {
 		entry.Permit = c.issuePermit(response)
 		if c.request.StartsTTL() {
-			entry.ValidMs = uint32(max(client.GetLeaseValidity(ttl).Milliseconds(), 0))
+			setValidity(entry)
 		}
 		return entry, nil
 	}
@@ -110,4 +109,11 @@ func (c *keyCall) convertFailure(response *api.Response, err error) *failure {
 	result := toFailure(c.explainOrderFailure(response, err, permitText))
 	result.retryAfter, result.message.Permit = toDuration(response.GetRetryAfterMs()), permitText
 	return result
+}
+
+// setValidity completes the entry of a lease whose TTL the call has started. An attached lease has that of its session.
+func setValidity(entry *api.Entry) {
+	if entry.Session == "" {
+		entry.ValidMs = uint32(max(client.GetLeaseValidity(toDuration(entry.TtlMs)).Milliseconds(), 0))
+	}
 }

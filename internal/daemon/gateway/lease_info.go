@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"encoding/base64"
+	"iter"
 	"strings"
 	"time"
 
@@ -39,32 +40,55 @@ func (s *service) GetLeaseHistory(ctx context.Context, request *api.GetRequest) 
 }
 
 func (s *service) ListLeases(ctx context.Context, request *api.ListLeasesRequest) (*api.ListLeasesResponse, error) {
+	list := func(ctx context.Context, prefix string, options client.ListOptions) iter.Seq2[client.LeaseInfo, error] {
+		return s.backend.ListLeases(ctx, prefix, request.Holder, options)
+	}
+	if request.SessionsOnly && request.Holder != "" {
+		return nil, newInvalidError("sessions_only excludes holder")
+	} else if request.SessionsOnly {
+		list = s.backend.ListSessions
+	}
+	leases, token, err := readFilteredPage(ctx, s, request, list, func(lease client.LeaseInfo) (*api.LeaseInfo, string) {
+		return newLeaseInfo(lease), lease.Key
+	})
+	return &api.ListLeasesResponse{Leases: leases, NextPageToken: token}, err
+}
+
+// filteredListMessage is a request for one page of some of the keys with a prefix.
+type filteredListMessage interface {
+	pagedMessage
+	GetLimit() uint32
+	GetKeysOnly() bool
+}
+
+// readFilteredPage returns the page of list that request describes. convert returns an item's message and its key.
+func readFilteredPage[Item any, Message interface{ SizeVT() int }](ctx context.Context, s *service, request filteredListMessage,
+	list func(context.Context, string, client.ListOptions) iter.Seq2[Item, error], convert func(Item) (Message, string),
+) (page []Message, nextPageToken string, _ error) {
 	prefix, lastKey, err := authorizePage(ctx, request, api.Operation_OPERATION_LIST)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	ctx, proxy, release, err := s.admitList(ctx, prefix)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	defer release()
-	response, pageBytes, limit := &api.ListLeasesResponse{}, 0, getPageLimit(request.Limit)
-	options := client.ListOptions{StartAfter: lastKey, Limit: limit, KeysOnly: request.KeysOnly, Proxy: proxy}
-	for lease, err := range s.backend.ListLeases(ctx, prefix, request.Holder, options) {
+	pageBytes, limit := 0, getPageLimit(request.GetLimit())
+	for item, err := range list(ctx, prefix, client.ListOptions{StartAfter: lastKey, Limit: limit, KeysOnly: request.GetKeysOnly(), Proxy: proxy}) {
 		if err != nil {
-			return nil, err
+			return nil, "", err
 		}
-		info := newLeaseInfo(lease)
-		pageBytes += info.SizeVT()
-		if pageBytes > maxPageBytes {
+		message, key := convert(item)
+		if pageBytes += message.SizeVT(); pageBytes > maxPageBytes {
 			break
 		}
-		response.Leases, lastKey = append(response.Leases, info), lease.Key
+		page, lastKey = append(page, message), key
 	}
-	if pageBytes > maxPageBytes || len(response.Leases) == limit {
-		response.NextPageToken = encodeKeyToken(lastKey)
+	if pageBytes > maxPageBytes || len(page) == limit {
+		nextPageToken = encodeKeyToken(lastKey)
 	}
-	return response, nil
+	return page, nextPageToken, nil
 }
 
 func newLeaseInfo(lease client.LeaseInfo) *api.LeaseInfo {

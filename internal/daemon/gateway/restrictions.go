@@ -26,11 +26,11 @@ func checkRestrictions(message protoreflect.Message) (err error) {
 // checkZeroField returns an error if the field with name, which the caller has given as 0 or "", is a restriction.
 func checkZeroField(name protoreflect.Name) error {
 	switch name {
-	case "token":
-		return newInvalidError("token is 0, which no lease has")
+	case "token", "session_token":
+		return newInvalidError("%s is 0, which no lease has", name)
 	case "version":
 		return newInvalidError("version is 0, which no key has; absent requires an absent key")
-	case "idempotency_key", "cursor":
+	case "idempotency_key", "cursor", "session", "successor":
 		return newInvalidError("%s is empty: give it a value, or omit it", name)
 	default:
 		return nil

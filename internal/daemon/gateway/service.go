@@ -45,6 +45,10 @@ func newEntry(record client.Record) *api.Entry {
 	entry := &api.Entry{
 		Value: record.Value, Version: record.Version,
 		Token: record.Token, Holder: toValidText(record.Holder), TtlMs: uint32(record.TTL.Milliseconds()),
+		Session: toValidText(record.Session), HolderCount: record.Sharing.HolderCount, IsSession: record.IsSession, IsOffered: record.IsOffered,
+	}
+	if entry.Shared = record.Sharing.Permits == api.SharedPermitCount; !entry.Shared {
+		entry.Permits = record.Sharing.Permits
 	}
 	if utf8.ValidString(record.Key) {
 		entry.Key = record.Key
@@ -57,6 +61,9 @@ func newEntry(record client.Record) *api.Entry {
 // forward runs a call on one key.
 func (s *service) forward(ctx context.Context, call keyCall) (*api.Entry, error) {
 	if err := call.prepareRequest(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.checkSessions(ctx, call.request); err != nil {
 		return nil, err
 	}
 	return call.convertResponse(s.backend.TryDo(ctx, call.request))
@@ -83,6 +90,7 @@ func (s *service) Delete(ctx context.Context, request *api.DeleteRequest) (*api.
 func (s *service) AcquireLease(ctx context.Context, request *api.AcquireLeaseRequest) (*api.Entry, error) {
 	return s.forward(ctx, newKeyCall(request, nil, &api.Request{
 		Operation: api.Operation_OPERATION_LEASE_ACQUIRE, Holder: []byte(request.Holder), Value: request.Value, TtlMs: getTTLMilliseconds(request.TtlMs),
+		IsSession: request.IsSession,
 	}))
 }
 
@@ -122,13 +130,19 @@ func (s *service) Lock(ctx context.Context, request *api.LockRequest) (*api.Entr
 	if request.Holder == "" {
 		return nil, newInvalidError("holder is empty")
 	}
+	if err := s.checkSessions(ctx, call.request); err != nil {
+		return nil, err
+	}
 	ctx, cancel := s.withShutdown(ctx)
 	defer cancel()
 	token, err := s.waitForGrant(ctx, call.request)
 	if err != nil {
 		return nil, err
 	}
-	return newEntry(client.Record{Key: call.key, Token: token, Holder: request.Holder, TTL: toDuration(ttlMs)}), nil
+	return newEntry(client.Record{
+		Key: call.key, Token: token, Holder: request.Holder, TTL: toDuration(ttlMs),
+		Session: request.GetSession(), Sharing: client.Sharing{Permits: call.request.PermitCount},
+	}), nil
 }
 
 // authorizeKey returns the key of message if the sender may run operation on it.

@@ -21,19 +21,26 @@ func (s *service) Commit(ctx context.Context, request *api.CommitRequest) (*api.
 	if err := call.admitRequest(ctx, request); err != nil {
 		return nil, err
 	}
+	if err := s.checkSessions(ctx, call.request); err != nil {
+		return nil, err
+	}
 	response, err := s.backend.TryDo(ctx, call.request)
 	if result := call.convertFailure(response, err); result != nil {
-		if errors.Is(err, client.ErrConditionFailed) {
+		if errors.Is(err, client.ErrConditionFailed) && response.GetFailedOperationNumber() == 0 {
 			result.message.FailedCondition = new(response.GetFailedCondition())
 		}
 		return nil, result
 	}
 	result := &api.CommitResponse{Version: response.Version, Epoch: response.Epoch, Permit: call.issuePermit(response)}
 	for index, record := range response.Records[:min(len(response.Records), len(transaction.Operations))] {
-		result.Results = append(result.Results, newEntry(client.Record{
-			Key: string(transaction.Operations[index].Key), Value: record.Value, Version: record.Version,
-			Token: record.Token, Holder: string(record.Holder), TTL: toDuration(record.TtlMs),
-		}))
+		operation := transaction.Operations[index]
+		record.Key = operation.Key
+		entry := newEntry(client.NewRecord(record))
+		if operation.IsAcquisition() {
+			entry.Session = string(operation.SessionKey)
+			setValidity(entry)
+		}
+		result.Results = append(result.Results, entry)
 	}
 	return result, nil
 }
@@ -64,16 +71,29 @@ func newTransaction(request *api.CommitRequest) (*api.Transaction, error) {
 			translated.Operation, target = api.Operation_OPERATION_GET, kind.Get
 		case *api.CommitRequest_Operation_Put:
 			translated.Operation, target = api.Operation_OPERATION_PUT, kind.Put
+		case *api.CommitRequest_Operation_Acquire:
+			translated.Operation, target = api.Operation_OPERATION_LEASE_ACQUIRE, kind.Acquire
+			translated.Holder, translated.TtlMs, translated.Value = []byte(kind.Acquire.GetHolder()), kind.Acquire.GetTtlMs(), kind.Acquire.GetValue()
+		case *api.CommitRequest_Operation_Release:
+			translated.Operation, target = api.Operation_OPERATION_DELETE, kind.Release
+			if translated.Token, translated.Holder = kind.Release.GetToken(), []byte(kind.Release.GetSuccessor()); translated.Token == 0 {
+				return nil, newInvalidError("operation %d is a release without a token", index)
+			} else if len(translated.Holder) > 0 {
+				translated.Operation = api.Operation_OPERATION_LEASE_TRANSFER
+			}
 		case *api.CommitRequest_Operation_Delete:
 			translated.Operation, target = api.Operation_OPERATION_DELETE, kind.Delete
 		default:
-			return nil, newInvalidError("operation %d sets none of get, put and delete", index)
+			return nil, newInvalidError("operation %d sets none of get, put, delete, acquire and release", index)
 		}
 		key, err := getKey(target)
 		if err != nil {
 			return nil, err
 		}
-		if translated.Key = []byte(key); translated.Operation != api.Operation_OPERATION_GET {
+		if attached, canAttach := target.(attachedMessage); canAttach {
+			translated.SessionKey, translated.SessionToken = []byte(attached.GetSession()), attached.GetSessionToken()
+		}
+		if translated.Key = []byte(key); translated.Operation != api.Operation_OPERATION_GET && translated.Token == 0 {
 			translated.Token = tokens[key]
 		}
 		transaction.Operations = append(transaction.Operations, translated)

@@ -8,22 +8,32 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class AcquireLeaseRequest(_message.Message):
-    __slots__ = ["holder", "idempotency_key", "key", "key_bytes", "permit", "ttl_ms", "value"]
+    __slots__ = ["holder", "idempotency_key", "is_session", "key", "key_bytes", "permit", "permits", "session", "session_token", "shared", "ttl_ms", "value"]
     HOLDER_FIELD_NUMBER: _ClassVar[int]
     IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
+    IS_SESSION_FIELD_NUMBER: _ClassVar[int]
     KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
+    PERMITS_FIELD_NUMBER: _ClassVar[int]
     PERMIT_FIELD_NUMBER: _ClassVar[int]
+    SESSION_FIELD_NUMBER: _ClassVar[int]
+    SESSION_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    SHARED_FIELD_NUMBER: _ClassVar[int]
     TTL_MS_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     holder: str
     idempotency_key: str
+    is_session: bool
     key: str
     key_bytes: bytes
     permit: str
+    permits: int
+    session: str
+    session_token: int
+    shared: bool
     ttl_ms: int
     value: bytes
-    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., holder: _Optional[str] = ..., ttl_ms: _Optional[int] = ..., value: _Optional[bytes] = ..., idempotency_key: _Optional[str] = ..., permit: _Optional[str] = ...) -> None: ...
+    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., holder: _Optional[str] = ..., ttl_ms: _Optional[int] = ..., value: _Optional[bytes] = ..., idempotency_key: _Optional[str] = ..., permit: _Optional[str] = ..., session: _Optional[str] = ..., session_token: _Optional[int] = ..., permits: _Optional[int] = ..., shared: bool = ..., is_session: bool = ...) -> None: ...
 
 class BatchGetRequest(_message.Message):
     __slots__ = ["requests"]
@@ -60,8 +70,45 @@ class BulkResponse(_message.Message):
     skipped_lease_count: int
     def __init__(self, removed_count: _Optional[int] = ..., skipped_lease_count: _Optional[int] = ..., next_page_token: _Optional[str] = ...) -> None: ...
 
+class ClaimLeaseRequest(_message.Message):
+    __slots__ = ["holder", "idempotency_key", "key", "key_bytes", "permit", "session", "session_token", "ttl_ms"]
+    HOLDER_FIELD_NUMBER: _ClassVar[int]
+    IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
+    KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    PERMIT_FIELD_NUMBER: _ClassVar[int]
+    SESSION_FIELD_NUMBER: _ClassVar[int]
+    SESSION_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    TTL_MS_FIELD_NUMBER: _ClassVar[int]
+    holder: str
+    idempotency_key: str
+    key: str
+    key_bytes: bytes
+    permit: str
+    session: str
+    session_token: int
+    ttl_ms: int
+    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., holder: _Optional[str] = ..., ttl_ms: _Optional[int] = ..., idempotency_key: _Optional[str] = ..., permit: _Optional[str] = ..., session: _Optional[str] = ..., session_token: _Optional[int] = ...) -> None: ...
+
 class CommitRequest(_message.Message):
     __slots__ = ["conditions", "idempotency_key", "operations", "permit"]
+    class Acquire(_message.Message):
+        __slots__ = ["holder", "key", "key_bytes", "session", "session_token", "ttl_ms", "value"]
+        HOLDER_FIELD_NUMBER: _ClassVar[int]
+        KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        SESSION_FIELD_NUMBER: _ClassVar[int]
+        SESSION_TOKEN_FIELD_NUMBER: _ClassVar[int]
+        TTL_MS_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        holder: str
+        key: str
+        key_bytes: bytes
+        session: str
+        session_token: int
+        ttl_ms: int
+        value: bytes
+        def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., holder: _Optional[str] = ..., ttl_ms: _Optional[int] = ..., value: _Optional[bytes] = ..., session: _Optional[str] = ..., session_token: _Optional[int] = ...) -> None: ...
     class Condition(_message.Message):
         __slots__ = ["absent", "fence", "key", "key_bytes", "token", "version"]
         ABSENT_FIELD_NUMBER: _ClassVar[int]
@@ -94,23 +141,42 @@ class CommitRequest(_message.Message):
         key_bytes: bytes
         def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ...) -> None: ...
     class Operation(_message.Message):
-        __slots__ = ["delete", "get", "put"]
+        __slots__ = ["acquire", "delete", "get", "put", "release"]
+        ACQUIRE_FIELD_NUMBER: _ClassVar[int]
         DELETE_FIELD_NUMBER: _ClassVar[int]
         GET_FIELD_NUMBER: _ClassVar[int]
         PUT_FIELD_NUMBER: _ClassVar[int]
+        RELEASE_FIELD_NUMBER: _ClassVar[int]
+        acquire: CommitRequest.Acquire
         delete: CommitRequest.Key
         get: CommitRequest.Key
         put: CommitRequest.Write
-        def __init__(self, get: _Optional[_Union[CommitRequest.Key, _Mapping]] = ..., put: _Optional[_Union[CommitRequest.Write, _Mapping]] = ..., delete: _Optional[_Union[CommitRequest.Key, _Mapping]] = ...) -> None: ...
-    class Write(_message.Message):
-        __slots__ = ["key", "key_bytes", "value"]
+        release: CommitRequest.Release
+        def __init__(self, get: _Optional[_Union[CommitRequest.Key, _Mapping]] = ..., put: _Optional[_Union[CommitRequest.Write, _Mapping]] = ..., delete: _Optional[_Union[CommitRequest.Key, _Mapping]] = ..., acquire: _Optional[_Union[CommitRequest.Acquire, _Mapping]] = ..., release: _Optional[_Union[CommitRequest.Release, _Mapping]] = ...) -> None: ...
+    class Release(_message.Message):
+        __slots__ = ["key", "key_bytes", "successor", "token"]
         KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
         KEY_FIELD_NUMBER: _ClassVar[int]
+        SUCCESSOR_FIELD_NUMBER: _ClassVar[int]
+        TOKEN_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        key_bytes: bytes
+        successor: str
+        token: int
+        def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., token: _Optional[int] = ..., successor: _Optional[str] = ...) -> None: ...
+    class Write(_message.Message):
+        __slots__ = ["key", "key_bytes", "session", "session_token", "value"]
+        KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        SESSION_FIELD_NUMBER: _ClassVar[int]
+        SESSION_TOKEN_FIELD_NUMBER: _ClassVar[int]
         VALUE_FIELD_NUMBER: _ClassVar[int]
         key: str
         key_bytes: bytes
+        session: str
+        session_token: int
         value: bytes
-        def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., value: _Optional[bytes] = ...) -> None: ...
+        def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., value: _Optional[bytes] = ..., session: _Optional[str] = ..., session_token: _Optional[int] = ...) -> None: ...
     CONDITIONS_FIELD_NUMBER: _ClassVar[int]
     IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
     OPERATIONS_FIELD_NUMBER: _ClassVar[int]
@@ -164,12 +230,18 @@ class DeleteRequest(_message.Message):
     def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., if_version: _Optional[int] = ..., token: _Optional[int] = ..., idempotency_key: _Optional[str] = ..., permit: _Optional[str] = ...) -> None: ...
 
 class Entry(_message.Message):
-    __slots__ = ["epoch", "holder", "key", "key_bytes", "permit", "token", "ttl_ms", "valid_ms", "value", "version"]
+    __slots__ = ["epoch", "holder", "holder_count", "is_offered", "is_session", "key", "key_bytes", "permit", "permits", "session", "shared", "token", "ttl_ms", "valid_ms", "value", "version"]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
+    HOLDER_COUNT_FIELD_NUMBER: _ClassVar[int]
     HOLDER_FIELD_NUMBER: _ClassVar[int]
+    IS_OFFERED_FIELD_NUMBER: _ClassVar[int]
+    IS_SESSION_FIELD_NUMBER: _ClassVar[int]
     KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
+    PERMITS_FIELD_NUMBER: _ClassVar[int]
     PERMIT_FIELD_NUMBER: _ClassVar[int]
+    SESSION_FIELD_NUMBER: _ClassVar[int]
+    SHARED_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     TTL_MS_FIELD_NUMBER: _ClassVar[int]
     VALID_MS_FIELD_NUMBER: _ClassVar[int]
@@ -177,15 +249,21 @@ class Entry(_message.Message):
     VERSION_FIELD_NUMBER: _ClassVar[int]
     epoch: int
     holder: str
+    holder_count: int
+    is_offered: bool
+    is_session: bool
     key: str
     key_bytes: bytes
     permit: str
+    permits: int
+    session: str
+    shared: bool
     token: int
     ttl_ms: int
     valid_ms: int
     value: bytes
     version: int
-    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., value: _Optional[bytes] = ..., version: _Optional[int] = ..., token: _Optional[int] = ..., holder: _Optional[str] = ..., ttl_ms: _Optional[int] = ..., valid_ms: _Optional[int] = ..., epoch: _Optional[int] = ..., permit: _Optional[str] = ...) -> None: ...
+    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., value: _Optional[bytes] = ..., version: _Optional[int] = ..., token: _Optional[int] = ..., holder: _Optional[str] = ..., ttl_ms: _Optional[int] = ..., valid_ms: _Optional[int] = ..., epoch: _Optional[int] = ..., permit: _Optional[str] = ..., session: _Optional[str] = ..., permits: _Optional[int] = ..., shared: bool = ..., holder_count: _Optional[int] = ..., is_session: bool = ..., is_offered: bool = ...) -> None: ...
 
 class Failure(_message.Message):
     __slots__ = ["current", "failed_condition", "message", "permit", "reason"]
@@ -251,21 +329,47 @@ class LeaseInfo(_message.Message):
     times: _protocol_pb2.LeaseTimes
     def __init__(self, entry: _Optional[_Union[Entry, _Mapping]] = ..., state: _Optional[_Union[LeaseInfo.State, str]] = ..., times: _Optional[_Union[_protocol_pb2.LeaseTimes, _Mapping]] = ...) -> None: ...
 
+class ListAttachedRequest(_message.Message):
+    __slots__ = ["keys_only", "limit", "page_token", "prefix", "prefix_bytes", "session"]
+    KEYS_ONLY_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    PREFIX_BYTES_FIELD_NUMBER: _ClassVar[int]
+    PREFIX_FIELD_NUMBER: _ClassVar[int]
+    SESSION_FIELD_NUMBER: _ClassVar[int]
+    keys_only: bool
+    limit: int
+    page_token: str
+    prefix: str
+    prefix_bytes: bytes
+    session: str
+    def __init__(self, session: _Optional[str] = ..., prefix: _Optional[str] = ..., prefix_bytes: _Optional[bytes] = ..., limit: _Optional[int] = ..., keys_only: bool = ..., page_token: _Optional[str] = ...) -> None: ...
+
+class ListAttachedResponse(_message.Message):
+    __slots__ = ["entries", "next_page_token"]
+    ENTRIES_FIELD_NUMBER: _ClassVar[int]
+    NEXT_PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    entries: _containers.RepeatedCompositeFieldContainer[Entry]
+    next_page_token: str
+    def __init__(self, entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., next_page_token: _Optional[str] = ...) -> None: ...
+
 class ListLeasesRequest(_message.Message):
-    __slots__ = ["holder", "keys_only", "limit", "page_token", "prefix", "prefix_bytes"]
+    __slots__ = ["holder", "keys_only", "limit", "page_token", "prefix", "prefix_bytes", "sessions_only"]
     HOLDER_FIELD_NUMBER: _ClassVar[int]
     KEYS_ONLY_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
     PREFIX_BYTES_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
+    SESSIONS_ONLY_FIELD_NUMBER: _ClassVar[int]
     holder: str
     keys_only: bool
     limit: int
     page_token: str
     prefix: str
     prefix_bytes: bytes
-    def __init__(self, prefix: _Optional[str] = ..., prefix_bytes: _Optional[bytes] = ..., holder: _Optional[str] = ..., limit: _Optional[int] = ..., keys_only: bool = ..., page_token: _Optional[str] = ...) -> None: ...
+    sessions_only: bool
+    def __init__(self, prefix: _Optional[str] = ..., prefix_bytes: _Optional[bytes] = ..., holder: _Optional[str] = ..., limit: _Optional[int] = ..., keys_only: bool = ..., page_token: _Optional[str] = ..., sessions_only: bool = ...) -> None: ...
 
 class ListLeasesResponse(_message.Message):
     __slots__ = ["leases", "next_page_token"]
@@ -300,20 +404,28 @@ class ListResponse(_message.Message):
     def __init__(self, entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., next_page_token: _Optional[str] = ..., cursor: _Optional[str] = ...) -> None: ...
 
 class LockRequest(_message.Message):
-    __slots__ = ["holder", "idempotency_key", "key", "key_bytes", "ttl_ms", "value"]
+    __slots__ = ["holder", "idempotency_key", "key", "key_bytes", "permits", "session", "session_token", "shared", "ttl_ms", "value"]
     HOLDER_FIELD_NUMBER: _ClassVar[int]
     IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
     KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
+    PERMITS_FIELD_NUMBER: _ClassVar[int]
+    SESSION_FIELD_NUMBER: _ClassVar[int]
+    SESSION_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    SHARED_FIELD_NUMBER: _ClassVar[int]
     TTL_MS_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     holder: str
     idempotency_key: str
     key: str
     key_bytes: bytes
+    permits: int
+    session: str
+    session_token: int
+    shared: bool
     ttl_ms: int
     value: bytes
-    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., holder: _Optional[str] = ..., ttl_ms: _Optional[int] = ..., value: _Optional[bytes] = ..., idempotency_key: _Optional[str] = ...) -> None: ...
+    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., holder: _Optional[str] = ..., ttl_ms: _Optional[int] = ..., value: _Optional[bytes] = ..., idempotency_key: _Optional[str] = ..., session: _Optional[str] = ..., session_token: _Optional[int] = ..., permits: _Optional[int] = ..., shared: bool = ...) -> None: ...
 
 class Permit(_message.Message):
     __slots__ = ["permit"]
@@ -366,13 +478,15 @@ class PipelineResponse(_message.Message):
     def __init__(self, results: _Optional[_Iterable[_Union[PipelineResponse.Result, _Mapping]]] = ...) -> None: ...
 
 class PutRequest(_message.Message):
-    __slots__ = ["idempotency_key", "if_absent", "if_version", "key", "key_bytes", "permit", "token", "value"]
+    __slots__ = ["idempotency_key", "if_absent", "if_version", "key", "key_bytes", "permit", "session", "session_token", "token", "value"]
     IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
     IF_ABSENT_FIELD_NUMBER: _ClassVar[int]
     IF_VERSION_FIELD_NUMBER: _ClassVar[int]
     KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     PERMIT_FIELD_NUMBER: _ClassVar[int]
+    SESSION_FIELD_NUMBER: _ClassVar[int]
+    SESSION_TOKEN_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     idempotency_key: str
@@ -381,9 +495,11 @@ class PutRequest(_message.Message):
     key: str
     key_bytes: bytes
     permit: str
+    session: str
+    session_token: int
     token: int
     value: bytes
-    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., value: _Optional[bytes] = ..., if_version: _Optional[int] = ..., if_absent: bool = ..., token: _Optional[int] = ..., idempotency_key: _Optional[str] = ..., permit: _Optional[str] = ...) -> None: ...
+    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., value: _Optional[bytes] = ..., if_version: _Optional[int] = ..., if_absent: bool = ..., token: _Optional[int] = ..., idempotency_key: _Optional[str] = ..., permit: _Optional[str] = ..., session: _Optional[str] = ..., session_token: _Optional[int] = ...) -> None: ...
 
 class ReleaseLeaseRequest(_message.Message):
     __slots__ = ["idempotency_key", "key", "key_bytes", "permit", "token"]
@@ -484,6 +600,22 @@ class SeenVersion(_message.Message):
     SEEN_VERSION_FIELD_NUMBER: _ClassVar[int]
     seen_version: int
     def __init__(self, seen_version: _Optional[int] = ...) -> None: ...
+
+class TransferLeaseRequest(_message.Message):
+    __slots__ = ["idempotency_key", "key", "key_bytes", "permit", "successor", "token"]
+    IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
+    KEY_BYTES_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    PERMIT_FIELD_NUMBER: _ClassVar[int]
+    SUCCESSOR_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    idempotency_key: str
+    key: str
+    key_bytes: bytes
+    permit: str
+    successor: str
+    token: int
+    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., token: _Optional[int] = ..., successor: _Optional[str] = ..., idempotency_key: _Optional[str] = ..., permit: _Optional[str] = ...) -> None: ...
 
 class WatchRequest(_message.Message):
     __slots__ = ["cursor", "key", "key_bytes", "mark_revocations", "prefix", "skip_renewals"]

@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/client"
+)
+
+// attachedMessage is a request whose key can end with a session.
+type attachedMessage interface {
+	GetSession() string
+	GetSessionToken() uint64
+}
+
+// sharingMessage is a request for a lease that can have other holders.
+type sharingMessage interface {
+	GetPermits() uint32
+	GetShared() bool
+}
+
+// setLeaseFields copies the session and the sharing of message, if it has those fields, to request.
+func setLeaseFields(request *api.Request, message any) error {
+	if attached, canAttach := message.(attachedMessage); canAttach {
+		request.SessionKey, request.SessionToken = []byte(attached.GetSession()), attached.GetSessionToken()
+	}
+	sharing, canShare := message.(sharingMessage)
+	switch {
+	case !canShare:
+	case sharing.GetShared() && sharing.GetPermits() != 0:
+		return newInvalidError("permits is %d and shared is set: expected at most one of them", sharing.GetPermits())
+	case sharing.GetShared():
+		request.PermitCount = api.SharedPermitCount
+	default:
+		request.PermitCount = sharing.GetPermits()
+	}
+	return nil
+}
+
+// checkSessions rejects an authorized request that names something other than a session. The owner of an attached key
+// cannot tell, and a mistyped token could keep that key for good.
+func (s *service) checkSessions(ctx context.Context, request *api.Request) error {
+	err := s.checkSession(ctx, request, request.SessionKey, request.SessionToken)
+	for _, operation := range request.Transaction.GetOperations() {
+		if err == nil {
+			err = s.checkSession(ctx, request, operation.SessionKey, operation.SessionToken)
+		}
+	}
+	return err
+}
+
+func (s *service) checkSession(ctx context.Context, request *api.Request, key []byte, token uint64) error {
+	if len(key) == 0 || token == 0 {
+		return nil // The request has no session, or fails validation.
+	}
+	session, err := s.backend.TryDo(ctx, &api.Request{Operation: api.Operation_OPERATION_GET, Key: key, KeysOnly: true, Scope: request.Scope})
+	switch {
+	case err != nil && !errors.Is(err, client.ErrNotFound):
+		return err
+	case session.Token == token && session.IsSession:
+		return nil
+	case session.Token == token || token > session.CommitVersion:
+		return newInvalidError("key %.100q with token %d is no session: acquire it with is_session", key, token)
+	case len(request.IdempotencyKey) > 0:
+		return nil // An earlier call may have applied. What this one attaches ends at once.
+	default:
+		return fmt.Errorf("%w: session %.100q with token %d has ended", client.ErrLeaseLost, key, token)
+	}
+}
+
+func (s *service) ListAttached(ctx context.Context, request *api.ListAttachedRequest) (*api.ListAttachedResponse, error) {
+	if err := authorize(ctx, &api.Request{Operation: api.Operation_OPERATION_GET, Key: []byte(request.Session)}); err != nil {
+		return nil, err
+	}
+	if request.Session == "" {
+		return nil, newInvalidError("session is empty")
+	}
+	list := func(ctx context.Context, prefix string, options client.ListOptions) iter.Seq2[client.Record, error] {
+		return s.backend.ListAttached(ctx, request.Session, prefix, options)
+	}
+	entries, token, err := readFilteredPage(ctx, s, request, list, func(record client.Record) (*api.Entry, string) {
+		return newEntry(record), record.Key
+	})
+	return &api.ListAttachedResponse{Entries: entries, NextPageToken: token}, err
+}
+
+func (s *service) TransferLease(ctx context.Context, request *api.TransferLeaseRequest) (*api.Entry, error) {
+	return s.forward(ctx, newKeyCall(request, nil, &api.Request{
+		Operation: api.Operation_OPERATION_LEASE_TRANSFER, Token: request.Token, Holder: []byte(request.Successor),
+	}))
+}
+
+func (s *service) ClaimLease(ctx context.Context, request *api.ClaimLeaseRequest) (*api.Entry, error) {
+	return s.forward(ctx, newKeyCall(request, nil, &api.Request{
+		Operation: api.Operation_OPERATION_LEASE_CLAIM, Holder: []byte(request.Holder), TtlMs: request.TtlMs,
+	}))
+}
