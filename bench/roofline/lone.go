@@ -14,7 +14,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const sampleCount = 500
+const (
+	sampleCount     = 500
+	loneAppendBytes = 4096
+)
 
 // measureMedian times run. During the pause before each call, the threads and cores that it needs go to sleep.
 func measureMedian(pause time.Duration, run func()) time.Duration {
@@ -30,8 +33,7 @@ func measureMedian(pause time.Duration, run func()) time.Duration {
 }
 
 // newAppender returns a function that overwrites the next block of a prepared file with a direct, synchronous write.
-func newAppender(directory string) func() {
-	const blockBytes = 4096
+func newAppender(directory string, blockBytes int) func() {
 	path := filepath.Join(directory, "roofline-"+strconv.Itoa(os.Getpid()))
 	file := must(os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY|unix.O_DIRECT|unix.O_DSYNC, 0o600))
 	check(os.Remove(path))
@@ -47,7 +49,7 @@ func newAppender(directory string) func() {
 // serveRenewals does the least that a member must do for one client, on one thread. It forwards each request to the
 // replicas, if it has any, makes a durable append, and answers once the first replica has.
 func serveRenewals(directory string, replicaAddresses []string) {
-	appendBlock, buffer := newAppender(directory), make([]byte, responseBytes)
+	appendBlock, buffer := newAppender(directory, loneAppendBytes), make([]byte, responseBytes)
 	var replicas []net.Conn
 	for _, address := range replicaAddresses {
 		replicas = append(replicas, must(net.Dial("tcp", address)))

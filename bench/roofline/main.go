@@ -2,6 +2,7 @@
 
 // Command roofline measures what this machine's kernel allows an epochkv node: the cost of an unbatched request on one
 // of many loopback connections under each I/O design, a round trip, a durable append, and a renewal that does nothing else.
+// With -primitives it measures the CPU time of the steps that a request needs under any design.
 package main
 
 import (
@@ -34,10 +35,13 @@ func main() {
 	flag.DurationVar(&s.duration, "duration", 4*time.Second, "length of each measurement")
 	flag.StringVar(&s.directory, "directory", os.TempDir(), "directory for the durable append")
 	flag.BoolVar(&s.doesClientSleep, "client-sleeps", false, "let the client block in epoll, so that the server also pays for waking it")
+	hasOnlyPrimitives := flag.Bool("primitives", false, "measure the CPU time of each step of a request instead, on two cores")
 	design := flag.String("serve", "", "internal: run the echo server with this design")
 	address := flag.String("drive", "", "internal: run the echo client against this address")
 	flag.Parse()
 	switch {
+	case *hasOnlyPrimitives:
+		measurePrimitives(s)
 	case *design == "renewal":
 		serveRenewals(s.directory, flag.Args())
 	case *design != "":
@@ -46,7 +50,8 @@ func main() {
 		drive(*address, s)
 	default:
 		for _, pause := range []time.Duration{0, 5 * time.Millisecond} {
-			appendTime, roundTripTime := measureMedian(pause, newAppender(s.directory)), measureRequest(pause, "goroutine", s.serverCores)
+			appendTime, roundTripTime := measureMedian(pause, newAppender(s.directory, loneAppendBytes)),
+				measureRequest(pause, "goroutine", s.serverCores)
 			fmt.Printf("pause %v, p50: durable 4 KiB append %v, round trip %v, a renewal's floor %v, a bare renewal %v\n",
 				pause, appendTime, roundTripTime, appendTime+2*roundTripTime, measureBareRenewal(s, pause))
 		}
