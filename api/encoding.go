@@ -26,8 +26,8 @@ func CheckElementCount(field string, count int) error {
 	switch field {
 	case "conditions", "operations":
 		limit = MaxTransactionOperations
-	case "partitions", "versions", "epochs", "other_route_hashes":
-		limit = MaxSubscribedPairs
+	case "partitions", "versions", "epochs", "other_route_hashes", "removed_ids":
+		limit = MaxAddedPairs
 	}
 	if count > limit {
 		return &ElementCountError{Field: field, Limit: limit}
@@ -83,7 +83,7 @@ func countElements(field protoreflect.FieldDescriptor, wireType protowire.Type, 
 	if wireType == elementType {
 		return 1
 	}
-	for content, _ := protowire.ConsumeBytes(encoded); len(content) > 0 && count <= MaxSubscribedPairs; count++ {
+	for content, _ := protowire.ConsumeBytes(encoded); len(content) > 0 && count <= MaxAddedPairs; count++ {
 		elementBytes := protowire.ConsumeFieldValue(field.Number(), elementType, content)
 		if elementBytes < 0 {
 			break // The decoder fails at this element.
@@ -112,7 +112,7 @@ func newUnknownFieldError(message protoreflect.Name, number protowire.Number) er
 
 // CheckKnownFields fails if the decoded request had a field that this release lacks, which can be a newer condition.
 func (r *Request) CheckKnownFields() error {
-	if len(r.unknownFields) == 0 && r.Transaction == nil && r.Subscription == nil {
+	if len(r.unknownFields) == 0 && r.Transaction == nil && r.Stream == nil {
 		return nil
 	}
 	return r.findUnknownField()
@@ -126,12 +126,12 @@ func (r *Request) findUnknownField() (err error) {
 		}
 	}
 	check("Request", r.unknownFields)
-	if r.Subscription != nil {
-		check("Subscription", r.Subscription.unknownFields)
-		for _, prefix := range r.Subscription.Prefixes {
-			check("SubscribedPrefix", prefix.unknownFields)
+	if r.Stream != nil {
+		check("StreamChange", r.Stream.unknownFields)
+		for _, watch := range r.Stream.Watches {
+			check("StreamWatch", watch.unknownFields)
 		}
-		for _, positions := range r.Subscription.Positions {
+		for _, positions := range r.Stream.Positions {
 			check("Positions", positions.unknownFields)
 		}
 	}

@@ -47,19 +47,14 @@ const (
 )
 
 const (
-	// MaxRepeatCount bounds repeat_count.
-	MaxRepeatCount = 64
-	// RepeatCallIDStep is what each repetition of a WATCH adds to its call_id.
-	RepeatCallIDStep = 1 << 56
-)
-
-// Bounds on one SUBSCRIBE.
-const (
-	MaxSubscribedPrefixes = 256
-	// MaxSubscribedPairs bounds the sum of the prefixes' partition counts.
-	MaxSubscribedPairs = 1 << 16
-	// MaxSubscriptionDuration bounds checkpoint_count times wait_ms.
-	MaxSubscriptionDuration = time.Minute
+	// MaxAddedWatches bounds the watches of one StreamChange.
+	MaxAddedWatches = 256
+	// MaxAddedPairs bounds the sum of their partition counts, and the removed IDs.
+	MaxAddedPairs = 1 << 16
+	// StreamProgressInterval is the period of the progress that a stream sends in all its partitions.
+	StreamProgressInterval = 2 * time.Second
+	// StreamUpdateCallID marks the responses that a node pushes on a stream. No request may use it.
+	StreamUpdateCallID = 1<<56 - 2
 )
 
 // MaxLeaseHistoryLength bounds the ended leases that LEASE_HISTORY returns.

@@ -9,8 +9,8 @@ import (
 func TestOversizedPackedListIsRejectedBeforeItIsDecoded(t *testing.T) {
 	const partitionCount = 5_000_000
 	request := &api.Request{
-		Operation:    api.Operation_OPERATION_SUBSCRIBE,
-		Subscription: &api.Subscription{Positions: []*api.Positions{{Partitions: make([]uint64, partitionCount)}}},
+		Operation: api.Operation_OPERATION_STREAM,
+		Stream:    &api.StreamChange{Positions: []*api.Positions{{Partitions: make([]uint64, partitionCount)}}},
 	}
 	encoded, err := request.MarshalVT()
 	if err != nil {

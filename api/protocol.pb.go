@@ -63,8 +63,8 @@ const (
 	// RAISE_VERSION makes the partition's later versions exceed after_version, and its lease delay last at least
 	// lease_delay_ms. It needs the administrator role, and cluster version 4.
 	Operation_OPERATION_RAISE_VERSION Operation = 19
-	// SUBSCRIBE tells which of many prefixes have events in which of a node's partitions. WATCH then reads the events.
-	Operation_OPERATION_SUBSCRIBE Operation = 20
+	// STREAM opens or changes a stream, on which the owner pushes the events of watches in all its partitions.
+	Operation_OPERATION_STREAM Operation = 40
 	// LEASE_HISTORY returns events, newest first: an ACQUIRE for the key's current lease, and the end of each recent one.
 	// has_more tells that earlier leases may be missing.
 	Operation_OPERATION_LEASE_HISTORY Operation = 21
@@ -111,7 +111,7 @@ var (
 		32: "OPERATION_PING",
 		18: "OPERATION_ADMIN",
 		19: "OPERATION_RAISE_VERSION",
-		20: "OPERATION_SUBSCRIBE",
+		40: "OPERATION_STREAM",
 		21: "OPERATION_LEASE_HISTORY",
 		22: "OPERATION_FENCE_RESET",
 		23: "OPERATION_TRAFFIC",
@@ -143,7 +143,7 @@ var (
 		"OPERATION_PING":                32,
 		"OPERATION_ADMIN":               18,
 		"OPERATION_RAISE_VERSION":       19,
-		"OPERATION_SUBSCRIBE":           20,
+		"OPERATION_STREAM":              40,
 		"OPERATION_LEASE_HISTORY":       21,
 		"OPERATION_FENCE_RESET":         22,
 		"OPERATION_TRAFFIC":             23,
@@ -989,7 +989,7 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\x05Event\x12)\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x15.epochkv.v1.EventTypeR\x04type\x12*\n" +
 	"\x06record\x18\x02 \x01(\v2\x12.epochkv.v1.RecordR\x06record\x12#\n" +
-	"\ris_revocation\x18\x03 \x01(\bR\fisRevocationJ\x05\bn\x10\xc8\x01*\x99\x06\n" +
+	"\ris_revocation\x18\x03 \x01(\bR\fisRevocationJ\x05\bn\x10\xc8\x01*\xa2\x06\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOPERATION_GET\x10\x01\x12\x11\n" +
@@ -1012,8 +1012,8 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\x10OPERATION_ROUTES\x10\x11\x12\x12\n" +
 	"\x0eOPERATION_PING\x10 \x12\x13\n" +
 	"\x0fOPERATION_ADMIN\x10\x12\x12\x1b\n" +
-	"\x17OPERATION_RAISE_VERSION\x10\x13\x12\x17\n" +
-	"\x13OPERATION_SUBSCRIBE\x10\x14\x12\x1b\n" +
+	"\x17OPERATION_RAISE_VERSION\x10\x13\x12\x14\n" +
+	"\x10OPERATION_STREAM\x10(\x12\x1b\n" +
 	"\x17OPERATION_LEASE_HISTORY\x10\x15\x12\x19\n" +
 	"\x15OPERATION_FENCE_RESET\x10\x16\x12\x15\n" +
 	"\x11OPERATION_TRAFFIC\x10\x17\x12!\n" +
@@ -1021,7 +1021,7 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\x1dOPERATION_SHORTEN_LEASE_DELAY\x10\x19\x12\x19\n" +
 	"\x15OPERATION_MARK_PREFIX\x10\x1a\x12\x1c\n" +
 	"\x18OPERATION_LEASE_TRANSFER\x10,\x12\x19\n" +
-	"\x15OPERATION_LEASE_CLAIM\x10-\"\x04\b$\x10+\"\x04\b8\x10?*\x9e\x03\n" +
+	"\x15OPERATION_LEASE_CLAIM\x10-\"\x04\b$\x10'\"\x04\b)\x10+\"\x04\b8\x10?\"\x04\b\x14\x10\x14*\x9e\x03\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x14\n" +
 	"\x10STATUS_NOT_FOUND\x10\x01\x12\x1b\n" +

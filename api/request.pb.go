@@ -141,16 +141,16 @@ type Request struct {
 	// scope identifies the caller, whose request IDs, idempotency keys and limits are separate from those of others.
 	// With TLS, the node that receives the request sets it from the certificate. Clients leave it 0.
 	Scope uint64 `protobuf:"fixed64,30,opt,name=scope,proto3" json:"scope,omitempty"`
-	// repeat_count lets the owner repeat a WATCH or SUBSCRIBE that many times. call_id must then be below 2^56.
+	// repeat_count is ignored. Clients of release 0.3.0 set it in a WATCH.
 	RepeatCount uint32 `protobuf:"varint,31,opt,name=repeat_count,json=repeatCount,proto3" json:"repeat_count,omitempty"`
 	// is_restore marks a request of `epochkv restore`, which a cluster serves although it awaits its restore.
 	// It needs the administrator role.
 	IsRestore bool `protobuf:"varint,32,opt,name=is_restore,json=isRestore,proto3" json:"is_restore,omitempty"`
 	// timeout_ms is how long the caller still waits when it sends this attempt, or 0 if it does not tell.
 	// A node answers OVERLOADED, without evaluating the request, if it has queued for longer.
-	TimeoutMs    uint32        `protobuf:"varint,33,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	Subscription *Subscription `protobuf:"bytes,34,opt,name=subscription,proto3" json:"subscription,omitempty"`
-	ListKind     ListKind      `protobuf:"varint,35,opt,name=list_kind,json=listKind,proto3,enum=epochkv.v1.ListKind" json:"list_kind,omitempty"`
+	TimeoutMs uint32        `protobuf:"varint,33,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	Stream    *StreamChange `protobuf:"bytes,140,opt,name=stream,proto3" json:"stream,omitempty"`
+	ListKind  ListKind      `protobuf:"varint,35,opt,name=list_kind,json=listKind,proto3,enum=epochkv.v1.ListKind" json:"list_kind,omitempty"`
 	// with_lease_times makes GET return lease_times. For a key that is revoked but not yet free, NOT_FOUND then has
 	// the revoked token and its holder.
 	WithLeaseTimes bool `protobuf:"varint,36,opt,name=with_lease_times,json=withLeaseTimes,proto3" json:"with_lease_times,omitempty"`
@@ -452,9 +452,9 @@ func (x *Request) GetTimeoutMs() uint32 {
 	return 0
 }
 
-func (x *Request) GetSubscription() *Subscription {
+func (x *Request) GetStream() *StreamChange {
 	if x != nil {
-		return x.Subscription
+		return x.Stream
 	}
 	return nil
 }
@@ -599,8 +599,6 @@ type Response struct {
 	Message   string `protobuf:"bytes,17,opt,name=message,proto3" json:"message,omitempty"`
 	// failed_condition is the index of the transaction's first false condition.
 	FailedCondition uint32 `protobuf:"varint,18,opt,name=failed_condition,json=failedCondition,proto3" json:"failed_condition,omitempty"`
-	// is_repeated tells that the WATCH goes on waiting as call_id + 2^56, with commit_version as its after_version.
-	IsRepeated bool `protobuf:"varint,19,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
 	// greeting comes with call_id 0 in the first frame: with OK to accept the connection, or with WRONG_SERVER.
 	Greeting *Greeting `protobuf:"bytes,20,opt,name=greeting,proto3" json:"greeting,omitempty"`
 	// predecessor_cluster_ids accompanies cluster_id. It lists the clusters that this cluster has replaced, as declared
@@ -608,8 +606,9 @@ type Response struct {
 	PredecessorClusterIds []uint64 `protobuf:"fixed64,21,rep,packed,name=predecessor_cluster_ids,json=predecessorClusterIds,proto3" json:"predecessor_cluster_ids,omitempty"`
 	// retry_after_ms comes with any status while the whole node is overloaded. For that long, the client should hold back
 	// its renewals if this answers one, and otherwise its other requests. docs/internals/load-control.md has the rules.
-	RetryAfterMs       uint32              `protobuf:"varint,22,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	SubscriptionUpdate *SubscriptionUpdate `protobuf:"bytes,23,opt,name=subscription_update,json=subscriptionUpdate,proto3" json:"subscription_update,omitempty"`
+	RetryAfterMs uint32 `protobuf:"varint,22,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// stream_update is set only in the responses that a node pushes, with call_id 2^56 - 2.
+	StreamUpdate *StreamUpdate `protobuf:"bytes,140,opt,name=stream_update,json=streamUpdate,proto3" json:"stream_update,omitempty"`
 	// failed_token_conditions holds the index of each false token condition of a transaction. Those leases are lost.
 	FailedTokenConditions []uint32    `protobuf:"varint,24,rep,packed,name=failed_token_conditions,json=failedTokenConditions,proto3" json:"failed_token_conditions,omitempty"`
 	LeaseTimes            *LeaseTimes `protobuf:"bytes,25,opt,name=lease_times,json=leaseTimes,proto3" json:"lease_times,omitempty"`
@@ -801,13 +800,6 @@ func (x *Response) GetFailedCondition() uint32 {
 	return 0
 }
 
-func (x *Response) GetIsRepeated() bool {
-	if x != nil {
-		return x.IsRepeated
-	}
-	return false
-}
-
 func (x *Response) GetGreeting() *Greeting {
 	if x != nil {
 		return x.Greeting
@@ -829,9 +821,9 @@ func (x *Response) GetRetryAfterMs() uint32 {
 	return 0
 }
 
-func (x *Response) GetSubscriptionUpdate() *SubscriptionUpdate {
+func (x *Response) GetStreamUpdate() *StreamUpdate {
 	if x != nil {
-		return x.SubscriptionUpdate
+		return x.StreamUpdate
 	}
 	return nil
 }
@@ -960,7 +952,7 @@ var File_api_request_proto protoreflect.FileDescriptor
 const file_api_request_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/request.proto\x12\n" +
-	"epochkv.v1\x1a\x14api/connection.proto\x1a\x0eapi/flow.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x16api/subscription.proto\x1a\x11api/traffic.proto\"\x99\x0e\n" +
+	"epochkv.v1\x1a\x14api/connection.proto\x1a\x0eapi/flow.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x10api/stream.proto\x1a\x11api/traffic.proto\"\x9c\x0e\n" +
 	"\aRequest\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x15.epochkv.v1.OperationR\toperation\x12\x1d\n" +
@@ -1001,8 +993,8 @@ const file_api_request_proto_rawDesc = "" +
 	"\n" +
 	"is_restore\x18  \x01(\bR\tisRestore\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18! \x01(\rR\ttimeoutMs\x12<\n" +
-	"\fsubscription\x18\" \x01(\v2\x18.epochkv.v1.SubscriptionR\fsubscription\x121\n" +
+	"timeout_ms\x18! \x01(\rR\ttimeoutMs\x121\n" +
+	"\x06stream\x18\x8c\x01 \x01(\v2\x18.epochkv.v1.StreamChangeR\x06stream\x121\n" +
 	"\tlist_kind\x18# \x01(\x0e2\x14.epochkv.v1.ListKindR\blistKind\x12(\n" +
 	"\x10with_lease_times\x18$ \x01(\bR\x0ewithLeaseTimes\x122\n" +
 	"\x15accepts_route_notices\x18% \x01(\bR\x13acceptsRouteNotices\x12#\n" +
@@ -1023,7 +1015,7 @@ const file_api_request_proto_rawDesc = "" +
 	"\fpermit_count\x18\x98\x01 \x01(\rR\vpermitCount\x12\x1e\n" +
 	"\n" +
 	"is_session\x18\x9a\x01 \x01(\bR\tisSessionB\x11\n" +
-	"\x0f_lease_delay_msJ\x06\b\x82\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b2\x103J\x04\b3\x104\"\x99\f\n" +
+	"\x0f_lease_delay_msJ\x06\b\x82\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b\"\x10#J\x04\b2\x103J\x04\b3\x104\"\xfb\v\n" +
 	"\bResponse\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12*\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x12.epochkv.v1.StatusR\x06status\x12\x14\n" +
@@ -1045,13 +1037,11 @@ const file_api_request_proto_rawDesc = "" +
 	"\n" +
 	"root_count\x18\x10 \x01(\rR\trootCount\x12\x18\n" +
 	"\amessage\x18\x11 \x01(\tR\amessage\x12)\n" +
-	"\x10failed_condition\x18\x12 \x01(\rR\x0ffailedCondition\x12\x1f\n" +
-	"\vis_repeated\x18\x13 \x01(\bR\n" +
-	"isRepeated\x120\n" +
+	"\x10failed_condition\x18\x12 \x01(\rR\x0ffailedCondition\x120\n" +
 	"\bgreeting\x18\x14 \x01(\v2\x14.epochkv.v1.GreetingR\bgreeting\x126\n" +
 	"\x17predecessor_cluster_ids\x18\x15 \x03(\x06R\x15predecessorClusterIds\x12$\n" +
-	"\x0eretry_after_ms\x18\x16 \x01(\rR\fretryAfterMs\x12O\n" +
-	"\x13subscription_update\x18\x17 \x01(\v2\x1e.epochkv.v1.SubscriptionUpdateR\x12subscriptionUpdate\x126\n" +
+	"\x0eretry_after_ms\x18\x16 \x01(\rR\fretryAfterMs\x12>\n" +
+	"\rstream_update\x18\x8c\x01 \x01(\v2\x18.epochkv.v1.StreamUpdateR\fstreamUpdate\x126\n" +
 	"\x17failed_token_conditions\x18\x18 \x03(\rR\x15failedTokenConditions\x127\n" +
 	"\vlease_times\x18\x19 \x01(\v2\x16.epochkv.v1.LeaseTimesR\n" +
 	"leaseTimes\x12(\n" +
@@ -1073,7 +1063,7 @@ const file_api_request_proto_rawDesc = "" +
 	"\n" +
 	"is_session\x18\x9a\x01 \x01(\bR\tisSession\x12\x1e\n" +
 	"\n" +
-	"is_offered\x18\x9b\x01 \x01(\bR\tisOfferedJ\x06\b\x82\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01*\xb2\x01\n" +
+	"is_offered\x18\x9b\x01 \x01(\bR\tisOfferedJ\x06\b\x82\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\b\x13\x10\x14J\x04\b\x17\x10\x18*\xb2\x01\n" +
 	"\bListKind\x12\x12\n" +
 	"\x0eLIST_KIND_KEYS\x10\x00\x12\x14\n" +
 	"\x10LIST_KIND_LEASES\x10\x01\x12\x14\n" +
@@ -1098,28 +1088,28 @@ func file_api_request_proto_rawDescGZIP() []byte {
 var file_api_request_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_api_request_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_api_request_proto_goTypes = []any{
-	(ListKind)(0),              // 0: epochkv.v1.ListKind
-	(*Request)(nil),            // 1: epochkv.v1.Request
-	(*Response)(nil),           // 2: epochkv.v1.Response
-	(Operation)(0),             // 3: epochkv.v1.Operation
-	(*Transaction)(nil),        // 4: epochkv.v1.Transaction
-	(*Subscription)(nil),       // 5: epochkv.v1.Subscription
-	(*KnownRoutes)(nil),        // 6: epochkv.v1.KnownRoutes
-	(RequestClass)(0),          // 7: epochkv.v1.RequestClass
-	(Status)(0),                // 8: epochkv.v1.Status
-	(*Record)(nil),             // 9: epochkv.v1.Record
-	(*Event)(nil),              // 10: epochkv.v1.Event
-	(*Route)(nil),              // 11: epochkv.v1.Route
-	(*Greeting)(nil),           // 12: epochkv.v1.Greeting
-	(*SubscriptionUpdate)(nil), // 13: epochkv.v1.SubscriptionUpdate
-	(*LeaseTimes)(nil),         // 14: epochkv.v1.LeaseTimes
-	(*Traffic)(nil),            // 15: epochkv.v1.Traffic
-	(*RouteChanges)(nil),       // 16: epochkv.v1.RouteChanges
+	(ListKind)(0),        // 0: epochkv.v1.ListKind
+	(*Request)(nil),      // 1: epochkv.v1.Request
+	(*Response)(nil),     // 2: epochkv.v1.Response
+	(Operation)(0),       // 3: epochkv.v1.Operation
+	(*Transaction)(nil),  // 4: epochkv.v1.Transaction
+	(*StreamChange)(nil), // 5: epochkv.v1.StreamChange
+	(*KnownRoutes)(nil),  // 6: epochkv.v1.KnownRoutes
+	(RequestClass)(0),    // 7: epochkv.v1.RequestClass
+	(Status)(0),          // 8: epochkv.v1.Status
+	(*Record)(nil),       // 9: epochkv.v1.Record
+	(*Event)(nil),        // 10: epochkv.v1.Event
+	(*Route)(nil),        // 11: epochkv.v1.Route
+	(*Greeting)(nil),     // 12: epochkv.v1.Greeting
+	(*StreamUpdate)(nil), // 13: epochkv.v1.StreamUpdate
+	(*LeaseTimes)(nil),   // 14: epochkv.v1.LeaseTimes
+	(*Traffic)(nil),      // 15: epochkv.v1.Traffic
+	(*RouteChanges)(nil), // 16: epochkv.v1.RouteChanges
 }
 var file_api_request_proto_depIdxs = []int32{
 	3,  // 0: epochkv.v1.Request.operation:type_name -> epochkv.v1.Operation
 	4,  // 1: epochkv.v1.Request.transaction:type_name -> epochkv.v1.Transaction
-	5,  // 2: epochkv.v1.Request.subscription:type_name -> epochkv.v1.Subscription
+	5,  // 2: epochkv.v1.Request.stream:type_name -> epochkv.v1.StreamChange
 	0,  // 3: epochkv.v1.Request.list_kind:type_name -> epochkv.v1.ListKind
 	6,  // 4: epochkv.v1.Request.known_routes:type_name -> epochkv.v1.KnownRoutes
 	7,  // 5: epochkv.v1.Request.requested_class:type_name -> epochkv.v1.RequestClass
@@ -1128,7 +1118,7 @@ var file_api_request_proto_depIdxs = []int32{
 	10, // 8: epochkv.v1.Response.events:type_name -> epochkv.v1.Event
 	11, // 9: epochkv.v1.Response.routes:type_name -> epochkv.v1.Route
 	12, // 10: epochkv.v1.Response.greeting:type_name -> epochkv.v1.Greeting
-	13, // 11: epochkv.v1.Response.subscription_update:type_name -> epochkv.v1.SubscriptionUpdate
+	13, // 11: epochkv.v1.Response.stream_update:type_name -> epochkv.v1.StreamUpdate
 	14, // 12: epochkv.v1.Response.lease_times:type_name -> epochkv.v1.LeaseTimes
 	15, // 13: epochkv.v1.Response.traffic:type_name -> epochkv.v1.Traffic
 	16, // 14: epochkv.v1.Response.route_changes:type_name -> epochkv.v1.RouteChanges
@@ -1148,7 +1138,7 @@ func file_api_request_proto_init() {
 	file_api_flow_proto_init()
 	file_api_protocol_proto_init()
 	file_api_route_proto_init()
-	file_api_subscription_proto_init()
+	file_api_stream_proto_init()
 	file_api_traffic_proto_init()
 	file_api_request_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}

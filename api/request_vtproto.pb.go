@@ -54,7 +54,7 @@ func (m *Request) CloneVT() *Request {
 	r.RepeatCount = m.RepeatCount
 	r.IsRestore = m.IsRestore
 	r.TimeoutMs = m.TimeoutMs
-	r.Subscription = m.Subscription.CloneVT()
+	r.Stream = m.Stream.CloneVT()
 	r.ListKind = m.ListKind
 	r.WithLeaseTimes = m.WithLeaseTimes
 	r.AcceptsRouteNotices = m.AcceptsRouteNotices
@@ -136,10 +136,9 @@ func (m *Response) CloneVT() *Response {
 	r.RootCount = m.RootCount
 	r.Message = m.Message
 	r.FailedCondition = m.FailedCondition
-	r.IsRepeated = m.IsRepeated
 	r.Greeting = m.Greeting.CloneVT()
 	r.RetryAfterMs = m.RetryAfterMs
-	r.SubscriptionUpdate = m.SubscriptionUpdate.CloneVT()
+	r.StreamUpdate = m.StreamUpdate.CloneVT()
 	r.LeaseTimes = m.LeaseTimes.CloneVT()
 	r.Traffic = m.Traffic.CloneVT()
 	r.ReadReplicas = m.ReadReplicas
@@ -321,9 +320,6 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.TimeoutMs != that.TimeoutMs {
 		return false
 	}
-	if !this.Subscription.EqualVT(that.Subscription) {
-		return false
-	}
 	if this.ListKind != that.ListKind {
 		return false
 	}
@@ -364,6 +360,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if !this.KnownRoutes.EqualVT(that.KnownRoutes) {
+		return false
+	}
+	if !this.Stream.EqualVT(that.Stream) {
 		return false
 	}
 	if string(this.SessionKey) != string(that.SessionKey) {
@@ -490,9 +489,6 @@ func (this *Response) EqualVT(that *Response) bool {
 	if this.FailedCondition != that.FailedCondition {
 		return false
 	}
-	if this.IsRepeated != that.IsRepeated {
-		return false
-	}
 	if !this.Greeting.EqualVT(that.Greeting) {
 		return false
 	}
@@ -506,9 +502,6 @@ func (this *Response) EqualVT(that *Response) bool {
 		}
 	}
 	if this.RetryAfterMs != that.RetryAfterMs {
-		return false
-	}
-	if !this.SubscriptionUpdate.EqualVT(that.SubscriptionUpdate) {
 		return false
 	}
 	if len(this.FailedTokenConditions) != len(that.FailedTokenConditions) {
@@ -548,6 +541,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if this.RequestDelayMs != that.RequestDelayMs {
+		return false
+	}
+	if !this.StreamUpdate.EqualVT(that.StreamUpdate) {
 		return false
 	}
 	if string(this.SessionKey) != string(that.SessionKey) {
@@ -642,6 +638,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x9
 		i--
 		dAtA[i] = 0xb2
+	}
+	if m.Stream != nil {
+		size, err := m.Stream.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.KnownRoutes != nil {
 		size, err := m.KnownRoutes.MarshalToSizedBufferVT(dAtA[:i])
@@ -766,18 +774,6 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0x98
-	}
-	if m.Subscription != nil {
-		size, err := m.Subscription.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0x92
 	}
 	if m.TimeoutMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutMs))
@@ -1126,6 +1122,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.StreamUpdate != nil {
+		size, err := m.StreamUpdate.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.RequestDelayMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestDelayMs))
 		i--
@@ -1240,18 +1248,6 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
-	if m.SubscriptionUpdate != nil {
-		size, err := m.SubscriptionUpdate.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xba
-	}
 	if m.RetryAfterMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryAfterMs))
 		i--
@@ -1281,18 +1277,6 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
-	}
-	if m.IsRepeated {
-		i--
-		if m.IsRepeated {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x98
 	}
 	if m.FailedCondition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedCondition))
@@ -1537,10 +1521,6 @@ func (m *Request) SizeVT() (n int) {
 	if m.TimeoutMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeoutMs))
 	}
-	if m.Subscription != nil {
-		l = m.Subscription.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if m.ListKind != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ListKind))
 	}
@@ -1576,6 +1556,10 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.KnownRoutes != nil {
 		l = m.KnownRoutes.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Stream != nil {
+		l = m.Stream.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.SessionKey)
@@ -1667,9 +1651,6 @@ func (m *Response) SizeVT() (n int) {
 	if m.FailedCondition != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailedCondition))
 	}
-	if m.IsRepeated {
-		n += 3
-	}
 	if m.Greeting != nil {
 		l = m.Greeting.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1679,10 +1660,6 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.RetryAfterMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetryAfterMs))
-	}
-	if m.SubscriptionUpdate != nil {
-		l = m.SubscriptionUpdate.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.FailedTokenConditions) > 0 {
 		l = 0
@@ -1724,6 +1701,10 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.RequestDelayMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestDelayMs))
+	}
+	if m.StreamUpdate != nil {
+		l = m.StreamUpdate.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.SessionKey)
 	if l > 0 {
@@ -2468,42 +2449,6 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 34:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Subscription", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Subscription == nil {
-				m.Subscription = &Subscription{}
-			}
-			if err := m.Subscription.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 35:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ListKind", wireType)
@@ -2777,6 +2722,42 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.KnownRoutes = &KnownRoutes{}
 			}
 			if err := m.KnownRoutes.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stream", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Stream == nil {
+				m.Stream = &StreamChange{}
+			}
+			if err := m.Stream.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3345,26 +3326,6 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 19:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRepeated", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsRepeated = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Greeting", wireType)
@@ -3472,42 +3433,6 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 23:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SubscriptionUpdate", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.SubscriptionUpdate == nil {
-				m.SubscriptionUpdate = &SubscriptionUpdate{}
-			}
-			if err := m.SubscriptionUpdate.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 24:
 			if wireType == 0 {
 				var v uint32
@@ -3841,6 +3766,42 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamUpdate", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.StreamUpdate == nil {
+				m.StreamUpdate = &StreamUpdate{}
+			}
+			if err := m.StreamUpdate.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SessionKey", wireType)
@@ -4699,42 +4660,6 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 34:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Subscription", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Subscription == nil {
-				m.Subscription = &Subscription{}
-			}
-			if err := m.Subscription.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 35:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ListKind", wireType)
@@ -5008,6 +4933,42 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.KnownRoutes = &KnownRoutes{}
 			}
 			if err := m.KnownRoutes.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stream", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Stream == nil {
+				m.Stream = &StreamChange{}
+			}
+			if err := m.Stream.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5571,26 +5532,6 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 19:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRepeated", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsRepeated = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Greeting", wireType)
@@ -5698,42 +5639,6 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 23:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SubscriptionUpdate", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.SubscriptionUpdate == nil {
-				m.SubscriptionUpdate = &SubscriptionUpdate{}
-			}
-			if err := m.SubscriptionUpdate.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 24:
 			if wireType == 0 {
 				var v uint32
@@ -6064,6 +5969,42 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamUpdate", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.StreamUpdate == nil {
+				m.StreamUpdate = &StreamUpdate{}
+			}
+			if err := m.StreamUpdate.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SessionKey", wireType)

@@ -153,7 +153,7 @@ func (c *connection) deliverResponse(response *api.Response) {
 		if response.Greeting.DatagramOffer == nil {
 			c.driver.core.HandleGreeting(c.address, response.Greeting)
 		}
-	case response.IsRepeated,
+	case response.CallId == api.StreamUpdateCallID,
 		response.Status == api.Status_STATUS_OK && clientcore.IsAutomaticRenewal(c.driver.core.FindCall(response.CallId)):
 		c.driver.core.HandleResponse(c.address, response)
 		recycleResponse(response)

@@ -60,7 +60,7 @@ func (n *echoNode) serve(socket net.Conn) {
 	for _, err := reader.ReadFrame(); err == nil; err = reader.Fill() {
 		for payload, isComplete, _ := reader.Next(); isComplete; payload, isComplete, _ = reader.Next() {
 			request = api.Request{}
-			if request.UnmarshalVTUnsafe(payload) != nil || (len(request.Key) > 0 || request.Transaction != nil) && n.intercept != nil && !n.intercept(socket, &request) {
+			if request.UnmarshalVTUnsafe(payload) != nil || (len(request.Key) > 0 || request.Transaction != nil || request.Stream != nil) && n.intercept != nil && !n.intercept(socket, &request) {
 				return
 			}
 			response = api.Response{CallId: request.CallId, Epoch: 1, Holder: request.Key, Value: request.Value}

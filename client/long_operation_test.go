@@ -35,6 +35,9 @@ func TestObserveWaitsWhileTheClientHasTooManyRequests(t *testing.T) {
 	t.Parallel()
 	watches := make(chan struct{}, 100)
 	store := startEchoNode(t, Config{MaxPendingRequests: 1}, func(socket net.Conn, request *api.Request) bool {
+		if request.Operation == api.Operation_OPERATION_STREAM {
+			return writeResponse(socket, request, &api.Response{Status: api.Status_STATUS_INVALID}) // The watch then polls.
+		}
 		if request.Operation == api.Operation_OPERATION_WATCH {
 			return writeResponse(socket, request, newSlowPollResponse())
 		}

@@ -82,7 +82,7 @@ type watchPosition struct {
 	expiresAt time.Duration
 }
 
-// maxCursorAge is below the time between two polls, which alone advance the cursor of a watch without events.
+// maxCursorAge is below the period of the progress that alone advances the cursor of a watch without events.
 const maxCursorAge = time.Second
 
 // Watch starts watching key. ctx limits only the start. The caller must call Close.
@@ -183,6 +183,24 @@ func (w *Watcher) Cursor() Cursor {
 		return w.cursorBeforeBatch
 	}
 	return w.core.Cursor()
+}
+
+// RequestProgress asks the owners for their latest versions, and waits for the answers. A watch without unread events
+// then has a Cursor that follows the earlier writes of other keys. By itself, a cursor advances every 2 seconds.
+func (w *Watcher) RequestProgress(ctx context.Context) error {
+	done := make(chan struct{})
+	w.client.lock()
+	w.core.RequestProgress(func() { close(done) })
+	w.client.unlock()
+	select {
+	case <-done:
+		w.returnedMutex.Lock()
+		defer w.returnedMutex.Unlock()
+		w.returned.expiresAt = 0
+		return nil
+	case <-ctx.Done():
+		return getContextError(ctx)
+	}
 }
 
 // Close ends the watch. Next then returns ErrClosed, after the events that had already arrived.

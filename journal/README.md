@@ -59,6 +59,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Watches and their history](watch-history.md)
 - [One change to 10,000 watchers](watch-fan-out.md)
 - [Idle prefix watches](idle-watchers.md)
+- [Push streams, and history by time](push-streams.md)
 - [A resumed watch that stalled after a split](stalled-watch.md)
 - [Letting the kernel end the descendants of `lock`'s command](lock-containment.md)
 - [Write permits](write-permits.md)

@@ -117,24 +117,8 @@ cluster key, so that a TCP client resumes at any node. `DatagramControl` and `Da
 
 ## Streams
 
-A client has one stream with each node that owns a watched partition, on TCP, and opens them in parallel. `STREAM` (40) requests change it.
-
-| `StreamChange` | Meaning |
-|---|---|
-| `added` | Watches: an ID, a key or prefix, `skip_renewals`, `keys_only`, and the cursor of each partition |
-| `removed` | IDs of watches |
-| `byte_limit` | The total of bytes that the node may have sent on the stream. It only rises. |
-
-| `StreamUpdate`, in order, with a `sequence` | Meaning |
-|---|---|
-| `events` | A watch's ID, a partition and its next events. Each is committed. |
-| `progress` | Versions up to which every watch of the stream has had all its events in a partition, confirmed as for a read. It comes at least every 2 s, and so also shows that the node lives. |
-| `dropped_partitions` | The node no longer serves them. The client continues from its cursors at the new owner. |
-| `ended` | A watch's ID and a status, such as `HISTORY_LOST` |
-
-The owner matches events when it applies them, into a bounded queue. If that fills, the watch falls back to reading the history at the
-client's pace. Every copy keeps the history by time. Cursors keep their format. `SUBSCRIBE` and `repeat_count` are retired: a client of
-version 2 polls each partition if `SUBSCRIBE` is `INVALID`. The plain `WATCH` poll stays for those clients, and for gateways during an upgrade.
+Streams are built, and specified in [protocol.md](../docs/internals/protocol.md#streams). The proposal had a byte limit that the client raises, a queue for each watch in the owner, and
+a status that ends a watch. [push-streams.md](push-streams.md) says why a fixed window and the plain `WATCH` poll replaced all three.
 
 ## Sessions and locks
 
@@ -160,7 +144,7 @@ An attached lease ends only after an answer that its session's token has ended *
 
 `NAMESPACE` (56) carries one etcd call, in etcd's own encoding, in `Request.namespace_call` (170), and its result in
 `Response.namespace_result` (170). `key` is the namespace's reserved tag, so it is routed, retried and admitted like any request.
-A keep-alive is `NAMESPACE_KEEP_ALIVE` (57), which has the class of renewals. An etcd watch is a watch of a stream, with a namespace.
+A keep-alive is `NAMESPACE_KEEP_ALIVE` (57), which has the class of renewals. An etcd watch is a long poll of its own.
 
 ## Outcomes
 

@@ -56,7 +56,7 @@ func TestBackupIsAtomicBesideWritesThatOutrunTheHistory(t *testing.T) {
 		}
 		states = append(states, listContent(t, source))
 		value := fmt.Append(nil, len(states))
-		for range 40 { // The history keeps up to 32 MiB of changes, young ones included.
+		for range 60 { // The history keeps up to 52 MiB of recent changes.
 			execute(t, source, client.OpPut("{t}m2", append(make([]byte, api.MaxValueBytes-len(value)), value...)))
 		}
 		_, err := source.Commit(t.Context(), client.NewTransaction().Put("{t}a", value).Put("{t}z", value).

@@ -41,9 +41,13 @@ func (c *Core) Cancel(call *Call, cause error) { c.calls.Cancel(call, cause) }
 // its keys until it ends. It ignores an ended call.
 func (c *Core) Abandon(call *Call) { c.calls.Abandon(call) }
 
-// HandleResponse receives a response from the node at address. The Core and its callbacks may keep it,
-// unless it has is_repeated: of those they keep only the events.
+// HandleResponse receives a response from the node at address. The Core and its callbacks may keep it, except that
+// of a pushed response they keep only the update.
 func (c *Core) HandleResponse(address string, response *api.Response) {
+	if response.CallId == api.StreamUpdateCallID {
+		c.handleStreamUpdate(address, response.StreamUpdate)
+		return
+	}
 	c.calls.HandleResponse(address, response)
 }
 

@@ -18,6 +18,7 @@ func (c *Core) HandleGreeting(address string, greeting *api.Greeting) {
 // mayHaveSent is false only if no request has left on that connection, as when a dial is rejected.
 func (c *Core) HandleLinkFailure(address string, mayHaveSent bool, cause error) {
 	c.router.HandleLinkFailure(address, mayHaveSent, cause)
+	c.watches.HandleLinkFailure(address)
 }
 
 // CloseUnusedConnections closes the connections that owe no response and have been idle for their timeout.

@@ -92,7 +92,7 @@ func New(host Host, config Config) *Core {
 	})
 	c.leases = leases.New(c.scheduler, c.calls, c.router)
 	c.calls.SetObserver(c.leases)
-	c.watches = watches.New(c.scheduler, c.calls, c.leases)
+	c.watches = watches.New(c.scheduler, c.calls, c.router, c.leases)
 	return c
 }
 

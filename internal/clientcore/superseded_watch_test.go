@@ -8,8 +8,8 @@ import (
 )
 
 // runWatchHandover returns the error of a poll that another call's redirect moves to a new owner, whose history starts
-// after the poll's version. The old owner's response with responseIndex redirects the poll itself after delay.
-func runWatchHandover(t *testing.T, delay time.Duration, responseIndex uint64) error {
+// after the poll's version. The old owner redirects the poll itself after delay.
+func runWatchHandover(t *testing.T, delay time.Duration) error {
 	const quietVersion = 100
 	h := newHarness(t, 1, Config{})
 	h.warmUp()
@@ -29,28 +29,19 @@ func runWatchHandover(t *testing.T, delay time.Duration, responseIndex uint64) e
 	h.Advance(delay)
 	redirect := h.Answer(polled)
 	redirect.CommitVersion = quietVersion
-	polled.CallId += responseIndex * api.RepeatCallIDStep
 	h.Reply(polled, redirect)
 	h.expectIdle()
 	return h.wait(watch).Err
 }
 
 func TestRedirectOfASupersededAttemptAdvancesItsWatch(t *testing.T) {
-	expectError(t, runWatchHandover(t, 0, 0), nil)
-}
-
-func TestRedirectAfterAMissedResponseDoesNotAdvanceItsWatch(t *testing.T) {
-	expectError(t, runWatchHandover(t, 0, 1), ErrHistoryLost)
+	expectError(t, runWatchHandover(t, 0), nil)
 }
 
 func TestWatchSurvivesAHandoverWhoseRedirectArrivesLate(t *testing.T) {
-	expectError(t, runWatchHandover(t, 10*roundTrip, 0), nil)
-}
-
-func TestLateRedirectAfterAMissedResponseDoesNotAdvanceItsWatch(t *testing.T) {
-	expectError(t, runWatchHandover(t, 10*roundTrip, 1), ErrHistoryLost)
+	expectError(t, runWatchHandover(t, 10*roundTrip), nil)
 }
 
 func TestWatchAwaitsARedirectOnlyForTheTimeoutOfItsOldOwner(t *testing.T) {
-	expectError(t, runWatchHandover(t, 2*minTimeout, 0), ErrHistoryLost)
+	expectError(t, runWatchHandover(t, 2*minTimeout), ErrHistoryLost)
 }

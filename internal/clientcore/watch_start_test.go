@@ -2,13 +2,10 @@ package clientcore
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/testing/clientmock"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // measureWatchStart returns the time that a prefix watch takes to start if the cached routes name ownerCount silent
@@ -31,20 +28,9 @@ func measureWatchStart(t *testing.T, ownerCount int, hasFailedOver bool) time.Du
 	return h.measurePrefixWatchStart()
 }
 
-// measurePrefixWatchStart returns the time that a prefix watch takes to start if each SUBSCRIBE covers one partition.
+// measurePrefixWatchStart returns the time that a prefix watch takes to start.
 func (h *harness) measurePrefixWatchStart() time.Duration {
-	h.Serve = func(sent attempt) *api.Response {
-		if sent.Operation == api.Operation_OPERATION_WATCH {
-			return nil
-		} else if sent.Operation != api.Operation_OPERATION_SUBSCRIBE {
-			return &api.Response{}
-		}
-		// The notification ends the subscription, so that no further checkpoint is due.
-		others := slices.DeleteFunc(sent.Subscription.Positions[0].Partitions, func(partition uint64) bool { return partition == sent.Partition })
-		return &api.Response{IsRepeated: true, SubscriptionUpdate: &api.SubscriptionUpdate{
-			DroppedPartitions: others, Notifications: []*api.Notification{{Partition: sent.Partition, Version: 1}},
-		}}
-	}
+	h.ServeStreams(false)
 	h.Advance(3 * time.Second)
 	startedAt := h.Time
 	h.RunUntil("the watch's start", h.core.Watch(WatchOptions{IsPrefix: true}, func() {}).IsStarted)
@@ -56,17 +42,16 @@ func TestPrefixWatchStartsInTimeAfterARackLoss(t *testing.T) {
 }
 
 func TestPrefixWatchStartsInTimeIfManyOwnersNeedARelay(t *testing.T) {
-	issue := xfail.Mark(t)
 	const ownerCount, limit = 16, 10 * time.Second
 	duration := measureWatchStart(t, ownerCount, false)
 	expectAtMost(t, "time for each owner", duration/ownerCount, 2*time.Second)
 	if duration > limit {
-		issue.Errorf("the watch started after %v, expected at most %v", duration, limit)
+		t.Errorf("the watch started after %v, expected at most %v", duration, limit)
 	}
 }
 
-// testWatchStartOnHealthyOwners calls report if a prefix watch starts late on owners that respond after roundTripTime.
-func testWatchStartOnHealthyOwners(t *testing.T, roundTripTime time.Duration, report func(string, ...any)) {
+// testWatchStartOnHealthyOwners fails if a prefix watch starts late on owners that respond after roundTripTime.
+func testWatchStartOnHealthyOwners(t *testing.T, roundTripTime time.Duration) {
 	const ownerCount, limit = 48, 10 * time.Second
 	h := newHarness(t, ownerCount, Config{})
 	for _, partition := range h.Layout.Roots() {
@@ -76,28 +61,27 @@ func testWatchStartOnHealthyOwners(t *testing.T, roundTripTime time.Duration, re
 	duration := h.measurePrefixWatchStart()
 	expectAtMost(t, "time for each owner", duration/ownerCount, 2*roundTripTime)
 	if duration > limit {
-		report("the watch started after %v at a round-trip time of %v, expected at most %v", duration, roundTripTime, limit)
+		t.Errorf("the watch started after %v at a round-trip time of %v, expected at most %v", duration, roundTripTime, limit)
 	}
 }
 
 func TestPrefixWatchStartsInTimeOnManyNearbyOwners(t *testing.T) {
-	testWatchStartOnHealthyOwners(t, 100*time.Millisecond, t.Errorf)
+	testWatchStartOnHealthyOwners(t, 100*time.Millisecond)
 }
 
 func TestPrefixWatchStartsInTimeOnManyDistantOwners(t *testing.T) {
-	testWatchStartOnHealthyOwners(t, 250*time.Millisecond, xfail.Mark(t).Errorf)
+	testWatchStartOnHealthyOwners(t, 250*time.Millisecond)
 }
 
-// A node holds the first response while it cannot confirm the epoch of one of the partitions.
-func TestHeldFirstCheckpointIsNeitherResentNorTakenForLoad(t *testing.T) {
+// A node delays an addition while it cannot confirm the epoch of one of the partitions.
+func TestDelayedAdditionIsNeitherResentNorTakenForLoad(t *testing.T) {
 	h := newHarness(t, 1, Config{})
 	h.warmUp()
 	h.Serve = func(sent attempt) *api.Response {
-		if sent.Operation != api.Operation_OPERATION_SUBSCRIBE {
-			return &api.Response{}
+		if sent.Operation == api.Operation_OPERATION_STREAM {
+			h.Schedule(maxHoldTime, func() { h.AnswerStream(sent, false) })
 		}
-		h.Schedule(maxHoldTime, func() { h.Reply(sent, clientmock.NewCheckpoint(sent, 1)) })
-		return nil
+		return &api.Response{}
 	}
 	watch := h.core.Watch(WatchOptions{IsPrefix: true}, func() {})
 	for range 9 {
@@ -105,6 +89,6 @@ func TestHeldFirstCheckpointIsNeitherResentNorTakenForLoad(t *testing.T) {
 		expectError(t, h.do(newGet("k")).Err, nil)
 	}
 	h.RunUntil("the watch's start", watch.IsStarted)
-	expectEqual(t, "SUBSCRIBE count", len(h.GetSent(api.Operation_OPERATION_SUBSCRIBE)), 1)
+	expectEqual(t, "STREAM count", len(h.GetSent(api.Operation_OPERATION_STREAM)), 1)
 	expectEqual(t, "IsLatencyLow", h.core.pool.IsLatencyLow(), true)
 }

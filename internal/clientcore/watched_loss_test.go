@@ -6,18 +6,18 @@ import (
 	"github.com/epochkv/epochkv/api"
 )
 
-// The end of the handle cancels its renewal, whose RESOLVE must not take the slot of the repeated WATCH.
-func TestRepeatedWatchReportsLossDuringRenewal(t *testing.T) {
+// The end of the handle cancels its renewal, and starts a RESOLVE while the update is being handled.
+func TestPushedEventReportsLossDuringRenewal(t *testing.T) {
 	for skippedIDCount := range uint64(2 * minAttemptSlotCount) {
 		h, holder := newHolder(t)
 		h.Serve = serveNothing
+		h.ServeStreams(false)
 		watch := h.core.Watch(WatchOptions{Key: []byte("k")}, func() {})
 		h.Advance(10 * roundTrip)
-		poll := h.GetSent(api.Operation_OPERATION_WATCH)[0]
 		holder.lease.HandleTimer()
 		h.core.pool.LastCallID += skippedIDCount
 		revocation := &api.Event{Type: api.EventType_EVENT_TYPE_RELEASE, Record: &api.Record{Key: []byte("k"), Version: 11, Token: 7}}
-		h.Reply(poll, &api.Response{CommitVersion: 11, IsRepeated: true, Events: []*api.Event{revocation}})
+		h.Streams[0].Push(&api.StreamUpdate{Batches: []*api.EventBatch{{Partition: 1, WatchIds: []uint64{1}, Events: []*api.Event{revocation}}}})
 		expectError(t, holder.lease.Err(), ErrLeaseLost)
 		events, err := watch.Take()
 		expectError(t, err, nil)

@@ -1,6 +1,9 @@
 package clientcore
 
-import "github.com/epochkv/epochkv/internal/clientcore/watches"
+import (
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/clientcore/watches"
+)
 
 // Watch follows the changes of a key or a prefix.
 type Watch = watches.Watch
@@ -23,6 +26,14 @@ type Proxy = watches.Proxy
 // Watch starts a watch. onReady is called whenever its IsStarted or Take may have a new result.
 func (c *Core) Watch(options WatchOptions, onReady func()) *Watch {
 	return c.watches.Watch(options, onReady)
+}
+
+// handleStreamUpdate takes a pushed response, which also shows that the connection to address is in use.
+func (c *Core) handleStreamUpdate(address string, update *api.StreamUpdate) {
+	if peer := c.pool.FindPeer(address); peer != nil && update != nil {
+		peer.HeardAt = c.scheduler.Now()
+		c.watches.HandleUpdate(address, update)
+	}
 }
 
 // List starts a list. onReady is called whenever its Take may have a new result.

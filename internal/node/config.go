@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/node/admission"
+	"github.com/epochkv/epochkv/internal/node/kv"
 	"github.com/epochkv/epochkv/internal/security/ticket"
 	"github.com/epochkv/epochkv/internal/storage/restartmarker"
 	"github.com/epochkv/epochkv/internal/storage/vfs"
@@ -59,8 +60,10 @@ type Tuning struct {
 	LogMemoryBytes int
 	// MinArchiveBytes is the size of the older entries that a follower gets from the disk, however small the partition.
 	MinArchiveBytes int
-	// HistoryBytes is the watch history that the node's copies share.
+	// HistoryBytes is the watch history that the node's copies share, whatever its age.
 	HistoryBytes int
+	// RecentHistoryBytes is the size to which they may grow with the events of the last kv.HistoryRetention.
+	RecentHistoryBytes int
 	// AppendBytes is the size at which a message takes no further entry of one partition.
 	AppendBytes int
 	// ChunkBytes is the size of a snapshot chunk.
@@ -89,6 +92,7 @@ func (t Tuning) withDefaults() Tuning {
 		MaxExtendedLogBytes:   cmp.Or(t.MaxExtendedLogBytes, t.MinLogBytes, 1<<30),
 		LogMemoryBytes:        cmp.Or(t.LogMemoryBytes, 128<<20),
 		MinArchiveBytes:       cmp.Or(t.MinArchiveBytes, 1<<20),
+		RecentHistoryBytes:    cmp.Or(t.RecentHistoryBytes, kv.DefaultRecentHistoryBytes),
 		HistoryBytes:          cmp.Or(t.HistoryBytes, 32<<20),
 		AppendBytes:           cmp.Or(t.AppendBytes, 512<<10),
 		ChunkBytes:            cmp.Or(t.ChunkBytes, 128<<10),

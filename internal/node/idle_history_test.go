@@ -41,7 +41,7 @@ func TestIdlePartitionsFreeHistoryBeyondTheNodesBudget(t *testing.T) {
 	}
 }
 
-func TestPartitionsShareOneBudgetForPinnedHistory(t *testing.T) {
+func TestPartitionsShareOneBudgetForRecentHistory(t *testing.T) {
 	if testing.Short() {
 		t.Skip("replicates 128 MiB")
 	}

@@ -244,7 +244,7 @@ func (n *Node) Flush() {
 	}
 	n.logRegistryIfChanged()
 	n.log.nodeWriter.runDurableActions()
-	n.partitions.feed.TakeReady(now, n.partitions.sendSubscriptionUpdate)
+	n.partitions.feed.StartAdditions(now, n.router.sendStreamUpdate)
 	n.peers.outboxes.sendAll()
 	for _, s := range n.shards {
 		if s.needsFlush() {

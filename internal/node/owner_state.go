@@ -30,8 +30,8 @@ type ownerState struct {
 	hashSharedAt           time.Duration
 	wokenBytes             int
 	maintenance            maintenance
-	// feedRound is the round whose confirmation the feed awaits, or 0.
-	feedRound uint64
+	// feedRound is the last round whose confirmation the feed awaits, or 0. It has been told of notifiedRound.
+	feedRound, notifiedRound uint64
 	// visitReady is queueWoken, bound once.
 	visitReady func(kv.CallRef, *api.Response, ids.LogIndex, ids.Version)
 }
@@ -55,7 +55,7 @@ func (p *partition) startServing() {
 	o.visitReady, o.spreader = o.queueWoken, newReadSpreader(p.copy.GetMembers(), p.shard.self)
 	o.evaluator.SetExpiryMargin(leaseClockGrace)
 	o.evaluator.SetLeaseMonitor(&p.shard.leaseMonitor)
-	o.evaluator.JoinFeed(&p.set.feed, p.id, o.epoch, o)
+	o.evaluator.JoinFeed(&p.set.feed, p.id, o)
 	// An owner compares no hash, so nothing else would clear a mismatch. If it has diverged, its replicas report that.
 	p.serving, p.hasHashMismatch = o, false
 	p.shard.logger.Debug("serving", "partition", p.id, "epoch", o.epoch)
@@ -119,8 +119,8 @@ func getReplyAddress(callRef kv.CallRef) replyAddress {
 func (o *ownerState) evaluate(source replyAddress, ticket admission.Ticket, request *api.Request, pause admission.Rejection) {
 	p, s := o.partition, o.partition.shard
 	s.counters.countRequest(request.Operation)
-	if request.Operation == api.Operation_OPERATION_SUBSCRIBE {
-		s.subscribe(source, ticket, request)
+	if request.Operation == api.Operation_OPERATION_STREAM {
+		o.changeStream(source, ticket, request)
 		return
 	}
 	if request.Operation == api.Operation_OPERATION_TRAFFIC {
@@ -162,12 +162,7 @@ func (o *ownerState) updateEvaluator() {
 }
 
 func (o *ownerState) queueWoken(callRef kv.CallRef, response *api.Response, waitIndex ids.LogIndex, watchedVersion ids.Version) {
-	s := o.partition.shard
-	// A repeated watch keeps its CallRef. Its response is small, and not worth the cache misses of finding its account.
-	ticket := s.admission.GetSharedTicket()
-	if !response.IsRepeated {
-		ticket = s.releaseParkedCall(callRef)
-	}
+	ticket := o.partition.shard.releaseParkedCall(callRef)
 	pending := pendingResponse{destination: getReplyAddress(callRef), callID: callRef.CallID, ticket: ticket, isWoken: true, watchedVersion: watchedVersion}
 	o.queueRead(pending, response, waitIndex)
 }
@@ -177,7 +172,7 @@ func (o *ownerState) advance(now time.Duration) {
 	p, s := o.partition, o.partition.shard
 	o.sendReady(&o.confirming, now)
 	o.sendReady(&o.committing, now)
-	o.notifyFeed()
+	o.advanceFeed()
 	o.budget.Advance(now, o.committing.getOldestQueuedAt(now), p.copy)
 	leaseTime := p.clock.read(now)
 	o.proposeMaintenance(now, leaseTime)

@@ -12,10 +12,7 @@ import (
 // maxSpareBytes is the unused memory that the logs and response queues of all partitions may keep for their next peak.
 const maxSpareBytes = 64 << 20
 
-// maxExcessHistoryBytes is the history beyond their limits that all partitions may keep until their next entries.
-const maxExcessHistoryBytes = 32 << 20
-
-// partitionSet holds the partitions of all shards, with the held requests, subscriptions, snapshots and transfers that
+// partitionSet holds the partitions of all shards, with the held requests, streams, snapshots and transfers that
 // they share. Its methods are for Node's calls.
 type partitionSet struct {
 	*environment
@@ -31,13 +28,14 @@ type partitionSet struct {
 	// unavailablePartitions are those whose active epoch the node owns but could not serve at the last tick.
 	unavailablePartitions []uint64
 
-	held        heldSet
-	snapshots   snapshotSet
-	sender      *transfer.Sender
-	receiver    *transfer.Receiver
-	archiveScan archiveScan
-	scrubber    scrubber
-	splits      splitQueue
+	held           heldSet
+	snapshots      snapshotSet
+	sender         *transfer.Sender
+	receiver       *transfer.Receiver
+	archiveScan    archiveScan
+	scrubber       scrubber
+	splits         splitQueue
+	historyLimiter kv.HistoryLimiter
 	// detailSizes is a buffer for getResultLimits.
 	detailSizes []kv.DetailSizes
 
@@ -50,7 +48,7 @@ type partitionSet struct {
 func newPartitionSet(n *Node) *partitionSet {
 	s := &partitionSet{
 		environment: n.environment, node: n, log: n.log, peers: n.peers.outboxes, partitionMap: &n.partitionMap, router: &n.router,
-		snapshots: snapshotSet{saveFailedAt: -housekeepingInterval}, feed: kv.Feed{OnReady: n.host.RequestFlush},
+		snapshots: snapshotSet{saveFailedAt: -housekeepingInterval}, feed: kv.Feed{Charge: n.chargeStream},
 	}
 	s.sender = transfer.NewSender(transferNode{s}, s.tuning.ChunkBytes, s.tuning.LearnerBytesPerSecond)
 	s.receiver = transfer.NewReceiver(transferNode{s})
@@ -77,14 +75,15 @@ func (s *partitionSet) hasCopy(id routing.Partition) bool {
 // tickPartitions advances the timers of every partition, and keeps their logs within Tuning.LogMemoryBytes.
 func (s *partitionSet) tickPartitions(now time.Duration) {
 	s.unavailablePartitions = s.unavailablePartitions[:0]
-	s.feed.Tick(now)
+	s.feed.Tick(now, s.router.sendStreamUpdate)
 	logBytes, spareBytes := 0, 0
 	for _, p := range s.partitionList {
 		p.tick(now)
+		s.historyLimiter.AddStore(p.store, p.clock.read(now))
 		logBytes += p.copy.Log().Bytes()
 		spareBytes += p.getSpareBytes()
 	}
-	s.trimPinnedHistory(now)
+	s.historyLimiter.Trim(s.tuning.RecentHistoryBytes)
 	if spareBytes > maxSpareBytes {
 		for _, p := range s.partitionList {
 			p.compactBuffers()
@@ -98,24 +97,9 @@ func (s *partitionSet) tickPartitions(now time.Duration) {
 	}
 }
 
-func (s *partitionSet) trimPinnedHistory(now time.Duration) {
-	var budget kv.PinBudget
-	for _, p := range s.partitionList {
-		budget.AddStore(p.store, p.clock.read(now))
-	}
-	budget.TrimHistories()
-}
-
 func (s *partitionSet) runHousekeeping(elapsed time.Duration) {
-	historyBytes := 0
 	for _, p := range s.partitionList {
 		p.runHousekeeping(elapsed)
-		historyBytes += p.store.HistoryBytes()
-	}
-	if historyBytes > s.tuning.HistoryBytes+maxExcessHistoryBytes {
-		for _, p := range s.partitionList {
-			p.store.TrimHistory(p.clock.read(s.host.Now()))
-		}
 	}
 }
 

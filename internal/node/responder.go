@@ -35,11 +35,16 @@ func (r *responder) rejectRequest(source replyAddress, request *api.Request, sta
 }
 
 func (r *responder) sendResponse(destination replyAddress, response *api.Response) {
+	r.sendPayload(destination, r.encodeReply(response))
+}
+
+// encodeReply counts response, and returns its encoding, which is valid until the next call.
+func (r *responder) encodeReply(response *api.Response) []byte {
 	r.counters.countResponse(response.Status)
 	size := response.SizeVT()
 	r.replyBuffer = slices.Grow(r.replyBuffer[:0], size)[:size]
 	encodeResponse(response, r.replyBuffer)
-	r.sendPayload(destination, r.replyBuffer)
+	return r.replyBuffer
 }
 
 func encodeResponse(response *api.Response, buffer []byte) {

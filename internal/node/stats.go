@@ -47,6 +47,7 @@ func (c *Counters) countResponse(status api.Status) { c.Responses[status]++ }
 type Stats struct {
 	Counters
 	Replication replication.Counters
+	Feed        kv.FeedStats
 	// Rejections counts the requests that were not admitted, by admission.Reason.
 	Rejections   [admission.ReasonCount]uint64
 	IsOverloaded bool
@@ -58,6 +59,7 @@ type Stats struct {
 	ProvisionalCount                                  int
 	UnreachablePeerCount, PendingCount, RecordCount   int
 	LiveBytes, MemoryBytes, LogMemoryBytes, DiskBytes int64
+	HistoryBytes                                      int64
 	// MemoryQuotaUsage and DiskQuotaUsage are ratios, and 0 without a quota.
 	MemoryQuotaUsage, DiskQuotaUsage float64
 }
@@ -107,6 +109,7 @@ func addValues(total, part reflect.Value) {
 // fillStats sets the fields of stats that describe partitions and their requests.
 func (s *partitionSet) fillStats(stats *Stats) {
 	stats.PendingCount += len(s.held.requests)
+	stats.Feed = s.feed.GetStats()
 	for _, p := range s.partitionList {
 		if !p.copy.GetState().HasCopy {
 			continue
@@ -125,6 +128,7 @@ func (s *partitionSet) fillStats(stats *Stats) {
 			stats.HashMismatchCount++
 		}
 		stats.RecordCount += p.store.RecordCount()
+		stats.HistoryBytes += int64(p.store.HistoryBytes())
 		stats.LiveBytes += p.store.LiveBytes()
 		stats.LogMemoryBytes += int64(p.copy.Log().Bytes())
 	}

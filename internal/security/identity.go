@@ -146,8 +146,8 @@ func (c *Caller) authorizeClient(request *api.Request) error {
 	case api.Operation_OPERATION_RESOLVE:
 		// The key can be one that the transaction only read. The scope confines the call to the caller's own writes.
 		return c.checkKey(request.Key, len(c.WritePrefixes) == 0)
-	case api.Operation_OPERATION_SUBSCRIBE:
-		return c.authorizeSubscription(request.Subscription)
+	case api.Operation_OPERATION_STREAM:
+		return c.authorizeStream(request.Stream)
 	case api.Operation_OPERATION_TRANSACTION:
 		return c.authorizeTransaction(request.Transaction)
 	default:
@@ -155,9 +155,9 @@ func (c *Caller) authorizeClient(request *api.Request) error {
 	}
 }
 
-func (c *Caller) authorizeSubscription(subscription *api.Subscription) error {
-	for _, prefix := range subscription.GetPrefixes() {
-		if err := c.checkKey(prefix.GetPrefix(), false); err != nil {
+func (c *Caller) authorizeStream(change *api.StreamChange) error {
+	for _, watch := range change.GetWatches() {
+		if err := c.checkKey(watch.GetKey(), false); err != nil {
 			return err
 		}
 	}

@@ -199,7 +199,7 @@ func TestClientRightsCoverEveryOperation(t *testing.T) {
 	caller := NewCaller(Identity{Name: "a", Role: RoleClient, ReadPrefixes: []string{"read/"}, WritePrefixes: []string{"write/"}})
 	const anyKey, readable, writable = "write/k read/k other/k write", "write/k read/k", "write/k"
 	allowedKeys := map[string]string{
-		"ROUTES": anyKey, "PROBE": readable, "SUBSCRIBE": readable,
+		"ROUTES": anyKey, "PROBE": readable, "STREAM": readable,
 		"GET": readable, "LIST": readable, "WATCH": readable, "LOCK_WAIT": readable, "RESOLVE": readable,
 		"PUT": writable, "DELETE": writable, "LEASE_ACQUIRE": writable, "LEASE_RENEW": writable, "LEASE_RELEASE": writable,
 		"LOCK_ENQUEUE": writable, "LOCK_REFRESH": writable, "LOCK_CANCEL": writable, "TRANSACTION": writable,
@@ -212,7 +212,7 @@ func TestClientRightsCoverEveryOperation(t *testing.T) {
 				Conditions: []*api.Condition{{Key: []byte("read/k")}},
 				Operations: []*api.TransactionOperation{{Operation: api.Operation_OPERATION_DELETE, Key: []byte(key)}},
 			}}
-			request.Subscription = &api.Subscription{Prefixes: []*api.SubscribedPrefix{{Prefix: []byte("read/")}, {Prefix: []byte(key)}}}
+			request.Stream = &api.StreamChange{Watches: []*api.StreamWatch{{Key: []byte("read/")}, {Key: []byte(key)}}}
 			if caller.Authorize(request) != nil {
 				continue
 			}

@@ -28,7 +28,7 @@ const (
 	argumentAfterVersion
 	argumentSkipRenewals
 	argumentRepeatCount
-	argumentSubscription
+	argumentStream
 	argumentListKind
 	argumentLeaseTimes
 	argumentFence
@@ -44,7 +44,7 @@ const (
 // argumentNames is in the order of the constants.
 var argumentNames = [...]string{
 	"key", "value", "token", "if_version", "if_absent", "holder", "ttl_ms", "ticket", "wait_ms", "transaction",
-	"start_after", "limit", "keys_only", "is_prefix", "after_version", "skip_renewals", "repeat_count", "subscription",
+	"start_after", "limit", "keys_only", "is_prefix", "after_version", "skip_renewals", "repeat_count", "stream",
 	"list_kind", "with_lease_times", "fence", "other_route_hashes", "idempotency_hash", "is_immediate", "lease_delay_ms",
 	"session", "permit_count", "is_session",
 }
@@ -73,7 +73,7 @@ var acceptedArguments = [...]argumentSet{
 	api.Operation_OPERATION_LIST: pageArguments | argumentStartAfter | argumentListKind | argumentHolder |
 		argumentAfterVersion | argumentIdempotencyHash | argumentSession,
 	api.Operation_OPERATION_WATCH:         watchArguments,
-	api.Operation_OPERATION_SUBSCRIBE:     argumentSubscription | argumentWait | argumentRepeatCount,
+	api.Operation_OPERATION_STREAM:        argumentStream,
 	api.Operation_OPERATION_RESOLVE:       argumentKey,
 	api.Operation_OPERATION_PROBE:         argumentKey | argumentIsPrefix, // They authorize the watch that follows.
 	api.Operation_OPERATION_RAISE_VERSION: argumentAfterVersion | argumentLeaseDelay,
@@ -115,7 +115,7 @@ func getArguments(request *api.Request) argumentSet {
 		includeIf(request.AfterVersion != 0, argumentAfterVersion) |
 		includeIf(request.SkipRenewals, argumentSkipRenewals) |
 		includeIf(request.RepeatCount != 0, argumentRepeatCount) |
-		includeIf(request.Subscription != nil, argumentSubscription) |
+		includeIf(request.Stream != nil, argumentStream) |
 		includeIf(request.ListKind != api.ListKind_LIST_KIND_KEYS, argumentListKind) |
 		includeIf(request.WithLeaseTimes, argumentLeaseTimes) |
 		includeIf(len(request.OtherRouteHashes) > 0, argumentOtherRouteHashes) |

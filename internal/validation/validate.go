@@ -52,7 +52,7 @@ func needsKey(request *api.Request) bool {
 	switch request.Operation {
 	case api.Operation_OPERATION_TRANSACTION, api.Operation_OPERATION_LIST, api.Operation_OPERATION_PROBE,
 		api.Operation_OPERATION_ROUTES, api.Operation_OPERATION_ADMIN, api.Operation_OPERATION_RAISE_VERSION,
-		api.Operation_OPERATION_MARK_PREFIX, api.Operation_OPERATION_SUBSCRIBE, api.Operation_OPERATION_TRAFFIC, api.Operation_OPERATION_SHORTEN_LEASE_DELAY:
+		api.Operation_OPERATION_MARK_PREFIX, api.Operation_OPERATION_STREAM, api.Operation_OPERATION_TRAFFIC, api.Operation_OPERATION_SHORTEN_LEASE_DELAY:
 		return false
 	case api.Operation_OPERATION_WATCH:
 		return !request.IsPrefix
@@ -149,8 +149,8 @@ func checkShape(request *api.Request) *rejection {
 			return rejectAsInvalid("a transaction accepts if_absent (%t) and token (%d) only among its conditions", request.IfAbsent, request.Token)
 		}
 		rejected = checkTransaction(request.Transaction)
-	case api.Operation_OPERATION_SUBSCRIBE:
-		rejected = checkSubscription(request.Subscription)
+	case api.Operation_OPERATION_STREAM:
+		rejected = checkStreamChange(request.Stream)
 	case api.Operation_OPERATION_RAISE_VERSION, api.Operation_OPERATION_SHORTEN_LEASE_DELAY:
 		rejected = checkRecovery(request)
 	default:

@@ -168,10 +168,8 @@ func (e *Engine) sendAttempt(call *Call) {
 	target = e.router.Address(request, &route.Route, target, call.attemptCount == 0, now)
 	request.TimeoutMs = call.getRemainingMilliseconds(now)
 	call.attemptCount++
-	call.state, call.target, call.repetition, call.dueAt = stateInFlight, target, repetition{}, now
-	if !call.behavior.IsPeriodic {
-		call.dueAt += time.Duration(request.WaitMs) * time.Millisecond
-	}
+	call.state, call.target, call.isOutdated = stateInFlight, target, false
+	call.dueAt = now + time.Duration(request.WaitMs)*time.Millisecond
 	request.CallId = e.attempts.findFreeID(e.router.GetLastCallID() + 1)
 	e.attempts.add(request.CallId, call)
 	e.router.Send(target, request, call.dueAt)

@@ -67,8 +67,6 @@ type Call struct {
 	ReturnsOverload bool
 	// Handler is called exactly once.
 	Handler Handler
-	// OnRepeat, if set, receives each response after which the owner has repeated the request. The call then goes on.
-	OnRepeat func(*api.Response)
 
 	progress
 }
@@ -109,10 +107,11 @@ type progress struct {
 	supersededCallID uint64
 	// redirectDeadline ends the wait for the REDIRECT of a resumable call's superseded attempt.
 	redirectDeadline time.Duration
-	// target and dueAt describe the current attempt. dueAt is its send time plus the wait_ms of its next response.
+	// isOutdated is true if a REDIRECT has advanced the after_version of the call beyond that of its attempt.
+	isOutdated bool
+	// target and dueAt describe the current attempt. dueAt is its send time plus its wait_ms.
 	target       *pool.Peer
 	dueAt        time.Duration
-	repetition   repetition
 	backoffCount int
 	flow         flow.Entry
 	// retry is in the queue of route while the call waits for the retry budget.

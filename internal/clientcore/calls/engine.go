@@ -46,7 +46,7 @@ type Observer interface {
 	// ObserveStart precedes the first attempt of a valid request. If it returns true, the request has ended a lease's
 	// handle, and the call's CallerTimeout acts as its Timeout.
 	ObserveStart(request *api.Request) (hasEndedLease bool)
-	// ObserveResponse precedes the call's Handler or OnRepeat.
+	// ObserveResponse precedes the call's Handler.
 	ObserveResponse(call *Call, response *api.Response)
 }
 

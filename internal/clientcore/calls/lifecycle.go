@@ -83,7 +83,7 @@ func (e *Engine) Cancel(call *Call, cause error) {
 // fail ends call without an outcome from the owner.
 func (e *Engine) fail(call *Call, cause error) {
 	isAbandoned := call.state == stateAbandoned
-	if call.state == stateInFlight && call.dueAt+call.getHoldTime() < e.scheduler.Now() {
+	if call.state == stateInFlight && call.dueAt < e.scheduler.Now() {
 		e.router.MarkFailing(&call.route.Route, call.dueAt)
 	}
 	e.detach(call)

@@ -18,7 +18,7 @@ type sentRequest struct {
 func (c *Call) describeAttempt() routes.Attempt {
 	return routes.Attempt{
 		CallID: c.Request.CallId, Route: &c.route.Route, Target: c.target,
-		DueAt: c.dueAt, HoldTime: c.getHoldTime(), IsWrite: c.isWrite,
+		DueAt: c.dueAt, IsWrite: c.isWrite,
 	}
 }
 

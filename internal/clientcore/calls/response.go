@@ -11,11 +11,10 @@ import (
 
 // FindCall returns the call that a response with callID would go to, or nil. It lets a driver prefetch that call.
 func (e *Engine) FindCall(callID uint64) *Call {
-	return e.attempts.find(callID % api.RepeatCallIDStep)
+	return e.attempts.find(callID)
 }
 
-// HandleResponse receives a response from the node at address. The Engine and its callbacks may keep it,
-// unless it has is_repeated: of those they keep only the events.
+// HandleResponse receives a response from the node at address. The Engine and its callbacks may keep it.
 func (e *Engine) HandleResponse(address string, response *api.Response) {
 	now, call := e.scheduler.Now(), e.FindCall(response.CallId)
 	var route *routes.Route
@@ -31,8 +30,6 @@ func (e *Engine) HandleResponse(address string, response *api.Response) {
 	case call == nil:
 		e.handleSupersededRedirect(response)
 		e.router.HandleRoutes(sender, response)
-	case response.CallId != call.getExpectedCallID():
-		call.repetition.earlyResponses = append(call.repetition.earlyResponses, response.CloneVT())
 	default:
 		e.handleAnswer(call, response, now)
 	}
@@ -41,10 +38,7 @@ func (e *Engine) HandleResponse(address string, response *api.Response) {
 // handleAnswer handles the response to the current attempt of call, and then the calls for which that makes room.
 func (e *Engine) handleAnswer(call *Call, response *api.Response, now time.Duration) {
 	route, owner := call.route, call.route.Owner
-	if response.IsRepeated && call.OnRepeat == nil {
-		response = response.CloneVT()
-	}
-	e.router.RecordAnswer(&route.Route, call.target, response, call.getHoldTime() != 0, call.dueAt, now)
+	e.router.RecordAnswer(&route.Route, call.target, response, call.dueAt, now)
 	e.endAttempt(call, response.Status == api.Status_STATUS_IN_DOUBT)
 	switch {
 	case call.Request.AllowReplica:
@@ -106,9 +100,7 @@ func (e *Engine) handleOutcome(call *Call, response *api.Response, now time.Dura
 		route.seenVersionExpiry = now + maxSeenVersionAge
 	}
 	switch {
-	case response.IsRepeated && call.OnRepeat != nil && call.Request.RepeatCount > 0:
-		e.followRepetition(call, response)
-	case response.Status == api.Status_STATUS_HISTORY_LOST && call.repetition.isOutdated:
+	case response.Status == api.Status_STATUS_HISTORY_LOST && call.isOutdated:
 		e.dispatch(call)
 	case response.Status == api.Status_STATUS_HISTORY_LOST && call.supersededCallID != 0 && now < call.redirectDeadline:
 		// The old owner's REDIRECT may still advance after_version into the new owner's history.

@@ -6,7 +6,7 @@ import "github.com/epochkv/epochkv/api"
 // as long again. All attempts have one request ID, so the success of any is the outcome. A failure covers only its attempt.
 
 // supersededAttempts maps the call ID of an active write's oldest unanswered attempt to that write, if another has replaced it.
-// For a resumable call, the key is the call ID of the next response to its latest replaced attempt.
+// For a resumable call, the key is the call ID of its latest replaced attempt.
 type supersededAttempts map[uint64]*Call
 
 // supersedeAttempt abandons the current attempt of call in favor of another.
@@ -17,7 +17,7 @@ func (e *Engine) supersedeAttempt(call *Call) {
 	}
 	if call.behavior.IsResumable {
 		e.superseded.remove(call)
-		call.supersededCallID = call.getExpectedCallID()
+		call.supersededCallID = call.Request.CallId
 		call.redirectDeadline = e.scheduler.Now() + e.router.GetTimeout(call.target.Address)
 		e.superseded[call.supersededCallID] = call
 	}
@@ -55,7 +55,7 @@ func (e *Engine) handleSupersededRedirect(response *api.Response) {
 	}
 	e.superseded.remove(call)
 	if response.CommitVersion > call.Request.AfterVersion {
-		call.Request.AfterVersion, call.repetition.isOutdated = response.CommitVersion, true
+		call.Request.AfterVersion, call.isOutdated = response.CommitVersion, true
 	}
 	if call.state == stateBlocked {
 		e.setCallTimer(call, e.scheduler.Now())

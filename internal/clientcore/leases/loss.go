@@ -117,19 +117,23 @@ func (x leaseIndex) observeSuccess(request *api.Request, response *api.Response)
 			x.observeState(record.GetKey(), record.GetVersion(), record.GetToken())
 		}
 	case api.Operation_OPERATION_WATCH, api.Operation_OPERATION_LEASE_HISTORY:
-		for _, event := range response.Events {
-			record := event.GetRecord()
-			if event.Type == api.EventType_EVENT_TYPE_RELEASE || event.Type == api.EventType_EVENT_TYPE_EXPIRE {
-				x.endToken(record.GetKey(), record.GetToken())
-			}
-			x.observeState(record.GetKey(), record.GetVersion(), record.GetToken())
-		}
+		x.observeEvents(response.Events)
 	default:
 		// A token is the version at which its lease began.
 		x.observeState(request.Key, response.Token, response.Token)
 	}
 	if isReplayOfEndedLease(response) {
 		x.endToken(request.Key, response.Token)
+	}
+}
+
+func (x leaseIndex) observeEvents(events []*api.Event) {
+	for _, event := range events {
+		record := event.GetRecord()
+		if event.Type == api.EventType_EVENT_TYPE_RELEASE || event.Type == api.EventType_EVENT_TYPE_EXPIRE {
+			x.endToken(record.GetKey(), record.GetToken())
+		}
+		x.observeState(record.GetKey(), record.GetVersion(), record.GetToken())
 	}
 }
 

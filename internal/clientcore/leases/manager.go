@@ -38,6 +38,13 @@ func (m *Manager) ObserveStart(request *api.Request) (hasEndedLease bool) {
 	return len(m.leases) > 0 && m.leases.endReleased(request)
 }
 
+// ObserveEvents ends the handles whose leases the pushed events show as ended.
+func (m *Manager) ObserveEvents(events []*api.Event) {
+	if len(m.leases) > 0 {
+		m.leases.observeEvents(events)
+	}
+}
+
 // ObserveResponse ends the handles whose leases the owner's response to call shows as ended.
 func (m *Manager) ObserveResponse(call *calls.Call, response *api.Response) {
 	if len(m.leases) > 0 {

@@ -13,9 +13,9 @@ type Attempt struct {
 	CallID uint64
 	Route  *Route
 	Target *pool.Peer
-	// DueAt is the send time, plus the wait_ms of the next response. A healthy owner may hold that for HoldTime more.
-	DueAt, HoldTime time.Duration
-	IsWrite         bool
+	// DueAt is the send time, plus the wait_ms.
+	DueAt   time.Duration
+	IsWrite bool
 }
 
 // SelectTarget returns the node for the next attempt on route. That may need to wait until MaySend permits it.
@@ -67,12 +67,11 @@ func (r *Router) Send(target *pool.Peer, request *api.Request, dueAt time.Durati
 }
 
 // RecordAnswer takes any response of target to the current attempt of a call on route, which was due at dueAt.
-// mayBeHeld is true if the attempt has a HoldTime.
-func (r *Router) RecordAnswer(route *Route, target *pool.Peer, response *api.Response, mayBeHeld bool, dueAt, now time.Duration) {
+func (r *Router) RecordAnswer(route *Route, target *pool.Peer, response *api.Response, dueAt, now time.Duration) {
 	latency, isOutcome := now-dueAt, failure.IsOutcome(response.Status)
 	// A relay's rejection is late because it has waited for the owner, which says nothing about load.
 	if latency < pool.MinTimeout || target == route.Owner || isOutcome || response.GetPause() > 0 {
-		r.pool.RecordAnswer(latency, isOutcome && !mayBeHeld, response.GetPause(), now)
+		r.pool.RecordAnswer(latency, isOutcome, response.GetPause(), now)
 	}
 }
 
@@ -128,7 +127,7 @@ func (r *Router) findExpiredAttempt(route *Route, target *pool.Peer) (oldest Att
 	if oldest.IsWrite && oldest.Target == target && route.committedSentAt <= oldest.DueAt {
 		estimator = &route.Owner.WriteLatency
 	}
-	return oldest, exists && r.scheduler.Now()-oldest.DueAt >= oldest.HoldTime+estimator.GetTimeout()
+	return oldest, exists && r.scheduler.Now()-oldest.DueAt >= estimator.GetTimeout()
 }
 
 // GetTimeout returns the time for which the node at address may be silent.

@@ -12,7 +12,7 @@ import (
 // AcceptResponse checks the sender of response, and applies what the response shows about that node. route is that of
 // the call whose current attempt it answers, or nil. The result is nil if no call may see the response.
 func (r *Router) AcceptResponse(address string, response *api.Response, route *Route, now time.Duration) (sender *pool.Peer) {
-	callID := response.CallId % api.RepeatCallIDStep
+	callID := response.CallId
 	if sender = r.pool.FindSender(address, callID); sender == nil {
 		return nil
 	}

@@ -38,6 +38,15 @@ func (c testClient) HandleGreeting(address string, greeting *api.Greeting) {
 
 func (c testClient) HandleLinkFailure(address string, mayHaveSent bool, cause error) {
 	c.router.HandleLinkFailure(address, mayHaveSent, cause)
+	c.Manager.HandleLinkFailure(address)
+}
+
+func (c testClient) HandleResponse(address string, response *api.Response) {
+	if response.StreamUpdate != nil {
+		c.HandleUpdate(address, response.StreamUpdate)
+	} else {
+		c.Engine.HandleResponse(address, response)
+	}
 }
 
 func (c testClient) GetNextDeadline() (time.Duration, bool) { return c.scheduler.GetNextDeadline() }
@@ -49,6 +58,7 @@ type noObserver struct{}
 
 func (noObserver) ObserveStart(*api.Request) bool                       { return false }
 func (noObserver) ObserveResponse(*calls.Call, *api.Response)           {}
+func (noObserver) ObserveEvents([]*api.Event)                           {}
 func (noObserver) ObserveList(_, _, _ []byte) func([]*api.Record, bool) { return nil }
 
 // harness is a client on a mock cluster.
@@ -73,7 +83,7 @@ func (h *harness) startClient() {
 	behaviors[api.Operation_OPERATION_ROUTES] = &calls.Behavior{Answer: router.Describe}
 	engine := calls.New(timers, router, flow.New(timers, peers, nil), retryBudget, calls.Config{Behaviors: behaviors})
 	engine.SetObserver(noObserver{})
-	h.core = testClient{New(timers, engine, noObserver{}), engine, router}
+	h.core = testClient{New(timers, engine, router, noObserver{}), engine, router}
 	h.Client = h.core
 }
 

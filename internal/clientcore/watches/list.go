@@ -39,7 +39,7 @@ type Lister struct {
 	options ListOptions
 	// merged holds records in key order. Every record that is not yet in it has a higher key.
 	merged []*api.Record
-	// untrimmedBytes counts the records that have arrived for a Proxy since the last trimStreams.
+	// untrimmedBytes counts the records that have arrived for a Proxy since the last trimSources.
 	untrimmedBytes int
 	// observePage is nil in a list of fences.
 	observePage func(page []*api.Record, isLast bool)
@@ -57,7 +57,7 @@ func (m *Manager) List(options ListOptions, onReady func()) *Lister {
 	}
 	l.discover(func(layout routing.Layout) {
 		for _, partition := range l.scope.getPartitions(layout) {
-			l.streams = append(l.streams, &stream{position: position{partition: partition}, startAfter: options.StartAfter})
+			l.sources = append(l.sources, &partitionReader{position: position{partition: partition}, startAfter: options.StartAfter})
 		}
 		onReady()
 	})
@@ -67,7 +67,7 @@ func (m *Manager) List(options ListOptions, onReady func()) *Lister {
 // Take returns the next page. If there is none yet, it starts the requests for it and returns no records.
 // isLast is true if no record follows. A page can be shorter than PageSize without being the last.
 func (l *Lister) Take() (page []*api.Record, isLast bool, err error) {
-	if l.err != nil || len(l.streams) == 0 {
+	if l.err != nil || len(l.sources) == 0 {
 		return nil, false, l.err
 	}
 	if len(l.merged) < l.options.PageSize {
@@ -75,14 +75,14 @@ func (l *Lister) Take() (page []*api.Record, isLast bool, err error) {
 	}
 	count := min(len(l.merged), l.options.PageSize)
 	page, l.merged = l.merged[:count:count], l.merged[count:]
-	isLast = len(l.merged) == 0 && !slices.ContainsFunc(l.streams, func(source *stream) bool {
+	isLast = len(l.merged) == 0 && !slices.ContainsFunc(l.sources, func(source *partitionReader) bool {
 		return !source.isExhausted || len(source.records) > 0
 	})
 	if l.observePage != nil {
 		l.observePage(page, isLast)
 	}
 	if count == 0 && !isLast {
-		for _, source := range slices.Clone(l.streams) {
+		for _, source := range slices.Clone(l.sources) {
 			l.fetch(source)
 		}
 	}
@@ -92,8 +92,8 @@ func (l *Lister) Take() (page []*api.Record, isLast bool, err error) {
 // merge moves to l.merged the records that no unread record can precede. It waits for all active requests,
 // so that a round of requests yields one large page.
 func (l *Lister) merge() {
-	var bound *stream
-	for _, source := range l.streams {
+	var bound *partitionReader
+	for _, source := range l.sources {
 		if source.call != nil || !source.hasVersion {
 			return
 		}
@@ -102,7 +102,7 @@ func (l *Lister) merge() {
 		}
 	}
 	start := len(l.merged)
-	for _, source := range l.streams {
+	for _, source := range l.sources {
 		count := 0
 		for count < len(source.records) && (bound == nil || bytes.Compare(source.records[count].Key, bound.startAfter) <= 0) {
 			count++
@@ -116,12 +116,12 @@ func (l *Lister) merge() {
 }
 
 // getShare returns the size of the buffer of source, which is at least twice its average share of a page.
-func (l *Lister) getShare(source *stream) int {
-	return min(max(2*l.options.PageSize/len(l.streams), minListShare, source.minShare), l.options.PageSize)
+func (l *Lister) getShare(source *partitionReader) int {
+	return min(max(2*l.options.PageSize/len(l.sources), minListShare, source.minShare), l.options.PageSize)
 }
 
 // fetch fills the buffer of source, unless half of that is there.
-func (l *Lister) fetch(source *stream) {
+func (l *Lister) fetch(source *partitionReader) {
 	share := l.getShare(source)
 	if source.call != nil || source.isExhausted || 2*len(source.records) > share {
 		return
@@ -141,10 +141,10 @@ func (l *Lister) fetch(source *stream) {
 		}
 		source.records, source.isExhausted = append(source.records, response.Records...), !response.HasMore
 		l.countRecords(response.Records)
-		if !slices.ContainsFunc(l.streams, func(other *stream) bool { return other.call != nil }) {
+		if !slices.ContainsFunc(l.sources, func(other *partitionReader) bool { return other.call != nil }) {
 			l.onReady()
 		}
-	}, func(child *stream) {
+	}, func(child *partitionReader) {
 		l.fetch(child)
 		if child.call == nil {
 			l.onReady()

@@ -8,40 +8,56 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore/calls"
 	"github.com/epochkv/epochkv/internal/clientcore/scheduler"
+	"github.com/epochkv/epochkv/internal/routing"
 )
 
-// longPollWait is the wait_ms of WATCH. It bounds the time to notice a silent owner.
-const longPollWait = 2 * time.Second
-
-// subscriptionHoldTime is the time for which the first response of a SUBSCRIBE can wait for the confirmation of other
-// partitions than its own.
-const subscriptionHoldTime = 500 * time.Millisecond
-
-// ListObserver is told of every list of keys or leases.
-type ListObserver interface {
+// Observer is told of every list of keys or leases, and of the events that arrive without a call.
+type Observer interface {
 	// ObserveList precedes a list. The result gets each page, in order.
 	ObserveList(prefix, startAfter, holder []byte) (observePage func(page []*api.Record, isLast bool))
+	ObserveEvents(events []*api.Event)
+}
+
+// Routes is the client's cache of routes.
+type Routes interface {
+	// LocateHash returns the partition that contains hash, or 0 if the cache lacks its route.
+	LocateHash(hash uint64) routing.Partition
+	// FindOwnerAddress returns an empty string if the cache lacks the route. Its error can be ErrPartitionSplit.
+	FindOwnerAddress(partition routing.Partition) (string, error)
 }
 
 // Manager holds the lists and watches of one client.
 type Manager struct {
 	scheduler *scheduler.Scheduler
 	calls     calls.Caller
-	observer  ListObserver
-	feeds     feedSet
+	routes    Routes
+	observer  Observer
+
+	// streams is in the order of opening.
+	streams      []*stream
+	streamsByKey map[streamKey]*stream
+	streamsByID  map[uint64]*stream
+	lastMemberID uint64
+	// unassigned holds the watches with positions that wait for a stream, and probes the partitions that delay them.
+	unassigned       []*Watch
+	probes           map[routing.Partition]*probe
+	assignmentTimer  scheduler.Timer
+	nextAssignmentAt time.Duration
 }
 
 // New returns a Manager. caller must have the behaviors of GetBehaviors.
-func New(scheduler *scheduler.Scheduler, caller calls.Caller, observer ListObserver) *Manager {
-	return &Manager{scheduler: scheduler, calls: caller, observer: observer}
+func New(timers *scheduler.Scheduler, caller calls.Caller, cache Routes, observer Observer) *Manager {
+	m := &Manager{
+		scheduler: timers, calls: caller, routes: cache, observer: observer,
+		streamsByKey: map[streamKey]*stream{}, streamsByID: map[uint64]*stream{}, probes: map[routing.Partition]*probe{},
+	}
+	m.assignmentTimer.Value = scheduler.Func(m.assignSegments)
+	return m
 }
 
-// GetBehaviors describes the operations that an owner answers several times.
+// GetBehaviors describes the operations of this package that differ from a plain request.
 func GetBehaviors() map[api.Operation]*calls.Behavior {
-	return map[api.Operation]*calls.Behavior{
-		api.Operation_OPERATION_WATCH:     {IsResumable: true},
-		api.Operation_OPERATION_SUBSCRIBE: {IsPeriodic: true, HoldTime: subscriptionHoldTime},
-	}
+	return map[api.Operation]*calls.Behavior{api.Operation_OPERATION_WATCH: {IsResumable: true}}
 }
 
 // IsInOnePartition reports whether all keys with prefix share a routing key.

@@ -16,9 +16,9 @@ const (
 	maxProxyBytes = 4 << 20
 	// uncountedPollCount lets a watch with few events go on while others have used up Proxy.AddPolls.
 	uncountedPollCount = 2
-	// endedStreamsPerPoll is the number of streams without a call that take at most the memory of one poll.
-	endedStreamsPerPoll = 8
-	// deferralTimeout bounds the time for which deferred streams wait for one whose partition is unavailable.
+	// endedSourcesPerPoll is the number of sources without a call that take at most the memory of one poll.
+	endedSourcesPerPoll = 8
+	// deferralTimeout bounds the time for which deferred sources wait for one whose partition is unavailable.
 	deferralTimeout = time.Second
 )
 
@@ -51,17 +51,14 @@ func EstimateBytes[Message interface{ SizeVT() int }](messages ...Message) (byte
 
 // admitEvents reports whether the watch keeps events. Otherwise source stops just before them, and polls for them again
 // after a Take. The caller of Take releases what admitEvents has counted.
-func (w *Watch) admitEvents(source *stream, events []*api.Event) bool {
+func (w *Watch) admitEvents(source *partitionReader, events []*api.Event, byteCount int) bool {
 	if w.proxy == nil || len(events) == 0 {
 		return true
 	}
-	byteCount := EstimateBytes(events...)
-	// A repeated poll goes on after these events, which are few.
-	mayDiscard := source.call == nil && len(w.ready) > 0
+	mayDiscard := len(w.ready) > 0
 	if !mayDiscard || w.readyBytes+byteCount <= maxProxyBytes {
 		err := w.proxy.AddBytes(byteCount)
 		if err == nil {
-			w.readyBytes += byteCount
 			return true
 		}
 		if !mayDiscard {
@@ -71,38 +68,35 @@ func (w *Watch) admitEvents(source *stream, events []*api.Event) bool {
 	}
 	// The owner may already have dropped the other keys' events that precede these.
 	source.advance(events[0].Record.Version - 1)
-	if len(source.events) == 0 {
-		w.deferred = append(w.deferred, deferredStream{source, byteCount})
-	}
+	w.deferred = append(w.deferred, deferredSource{source, byteCount})
 	return false
 }
 
-// countPolls follows a change of the watch's streams or segments. It ends the watch if they do not fit.
+// countPolls follows a change of the watch's sources. It ends the watch if they do not fit.
 func (w *Watch) countPolls() {
 	if w.proxy == nil || w.proxy.AddPolls == nil || w.err != nil {
 		return
 	}
-	w.unmergedCount = min(w.unmergedCount, max(len(w.segments)-len(w.manager.feeds.byID), 0))
-	pollCount := max(len(w.streams)+w.unmergedCount-uncountedPollCount, 0)
+	pollCount := max(len(w.sources)-uncountedPollCount, 0)
 	if pollCount == w.countedPollCount {
 		return
 	}
 	if err := w.proxy.AddPolls(pollCount - w.countedPollCount); err != nil {
 		// A burst reaches all watches before the caller can close this one, and would end them all.
-		_ = w.proxy.AddPolls(w.countedPollCount/endedStreamsPerPoll - w.countedPollCount) // Only growth can fail.
+		_ = w.proxy.AddPolls(w.countedPollCount/endedSourcesPerPoll - w.countedPollCount) // Only growth can fail.
 		w.Cancel(err)
 		return
 	}
 	w.countedPollCount = pollCount
 }
 
-// deferredStream is a stream without a call. byteCount is the size of its discarded response, or 0.
-type deferredStream struct {
-	source    *stream
+// deferredSource is a source without a call. byteCount is the size of its discarded response, or 0.
+type deferredSource struct {
+	source    *partitionReader
 	byteCount int
 }
 
-// pollDeferred polls the oldest deferred streams until their discarded responses reach byteCount.
+// pollDeferred polls the oldest deferred sources until their discarded responses reach byteCount.
 func (w *Watch) pollDeferred(byteCount int) {
 	for byteCount > 0 && len(w.deferred) > 0 {
 		first := w.deferred[0]
@@ -117,24 +111,24 @@ func (w *Watch) pollDeferred(byteCount int) {
 	w.manager.scheduler.SetTimer(&w.deferralTimer, w.manager.scheduler.Now()+deferralTimeout)
 }
 
-// countRecords follows the arrival of records. They count until trimStreams discards them, or the list ends.
+// countRecords follows the arrival of records. They count until trimSources discards them, or the list ends.
 func (l *Lister) countRecords(records []*api.Record) {
 	if l.proxy == nil {
 		return
 	}
 	byteCount := EstimateBytes(records...)
 	if l.untrimmedBytes += byteCount; l.untrimmedBytes > maxProxyBytes {
-		l.untrimmedBytes, byteCount = 0, byteCount-l.trimStreams()
+		l.untrimmedBytes, byteCount = 0, byteCount-l.trimSources()
 	}
 	if err := l.proxy.AddBytes(byteCount); err != nil {
 		l.Cancel(err)
 	}
 }
 
-// trimStreams keeps the first maxProxyBytes of the unmerged records, and rewinds the streams that have later ones.
-func (l *Lister) trimStreams() (discardedBytes int) {
+// trimSources keeps the first maxProxyBytes of the unmerged records, and rewinds the sources that have later ones.
+func (l *Lister) trimSources() (discardedBytes int) {
 	var records []*api.Record
-	for _, source := range l.streams {
+	for _, source := range l.sources {
 		records = append(records, source.records...)
 	}
 	slices.SortFunc(records, func(a, b *api.Record) int { return bytes.Compare(a.Key, b.Key) })
@@ -147,7 +141,7 @@ func (l *Lister) trimStreams() (discardedBytes int) {
 		return 0
 	}
 	lastKey := records[lastIndex].Key
-	for _, source := range l.streams {
+	for _, source := range l.sources {
 		startAfter := lastKey
 		if bytes.Compare(source.splitKey, lastKey) > 0 {
 			startAfter = source.splitKey

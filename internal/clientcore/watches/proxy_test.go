@@ -54,7 +54,7 @@ func TestProxyListKeepsFewRecordsAndMissesNone(t *testing.T) {
 		for !isLast {
 			page, isLast = h.takePage(lister, &isReady)
 			heldBytes := EstimateBytes(lister.merged...)
-			for _, source := range lister.streams {
+			for _, source := range lister.sources {
 				heldBytes += EstimateBytes(source.records...)
 			}
 			expectAtMost(t, "held bytes", heldBytes, 4*maxProxyBytes)
@@ -87,7 +87,7 @@ func TestStalledProxyWatchKeepsFewEventsAndMissesNone(t *testing.T) {
 		h.writeLargeValues(200)
 		h.Advance(2 * longPollWait)
 		heldBytes := 0
-		for _, source := range watch.streams {
+		for _, source := range watch.sources {
 			heldBytes += EstimateBytes(source.events...)
 		}
 		expectAtMost(t, "held bytes", heldBytes, maxProxyBytes)
@@ -106,7 +106,7 @@ func TestDeferredStreamNeedsNoHistoryBeforeItsDiscardedEvents(t *testing.T) {
 	h.CommitVersion = 1000 // Other keys have changed while the polls wait.
 	h.writeLargeValues(64)
 	h.Advance(2 * longPollWait)
-	expectEqual(t, "whether streams are deferred", len(watch.deferred) > 0, true)
+	expectEqual(t, "whether sources are deferred", len(watch.deferred) > 0, true)
 	h.Serve = func(sent attempt) *api.Response {
 		if sent.Operation == api.Operation_OPERATION_WATCH && sent.AfterVersion < 1000 {
 			return &api.Response{Status: api.Status_STATUS_HISTORY_LOST}
@@ -139,24 +139,6 @@ func TestUnavailablePartitionsDelayNoDeferredStreamForLong(t *testing.T) {
 	expectAtMost(t, "the delay", h.Time-startedAt, 20*time.Second)
 }
 
-func TestSubscriptionsOfDifferentScopesAreNotJoined(t *testing.T) {
-	h := newHarness(t, 4)
-	var segments []*segment
-	for _, scope := range []uint64{1, 2, 1, 2} {
-		watch := &Watch{reader: reader{manager: h.core.Manager, proxy: &Proxy{Scope: scope}}}
-		segments = append(segments, watch.addSegment(encodePositions([]position{{4, 1}}, true)))
-	}
-	h.warmUp()
-	h.core.subscribe(segments, subscriptionOptions{})
-	h.RunUntil("the subscriptions", func() bool { return len(h.GetSent(api.Operation_OPERATION_SUBSCRIBE)) > 0 })
-	sent := h.GetSent(api.Operation_OPERATION_SUBSCRIBE)
-	expectEqual(t, "the subscription count", len(sent), 2)
-	for index, request := range sent {
-		expectEqual(t, "the scope", request.Scope, uint64(index+1))
-		expectEqual(t, "the prefix count", len(request.Subscription.Prefixes), 2)
-	}
-}
-
 func TestProxyWatchCountsItsPolls(t *testing.T) {
 	for maxPollCount, expected := range map[int]error{16: nil, 8: errNoBuffer} {
 		h, bytes, polls := newHistory(t, 16), &proxyUsage{}, &proxyUsage{maxBytes: maxPollCount}
@@ -183,7 +165,7 @@ func TestWatchesThatExceedThePollLimitMakeRoomForTheOthers(t *testing.T) {
 	// A burst notifies all watches of each partition, before the caller of any can close it.
 	for range partitionCount {
 		for _, watch := range watches {
-			watch.streams = append(watch.streams, &stream{})
+			watch.sources = append(watch.sources, &partitionReader{})
 			watch.countPolls()
 		}
 	}
@@ -193,11 +175,11 @@ func TestWatchesThatExceedThePollLimitMakeRoomForTheOthers(t *testing.T) {
 
 func TestProxyListIsNotRewoundIntoTheRecordsOfASplitPartition(t *testing.T) {
 	newRecord := func(key string) *api.Record { return &api.Record{Key: []byte(key), Value: make([]byte, maxProxyBytes)} }
-	parent := &stream{position: position{partition: 1}, records: []*api.Record{newRecord("a"), newRecord("b")}, startAfter: []byte("b")}
-	lister := &Lister{reader: reader{streams: []*stream{parent}}}
+	parent := &partitionReader{position: position{partition: 1}, records: []*api.Record{newRecord("a"), newRecord("b")}, startAfter: []byte("b")}
+	lister := &Lister{reader: reader{sources: []*partitionReader{parent}}}
 	right := lister.split(parent)[1]
 	right.records, right.startAfter = []*api.Record{newRecord("c")}, []byte("c")
-	lister.trimStreams()
+	lister.trimSources()
 	expectEqual(t, "the right child's record count", len(right.records), 0)
 	expectEqual(t, "the right child's startAfter", string(right.startAfter), "b")
 }

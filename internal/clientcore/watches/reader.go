@@ -10,8 +10,8 @@ import (
 	"github.com/epochkv/epochkv/internal/routing"
 )
 
-// stream is the part of a list or a watch that reads one partition.
-type stream struct {
+// partitionReader is the part of a list or a watch that reads one partition.
+type partitionReader struct {
 	position
 	// hasVersion is false until the first response has set position.version.
 	hasVersion bool
@@ -21,26 +21,29 @@ type stream struct {
 	records     []*api.Record
 	startAfter  []byte
 	isExhausted bool
-	// minShare rises while the stream's records keep a list's pages short.
+	// minShare rises while the source's records keep a list's pages short.
 	minShare int
-	// splitKey is startAfter at the stream's last split. A sibling can hold the stream's records up to it.
+	// splitKey is startAfter at the source's last split. A sibling can hold the source's records up to it.
 	splitKey []byte
 
 	// events holds those that have arrived, up to arrivedVersion, and that Take has not returned yet.
 	events         []*api.Event
 	arrivedVersion uint64
-	// isIdle is true while the current poll has returned no event.
-	isIdle bool
+	// byteCount is the EstimateBytes of events, and isBehind is true if further ones followed them.
+	byteCount int
+	isBehind  bool
+	// isPushed marks a batch from a stream. It only has events, and the position before them.
+	isPushed bool
 }
 
 // advance records that all events up to version have arrived. The position waits until Take has returned them.
-func (s *stream) advance(version uint64) {
+func (s *partitionReader) advance(version uint64) {
 	if s.arrivedVersion = max(s.arrivedVersion, version); len(s.events) == 0 {
 		s.version = max(s.version, s.arrivedVersion)
 	}
 }
 
-// reader is what a list and a watch share: a stream or a segment for each partition of a scope.
+// reader is what a list and a watch share: the calls that read the partitions of a scope.
 type reader struct {
 	manager   *Manager
 	scope     scope
@@ -54,10 +57,10 @@ type reader struct {
 	proxy *Proxy
 	// layout is 0 until it is known.
 	layout  routing.Layout
-	streams []*stream
-	// segments holds the partitions in which a watch is idle.
-	segments []*segment
-	err      error
+	sources []*partitionReader
+	// watch is nil for a list.
+	watch *Watch
+	err   error
 }
 
 // discover calls start once the cluster's layout is known.
@@ -74,13 +77,13 @@ func (r *reader) discover(start func(routing.Layout)) {
 	})
 }
 
-// call sends request for source. It passes each response to handle. After a split it calls restart for both children.
-func (r *reader) call(source *stream, request *api.Request, handle func(*api.Response), restart func(*stream)) {
+// call sends request for source. It passes the response to handle. After a split it calls restart for both children.
+func (r *reader) call(source *partitionReader, request *api.Request, handle func(*api.Response), restart func(*partitionReader)) {
 	if r.err != nil {
 		return
 	}
 	request.Scope = r.proxy.getScope()
-	source.call = &calls.Call{Request: request, OnRepeat: handle, Handler: calls.HandlerFunc(func(result calls.Result) {
+	source.call = &calls.Call{Request: request, Handler: calls.HandlerFunc(func(result calls.Result) {
 		source.call = nil
 		switch {
 		case r.err != nil:
@@ -88,9 +91,7 @@ func (r *reader) call(source *stream, request *api.Request, handle func(*api.Res
 			handle(result.Response)
 		case errors.Is(result.Err, failure.ErrPartitionSplit):
 			// A REDIRECT may have advanced the version of a watch.
-			if source.advance(request.AfterVersion); len(source.events) > 0 {
-				return // The poll after Take finds the split again.
-			}
+			source.advance(request.AfterVersion)
 			for _, child := range r.split(source) {
 				restart(child)
 			}
@@ -112,11 +113,11 @@ func (r *reader) Cancel(cause error) {
 	for _, probe := range r.probes {
 		r.manager.calls.Cancel(probe, cause)
 	}
-	for _, source := range r.streams {
+	for _, source := range r.sources {
 		r.manager.calls.Cancel(source.call, cause)
 	}
-	for _, g := range r.segments {
-		g.subscription.stopIfUnused()
+	if r.watch != nil {
+		r.watch.leaveStreams()
 	}
 	r.onReady()
 }
@@ -126,32 +127,26 @@ func (r *reader) AddLastError(cause error) error {
 	if r.discovery != nil && r.discovery.IsActive() {
 		return r.discovery.AddLastError(cause)
 	}
-	for _, source := range r.streams {
+	for _, source := range r.sources {
 		if source.call != nil && source.call.GetLastError() != nil {
 			return source.call.AddLastError(cause)
 		}
 	}
-	for _, g := range r.segments {
-		if u := g.subscription; u != nil && u.call.GetLastError() != nil {
-			return u.call.AddLastError(cause)
+	if r.watch != nil {
+		if call := r.watch.findDelayedCall(); call != nil {
+			return call.AddLastError(cause)
 		}
 	}
 	return cause
 }
 
-// Cursor returns the position in every partition, or the zero Cursor if one has none yet.
+// Cursor returns the position of every source, or the zero Cursor if one has none yet.
 func (r *reader) Cursor() Cursor {
 	cursor := Cursor{
 		clusterID: r.clusterID, scopeChecksum: r.scope.getChecksum(),
-		positions: make([]position, 0, len(r.streams)+countPairs(r.segments)),
+		positions: make([]position, 0, len(r.sources)),
 	}
-	for _, g := range r.segments {
-		if g.lacksVersions() {
-			return Cursor{}
-		}
-		cursor.positions = appendPositions(cursor.positions, g.positions)
-	}
-	for _, source := range r.streams {
+	for _, source := range r.sources {
 		if !source.hasVersion {
 			return Cursor{}
 		}
@@ -161,13 +156,13 @@ func (r *reader) Cursor() Cursor {
 }
 
 // split replaces parent by its children, which continue from its position.
-func (r *reader) split(parent *stream) []*stream {
+func (r *reader) split(parent *partitionReader) []*partitionReader {
 	left, right := *parent, *parent
 	children := parent.partition.Children()
 	left.partition, right.partition = children[0], children[1]
 	right.records = nil // A list merges all buffers, so either child can hold the parent's.
 	left.splitKey, right.splitKey = parent.startAfter, parent.startAfter
-	index := slices.Index(r.streams, parent)
-	r.streams = slices.Replace(r.streams, index, index+1, &left, &right)
-	return []*stream{&left, &right}
+	index := slices.Index(r.sources, parent)
+	r.sources = slices.Replace(r.sources, index, index+1, &left, &right)
+	return []*partitionReader{&left, &right}
 }

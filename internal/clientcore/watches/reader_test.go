@@ -22,7 +22,7 @@ type history struct {
 func newHistory(t *testing.T, layout routing.Layout) *history {
 	h := &history{harness: newHarness(t, layout)}
 	h.Serve, h.CommitVersion = h.serveRead, 0
-	h.notifySubscriptions()
+	h.ServeStreams(true)
 	return h
 }
 
@@ -192,7 +192,7 @@ func TestWatchResumesInAnotherSessionAfterSplits(t *testing.T) {
 func TestRedirectAdvancesWatch(t *testing.T) {
 	h := newHarness(t, 1)
 	h.Serve = serveNothing
-	h.notifySubscriptions()
+	h.ServeStreams(true)
 	h.core.Watch(WatchOptions{IsPrefix: true}, func() {})
 	h.Advance(10 * time.Millisecond)
 	h.Split(1)
@@ -204,7 +204,10 @@ func TestRedirectAdvancesWatch(t *testing.T) {
 
 func TestWatchEndsExplicitly(t *testing.T) {
 	for expected, cause := range map[error]func(*history, *WatchOptions){
-		failure.ErrHistoryLost:  func(h *history, _ *WatchOptions) { h.ServeStatuses(api.Status_STATUS_HISTORY_LOST) },
+		failure.ErrHistoryLost: func(h *history, _ *WatchOptions) {
+			h.ServeStatuses(api.Status_STATUS_HISTORY_LOST)
+			h.ServeStreams(true)
+		},
 		failure.ErrWrongCluster: func(h *history, _ *WatchOptions) { h.RestoreCluster() },
 		failure.ErrInvalid:      func(_ *history, options *WatchOptions) { options.Key = []byte("other") },
 	} {

@@ -3,12 +3,23 @@ package watches
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore/calls"
 	"github.com/epochkv/epochkv/internal/clientcore/failure"
 	"github.com/epochkv/epochkv/internal/clientcore/scheduler"
 	"github.com/epochkv/epochkv/internal/routing"
+)
+
+const (
+	// longPollWait is the wait_ms of WATCH. It bounds the time to notice a silent owner.
+	longPollWait = 2 * time.Second
+	// A watch leaves a stream that pushes events while it has maxUnreadBytes, or maxSingleUnreadBytes with one routing key.
+	maxUnreadBytes       = 4 << 20
+	maxSingleUnreadBytes = 256 << 10
+	// maxMergedBytes is the size up to which pushed events join the unread ones of their partition.
+	maxMergedBytes = 256 << 10
 )
 
 // WatchOptions describes a watch.
@@ -21,21 +32,28 @@ type WatchOptions struct {
 	Proxy *Proxy
 }
 
-// Watch follows the changes of a key or a prefix. It holds at most the responses to one poll for each partition,
-// and asks for no more until Take has returned them.
-//
-// A watch of all partitions polls only those with recent events. A subscription tells it when another has one.
+// Watch follows the changes of a key or a prefix. Each of its partitions is in exactly one of three states:
+// a stream pushes its events (members), it is on its way into a stream (segments), or the watch has fallen behind there,
+// and polls the history as fast as Take returns the events (sources).
 type Watch struct {
 	reader
-	options WatchOptions
-	// ready lists the streams that have events, in order of arrival.
-	ready []*stream
-	// The remaining fields are for a Proxy. readyBytes is the size of the events in ready.
-	readyBytes, countedPollCount int
-	deferred                     []deferredStream
-	deferralTimer                scheduler.Timer
-	// unmergedCount counts the idle streams that still have a subscription of their own, which is as large as a poll.
-	unmergedCount int
+	options  WatchOptions
+	members  []*member
+	segments []*segment
+	// isUnassigned is true while Manager.unassigned has the watch.
+	isUnassigned bool
+	// isPaused keeps the watch from returning to a stream, until Take has returned all events.
+	isPaused bool
+	// unpolled holds the sources whose first poll handleUpdate has yet to send.
+	unpolled []*partitionReader
+	// ready lists the sources and the pushed batches that have events, in order of arrival. readyBytes is their size.
+	ready      []*partitionReader
+	readyBytes int
+	// The remaining fields are for a Proxy. rejection is an error of its AddBytes that ends the watch.
+	rejection        error
+	countedPollCount int
+	deferred         []deferredSource
+	deferralTimer    scheduler.Timer
 }
 
 // Watch starts a watch. onReady is called whenever IsStarted or Take may have a new result.
@@ -45,6 +63,7 @@ func (m *Manager) Watch(options WatchOptions, onReady func()) *Watch {
 	w := &Watch{options: options, reader: reader{
 		manager: m, scope: target, onReady: onReady, clusterID: options.After.clusterID, proxy: options.Proxy,
 	}}
+	w.watch = w
 	if w.err = calls.Validate(w.newRequest(position{})); w.err == nil {
 		w.discover(w.start)
 	}
@@ -63,40 +82,109 @@ func (w *Watch) start(layout routing.Layout) {
 			failure.ErrInvalid, w.scope.key, w.scope.isPrefix))
 		return
 	}
-	if w.scope.isSingle() {
-		w.streams = []*stream{{position: positions[0], hasVersion: !after.IsZero()}}
-		w.poll(w.streams[0])
+	begin := func() {
+		w.addSegment(positions, !after.IsZero())
+		w.options.After = Cursor{}
 		w.onReady()
-		return
 	}
-	w.checkCursor(after.getSortedPositions(), func() {
-		w.subscribe(encodePositions(positions, !after.IsZero()))
-		w.onReady()
-	})
+	if w.scope.isSingle() {
+		begin()
+	} else {
+		w.checkCursor(after.getSortedPositions(), begin)
+	}
 }
 
-func (w *Watch) subscribe(positions *api.Positions) {
-	w.manager.subscribe([]*segment{w.addSegment(positions)}, subscriptionOptions{})
+// leaveStreams follows the end of the watch. The watch keeps its positions.
+func (w *Watch) leaveStreams() {
+	for _, left := range slices.Clone(w.members) {
+		left.remove()
+	}
+	w.manager.scheduleAssignment()
 }
 
-func (w *Watch) hasPartitions() bool { return len(w.streams)+len(w.segments) > 0 }
+// findDelayedCall returns a call for which a segment waits, and that has had an error, or nil.
+func (w *Watch) findDelayedCall() *calls.Call {
+	isDelayed := func(call *calls.Call) bool { return call != nil && call.IsActive() && call.GetLastError() != nil }
+	for _, g := range w.segments {
+		if g.stream != nil && isDelayed(g.stream.addition) {
+			return g.stream.addition
+		}
+		for _, p := range g.positions {
+			if awaited := w.manager.probes[p.partition]; awaited != nil && isDelayed(&awaited.Call) {
+				return &awaited.Call
+			}
+		}
+	}
+	return nil
+}
+
+func (w *Watch) hasPartitions() bool { return len(w.sources)+len(w.segments)+len(w.members) > 0 }
 
 // IsStarted reports whether every partition has a position, so that every later change will be reported.
 func (w *Watch) IsStarted() bool {
-	return w.hasPartitions() && !slices.ContainsFunc(w.segments, (*segment).lacksVersions) &&
-		!slices.ContainsFunc(w.streams, func(source *stream) bool { return !source.hasVersion })
+	return w.hasPartitions() && !slices.ContainsFunc(w.segments, func(g *segment) bool { return !g.hasVersions }) &&
+		!slices.ContainsFunc(w.sources, func(source *partitionReader) bool { return !source.hasVersion })
 }
 
 // Cursor returns the position after the events that Take has returned. Before the start, that is WatchOptions.After.
 func (w *Watch) Cursor() Cursor {
-	if !w.hasPartitions() {
+	if !w.IsStarted() {
 		return w.options.After
 	}
 	cursor := w.reader.Cursor()
-	if len(cursor.positions) > 1 {
+	for _, g := range w.segments {
+		cursor.positions = append(cursor.positions, g.positions...)
+	}
+	for _, m := range w.members {
+		cursor.positions = slices.Grow(cursor.positions, len(m.partitions))
+		for _, partition := range m.partitions {
+			cursor.positions = append(cursor.positions, position{routing.Partition(partition), m.stream.versions[partition]})
+		}
+	}
+	if w.scope.isSingle() {
+		cursor.positions[0].partition = 0
+	} else if len(cursor.positions) > 1 {
 		cursor.layout = w.layout
 	}
+	w.rewindToUnread(cursor.positions)
 	return cursor
+}
+
+// rewindToUnread moves positions before the pushed events that Take has not returned. Those can precede a split.
+func (w *Watch) rewindToUnread(positions []position) {
+	unread, lowest := map[routing.Partition]uint64{}, ^routing.Partition(0)
+	for _, batch := range slices.Backward(w.ready) {
+		if batch.isPushed {
+			unread[batch.partition], lowest = batch.version, min(lowest, batch.partition)
+		}
+	}
+	for index := range positions {
+		p := &positions[index]
+		for ancestor := p.partition; ancestor >= lowest; ancestor /= 2 {
+			if version, isUnread := unread[ancestor]; isUnread {
+				p.version = min(p.version, version)
+			}
+			if ancestor == 0 {
+				break
+			}
+		}
+	}
+}
+
+// RequestProgress asks the nodes of the watch's streams for their versions, and calls onDone once they have answered or
+// their streams have ended.
+func (w *Watch) RequestProgress(onDone func()) {
+	pendingCount := len(w.members) + 1
+	finishStep := func() {
+		if pendingCount--; pendingCount == 0 {
+			onDone()
+		}
+	}
+	for _, m := range w.members {
+		m.stream.onProgress = append(m.stream.onProgress, finishStep)
+	}
+	w.manager.scheduleAssignment()
+	finishStep()
 }
 
 // Err returns the error that has ended the watch, or nil.
@@ -112,43 +200,97 @@ func (w *Watch) Take() ([]*api.Event, error) {
 		return nil, w.err
 	}
 	source := w.ready[0]
-	events := source.events
-	w.ready, source.events = slices.Delete(w.ready, 0, 1), nil
-	source.advance(source.arrivedVersion)
-	if len(w.deferred) > 0 && source.call == nil {
-		w.deferred = append(w.deferred, deferredStream{source: source}) // A busy partition must not starve the others.
-	} else {
-		w.poll(source)
+	events, byteCount := source.events, source.byteCount
+	w.ready, source.events, source.byteCount = slices.Delete(w.ready, 0, 1), nil, 0
+	if w.readyBytes -= byteCount; w.isPaused && len(w.ready) == 0 {
+		w.isPaused = false
+		w.requestAssignment()
+	}
+	switch source.advance(source.arrivedVersion); {
+	case source.isPushed:
+	case len(w.deferred) > 0 && source.isBehind:
+		w.deferred = append(w.deferred, deferredSource{source: source}) // A busy partition must not starve the others.
+	default:
+		w.continueSource(source)
 	}
 	if w.proxy != nil {
-		byteCount := EstimateBytes(events...)
-		w.readyBytes -= byteCount
 		w.pollDeferred(byteCount)
 	}
 	return events, nil
+}
+
+// admitPushedBytes reports whether the watch keeps events of byteCount. Otherwise it pauses.
+func (w *Watch) admitPushedBytes(byteCount int) bool {
+	if byteCount == 0 {
+		return true
+	}
+	isFull := w.readyBytes >= maxUnreadBytes || w.readyBytes >= maxSingleUnreadBytes && w.scope.isSingle()
+	if !isFull && w.proxy != nil {
+		err := w.proxy.AddBytes(byteCount)
+		if isFull = err != nil; len(w.ready) == 0 {
+			w.rejection = err
+		}
+	}
+	w.isPaused = w.isPaused || isFull
+	return !isFull
+}
+
+// addPushedEvents takes admitted events. With isShared, another watch has them too.
+func (w *Watch) addPushedEvents(partition routing.Partition, events []*api.Event, isShared bool) {
+	if w.scope.isSingle() {
+		partition = 0
+	}
+	byteCount := EstimateBytes(events...)
+	index := len(w.ready) - 1
+	for index >= 0 && w.ready[index].partition != partition {
+		index--
+	}
+	if index < 0 || !w.ready[index].isPushed || w.ready[index].byteCount+byteCount > maxMergedBytes {
+		index = len(w.ready)
+		w.ready = append(w.ready, &partitionReader{position: position{partition, events[0].GetRecord().GetVersion() - 1}, isPushed: true})
+	}
+	batch := w.ready[index]
+	for _, event := range events {
+		if isShared && w.proxy == nil {
+			event = event.CloneVT() // A program may change the value.
+		}
+		batch.events = append(batch.events, event)
+	}
+	batch.byteCount, w.readyBytes = batch.byteCount+byteCount, w.readyBytes+byteCount
+}
+
+// addSource makes the next handleUpdate poll the partition of after.
+func (w *Watch) addSource(after position, hasVersion bool) {
+	if w.scope.isSingle() {
+		after.partition = 0
+	}
+	source := &partitionReader{position: after, hasVersion: hasVersion}
+	w.sources, w.unpolled = append(w.sources, source), append(w.unpolled, source)
+}
+
+// handleUpdate starts the calls and runs the callbacks that follow from a change of the watch's positions.
+func (w *Watch) handleUpdate() {
+	if w.rejection != nil {
+		w.Cancel(w.rejection)
+	}
+	unpolled := w.unpolled
+	w.unpolled = nil
+	for _, source := range unpolled {
+		w.poll(source)
+	}
+	w.onReady()
 }
 
 func (w *Watch) newRequest(after position) *api.Request {
 	request := w.scope.newRequest(api.Operation_OPERATION_WATCH, w.clusterID, after.partition)
 	request.IsPrefix, request.SkipRenewals, request.AfterVersion = w.scope.isPrefix, w.options.SkipRenewals, after.version
 	request.WaitMs = uint32(w.manager.scheduler.AddJitter(longPollWait).Milliseconds())
-	// The count varies so that the watchers of one key do not all poll after the same event.
-	request.RepeatCount = 1 + w.manager.scheduler.Random.Uint32N(api.MaxRepeatCount)
 	return request
 }
 
-func (w *Watch) pollAll(streams []*stream) {
-	for _, source := range streams {
-		w.poll(source)
-	}
-}
-
-// poll sends the next request of source, unless one is active or events wait for Take.
-func (w *Watch) poll(source *stream) {
+// poll sends the next request of source, which has no call and no events.
+func (w *Watch) poll(source *partitionReader) {
 	w.countPolls()
-	if source.call != nil || len(source.events) > 0 {
-		return
-	}
 	if !source.hasVersion {
 		request := w.scope.newRequest(api.Operation_OPERATION_PROBE, w.clusterID, source.partition)
 		request.Key, request.IsPrefix = w.scope.key, w.scope.isPrefix // They let the node reject a forbidden watch before its start.
@@ -159,28 +301,30 @@ func (w *Watch) poll(source *stream) {
 		}, w.poll)
 		return
 	}
-	source.isIdle = true
 	w.call(source, w.newRequest(source.position), func(response *api.Response) { w.handleEvents(source, response) }, w.poll)
 }
 
-func (w *Watch) handleEvents(source *stream, response *api.Response) {
-	if !w.admitEvents(source, response.Events) {
+func (w *Watch) handleEvents(source *partitionReader, response *api.Response) {
+	byteCount := EstimateBytes(response.Events...)
+	if !w.admitEvents(source, response.Events, byteCount) {
 		return
 	}
-	becomesReady := len(source.events) == 0 && len(response.Events) > 0
-	source.events = append(source.events, response.Events...)
-	source.advance(response.CommitVersion)
-	source.isIdle = source.isIdle && len(response.Events) == 0
-	switch {
-	case becomesReady:
-		w.ready = append(w.ready, source)
-		w.onReady()
-	case source.isIdle && source.call == nil && !w.scope.isSingle():
-		w.streams = slices.DeleteFunc(w.streams, func(other *stream) bool { return other == source })
-		w.subscribe(encodePositions([]position{source.position}, true))
-		w.unmergedCount++
-		w.countPolls()
-	default:
-		w.poll(source)
+	source.events, source.byteCount, source.isBehind = response.Events, byteCount, response.HasMore
+	if source.advance(response.CommitVersion); len(source.events) == 0 {
+		w.continueSource(source)
+		return
 	}
+	w.ready, w.readyBytes = append(w.ready, source), w.readyBytes+byteCount
+	w.onReady()
+}
+
+// continueSource polls again if the last page was full, and otherwise returns the partition to its stream.
+func (w *Watch) continueSource(source *partitionReader) {
+	if source.isBehind {
+		w.poll(source)
+		return
+	}
+	w.sources = slices.DeleteFunc(w.sources, func(other *partitionReader) bool { return other == source })
+	w.addSegment([]position{source.position}, true)
+	w.countPolls()
 }

@@ -14,8 +14,17 @@ import (
 	"github.com/epochkv/epochkv/internal/limiter"
 )
 
-// progressInterval is the silence after which a watch sends its cursor, which also keeps proxies from closing it.
-const progressInterval = 30 * time.Second
+const (
+	// A watch without events sends its cursor after cursorInterval if that has advanced, so that the cursor stays within the
+	// history. One above maxShortCursorBytes waits for longCursorInterval. After keepaliveInterval a watch sends it in any
+	// case, which keeps proxies from closing the stream.
+	cursorInterval      = 5 * time.Second
+	longCursorInterval  = 15 * time.Second
+	keepaliveInterval   = 30 * time.Second
+	maxShortCursorBytes = 256
+	// lastProgressTimeout bounds the time for which a shutdown waits for the latest cursor.
+	lastProgressTimeout = 250 * time.Millisecond
+)
 
 // cursorExpansion estimates the memory of a starting watch for each byte of its cursor.
 const cursorExpansion = 8
@@ -52,8 +61,8 @@ func (s *service) Watch(request *api.WatchRequest, stream grpc.ServerStreamingSe
 	defer watcher.Close()
 	sender := watchSender{watcher: watcher, stream: stream, marksRevocations: request.MarkRevocations}
 	for err == nil {
-		if time.Since(sender.sentAt) >= progressInterval {
-			err = sender.send(nil)
+		if !time.Now().Before(sender.cursorDueAt) {
+			err = sender.sendCursor()
 		} else {
 			err = sender.forwardEvents(ctx)
 		}
@@ -91,7 +100,9 @@ func (s *service) startWatch(ctx context.Context, request *api.WatchRequest, pro
 type watchSender struct {
 	watcher backend.Watcher
 	stream  grpc.ServerStreamingServer[api.WatchResponse]
-	sentAt  time.Time
+	// cursor is the last one sent.
+	cursor              string
+	sentAt, cursorDueAt time.Time
 	// marksRevocations is optional, because a JSON decoder with an earlier schema would reject the field.
 	marksRevocations bool
 }
@@ -103,13 +114,36 @@ func (s *watchSender) send(events []client.Event) error {
 			Type: event.Type, Entry: newEntry(event.Record), IsRevocation: event.IsRevocation && s.marksRevocations,
 		})
 	}
-	s.sentAt = time.Now()
+	s.cursor, s.sentAt = response.Cursor, time.Now()
+	s.scheduleCursor()
 	return s.stream.Send(response)
+}
+
+func (s *watchSender) scheduleCursor() {
+	if s.cursorDueAt = time.Now().Add(cursorInterval); len(s.cursor) > maxShortCursorBytes {
+		s.cursorDueAt = time.Now().Add(longCursorInterval)
+	}
+}
+
+func (s *watchSender) sendCursor() error {
+	if time.Since(s.sentAt) >= keepaliveInterval || s.watcher.Cursor().String() != s.cursor {
+		return s.send(nil)
+	}
+	s.scheduleCursor()
+	return nil
+}
+
+// sendLastCursor precedes a shutdown. The caller gets the shutdown's error even if this fails.
+func (s *watchSender) sendLastCursor(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastProgressTimeout)
+	defer cancel()
+	_ = s.watcher.RequestProgress(ctx) // An earlier cursor is valid too.
+	_ = s.send(nil)
 }
 
 // forwardEvents returns nil at the earliest time at which a progress response can be due, so that events need no timer.
 func (s *watchSender) forwardEvents(ctx context.Context) error {
-	intervalContext, cancel := context.WithDeadline(ctx, s.sentAt.Add(progressInterval))
+	intervalContext, cancel := context.WithDeadline(ctx, s.cursorDueAt)
 	defer cancel()
 	for {
 		events, err := s.watcher.Next(intervalContext)
@@ -119,7 +153,7 @@ func (s *watchSender) forwardEvents(ctx context.Context) error {
 		if err == nil {
 			err = s.send(events)
 		} else if errors.Is(context.Cause(ctx), errShuttingDown) {
-			_ = s.send(nil) // The previous cursor can have left the history. The caller needs err even if this fails.
+			s.sendLastCursor(ctx)
 		}
 		if err != nil {
 			return err

@@ -10,10 +10,9 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/daemon/gateway"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
-// cursorTimeout exceeds two polls of a watch, each of which advances its cursor.
+// cursorTimeout exceeds two progress updates of a stream, each of which advances its cursor.
 const cursorTimeout = 6 * time.Second
 
 // runIdleWatch writes beside an idle watch, and shuts its gateway down after shutdownDelay. It reads for at most timeout,
@@ -66,18 +65,16 @@ func TestIdleWatchSendsItsCursorAtShutdown(t *testing.T) {
 }
 
 func TestCursorAtShutdownFollowsTheLatestWrite(t *testing.T) {
-	issue := xfail.MarkIntermittent(t) // A poll can end between the write and the shutdown.
 	hasAdvanced, err := runIdleWatch(t, 0, time.Minute)
 	if expectFailure(t, err, codes.Aborted, api.Failure_UNAVAILABLE); !hasAdvanced {
-		issue.Errorf("the last cursor precedes the write, expected it to follow")
+		t.Errorf("the last cursor precedes the write, expected it to follow")
 	}
 }
 
 func TestIdleWatchSendsItsAdvancedCursor(t *testing.T) {
-	issue := xfail.Mark(t)
 	if hasAdvanced, err := runIdleWatch(t, time.Minute, cursorTimeout); status.Code(err) != codes.Canceled {
 		t.Errorf("the watch has ended with %v, expected its cancellation", err)
 	} else if !hasAdvanced {
-		issue.Errorf("no new cursor within %v of a write, expected one", cursorTimeout)
+		t.Errorf("no new cursor within %v of a write, expected one", cursorTimeout)
 	}
 }

@@ -20,6 +20,7 @@ func NewNodeHandler(getSample func() (Sample[node.Stats], error)) http.Handler {
 		w.writeRequests(&stats)
 		w.writeStages(&stats)
 		w.writeAdmission(&stats)
+		w.writeWatches(&stats)
 		w.writeLeases(&stats)
 		w.writeCopies(&stats)
 		w.writeStorage(&stats)
@@ -74,6 +75,13 @@ func (w writer) writeLeases(stats *node.Stats) {
 	w.writeCounter("lease_revocations_total", "Leases that an administrator revoked.", counts[kv.LeaseRevoked])
 	w.writeCounter("lease_late_renewals_total", "Renewals with less than a quarter of the TTL remaining.",
 		counts[kv.LeaseRenewedLate])
+}
+
+func (w writer) writeWatches(stats *node.Stats) {
+	w.writeGauge("watch_streams", "Streams on which the node pushes events.", float64(stats.Feed.StreamCount))
+	w.writeGauge("watches", "Watches in those streams.", float64(stats.Feed.WatchCount))
+	w.writeCounter("watch_fallbacks_total", "Times that a watch left its stream in a partition to read the history.", stats.Feed.FallbackCount)
+	w.writeGauge("watch_history_bytes", "Memory of the copies' watch history.", float64(stats.HistoryBytes))
 }
 
 func (w writer) writeCopies(stats *node.Stats) {

@@ -50,7 +50,7 @@ func (s Scenario) CheckSupport(options Options) error {
 
 // RunsOnlyByName reports whether `--scenario all` omits a form of the scenario. That is a measurement, or takes too long for CI.
 func (s Scenario) RunsOnlyByName(isShort bool) bool {
-	return s.Name == "load-curve" || s.Name == "peak-capacity" ||
+	return s.Name == "load-curve" || s.Name == "peak-capacity" || isShort && s.Name == "watched-zone-loss" ||
 		isShort && s.IsAtPeak() && !slices.Contains([]string{"zone-loss", "fleet-reconnect", "fleet-cold-start"}, s.Name)
 }
 
@@ -66,6 +66,7 @@ func listFleetScenarios() []Scenario {
 		{"renewal-overload", "renewals are due at 1.5 times the rate that the cluster sustains", runRenewalOverload},
 		{"reconnect-storm-fleet", "10,000 clients disconnect for 5 s, and return together", runFleetReconnectStorm},
 		{"idle-watchers", "40,000 prefix watches that match nothing run beside the main job, and a node dies", runIdleWatchers},
+		{"watched-zone-loss", "schedulers watch 600,000 renewing leases and the expiries of others, and a zone is lost", runWatchedZoneLoss},
 	}
 }
 

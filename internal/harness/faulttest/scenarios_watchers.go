@@ -16,7 +16,7 @@ const (
 	watchersPerClient = 20
 	// maxIdleWatcherCPUShare bounds the CPU time that idle watchers add to that of the main job.
 	maxIdleWatcherCPUShare = 0.1
-	// watcherSettleDuration lets clients merge their subscriptions, and nodes forget the replaced ones.
+	// watcherSettleDuration keeps the start of the watches out of the measurement.
 	watcherSettleDuration = 10 * time.Second
 )
 

@@ -59,7 +59,7 @@ func addUnlessZero(counter *atomic.Int64, delta int) {
 // of the limits that the request may use. waitingEighths is the same for ClientLimits.WaitingCount.
 func (u *usage) findExcess(request *api.Request, limits *ClientLimits, eighths, waitingEighths int) Reason {
 	mayWait := request.WaitMs > 0 || request.Operation == api.Operation_OPERATION_LIST ||
-		request.Operation == api.Operation_OPERATION_LEASE_HISTORY || request.Operation == api.Operation_OPERATION_SUBSCRIBE
+		request.Operation == api.Operation_OPERATION_LEASE_HISTORY || len(request.Stream.GetWatches()) > 0
 	switch {
 	case 8*int(u.requestCount.Load()) >= eighths*limits.RequestCount:
 		return ReasonConnectionRequests
@@ -73,11 +73,7 @@ func (u *usage) findExcess(request *api.Request, limits *ClientLimits, eighths, 
 
 // GetWaitingWeight returns what request counts toward ClientLimits.WaitingCount while it is parked.
 func GetWaitingWeight(request *api.Request) int {
-	weight := 1 + (len(request.Key)+len(request.StartAfter))/waitingUnitBytes
-	for _, prefix := range request.Subscription.GetPrefixes() {
-		weight += 1 + len(prefix.Prefix)/waitingUnitBytes
-	}
-	return weight
+	return 1 + (len(request.Key)+len(request.StartAfter))/waitingUnitBytes
 }
 
 // accountKey has a scope because a gateway's connection carries the requests of many identities.

@@ -37,7 +37,9 @@ func TestAccountsBoundConnectionsAndIdentities(t *testing.T) {
 	set.getAccount(5, 0).add(usageChange{waitingCount: 8})
 	expect(4, 0, renew, "share of --max-client-bytes")
 	expect(5, 0, watch, "share of --max-client-waiting")
-	expect(5, 0, &api.Request{Operation: api.Operation_OPERATION_SUBSCRIBE}, "share of --max-client-waiting")
+	expect(5, 0, &api.Request{Operation: api.Operation_OPERATION_STREAM, Stream: &api.StreamChange{Watches: []*api.StreamWatch{{}}}},
+		"share of --max-client-waiting")
+	expect(5, 0, &api.Request{Operation: api.Operation_OPERATION_STREAM, Stream: &api.StreamChange{RemovedIds: []uint64{1}}}, "")
 	expect(5, 0, &api.Request{Operation: api.Operation_OPERATION_LEASE_HISTORY}, "share of --max-client-waiting")
 	expect(5, 0, get, "")
 

@@ -13,7 +13,7 @@ import (
 // The race detector makes a sync.Pool discard items.
 func TestPeriodicBurstsReuseBlocks(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	events, record := history{budgetBytes: DefaultHistoryBytes}, make([]byte, 400)
+	events, record := newHistory(), make([]byte, 400)
 	var pending byteQueue
 	var now time.Duration
 	runBurst := func() {
@@ -23,8 +23,11 @@ func TestPeriodicBurstsReuseBlocks(t *testing.T) {
 		}
 		for pending.items.Len() > 0 {
 			events.add(storedEvent{version: 1, kind: api.EventType_EVENT_TYPE_RENEW, encoded: pending.pop()}, now)
-			events.trim(now, noCursor)
+			events.trim(now)
 		}
+	}
+	for range HistoryRetention / time.Second {
+		runBurst()
 	}
 	if count := testing.AllocsPerRun(20, runBurst); count > 1 {
 		t.Errorf("%v allocations for each burst, expected at most 1", count)

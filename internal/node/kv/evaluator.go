@@ -22,7 +22,7 @@ type Decision struct {
 	IsParked bool
 }
 
-// CallRef identifies a request to the caller. The Evaluator only returns it, with the next CallID for each repetition.
+// CallRef identifies a request to the caller. The Evaluator only returns it.
 type CallRef struct {
 	Connection, CallID, Scope uint64
 	Via                       ids.Node
@@ -274,22 +274,22 @@ func (e *Evaluator) stage(record *records.Record) []byte {
 	return e.pending.add(record, record.Version)
 }
 
-// publishWrite wakes the requests and subscribers that wait for the write of record, which the store has applied.
-func (e *Evaluator) publishWrite(record *records.Record, event api.EventType) {
+// publishWrite wakes the requests and streams that wait for the write of record, which the store has applied.
+func (e *Evaluator) publishWrite(record *records.Record, event api.EventType, encoded []byte) {
 	e.parked.wake(record, event)
 	if record.IsRemoved && record.Key.Space == records.SpaceUser {
 		e.noteLeaseEnd(record, event)
 	}
 	if e.source != nil && record.Key.Space == records.SpaceUser {
-		e.source.publish(record.Key.Name, event, e.store.version)
+		e.source.collectEvent(record, event, encoded)
 	}
 }
 
-// wakeWatchers makes all watchers and subscribers ask again. They have missed no event up to quietThrough.
+// wakeWatchers makes all watchers ask again. They have missed no event up to quietThrough.
 func (e *Evaluator) wakeWatchers(quietThrough ids.Version) {
 	e.parked.wakeWatchers(quietThrough)
 	if e.source != nil {
-		e.source.dropSubscriptions(quietThrough)
+		e.source.dropWatches(quietThrough)
 	}
 }
 

@@ -8,64 +8,106 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/node/kv/records"
 	"github.com/epochkv/epochkv/internal/routing"
 )
 
-// Feed serves SUBSCRIBE for the partitions that a node owns. It indexes the subscribed prefixes of all of them
-// together, so a prefix costs one bit for each partition until it has an event. See journal/idle-watchers.md.
+const (
+	// feedTickInterval lets the periodic work of many streams share one visit.
+	feedTickInterval = 250 * time.Millisecond
+	// A source with watches confirms its epoch once in confirmationInterval, and drops them if that takes
+	// sourceConfirmationTimeout. Otherwise a replaced owner could send progress for ever, and no event.
+	confirmationInterval      = time.Second
+	sourceConfirmationTimeout = 2 * time.Second
+	// One call of PublishEvents sends at most maxLargeBatchBytes in batches above maxSmallBatchBytes.
+	maxSmallBatchBytes = 4 << 10
+	maxLargeBatchBytes = 4 << 20
+)
+
+// Feed serves the streams of a node. It indexes the watches of all owned partitions together, so a watch costs one bit
+// for each partition. See journal/push-streams.md.
 //
-// The now parameters of its methods are the node's clock, not a lease clock. The zero Feed is empty.
+// The now parameters of its methods are the node's clock, not a lease clock.
 // Its evaluators may run in parallel with each other, but not with JoinFeed or a method of the Feed.
 type Feed struct {
-	// OnReady, if set, is called when TakeReady gets a response to visit.
-	OnReady func()
+	// Charge adds CallRef.Weight, which can be negative, to the waiting requests of a stream's client.
+	Charge func(CallRef)
 
 	// mutex guards all that evaluators change.
 	mutex sync.Mutex
 	// sources is in ascending order of partition, and usedSlots holds their slots.
 	sources   []*feedSource
 	usedSlots slotSet
-	topics    topicIndex[subscriberGroup]
-	// confirming holds the subscriptions whose checkpoint awaits confirmations, and ready those that have news.
-	// All three lists can hold subscriptions that have ended.
-	subscriptions, confirming, ready []*subscription
-	subscriberCount, prefixBytes     int
-	budget                           subscriptionBudget
-	// tickedAt is the multiple of checkpointGranularity up to which checkpoints have been started.
+	topics    topicIndex[watchGroup]
+	byKey     map[CallRef]*stream
+	// adding holds the streams whose addition awaits confirmations. Both lists can hold closed streams.
+	streams, adding []*stream
+	// weight is the sum of all charges.
+	weight   int
+	budget   streamBudget
 	tickedAt time.Duration
-	// progress is reused from one response to the next.
-	progress api.Positions
+	stats    FeedStats
 }
 
-// Confirmer lets a Feed confirm that a partition's epoch has no successor, as for a read.
-type Confirmer interface {
+// FeedStats describes a Feed.
+type FeedStats struct {
+	StreamCount, WatchCount int
+	// FallbackCount counts the times that a watch has had to read a partition's history by polls.
+	FallbackCount uint64
+}
+
+// UpdateSender sends update, which is valid during the call, to the client of a stream.
+type UpdateSender func(client CallRef, update *api.StreamUpdate)
+
+// Owner is what a Feed needs of a partition's owner.
+type Owner interface {
 	// RequestConfirmation returns a round whose confirmation covers a read that arrives now.
 	RequestConfirmation() (round uint64)
 	GetConfirmedRound() uint64
+	// SendUpdate is the UpdateSender for the calls of the partition's evaluator.
+	SendUpdate(client CallRef, update *api.StreamUpdate)
 }
 
 // feedSource is a partition while the node serves one of its epochs.
 type feedSource struct {
-	Confirmer
+	Owner
 	feed      *Feed
 	partition routing.Partition
-	epoch     ids.Epoch
-	store     *Store
+	evaluator *Evaluator
 	// slot is a small number that no other source has at the same time.
 	slot int
+	// hasStreams is false only if no stream covers the source.
+	hasStreams bool
+	// round is the last periodic confirmation, which was requested at requestedAt.
+	round       uint64
+	requestedAt time.Duration
+	// unpublished holds the events that have been applied since the last publish. byGroup indexes it.
+	unpublished []*eventBatch
+	byGroup     map[*watchGroup]*eventBatch
 }
 
-// subscriberGroup holds the subscribers of one topic.
-type subscriberGroup struct {
+// watchGroup holds the watches of one topic.
+type watchGroup struct {
 	topic
-	subscribers []*subscriber
-	// armed includes the armed slots of all subscribers, so that further events in a partition visit none of them.
-	armed slotSet
+	watches []*streamWatch
 }
 
-// JoinFeed makes feed report the store's events as those of partition in epoch, until Close.
-func (e *Evaluator) JoinFeed(feed *Feed, partition routing.Partition, epoch ids.Epoch, confirmer Confirmer) {
-	e.source = &feedSource{Confirmer: confirmer, feed: feed, partition: partition, epoch: epoch, store: e.store}
+// eventBatch holds one group's events above after. They are incomplete if byteCount exceeds streamWindowBytes.
+type eventBatch struct {
+	group     *watchGroup
+	after     ids.Version
+	events    []*api.Event
+	byteCount int
+}
+
+// GetStats returns the present numbers.
+func (f *Feed) GetStats() FeedStats { return f.stats }
+
+// JoinFeed makes feed report the store's events as those of partition, until Close.
+func (e *Evaluator) JoinFeed(feed *Feed, partition routing.Partition, owner Owner) {
+	e.source = &feedSource{
+		Owner: owner, feed: feed, partition: partition, evaluator: e, byGroup: map[*watchGroup]*eventBatch{},
+	}
 	for feed.usedSlots.contains(e.source.slot) {
 		e.source.slot++
 	}
@@ -80,8 +122,10 @@ func (f *Feed) searchSource(partition routing.Partition) (index int, isFound boo
 	})
 }
 
+func (s *feedSource) getVersion() ids.Version { return s.evaluator.store.version }
+
 func (s *feedSource) leaveFeed() {
-	s.dropSubscriptions(s.store.version)
+	s.dropWatches(s.getVersion())
 	s.feed.mutex.Lock()
 	defer s.feed.mutex.Unlock()
 	index, _ := s.feed.searchSource(s.partition)
@@ -89,59 +133,119 @@ func (s *feedSource) leaveFeed() {
 	s.feed.usedSlots.remove(s.slot)
 }
 
-// dropSubscriptions removes the source from all subscriptions, which have missed no event up to quietThrough.
-func (s *feedSource) dropSubscriptions(quietThrough ids.Version) {
+// dropWatches removes the source from all streams. version is that of the last event that collectEvent has seen, or later.
+func (s *feedSource) dropWatches(version ids.Version) {
+	s.publish(version)
 	s.feed.mutex.Lock()
 	defer s.feed.mutex.Unlock()
-	for _, subscribed := range s.feed.subscriptions {
-		switch {
-		case !subscribed.slots.contains(s.slot):
-		case subscribed.isStarted:
-			subscribed.drop(s, quietThrough)
-		default:
-			subscribed.dropUnconfirmed(s)
+	s.hasStreams = false
+	for _, covering := range s.feed.streams {
+		if !covering.slots.contains(s.slot) {
+			continue
 		}
+		covering.slots.remove(s.slot)
+		for _, watch := range covering.watches {
+			watch.slots.remove(s.slot)
+		}
+		covering.addProgress(s.partition, version)
+		covering.update.DroppedPartitions = append(covering.update.DroppedPartitions, uint64(s.partition))
+		covering.sendUpdate(s.SendUpdate)
 	}
 }
 
-// publish notifies the subscribers that match an event of the key name, which the store has applied at version.
-func (s *feedSource) publish(name []byte, event api.EventType, version ids.Version) {
-	s.feed.topics.visitMatches(name, event, func(group *subscriberGroup) {
-		s.feed.mutex.Lock()
-		defer s.feed.mutex.Unlock()
-		if !group.armed.contains(s.slot) {
+// collectEvent keeps a copy of the event that the store has just applied, if a watch matches it.
+func (s *feedSource) collectEvent(record *records.Record, kind api.EventType, encoded []byte) {
+	if !s.hasStreams {
+		return
+	}
+	var event *api.Event
+	s.feed.topics.visitMatches(record.Key.Name, kind, func(group *watchGroup) {
+		batch := s.byGroup[group]
+		if batch == nil {
+			batch = &eventBatch{group: group, after: s.getVersion() - 1}
+			s.byGroup[group], s.unpublished = batch, append(s.unpublished, batch)
+		}
+		if batch.byteCount += len(encoded); batch.byteCount > streamWindowBytes {
 			return
 		}
-		group.armed.remove(s.slot)
-		for _, member := range group.subscribers {
-			member.notify(s, version-1)
+		if event == nil {
+			var copied records.Record
+			copied.MustDecode(slices.Clone(encoded))
+			event = &api.Event{Record: &api.Record{}}
+			setEvent(event, kind, &copied)
 		}
+		batch.events = append(batch.events, event)
 	})
 }
 
-func (f *Feed) addSubscriber(subscribed *subscription, prefix *api.SubscribedPrefix) *subscriber {
-	subject := topic{name: string(prefix.Prefix), isPrefix: true, skipsRenewals: prefix.SkipRenewals}
-	group := f.topics.getOrAdd(subject)
-	member := &subscriber{
-		subscription: subscribed, prefixIndex: uint32(len(subscribed.subscribers)),
-		group: group, groupIndex: len(group.subscribers),
+// PublishEvents sends the events that Apply has applied since the last call to the streams that watch them.
+func (e *Evaluator) PublishEvents() {
+	if e.source != nil {
+		e.source.publish(e.store.version)
 	}
-	group.topic, group.subscribers = subject, append(group.subscribers, member)
-	subscribed.subscribers = append(subscribed.subscribers, member)
-	f.subscriberCount++
-	f.prefixBytes += len(subject.name)
-	return member
 }
 
-func (f *Feed) removeSubscriber(member *subscriber) {
-	group := member.group
-	last := len(group.subscribers) - 1
-	group.subscribers[last].groupIndex = member.groupIndex
-	group.subscribers[member.groupIndex], group.subscribers[last] = group.subscribers[last], nil
-	group.subscribers = group.subscribers[:last]
-	if last == 0 {
-		f.topics.remove(group.topic)
+func (s *feedSource) publish(version ids.Version) {
+	if len(s.unpublished) == 0 {
+		return
 	}
-	f.subscriberCount--
-	f.prefixBytes -= len(group.name)
+	s.feed.mutex.Lock()
+	defer s.feed.mutex.Unlock()
+	var receivers []*stream
+	largeBytes := maxLargeBatchBytes
+	for _, batch := range s.unpublished {
+		for _, watch := range batch.group.watches {
+			if !watch.slots.contains(s.slot) {
+				continue
+			}
+			if len(watch.stream.update.Batches) == 0 {
+				receivers = append(receivers, watch.stream)
+			}
+			watch.addBatch(s, batch, &largeBytes)
+		}
+	}
+	for _, receiver := range receivers {
+		receiver.addProgress(s.partition, version)
+		receiver.sendUpdate(s.SendUpdate)
+	}
+	s.unpublished = nil
+	clear(s.byGroup)
+}
+
+// publishAll must precede any progress that the Feed reads from the stores.
+func (f *Feed) publishAll() {
+	for _, source := range f.sources {
+		source.publish(source.getVersion())
+	}
+}
+
+// Tick sends the progress that is due, closes abandoned streams, and drops the partitions that have no quorum.
+func (f *Feed) Tick(now time.Duration, send UpdateSender) {
+	if len(f.streams) == 0 || now < f.tickedAt+feedTickInterval {
+		return
+	}
+	f.tickedAt = now
+	f.publishAll()
+	for _, source := range f.sources {
+		source.checkEpoch(now)
+	}
+	f.streams = slices.DeleteFunc(f.streams, func(s *stream) bool { return s.isClosed })
+	for _, s := range f.streams {
+		switch {
+		case now-s.changedAt >= streamTimeout:
+			s.close()
+		case now-s.progressAt >= api.StreamProgressInterval:
+			s.sendProgress(now, send)
+		}
+	}
+}
+
+func (s *feedSource) checkEpoch(now time.Duration) {
+	switch isConfirmed := s.GetConfirmedRound() >= s.round; {
+	case !s.hasStreams:
+	case isConfirmed && now-s.requestedAt >= confirmationInterval:
+		s.round, s.requestedAt = s.RequestConfirmation(), now
+	case !isConfirmed && now-s.requestedAt >= sourceConfirmationTimeout:
+		s.dropWatches(s.getVersion())
+	}
 }

@@ -18,21 +18,14 @@ const (
 	DefaultHistoryBytes = 1 << 20
 	// renewalBudgetDivisor gives the renewals' share of the history budget.
 	renewalBudgetDivisor = 4
-	// Events younger than historyGracePeriod may exceed the budget by historyGraceBytes,
-	// so that a large value or a burst does not defeat a watcher that is between two polls.
-	historyGracePeriod = 250 * time.Millisecond
-	historyGraceBytes  = 8 << 20
-	// Events that woken watchers have yet to read may exceed the budget by maxPinnedBytes. They then stay for pinDuration,
-	// because a client sends its poll again if the response is late.
-	pinDuration    = 5 * time.Second
-	maxPinnedBytes = 64 << 20
-	// maxPinDuration bounds the time for which polls can extend a pin.
-	maxPinDuration = time.Minute
-	// From minSlowResponseBytes of responses to woken watchers on, some can be late.
-	minSlowResponseBytes = 16 << 20
-	noCursor             = ^ids.Version(0)
-	historyBlockBytes    = 4096
-	historyPrefetchBytes = 640
+	// HistoryRetention is the serving time for which a store keeps events beyond its budget, as far as a
+	// HistoryLimiter has room. It covers a failover and the restart of a watcher.
+	HistoryRetention = 30 * time.Second
+	// DefaultRecentHistoryBytes is that room. The renewals have recentRenewalSixteenths of it.
+	DefaultRecentHistoryBytes = 64 << 20
+	recentRenewalSixteenths   = 3
+	historyBlockBytes         = 4096
+	historyPrefetchBytes      = 640
 	// An event is its version (8 bytes), the record's length (4 bytes), its type (1 byte) and the record.
 	eventHeaderBytes = 13
 )
@@ -63,8 +56,6 @@ type eventLog struct {
 	spare      []byte
 	// droppedCount counts the calls of dropOldestBlock.
 	droppedCount int
-	// pinnedUntil is the time before which the log may exceed its budget by maxPinnedBytes.
-	pinnedUntil time.Duration
 }
 
 func (l *eventLog) add(event storedEvent, now time.Duration) {
@@ -105,19 +96,9 @@ func (l *eventLog) startBlock(eventBytes int) {
 	l.totalBytes += cap(data)
 }
 
-// trim drops the oldest blocks while the log exceeds budgetBytes. Woken watchers need the events above readyCursor.
-func (l *eventLog) trim(budgetBytes int, now time.Duration, readyCursor ids.Version) {
-	for l.totalBytes > budgetBytes {
-		oldest, excessBytes := l.blocks.At(0), l.totalBytes-budgetBytes
-		if now-oldest.lastTime < historyGracePeriod && excessBytes <= historyGraceBytes {
-			return
-		}
-		if oldest.lastVersion > readyCursor {
-			l.pinnedUntil = now + pinDuration
-		}
-		if now < l.pinnedUntil && excessBytes <= maxPinnedBytes {
-			return
-		}
+// trim drops the oldest blocks while the log exceeds budgetBytes, except recent ones while it is within maxBytes.
+func (l *eventLog) trim(budgetBytes, maxBytes int, now time.Duration) {
+	for l.totalBytes > budgetBytes && (l.totalBytes > maxBytes || now-l.blocks.At(0).lastTime >= HistoryRetention) {
 		l.dropOldestBlock()
 	}
 }
@@ -209,9 +190,15 @@ type history struct {
 	// endedLeases serves LEASE_HISTORY. Writes of plain keys do not displace its events.
 	endedLeases eventLog
 	budgetBytes int
-	// pinnedVersion and pinnedAt are the arguments of the last call of pin.
-	pinnedVersion ids.Version
-	pinnedAt      time.Duration
+	// maxChangeBytes and maxRenewalBytes are the sizes up to which those logs keep recent events.
+	maxChangeBytes, maxRenewalBytes int
+}
+
+func newHistory() history {
+	const renewalBytes = DefaultRecentHistoryBytes / 16 * recentRenewalSixteenths
+	return history{
+		budgetBytes: DefaultHistoryBytes, maxChangeBytes: DefaultRecentHistoryBytes - renewalBytes, maxRenewalBytes: renewalBytes,
+	}
 }
 
 func (h *history) add(event storedEvent, now time.Duration) {
@@ -222,30 +209,11 @@ func (h *history) add(event storedEvent, now time.Duration) {
 	}
 }
 
-func (h *history) divideBudget() (changeBytes, renewalBytes int) {
-	renewalBytes = h.budgetBytes / renewalBudgetDivisor
-	return h.budgetBytes - renewalBytes, renewalBytes
-}
-
-func (h *history) trim(now time.Duration, readyCursor ids.Version) {
-	changeBytes, renewalBytes := h.divideBudget()
-	h.renewals.trim(renewalBytes, now, readyCursor)
-	h.changes.trim(changeBytes, now, readyCursor)
-	h.endedLeases.trim(h.budgetBytes/endedLeaseBudgetDivisor, records.NoDeadline, noCursor)
-}
-
-// pin keeps the present events too, because a poll that is sent again has the cursor with which it began to wait.
-func (h *history) pin(version ids.Version, now time.Duration) {
-	h.pinnedVersion, h.pinnedAt = version, now
-	h.extendPin(version, now)
-}
-
-// extendPin follows a poll whose first event has version. If that event is pinned, the responses of other watchers
-// may have been omitted or lost, and their next polls need it too.
-func (h *history) extendPin(version ids.Version, now time.Duration) {
-	if version <= h.pinnedVersion && now+pinDuration <= h.pinnedAt+maxPinDuration {
-		h.changes.pinnedUntil, h.renewals.pinnedUntil = now+pinDuration, now+pinDuration
-	}
+func (h *history) trim(now time.Duration) {
+	renewalBytes := h.budgetBytes / renewalBudgetDivisor
+	h.renewals.trim(renewalBytes, h.maxRenewalBytes, now)
+	h.changes.trim(h.budgetBytes-renewalBytes, h.maxChangeBytes, now)
+	h.endedLeases.trim(h.budgetBytes/endedLeaseBudgetDivisor, 0, now)
 }
 
 // reset drops all events, and makes floor the oldest valid cursor.

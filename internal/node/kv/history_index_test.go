@@ -63,7 +63,7 @@ func TestFilteredReaderMissesNoEventWhileTheLogIsTrimmed(t *testing.T) {
 			record.Value = make([]byte, 2*historyBlockBytes)
 		}
 		log.add(storedEvent{version: version, encoded: record.Encode(nil)}, 0)
-		log.trim(400<<10, records.NoDeadline, noCursor)
+		log.trim(400<<10, 0, 0)
 		if version%97 == 0 {
 			name, isPrefix, after := fmt.Append(nil, version%300), version%2 == 0, log.floor+version%1000
 			requireEqual(t, fmt.Sprintf("events of %s after %d", name, after),

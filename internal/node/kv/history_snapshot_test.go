@@ -3,6 +3,7 @@ package kv
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -40,6 +41,7 @@ func TestSnapshotHasEveryEventThatItsSourceKeeps(t *testing.T) {
 	for seed := range uint64(200) {
 		random, owner := rand.New(rand.NewPCG(seed, 0)), newTestOwner(t)
 		owner.store.SetHistoryLimit([]int{20 << 10, 100 << 10, 8 << 20}[random.IntN(3)])
+		owner.disableRetention() // A snapshot omits the events beyond the limit.
 		for range random.IntN(100) {
 			owner.writeEachEventType(random)
 		}
@@ -62,7 +64,7 @@ func TestSnapshotHasEveryEventThatItsSourceKeeps(t *testing.T) {
 			if sourceFloor := owner.store.history.getLogs()[index].floor; log.floor > sourceFloor {
 				t.Fatalf("seed %d, log %d: floor %d, expected at most the source's %d", seed, index, log.floor, sourceFloor)
 			}
-			actual := formatEvents(log, log.floor, noCursor, allHashes)
+			actual := formatEvents(log, log.floor, math.MaxUint64, allHashes)
 			if expected := formatEvents(reference.history.getLogs()[index], log.floor, loaded.version, hashes); !slices.Equal(actual, expected) {
 				t.Fatalf("seed %d, log %d: the %d events above %d differ from the expected %d", seed, index, len(actual), log.floor, len(expected))
 			}
@@ -88,8 +90,8 @@ func TestSkippedHistoryLeavesNoGap(t *testing.T) {
 		requireNoError(t, err)
 		eventCount := 0
 		for index, log := range loaded.history.getLogs() {
-			actual := formatEvents(log, 0, noCursor, allHashes)
-			if expected := formatEvents(owner.store.history.getLogs()[index], log.floor, noCursor, allHashes); !slices.Equal(actual, expected) {
+			actual := formatEvents(log, 0, math.MaxUint64, allHashes)
+			if expected := formatEvents(owner.store.history.getLogs()[index], log.floor, math.MaxUint64, allHashes); !slices.Equal(actual, expected) {
 				t.Fatalf("skip at chunk %d, log %d: %d events above %d, expected %d", skipIndex, index, len(actual), log.floor, len(expected))
 			}
 			eventCount += len(actual)
@@ -133,7 +135,7 @@ func TestSnapshotOmitsEventsBeyondTheHistoryLimit(t *testing.T) {
 		owner.put("key", strings.Repeat("v", 10<<10))
 	}
 	history := &copyStore(t, owner.store, owner.now, allHashes, true).history
-	requireEqual(t, "event count", len(formatEvents(&history.changes, 0, noCursor, allHashes)), 9)
+	requireEqual(t, "event count", len(formatEvents(&history.changes, 0, math.MaxUint64, allHashes)), 9)
 	requireEqual(t, "floor", history.getFloor(true), owner.store.version-9)
 }
 
@@ -144,6 +146,8 @@ func TestIdleLoadedStoreTrimsEachLogToItsOwnLimit(t *testing.T) {
 	}
 	loaded := copyStore(t, owner.store, owner.now, allHashes, true)
 	loaded.SetHistoryLimit(0)
-	loaded.TrimHistory(owner.now)
+	var limiter HistoryLimiter
+	limiter.AddStore(loaded, owner.now+HistoryRetention)
+	limiter.Trim(DefaultRecentHistoryBytes)
 	requireEqual(t, "history bytes", loaded.HistoryBytes(), 0)
 }

@@ -35,12 +35,17 @@ func (s *Store) logEndedLease(event api.EventType, old []byte, startTime records
 // addEvent adds an event with a stored type to the results.
 func (e *Evaluator) addEvent(storedType api.EventType, record *records.Record) *api.Event {
 	event := e.results.events.take()
-	event.Type, event.Record = storedType, e.results.records.take()
-	if storedType == eventRevoke {
+	event.Record = e.results.records.take()
+	setEvent(event, storedType, record)
+	return event
+}
+
+// setEvent makes event, which must have a Record, alias record.
+func setEvent(event *api.Event, storedType api.EventType, record *records.Record) {
+	if event.Type = storedType; storedType == eventRevoke {
 		event.Type, event.IsRevocation = api.EventType_EVENT_TYPE_RELEASE, true
 	}
 	setResult(event.Record, record)
-	return event
 }
 
 // findNewest returns the events of key, newest first. It stops once it has at least count.

@@ -34,8 +34,6 @@ type parkedRequest struct {
 	query
 	callRef  CallRef
 	deadline time.Duration
-	// quietThrough is, for a ready request, a version below the event that has woken it. It never falls along parkedSet.ready.
-	quietThrough ids.Version
 	// group is nil for a LIST.
 	group *parkedGroup
 	// groupIndex and heapIndex are its positions in group.waiting and parkedSet.timeouts, or noIndex.
@@ -53,17 +51,6 @@ func (r *parkedRequest) getWatchedVersion() ids.Version {
 		return 0
 	}
 	return r.after
-}
-
-// mayRepeat reports whether a ready request has a repetition left, and has not reached its deadline.
-func (r *parkedRequest) mayRepeat() bool { return r.repeatCount > 0 && r.heapIndex != noIndex }
-
-// repeat turns an answered WATCH into the next poll of its caller, which keeps the deadline.
-func (r *parkedRequest) repeat(after ids.Version) {
-	r.after = after
-	r.repeatCount--
-	r.callRef.CallID += api.RepeatCallIDStep
-	r.wait()
 }
 
 // wait adds the request to those that the next event of its group wakes.
@@ -182,25 +169,14 @@ func (p *parkedSet) wakeWatchers(quietThrough ids.Version) {
 // wakeLists makes ready the LISTs that wait for versions up to applied.
 func (p *parkedSet) wakeLists(applied ids.Version) {
 	for p.lists.Len() > 0 && (*p.lists.At(0)).after <= applied {
-		request := p.lists.Pop()
-		request.quietThrough = applied
-		p.ready.Push(request)
+		p.ready.Push(p.lists.Pop())
 	}
 }
 
 // makeReady completes the waking of a request that has been removed from group.waiting.
 func (p *parkedSet) makeReady(request *parkedRequest, quietThrough ids.Version) {
 	request.after, request.groupIndex = max(request.after, quietThrough), noIndex
-	request.quietThrough = quietThrough
 	p.ready.Push(request)
-}
-
-// getReadyCursor returns the version above which the ready requests need the history, or noCursor.
-func (p *parkedSet) getReadyCursor() ids.Version {
-	if p.ready.Len() == 0 {
-		return noCursor
-	}
-	return (*p.ready.At(0)).quietThrough
 }
 
 // visitAll empties the set, and visits each request with its watch cursor, or 0.

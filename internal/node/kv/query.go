@@ -14,9 +14,6 @@ const (
 	defaultPageLength = 1000
 	maxPageLength     = 10_000
 	maxPageBytes      = 1 << 20
-	// maxRepeatedBytes is the largest response after which a WATCH is repeated. It bounds what a watcher that
-	// has stopped reading still receives.
-	maxRepeatedBytes = 4 << 10
 )
 
 // query is a LIST, LEASE_HISTORY, WATCH or LOCK_WAIT: a read that may have to wait.
@@ -36,11 +33,9 @@ type query struct {
 	snapshotVersion ids.Version
 	startAfterHash  uint64
 	limit           int
-	// repeatCount is the number of times that a WATCH may still be repeated.
-	repeatCount   uint32
-	isPrefix      bool
-	omitsValues   bool
-	skipsRenewals bool
+	isPrefix        bool
+	omitsValues     bool
+	skipsRenewals   bool
 }
 
 func (e *Evaluator) answerOrPark(request *api.Request, response *api.Response, callRef CallRef) (isParked bool) {
@@ -50,7 +45,7 @@ func (e *Evaluator) answerOrPark(request *api.Request, response *api.Response, c
 		operation: request.Operation, key: request.Key, startAfter: request.StartAfter,
 		after: ids.Version(request.AfterVersion), lockTicket: request.Ticket, limit: int(min(request.Limit, maxPageLength)),
 		isPrefix: request.IsPrefix, omitsValues: request.KeysOnly, skipsRenewals: request.SkipRenewals,
-		repeatCount: min(request.RepeatCount, api.MaxRepeatCount), listKind: request.ListKind, holder: string(request.Holder),
+		listKind: request.ListKind, holder: string(request.Holder),
 		sessionKey: string(request.SessionKey), sessionToken: request.SessionToken,
 	}
 	if read.limit == 0 {
@@ -85,7 +80,6 @@ func (e *Evaluator) answer(read *query, response *api.Response) (isFinal bool) {
 // TakeReady visits the response to each parked request that Apply has woken or whose wait has ended.
 // A response is valid during its visit, and must be sent as for a Decision with that wait index.
 // The version is the one that Close would have visited, and so is below every event of a WATCH response.
-// With is_repeated the request stays parked, and otherwise its CallRef has ended.
 // It leaves the rest to a later call once the responses reach maxBytes, and takes O(1) time when there is none.
 func (e *Evaluator) TakeReady(now time.Duration, maxBytes int, visit func(CallRef, *api.Response, ids.LogIndex, ids.Version)) {
 	e.parked.wakeExpired(now, e.store.version)
@@ -105,13 +99,8 @@ func (e *Evaluator) TakeReady(now time.Duration, maxBytes int, visit func(CallRe
 			responseBytes = response.SizeVT()
 		}
 		maxBytes -= responseBytes
-		response.IsRepeated = request.mayRepeat() && len(response.Events) > 0 && !response.HasMore && responseBytes <= maxRepeatedBytes
 		visit(request.callRef, response, waitIndex, request.getWatchedVersion())
-		if response.IsRepeated {
-			request.repeat(ids.Version(response.CommitVersion))
-		} else {
-			e.parked.remove(request)
-		}
+		e.parked.remove(request)
 	}
 }
 
@@ -131,11 +120,7 @@ func (e *Evaluator) answerWatch(read *query, response *api.Response) (isFinal bo
 	}
 	e.dependency = after
 	e.collectEvents(read, after, needsRenewals, response)
-	if len(response.Events) == 0 {
-		return false
-	}
-	e.store.history.extendPin(ids.Version(response.Events[0].Record.Version), e.now)
-	return true
+	return len(response.Events) > 0
 }
 
 // getUnchangedThrough returns the commit version if the key name exists and has had no event above after, or else 0.

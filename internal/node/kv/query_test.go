@@ -16,8 +16,19 @@ func newPrefixWatch(prefix string, after uint64) *api.Request {
 	return &api.Request{Operation: opWatch, Key: []byte(prefix), IsPrefix: true, AfterVersion: after, WaitMs: 10_000}
 }
 
+// disableRetention leaves the store only its own history limit, as on a node whose recent events fill their budget.
+func (o *testOwner) disableRetention() {
+	o.store.history.maxChangeBytes, o.store.history.maxRenewalBytes = 0, 0
+}
+
 // overflowHistory repeats request until its first events have left the history.
 func (o *testOwner) overflowHistory(request *api.Request) {
+	o.disableRetention()
+	o.exceedHistoryLimit(request)
+}
+
+// exceedHistoryLimit repeats request for a second, with three times the bytes of the store's history limit.
+func (o *testOwner) exceedHistoryLimit(request *api.Request) {
 	o.store.SetHistoryLimit(smallHistoryBytes)
 	for range 100 {
 		request.Sequence, request.Value, request.HasValue = 0, make([]byte, 1000), true

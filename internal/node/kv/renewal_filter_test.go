@@ -3,6 +3,7 @@ package kv
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/routing"
@@ -23,7 +24,7 @@ func TestRenewalsOfOtherKeysDoNotEndTheWatchOfALargePrefix(t *testing.T) {
 	owner = takeOver(t, [...]*Store{left, right}[routing.HashKey([]byte("{tag}"))>>63], 0)
 	renewOuterLease := func() {
 		for range 1000 {
-			owner.now += historyGracePeriod
+			owner.now += 250 * time.Millisecond
 			owner.call(&api.Request{
 				Operation: opRenew, Key: []byte("{tag}leases/1"), Token: outer.Token, HasValue: true, Value: make([]byte, 1000),
 			}, statusOK)

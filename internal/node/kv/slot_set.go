@@ -12,5 +12,8 @@ func (s *slotSet) add(slot int) {
 	(*s)[slot/64] |= 1 << (slot % 64)
 }
 
-// remove deletes slot, which must be in the set.
-func (s slotSet) remove(slot int) { s[slot/64] &^= 1 << (slot % 64) }
+func (s slotSet) remove(slot int) {
+	if slot/64 < len(s) {
+		s[slot/64] &^= 1 << (slot % 64)
+	}
+}

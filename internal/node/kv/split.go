@@ -38,6 +38,7 @@ func (s *Store) BeginSplit(left, right routing.Range) (first, second *Store, mov
 		child.progress, child.table = s.progress, records.NewTable()
 		child.totals = recordTotals{bytes: s.totals.bytes / 2, userCount: s.totals.userCount / 2, keyedOutcomeBytes: s.totals.keyedOutcomeBytes / 2}
 		child.split = unfinishedSplit{func() recordPart { return getParts()[childIndex] }, s.RecordMemoryBytes() / 2}
+		child.history = newHistory()
 		child.history.budgetBytes = s.history.budgetBytes / 2
 	}
 	s.outcomes.split([2]*outcomeTable{&first.outcomes, &second.outcomes}, chooseChild)

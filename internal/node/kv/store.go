@@ -91,7 +91,7 @@ type Store struct {
 
 // New returns an empty store for the keys whose routing hashes are in hashes.
 func New(hashes routing.Range) *Store {
-	return &Store{hashes: hashes, table: records.NewTable(), history: history{budgetBytes: DefaultHistoryBytes}}
+	return &Store{hashes: hashes, table: records.NewTable(), history: newHistory()}
 }
 
 // Range returns the routing hashes of the store's keys.
@@ -184,25 +184,13 @@ func (s *Store) Apply(index ids.LogIndex, entry []byte, now time.Duration) error
 	}
 	if s.evaluator != nil {
 		s.evaluator.dropApplied()
-		if s.evaluator.parked.ready.Len()*len(entry) >= minSlowResponseBytes {
-			s.history.pin(s.version, now)
-		}
 	}
-	s.TrimHistory(now)
+	s.history.trim(now)
 	return nil
 }
 
 // HistoryBytes returns the memory of the watch history, which young events can take beyond its limit.
 func (s *Store) HistoryBytes() int { return s.history.getMemoryBytes() }
-
-// TrimHistory drops the events beyond the history's limit, as Apply does.
-func (s *Store) TrimHistory(now time.Duration) {
-	readyCursor := noCursor
-	if s.evaluator != nil {
-		readyCursor = s.evaluator.parked.getReadyCursor()
-	}
-	s.history.trim(now, readyCursor)
-}
 
 func (s *Store) applyEffect(applied *effect, now time.Duration) {
 	switch applied.kind {
@@ -289,7 +277,7 @@ func (s *Store) applyWrite(write *effect, now time.Duration) {
 		s.history.add(storedEvent{version: s.version, kind: write.event, encoded: encoded}, now)
 	}
 	if s.evaluator != nil {
-		s.evaluator.publishWrite(record, write.event)
+		s.evaluator.publishWrite(record, write.event, encoded)
 	}
 	s.encoded = resetBuffer(s.encoded)
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/epochkv/epochkv/api"
 )
 
-// topic is what wakes a group of parked requests or subscribers.
+// topic is what wakes a group of parked requests or of watches in streams.
 type topic struct {
 	name string
 	// lockTicket is not 0 for a LOCK_WAIT, which the removal of that waiter wakes.

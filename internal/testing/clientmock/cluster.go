@@ -57,6 +57,8 @@ type Cluster struct {
 	Time    time.Duration
 	pending []delivery
 	Sent    []Attempt
+	// Streams holds those that AnswerStream has opened.
+	Streams []*Stream
 
 	Links map[string]*Link
 	// Disconnected lists the addresses whose connections the client has closed.
@@ -273,11 +275,4 @@ func (c *Cluster) ServeStatuses(statuses ...api.Status) {
 		}
 		return response
 	}
-}
-
-// NewCheckpoint covers all partitions of a subscription with one prefix.
-func NewCheckpoint(sent Attempt, version uint64) *api.Response {
-	partitions := sent.Subscription.Positions[0].Partitions
-	progress := &api.Positions{Partitions: partitions, Versions: slices.Repeat([]uint64{version}, len(partitions))}
-	return &api.Response{IsRepeated: true, SubscriptionUpdate: &api.SubscriptionUpdate{Progress: progress}}
 }

@@ -40,7 +40,7 @@ func (m mutant) withoutSimulator() mutant {
 
 func listMutants() []mutant {
 	return slices.Concat(listCommitAndReadMutants(), listEpochChangeMutants(), listProvisionalMutants(), listRestartMutants(),
-		listAbsenceMutants(), listMoveAndSplitMutants(), listStateMutants(), listSubscriptionMutants(),
+		listAbsenceMutants(), listMoveAndSplitMutants(), listStateMutants(), listStreamMutants(),
 		listShardMutants(), listDatagramMutants(), listClientMutants(),
 		listReplicaReadMutants(), listRollbackMutants(), listRecoveryMutants())
 }

@@ -79,11 +79,7 @@ func (c *client) handleStart(request *api.Request) {
 
 func (c *client) handleResult(request *api.Request, result clientcore.Result) {
 	s, startedAt := c.simulation, c.calls.starts[request].at
-	if !result.Response.GetIsRepeated() {
-		c.calls.recordEnd(request)
-	} else if request.Operation == api.Operation_OPERATION_SUBSCRIBE {
-		c.calls.recordStart(request, s.now) // It lasts up to a minute, so the bound applies to each response.
-	}
+	c.calls.recordEnd(request)
 	if c.callObserver != nil {
 		c.callObserver.observeResult(c, request, result, startedAt)
 	} else {

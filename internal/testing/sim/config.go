@@ -107,3 +107,12 @@ func (s *simulation) drawSwarmConfig() config {
 	c.nodeTuning.MinArchiveBytes = pick(r, 1, 1<<20)
 	return c
 }
+
+// getNodeTuning scales the recent history with the rest, so that small runs still overflow it.
+func (c *config) getNodeTuning() node.Tuning {
+	tuning := c.nodeTuning
+	if tuning.RecentHistoryBytes == 0 {
+		tuning.RecentHistoryBytes = 4 * tuning.HistoryBytes
+	}
+	return tuning
+}

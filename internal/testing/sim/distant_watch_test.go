@@ -5,13 +5,10 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
-// runDistantWatch keeps a watch of an unused prefix beside writes that overflow the history, until its subscription
-// has been renewed. It calls report if the watch loses its history.
-func runDistantWatch(t *testing.T, roundTripTime time.Duration, report func(string, ...any)) {
+// runDistantWatch keeps a watch of an unused prefix beside writes that overflow the history.
+func runDistantWatch(t *testing.T, roundTripTime time.Duration) {
 	runWithTwoSeeds(t, func(s *simulation) {
 		s.config.partitionCount, s.config.nodeTuning.HistoryBytes = 12, 1024
 		s.startCluster()
@@ -29,16 +26,16 @@ func runDistantWatch(t *testing.T, roundTripTime time.Duration, report func(stri
 			s.requireAnswer(s.clients[0], request)
 		}
 		if w.startCount > 1 {
-			report("the idle watch ended with HISTORY_LOST at a round-trip time of %v", roundTripTime)
+			t.Errorf("the idle watch ended with HISTORY_LOST at a round-trip time of %v", roundTripTime)
 		}
 		s.requireEvent(s.clients[0], w, "idle/key")
 	})
 }
 
 func TestIdleWatchKeepsItsHistoryOverAShortRoundTrip(t *testing.T) {
-	runDistantWatch(t, 100*time.Millisecond, t.Errorf)
+	runDistantWatch(t, 100*time.Millisecond)
 }
 
 func TestIdleWatchKeepsItsHistoryOverALongRoundTrip(t *testing.T) {
-	runDistantWatch(t, 400*time.Millisecond, xfail.Mark(t).Errorf)
+	runDistantWatch(t, 400*time.Millisecond)
 }

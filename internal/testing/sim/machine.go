@@ -127,7 +127,7 @@ func (p *process) createProgram() (err error) {
 	if !m.isController {
 		return p.createNode(node.Config{
 			Name: m.name, Zone: m.zone, Rack: m.rack, Machine: m.name, Address: m.address, Controllers: listAddresses(controllers),
-			FS: m.disk, Marker: &m.marker, Nonce: s.random.Uint64(), Logger: logger, Tuning: s.config.nodeTuning,
+			FS: m.disk, Marker: &m.marker, Nonce: s.random.Uint64(), Logger: logger, Tuning: s.config.getNodeTuning(),
 			UsesReadLeases: s.config.usesReadLeases, DiskQuotaBytes: s.config.diskQuotaBytes, MemoryQuotaBytes: s.config.memoryQuotaBytes,
 			ReadWallClock: s.readWallClock,
 		})

@@ -1,0 +1,20 @@
+package routes
+
+import "github.com/epochkv/epochkv/internal/routing"
+
+// LocateHash returns the partition that contains hash, or 0 if the cache lacks its route.
+func (r *Router) LocateHash(hash uint64) routing.Partition {
+	if route := r.Find(hash); route != nil {
+		return route.Partition
+	}
+	return 0
+}
+
+// FindOwnerAddress is FindPartition for the address of the owner, which is empty if the cache lacks the route.
+func (r *Router) FindOwnerAddress(partition routing.Partition) (string, error) {
+	route, err := r.FindPartition(partition, new(uint64))
+	if route == nil {
+		return "", err
+	}
+	return route.Owner.Address, nil
+}
