@@ -16,6 +16,9 @@ const (
 	stallDelay = 2 * heartbeatInterval
 	// stalledLinkTimeout ends the reachability of a peer that answers only datagrams. The link is redialed before then.
 	stalledLinkTimeout = 3 * time.Second
+	// Each link also carries a datagram every delayInterval, whose sequence shows packet loss.
+	// While the node has a recent loss on any link, it sends one every lossProbeInterval, and asks for an echo.
+	lossProbeInterval = 50 * time.Millisecond
 )
 
 // heartbeatExchange is the state of the datagrams to and from one peer.
@@ -24,6 +27,7 @@ type heartbeatExchange struct {
 	// answeredUntil is the time until which the last echo shows that the peer runs.
 	answeredUntil time.Duration
 	isEchoDue     bool
+	probeDueAt    time.Duration
 }
 
 func (p *peer) isLinkStalled(now time.Duration) bool {
@@ -37,15 +41,22 @@ func (p *peer) isCongested(now time.Duration) bool {
 
 func (d *failureDetector) sendDueDatagram(p *peer, now time.Duration) {
 	exchange, isStalled := &p.heartbeats, p.isLinkStalled(now)
-	if !isStalled && !exchange.isEchoDue || !p.isAddressable() || d.clusterVersion < ids.ClusterVersion4 {
+	isProbeDue := now >= exchange.probeDueAt
+	if !isStalled && !exchange.isEchoDue && !isProbeDue || !p.isAddressable() || d.clusterVersion < ids.ClusterVersion4 {
 		return
 	}
-	exchange.isEchoDue = false
+	interval, hasRecentLoss := delayInterval, now < d.lossExpiresAt && p.isReachable
+	if hasRecentLoss {
+		interval = lossProbeInterval
+	}
+	exchange.isEchoDue, exchange.probeDueAt = false, now+interval
 	exchange.sentSequence++
-	d.counters.DatagramHeartbeats++
+	if isStalled {
+		d.counters.DatagramHeartbeats++
+	}
 	d.host.Send(p.address, host.ChannelHeartbeat, &wire.Heartbeat{
 		ClusterId: d.clusterID, From: uint32(d.self), FromIncarnation: uint64(d.incarnation), ToIncarnation: uint64(p.incarnation),
-		Sequence: exchange.sentSequence, EchoedSequence: exchange.receivedSequence, NeedsEcho: isStalled,
+		Sequence: exchange.sentSequence, EchoedSequence: exchange.receivedSequence, NeedsEcho: isStalled || isProbeDue && hasRecentLoss,
 	})
 }
 
@@ -60,7 +71,14 @@ func (n *Node) HandleHeartbeat(payload []byte) {
 		return
 	}
 	exchange := &p.heartbeats
-	exchange.receivedSequence, exchange.isEchoDue = heartbeat.Sequence, exchange.isEchoDue || heartbeat.NeedsEcho
+	gap := int64(heartbeat.Sequence - exchange.receivedSequence)
+	if p.timer.quality.observeHeartbeat(gap) {
+		exchange.receivedSequence = heartbeat.Sequence
+	}
+	if gap > 1 && gap <= maxLossGap {
+		n.peers.detector.lossExpiresAt = n.host.Now() + delayIntervalCount*delayInterval
+	}
+	exchange.isEchoDue = exchange.isEchoDue || heartbeat.NeedsEcho
 	if echoed := heartbeat.EchoedSequence; echoed > exchange.echoedSequence && echoed <= exchange.sentSequence {
 		exchange.echoedSequence, exchange.answeredUntil = echoed, n.host.Now()+reachabilityTimeout
 	}

@@ -36,6 +36,8 @@ type failureDetector struct {
 	// shared lists the monitored peers.
 	shared   []*peer
 	tickedAt time.Duration
+	// lossExpiresAt is the time until which the last lost datagram makes the links carry more.
+	lossExpiresAt time.Duration
 }
 
 // addPeer starts to monitor p, unless it is monitored already.

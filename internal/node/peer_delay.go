@@ -21,7 +21,7 @@ const (
 	// minUrgentDelay is the sustained delay from which its doubling is reported at once.
 	minUrgentDelay = 10 * time.Millisecond
 	// A peer is slow if, in slowIntervalCount of the kept intervals, a round trip to it has exceeded both
-	// minSlowRoundTrip and slowRoundTripRatio times the node's own delay.
+	// minSlowRoundTrip and slowRoundTripRatio times the median peer's, above their baselines.
 	slowIntervalCount  = 3
 	minSlowRoundTrip   = 40 * time.Millisecond
 	slowRoundTripRatio = 3
@@ -36,17 +36,19 @@ type roundTripTimer struct {
 	longestRoundTrip time.Duration
 	// slowIntervals has a bit for each of the last delayIntervalCount intervals.
 	slowIntervals uint16
+	quality       linkQuality
 }
 
 func (t *roundTripTimer) isSlow() bool { return bits.OnesCount16(t.slowIntervals) >= slowIntervalCount }
 
-// endInterval compares the interval's longest round trip with the node's own delay in it.
-func (t *roundTripTimer) endInterval(nodeDelay time.Duration) {
+// endInterval compares the interval's longest round trip with the link's baseline, and with the typical delay in it.
+func (t *roundTripTimer) endInterval(baseline, typicalDelay time.Duration) {
 	t.slowIntervals <<= 1
-	if t.longestRoundTrip > max(minSlowRoundTrip, slowRoundTripRatio*nodeDelay) {
+	if t.longestRoundTrip-baseline > max(minSlowRoundTrip, slowRoundTripRatio*typicalDelay) {
 		t.slowIntervals |= 1
 	}
 	t.longestRoundTrip = 0
+	t.quality.endInterval()
 }
 
 // observeMessage reads the timestamps of a message to this incarnation. It returns 0 if they show no round trip.
@@ -58,7 +60,10 @@ func (t *roundTripTimer) observeMessage(message *wire.PeerMessage, now time.Dura
 	if message.EchoedSentAtUs != 0 {
 		roundTrip = now - time.Duration(message.EchoedSentAtUs)*time.Microsecond
 	}
-	t.longestRoundTrip = max(t.longestRoundTrip, roundTrip)
+	if roundTrip > 0 {
+		t.longestRoundTrip = max(t.longestRoundTrip, roundTrip)
+		t.quality.observeRoundTrip(roundTrip)
+	}
 	return roundTrip
 }
 
@@ -70,7 +75,7 @@ func (t *roundTripTimer) stampMessage(message *wire.PeerMessage, now time.Durati
 }
 
 // delayMonitor summarizes the node's delays for the controller, which compares the nodes. An interval counts with the
-// round trip to the median peer, so that a slow peer does not make this node look slow, or with a longer local delay.
+// delay that all links have above their baselines, so that no slow peer or zone makes this node look slow, or with a longer local delay.
 // See journal/slow-node.md.
 type delayMonitor struct {
 	// delays starts with the latest complete interval.
@@ -82,6 +87,7 @@ type delayMonitor struct {
 	requestCounts [peakIntervalCount + 1]uint64
 	// overloadExpiry is the time at which the last overload has left delays.
 	overloadExpiry time.Duration
+	baselines      baselineTable
 }
 
 // observeOverload records the queue delay of requests that an overloaded node handles.
@@ -92,7 +98,7 @@ func (m *delayMonitor) observeOverload(queueDelay, now time.Duration) {
 // tick ends the present interval if that is due, and returns true if the controller should learn the result at once.
 func (m *delayMonitor) tick(peers []*peer, requestCount uint64, now time.Duration) (isReportDue bool) {
 	if len(peers) == 0 {
-		*m = delayMonitor{}
+		*m = delayMonitor{baselines: m.baselines}
 		return false
 	}
 	m.tickedAt, m.localDelay = now, max(m.localDelay, now-cmp.Or(m.tickedAt, now)-host.TickInterval)
@@ -100,18 +106,23 @@ func (m *delayMonitor) tick(peers []*peer, requestCount uint64, now time.Duratio
 		return false
 	}
 	m.intervalEndsAt = now.Truncate(delayInterval) + delayInterval
-	roundTrips := make([]time.Duration, len(peers))
-	for index, p := range peers {
-		roundTrips[index] = p.timer.longestRoundTrip
-	}
-	slices.Sort(roundTrips)
-	copy(m.requestCounts[1:], m.requestCounts[:])
-	m.requestCounts[0] = requestCount
-	previous := m.getSustainedDelay()
-	copy(m.delays[1:], m.delays[:])
-	m.delays[0], m.localDelay = max(roundTrips[(len(roundTrips)-1)/2], m.localDelay), 0
+	excessDelays := make([]time.Duration, 0, len(peers))
 	for _, p := range peers {
-		p.timer.endInterval(m.delays[0])
+		if m.baselines.observe(p, now); p.timer.longestRoundTrip > 0 {
+			excessDelays = append(excessDelays, p.timer.longestRoundTrip-m.baselines.get(p))
+		}
+	}
+	commonDelay, typicalDelay := m.localDelay, m.localDelay
+	// A single slow link is no delay of this node, even if the other peers are down.
+	if slices.Sort(excessDelays); 2*len(excessDelays) > len(peers) {
+		commonDelay, typicalDelay = max(commonDelay, excessDelays[0]), max(typicalDelay, excessDelays[(len(excessDelays)-1)/2])
+	}
+	previous := m.getSustainedDelay()
+	shiftIn(m.requestCounts[:], requestCount)
+	shiftIn(m.delays[:], commonDelay)
+	m.localDelay = 0
+	for _, p := range peers {
+		p.timer.endInterval(m.baselines.get(p), typicalDelay)
 	}
 	return m.getSustainedDelay() > max(2*previous, minUrgentDelay)
 }

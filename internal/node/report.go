@@ -58,6 +58,7 @@ func (n *Node) sendReport(now time.Duration) {
 		MemoryBytes:       uint64(n.resources.memoryBytes), DiskBytes: uint64(n.resources.diskBytes),
 		Responsiveness: n.peers.delays.buildReport(now), Restore: n.restore, WallTimeUs: new(uint64(n.readWallClock().UnixMicro())),
 		ProbedRevision: new(n.resources.probe.revision), Zone: n.config.Zone,
+		Links: n.peers.delays.listLinkReports(n.peers.detector.shared),
 	}
 	report.Copies, report.SplitPartitions = n.partitions.listCopyReports(), n.partitionMap.listLostSplits()
 	report.ClusterKeys = n.config.ClusterKeys.Export(now)

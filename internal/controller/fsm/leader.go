@@ -102,6 +102,9 @@ func (l *leader) handleReport(address string, report *wire.Report) {
 
 func (l *leader) tick() {
 	l.planner.Queue.MarkExpired()
+	for _, n := range l.health.AttributeLinkFaults() {
+		l.planner.Queue.MarkDirty(n.Partitions...)
+	}
 	l.admin.finishRemovals()
 	if now := l.clock.Now(); now-l.hintedAt >= l.policy.SilenceTimeout {
 		l.hintedAt = now

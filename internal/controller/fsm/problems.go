@@ -259,9 +259,9 @@ func (s *statusReporter) addLeaseDelayProblem(list *problemList) {
 func (s *statusReporter) addSlowNodeProblem(list *problemList, n *state.Node) {
 	name := n.Info.Name
 	remedy := fmt.Sprintf("check its network, CPU limit and swapping; run `epochkv node drain %s` if that lasts", name)
-	if !s.health.IsDelayed(n) {
+	if !s.health.HasSymptom(n) {
 		remedy = fmt.Sprintf("it has recovered, and gets partitions again in %v",
 			max(s.health.GetProbationEnd(n)-s.clock.Now(), 0).Round(time.Second))
 	}
-	list.add(nil, "node_slow", fmt.Sprintf("node %s is slower than its peers, with delays of %v", name, s.health.GetHealth(n).Delay), remedy)
+	list.add(nil, "node_slow", fmt.Sprintf("node %s is slower than its peers: %s", name, s.health.GetHealth(n).Symptom), remedy)
 }

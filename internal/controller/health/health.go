@@ -32,12 +32,15 @@ type View struct {
 	// ListeningSince is the start of the leadership, or the end of this process's last pause.
 	// No timeout counts earlier time.
 	ListeningSince time.Duration
+	attributedAt   time.Duration
 }
 
 // Node is what the leader knows of a node beyond the registry.
 type Node struct {
 	contact
 	Slowness
+	// blame runs while bad links point to the node or its zone.
+	blame policy.Stopwatch
 	// LastUnhealthyAt is the last time at which the node was known not to work.
 	LastUnhealthyAt time.Duration
 }
@@ -184,17 +187,6 @@ func (h *View) IsStalled(n *state.Node) bool {
 		return h.clock.Now() < h.GetHealth(n).peerStallExpiresAt
 	}
 	return h.GetReport(n).GetIsDiskStalled()
-}
-
-// ReportsUnreachable reports whether n currently says that it cannot reach peer.
-func (h *View) ReportsUnreachable(n, peer *state.Node) bool {
-	return h.GetReport(n) != nil && listsUnreachable(h.GetReport(n), peer.Info.Node) && !h.IsSilent(n)
-}
-
-// IsCut reports whether there is evidence against the link between two different nodes, or none can come.
-func (h *View) IsCut(a, b *state.Node) bool {
-	return a.Info.IsRemoved || b.Info.IsRemoved || h.ReportsUnreachable(a, b) || h.ReportsUnreachable(b, a) ||
-		h.IsSilent(a) && h.IsSilent(b)
 }
 
 // CanAcknowledge reports whether member is expected to make durable what owner sends it.

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/controller/state"
@@ -28,32 +29,68 @@ type Slowness struct {
 	// IsSlow is set from DetectedAt until the end of the probation, at ClearedAt.
 	IsSlow                bool
 	DetectedAt, ClearedAt time.Duration
-	// Delay is the sustained delay at delayedAt, from which the probation runs.
-	Delay, delayedAt time.Duration
-	relapseCount     int
+	// Symptom is the evidence at symptomAt, from which the probation runs.
+	Symptom      string
+	symptomAt    time.Duration
+	relapseCount int
 	// provenRate is the highest request rate in a report without a delay. It decays over Policy.LoadWindow.
 	provenRate float64
 }
 
 // assessSpeed updates the slowness of n from its new report, which has come elapsed after the previous one.
 func (h *View) assessSpeed(n *state.Node, elapsed time.Duration) {
-	now, delay := h.clock.Now(), h.GetSustainedDelay(n).Round(time.Millisecond)
-	switch {
-	case h.GetHealth(n).IsSlow && h.IsDelayed(n):
-		h.GetHealth(n).Delay, h.GetHealth(n).delayedAt = delay, now
-	case h.GetHealth(n).IsSlow && now >= h.GetProbationEnd(n):
-		h.GetHealth(n).IsSlow, h.GetHealth(n).ClearedAt = false, now
-		h.logger.Info("node is no longer slow", "node", n.Info.Name)
-	case h.IsDelayed(n) && !h.policy.DisablesBalancing && h.isOutlier(n):
-		relapseCount := 0
-		if h.GetHealth(n).ClearedAt != 0 && now-h.GetHealth(n).ClearedAt < relapseMemory {
-			relapseCount = min(h.GetHealth(n).relapseCount+1, MaxFlapCount)
-		}
-		h.GetHealth(n).Slowness = Slowness{IsSlow: true, DetectedAt: now, Delay: delay, delayedAt: now, relapseCount: relapseCount}
-		h.logger.Warn("node is slow", "node", n.Info.Name, "delay", delay, "requests_per_second", h.getRequestRate(n))
+	switch isSlow := h.GetHealth(n).IsSlow; {
+	case h.IsDelayed(n) && (isSlow || !h.policy.DisablesBalancing && h.isOutlier(n)):
+		h.noteSymptom(n, fmt.Sprintf("it has delays of %v", h.GetSustainedDelay(n).Round(time.Millisecond)))
+	case isSlow && h.clock.Now() >= h.GetProbationEnd(n):
+		h.endProbation(n)
 	case h.isFasterThan(n, h.policy.SlowNodeDelay):
 		h.GetHealth(n).provenRate = max(h.getRequestRate(n), h.GetHealth(n).provenRate*(1-float64(elapsed)/float64(h.policy.LoadWindow)))
 	}
+}
+
+// noteSymptom marks n as slow, or restarts its probation.
+func (h *View) noteSymptom(n *state.Node, symptom string) {
+	now, slowness := h.clock.Now(), &h.GetHealth(n).Slowness
+	if !slowness.IsSlow {
+		relapseCount := 0
+		if slowness.ClearedAt != 0 && now-slowness.ClearedAt < relapseMemory {
+			relapseCount = min(slowness.relapseCount+1, MaxFlapCount)
+		}
+		*slowness = Slowness{IsSlow: true, DetectedAt: now, relapseCount: relapseCount}
+		h.logger.Warn("node is slow", "node", n.Info.Name, "symptom", symptom, "requests_per_second", h.getRequestRate(n))
+	}
+	slowness.Symptom, slowness.symptomAt = symptom, now
+}
+
+func (h *View) endProbation(n *state.Node) {
+	h.GetHealth(n).IsSlow, h.GetHealth(n).ClearedAt = false, h.clock.Now()
+	h.logger.Info("node is no longer slow", "node", n.Info.Name)
+}
+
+// HasSymptom reports whether the slow node n has not recovered yet.
+func (h *View) HasSymptom(n *state.Node) bool {
+	return h.clock.Now()-h.GetHealth(n).symptomAt <= h.policy.SilenceTimeout
+}
+
+// IsOverloaded reports whether n has recently lacked CPU time for its requests.
+func (h *View) IsOverloaded(n *state.Node) bool {
+	return h.GetReport(n).GetResponsiveness().GetIsOverloaded()
+}
+
+// hasUnprovenLoad reports whether n receives more requests than meanRate, and than it has recently served without delay.
+func (h *View) hasUnprovenLoad(n *state.Node, meanRate float64) bool {
+	return h.getRequestRate(n) > unprovenLoadRatio*max(meanRate, h.GetHealth(n).provenRate)
+}
+
+func (h *View) getMeanRequestRate() float64 {
+	totalRate, count := 0.0, 0
+	for _, n := range h.Nodes {
+		if h.HasRecentReport(n) {
+			totalRate, count = totalRate+h.getRequestRate(n), count+1
+		}
+	}
+	return totalRate / float64(max(count, 1))
 }
 
 func (h *View) getRequestRate(n *state.Node) float64 {
@@ -96,10 +133,10 @@ func (h *View) isOutlier(n *state.Node) bool {
 	if isOverloaded {
 		return h.getRequestRate(n) < starvedLoadRatio*meanRate
 	}
-	return h.getRequestRate(n) <= unprovenLoadRatio*max(meanRate, h.GetHealth(n).provenRate)
+	return !h.hasUnprovenLoad(n, meanRate)
 }
 
 // GetProbationEnd returns the time at which the slow node n stops counting as slow, unless it is delayed again.
 func (h *View) GetProbationEnd(n *state.Node) time.Duration {
-	return h.GetHealth(n).delayedAt + probationFactor*h.policy.BalanceDelay<<h.GetHealth(n).relapseCount
+	return h.GetHealth(n).symptomAt + probationFactor*h.policy.BalanceDelay<<h.GetHealth(n).relapseCount
 }

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"slices"
+	"time"
 
 	"github.com/epochkv/epochkv/internal/controller/placement"
 	"github.com/epochkv/epochkv/internal/controller/state"
@@ -17,6 +18,10 @@ const (
 	// That bounds the share of the requests that wait for a handover.
 	partitionsPerHandover = 256
 	minHandovers          = 8
+	// With zones, a third of all clients' routes can change, and a zone that has just returned can fail again. Handovers then
+	// have a pace at which all partitions would take zoneHandoverPeriod, but are at most maxZoneHandoverInterval apart.
+	zoneHandoverPeriod      = 30 * time.Second
+	maxZoneHandoverInterval = 500 * time.Millisecond
 	// MaxPartitions is the partition count at which splits stop.
 	MaxPartitions = 1 << 16
 	// splitLoadRatio is the load, relative to a node's fair share, above which no handover can even out the nodes.
@@ -35,6 +40,10 @@ func (r *round) balance() {
 	if slices.ContainsFunc(r.allPartitions, func(p *state.Partition) bool { return r.GetProgress(p).IsProposed && p.Info.IsComplete }) || r.splitPartitions() {
 		return
 	}
+	// The owners of a gray zone have moved once, and stay until it has recovered.
+	if slices.ContainsFunc(r.health.ListZones(), r.health.IsZoneSlow) {
+		return
+	}
 	// The model assumes that every plan succeeds. Moves that offset a plan across a cut would be reversed after each attempt.
 	isRestoringDiversity := slices.ContainsFunc(r.allPartitions, func(p *state.Partition) bool { return p.Plan.GetReason() == diversityReason })
 	model := r.models.buildModel(r.allPartitions, r.isStable, r.isWhole)
@@ -43,9 +52,12 @@ func (r *round) balance() {
 			r.startMoves(model.BalanceCopies(r.policy.MaxTransfers), "balancing copies")) {
 		return
 	}
-	handoverCount := min(max(len(r.allPartitions)/partitionsPerHandover, minHandovers), maxHandovers)
+	handoverCount := r.getHandoverLimit()
+	if handoverCount == 0 {
+		return
+	}
 	model.MinLoad = r.getMinHandoverLoad()
-	if r.transferCount > 0 || r.startMoves(model.BalanceOwners(handoverCount), "balancing owners") {
+	if r.transferCount > 0 || r.startHandovers(model.BalanceOwners(handoverCount), "balancing owners") {
 		return
 	}
 	loadMoves := model.BalanceLoad(handoverCount)
@@ -53,7 +65,29 @@ func (r *round) balance() {
 		p, _ := r.Partitions.Get(move.Partition)
 		r.GetProgress(p).loadPinnedUntil = r.now + 2*r.policy.LoadWindow
 	}
-	r.startMoves(loadMoves, "balancing load")
+	r.startHandovers(loadMoves, "balancing load")
+}
+
+// getHandoverLimit returns the number of handovers that balancing may start in this round.
+func (r *round) getHandoverLimit() int {
+	limit := min(max(len(r.allPartitions)/partitionsPerHandover, minHandovers), maxHandovers)
+	switch {
+	case len(r.health.ListZones()) == 0:
+		return limit
+	case !r.hasPassed(r.nextHandoverAt):
+		return 0
+	default:
+		return min(limit, 1+int(r.policy.PlanningInterval/r.getZoneHandoverInterval()))
+	}
+}
+
+func (r *round) getZoneHandoverInterval() time.Duration {
+	return min(zoneHandoverPeriod/time.Duration(len(r.allPartitions)), maxZoneHandoverInterval)
+}
+
+func (r *round) startHandovers(moves []placement.Move, reason string) (hasMoves bool) {
+	r.nextHandoverAt = r.now + time.Duration(len(moves))*r.getZoneHandoverInterval()
+	return r.startMoves(moves, reason)
 }
 
 func (r *round) startMoves(moves []placement.Move, reason string) (hasMoves bool) {

@@ -24,8 +24,8 @@ type balancer struct {
 	models   *ModelBuilder
 	proposer *Proposer
 
-	plannedAt, nextPlanningAt time.Duration
-	repairPacer               repairPacer
+	plannedAt, nextPlanningAt, nextHandoverAt time.Duration
+	repairPacer                               repairPacer
 	// joinedAt is the time at which the last new node registered.
 	joinedAt            time.Duration
 	isPlacementProposed bool
