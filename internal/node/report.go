@@ -58,12 +58,20 @@ func (n *Node) sendReport(now time.Duration) {
 		MemoryBytes:       uint64(n.resources.memoryBytes), DiskBytes: uint64(n.resources.diskBytes),
 		Responsiveness: n.peers.delays.buildReport(now), Restore: n.restore, WallTimeUs: new(uint64(n.readWallClock().UnixMicro())),
 		ProbedRevision: new(n.resources.probe.revision), Zone: n.config.Zone,
-		Links: n.peers.delays.listLinkReports(n.peers.detector.shared),
+		Links: n.peers.delays.listLinkReports(n.peers.detector.shared), Quotas: n.buildQuotaReport(),
 	}
 	report.Copies, report.SplitPartitions = n.partitions.listCopyReports(), n.partitionMap.listLostSplits()
 	report.ClusterKeys = n.config.ClusterKeys.Export(now)
 	n.addRegistry(report)
 	n.sendToController(&wire.Envelope{Report: report})
+}
+
+func (n *Node) buildQuotaReport() *wire.QuotaReport {
+	memoryBytes, diskBytes := max(n.config.MemoryQuotaBytes, 0), max(n.config.DiskQuotaBytes, 0)
+	return &wire.QuotaReport{
+		MemoryBytes: uint64(memoryBytes), UsedMemoryBytes: uint64(n.resources.memoryQuotaUsage * float64(memoryBytes)),
+		DiskBytes: uint64(diskBytes), UsedDiskBytes: uint64(n.resources.diskQuotaUsage * float64(diskBytes)),
+	}
 }
 
 // listCopyReports returns reports that are valid until the next call.
@@ -92,9 +100,9 @@ func (p *partition) updateReport() {
 	r.InSyncFollowers = p.copy.AppendInSyncFollowers(r.InSyncFollowers[:0])
 	r.ConfirmsExclusion = p.copy.CanConfirmExclusion()
 	r.OwnerPhase, r.ProgressCount = p.copy.GetPhase()
-	r.OwnerEpoch = 0
+	r.OwnerEpoch, r.MemoryBytes = 0, 0
 	if r.OwnerPhase != replication.PhaseNone {
-		r.OwnerEpoch = uint64(state.Promised)
+		r.OwnerEpoch, r.MemoryBytes = uint64(state.Promised), uint64(p.store.RecordMemoryBytes())
 	}
 	store := p.store
 	r.LiveBytes, r.RecordCount = uint64(store.LiveBytes()), uint64(store.RecordCount())

@@ -59,10 +59,10 @@ func (h *View) AttributeLinkFaults() (marked []*state.Node) {
 		health := h.GetHealth(n)
 		switch {
 		case symptoms[n] == "":
-			health.blame.Stop()
+			health.Blame.Stop()
 		case health.IsSlow:
 			h.noteSymptom(n, symptoms[n])
-		case now-health.blame.Start(now) >= h.policy.SilenceTimeout:
+		case now-health.Blame.Start(now) >= h.policy.SilenceTimeout:
 			h.noteSymptom(n, symptoms[n])
 			marked = append(marked, n)
 		}

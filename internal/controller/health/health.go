@@ -39,8 +39,8 @@ type View struct {
 type Node struct {
 	contact
 	Slowness
-	// blame runs while bad links point to the node or its zone.
-	blame policy.Stopwatch
+	// Blame runs while bad links point to the node or its zone.
+	Blame policy.Stopwatch
 	// LastUnhealthyAt is the last time at which the node was known not to work.
 	LastUnhealthyAt time.Duration
 }

@@ -42,9 +42,12 @@ func (h *View) IsZoneDown(zone string) bool {
 	return h.holdsForMostOf(zone, func(n *state.Node) bool { return h.IsSilent(n) || h.IsReportedUnreachable(n) })
 }
 
-// ListImpairedZones returns the zones that are down or slow.
+// ListImpairedZones returns the zones that are down or slow, and hold a copy.
 func (h *View) ListImpairedZones() []string {
-	return slices.DeleteFunc(h.ListZones(), func(zone string) bool { return !h.IsZoneDown(zone) && !h.IsZoneSlow(zone) })
+	return slices.DeleteFunc(h.ListZones(), func(zone string) bool {
+		return !h.IsZoneDown(zone) && !h.IsZoneSlow(zone) ||
+			!slices.ContainsFunc(h.ListZone(zone), func(n *state.Node) bool { return len(n.Partitions) > 0 })
+	})
 }
 
 // endProbationOfOtherZones lets a zone that has recovered take owners again if slowZone is slow now.

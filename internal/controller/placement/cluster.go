@@ -30,6 +30,15 @@ type Node struct {
 	IsBusy bool
 	// CutPeers lists, in ascending order, the running nodes that this one is known not to reach.
 	CutPeers []ids.Node
+	// FreeSpace bounds the sum of the copies that the node may receive.
+	FreeSpace Size
+}
+
+// Size is an amount of a node's quotas.
+type Size struct{ MemoryBytes, DiskBytes int64 }
+
+func (n *node) hasSpace(size Size) bool {
+	return size.MemoryBytes <= max(n.FreeSpace.MemoryBytes, 0) && size.DiskBytes <= max(n.FreeSpace.DiskBytes, 0)
 }
 
 // Partition describes where a partition is, or will be once its current change is done.
@@ -43,6 +52,7 @@ type Partition struct {
 	IsPinned bool
 	// Load is the rate of the requests that its owner serves.
 	Load float64
+	Size Size
 }
 
 // Move is a change of one partition.
@@ -63,6 +73,8 @@ type node struct {
 	// end up together again and again.
 	rank       uint64
 	partitions []*partition
+	// peers caches listPeers.
+	peers      []peer
 	ownerCount int
 	load       float64
 }
@@ -85,6 +97,7 @@ type Cluster struct {
 	eligible, eligibleByRack *btree.BTreeG[*node]
 	// zoneCount, rackCount and machineCount count the failure domains that have an eligible node.
 	zoneCount, rackCount, machineCount int
+	eligibleCountsByZone               map[int]int
 }
 
 // NewCluster returns a model. nodes must include every member of partitions.
@@ -117,7 +130,8 @@ func hasFewerCopies(a, b *node) bool {
 
 func (c *Cluster) addNodes(nodes []Node) {
 	zones, racks, machines := map[string]int{}, map[[2]string]int{}, map[string]int{}
-	eligibleZones, eligibleRacks, eligibleMachines := map[int]bool{}, map[int]bool{}, map[int]bool{}
+	eligibleRacks, eligibleMachines := map[int]bool{}, map[int]bool{}
+	c.eligibleCountsByZone = map[int]int{}
 	hasAllZones := !slices.ContainsFunc(nodes, func(n Node) bool { return n.IsEligible && n.Zone == "" })
 	for index, description := range nodes {
 		// A node without a zone shares none, so a rolling restart that adds the zones moves no copy needlessly.
@@ -135,12 +149,13 @@ func (c *Cluster) addNodes(nodes []Node) {
 			n.machine = internName(machines, n.Machine)
 		}
 		if n.IsEligible {
-			eligibleZones[n.zone], eligibleRacks[n.rack], eligibleMachines[n.machine] = true, true, true
+			eligibleRacks[n.rack], eligibleMachines[n.machine] = true, true
+			c.eligibleCountsByZone[n.zone]++
 		}
 		c.nodes = append(c.nodes, n)
 		c.nodesByID[n.ID] = n
 	}
-	c.zoneCount, c.rackCount, c.machineCount = len(eligibleZones), len(eligibleRacks), len(eligibleMachines)
+	c.zoneCount, c.rackCount, c.machineCount = len(c.eligibleCountsByZone), len(eligibleRacks), len(eligibleMachines)
 }
 
 func internName[Name comparable](numbers map[Name]int, name Name) int {
@@ -166,6 +181,7 @@ func (c *Cluster) addPartition(description Partition) {
 	for _, member := range p.members {
 		member.partitions = append(member.partitions, p)
 	}
+	p.invalidatePeers()
 	p.countOwner(1)
 	c.partitions = append(c.partitions, p)
 	c.partitionByID[p.ID] = p
@@ -210,7 +226,9 @@ func (p *partition) handOver(owner *node) Move {
 func (c *Cluster) moveCopy(p *partition, from, to *node) Move {
 	index := slices.Index(p.members[:], from)
 	p.countOwner(-1)
-	p.members[index] = to
+	p.members[index], from.peers = to, nil
+	p.invalidatePeers()
+	to.FreeSpace = Size{to.FreeSpace.MemoryBytes - p.Size.MemoryBytes, to.FreeSpace.DiskBytes - p.Size.DiskBytes}
 	from.partitions = slices.DeleteFunc(from.partitions, func(other *partition) bool { return other == p })
 	to.partitions = append(to.partitions, p)
 	c.setCopyCount(from, from.copyCount-1)
@@ -240,21 +258,3 @@ func findLeastOwner(members [CopyCount]*node) *node {
 }
 
 func (n *node) mayOwnMore() bool { return n.OwnerLimit == 0 || n.ownerCount < n.OwnerLimit }
-
-// listPeers returns the nodes that share a partition with n, n included if it has one.
-func (n *node) listPeers() []*node {
-	peers := make([]*node, 0, CopyCount*len(n.partitions))
-	for _, p := range n.partitions {
-		peers = append(peers, p.members[:]...)
-	}
-	slices.SortFunc(peers, compareIDs)
-	return slices.Compact(peers)
-}
-
-func compareIDs(a, b *node) int { return cmp.Compare(a.ID, b.ID) }
-
-// containsPeer searches the result of listPeers.
-func containsPeer(peers []*node, n *node) bool {
-	_, exists := slices.BinarySearchFunc(peers, n, compareIDs)
-	return exists
-}

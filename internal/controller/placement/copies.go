@@ -43,30 +43,23 @@ func (c *Cluster) findCopyMove(source *node) (p *partition, destination *node) {
 	return p, destination
 }
 
-// chooseCopy returns the partition of source that gives destination the fewest new peers, or nil if none can move.
+// chooseCopy returns the partition of source whose move to destination costs least in peers, or nil if none can move.
 // Among those, it prefers one whose move also evens out the owners.
 func chooseCopy(source, destination *node) *partition {
-	peers := destination.listPeers()
+	const ownerCost = 0.001
 	shouldMoveOwner := source.ownerCount > destination.ownerCount+1
 	var best *partition
-	bestScore := math.MaxInt
+	bestCost := math.Inf(1)
 	for _, p := range source.partitions {
-		kept := p.getOtherMembers(source)
-		if !p.canBalance() || p.hasMember(destination) || !p.canBalanceTo(destination) ||
-			getConflict(destination, kept[:]) > getConflict(source, kept[:]) {
+		if !p.canMove(source, destination) {
 			continue
 		}
-		score := 0
-		for _, member := range kept {
-			if !containsPeer(peers, member) {
-				score += 2
-			}
-		}
+		cost := p.getMoveCost(source, destination)
 		if (p.members[0] == source) != shouldMoveOwner {
-			score++
+			cost += ownerCost
 		}
-		if score < bestScore {
-			best, bestScore = p, score
+		if cost < bestCost {
+			best, bestCost = p, cost
 		}
 	}
 	return best

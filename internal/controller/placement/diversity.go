@@ -53,25 +53,33 @@ func (c *Cluster) getMinConflict(memberCount int) int {
 	return countPairs(c.rackCount) + zoneConflict*countPairs(c.zoneCount) + machineConflict*countPairs(c.machineCount)
 }
 
-// findMember returns the best eligible node to join kept, other than excluded, or nil. It minimizes, in this order:
-// the cuts to requiredPeers, the conflict, the cuts to kept, the copy count, and the number of kept members for which
-// being a peer differs from prefersPeers.
-func (c *Cluster) findMember(kept []*node, excluded *node, prefersPeers bool, requiredPeers ...*node) *node {
-	peers := make([][]*node, len(kept))
-	for index, member := range kept {
-		peers[index] = member.listPeers()
-	}
+// vacancy describes the search for a member that joins kept.
+type vacancy struct {
+	kept []*node
+	// replaced is nil for a new copyset, which prefers nodes that are not peers yet.
+	replaced *node
+	// requiredPeers must reach the member, unless no other is eligible.
+	requiredPeers []*node
+	size          Size
+}
+
+// findMember returns the best eligible node with space for v, or nil. It minimizes, in this order: the cuts to
+// requiredPeers, the conflict, the cuts to kept, the copies beyond an even share, the cost in peers, and the copy count.
+func (c *Cluster) findMember(v vacancy) *node {
+	kept := v.kept
 	var best *node
-	var bestScore [5]int
+	var bestScore [6]float64
 	consider := func(n *node) {
-		if !n.IsEligible || n == excluded || slices.Contains(kept, n) {
+		if !n.IsEligible || n == v.replaced || slices.Contains(kept, n) || !n.hasSpace(v.size) {
 			return
 		}
-		score := [5]int{countCuts(n, requiredPeers...), getConflict(n, kept), countCuts(n, kept...), n.copyCount, 0}
-		for _, list := range peers {
-			if containsPeer(list, n) != prefersPeers {
-				score[4]++
-			}
+		excessCount, peerCost := max(n.copyCount+1-c.getEvenCopyCount(n), 0), getJoinCost(n, kept, 1)
+		if v.replaced == nil {
+			excessCount, peerCost = n.copyCount, -peerCost
+		}
+		score := [...]float64{
+			float64(countCuts(n, v.requiredPeers...)), float64(getConflict(n, kept)), float64(countCuts(n, kept...)),
+			float64(excessCount), peerCost, float64(n.copyCount),
 		}
 		if best == nil || slices.Compare(score[:], bestScore[:]) < 0 {
 			best, bestScore = n, score
@@ -82,14 +90,22 @@ func (c *Cluster) findMember(kept []*node, excluded *node, prefersPeers bool, re
 	c.eligible.Scan(func(n *node) bool {
 		consider(n)
 		scannedCount++
-		return best == nil || slices.Compare(bestScore[:3], []int{0, minConflict, 0}) > 0 || scannedCount < candidateCount
+		return best == nil || slices.Compare(bestScore[:3], []float64{0, float64(minConflict), 0}) > 0 || scannedCount < candidateCount
 	})
-	if prefersPeers {
-		for _, peer := range slices.Concat(peers...) {
-			consider(peer)
+	if v.replaced != nil {
+		for _, peer := range slices.Concat(kept[0].listPeers(), kept[1].listPeers()) {
+			consider(peer.node)
 		}
 	}
 	return best
+}
+
+// getEvenCopyCount returns the copies that the eligible node n holds at least once the cluster is balanced.
+func (c *Cluster) getEvenCopyCount(n *node) int {
+	if c.zoneCount == CopyCount {
+		return len(c.partitions) / c.eligibleCountsByZone[n.zone]
+	}
+	return CopyCount * len(c.partitions) / c.eligible.Len()
 }
 
 // Replace moves the copy of a partition off the member from. It returns false if no node can take it.
@@ -97,7 +113,7 @@ func (c *Cluster) findMember(kept []*node, excluded *node, prefersPeers bool, re
 func (c *Cluster) Replace(id routing.Partition, from ids.Node) (Move, bool) {
 	p, source := c.partitionByID[id], c.nodesByID[from]
 	kept := p.getOtherMembers(source)
-	destination := c.findMember(kept[:], source, true, p.members[0])
+	destination := c.findMember(vacancy{kept[:], source, p.members[:1], p.Size})
 	if destination == nil {
 		return Move{}, false
 	}
@@ -108,7 +124,7 @@ func (c *Cluster) Replace(id routing.Partition, from ids.Node) (Move, bool) {
 func (c *Cluster) FindReplacement(members [CopyCount]ids.Node, from ids.Node) ids.Node {
 	source := c.nodesByID[from]
 	kept := c.newPartition(Partition{Members: members}).getOtherMembers(source)
-	if destination := c.findMember(kept[:], source, true); destination != nil {
+	if destination := c.findMember(vacancy{kept: kept[:], replaced: source}); destination != nil {
 		return destination.ID
 	}
 	return 0
@@ -148,7 +164,7 @@ func (c *Cluster) RestoreDiversity(limit int) []Move {
 	return moves
 }
 
-// findDiverseReplacement returns the replacement that lowers the conflict of p most, from the fullest node, or nils.
+// findDiverseReplacement returns the replacement that lowers the conflict of p most, or nils.
 func (c *Cluster) findDiverseReplacement(p *partition) (from, to *node) {
 	bestConflict := getTotalConflict(p.members[:])
 	for _, member := range p.members {
@@ -156,14 +172,22 @@ func (c *Cluster) findDiverseReplacement(p *partition) (from, to *node) {
 		if getConflict(member, kept[:]) == 0 || p.IsPinned && member == p.members[0] {
 			continue
 		}
-		candidate := c.findMember(kept[:], member, true, p.members[:]...)
+		candidate := c.findMember(vacancy{kept[:], member, p.members[:], p.Size})
 		if candidate == nil || !p.canBalanceTo(candidate) {
 			continue
 		}
 		conflict := p.getConflictAfter(member, candidate)
-		if conflict < bestConflict || conflict == bestConflict && from != nil && member.copyCount > from.copyCount {
+		if conflict < bestConflict || conflict == bestConflict && from != nil && c.isBetterMove(p, member, candidate, from, to) {
 			from, to, bestConflict = member, candidate, conflict
 		}
 	}
 	return from, to
+}
+
+// isBetterMove compares two moves of p. It prefers one that leaves its source an even share, then the lower cost in peers,
+// and then the fuller source.
+func (c *Cluster) isBetterMove(p *partition, from, to, otherFrom, otherTo *node) bool {
+	getDeficit := func(n *node) int { return max(CopyCount*len(c.partitions)/c.eligible.Len()+1-n.copyCount, 0) }
+	return cmp.Or(getDeficit(from)-getDeficit(otherFrom), cmp.Compare(p.getMoveCost(from, to), p.getMoveCost(otherFrom, otherTo)),
+		otherFrom.copyCount-from.copyCount) < 0
 }

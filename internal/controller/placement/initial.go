@@ -32,7 +32,7 @@ func PlaceInitial(nodes []Node, partitions []routing.Partition) []Partition {
 
 func (c *Cluster) chooseCopyset() (members [CopyCount]*node) {
 	for index := range members {
-		members[index] = c.findMember(members[:index], nil, false)
+		members[index] = c.findMember(vacancy{kept: members[:index]})
 	}
 	return members
 }

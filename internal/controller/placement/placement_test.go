@@ -39,7 +39,7 @@ func getSpread(c *Cluster, getValue func(*node) int) (lowest, highest int) {
 
 func getCopyCount(n *node) int  { return len(n.partitions) }
 func getOwnerCount(n *node) int { return n.ownerCount }
-func getPeerCount(n *node) int  { return max(len(n.listPeers())-1, 0) }
+func getPeerCount(n *node) int  { return len(n.listPeers()) }
 
 func expectNoMoves(t *testing.T, c *Cluster) {
 	t.Helper()

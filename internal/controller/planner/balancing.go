@@ -18,7 +18,7 @@ const (
 	// That bounds the share of the requests that wait for a handover.
 	partitionsPerHandover = 256
 	minHandovers          = 8
-	// With zones, a third of all clients' routes can change, and a zone that has just returned can fail again. Handovers then
+	// A zone's return changes a third of all routes, and the zone can fail again. Handovers then
 	// have a pace at which all partitions would take zoneHandoverPeriod, but are at most maxZoneHandoverInterval apart.
 	zoneHandoverPeriod      = 30 * time.Second
 	maxZoneHandoverInterval = 500 * time.Millisecond
@@ -40,16 +40,17 @@ func (r *round) balance() {
 	if slices.ContainsFunc(r.allPartitions, func(p *state.Partition) bool { return r.GetProgress(p).IsProposed && p.Info.IsComplete }) || r.splitPartitions() {
 		return
 	}
-	// The owners of a gray zone have moved once, and stay until it has recovered.
-	if slices.ContainsFunc(r.health.ListZones(), r.health.IsZoneSlow) {
+	// The owners of a gray zone move once. A model without a zone would count on all copies leaving it.
+	if len(r.impairedZones) > 0 || slices.ContainsFunc(r.Nodes, r.isZoneInDoubt) {
 		return
 	}
 	// The model assumes that every plan succeeds. Moves that offset a plan across a cut would be reversed after each attempt.
 	isRestoringDiversity := slices.ContainsFunc(r.allPartitions, func(p *state.Partition) bool { return p.Plan.GetReason() == diversityReason })
-	model := r.models.buildModel(r.allPartitions, r.isStable, r.isWhole)
+	model := r.models.buildModel(r.allPartitions, r.isStable, r.isWhole, 1)
 	if !r.health.HasMassFailure() &&
 		(r.startMoves(model.RestoreDiversity(r.policy.MaxTransfers), diversityReason) || isRestoringDiversity ||
-			r.startMoves(model.BalanceCopies(r.policy.MaxTransfers), "balancing copies")) {
+			r.startMoves(model.BalanceCopies(r.policy.MaxTransfers), "balancing copies") ||
+			r.transferCount == 0 && r.reducePeers(model)) {
 		return
 	}
 	handoverCount := r.getHandoverLimit()
@@ -72,13 +73,43 @@ func (r *round) balance() {
 func (r *round) getHandoverLimit() int {
 	limit := min(max(len(r.allPartitions)/partitionsPerHandover, minHandovers), maxHandovers)
 	switch {
-	case len(r.health.ListZones()) == 0:
+	case !slices.ContainsFunc(r.health.ListZones(), r.isReturning):
 		return limit
 	case !r.hasPassed(r.nextHandoverAt):
 		return 0
 	default:
 		return min(limit, 1+int(r.policy.PlanningInterval/r.getZoneHandoverInterval()))
 	}
+}
+
+// isZoneInDoubt reports whether the evidence against n may be the first of a fault of its whole zone.
+func (r *round) isZoneInDoubt(n *state.Node) bool {
+	condition := r.health.GetHealth(n)
+	return n.Info.Zone != "" &&
+		(condition.Blame.IsRunning && !condition.IsSlow || condition.IsSlow && !r.hasPassed(condition.DetectedAt+r.policy.SilenceTimeout))
+}
+
+// isReturning reports whether zone owns less than three quarters of its nodes' share of the partitions.
+func (r *round) isReturning(zone string) bool {
+	nodes, ownerCount := r.health.ListZone(zone), 0
+	for _, n := range nodes {
+		ownerCount += r.GetPlanning(n).OwnerCount
+	}
+	return 4*ownerCount*(len(r.Nodes)-r.RemovedCount) < 3*len(r.allPartitions)*len(nodes)
+}
+
+// reducePeers starts exchanges of copies in a cluster with zones whose nodes are all calm, and returns false if there is none.
+func (r *round) reducePeers(model *placement.Cluster) bool {
+	if len(r.health.ListZones()) == 0 || r.Revision == r.consolidatedRevision || slices.ContainsFunc(r.Nodes, func(n *state.Node) bool {
+		return !n.Info.IsRemoved && len(n.Partitions) > 0 && (!r.isStable(n) || r.health.GetTransferLimit(n, false) < r.policy.MaxTransfersPerNode)
+	}) {
+		return false
+	}
+	hasMoves := r.startMoves(model.ReducePeers(r.policy.MaxTransfers), "reducing peers")
+	if !hasMoves {
+		r.consolidatedRevision = r.Revision
+	}
+	return hasMoves
 }
 
 func (r *round) getZoneHandoverInterval() time.Duration {
@@ -92,7 +123,7 @@ func (r *round) startHandovers(moves []placement.Move, reason string) (hasMoves 
 
 func (r *round) startMoves(moves []placement.Move, reason string) (hasMoves bool) {
 	for _, move := range moves {
-		r.startMove(move, reason)
+		r.startMove(move, reason, false)
 	}
 	return len(moves) > 0
 }

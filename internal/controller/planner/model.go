@@ -19,13 +19,16 @@ type ModelBuilder struct {
 // GetModel returns a model for choosing members outside a round.
 func (b *ModelBuilder) GetModel() *placement.Cluster {
 	if b.model == nil {
-		b.model = b.buildModel(b.Partitions.List(), b.CanReceive, func(*state.Partition) bool { return false })
+		b.model = b.buildModel(b.Partitions.List(), b.CanReceive, isNeverMovable, 1)
 	}
 	return b.model
 }
 
 // buildModel describes the cluster as it will be once every plan and target is fulfilled.
-func (b *ModelBuilder) buildModel(partitions []*state.Partition, isEligible func(*state.Node) bool, isMovable func(*state.Partition) bool) *placement.Cluster {
+// A node receives copies until it uses quotaShare of a quota.
+func (b *ModelBuilder) buildModel(
+	partitions []*state.Partition, isEligible func(*state.Node) bool, isMovable func(*state.Partition) bool, quotaShare float64,
+) *placement.Cluster {
 	descriptions := make([]placement.Partition, len(partitions))
 	for index, p := range partitions {
 		epoch := p.GetLatestEpoch()
@@ -34,11 +37,18 @@ func (b *ModelBuilder) buildModel(partitions []*state.Partition, isEligible func
 		}
 		descriptions[index] = placement.Partition{
 			ID: p.GetID(), Members: ToPlacementMembers(epoch.Owner, epoch.Members), Load: b.GetProgress(p).recentLoad,
-			IsMovable: isMovable(p), IsPinned: max(p.MovePinnedUntil, b.GetProgress(p).loadPinnedUntil) > b.clock.Now() || b.GetProgress(p).hasReplicaReads,
+			Size: b.health.GetCopySize(p), IsMovable: isMovable(p),
+			IsPinned: max(p.MovePinnedUntil, b.GetProgress(p).loadPinnedUntil) > b.clock.Now() || b.GetProgress(p).hasReplicaReads,
 		}
 	}
-	return placement.NewCluster(b.describeNodes(isEligible), descriptions)
+	nodes := b.describeNodes(isEligible)
+	for index, n := range b.Nodes {
+		nodes[index].FreeSpace = b.health.GetFreeSpace(n, quotaShare)
+	}
+	return placement.NewCluster(nodes, descriptions)
 }
+
+func isNeverMovable(*state.Partition) bool { return false }
 
 // findReplacement returns the node that replaces gone among members, or 0. A draining node is the last candidate.
 func (b *ModelBuilder) findReplacement(members []uint32, gone uint32) ids.Node {
@@ -48,7 +58,7 @@ func (b *ModelBuilder) findReplacement(members []uint32, gone uint32) ids.Node {
 		!slices.ContainsFunc(b.Nodes, func(n *state.Node) bool { return n.IsDraining && b.canReceiveRepair(n) }) {
 		return replacement
 	}
-	model := b.buildModel(b.Partitions.List(), b.canReceiveRepair, func(*state.Partition) bool { return false })
+	model := b.buildModel(b.Partitions.List(), b.canReceiveRepair, isNeverMovable, 1)
 	return model.FindReplacement(placed, ids.Node(gone))
 }
 

@@ -14,6 +14,9 @@ const minBacklogGapBytes = 64 << 20
 // spreadRepairs hands partitions that await a repair over to members that have less to send, because only an owner
 // sends a copy. It returns the other evictions. See journal/repair-time.md.
 func (r *round) spreadRepairs(evictions []eviction) []eviction {
+	if len(evictions) == 0 {
+		return nil
+	}
 	backlogBytes := r.measureRepairBacklogs()
 	return slices.DeleteFunc(evictions, func(e eviction) bool {
 		p, report := e.partition, r.health.FindServingReport(e.partition)

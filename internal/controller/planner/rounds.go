@@ -16,7 +16,11 @@ import (
 const partitionsPerPlanningInterval = 8192
 
 // drainReason is the reason of the only kind of eviction that is no repair.
-const drainReason = "drain of %s"
+const drainReason, missingReason = "drain of %s", "repair: %s is missing"
+
+// BackgroundQuotaShare is the usage of a quota up to which a node takes the copies of an impaired zone.
+// It leaves room for growth, and is below the usage at which deploy/alerts.yml warns.
+const BackgroundQuotaShare = 0.75
 
 // balancer gives partitions their plans for repair, drain, splits and balancing. The reconciler executes them.
 type balancer struct {
@@ -25,10 +29,11 @@ type balancer struct {
 	proposer *Proposer
 
 	plannedAt, nextPlanningAt, nextHandoverAt time.Duration
-	repairPacer                               repairPacer
 	// joinedAt is the time at which the last new node registered.
 	joinedAt            time.Duration
 	isPlacementProposed bool
+	// consolidatedRevision is the last revision at which no exchange of copies reduced the peers.
+	consolidatedRevision uint64
 }
 
 // round is one pass of repair and balancing. It is the only work that visits every partition.
@@ -36,6 +41,7 @@ type round struct {
 	*balancer
 	now           time.Duration
 	allPartitions []*state.Partition
+	impairedZones []string
 	// sentCounts and receivedCounts count each node's transfers, and transferCount all of them.
 	sentCounts, receivedCounts map[uint32]int
 	transferCount              int
@@ -48,6 +54,8 @@ type eviction struct {
 	reason    string
 	// workingCount is the number of members that work. The lowest goes first.
 	workingCount int
+	// isBackground is set if the member is missing with its whole zone, which is likely to return.
+	isBackground bool
 }
 
 func (e eviction) isRepair() bool { return e.reason != drainReason }
@@ -66,7 +74,7 @@ func (b *balancer) runRoundIfDue() {
 
 func (b *balancer) runPlanningRound() {
 	r := &round{
-		balancer: b, now: b.clock.Now(), allPartitions: b.Partitions.List(),
+		balancer: b, now: b.clock.Now(), allPartitions: b.Partitions.List(), impairedZones: b.health.ListImpairedZones(),
 		sentCounts: map[uint32]int{}, receivedCounts: map[uint32]int{},
 	}
 	r.smoothLoads(r.now - b.plannedAt)
@@ -100,16 +108,17 @@ func (r *round) countTransfer(p *state.Partition, learner uint32) {
 	r.transferCount++
 }
 
-func (r *round) canSend(p *state.Partition) bool {
-	return r.transferCount < r.policy.MaxTransfers && r.sentCounts[p.Info.Active.Owner] < r.policy.MaxTransfersPerNode
+func (r *round) canSend(p *state.Partition, isBackground bool) bool {
+	owner := r.GetNode(p.Info.Active.Owner)
+	return r.transferCount < r.policy.MaxTransfers && r.sentCounts[owner.Info.Node] < r.health.GetTransferLimit(owner, isBackground)
 }
 
 // startMove proposes move unless that would exceed a limit on transfers. A later round then plans it again.
-func (r *round) startMove(move placement.Move, reason string) {
+func (r *round) startMove(move placement.Move, reason string, isBackground bool) {
 	p, _ := r.Partitions.Get(move.Partition)
 	plan := &wire.Plan{Learner: uint32(move.To), Replaced: uint32(move.From), Owner: uint32(move.Owner), Reason: reason}
 	if plan.Learner != 0 {
-		if !r.canSend(p) || r.receivedCounts[plan.Learner] >= r.policy.MaxTransfersPerNode {
+		if !r.canSend(p, isBackground) || r.receivedCounts[plan.Learner] >= r.health.GetTransferLimit(r.GetNode(plan.Learner), isBackground) {
 			return
 		}
 		r.countTransfer(p, plan.Learner)
@@ -127,39 +136,39 @@ func (r *round) isIdle(p *state.Partition) bool {
 // evictMembers starts to replace lost, missing and draining members. It returns false if it finds no such move.
 func (r *round) evictMembers() (hasMoves bool) {
 	evictions := r.listEvictions()
-	r.repairPacer.setBacklog(state.CountFunc(evictions, eviction.isRepair))
-	if len(evictions) == 0 {
-		return false
-	}
-	hasMoves, unplaced := r.startEvictions(r.spreadRepairs(evictions), r.CanReceive)
+	background := slices.DeleteFunc(slices.Clone(evictions), func(e eviction) bool { return !e.isBackground })
+	urgent := slices.DeleteFunc(evictions, func(e eviction) bool { return e.isBackground })
+	hasMoves, unplaced := r.startEvictions(r.spreadRepairs(urgent), r.CanReceive, 1)
 	// A third copy matters more than a drain, which resumes once another node can take the copy.
 	repairs := slices.DeleteFunc(unplaced, func(e eviction) bool { return !e.isRepair() })
-	if len(repairs) == 0 {
-		return hasMoves
+	if hasRepairs, _ := r.startEvictions(repairs, r.canReceiveRepair, 1); hasMoves || hasRepairs {
+		return true
 	}
-	hasRepairs, _ := r.startEvictions(repairs, r.canReceiveRepair)
-	return hasMoves || hasRepairs
+	hasMoves, _ = r.startEvictions(background, func(n *state.Node) bool {
+		return r.CanReceive(n) && !slices.Contains(r.impairedZones, n.Info.Zone)
+	}, BackgroundQuotaShare)
+	return hasMoves
 }
 
-// startEvictions moves copies to eligible nodes, and returns the evictions for which none is a candidate.
-func (r *round) startEvictions(evictions []eviction, isEligible func(*state.Node) bool) (hasMoves bool, unplaced []eviction) {
-	model := r.models.buildModel(r.allPartitions, isEligible, func(*state.Partition) bool { return false })
+// startEvictions moves copies to eligible nodes that stay within quotaShare of their quotas.
+// It returns the evictions for which none is a candidate.
+func (r *round) startEvictions(
+	evictions []eviction, isEligible func(*state.Node) bool, quotaShare float64,
+) (hasMoves bool, unplaced []eviction) {
+	if len(evictions) == 0 {
+		return false, nil
+	}
+	model := r.models.buildModel(r.allPartitions, isEligible, isNeverMovable, quotaShare)
 	for _, e := range evictions {
-		if !r.canSend(e.partition) {
+		if !r.canSend(e.partition, e.isBackground) {
 			continue
-		}
-		if e.isRepair() && !r.hasPassed(r.repairPacer.readyAt) {
-			return true, unplaced
 		}
 		move, exists := model.Replace(e.partition.GetID(), ids.Node(e.member.Info.Node))
 		if !exists {
 			unplaced = append(unplaced, e)
 			continue
 		}
-		r.startMove(move, fmt.Sprintf(e.reason, e.member.Info.Name))
-		if e.isRepair() && r.GetProgress(e.partition).IsProposed {
-			r.repairPacer.countStart(r.now, r.policy)
-		}
+		r.startMove(move, fmt.Sprintf(e.reason, e.member.Info.Name), e.isBackground)
 		hasMoves = true
 	}
 	return hasMoves, unplaced
@@ -178,7 +187,9 @@ func (r *round) listEvictions() []eviction {
 			workingCount := state.CountFunc(p.Info.Active.Members, func(id uint32) bool {
 				return r.health.CanAcknowledge(owner, r.GetNode(id))
 			})
-			evictions = append(evictions, eviction{p, member, reason, workingCount})
+			evictions = append(evictions, eviction{
+				p, member, reason, workingCount, reason == missingReason && slices.Contains(r.impairedZones, member.Info.Zone),
+			})
 		}
 	}
 	slices.SortStableFunc(evictions, func(a, b eviction) int { return cmp.Compare(a.workingCount, b.workingCount) })
@@ -197,7 +208,7 @@ func (r *round) findEvictedMember(p *state.Partition, delay time.Duration) (*sta
 		}
 	}
 	if r.GetProgress(p).MissingMember != 0 && r.hasPassed(r.GetProgress(p).missingAt+delay) {
-		return r.GetNode(r.GetProgress(p).MissingMember), "repair: %s is missing"
+		return r.GetNode(r.GetProgress(p).MissingMember), missingReason
 	}
 	return draining, drainReason
 }

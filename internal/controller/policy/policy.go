@@ -20,7 +20,6 @@ type Policy struct {
 	// PlanTimeout is the time without progress after which a planned change is abandoned. Default 30 s.
 	PlanTimeout time.Duration
 	// RepairDelay is the time for which a member may be missing before it is replaced. Default 30 s.
-	// The repairs of many copies start evenly over a quarter of it.
 	RepairDelay time.Duration
 	// BalanceDelay is the time for which a node must work before balancing gives it anything. Default 5 s.
 	BalanceDelay time.Duration
