@@ -130,7 +130,10 @@ type Report struct {
 	// cluster_keys are those that the node holds. A new leader has no other source.
 	ClusterKeys []*ClusterKey `protobuf:"bytes,130,rep,name=cluster_keys,json=clusterKeys,proto3" json:"cluster_keys,omitempty"`
 	// zone is the node's --zone. The leader records it from cluster version 4 on.
-	Zone          string `protobuf:"bytes,180,opt,name=zone,proto3" json:"zone,omitempty"`
+	Zone string `protobuf:"bytes,180,opt,name=zone,proto3" json:"zone,omitempty"`
+	// links lists the monitored peers whose link has an excess delay or has lost a heartbeat.
+	Links         []*LinkReport `protobuf:"bytes,181,rep,name=links,proto3" json:"links,omitempty"`
+	Quotas        *QuotaReport  `protobuf:"bytes,182,opt,name=quotas,proto3" json:"quotas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,7 +350,162 @@ func (x *Report) GetZone() string {
 	return ""
 }
 
-// Responsiveness describes a node's delays: round trips to its median peer, its pauses, and its queue under overload.
+func (x *Report) GetLinks() []*LinkReport {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+func (x *Report) GetQuotas() *QuotaReport {
+	if x != nil {
+		return x.Quotas
+	}
+	return nil
+}
+
+// QuotaReport holds a node's quotas, where 0 stands for none, and what counts toward them.
+type QuotaReport struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	MemoryBytes     uint64                 `protobuf:"varint,1,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	UsedMemoryBytes uint64                 `protobuf:"varint,2,opt,name=used_memory_bytes,json=usedMemoryBytes,proto3" json:"used_memory_bytes,omitempty"`
+	DiskBytes       uint64                 `protobuf:"varint,3,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	UsedDiskBytes   uint64                 `protobuf:"varint,4,opt,name=used_disk_bytes,json=usedDiskBytes,proto3" json:"used_disk_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *QuotaReport) Reset() {
+	*x = QuotaReport{}
+	mi := &file_internal_wire_report_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaReport) ProtoMessage() {}
+
+func (x *QuotaReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_report_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaReport.ProtoReflect.Descriptor instead.
+func (*QuotaReport) Descriptor() ([]byte, []int) {
+	return file_internal_wire_report_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *QuotaReport) GetMemoryBytes() uint64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *QuotaReport) GetUsedMemoryBytes() uint64 {
+	if x != nil {
+		return x.UsedMemoryBytes
+	}
+	return 0
+}
+
+func (x *QuotaReport) GetDiskBytes() uint64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *QuotaReport) GetUsedDiskBytes() uint64 {
+	if x != nil {
+		return x.UsedDiskBytes
+	}
+	return 0
+}
+
+// LinkReport describes what a node receives from one peer.
+type LinkReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Peer  uint32                 `protobuf:"varint,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	// excess_delay_us is the shortest round trip of the last second, less that of the last hours to the peer's zone.
+	// It is 0 if the peer has no zone.
+	ExcessDelayUs uint64 `protobuf:"varint,2,opt,name=excess_delay_us,json=excessDelayUs,proto3" json:"excess_delay_us,omitempty"`
+	// lost_count of expected_count heartbeat datagrams were lost in the last four seconds.
+	ExpectedCount uint32 `protobuf:"varint,3,opt,name=expected_count,json=expectedCount,proto3" json:"expected_count,omitempty"`
+	LostCount     uint32 `protobuf:"varint,4,opt,name=lost_count,json=lostCount,proto3" json:"lost_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkReport) Reset() {
+	*x = LinkReport{}
+	mi := &file_internal_wire_report_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkReport) ProtoMessage() {}
+
+func (x *LinkReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_report_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
+func (*LinkReport) Descriptor() ([]byte, []int) {
+	return file_internal_wire_report_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LinkReport) GetPeer() uint32 {
+	if x != nil {
+		return x.Peer
+	}
+	return 0
+}
+
+func (x *LinkReport) GetExcessDelayUs() uint64 {
+	if x != nil {
+		return x.ExcessDelayUs
+	}
+	return 0
+}
+
+func (x *LinkReport) GetExpectedCount() uint32 {
+	if x != nil {
+		return x.ExpectedCount
+	}
+	return 0
+}
+
+func (x *LinkReport) GetLostCount() uint32 {
+	if x != nil {
+		return x.LostCount
+	}
+	return 0
+}
+
+// Responsiveness describes a node's delays: what all its links have above their baselines, its pauses, and its queue under overload.
 type Responsiveness struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// sustained_delay_us is a delay that has recurred about every second for about three seconds.
@@ -364,7 +522,7 @@ type Responsiveness struct {
 
 func (x *Responsiveness) Reset() {
 	*x = Responsiveness{}
-	mi := &file_internal_wire_report_proto_msgTypes[1]
+	mi := &file_internal_wire_report_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +534,7 @@ func (x *Responsiveness) String() string {
 func (*Responsiveness) ProtoMessage() {}
 
 func (x *Responsiveness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_report_proto_msgTypes[1]
+	mi := &file_internal_wire_report_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +547,7 @@ func (x *Responsiveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Responsiveness.ProtoReflect.Descriptor instead.
 func (*Responsiveness) Descriptor() ([]byte, []int) {
-	return file_internal_wire_report_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_report_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Responsiveness) GetSustainedDelayUs() uint64 {
@@ -460,14 +618,16 @@ type CopyReport struct {
 	// records lets the controller adopt an activation that its map lacks.
 	Records *EpochRecords `protobuf:"bytes,24,opt,name=records,proto3" json:"records,omitempty"`
 	// lease_delay_ms is the remaining lease delay of the copy, or 0.
-	LeaseDelayMs  uint64 `protobuf:"varint,30,opt,name=lease_delay_ms,json=leaseDelayMs,proto3" json:"lease_delay_ms,omitempty"`
+	LeaseDelayMs uint64 `protobuf:"varint,30,opt,name=lease_delay_ms,json=leaseDelayMs,proto3" json:"lease_delay_ms,omitempty"`
+	// memory_bytes is what the copy counts toward the memory quota. Only an owner sets it.
+	MemoryBytes   uint64 `protobuf:"varint,180,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyReport) Reset() {
 	*x = CopyReport{}
-	mi := &file_internal_wire_report_proto_msgTypes[2]
+	mi := &file_internal_wire_report_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +639,7 @@ func (x *CopyReport) String() string {
 func (*CopyReport) ProtoMessage() {}
 
 func (x *CopyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_report_proto_msgTypes[2]
+	mi := &file_internal_wire_report_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +652,7 @@ func (x *CopyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReport.ProtoReflect.Descriptor instead.
 func (*CopyReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_report_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_report_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CopyReport) GetPartition() uint64 {
@@ -670,11 +830,18 @@ func (x *CopyReport) GetLeaseDelayMs() uint64 {
 	return 0
 }
 
+func (x *CopyReport) GetMemoryBytes() uint64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
 var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\x1a\x1ainternal/wire/ticket.proto\"\x8d\t\n" +
+	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\x1a\x1ainternal/wire/ticket.proto\"\xf2\t\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
@@ -707,14 +874,29 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"departures\x18\x1c \x03(\v2\x17.epochkv.wire.DepartureR\n" +
 	"departures\x12<\n" +
 	"\fcluster_keys\x18\x82\x01 \x03(\v2\x18.epochkv.wire.ClusterKeyR\vclusterKeys\x12\x13\n" +
-	"\x04zone\x18\xb4\x01 \x01(\tR\x04zoneB\x12\n" +
+	"\x04zone\x18\xb4\x01 \x01(\tR\x04zone\x12/\n" +
+	"\x05links\x18\xb5\x01 \x03(\v2\x18.epochkv.wire.LinkReportR\x05links\x122\n" +
+	"\x06quotas\x18\xb6\x01 \x01(\v2\x19.epochkv.wire.QuotaReportR\x06quotasB\x12\n" +
 	"\x10_probed_revisionB\x0f\n" +
-	"\r_wall_time_usJ\x05\bn\x10\x82\x01J\x06\b\x8c\x01\x10\xb4\x01J\x04\b\x12\x10\x13\"\xb7\x01\n" +
+	"\r_wall_time_usJ\x05\bn\x10\x82\x01J\x06\b\x8c\x01\x10\xb4\x01J\x04\b\x12\x10\x13\"\xa3\x01\n" +
+	"\vQuotaReport\x12!\n" +
+	"\fmemory_bytes\x18\x01 \x01(\x04R\vmemoryBytes\x12*\n" +
+	"\x11used_memory_bytes\x18\x02 \x01(\x04R\x0fusedMemoryBytes\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18\x03 \x01(\x04R\tdiskBytes\x12&\n" +
+	"\x0fused_disk_bytes\x18\x04 \x01(\x04R\rusedDiskBytes\"\x8e\x01\n" +
+	"\n" +
+	"LinkReport\x12\x12\n" +
+	"\x04peer\x18\x01 \x01(\rR\x04peer\x12&\n" +
+	"\x0fexcess_delay_us\x18\x02 \x01(\x04R\rexcessDelayUs\x12%\n" +
+	"\x0eexpected_count\x18\x03 \x01(\rR\rexpectedCount\x12\x1d\n" +
+	"\n" +
+	"lost_count\x18\x04 \x01(\rR\tlostCount\"\xb7\x01\n" +
 	"\x0eResponsiveness\x12,\n" +
 	"\x12sustained_delay_us\x18\x01 \x01(\x04R\x10sustainedDelayUs\x12\"\n" +
 	"\rpeak_delay_us\x18\x02 \x01(\x04R\vpeakDelayUs\x12#\n" +
 	"\ris_overloaded\x18\x03 \x01(\bR\fisOverloaded\x12.\n" +
-	"\x13requests_per_second\x18\x04 \x01(\x04R\x11requestsPerSecond\"\xe7\a\n" +
+	"\x13requests_per_second\x18\x04 \x01(\x04R\x11requestsPerSecond\"\x8b\b\n" +
 	"\n" +
 	"CopyReport\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12#\n" +
@@ -747,7 +929,8 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x12hash_matched_index\x18\x16 \x01(\x04R\x10hashMatchedIndex\x12!\n" +
 	"\fis_splitting\x18\x17 \x01(\bR\visSplitting\x124\n" +
 	"\arecords\x18\x18 \x01(\v2\x1a.epochkv.wire.EpochRecordsR\arecords\x12$\n" +
-	"\x0elease_delay_ms\x18\x1e \x01(\x04R\fleaseDelayMs*\xbe\x01\n" +
+	"\x0elease_delay_ms\x18\x1e \x01(\x04R\fleaseDelayMs\x12\"\n" +
+	"\fmemory_bytes\x18\xb4\x01 \x01(\x04R\vmemoryBytes*\xbe\x01\n" +
 	"\n" +
 	"OwnerPhase\x12\x14\n" +
 	"\x10OWNER_PHASE_NONE\x10\x00\x12\x17\n" +
@@ -771,36 +954,40 @@ func file_internal_wire_report_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_report_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_report_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_wire_report_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_wire_report_proto_goTypes = []any{
 	(OwnerPhase)(0),        // 0: epochkv.wire.OwnerPhase
 	(*Report)(nil),         // 1: epochkv.wire.Report
-	(*Responsiveness)(nil), // 2: epochkv.wire.Responsiveness
-	(*CopyReport)(nil),     // 3: epochkv.wire.CopyReport
-	(*RestoreState)(nil),   // 4: epochkv.wire.RestoreState
-	(*StoredRegistry)(nil), // 5: epochkv.wire.StoredRegistry
-	(*Register)(nil),       // 6: epochkv.wire.Register
-	(*Departure)(nil),      // 7: epochkv.wire.Departure
-	(*ClusterKey)(nil),     // 8: epochkv.wire.ClusterKey
-	(*Position)(nil),       // 9: epochkv.wire.Position
-	(*EpochRecords)(nil),   // 10: epochkv.wire.EpochRecords
+	(*QuotaReport)(nil),    // 2: epochkv.wire.QuotaReport
+	(*LinkReport)(nil),     // 3: epochkv.wire.LinkReport
+	(*Responsiveness)(nil), // 4: epochkv.wire.Responsiveness
+	(*CopyReport)(nil),     // 5: epochkv.wire.CopyReport
+	(*RestoreState)(nil),   // 6: epochkv.wire.RestoreState
+	(*StoredRegistry)(nil), // 7: epochkv.wire.StoredRegistry
+	(*Register)(nil),       // 8: epochkv.wire.Register
+	(*Departure)(nil),      // 9: epochkv.wire.Departure
+	(*ClusterKey)(nil),     // 10: epochkv.wire.ClusterKey
+	(*Position)(nil),       // 11: epochkv.wire.Position
+	(*EpochRecords)(nil),   // 12: epochkv.wire.EpochRecords
 }
 var file_internal_wire_report_proto_depIdxs = []int32{
-	3,  // 0: epochkv.wire.Report.copies:type_name -> epochkv.wire.CopyReport
-	2,  // 1: epochkv.wire.Report.responsiveness:type_name -> epochkv.wire.Responsiveness
-	4,  // 2: epochkv.wire.Report.restore:type_name -> epochkv.wire.RestoreState
-	5,  // 3: epochkv.wire.Report.registry:type_name -> epochkv.wire.StoredRegistry
-	6,  // 4: epochkv.wire.Report.register:type_name -> epochkv.wire.Register
-	7,  // 5: epochkv.wire.Report.departures:type_name -> epochkv.wire.Departure
-	8,  // 6: epochkv.wire.Report.cluster_keys:type_name -> epochkv.wire.ClusterKey
-	9,  // 7: epochkv.wire.CopyReport.last:type_name -> epochkv.wire.Position
-	0,  // 8: epochkv.wire.CopyReport.owner_phase:type_name -> epochkv.wire.OwnerPhase
-	10, // 9: epochkv.wire.CopyReport.records:type_name -> epochkv.wire.EpochRecords
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	5,  // 0: epochkv.wire.Report.copies:type_name -> epochkv.wire.CopyReport
+	4,  // 1: epochkv.wire.Report.responsiveness:type_name -> epochkv.wire.Responsiveness
+	6,  // 2: epochkv.wire.Report.restore:type_name -> epochkv.wire.RestoreState
+	7,  // 3: epochkv.wire.Report.registry:type_name -> epochkv.wire.StoredRegistry
+	8,  // 4: epochkv.wire.Report.register:type_name -> epochkv.wire.Register
+	9,  // 5: epochkv.wire.Report.departures:type_name -> epochkv.wire.Departure
+	10, // 6: epochkv.wire.Report.cluster_keys:type_name -> epochkv.wire.ClusterKey
+	3,  // 7: epochkv.wire.Report.links:type_name -> epochkv.wire.LinkReport
+	2,  // 8: epochkv.wire.Report.quotas:type_name -> epochkv.wire.QuotaReport
+	11, // 9: epochkv.wire.CopyReport.last:type_name -> epochkv.wire.Position
+	0,  // 10: epochkv.wire.CopyReport.owner_phase:type_name -> epochkv.wire.OwnerPhase
+	12, // 11: epochkv.wire.CopyReport.records:type_name -> epochkv.wire.EpochRecords
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_report_proto_init() }
@@ -820,7 +1007,7 @@ func file_internal_wire_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_report_proto_rawDesc), len(file_internal_wire_report_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

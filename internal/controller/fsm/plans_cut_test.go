@@ -227,12 +227,11 @@ func TestSilentOwnerStaysBesideAWorkingReplica(t *testing.T) {
 }
 
 func TestHandoverReconnectsACutReplicaWithoutASpareNode(t *testing.T) {
-	issue := xfail.Mark(t)
 	c := newSinglePartitionCluster(t, 3)
 	p, owner, cutOff, linked := c.getMembers()
 	c.cut(owner, cutOff)
 	if c.run(10 * time.Minute); p.Info.Active.Owner != linked.id {
-		issue.Errorf("owner %d lacks member %d, expected owner %d, which reaches both others", p.Info.Active.Owner, c.leader.leader.planner.GetProgress(p).MissingMember, linked.id)
+		t.Errorf("owner %d lacks member %d, expected owner %d, which reaches both others", p.Info.Active.Owner, c.leader.leader.planner.GetProgress(p).MissingMember, linked.id)
 	}
 }
 

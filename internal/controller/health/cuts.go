@@ -51,18 +51,8 @@ func (h *View) ListCutPeers(n *state.Node) (peers []ids.Node) {
 	return peers
 }
 
-// hasKnownCut is IsCut with the retained evidence.
-func (h *View) hasKnownCut(a, b *state.Node) bool {
+// HasKnownCut is IsCut with the retained evidence.
+func (h *View) HasKnownCut(a, b *state.Node) bool {
 	return h.IsCut(a, b) || slices.Contains(h.GetHealth(a).retainedCuts.peers, b.Info.Node) ||
 		slices.Contains(h.GetHealth(b).retainedCuts.peers, a.Info.Node)
-}
-
-// HasOtherCandidate reports whether another node can be the learner of the plan of p. It needs links to sender and
-// to a member that stays. A node that is only avoided after a failed transfer counts.
-func (h *View) HasOtherCandidate(p *state.Partition, sender *state.Node) bool {
-	participants := replication.ListParticipants(p.Info)
-	return slices.ContainsFunc(h.Nodes, func(n *state.Node) bool {
-		return !slices.Contains(participants, n.Info.Node) && !n.IsDraining && h.CanHoldCopy(n) && !h.hasKnownCut(sender, n) &&
-			slices.ContainsFunc(p.Info.Active.Members, func(id uint32) bool { return id != p.Plan.Replaced && !h.hasKnownCut(h.GetNode(id), n) })
-	})
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/epochkv/epochkv/internal/controller/ownership"
 	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -16,19 +17,14 @@ type ownerFault struct {
 	isCertain bool
 }
 
-// failOver begins an epoch, and returns true, if the owner has a fault and another epoch can be activated.
-func (r *reconciler) failOver(p *state.Partition) bool {
-	owner := r.GetNode(p.Info.Active.Owner)
-	fault := r.findOwnerFault(p, owner)
-	var epoch *wire.EpochInfo
-	if fault.format != "" {
-		epoch = r.successors.ChooseRecoveryEpoch(p, owner, false)
-	}
+// failOver begins an epoch, and returns true, if fault is certain or has lasted, and another epoch can be activated.
+func (r *reconciler) failOver(p *state.Partition, owner *state.Node, fault ownerFault) bool {
+	epoch := r.successors.ChooseRecoveryEpoch(p, owner, false)
 	if epoch == nil {
 		r.GetProgress(p).Suspicion.Stop()
 		return false
 	}
-	if !fault.isCertain && !r.queue.hasElapsed(p, r.GetProgress(p).Suspicion.Start(r.clock.Now()), r.policy.SettleDelay) {
+	if !fault.isCertain && !r.hasLasted(p, ownership.Unavailable, r.policy.SettleDelay) {
 		return false
 	}
 	r.noteFailure(owner)
@@ -37,8 +33,9 @@ func (r *reconciler) failOver(p *state.Partition) bool {
 	return true
 }
 
-func (r *reconciler) findOwnerFault(p *state.Partition, owner *state.Node) ownerFault {
-	active := p.Info.Active
+// findOwnerFault returns the evidence that the active epoch has ended, or cannot commit.
+func (r *reconciler) findOwnerFault(p *state.Partition, s *situation) ownerFault {
+	active, owner := p.Info.Active, s.nodes[0]
 	switch {
 	case owner.Info.IsRemoved:
 		return ownerFault{"%s was declared lost", true}
@@ -46,9 +43,9 @@ func (r *reconciler) findOwnerFault(p *state.Partition, owner *state.Node) owner
 		return ownerFault{"%s restarted", true}
 	case r.noteOutvotedOwner(p):
 		return ownerFault{"the state of %s differed from that of both replicas", true}
-	case r.health.IsCutFromAll(owner, active.Members):
+	case s.IsIsolated(0):
 		return ownerFault{"%s was unreachable from both replicas", r.areReplicasCertain(p, owner)}
-	case r.health.IsStalled(owner):
+	case s.Members[0].IsStalled:
 		return ownerFault{"the disk of %s stalled", false}
 	case r.hasResigned(p, owner):
 		return ownerFault{"%s gave up its epoch", false}
@@ -58,38 +55,9 @@ func (r *reconciler) findOwnerFault(p *state.Partition, owner *state.Node) owner
 		r.queue.hasElapsed(p, r.GetProgress(p).epochProgress.changedAt, r.policy.ChangeTimeout):
 		// The owner may be cut off from the controller, and then never learns that its epoch is active.
 		return ownerFault{"%s did not confirm that it serves", true}
-	case r.isRepairBlockedBySilence(p, owner):
-		return ownerFault{"%s does not report, and a repair is due", true}
 	default:
 		return ownerFault{}
 	}
-}
-
-// isRepairBlockedBySilence reports whether the silent owner of p, which learns of no plan, is all that prevents a due repair.
-func (r *reconciler) isRepairBlockedBySilence(p *state.Partition, owner *state.Node) bool {
-	members := p.Info.Active.Members
-	if !r.health.IsSilent(owner) || r.IsDiverged(p) {
-		return false
-	}
-	index := slices.IndexFunc(members, func(id uint32) bool {
-		member := r.GetNode(id)
-		// Unlike CanAcknowledge, this does not count a member that is only silent too.
-		return member != owner &&
-			(r.health.IsCutFromAll(member, members) || r.health.IsStalled(member) || r.health.ReportsUnreachable(member, owner))
-	})
-	if index < 0 {
-		// Only the owner's next report can refute its last one.
-		if !slices.Contains(r.health.GetReport(owner).GetUnreachablePeers(), r.GetProgress(p).MissingMember) {
-			r.GetProgress(p).MissingMember = 0
-		}
-		return false
-	}
-	if r.GetProgress(p).MissingMember != members[index] {
-		r.GetProgress(p).MissingMember, r.GetProgress(p).missingAt = members[index], r.clock.Now()
-	}
-	return r.queue.hasElapsed(p, r.GetProgress(p).missingAt, r.health.GetRepairDelay()) &&
-		r.queue.hasReached(p, r.postponedUntil) &&
-		slices.ContainsFunc(r.Nodes, func(n *state.Node) bool { return !slices.Contains(members, n.Info.Node) && r.CanReceive(n) })
 }
 
 // areReplicasCertain reports whether the replicas themselves miss the owner, and are not just recovering from a fault
@@ -108,23 +76,4 @@ func (r *reconciler) areReplicasCertain(p *state.Partition, owner *state.Node) b
 func (r *reconciler) hasResigned(p *state.Partition, owner *state.Node) bool {
 	return r.health.HasRecentReport(owner) && r.health.GetHealth(owner).Copies[p.GetID()].GetInfoRevision() >= p.Info.Revision &&
 		r.health.FindServingReport(p) == nil
-}
-
-// handOverFromStopping begins an epoch at an in-sync replica, and returns true, if the owner is about to exit.
-func (r *reconciler) handOverFromStopping(p *state.Partition, report *wire.CopyReport) bool {
-	active := p.Info.Active
-	owner := r.GetNode(active.Owner)
-	if !r.health.GetReport(owner).IsStopping {
-		return false
-	}
-	successor := r.successors.chooseOwner(p, state.NewEpoch(owner, active.Members), owner, func(n *state.Node) bool {
-		return !r.health.GetReport(n).IsStopping && r.health.IsInSync(p, report, n)
-	})
-	if successor == nil {
-		return false
-	}
-	r.proposer.ProposeBegin(p, &wire.PartitionChange{
-		Begin: state.NewEpoch(successor, active.Members), Reason: fmt.Sprintf("handover: %s is stopping", owner.Info.Name),
-	})
-	return true
 }

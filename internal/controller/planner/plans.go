@@ -19,7 +19,8 @@ func (r *reconciler) reconcilePlan(p *state.Partition, report *wire.CopyReport) 
 		r.abandonPlan(p, fault)
 		return true
 	}
-	if report != nil && r.reconcileLearnerCut(p, report, r.GetNode(epoch.Owner)) {
+	if report != nil && r.isLearnerUnreachable(p, r.GetNode(epoch.Owner)) {
+		r.abandonPlan(p, "the present or the planned owner does not reach "+r.GetNode(p.Plan.Learner).Info.Name)
 		return true
 	}
 	if report == nil || r.isObstructedByMissingMember(p) || !r.isPlanReady(p, report, epoch) {
@@ -44,44 +45,18 @@ func (r *reconciler) abandonPlan(p *state.Partition, fault string) {
 	r.logger.Warn("abandoning planned change", "partition", p.Info.Partition, "plan", p.Plan.Reason, "reason", fault)
 }
 
-// reconcileLearnerCut abandons the plan of p or changes its sender, and returns true, if the owner or plannedOwner does not reach the learner.
-// A handover can leave two members that do not reach each other, so it is only for an eviction that has no other candidate.
-func (r *reconciler) reconcileLearnerCut(p *state.Partition, report *wire.CopyReport, plannedOwner *state.Node) bool {
-	owner, learner := r.GetNode(p.Info.Active.Owner), r.FindNode(p.Plan.Learner)
-	if learner == nil || !r.health.HasRecentReport(learner) || !r.health.IsCut(owner, learner) &&
-		!r.health.IsCut(plannedOwner, learner) {
-		r.GetProgress(p).learnerCut.Stop()
+// isLearnerUnreachable reports whether the automatic plan of p has stalled for ChangeTimeout, because the owner or
+// plannedOwner does not reach the learner.
+func (r *reconciler) isLearnerUnreachable(p *state.Partition, plannedOwner *state.Node) bool {
+	owner, learner, progress := r.GetNode(p.Info.Active.Owner), r.FindNode(p.Plan.Learner), r.GetProgress(p)
+	if learner == nil || p.Plan.IsRequested || !r.health.HasRecentReport(learner) ||
+		!r.health.IsCut(owner, learner) && !r.health.IsCut(plannedOwner, learner) {
+		progress.learnerCut.Stop()
 		return false
 	}
-	stalledAt := max(r.GetProgress(p).learnerCut.Start(r.clock.Now()), r.GetProgress(p).planProgress.changedAt)
-	switch {
-	case !r.queue.hasElapsed(p, stalledAt, r.policy.ChangeTimeout):
-		return false
-	case r.health.IsCut(owner, learner) && (r.isRepair(p) || r.isDrain(p)) && !r.health.HasOtherCandidate(p, owner):
-		return !r.IsDiverged(p) && r.queue.hasReached(p, r.postponedUntil) && r.handOverToReachLearner(p, report)
-	case p.Plan.IsRequested:
-		return false
-	}
-	r.abandonPlan(p, "the present or the planned owner does not reach "+learner.Info.Name)
-	return true
-}
-
-// handOverToReachLearner begins an epoch at a staying replica that reaches the learner, and returns false if there is none.
-// The plan continues in that epoch. A drain waits rather than give a slow node the partition.
-func (r *reconciler) handOverToReachLearner(p *state.Partition, report *wire.CopyReport) bool {
-	active := p.Info.Active
-	owner, learner := r.GetNode(active.Owner), r.GetNode(p.Plan.Learner)
-	successor := r.successors.chooseOwner(p, state.NewEpoch(owner, active.Members), owner, func(n *state.Node) bool {
-		return n.Info.Node != p.Plan.Replaced && (!r.health.GetHealth(n).IsSlow || r.isRepair(p)) &&
-			r.health.DescribeFault(n) == "" && r.health.IsUpToDate(p, report, n) && !r.health.IsCut(n, learner)
-	})
-	if successor == nil {
-		return false
-	}
-	r.proposer.ProposeBegin(p, &wire.PartitionChange{
-		Begin: state.NewEpoch(successor, active.Members), Reason: fmt.Sprintf("handover: %s does not reach %s", owner.Info.Name, learner.Info.Name),
-	})
-	return true
+	// A handover that would rescue the plan is due first.
+	stalledAt := max(progress.learnerCut.Start(r.clock.Now()), progress.planProgress.changedAt)
+	return r.queue.hasElapsed(p, stalledAt, r.policy.ChangeTimeout) && !progress.Suspicion.IsRunning
 }
 
 func (r *reconciler) findPlanFault(p *state.Partition, epoch *wire.EpochInfo) string {
@@ -132,12 +107,6 @@ func (r *reconciler) isRepair(p *state.Partition) bool {
 	return replaced != nil && !r.health.CanAcknowledge(r.GetNode(p.Info.Active.Owner), replaced)
 }
 
-// isDrain reports whether the plan of p is automatic, and replaces a draining member.
-func (r *reconciler) isDrain(p *state.Partition) bool {
-	replaced := r.FindNode(p.Plan.Replaced)
-	return replaced != nil && replaced.IsDraining && !p.Plan.IsRequested
-}
-
 // isPlanReady reports whether epoch can be activated at once, and leaves no fewer in-sync copies than there are.
 func (r *reconciler) isPlanReady(p *state.Partition, report *wire.CopyReport, epoch *wire.EpochInfo) bool {
 	isInSync := func(id uint32) bool { return r.health.IsInSync(p, report, r.GetNode(id)) }
@@ -163,22 +132,6 @@ func (r *reconciler) noteAbort(p *state.Partition) {
 		r.noteFailure(owner)
 	}
 	r.counters.AbandonedPlans++
-}
-
-// trackMissingMember keeps the time since which the serving owner of p has lacked one member.
-func (r *reconciler) trackMissingMember(p *state.Partition) {
-	now, owner := r.clock.Now(), r.GetNode(p.Info.Active.Owner)
-	missing := uint32(0)
-	for _, id := range p.Info.Active.Members {
-		if id != owner.Info.Node && !r.health.CanAcknowledge(owner, r.GetNode(id)) &&
-			(missing == 0 || id == r.GetProgress(p).MissingMember) {
-			missing = id
-		}
-	}
-	if missing != r.GetProgress(p).MissingMember {
-		r.GetProgress(p).MissingMember, r.GetProgress(p).missingAt = missing, now
-		r.balancer.schedulePlanning(now)
-	}
 }
 
 // GetPlannedEpoch returns the epoch, without its number, that fulfills the plan of p.

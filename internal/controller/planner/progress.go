@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/controller/health"
+	"github.com/epochkv/epochkv/internal/controller/ownership"
 	"github.com/epochkv/epochkv/internal/controller/policy"
 	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -88,9 +89,10 @@ type PartitionProgress struct {
 type attempts struct {
 	// hasServed is set once the active epoch's owner has reported that it serves.
 	hasServed bool
-	// Suspicion runs while the owner has a fault and a successor exists.
-	Suspicion    policy.Stopwatch
-	attemptCount int
+	// Suspicion runs while the owner has suspectedDefect, and a successor exists.
+	Suspicion       policy.Stopwatch
+	suspectedDefect ownership.Defects
+	attemptCount    int
 	// timeoutCount counts the epochs that have timed out although the reports showed no obstacle.
 	timeoutCount int
 	// learnerCut runs while the present or the planned owner does not reach the learner.

@@ -29,6 +29,8 @@ type reconciler struct {
 
 	// postponedUntil is the time before which no plan seals a partition that serves.
 	postponedUntil time.Duration
+	// situation is reused for each partition.
+	situation situation
 }
 
 // reconcilePartition proposes the next step for p, if there is one.
@@ -51,18 +53,12 @@ func (r *reconciler) reconcileActive(p *state.Partition) {
 		r.balancer.schedulePlanning(r.clock.Now())
 	}
 	r.observeHashComparisons(p)
-	if r.recordMismatches(p) || r.failOver(p) {
+	if r.recordMismatches(p) || r.reconcileOwner(p, report) {
 		return
 	}
 	if report.GetCommitVersion() > p.KnownVersion+knownVersionStep {
 		r.proposer.ProposeChange(p, &wire.PartitionChange{KnownVersion: report.CommitVersion})
 		return
-	}
-	if report != nil {
-		r.trackMissingMember(p)
-		if r.handOverFromStopping(p, report) || r.handOverFromSlow(p) {
-			return
-		}
 	}
 	if r.reconcileExclusion(p, report) {
 		return
