@@ -9,7 +9,6 @@ import (
 
 	"github.com/epochkv/epochkv/internal/admin"
 	"github.com/epochkv/epochkv/internal/storage/vfs"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -51,12 +50,11 @@ func TestMemberWithAStalledDiskIsNeitherReadyNorHealthy(t *testing.T) {
 }
 
 func TestIdleMemberWithAStalledDiskIsNotReady(t *testing.T) {
-	issue := xfail.Mark(t)
 	c := newRunningCluster(t, 1, 3)
 	c.runFor(10 * time.Second) // The writes that follow the bootstrap end.
 	stalled := c.listOthers(c.findLeader())[0]
 	stalled.diskStalledUntil = c.now + time.Hour
 	if c.runFor(time.Minute); stalled.member.GetStats().CheckReady() == nil {
-		issue.Errorf("the member is ready after a stall of 1m, expected an error")
+		t.Errorf("the member is ready after a stall of 1m, expected an error")
 	}
 }

@@ -38,13 +38,17 @@ type controllerLink struct {
 	foreignMembers []string
 	// leader is the address in the last hint, and target the one to which reports go.
 	leader, target string
-	knownRevision  uint64
+	// relayPeer is the address of a node that follows the members in the order of attempts, or empty.
+	relayPeer string
+	// returnsToPeer is set while the leader is tried again in place of a relayPeer that has answered.
+	returnsToPeer bool
+	knownRevision uint64
 	// challenge is the incarnation that the controller asked this start to supersede.
 	challenge    uint64
 	waitLoggedAt time.Duration
 
-	sequence        uint64
-	sentAt, heardAt time.Duration
+	sequence                    uint64
+	sentAt, heardAt, answeredAt time.Duration
 	// isAwaitingAnswer is set from the first unanswered message, sent at awaitedSince, until an answer or timeoutAt.
 	isAwaitingAnswer        bool
 	awaitedSince, timeoutAt time.Duration
@@ -70,6 +74,9 @@ func newControllerLink(addresses []string) controllerLink {
 func (l *controllerLink) isDue(now time.Duration, copyCount int) bool {
 	if l.needsRelay() && now-l.leaderTimeoutAt >= relayDuration {
 		l.leaderTimeoutCount, l.isReportDue = maxTimeoutDoublings, true
+		if l.target == l.relayPeer {
+			l.target, l.isAwaitingAnswer, l.returnsToPeer = l.leader, false, true
+		}
 	}
 	if l.isAwaitingAnswer && now >= l.timeoutAt {
 		if l.target == l.leader {
@@ -101,7 +108,12 @@ func (l *controllerLink) isSilent(now time.Duration) bool {
 }
 
 func (l *controllerLink) tryNextMember() {
-	l.target = l.addresses[(slices.Index(l.addresses, l.target)+1)%len(l.addresses)]
+	index := slices.Index(l.addresses, l.target) + 1
+	if l.relayPeer != "" && (index == len(l.addresses) || l.returnsToPeer) {
+		l.target, l.returnsToPeer = l.relayPeer, false
+	} else {
+		l.target = l.addresses[index%len(l.addresses)]
+	}
 }
 
 func (l *controllerLink) needsRelay() bool { return l.leaderTimeoutCount > maxTimeoutDoublings }
@@ -130,9 +142,9 @@ func (l *controllerLink) handleMapUpdate(update *wire.MapUpdate, now time.Durati
 	}
 	if !update.IsUnsolicited {
 		if l.isAwaitingAnswer && l.target == l.leader && now-l.awaitedSince < controllerTimeout {
-			l.leaderTimeoutCount = 0
+			l.leaderTimeoutCount, l.relayPeer, l.returnsToPeer = 0, "", false
 		}
-		l.isAwaitingAnswer = false
+		l.isAwaitingAnswer, l.answeredAt = false, now
 	}
 	l.heardAt, l.hasSeenStopping = now, l.hasReportedStopping
 	l.isMapShared = update.IsMapShared

@@ -1,12 +1,23 @@
 package node
 
-import "github.com/epochkv/epochkv/internal/wire"
+import (
+	"time"
 
-// diskProbe tracks the log writes that the controller requests. An idle node has no other evidence that its disk works.
+	"github.com/epochkv/epochkv/internal/storage/wal"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// idleProbeInterval is the time between two checks that the log has grown.
+const idleProbeInterval = 4 * time.Second
+
+// diskProbe tracks the log writes that only test the disk. An idle node has no other evidence that its disk works.
 type diskProbe struct {
 	// revision is that of the request for the last completed write.
 	revision  uint64
 	isPending bool
+	// checkedEnd is the end of the log at checkedAt.
+	checkedEnd wal.Offset
+	checkedAt  time.Duration
 }
 
 // probeDisk appends an empty record, and reports revision once that is durable. The controller repeats an ignored request.
@@ -18,7 +29,19 @@ func (n *Node) probeDisk(revision uint64) {
 	probe.isPending = true
 	n.log.nodeWriter.Append(&wire.LogRecord{})
 	n.log.nodeWriter.runWhenDurable(func() {
-		*probe = diskProbe{revision: revision}
+		probe.revision, probe.isPending = revision, false
 		n.requestReport()
 	})
+}
+
+// probeIdleDisk appends an empty record if the log has not grown for idleProbeInterval.
+func (n *Node) probeIdleDisk(now time.Duration) {
+	probe := &n.resources.probe
+	if now-probe.checkedAt < idleProbeInterval {
+		return
+	}
+	isIdle := n.log.End() == probe.checkedEnd
+	if probe.checkedEnd, probe.checkedAt = n.log.End(), now; isIdle && !n.isStopping && !n.resources.disk.isBlocking() {
+		n.log.nodeWriter.Append(&wire.LogRecord{})
+	}
 }

@@ -139,6 +139,10 @@ func (n *Node) HandleMessage(payload []byte) error {
 		n.controller.handleLeaderHint(envelope.LeaderHint)
 	case envelope.PeerRouteQuery != nil && envelope.ReplyAddress != "":
 		n.router.answerPeerQuery(envelope.ReplyAddress, envelope.PeerRouteQuery)
+	case envelope.Report != nil:
+		n.relayReport(envelope)
+	case envelope.Relayed != nil:
+		n.relayToPeer(envelope.Relayed)
 	case envelope.AsksForRestore && envelope.ReplyAddress != "":
 		n.sendEnvelope(envelope.ReplyAddress, &wire.Envelope{Restore: n.restore})
 	case envelope.Restore != nil:
@@ -220,6 +224,7 @@ func (n *Node) runHousekeeping(now time.Duration) {
 	n.housekeepingAt = now
 	n.router.offerLastChanges(now)
 	n.queryRestoreState(now)
+	n.probeIdleDisk(now)
 	n.collectPeers()
 	n.router.notices.removeExpired(now)
 	n.router.relays.removeExpired(now)

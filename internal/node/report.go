@@ -45,6 +45,7 @@ func (n *Node) requestProgressReport(now time.Duration) {
 
 func (n *Node) sendReport(now time.Duration) {
 	l := &n.controller
+	n.selectRelayPeer(now)
 	if !l.isDue(now, n.partitions.countPartitions()) {
 		return
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // safe-to-stop knows of a node's disk only from its reports.
@@ -33,13 +32,12 @@ func TestIdleNodeReportsItsStalledDisk(t *testing.T) {
 }
 
 func TestIdleNodeReportsItsStalledDiskWithoutAProbe(t *testing.T) {
-	issue := xfail.Mark(t)
 	c := newCluster(t)
 	c.settle(c.machines, 8*time.Second)
 	replica := c.machines[2]
 	replica.isDiskStalled = true
 	defer func() { replica.isDiskStalled = false }()
 	if c.settle(c.machines, 12*time.Second); !replica.node.IsDiskStalled() {
-		issue.Errorf("is_disk_stalled is false after 12 s without a write, expected true")
+		t.Errorf("is_disk_stalled is false after 12 s without a write, expected true")
 	}
 }

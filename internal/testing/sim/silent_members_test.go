@@ -1,0 +1,40 @@
+//go:build !race
+
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// startWithSpareNode returns the members of the only partition, of which the first two are cut from the controller.
+func (s *simulation) startWithSpareNode() (owner, silent, third *machine) {
+	c := &s.config
+	c.partitionCount, c.nodeCount, c.rackCount, c.policy.RepairDelay = 1, 4, 4, 30*time.Second
+	s.startCluster()
+	members := s.getMembers(s.getTarget())
+	s.cutMachine(members[0], s.controllers, indefinitely)
+	s.cutMachine(members[1], s.controllers, indefinitely)
+	return members[0], members[1], members[2]
+}
+
+func (s *simulation) isTargetMember(m *machine) bool {
+	return slices.Contains(s.getMembers(s.getTarget()), m)
+}
+
+func TestReplicaThatIsCutFromItsOwnerIsReplacedIfBothAreCutFromTheController(t *testing.T) {
+	runWithTwoSeeds(t, func(s *simulation) {
+		owner, cutOff, _ := s.startWithSpareNode()
+		s.cutMachine(owner, []*machine{cutOff}, indefinitely)
+		s.waitUntil(90*time.Second, "the repair", func() bool { return !s.isTargetMember(owner) || !s.isTargetMember(cutOff) })
+	})
+}
+
+func TestStalledReplicaIsReplacedIfBothOtherMembersAreCutFromTheController(t *testing.T) {
+	runWithTwoSeeds(t, func(s *simulation) {
+		_, _, stalled := s.startWithSpareNode()
+		stalled.stallDisk(2 * time.Minute)
+		s.waitUntil(90*time.Second, "the repair", func() bool { return !s.isTargetMember(stalled) })
+	})
+}
