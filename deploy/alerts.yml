@@ -59,6 +59,22 @@ groups:
           summary: Partitions have only two current copies.
           runbook: docs/operations/runbooks.md#epochkvpartitionsdegraded
 
+      - alert: EpochkvZoneImpaired
+        expr: max by (cluster, cluster_zone) (epochkv_zone_state) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: A zone is down or slow, and the other zones own its partitions.
+          runbook: docs/operations/runbooks.md#epochkvzoneimpaired
+
+      - alert: EpochkvCannotLoseZone
+        expr: max by (cluster, subject) (epochkv_zone_loss_risk) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster lacks the copies, memory, CPU time or controller members to lose a zone.
+          runbook: docs/operations/runbooks.md#epochkvcannotlosezone
+
       - alert: EpochkvProcessDown
         expr: up{job="epochkv"} == 0
         for: 2m

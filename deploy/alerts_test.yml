@@ -61,6 +61,26 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'epochkv_zone_state{cluster_zone="bad"}', values: '1x30'}
+      - {series: 'epochkv_zone_state{cluster_zone="good"}', values: '0x19 2x10'}
+    promql_expr_test:
+      - expr: count without (alertname, alertstate, severity) (ALERTS{alertname="EpochkvZoneImpaired", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{cluster_zone="bad"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - {series: 'epochkv_zone_loss_risk{cluster_zone="z1", subject="memory"}', values: '1x30'}
+      - {series: 'epochkv_zone_loss_risk{cluster_zone="z1", subject="load"}', values: '0.5x30'}
+    promql_expr_test:
+      - expr: count without (alertname, alertstate, severity) (ALERTS{alertname="EpochkvCannotLoseZone", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{subject="memory"}', value: 1}
+
+  - interval: 1m
+    input_series:
       - {series: 'up{instance="bad", job="epochkv"}', values: '0x30'}
       - {series: 'up{instance="good", job="epochkv"}', values: '1x19 0x10'}
       - {series: 'up{job="other"}', values: '0x30'}

@@ -1,4 +1,4 @@
-# UNTESTED: this manifest has never been applied. docs/operations/deployment.md has the steps.
+# An API server has accepted this manifest, but no pod of it has ever run. docs/operations/deployment.md has the steps.
 apiVersion: v1
 kind: Service
 metadata: {name: controller, namespace: epochkv}
@@ -47,6 +47,14 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app: epochkv-controller}
+      # A pod waits rather than share a zone unevenly. Remove this in a cluster with fewer than three zones.
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          minDomains: 3
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {app: epochkv-controller}
       containers:
         - name: epochkv
           image: epochkv
@@ -61,6 +69,9 @@ spec:
           env:
             - name: EPOCHKV_ID
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            # Kubernetes 1.35 and later copy this label from the pod's machine. Without it, the zone is empty.
+            - name: EPOCHKV_ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
             - {name: EPOCHKV_TLS_DIR, value: /tls}
             # For safe-to-stop.
             - name: EPOCHKV_ENDPOINTS

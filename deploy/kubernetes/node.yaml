@@ -1,4 +1,4 @@
-# UNTESTED: this manifest has never been applied. docs/operations/deployment.md has the steps.
+# An API server has accepted this manifest, but no pod of it has ever run. docs/operations/deployment.md has the steps.
 apiVersion: v1
 kind: Service
 metadata: {name: node, namespace: epochkv}
@@ -48,6 +48,14 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app: epochkv-node}
+      # A pod waits rather than share a zone unevenly. Remove this in a cluster with fewer than three zones.
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          minDomains: 3
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {app: epochkv-node}
       containers:
         - name: epochkv
           image: epochkv
@@ -64,7 +72,10 @@ spec:
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - name: EPOCHKV_MACHINE
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
-            # If pods do not get this label, the rack is empty and copies avoid only sharing a machine.
+            # Kubernetes 1.35 and later copy this label from the pod's machine. Without it, the zone is empty.
+            - name: EPOCHKV_ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
+            # The rack keeps the copies apart until an upgrade from release 0.3.0 is complete.
             - name: EPOCHKV_RACK
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
             - {name: EPOCHKV_TLS_DIR, value: /tls}

@@ -140,7 +140,7 @@ func (g *globals) printGroup(command *cobra.Command, group *wire.GroupStatus) er
 	result := groupResult{ClusterID: fmt.Sprintf("%016x", group.GetClusterId()), ControllerLeader: group.GetLeader()}
 	var rows []string
 	for _, member := range group.GetMembers() {
-		result.Controllers = append(result.Controllers, controllerHealth{member.Name, member.Address, member.State})
+		result.Controllers = append(result.Controllers, controllerHealth{member.Name, member.Address, member.State, member.Zone})
 		rows = append(rows, member.Name+"\t"+member.Address+"\t"+member.State)
 	}
 	return g.printWriteResult(command, result, func(output io.Writer) {

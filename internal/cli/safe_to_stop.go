@@ -17,8 +17,9 @@ type safeToStopResult struct {
 
 func newSafeToStopCommand(g *globals) *cobra.Command {
 	var waits bool
+	var zone string
 	command := &cobra.Command{
-		Use:   "safe-to-stop ID...",
+		Use:   "safe-to-stop {ID... | --whole-zone ZONE}",
 		Short: "Check that nodes and controller members can stop together, and lose their disks",
 		Long: `Check that the named nodes and controller members can stop together, and lose their disks.
 
@@ -26,12 +27,24 @@ That is so if no copies differ, each of their partitions has two other copies in
 up-to-date majority. At most one controller member passes, and while a partition is changing or a node is draining, at most one
 node. The exit status is then 0, and otherwise 3. The check reserves nothing: let one operator or program at a time
 stop processes.`,
-		Example: "  epochkv safe-to-stop --wait n2 c2 && ssh machine2 reboot",
-		Args:    cobra.MinimumNArgs(1),
+		Example: "  epochkv safe-to-stop --wait n2 c2 && ssh machine2 reboot\n  epochkv safe-to-stop --wait --whole-zone z1",
+		Args: func(command *cobra.Command, names []string) error {
+			if command.Flags().Changed("whole-zone") && zone != "" {
+				return nil
+			}
+			return cobra.MinimumNArgs(1)(command, names)
+		},
 		RunE: g.withAdminClient(func(command *cobra.Command, client *admin.Client, names []string) (err error) {
-			if waits {
+			if zone != "" {
+				var members []string
+				members, err = client.ListZoneMembers(command.Context(), zone, g.getWait(command))
+				names = append(names, members...)
+			}
+			switch {
+			case err != nil:
+			case waits:
 				err = client.WaitUntilSafeToStop(command.Context(), names, g.getWait(command))
-			} else {
+			default:
 				err = client.CheckSafeToStop(command.Context(), names, g.timeout)
 			}
 			switch {
@@ -48,5 +61,7 @@ stop processes.`,
 		}),
 	}
 	command.Flags().BoolVar(&waits, "wait", false, "repeat the check until it succeeds; --timeout bounds only each call")
+	// The name is not "zone", because a server's EPOCHKV_ZONE would then set it in a hook that stops only that server.
+	command.Flags().StringVar(&zone, "whole-zone", "", "check all nodes and controller members of this `zone`")
 	return command
 }

@@ -38,6 +38,7 @@ type statusResult struct {
 	RecordCount            uint64             `json:"record_count"`
 	LiveBytes              uint64             `json:"live_bytes"`
 	RequestsPerSecond      uint64             `json:"requests_per_second"`
+	Zones                  []zoneResult       `json:"zones,omitempty"`
 	Problems               []problemResult    `json:"problems"`
 	RecentChanges          []changeResult     `json:"recent_changes"`
 }
@@ -46,6 +47,7 @@ type controllerHealth struct {
 	ID      string `json:"id"`
 	Address string `json:"address"`
 	State   string `json:"state"`
+	Zone    string `json:"zone,omitempty"`
 }
 
 type problemResult struct {
@@ -71,6 +73,7 @@ func newStatusCommand(g *globals) *cobra.Command {
 
 The cluster is healthy if every partition serves and has three equal copies in sync, and every controller member
 votes. The exit status is 0 if the controller's leader answered, healthy or not.
+With zones, it also says whether the cluster could lose each of them now.
 --endpoints may also name controller members.`,
 		Args: cobra.NoArgs,
 		RunE: g.withAdminClient(g.runStatus),
@@ -108,14 +111,14 @@ func newStatusResult(status *wire.ClusterStatus, group *wire.GroupStatus) *statu
 		PartitionCount: status.GetPartitionCount(), ServingPartitionCount: status.GetServingPartitionCount(),
 		DegradedPartitionCount: status.GetDegradedPartitionCount(), ChangingPartitionCount: status.GetChangingPartitionCount(),
 		RecordCount: status.GetRecordCount(), LiveBytes: status.GetLiveBytes(), RequestsPerSecond: status.GetRequestsPerSecond(),
-		ClusterVersion: status.GetClusterVersion(),
-		Controllers:    []controllerHealth{}, Problems: []problemResult{}, RecentChanges: []changeResult{},
+		ClusterVersion: status.GetClusterVersion(), Zones: newZoneResults(status.GetZones(), group),
+		Controllers: []controllerHealth{}, Problems: []problemResult{}, RecentChanges: []changeResult{},
 	}
 	for _, problem := range admin.ListProblems(status, group) {
 		result.Problems = append(result.Problems, problemResult{problem.Code, problem.Description, problem.Remedy})
 	}
 	for _, member := range group.GetMembers() {
-		result.Controllers = append(result.Controllers, controllerHealth{member.Name, member.Address, member.State})
+		result.Controllers = append(result.Controllers, controllerHealth{member.Name, member.Address, member.State, member.Zone})
 	}
 	for _, change := range status.GetRecentChanges() {
 		result.RecentChanges = append(result.RecentChanges,
@@ -142,6 +145,7 @@ func (r *statusResult) printText(output io.Writer) {
 			r.ServingPartitionCount, r.PartitionCount, r.DegradedPartitionCount, r.ChangingPartitionCount)
 		fmt.Fprintf(output, "data        %d records, %s, %d requests/s\n", r.RecordCount, formatMegabytes(r.LiveBytes), r.RequestsPerSecond)
 	}
+	printZones(output, r.Zones)
 	for _, problem := range r.Problems {
 		fmt.Fprintf(output, "\nproblem     %s\nremedy      %s\n", problem.Description, problem.Remedy)
 	}

@@ -19,6 +19,9 @@ const lostMemberRemedy = "; if a member is gone for good, run `epochkv controlle
 // reportedStallTimeout is the age of a write from which a member is neither ready nor healthy. It affects no election.
 const reportedStallTimeout = 4 * time.Second
 
+// idleWriteInterval is the time without an entry after which the leader proposes one.
+const idleWriteInterval = 30 * time.Second
+
 // Stats holds a member's metrics. The counts start at 0 with each process.
 type Stats struct {
 	// ClusterID is 0 while the member belongs to no cluster.
@@ -77,6 +80,9 @@ func (m *Member) GetStats() Stats {
 	stats.IsRecovering = m.node == nil && !m.isStopping
 	stats.IsCatchingUp = m.store.state.Floor != nil
 	stats.Control = m.machine.GetStats()
+	if len(stats.Control.Zones) > 0 {
+		m.GetGroupStatus().AddControllerChecks(stats.Control.Zones)
+	}
 	return stats
 }
 

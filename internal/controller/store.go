@@ -55,10 +55,15 @@ type store struct {
 	entryOffsets      []entryOffset
 	lastRecordOffset  wal.Offset
 	isWritingSnapshot bool
+	// enqueuedAt is the time of the last write with an entry.
+	enqueuedAt time.Duration
 }
 
 func (s *store) enqueue(w *write) {
 	w.enqueuedAt = s.host.Now()
+	if len(w.entries) > 0 {
+		s.enqueuedAt = w.enqueuedAt
+	}
 	s.waiting = append(s.waiting, w)
 	s.appendWaiting()
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"runtime"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -71,6 +73,7 @@ func StartNode(settings NodeSettings) (*Daemon, error) {
 				Tuning:           settings.Tuning,
 				ClientLimits:     settings.ClientLimits,
 				UsesReadLeases:   settings.UsesReadLeases,
+				ReadCPUTime:      readCPUTimePerCore,
 				ReadWallClock:    time.Now,
 				RelayAdmin:       d.newAdminRelay(),
 				GetScopeName:     getScopeName,
@@ -169,4 +172,10 @@ func (d *Daemon) newGateway(process *node.Node, fallback http.Handler, allowsUno
 	config.Backend = backend.NewFromClients(clients[0], clients[1])
 	front := gateway.New(config)
 	return front, front.NewGRPCServer(), nil
+}
+
+func readCPUTimePerCore() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano()+usage.Stime.Nano()) / time.Duration(runtime.GOMAXPROCS(0))
 }

@@ -16,6 +16,8 @@ import (
 // Config describes one start of a node.
 type Config struct {
 	Name, Zone, Rack, Machine string
+	// ReadCPUTime, if not nil, returns the CPU time of the process, divided by the number of its cores.
+	ReadCPUTime func() time.Duration
 	// Address and HTTPAddress are the addresses at which others reach the node.
 	Address, HTTPAddress string
 	// Controllers holds the address of at least one controller member.

@@ -62,6 +62,7 @@ type controllerLink struct {
 	// isMapShared is set while the controller sends the node the changes of all partitions.
 	isMapShared bool
 	queries     queryLimiter
+	cpu         cpuUsage
 }
 
 func newControllerLink(addresses []string) controllerLink {

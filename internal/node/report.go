@@ -59,12 +59,33 @@ func (n *Node) sendReport(now time.Duration) {
 		MemoryBytes:       uint64(n.resources.memoryBytes), DiskBytes: uint64(n.resources.diskBytes),
 		Responsiveness: n.peers.delays.buildReport(now), Restore: n.restore, WallTimeUs: new(uint64(n.readWallClock().UnixMicro())),
 		ProbedRevision: new(n.resources.probe.revision), Zone: n.config.Zone,
-		Links: n.peers.delays.listLinkReports(n.peers.detector.shared), Quotas: n.buildQuotaReport(),
+		Links: n.peers.delays.listLinkReports(n.peers.detector.shared), Quotas: n.buildQuotaReport(), CpuPermille: n.measureCPUUsage(now),
 	}
 	report.Copies, report.SplitPartitions = n.partitions.listCopyReports(), n.partitionMap.listLostSplits()
 	report.ClusterKeys = n.config.ClusterKeys.Export(now)
 	n.addRegistry(report)
 	n.sendToController(&wire.Envelope{Report: report})
+}
+
+// cpuUsage is the result of the last complete period of cpuUsagePeriod, and the start of the present one.
+type cpuUsage struct {
+	permille            *uint32
+	startedAt, startCPU time.Duration
+}
+
+const cpuUsagePeriod = 3 * time.Second
+
+// measureCPUUsage returns nil until a period has ended.
+func (n *Node) measureCPUUsage(now time.Duration) *uint32 {
+	usage := &n.controller.cpu
+	if elapsed := now - usage.startedAt; n.config.ReadCPUTime != nil && (elapsed >= cpuUsagePeriod || usage.startCPU == 0) {
+		cpuTime := n.config.ReadCPUTime()
+		if usage.startCPU != 0 {
+			usage.permille = new(uint32(1000 * (cpuTime - usage.startCPU) / elapsed))
+		}
+		usage.startedAt, usage.startCPU = now, cpuTime
+	}
+	return usage.permille
 }
 
 func (n *Node) buildQuotaReport() *wire.QuotaReport {

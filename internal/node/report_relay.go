@@ -27,9 +27,9 @@ func (n *Node) selectRelayPeer(now time.Duration) {
 
 // relayReport passes a peer's report on, if this node reaches the leader directly.
 func (n *Node) relayReport(envelope *wire.Envelope) {
-	if l := &n.controller; l.target == l.leader && l.leaderTimeoutCount == 0 {
+	if l := &n.controller; !l.isSilent(n.host.Now()) && !l.needsRelay() && l.target != l.relayPeer {
 		envelope.AsksForRelay, envelope.RelayAddress = false, n.config.Address
-		n.host.Send(l.leader, host.ChannelMain, envelope.CloneVT())
+		n.host.Send(l.target, host.ChannelMain, envelope.CloneVT())
 	}
 }
 

@@ -132,8 +132,10 @@ type Report struct {
 	// zone is the node's --zone. The leader records it from cluster version 4 on.
 	Zone string `protobuf:"bytes,180,opt,name=zone,proto3" json:"zone,omitempty"`
 	// links lists the monitored peers whose link has an excess delay or has lost a heartbeat.
-	Links         []*LinkReport `protobuf:"bytes,181,rep,name=links,proto3" json:"links,omitempty"`
-	Quotas        *QuotaReport  `protobuf:"bytes,182,opt,name=quotas,proto3" json:"quotas,omitempty"`
+	Links  []*LinkReport `protobuf:"bytes,181,rep,name=links,proto3" json:"links,omitempty"`
+	Quotas *QuotaReport  `protobuf:"bytes,182,opt,name=quotas,proto3" json:"quotas,omitempty"`
+	// cpu_permille is the share of its cores that the process has used in the last seconds.
+	CpuPermille   *uint32 `protobuf:"varint,183,opt,name=cpu_permille,json=cpuPermille,proto3,oneof" json:"cpu_permille,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,6 +364,13 @@ func (x *Report) GetQuotas() *QuotaReport {
 		return x.Quotas
 	}
 	return nil
+}
+
+func (x *Report) GetCpuPermille() uint32 {
+	if x != nil && x.CpuPermille != nil {
+		return *x.CpuPermille
+	}
+	return 0
 }
 
 // QuotaReport holds a node's quotas, where 0 stands for none, and what counts toward them.
@@ -841,7 +850,8 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\x1a\x1ainternal/wire/ticket.proto\"\xf2\t\n" +
+	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\x1a\x1ainternal/wire/ticket.proto\"\xac\n" +
+	"\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
@@ -876,9 +886,11 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\fcluster_keys\x18\x82\x01 \x03(\v2\x18.epochkv.wire.ClusterKeyR\vclusterKeys\x12\x13\n" +
 	"\x04zone\x18\xb4\x01 \x01(\tR\x04zone\x12/\n" +
 	"\x05links\x18\xb5\x01 \x03(\v2\x18.epochkv.wire.LinkReportR\x05links\x122\n" +
-	"\x06quotas\x18\xb6\x01 \x01(\v2\x19.epochkv.wire.QuotaReportR\x06quotasB\x12\n" +
+	"\x06quotas\x18\xb6\x01 \x01(\v2\x19.epochkv.wire.QuotaReportR\x06quotas\x12'\n" +
+	"\fcpu_permille\x18\xb7\x01 \x01(\rH\x02R\vcpuPermille\x88\x01\x01B\x12\n" +
 	"\x10_probed_revisionB\x0f\n" +
-	"\r_wall_time_usJ\x05\bn\x10\x82\x01J\x06\b\x8c\x01\x10\xb4\x01J\x04\b\x12\x10\x13\"\xa3\x01\n" +
+	"\r_wall_time_usB\x0f\n" +
+	"\r_cpu_permilleJ\x05\bn\x10\x82\x01J\x06\b\x8c\x01\x10\xb4\x01J\x04\b\x12\x10\x13\"\xa3\x01\n" +
 	"\vQuotaReport\x12!\n" +
 	"\fmemory_bytes\x18\x01 \x01(\x04R\vmemoryBytes\x12*\n" +
 	"\x11used_memory_bytes\x18\x02 \x01(\x04R\x0fusedMemoryBytes\x12\x1d\n" +

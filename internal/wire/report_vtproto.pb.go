@@ -96,6 +96,10 @@ func (m *Report) CloneVT() *Report {
 		}
 		r.Links = tmpContainer
 	}
+	if rhs := m.CpuPermille; rhs != nil {
+		tmpVal := *rhs
+		r.CpuPermille = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -377,6 +381,9 @@ func (this *Report) EqualVT(that *Report) bool {
 	if !this.Quotas.EqualVT(that.Quotas) {
 		return false
 	}
+	if p, q := this.CpuPermille, that.CpuPermille; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -600,6 +607,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CpuPermille != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CpuPermille))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.Quotas != nil {
 		size, err := m.Quotas.MarshalToSizedBufferVT(dAtA[:i])
@@ -1424,6 +1438,9 @@ func (m *Report) SizeVT() (n int) {
 	if m.Quotas != nil {
 		l = m.Quotas.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CpuPermille != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.CpuPermille))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2466,6 +2483,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 183:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuPermille", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CpuPermille = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4395,6 +4432,26 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 183:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuPermille", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CpuPermille = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -52,6 +52,7 @@ type ClusterStatus struct {
 	// cluster_version 0 stands for 1.
 	ClusterVersion uint32        `protobuf:"varint,18,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Restore        *RestoreState `protobuf:"bytes,19,opt,name=restore,proto3" json:"restore,omitempty"`
+	Zones          []*ZoneStatus `protobuf:"bytes,180,rep,name=zones,proto3" json:"zones,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -219,6 +220,161 @@ func (x *ClusterStatus) GetRestore() *RestoreState {
 	return nil
 }
 
+func (x *ClusterStatus) GetZones() []*ZoneStatus {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+type ZoneStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// state is "up", "slow" or "down".
+	State         string       `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	NodeCount     uint32       `protobuf:"varint,3,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	UpNodeCount   uint32       `protobuf:"varint,4,opt,name=up_node_count,json=upNodeCount,proto3" json:"up_node_count,omitempty"`
+	OwnerCount    uint32       `protobuf:"varint,5,opt,name=owner_count,json=ownerCount,proto3" json:"owner_count,omitempty"`
+	LossChecks    []*LossCheck `protobuf:"bytes,6,rep,name=loss_checks,json=lossChecks,proto3" json:"loss_checks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZoneStatus) Reset() {
+	*x = ZoneStatus{}
+	mi := &file_internal_wire_status_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneStatus) ProtoMessage() {}
+
+func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_status_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneStatus.ProtoReflect.Descriptor instead.
+func (*ZoneStatus) Descriptor() ([]byte, []int) {
+	return file_internal_wire_status_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ZoneStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ZoneStatus) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *ZoneStatus) GetNodeCount() uint32 {
+	if x != nil {
+		return x.NodeCount
+	}
+	return 0
+}
+
+func (x *ZoneStatus) GetUpNodeCount() uint32 {
+	if x != nil {
+		return x.UpNodeCount
+	}
+	return 0
+}
+
+func (x *ZoneStatus) GetOwnerCount() uint32 {
+	if x != nil {
+		return x.OwnerCount
+	}
+	return 0
+}
+
+func (x *ZoneStatus) GetLossChecks() []*LossCheck {
+	if x != nil {
+		return x.LossChecks
+	}
+	return nil
+}
+
+// LossCheck says whether the cluster could lose a zone now, in one respect.
+type LossCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// subject is "copies", "memory" or "load". The receiver derives "controller" from the GroupStatus.
+	Subject string `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	// verdict is "yes", "no" or "unknown".
+	Verdict       string `protobuf:"bytes,2,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LossCheck) Reset() {
+	*x = LossCheck{}
+	mi := &file_internal_wire_status_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LossCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LossCheck) ProtoMessage() {}
+
+func (x *LossCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_status_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LossCheck.ProtoReflect.Descriptor instead.
+func (*LossCheck) Descriptor() ([]byte, []int) {
+	return file_internal_wire_status_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LossCheck) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *LossCheck) GetVerdict() string {
+	if x != nil {
+		return x.Verdict
+	}
+	return ""
+}
+
+func (x *LossCheck) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type Problem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// code is a stable identifier, such as "partition_waiting".
@@ -232,7 +388,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_internal_wire_status_proto_msgTypes[1]
+	mi := &file_internal_wire_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -244,7 +400,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_status_proto_msgTypes[1]
+	mi := &file_internal_wire_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -257,7 +413,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_internal_wire_status_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Problem) GetCode() string {
@@ -296,7 +452,7 @@ type EpochChange struct {
 
 func (x *EpochChange) Reset() {
 	*x = EpochChange{}
-	mi := &file_internal_wire_status_proto_msgTypes[2]
+	mi := &file_internal_wire_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +464,7 @@ func (x *EpochChange) String() string {
 func (*EpochChange) ProtoMessage() {}
 
 func (x *EpochChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_status_proto_msgTypes[2]
+	mi := &file_internal_wire_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +477,7 @@ func (x *EpochChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochChange.ProtoReflect.Descriptor instead.
 func (*EpochChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_status_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EpochChange) GetPartition() uint64 {
@@ -401,7 +557,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_wire_status_proto_msgTypes[3]
+	mi := &file_internal_wire_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +569,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_status_proto_msgTypes[3]
+	mi := &file_internal_wire_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +582,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_status_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -601,7 +757,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_internal_wire_status_proto_msgTypes[4]
+	mi := &file_internal_wire_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +769,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_status_proto_msgTypes[4]
+	mi := &file_internal_wire_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +782,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_status_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PartitionStatus) GetPartition() uint64 {
@@ -733,7 +889,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_internal_wire_status_proto_msgTypes[5]
+	mi := &file_internal_wire_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +901,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_status_proto_msgTypes[5]
+	mi := &file_internal_wire_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +914,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_status_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -786,7 +942,7 @@ var File_internal_wire_status_proto protoreflect.FileDescriptor
 
 const file_internal_wire_status_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/status.proto\x12\fepochkv.wire\x1a\x1binternal/wire/restore.proto\"\xc2\x06\n" +
+	"\x1ainternal/wire/status.proto\x12\fepochkv.wire\x1a\x1binternal/wire/restore.proto\"\xf3\x06\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
@@ -812,7 +968,23 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\bproblems\x18\x10 \x03(\v2\x15.epochkv.wire.ProblemR\bproblems\x12@\n" +
 	"\x0erecent_changes\x18\x11 \x03(\v2\x19.epochkv.wire.EpochChangeR\rrecentChanges\x12'\n" +
 	"\x0fcluster_version\x18\x12 \x01(\rR\x0eclusterVersion\x124\n" +
-	"\arestore\x18\x13 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\"W\n" +
+	"\arestore\x18\x13 \x01(\v2\x1a.epochkv.wire.RestoreStateR\arestore\x12/\n" +
+	"\x05zones\x18\xb4\x01 \x03(\v2\x18.epochkv.wire.ZoneStatusR\x05zones\"\xd4\x01\n" +
+	"\n" +
+	"ZoneStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1d\n" +
+	"\n" +
+	"node_count\x18\x03 \x01(\rR\tnodeCount\x12\"\n" +
+	"\rup_node_count\x18\x04 \x01(\rR\vupNodeCount\x12\x1f\n" +
+	"\vowner_count\x18\x05 \x01(\rR\n" +
+	"ownerCount\x128\n" +
+	"\vloss_checks\x18\x06 \x03(\v2\x17.epochkv.wire.LossCheckR\n" +
+	"lossChecks\"W\n" +
+	"\tLossCheck\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x18\n" +
+	"\averdict\x18\x02 \x01(\tR\averdict\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"W\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x16\n" +
@@ -892,26 +1064,30 @@ func file_internal_wire_status_proto_rawDescGZIP() []byte {
 	return file_internal_wire_status_proto_rawDescData
 }
 
-var file_internal_wire_status_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_wire_status_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_wire_status_proto_goTypes = []any{
 	(*ClusterStatus)(nil),   // 0: epochkv.wire.ClusterStatus
-	(*Problem)(nil),         // 1: epochkv.wire.Problem
-	(*EpochChange)(nil),     // 2: epochkv.wire.EpochChange
-	(*NodeStatus)(nil),      // 3: epochkv.wire.NodeStatus
-	(*PartitionStatus)(nil), // 4: epochkv.wire.PartitionStatus
-	(*MemberStatus)(nil),    // 5: epochkv.wire.MemberStatus
-	(*RestoreState)(nil),    // 6: epochkv.wire.RestoreState
+	(*ZoneStatus)(nil),      // 1: epochkv.wire.ZoneStatus
+	(*LossCheck)(nil),       // 2: epochkv.wire.LossCheck
+	(*Problem)(nil),         // 3: epochkv.wire.Problem
+	(*EpochChange)(nil),     // 4: epochkv.wire.EpochChange
+	(*NodeStatus)(nil),      // 5: epochkv.wire.NodeStatus
+	(*PartitionStatus)(nil), // 6: epochkv.wire.PartitionStatus
+	(*MemberStatus)(nil),    // 7: epochkv.wire.MemberStatus
+	(*RestoreState)(nil),    // 8: epochkv.wire.RestoreState
 }
 var file_internal_wire_status_proto_depIdxs = []int32{
-	1, // 0: epochkv.wire.ClusterStatus.problems:type_name -> epochkv.wire.Problem
-	2, // 1: epochkv.wire.ClusterStatus.recent_changes:type_name -> epochkv.wire.EpochChange
-	6, // 2: epochkv.wire.ClusterStatus.restore:type_name -> epochkv.wire.RestoreState
-	5, // 3: epochkv.wire.PartitionStatus.members:type_name -> epochkv.wire.MemberStatus
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 0: epochkv.wire.ClusterStatus.problems:type_name -> epochkv.wire.Problem
+	4, // 1: epochkv.wire.ClusterStatus.recent_changes:type_name -> epochkv.wire.EpochChange
+	8, // 2: epochkv.wire.ClusterStatus.restore:type_name -> epochkv.wire.RestoreState
+	1, // 3: epochkv.wire.ClusterStatus.zones:type_name -> epochkv.wire.ZoneStatus
+	2, // 4: epochkv.wire.ZoneStatus.loss_checks:type_name -> epochkv.wire.LossCheck
+	7, // 5: epochkv.wire.PartitionStatus.members:type_name -> epochkv.wire.MemberStatus
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_status_proto_init() }
@@ -920,14 +1096,14 @@ func file_internal_wire_status_proto_init() {
 		return
 	}
 	file_internal_wire_restore_proto_init()
-	file_internal_wire_status_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_wire_status_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_status_proto_rawDesc), len(file_internal_wire_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -87,9 +87,7 @@ func (l *leader) handleReport(address string, report *wire.Report) {
 	l.counters.Reports++
 	l.health.StoreReport(n, report)
 	l.planner.Proposer.ProposeAdoptions(report)
-	if len(report.Zone) <= maxLabelBytes { // A leader of release 0.3.0 has not checked the registration's.
-		l.planner.Proposer.ProposeZone(n, report.Zone)
-	}
+	l.planner.Proposer.ProposeZone(n, report.Zone)
 	l.planner.Queue.MarkDirty(n.Partitions...)
 	update := l.publisher.buildUpdate(n, min(report.KnownRevision, l.Revision))
 	if l.ClusterVersion >= ids.ClusterVersion4 && report.RemovedDigest != l.RemovedDigest {

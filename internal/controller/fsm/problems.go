@@ -79,7 +79,7 @@ func describePartitions(ids []string) string {
 	}
 }
 
-func (s *statusReporter) listProblems(unhealthy []health.Partition) []*wire.Problem {
+func (s *statusReporter) listProblems(unhealthy []health.Partition, zones []*wire.ZoneStatus) []*wire.Problem {
 	if s.IsMigrating() {
 		return []*wire.Problem{s.describeMigration()}
 	}
@@ -105,6 +105,7 @@ func (s *statusReporter) listProblems(unhealthy []health.Partition) []*wire.Prob
 	for _, health := range unhealthy {
 		s.addHashMismatch(list, health.Partition)
 	}
+	s.addZoneProblems(list, zones)
 	for _, n := range s.Nodes {
 		s.addNodeProblems(list, n)
 	}

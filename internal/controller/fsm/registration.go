@@ -54,7 +54,7 @@ func (r *registrar) handleRegister(address string, register *wire.Register) {
 }
 
 func listLabels(register *wire.Register) []*string {
-	return []*string{&register.Name, &register.Zone, &register.Rack, &register.Machine, &register.HttpAddress}
+	return []*string{&register.Name, &register.Rack, &register.Machine, &register.HttpAddress}
 }
 
 // answerRegister returns false, and sends nothing, if register is valid and not applied yet.
@@ -66,7 +66,9 @@ func (r *registrar) answerRegister(address string, register *wire.Register) bool
 	case register.Name == "":
 		reply.Error = "the node's ID is empty"
 	case slices.ContainsFunc(listLabels(register), func(label *string) bool { return len(*label) > maxLabelBytes }):
-		reply.Error = fmt.Sprintf("the node's ID, zone, rack, machine or HTTP address exceeds %d bytes", maxLabelBytes)
+		reply.Error = fmt.Sprintf("the node's ID, rack, machine or HTTP address exceeds %d bytes", maxLabelBytes)
+	case wire.CheckZoneName(register.Zone) != nil:
+		reply.Error = wire.CheckZoneName(register.Zone).Error()
 	case !r.SupportsClusterVersion(register):
 		reply.Error = fmt.Sprintf("the cluster has version %d, which this binary does not support: upgrade it", r.ClusterVersion)
 	case n != nil && n.Info.Node != id:

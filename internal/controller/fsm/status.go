@@ -34,6 +34,7 @@ type Stats struct {
 	ServingPartitionCount, DegradedPartitionCount, ChangingPartitionCount int
 	HashMismatchCount                                                     int
 	LiveBytes, RecordCount, RequestsPerSecond                             uint64
+	Zones                                                                 []*wire.ZoneStatus
 }
 
 // getReplicatedStats returns the fields that every member knows.
@@ -57,7 +58,7 @@ type statusReporter struct {
 // surveyPartitions also returns the partitions that have a problem.
 func (s *statusReporter) surveyPartitions() (stats Stats, unhealthy []health.Partition) {
 	stats = s.getReplicatedStats()
-	stats.IsLeader = true
+	stats.IsLeader, stats.Zones = true, s.describeZones()
 	stats.UpNodeCount = state.CountFunc(s.Nodes, s.health.HasRecentReport)
 	stats.SlowNodeCount = state.CountFunc(s.Nodes, func(n *state.Node) bool { return s.health.HasRecentReport(n) && s.health.GetHealth(n).IsSlow })
 	for _, p := range s.Partitions.List() {
@@ -88,7 +89,7 @@ func (s *statusReporter) getClusterStatus() *wire.ClusterStatus {
 		PartitionCount: uint32(stats.PartitionCount), ServingPartitionCount: uint32(stats.ServingPartitionCount),
 		DegradedPartitionCount: uint32(stats.DegradedPartitionCount), ChangingPartitionCount: uint32(stats.ChangingPartitionCount),
 		LiveBytes: stats.LiveBytes, RecordCount: stats.RecordCount, RequestsPerSecond: stats.RequestsPerSecond,
-		Problems: s.listProblems(unhealthy), Restore: s.Restore,
+		Problems: s.listProblems(unhealthy, stats.Zones), Restore: s.Restore, Zones: stats.Zones,
 	}
 	for _, change := range slices.Backward(s.RecentChanges) {
 		change.AgeMs = uint64((s.clock.Now() - change.AppliedAt).Milliseconds())

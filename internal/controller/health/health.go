@@ -39,6 +39,7 @@ type View struct {
 type Node struct {
 	contact
 	Slowness
+	loadHistory
 	// Blame runs while bad links point to the node or its zone.
 	Blame policy.Stopwatch
 	// LastUnhealthyAt is the last time at which the node was known not to work.
@@ -142,6 +143,7 @@ func (h *View) StoreReport(n *state.Node, report *wire.Report) {
 		h.GetHealth(n).Copies[routing.Partition(copyReport.Partition)] = copyReport
 	}
 	h.assessSpeed(n, elapsed)
+	h.recordLoad(n)
 }
 
 func hasRecovered(previous, report *wire.Report) bool {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/controller/health"
 	"github.com/epochkv/epochkv/internal/controller/placement"
 	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/ids"
@@ -17,10 +18,6 @@ const partitionsPerPlanningInterval = 8192
 
 // drainReason is the reason of the only kind of eviction that is no repair.
 const drainReason, missingReason = "drain of %s", "repair: %s is missing"
-
-// BackgroundQuotaShare is the usage of a quota up to which a node takes the copies of an impaired zone.
-// It leaves room for growth, and is below the usage at which deploy/alerts.yml warns.
-const BackgroundQuotaShare = 0.75
 
 // balancer gives partitions their plans for repair, drain, splits and balancing. The reconciler executes them.
 type balancer struct {
@@ -146,7 +143,7 @@ func (r *round) evictMembers() (hasMoves bool) {
 	}
 	hasMoves, _ = r.startEvictions(background, func(n *state.Node) bool {
 		return r.CanReceive(n) && !slices.Contains(r.impairedZones, n.Info.Zone)
-	}, BackgroundQuotaShare)
+	}, health.BackgroundQuotaShare)
 	return hasMoves
 }
 

@@ -3,8 +3,11 @@ package metrics
 import (
 	"net/http"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/epochkv/epochkv/internal/controller"
 	"github.com/epochkv/epochkv/internal/controller/fsm"
+	"github.com/epochkv/epochkv/internal/wire"
 )
 
 // NewControllerHandler serves the metrics of a controller member. It calls getSample once for each scrape.
@@ -14,6 +17,7 @@ func NewControllerHandler(getSample func() (Sample[controller.Stats], error)) ht
 		w.writeDecisions(&stats.Control.Counters)
 		if stats.Control.IsLeader {
 			w.writeCluster(&stats.Control)
+			w.writeZones(stats.Control.Zones)
 		}
 	})
 }
@@ -56,4 +60,20 @@ func (w writer) writeCluster(stats *fsm.Stats) {
 	w.writeGauge("cluster_mismatched_partitions", "Partitions whose copies have different state hashes.", float64(stats.HashMismatchCount))
 	w.writeGauge("cluster_records", "Records, each counted once.", float64(stats.RecordCount))
 	w.writeGauge("cluster_live_bytes", "Size of the records, each counted once.", float64(stats.LiveBytes))
+}
+
+// writeZones names its label cluster_zone, because service discovery often gives each target a label zone.
+func (w writer) writeZones(zones []*wire.ZoneStatus) {
+	stateValues := map[string]float64{"up": 0, "slow": 1, "down": 2}
+	riskValues := map[string]float64{wire.VerdictYes: 0, wire.VerdictUnknown: 0.5, wire.VerdictNo: 1}
+	for _, zone := range zones {
+		labels := prometheus.Labels{"cluster_zone": zone.Name}
+		w.writeLabeledGauge("zone_state", "0 if the zone is up, 1 if it is slow, and 2 if it is down.", labels, stateValues[zone.State])
+		w.writeLabeledGauge("zone_up_nodes", "Nodes of the zone that report to the leader.", labels, float64(zone.UpNodeCount))
+		w.writeLabeledGauge("zone_owned_partitions", "Partitions whose owner is in the zone.", labels, float64(zone.OwnerCount))
+		for _, check := range zone.LossChecks {
+			w.writeLabeledGauge("zone_loss_risk", "0 if the cluster could lose the zone now, 1 if not, and 0.5 if that is unknown.",
+				prometheus.Labels{"cluster_zone": zone.Name, "subject": check.Subject}, riskValues[check.Verdict])
+		}
+	}
 }

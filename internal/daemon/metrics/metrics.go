@@ -81,7 +81,11 @@ func describe(name, help string, labels prometheus.Labels) *prometheus.Desc {
 }
 
 func (w writer) writeGauge(name, help string, value float64) {
-	w <- prometheus.MustNewConstMetric(describe(name, help, nil), prometheus.GaugeValue, value)
+	w.writeLabeledGauge(name, help, nil, value)
+}
+
+func (w writer) writeLabeledGauge(name, help string, labels prometheus.Labels, value float64) {
+	w <- prometheus.MustNewConstMetric(describe(name, help, labels), prometheus.GaugeValue, value)
 }
 
 func (w writer) writeBoolean(name, help string, isSet bool) {

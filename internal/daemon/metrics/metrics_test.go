@@ -16,6 +16,7 @@ import (
 	"github.com/epochkv/epochkv/internal/controller/fsm"
 	"github.com/epochkv/epochkv/internal/latency"
 	"github.com/epochkv/epochkv/internal/node"
+	"github.com/epochkv/epochkv/internal/wire"
 )
 
 func scrape[T any](newHandler func(func() (Sample[T], error)) http.Handler, sample Sample[T], err error) *httptest.ResponseRecorder {
@@ -26,7 +27,8 @@ func scrape[T any](newHandler func(func() (Sample[T], error)) http.Handler, samp
 
 // scrapeAll returns the metrics of a node with TLS and of a leader.
 func scrapeAll() string {
-	leader := Sample[controller.Stats]{Process: controller.Stats{Control: fsm.Stats{IsLeader: true}}}
+	zones := []*wire.ZoneStatus{{Name: "z1", LossChecks: []*wire.LossCheck{{Subject: "load"}}}}
+	leader := Sample[controller.Stats]{Process: controller.Stats{Control: fsm.Stats{IsLeader: true, Zones: zones}}}
 	return scrape(NewNodeHandler, Sample[node.Stats]{CertificateExpiry: time.Now(), GatewayWrites: map[string]uint64{"permit": 0}}, nil).Body.String() +
 		scrape(NewControllerHandler, leader, nil).Body.String()
 }
