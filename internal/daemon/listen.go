@@ -11,7 +11,6 @@ import (
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/transport"
 	"github.com/epochkv/epochkv/internal/transport/datagram"
-	"github.com/epochkv/epochkv/internal/wire"
 )
 
 // keepAlive finds the connections that clients have abandoned in a network outage within seconds of its end, before
@@ -26,8 +25,8 @@ func newSettingsError(format string, arguments ...any) error {
 }
 
 func (s *Settings) validate() error {
-	if err := wire.CheckZoneName(s.Zone); err != nil {
-		return newSettingsError("--zone: %v", err)
+	if s.Zone != "" && !ids.IsValidName(s.Zone) {
+		return newSettingsError("--zone %q: expected %s", s.Zone, ids.NameRule)
 	}
 	if !ids.IsValidName(s.Name) {
 		return newSettingsError("--id %q: expected %s", s.Name, ids.NameRule)

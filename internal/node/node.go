@@ -139,7 +139,7 @@ func (n *Node) HandleMessage(payload []byte) error {
 		n.controller.handleLeaderHint(envelope.LeaderHint)
 	case envelope.PeerRouteQuery != nil && envelope.ReplyAddress != "":
 		n.router.answerPeerQuery(envelope.ReplyAddress, envelope.PeerRouteQuery)
-	case envelope.Report != nil:
+	case envelope.Report != nil && envelope.AsksForRelay:
 		n.relayReport(envelope)
 	case envelope.Relayed != nil:
 		n.relayToPeer(envelope.Relayed)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/host"
@@ -35,7 +36,8 @@ func (n *Node) relayReport(envelope *wire.Envelope) {
 
 // relayToPeer passes the leader's answer on.
 func (n *Node) relayToPeer(relayed *wire.RelayedEnvelope) {
-	if envelope := (&wire.Envelope{}); relayed.Address != "" && envelope.UnmarshalVT(relayed.Payload) == nil {
+	isPeer := slices.ContainsFunc(n.peers.detector.shared, func(p *peer) bool { return p.isAddressable() && p.address == relayed.Address })
+	if envelope := (&wire.Envelope{}); isPeer && envelope.UnmarshalVT(relayed.Payload) == nil {
 		n.host.Send(relayed.Address, host.ChannelMain, envelope)
 	}
 }

@@ -42,7 +42,7 @@ type Envelope struct {
 	PeerRouteQuery *PeerRouteQuery `protobuf:"bytes,11,opt,name=peer_route_query,json=peerRouteQuery,proto3" json:"peer_route_query,omitempty"`
 	PeerRoute      *PeerRoute      `protobuf:"bytes,12,opt,name=peer_route,json=peerRoute,proto3" json:"peer_route,omitempty"`
 	// asks_for_relay makes a follower pass register or report to the leader, which the node cannot reach.
-	// A node relays any report that it receives.
+	// A peer does so too, for a report.
 	AsksForRelay bool `protobuf:"varint,13,opt,name=asks_for_relay,json=asksForRelay,proto3" json:"asks_for_relay,omitempty"`
 	// relay_address is that follower's address. The leader sends its messages for the node there, as relayed.
 	RelayAddress string           `protobuf:"bytes,14,opt,name=relay_address,json=relayAddress,proto3" json:"relay_address,omitempty"`

@@ -1,22 +1,6 @@
 package wire
 
-import (
-	"fmt"
-	"strings"
-	"unicode"
-	"unicode/utf8"
-)
-
-const maxZoneNameBytes = 100
-
-// CheckZoneName returns an error unless zone is empty, or can be a metric's label and a word of a table.
-func CheckZoneName(zone string) error {
-	if len(zone) > maxZoneNameBytes || !utf8.ValidString(zone) ||
-		strings.ContainsFunc(zone, func(r rune) bool { return r == ' ' || !unicode.IsPrint(r) }) {
-		return fmt.Errorf("the zone is %.120q, expected at most %d bytes of printable characters without a space", zone, maxZoneNameBytes)
-	}
-	return nil
-}
+import "fmt"
 
 // The values of LossCheck.Verdict.
 const (

@@ -8,6 +8,7 @@ import (
 	"github.com/epochkv/epochkv/internal/controller/health"
 	"github.com/epochkv/epochkv/internal/controller/planner"
 	"github.com/epochkv/epochkv/internal/controller/state"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -67,8 +68,8 @@ func (r *registrar) answerRegister(address string, register *wire.Register) bool
 		reply.Error = "the node's ID is empty"
 	case slices.ContainsFunc(listLabels(register), func(label *string) bool { return len(*label) > maxLabelBytes }):
 		reply.Error = fmt.Sprintf("the node's ID, rack, machine or HTTP address exceeds %d bytes", maxLabelBytes)
-	case wire.CheckZoneName(register.Zone) != nil:
-		reply.Error = wire.CheckZoneName(register.Zone).Error()
+	case register.Zone != "" && !ids.IsValidName(register.Zone):
+		reply.Error = "the node's zone is invalid: expected " + ids.NameRule
 	case !r.SupportsClusterVersion(register):
 		reply.Error = fmt.Sprintf("the cluster has version %d, which this binary does not support: upgrade it", r.ClusterVersion)
 	case n != nil && n.Info.Node != id:
