@@ -11,7 +11,7 @@ import (
 
 // A session is a lease, in any partition. An attached record ends only after that partition has committed the end of
 // the session's token, which never reverses. So its deadline is not that of a TTL, but the time at which its owner next
-// asks. The questions and answers are not replicated, and any can be lost. See journal/sessions.md.
+// asks. The questions and answers are not replicated, and any can be lost. See journal/sessions.md and spec/session.pml.
 
 const (
 	// sessionRetryInterval follows a question that gets no answer.

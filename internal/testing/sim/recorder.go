@@ -55,6 +55,9 @@ func (r *recorder) recordCall(c *client, request *api.Request, result clientcore
 	if bytes.HasPrefix(request.Key, []byte(orderedPrefix)) {
 		return // Concurrent calls share an idempotency key, so orderedCaller checks them.
 	}
+	if bytes.HasPrefix(request.Key, []byte(hostPrefix)) {
+		return
+	}
 	if request.Operation == api.Operation_OPERATION_RESOLVE && len(request.IdempotencyKey) > 0 {
 		return // A repetition can still apply the write, and reports its outcome.
 	}

@@ -112,6 +112,8 @@ func ListScenarios() []Scenario {
 		{"duplicate-snapshot", runDuplicateSnapshot},
 		{"expired-ticket", runExpiredTicket},
 		{"exited-waiter", runExitedWaiter},
+		{"random-sessions", runRandomSessions},
+		{"host-faults", runHostFaults},
 		{"revocation", runRevocation},
 		{"repeated-acquisition", runRepeatedAcquisition},
 		{"unknown-keyed-write", runUnknownKeyedWrite},

@@ -46,7 +46,7 @@ func listChecks() []check {
 		{"versions", `got version \d+ after the loss`, true},
 		{"retries", `the retry of .* got`, true},
 		{"write order", `ordered write \d+ of`, true},
-		{"leases", `two holders: token|the holder was told|the resumed waiter|granted to an expired ticket|renewed grant|(a|the) repetition`, true},
+		{"leases", `two holders: token|ended before its session|the holder was told|the resumed waiter|granted to an expired ticket|renewed grant|(a|the) repetition`, true},
 		{"unique epochs", `was issued twice|one revision has two contents|the active epoch fell`, false},
 		{"state hash", `has state hash|state hash differs`, false},
 		{"ownership", `serves epoch|leads epoch`, false},
