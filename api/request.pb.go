@@ -633,6 +633,8 @@ type Response struct {
 	// window, if not 0, bounds the unanswered requests of this one's class that the client should have at this node.
 	// It replaces the last value. docs/internals/load-control.md has the rules.
 	Window uint32 `protobuf:"varint,110,opt,name=window,proto3" json:"window,omitempty"`
+	// needs_connection comes with TOO_LARGE, in place of a response that is too large for packets. The request was handled.
+	NeedsConnection bool `protobuf:"varint,130,opt,name=needs_connection,json=needsConnection,proto3" json:"needs_connection,omitempty"`
 	// These are as in Record, and come with version or token.
 	SessionKey    []byte `protobuf:"bytes,150,opt,name=session_key,json=sessionKey,proto3" json:"session_key,omitempty"`
 	SessionToken  uint64 `protobuf:"varint,151,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
@@ -905,6 +907,13 @@ func (x *Response) GetWindow() uint32 {
 	return 0
 }
 
+func (x *Response) GetNeedsConnection() bool {
+	if x != nil {
+		return x.NeedsConnection
+	}
+	return false
+}
+
 func (x *Response) GetSessionKey() []byte {
 	if x != nil {
 		return x.SessionKey
@@ -1015,7 +1024,7 @@ const file_api_request_proto_rawDesc = "" +
 	"\fpermit_count\x18\x98\x01 \x01(\rR\vpermitCount\x12\x1e\n" +
 	"\n" +
 	"is_session\x18\x9a\x01 \x01(\bR\tisSessionB\x11\n" +
-	"\x0f_lease_delay_msJ\x06\b\x82\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b\"\x10#J\x04\b2\x103J\x04\b3\x104\"\xfb\v\n" +
+	"\x0f_lease_delay_msJ\x06\b\x82\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b\"\x10#J\x04\b2\x103J\x04\b3\x104\"\xa7\f\n" +
 	"\bResponse\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12*\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x12.epochkv.v1.StatusR\x06status\x12\x14\n" +
@@ -1054,7 +1063,8 @@ const file_api_request_proto_rawDesc = "" +
 	"batchLimit\x121\n" +
 	"\x15is_seen_version_stale\x18$ \x01(\bR\x12isSeenVersionStale\x126\n" +
 	"\x17failed_operation_number\x18% \x01(\rR\x15failedOperationNumber\x12\x16\n" +
-	"\x06window\x18n \x01(\rR\x06window\x12 \n" +
+	"\x06window\x18n \x01(\rR\x06window\x12*\n" +
+	"\x10needs_connection\x18\x82\x01 \x01(\bR\x0fneedsConnection\x12 \n" +
 	"\vsession_key\x18\x96\x01 \x01(\fR\n" +
 	"sessionKey\x12$\n" +
 	"\rsession_token\x18\x97\x01 \x01(\x04R\fsessionToken\x12\"\n" +
@@ -1063,7 +1073,7 @@ const file_api_request_proto_rawDesc = "" +
 	"\n" +
 	"is_session\x18\x9a\x01 \x01(\bR\tisSession\x12\x1e\n" +
 	"\n" +
-	"is_offered\x18\x9b\x01 \x01(\bR\tisOfferedJ\x06\b\x82\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\b\x13\x10\x14J\x04\b\x17\x10\x18*\xb2\x01\n" +
+	"is_offered\x18\x9b\x01 \x01(\bR\tisOfferedJ\x06\b\x83\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\b\x13\x10\x14J\x04\b\x17\x10\x18*\xb2\x01\n" +
 	"\bListKind\x12\x12\n" +
 	"\x0eLIST_KIND_KEYS\x10\x00\x12\x14\n" +
 	"\x10LIST_KIND_LEASES\x10\x01\x12\x14\n" +

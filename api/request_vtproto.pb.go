@@ -148,6 +148,7 @@ func (m *Response) CloneVT() *Response {
 	r.IsSeenVersionStale = m.IsSeenVersionStale
 	r.FailedOperationNumber = m.FailedOperationNumber
 	r.Window = m.Window
+	r.NeedsConnection = m.NeedsConnection
 	r.SessionToken = m.SessionToken
 	r.PermitCount = m.PermitCount
 	r.HolderCount = m.HolderCount
@@ -541,6 +542,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if this.RequestDelayMs != that.RequestDelayMs {
+		return false
+	}
+	if this.NeedsConnection != that.NeedsConnection {
 		return false
 	}
 	if !this.StreamUpdate.EqualVT(that.StreamUpdate) {
@@ -1134,6 +1138,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.NeedsConnection {
+		i--
+		if m.NeedsConnection {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.RequestDelayMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestDelayMs))
 		i--
@@ -1701,6 +1717,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.RequestDelayMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestDelayMs))
+	}
+	if m.NeedsConnection {
+		n += 3
 	}
 	if m.StreamUpdate != nil {
 		l = m.StreamUpdate.SizeVT()
@@ -3766,6 +3785,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsConnection", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsConnection = bool(v != 0)
 		case 140:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StreamUpdate", wireType)
@@ -5969,6 +6008,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsConnection", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsConnection = bool(v != 0)
 		case 140:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StreamUpdate", wireType)

@@ -59,7 +59,8 @@ type Config struct {
 	// Execute, Commit, the methods for one key and bulk removals, and suits short-lived commands. It is off by default because
 	// each such write then stores an idempotency key, and can starve on a contended key. See journal/write-order-audit.md.
 	OrdersWrites bool
-	// TCPOnly keeps small reads and renewals off UDP. A network that blocks UDP does not need it.
+	// TCPOnly keeps all requests off UDP, at the cost of a connection to each owner. A network that blocks UDP does not
+	// need it. SingleConnection implies it.
 	TCPOnly bool
 	// Poller, if not nil, reads the Client's connections and runs its callbacks. It is off by default because it
 	// gains nothing for a few Clients. See journal/event-loop.md.
@@ -98,8 +99,9 @@ func New(config Config) (*Client, error) {
 	}
 	own := &identity{}
 	dialer := transport.Dialer{
-		TLS: own.observeHandshakes(config.TLS), UserTimeout: slowDialTimeout,
-		Rotation: &transport.Rotation{}, ConnectLocally: config.ConnectLocally,
+		TLS: own.observeHandshakes(config.TLS), UserTimeout: dialTimeout, ConnectTimeout: connectTimeout,
+		WantsTicket: !config.TCPOnly && !config.SingleConnection && datagram.IsSupported,
+		Rotation:    &transport.Rotation{}, ConnectLocally: config.ConnectLocally,
 	}
 	c := &Client{
 		driver: newDriver(dialer, config.Poller, clientcore.Config{
@@ -117,7 +119,6 @@ func New(config Config) (*Client, error) {
 		maxPending:     cmp.Or(config.MaxPendingRequests, DefaultMaxPendingRequests),
 	}
 	c.getWriteInterval = config.GetWriteInterval
-	c.isTCPOnly = config.TCPOnly || !datagram.IsSupported
 	return c, nil
 }
 

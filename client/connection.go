@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync/atomic"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
@@ -15,60 +14,68 @@ import (
 )
 
 const (
-	// dialTimeout bounds a dial, and slowDialTimeout one that follows a timeout. Under overload, repeating every slow
-	// handshake would keep all of them slow.
-	dialTimeout     = 3 * time.Second
-	slowDialTimeout = 10 * time.Second
+	// connectTimeout bounds TCP's handshake, and dialTimeout the whole dial. Under overload, repeating every slow
+	// TLS handshake would keep all of them slow.
+	connectTimeout = 3 * time.Second
+	dialTimeout    = 30 * time.Second
 	// stallTimeout fails a connection whose peer accepts no data for that long. Unlike silence, that shows a lost
-	// connection also while UDP works. Until the first response slowDialTimeout applies, because a node that is behind
+	// connection also while UDP works. Until the first response dialTimeout applies, because a node that is behind
 	// with its accepts acknowledges nothing.
 	stallTimeout = 4 * time.Second
-	// unbatchedRequestGap is the time since a connection's last write after which a request counts as unbatched.
-	unbatchedRequestGap = 20 * time.Microsecond
 	// maxResponseBatch bounds the responses that are handled in one hold of the mutex.
 	maxResponseBatch = 64
 )
 
 // connection is one TCP or TLS connection. A goroutine of its own, or a Poller, reads it.
 type connection struct {
-	output    transport.Outbox
-	pacer     transport.Pacer
-	datagrams datagramPath
-	driver    *driver
-	address   string
+	output transport.Outbox
+	pacer  transport.Pacer
+	// link has this connection until it has failed or has been closed.
+	link *link
 	// cancel closes the connection.
 	cancel context.CancelFunc
-	// lastWriteAt is the time, on the driver's clock, at which the last write of an unbatched request returned.
-	lastWriteAt atomic.Int64
 	// socket is set once the dial has succeeded.
 	socket *transport.Conn
-	// hasResponded is set by the reader of socket, before any datagram can arrive.
+	// hasResponded belongs to the reader of socket.
 	hasResponded bool
-	// isDisconnected is set, under the driver's mutex, once the connection has failed or the core has closed it.
-	isDisconnected bool
-	// The driver's mutex guards the remaining fields. isHolding is set while queued requests wait for window, or at most
-	// for holdTimer.
-	window    writeWindow
-	isHolding bool
-	holdTimer *time.Timer
-	// heldAt is the time at which isHolding was set.
-	heldAt time.Duration
-
+	// The driver's mutex guards unsentReads.
 	unsentReads unsentReads
 }
 
-// run dials, and then reads until the connection fails, unless a Poller does that.
-func (c *connection) run(ctx context.Context, dialer transport.Dialer) {
-	d := c.driver
-	timeout := dialTimeout
-	if d.hasDialTimedOut.Load() {
-		timeout = slowDialTimeout
+// queueRequest encodes request for the next write. The caller holds the driver's mutex.
+func (c *connection) queueRequest(request *api.Request) (needsTransmit bool) {
+	if request.Operation == api.Operation_OPERATION_GET {
+		c.unsentReads.add(request.CallId, c.output.GetBatchNumber())
 	}
-	dialCtx, cancel := context.WithTimeout(ctx, timeout)
-	socket, err := dialer.Dial(dialCtx, c.address)
-	deadline, _ := dialCtx.Deadline()
-	d.hasDialTimedOut.Store(!time.Now().Before(deadline))
-	cancel()
+	_, needsTransmit = c.output.AddMessage(request)
+	return needsTransmit
+}
+
+func (c *connection) dial(ctx context.Context, handshakeDelay time.Duration) (*transport.Conn, error) {
+	d, path := c.link.driver, &c.link.path
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	dialer := d.dialer
+	dialer.OnConnect = func() {
+		d.lock()
+		if c.link.connection == c && d.paths.HandleConnected(path, d.now) {
+			d.core.HandleDialProgress(path.Address)
+		}
+		d.unlock()
+		if handshakeDelay > 0 {
+			select {
+			case <-ctx.Done():
+			case <-time.After(handshakeDelay):
+			}
+		}
+	}
+	return dialer.Dial(ctx, path.Address)
+}
+
+// run dials, and then reads until the connection fails, unless a Poller does that.
+func (c *connection) run(ctx context.Context, handshakeDelay time.Duration) {
+	d := c.link.driver
+	socket, err := c.dial(ctx, handshakeDelay)
 	if err != nil {
 		c.fail(err)
 		return
@@ -100,20 +107,17 @@ func (c *connection) fail(err error) {
 	}
 	isDenied := errors.Is(err, ErrPermissionDenied)
 	if errors.Is(err, io.EOF) { // No call's error may match io.EOF, which is the regular end of a list.
-		err = fmt.Errorf("connection to %s: closed by the node", c.address)
+		err = fmt.Errorf("connection to %s: closed by the node", c.link.path.Address)
 	} else if c.socket != nil || isDenied {
-		err = fmt.Errorf("connection to %s: %w", c.address, err)
+		err = fmt.Errorf("connection to %s: %w", c.link.path.Address, err)
 	}
-	d := c.driver
+	d := c.link.driver
 	d.lock()
 	defer d.unlock()
-	c.datagrams.close()
-	if c.isDisconnected {
-		return
+	if c.link.connection == c {
+		c.link.connection = nil
+		d.paths.HandleConnectionFailure(&c.link.path, c.socket != nil && !isDenied, err, d.now)
 	}
-	c.isDisconnected = true
-	delete(d.connections, c.address)
-	d.core.HandleLinkFailure(c.address, c.socket != nil && !isDenied, err)
 }
 
 // handleResponses passes all complete responses in reader to the core. It decodes them outside the mutex.
@@ -126,17 +130,7 @@ func (c *connection) handleResponses(reader *frame.Reader) error {
 				c.hasResponded = true
 				c.socket.SetUserTimeout(stallTimeout)
 			}
-			c.driver.lock()
-			c.datagrams.markAnswered(batch, c.driver.now)
-			for _, response := range batch {
-				prefetchCall(c.driver.core.FindCall(response.CallId))
-			}
-			for _, response := range batch {
-				c.window.observeResponse(response, c.driver.now)
-				c.deliverResponse(response)
-			}
-			c.releaseIfDue()
-			c.driver.unlock()
+			c.deliverResponses(batch)
 		}
 		if err != nil || len(batch) < maxResponseBatch {
 			return err
@@ -144,22 +138,31 @@ func (c *connection) handleResponses(reader *frame.Reader) error {
 	}
 }
 
-// deliverResponse passes a response or the greeting to the core. The caller holds the driver's mutex.
-func (c *connection) deliverResponse(response *api.Response) {
-	switch {
-	case c.isDisconnected:
-	case transport.IsGreeting(response):
-		c.datagrams.handleGreeting(c, response.Greeting)
-		if response.Greeting.DatagramOffer == nil {
-			c.driver.core.HandleGreeting(c.address, response.Greeting)
-		}
-	case response.CallId == api.StreamUpdateCallID,
-		response.Status == api.Status_STATUS_OK && clientcore.IsAutomaticRenewal(c.driver.core.FindCall(response.CallId)):
-		c.driver.core.HandleResponse(c.address, response)
-		recycleResponse(response)
-	default:
-		c.driver.core.HandleResponse(c.address, response)
+// deliverResponses passes the greeting and responses to the core.
+func (c *connection) deliverResponses(batch []*api.Response) {
+	l, d := c.link, c.link.driver
+	d.lock()
+	defer d.unlock()
+	for _, response := range batch {
+		prefetchCall(d.core.FindCall(response.CallId))
 	}
+	for _, response := range batch {
+		switch {
+		case l.connection != c:
+			return
+		case transport.IsGreeting(response):
+			if d.paths.HandleGreeting(&l.path, response.Greeting, d.now) {
+				d.watchIssuer(c.socket.GetServerVerifier())
+			}
+			response.Greeting.Ticket = nil
+			d.core.HandleGreeting(l.path.Address, response.Greeting)
+		default:
+			l.path.ObserveConnectionResponse(response, d.now)
+			l.deliverResponse(response)
+		}
+	}
+	d.paths.CheckConnection(&l.path, d.now)
+	l.releaseIfDue()
 }
 
 // decodeResponses appends the responses that reader has buffered to batch, up to maxResponseBatch.

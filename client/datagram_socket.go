@@ -2,49 +2,56 @@ package client
 
 import (
 	"net/netip"
-	"slices"
-	"sync"
 	"sync/atomic"
 
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/transport"
 	"github.com/epochkv/epochkv/internal/transport/datagram"
 	"github.com/epochkv/epochkv/internal/transport/eventloop"
 	"github.com/epochkv/epochkv/internal/transport/frame"
 )
 
-// datagramSocket is a Client's UDP socket for all nodes of one address family. One for each connection would exhaust
+// datagramSocket is a Client's UDP socket for all nodes of one address family. One for each node would exhaust
 // a machine's ports, which UDP sockets cannot share as TCP connections do.
 type datagramSocket struct {
-	driver  *driver
-	network string
-	// socket is nil until the first probe. The driver's mutex guards its change, and stopReading.
+	driver *driver
+	// socket is nil until a node has an address of the family. The driver's mutex guards its change, and stopReading.
 	socket      atomic.Pointer[datagram.Socket]
 	stopReading func()
-
-	// mutex guards the fields below. No other is taken under it.
-	mutex   sync.Mutex
-	paths   []indexedPath
-	lastSPI uint32
 }
 
-// indexedPath is a path with the security parameters index of its current session, or 0.
-type indexedPath struct {
-	spi  uint32
-	path *datagramPath
-}
-
-// getDatagramSocket returns the socket that reaches ip.
-func (d *driver) getDatagramSocket(ip netip.Addr) *datagramSocket {
-	s, network := &d.datagramSockets[0], "udp4"
-	if ip.Is6() {
-		s, network = &d.datagramSockets[1], "udp6"
+func (d *driver) getDatagramSocket(destination netip.AddrPort) (_ *datagramSocket, network string) {
+	if destination.Addr().Is6() {
+		return &d.datagramSockets[1], "udp6"
 	}
-	s.driver, s.network = d, network
-	return s
+	return &d.datagramSockets[0], "udp4"
 }
 
-// closeDatagramSockets closes the sockets for good. The caller holds the driver's mutex.
+// openDatagramSockets opens the sockets for targets. Without one, packets are lost, and the paths change to TCP.
+// The caller holds the driver's mutex.
+func (d *driver) openDatagramSockets(targets []netip.AddrPort) {
+	for _, target := range targets {
+		s, network := d.getDatagramSocket(target)
+		if s.socket.Load() != nil || d.ctx.Err() != nil {
+			continue
+		}
+		s.driver = d
+		socket, err := datagram.Listen(datagram.SocketConfig{Network: network, IsDetached: d.poller != nil, HandleClosedPort: s.handleClosedPort})
+		if err != nil {
+			continue
+		}
+		s.socket.Store(socket)
+		if d.poller != nil {
+			s.stopReading = d.poller.loops.AddSource(d.poller.loops.ChooseLoop(), s)
+		} else {
+			s.stopReading = func() { _ = socket.Close() }
+			go socket.ReceiveUntilClosed(func(packet []byte, _ netip.AddrPort) { s.handlePacket(packet, nil) })
+		}
+	}
+}
+
+// closeDatagramSockets follows the end of the driver's context. The caller holds the driver's mutex.
 func (d *driver) closeDatagramSockets() {
-	d.isTCPOnly = true
 	for index := range d.datagramSockets {
 		if s := &d.datagramSockets[index]; s.stopReading != nil {
 			s.stopReading()
@@ -53,31 +60,38 @@ func (d *driver) closeDatagramSockets() {
 	}
 }
 
-// open creates the socket unless it exists, and starts to read it. The caller holds the driver's mutex.
-func (s *datagramSocket) open() error {
-	poller := s.driver.poller
-	if s.driver.isTCPOnly {
-		return ErrClosed
+func (d *driver) sendPackets(run datagram.Run) {
+	s, _ := d.getDatagramSocket(run.Destination)
+	if socket := s.socket.Load(); socket != nil {
+		socket.SendRun(run)
 	}
-	if s.socket.Load() != nil {
-		return nil
-	}
-	socket, err := datagram.Listen(datagram.SocketConfig{Network: s.network, IsDetached: poller != nil, IsCoalescing: true})
-	if err != nil {
-		return err
-	}
-	s.socket.Store(socket)
-	if poller != nil {
-		s.stopReading = poller.loops.AddSource(poller.loops.ChooseLoop(), s)
-	} else {
-		s.stopReading = func() { _ = socket.Close() }
-		go socket.ReceiveUntilClosed(func(packet []byte, _ netip.AddrPort) { s.handlePacket(packet, nil) })
-	}
-	return nil
 }
 
-func (s *datagramSocket) send(packet []byte, destination netip.AddrPort) {
-	s.socket.Load().Send(packet, destination)
+// sealLater leaves the queued packets of target to another goroutine, or to the end of an event loop's round.
+// The caller holds the driver's mutex.
+func (d *driver) sealLater(target *link) {
+	if d.unsealed = append(d.unsealed, target); len(d.unsealed) > 1 {
+		return
+	}
+	if d.poller != nil {
+		d.poller.loops.Post(0, (*sealingTask)(d))
+	} else {
+		go (*sealingTask)(d).Run(nil)
+	}
+}
+
+type sealingTask driver
+
+// Run implements eventloop.Task.
+func (t *sealingTask) Run(*[]*transport.Outbox) (hasMoreWork bool) {
+	d := (*driver)(t)
+	d.lock()
+	defer d.unlock()
+	for _, target := range d.unsealed {
+		d.paths.SealRequests(&target.path)
+	}
+	d.unsealed = d.unsealed[:0]
+	return false
 }
 
 // GetDescriptor implements eventloop.Source.
@@ -91,55 +105,42 @@ func (s *datagramSocket) ReadInput(reading *eventloop.Reading) (hasMoreInput boo
 // Close implements eventloop.Source.
 func (s *datagramSocket) Close() error { return s.socket.Load().Close() }
 
-// handlePacket passes the responses in packet to their connection. reading is nil without a Poller.
+func (s *datagramSocket) handleClosedPort(quoted []byte) {
+	s.driver.lock()
+	defer s.driver.unlock()
+	s.driver.paths.HandleClosedPort(quoted, s.driver.now)
+}
+
+// handlePacket passes the frames in packet to the core. reading is nil without a Poller.
 func (s *datagramSocket) handlePacket(packet []byte, reading *eventloop.Reading) {
-	path := s.findPath(datagram.GetSPI(packet))
+	d := s.driver
+	d.lock()
+	defer d.unlock()
+	path, frames := d.paths.HandlePacket(packet, d.now)
 	if path == nil {
 		return
 	}
-	var reader frame.Reader
-	reader.SetFrames(path.openPacket(packet))
+	sender, frameCount := path.Value.(*link), 0
+	for whole := range frame.Split(frames) {
+		response := responsePool.Get().(*api.Response)
+		if !path.HasSession() || response.UnmarshalVT(whole[frame.HeaderBytes:]) != nil {
+			break // The core has disconnected, or the rest counts as lost.
+		}
+		frameCount++
+		path.ObserveResponse(response, d.now)
+		switch {
+		case transport.IsGreeting(response):
+			d.core.HandleGreeting(path.Address, response.Greeting)
+		case !response.NeedsConnection:
+			sender.deliverResponse(response)
+		default:
+			if call := d.core.FindCall(response.CallId); call != nil && datagram.IsRepeatable(call.Request) {
+				sender.queueRequest(call.Request)
+			}
+		}
+	}
 	if reading != nil {
-		reading.CountCallers(&path.countedPeriod, reader.CountFrames())
+		reading.CountCallers(&sender.countedPeriod, frameCount)
 	}
-	err := path.connection.handleResponses(&reader)
-	if err != nil {
-		path.connection.cancel()
-	}
-}
-
-func (s *datagramSocket) findPath(spi uint32) *datagramPath {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, entry := range s.paths {
-		if entry.spi == spi {
-			return entry.path
-		}
-	}
-	return nil
-}
-
-func (s *datagramSocket) addPath(path *datagramPath) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.paths = append(s.paths, indexedPath{path: path})
-}
-
-// assignSPI returns a new security parameters index, which replaces the previous one of path.
-func (s *datagramSocket) assignSPI(path *datagramPath) uint32 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.lastSPI = max(s.lastSPI+1, datagram.MinSPI)
-	for index := range s.paths {
-		if s.paths[index].path == path {
-			s.paths[index].spi = s.lastSPI
-		}
-	}
-	return s.lastSPI
-}
-
-func (s *datagramSocket) removePath(path *datagramPath) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.paths = slices.DeleteFunc(s.paths, func(entry indexedPath) bool { return entry.path == path })
+	sender.releaseIfDue()
 }

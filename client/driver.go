@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -9,8 +10,8 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore"
 	"github.com/epochkv/epochkv/internal/clock"
-	"github.com/epochkv/epochkv/internal/latency"
 	"github.com/epochkv/epochkv/internal/transport"
+	"github.com/epochkv/epochkv/internal/transport/datagram"
 )
 
 // driver runs a clientcore.Core on real connections and the real clock. It has no goroutine of its own: whichever goroutine
@@ -18,17 +19,14 @@ import (
 type driver struct {
 	dialer transport.Dialer
 	// poller is nil if each connection has a goroutine.
-	poller             *Poller
-	isSingleConnection bool
-	machine            *clock.Machine
-	clock              *clock.Clock
+	poller  *Poller
+	machine *clock.Machine
+	clock   *clock.Clock
 	// getWriteInterval is Config.GetWriteInterval.
 	getWriteInterval func() time.Duration
 	// ctx ends when the driver closes.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// hasDialTimedOut describes the dial that ended last.
-	hasDialTimedOut atomic.Bool
 
 	// submitted lists the calls that submit has collected, newest first.
 	submitted  atomic.Pointer[call]
@@ -37,22 +35,26 @@ type driver struct {
 	mutex sync.Mutex
 	core  *clientcore.Core
 	// now is sampled when the mutex is taken.
-	now         time.Duration
-	connections map[string]*connection
-	// datagramSockets holds the sockets for IPv4 and IPv6. Neither is opened while isTCPOnly.
+	now time.Duration
+	// paths decides how the requests of links travel.
+	paths *datagram.Client
+	links map[string]*link
+	// issuer is nil unless paths has a ticket from a verified node.
+	issuer *issuerCheck
+	// datagramSockets holds the sockets for IPv4 and IPv6.
 	datagramSockets [2]datagramSocket
-	isTCPOnly       bool
-	// timer runs all timers of the core. It is set for timerDeadline, or stopped if that is 0.
+	// timer runs all timers of the core and of paths. It is set for timerDeadline, or stopped if that is 0.
 	timer         *time.Timer
 	timerDeadline time.Duration
-	// unflushed lists the connections that have queued frames and no writer.
-	unflushed []*connection
+	// unflushed lists the links that have queued requests and no writer, and unsealed those that wait for sealLater.
+	unflushed, unsealed []*link
 	// firstFinished and lastFinished delimit the list of calls whose callbacks are due.
 	firstFinished, lastFinished *call
 }
 
 func newDriver(dialer transport.Dialer, poller *Poller, config clientcore.Config) *driver {
-	d := &driver{dialer: dialer, poller: poller, isSingleConnection: config.SingleConnection, connections: map[string]*connection{}}
+	d := &driver{dialer: dialer, poller: poller, links: map[string]*link{}}
+	d.paths = datagram.NewClient(pathHost{d}, rand.Reader)
 	d.setMachine(clock.System)
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.core = clientcore.New(coreHost{d}, config)
@@ -65,35 +67,19 @@ type coreHost struct{ *driver }
 func (h coreHost) Now() time.Duration { return h.now }
 
 func (h coreHost) Send(address string, request *api.Request) {
-	target := h.connections[address]
+	target := h.links[address]
 	if target == nil {
-		target = h.connect(address)
+		target = &link{driver: h.driver}
+		target.path.Address, target.path.Value, h.links[address] = address, target, target
+		h.paths.AddPath(&target.path)
 	}
 	target.queueRequest(request)
 }
 
 func (h coreHost) Disconnect(address string) {
-	if target := h.connections[address]; target != nil {
-		delete(h.connections, address)
-		target.isDisconnected = true
-		target.cancel()
+	if target := h.links[address]; target != nil {
+		h.paths.Disconnect(&target.path)
 	}
-}
-
-func (d *driver) connect(address string) *connection {
-	if d.isSingleConnection {
-		for _, previous := range d.connections {
-			previous.cancel()
-		}
-	}
-	ctx, cancel := context.WithCancel(d.ctx)
-	target := &connection{driver: d, address: address, cancel: cancel}
-	target.output.Pacer, target.output.SendDelay = &target.pacer, &latency.ClientSend
-	d.connections[address] = target
-	dialer := d.dialer
-	dialer.HasRenewals = d.core.HasRenewals()
-	go target.run(ctx, dialer)
-	return target
 }
 
 // setMachine selects the clocks. It must precede the first request.
@@ -110,24 +96,25 @@ func (d *driver) lock() {
 
 // unlock releases the mutex, and then starts the writes and runs the callbacks that were queued under it.
 func (d *driver) unlock() {
-	if len(d.unflushed) > 0 {
+	if len(d.unflushed) > 0 && !d.paths.UsesPackets() {
 		// Checking after a request keeps connections from accumulating, and an idle client needs no timer.
 		d.core.CloseUnusedConnections()
 	}
 	d.updateTimer()
-	var storage [4]*connection
-	unflushed := append(storage[:0], d.unflushed...)
-	for _, target := range unflushed {
-		target.window.observeWrite(d.now)
+	var storage [4]linkWrite
+	writes := storage[:0]
+	for _, target := range d.unflushed {
+		writes = append(writes, target.prepareWrite())
 	}
 	clear(d.unflushed)
 	d.unflushed = d.unflushed[:0]
-	finished, now := d.firstFinished, d.now
+	finished, packets := d.firstFinished, d.paths.TakeOutput()
 	d.firstFinished, d.lastFinished = nil, nil
 	d.mutex.Unlock()
 
-	for _, target := range unflushed {
-		target.flush(now)
+	datagram.SendOutput(packets, d.sendPackets)
+	for _, write := range writes {
+		write.finish()
 	}
 	for finished != nil {
 		current := finished
@@ -149,6 +136,9 @@ func (d *driver) addFinished(finished *call) {
 // updateTimer leaves a timer that is too early as it is, so a busy client resets it only when it fires.
 func (d *driver) updateTimer() {
 	deadline, exists := d.core.GetNextDeadline()
+	if pathDeadline, hasPathDeadline := d.paths.GetNextDeadline(); hasPathDeadline && (!exists || pathDeadline < deadline) {
+		deadline, exists = pathDeadline, true
+	}
 	switch {
 	case !exists && d.timerDeadline != 0:
 		d.timer.Stop()
@@ -169,13 +159,17 @@ func (d *driver) handleTimer() {
 	d.lock()
 	defer d.unlock()
 	d.timerDeadline = 0
+	d.paths.Tick(d.now)
 	d.core.Tick()
 }
 
 func (d *driver) close() {
 	d.lock()
 	d.core.Close()
+	d.paths.Close()
+	d.watchIssuer(nil)
+	d.cancel()
+	datagram.SendOutput(d.paths.TakeOutput(), d.sendPackets)
 	d.closeDatagramSockets()
 	d.unlock()
-	d.cancel()
 }

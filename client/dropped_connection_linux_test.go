@@ -56,7 +56,7 @@ func expectDroppedConnectionToBeReplaced(t *testing.T, config Config) {
 	go func() {
 		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 			store.lock()
-			if store.connections[dropped.LocalAddr().String()] != nil {
+			if store.links[dropped.LocalAddr().String()].connection != nil {
 				store.core.HandleResponse(dropped.LocalAddr().String(), &api.Response{CallId: 1})
 			}
 			store.unlock()

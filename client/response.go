@@ -14,6 +14,12 @@ const maxReusedValueBytes = clientcore.MinSharedValueBytes
 // responsePool holds responses that are empty, but whose Value and Holder can have capacity, which decoding reuses.
 var responsePool = sync.Pool{New: func() any { return &api.Response{} }}
 
+// isReusableResponse reports whether core will keep no reference to response.
+func isReusableResponse(core *clientcore.Core, response *api.Response) bool {
+	return response.CallId == api.StreamUpdateCallID ||
+		response.Status == api.Status_STATUS_OK && clientcore.IsAutomaticRenewal(core.FindCall(response.CallId))
+}
+
 // recycleResponse returns response, which can be nil, to the pool. Nothing may refer to its Value or Holder.
 func recycleResponse(response *api.Response) {
 	if response == nil {

@@ -19,7 +19,14 @@ func (u *unsentReads) add(callID, batchNumber uint64) {
 
 // IsUnsent implements clientcore.SendQueue.
 func (h coreHost) IsUnsent(address string, callID uint64) bool {
-	target := h.connections[address]
+	sender := h.links[address]
+	if sender == nil {
+		return false
+	}
+	if sender.path.IsQueued(callID) {
+		return true
+	}
+	target := sender.connection
 	if target == nil || target.output.GetBatchNumber() != target.unsentReads.batchNumber {
 		return false
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/transport"
 	"github.com/epochkv/epochkv/internal/transport/frame"
 )
 
@@ -96,9 +95,18 @@ func TestHeldRequestsShareOneWriteWithoutFurtherTraffic(t *testing.T) {
 		defer store.Close()
 		local, remote := net.Pipe()
 		defer remote.Close()
-		target := &connection{driver: store.driver, window: writeWindow{duration: time.Minute}}
-		target.output.Attach(transport.NewServerConn(local, nil))
+		target := &link{driver: store.driver, window: writeWindow{duration: time.Minute}}
+		target.path.Value, store.dialer.ConnectLocally = target, func(string) net.Conn { return local }
+		store.lock()
+		target.queueRequest(&api.Request{WaitMs: 1}) // It opens the connection, and holds no later request.
+		store.unlock()
 		reader := frame.NewReader(remote, api.MaxClientFrameBytes)
+		for range 2 {
+			if _, err := reader.ReadFrame(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		synctest.Wait()
 		for _, requestCount := range []int{1, 10} {
 			start := time.Now()
 			for index := range requestCount {

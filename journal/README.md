@@ -108,6 +108,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [The store's time for each request](store-time.md)
 - [A datagram path for small reads and renewals](datagram-path.md)
 - [Datagrams on a saturated node](datagram-saturation.md)
+- [One handshake for each worker](tickets.md)
 - [Where a request's time goes on separate machines](peer-packets.md)
 - [Making the client and the generator cheap](client-cost.md)
 - [The CPU cost of gRPC workers](gateway-speed.md)

@@ -64,7 +64,7 @@ func newNodeCommand(g *globals, start func(daemon.NodeSettings) (*daemon.Daemon,
 		"groups of partitions that can run in parallel")
 	flags.IntVar(&settings.EventLoopCount, "event-loops", daemon.GetDefaultEventLoopCount(),
 		"number of event loops that read clients' connections; 0 gives each connection a goroutine")
-	flags.BoolVar(&settings.IsTCPOnly, "tcp-only", false, "open no UDP port for clients' small reads and renewals")
+	flags.BoolVar(&settings.IsTCPOnly, "tcp-only", false, "open no UDP port, so that each client needs a connection")
 	flags.Bool("pin-event-loops", false, "")
 	flags.Duration("link-batch-interval", 0, "")
 	for _, name := range []string{"pin-event-loops", "link-batch-interval"} {

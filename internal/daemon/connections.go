@@ -18,9 +18,20 @@ const reservedFileCount = 512
 const certificateCheckInterval = time.Second
 
 func newConnectionPool(settings Settings) *limiter.Pool {
-	maxTotal := cmp.Or(settings.MaxConnectionCount, getMaxClientCount())
+	return newClientPool(settings, "connections", getMaxClientCount())
+}
+
+// newSessionPool applies the limits on connections to the datagram sessions too, but counts those separately.
+// A session needs no file, and about 1 KiB.
+func newSessionPool(settings Settings) *limiter.Pool {
+	const defaultMaxSessionCount = 1 << 19
+	return newClientPool(settings, "sessions", defaultMaxSessionCount)
+}
+
+func newClientPool(settings Settings, unit string, defaultMaxTotal int) *limiter.Pool {
+	maxTotal := cmp.Or(settings.MaxConnectionCount, defaultMaxTotal)
 	return &limiter.Pool{
-		Unit: "connections", MaxTotal: int64(maxTotal), MaxPerIdentity: int64(cmp.Or(settings.MaxClientConnectionCount, maxTotal-maxTotal/4)),
+		Unit: unit, MaxTotal: int64(maxTotal), MaxPerIdentity: int64(cmp.Or(settings.MaxClientConnectionCount, maxTotal-maxTotal/4)),
 	}
 }
 

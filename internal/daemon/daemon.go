@@ -22,6 +22,7 @@ import (
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/host/reactor"
 	"github.com/epochkv/epochkv/internal/limiter"
+	"github.com/epochkv/epochkv/internal/security/ticket"
 	"github.com/epochkv/epochkv/internal/storage/restartmarker"
 	"github.com/epochkv/epochkv/internal/storage/vfs"
 )
@@ -91,6 +92,7 @@ type Daemon struct {
 	process                host.Process
 	marker                 *restartmarker.File
 	server                 *reactor.Server
+	clusterKeys            ticket.Keyring
 	connections            *limiter.Pool
 	buffers                *limiter.Buffers
 	// httpPoller is nil if httpListener is.
@@ -157,6 +159,8 @@ func (d *Daemon) open(parts assembly) error {
 		Logger:          d.settings.Logger,
 		Security:        d.settings.Security,
 		Connections:     d.connections,
+		Sessions:        newSessionPool(d.settings),
+		ClusterKeys:     &d.clusterKeys,
 		Buffers:         d.buffers,
 		MaxUnsentBytes:  d.settings.MaxUnsentBytes,
 		EventLoopCount:  d.settings.EventLoopCount,

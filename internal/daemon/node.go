@@ -76,6 +76,7 @@ func StartNode(settings NodeSettings) (*Daemon, error) {
 				ReadCPUTime:      readCPUTimePerCore,
 				ReadWallClock:    time.Now,
 				RelayAdmin:       d.newAdminRelay(),
+				ClusterKeys:      &d.clusterKeys,
 				GetScopeName:     getScopeName,
 				HandoverTimeout:  d.settings.ShutdownTimeout + time.Second, // Run ends the handover first, with a warning.
 			}, h)
@@ -142,7 +143,7 @@ func (d *Daemon) getForwardingInterval() time.Duration {
 func (d *Daemon) newGateway(process *node.Node, fallback http.Handler, allowsUnorderedWrites bool) (http.Handler, *grpc.Server, error) {
 	clientConfig := client.Config{
 		Endpoints: []string{d.address}, GetClusterID: d.newClusterIDGetter(process), ConnectLocally: d.connectLocally,
-		GetWriteInterval: d.getForwardingInterval, SharesValues: true,
+		GetWriteInterval: d.getForwardingInterval, SharesValues: true, TCPOnly: true,
 	}
 	config := gateway.Config{
 		Fallback:   fallback,

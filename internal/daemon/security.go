@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/epochkv/epochkv/internal/host/reactor"
 	"github.com/epochkv/epochkv/internal/security"
@@ -27,17 +28,30 @@ func LoadSecurity(directory string, logger *slog.Logger) (*reactor.Security, err
 			return reactor.Identity{}, err
 		}
 		chains := state.VerifiedChains
-		return reactor.Identity{
-			Name: caller.Name, Caller: caller,
-			IsMember: caller.Role == security.RoleMember, MayMonitor: caller.Role != security.RoleClient,
-			CheckValidity: func() error { return credentials.CheckChains(chains) },
-		}, nil
+		identity := newIdentity(caller, func() error { return credentials.CheckChains(chains) })
+		identity.EncodeClaims = func() ([]byte, time.Time) { return credentials.EncodeClaims(caller, chains) }
+		return identity, nil
+	}
+	decodeClaims := func(claims []byte) (reactor.Identity, error) {
+		caller, authority, err := credentials.DecodeClaims(claims)
+		if err != nil {
+			return reactor.Identity{}, err
+		}
+		return newIdentity(caller, func() error { return credentials.CheckAuthority(authority) }), credentials.CheckAuthority(authority)
 	}
 	return &reactor.Security{
 		ServerTLS: credentials.NewServerConfig(), DialTLS: credentials.NewClientConfig(), Authenticate: authenticate,
+		DecodeClaims: decodeClaims, Reload: credentials.Reload,
 		GetScopeName: credentials.GetScopeName,
 		GetExpiry:    credentials.GetExpiry,
 	}, nil
+}
+
+func newIdentity(caller *security.Caller, checkValidity func() error) reactor.Identity {
+	return reactor.Identity{
+		Name: caller.Name, Caller: caller, CheckValidity: checkValidity,
+		IsMember: caller.Role == security.RoleMember, MayMonitor: caller.Role != security.RoleClient,
+	}
 }
 
 // requireMonitor rejects a client's request for any path but the probes and /v1/, where each call is authorized by itself.

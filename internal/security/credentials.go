@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -33,12 +34,15 @@ type Credentials struct {
 	directory string
 	logger    *slog.Logger
 
-	mutex   sync.Mutex
-	current *material
-	readAt  time.Time
+	current atomic.Pointer[material]
+	// mutex guards readAt, failure and each change of current.
+	mutex  sync.Mutex
+	readAt time.Time
 	// failure is the text of the last reload's error, so that each is logged once.
 	failure string
-	// callers is keyed by the encoded certificate.
+
+	callerMutex sync.Mutex
+	// callers is keyed by the encoded certificate or claims.
 	callers map[string]*Caller
 	// scopeNames maps the scope of each of callers to its name. Reading it never waits for a reload.
 	scopeNames sync.Map
@@ -51,8 +55,9 @@ type material struct {
 	certificate tls.Certificate
 	authorities *x509.CertPool
 	// roots holds the certificates of authorities.
-	roots  []*x509.Certificate
-	expiry time.Time
+	roots           []*x509.Certificate
+	rootAuthorities []AuthorityHash
+	expiry          time.Time
 	// serverConfig is shared by the accepted connections.
 	serverConfig *tls.Config
 	// serverChains maps the serverKey of each member that authorities have verified to its chain.
@@ -75,7 +80,9 @@ func Load(directory string, logger *slog.Logger) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Credentials{directory: directory, logger: logger, current: current, readAt: time.Now(), callers: map[string]*Caller{}}, nil
+	c := &Credentials{directory: directory, logger: logger, readAt: time.Now(), callers: map[string]*Caller{}}
+	c.current.Store(current)
+	return c, nil
 }
 
 // readMaterial returns previous if the files have not changed.
@@ -95,6 +102,7 @@ func readMaterial(directory string, previous *material) (_ *material, err error)
 	}
 	for _, root := range loaded.roots {
 		loaded.authorities.AddCert(root)
+		loaded.rootAuthorities = append(loaded.rootAuthorities, hashAuthority(root))
 	}
 	if loaded.certificate, err = tls.X509KeyPair(files[1], files[2]); err != nil {
 		return nil, fmt.Errorf("%s: expected a certificate in %s and its unencrypted key in %s: %w", directory, CertificateFile, KeyFile, err)
@@ -128,7 +136,6 @@ func findChainExpiry(encodedChain [][]byte, roots []*x509.Certificate) (time.Tim
 			return time.Time{}, err
 		}
 	}
-	compareExpiries := func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }
 	issuers := slices.DeleteFunc(slices.Clone(roots), func(root *x509.Certificate) bool {
 		return chain[len(chain)-1].CheckSignatureFrom(root) != nil
 	})
@@ -137,6 +144,8 @@ func findChainExpiry(encodedChain [][]byte, roots []*x509.Certificate) (time.Tim
 	}
 	return slices.MinFunc(chain, compareExpiries).NotAfter, nil
 }
+
+func compareExpiries(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }
 
 func checkValidity(certificate *x509.Certificate) error {
 	name, now := certificate.Subject.CommonName, time.Now()
@@ -153,22 +162,24 @@ func checkValidity(certificate *x509.Certificate) error {
 func (c *Credentials) getMaterial() *material {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	current := c.current.Load()
 	if time.Since(c.readAt) < reloadInterval {
-		return c.current
+		return current
 	}
 	c.readAt = time.Now()
-	loaded, err := readMaterial(c.directory, c.current)
+	loaded, err := readMaterial(c.directory, current)
 	if err != nil {
 		if err.Error() != c.failure {
 			c.logger.Warn("cannot reload the TLS files; the previous ones stay in use", "error", err)
 		}
 		c.failure = err.Error()
-		return c.current
+		return current
 	}
-	if loaded != c.current {
+	if loaded != current {
 		c.logger.Info("reloaded the TLS files", "expires_at", loaded.expiry)
 	}
-	c.current, c.failure = loaded, ""
+	c.current.Store(loaded)
+	c.failure = ""
 	return loaded
 }
 
@@ -240,17 +251,18 @@ func (c *Credentials) Authenticate(state tls.ConnectionState) (*Caller, error) {
 	if err := c.CheckChains(state.VerifiedChains); err != nil {
 		return nil, err
 	}
-	return c.getCaller(state.VerifiedChains[0][0])
+	leaf := state.VerifiedChains[0][0]
+	return c.getCaller(leaf.Raw, func() (Identity, error) { return ParseIdentity(leaf) })
 }
 
-// getCaller gives the connections with one certificate one Caller, which then stays in the processor's cache.
-func (c *Credentials) getCaller(certificate *x509.Certificate) (*Caller, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if caller := c.callers[string(certificate.Raw)]; caller != nil {
+// getCaller gives the clients with one encoded identity one Caller, which then stays in the processor's cache.
+func (c *Credentials) getCaller(encoded []byte, parse func() (Identity, error)) (*Caller, error) {
+	c.callerMutex.Lock()
+	defer c.callerMutex.Unlock()
+	if caller := c.callers[string(encoded)]; caller != nil {
 		return caller, nil
 	}
-	identity, err := ParseIdentity(certificate)
+	identity, err := parse()
 	if err != nil {
 		return nil, err
 	}
@@ -259,7 +271,7 @@ func (c *Credentials) getCaller(certificate *x509.Certificate) (*Caller, error) 
 		c.scopeNames.Clear()
 	}
 	caller := NewCaller(identity)
-	c.callers[string(certificate.Raw)] = caller
+	c.callers[string(encoded)] = caller
 	c.scopeNames.Store(caller.scope, caller.Name)
 	return caller, nil
 }

@@ -261,8 +261,8 @@ func TestPEMFilesAreReadWholeOrRejected(t *testing.T) {
 	} {
 		check(t, os.WriteFile(filepath.Join(directory, AuthorityFile), []byte(second+test.appended), 0o600))
 		credentials, err := Load(directory, nil)
-		if expectError(t, description, err, test.expected); err == nil && len(credentials.current.roots) != 2 {
-			t.Errorf("%s: %d authorities, expected 2", description, len(credentials.current.roots))
+		if expectError(t, description, err, test.expected); err == nil && len(credentials.current.Load().roots) != 2 {
+			t.Errorf("%s: %d authorities, expected 2", description, len(credentials.current.Load().roots))
 		}
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// reverifyInterval bounds the time for which a dialed connection outlives the trust in its server.
-const reverifyInterval = 2 * time.Second
+// ReverifyInterval bounds the time for which a dialed connection outlives the trust in its server.
+const ReverifyInterval = 2 * time.Second
 
 // certificateRecord is what a dialed connection keeps of its TLS handshake, to compare it with later credentials.
 type certificateRecord struct {
@@ -49,10 +49,19 @@ func newDialConfig(shared *tls.Config, address string, record *certificateRecord
 
 // ReverifyServer returns the error with which the Dialer's VerifyConnection would now reject the server.
 func (c *Conn) ReverifyServer() error {
+	if verify := c.GetServerVerifier(); verify != nil {
+		return verify()
+	}
+	return nil
+}
+
+// GetServerVerifier returns ReverifyServer as a function that does not keep the connection in memory, or nil.
+func (c *Conn) GetServerVerifier() func() error {
 	if c.certificates == nil || c.certificates.verifyServer == nil {
 		return nil
 	}
-	return c.certificates.verifyServer(c.secure.ConnectionState())
+	verify, state := c.certificates.verifyServer, c.secure.ConnectionState()
+	return func() error { return verify(state) }
 }
 
 // IsOwnCertificateReplaced reports whether a new dial would present another certificate than this one did.
@@ -62,7 +71,7 @@ func (c *Conn) IsOwnCertificateReplaced() bool {
 
 // scheduleReverification closes the connection once ReverifyServer fails.
 func (c *Conn) scheduleReverification() {
-	time.AfterFunc(reverifyInterval, func() {
+	time.AfterFunc(ReverifyInterval, func() {
 		switch {
 		case c.isClosed.Load():
 		case c.ReverifyServer() != nil:

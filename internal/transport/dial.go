@@ -34,6 +34,11 @@ type Dialer struct {
 	IsRelay bool
 	// HasRenewals declares that renewals are in progress, so that a busy server reads the connection with priority.
 	HasRenewals bool
+	// WantsTicket asks for a ticket in the greeting.
+	WantsTicket bool
+	// ConnectTimeout, if positive, bounds the lookup and TCP's handshake. OnConnect, if set, is called after them.
+	ConnectTimeout time.Duration
+	OnConnect      func()
 	// ConnectLocally, if set, returns a connection to the server at address if that is in this process, and otherwise nil.
 	ConnectLocally func(address string) net.Conn
 
@@ -52,6 +57,9 @@ func (d Dialer) Dial(ctx context.Context, address string) (*Conn, error) {
 	plain, err := d.connect(ctx, address)
 	if err != nil {
 		return nil, err
+	}
+	if d.OnConnect != nil {
+		d.OnConnect()
 	}
 	return d.shakeHands(ctx, plain, address)
 }

@@ -25,7 +25,7 @@ func getMinVersion(memberName string) uint32 {
 func (d Dialer) NewHello() *api.Hello {
 	return &api.Hello{
 		ProtocolVersion: getMinVersion(d.MemberName), MaxProtocolVersion: api.MaxProtocolVersion,
-		MemberName:         d.MemberName,
+		MemberName: d.MemberName, WantsTicket: d.WantsTicket,
 		ExpectedMemberName: d.ExpectedMemberName, ExpectedAddress: d.ExpectedAddress, ExpectedClusterId: d.ExpectedClusterID,
 		ReturnAddress: d.ReturnAddress, IsGateway: d.IsRelay || d.ConnectLocally != nil, HasRenewals: d.HasRenewals,
 	}

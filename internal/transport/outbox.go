@@ -28,8 +28,6 @@ type Outbox struct {
 	mutex sync.Mutex
 	// conn is nil until Attach.
 	conn *Conn
-	// bypass, if not nil, is offered each write first.
-	bypass Bypass
 	// queued is nil if no frame waits for a writer.
 	queued *[]byte
 	// sampledAt, unless it is 0, is the time since clockOrigin at which a sampled message entered queued.
@@ -45,31 +43,6 @@ type Outbox struct {
 	batchNumber atomic.Uint64
 	// transmitter holds the Transmitter that reads the connection, if there is one.
 	transmitter atomic.Value
-}
-
-// Bypass is another way for the frames of an Outbox.
-type Bypass interface {
-	// Divert takes the frames of one write, and returns those for the connection. It must not block.
-	Divert(frames []byte) []byte
-	// MeasurePath tells the Pacer how long packets queue, and how many are in flight.
-	MeasurePath() (queueDelay time.Duration, packetCount int)
-}
-
-// measurePath describes the bypass while that has packets in flight, and otherwise TCP. The caller holds the mutex.
-func (o *Outbox) measurePath() pathState {
-	if o.bypass != nil {
-		if queueDelay, packetCount := o.bypass.MeasurePath(); packetCount > 0 {
-			return pathState{queueDelay, packetCount}
-		}
-	}
-	return o.conn.socket.measurePath()
-}
-
-// SetBypass applies to all further writes.
-func (o *Outbox) SetBypass(bypass Bypass) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	o.bypass = bypass
 }
 
 // Attach gives the outbox its connection, and sends what is queued.
@@ -157,7 +130,7 @@ func (o *Outbox) Transmit() {
 		return
 	}
 	if o.Pacer != nil && o.queued != nil && len(*o.queued) < maxPacedBytes {
-		if delay := o.Pacer.scheduleWrite(time.Now(), o); delay > 0 {
+		if delay := o.Pacer.scheduleWrite(time.Now(), &o.conn.socket); delay > 0 {
 			o.hasWriter = true
 			o.mutex.Unlock()
 			time.AfterFunc(delay, func() {
@@ -196,11 +169,7 @@ func (o *Outbox) takeQueue() (buffer *[]byte, isEnd bool) {
 		o.writingBytes = len(*buffer)
 	}
 	o.hasWriter, isEnd = buffer != nil || o.isFinished, buffer == nil && o.isFinished
-	bypass := o.bypass
 	o.mutex.Unlock()
-	if buffer != nil && bypass != nil {
-		*buffer = bypass.Divert(*buffer)
-	}
 	if buffer == nil || len(*buffer) == 0 || o.conn.secure == nil {
 		return buffer, isEnd
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -33,6 +34,11 @@ func (r *Rotation) orderTargets(address string, targets []string) []string {
 
 // connect resolves address, and returns a TCP connection to one of its IP addresses.
 func (d Dialer) connect(ctx context.Context, address string) (net.Conn, error) {
+	if d.ConnectTimeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, d.ConnectTimeout)
+		defer cancel()
+	}
 	targets, err := d.resolveTargets(ctx, address)
 	if err != nil {
 		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
@@ -59,6 +65,23 @@ func (d Dialer) resolveTargets(ctx context.Context, address string) (targets []s
 		targets = append(targets, net.JoinHostPort(host, port))
 	}
 	return targets, err
+}
+
+// ResolveAddress returns the IP addresses and the port that a dial of address would try.
+func (d Dialer) ResolveAddress(ctx context.Context, address string) (resolved []netip.AddrPort, _ error) {
+	targets, err := d.resolveTargets(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	for _, target := range targets {
+		parsed, err := net.ResolveTCPAddr("tcp", target) // It can have a service's name, or no host.
+		if err != nil {
+			return nil, err
+		}
+		ip := cmp.Or(parsed.AddrPort().Addr(), netip.IPv4Unspecified())
+		resolved = append(resolved, netip.AddrPortFrom(ip.Unmap(), parsed.AddrPort().Port()))
+	}
+	return resolved, nil
 }
 
 type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)

@@ -105,10 +105,11 @@ func (w writer) writeLabeledCounter(name, help string, labels prometheus.Labels,
 }
 
 func (w writer) writeDatagramStats(stats reactor.DatagramStats) {
-	w.writeGauge("datagram_sessions", "Client connections that have a UDP session.", float64(stats.SessionCount))
+	w.writeGauge("datagram_sessions", "Clients that have a UDP session.", float64(stats.SessionCount))
 	w.writeCounter("datagram_requests_total", "Requests that arrived over UDP.", stats.RequestCount)
-	w.writeCounter("datagram_timeouts_total", "Overdue UDP responses after which a client changed to TCP.", stats.TimeoutCount)
-	w.writeCounter("datagrams_discarded_total", "Invalid, late, duplicate or excess UDP packets.", stats.DiscardedCount)
+	w.writeCounter("datagram_joins_total", "Joins that opened a UDP session.", stats.JoinCount)
+	w.writeCounter("tickets_issued_total", "Tickets in the greetings of clients' connections.", stats.TicketCount)
+	w.writeCounter("datagrams_discarded_total", "Invalid, duplicate or refused UDP packets.", stats.DiscardedCount)
 }
 
 func (w writer) writeBuildInfo() {

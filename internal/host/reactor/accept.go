@@ -176,13 +176,17 @@ func (s *Server) admit(accepted *connection, hello *api.Hello, reader *frame.Rea
 		return rejection{api.Status_STATUS_PERMISSION_DENIED,
 			fmt.Errorf("the certificate does not permit messages as member %q", hello.MemberName)}
 	}
+	var issued *api.Ticket
+	if hello.WantsTicket && !accepted.isMember {
+		issued = s.issueTicket(accepted.identity)
+	}
 	if !accepted.isMember {
 		s.admissionMutex.Lock()
 		defer s.admissionMutex.Unlock()
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isStopped.Load() || s.hasClientOutage && !accepted.isMember {
+	if s.isStopped.Load() || s.hasClientOutage.Load() && !accepted.isMember {
 		return net.ErrClosed
 	}
 	greeting := transport.NewGreeting(hello, s.config.Name, s.config.Address, s.clusterID.Load())
@@ -202,15 +206,12 @@ func (s *Server) admit(accepted *connection, hello *api.Hello, reader *frame.Rea
 	s.lastConnection++
 	accepted.id, s.connections[s.lastConnection] = s.lastConnection, accepted
 	s.validity.Add(accepted.conn, accepted.identity)
-	if len(s.datagrams) > 0 && !accepted.isMember && !accepted.isPipe {
-		accepted.datagrams = s.datagrams[s.getLoopIndex(accepted.id)]
-	}
 	greeting.SharesConnections = s.canAcceptSharing(hello)
 	if greeting.SharesConnections && hello.ReturnAddress != "" {
 		accepted.sharedLink = s.newLinkConnection(accepted.conn)
 		configureLinkOutbox(&accepted.output)
 	}
-	greeting.AcceptsDatagrams = accepted.datagrams != nil
+	greeting.Ticket = issued
 	if greeting.ProtocolVersion >= api.ProtocolVersion {
 		accepted.output.AddMessage(&api.Response{Greeting: greeting})
 	}

@@ -31,10 +31,6 @@ type connection struct {
 	sharedLink *linkConnection
 	// priority belongs to the reader of the connection.
 	priority host.ConnectionPriority
-	// datagrams is nil unless the client may open datagram sessions. Its mutex guards hasEndedDatagrams.
-	datagrams         *datagramServer
-	datagramSession   atomic.Pointer[datagramSession]
-	hasEndedDatagrams bool
 	// inputAccount and outputAccount count the buffers of an admitted client.
 	inputAccount, outputAccount *limiter.Account
 }
@@ -78,7 +74,6 @@ func (s *Server) reject(accepted *connection, reason rejection) {
 		accepted.sharedLink.end(reason) // The remote side reads only member messages.
 		return
 	}
-	accepted.endDatagramSessions()
 	mismatch, _ := errors.AsType[wrongServerError](reason.error)
 	accepted.output.AddMessage(&api.Response{Status: reason.status, Message: reason.Error(), Greeting: mismatch.greeting})
 	accepted.output.Finish()
@@ -93,7 +88,6 @@ func (s *Server) removeConnection(accepted *connection) {
 	if _, exists := s.connections[accepted.id]; exists {
 		delete(s.connections, accepted.id)
 		s.validity.Remove(accepted.conn)
-		accepted.endDatagramSessions()
 		if !accepted.isMember {
 			s.stats.ClientCount--
 			accepted.inputAccount.Close()

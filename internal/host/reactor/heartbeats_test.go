@@ -12,7 +12,7 @@ import (
 func (p *echoProcess) HandleHeartbeat(payload []byte) { _ = p.HandleMessage(payload) }
 
 // startServerWithDatagrams returns a server whose TCP and UDP ports have the same number.
-func startServerWithDatagrams(t *testing.T) testServer {
+func startServerWithDatagrams(t *testing.T, config Config) testServer {
 	reservation, err := net.Listen("tcp", anyPort)
 	requireNoError(t, err)
 	address := reservation.Addr().String()
@@ -22,14 +22,15 @@ func startServerWithDatagrams(t *testing.T) testServer {
 		t.Cleanup(func() { _ = opened.Close() })
 	}
 	reservation.Close()
-	return startServer(t, address, Config{DatagramSockets: sockets})
+	config.DatagramSockets = sockets
+	return startServer(t, address, config)
 }
 
 func TestHeartbeatFollowsTheMainLinkInEitherDirection(t *testing.T) {
 	if eventLoopCount == 0 {
 		t.Skip("datagrams need event loops")
 	}
-	first, second := startServerWithDatagrams(t), startServerWithDatagrams(t)
+	first, second := startServerWithDatagrams(t, Config{}), startServerWithDatagrams(t, Config{})
 	for _, pair := range [][2]testServer{{first, second}, {second, first}} {
 		sender, receiver := pair[0], pair[1]
 		for _, channel := range []host.Channel{host.ChannelMain, host.ChannelHeartbeat} {

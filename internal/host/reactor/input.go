@@ -10,7 +10,6 @@ import (
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/memory/freelist"
 	"github.com/epochkv/epochkv/internal/memory/prefetch"
-	"github.com/epochkv/epochkv/internal/transport/datagram"
 	"github.com/epochkv/epochkv/internal/transport/eventloop"
 	"github.com/epochkv/epochkv/internal/transport/frame"
 )
@@ -26,8 +25,9 @@ const (
 
 // inputFrame repeats what an iteration needs from a frame's connection.
 type inputFrame struct {
-	payload    []byte
-	input      *input
+	payload []byte
+	input   *input
+	// connection is nil for a frame of a datagram session.
 	connection *connection
 	id         host.Connection
 	caller     host.Caller
@@ -58,8 +58,6 @@ type input struct {
 	handled chan<- struct{}
 	// batch holds the connections, which are not read again until the last frame has been handled.
 	batch *eventloop.Batch[*connection]
-	// requestedSPI, unless it is 0, is that of the last request for a datagram session in the current read.
-	requestedSPI uint32
 }
 
 var spareInputs freelist.List[input]
@@ -67,9 +65,7 @@ var spareInputs freelist.List[input]
 func (in *input) addBatch(batch *eventloop.Batch[*connection]) {
 	in.batch = batch
 	for _, stream := range batch.Streams {
-		in.addPacketFrames(in.newFrame(stream.Value, stream.ArrivedAt), stream.GetInjectedFrames())
 		in.addFrames(stream.Value, stream.Reader, stream.ArrivedAt)
-		in.openRequestedSession(stream)
 		stream.HasPriority = stream.Value.priority.IsHigh()
 		if stream.Err != nil {
 			in.endings = append(in.endings, ending{connection: stream.Value})
@@ -103,12 +99,6 @@ func (in *input) addFrames(accepted *connection, reader *frame.Reader, arrivedAt
 		}
 		if !isComplete {
 			return
-		}
-		if accepted.datagrams != nil && datagram.IsControl(payload) {
-			err = accepted.datagrams.handleControl(source, payload)
-			if err == nil { // Otherwise the process rejects the frame as a request.
-				continue
-			}
 		}
 		if start := len(in.copies); reader.IsBorrowing() {
 			in.copies = append(in.copies, payload...)
@@ -230,6 +220,10 @@ func (t *strand) announceQueueDelay(arrivedAt eventloop.ArrivalTime) {
 
 // rejectSender ends the connection of f, and discards its further frames for this strand.
 func (t *strand) rejectSender(f *inputFrame, reason rejection) {
+	if f.connection == nil {
+		t.server.rejectSession(f.id, reason)
+		return
+	}
 	t.server.startRejection(f.connection, reason)
 	for _, frames := range [][]inputFrame{t.taken.messages, t.taken.requests} {
 		for index := range frames {

@@ -1,9 +1,9 @@
 package reactor
 
-// SetClientOutage starts or ends a fault for tests. While it lasts, the server closes every client's connection.
+// SetClientOutage starts or ends a fault for tests. While it lasts, the server closes every client's connection and session.
 func (s *Server) SetClientOutage(isActive bool) {
 	s.mutex.Lock()
-	s.hasClientOutage = isActive
+	s.hasClientOutage.Store(isActive)
 	var clients []*connection
 	for _, accepted := range s.connections {
 		if isActive && !accepted.isMember {
@@ -11,6 +11,9 @@ func (s *Server) SetClientOutage(isActive bool) {
 		}
 	}
 	s.mutex.Unlock()
+	if isActive {
+		s.endSessions()
+	}
 	for _, client := range clients {
 		client.conn.Close()
 	}

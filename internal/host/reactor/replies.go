@@ -12,6 +12,7 @@ import (
 	"github.com/epochkv/epochkv/internal/memory/freelist"
 	"github.com/epochkv/epochkv/internal/memory/prefetch"
 	"github.com/epochkv/epochkv/internal/transport"
+	"github.com/epochkv/epochkv/internal/transport/datagram"
 	"github.com/epochkv/epochkv/internal/transport/frame"
 )
 
@@ -36,7 +37,7 @@ type replyBatch struct {
 
 // replyRun is a sequence of frames for one client, which ends at an offset in replyBatch.frames.
 type replyRun struct {
-	// client is set by moveToOutboxes, and stays nil if the connection has closed.
+	// client is set by moveToOutboxes, and stays nil if the connection has closed, and for a datagram session.
 	client *connection
 	id     host.Connection
 	end    int
@@ -78,10 +79,11 @@ func (s *Server) addReply(pending *effects, id host.Connection, payload []byte) 
 type replyQueue struct {
 	mutex   sync.Mutex
 	waiting []*replyBatch
-	// runMutex guards running and datagrams, and makes one Run follow another.
-	runMutex  sync.Mutex
-	running   []*replyBatch
-	datagrams datagramReplies
+	// runMutex guards running, and makes one Run follow another.
+	runMutex sync.Mutex
+	running  []*replyBatch
+	// datagrams is nil without Config.DatagramSockets.
+	datagrams *datagramServer
 	// overflowCount counts the waiting and running batches with hasOverflow.
 	overflowCount atomic.Int32
 }
@@ -93,14 +95,14 @@ func (q *replyQueue) Run(due *[]*transport.Outbox) (hasMoreWork bool) {
 	q.mutex.Lock()
 	q.running, q.waiting = q.waiting, q.running[:0]
 	q.mutex.Unlock()
+	q.datagrams.sendReplies(q.running)
 	for _, b := range q.running {
 		hasOverflow := b.hasOverflow
-		*due = b.moveToOutboxes(*due, &q.datagrams)
+		*due = b.moveToOutboxes(*due)
 		if hasOverflow {
 			q.overflowCount.Add(-1)
 		}
 	}
-	q.datagrams.sendPackets()
 	clear(q.running)
 	return false
 }
@@ -139,20 +141,21 @@ func (s *Server) sendReplies(pending *effects) {
 }
 
 // moveToOutboxes appends the outboxes that need a transmission to due, and releases b.
-func (b *replyBatch) moveToOutboxes(due []*transport.Outbox, datagrams *datagramReplies) []*transport.Outbox {
+func (b *replyBatch) moveToOutboxes(due []*transport.Outbox) []*transport.Outbox {
 	b.server.mutex.RLock()
 	for index := range b.runs {
-		run := &b.runs[index]
-		run.client = b.server.connections[run.id]
-		prefetch.Object(run.client)
+		if run := &b.runs[index]; !datagram.IsSession(run.id) {
+			run.client = b.server.connections[run.id]
+			prefetch.Object(run.client)
+		}
 	}
 	b.server.mutex.RUnlock()
 	start := 0
 	for _, run := range b.runs {
 		if run.overflow == nil {
-			due = b.server.addClientFrames(due, run.client, b.frames[start:run.end], datagrams)
+			due = b.server.addClientFrames(due, run.client, b.frames[start:run.end])
 		} else {
-			due = b.server.addClientFrames(due, run.client, *run.overflow, datagrams)
+			due = b.server.addClientFrames(due, run.client, *run.overflow)
 			bufferpool.Release(run.overflow)
 		}
 		start = run.end
@@ -168,12 +171,8 @@ func (b *replyBatch) moveToOutboxes(due []*transport.Outbox, datagrams *datagram
 }
 
 // addClientFrames copies frames for client, which may be nil, and appends its outbox to due if that needs a transmission.
-func (s *Server) addClientFrames(due []*transport.Outbox, client *connection, frames []byte, datagrams *datagramReplies) []*transport.Outbox {
+func (s *Server) addClientFrames(due []*transport.Outbox, client *connection, frames []byte) []*transport.Outbox {
 	if client == nil {
-		return due
-	}
-	frames = datagrams.takeResponses(client, frames)
-	if len(frames) == 0 {
 		return due
 	}
 	if client.output.AddFrames(frames) {

@@ -18,7 +18,7 @@ func TestRunsCountTowardSpareReplyBatchBound(t *testing.T) {
 	for runCapacity, expectedReuse := range map[int]bool{maxRunCount: true, maxRunCount + 1: false} {
 		batch := &replyBatch{server: &Server{}, runs: make([]replyRun, 0, runCapacity)}
 		batch.server.replyTasks.Add(1)
-		batch.moveToOutboxes(nil, &datagramReplies{})
+		batch.moveToOutboxes(nil)
 		if isReused := spareReplyBatches.Get() == batch; isReused != expectedReuse {
 			t.Errorf("batch with capacity for %d runs: reused %t, expected %t", runCapacity, isReused, expectedReuse)
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/epochkv/epochkv/internal/clock"
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/limiter"
+	"github.com/epochkv/epochkv/internal/security/ticket"
 	"github.com/epochkv/epochkv/internal/transport"
 	"github.com/epochkv/epochkv/internal/transport/datagram"
 	"github.com/epochkv/epochkv/internal/transport/eventloop"
@@ -53,6 +54,8 @@ type Identity struct {
 	MayMonitor bool
 	// CheckValidity, if not nil, returns an error once the certificate has expired or has lost its authority.
 	CheckValidity func() error
+	// EncodeClaims returns what a ticket says about the remote side, and the end of its validity. A session has none.
+	EncodeClaims func() (claims []byte, expiry time.Time)
 
 	// isGateway is the claim of the connection's Hello.
 	isGateway bool
@@ -72,6 +75,10 @@ type Security struct {
 	ServerTLS, DialTLS *tls.Config
 	// Authenticate maps a completed handshake to an Identity. An error rejects the connection.
 	Authenticate func(state tls.ConnectionState) (Identity, error)
+	// DecodeClaims maps the claims of an authentic ticket to an Identity. An error refuses the join. It must not block.
+	DecodeClaims func(claims []byte) (Identity, error)
+	// Reload, if set, is called periodically, so that DecodeClaims and its identities notice a change of the authorities.
+	Reload func()
 	// GetExpiry returns the end of the validity of the server's current certificate.
 	GetExpiry func() time.Time
 	// GetScopeName returns the name of the authenticated identity that has scope, or "". It may be nil.
@@ -86,12 +93,14 @@ type Config struct {
 	Address string
 	// Listener accepts clients and members. The Server closes it.
 	Listener net.Listener
-	// DatagramSockets is empty, or a group with the address of Listener and a socket for each event loop.
+	// DatagramSockets is empty, or the datagram.ListenGroup for the address of Listener and the event loops.
 	// The caller closes them after Wait.
 	DatagramSockets []*datagram.Socket
-	// MaxDatagramOpenDelay is the queue delay above which a request for a session is ignored. The default is 20 ms.
-	MaxDatagramOpenDelay time.Duration
-	Logger               *slog.Logger
+	// ClusterKeys seals and opens tickets. While it is empty, clients must use TCP.
+	ClusterKeys *ticket.Keyring
+	// Sessions, if not nil, bounds the datagram sessions.
+	Sessions *limiter.Pool
+	Logger   *slog.Logger
 	// Security is nil for plaintext, where every connection has every right.
 	Security *Security
 	// Connections, if not nil, bounds the client connections. Members are accepted beyond it.
@@ -156,7 +165,8 @@ type Server struct {
 	backlog                    *backlog
 	validity                   ValidityChecker
 	// datagrams is indexed by event loop. It is empty without Config.DatagramSockets.
-	datagrams []*datagramServer
+	datagrams   []*datagramServer
+	ticketCount atomic.Uint64
 
 	// process, router and strands are constant once the process is constructed. router is process, or nil.
 	process host.Process
@@ -187,8 +197,8 @@ type Server struct {
 	connections    map[host.Connection]*connection
 	lastConnection host.Connection
 	stats          Stats
-	// hasClientOutage is set by SetClientOutage.
-	hasClientOutage bool
+	// hasClientOutage is set by SetClientOutage. Reading it needs no mutex.
+	hasClientOutage atomic.Bool
 }
 
 // Start constructs a process with newProcess, and runs it until it stops. If Start succeeds, the caller must call Wait.
@@ -196,7 +206,7 @@ func Start(config Config, newProcess func(host.StrandHost) (host.Process, error)
 	if config.HelloTimeout == 0 {
 		config.HelloTimeout = defaultHelloTimeout
 	}
-	config.MaxDatagramOpenDelay = cmp.Or(config.MaxDatagramOpenDelay, defaultMaxDatagramOpenDelay)
+	config.Sessions = cmp.Or(config.Sessions, &limiter.Pool{})
 	config.Connections = cmp.Or(config.Connections, &limiter.Pool{})
 	config.Buffers = cmp.Or(config.Buffers, limiter.NewBuffers(0))
 	s := &Server{
@@ -380,6 +390,7 @@ func (s *Server) finishOutputs() {
 		link.mutex.Unlock()
 	}
 	s.replyTasks.Wait()
+	s.endSessions()
 	for _, output := range outputs {
 		output.Finish()
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore"
 	"github.com/epochkv/epochkv/internal/routing"
+	"github.com/epochkv/epochkv/internal/transport/datagram"
 )
 
 // anyNodeAddress is a DNS name for all nodes. It keeps working when all of a client's other endpoints have been replaced.
@@ -38,6 +39,8 @@ type client struct {
 	isRejected bool
 	// initialNodes holds the nodes as of the client's start.
 	initialNodes []*machine
+	// paths is nil unless the client uses tickets and packets. It then has a dialer.
+	paths *clientPaths
 	// dialer, if not nil, starts each connection with a handshake.
 	dialer *dialer
 	// callObserver, if not nil, gets the calls in place of the recorder.
@@ -66,6 +69,9 @@ func (s *simulation) addClientWith(endpoints []string, forwardsAll bool) *client
 		Endpoints: endpoints, SingleConnection: forwardsAll, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
 		OnStart: c.handleStart, OnResult: c.handleResult,
 	})
+	if s.clientsUseDatagrams && !forwardsAll {
+		c.paths, c.dialer = newClientPaths(c), &dialer{client: c}
+	}
 	s.clients = append(s.clients, c)
 	return c
 }
@@ -90,11 +96,19 @@ func (c *client) handleResult(request *api.Request, result clientcore.Result) {
 func (c *client) scheduleTick() {
 	s := c.simulation
 	deadline, exists := c.session.GetNextDeadline()
+	if c.paths != nil {
+		c.paths.sendOutput()
+		if pathDeadline, hasPathDeadline := c.paths.GetNextDeadline(); hasPathDeadline && (!exists || pathDeadline < deadline) {
+			deadline, exists = pathDeadline, true
+		}
+	}
 	if at := max(s.now, c.clock.toSimulationTime(deadline)); exists && (c.tickAt == 0 || at < c.tickAt) {
 		c.tickAt = at
 		c.runAfter(at-s.now, func() {
 			if c.tickAt == at {
-				c.tickAt = 0
+				if c.tickAt = 0; c.paths != nil {
+					c.paths.Tick(c.getPathTime())
+				}
 				c.session.Tick()
 			}
 		})
@@ -111,8 +125,8 @@ func (c *client) Send(address string, request *api.Request) {
 		c.runAfter(c.simulation.config.latency, func() { c.session.HandleResponse(address, rejection) })
 		return
 	}
-	if c.connections[address] == nil {
-		c.connections[address] = c.dial(address)
+	if c.paths == nil && c.connections[address] == nil {
+		c.connections[address] = c.dial(address, 0)
 	}
 	if request.Operation != api.Operation_OPERATION_ROUTES {
 		c.noteLowestEpoch(request)
@@ -121,11 +135,23 @@ func (c *client) Send(address string, request *api.Request) {
 	if c.simulation.trace != nil {
 		c.simulation.log("%s -> %s: %v", c.name, address, request)
 	}
-	c.connections[address].send(request)
+	if c.paths != nil {
+		c.paths.sendRequest(address, request)
+	} else {
+		c.connections[address].send(request)
+	}
 }
 
 // Disconnect implements session.Host.
 func (c *client) Disconnect(address string) {
+	if c.paths != nil {
+		c.paths.Disconnect(c.paths.getPath(address))
+	} else {
+		c.closeConnection(address)
+	}
+}
+
+func (c *client) closeConnection(address string) {
 	if current := c.connections[address]; current != nil {
 		c.simulation.log("%s disconnects from %s", c.name, address)
 		c.simulation.counters.add("client.disconnections", 1)
@@ -134,7 +160,7 @@ func (c *client) Disconnect(address string) {
 	}
 }
 
-func (c *client) dial(address string) *connection {
+func (c *client) resolveAddress(address string) *machine {
 	s := c.simulation
 	target := s.resolveAddress(address)
 	if address == anyNodeAddress {
@@ -145,9 +171,32 @@ func (c *client) dial(address string) *connection {
 		target = pick(s.random, candidates...)
 	}
 	s.require(target != nil, "%s dials the unknown address %q", c.name, address)
-	dialed := &connection{simulation: s, client: &c.endpoint, machine: target}
-	if s.clientsUseDatagrams {
-		dialed.datagrams = newDatagramPath(c, dialed)
+	return target
+}
+
+func (m *machine) newGreeting() *api.Greeting {
+	return &api.Greeting{ProtocolVersion: api.MaxProtocolVersion, MemberName: m.name}
+}
+
+// observeResponse checks a response from sender, and reports whether the client gets it.
+func (c *client) observeResponse(address string, sender *machine, response *api.Response) (isDelivered bool) {
+	s := c.simulation
+	if s.trace != nil {
+		s.log("%s <- %s: %v", c.name, address, response)
+	}
+	c.checkEpoch(address, response)
+	if s.config.spreadsAllReads {
+		response.ReadReplicas = 0b110
+	}
+	return c.dropsResponse == nil || !c.dropsResponse(sender, response)
+}
+
+func (c *client) dial(address string, handshakeDelay time.Duration) *connection {
+	target := c.resolveAddress(address)
+	dialed := &connection{simulation: c.simulation, client: &c.endpoint, machine: target}
+	var path *datagram.Path
+	if c.paths != nil {
+		path = c.paths.getPath(address)
 	}
 	// A paused client can disconnect before it reaches an input that has already arrived.
 	runIfConnected := func(input func()) {
@@ -157,31 +206,48 @@ func (c *client) dial(address string) *connection {
 			}
 		})
 	}
-	greeting := &api.Greeting{ProtocolVersion: api.MaxProtocolVersion, MemberName: target.name}
+	greeting := target.newGreeting()
 	dialed.onResponse = func(response *api.Response) {
-		if s.trace != nil {
-			s.log("%s <- %s: %v", c.name, address, response)
+		if !c.observeResponse(address, target, response) {
+			return
 		}
-		c.checkEpoch(address, response)
-		if s.config.spreadsAllReads {
-			response.ReadReplicas = 0b110
-		}
-		if c.dropsResponse == nil || !c.dropsResponse(target, response) {
-			runIfConnected(func() {
-				c.session.HandleGreeting(address, greeting)
-				c.session.HandleResponse(address, response)
-			})
-		}
+		runIfConnected(func() {
+			c.session.HandleGreeting(address, greeting)
+			if path != nil {
+				path.ObserveConnectionResponse(response, c.getPathTime())
+				defer c.paths.CheckConnection(path, c.getPathTime())
+			}
+			c.session.HandleResponse(address, response)
+		})
 	}
 	dialed.onFailure = func(mayHaveSent bool, cause error) {
 		runIfConnected(func() {
 			delete(c.connections, address)
-			c.session.HandleLinkFailure(address, mayHaveSent && !dialed.handshake.isDialing(), cause)
+			if mayHaveSent = mayHaveSent && !dialed.handshake.isDialing(); path != nil {
+				c.paths.HandleConnectionFailure(path, mayHaveSent, cause, c.getPathTime())
+			} else {
+				c.session.HandleLinkFailure(address, mayHaveSent, cause)
+			}
 		})
 	}
-	if c.dialer != nil {
-		c.dialer.startHandshake(dialed, func() { runIfConnected(func() { c.session.HandleGreeting(address, greeting) }) })
+	if c.dialer == nil {
+		return dialed
 	}
+	onConnect := func() {
+		if path == nil || c.paths.HandleConnected(path, c.getPathTime()) {
+			c.session.HandleDialProgress(address)
+		}
+	}
+	onGreeting := func(issued *api.Ticket) {
+		if path != nil {
+			c.paths.HandleGreeting(path, &api.Greeting{Ticket: issued}, c.getPathTime())
+		}
+		c.session.HandleGreeting(address, greeting)
+	}
+	c.dialer.startHandshake(&handshake{
+		connection: dialed, delay: handshakeDelay, onConnect: func() { runIfConnected(onConnect) },
+		onGreeting: func(issued *api.Ticket) { runIfConnected(func() { onGreeting(issued) }) },
+	})
 	return dialed
 }
 
@@ -200,8 +266,13 @@ func (c *client) checkEpoch(address string, response *api.Response) {
 	}
 }
 
-// resetConnections fails all of the client's connections. Requests in flight still arrive.
+// resetConnections fails all of the client's connections, and ends its sessions. Requests in flight on TCP still arrive.
 func (c *client) resetConnections() {
+	for _, m := range c.simulation.nodes {
+		if m.process != nil && m.process.sessions != nil {
+			m.process.sessions.endSessions(c)
+		}
+	}
 	for _, address := range slices.Sorted(maps.Keys(c.connections)) {
 		if current := c.connections[address]; current != nil { // The client can close it on an earlier failure.
 			current.fail(true, syscall.ECONNRESET)

@@ -20,8 +20,6 @@ type connection struct {
 	server              *process
 	id                  host.Connection
 	requests, responses stream
-	// datagrams is nil unless the client sends packets too.
-	datagrams *datagramPath
 	// handshake is nil once the client has the greeting, or if connecting costs nothing.
 	handshake                    *handshake
 	receivedPackets, sentPackets packetWindow
@@ -31,14 +29,12 @@ type connection struct {
 	onFailure  func(mayHaveSent bool, cause error)
 }
 
-func (c *connection) send(request *api.Request) {
+func (c *connection) send(request *api.Request) { c.sendPayload(encodeMessage(request)) }
+
+func (c *connection) sendPayload(payload []byte) {
 	if c.handshake != nil {
-		c.handshake.sendRequest(encodeMessage(request))
-		return
-	}
-	isSent := c.datagrams != nil && c.datagrams.sendRequest(request)
-	if !isSent {
-		payload := encodeMessage(request)
+		c.handshake.sendRequest(payload)
+	} else {
 		c.sendToServer(func() { c.server.receiveRequest(c, packetTCP, payload) })
 	}
 }
@@ -75,29 +71,18 @@ func (c *connection) sendToClient(deliver func()) {
 	})
 }
 
-func (c *connection) decodeResponse(payload []byte) *api.Response {
+func (s *simulation) decodeResponse(sender *machine, payload []byte) *api.Response {
 	response := &api.Response{}
 	if err := response.UnmarshalVT(payload); err != nil {
-		c.simulation.fail("%s sent an invalid response: %v", c.machine.name, err)
+		s.fail("%s sent an invalid response: %v", sender.name, err)
 	}
 	return response
 }
 
 func (c *connection) sendResponse(payload []byte) {
-	response, kind := c.decodeResponse(payload), packetUDP
-	isSent := c.datagrams != nil && c.datagrams.sendResponse(response.CallId, payload)
-	if !isSent {
-		kind = packetTCP
-		c.sendToClient(func() { c.deliverResponse(response) })
-	}
-	c.server.getMeter().chargeResponse(kind, c.sentPackets.addFrame(c.simulation.now))
-}
-
-func (c *connection) deliverResponse(response *api.Response) {
-	if c.datagrams != nil {
-		c.datagrams.markAnswered(response.CallId)
-	}
-	c.onResponse(response)
+	response := c.simulation.decodeResponse(c.machine, payload)
+	c.sendToClient(func() { c.onResponse(response) })
+	c.server.getMeter().chargeResponse(packetTCP, c.sentPackets.addFrame(c.simulation.now))
 }
 
 func (c *connection) sendReset() {

@@ -3,174 +3,189 @@ package sim
 import (
 	"bytes"
 	"encoding/binary"
-	"maps"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/security/ticket"
 	"github.com/epochkv/epochkv/internal/transport/datagram"
 	"github.com/epochkv/epochkv/internal/transport/frame"
 )
 
-// WithDatagrams returns the scenario with clients that send reads and renewals in packets, as the Go client does on Linux.
+// WithDatagrams returns the scenario with clients that use tickets and packets, as the Go client does on Linux.
 func (s Scenario) WithDatagrams() Scenario {
 	return Scenario{s.Name, func(run *simulation) {
 		run.clientsUseDatagrams = true
+		run.ticketLifetime = pick(run.random, 2*time.Second, 20*time.Second, ticket.MaxLifetime)
+		run.evictionProbability = pick(run.random, 0, 0.002, 0.02)
 		s.run(run)
 	}}
 }
 
-// datagramPath runs both sides of a connection's datagram sessions. It checks that they deliver each request exactly
-// once, and each response at least once, whatever happens to their packets.
-type datagramPath struct {
-	*connection
-	owner            *client
-	sender           datagram.ClientSession
-	session          *datagram.ServerSession
-	lastSPI          uint32
-	isCheckScheduled bool
-	// undeliveredRequests and undeliveredResponses hold the call IDs that were sent in packets, and have not arrived.
-	undeliveredRequests, undeliveredResponses map[uint64]bool
+// datagramConfig holds the settings of the clients' packets.
+type datagramConfig struct {
+	clientsUseDatagrams bool
+	ticketLifetime      time.Duration
+	// evictionProbability is that with which a node ends a session after a packet. The network then repeats the
+	// client's last join and that packet.
+	evictionProbability float64
+	// blocksPackets, if set, selects the clients' packets that a firewall drops, in both directions.
+	blocksPackets func(*machine) bool
 }
 
-func newDatagramPath(owner *client, c *connection) *datagramPath {
-	return &datagramPath{connection: c, owner: owner, undeliveredRequests: map[uint64]bool{}, undeliveredResponses: map[uint64]bool{}}
+// newRandomBytes returns a source of keys and nonces.
+func (s *simulation) newRandomBytes() *rand.ChaCha8 {
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], s.random.Uint64())
+	return rand.NewChaCha8(seed)
 }
 
-// sendRequest reports whether it has sent request in a packet.
-func (p *datagramPath) sendRequest(request *api.Request) (isSent bool) {
-	now := p.owner.Now()
-	p.sender.Timeout = p.owner.session.GetTimeout(p.machine.address)
-	packet := p.sender.SealRequests(frame.AppendMessage(nil, request), now)
-	if packet != nil {
-		p.undeliveredRequests[request.CallId] = true
-		p.sendPacketToServer(packet)
-		p.scheduleCheck()
-	} else if p.sender.NeedsOpen(now) {
-		p.lastSPI++
-		p.sendControl(p.sender.Open(p.lastSPI, now))
+// encodeAddress returns the UDP address of the machine or client with index.
+func encodeAddress(index int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte(binary.BigEndian.AppendUint32(nil, uint32(index)))), 1)
+}
+
+func decodeAddress(address netip.AddrPort) int {
+	return int(binary.BigEndian.Uint32(address.Addr().AsSlice()))
+}
+
+// sendPackets calls deliver with a copy of each packet of run that arrives over l, which joins m and a client.
+func (s *simulation) sendPackets(l *link, m *machine, run datagram.Run, deliver func(packet []byte)) {
+	if s.blocksPackets != nil && s.blocksPackets(m) {
+		return
 	}
-	return packet != nil
-}
-
-func (p *datagramPath) scheduleCheck() {
-	if deadline, exists := p.sender.GetDeadline(); exists && !p.isCheckScheduled {
-		p.isCheckScheduled = true
-		p.owner.runAfter(max(deadline-p.owner.Now(), time.Microsecond), p.checkDeadline)
-	}
-}
-
-func (p *datagramPath) checkDeadline() {
-	control := p.sender.RecoverIfOverdue(p.owner.Now())
-	p.isCheckScheduled = false
-	p.scheduleCheck()
-	if control != nil && !p.isClosed {
-		p.simulation.counters.add("datagram.timeouts", 1)
-		p.sendControl(control)
-	}
-}
-
-func (p *datagramPath) isServed() bool { return p.server != nil && !p.server.isDead }
-
-func (p *datagramPath) sendPacketToServer(packet []byte) {
-	p.simulation.sendDatagram(p.client.getLink(&p.machine.endpoint), func() {
-		if p.session == nil || !p.isServed() {
-			return
-		}
-		frames, probe := p.session.HandlePacket(bytes.Clone(packet), netip.AddrPortFrom(netip.IPv6Loopback(), 1))
-		p.deliverRequests(frames, packetUDP, "datagram.requests")
-		p.sendPacketsToClient(probe)
-	})
-}
-
-func (p *datagramPath) deliverRequests(frames []byte, kind packetKind, counterName string) {
-	s := p.simulation
-	for whole := range frame.Split(frames) {
-		var request api.Request
-		err := request.UnmarshalVT(whole[frame.HeaderBytes:])
-		s.require(err == nil, "%s received an invalid request: %v", p.machine.name, err)
-		s.require(p.undeliveredRequests[request.CallId], "%s received call %d of %s twice", p.machine.name, request.CallId, p.client.name)
-		delete(p.undeliveredRequests, request.CallId)
-		s.counters.add(counterName, 1)
-		p.server.receiveRequest(p.connection, kind, whole[frame.HeaderBytes:])
-	}
-}
-
-func (p *datagramPath) sendControl(control *api.DatagramControl) {
-	dueCallIDs := slices.Sorted(maps.Keys(p.undeliveredRequests))
-	p.sendToServer(func() {
-		if len(control.UnansweredPackets) > 0 {
-			p.recoverCalls(control)
-		}
-		p.requireDelivered("request", dueCallIDs, p.undeliveredRequests)
-		if control.ClientSpi != 0 {
-			p.openSession(control.ClientSpi)
-		}
-	})
-}
-
-func (p *datagramPath) recoverCalls(control *api.DatagramControl) {
-	requests, responses := p.session.Recover(control)
-	dueCallIDs := slices.Sorted(maps.Keys(p.undeliveredResponses))
-	p.sendToClient(func() {
-		p.deliverResponses(responses)
-		p.requireDelivered("response", dueCallIDs, p.undeliveredResponses)
-	})
-	for _, frames := range requests {
-		p.deliverRequests(frames, packetTCP, "datagram.recovered_requests")
-	}
-}
-
-func (p *datagramPath) requireDelivered(kind string, callIDs []uint64, undelivered map[uint64]bool) {
-	for _, callID := range callIDs {
-		p.simulation.require(!undelivered[callID], "the datagram session of %s with %s lost the %s of call %d",
-			p.client.name, p.machine.name, kind, callID)
-	}
-}
-
-func (p *datagramPath) openSession(spi uint32) {
-	s := p.simulation
-	offer := &api.DatagramOffer{ClientSpi: spi, ServerSpi: spi, Seed: make([]byte, datagram.SeedBytes)}
-	for word := range slices.Chunk(offer.Seed, 8) {
-		binary.BigEndian.PutUint64(word, s.random.Uint64())
-	}
-	ciphers, err := datagram.NewCiphers(offer, nil)
-	s.require(err == nil, "deriving keys: %v", err)
-	p.session = datagram.NewServerSession(ciphers, s.random.Uint64())
-	p.sendToClient(func() { p.sendPacketToServer(p.sender.HandleOffer(offer, nil)) })
-}
-
-// sendResponse reports whether it has sent payload in a packet.
-func (p *datagramPath) sendResponse(callID uint64, payload []byte) (isSent bool) {
-	if p.session != nil {
-		_, isSent = p.session.TakeResponses(frame.AppendPayload(nil, payload))
-	}
-	if isSent {
-		p.undeliveredResponses[callID] = true
-		packets, _ := p.session.AppendPackets(nil)
-		p.sendPacketsToClient(packets)
-	}
-	return isSent
-}
-
-func (p *datagramPath) sendPacketsToClient(packets []byte) {
-	for packet := range slices.Chunk(packets, datagram.MaxPacketBytes) {
-		p.simulation.sendDatagram(p.machine.getLink(p.client), func() {
-			if !p.isClosed {
-				p.deliverResponses(p.sender.HandlePacket(bytes.Clone(packet)))
+	for packet := range run.Split() {
+		packet = bytes.Clone(packet)
+		s.sendDatagram(l, func() {
+			if !s.isCut(l) {
+				deliver(bytes.Clone(packet))
 			}
 		})
 	}
 }
 
-func (p *datagramPath) deliverResponses(frames []byte) {
-	for whole := range frame.Split(frames) {
-		p.deliverResponse(p.decodeResponse(whole[frame.HeaderBytes:]))
+// sessionServer holds a node's cluster keys and datagram sessions, and implements datagram.Gate.
+type sessionServer struct {
+	process *process
+	keys    ticket.Keyring
+	random  *rand.ChaCha8
+	table   *datagram.Table[struct{}]
+	output  datagram.Batch
+	// connections stand for the sessions where the process expects a connection.
+	connections map[host.Connection]*connection
+}
+
+func newSessionServer(p *process) *sessionServer {
+	server := &sessionServer{process: p, random: p.simulation.newRandomBytes(), connections: map[host.Connection]*connection{}}
+	server.table = datagram.NewTable(server, server.random, 0, 1)
+	return server
+}
+
+// issueTicket returns nil if the node has no key yet. n can be nil.
+func (n *sessionServer) issueTicket() *api.Ticket {
+	if n == nil || n.keys.IsEmpty() {
+		return nil
+	}
+	s := n.process.simulation
+	sealed, secret := n.keys.Issue(n.random, nil, s.readWallClock().Add(s.ticketLifetime))
+	return &api.Ticket{Sealed: sealed, Secret: secret, LifetimeMs: uint64(s.ticketLifetime.Milliseconds())}
+}
+
+func (n *sessionServer) OpenTicket(sealed []byte) (datagram.Grant[struct{}], datagram.Refusal) {
+	content, isValid := n.keys.Open(sealed)
+	grant := datagram.Grant[struct{}]{Secret: content.Secret, Lifetime: content.ExpiresAt.Sub(n.process.simulation.readWallClock())}
+	switch {
+	case n.keys.IsEmpty():
+		return grant, datagram.RefusalUnavailable
+	case !isValid || grant.Lifetime <= 0:
+		return grant, datagram.RefusalTicket
+	default:
+		return grant, datagram.RefusalNone
 	}
 }
 
-func (p *datagramPath) markAnswered(callID uint64) {
-	delete(p.undeliveredResponses, callID)
-	p.sender.MarkAnswered(callID, p.owner.Now())
+func (n *sessionServer) GetGreeting() *api.Greeting { return n.process.machine.newGreeting() }
+func (n *sessionServer) Acquire(struct{}) bool      { return true }
+func (n *sessionServer) Release(struct{})           {}
+func (n *sessionServer) IsTrusted(struct{}) bool    { return true }
+
+// receivePacket takes a packet that has arrived at m from c.
+func (m *machine) receivePacket(c *client, packet []byte) {
+	s, p := m.simulation, m.process
+	switch {
+	case m.isPoweredOff:
+	case p == nil || p.sessions == nil:
+		s.sendDatagram(m.getLink(&c.endpoint), func() { c.run(func() { c.paths.HandleClosedPort(packet, c.getPathTime()) }) })
+	case p.isPaused || datagram.IsJoin(packet):
+		p.run(func() { p.sessions.handlePacket(c, packet) })
+	default:
+		p.sessions.handlePacket(c, packet)
+	}
+}
+
+// handlePacket checks that no request arrives twice, whatever happens to packets, sessions and processes.
+func (n *sessionServer) handlePacket(c *client, packet []byte) {
+	p, s, original := n.process, n.process.simulation, bytes.Clone(packet)
+	if datagram.IsJoin(packet) {
+		c.paths.lastJoins[p.machine] = original
+		s.counters.add("datagram.joins", 1)
+		p.getMeter().chargeJoin()
+	}
+	n.table.Sweep(p.Now())
+	session, frames := n.table.HandlePacket(packet, encodeAddress(int(c.id)), p.Now(), &n.output)
+	n.sendOutput(&n.output)
+	if len(frames) == 0 {
+		return
+	}
+	if n.connections[session.ID] == nil {
+		n.connections[session.ID] = &connection{simulation: s, client: &c.endpoint, machine: p.machine, server: p, id: session.ID}
+	}
+	for whole := range frame.Split(frames) {
+		callID, _ := binary.Uvarint(whole[frame.HeaderBytes+1:])
+		s.require(c.paths.undelivered[callID], "%s received call %d of %s twice", p.machine.name, callID, c.name)
+		delete(c.paths.undelivered, callID)
+		s.counters.add("datagram.requests", 1)
+		p.receiveRequest(n.connections[session.ID], packetUDP, whole[frame.HeaderBytes:])
+	}
+	if !s.isHealed && s.evictionProbability > 0 && s.drawBool(s.evictionProbability) {
+		s.counters.add("datagram.evictions", 1)
+		n.table.Remove(session.ID)
+		m, join := p.machine, c.paths.lastJoins[p.machine]
+		s.schedule(s.drawDelay(s.config.maxFaultDuration)>>s.random.IntN(16), func() {
+			m.receivePacket(c, bytes.Clone(join))
+			s.schedule(s.config.latency, func() { m.receivePacket(c, original) })
+		})
+	}
+}
+
+func (n *sessionServer) sendOutput(output *datagram.Batch) {
+	s, m := n.process.simulation, n.process.machine
+	for run := range output.TakeRuns() {
+		c := s.clients[decodeAddress(run.Destination)]
+		s.sendPackets(m.getLink(&c.endpoint), m, run, func(packet []byte) { c.run(func() { c.paths.handlePacket(m, packet) }) })
+	}
+}
+
+func (n *sessionServer) sendResponse(id host.Connection, payload []byte) {
+	n.table.QueueResponses(id, frame.AppendPayload(nil, payload))
+	n.table.AppendResponses(&n.output, n.sendOutput)
+	n.sendOutput(&n.output)
+	n.process.getMeter().chargeResponse(packetUDP, n.connections[id].sentPackets.addFrame(n.process.simulation.now))
+}
+
+// endSessions ends the sessions of c.
+func (n *sessionServer) endSessions(c *client) {
+	var ids []host.Connection
+	for id, session := range n.connections {
+		if session.client == &c.endpoint {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	for _, id := range ids {
+		n.table.Remove(id)
+	}
 }

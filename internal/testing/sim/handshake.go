@@ -9,28 +9,31 @@ import (
 )
 
 const (
-	// dialTimeout and slowDialTimeout are those of the Go client.
-	dialTimeout     = 3 * time.Second
-	slowDialTimeout = 10 * time.Second
+	// connectTimeout and dialTimeout are those of the Go client.
+	connectTimeout = 3 * time.Second
+	dialTimeout    = 30 * time.Second
 	// synInterval is the time between the first retransmissions of a SYN in Linux.
 	synInterval = time.Second
 )
 
-// dialer is the state that the Go client's driver keeps between dials. Its servers must have meters.
+// dialer is the state that the Go client's driver keeps between dials. Its handshakes are free at servers without meters.
 type dialer struct {
 	client *client
 	// resumesSessions models TLS resumption across nodes, which the product lacks: each handshake after the client's
 	// first costs costs.resumedHandshake.
-	resumesSessions         bool
-	hasSession, hasTimedOut bool
+	resumesSessions bool
+	hasSession      bool
 }
 
 // handshake is the TCP and TLS setup of a connection. The server pays half of its cost for the ClientHello, even if
 // the client has given up by then, and half for the client's certificate and Hello.
 type handshake struct {
 	*connection
-	dialer     *dialer
-	onGreeting func()
+	dialer *dialer
+	// delay is the time between the SYN-ACK and the ClientHello.
+	delay      time.Duration
+	onConnect  func()
+	onGreeting func(*api.Ticket)
 	// isConnected is set by the SYN-ACK, isDialed by the server's first flight, and isAccepted by its last step.
 	isConnected, isDialed, isAccepted bool
 	// unsentRequests wait in the client for isDialed, and unreadRequests in the server's socket for isAccepted.
@@ -38,20 +41,20 @@ type handshake struct {
 	stepCost                       time.Duration
 }
 
-func (d *dialer) startHandshake(c *connection, onGreeting func()) {
-	h, timeout := &handshake{connection: c, dialer: d, onGreeting: onGreeting}, dialTimeout
-	if d.hasTimedOut {
-		timeout = slowDialTimeout
-	}
-	c.handshake = h
-	c.simulation.counters.add("handshake.dials", 1)
-	c.simulation.schedule(timeout, func() {
-		if !h.isDialed && !h.isClosed {
-			c.simulation.counters.add("handshake.timeouts", 1)
-			d.hasTimedOut = true
-			c.fail(false, os.ErrDeadlineExceeded)
+func (d *dialer) startHandshake(h *handshake) {
+	s := h.simulation
+	h.dialer, h.handshake = d, h
+	s.counters.add("handshake.dials", 1)
+	failUnless := func(isDone *bool) func() {
+		return func() {
+			if !*isDone && !h.isClosed {
+				s.counters.add("handshake.timeouts", 1)
+				h.fail(false, os.ErrDeadlineExceeded)
+			}
 		}
-	})
+	}
+	s.schedule(connectTimeout, failUnless(&h.isConnected))
+	s.schedule(dialTimeout, failUnless(&h.isDialed))
 	h.sendSYN()
 }
 
@@ -69,23 +72,42 @@ func (h *handshake) sendSYN() {
 		case m.isPoweredOff:
 		case server == nil:
 			s.sendDatagram(m.getLink(h.client), func() { h.fail(false, syscall.ECONNREFUSED) })
-		case server.getMeter().listenQueue.Len() < m.costs.maxListenQueueCount:
-			s.sendDatagram(m.getLink(h.client), h.sendClientHello)
+		case server.getMeter() == nil || server.getMeter().listenQueue.Len() < m.costs.maxListenQueueCount:
+			s.sendDatagram(m.getLink(h.client), h.finishConnect)
 		}
 	})
 }
 
-func (h *handshake) sendClientHello() {
-	if h.isConnected || h.isClosed {
+func (h *handshake) finishConnect() {
+	if !h.isConnected && !h.isClosed {
+		h.isConnected = true
+		h.onConnect()
+		h.simulation.schedule(h.delay, h.sendClientHello)
+	}
+}
+
+// runStep runs one half of the server's work, and then calls onDone.
+func (h *handshake) runStep(isFirst bool, onDone func()) {
+	meter := h.server.getMeter()
+	if meter == nil {
+		h.server.run(onDone)
 		return
 	}
-	h.isConnected = true
-	h.sendToServer(func() {
-		meter := h.server.getMeter()
-		if h.stepCost = meter.costs.fullHandshake / 2; h.dialer.resumesSessions && h.dialer.hasSession {
+	queue := &meter.acceptedSteps
+	if isFirst {
+		if queue, h.stepCost = &meter.listenQueue, meter.costs.fullHandshake/2; h.dialer.resumesSessions && h.dialer.hasSession {
 			h.stepCost = meter.costs.resumedHandshake / 2
 		}
-		meter.addHandshakeStep(&meter.listenQueue, h.stepCost, func() {
+	}
+	meter.addHandshakeStep(queue, h.stepCost, onDone)
+}
+
+func (h *handshake) sendClientHello() {
+	if h.isClosed {
+		return
+	}
+	h.sendToServer(func() {
+		h.runStep(true, func() {
 			h.simulation.counters.add("handshake.begun", 1)
 			h.sendToClient(h.finishDial)
 		})
@@ -93,25 +115,21 @@ func (h *handshake) sendClientHello() {
 }
 
 func (h *handshake) finishDial() {
-	h.isDialed, h.dialer.hasTimedOut = true, false
-	hello := &api.Hello{HasRenewals: h.dialer.client.session.HasRenewals()}
-	h.sendToServer(func() {
-		meter := h.server.getMeter()
-		meter.addHandshakeStep(&meter.acceptedSteps, h.stepCost, func() { h.accept(hello) })
-	})
+	h.isDialed = true
+	h.sendToServer(func() { h.runStep(false, h.accept) })
 	for _, payload := range h.unsentRequests {
 		h.sendRequest(payload)
 	}
 	h.unsentRequests = nil
 }
 
-func (h *handshake) accept(hello *api.Hello) {
+func (h *handshake) accept() {
 	h.simulation.counters.add("handshake.completed", 1)
 	h.isAccepted = true
-	h.server.processor.getPriority(h.id).ObserveHello(hello)
+	issued := h.server.sessions.issueTicket()
 	h.sendToClient(func() {
 		h.handshake, h.dialer.hasSession = nil, true
-		h.onGreeting()
+		h.onGreeting(issued)
 	})
 	for _, payload := range h.unreadRequests {
 		h.server.receiveRequest(h.connection, packetTCP, payload)

@@ -10,7 +10,7 @@ import (
 // startSmallPeak starts three nodes with real costs, and one worker that holds its leases.
 func (s *simulation) startSmallPeak(resumesSessions bool) *peak {
 	p := s.startPeak(peakOptions{
-		slowdown: 1, nodesPerZone: 1, partitionCount: 6, workerCount: 1, resumesSessions: resumesSessions,
+		slowdown: 1, nodesPerZone: 1, partitionCount: 6, workerCount: 1, resumesSessions: resumesSessions, isTCPOnly: true,
 	}, zoneCount, zoneCount)
 	p.startLoad(time.Second, 0)
 	p.enableCosts(1)
@@ -49,13 +49,13 @@ func TestAbandonedHandshakeCostsItsFirstHalf(t *testing.T) {
 	runSeeds(t, Scenario{run: func(s *simulation) {
 		p := s.startSmallPeak(false)
 		for _, m := range s.nodes {
-			m.pause(renewalPeriod+2*dialTimeout, false)
+			m.pause(renewalPeriod+dialTimeout+time.Second, false)
 		}
 		p.workers[0].resetConnections()
-		s.runFor(4 * renewalPeriod)
+		s.runFor(dialTimeout + 4*renewalPeriod)
 		counts := p.requireHandshakeTime(time.Millisecond)
-		s.require(counts["timeouts"] > 0 && counts["begun"] > counts["completed"],
-			"the handshakes were %v, expected timeouts, and more begun than completed", counts)
+		s.require(counts["begun"] > counts["completed"],
+			"the handshakes were %v, expected more begun than completed", counts)
 	}}, 1)
 }
 
@@ -67,7 +67,7 @@ func TestHolderCountsEachLeaseThatItCannotRenew(t *testing.T) {
 		s.runFor(s.config.leaseTTL)
 		p.clientSite.setFault(pathFault{}, p.zones...)
 		p.confirmationStart = s.now
-		s.runFor(slowDialTimeout)
+		s.runFor(10 * time.Second)
 		_, missingCount := p.getConfirmationTime()
 		p.finishLoad(s.now)
 		s.require(p.lossCount == leasesPerWorker && missingCount == 0,

@@ -10,6 +10,7 @@ import (
 	"github.com/epochkv/epochkv/internal/controller"
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/node"
+	"github.com/epochkv/epochkv/internal/security/ticket"
 	"github.com/epochkv/epochkv/internal/storage/restartmarker"
 	"github.com/epochkv/epochkv/internal/storage/vfs"
 )
@@ -125,16 +126,24 @@ func (p *process) createProgram() (err error) {
 	}
 	p.configuredControllers = controllers
 	if !m.isController {
+		var clusterKeys *ticket.Keyring
+		if s.clientsUseDatagrams {
+			p.sessions = newSessionServer(p)
+			clusterKeys = &p.sessions.keys
+		}
 		return p.createNode(node.Config{
 			Name: m.name, Zone: m.zone, Rack: m.rack, Machine: m.name, Address: m.address, Controllers: listAddresses(controllers),
 			FS: m.disk, Marker: &m.marker, Nonce: s.random.Uint64(), Logger: logger, Tuning: s.config.getNodeTuning(),
 			UsesReadLeases: s.config.usesReadLeases, DiskQuotaBytes: s.config.diskQuotaBytes, MemoryQuotaBytes: s.config.memoryQuotaBytes,
-			ReadWallClock: s.readWallClock,
+			ReadWallClock: s.readWallClock, ClusterKeys: clusterKeys,
 		})
 	}
 	config := controller.Config{
 		Name: m.name, Zone: m.zone, Address: m.address, FS: m.disk, Marker: &m.marker, Nonce: s.random.Uint64(), Logger: logger,
 		Policy: s.config.policy, Tuning: s.config.controllerTuning,
+	}
+	if s.clientsUseDatagrams {
+		config.Policy.KeySource = s.newRandomBytes()
 	}
 	for _, peer := range controllers {
 		config.Peers = append(config.Peers, controller.Peer{Name: peer.name, Address: peer.address})

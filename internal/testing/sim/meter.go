@@ -26,11 +26,11 @@ const (
 // costs holds the CPU times of a node's work, and the bounds that scale with them.
 type costs struct {
 	// receivedPacket and sentPacket are for clients' packets, and include encryption.
-	receivedPacket, sentPacket           [packetKindCount]time.Duration
-	receivedPeerPacket, sentPeerPacket   time.Duration
-	request, frameByte                   time.Duration
-	fullHandshake, resumedHandshake      time.Duration
-	maxRequestCount, maxListenQueueCount int
+	receivedPacket, sentPacket            [packetKindCount]time.Duration
+	receivedPeerPacket, sentPeerPacket    time.Duration
+	request, frameByte                    time.Duration
+	fullHandshake, resumedHandshake, join time.Duration
+	maxRequestCount, maxListenQueueCount  int
 	// logEntry is what each copy pays to replicate, log and apply an entry.
 	logEntry time.Duration
 	// handshakeBurst is the time for which queued handshakes can keep the core from the next iteration.
@@ -49,7 +49,7 @@ func newCosts(slowdown float64) costs {
 		sentPacket:         [...]time.Duration{packetTCP: scale(15, slowdown), packetUDP: scale(8, slowdown)},
 		receivedPeerPacket: scale(5, min(slowdown, 1)), sentPeerPacket: scale(15, min(slowdown, 1)),
 		request: scale(6, slowdown), frameByte: scale(0.002, slowdown), logEntry: scale(8, slowdown),
-		fullHandshake: scale(2000, slowdown), resumedHandshake: scale(1400, slowdown),
+		fullHandshake: scale(2000, slowdown), resumedHandshake: scale(1400, slowdown), join: scale(30, slowdown),
 		maxRequestCount: int(512 / slowdown), maxListenQueueCount: int(4096 / slowdown),
 	}
 }
@@ -115,6 +115,13 @@ func (m *meter) chargeRequest(kind packetKind, startsPacket bool) {
 	}
 	if m.charge(m.costs.request); startsPacket {
 		m.charge(m.costs.receivedPacket[kind])
+	}
+}
+
+// chargeJoin covers both packets, and the derivation of the key.
+func (m *meter) chargeJoin() {
+	if m != nil {
+		m.charge(m.costs.join)
 	}
 }
 

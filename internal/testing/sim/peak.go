@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochkv/epochkv/internal/controller/fsm"
 	"github.com/epochkv/epochkv/internal/node"
+	"github.com/epochkv/epochkv/internal/security/ticket"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -45,6 +46,8 @@ type peakOptions struct {
 	isShort         bool
 	policy          fsm.Policy
 	resumesSessions bool
+	// isTCPOnly gives the clients no tickets.
+	isTCPOnly bool
 	// handshakeScale is a factor for the costs of handshakes. A run with 0 shows which failures have another cause.
 	handshakeScale float64
 	// handshakeBurst is that of costs. It stands for a run queue full of handshakes' goroutines.
@@ -85,7 +88,8 @@ func (s *simulation) startPeak(options peakOptions, usedZoneCount, survivingZone
 	}
 	c.policy, c.controllerTuning.SnapshotEntryCount = options.policy, 0
 	c.policy.BusyRequestRate = 50_000 / options.slowdown
-	c.controllerTuning.SegmentBytes, s.clientsUseDatagrams = 1<<20, true
+	c.controllerTuning.SegmentBytes = 1 << 20
+	s.datagramConfig = datagramConfig{clientsUseDatagrams: !options.isTCPOnly, ticketLifetime: ticket.MaxLifetime}
 
 	sites := s.newSites(usedZoneCount + 1)
 	p := &peak{options: options, clientSite: sites[0], zones: sites[1:], costs: freeCosts}

@@ -23,6 +23,7 @@ var (
 	peakReadShare      = flag.Float64("reads", 1, "at peak: the share of the main job's reads that is sent")
 	peakHandshakeScale = flag.Float64("handshakes", 1, "at peak: a factor for the cost of handshakes")
 	peakHandshakeBurst = flag.Duration("handshake-burst", 0, "at peak: the time for which queued handshakes can delay a node's other work")
+	isPeakTCPOnly      = flag.Bool("tcp-only", false, "at peak: the clients get no tickets")
 	isPeakResuming     = flag.Bool("resumption", false, "at peak: each handshake after a client's first is resumed")
 	isPeakFull         = flag.Bool("full", false, "at peak: run the full length of each fault")
 	printsTimeline     = flag.Bool("timeline", false, "at peak: print a line for each second")
@@ -32,6 +33,7 @@ func getPeakOptions() peakOptions {
 	options := peakOptions{
 		slowdown: *peakSlowdown, nodesPerZone: *peakNodeCount / zoneCount, partitionCount: *peakPartitionCount,
 		loadShare: *peakLoadShare, workerCount: *peakWorkerCount, readShare: *peakReadShare, isShort: !*isPeakFull,
+		isTCPOnly:       *isPeakTCPOnly,
 		resumesSessions: *isPeakResuming, handshakeScale: *peakHandshakeScale, handshakeBurst: *peakHandshakeBurst,
 	}
 	if *printsTimeline {
@@ -55,31 +57,31 @@ func runPeakScenario(t *testing.T, scenario peakScenario, report func(format str
 }
 
 func TestPeakZoneLoss(t *testing.T) {
-	runPeakScenario(t, zoneLoss, xfail.Mark(t).Errorf)
+	runPeakScenario(t, zoneLoss, t.Errorf)
 }
 
 func TestPeakPermanentZoneLoss(t *testing.T) {
-	runPeakScenario(t, permanentZoneLoss, xfail.Mark(t).Errorf)
+	runPeakScenario(t, permanentZoneLoss, t.Errorf)
 }
 
 func TestPeakSlowZone(t *testing.T) {
-	runPeakScenario(t, slowZone, xfail.Mark(t).Errorf)
+	runPeakScenario(t, slowZone, t.Errorf)
 }
 
 func TestPeakLossyZone(t *testing.T) {
-	runPeakScenario(t, lossyZone, xfail.Mark(t).Errorf)
+	runPeakScenario(t, lossyZone, t.Errorf)
 }
 
 func TestPeakCutZone(t *testing.T) {
-	runPeakScenario(t, cutZone, xfail.Mark(t).Errorf)
+	runPeakScenario(t, cutZone, t.Errorf)
 }
 
 func TestPeakPausedZone(t *testing.T) {
-	runPeakScenario(t, pausedZone, xfail.Mark(t).Errorf)
+	runPeakScenario(t, pausedZone, t.Errorf)
 }
 
 func TestPeakZoneRestart(t *testing.T) {
-	runPeakScenario(t, zoneRestart, xfail.Mark(t).Errorf)
+	runPeakScenario(t, zoneRestart, t.Errorf)
 }
 
 func TestPeakFleetReconnect(t *testing.T) {

@@ -58,7 +58,9 @@ func (s *simulation) newPeakWorkload(options peakOptions, workerCount int, clien
 		c.site, c.callObserver, c.initialNodes = clientSite, w, nodes
 		c.dialer = &dialer{client: c, resumesSessions: options.resumesSessions}
 		c.afterInput = func() {
-			c.session.CloseUnusedConnections()
+			if c.paths == nil || !c.paths.UsesPackets() {
+				c.session.CloseUnusedConnections()
+			}
 			c.scheduleTick()
 		}
 		w.workers = append(w.workers, c)

@@ -6,6 +6,7 @@ import (
 	"github.com/epochkv/epochkv/internal/controller"
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/node"
+	"github.com/epochkv/epochkv/internal/transport/datagram"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -22,7 +23,9 @@ type process struct {
 	configuredControllers []*machine
 	// connections is indexed by host.Connection - 1.
 	connections []*connection
-	diskQueues  [host.QueueCount][]diskJob
+	// sessions is nil unless the process is a node, and clients use datagrams.
+	sessions   *sessionServer
+	diskQueues [host.QueueCount][]diskJob
 	// strandQueues is indexed by strand.
 	strandQueues [1 + host.MaxStrandCount]strandQueue
 	isFlushDue   bool
@@ -105,8 +108,12 @@ func (p *process) Send(address string, channel host.Channel, message host.Messag
 
 // Reply implements host.Host.
 func (p *process) Reply(connection host.Connection, payload []byte) {
-	if !p.isDead {
-		p.processor.chargeFrame(payload)
+	if p.isDead {
+		return
+	}
+	if p.processor.chargeFrame(payload); datagram.IsSession(connection) {
+		p.sessions.sendResponse(connection, payload)
+	} else {
 		p.connections[connection-1].sendResponse(payload)
 	}
 }

@@ -91,7 +91,7 @@ func TestScenarios(t *testing.T) {
 			if *seedCount == 0 && scenario.Name == "random" {
 				requireRarePaths(t, counters)
 			}
-			if *seedCount == 0 && scenario.Name == "random-datagrams" && counters["datagram.recovered_requests"] == 0 {
+			if *seedCount == 0 && scenario.Name == "random-datagrams" && counters["datagram.evictions"] == 0 {
 				t.Error("no lost packet was repeated on a stream")
 			}
 			if *printsCounts {

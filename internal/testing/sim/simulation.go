@@ -59,8 +59,7 @@ type simulation struct {
 
 	names
 	load
-	// clientsUseDatagrams is set by Scenario.WithDatagrams.
-	clientsUseDatagrams bool
+	datagramConfig
 	// isUnrestricted removes the random scenario's bounds on its load, and makes anyNodeAddress a last resort.
 	isUnrestricted bool
 	// isHealed ends all faults.

@@ -1,10 +1,8 @@
-// Package datagram carries small reads and renewals over UDP, beside a client's connection, which it calls the stream.
+// Package datagram carries a client's small requests and their responses over UDP, without a connection to each node.
 //
-// A session is opened through the stream, takes its keys from it, and ends with it. Nothing is retransmitted as a
-// datagram. If a response is overdue, the client suspends the session, and both sides repeat on the stream whatever may
-// have been lost. The server's replay window filters the repeated requests, so each arrives exactly once for as long
-// as the stream works. The layers above see a connection that can reorder frames, and repeat a response.
+// A client gets a ticket with the greeting of one TCP connection. A join of one round trip then opens a session with any
+// node. A session delivers each request at most once, and retransmits nothing: the client's core repeats what is lost.
 //
-// ClientSession and ServerSession have no sockets or clocks, so the simulator runs them too. docs/internals/protocol.md has the
-// formats, and journal/datagram-path.md the measurements.
+// Client decides what travels in packets and when to use TCP, and Table holds a node's sessions. Neither has sockets or
+// clocks, so the simulator runs them too. docs/internals/protocol.md has the formats, and journal/tickets.md the reasons.
 package datagram

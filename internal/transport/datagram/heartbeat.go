@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// heartbeatPrefix is a security parameters index that ESP reserves, so that no session has it.
+	// heartbeatPrefix has the kind 0, and the lane of renewals.
 	heartbeatPrefix   = "\x00\x00\x00\xff"
 	maxHeartbeatBytes = 128
 )

@@ -1,141 +1,131 @@
 package datagram
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
-	"crypto/tls"
 	"encoding/binary"
-	"errors"
-	"fmt"
+	"io"
+	"iter"
+	"net/netip"
 	"slices"
 
-	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/transport/frame"
 )
 
-// A packet is one of ESP (RFC 4303), with AES-128-GCM (RFC 4106) and an implicit IV (RFC 8750).
+// Every packet starts with a header in the clear:
+//
+//	0 kind   1 lane   2 reserved, zero   4 session index   8 session check   12 sequence number
 const (
-	// MaxPacketBytes fits an MTU of 1,500 with the headers of IPv6, UDP and a VXLAN tunnel.
+	laneOffset, sessionOffset, sequenceOffset = 1, 4, 12
+
+	headerBytes   = 16
+	tagBytes      = 16
+	overheadBytes = headerBytes + tagBytes
+
+	// MaxPacketBytes fits an MTU of 1,500 with the headers of IPv6, UDP and a VXLAN tunnel. minPacketBytes fits every
+	// path of IPv6. The size of its join, which is one of the two, bounds a session's packets.
 	MaxPacketBytes = 1400
-	// MaxFramesBytes is the room for frames in one packet.
-	MaxFramesBytes = MaxPacketBytes - overheadBytes
-
-	espHeaderBytes    = 8
-	recordHeaderBytes = 18
-	espTrailerBytes   = 2
-	tagBytes          = 16
-	overheadBytes     = espHeaderBytes + recordHeaderBytes + espTrailerBytes + tagBytes
-	// nextHeader is the protocol number that RFC 3692 reserves for private use.
-	nextHeader = 253
-
-	keyBytes  = 16
-	saltBytes = 4
-	// SeedBytes is the size of api.DatagramOffer.Seed: a key and a salt for each direction.
-	SeedBytes     = 2 * (keyBytes + saltBytes)
-	exporterLabel = "EXPERIMENTAL epochkv datagram"
-
-	// MinSPI is the lowest security parameters index that ESP does not reserve.
-	MinSPI = 256
-	// probeSequence is that of the first packet in each direction, which has the full size and no frames.
-	probeSequence = 1
+	minPacketBytes = 1200
+	// maxRequestBytes and maxResponseBytes bound a frame. Only a response may span packets.
+	maxRequestBytes  = minPacketBytes - overheadBytes
+	maxResponseBytes = 16 << 10
 )
 
-// Record is the content of a packet.
-type Record struct {
-	Sequence uint32
-	// Challenge is a random number from the server's probe. It proves that the client receives at its source address.
-	Challenge uint64
-	// OldestCallID acknowledges the responses to all lower call IDs. It is 0 in the server's packets.
-	OldestCallID uint64
-	Frames       []byte
+// kind is the first byte of a packet. That of a heartbeat is 0.
+type kind byte
+
+const (
+	kindJoin kind = iota + 1
+	kindAccept
+	kindRefusal
+	kindReset
+	kindRequests
+	kindClose
+	kindResponses
+	kindContinuation
+)
+
+// lane selects one of a node's sockets, so that a flood of one lane's packets does not displace the others.
+type lane byte
+
+const (
+	laneRenewals lane = iota
+	laneCalls
+	laneJoins
+	// LaneCount is the number of sockets for each of a node's event loops.
+	LaneCount = 3
+	// requestLaneCount covers the lanes of a session, each of which has its own sequence numbers.
+	requestLaneCount = 2
+)
+
+// sessionID has the session's index in its upper half, and a random check in its lower half.
+type sessionID uint64
+
+func (id sessionID) getIndex() uint32 { return uint32(id >> 32) }
+
+func getSessionID(packet []byte) sessionID {
+	return sessionID(binary.BigEndian.Uint64(packet[sessionOffset:]))
 }
 
-// Cipher protects the packets of one direction of a session. It is not safe for concurrent use.
-type Cipher struct {
-	aead cipher.AEAD
-	spi  uint32
-	// nonce holds the salt, four zero bytes and the current sequence number.
-	nonce [12]byte
+func appendHeader(buffer []byte, packetKind kind, packetLane lane, id sessionID, sequence uint32) []byte {
+	buffer = append(buffer, byte(packetKind), byte(packetLane), 0, 0)
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, uint64(id)), sequence)
 }
 
-// Ciphers holds the two directions of a session.
-type Ciphers struct{ Requests, Responses Cipher }
-
-// NewCiphers derives the keys of the session that offer describes. secure is nil for a plaintext stream.
-func NewCiphers(offer *api.DatagramOffer, secure *tls.Conn) (ciphers Ciphers, err error) {
-	material := offer.Seed
-	if len(material) != SeedBytes {
-		return Ciphers{}, fmt.Errorf("the seed has %d bytes, expected %d", len(material), SeedBytes)
+// measureFrames returns the size of the whole frames at the start of data. An empty frame is padding, and ends them.
+func measureFrames(data []byte) (byteCount int) {
+	for whole := range frame.Split(data) {
+		if len(whole) == frame.HeaderBytes {
+			break
+		}
+		byteCount += len(whole)
 	}
-	if secure != nil {
-		state := secure.ConnectionState()
-		material, err = state.ExportKeyingMaterial(exporterLabel, offer.Seed, SeedBytes)
-		if err != nil {
-			return Ciphers{}, err
+	return byteCount
+}
+
+func fillRandom(random io.Reader, data []byte) {
+	if _, err := io.ReadFull(random, data); err != nil {
+		panic(err) // Neither crypto/rand nor a seeded generator fails.
+	}
+}
+
+// Batch collects packets for few system calls. The zero value is empty.
+type Batch struct {
+	data []byte
+	runs []batchRun
+}
+
+type batchRun struct {
+	end, packetBytes int
+	destination      netip.AddrPort
+}
+
+// Run holds packets for one destination. All but the last have PacketBytes, so that the kernel can handle them as one.
+type Run struct {
+	Packets     []byte
+	PacketBytes int
+	Destination netip.AddrPort
+}
+
+// Split yields each packet.
+func (r Run) Split() iter.Seq[[]byte] { return slices.Chunk(r.Packets, r.PacketBytes) }
+
+// endRun makes a Run of what has been appended to b.data since the last call.
+func (b *Batch) endRun(packetBytes int, destination netip.AddrPort) {
+	b.runs = append(b.runs, batchRun{len(b.data), packetBytes, destination})
+}
+
+// IsFull reports whether the Batch should be sent now, while it is cached.
+func (b *Batch) IsFull() bool { return len(b.data) >= 32<<10 }
+
+// TakeRuns yields each Run, which is valid until the next packet is added, and empties the Batch.
+func (b *Batch) TakeRuns() iter.Seq[Run] {
+	return func(yield func(Run) bool) {
+		data, runs, start := b.data, b.runs, 0
+		b.data, b.runs = data[:0], runs[:0]
+		for _, run := range runs {
+			if run.end > start && !yield(Run{data[start:run.end], run.packetBytes, run.destination}) {
+				return
+			}
+			start = run.end
 		}
 	}
-	err = errors.Join(
-		ciphers.Requests.setKey(offer.ServerSpi, material[:SeedBytes/2]),
-		ciphers.Responses.setKey(offer.ClientSpi, material[SeedBytes/2:]))
-	return ciphers, err
-}
-
-func (c *Cipher) setKey(spi uint32, material []byte) error {
-	block, err := aes.NewCipher(material[:keyBytes])
-	if err != nil {
-		return err
-	}
-	c.spi = spi
-	copy(c.nonce[:saltBytes], material[keyBytes:])
-	c.aead, err = cipher.NewGCM(block)
-	return err
-}
-
-// GetSPI returns the security parameters index, by which the receiver finds the session. It is 0 for a short packet.
-func GetSPI(packet []byte) uint32 {
-	if len(packet) < overheadBytes {
-		return 0
-	}
-	return binary.BigEndian.Uint32(packet)
-}
-
-// AppendPacket appends the encryption of record to buffer. With isPadded the packet has MaxPacketBytes.
-// The caller must use each sequence number once.
-func (c *Cipher) AppendPacket(buffer []byte, record Record, isPadded bool) []byte {
-	start := len(buffer)
-	buffer = slices.Grow(buffer, (overheadBytes+len(record.Frames)+3)&^3)
-	buffer = binary.BigEndian.AppendUint32(buffer, c.spi)
-	buffer = binary.BigEndian.AppendUint32(buffer, record.Sequence)
-	buffer = binary.BigEndian.AppendUint64(buffer, record.Challenge)
-	buffer = binary.BigEndian.AppendUint64(buffer, record.OldestCallID)
-	buffer = binary.BigEndian.AppendUint16(buffer, uint16(len(record.Frames)))
-	buffer = append(buffer, record.Frames...)
-	if isPadded {
-		buffer = append(buffer, make([]byte, MaxFramesBytes-len(record.Frames))...)
-	}
-	alignmentBytes := -(len(buffer) - start + espTrailerBytes) & 3
-	buffer = append(append(buffer, "\x01\x02\x03"[:alignmentBytes]...), byte(alignmentBytes), nextHeader)
-	binary.BigEndian.PutUint32(c.nonce[8:], record.Sequence)
-	headerEnd := start + espHeaderBytes
-	return c.aead.Seal(buffer[:headerEnd], c.nonce[:], buffer[headerEnd:], buffer[start:headerEnd])
-}
-
-// OpenPacket authenticates packet, and decrypts it in place. It does not detect replays.
-func (c *Cipher) OpenPacket(packet []byte) (_ Record, isValid bool) {
-	if len(packet) < overheadBytes || len(packet) > MaxPacketBytes {
-		return Record{}, false
-	}
-	header, body := packet[:espHeaderBytes], packet[espHeaderBytes:]
-	copy(c.nonce[8:], header[4:])
-	body, err := c.aead.Open(body[:0], c.nonce[:], body, header)
-	if err != nil {
-		return Record{}, false
-	}
-	end := recordHeaderBytes + int(binary.BigEndian.Uint16(body[16:]))
-	if end > len(body)-espTrailerBytes {
-		return Record{}, false
-	}
-	return Record{
-		Sequence: binary.BigEndian.Uint32(header[4:]), Challenge: binary.BigEndian.Uint64(body),
-		OldestCallID: binary.BigEndian.Uint64(body[8:]), Frames: body[recordHeaderBytes:end],
-	}, true
 }

@@ -2,6 +2,8 @@ package datagram
 
 import (
 	"encoding/binary"
+	"errors"
+	"net"
 	"slices"
 	"sync"
 
@@ -34,6 +36,7 @@ func newReceiver(messageCount, messageBytes int) *receiver {
 // Receive passes a bounded number of waiting packets to handle, and reports whether more may wait.
 func (s *Socket) Receive(handle Handler) (hasMoreInput bool) {
 	r := s.receiveMessages()
+	defer s.receiveErrors()
 	if r == nil {
 		return false
 	}
@@ -47,10 +50,37 @@ func (s *Socket) ReceiveUntilClosed(handle Handler) {
 	var r *receiver
 	tryReceive := func(uintptr) bool {
 		r = s.receiveMessages()
-		return r != nil
+		return r != nil || s.hasErrors.Load()
 	}
-	for s.raw.Read(tryReceive) == nil {
-		s.deliverPackets(r, handle) // Within Read, a handler that calls Close would deadlock.
+	for !errors.Is(s.raw.Read(tryReceive), net.ErrClosed) {
+		if r != nil {
+			s.deliverPackets(r, handle) // Within Read, a handler that calls Close would deadlock.
+		}
+		r = nil
+		s.receiveErrors()
+	}
+}
+
+// receiveErrors empties the kernel's queue of errors.
+func (s *Socket) receiveErrors() {
+	if !s.hasErrors.Load() {
+		return
+	}
+	s.hasErrors.Store(false)
+	quoted, control := make([]byte, joinHeaderBytes), make([]byte, 128)
+	for {
+		s.mutex.RLock()
+		quotedBytes, controlBytes, _, _, err := unix.Recvmsg(s.descriptor, quoted, control, unix.MSG_ERRQUEUE)
+		s.mutex.RUnlock()
+		if err != nil {
+			return
+		}
+		messages, _ := unix.ParseSocketControlMessage(control[:controlBytes])
+		for _, m := range messages { // A struct sock_extended_err starts with the error's number.
+			if len(m.Data) >= 4 && unix.Errno(binary.NativeEndian.Uint32(m.Data)) == unix.ECONNREFUSED {
+				s.handleClosedPort(quoted[:quotedBytes])
+			}
+		}
 	}
 }
 

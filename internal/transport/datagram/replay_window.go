@@ -1,6 +1,5 @@
 package datagram
 
-// replayWindowLength must be at least maxUnansweredPacketCount, or a repeated packet could be too old to be accepted.
 const replayWindowLength = 64
 
 // replayWindow accepts each sequence number at most once, as section 3.4.3 of RFC 4303 describes.

@@ -10,9 +10,8 @@ import (
 )
 
 const (
-	// A call of sendmmsg takes up to maxMessageCount messages, and follows once flushBytes are ready, while they are cached.
+	// maxMessageCount bounds the messages of one call of sendmmsg.
 	maxMessageCount = 64
-	flushBytes      = 32 << 10
 	// maxSegmentCount keeps a message of several packets below the 64 KiB of an IP packet.
 	maxSegmentCount = 32
 )
@@ -22,44 +21,53 @@ type sender struct {
 	headers  [maxMessageCount]messageHeader
 	messages [maxMessageCount]message
 	count    int
-	packets  []byte
 }
 
 var senders = sync.Pool{New: func() any { return &sender{} }}
 
-// SendResponses sends the unsent responses of sessions, with few system calls.
-func (s *Socket) SendResponses(sessions []*ServerSession) {
-	batch := senders.Get().(*sender)
-	defer senders.Put(batch)
-	for index, session := range sessions {
-		start, messageBytes := len(batch.packets), MaxPacketBytes
-		if s.canSegment.Load() {
-			messageBytes *= maxSegmentCount
+// SendBatch sends the packets of batch with few system calls, and empties it.
+func (s *Socket) SendBatch(batch *Batch) {
+	if len(batch.runs) == 0 {
+		return
+	}
+	messages := senders.Get().(*sender)
+	for run := range batch.TakeRuns() {
+		s.addRun(messages, run)
+	}
+	s.sendMessages(messages)
+	senders.Put(messages)
+}
+
+// SendRun sends the packets of run.
+func (s *Socket) SendRun(run Run) {
+	messages := senders.Get().(*sender)
+	s.addRun(messages, run)
+	s.sendMessages(messages)
+	senders.Put(messages)
+}
+
+func (s *Socket) addRun(messages *sender, run Run) {
+	messageBytes := run.PacketBytes
+	if s.canSegment.Load() {
+		messageBytes *= maxSegmentCount
+	}
+	for data := range slices.Chunk(run.Packets, messageBytes) {
+		if messages.count == maxMessageCount {
+			s.sendMessages(messages)
 		}
-		var destination netip.AddrPort
-		batch.packets, destination = session.AppendPackets(batch.packets)
-		for data := range slices.Chunk(batch.packets[start:], messageBytes) {
-			if batch.count == maxMessageCount {
-				s.sendMessages(batch)
-			}
-			batch.addMessage(data, destination)
-		}
-		if len(batch.packets) >= flushBytes || index == len(sessions)-1 {
-			s.sendMessages(batch)
-			batch.packets = batch.packets[:0]
-		}
+		messages.addMessage(data, run.PacketBytes, run.Destination)
 	}
 }
 
-func (b *sender) addMessage(data []byte, destination netip.AddrPort) {
+func (b *sender) addMessage(data []byte, packetBytes int, destination netip.AddrPort) {
 	header, m := &b.headers[b.count], &b.messages[b.count]
 	b.count++
 	*header = m.newHeader(data)
 	header.Namelen, header.Controllen = m.address.encode(destination), 0
-	if len(data) > MaxPacketBytes {
+	if len(data) > packetBytes {
 		m.control.Level, m.control.Type = unix.SOL_UDP, unix.UDP_SEGMENT
 		m.control.SetLen(unix.CmsgLen(2))
-		binary.NativeEndian.PutUint16(m.control.data[:], MaxPacketBytes)
+		binary.NativeEndian.PutUint16(m.control.data[:], uint16(packetBytes))
 		header.SetControllen(unix.CmsgSpace(2))
 	}
 }

@@ -8,8 +8,9 @@ type SocketConfig struct {
 	Network, Address string
 	// IsDetached keeps the socket out of the Go runtime's poller, for an event loop.
 	IsDetached bool
-	// IsCoalescing lets the kernel deliver several packets of one sender as one message (generic receive offload).
-	IsCoalescing bool
+	// HandleClosedPort makes the socket a client's. A receiving call passes it the start of each packet that has found its
+	// port closed. The kernel may then also deliver several packets as one message (generic receive offload).
+	HandleClosedPort func(quoted []byte)
 }
 
 // Handler receives a packet, which it may overwrite, and which is valid only during the call.

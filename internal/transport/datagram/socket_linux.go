@@ -22,13 +22,16 @@ const IsSupported = true
 const socketBufferBytes = 8 << 20
 
 // Socket is an unconnected UDP socket. Its methods are safe for concurrent use, and ignore the errors of single packets,
-// which a session handles as losses.
+// which count as losses.
 type Socket struct {
 	// mutex is held for reading during each system call, so that none can reach another file that reuses descriptor.
 	mutex      sync.RWMutex
 	descriptor int
 	// canSegment is set while the kernel accepts several packets as one (generic segmentation offload).
 	canSegment atomic.Bool
+	// hasErrors is set when a call has failed, which is how the kernel announces an entry in its queue of errors.
+	hasErrors        atomic.Bool
+	handleClosedPort func(quoted []byte)
 	// receivers lends buffers of the size that the socket's messages can have.
 	receivers *sync.Pool
 	// conn and raw are nil for a detached socket.
@@ -41,15 +44,15 @@ func Listen(config SocketConfig) (*Socket, error) {
 	return listen(config, net.ListenConfig{})
 }
 
-// ListenGroup opens count detached sockets with one address. A packet arrives at the socket whose index is the
-// remainder of its security parameters index by count.
-func ListenGroup(address string, count int) (sockets []*Socket, err error) {
+// ListenGroup opens LaneCount detached sockets with one address for each of tableCount tables. The index of the socket at
+// which a packet arrives is its lane times tableCount, plus the remainder of its session index by tableCount.
+func ListenGroup(address string, tableCount int) (sockets []*Socket, err error) {
 	sharePort := func(_, _ string, raw syscall.RawConn) error {
 		return raw.Control(func(descriptor uintptr) {
 			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) // Otherwise a later step fails.
 		})
 	}
-	for len(sockets) < count && err == nil {
+	for len(sockets) < LaneCount*tableCount && err == nil {
 		var s *Socket
 		s, err = listen(SocketConfig{Network: "udp", Address: address, IsDetached: true}, net.ListenConfig{Control: sharePort})
 		if err == nil {
@@ -57,8 +60,12 @@ func ListenGroup(address string, count int) (sockets []*Socket, err error) {
 		}
 	}
 	program := []unix.SockFilter{
-		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS},
-		{Code: unix.BPF_ALU | unix.BPF_MOD | unix.BPF_K, K: uint32(count)},
+		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: laneOffset},
+		{Code: unix.BPF_ALU | unix.BPF_MUL | unix.BPF_K, K: uint32(tableCount)},
+		{Code: unix.BPF_MISC | unix.BPF_TAX},
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: sessionOffset},
+		{Code: unix.BPF_ALU | unix.BPF_MOD | unix.BPF_K, K: uint32(tableCount)},
+		{Code: unix.BPF_ALU | unix.BPF_ADD | unix.BPF_X},
 		{Code: unix.BPF_RET | unix.BPF_A},
 	}
 	if err == nil {
@@ -100,10 +107,12 @@ func listen(config SocketConfig, listener net.ListenConfig) (*Socket, error) {
 func (s *Socket) setOptions(config SocketConfig) {
 	_ = s.conn.SetReadBuffer(socketBufferBytes)
 	_ = s.conn.SetWriteBuffer(socketBufferBytes)
-	// Without fragmentation, the probe fails on a path with a lower MTU.
+	// Without fragmentation, a large join fails on a path with a lower MTU.
 	_ = unix.SetsockoptInt(s.descriptor, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO)
 	_ = unix.SetsockoptInt(s.descriptor, unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_DO)
-	if config.IsCoalescing {
+	if s.handleClosedPort = config.HandleClosedPort; s.handleClosedPort != nil {
+		_ = unix.SetsockoptInt(s.descriptor, unix.IPPROTO_IP, unix.IP_RECVERR, 1)
+		_ = unix.SetsockoptInt(s.descriptor, unix.IPPROTO_IPV6, unix.IPV6_RECVERR, 1)
 		_ = unix.SetsockoptInt(s.descriptor, unix.IPPROTO_UDP, unix.UDP_GRO, 1)
 		s.receivers = &coalescedReceivers
 	}
@@ -134,32 +143,28 @@ func (s *Socket) Close() error {
 	return unix.Close(descriptor)
 }
 
-// Send sends one packet. Like all calls on the socket it never blocks, and so bypasses the Go scheduler.
-func (s *Socket) Send(packet []byte, destination netip.AddrPort) {
-	var address socketAddress
-	addressBytes := address.encode(destination)
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	_, _, _ = unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s.descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(packet))),
-		uintptr(len(packet)), 0, uintptr(unsafe.Pointer(&address)), uintptr(addressBytes))
-}
-
 // messageHeader is the kernel's struct mmsghdr.
 type messageHeader struct {
 	unix.Msghdr
 	byteCount uint32
 }
 
-// transferMessages calls recvmmsg or sendmmsg, and returns the number of messages that it has handled.
+// transferMessages calls recvmmsg or sendmmsg, and returns the number of messages that it has handled. Like all calls
+// on the socket it never blocks, and so bypasses the Go scheduler. It repeats a call that has only reported an ICMP error.
 func (s *Socket) transferMessages(systemCall uintptr, headers []messageHeader) (int, syscall.Errno) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	count, _, errno := unix.RawSyscall6(systemCall, uintptr(s.descriptor),
-		uintptr(unsafe.Pointer(unsafe.SliceData(headers))), uintptr(len(headers)), 0, 0, 0)
-	if errno != 0 {
-		return 0, errno
+	for attemptCount := 1; ; attemptCount++ {
+		count, _, errno := unix.RawSyscall6(systemCall, uintptr(s.descriptor),
+			uintptr(unsafe.Pointer(unsafe.SliceData(headers))), uintptr(len(headers)), 0, 0, 0)
+		if errno == 0 {
+			return int(count), 0
+		}
+		if errno == unix.EAGAIN || s.handleClosedPort == nil || attemptCount == 3 {
+			return 0, errno
+		}
+		s.hasErrors.Store(true)
 	}
-	return int(count), 0
 }
 
 // message holds what a messageHeader points to.

@@ -1,57 +1,87 @@
 package datagram
 
 import (
+	"bytes"
 	"net"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/epochkv/epochkv/api"
 )
 
-// receiveUntil passes the packets of s to handle until that returns true. It then closes s.
-func receiveUntil(s *Socket, handle func(packet []byte, source netip.AddrPort) (isDone bool)) {
-	defer time.AfterFunc(time.Minute, func() { _ = s.Close() }).Stop()
-	s.ReceiveUntilClosed(func(packet []byte, source netip.AddrPort) {
-		isDone := handle(packet, source)
-		if isDone {
-			_ = s.Close()
-		}
+func openSocket(t *testing.T, handleClosedPort func([]byte)) (*Socket, netip.AddrPort) {
+	s, err := Listen(SocketConfig{Network: "udp", Address: "127.0.0.1:0", HandleClosedPort: handleClosedPort})
+	if err != nil {
+		t.Fatal(err)
+	}
+	timer := time.AfterFunc(time.Minute, func() { _ = s.Close() })
+	t.Cleanup(func() {
+		timer.Stop()
+		_ = s.Close()
 	})
+	return s, s.conn.LocalAddr().(*net.UDPAddr).AddrPort()
 }
 
-func TestResponsesOfSeveralPacketsArriveWithAndWithoutOffloads(t *testing.T) {
-	for _, offloads := range []struct{ canSegment, isCoalescing bool }{{false, false}, {true, false}, {true, true}} {
-		openSocket := func() *Socket {
-			s, err := Listen(SocketConfig{Network: "udp", Address: "127.0.0.1:0", IsCoalescing: offloads.isCoalescing})
-			if err != nil {
-				t.Fatal(err)
+func TestRunArrivesWithAndWithoutOffloads(t *testing.T) {
+	for _, offloads := range []struct {
+		canSegment       bool
+		handleClosedPort func([]byte)
+	}{{false, nil}, {true, nil}, {true, func([]byte) {}}} {
+		sender, _ := openSocket(t, nil)
+		receiver, destination := openSocket(t, offloads.handleClosedPort)
+		sender.canSegment.Store(sender.canSegment.Load() && offloads.canSegment)
+		run := Run{bytes.Repeat([]byte("0123456"), 7000), minPacketBytes, destination}
+		sender.SendRun(run)
+		expected, received := slices.Collect(run.Split()), [][]byte{}
+		receiver.ReceiveUntilClosed(func(packet []byte, _ netip.AddrPort) {
+			if received = append(received, bytes.Clone(packet)); len(received) == len(expected) {
+				_ = receiver.Close()
 			}
-			s.canSegment.Store(s.canSegment.Load() && offloads.canSegment)
-			return s
-		}
-		client, server, p := openSocket(), openSocket(), newOpenPair(t)
-		var requests []byte
-		for range 100 {
-			requests = append(requests, p.newRequest(api.Operation_OPERATION_GET, 0)...)
-		}
-		p.server.address = client.conn.LocalAddr().(*net.UDPAddr).AddrPort()
-		client.Send(p.client.SealRequests(requests, 0), server.conn.LocalAddr().(*net.UDPAddr).AddrPort())
-		receiveUntil(server, func(packet []byte, source netip.AddrPort) bool {
-			frames, _ := p.server.HandlePacket(packet, source)
-			for _, callID := range listCallIDs(frames) {
-				p.server.TakeResponses(newResponse(callID, 200+int(callID)))
-			}
-			server.SendResponses([]*ServerSession{p.server})
-			return true
 		})
-		var callIDs []uint64
-		receiveUntil(client, func(packet []byte, _ netip.AddrPort) bool {
-			callIDs = append(callIDs, listCallIDs(p.client.HandlePacket(packet))...)
-			return len(callIDs) == 100
-		})
-		slices.Sort(callIDs)
-		expectCallIDs(t, "the responses", callIDs, listCallIDs(requests)...)
+		if !slices.EqualFunc(received, expected, bytes.Equal) {
+			t.Errorf("canSegment %t: %d packets arrived, which differ from the %d sent", offloads.canSegment, len(received), len(expected))
+		}
+	}
+}
+
+func TestClosedPortIsReportedAndLosesNoOtherPacket(t *testing.T) {
+	var events []string
+	var client *Socket
+	addEvent := func(packet []byte) {
+		if events = append(events, string(packet)); len(events) == 2 {
+			_ = client.Close()
+		}
+	}
+	client, own := openSocket(t, addEvent)
+	closed, closedAddress := openSocket(t, nil)
+	_ = closed.Close()
+	client.SendRun(Run{[]byte("refused"), MaxPacketBytes, closedAddress})
+	client.SendRun(Run{[]byte("delivered"), MaxPacketBytes, own})
+	client.ReceiveUntilClosed(func(packet []byte, _ netip.AddrPort) { addEvent(packet) })
+	if slices.Sort(events); !slices.Equal(events, []string{"delivered", "refused"}) {
+		t.Errorf("the events are %q, expected the delivered and the refused packet", events)
+	}
+}
+
+func TestKernelSteersByLaneAndTable(t *testing.T) {
+	const tableCount = 2
+	reservation, address := openSocket(t, nil)
+	client, _ := openSocket(t, nil)
+	_ = reservation.Close()
+	sockets, err := ListenGroup(address.String(), tableCount)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for index, s := range sockets {
+		defer s.Close()
+		packet := appendHeader(nil, kindRequests, lane(index/tableCount), sessionID(10+index)<<32, 0)
+		client.SendRun(Run{packet, MaxPacketBytes, address})
+		hasArrived := false
+		for deadline := time.Now().Add(10 * time.Second); !hasArrived && time.Now().Before(deadline); {
+			s.Receive(func(received []byte, _ netip.AddrPort) { hasArrived = bytes.Equal(received, packet) })
+		}
+		if !hasArrived {
+			t.Errorf("%x did not arrive at socket %d", packet, index)
+		}
 	}
 }

@@ -4,7 +4,6 @@ package datagram
 
 import (
 	"errors"
-	"net/netip"
 )
 
 // IsSupported reports whether Listen works on this system.
@@ -19,10 +18,10 @@ func Listen(SocketConfig) (*Socket, error) { return nil, errors.ErrUnsupported }
 // ListenGroup returns errors.ErrUnsupported.
 func ListenGroup(string, int) ([]*Socket, error) { return nil, errors.ErrUnsupported }
 
-func (*Socket) GetDescriptor() int             { return -1 }
-func (*Socket) GetReceiveBufferBytes() int     { return 0 }
-func (*Socket) Close() error                   { return nil }
-func (*Socket) Send([]byte, netip.AddrPort)    {}
-func (*Socket) SendResponses([]*ServerSession) {}
-func (*Socket) Receive(Handler) bool           { return false }
-func (*Socket) ReceiveUntilClosed(Handler)     {}
+func (*Socket) GetDescriptor() int         { return -1 }
+func (*Socket) GetReceiveBufferBytes() int { return 0 }
+func (*Socket) Close() error               { return nil }
+func (*Socket) SendBatch(*Batch)           {}
+func (*Socket) SendRun(Run)                {}
+func (*Socket) Receive(Handler) bool       { return false }
+func (*Socket) ReceiveUntilClosed(Handler) {}

@@ -25,9 +25,6 @@ func startHoldingPoller(t *testing.T, senderCount int) (*Poller[chan []byte], []
 			for _, isComplete, _ := stream.Reader.Next(); isComplete; _, isComplete, _ = stream.Reader.Next() {
 				held.frameCount++
 			}
-			for range frame.Split(stream.GetInjectedFrames()) {
-				held.frameCount++
-			}
 		}
 		batches <- held
 	})

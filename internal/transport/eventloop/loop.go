@@ -90,7 +90,6 @@ type streamLoop[T any] struct {
 	hungUp            fifo.Queue[*Stream[T]]
 	waitingCount      int
 	backlogFrameCount int
-	injectedBytes     int
 	// resumedCount counts the released streams that have joined ready since the last batch, unless that left others.
 	resumedCount  int
 	spareBatches  []*Batch[T]
@@ -209,13 +208,12 @@ func (l *streamLoop[T]) readBatch() (hasMoreInput bool) {
 	l.handle(batch)
 	for _, stream := range batch.Streams {
 		stream.Reader.EndBorrowing()
-		stream.releaseInjectedFrames()
 	}
 	return hasMoreInput
 }
 
 func (l *streamLoop[T]) chargeFrames(batch *Batch[T], stream *Stream[T]) {
-	frameCount := stream.countFrames()
+	frameCount := stream.Reader.CountFrames()
 	l.ready.Charge(frameCount/framesPerRead, stream.HasPriority)
 	if !stream.HasPriority {
 		batch.backlogFrameCount += frameCount
@@ -233,7 +231,7 @@ func (l *streamLoop[T]) countCallers(batch *Batch[T]) {
 	for _, stream := range batch.Streams {
 		if stream.countedPeriod != period {
 			stream.countedPeriod = period
-			count += min(stream.countFrames(), maxCallersPerConnection)
+			count += min(stream.Reader.CountFrames(), maxCallersPerConnection)
 		}
 	}
 	if count > 0 {

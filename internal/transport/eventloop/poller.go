@@ -28,9 +28,6 @@ type Stream[T any] struct {
 	loop       *streamLoop[T]
 	conn       *transport.Conn
 	descriptor int
-	// injected, which bufferpool lends, is nil unless frames from InjectFrames wait for the handler.
-	injected           *[]byte
-	injectedFrameCount int
 	// isBusy is set from the stream's entry into a batch until that is released. mayHaveInput is cleared by a read
 	// that exhausts the input. Both belong to the event loop.
 	isBusy, mayHaveInput bool

@@ -90,7 +90,7 @@ func (t *thread[T]) readInput(isPaced bool) (hasMoreInput bool) {
 func (l *streamLoop[T]) readInput(batchCount int) (hasMoreInput bool) {
 	polledAt := readClock()
 	hasMoreInput = l.readSources()
-	l.polledAt = polledAt // The frames that the sources have injected wait since the previous poll.
+	l.polledAt = polledAt // The input of the sources has waited since the previous poll.
 	for ; batchCount > 0 && l.canRead(); batchCount-- {
 		hasMoreInput = l.readBatch() || hasMoreInput
 	}

@@ -17,6 +17,9 @@ type Source interface {
 
 // Reading is an event loop's state for one Source.
 type Reading struct {
+	// ArrivedAt precedes the input of the current call.
+	ArrivedAt ArrivalTime
+
 	source      Source
 	isReady     bool
 	period      int64
@@ -80,7 +83,7 @@ func (s *sourceSet) handleEvent(descriptor int) (isSource bool) {
 func (l *loop) readSources() (hasMoreInput bool) {
 	period, callerCount := getPeriod(l.polledAt), 0
 	for _, reading := range l.sources.ready {
-		reading.period, reading.callerCount = period, 0
+		reading.ArrivedAt, reading.period, reading.callerCount = ArrivalTime(l.polledAt), period, 0
 		reading.isReady = reading.source.ReadInput(reading)
 		callerCount += reading.callerCount
 	}

@@ -5,16 +5,13 @@ import (
 	"context"
 	"io"
 	"net"
-	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/memory/bufferpool"
 	"github.com/epochkv/epochkv/internal/transport"
-	"github.com/epochkv/epochkv/internal/transport/datagram"
 	"github.com/epochkv/epochkv/internal/transport/frame"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -47,9 +44,7 @@ type connection struct {
 	ctx               context.Context
 	close             context.CancelFunc
 	forward, backward stream
-	// isFiltered is set for a named client, unless the server is in another cluster, whose routes are not rewritten.
-	isFiltered      bool
-	datagramSession atomic.Pointer[datagramSession]
+	filter            frameFilter
 }
 
 func (n *Network) serveConnection(socket net.Conn, link Link) {
@@ -76,7 +71,7 @@ func (n *Network) serveConnection(socket net.Conn, link Link) {
 	transport.ReplaceLocalBBR(socket)
 	transport.ReplaceLocalBBR(upstream)
 	c := &connection{
-		network: n, ctx: ctx, close: cancel, isFiltered: link.From != Anonymous && !isForeign,
+		network: n, ctx: ctx, close: cancel, filter: newFrameFilter(n, link.From, isForeign),
 		forward:  newStream(link, reader, upstream),
 		backward: newStream(Link{link.To, link.From}, frame.NewReader(upstream, host.MaxMemberFrameBytes), socket),
 	}
@@ -184,44 +179,13 @@ func (c *connection) observeEnvelopes(link Link) func(frames, payload []byte) []
 }
 
 func (c *connection) appendRequest(frames, payload []byte) []byte {
-	if datagram.IsControl(payload) {
-		return c.appendControl(frames, payload)
-	}
-	if onRequest := c.network.getFilter(c.forward.link.From).OnRequest; onRequest != nil && c.isFiltered {
-		var request api.Request
-		if request.UnmarshalVTUnsafe(payload) == nil {
-			if response := onRequest(&request); response != nil {
-				c.enqueue(&c.backward, batch{frames: new(frame.AppendMessage(nil, response))})
-				return frames
-			}
-		}
-	}
-	return frame.AppendPayload(frames, payload)
+	return c.filter.appendRequest(frames, payload, func(response []byte) { c.enqueue(&c.backward, batch{frames: &response}) })
 }
 
 func (c *connection) appendResponse(frames, payload []byte) []byte {
-	client := c.forward.link.From
-	var response api.Response
-	err := response.UnmarshalVTUnsafe(payload)
-	if offer := response.Greeting.GetDatagramOffer(); offer != nil {
-		err = c.openDatagramSession(offer) // Without a session the probe is lost, and the client stays on its stream.
+	frames, err := c.filter.appendResponse(frames, payload)
+	if err != nil {
+		c.close()
 	}
-	if err != nil || !c.isFiltered {
-		return frame.AppendPayload(frames, payload)
-	}
-	if onResponse := c.network.getFilter(client).OnResponse; onResponse != nil && !onResponse(&response) {
-		return frames
-	}
-	endpoints := response.RouteChanges.GetEndpoints()
-	for _, route := range response.Routes {
-		endpoints = append(endpoints, route.Members...)
-	}
-	for _, endpoint := range endpoints {
-		var err error
-		if endpoint.Address, err = c.network.GetAddress(Link{client, strings.Clone(endpoint.Name)}); err != nil {
-			c.close()
-			return frames
-		}
-	}
-	return frame.AppendMessage(frames, &response)
+	return frames
 }

@@ -1,20 +1,21 @@
 package faultnet
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
-	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/transport/datagram"
 	"github.com/epochkv/epochkv/internal/transport/frame"
 )
 
-// Every link loses, duplicates and reorders packets. A loss moves its connection to TCP for a while, so a higher
-// lossProbability would leave fewer requests in packets.
+// Every link loses, duplicates and reorders packets.
 const (
 	lossProbability      = 0.002
 	duplicateProbability = 0.05
@@ -27,19 +28,34 @@ const (
 // DatagramCounts counts the packets that the proxies have received outside of cuts, and those that they have lost.
 type DatagramCounts struct{ Received, Lost atomic.Int64 }
 
-// datagramSession joins a client's packets to the process behind the proxy. The stream is plaintext, so the proxy has
-// the keys, and treats the frames in packets like all others.
-type datagramSession struct {
-	connection *connection
-	upstream   net.Conn
-	close      context.CancelFunc
+// packetProxy is the UDP port of one proxy. The cluster has no TLS, so the proxy has the sessions' keys, and treats the
+// frames in packets like all others.
+type packetProxy struct {
+	network *Network
+	link    Link
+	socket  net.PacketConn
 
-	mutex   sync.Mutex
-	ciphers datagram.Ciphers
-	// filteredPackets holds the latest request packets by sequence number, so that a repetition passes no filter again.
-	filteredPackets map[uint32][]byte
-	// sendToClient is set by the client's first packet.
-	sendToClient func(packet []byte)
+	// mutex guards the maps and their values.
+	mutex    sync.Mutex
+	flows    map[flowKey]*packetFlow
+	sessions map[uint64]*proxiedSession
+}
+
+type flowKey struct{ client, target string }
+
+// packetFlow joins one socket of a client to one process.
+type packetFlow struct {
+	frameFilter
+	proxy    *packetProxy
+	source   net.Addr
+	upstream net.Conn
+	// rejection is the answer to the last packet, should the process turn out to be down.
+	rejection []byte
+}
+
+type proxiedSession struct {
+	*datagram.Interceptor
+	flow *packetFlow
 }
 
 // listenOnBothProtocols opens a TCP and a UDP port with the same number.
@@ -59,44 +75,113 @@ func listenOnBothProtocols() (listener net.Listener, socket net.PacketConn, err 
 	return nil, nil, err
 }
 
-// forwardRequestPackets serves the UDP port of one proxy until it is closed.
-func (n *Network) forwardRequestPackets(socket net.PacketConn) {
+// servePackets serves the UDP port of the proxy for link until it is closed.
+func (n *Network) servePackets(socket net.PacketConn, link Link) {
+	p := &packetProxy{network: n, link: link, socket: socket, flows: map[flowKey]*packetFlow{}, sessions: map[uint64]*proxiedSession{}}
 	buffer := make([]byte, datagram.MaxPacketBytes)
-	for {
-		count, source, err := socket.ReadFrom(buffer)
-		if err != nil {
-			return
-		}
-		value, exists := n.datagramSessions.Load(datagram.GetSPI(buffer[:count]))
-		if !exists {
-			continue
-		}
-		s := value.(*datagramSession)
-		s.mutex.Lock()
-		if s.sendToClient == nil {
-			s.sendToClient = func(packet []byte) { _, _ = socket.WriteTo(packet, source) }
-			n.tasks.Go(s.forwardResponsePackets)
-		}
-		s.mutex.Unlock()
-		s.carryPacket(s.connection.forward.link, buffer[:count], s.filterRequests, func(packet []byte) { _, _ = s.upstream.Write(packet) })
+	for count, source, err := socket.ReadFrom(buffer); err == nil; count, source, err = socket.ReadFrom(buffer) {
+		p.handleRequestPacket(bytes.Clone(buffer[:count]), source)
 	}
 }
 
-func (s *datagramSession) forwardResponsePackets() {
-	buffer := make([]byte, datagram.MaxPacketBytes)
-	for count, err := s.upstream.Read(buffer); err == nil; count, err = s.upstream.Read(buffer) {
-		s.carryPacket(s.connection.backward.link, buffer[:count], s.filterResponses, s.sendToClient)
-	}
-}
-
-// carryPacket applies filter and the faults of link to packet, and calls send up to twice.
-func (s *datagramSession) carryPacket(link Link, packet []byte, filter func([]byte) []byte, send func([]byte)) {
-	n := s.connection.network
-	fault, _ := n.getFault(link)
-	if fault.IsCut {
+func (p *packetProxy) handleRequestPacket(packet []byte, source net.Addr) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	fault, _ := p.network.getFault(p.link)
+	session := p.sessions[datagram.GetSessionID(packet)]
+	f := p.findFlow(session, source)
+	if f == nil || fault.IsCut {
 		return
 	}
-	packet = filter(packet)
+	if f.rejection = datagram.Reject(packet); fault.IsReset {
+		f.sendToClient(f.rejection)
+		return
+	}
+	if session != nil {
+		packet = session.FilterRequests(packet, func(frames []byte) (forwarded []byte) {
+			for whole := range frame.Split(frames) {
+				forwarded = f.appendRequest(forwarded, whole[frame.HeaderBytes:], func(response []byte) { f.sendToClient(session.SealResponses(response)...) })
+			}
+			return forwarded
+		})
+	}
+	rejection := f.rejection
+	p.network.carryPacket(p.link, packet, func(packet []byte) {
+		if _, err := f.upstream.Write(packet); errors.Is(err, syscall.ECONNREFUSED) {
+			f.sendToClient(rejection)
+		}
+	})
+}
+
+// findFlow returns the flow of session, which can be nil, or else that to the process which the proxy's name now stands for.
+func (p *packetProxy) findFlow(session *proxiedSession, source net.Addr) *packetFlow {
+	if session != nil {
+		return session.flow
+	}
+	n := p.network
+	target, isForeign := n.resolveName(p.link.To)
+	key := flowKey{source.String(), target}
+	if p.flows[key] == nil {
+		upstream, err := net.Dial("udp", target)
+		if err != nil {
+			return nil
+		}
+		p.flows[key] = &packetFlow{frameFilter: newFrameFilter(n, p.link.From, isForeign), proxy: p, source: source, upstream: upstream}
+		context.AfterFunc(n.ctx, func() { upstream.Close() })
+		n.tasks.Go(p.flows[key].readResponsePackets)
+	}
+	return p.flows[key]
+}
+
+func (f *packetFlow) readResponsePackets() {
+	for buffer := make([]byte, datagram.MaxPacketBytes); ; {
+		count, err := f.upstream.Read(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		f.proxy.mutex.Lock()
+		if err == nil {
+			f.handleResponsePacket(bytes.Clone(buffer[:count]))
+		} else {
+			f.sendToClient(f.rejection)
+		}
+		f.proxy.mutex.Unlock()
+	}
+}
+
+func (f *packetFlow) handleResponsePacket(packet []byte) {
+	p, id := f.proxy, datagram.GetSessionID(packet)
+	if fault, _ := p.network.getFault(Link{p.link.To, p.link.From}); fault.IsCut {
+		return
+	}
+	session := p.sessions[id]
+	if session == nil {
+		if interceptor := datagram.Intercept(packet); interceptor != nil {
+			p.sessions[id] = &proxiedSession{interceptor, f}
+		}
+		f.sendToClient(packet)
+		return
+	}
+	var forwarded []byte
+	for whole := range frame.Split(session.OpenResponses(packet)) {
+		forwarded, _ = f.appendResponse(forwarded, whole[frame.HeaderBytes:]) // A response that fails counts as lost.
+	}
+	f.sendToClient(session.SealResponses(forwarded)...)
+}
+
+func (f *packetFlow) sendToClient(packets ...[]byte) {
+	p := f.proxy
+	for _, packet := range packets {
+		p.network.carryPacket(Link{p.link.To, p.link.From}, packet, func(packet []byte) { _, _ = p.socket.WriteTo(packet, f.source) })
+	}
+}
+
+// carryPacket applies the faults of link to packet, which can be nil, and calls send up to twice.
+func (n *Network) carryPacket(link Link, packet []byte, send func([]byte)) {
+	fault, _ := n.getFault(link)
+	if fault.IsCut || packet == nil {
+		return
+	}
 	sendAfter := func(delay time.Duration) {
 		time.AfterFunc(fault.Delay+delay, func() {
 			if fault, _ := n.getFault(link); !fault.IsCut {
@@ -117,73 +202,4 @@ func (s *datagramSession) carryPacket(link Link, packet []byte, filter func([]by
 	if rand.Float64() < duplicateProbability {
 		sendAfter(rand.N(maxDuplicateDelay) >> rand.N(16))
 	}
-}
-
-func (s *datagramSession) filterRequests(packet []byte) []byte {
-	const keptPacketCount = 64
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	record, isValid := s.ciphers.Requests.OpenPacket(packet)
-	if isValid && s.filteredPackets[record.Sequence] == nil {
-		s.filteredPackets[record.Sequence] = filterRecord(&s.ciphers.Requests, record, s.connection.appendRequest)
-		delete(s.filteredPackets, record.Sequence-keptPacketCount)
-	}
-	return s.filteredPackets[record.Sequence]
-}
-
-func (s *datagramSession) filterResponses(packet []byte) []byte {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	record, isValid := s.ciphers.Responses.OpenPacket(packet)
-	if !isValid {
-		return nil
-	}
-	return filterRecord(&s.ciphers.Responses, record, s.connection.appendResponse)
-}
-
-// filterRecord returns a packet with what appendFrame makes of each frame of record.
-func filterRecord(cipher *datagram.Cipher, record datagram.Record, appendFrame func(frames, payload []byte) []byte) []byte {
-	frames, isProbe := record.Frames, len(record.Frames) == 0
-	record.Frames = nil
-	for whole := range frame.Split(frames) {
-		record.Frames = appendFrame(record.Frames, whole[frame.HeaderBytes:])
-	}
-	return cipher.AppendPacket(nil, record, isProbe)
-}
-
-// openDatagramSession replaces the connection's session by the one that offer describes.
-func (c *connection) openDatagramSession(offer *api.DatagramOffer) error {
-	ciphers, err := datagram.NewCiphers(offer, nil)
-	if err != nil {
-		return err
-	}
-	upstream, err := net.Dial("udp", c.forward.sink.RemoteAddr().String())
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithCancel(c.ctx)
-	s := &datagramSession{connection: c, upstream: upstream, close: cancel, ciphers: ciphers, filteredPackets: map[uint32][]byte{}}
-	c.network.datagramSessions.Store(offer.ServerSpi, s)
-	context.AfterFunc(ctx, func() {
-		upstream.Close()
-		c.network.datagramSessions.CompareAndDelete(offer.ServerSpi, s)
-	})
-	previous := c.datagramSession.Swap(s)
-	if previous != nil {
-		previous.close()
-	}
-	return nil
-}
-
-// appendControl filters the packets that a client repeats on its stream.
-func (c *connection) appendControl(frames, payload []byte) []byte {
-	var control api.DatagramControl
-	s, err := c.datagramSession.Load(), control.UnmarshalVT(payload)
-	if s == nil || err != nil {
-		return frame.AppendPayload(frames, payload)
-	}
-	for index, packet := range control.UnansweredPackets {
-		control.UnansweredPackets[index] = s.filterRequests(packet)
-	}
-	return frame.AppendMessage(frames, &control)
 }

@@ -50,8 +50,6 @@ type Filter struct {
 // Network holds the proxies. It is safe for concurrent use.
 type Network struct {
 	Datagrams DatagramCounts
-	// datagramSessions maps the security parameters index of a client's packets to their *datagramSession.
-	datagramSessions sync.Map
 
 	onEnvelope func(Link, *wire.Envelope)
 	ctx        context.Context
@@ -120,7 +118,7 @@ func (n *Network) addProxy(link Link) (string, error) {
 	}
 	context.AfterFunc(n.ctx, func() { listener.Close() })
 	context.AfterFunc(n.ctx, func() { packetSocket.Close() })
-	n.tasks.Go(func() { n.forwardRequestPackets(packetSocket) })
+	n.tasks.Go(func() { n.servePackets(packetSocket, link) })
 	n.tasks.Go(func() {
 		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
 			n.tasks.Go(func() { n.serveConnection(socket, link) })

@@ -57,7 +57,7 @@ func listChecks() []check {
 		{"activation", `was activated`, false},
 		{"deletion", `deleted its copy`, false},
 		{"kept copy", `discarded its copy`, false},
-		{"exactly once", `received call \d+ of \S+ twice|the datagram session .* lost`, false},
+		{"at most once", `received call \d+ of \S+ twice`, false},
 	}
 }
 

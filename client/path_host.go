@@ -1,0 +1,89 @@
+package client
+
+import (
+	"context"
+	"net/netip"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/latency"
+	"github.com/epochkv/epochkv/internal/transport"
+	"github.com/epochkv/epochkv/internal/transport/datagram"
+)
+
+// pathHost implements datagram.ClientHost without exporting its methods from Client.
+type pathHost struct{ *driver }
+
+func (h pathHost) Resolve(p *datagram.Path) []netip.AddrPort {
+	if target, err := netip.ParseAddrPort(p.Address); err == nil {
+		targets := []netip.AddrPort{netip.AddrPortFrom(target.Addr().Unmap(), target.Port())}
+		h.openDatagramSockets(targets)
+		return targets
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(h.ctx, connectTimeout)
+		defer cancel()
+		targets, err := h.dialer.ResolveAddress(ctx, p.Address)
+		h.lock()
+		defer h.unlock()
+		h.openDatagramSockets(targets)
+		h.paths.HandleResolution(p, targets, err, h.now)
+	}()
+	return nil
+}
+
+func (h pathHost) Connect(p *datagram.Path, handshakeDelay time.Duration) {
+	ctx, cancel := context.WithCancel(h.ctx)
+	c := &connection{link: p.Value.(*link), cancel: cancel}
+	c.output.Pacer, c.output.SendDelay = &c.pacer, &latency.ClientSend
+	c.link.connection = c
+	go c.run(ctx, handshakeDelay)
+}
+
+func (h pathHost) SendFrames(p *datagram.Path, frames []byte) {
+	if output := &p.Value.(*link).connection.output; output.AddFrames(frames) {
+		transport.TransmitLater([]*transport.Outbox{output})
+	}
+}
+
+func (h pathHost) CloseConnection(p *datagram.Path) {
+	closed := p.Value.(*link)
+	closed.connection.cancel()
+	closed.connection = nil
+}
+
+func (h pathHost) ReportFailure(p *datagram.Path, mayHaveSent bool, cause error) {
+	h.core.HandleLinkFailure(p.Address, mayHaveSent, cause)
+}
+
+// issuerCheck drops the ticket once the node that has issued it fails verification, as its connection would be closed.
+type issuerCheck struct {
+	driver *driver
+	verify func() error
+	timer  *time.Timer
+}
+
+// watchIssuer replaces the check of the ticket's issuer. verify can be nil. The caller holds the driver's mutex.
+func (d *driver) watchIssuer(verify func() error) {
+	if d.issuer != nil {
+		d.issuer.timer.Stop()
+		d.issuer = nil
+	}
+	if verify != nil {
+		d.issuer = &issuerCheck{driver: d, verify: verify}
+		d.issuer.timer = time.AfterFunc(transport.ReverifyInterval, d.issuer.run)
+	}
+}
+
+func (c *issuerCheck) run() {
+	d, err := c.driver, c.verify()
+	d.lock()
+	defer d.unlock()
+	switch {
+	case d.issuer != c:
+	case err == nil:
+		c.timer.Reset(transport.ReverifyInterval)
+	default:
+		d.issuer = nil
+		d.paths.DropTicket()
+	}
+}

@@ -1,0 +1,70 @@
+package reactor
+
+import (
+	"crypto/rand"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/security/ticket"
+	"github.com/epochkv/epochkv/internal/transport/datagram"
+)
+
+// issueTicket returns nil if the client cannot join nodes, as before the server has a cluster key.
+func (s *Server) issueTicket(identity Identity) *api.Ticket {
+	if len(s.datagrams) == 0 || s.config.ClusterKeys.IsEmpty() {
+		return nil
+	}
+	issued, lifetime := &api.Ticket{Secret: datagram.GetPlaintextSecret()}, ticket.MaxLifetime
+	if s.config.Security != nil {
+		claims, expiry := identity.EncodeClaims()
+		now := time.Now()
+		lifetime = min(lifetime, expiry.Sub(now))
+		issued.Sealed, issued.Secret = s.config.ClusterKeys.Issue(rand.Reader, claims, now.Add(lifetime))
+	}
+	if lifetime <= 0 || len(issued.Sealed) > datagram.MaxTicketBytes {
+		return nil
+	}
+	issued.LifetimeMs = uint64(lifetime.Milliseconds())
+	s.ticketCount.Add(1)
+	return issued
+}
+
+// sessionGate implements datagram.Gate.
+type sessionGate Server
+
+func (g *sessionGate) OpenTicket(sealed []byte) (grant datagram.Grant[Identity], _ datagram.Refusal) {
+	switch {
+	case g.isStopped.Load() || g.hasClientOutage.Load() || g.config.ClusterKeys.IsEmpty():
+		return grant, datagram.RefusalUnavailable
+	case g.config.Security == nil && len(sealed) > 0:
+		return grant, datagram.RefusalTicket
+	case g.config.Security == nil:
+		return datagram.Grant[Identity]{Secret: datagram.GetPlaintextSecret(), Lifetime: ticket.MaxLifetime}, datagram.RefusalNone
+	}
+	content, isValid := g.config.ClusterKeys.Open(sealed)
+	if grant.Lifetime = time.Until(content.ExpiresAt); !isValid || grant.Lifetime <= 0 {
+		return grant, datagram.RefusalTicket
+	}
+	identity, err := g.config.Security.DecodeClaims(content.Claims)
+	if err != nil {
+		return grant, datagram.RefusalTicket
+	}
+	grant.Secret, grant.Identity = content.Secret, identity
+	return grant, datagram.RefusalNone
+}
+
+func (g *sessionGate) GetGreeting() *api.Greeting {
+	return &api.Greeting{
+		ProtocolVersion: api.MaxProtocolVersion, MemberName: g.config.Name, Address: g.config.Address, ClusterId: g.clusterID.Load(),
+	}
+}
+
+func (g *sessionGate) Acquire(identity Identity) bool {
+	return g.config.Sessions.Acquire(identity.Name, 1) == nil
+}
+
+func (g *sessionGate) Release(identity Identity) { g.config.Sessions.Release(identity.Name, 1) }
+
+func (g *sessionGate) IsTrusted(identity Identity) bool {
+	return identity.CheckValidity == nil || identity.CheckValidity() == nil
+}

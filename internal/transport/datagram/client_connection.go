@@ -1,0 +1,231 @@
+package datagram
+
+import (
+	"errors"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+)
+
+// journal/tickets.md has the reasons for these values.
+const (
+	// A probe follows once no node has answered for blockTimeout, or one node not for nodeBlockTimeout.
+	blockTimeout     = 500 * time.Millisecond
+	nodeBlockTimeout = 5 * time.Second
+	// A client that has never had a packet waits for twice the time of its handshake, within these bounds.
+	minFirstBlockTimeout = 250 * time.Millisecond
+	maxFirstBlockTimeout = 2 * time.Second
+	// maxRequestGap ends a silence. The core asks a silent node that it needs more often.
+	maxRequestGap = 2500 * time.Millisecond
+	// probeHandshakeDelay lets joins show that an outage has ended, before the probe costs the node a handshake.
+	probeHandshakeDelay = 500 * time.Millisecond
+	// probeTimeout bounds the wait for the greeting of a connection without requests.
+	probeTimeout = 10 * time.Second
+	// connectionIdleTimeout closes a connection that a request has needed. It exceeds the longest wait_ms.
+	connectionIdleTimeout = 30 * time.Second
+	minRenewalInterval    = time.Second
+)
+
+// purpose is the reason for a connection that has no greeting yet.
+type purpose uint8
+
+const (
+	purposeRequests purpose = iota
+	// purposeRenewal fetches a ticket before the present one expires.
+	purposeRenewal
+	// The others are probes. A probe competes with the joins of its path: a packet closes it, and its greeting moves
+	// the path to TCP. So an outage or a slow node, which delay both, cost no handshake.
+	purposeSilence
+	purposeRefusal
+	purposeTicket
+)
+
+// connectionState describes the TCP connection of a path.
+type connectionState struct {
+	dialedAt, usedAt time.Duration
+	// immediateCallID is that of the last request without wait_ms, until it or a later one is answered.
+	immediateCallID uint64
+	// owedCount counts the requests without a response. It is exact unless isLasting.
+	owedCount int
+	purpose   purpose
+	// isConnected is set by TCP's handshake.
+	exists, isConnected, isGreeted, hasRequests bool
+	// isLasting is set once the connection has carried a request that a session would not have.
+	isLasting bool
+}
+
+func (s *connectionState) isProbe() bool { return s.purpose >= purposeSilence }
+
+func (c *Client) hasConnectionFor(expected purpose) bool {
+	return slices.ContainsFunc(c.paths, func(p *Path) bool { return p.connection.purpose == expected })
+}
+
+func (c *Client) connect(p *Path, reason purpose, now time.Duration) {
+	p.connection = connectionState{exists: true, purpose: reason, dialedAt: now, usedAt: now}
+	var handshakeDelay time.Duration
+	if reason == purposeSilence && c.heardAt != 0 {
+		handshakeDelay = probeHandshakeDelay
+	}
+	if c.host.Connect(p, handshakeDelay); reason != purposeRequests {
+		c.CheckConnection(p, now)
+	}
+}
+
+func (c *Client) closeConnection(p *Path) {
+	if p.connection.exists {
+		p.hasSent, p.connection = p.hasSent || p.connection.hasRequests, connectionState{}
+		c.host.CloseConnection(p)
+	}
+}
+
+func (c *Client) useConnection(p *Path, request *api.Request, now time.Duration) {
+	s := &p.connection
+	if !s.exists {
+		c.connect(p, purposeRequests, now)
+	}
+	s.hasRequests, s.usedAt = true, now
+	s.owedCount++
+	if request.WaitMs == 0 {
+		s.immediateCallID = request.CallId
+	}
+	s.isLasting = s.isLasting || !suitsPacket(request)
+}
+
+// moveToConnection stops the packets to p, and sends its queued requests on its connection.
+func (c *Client) moveToConnection(p *Path, now time.Duration) {
+	c.retireSession(p, now)
+	if p.queuedCount > 0 {
+		if !p.connection.exists {
+			c.connect(p, purposeRequests, now)
+		}
+		p.connection.hasRequests, p.connection.usedAt = true, now
+		p.connection.owedCount += p.queuedCount
+		for _, frames := range p.queued {
+			if frames != nil {
+				c.host.SendFrames(p, *frames)
+			}
+		}
+		p.releaseQueued()
+	}
+	p.unanswered.Truncate(0)
+	p.silentSince = 0
+}
+
+// CheckConnection closes the connection of p if the client no longer needs it.
+func (c *Client) CheckConnection(p *Path, now time.Duration) {
+	switch s := &p.connection; {
+	case !s.exists:
+	case !s.isGreeted:
+		if !s.hasRequests && c.isDue(s.dialedAt+probeTimeout, now) {
+			p.probeAt = now + nodeBlockTimeout
+			c.closeConnection(p)
+		}
+	case !c.UsesPackets() || p.needsConnection:
+	case !s.isLasting && s.owedCount <= 0 && c.heardAt >= s.dialedAt && (p.session != nil || p.join == nil),
+		c.isDue(s.usedAt+connectionIdleTimeout, now):
+		c.closeConnection(p)
+	}
+}
+
+// expectPacket follows a request for a packet. A node answers it at once if isImmediate.
+func (c *Client) expectPacket(p *Path, isImmediate bool, now time.Duration) {
+	if now-p.usedAt > maxRequestGap {
+		p.silentSince = 0
+	}
+	p.usedAt = now
+	switch {
+	case p.silentSince == 0 && isImmediate:
+		if p.silentSince = now; p.session == nil {
+			c.checkSilence(p, now)
+		}
+	case p.silentSince != 0 && now-p.silentSince >= minJoinInterval: // A prompt answer needs no timer.
+		c.checkSilence(p, now)
+	}
+}
+
+// checkSilence tries TCP if the packets to p have had no answer for long.
+func (c *Client) checkSilence(p *Path, now time.Duration) {
+	if p.silentSince == 0 || now-p.usedAt > maxRequestGap {
+		return
+	}
+	timeout := blockTimeout
+	if c.heardAt == 0 {
+		timeout = min(max(2*c.handshakeDuration, minFirstBlockTimeout), maxFirstBlockTimeout)
+	}
+	switch {
+	case !c.isDue(min(max(c.heardAt, p.silentSince)+timeout, p.silentSince+nodeBlockTimeout), now):
+	case p.connection.isGreeted:
+		c.moveToConnection(p, now)
+	case !p.connection.exists && now >= p.probeAt && !c.hasConnectionFor(purposeSilence):
+		c.connect(p, purposeSilence, now)
+	}
+}
+
+// markHeard follows an authentic packet from p.
+func (c *Client) markHeard(p *Path, now time.Duration) {
+	p.silentSince, c.heardAt = 0, now
+	if s := &p.connection; s.isProbe() {
+		if s.purpose = purposeRequests; !s.hasRequests {
+			c.closeConnection(p)
+		}
+	}
+}
+
+// HandleConnected reports that TCP's handshake with p has succeeded, and returns whether requests wait for the connection.
+func (c *Client) HandleConnected(p *Path, now time.Duration) (hasRequests bool) {
+	if p.connection.isConnected = true; p.connection.purpose == purposeSilence {
+		p.joinAt, p.joinInterval = 0, 0
+		c.checkJoin(p, now)
+	}
+	return p.connection.hasRequests
+}
+
+// HandleGreeting takes the greeting of the connection to p, and reports whether the Client now uses its ticket.
+func (c *Client) HandleGreeting(p *Path, greeting *api.Greeting, now time.Duration) (isTicketAdopted bool) {
+	isTicketAdopted = c.adoptTicket(p, greeting, now)
+	s := &p.connection
+	reason, isProbe := s.purpose, s.isProbe()
+	s.purpose, s.isGreeted = purposeRequests, true
+	if isProbe {
+		p.needsConnection, p.joinAt = true, 0
+		c.moveToConnection(p, now)
+	}
+	if reason == purposeSilence && c.heardAt < s.dialedAt {
+		c.isBlocked = true
+		for _, other := range c.paths {
+			c.moveToConnection(other, now)
+		}
+	}
+	if reason == purposeRenewal && !s.hasRequests {
+		c.closeConnection(p)
+	}
+	c.CheckConnection(p, now)
+	return isTicketAdopted
+}
+
+// ObserveConnectionResponse takes each response from the connection of p. CheckConnection follows the last of a read.
+func (p *Path) ObserveConnectionResponse(response *api.Response, now time.Duration) {
+	s := &p.connection
+	s.usedAt = now
+	s.owedCount--
+	if response.CallId >= s.immediateCallID && response.CallId < api.StreamUpdateCallID {
+		s.immediateCallID = 0
+	}
+}
+
+// HandleConnectionFailure reports the end of the connection of p. mayHaveSent is false if no request has left on it.
+func (c *Client) HandleConnectionFailure(p *Path, mayHaveSent bool, cause error, now time.Duration) {
+	s := p.connection
+	p.connection, p.probeAt = connectionState{}, now+nodeBlockTimeout
+	networkErr, _ := errors.AsType[net.Error](cause)
+	isTimeout := networkErr != nil && networkErr.Timeout()
+	if !s.hasRequests && (s.purpose == purposeRenewal || s.isProbe() && isTimeout) {
+		c.isDue(now+1, now) // The session may still work.
+		return
+	}
+	mayHaveSent = p.hasSent || mayHaveSent && s.hasRequests
+	c.Disconnect(p)
+	c.host.ReportFailure(p, mayHaveSent, cause)
+}

@@ -1,0 +1,137 @@
+package datagram
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/epochkv/epochkv/internal/transport/frame"
+)
+
+const (
+	keyBytes, ivBytes = 16, 12
+	// maxSequence keeps the three counters of a key within the usage limit of AES-GCM: 2^28 packets of this size are
+	// the 2^24.5 full records of RFC 8446, section 5.5. A client joins again at rekeySequence.
+	maxSequence   = 1 << 26
+	rekeySequence = 1 << 24
+)
+
+// session protects the packets between one client and one node. Each side has one. It is not safe for concurrent use.
+type session struct {
+	aead cipher.AEAD
+	id   sessionID
+	// sent holds the last sequence number of each lane, and windows those received. The node's packets have lane 0.
+	sent        [requestLaneCount]uint32
+	windows     [requestLaneCount]replayWindow
+	iv, nonce   [ivBytes]byte
+	packetBytes int
+}
+
+// deriveSession derives the key from the ticket's secret and the clear part of an accept, which has both sides' nonces.
+func deriveSession(secret, accept []byte, packetBytes int) session {
+	info := binary.BigEndian.AppendUint16([]byte("epochkv session"), uint16(packetBytes))
+	material, err := hkdf.Key(sha256.New, secret, accept[headerBytes:acceptClearBytes], string(info), keyBytes+ivBytes)
+	if err != nil {
+		panic(err) // The sizes are constant.
+	}
+	block, _ := aes.NewCipher(material[:keyBytes]) // It fails only for another key size.
+	aead, _ := cipher.NewGCM(block)
+	return session{aead: aead, id: getSessionID(accept), iv: [ivBytes]byte(material[keyBytes:]), packetBytes: packetBytes}
+}
+
+// getNonce combines the IV with the kind, which differs between the directions, the lane and the sequence number.
+func (s *session) getNonce(header []byte) []byte {
+	s.nonce = s.iv
+	s.nonce[0] ^= header[0]
+	s.nonce[1] ^= header[laneOffset]
+	binary.BigEndian.PutUint32(s.nonce[8:], binary.BigEndian.Uint32(s.iv[8:])^binary.BigEndian.Uint32(header[sequenceOffset:]))
+	return s.nonce[:]
+}
+
+// seal appends payload to the clear part buffer[start:], pads the packet to packetBytes if isPadded, and encrypts it.
+func (s *session) seal(buffer []byte, start int, payload []byte, isPadded bool) []byte {
+	clearEnd := len(buffer)
+	buffer = append(slices.Grow(buffer, s.packetBytes), payload...)
+	if isPadded {
+		buffer = append(buffer, make([]byte, start+s.packetBytes-tagBytes-len(buffer))...)
+	}
+	return s.aead.Seal(buffer[:clearEnd], s.getNonce(buffer[start:]), buffer[clearEnd:], buffer[start:clearEnd])
+}
+
+// appendPacket appends nothing once the key is exhausted.
+func (s *session) appendPacket(buffer []byte, packetKind kind, packetLane lane, payload []byte, isPadded bool) []byte {
+	if s.sent[packetLane] >= maxSequence {
+		return buffer
+	}
+	s.sent[packetLane]++
+	return s.seal(appendHeader(buffer, packetKind, packetLane, s.id, s.sent[packetLane]), len(buffer), payload, isPadded)
+}
+
+// appendFrames appends the packets of one Run. A frame that fits no packet starts one, and goes on in continuations.
+func (s *session) appendFrames(buffer []byte, packetKind kind, packetLane lane, frames []byte) []byte {
+	for capacity := s.packetBytes - overheadBytes; len(frames) > 0; {
+		end := len(frames)
+		if end > capacity {
+			end = measureFrames(frames[:capacity])
+		}
+		if end == 0 {
+			end = frame.HeaderBytes + int(binary.BigEndian.Uint32(frames))
+		}
+		for start, partKind := 0, packetKind; start < end; start, partKind = start+capacity, kindContinuation {
+			partEnd := min(start+capacity, end)
+			buffer = s.appendPacket(buffer, partKind, packetLane, frames[start:partEnd], partEnd < len(frames))
+		}
+		frames = frames[end:]
+	}
+	return buffer
+}
+
+// open authenticates packet, whose first clearBytes are not encrypted, and decrypts it in place. It rejects a replay.
+func (s *session) open(packet []byte, clearBytes int) (payload []byte, isValid bool) {
+	if len(packet) < clearBytes+tagBytes || len(packet) > s.packetBytes || packet[laneOffset] >= requestLaneCount {
+		return nil, false
+	}
+	payload, err := s.aead.Open(packet[clearBytes:clearBytes], s.getNonce(packet), packet[clearBytes:], packet[:clearBytes])
+	if err != nil {
+		return nil, false
+	}
+	return payload, s.windows[packet[laneOffset]].markSeen(binary.BigEndian.Uint32(packet[sequenceOffset:]))
+}
+
+// clientSession is a client's side of a session.
+type clientSession struct {
+	session
+	ticket *heldTicket
+	// partial is the start of a response that goes on in the packet after partialSequence.
+	partial         []byte
+	partialSequence uint32
+}
+
+func (s *clientSession) needsNewKey() bool {
+	return max(s.sent[laneRenewals], s.sent[laneCalls], s.windows[0].highest) >= rekeySequence
+}
+
+// openResponses returns the frames that packet has or completes. A response whose packets arrive out of order is lost.
+func (s *clientSession) openResponses(packet []byte) (frames []byte, isValid bool) {
+	payload, isValid := s.open(packet, headerBytes)
+	if !isValid {
+		return nil, false
+	}
+	sequence, isContinuation := binary.BigEndian.Uint32(packet[sequenceOffset:]), kind(packet[0]) == kindContinuation
+	if isContinuation {
+		if s.partial == nil || sequence != s.partialSequence+1 || len(s.partial) > maxResponseBytes {
+			return nil, true
+		}
+		payload, s.partial = append(s.partial, payload...), nil
+	}
+	if end := measureFrames(payload); end > 0 {
+		return payload[:end], true
+	}
+	if s.partial, s.partialSequence = payload, sequence; !isContinuation {
+		s.partial = slices.Clone(payload)
+	}
+	return nil, true
+}
