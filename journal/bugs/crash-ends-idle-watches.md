@@ -33,3 +33,8 @@ A second attempt must bound the records that one `SUBSCRIBE` examines. It would 
 
 Checkpoints that follow the use of the history were rejected on paper. They multiply the responses to idle watchers on a busy node, and do not
 cover the writes that the new owner takes while a watcher waits for a silent one.
+
+## Outcome
+
+Every copy now keeps [30 seconds of history](../push-streams.md), and an idle cursor is at most 2 s old. `TestIdleWatchGetsAnEventThatPrecedesItsReturnAfterAFailover` passes.
+A watch still ends if the writes between its last cursor and its return exceed 52 MiB on a node.

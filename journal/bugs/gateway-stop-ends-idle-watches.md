@@ -32,3 +32,9 @@ One response for each watch at a shutdown.
 
 Sending an advanced cursor every 2 s. One was then lost early in every network cut, and [TCP's backoff](lost-ping-stalls-connection.md) stalled the connection.
 In an independent test by a model, a renewal took 13 s after a cut of 16 s, and 4 of 4 holders passed their deadline. The change was undone.
+
+## Outcome
+
+With [push streams](../push-streams.md), a shutdown asks the owners for their progress before it sends the cursor. An advanced cursor is sent after 5 s, or 15 s if it is long,
+except on a connection that carries leases, where the backoff above would return. Both expected failures pass.
+`TestIdleWatchSendsOnlyKeepalivesOnALeaseHoldersConnection` checks the exception; the cut itself was not repeated.

@@ -28,3 +28,7 @@ A watcher whose response is late can get `HISTORY_LOST` because of the large wat
 ## What failed
 
 Nothing. An equal share for each partition was not tried: from 64 partitions on, it holds no event of 1 MiB.
+
+## Outcome
+
+[One limit for all recent events](../push-streams.md) of 64 MiB on a node has replaced the pins and their budget.

@@ -35,3 +35,7 @@ Parallel searches were not tried. `TestPrefixWatchStartsInTimeIfManyOwnersNeedAR
 The same cause needs no fault. In an independent test of watches by a model, `Watch` on 48 healthy nodes timed out after 15 s over a round trip
 of 250 ms, and took 6.7 s over one of 100 ms. No fix was tried. `TestPrefixWatchStartsInTimeOnManyDistantOwners` is an expected failure,
 and `TestPrefixWatchStartsInTimeOnManyNearbyOwners` is its control.
+
+## Outcome
+
+[Push streams](../push-streams.md) are opened at all owners at once. Both expected failures pass.

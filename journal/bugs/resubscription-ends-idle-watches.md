@@ -28,3 +28,7 @@ No test shows the pauses or the merges over a slow link.
 ## Cost
 
 None.
+
+## Outcome
+
+[Push streams](../push-streams.md) are never renewed or merged, so a watch is never between two requests while it keeps up. `TestIdleWatchKeepsItsHistoryOverALongRoundTrip` passes.

@@ -39,3 +39,8 @@ Still open: only the owner knows of the watchers, so a replica keeps such an eve
 1,000 direct watchers of 1 MiB filled HTB's default queue at 1 Gbit/s. In 3 of 3 runs the owner counted as slow and handed over, and 365 to 439 watchers got
 `HISTORY_LOST`. In a run with a queue of 1 MiB, neither happened. Pinning every large event on every copy was rejected on paper: unwatched writes would then
 displace watched ones from [the node's 64 MiB](pinned-history-exceeds-memory.md), and no poll extends a replica's pin. The owner would have to replicate its pins.
+
+## Outcome
+
+The pins are gone. Every copy keeps [30 seconds of history](../push-streams.md), so `TestWokenWatchersGetALargeEventFromTheNextOwner` passes. Polls no longer extend that time to a minute.
+The runs at 1 Gbit/s were not repeated.

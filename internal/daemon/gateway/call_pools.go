@@ -69,7 +69,7 @@ func newCallPools() callPools {
 		withdrawals: newCallPool("withdrawals of waiters", maxCallBytes/8),
 		others:      newCallPool("unfinished calls", maxCallBytes),
 		polls: &limiter.Pool{
-			Unit: "watched partitions with recent events", MaxTotal: maxPollCount, MaxPerIdentity: maxPollCount - maxPollCount/4,
+			Unit: "partitions in which watches have fallen behind", MaxTotal: maxPollCount, MaxPerIdentity: maxPollCount - maxPollCount/4,
 		},
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/daemon/backend"
+	"github.com/epochkv/epochkv/internal/daemon/pacedconn"
 	"github.com/epochkv/epochkv/internal/limiter"
 )
 
@@ -120,13 +121,18 @@ func (s *watchSender) send(events []client.Event) error {
 }
 
 func (s *watchSender) scheduleCursor() {
-	if s.cursorDueAt = time.Now().Add(cursorInterval); len(s.cursor) > maxShortCursorBytes {
-		s.cursorDueAt = time.Now().Add(longCursorInterval)
+	interval := cursorInterval
+	if len(s.cursor) > maxShortCursorBytes {
+		interval = longCursorInterval
 	}
+	s.cursorDueAt = time.Now().Add(min(interval, keepaliveInterval-time.Since(s.sentAt)))
 }
 
+// sendCursor sends only keepalives on a lease holder's connection. After a network cut, TCP's backoff for a lost cursor
+// would delay the response to its next renewal. See journal/bugs/gateway-stop-ends-idle-watches.md.
 func (s *watchSender) sendCursor() error {
-	if time.Since(s.sentAt) >= keepaliveInterval || s.watcher.Cursor().String() != s.cursor {
+	hasLeases := getSender(s.stream.Context()).connection.GetClass() == pacedconn.ClassPriority
+	if time.Since(s.sentAt) >= keepaliveInterval || !hasLeases && s.watcher.Cursor().String() != s.cursor {
 		return s.send(nil)
 	}
 	s.scheduleCursor()

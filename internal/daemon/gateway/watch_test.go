@@ -78,3 +78,19 @@ func TestIdleWatchSendsItsAdvancedCursor(t *testing.T) {
 		t.Errorf("no new cursor within %v of a write, expected one", cursorTimeout)
 	}
 }
+
+func TestIdleWatchSendsOnlyKeepalivesOnALeaseHoldersConnection(t *testing.T) {
+	t.Parallel()
+	_, e := startCluster(t)
+	ctx, cancel := context.WithTimeout(t.Context(), cursorTimeout)
+	defer cancel()
+	watch, err := e.store.Watch(ctx, &api.WatchRequest{Key: "{a}idle"})
+	check(t, err)
+	_, err = watch.Recv()
+	check(t, err)
+	_, err = e.store.AcquireLease(ctx, &api.AcquireLeaseRequest{Key: "{a}lease", Holder: "host"})
+	check(t, err)
+	if response, err := watch.Recv(); err == nil {
+		t.Errorf("the watch has sent {%v} within %v, expected nothing", response, cursorTimeout)
+	}
+}
