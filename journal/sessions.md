@@ -39,3 +39,6 @@ and a rule in every client. `accept-loss` revokes all sessions instead, and then
 
 I first wanted the client to find and release any lease of its session that it had no handle for, after an unknown acquisition. But a token can be in use without a handle: after `Detach`, or from a transaction.
 Releasing that would make two holders. The client now resolves only its own write, and releases only that token.
+
+The simulator found the other mistake, in one of its first 300 seeds. A put of a host's earlier session was still being retried, and replaced the record that its next session had written.
+That is linearizable, but the record then vanished while the host was alive. A put now fails if the record has a later token of the same session key.

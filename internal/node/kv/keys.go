@@ -97,6 +97,9 @@ func (e *Evaluator) put(request *api.Request, current *tailRecord, response *api
 	switch {
 	case e.isReserved(current):
 		return api.Status_STATUS_LEASE_HELD
+	case current.hasLaterSession(request.SessionKey, request.SessionToken):
+		response.Message = supersededSessionMessage
+		return api.Status_STATUS_LEASE_LOST
 	case current.isHolder():
 		response.Message = sharedPutMessage
 		return api.Status_STATUS_CONDITION_FAILED

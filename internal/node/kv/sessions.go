@@ -175,3 +175,11 @@ func (e *Evaluator) expireSessionState() {
 		s.askers, s.ended, s.rotatedAt = [2]map[uint64][]SessionAsker{nil, s.askers[0]}, nil, e.now
 	}
 }
+
+const supersededSessionMessage = "the session has ended: the key is attached to a later one with the same key"
+
+// hasLaterSession reports whether the record shows that the session with key and token has ended. A late put of that
+// session must not replace it, or it would be removed while its own session lasts.
+func (r *tailRecord) hasLaterSession(key []byte, token uint64) bool {
+	return token != 0 && r.SessionToken > token && bytes.Equal(r.SessionKey, key)
+}

@@ -136,6 +136,15 @@ func TestPutWithoutASessionKeepsARecordForGood(t *testing.T) {
 	p.requireKeyCount(1)
 }
 
+func TestLatePutOfAnEarlierSessionDoesNotReplaceARecord(t *testing.T) {
+	p := newSessionPair(t)
+	key, sessionKey, earlierToken := []byte("member"), []byte("host"), p.token
+	p.token++
+	p.attach(&api.Request{Operation: opPut, Key: key})
+	p.jobs.call(&api.Request{Operation: opPut, Key: key, SessionKey: sessionKey, SessionToken: earlierToken}, statusLeaseLost)
+	p.jobs.call(newTransaction(&api.TransactionOperation{Operation: opPut, Key: key, SessionKey: sessionKey, SessionToken: earlierToken}), statusLeaseLost)
+}
+
 func TestExtensionsNeedClusterVersion4(t *testing.T) {
 	owner, key := newTestOwner(t), []byte("job")
 	owner.evaluator.SetClusterVersion(ids.ClusterVersion4 - 1)

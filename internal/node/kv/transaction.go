@@ -58,6 +58,8 @@ func describeFailedOperation(operation *api.TransactionOperation, index int, sta
 	switch {
 	case operation.IsAcquisition():
 		return fmt.Sprintf("operation %d acquires key %q, which is not free", index, operation.Key)
+	case status == api.Status_STATUS_LEASE_LOST && operation.Token == 0:
+		return fmt.Sprintf("operation %d, on key %q: %s", index, operation.Key, supersededSessionMessage)
 	case status != api.Status_STATUS_CONDITION_FAILED:
 		return fmt.Sprintf("operation %d lacks the current token of key %q", index, operation.Key)
 	case operation.IsGrant():
@@ -134,6 +136,8 @@ func (e *Evaluator) checkOperation(operation *api.TransactionOperation, current 
 		return api.Status_STATUS_OK
 	case e.isReserved(current):
 		return api.Status_STATUS_LEASE_HELD
+	case operation.Operation == api.Operation_OPERATION_PUT && current.hasLaterSession(operation.SessionKey, operation.SessionToken):
+		return api.Status_STATUS_LEASE_LOST
 	case current.isHolder(), operation.IsAcquisition() && current.exists(), operation.IsGrant() && !current.isTransferable():
 		return api.Status_STATUS_CONDITION_FAILED
 	default:
