@@ -154,8 +154,7 @@ type Request struct {
 	// with_lease_times makes GET return lease_times. For a key that is revoked but not yet free, NOT_FOUND then has
 	// the revoked token and its holder.
 	WithLeaseTimes bool `protobuf:"varint,36,opt,name=with_lease_times,json=withLeaseTimes,proto3" json:"with_lease_times,omitempty"`
-	// accepts_route_notices lets the node send routes on this connection for the next 30 s, in responses to no request.
-	// Their call_id is RouteNoticeCallID.
+	// accepts_route_notices is set by the clients of release 0.3.0, and ignored.
 	AcceptsRouteNotices bool `protobuf:"varint,37,opt,name=accepts_route_notices,json=acceptsRouteNotices,proto3" json:"accepts_route_notices,omitempty"`
 	// allow_replica lets a replica of the epoch answer a GET without with_lease_times.
 	AllowReplica bool `protobuf:"varint,38,opt,name=allow_replica,json=allowReplica,proto3" json:"allow_replica,omitempty"`
@@ -622,6 +621,9 @@ type Response struct {
 	RouteChanges *RouteChanges `protobuf:"bytes,29,opt,name=route_changes,json=routeChanges,proto3" json:"route_changes,omitempty"`
 	// request_delay_ms comes with the answer to PING. It is the longest time for which the node has recently kept a request.
 	RequestDelayMs uint32 `protobuf:"varint,120,opt,name=request_delay_ms,json=requestDelayMs,proto3" json:"request_delay_ms,omitempty"`
+	// route_revision can come with any response for 10 s after some node has lost its last partition. It is the revision
+	// of that change, on all nodes. A client that sees a higher one than before should ask for newer routes.
+	RouteRevision uint64 `protobuf:"varint,121,opt,name=route_revision,json=routeRevision,proto3" json:"route_revision,omitempty"`
 	// batch_limit, if not 0, bounds the requests that the client should send together when retry_after_ms has passed.
 	BatchLimit uint32 `protobuf:"varint,35,opt,name=batch_limit,json=batchLimit,proto3" json:"batch_limit,omitempty"`
 	// is_seen_version_stale comes with OUTCOME_EXPIRED for a write with an idempotency_key, if its seen_version is the only
@@ -879,6 +881,13 @@ func (x *Response) GetRequestDelayMs() uint32 {
 	return 0
 }
 
+func (x *Response) GetRouteRevision() uint64 {
+	if x != nil {
+		return x.RouteRevision
+	}
+	return 0
+}
+
 func (x *Response) GetBatchLimit() uint32 {
 	if x != nil {
 		return x.BatchLimit
@@ -1024,7 +1033,7 @@ const file_api_request_proto_rawDesc = "" +
 	"\fpermit_count\x18\x98\x01 \x01(\rR\vpermitCount\x12\x1e\n" +
 	"\n" +
 	"is_session\x18\x9a\x01 \x01(\bR\tisSessionB\x11\n" +
-	"\x0f_lease_delay_msJ\x06\b\x82\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b\"\x10#J\x04\b2\x103J\x04\b3\x104\"\xa7\f\n" +
+	"\x0f_lease_delay_msJ\x06\b\x82\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b\"\x10#J\x04\b2\x103J\x04\b3\x104\"\xce\f\n" +
 	"\bResponse\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12*\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x12.epochkv.v1.StatusR\x06status\x12\x14\n" +
@@ -1058,7 +1067,8 @@ const file_api_request_proto_rawDesc = "" +
 	"\atraffic\x18\x1b \x01(\v2\x13.epochkv.v1.TrafficR\atraffic\x12#\n" +
 	"\rread_replicas\x18\x1c \x01(\rR\freadReplicas\x12=\n" +
 	"\rroute_changes\x18\x1d \x01(\v2\x18.epochkv.v1.RouteChangesR\frouteChanges\x12(\n" +
-	"\x10request_delay_ms\x18x \x01(\rR\x0erequestDelayMs\x12\x1f\n" +
+	"\x10request_delay_ms\x18x \x01(\rR\x0erequestDelayMs\x12%\n" +
+	"\x0eroute_revision\x18y \x01(\x04R\rrouteRevision\x12\x1f\n" +
 	"\vbatch_limit\x18# \x01(\rR\n" +
 	"batchLimit\x121\n" +
 	"\x15is_seen_version_stale\x18$ \x01(\bR\x12isSeenVersionStale\x126\n" +

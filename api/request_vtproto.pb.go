@@ -144,6 +144,7 @@ func (m *Response) CloneVT() *Response {
 	r.ReadReplicas = m.ReadReplicas
 	r.RouteChanges = m.RouteChanges.CloneVT()
 	r.RequestDelayMs = m.RequestDelayMs
+	r.RouteRevision = m.RouteRevision
 	r.BatchLimit = m.BatchLimit
 	r.IsSeenVersionStale = m.IsSeenVersionStale
 	r.FailedOperationNumber = m.FailedOperationNumber
@@ -542,6 +543,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if this.RequestDelayMs != that.RequestDelayMs {
+		return false
+	}
+	if this.RouteRevision != that.RouteRevision {
 		return false
 	}
 	if this.NeedsConnection != that.NeedsConnection {
@@ -1150,6 +1154,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.RouteRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RouteRevision))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.RequestDelayMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestDelayMs))
 		i--
@@ -1717,6 +1728,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.RequestDelayMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestDelayMs))
+	}
+	if m.RouteRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RouteRevision))
 	}
 	if m.NeedsConnection {
 		n += 3
@@ -3781,6 +3795,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequestDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RouteRevision", wireType)
+			}
+			m.RouteRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RouteRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6004,6 +6037,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequestDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RouteRevision", wireType)
+			}
+			m.RouteRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RouteRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

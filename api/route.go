@@ -5,6 +5,9 @@ import "time"
 const (
 	// MaxKnownRouteCount bounds the partitions of a KnownRoutes.
 	MaxKnownRouteCount = 1024
+	// MaxReportedCommitWait bounds the part of request_delay_ms that is no wait in a queue. One stalled partition would
+	// otherwise delay the retransmissions for all others.
+	MaxReportedCommitWait = 2 * time.Second
 	// MaxRouteWait bounds the wait_ms of ROUTES.
 	MaxRouteWait = time.Second
 )

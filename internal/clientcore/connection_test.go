@@ -70,7 +70,7 @@ func TestShortTimeoutsAreServedAboutAsSoonAsLongOnes(t *testing.T) {
 	} {
 		measureWait := func(t *testing.T, timeout time.Duration) time.Duration {
 			h := newHarness(t, 1, test.config)
-			h.setSeedIndex(0)
+			h.setFirstEndpoint(h.getLowestEndpoint())
 			h.warmUp()
 			test.injectFault(h)
 			defer h.expectIdle()

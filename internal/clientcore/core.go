@@ -79,9 +79,9 @@ func New(host Host, config Config) *Core {
 	sendBuffer, _ := host.(SendBuffer)
 	sendQueue, _ := host.(SendQueue)
 	c := &Core{scheduler: scheduler.New(host, config.Random), budget: budget.New(host)}
-	c.pool = pool.New(c.scheduler, host, pool.Config{Endpoints: config.Endpoints, SingleConnection: config.SingleConnection})
-	c.router = routes.New(c.scheduler, c.pool, c.budget, routes.Config{
-		GetClusterID: config.GetClusterID, FailsFast: config.FailsFast,
+	c.pool = pool.New(c.scheduler, host, pool.Config{Endpoints: config.Endpoints})
+	c.router = routes.New(c.scheduler, c.pool, routes.Config{
+		GetClusterID: config.GetClusterID, FailsFast: config.FailsFast, SingleConnection: config.SingleConnection,
 	})
 	c.flow = flow.New(c.scheduler, c.pool, sendBuffer)
 	behaviors := watches.GetBehaviors()

@@ -3,18 +3,15 @@ package clientcore
 import (
 	"testing"
 	"time"
-
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestSurvivorAmongManyDepartedNodesIsFoundInTime(t *testing.T) {
-	issue := xfail.Mark(t)
 	h := newLightClient(t, "t", "u", "v", "w", "x", "y", "z", "survivor")
 	for _, contact := range h.core.pool.Peers {
 		h.Silent[contact.Address] = contact.Address != "survivor"
 	}
 	h.SetRoute(1, 2, "survivor")
 	if wait := h.measureWait(h.start(newGet("k"), 0)); wait > 10*time.Second {
-		issue.Errorf("the call waited %v, expected at most 10s", wait)
+		t.Errorf("the call waited %v, expected at most 10s", wait)
 	}
 }

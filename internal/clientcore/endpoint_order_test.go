@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 const rackedNodeCount, rackCount = 18, 3
@@ -22,15 +21,15 @@ func listRackedEndpoints() (endpoints []string) {
 // measureRackLoss returns the longest wait of a read, for each endpoint at which a client can be when that one's rack goes silent.
 func measureRackLoss(t *testing.T, isSingleConnection bool, getRack func(node int) int) (longestWait time.Duration) {
 	endpoints := listRackedEndpoints()
-	for seedIndex := range endpoints {
+	for firstNode, firstAddress := range endpoints {
 		h := newHarness(t, 1, Config{SingleConnection: isSingleConnection, Endpoints: endpoints})
-		h.setSeedIndex(seedIndex)
+		h.setFirstEndpoint(firstAddress)
 		if isSingleConnection {
 			h.host = &singleConnectionHost{harness: h}
 			h.Serve = func(attempt) *api.Response { return &api.Response{RetryAfterMs: 20} }
 			h.warmUp()
 		}
-		lostRack := getRack(slices.Index(endpoints, h.core.pool.Peers[seedIndex].Address))
+		lostRack := getRack(firstNode)
 		for node, address := range endpoints {
 			h.Silent[address] = getRack(node) == lostRack
 		}
@@ -54,7 +53,6 @@ func TestEndpointsOfALostRackDelayNoCallForLong(t *testing.T) {
 }
 
 func TestFailedEndpointsThatAreAdjacentInTheOrderDelayNoCallForLong(t *testing.T) {
-	issue := xfail.Mark(t)
 	endpoints := listRackedEndpoints()
 	var order []string
 	for _, peer := range newHarness(t, 1, Config{Endpoints: endpoints}).core.pool.Peers {
@@ -62,6 +60,6 @@ func TestFailedEndpointsThatAreAdjacentInTheOrderDelayNoCallForLong(t *testing.T
 	}
 	getRack := func(node int) int { return slices.Index(order, endpoints[node]) * rackCount / rackedNodeCount }
 	if wait := measureRackLoss(t, true, getRack); wait > 10*time.Second {
-		issue.Errorf("a read waited %v, expected at most 10s", wait)
+		t.Errorf("a read waited %v, expected at most 10s", wait)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // cutEndpointsFromOwner makes each node but reachingNode hold a request and then redirect it, as a relay does.
@@ -20,7 +19,6 @@ func (h *harness) cutEndpointsFromOwner(reachingNode string) {
 }
 
 func TestSingleConnectionFindsTheOnlyEndpointThatReachesTheOwner(t *testing.T) {
-	issue := xfail.Mark(t)
 	endpoints := listRackedEndpoints()[:8]
 	for _, callTimeout := range []time.Duration{0, 200 * time.Millisecond} {
 		for _, reachingNode := range endpoints {
@@ -33,7 +31,7 @@ func TestSingleConnectionFindsTheOnlyEndpointThatReachesTheOwner(t *testing.T) {
 				}
 			}
 			if wait := h.Time - startedAt; wait > 10*time.Second {
-				issue.Errorf("callTimeout=%v: a read succeeded through %s after %v, expected at most 10s", callTimeout, reachingNode, wait)
+				t.Errorf("callTimeout=%v: a read succeeded through %s after %v, expected at most 10s", callTimeout, reachingNode, wait)
 			}
 		}
 	}

@@ -71,8 +71,8 @@ func TestHandoverToARestartedNodeEndsItsSuspicion(t *testing.T) {
 	expectAtMost(t, "wait", h.Time-startedAt, 2*roundTrip)
 }
 
-// sendNotice tells the client that b owns partitions in epoch 2. change may modify the notice.
-func (h *harness) sendNotice(change func(*api.RouteChanges), partitions ...routing.Partition) {
+// sendRouteChanges tells the client that b owns partitions in epoch 2. change may modify the response.
+func (h *harness) sendRouteChanges(change func(*api.RouteChanges), partitions ...routing.Partition) {
 	changes := &api.RouteChanges{}
 	for _, name := range []string{"a", "b", "c"} {
 		changes.Endpoints = append(changes.Endpoints, &api.Endpoint{Name: name, Address: name})
@@ -83,22 +83,22 @@ func (h *harness) sendNotice(change func(*api.RouteChanges), partitions ...routi
 		changes.MemberIndexes = append(changes.MemberIndexes, 1, 2, 0)
 	}
 	change(changes)
-	h.core.HandleResponse("a", &api.Response{CallId: api.RouteNoticeCallID, RouteChanges: changes})
+	h.core.HandleResponse("a", &api.Response{CallId: h.core.pool.LastCallID + 1, RouteChanges: changes})
 }
 
-func TestRouteNoticeReplacesRoutesAndDispatchesTheirCalls(t *testing.T) {
+func TestRouteChangesReplaceRoutesAndDispatchTheirCalls(t *testing.T) {
 	h := newHarness(t, failoverPartitionCount, Config{})
 	h.probeAllPartitions()
 	h.Silent["a"] = true
 	waiting := h.start(newGet("k"), 0)
 	h.Sent = nil
-	h.sendNotice(func(*api.RouteChanges) {}, h.Layout.Roots()...)
+	h.sendRouteChanges(func(*api.RouteChanges) {}, h.Layout.Roots()...)
 	h.probeAllPartitions()
 	expectEqual(t, "isDone of the waiting call", waiting.isDone, true)
 	expectEqual(t, "request count", len(h.Sent), failoverPartitionCount+1)
 }
 
-func TestMalformedRouteNoticeIsIgnored(t *testing.T) {
+func TestMalformedRouteChangesAreIgnored(t *testing.T) {
 	for name, change := range map[string]func(*api.RouteChanges){
 		"epochs":         func(changes *api.RouteChanges) { changes.Epochs = nil },
 		"member_indexes": func(changes *api.RouteChanges) { changes.MemberIndexes = changes.MemberIndexes[:2] },
@@ -106,9 +106,9 @@ func TestMalformedRouteNoticeIsIgnored(t *testing.T) {
 	} {
 		h := newHarness(t, 1, Config{})
 		h.warmUp()
-		h.sendNotice(change, 1)
+		h.sendRouteChanges(change, 1)
 		h.start(newGet("k"), 0)
-		expectEqual(t, "epoch after a notice with too few "+name, h.Sent[0].Epoch, 1)
+		expectEqual(t, "epoch after route_changes with too few "+name, h.Sent[0].Epoch, 1)
 	}
 }
 

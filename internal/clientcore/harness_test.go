@@ -1,9 +1,9 @@
 package clientcore
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -50,18 +50,32 @@ func newHarness(t *testing.T, layout routing.Layout, config Config) *harness {
 	return h
 }
 
-func (h *harness) getSeedIndex() int {
-	seed, _ := h.core.pool.GetSeed()
-	return slices.Index(h.core.pool.Peers, seed)
+// getFirstEndpoint returns the address that a new Core dials first.
+func (h *harness) getFirstEndpoint() string { return h.core.pool.Peers[0].Address }
+
+func (h *harness) getLowestEndpoint() (lowest string) {
+	for _, endpoint := range h.core.pool.ListEndpoints() {
+		lowest = min(cmp.Or(lowest, endpoint.Address), endpoint.Address)
+	}
+	return lowest
 }
 
-// setSeedIndex replaces the random choice of a new Core's seed.
-func (h *harness) setSeedIndex(index int) {
-	now := h.Time
-	for h.Time = 0; h.getSeedIndex() != index; {
-		h.core.pool.AdvanceSeed()
+// setFirstEndpoint replaces the random choice of a new Core.
+func (h *harness) setFirstEndpoint(address string) {
+	for h.getFirstEndpoint() != address {
+		h.core.router.Reset()
 	}
-	h.Time = now
+}
+
+// suspect makes the client find the node at address silent.
+func (h *harness) suspect(address string) {
+	peer, wasSilent := h.core.pool.GetPeer(address), h.Silent[address]
+	h.Silent[address] = true
+	h.core.pool.Ping(peer)
+	h.Advance(h.core.pool.GetTimeout(peer))
+	h.core.pool.Monitor(peer, 0)
+	h.Advance(roundTrip)
+	h.Silent[address] = wasSilent
 }
 
 // future is the result of a started call.

@@ -23,7 +23,7 @@ func (h *harness) resetLink(address string) {
 func TestForeignNodeIsOnlyABadAddress(t *testing.T) {
 	for _, forwardsAll := range []bool{false, true} {
 		h := newHarness(t, 1, Config{SingleConnection: forwardsAll})
-		h.setSeedIndex(0)
+		h.setFirstEndpoint(h.getLowestEndpoint())
 		h.warmUp()
 		h.Foreign["a"] = true
 		put := h.start(newPut("k"), 0)

@@ -12,15 +12,14 @@ import (
 // The tests hold the parts to these values.
 const (
 	minTimeout           = pool.MinTimeout
-	minWriteTimeout      = pool.MinWriteTimeout
-	minResetPollInterval = pool.MinResetPollInterval
-	maxQueryInterval     = pool.MaxQueryInterval
+	minWriteTimeout      = 2 * time.Second
+	minResetPollInterval = pool.MinRetryInterval
+	maxQueryInterval     = 2 * time.Second
 	memberRedialDelay    = 7 * time.Second
+	dialTimeout          = 3 * time.Second
 	maxHoldTime          = 500 * time.Millisecond
 
-	tokenInterval   = budget.TokenInterval
-	baseTokenCount  = 40
-	queryTokenCount = 8
+	tokenInterval = budget.TokenInterval
 
 	overloadLatency = 300 * time.Millisecond
 	minWindow       = 32

@@ -67,10 +67,10 @@ func (h *harness) reconnect(address string) {
 	}
 }
 
-func (h *harness) countAddressesBesides(known []string) int {
+func (h *harness) countAddressesBesides(known []string, since time.Duration) int {
 	addresses := map[string]bool{}
 	for _, sent := range h.Sent {
-		if !slices.Contains(known, sent.Address) {
+		if sent.SentAt > since && !slices.Contains(known, sent.Address) {
 			addresses[sent.Address] = true
 		}
 	}
@@ -80,6 +80,7 @@ func (h *harness) countAddressesBesides(known []string) int {
 func TestReconnectingClientAddressesItsOwners(t *testing.T) {
 	h, owners := newWorkerHarness(t)
 	calls := h.isolateWorker(owners)
+	oldestDialAt := h.Time - dialTimeout
 	for _, address := range slices.Sorted(maps.Keys(h.Silent)) {
 		h.reconnect(address)
 		h.Advance(90 * time.Millisecond)
@@ -87,10 +88,11 @@ func TestReconnectingClientAddressesItsOwners(t *testing.T) {
 	for _, call := range calls {
 		expectEqual(t, "call has succeeded", call.isDone && call.Err == nil, true)
 	}
-	forwarded := slices.DeleteFunc(h.GetSent(api.Operation_OPERATION_GET), func(sent attempt) bool { return !sent.AllowForwarding })
-	expectAtMost(t, "forwarded request count", len(forwarded), 0)
-	expectAtMost(t, "ROUTES count", len(h.GetSent(api.Operation_OPERATION_ROUTES)), 6*workerKeyCount)
-	expectAtMost(t, "count of addressed nodes that own no key", h.countAddressesBesides(owners), 4)
+	expectAtMost(t, "ROUTES count", len(h.GetSent(api.Operation_OPERATION_ROUTES)), 2*workerKeyCount)
+	expectAtMost(t, "count of handshakes with nodes that own no key", h.countAddressesBesides(owners, oldestDialAt), 4)
+	h.Sent = nil
+	h.startWorkerReads()
+	expectEqual(t, "whether a later read is forwarded", slices.ContainsFunc(h.Sent, func(sent attempt) bool { return sent.AllowForwarding }), false)
 	h.expectIdle()
 }
 

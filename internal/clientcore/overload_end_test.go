@@ -41,7 +41,7 @@ func TestThrottleOpensWhenItsSilentOwnerResponds(t *testing.T) {
 		h.Advance(cutDuration)
 		read := h.start(newGet("k"), 0)
 		clear(h.Silent)
-		h.core.HandleResponse("a", &api.Response{CallId: 1})
+		h.core.pool.Ping(h.core.pool.GetPeer("a"))
 		expectAtMost(t, "wait after the owner's response", h.measureWait(read), 50*time.Millisecond)
 	}
 }

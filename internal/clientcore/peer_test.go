@@ -121,7 +121,7 @@ func TestReplicaThatWasSuspectedEarlierForwardsAgain(t *testing.T) {
 		return &api.Response{}
 	}
 	for range 10 {
-		h.core.pool.SuspectSilent(h.core.pool.GetPeer("b"))
+		h.suspect("b")
 		startedAt := h.Time
 		expectError(t, h.do(newPut("k")).Err, nil)
 		expectAtMost(t, "wait", h.Time-startedAt, 3*time.Second)
@@ -224,7 +224,7 @@ func TestSilentOwnerCausesNoFurtherConnection(t *testing.T) {
 	// The lookup connects the client to one of its endpoints.
 	h.SetRoute(1, 1, "d", "b", "c")
 	h.warmUp()
-	contact := h.core.pool.SelectSeed().Address
+	contact := h.getFirstEndpoint()
 	h.Silent["d"] = true
 	pending := h.start(newGet("k"), 0)
 	h.Advance(900 * time.Millisecond)
@@ -241,11 +241,11 @@ func TestSilentOwnerCausesNoFurtherConnection(t *testing.T) {
 func TestForwardsAllLeavesAnOutdatedNodeForASuspectedOne(t *testing.T) {
 	h := newHarness(t, 1, Config{SingleConnection: true})
 	h.SetRoute(1, 1, "x", "y", "z")
-	h.setSeedIndex(0)
+	h.setFirstEndpoint("a")
 	h.warmUp()
 	h.Dead["b"] = true
-	h.core.pool.SuspectSilent(h.core.pool.GetPeer("b"))
-	h.core.pool.SuspectSilent(h.core.pool.GetPeer("c"))
+	h.suspect("b")
+	h.suspect("c")
 	h.Serve = func(sent attempt) *api.Response {
 		if sent.Address == "a" {
 			return &api.Response{Status: api.Status_STATUS_REDIRECT}
@@ -324,7 +324,7 @@ func TestOwnerAtItsConnectionLimitIsReachedThroughAnotherNode(t *testing.T) {
 		h.Advance(100 * time.Millisecond)
 	}
 	for _, sent := range h.Sent {
-		expectEqual(t, "addressed node", sent.Address, h.core.pool.SelectSeed().Address)
+		expectEqual(t, "addressed node", sent.Address, h.getFirstEndpoint())
 	}
 	h.Silent["d"] = false
 	for range 3 {

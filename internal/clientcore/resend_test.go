@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // commitWrite returns the response to a write that has just been logged.
@@ -30,9 +29,8 @@ func TestAttemptIsResentOnceALaterWriteHasCommitted(t *testing.T) {
 }
 
 func TestLostAttemptIsResentAtItsTimeout(t *testing.T) {
-	issue := xfail.Mark(t)
 	if wait := measureLostWrite(t); wait > minTimeout+roundTrip {
-		issue.Errorf("wait is %v, expected at most %v", wait, minTimeout+roundTrip)
+		t.Errorf("wait is %v, expected at most %v", wait, minTimeout+roundTrip)
 	}
 }
 
@@ -159,28 +157,20 @@ func TestLateAnswerEndsTheResendsOnASlowPath(t *testing.T) {
 }
 
 func TestLateAnswerLengthensOnlyOneTimeout(t *testing.T) {
-	const latency = 1200 * time.Millisecond
 	h := newForwardingHarness(t)
-	h.Serve = serveNothing
-	read := h.start(newGet("k"), 0)
-	h.Advance(latency)
 	h.Serve = func(sent attempt) *api.Response {
-		if sent.Operation == api.Operation_OPERATION_GET {
-			return nil
-		}
-		return &api.Response{} // The answer to a PROBE proves that the attempt is lost.
+		h.Schedule(1200*time.Millisecond, func() { h.Reply(sent, &api.Response{}) })
+		return nil
 	}
-	waitForAttempt := func(count int) {
-		h.RunUntil("the next attempt", func() bool { return len(h.GetSent(api.Operation_OPERATION_GET)) == count })
-	}
-	waitForAttempt(2)
-	h.Reply(h.Sent[0], &api.Response{})
-	waitForAttempt(3)
+	expectError(t, h.do(newGet("k")).Err, nil)
+	h.Advance(2 * time.Second)
+	h.Sent, h.Serve = nil, serveNothing
+	read := h.start(newGet("k"), 0)
 	sentAt := h.Time
 	h.Advance(roundTrip)
 	h.ServeStatuses()
 	expectError(t, h.wait(read).Err, nil)
-	expectAtMost(t, "wait after the third attempt", h.Time-sentAt, 1300*time.Millisecond)
+	expectAtMost(t, "wait for a lost attempt after a late answer", h.Time-sentAt, 1300*time.Millisecond)
 }
 
 func TestHeldRedirectsStartNoThrottle(t *testing.T) {

@@ -27,7 +27,7 @@ func TestLookupNamesAnOutdatedParentSoThatTheNodeRefreshesIt(t *testing.T) {
 
 func TestLookupStaysWithANodeThatIsFetchingTheRoute(t *testing.T) {
 	h := newHarness(t, 1, Config{})
-	h.Unregistered = h.core.pool.SelectSeed().Address
+	h.Unregistered = h.getFirstEndpoint()
 	h.SetRoute(1, 1, "d")
 	expectError(t, h.do(newGet("k")).Err, nil)
 	for index, lookup := range h.GetSent(api.Operation_OPERATION_ROUTES) {

@@ -14,7 +14,7 @@ import (
 func (h *harness) advanceWithDialTimeouts(duration time.Duration, isDone func() bool) {
 	for limit := h.Time + duration; h.Time < limit && !isDone(); h.Advance(10 * time.Millisecond) {
 		for _, p := range h.core.pool.Peers {
-			if p.IsOpening() && h.Silent[p.Address] && h.Time-p.DialedAt >= 3*time.Second {
+			if p.HasLink() && !p.IsOpen() && h.Silent[p.Address] && h.Time-p.DialedAt >= dialTimeout {
 				delete(h.Links, p.Address)
 				h.core.HandleLinkFailure(p.Address, false, errors.New("dial timeout"))
 			}
@@ -79,20 +79,6 @@ func TestSearchForARouteDoesNotDelayTheRetryOfAnother(t *testing.T) {
 	}
 	h.RunUntil("the rejection", func() bool { return strings.Contains(fmt.Sprint(read.call.GetLastError()), "OVERLOADED") })
 	expectAtMost(t, "wait after one rejection", h.measureWait(read), 20*time.Millisecond)
-}
-
-// A relay redirects a request only when it has given up on the owner.
-func TestLateRedirectOfARelayIsNoSignOfLoad(t *testing.T) {
-	h := newHarness(t, 1, Config{})
-	h.warmUp()
-	h.Silent["a"] = true
-	expectError(t, h.do(newGet("k")).Err, nil)
-	h.Serve = serveNothing
-	h.start(newGet("k"), 0)
-	gets := h.GetSent(api.Operation_OPERATION_GET)
-	h.Advance(time.Second)
-	h.Reply(gets[len(gets)-1], &api.Response{Status: api.Status_STATUS_REDIRECT})
-	expectEqual(t, "whether queries have the cost of load", h.core.pool.HasSlowAnswer(), false)
 }
 
 func TestDroppedConnectionsAreReplacedWithinTheFailoverBound(t *testing.T) {

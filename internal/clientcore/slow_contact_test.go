@@ -1,7 +1,6 @@
 package clientcore
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,7 +8,7 @@ import (
 	"github.com/epochkv/epochkv/api"
 )
 
-// singleConnectionHost closes all other connections when it dials, as package client does. A node greets at once.
+// singleConnectionHost counts the dials. A node greets at once.
 type singleConnectionHost struct {
 	*harness
 	dialCount int
@@ -18,12 +17,10 @@ type singleConnectionHost struct {
 func (h *singleConnectionHost) Send(address string, request *api.Request) {
 	if h.Links[address] == nil {
 		h.dialCount++
-		for other := range h.Links {
-			h.Disconnect(other)
-			h.Schedule(0, func() { h.core.HandleLinkFailure(other, true, errors.New("closed")) })
-		}
 		if link := h.GetLink(address); !h.Silent[link.Node] {
-			h.Schedule(roundTrip, func() { h.core.HandleGreeting(address, &api.Greeting{MemberName: link.Node}) })
+			h.Schedule(roundTrip, func() {
+				h.core.HandleGreeting(address, &api.Greeting{ProtocolVersion: h.ProtocolVersion, MemberName: link.Node})
+			})
 		}
 	}
 	h.harness.Send(address, request)
@@ -42,7 +39,10 @@ func TestSingleConnectionIsServedByNodesThatAreAllSlow(t *testing.T) {
 	for _, endpoints := range [][]string{{"a", "b", "c"}, {"x", "y", "z"}} {
 		t.Run(fmt.Sprint(endpoints), func(t *testing.T) {
 			h := newSingleConnectionHost(t, endpoints...)
-			h.GetLatency = func() time.Duration { return latency }
+			h.Serve = func(sent attempt) *api.Response {
+				h.Schedule(latency, func() { h.Reply(sent, &api.Response{}) })
+				return nil
+			}
 			for range 5 {
 				expectError(t, h.do(newPut("k")).Err, nil)
 			}
@@ -73,9 +73,8 @@ func TestSingleConnectionLeavesFailedEndpointsOfASlowCluster(t *testing.T) {
 	h := newSingleConnectionHost(t, "a", "b", "c")
 	h.Serve = func(attempt) *api.Response { return &api.Response{RetryAfterMs: 500} }
 	expectError(t, h.do(newGet("k")).Err, nil)
-	seedIndex := h.getSeedIndex()
 	for offset := range 2 {
-		h.Silent[h.core.pool.Peers[(seedIndex+offset)%3].Address] = true
+		h.Silent[h.core.pool.Peers[offset].Address] = true
 	}
 	expectAtMost(t, "wait", h.measureWait(h.start(newGet("k"), 0)), 9*time.Second)
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // slowHandshakeHost is a singleConnectionHost whose new connections deliver nothing for handshakeDuration.
@@ -18,6 +17,7 @@ type slowHandshakeHost struct {
 func (h *slowHandshakeHost) Send(address string, request *api.Request) {
 	if h.Links[address] == nil {
 		h.handshakeEndsAt = h.Time + h.handshakeDuration
+		h.Schedule(roundTrip, func() { h.core.HandleDialProgress(address) })
 	}
 	// A node that is silent at the dial greets only with its first response.
 	h.Silent[address] = true
@@ -26,7 +26,7 @@ func (h *slowHandshakeHost) Send(address string, request *api.Request) {
 }
 
 func TestSingleConnectionKeepsAnEndpointWhoseHandshakeIsSlow(t *testing.T) {
-	testSingleConnectionHandshake(t, 1500*time.Millisecond, xfail.Mark(t).Errorf)
+	testSingleConnectionHandshake(t, 1500*time.Millisecond, t.Errorf)
 }
 
 func TestSingleConnectionKeepsAnEndpointWhoseHandshakeTakesASecond(t *testing.T) {
@@ -37,7 +37,7 @@ func testSingleConnectionHandshake(t *testing.T, handshakeDuration time.Duration
 	h := &slowHandshakeHost{singleConnectionHost: newSingleConnectionHost(t, "x", "y", "z"), handshakeDuration: handshakeDuration}
 	h.host = h
 	h.GetLatency = func() time.Duration { return max(h.handshakeEndsAt-h.Time, 0) + roundTrip }
-	contact := h.core.pool.Peers[h.getSeedIndex()].Address
+	contact := h.getFirstEndpoint()
 	h.Disconnect(contact)
 	h.core.HandleLinkFailure(contact, true, errors.New("connection reset"))
 	err := h.do(newGet("k")).Err

@@ -22,6 +22,7 @@ func TestPartitionsWithoutAQuorumDelayNoCallToAnotherOfTheirOwner(t *testing.T) 
 	healthy, hasQuorum := h.findPartition("k"), false
 	h.ServesProbes, h.Serve = true, func(sent attempt) *api.Response {
 		if !hasQuorum && routing.Partition(sent.Partition) != healthy {
+			h.Schedule(4*time.Second, func() { h.Reply(sent, &api.Response{Status: api.Status_STATUS_REDIRECT}) })
 			return nil
 		}
 		return &api.Response{}

@@ -311,7 +311,9 @@ func TestLateResponsesEndAThrottle(t *testing.T) {
 			h.warmUp()
 			serveAfter := func(latency time.Duration, response *api.Response) {
 				h.Serve = func(sent attempt) *api.Response {
-					h.Schedule(latency, func() { h.Reply(sent, response.CloneVT()) })
+					if response != nil {
+						h.Schedule(latency, func() { h.Reply(sent, response.CloneVT()) })
+					}
 					return nil
 				}
 			}

@@ -14,14 +14,16 @@ func (h *harness) closeUnused() []string {
 	return h.Disconnected
 }
 
-func TestOnlyFormerOwnersAndContactsAreUnused(t *testing.T) {
+func TestConnectionsAreKeptForLongerThanARenewalPeriod(t *testing.T) {
 	h := newHarness(t, 1, Config{})
 	h.SetRoute(1, 1, "d", "e", "f")
 	h.warmUp()
-	contact := h.core.pool.SelectSeed().Address
+	contact := h.getFirstEndpoint()
 	h.SetRoute(1, 2, "e", "d", "f")
 	h.warmUp()
-	expectEqual(t, "unused addresses at once", len(h.closeUnused()), 0)
+	h.Advance(6 * time.Second)
+	expectEqual(t, "unused addresses after a renewal period", len(h.closeUnused()), 0)
+	h.warmUp()
 	h.Advance(5 * time.Second)
 	expectEqual(t, "unused addresses", fmt.Sprint(h.closeUnused()), fmt.Sprint([]string{contact, "d"}))
 	h.Advance(4 * time.Second)
@@ -46,7 +48,9 @@ func TestNodeThatOwesAResponseIsNotUnused(t *testing.T) {
 	h := newHarness(t, 1, Config{})
 	h.SetRoute(1, 1, "d", "e", "f")
 	h.warmUp()
-	h.Silent["d"], h.Silent["e"], h.Silent["f"] = true, true, true
+	for _, peer := range h.core.pool.Peers {
+		h.Silent[peer.Address] = true
+	}
 	h.start(newGet("k"), 0)
 	h.Advance(time.Minute)
 	expectEqual(t, "owner is unused", slices.Contains(h.closeUnused(), "d"), false)

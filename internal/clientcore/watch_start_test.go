@@ -90,5 +90,4 @@ func TestDelayedAdditionIsNeitherResentNorTakenForLoad(t *testing.T) {
 	}
 	h.RunUntil("the watch's start", watch.IsStarted)
 	expectEqual(t, "STREAM count", len(h.GetSent(api.Operation_OPERATION_STREAM)), 1)
-	expectEqual(t, "IsLatencyLow", h.core.pool.IsLatencyLow(), true)
 }

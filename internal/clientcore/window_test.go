@@ -71,8 +71,10 @@ func TestRenewalThatHasWaitedForItsOwnerNeedsNoProbe(t *testing.T) {
 	h.Advance(2 * time.Second)
 	renewal := h.start(newRenewal("k"), 15*time.Second)
 	h.Advance(maxSeenVersionAge)
-	probeCount := len(h.GetSent(api.Operation_OPERATION_PROBE))
+	h.Sent = nil
 	clear(h.Silent)
 	expectError(t, h.wait(renewal).Err, nil)
-	expectEqual(t, "PROBE count", len(h.GetSent(api.Operation_OPERATION_PROBE)), probeCount)
+	for _, probe := range h.GetSent(api.Operation_OPERATION_PROBE) {
+		expectEqual(t, "timeout_ms, which a probe for a seen version has", probe.TimeoutMs, 0)
+	}
 }

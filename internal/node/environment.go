@@ -46,6 +46,8 @@ type nodeIdentity struct {
 	isStopped atomic.Bool
 	// hasSpaceError is set if a disk job has failed with ENOSPC since the last checkDiskSpace.
 	hasSpaceError atomic.Bool
+
+	announcement routeAnnouncement
 }
 
 // addStrand returns the environment of a further strand.

@@ -41,7 +41,8 @@ func (n *Node) handleMapUpdate(update *wire.MapUpdate) error {
 		}
 	}
 	var changes []*wire.PartitionInfo
-	hasLostPartition, mayChangePeers := false, false
+	var owners formerOwners
+	mayChangePeers := false
 	for _, info := range update.Partitions {
 		id := routing.Partition(info.Partition)
 		n.partitionMap.trackLostSplits(info, n.partitions.table.IsSplit(id))
@@ -49,10 +50,7 @@ func (n *Node) handleMapUpdate(update *wire.MapUpdate) error {
 			changes = append(changes, info)
 			mayChangePeers = mayChangePeers || !n.partitions.hasSameParticipants(info)
 			n.partitions.reconcile(info)
-			if known.GetActive() != nil && known.Active.Number < info.Active.GetNumber() {
-				n.router.notices.addChange(id, n.host.Now())
-			}
-			hasLostPartition = hasLostPartition || n.isActiveOwner(known) && !n.isActiveOwner(info)
+			owners.addChange(known, info)
 		}
 	}
 	if len(changes) > 0 {
@@ -65,7 +63,7 @@ func (n *Node) handleMapUpdate(update *wire.MapUpdate) error {
 		n.partitions.releaseHeld(n.host.Now(), true)
 		n.router.releaseLookups(n.host.Now())
 		n.router.wakeSubscriptions(changes)
-		n.router.announceChanges(hasLostPartition && !n.partitions.ownsAnyPartition())
+		n.announceVacatedNodes(owners)
 	}
 	return nil
 }
@@ -81,14 +79,6 @@ func (e *environment) isNewer(info, known *wire.PartitionInfo) bool {
 func (s *partitionSet) hasSameParticipants(info *wire.PartitionInfo) bool {
 	p, _ := s.table.Get(routing.Partition(info.Partition))
 	return p != nil && p.info != nil && slices.Equal(listDistinctParticipants(p.info), listDistinctParticipants(info))
-}
-
-func (e *environment) isActiveOwner(info *wire.PartitionInfo) bool {
-	return ids.Node(info.GetActive().GetOwner()) == e.self
-}
-
-func (s *partitionSet) ownsAnyPartition() bool {
-	return slices.ContainsFunc(s.partitionList, func(p *partition) bool { return s.isActiveOwner(p.info) })
 }
 
 func (n *Node) validateInfo(info *wire.PartitionInfo) error {

@@ -84,7 +84,7 @@ func assembleNode(config Config, h host.StrandHost) *Node {
 	n.partitions = newPartitionSet(n)
 	n.router = router{
 		responder:    responder{environment: e, peers: n.peers.outboxes},
-		partitionMap: &n.partitionMap, controller: &n.controller, hasCopy: n.partitions.hasCopy, notices: newRouteNotices(),
+		partitionMap: &n.partitionMap, controller: &n.controller, hasCopy: n.partitions.hasCopy,
 	}
 	n.sessions = sessionChecker{node: n, unansweredSince: map[routing.Partition]time.Duration{}}
 	n.log.nodeWriter = n.log.addWriter(h)
@@ -223,11 +223,13 @@ func (n *Node) runHousekeeping(now time.Duration) {
 	elapsed := now - n.housekeepingAt
 	n.housekeepingAt = now
 	n.router.offerLastChanges(now)
+	if now >= n.announcement.expiresAt {
+		n.announcement.suffix = nil
+	}
 	n.queryRestoreState(now)
 	n.probeIdleDisk(now)
 	n.collectPeers()
-	n.router.notices.removeExpired(now)
-	n.router.relays.removeExpired(now)
+	n.partitions.holdOrRedirect(n.router.relays.takeExpiredCalls(now))
 	n.incidentWindow.advance(now, n.logger)
 	for _, s := range n.shards {
 		s.admission.RemoveIdleAccounts(now)

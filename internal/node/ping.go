@@ -13,8 +13,6 @@ const (
 	maxTickAge = 500 * time.Millisecond
 	// A delay is reported for one to two delayWindows, so that it covers the responses that are still on their way.
 	delayWindow = 250 * time.Millisecond
-	// maxReportedCommitWait keeps one stalled partition from delaying the retransmissions for all others.
-	maxReportedCommitWait = 2 * time.Second
 )
 
 // pingState is what a ping's answer tells about the node. The host's readers use only the atomic fields.
@@ -50,15 +48,16 @@ func (n *Node) AnswerPing(payload []byte, now time.Duration) []byte {
 	return answer
 }
 
-// publishPingState measures the time for which the node keeps requests: in its queues, and then for a quorum or a route.
+// publishPingState measures the time for which the node keeps requests: in its queues, and then for a quorum, a route
+// or an owner.
 func (n *Node) publishPingState(now time.Duration) {
 	var queueDelay time.Duration
 	for _, s := range n.shards {
 		queueDelay, s.longestQueueDelay = max(queueDelay, s.longestQueueDelay), 0
 	}
-	waitingSince := now
+	waitingSince := n.router.relays.getOldestSendTime(now)
 	if held := n.partitions.held.requests; len(held) > 0 {
-		waitingSince = held[0].deadline - holdTimeout
+		waitingSince = min(waitingSince, held[0].deadline-holdTimeout)
 	}
 	for _, p := range n.partitions.partitionList {
 		if owner := p.serving; owner != nil {
@@ -69,7 +68,7 @@ func (n *Node) publishPingState(now time.Duration) {
 	if now-state.windowStartedAt >= delayWindow {
 		state.previousDelay, state.currentDelay, state.windowStartedAt = state.currentDelay, 0, now
 	}
-	state.currentDelay = max(state.currentDelay, queueDelay+min(now-waitingSince, maxReportedCommitWait))
+	state.currentDelay = max(state.currentDelay, queueDelay+min(now-waitingSince, api.MaxReportedCommitWait))
 	state.requestDelay.Store(int64(max(state.currentDelay, state.previousDelay)))
 	state.tickedAt.Store(int64(now))
 	state.clusterID.Store(n.clusterID)

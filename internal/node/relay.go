@@ -10,10 +10,11 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/memory/fifo"
 )
 
 const (
-	// relayRetention is the time beyond its wait_ms for which a relayed request without a response is remembered.
+	// relayRetention is the time beyond its wait_ms after which a relayed request without a response counts as lost.
 	relayRetention = 10 * time.Second
 	// maxRelayCount bounds the remembered requests for one owner.
 	maxRelayCount = 1 << 16
@@ -31,6 +32,13 @@ type relayLink struct {
 	owner       *peer
 	incarnation ids.Incarnation
 	calls       map[relayKey]relayedCall
+	// recent holds the requests of the last api.MaxReportedCommitWait that are no long polls, from the oldest unanswered one on.
+	recent fifo.Queue[relayedRequest]
+}
+
+type relayedRequest struct {
+	key    relayKey
+	sentAt time.Duration
 }
 
 // relayTable tracks relayed requests, so that a client is told of a loss and need not infer it from a timeout.
@@ -43,15 +51,34 @@ func (t *relayTable) addRequest(owner *peer, c call, request *api.Request, now t
 	index := slices.IndexFunc(t.active, func(l *relayLink) bool { return l.owner == owner && l.incarnation == owner.incarnation })
 	if index < 0 {
 		index = len(t.active)
-		t.active = append(t.active, &relayLink{owner, owner.incarnation, map[relayKey]relayedCall{}})
+		t.active = append(t.active, &relayLink{owner: owner, incarnation: owner.incarnation, calls: map[relayKey]relayedCall{}})
 	}
 	if request.IsWrite() {
 		c.status = api.Status_STATUS_IN_DOUBT
 	}
-	if calls := t.active[index].calls; len(calls) < maxRelayCount {
-		wait := time.Duration(request.WaitMs) * time.Millisecond
-		calls[relayKey{c.source.connection, c.callID}] = relayedCall{c, now + wait + relayRetention}
+	if link := t.active[index]; len(link.calls) < maxRelayCount {
+		key, wait := relayKey{c.source.connection, c.callID}, time.Duration(request.WaitMs)*time.Millisecond
+		link.calls[key] = relayedCall{c, now + wait + relayRetention}
+		if wait == 0 {
+			link.recent.Push(relayedRequest{key, now})
+		}
 	}
+}
+
+// getOldestSendTime returns that of the oldest unanswered request of the last api.MaxReportedCommitWait, or now.
+func (t *relayTable) getOldestSendTime(now time.Duration) time.Duration {
+	oldest := now
+	for _, l := range t.active {
+		for l.recent.Len() > 0 {
+			first := l.recent.Items()[0]
+			if _, isUnanswered := l.calls[first.key]; isUnanswered && now-first.sentAt <= api.MaxReportedCommitWait {
+				oldest = min(oldest, first.sentAt)
+				break
+			}
+			l.recent.Pop()
+		}
+	}
+	return oldest
 }
 
 // removeRequest takes the encoded response for connection, and reports whether its request has been answered as lost.
@@ -91,18 +118,28 @@ func (t *relayTable) takeLostCalls(failedAddress string) (lost []call) {
 		t.lost = append(t.lost, l)
 		return true
 	})
-	slices.SortFunc(lost, func(a, b call) int {
-		return cmp.Or(cmp.Compare(a.source.connection, b.source.connection), cmp.Compare(a.callID, b.callID))
-	})
+	slices.SortFunc(lost, compareCalls)
 	return lost
 }
 
-func (t *relayTable) removeExpired(now time.Duration) {
-	for _, l := range slices.Concat(t.active, t.lost) {
-		maps.DeleteFunc(l.calls, func(_ relayKey, relayed relayedCall) bool { return now >= relayed.expiresAt })
+func compareCalls(a, b call) int {
+	return cmp.Or(cmp.Compare(a.source.connection, b.source.connection), cmp.Compare(a.callID, b.callID))
+}
+
+// takeExpiredCalls returns the unanswered calls whose relayRetention has passed, and forgets the answered ones.
+func (t *relayTable) takeExpiredCalls(now time.Duration) (expired []call) {
+	for index, l := range slices.Concat(t.active, t.lost) {
+		maps.DeleteFunc(l.calls, func(_ relayKey, relayed relayedCall) bool {
+			if now >= relayed.expiresAt && index < len(t.active) {
+				expired = append(expired, relayed.call)
+			}
+			return now >= relayed.expiresAt
+		})
 	}
+	slices.SortFunc(expired, compareCalls)
 	isEmpty := func(l *relayLink) bool { return len(l.calls) == 0 }
 	t.active, t.lost = slices.DeleteFunc(t.active, isEmpty), slices.DeleteFunc(t.lost, isEmpty)
+	return expired
 }
 
 // answerLostRelays redirects the calls of takeLostCalls, after the failover if the node expects one.

@@ -42,9 +42,6 @@ func (s *shard) HandleRequest(connection host.Connection, caller host.Caller, pa
 			return nil
 		}
 	}
-	if request.AcceptsRouteNotices {
-		s.node.router.notices.addSubscriber(source.connection, s.host.Now())
-	}
 	needsNode := !s.isRegistered() || request.ClusterId != s.clusterID ||
 		request.Operation == api.Operation_OPERATION_ADMIN || request.Operation == api.Operation_OPERATION_STREAM
 	isServed := !needsNode && s.serveRequest(source, request)

@@ -23,9 +23,9 @@ type replyAddress struct {
 type responder struct {
 	*environment
 	peers *outboxSet
-	// rejection and replyBuffer are reused from one response to the next.
-	rejection   api.Response
-	replyBuffer []byte
+	// rejection and the buffers are reused from one response to the next.
+	rejection                     api.Response
+	replyBuffer, announcingBuffer []byte
 }
 
 // rejectRequest answers request, of which nothing was applied.
@@ -55,6 +55,9 @@ func encodeResponse(response *api.Response, buffer []byte) {
 
 // sendPayload sends an encoded response, which is valid only during the call.
 func (r *responder) sendPayload(destination replyAddress, payload []byte) {
+	if r.announcement.suffix != nil {
+		payload = r.addAnnouncement(payload)
+	}
 	if destination.via == 0 {
 		r.host.Reply(host.Connection(destination.connection), payload)
 	} else if r.peers.GetIncarnation(destination.via) == destination.viaIncarnation {

@@ -34,7 +34,6 @@ type router struct {
 	lookups       []lookup
 	relays        relayTable
 	peerQueries   queryLimiter
-	notices       routeNotices
 	budget        routeBudget
 	subscriptions routeSubscriptions
 	pings         pingState
@@ -82,10 +81,8 @@ type lookup struct {
 	source       replyAddress
 	callID, hash uint64
 	otherHashes  []uint64
-	// epoch is that of the route that the client has for hash, or 0.
-	epoch    uint64
-	limit    uint32
-	deadline time.Duration
+	limit        uint32
+	deadline     time.Duration
 	// pause is the response's retry_after_ms.
 	pause time.Duration
 	// isCompact selects route_changes in place of routes.
@@ -96,7 +93,7 @@ type lookup struct {
 // which in a cluster without a shared map lacks it too.
 func (r *router) answerRoutes(source replyAddress, request *api.Request, pause time.Duration) {
 	l := lookup{
-		source: source, callID: request.CallId, hash: request.RouteHash, epoch: request.Epoch,
+		source: source, callID: request.CallId, hash: request.RouteHash,
 		limit: min(max(request.Limit, 1), maxRouteCount), deadline: r.host.Now() + lookupTimeout, pause: pause,
 		isCompact: request.KnownRoutes != nil,
 	}
@@ -156,7 +153,7 @@ func (r *router) sendRoutes(l lookup) {
 			response.Routes = r.appendRoute(response.Routes, info)
 		}
 	}
-	r.sendRouteResponse(l.source, response, l.epoch)
+	r.sendResponse(l.source, response)
 }
 
 // listFollowing yields up to limit distinct partitions in the cyclic order of hashes, from hash to the first unknown one.
@@ -192,7 +189,7 @@ func (r *router) sendRedirect(c call) {
 		}
 		r.queryPeers(c.partition, uint64(c.epoch))
 	}
-	r.sendRouteResponse(c.source, response, uint64(c.epoch))
+	r.sendResponse(c.source, response)
 }
 
 func (r *router) newRouteResponse(callID uint64, status api.Status) *api.Response {

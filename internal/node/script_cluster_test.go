@@ -63,7 +63,7 @@ type cluster struct {
 	inFlight, sent []message
 	marks          map[string]int
 	calls          []*call
-	notices        []*api.RouteChanges
+
 	// highVersion is the highest commit version in any response.
 	highVersion uint64
 }
@@ -176,10 +176,6 @@ func (c *cluster) sendRequest(m *machine, request *api.Request, description stri
 }
 
 func (c *cluster) handleResponse(response *api.Response) {
-	if response.CallId == api.RouteNoticeCallID {
-		c.notices = append(c.notices, response.RouteChanges)
-		return
-	}
 	answered := c.calls[response.CallId]
 	answered.response = response
 	result := strings.TrimPrefix(response.Status.String(), "STATUS_")

@@ -1,5 +1,7 @@
 package routing
 
+import "maps"
+
 // Table holds one value for each of a set of disjoint partitions, which need not cover every hash.
 type Table[V any] struct {
 	layout   Layout
@@ -51,6 +53,15 @@ func (t *Table[V]) Set(partition Partition, value V) bool {
 	t.values[partition] = value
 	t.maxDepth = max(t.maxDepth, t.layout.Depth(partition))
 	return true
+}
+
+// RemoveRoot removes the root of partition with all its descendants, and forgets their splits. It returns their values.
+func (t *Table[V]) RemoveRoot(partition Partition) (removed []V) {
+	root := partition >> t.layout.Depth(partition)
+	removed = t.AppendDescendants(nil, root)
+	maps.DeleteFunc(t.values, func(other Partition, _ V) bool { return root.Covers(other) })
+	maps.DeleteFunc(t.isSplit, func(other Partition, _ bool) bool { return root.Covers(other) })
+	return removed
 }
 
 // Len returns the number of stored partitions.

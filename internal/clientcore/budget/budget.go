@@ -1,4 +1,4 @@
-// Package budget bounds the retries, route queries and dials of a client.
+// Package budget bounds the retries of a client.
 package budget
 
 import (
@@ -12,36 +12,25 @@ const (
 	// Each bucket gains a token in each TokenInterval, and tokensPerOutcome with each call that an owner has answered.
 	TokenInterval    = 200 * time.Millisecond
 	tokensPerOutcome = 0.1
-	// baseTokenCount is the size of the buckets for retries and queries, besides one token for each active call.
+	// baseTokenCount is the size of a bucket, besides one token for each active call. A retry costs one token.
 	baseTokenCount = 40
-	// A retry costs one token. These are the costs of a query, and of a connection that only a query needs.
-	queryTokenCount = 8
-	dialTokenCount  = 12
-	// dialBucketSize suffices for both replicas of a partition.
-	dialBucketSize = 2 * dialTokenCount
-	// loadedQueryTokenCount replaces queryTokenCount while answers are slow.
-	loadedQueryTokenCount = 36
 )
 
-// Budget limits what a failure adds to the load. Each kind of work has a bucket of its own, because the cheaper
-// kind would take all tokens of a shared one. A retry that brings an outcome returns its token, so only useless work
-// is limited.
+// Budget limits what a failure adds to the load. A retry that brings an outcome returns its token, so only useless
+// work is limited.
 type Budget struct {
 	// CallCount is the number of active calls. Package calls maintains it.
 	CallCount int
 
-	clock                   scheduler.Clock
-	retries, queries, dials tokenBucket
+	clock   scheduler.Clock
+	retries tokenBucket
 	// scopeRetries holds a further bucket for each tenant of a proxy, which no other tenant can empty.
 	scopeRetries map[uint64]*tokenBucket
 }
 
 // New returns a Budget whose buckets are full.
 func New(clock scheduler.Clock) *Budget {
-	return &Budget{
-		clock:   clock,
-		retries: newTokenBucket(baseTokenCount), queries: newTokenBucket(baseTokenCount), dials: newTokenBucket(dialBucketSize),
-	}
+	return &Budget{clock: clock, retries: newTokenBucket(baseTokenCount)}
 }
 
 // HasRetry reports whether SpendRetry would succeed.
@@ -64,27 +53,9 @@ func (b *Budget) SpendScopeRetry(scope uint64) (isSpent bool) {
 	return b.spendTokens(b.scopeRetries[scope], 1)
 }
 
-// SpendQuery pays for a route query, which costs more if answers are slow.
-func (b *Budget) SpendQuery(areAnswersSlow bool) (isSpent bool) {
-	if areAnswersSlow {
-		return b.spendTokens(&b.queries, b.scaleCost(loadedQueryTokenCount))
-	}
-	return b.spendTokens(&b.queries, b.scaleCost(queryTokenCount))
-}
-
-// SpendDial pays for a connection that only a query needs.
-func (b *Budget) SpendDial() (isSpent bool) {
-	return b.spendTokens(&b.dials, b.scaleCost(dialTokenCount))
-}
-
-// RefundDial reverts SpendDial.
-func (b *Budget) RefundDial() { b.addTokens(&b.dials, b.scaleCost(dialTokenCount)) }
-
 // AddOutcome follows the owner's answer to a call. isRetryPaid is true if SpendRetry has paid for an attempt of it.
 func (b *Budget) AddOutcome(isRetryPaid bool) {
 	b.addTokens(&b.retries, tokensPerOutcome)
-	b.addTokens(&b.queries, tokensPerOutcome)
-	b.addTokens(&b.dials, tokensPerOutcome)
 	if isRetryPaid {
 		b.addTokens(&b.retries, 1)
 	}
@@ -120,9 +91,4 @@ func (b *Budget) spendTokens(bucket *tokenBucket, count float64) (isSpent bool) 
 	}
 	bucket.tokens -= count
 	return true
-}
-
-// scaleCost lowers tokenCount with the number of active calls, beside which a query or a dial adds little load.
-func (b *Budget) scaleCost(tokenCount float64) float64 {
-	return tokenCount / float64(1+b.CallCount/baseTokenCount)
 }

@@ -82,7 +82,7 @@ func (e *Engine) block(call *Call, set *callSet) {
 	e.setCallTimer(call, scheduler.NoDeadline)
 }
 
-// waitForTarget blocks call until the poll of its owner finds a newer route, or a target that is not suspected.
+// waitForTarget blocks call until the router finds a newer route, or a target that is not suspected.
 func (e *Engine) waitForTarget(call *Call, cause error) {
 	call.lastError = cause
 	e.block(call, &call.route.blocked)
@@ -140,12 +140,12 @@ func (e *Engine) sendAttempt(call *Call) {
 		e.fail(call, errLostOutcome)
 		return
 	}
-	target := e.router.SelectTarget(&route.Route, now)
+	target := e.router.SelectTarget(&route.Route)
 	isHeld := e.flow.Hold(&call.flow, &route.Route, now)
 	switch {
 	case isHeld:
 		return
-	case !e.router.MaySend(&route.Route, target, call.isRenewal):
+	case target.IsSuspected():
 		e.waitForTarget(call, target.LastError)
 		return
 	case call.needsSeenVersion(now) && !e.hasSeenVersion(call, now):
@@ -172,7 +172,7 @@ func (e *Engine) sendAttempt(call *Call) {
 	call.dueAt = now + time.Duration(request.WaitMs)*time.Millisecond
 	request.CallId = e.attempts.findFreeID(e.router.GetLastCallID() + 1)
 	e.attempts.add(request.CallId, call)
-	e.router.Send(target, request, call.dueAt)
+	e.router.Send(target, request)
 	e.flow.RecordAttempt(&call.flow, target, now)
 	e.setAttemptTimer(call)
 }

@@ -84,7 +84,7 @@ func (e *Engine) Cancel(call *Call, cause error) {
 func (e *Engine) fail(call *Call, cause error) {
 	isAbandoned := call.state == stateAbandoned
 	if call.state == stateInFlight && call.dueAt < e.scheduler.Now() {
-		e.router.MarkFailing(&call.route.Route, call.dueAt)
+		e.router.MarkOverdue(call.describeAttempt())
 	}
 	e.detach(call)
 	if call.isWrite && call.isInDoubt {

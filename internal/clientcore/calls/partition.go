@@ -19,7 +19,7 @@ type partition struct {
 	seenVersion       uint64
 	seenVersionExpiry time.Duration
 	isProbing         bool
-	// overdue holds the calls whose attempt has been due for pool.MinTimeout, blocked those whose target is suspected,
+	// overdue holds the calls whose attempt has been due for pool.MinOverdueDelay, blocked those whose target is suspected,
 	// and calls all others.
 	calls, overdue, blocked callSet
 	// retries holds the rejected calls that wait for the retry budget.
@@ -57,12 +57,9 @@ func (p *partition) DispatchAll() {
 	p.blocked.visit(p.engine.dispatch)
 }
 
-func (p *partition) DispatchBlocked(target *pool.Peer) {
-	p.blocked.visit(func(call *Call) {
-		if p.engine.router.MaySend(&p.Route, target, call.isRenewal) {
-			p.engine.dispatch(call)
-		}
-	})
+func (p *partition) DispatchWaiting() {
+	p.blocked.visit(p.engine.dispatch)
+	p.engine.resendLostAttempts(p)
 }
 
 func (p *partition) FailBlocked(cause error) {

@@ -18,7 +18,7 @@ type sentRequest struct {
 func (c *Call) describeAttempt() routes.Attempt {
 	return routes.Attempt{
 		CallID: c.Request.CallId, Route: &c.route.Route, Target: c.target,
-		DueAt: c.dueAt, IsWrite: c.isWrite,
+		DueAt: c.dueAt,
 	}
 }
 
@@ -47,19 +47,13 @@ func (e *Engine) handleLateOutcome(response *api.Response) {
 	if sent.CallID != response.CallId || response.Epoch < sent.Route.Epoch {
 		return
 	}
-	route := getPartition(sent.Route)
-	overdueCount := route.overdue.count
-	e.router.RecordOutcome(sent.Attempt, response, e.scheduler.Now())
+	e.router.RecordOutcome(sent.Attempt, e.scheduler.Now())
 	e.flow.HandleLateOutcome(sent.Attempt, sent.sample, response)
-	e.resendLostAttempts(route)
-	if route.overdue.count < overdueCount || route.blocked.count > 0 {
-		e.router.PollAllRoutes(route.Owner)
-	}
 }
 
-// resendLostAttempts follows an outcome on route.
+// resendLostAttempts repeats the overdue attempts on route that are lost, oldest first, as far as the budget allows.
 func (e *Engine) resendLostAttempts(route *partition) {
-	for route.overdue.first != nil && e.router.IsOldestAttemptLost(&route.Route) {
+	for route.overdue.first != nil && e.router.IsLost(route.overdue.first.describeAttempt()) {
 		call := route.overdue.first
 		call.hasToken = e.budget.SpendRetry()
 		if !call.hasToken && !e.budget.SpendScopeRetry(call.Request.Scope) {

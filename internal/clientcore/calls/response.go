@@ -24,12 +24,14 @@ func (e *Engine) HandleResponse(address string, response *api.Response) {
 	sender := e.router.AcceptResponse(address, response, route, now)
 	switch {
 	case sender == nil:
-	case call == nil && failure.IsOutcome(response.Status) && len(response.Routes) == 0:
-		e.handleSupersededAnswer(response)
-		e.handleLateOutcome(response)
 	case call == nil:
-		e.handleSupersededRedirect(response)
-		e.router.HandleRoutes(sender, response)
+		if failure.IsOutcome(response.Status) {
+			e.handleSupersededAnswer(response)
+			e.handleLateOutcome(response)
+		} else {
+			e.handleSupersededRedirect(response)
+		}
+		e.router.HandleQueryAnswer(sender, response)
 	default:
 		e.handleAnswer(call, response, now)
 	}
@@ -38,7 +40,6 @@ func (e *Engine) HandleResponse(address string, response *api.Response) {
 // handleAnswer handles the response to the current attempt of call, and then the calls for which that makes room.
 func (e *Engine) handleAnswer(call *Call, response *api.Response, now time.Duration) {
 	route, owner := call.route, call.route.Owner
-	e.router.RecordAnswer(&route.Route, call.target, response, call.dueAt, now)
 	e.endAttempt(call, response.Status == api.Status_STATUS_IN_DOUBT)
 	switch {
 	case call.Request.AllowReplica:
@@ -88,13 +89,13 @@ func (e *Engine) handleOutcome(call *Call, response *api.Response, now time.Dura
 		return
 	}
 	route.retriedAt = 0
-	route.MarkServing()
 	route.RecordReadReplicas(call.Request, response, now)
 	e.addOutcomeTokens(call)
 	if call.Request.WaitMs == 0 {
-		e.router.RecordOutcome(call.describeAttempt(), response, now)
+		e.router.RecordOutcome(call.describeAttempt(), now)
 		e.flow.HandleResponse(&call.flow, response, now-call.dueAt, now)
 	}
+	route.MarkServing()
 	if !call.behavior.IsResumable {
 		route.seenVersion = max(route.seenVersion, response.CommitVersion)
 		route.seenVersionExpiry = now + maxSeenVersionAge
@@ -117,7 +118,7 @@ func (e *Engine) handleRedirect(call *Call, response *api.Response) {
 	}
 	call.lastError = failure.DescribeRejection(call.target.Address, response)
 	e.backOff(call)
-	e.router.HandleRedirect(&call.route.Route, call.dueAt, response)
+	e.router.HandleRedirect(call.describeAttempt(), response)
 }
 
 func (e *Engine) handleExpiredOutcome(call *Call, response *api.Response) {

@@ -18,11 +18,11 @@ func (e *Engine) setCallTimer(call *Call, wakeAt time.Duration) {
 	}
 }
 
-// setAttemptTimer arranges for markOverdue once the attempt that call has just sent has been due for pool.MinTimeout.
+// setAttemptTimer arranges for markOverdue once the attempt that call has just sent has been due for pool.MinOverdueDelay.
 // Most attempts end long before that, so they share attemptsTimer.
 func (e *Engine) setAttemptTimer(call *Call) {
 	call.joinSet(&call.route.calls)
-	wakeAt := call.dueAt + pool.MinTimeout
+	wakeAt := call.dueAt + pool.MinOverdueDelay
 	switch {
 	case call.timer.IsSet() || call.Request.WaitMs > 0 || call.deadline < wakeAt:
 		e.setCallTimer(call, wakeAt)
@@ -39,8 +39,8 @@ func (e *Engine) checkAttempts() {
 		call := e.attempts.find(e.uncheckedCallID)
 		switch {
 		case call == nil || call.timer.IsSet():
-		case now < call.dueAt+pool.MinTimeout:
-			e.scheduler.SetTimer(&e.attemptsTimer, max(call.dueAt+pool.MinTimeout, now+granularity))
+		case now < call.dueAt+pool.MinOverdueDelay:
+			e.scheduler.SetTimer(&e.attemptsTimer, max(call.dueAt+pool.MinOverdueDelay, now+granularity))
 			return
 		default:
 			e.markOverdue(call)
@@ -48,11 +48,11 @@ func (e *Engine) checkAttempts() {
 	}
 }
 
-// markOverdue leaves the attempt of call to the poll of its owner. Until its deadline the call costs nothing more.
+// markOverdue leaves the attempt of call to the router. Until its deadline the call costs nothing more.
 func (e *Engine) markOverdue(call *Call) {
 	call.joinSet(&call.route.overdue)
 	e.setCallTimer(call, scheduler.NoDeadline)
-	e.router.MarkFailing(&call.route.Route, call.dueAt)
+	e.router.MarkOverdue(call.describeAttempt())
 }
 
 // timedCall is a Call as a scheduler.Handler.

@@ -183,8 +183,10 @@ func (p *node) GetPause() time.Duration {
 	return max(p.throttles[classNormal].pause, p.throttles[classRenewal].pause)
 }
 
-func (p *node) NeedsAnswer() bool {
-	return p.throttles[classNormal].pause != 0 && p.throttles[classNormal].batchSize == 1
+func (p *node) HandlePing(response *api.Response) {
+	if time.Duration(response.RequestDelayMs)*time.Millisecond < pool.MinOverdueDelay {
+		p.HandleRecovery(p.control.scheduler.Now())
+	}
 }
 
 // callQueue is a priority queue of calls, lowest rank first.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore/failure"
 )
 
@@ -12,8 +13,7 @@ import (
 type Peer struct {
 	Address string
 	connection
-	// Latency covers the answers that come from the address, and WriteLatency the writes that the node owns.
-	Latency, WriteLatency TimeoutEstimator
+	Latency TimeoutEstimator
 	// IsMember is true once a route has named the address. Any other address may stand for several nodes.
 	IsMember bool
 	// Relay is the node through which this one has answered while it was suspected, or nil.
@@ -26,22 +26,10 @@ type Peer struct {
 
 // Load is what flow control knows about a node.
 type Load interface {
-	// GetPause returns the longest pause that the node has last asked for, or 0.
-	GetPause() time.Duration
-	// IsPaused reports whether such a pause still lasts.
-	IsPaused(now time.Duration) bool
-	// NeedsAnswer reports whether the next read must go to this node, because its answer tells the next pause.
-	NeedsAnswer() bool
-	// HandleRecovery follows the first response of a suspected node, or the outcome of a query.
+	// HandlePing takes the node's answer to a PING.
+	HandlePing(response *api.Response)
+	// HandleRecovery follows the first response of a suspected node.
 	HandleRecovery(now time.Duration)
-}
-
-// GetPause is Load.GetPause, or 0 without a Load.
-func (p *Peer) GetPause() time.Duration {
-	if p.Load == nil {
-		return 0
-	}
-	return p.Load.GetPause()
 }
 
 // AreAllDown reports whether the connections to all peers have failed.
@@ -63,12 +51,10 @@ func FindDenial(peers []*Peer) error {
 	return nil
 }
 
-// ChoosePeer returns the first accepted peer, starting at index rotation, or nil.
-func ChoosePeer(peers []*Peer, rotation int, isAccepted func(*Peer) bool) *Peer {
-	for offset := range peers {
-		if candidate := peers[(rotation+offset)%len(peers)]; isAccepted(candidate) {
-			return candidate
-		}
+// ChoosePeer returns the first accepted peer, or nil.
+func ChoosePeer(peers []*Peer, isAccepted func(*Peer) bool) *Peer {
+	if index := slices.IndexFunc(peers, isAccepted); index >= 0 {
+		return peers[index]
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-// Package pool keeps a client's connections: their health, their timeouts, and the choice of a seed.
+// Package pool keeps a client's connections: their health, their pings and timeouts, and the schedule of dials.
 // It knows neither routes nor calls.
 package pool
 
@@ -23,14 +23,14 @@ type Network interface {
 type Config struct {
 	// Endpoints lists the addresses of one or more nodes.
 	Endpoints []string
-	// SingleConnection keeps one connection, to one of Endpoints.
-	SingleConnection bool
 }
 
 // Pool holds the peers of one client. Reset must precede its first use.
 type Pool struct {
-	// OnRedial ends the requests that were in flight on a connection that the Pool has closed to replace it.
-	OnRedial func(peer *Peer, cause error)
+	// OnAbandon ends the requests that were in flight on a connection that Abandon has closed.
+	OnAbandon func(peer *Peer, cause error)
+	// ClusterID is that of the client's cluster, or 0 until package routes knows it.
+	ClusterID uint64
 	// LastCallID is the highest call ID that has been used.
 	LastCallID uint64
 	// OverloadEndsAt is the time of the last sign of overload, or the end of the pause that it has asked for.
@@ -40,8 +40,6 @@ type Pool struct {
 	scheduler *scheduler.Scheduler
 	network   Network
 	config    Config
-	// slowUntil is the time until which the last answer to a call, which was slow, counts as a sign of load.
-	slowUntil time.Duration
 	cluster
 }
 
@@ -51,21 +49,17 @@ type cluster struct {
 	Peers []*Peer
 	// Latency covers the answers of all nodes.
 	Latency TimeoutEstimator
-	// ReconnectedAt is the last time at which a new connection has reached a node that was unreachable.
-	ReconnectedAt time.Duration
 
 	peers map[string]*Peer
 	// lastSender saves a lookup in peers for each further response of a batch.
 	lastSender *Peer
 	// firstCallID is the lowest call ID that was sent with this state.
 	firstCallID uint64
-	// seedIndex is the index in Peers of the seed, which is the node to ask for any route. It has last changed at seedSelectedAt.
-	seedIndex      int
-	seedSelectedAt time.Duration
-	// leftSeed is the last seed that has responded without serving.
-	leftSeed *Peer
-	// promptUntil is the time until which the last prompt answer counts.
-	promptUntil time.Duration
+	// pause is the last that a node has asked for. It lengthens all timeouts until pauseExpiresAt.
+	pause, pauseExpiresAt time.Duration
+	// lastReporter is the last node that has reported its request delay, or nil.
+	lastReporter *Peer
+	dials        dialSchedule
 }
 
 // New returns a Pool.
@@ -74,24 +68,22 @@ func New(scheduler *scheduler.Scheduler, network Network, config Config) *Pool {
 	return &Pool{scheduler: scheduler, network: network, config: config}
 }
 
-// Reset replaces all peers by new ones for the endpoints. Responses to earlier requests are ignored from then on.
+// Reset replaces all peers by new ones for the endpoints, starting at a random one. Responses to earlier requests are
+// ignored from then on.
 func (p *Pool) Reset() {
-	p.cluster = cluster{firstCallID: p.LastCallID + 1, peers: map[string]*Peer{}, Latency: TimeoutEstimator{minimum: MinTimeout}}
-	for _, address := range p.config.Endpoints {
-		p.GetPeer(address)
+	p.cluster = cluster{firstCallID: p.LastCallID + 1, peers: map[string]*Peer{}}
+	endpoints := p.config.Endpoints
+	firstIndex := p.scheduler.Random.IntN(len(endpoints))
+	for offset := range endpoints {
+		p.GetPeer(endpoints[(firstIndex+offset)%len(endpoints)])
 	}
-	p.seedIndex = p.scheduler.Random.IntN(len(p.Peers))
 }
-
-// IsSingleConnection returns Config.SingleConnection.
-func (p *Pool) IsSingleConnection() bool { return p.config.SingleConnection }
 
 // GetPeer returns the peer with address, which it adds if necessary.
 func (p *Pool) GetPeer(address string) *Peer {
 	known := p.peers[address]
 	if known == nil {
 		known = &Peer{Address: address}
-		known.Latency.minimum, known.WriteLatency.minimum = MinTimeout, MinWriteTimeout
 		p.peers[address] = known
 		p.Peers = append(p.Peers, known)
 	}

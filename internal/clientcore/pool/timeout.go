@@ -2,31 +2,33 @@ package pool
 
 import "time"
 
-// journal/client-retries.md has the reasons for these values.
+// journal/pings-and-route-subscriptions.md has the reasons for these values.
 const (
-	// MinTimeout is the least time for which a response is awaited before its absence means anything.
-	MinTimeout = 250 * time.Millisecond
-	// MinWriteTimeout replaces it for a write that only reads have passed, because they do not wait for a disk.
-	MinWriteTimeout = 2 * time.Second
-	// maxTimeoutFactor is the ratio of the longest timeout to the shortest.
-	maxTimeoutFactor = 32
+	// MinOverdueDelay is the least time for which a response is awaited before its node is pinged.
+	MinOverdueDelay = 200 * time.Millisecond
+	// minPingTimeout and maxPingTimeout bound the wait for a ping's answer beyond the mean round trip, and in all.
+	minPingTimeout = 50 * time.Millisecond
+	maxPingTimeout = 8 * time.Second
+	// MinTimeout is the least time from a request to the suspicion of its node.
+	MinTimeout = MinOverdueDelay + minPingTimeout
 )
 
-// TimeoutEstimator derives a timeout from measured latencies, as RFC 6298 does.
+// TimeoutEstimator derives the timeout of a ping from measured round trips, as RFC 6298 does.
 type TimeoutEstimator struct {
-	minimum         time.Duration
 	mean, deviation time.Duration
 	sampledAt       time.Duration
 }
 
-// GetTimeout returns the time after which a missing answer is overdue.
-func (e *TimeoutEstimator) GetTimeout() time.Duration {
-	return min(e.mean+max(4*e.deviation, e.minimum), maxTimeoutFactor*e.minimum)
+func (e *TimeoutEstimator) getPingTimeout() time.Duration {
+	return min(e.mean+max(4*e.deviation, minPingTimeout), maxPingTimeout)
 }
 
-// AddSample takes an answer at now to a request from sentAt. It counts one for each round trip, and at most twice the
+// GetTimeout returns the time from a request to the suspicion of a node that is silent.
+func (e *TimeoutEstimator) GetTimeout() time.Duration { return MinOverdueDelay + e.getPingTimeout() }
+
+// addSample takes an answer at now to a request from sentAt. It counts one for each round trip, and at most twice the
 // timeout, so that the answers that one outage has delayed do not hide the next outage.
-func (e *TimeoutEstimator) AddSample(sentAt, now time.Duration) {
+func (e *TimeoutEstimator) addSample(sentAt, now time.Duration) {
 	if sentAt < e.sampledAt {
 		return
 	}
@@ -36,8 +38,43 @@ func (e *TimeoutEstimator) AddSample(sentAt, now time.Duration) {
 	e.mean += difference / 8
 }
 
-// GetTimeout returns the time for which peer may be silent. A light client has few samples from each node, so a delay
-// that all nodes have counts for each. A node that asks for a pause has a queue that may grow faster than an estimate.
+func (p *Pool) addSample(peer *Peer, sentAt, now time.Duration) {
+	p.Latency.addSample(sentAt, now)
+	peer.Latency.addSample(sentAt, now)
+}
+
+// RecordAnswer takes the answer of peer to a call's request from sentAt. A late one measures load, and so is no sample.
+func (p *Pool) RecordAnswer(peer *Peer, sentAt, now time.Duration) {
+	if now-sentAt < MinOverdueDelay {
+		p.addSample(peer, sentAt, now)
+	}
+}
+
+// HasPromptAnswer reports whether some node has answered a ping, or a call in time, within the last UnreachableDelay.
+func (p *Pool) HasPromptAnswer() bool {
+	return p.Latency.sampledAt != 0 && p.scheduler.Now()-p.Latency.sampledAt < UnreachableDelay
+}
+
+// RecordPause takes a retry_after_ms. A node that asks for a pause may lack the capacity for packets, which no ping bypasses.
+func (p *Pool) RecordPause(pause, now time.Duration) {
+	p.pause, p.pauseExpiresAt = pause, now+pause+requestDelayLifetime
+}
+
+// getPingTimeout uses the samples of all nodes too, because a light client has few from each.
+func (p *Pool) getPingTimeout(peer *Peer) time.Duration {
+	timeout := max(peer.Latency.getPingTimeout(), p.Latency.getPingTimeout())
+	if p.scheduler.Now() < p.pauseExpiresAt {
+		timeout += p.pause + UnreachableDelay
+	}
+	return timeout
+}
+
+// getOverdueDelay returns the time after which the path to peer no longer explains a missing response.
+func (p *Pool) getOverdueDelay(peer *Peer) time.Duration {
+	return max(MinOverdueDelay, p.getPingTimeout(peer))
+}
+
+// GetTimeout returns the time from a request to the suspicion of peer, if that is silent.
 func (p *Pool) GetTimeout(peer *Peer) time.Duration {
-	return max(peer.Latency.GetTimeout(), p.Latency.GetTimeout()) + peer.GetPause()
+	return p.getOverdueDelay(peer) + p.getPingTimeout(peer)
 }

@@ -2,6 +2,7 @@ package routes
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
@@ -29,19 +30,16 @@ func (r *Router) AcceptResponse(address string, response *api.Response, route *R
 		}
 	}
 	if hasRecovered := r.pool.AcceptResponse(sender, now); hasRecovered {
-		r.schedulePolls(sender, 0)
+		r.wake()
 		if sender.Load != nil {
 			sender.Load.HandleRecovery(now)
 		}
 	}
-	if response.RouteChanges != nil {
-		r.handleRouteNotice(response.RouteChanges)
-		return nil
+	if response.RetryAfterMs > 0 {
+		r.pool.RecordPause(response.GetPause(), now)
 	}
-	sender.AnsweredCallID = max(sender.AnsweredCallID, callID)
-	if callID == sender.QueryCallID {
-		sender.QueryCallID = 0
-		r.pool.RecordAnswer(now-sender.QueriedAt, false, response.GetPause(), now)
+	if response.RouteRevision > r.routeRevision {
+		r.handleRouteRevision(sender, response)
 	}
 	return sender
 }
@@ -50,6 +48,7 @@ func (r *Router) AcceptResponse(address string, response *api.Response, route *R
 func (r *Router) HandleGreeting(address string, greeting *api.Greeting) {
 	if sender := r.pool.FindPeer(address); sender != nil {
 		sender.Greeting = greeting
+		r.pool.HandleDialProgress(address)
 	}
 }
 
@@ -59,12 +58,6 @@ func (r *Router) HandleLinkFailure(address string, mayHaveSent bool, cause error
 	failed := r.pool.FindPeer(address)
 	if failed == nil {
 		return
-	}
-	if failed.IsDialCharged && !mayHaveSent && r.scheduler.Now()-failed.DialedAt < pool.MinTimeout {
-		r.budget.RefundDial() // A rejected dial has loaded neither a network nor a node.
-	}
-	if !failed.IsDown() {
-		r.schedulePolls(failed, pool.MinResetPollInterval)
 	}
 	hasAttempts := false
 	r.calls.VisitTargets(func(target *pool.Peer) { hasAttempts = hasAttempts || target == failed })
@@ -80,19 +73,21 @@ func (r *Router) HandleLinkFailure(address string, mayHaveSent bool, cause error
 
 // failDeniedCalls ends the waiting calls whose partition has only members that reject the client or are down.
 func (r *Router) failDeniedCalls() {
-	for _, owner := range r.pool.Peers {
-		for _, route := range r.getNode(owner).poll.routes {
-			if denial := pool.FindDenial(route.members); denial != nil {
-				route.Waiters.FailBlocked(denial)
-			}
+	for _, route := range slices.Clone(r.monitor.stalled) {
+		if denial := pool.FindDenial(route.members); denial != nil {
+			route.Waiters.FailBlocked(denial)
 		}
 	}
 }
 
-// endRequests ends the attempts and the lookup that were in flight on the closed connection to peer, and schedules their retries.
+// endRequests ends the attempts and the queries that were in flight on the closed connection to peer, and schedules their retries.
 func (r *Router) endRequests(peer *pool.Peer, mayHaveSent bool, cause error) {
 	r.calls.EndAttempts(peer, mayHaveSent, cause)
-	if r.lookup.callID != 0 && r.lookup.target == peer {
-		r.delayLookup(cause)
+	if r.lookup.target == peer {
+		r.lookup.callID, r.lookup.lastError = 0, cause
 	}
+	if r.subscription.target == peer {
+		r.subscription.callID = 0
+	}
+	r.wake()
 }

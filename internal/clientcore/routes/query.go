@@ -1,6 +1,7 @@
 package routes
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,93 +9,150 @@ import (
 	"github.com/epochkv/epochkv/internal/clientcore/pool"
 )
 
-// conclusiveSuspicionAge is the age from which the slow answers of other nodes no longer explain a suspicion.
-const conclusiveSuspicionAge = 3 * time.Second
+const (
+	// A node that has rejected maxRejectionCount queries is avoided for avoidanceDuration. Until then it may be fetching
+	// the route, whereas the next node would have to start again.
+	maxRejectionCount = 3
+	avoidanceDuration = 2 * time.Second
+)
 
-// isFailoverQuery reports whether target responds and the connection to owner has failed, which load does not explain.
-func isFailoverQuery(target, owner *pool.Peer) bool {
-	return owner.IsReset() && !owner.IsAwaitingFirstResponse() && target.IsResponsive()
+// query is a series of ROUTES requests, of which one at a time is awaited. A late answer is still used.
+type query struct {
+	// callID is 0 unless a request is awaited. Its response is due at dueAt.
+	callID uint64
+	target *pool.Peer
+	dueAt  time.Duration
+	// startedAt is the time of the first request since the last that has brought a route, or 0.
+	startedAt time.Duration
+	// retryAt is the earliest time of the next request, unless the last one brings a route.
+	retryAt time.Duration
 }
 
-// awaitsFailoverQuery reports whether such a query for route is in flight, and the owner has rejected a new
-// connection too. Another query would queue behind it, and thousands of clients would repeat the dial in vain.
-func (r *Router) awaitsFailoverQuery(route *Route) bool {
-	query, owner := route.query, route.Owner
-	return query != nil && isFailoverQuery(query.Target, owner) && owner.DialedAt > owner.SuspectedAt &&
-		query.Target.AnsweredCallID < query.CallID && r.scheduler.Now()-query.DueAt < r.pool.GetTimeout(query.Target)
+// isAwaited reports whether the last request of q is at a node that responds, and pings its target if that is overdue.
+// The schedule of dials alone decides when a request that waits for a dial is followed by another.
+func (r *Router) isAwaited(q *query) bool {
+	if q.callID == 0 {
+		return false
+	}
+	r.wakeBy(r.pool.Monitor(q.target, q.dueAt))
+	return q.callID != 0 && q.target.IsResponsive() && !q.target.IsLost(q.dueAt)
 }
 
-// sendQuery sends target a ROUTES or a PROBE for route that belongs to no call, unless admitQuery rejects it.
-// The answer to a ROUTES may have a newer epoch. That to a PROBE shows a path to the owner.
-func (r *Router) sendQuery(target *pool.Peer, route *Route, operation api.Operation) {
-	owner := route.Owner
-	r.queryCount++
-	if r.admitQuery(target, owner, target == owner || r.isSingleConnection || operation == api.Operation_OPERATION_PROBE) {
-		r.transmitQuery(target, route, operation)
+// selectSource returns the node for the next request of q, or nil if that must wait. route is the one in doubt, or nil.
+func (r *Router) selectSource(q *query, route *Route) *pool.Peer {
+	now, candidates := r.scheduler.Now(), r.pool.Peers
+	if !r.hasElapsed(q.retryAt, 0, now) {
+		return nil
+	}
+	if r.isSingleConnection {
+		if r.isEndpointUsable(now) && r.table != nil {
+			if r.endpoint.IsSuspected() {
+				return nil
+			}
+			return r.endpoint
+		}
+		candidates, route = r.pool.ListEndpoints(), nil
+	}
+	best, isSuitable := r.rankSources(candidates, route, now)
+	if isSuitable {
+		return best
+	}
+	if route != nil {
+		candidates = slices.DeleteFunc(slices.Concat(route.members[1:], candidates), func(p *pool.Peer) bool { return p == route.Owner })
+	}
+	dialed, nextAt := r.pool.SelectDial(candidates, cmp.Or(q.startedAt, now))
+	if r.wakeBy(nextAt); dialed != nil {
+		return dialed
+	}
+	return best
+}
+
+// rankSources returns the best of the candidates that respond, or nil. It is not suitable if it is avoided or owns route.
+// A replica is told of a change first, and a node that has just responded has not failed with the owner. Ties are broken
+// at random, so that the clients of a failed zone spread over all other nodes.
+func (r *Router) rankSources(candidates []*pool.Peer, route *Route, now time.Duration) (best *pool.Peer, isSuitable bool) {
+	const suitableRank, replicaRank, recentRank = 4, 2, 1
+	bestRank, tieCount := -1, 0
+	for _, candidate := range candidates {
+		if !candidate.IsResponsive() {
+			continue
+		}
+		rank := 0
+		if now >= r.getNode(candidate).avoidedUntil && (route == nil || candidate != route.Owner) {
+			rank += suitableRank
+		}
+		if route != nil && slices.Contains(route.members[1:], candidate) {
+			rank += replicaRank
+		}
+		if now-candidate.HeardAt < pool.MinTimeout {
+			rank += recentRank
+		}
+		if rank > bestRank {
+			bestRank, tieCount = rank, 0
+		}
+		if rank == bestRank {
+			if tieCount++; r.scheduler.Random.IntN(tieCount) == 0 {
+				best = candidate
+			}
+		}
+	}
+	return best, bestRank >= suitableRank
+}
+
+// sendQuery sends request as the next of q.
+func (r *Router) sendQuery(q *query, target *pool.Peer, request *api.Request) {
+	now := r.scheduler.Now()
+	request.Operation, request.ClusterId = api.Operation_OPERATION_ROUTES, r.pool.ClusterID
+	r.pool.SendQuery(target, request)
+	q.callID, q.target, q.dueAt = request.CallId, target, now+time.Duration(request.WaitMs)*time.Millisecond
+	r.delayQuery(q, now)
+	r.wakeBy(min(q.dueAt+pool.MinOverdueDelay, now+pool.UnreachableDelay))
+}
+
+// delayQuery sets the time of the next request. The interval grows, so that a long failure causes little traffic.
+func (r *Router) delayQuery(q *query, now time.Duration) {
+	if q.startedAt == 0 {
+		q.startedAt = now
+	}
+	q.retryAt = now + r.scheduler.AddJitter(min(max((now-q.startedAt)/4, pool.MinRetryInterval), pool.MaxRetryInterval))
+}
+
+// endQuery takes the answer to the awaited request of q.
+func (r *Router) endQuery(q *query, response *api.Response, hasLearned bool) {
+	source := q.target
+	if q.callID = 0; hasLearned {
+		*q = query{}
+	}
+	node := r.getNode(source)
+	if node.rejectionCount++; response.Status == api.Status_STATUS_OK {
+		node.rejectionCount = 0
+	} else if node.rejectionCount%maxRejectionCount == 0 {
+		node.avoidedUntil = r.scheduler.Now() + avoidanceDuration
+		if !source.IsMember {
+			r.pool.Redial(source)
+		}
 	}
 }
 
-// transmitQuery is sendQuery for a caller that limits the rate itself.
-func (r *Router) transmitQuery(target *pool.Peer, route *Route, operation api.Operation) {
-	now, isOwner := r.scheduler.Now(), target == route.Owner
-	request := &api.Request{Operation: operation, ClusterId: r.clusterID, Partition: uint64(route.Partition), Epoch: route.Epoch}
-	if operation == api.Operation_OPERATION_ROUTES {
-		request.RouteHash, request.Limit = r.layout.Range(route.Partition).First, 1
-		r.pool.SendQuery(target, request)
-		if !isOwner {
-			route.query = &Attempt{CallID: request.CallId, Target: target, DueAt: now}
-		}
+// HandleQueryAnswer handles a response that belongs to no current attempt.
+func (r *Router) HandleQueryAnswer(sender *pool.Peer, response *api.Response) {
+	defer r.wake()
+	isPingAnswer := r.pool.HandlePingAnswer(sender, response)
+	isOtherEndpoint := r.isSingleConnection && sender != r.endpoint
+	if isOtherEndpoint && response.Status == api.Status_STATUS_OK && !r.isEndpointUsable(r.scheduler.Now()) {
+		r.replaceEndpoint(sender)
+	}
+	if isPingAnswer {
 		return
 	}
-	request.AllowForwarding = !isOwner || r.isSingleConnection
-	route.sentAt = now
-	if isOwner || !target.IsResponsive() {
-		r.pool.SendQuery(target, request)
-	} else {
-		// The silence of the owner is no evidence against target.
-		r.pool.SendUntracked(target, request)
+	hasLearned := r.LearnRoutes(response)
+	switch response.CallId {
+	case r.lookup.callID:
+		r.endLookup(response, hasLearned)
+	case r.subscription.callID:
+		r.endQuery(&r.subscription, response, hasLearned)
 	}
-	r.calls.RememberProbe(Attempt{CallID: request.CallId, Route: route, Target: target, DueAt: now})
-}
-
-// admitQuery decides whether target, which isNeeded by calls or not, may get a query now. A node that is silent while
-// others answer promptly has failed, and queries are free. If none does, the cause is load or the client's own
-// network, and they come from the retry budget, unless the connection to the route's owner has failed.
-// A node that has asked for a pause then gets none: it sends a notice if a route changes.
-func (r *Router) admitQuery(target, owner *pool.Peer, isNeeded bool) bool {
-	now := r.scheduler.Now()
-	r.pool.CheckConnection(target)
-	switch {
-	case now < target.RetryAt:
-		return false
-	case !target.HasLink() && !isNeeded:
-		target.IsDialCharged = r.budget.SpendDial()
-		return target.IsDialCharged
-	case !target.HasLink(), r.isLoadExcluded(owner), r.getNode(owner).poll.isCoveringAll && isFailoverQuery(target, owner):
-		return true
-	case (target.IsSuspected() || target.QueryCallID != 0) && now-max(target.QueriedAt, target.SuspectedAt) < pool.UnreachableDelay:
-		return false
-	default:
-		isPaused := target.Load != nil && target.Load.IsPaused(now)
-		return isFailoverQuery(target, owner) || !isPaused && r.budget.SpendQuery(r.pool.HasSlowAnswer())
+	if isOtherEndpoint && sender != r.endpoint && r.table != nil {
+		r.pool.Abandon(sender)
 	}
-}
-
-// isLoadExcluded reports whether the answers of other nodes show that load does not explain a delay of owner.
-// Over a long path, or with slow commits, no answer is prompt.
-func (r *Router) isLoadExcluded(owner *pool.Peer) bool {
-	return r.pool.IsLatencyLow() || r.isSuspicionConclusive(owner) && !slices.ContainsFunc(r.pool.Peers, func(p *pool.Peer) bool {
-		return r.hasRecentResponse(p) && p.GetPause() != 0
-	})
-}
-
-// isSuspicionConclusive reports whether owner has been suspected for conclusiveSuspicionAge while another node responds.
-// An owner that has greeted is reachable, and only busy.
-func (r *Router) isSuspicionConclusive(owner *pool.Peer) bool {
-	return !r.isSingleConnection && !owner.IsAwaitingFirstResponse() && r.pool.GetSuspicionAge(owner) >= conclusiveSuspicionAge &&
-		slices.ContainsFunc(r.pool.Peers, r.hasRecentResponse)
-}
-
-func (r *Router) hasRecentResponse(p *pool.Peer) bool {
-	return p.IsResponsive() && r.scheduler.Now()-p.HeardAt < pool.LoadSignLifetime
 }

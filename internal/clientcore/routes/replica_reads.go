@@ -36,9 +36,6 @@ func (r *readReplicas) observeResponse(request *api.Request, response *api.Respo
 // selectReplica returns the replica that gets the next attempt of request in place of target, or nil.
 // Only a first attempt goes to a replica, so a replica's failure costs a call at most one.
 func (r *Router) selectReplica(request *api.Request, route *Route, target *pool.Peer, isFirst bool, now time.Duration) *pool.Peer {
-	if target.Load != nil && target.Load.NeedsAnswer() {
-		return nil
-	}
 	replicas := &route.readReplicas
 	if replicas.mask == 0 || now >= replicas.expiresAt {
 		replicas.readCount = 0
@@ -57,12 +54,11 @@ func (r *Router) selectReplica(request *api.Request, route *Route, target *pool.
 	if replica == target || now < r.getNode(replica).readsRejectedUntil {
 		return nil
 	}
-	r.pool.CheckConnection(replica)
 	if replica.IsResponsive() {
 		return replica
 	}
-	if replicas.readCount >= minDialReadCount && (!replica.HasLink() || replica.IsSuspected()) {
-		r.sendQuery(replica, route, api.Operation_OPERATION_ROUTES) // No read waits for the handshake.
+	if replicas.readCount >= minDialReadCount && (!replica.HasLink() || replica.IsSuspected()) && now >= replica.RetryAt {
+		r.pool.Ping(replica) // No read waits for the handshake.
 	}
 	return nil
 }
@@ -74,6 +70,6 @@ func (r *Router) RecordReplicaAnswer(attempt Attempt, response *api.Response, no
 		r.getNode(attempt.Target).readsRejectedUntil = now + readReplicasLifetime
 		return false
 	}
-	attempt.Target.Latency.AddSample(attempt.DueAt, now)
+	r.pool.RecordAnswer(attempt.Target, attempt.DueAt, now)
 	return true
 }

@@ -18,25 +18,21 @@ type Route struct {
 	Owner     *pool.Peer
 	Waiters   Waiters
 
-	ownerNode *node
 	// members[0] is Owner.
 	members      []*pool.Peer
 	memberNames  []string
 	readReplicas readReplicas
 	// isRedirecting is true after a redirect without a newer route, which another node may have.
 	isRedirecting bool
-	// sentAt is the time of the last request to the owner that is no long poll.
-	sentAt time.Duration
-	// probedAt is the time of the last probe by which a singleSelector has tested its endpoint.
-	probedAt time.Duration
-	// answeredSentAt is the latest send time of a request with an outcome, and committedSentAt that of a committed write.
-	answeredSentAt, committedSentAt time.Duration
 	// failingSince is the due time of the first attempt since the last outcome that has brought none, or 0.
 	failingSince time.Duration
-	// query is the last ROUTES request for a newer epoch, or nil.
-	query *Attempt
-	// stalledAt is the peer whose poll has the route, or nil.
-	stalledAt *pool.Peer
+	// isStalled is true while the monitor has the route, which a call has last needed at neededAt.
+	isStalled bool
+	neededAt  time.Duration
+	// subscribedCallID is that of the last subscription that has listed the route.
+	subscribedCallID uint64
+	// isReplaced is true once the cache no longer has the route.
+	isReplaced bool
 }
 
 // Waiters holds the calls of one Route.
@@ -47,8 +43,8 @@ type Waiters interface {
 	GetOldestOverdue() (attempt Attempt, exists bool)
 	// DispatchAll follows a change of the route.
 	DispatchAll()
-	// DispatchBlocked dispatches the calls that wait for a target, and that MaySend permits for target.
-	DispatchBlocked(target *pool.Peer)
+	// DispatchWaiting dispatches the calls that wait for a target, and those whose overdue attempt IsLost.
+	DispatchWaiting()
 	// FailBlocked ends those calls with cause, unless that would leave a write unresolved.
 	FailBlocked(cause error)
 }
@@ -110,7 +106,7 @@ func (r *Router) CountPartitions() int {
 }
 
 // GetClusterID returns the ID of the client's cluster, or 0 if it is not known yet.
-func (r *Router) GetClusterID() uint64 { return r.clusterID }
+func (r *Router) GetClusterID() uint64 { return r.pool.ClusterID }
 
 // Describe returns the answer to a caller's ROUTES for route.
 func (r *Router) Describe(route *Route) *api.Response {
@@ -120,12 +116,13 @@ func (r *Router) Describe(route *Route) *api.Response {
 // LearnRoutes stores the routes in response that are newer than the cache, and dispatches every call that
 // they affect: those of a replaced route, and those that wait for a lookup, whose own answer would bring nothing new.
 func (r *Router) LearnRoutes(response *api.Response) (hasLearned bool) {
-	if len(response.Routes) == 0 {
+	updates := listRoutes(response)
+	if len(updates) == 0 {
 		return false
 	}
 	isFirst := r.table == nil
 	if isFirst && response.ClusterId != 0 && response.RootCount != 0 {
-		r.clusterID, r.layout = response.ClusterId, routing.Layout(response.RootCount)
+		r.pool.ClusterID, r.layout = response.ClusterId, routing.Layout(response.RootCount)
 		r.table = routing.NewTable[*Route](r.layout)
 	}
 	if r.table == nil {
@@ -135,12 +132,12 @@ func (r *Router) LearnRoutes(response *api.Response) (hasLearned bool) {
 		r.predecessors = slices.Clone(response.PredecessorClusterIds)
 	}
 	// Both children of a split inherit from the parent, which the first child removes from the table.
-	ancestors := make([]*Route, len(response.Routes))
-	for index, update := range response.Routes {
+	ancestors := make([]*Route, len(updates))
+	for index, update := range updates {
 		_, ancestors[index], _ = r.table.FindCovering(routing.Partition(update.Partition))
 	}
 	var replaced []*Route
-	for index, update := range response.Routes {
+	for index, update := range updates {
 		if r.storeRoute(update, ancestors[index]) {
 			hasLearned = true
 			if ancestors[index] != nil {
@@ -160,12 +157,17 @@ func (r *Router) LearnRoutes(response *api.Response) (hasLearned bool) {
 	return hasLearned
 }
 
+func listRoutes(response *api.Response) []*api.Route {
+	if response.RouteChanges != nil {
+		return response.RouteChanges.ListRoutes()
+	}
+	return response.Routes
+}
+
 // reroute follows the change or the split of route, and dispatches its calls.
 func (r *Router) reroute(route *Route) {
-	if route.stalledAt != nil {
-		r.PollAllRoutes(route.stalledAt)
-	}
-	route.stalledAt, route.query, route.failingSince, route.isRedirecting = nil, nil, 0, false
+	stored, _ := r.table.Get(route.Partition)
+	route.isReplaced, route.failingSince, route.isRedirecting, route.subscribedCallID = stored != route, 0, false, 0
 	route.Waiters.DispatchAll()
 }
 
@@ -189,7 +191,7 @@ func (r *Router) storeRoute(update *api.Route, previous *Route) bool {
 		owner.ClearSuspicion()
 	}
 	stored.Epoch, stored.members = update.Epoch, make([]*pool.Peer, len(update.Members))
-	stored.Owner, stored.ownerNode = owner, r.getNode(owner)
+	stored.Owner = owner
 	stored.memberNames, stored.readReplicas = make([]string, len(update.Members)), readReplicas{}
 	for index, member := range update.Members {
 		stored.members[index], stored.memberNames[index] = r.pool.GetPeer(member.Address), member.Name

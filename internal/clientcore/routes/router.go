@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/clientcore/budget"
 	"github.com/epochkv/epochkv/internal/clientcore/pool"
 	"github.com/epochkv/epochkv/internal/clientcore/scheduler"
 	"github.com/epochkv/epochkv/internal/routing"
@@ -21,6 +20,8 @@ type Config struct {
 	GetClusterID func() (uint64, error)
 	// FailsFast ends calls with ErrUnavailable if the link to every endpoint fails before any of them has answered.
 	FailsFast bool
+	// SingleConnection sends every call to one endpoint, which relays it.
+	SingleConnection bool
 }
 
 // Calls is what a Router needs of all calls. Each Route has a Waiters for its own.
@@ -55,16 +56,10 @@ type Calls interface {
 type Router struct {
 	scheduler *scheduler.Scheduler
 	pool      *pool.Pool
-	budget    *budget.Budget
 	calls     Calls
 	config    Config
 
-	selector           targetSelector
 	isSingleConnection bool
-	// queryCount counts the calls of sendQuery.
-	queryCount int
-	// clusterID is 0 until it is known. After that only followSuccessor changes it.
-	clusterID uint64
 	cluster
 }
 
@@ -76,20 +71,23 @@ type cluster struct {
 	// table is nil until a node has answered.
 	table  *routing.Table[*Route]
 	lookup lookup
+	// subscription waits for newer routes. refreshedAt and refreshCallID describe the last request of refreshRoutes.
+	subscription  query
+	refreshedAt   time.Duration
+	refreshCallID uint64
+	// routeRevision is the highest that has been acted on.
+	routeRevision uint64
+	monitor       monitor
+	// endpoint is the target of all calls with Config.SingleConnection.
+	endpoint *pool.Peer
 	// unusedCheckAt is the earliest time at which CloseUnusedConnections searches again.
 	unusedCheckAt time.Duration
 }
 
 // New returns a Router, which sends nothing until the first StartLookup.
-func New(scheduler *scheduler.Scheduler, peers *pool.Pool, budget *budget.Budget, config Config) *Router {
-	r := &Router{
-		scheduler: scheduler, pool: peers, budget: budget, config: config, isSingleConnection: peers.IsSingleConnection(),
-	}
-	r.selector = directSelector{r}
-	if r.isSingleConnection {
-		r.selector = singleSelector{r}
-	}
-	peers.OnRedial = func(peer *pool.Peer, cause error) { r.endRequests(peer, true, cause) }
+func New(scheduler *scheduler.Scheduler, peers *pool.Pool, config Config) *Router {
+	r := &Router{scheduler: scheduler, pool: peers, config: config, isSingleConnection: config.SingleConnection}
+	peers.OnAbandon = func(peer *pool.Peer, cause error) { r.endRequests(peer, true, cause) }
 	return r
 }
 
@@ -98,24 +96,24 @@ func (r *Router) SetCalls(calls Calls) { r.calls = calls }
 
 // Reset forgets all routes and peers.
 func (r *Router) Reset() {
-	r.scheduler.StopTimer(&r.lookup.timer)
-	for _, peer := range r.pool.Peers {
-		r.scheduler.StopTimer(&r.getNode(peer).poll.timer)
+	r.scheduler.StopTimer(&r.monitor.timer)
+	for _, route := range r.List() {
+		route.isReplaced = true
 	}
-	r.cluster = cluster{}
-	r.lookup.timer.Value = scheduler.Func(r.retryLookup)
 	r.pool.Reset()
+	r.cluster = cluster{endpoint: r.pool.Peers[0]}
+	r.monitor.timer.Value = scheduler.Func(r.runMonitor)
 }
 
 // node is a Router's state for one peer.
 type node struct {
-	// ownedRoute is the route of the last attempt for a partition that the node owned.
-	ownedRoute *Route
-	// relayedAt is the time of the last answer through the peer's Relay.
-	relayedAt time.Duration
+	// probedAt is the time of the last probes through relays, and relayedAt that of the last answer through the peer's Relay.
+	probedAt, relayedAt time.Duration
 	// readsRejectedUntil is the time until which the node gets no read as a replica.
 	readsRejectedUntil time.Duration
-	poll               poll
+	// rejectionCount counts the node's consecutive rejections of queries, after which it gets none until avoidedUntil.
+	rejectionCount int
+	avoidedUntil   time.Duration
 	// busyAt is the last time at which CloseUnusedConnections found that the node owes a response.
 	busyAt        time.Duration
 	idleDoublings int
@@ -125,13 +123,7 @@ func (r *Router) getNode(peer *pool.Peer) *node {
 	known, isKnown := peer.RouteState.(*node)
 	if !isKnown {
 		known = &node{}
-		known.poll.timer.Value = scheduler.Func(func() { r.pollRoutes(peer) })
 		peer.RouteState = known
 	}
 	return known
-}
-
-func (r *Router) getSeed() *pool.Peer {
-	seed, _ := r.pool.GetSeed()
-	return seed
 }

@@ -7,11 +7,9 @@ import (
 )
 
 const (
-	// minUnusedDuration is the time without a response after which the connection to a node that is no owner is closed.
-	minUnusedDuration = 2 * time.Second
-	// ownerIdleTimeout is that time for an owner. It doubles, up to maxIdleDoublings times, whenever it has closed the
-	// connection, so that a client with a long period keeps its connections.
-	ownerIdleTimeout = 10 * time.Second
+	// idleTimeout is the time without a response after which a connection is closed. It doubles, up to maxIdleDoublings
+	// times, whenever it has closed the connection, so that a client with a long period keeps its connections.
+	idleTimeout      = 10 * time.Second
 	maxIdleDoublings = 8
 )
 
@@ -22,23 +20,13 @@ func (r *Router) CloseUnusedConnections() {
 	if now < r.unusedCheckAt || r.isSingleConnection {
 		return
 	}
-	r.unusedCheckAt = now + minUnusedDuration
-	if r.lookup.callID != 0 {
-		r.getNode(r.lookup.target).busyAt = now
-	}
+	r.unusedCheckAt = now + idleTimeout/5
 	r.calls.VisitTargets(func(target *pool.Peer) { r.getNode(target).busyAt = now })
 	for _, p := range r.pool.Peers {
 		node := r.getNode(p)
-		timeout, isOwner := minUnusedDuration, node.ownedRoute != nil && node.ownedRoute.Owner == p
-		if isOwner {
-			timeout = ownerIdleTimeout << node.idleDoublings
-		}
-		if !p.IsOpen() || node.busyAt == now || now-max(p.HeardAt, p.QueriedAt, p.ResponseDueAt) < timeout {
-			continue
-		}
-		if isOwner {
+		if p.IsOpen() && now-max(p.HeardAt, p.QueriedAt, node.busyAt) >= idleTimeout<<node.idleDoublings {
 			node.idleDoublings = min(node.idleDoublings+1, maxIdleDoublings)
+			r.pool.Disconnect(p)
 		}
-		r.pool.Disconnect(p)
 	}
 }

@@ -79,7 +79,7 @@ func newHarness(t *testing.T, layout routing.Layout) *harness {
 func (h *harness) startClient() {
 	timers, retryBudget := scheduler.New(h, h.random), budget.New(h)
 	peers := pool.New(timers, h, pool.Config{Endpoints: []string{"a", "b", "c"}})
-	router, behaviors := routes.New(timers, peers, retryBudget, routes.Config{}), GetBehaviors()
+	router, behaviors := routes.New(timers, peers, routes.Config{}), GetBehaviors()
 	behaviors[api.Operation_OPERATION_ROUTES] = &calls.Behavior{Answer: router.Describe}
 	engine := calls.New(timers, router, flow.New(timers, peers, nil), retryBudget, calls.Config{Behaviors: behaviors})
 	engine.SetObserver(noObserver{})

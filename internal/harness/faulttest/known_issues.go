@@ -13,8 +13,6 @@ const (
 	symptomNewEpoch
 	// symptomGeneratorLag is a load generator that falls behind its schedule.
 	symptomGeneratorLag
-	// symptomLateRenewal is a holder that renews over 1 s after an outage, but keeps its lease.
-	symptomLateRenewal
 	allSymptoms = ^symptoms(0)
 )
 
@@ -46,8 +44,6 @@ var knownIssues = map[string]knownIssue{
 	"fleet-cold-start":      {floodSymptoms, floodSymptoms},
 	"slow-node":             {full: symptomSlowService},
 	"rack-loss":             {full: symptomSlowService},
-	"empty-disk":            {full: symptomLateRenewal},
-	"old-disk":              {full: symptomLateRenewal},
 }
 
 // HasKnownIssue reports whether a form of the scenario is an expected failure under Options.ExpectsKnownIssues.

@@ -50,7 +50,7 @@ func (r *run) runDiskLoss(isOld bool) {
 		servedAt := time.Now()
 		r.waitForSuccess(3*time.Second, func() error { return r.load.checkRemainingValidity(maxOutage + 2*time.Second) })
 		delay := time.Since(servedAt)
-		r.expectUnlessKnown(symptomLateRenewal, delay <= time.Second, "the holders renewed %v after the outage, expected at most 1s", delay)
+		r.expect(delay <= time.Second, "the holders renewed %v after the outage, expected at most 1s", delay)
 		_, victim, lagging := r.drawMembers(r.getTarget())
 		witness := exclude(r.listNodes(), victim, lagging)[0]
 		replaceDisk := r.prepareDisk(victim, isOld)

@@ -85,6 +85,12 @@ type Cluster struct {
 	ServesProbes bool
 	// GetLatency returns the time until the next request is answered.
 	GetLatency func() time.Duration
+	// heldSince maps the call ID of each request whose Reply Serve has scheduled to its arrival. A PING reports the oldest.
+	heldSince map[uint64]time.Duration
+	// servedCallID is that of the request in Serve, or 0.
+	servedCallID uint64
+	// subscriptions holds the ROUTES requests that wait for a newer route.
+	subscriptions []Attempt
 }
 
 // New returns a Cluster in which node a owns all root partitions of layout.
@@ -92,7 +98,8 @@ func New(t *testing.T, layout routing.Layout) *Cluster {
 	c := &Cluster{
 		t: t, Time: time.Second, ClusterID: ClusterID, Layout: layout, Routes: routing.NewTable[*api.Route](layout),
 		ProtocolVersion: api.MaxProtocolVersion, CommitVersion: 10, Silent: map[string]bool{}, Dead: map[string]bool{},
-		Links: map[string]*Link{}, Resolved: map[string][]string{}, Foreign: map[string]bool{},
+		heldSince: map[uint64]time.Duration{},
+		Links:     map[string]*Link{}, Resolved: map[string][]string{}, Foreign: map[string]bool{},
 		Serve:      func(Attempt) *api.Response { return &api.Response{} },
 		GetLatency: func() time.Duration { return RoundTrip },
 	}
@@ -109,6 +116,9 @@ func (c *Cluster) SetRoute(partition routing.Partition, epoch uint64, addresses 
 		route.Members = append(route.Members, &api.Endpoint{Name: address, Address: address})
 	}
 	c.Routes.Set(partition, route)
+	if len(c.subscriptions) > 0 {
+		c.Schedule(0, c.answerSubscriptions)
+	}
 }
 
 // Split replaces partition by its children.
@@ -171,15 +181,24 @@ func (c *Cluster) Send(address string, request *api.Request) {
 
 // Schedule runs deliver after delay.
 func (c *Cluster) Schedule(delay time.Duration, deliver func()) {
+	if c.servedCallID != 0 {
+		c.heldSince[c.servedCallID] = c.Time
+	}
 	index := sort.Search(len(c.pending), func(index int) bool { return c.pending[index].dueAt > c.Time+delay })
 	c.pending = slices.Insert(c.pending, index, delivery{c.Time + delay, deliver})
 }
 
 // DropDeliveries discards all that is scheduled, such as the answers in transit.
-func (c *Cluster) DropDeliveries() { c.pending = nil }
+func (c *Cluster) DropDeliveries() {
+	c.pending = nil
+	clear(c.heldSince)
+}
 
 // Reply completes response, which can be nil, and delivers it as the answer to sent.
 func (c *Cluster) Reply(sent Attempt, response *api.Response) {
+	if response != nil {
+		delete(c.heldSince, sent.CallId)
+	}
 	if response == nil || sent.Link != nil && sent.Link.IsClosed {
 		return
 	}
@@ -206,11 +225,17 @@ func (c *Cluster) Answer(sent Attempt) *api.Response {
 		return &api.Response{Status: api.Status_STATUS_OVERLOADED}
 	case sent.ClusterId != 0 && sent.ClusterId != clusterID:
 		return &api.Response{Status: api.Status_STATUS_WRONG_CLUSTER, ClusterId: clusterID, PredecessorClusterIds: predecessorIDs}
+	case sent.Operation == api.Operation_OPERATION_PING && c.ProtocolVersion < 3:
+		return &api.Response{Status: api.Status_STATUS_INVALID}
+	case sent.Operation == api.Operation_OPERATION_PING:
+		return &api.Response{RequestDelayMs: uint32(c.measureRequestDelay().Milliseconds())}
+	case len(sent.KnownRoutes.GetPartitions()) > 0:
+		return c.subscribe(sent)
 	case sent.Operation == api.Operation_OPERATION_ROUTES:
 		_, first, _ := c.Routes.Find(sent.RouteHash)
 		routes := c.Routes.List()
 		routes = routes[slices.Index(routes, first):]
-		routes = routes[:min(len(routes), int(sent.Limit))]
+		routes = routes[:min(len(routes), max(int(sent.Limit), 1))]
 		for _, hash := range sent.OtherRouteHashes {
 			_, other, _ := c.Routes.Find(hash)
 			routes = append(routes, other)
@@ -221,8 +246,19 @@ func (c *Cluster) Answer(sent Attempt) *api.Response {
 	case sent.Operation == api.Operation_OPERATION_PROBE && !sent.AllowForwarding && !c.ServesProbes:
 		return &api.Response{}
 	default:
+		if sent.WaitMs == 0 {
+			c.servedCallID = sent.CallId
+		}
+		defer func() { c.servedCallID = 0 }()
 		return c.Serve(sent)
 	}
+}
+
+func (c *Cluster) measureRequestDelay() (delay time.Duration) {
+	for _, arrivedAt := range c.heldSince {
+		delay = max(delay, c.Time-arrivedAt)
+	}
+	return delay
 }
 
 // Step runs the next delivery or timer that is due by limit, and reports whether there was one.

@@ -48,16 +48,13 @@ func TestNodeWhoseLostIncarnationOnlyItsPeersKnowKeepsRunning(t *testing.T) {
 }
 
 func TestClientThatAloneKnowsALostSplitIsServed(t *testing.T) {
-	issue := xfail.Mark(t)
 	runWithTwoSeeds(t, func(s *simulation) {
 		forwarded, outsider := s.loseSplitKnownToOutsider(0)
 		outsider.kill(time.Millisecond)
 		s.runFor(3 * time.Second)
 		if forwarded.countUnanswered(newGetRequest(probeKey)) > 0 {
-			issue.Errorf("%s got no answer, expected it to return to the parent's route", forwarded.name)
+			t.Errorf("%s got no answer, expected it to return to the parent's route", forwarded.name)
 		}
 		s.endRollbacks()
-		// The final checks need every client to be served.
-		s.splitTarget()
 	})
 }
