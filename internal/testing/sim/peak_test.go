@@ -89,7 +89,7 @@ func TestPeakFleetReconnect(t *testing.T) {
 }
 
 func TestPeakFleetColdStart(t *testing.T) {
-	runPeakScenario(t, fleetColdStart, xfail.Mark(t).Errorf)
+	runPeakScenario(t, fleetColdStart, xfail.MarkIntermittent(t).Errorf)
 }
 
 // runCapacityTrial runs the main job for 10 s without a fault, on a new cluster.
