@@ -95,3 +95,9 @@ func (r *Request) IsRenewal() bool {
 	return r.Operation == Operation_OPERATION_LEASE_RENEW && len(r.Value) <= MaxRenewalValueBytes ||
 		r.Operation == Operation_OPERATION_LOCK_REFRESH
 }
+
+// IsIntervention reports whether the request overrides a holder or changes the cluster, so that its actor is recorded.
+func (r *Request) IsIntervention() bool {
+	return r.Operation == Operation_OPERATION_LEASE_REVOKE || r.Operation == Operation_OPERATION_FENCE_RESET ||
+		r.Operation == Operation_OPERATION_SHORTEN_LEASE_DELAY || r.Operation == Operation_OPERATION_ADMIN
+}

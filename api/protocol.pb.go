@@ -364,7 +364,9 @@ type Record struct {
 	// is_session marks a lease to which records may be attached.
 	IsSession bool `protobuf:"varint,154,opt,name=is_session,json=isSession,proto3" json:"is_session,omitempty"`
 	// is_offered marks a transferred lease that its holder has not claimed yet.
-	IsOffered     bool `protobuf:"varint,155,opt,name=is_offered,json=isOffered,proto3" json:"is_offered,omitempty"`
+	IsOffered bool `protobuf:"varint,155,opt,name=is_offered,json=isOffered,proto3" json:"is_offered,omitempty"`
+	// actor is the certificate name that has revoked the lease. It comes in an event.
+	Actor         string `protobuf:"bytes,158,opt,name=actor,proto3" json:"actor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,6 +504,13 @@ func (x *Record) GetIsOffered() bool {
 		return x.IsOffered
 	}
 	return false
+}
+
+func (x *Record) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
 }
 
 // LeaseTimes describes a lease to an observer. A holder must not derive its deadline from it.
@@ -932,7 +941,7 @@ var File_api_protocol_proto protoreflect.FileDescriptor
 const file_api_protocol_proto_rawDesc = "" +
 	"\n" +
 	"\x12api/protocol.proto\x12\n" +
-	"epochkv.v1\"\x95\x04\n" +
+	"epochkv.v1\"\xac\x04\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -952,7 +961,8 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\n" +
 	"is_session\x18\x9a\x01 \x01(\bR\tisSession\x12\x1e\n" +
 	"\n" +
-	"is_offered\x18\x9b\x01 \x01(\bR\tisOfferedB\x13\n" +
+	"is_offered\x18\x9b\x01 \x01(\bR\tisOffered\x12\x15\n" +
+	"\x05actor\x18\x9e\x01 \x01(\tR\x05actorB\x13\n" +
 	"\x11_idempotency_hashJ\x05\bn\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01\"\x8c\x01\n" +
 	"\n" +
 	"LeaseTimes\x12!\n" +

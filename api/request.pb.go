@@ -185,7 +185,9 @@ type Request struct {
 	// Readers have 2^32 - 1.
 	PermitCount uint32 `protobuf:"varint,152,opt,name=permit_count,json=permitCount,proto3" json:"permit_count,omitempty"`
 	// is_session makes LEASE_ACQUIRE open a session.
-	IsSession     bool `protobuf:"varint,154,opt,name=is_session,json=isSession,proto3" json:"is_session,omitempty"`
+	IsSession bool `protobuf:"varint,154,opt,name=is_session,json=isSession,proto3" json:"is_session,omitempty"`
+	// actor is the certificate name behind a revocation, a fence reset or an administrative call. It is set like scope.
+	Actor         string `protobuf:"bytes,158,opt,name=actor,proto3" json:"actor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +570,13 @@ func (x *Request) GetIsSession() bool {
 		return x.IsSession
 	}
 	return false
+}
+
+func (x *Request) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
 }
 
 type Response struct {
@@ -970,7 +979,7 @@ var File_api_request_proto protoreflect.FileDescriptor
 const file_api_request_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/request.proto\x12\n" +
-	"epochkv.v1\x1a\x14api/connection.proto\x1a\x0eapi/flow.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x10api/stream.proto\x1a\x11api/traffic.proto\"\x9c\x0e\n" +
+	"epochkv.v1\x1a\x14api/connection.proto\x1a\x0eapi/flow.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x10api/stream.proto\x1a\x11api/traffic.proto\"\xb3\x0e\n" +
 	"\aRequest\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x15.epochkv.v1.OperationR\toperation\x12\x1d\n" +
@@ -1032,7 +1041,8 @@ const file_api_request_proto_rawDesc = "" +
 	"\rsession_token\x18\x97\x01 \x01(\x04R\fsessionToken\x12\"\n" +
 	"\fpermit_count\x18\x98\x01 \x01(\rR\vpermitCount\x12\x1e\n" +
 	"\n" +
-	"is_session\x18\x9a\x01 \x01(\bR\tisSessionB\x11\n" +
+	"is_session\x18\x9a\x01 \x01(\bR\tisSession\x12\x15\n" +
+	"\x05actor\x18\x9e\x01 \x01(\tR\x05actorB\x11\n" +
 	"\x0f_lease_delay_msJ\x06\b\x82\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b\"\x10#J\x04\b2\x103J\x04\b3\x104\"\xce\f\n" +
 	"\bResponse\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12*\n" +

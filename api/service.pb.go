@@ -203,8 +203,10 @@ type Entry struct {
 	Shared      bool   `protobuf:"varint,13,opt,name=shared,proto3" json:"shared,omitempty"`
 	HolderCount uint32 `protobuf:"varint,14,opt,name=holder_count,json=holderCount,proto3" json:"holder_count,omitempty"`
 	// is_session marks the lease of a session. is_offered marks one that has been transferred, and not claimed yet.
-	IsSession     bool `protobuf:"varint,15,opt,name=is_session,json=isSession,proto3" json:"is_session,omitempty"`
-	IsOffered     bool `protobuf:"varint,16,opt,name=is_offered,json=isOffered,proto3" json:"is_offered,omitempty"`
+	IsSession bool `protobuf:"varint,15,opt,name=is_session,json=isSession,proto3" json:"is_session,omitempty"`
+	IsOffered bool `protobuf:"varint,16,opt,name=is_offered,json=isOffered,proto3" json:"is_offered,omitempty"`
+	// revoked_by is the certificate name behind a revocation, in a watch or a lease's history.
+	RevokedBy     string `protobuf:"bytes,17,opt,name=revoked_by,json=revokedBy,proto3" json:"revoked_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,6 +351,13 @@ func (x *Entry) GetIsOffered() bool {
 		return x.IsOffered
 	}
 	return false
+}
+
+func (x *Entry) GetRevokedBy() string {
+	if x != nil {
+		return x.RevokedBy
+	}
+	return ""
 }
 
 // Failure describes a failed call. It is the detail of a gRPC status, and the field `error` of an HTTP body.
@@ -3822,7 +3831,7 @@ var File_api_service_proto protoreflect.FileDescriptor
 const file_api_service_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/service.proto\x12\n" +
-	"epochkv.v1\x1a\x12api/protocol.proto\"\xa1\x03\n" +
+	"epochkv.v1\x1a\x12api/protocol.proto\"\xc0\x03\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tkey_bytes\x18\x02 \x01(\fR\bkeyBytes\x12\x14\n" +
@@ -3842,7 +3851,9 @@ const file_api_service_proto_rawDesc = "" +
 	"\n" +
 	"is_session\x18\x0f \x01(\bR\tisSession\x12\x1d\n" +
 	"\n" +
-	"is_offered\x18\x10 \x01(\bR\tisOffered\"\x80\x04\n" +
+	"is_offered\x18\x10 \x01(\bR\tisOffered\x12\x1d\n" +
+	"\n" +
+	"revoked_by\x18\x11 \x01(\tR\trevokedBy\"\x80\x04\n" +
 	"\aFailure\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.epochkv.v1.Failure.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +

@@ -23,6 +23,8 @@ type BulkOptions struct {
 	Immediately bool
 	// GetMaxVersion, if set, protects each key that was written, or lease that was granted, after the version that it returns.
 	GetMaxVersion func(key string) uint64
+	// Actor is the name in which a node revokes for its own caller. The cluster ignores it from any other client.
+	Actor string
 }
 
 // BulkResult is the answer to DeletePrefix and RevokeLeases. Its counts are set with an error too.
@@ -70,7 +72,7 @@ func (c *Client) RevokeLeases(ctx context.Context, prefix, holder string, option
 	filter := clientcore.ListOptions{Kind: api.ListKind_LIST_KIND_LEASES, Holder: []byte(holder)}
 	lister := c.newLister(prefix, options.getListOptions(), filter)
 	revoke := func(record Record) Operation {
-		return OpRevoke(record.Key, WithToken(record.Token), Option{isImmediate: options.Immediately})
+		return OpRevoke(record.Key, WithToken(record.Token), Option{isImmediate: options.Immediately, actor: options.Actor})
 	}
 	return c.removeListed(ctx, lister, revoke, func(record Record, _ *BulkResult) bool {
 		return options.isProtected(record.Key, record.Token)

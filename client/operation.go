@@ -107,6 +107,8 @@ type Record struct {
 	Sharing Sharing
 	// IsSession marks the lease of a session. IsOffered marks a lease that has been transferred, and not claimed yet.
 	IsSession, IsOffered bool
+	// RevokedBy is the certificate name behind a revocation, in an Event or a LeaseHistory.
+	RevokedBy string
 }
 
 // Sharing describes a key that several can hold.
@@ -127,7 +129,7 @@ func NewRecord(record *api.Record) Record {
 		Session: string(record.GetSessionKey()),
 		Sharing: Sharing{record.GetPermitCount(), record.GetHolderCount()},
 
-		IsSession: record.GetIsSession(), IsOffered: record.GetIsOffered(),
+		IsSession: record.GetIsSession(), IsOffered: record.GetIsOffered(), RevokedBy: record.GetActor(),
 	}
 }
 

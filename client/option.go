@@ -17,6 +17,7 @@ type Option struct {
 	ifVersion      uint64
 	token          uint64
 	idempotencyKey string
+	actor          string
 	session        sessionName
 	permitCount    uint32
 	isSession      bool
@@ -70,6 +71,7 @@ func mergeOptions(merged Option, options []Option) Option {
 			merged.session = option.session
 		}
 		merged.permitCount, merged.isSession = cmp.Or(option.permitCount, merged.permitCount), merged.isSession || option.isSession
+		merged.actor = cmp.Or(option.actor, merged.actor)
 		merged.ifAbsent = merged.ifAbsent || option.ifAbsent
 		merged.isImmediate = merged.isImmediate || option.isImmediate
 	}
@@ -89,7 +91,7 @@ func (o *Option) fill(request *api.Request) error {
 		return fmt.Errorf("%w: the idempotency key is empty", ErrInvalid)
 	}
 	request.IfVersion, request.IfAbsent, request.Token = o.ifVersion, o.ifAbsent, o.token
-	request.IsImmediate = o.isImmediate
+	request.IsImmediate, request.Actor = o.isImmediate, o.actor
 	request.PermitCount, request.IsSession = o.permitCount, o.isSession
 	if o.session != (sessionName{}) {
 		request.SessionKey, request.SessionToken, request.ClusterId = []byte(o.session.key), o.session.token, o.session.clusterID

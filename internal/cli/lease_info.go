@@ -50,6 +50,13 @@ func formatLeaseAge(lease client.LeaseInfo) string {
 	return lease.Age.Truncate(time.Second).String()
 }
 
+func formatLeaseState(lease client.LeaseInfo) string {
+	if lease.RevokedBy != "" {
+		return fmt.Sprintf("%s by %s", lease.State, quoteIfNeeded(lease.RevokedBy))
+	}
+	return string(lease.State)
+}
+
 func formatLeaseTime(instant time.Time) string {
 	if instant.IsZero() {
 		return unknownText
@@ -146,7 +153,7 @@ func newLeaseHistoryCommand(g *globals) *cobra.Command {
 				result.Leases = append(result.Leases, newLeaseInfoOutput(lease))
 				rows = append(rows, fmt.Sprintf("%s\t%d\t%v\t%s\t%s\t%s\t%s",
 					quoteIfNeeded(lease.Holder), lease.Token, lease.TTL, formatLeaseTime(lease.AcquiredAt),
-					formatLeaseTime(lease.EndedAt), formatLeaseAge(lease), lease.State))
+					formatLeaseTime(lease.EndedAt), formatLeaseAge(lease), formatLeaseState(lease)))
 			}
 			return g.printResult(command, result, func(output io.Writer) {
 				printTable(output, "HOLDER\tTOKEN\tTTL\tACQUIRED\tENDED\tAGE\tSTATE", rows)

@@ -31,13 +31,14 @@ type recordOutput struct {
 	TTLMs       int64  `json:"ttl_ms,omitempty"`
 	Session     string `json:"session,omitempty"`
 	HolderCount uint32 `json:"holder_count,omitempty"`
+	RevokedBy   string `json:"revoked_by,omitempty"`
 }
 
 func newRecordOutput(record client.Record, epoch uint64) recordOutput {
 	output := recordOutput{
 		Key: record.Key, Value: record.Value, Version: record.Version, Epoch: epoch,
 		Holder: record.Holder, Token: record.Token, TTLMs: record.TTL.Milliseconds(),
-		Session: record.Session, HolderCount: record.Sharing.HolderCount,
+		Session: record.Session, HolderCount: record.Sharing.HolderCount, RevokedBy: record.RevokedBy,
 	}
 	if output.Value == nil {
 		output.Value = []byte{}

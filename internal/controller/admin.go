@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/host"
@@ -36,7 +37,11 @@ func (m *Member) HandleRequest(connection host.Connection, caller host.Caller, p
 		return fmt.Errorf("decode a request of %d bytes: %w", len(payload), err)
 	}
 	call := adminCall{connection: connection, callID: request.CallId, request: &wire.AdminRequest{}}
-	switch status, err := m.decodeAdminCall(caller, request, call.request); {
+	status, err := m.decodeAdminCall(caller, request, call.request)
+	if caller != nil {
+		call.actor = request.Actor
+	}
+	switch {
 	case err != nil:
 		m.reply(call, &api.Response{Status: status, Message: err.Error()})
 	case m.view.isLeader && needsLeader(call.request):
@@ -47,7 +52,30 @@ func (m *Member) HandleRequest(connection host.Connection, caller host.Caller, p
 	return nil
 }
 
+// logChange names the administrator behind a call that can change the cluster, once for all its polls.
+func (m *Member) logChange(call adminCall) {
+	request := call.request
+	isAwaitingToken := request.GetSubject() != "" && request.IsFenced && request.FencingToken == 0
+	switch request.Group.GetOperation() {
+	case wire.GroupOperation_GROUP_OPERATION_BOOTSTRAP, wire.GroupOperation_GROUP_OPERATION_RECOVER,
+		wire.GroupOperation_GROUP_OPERATION_DECLARE_LOST:
+	case wire.GroupOperation_GROUP_OPERATION_CHECK_LOSS:
+		return
+	default:
+		if request.GetSubject() == "" || !m.view.isLeader || isAwaitingToken {
+			return
+		}
+	}
+	if text := call.actor + request.String(); text != m.lastLoggedChange {
+		m.lastLoggedChange = text
+		shown := request.CloneVT()
+		shown.IsFenced, shown.FencingToken = false, 0
+		m.logger.Info("administrative call", "actor", call.actor, "request", strings.Join(strings.Fields(shown.String()), " "))
+	}
+}
+
 func (m *Member) executeCall(call adminCall) {
+	m.logChange(call)
 	switch {
 	case m.isListening():
 		m.reply(call, &api.Response{Status: api.Status_STATUS_OVERLOADED, Message: "the member is starting a migration"})

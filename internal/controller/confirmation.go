@@ -21,6 +21,8 @@ type adminCall struct {
 	connection host.Connection
 	callID     uint64
 	request    *wire.AdminRequest
+	// actor is the certificate name of the administrator, or empty without TLS.
+	actor string
 	// sequence identifies the call to Raft. readIndex is 0 until the leadership is confirmed.
 	sequence, readIndex uint64
 }

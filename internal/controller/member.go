@@ -70,6 +70,8 @@ type Member struct {
 	shutdownDeadline time.Duration
 	isStopping       bool
 	isStopped        bool
+	// lastLoggedChange identifies the last call that logChange has logged.
+	lastLoggedChange string
 }
 
 // New reads the data directory and returns a member that is ready for its first Tick. It blocks.

@@ -92,7 +92,7 @@ func StartNode(settings NodeSettings) (*Daemon, error) {
 
 func (d *Daemon) getCluster(process *node.Node) (cluster gateway.Cluster, _ error) {
 	err := d.callProcess(func() error {
-		cluster = gateway.Cluster{ID: process.GetClusterID(), PredecessorIDs: process.GetPredecessorClusterIDs()}
+		cluster = gateway.Cluster{ID: process.GetClusterID(), PredecessorIDs: process.GetPredecessorClusterIDs(), Version: process.GetClusterVersion()}
 		if cluster.ID == 0 {
 			return fmt.Errorf("node %q has not registered with the controller yet", d.settings.Name)
 		}

@@ -35,6 +35,7 @@ func (n *Node) handleAdmin(source replyAddress, request *api.Request) {
 		n.adminRelayCount++
 		relayed := &api.Request{
 			CallId: callID, Operation: request.Operation, ClusterId: request.ClusterId, Value: bytes.Clone(request.Value),
+			Actor: strings.Clone(request.Actor),
 		}
 		n.config.RelayAdmin(address, relayed, func(response *api.Response) {
 			n.adminRelayCount--

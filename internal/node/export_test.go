@@ -2,7 +2,6 @@ package node
 
 import (
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -32,9 +31,6 @@ func (n *Node) FlipValueBit(key string) {
 	n.partitions.partitionList[0].store.Get([]byte(key), false, &response)
 	response.Value[0] ^= 1
 }
-
-// GetClusterVersion returns the cluster version that the node knows.
-func (n *Node) GetClusterVersion() ids.ClusterVersion { return n.clusterVersion }
 
 // NoteFullDisk gives the node a disk quota, and acts as a failed write of a snapshot does.
 func (n *Node) NoteFullDisk() {

@@ -41,3 +41,6 @@ func (s *partitionSet) appendCopyViews(views []CopyView) []CopyView {
 	}
 	return views
 }
+
+// GetClusterVersion returns the highest cluster version that the node has learned of.
+func (n *Node) GetClusterVersion() ids.ClusterVersion { return n.clusterVersion }

@@ -20,6 +20,7 @@ const (
 
 var incidentMessages = [kv.LeaseIncidentCount]string{
 	kv.LeaseExpired: "lease expired", kv.LeaseRevoked: "lease revoked", kv.LeaseRenewedLate: "lease renewed late",
+	kv.FenceReset: "fence reset", kv.LeaseDelayShortened: "lease delay shortened",
 }
 
 // leaseMonitor counts and logs the lease incidents of a shard's partitions. It implements kv.LeaseMonitor.
@@ -39,11 +40,17 @@ func (m *leaseMonitor) ReadWallClock() time.Time { return m.readWallClock() }
 func (m *leaseMonitor) ObserveIncident(incident kv.LeaseIncident, lease *records.Record, remaining time.Duration) {
 	m.counters.LeaseIncidents[incident]++
 	count := m.window.counts[incident].Add(1)
-	if count <= maxLoggedIncidentCount {
-		m.logger.Info(incidentMessages[incident],
-			"key", string(truncateName(lease.Key.Name)), "holder", string(truncateName(lease.Holder)),
-			"ttl_ms", lease.TTLMs, "remaining_ms", remaining.Milliseconds())
+	if count > maxLoggedIncidentCount {
+		return
 	}
+	attributes := []any{"key", string(truncateName(lease.Key.Name))}
+	if lease.TTLMs != 0 {
+		attributes = append(attributes, "holder", string(truncateName(lease.Holder)), "ttl_ms", lease.TTLMs, "remaining_ms", remaining.Milliseconds())
+	}
+	if len(lease.Actor) > 0 {
+		attributes = append(attributes, "actor", string(lease.Actor))
+	}
+	m.logger.Info(incidentMessages[incident], attributes...)
 }
 
 // advance starts the next window if it is due, and logs the number of incidents that the last one suppressed.

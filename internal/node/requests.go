@@ -42,6 +42,9 @@ func (s *shard) HandleRequest(connection host.Connection, caller host.Caller, pa
 			return nil
 		}
 	}
+	if caller == nil || s.clusterVersion < ids.ClusterVersion4 {
+		request.Actor = "" // Nothing proves it, or an owner of release 0.3.0 would reject it.
+	}
 	needsNode := !s.isRegistered() || request.ClusterId != s.clusterID ||
 		request.Operation == api.Operation_OPERATION_ADMIN || request.Operation == api.Operation_OPERATION_STREAM
 	isServed := !needsNode && s.serveRequest(source, request)

@@ -106,9 +106,15 @@ func NewCaller(identity Identity) *Caller {
 // request's scope to the caller's, unless a member forwards it for another caller. It allocates only for an error.
 func (c *Caller) Authorize(request *api.Request) error {
 	if c.Role == RoleMember {
+		if request.Actor == "" && request.IsIntervention() {
+			request.Actor = c.Name
+		}
 		return nil
 	}
-	request.Scope = c.scope
+	request.Scope, request.Actor = c.scope, ""
+	if request.IsIntervention() {
+		request.Actor = c.Name
+	}
 	switch c.Role {
 	case RoleAdmin:
 		return nil

@@ -30,6 +30,11 @@ func (s *service) RevokeLeases(ctx context.Context, request *api.RevokeLeasesReq
 		return nil, err
 	}
 	options := client.BulkOptions{StartAfter: startAfter, Limit: bulkPageLength, Immediately: request.Immediate}
+	revocation := &api.Request{Operation: api.Operation_OPERATION_LEASE_REVOKE, Key: []byte(prefix)}
+	if err := authorize(ctx, revocation); err != nil {
+		return nil, err
+	}
+	options.Actor = revocation.Actor
 	if options.GetMaxVersion, err = getSender(ctx).decodeBulkPermit(request.Permit, prefix); err != nil {
 		return nil, err
 	}

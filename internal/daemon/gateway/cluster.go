@@ -15,6 +15,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/ids"
 )
 
 const (
@@ -30,6 +31,7 @@ type Cluster struct {
 	ID uint64
 	// PredecessorIDs lists the clusters whose successor a restore has declared this one.
 	PredecessorIDs []uint64
+	Version        ids.ClusterVersion
 }
 
 // clusterName holds the encodings of a cluster's ID. It is immutable.
@@ -117,4 +119,10 @@ func mayNameCluster(ctx context.Context, err error) bool {
 // setHeader names the cluster in the response to a gRPC call that checkExpected has accepted.
 func (c *clusterChecker) setHeader(ctx context.Context) {
 	_ = grpc.SetHeader(ctx, c.name.Load().metadata) // It fails if scheduleHeader has sent it, or if the caller has gone.
+}
+
+// recordsActors reports whether every owner accepts api.Request.Actor.
+func (c *clusterChecker) recordsActors() bool {
+	cluster, _ := c.getCluster()
+	return cluster.Version >= ids.ClusterVersion4
 }

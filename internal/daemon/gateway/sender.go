@@ -88,6 +88,9 @@ func authorize(ctx context.Context, request *api.Request) error {
 	if denial != nil {
 		return fmt.Errorf("%w: %s", client.ErrPermissionDenied, denial.Error())
 	}
+	if request.Actor != "" && !sender.gateway.cluster.recordsActors() {
+		request.Actor = ""
+	}
 	if err := sender.gateway.config.Shedder.admitRequest(request, sender.connection); err != nil || !request.IsWrite() {
 		return err
 	}

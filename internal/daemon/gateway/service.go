@@ -46,6 +46,7 @@ func newEntry(record client.Record) *api.Entry {
 		Value: record.Value, Version: record.Version,
 		Token: record.Token, Holder: toValidText(record.Holder), TtlMs: uint32(record.TTL.Milliseconds()),
 		Session: toValidText(record.Session), HolderCount: record.Sharing.HolderCount, IsSession: record.IsSession, IsOffered: record.IsOffered,
+		RevokedBy: toValidText(record.RevokedBy),
 	}
 	if entry.Shared = record.Sharing.Permits == api.SharedPermitCount; !entry.Shared {
 		entry.Permits = record.Sharing.Permits

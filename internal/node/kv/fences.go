@@ -74,6 +74,7 @@ func (e *Evaluator) resetFence(request *api.Request, _ *tailRecord, _ *api.Respo
 	if token, _ := e.getFence(request.Key); token == 0 {
 		return api.Status_STATUS_NOT_FOUND
 	}
+	e.reportIntervention(FenceReset, request)
 	e.remove(getFenceKey(request.Key))
 	return api.Status_STATUS_OK
 }

@@ -72,6 +72,7 @@ func (e *Evaluator) raiseVersion(request *api.Request, response *api.Response) {
 // shortenLeaseDelay needs no outcome, because a repetition changes nothing.
 func (e *Evaluator) shortenLeaseDelay(request *api.Request, _ *api.Response) {
 	if request.GetLeaseDelayMs() < e.store.GetLeaseDelayMs(e.now) {
+		e.reportIntervention(LeaseDelayShortened, request)
 		e.writeLeaseDelay(request.GetLeaseDelayMs())
 	}
 }

@@ -18,7 +18,7 @@ const (
 
 // logEndedLease logs the removal or the transfer of the encoded record old, if that is a lease. Its start time and its
 // end time become the record's value.
-func (s *Store) logEndedLease(event api.EventType, old []byte, startTime records.StartTime) {
+func (s *Store) logEndedLease(event api.EventType, actor, old []byte, startTime records.StartTime) {
 	var lease records.Record
 	if lease.MustDecode(old); lease.TTLMs == 0 || lease.Key.Space != records.SpaceUser && !isHolderKey(lease.Key) {
 		return
@@ -26,6 +26,7 @@ func (s *Store) logEndedLease(event api.EventType, old []byte, startTime records
 	if event == api.EventType_EVENT_TYPE_ACQUIRE {
 		event = api.EventType_EVENT_TYPE_RELEASE
 	}
+	lease.SetActor(actor)
 	lease.Key, lease.Value, lease.Version, lease.IsRemoved = records.Key{Name: lease.Key.Name}, nil, s.version, true
 	s.encoded = binary.AppendUvarint(lease.Encode(s.encoded[:0]), uint64(startTime))
 	s.encoded = binary.AppendUvarint(s.encoded, uint64(s.entryTimeMs))

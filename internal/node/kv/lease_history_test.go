@@ -61,7 +61,7 @@ func TestLeaseHistoryAndAgeOnEveryKindOfCopy(t *testing.T) {
 	o.call(&api.Request{Operation: opRevoke, Key: key, IsImmediate: true}, statusOK)
 	token = o.acquireAs("job", "d")
 	passTime(3 * time.Second)
-	requireEqual(t, "incident counts", monitor.counts, [...]int{LeaseExpired: 1, LeaseRevoked: 1, LeaseRenewedLate: 1})
+	requireEqual(t, "incident counts", monitor.counts, [LeaseIncidentCount]int{LeaseExpired: 1, LeaseRevoked: 1, LeaseRenewedLate: 1})
 
 	read := &api.Request{Operation: opGet, Key: key, WithLeaseTimes: true}
 	requireEqual(t, "remaining_ms", o.call(read, statusOK).LeaseTimes.RemainingMs, 5000)

@@ -16,6 +16,9 @@ const (
 	LeaseRevoked
 	// LeaseRenewedLate is a renewal with less than 1/lateRenewalDivisor of the TTL remaining.
 	LeaseRenewedLate
+	// FenceReset and LeaseDelayShortened come with a record that has only a key and an actor.
+	FenceReset
+	LeaseDelayShortened
 	// LeaseIncidentCount is the number of kinds of incident.
 	LeaseIncidentCount
 )
@@ -37,6 +40,12 @@ func (e *Evaluator) reportIncident(incident LeaseIncident, lease *tailRecord) {
 		record := lease.Record // The copy keeps lease on its caller's stack.
 		e.monitor.ObserveIncident(incident, &record, e.getRemainingTTL(lease))
 	}
+}
+
+func (e *Evaluator) reportIntervention(incident LeaseIncident, request *api.Request) {
+	subject := tailRecord{Record: records.Record{Key: records.Key{Name: request.Key}}}
+	subject.SetActor([]byte(request.Actor))
+	e.reportIncident(incident, &subject)
 }
 
 // getRemainingTTL returns the whole TTL for a pending lease, and for an attached one.

@@ -53,7 +53,7 @@ func setResult(result *api.Record, record *records.Record) {
 	result.Token, result.Holder, result.TtlMs = record.Token, record.Holder, record.TTLMs
 	result.Value = record.Value
 	if record.HasExtension() {
-		result.SessionKey, result.SessionToken = record.SessionKey, record.SessionToken
+		result.SessionKey, result.SessionToken, result.Actor = record.SessionKey, record.SessionToken, string(record.Actor)
 		result.PermitCount, result.HolderCount = record.PermitCount, record.HolderCount
 		result.IsSession, result.IsOffered = record.Marks&records.MarkSession != 0, record.Marks&records.MarkOffered != 0
 	}

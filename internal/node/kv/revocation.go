@@ -52,6 +52,9 @@ func (e *Evaluator) revoke(request *api.Request, current *tailRecord, response *
 			"revoke that session, or state that the holder is dead", current.SessionKey)
 		return api.Status_STATUS_CONDITION_FAILED
 	}
+	if e.clusterVersion >= ids.ClusterVersion4 {
+		current.SetActor([]byte(request.Actor))
+	}
 	e.reportIncident(LeaseRevoked, current)
 	if request.IsImmediate || e.isExpired(current) || e.clusterVersion < ids.ClusterVersion4 {
 		e.endLease(current, eventRevoke)
@@ -59,7 +62,7 @@ func (e *Evaluator) revoke(request *api.Request, current *tailRecord, response *
 	}
 	remainingMs := uint32((e.getRemainingTTL(current) + time.Millisecond - 1).Milliseconds())
 	if current.isHolder() {
-		current.TTLMs, current.Marks, current.SessionKey, current.SessionToken = max(remainingMs, 1), records.MarkRevoked, nil, 0
+		current.TTLMs, current.Marks, current.SessionKey, current.SessionToken = max(remainingMs, 1), current.Marks|records.MarkRevoked, nil, 0
 		e.write(&current.Record, api.EventType_EVENT_TYPE_UNSPECIFIED)
 		return api.Status_STATUS_OK
 	}

@@ -260,7 +260,7 @@ func (s *Store) applyWrite(write *effect, now time.Duration) {
 			deadline = s.table.GetDeadline(slot) // a put under a lease is no renewal
 		}
 		if record.IsRemoved || write.event == api.EventType_EVENT_TYPE_ACQUIRE {
-			s.logEndedLease(write.event, old, s.table.GetStartTime(slot))
+			s.logEndedLease(write.event, record.Actor, old, s.table.GetStartTime(slot))
 		}
 		if record.IsRemoved && isRetained(record.Key, s.table.GetDeadline(slot)) {
 			s.retentionFloor = max(s.retentionFloor, records.GetVersion(old))

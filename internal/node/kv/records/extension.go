@@ -16,6 +16,8 @@ const (
 	MarkOffered
 	// MarkRevoked means that the token of a shared key's holder has ended, and that its permit is not free yet.
 	MarkRevoked
+	// MarkActor means that Extension.Actor is encoded.
+	MarkActor
 )
 
 // Extension holds the fields that most records lack. It is encoded only if one of its numbers is not 0.
@@ -26,10 +28,12 @@ type Extension struct {
 	// PermitCount is set in a shared key, which also has a HolderCount, and in its holders and waiters.
 	PermitCount, HolderCount uint32
 	Marks                    Marks
+	// Actor is the identity that has revoked the lease.
+	Actor []byte
 }
 
-// maxExtensionBytes bounds an encoded Extension without its SessionKey.
-const maxExtensionBytes = 3*binary.MaxVarintLen32 + 2 + binary.MaxVarintLen64
+// maxExtensionBytes bounds an encoded Extension without its SessionKey and Actor.
+const maxExtensionBytes = 4*binary.MaxVarintLen32 + 2 + binary.MaxVarintLen64
 
 // HasExtension reports whether any field is set.
 func (x *Extension) HasExtension() bool {
@@ -40,10 +44,23 @@ func (x *Extension) encodeExtension(buffer []byte) []byte {
 	for _, number := range [...]uint64{uint64(x.Marks), uint64(x.PermitCount), uint64(x.HolderCount), x.SessionToken} {
 		buffer = binary.AppendUvarint(buffer, number)
 	}
-	return codec.AppendBytes(buffer, x.SessionKey)
+	if buffer = codec.AppendBytes(buffer, x.SessionKey); x.Marks&MarkActor != 0 {
+		buffer = codec.AppendBytes(buffer, x.Actor)
+	}
+	return buffer
 }
 
 func (x *Extension) decodeExtension(reader *codec.Reader) {
 	x.Marks, x.PermitCount, x.HolderCount = Marks(reader.ReadUvarint()), uint32(reader.ReadUvarint()), uint32(reader.ReadUvarint())
 	x.SessionToken, x.SessionKey = reader.ReadUvarint(), reader.ReadBytes()
+	if x.Marks&MarkActor != 0 {
+		x.Actor = reader.ReadBytes()
+	}
+}
+
+// SetActor sets Actor, unless name is empty.
+func (x *Extension) SetActor(name []byte) {
+	if len(name) > 0 {
+		x.Actor, x.Marks = name, x.Marks|MarkActor
+	}
 }

@@ -87,7 +87,7 @@ const (
 
 // GetMaxEncodedBytes returns an upper bound on the size of the record's encoding.
 func (r *Record) GetMaxEncodedBytes() int {
-	return maxFieldBytes + maxExtensionBytes + len(r.Key.Name) + len(r.Holder) + len(r.SessionKey) + len(r.Value)
+	return maxFieldBytes + maxExtensionBytes + len(r.Key.Name) + len(r.Holder) + len(r.SessionKey) + len(r.Actor) + len(r.Value)
 }
 
 // Encode appends the record's encoding to buffer.

@@ -105,7 +105,8 @@ class LeaseTimes(_message.Message):
     def __init__(self, remaining_ms: _Optional[int] = ..., acquired_at_ms: _Optional[int] = ..., ended_at_ms: _Optional[int] = ..., age_ms: _Optional[int] = ...) -> None: ...
 
 class Record(_message.Message):
-    __slots__ = ["fence", "holder", "holder_count", "idempotency_hash", "is_offered", "is_session", "key", "lease_times", "permit_count", "session_key", "session_token", "token", "ttl_ms", "value", "version"]
+    __slots__ = ["actor", "fence", "holder", "holder_count", "idempotency_hash", "is_offered", "is_session", "key", "lease_times", "permit_count", "session_key", "session_token", "token", "ttl_ms", "value", "version"]
+    ACTOR_FIELD_NUMBER: _ClassVar[int]
     FENCE_FIELD_NUMBER: _ClassVar[int]
     HOLDER_COUNT_FIELD_NUMBER: _ClassVar[int]
     HOLDER_FIELD_NUMBER: _ClassVar[int]
@@ -121,6 +122,7 @@ class Record(_message.Message):
     TTL_MS_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
+    actor: str
     fence: Fence
     holder: bytes
     holder_count: int
@@ -136,7 +138,7 @@ class Record(_message.Message):
     ttl_ms: int
     value: bytes
     version: int
-    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., version: _Optional[int] = ..., token: _Optional[int] = ..., holder: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ..., lease_times: _Optional[_Union[LeaseTimes, _Mapping]] = ..., fence: _Optional[_Union[Fence, _Mapping]] = ..., idempotency_hash: _Optional[int] = ..., session_key: _Optional[bytes] = ..., session_token: _Optional[int] = ..., permit_count: _Optional[int] = ..., holder_count: _Optional[int] = ..., is_session: bool = ..., is_offered: bool = ...) -> None: ...
+    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., version: _Optional[int] = ..., token: _Optional[int] = ..., holder: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ..., lease_times: _Optional[_Union[LeaseTimes, _Mapping]] = ..., fence: _Optional[_Union[Fence, _Mapping]] = ..., idempotency_hash: _Optional[int] = ..., session_key: _Optional[bytes] = ..., session_token: _Optional[int] = ..., permit_count: _Optional[int] = ..., holder_count: _Optional[int] = ..., is_session: bool = ..., is_offered: bool = ..., actor: _Optional[str] = ...) -> None: ...
 
 class Transaction(_message.Message):
     __slots__ = ["conditions", "operations"]

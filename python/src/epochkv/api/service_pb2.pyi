@@ -230,7 +230,7 @@ class DeleteRequest(_message.Message):
     def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., if_version: _Optional[int] = ..., token: _Optional[int] = ..., idempotency_key: _Optional[str] = ..., permit: _Optional[str] = ...) -> None: ...
 
 class Entry(_message.Message):
-    __slots__ = ["epoch", "holder", "holder_count", "is_offered", "is_session", "key", "key_bytes", "permit", "permits", "session", "shared", "token", "ttl_ms", "valid_ms", "value", "version"]
+    __slots__ = ["epoch", "holder", "holder_count", "is_offered", "is_session", "key", "key_bytes", "permit", "permits", "revoked_by", "session", "shared", "token", "ttl_ms", "valid_ms", "value", "version"]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     HOLDER_COUNT_FIELD_NUMBER: _ClassVar[int]
     HOLDER_FIELD_NUMBER: _ClassVar[int]
@@ -240,6 +240,7 @@ class Entry(_message.Message):
     KEY_FIELD_NUMBER: _ClassVar[int]
     PERMITS_FIELD_NUMBER: _ClassVar[int]
     PERMIT_FIELD_NUMBER: _ClassVar[int]
+    REVOKED_BY_FIELD_NUMBER: _ClassVar[int]
     SESSION_FIELD_NUMBER: _ClassVar[int]
     SHARED_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
@@ -256,6 +257,7 @@ class Entry(_message.Message):
     key_bytes: bytes
     permit: str
     permits: int
+    revoked_by: str
     session: str
     shared: bool
     token: int
@@ -263,7 +265,7 @@ class Entry(_message.Message):
     valid_ms: int
     value: bytes
     version: int
-    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., value: _Optional[bytes] = ..., version: _Optional[int] = ..., token: _Optional[int] = ..., holder: _Optional[str] = ..., ttl_ms: _Optional[int] = ..., valid_ms: _Optional[int] = ..., epoch: _Optional[int] = ..., permit: _Optional[str] = ..., session: _Optional[str] = ..., permits: _Optional[int] = ..., shared: bool = ..., holder_count: _Optional[int] = ..., is_session: bool = ..., is_offered: bool = ...) -> None: ...
+    def __init__(self, key: _Optional[str] = ..., key_bytes: _Optional[bytes] = ..., value: _Optional[bytes] = ..., version: _Optional[int] = ..., token: _Optional[int] = ..., holder: _Optional[str] = ..., ttl_ms: _Optional[int] = ..., valid_ms: _Optional[int] = ..., epoch: _Optional[int] = ..., permit: _Optional[str] = ..., session: _Optional[str] = ..., permits: _Optional[int] = ..., shared: bool = ..., holder_count: _Optional[int] = ..., is_session: bool = ..., is_offered: bool = ..., revoked_by: _Optional[str] = ...) -> None: ...
 
 class Failure(_message.Message):
     __slots__ = ["current", "failed_condition", "message", "permit", "reason"]
