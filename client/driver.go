@@ -48,6 +48,9 @@ type driver struct {
 	timerDeadline time.Duration
 	// unflushed lists the links that have queued requests and no writer, and unsealed those that wait for sealLater.
 	unflushed, unsealed []*link
+	// holding includes the links that hold requests. releaseAt is 0, or no later than the first of those is due.
+	holding   []*link
+	releaseAt time.Duration
 	// firstFinished and lastFinished delimit the list of calls whose callbacks are due.
 	firstFinished, lastFinished *call
 }
@@ -96,6 +99,7 @@ func (d *driver) lock() {
 
 // unlock releases the mutex, and then starts the writes and runs the callbacks that were queued under it.
 func (d *driver) unlock() {
+	d.releaseDueLinks()
 	if len(d.unflushed) > 0 && !d.paths.UsesPackets() {
 		// Checking after a request keeps connections from accumulating, and an idle client needs no timer.
 		d.core.CloseUnusedConnections()
@@ -138,6 +142,9 @@ func (d *driver) updateTimer() {
 	deadline, exists := d.core.GetNextDeadline()
 	if pathDeadline, hasPathDeadline := d.paths.GetNextDeadline(); hasPathDeadline && (!exists || pathDeadline < deadline) {
 		deadline, exists = pathDeadline, true
+	}
+	if d.releaseAt != 0 && (!exists || d.releaseAt < deadline) {
+		deadline, exists = d.releaseAt, true
 	}
 	switch {
 	case !exists && d.timerDeadline != 0:

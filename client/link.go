@@ -1,10 +1,12 @@
 package client
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/latency"
 	"github.com/epochkv/epochkv/internal/transport"
 	"github.com/epochkv/epochkv/internal/transport/datagram"
 )
@@ -29,10 +31,10 @@ type link struct {
 	countedPeriod int64
 
 	window writeWindow
-	// isHolding is set from heldAt on, while queued requests wait for window, or at most for holdTimer.
-	isHolding bool
-	heldAt    time.Duration
-	holdTimer *time.Timer
+	// isHolding is set from heldAt on, while queued requests wait for window. isListed is set while the link is in
+	// the driver's holding.
+	isHolding, isListed bool
+	heldAt              time.Duration
 	// hasPackets and hasFrames are set while requests wait for the link to seal them, or to transmit its connection.
 	hasPackets, hasFrames bool
 }
@@ -52,19 +54,10 @@ func (l *link) queueRequest(request *api.Request) {
 		l.hasFrames = true
 	}
 	l.window.observeRequest(request)
-	isFirst := !wasWaiting && (l.hasPackets || l.hasFrames)
-	if isFirst {
+	if !wasWaiting && (l.hasPackets || l.hasFrames) {
 		l.isHolding, l.heldAt = true, d.now
 	}
 	l.releaseIfDue()
-	if !isFirst || !l.isHolding {
-		return
-	}
-	if delay := l.getHoldDelay(); l.holdTimer == nil {
-		l.holdTimer = time.AfterFunc(delay, l.handleHoldTimer)
-	} else {
-		l.holdTimer.Reset(delay)
-	}
 }
 
 // getHoldDelay returns the time for which the queued requests still wait for others.
@@ -77,27 +70,35 @@ func (l *link) getHoldDelay() time.Duration {
 	return max(delay, l.heldAt+d.getWriteInterval()-d.now)
 }
 
-func (l *link) handleHoldTimer() {
-	l.driver.lock()
-	defer l.driver.unlock()
-	if l.isHolding {
-		l.releaseRequests()
-	}
-}
-
+// releaseIfDue makes the driver write the held requests when it unlocks its mutex, now or once they are due.
 func (l *link) releaseIfDue() {
-	if l.isHolding && l.getHoldDelay() == 0 {
-		l.releaseRequests()
+	if !l.isHolding {
+		return
+	}
+	d, delay := l.driver, l.getHoldDelay()
+	if delay == 0 {
+		l.isHolding, d.unflushed = false, append(d.unflushed, l)
+		return
+	}
+	if !l.isListed {
+		l.isListed, d.holding = true, append(d.holding, l)
+	}
+	if d.releaseAt == 0 || d.now+delay < d.releaseAt {
+		d.releaseAt = d.now + delay
 	}
 }
 
-// releaseRequests makes the driver write the queued requests when it unlocks its mutex.
-func (l *link) releaseRequests() {
-	if l.holdTimer != nil {
-		l.holdTimer.Stop()
+// releaseDueLinks precedes each unlock, because the timers of a busy process can be milliseconds late.
+func (d *driver) releaseDueLinks() {
+	if d.releaseAt == 0 || d.now < d.releaseAt {
+		return
 	}
-	l.isHolding = false
-	l.driver.unflushed = append(l.driver.unflushed, l)
+	d.releaseAt = 0
+	d.holding = slices.DeleteFunc(d.holding, func(l *link) bool {
+		l.releaseIfDue()
+		l.isListed = l.isHolding
+		return !l.isListed
+	})
 }
 
 // linkWrite is the part of a link's write that follows the release of the driver's mutex.
@@ -116,6 +117,9 @@ func (l *link) prepareWrite() linkWrite {
 	write := linkWrite{link: l, isBatched: d.now-time.Duration(l.lastWriteAt.Load()) < unbatchedRequestGap}
 	if l.hasFrames && l.connection != nil {
 		write.output = &l.connection.output
+	}
+	if l.hasPackets && latency.ShouldSample() {
+		latency.ClientSend.Add(d.now - l.heldAt)
 	}
 	if l.hasPackets && write.isBatched {
 		d.sealLater(l)

@@ -8,8 +8,17 @@ import (
 
 // journal/pacing.md has the measurements behind these values.
 const (
-	// maxWindow bounds the time for which a request is held.
+	// maxWindow bounds the time for which a request is held while the previous write has no answer.
 	maxWindow = 3 * time.Millisecond
+	// A client whose reads go to many nodes has few for each. While the queue delay exceeds minSparseQueueDelay, fewer
+	// than minBatchCount are held for sparseWindowFactor times the excess, up to maxSparseWindow. That many responses
+	// fill a packet. See journal/wide-cluster.md.
+	minBatchCount       = 4
+	minSparseQueueDelay = time.Millisecond
+	sparseWindowFactor  = 4
+	maxSparseWindow     = 8 * time.Millisecond
+	// concurrentWriteCount is the number of writes for which an overlap of two requests marks their callers as concurrent.
+	concurrentWriteCount = 4
 	// toleratedQueueDelay is the part of the queue delay that opens no window, since wake-ups alone can cause it.
 	toleratedQueueDelay = 250 * time.Microsecond
 	// maxHeldCount is the number of requests from which a larger write saves little.
@@ -19,11 +28,13 @@ const (
 )
 
 // writeWindow lets the concurrent requests of a connection share a write, and so their responses, while requests queue
-// in the cluster. It spaces the writes by that queue delay. It holds nothing once the previous write is answered, so a
-// caller that sends one request after another never waits. The zero value is ready for use.
+// in the cluster. It spaces the writes by that queue delay. A caller that sends one request after another never waits.
+// The zero value is ready for use.
 type writeWindow struct {
-	// duration is the time from writtenAt for which requests are held.
-	duration, writtenAt time.Duration
+	queueDelay, writtenAt time.Duration
+	// remainingWriteCount counts down from concurrentWriteCount. hasQueuedWrite is set if a queued request is no read.
+	remainingWriteCount int
+	hasQueuedWrite      bool
 	// queued is the last request for the next write, written that of the previous write, and sample the request whose
 	// latency is being measured from sampledAt. Their responses clear the last two.
 	queued, written, sample trackedRequest
@@ -41,17 +52,25 @@ type trackedRequest struct {
 
 func (w *writeWindow) observeRequest(request *api.Request) {
 	w.queuedCount++
+	w.hasQueuedWrite = w.hasQueuedWrite || request.Operation != api.Operation_OPERATION_GET
 	if request.WaitMs == 0 {
+		if w.written.callID != 0 {
+			w.remainingWriteCount = concurrentWriteCount
+		}
 		w.queued = trackedRequest{request.CallId, request.IsWrite()}
 	}
 }
 
 // getDelay returns the time from now for which the queued requests are held.
 func (w *writeWindow) getDelay(now time.Duration) time.Duration {
-	if w.written.callID == 0 || w.queuedCount >= maxHeldCount {
-		return 0
+	var window time.Duration
+	if w.queuedCount < maxHeldCount && w.written.callID != 0 {
+		window = min(w.queueDelay, maxWindow)
 	}
-	return max(w.writtenAt+w.duration-now, 0)
+	if w.queuedCount < minBatchCount && w.remainingWriteCount > 0 && !w.hasQueuedWrite {
+		window = max(window, min(sparseWindowFactor*(w.queueDelay-minSparseQueueDelay), maxSparseWindow))
+	}
+	return max(w.writtenAt+window-now, 0)
 }
 
 func (w *writeWindow) observeWrite(now time.Duration) {
@@ -59,7 +78,8 @@ func (w *writeWindow) observeWrite(now time.Duration) {
 		w.sample, w.sampledAt = w.queued, now
 	}
 	w.written, w.writtenAt = w.queued, now
-	w.queued, w.queuedCount = trackedRequest{}, 0
+	w.queued, w.queuedCount, w.hasQueuedWrite = trackedRequest{}, 0, false
+	w.remainingWriteCount = max(w.remainingWriteCount-1, 0)
 }
 
 func (w *writeWindow) observeResponse(response *api.Response, now time.Duration) {
@@ -79,6 +99,6 @@ func (w *writeWindow) observeResponse(response *api.Response, now time.Duration)
 		if *minLatency == 0 || latency < *minLatency {
 			*minLatency = latency
 		}
-		w.duration = min(latency-*minLatency-toleratedQueueDelay, maxWindow)
+		w.queueDelay = latency - *minLatency - toleratedQueueDelay
 	}
 }

@@ -86,6 +86,37 @@ func TestWindowHoldsOnlyConcurrentRequestsThatWouldQueue(t *testing.T) {
 	}
 }
 
+func TestWindowHoldsFewReadsLongerOnlyForConcurrentCallersOfABusyCluster(t *testing.T) {
+	const get, renew, ok = api.Operation_OPERATION_GET, api.Operation_OPERATION_LEASE_RENEW, api.Status_STATUS_OK
+	for name, test := range map[string]struct {
+		queueDelay      time.Duration
+		sequentialCount int
+		queued          []api.Operation
+		expectedDelay   time.Duration
+	}{
+		"short queue":       {minSparseQueueDelay, 1, []api.Operation{get}, 0},
+		"queue":             {minSparseQueueDelay + 1500*time.Microsecond, 1, []api.Operation{get}, 6 * time.Millisecond},
+		"long queue":        {time.Second, 1, []api.Operation{get, get, get}, maxSparseWindow},
+		"full packet":       {time.Second, 1, []api.Operation{get, get, get, get}, 0},
+		"renewal":           {time.Second, 1, []api.Operation{renew, get}, 0},
+		"sequential caller": {time.Second, concurrentWriteCount, []api.Operation{get}, 0},
+	} {
+		w := &windowTest{}
+		w.exchange(get, ok, testMinLatency)
+		w.exchange(get, ok, testMinLatency+toleratedQueueDelay+test.queueDelay)
+		w.write(&api.Request{Operation: get}) // It stays the sample, so the queue delay does not change.
+		for range test.sequentialCount {
+			w.exchange(get, ok, 0)
+		}
+		for _, operation := range test.queued {
+			w.queue(&api.Request{Operation: operation})
+		}
+		if delay := w.getDelay(w.now); delay != test.expectedDelay {
+			t.Errorf("%s: delay %v, expected %v", name, delay, test.expectedDelay)
+		}
+	}
+}
+
 func TestHeldRequestsShareOneWriteWithoutFurtherTraffic(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, err := New(Config{Endpoints: []string{"unused:1"}})
@@ -95,7 +126,7 @@ func TestHeldRequestsShareOneWriteWithoutFurtherTraffic(t *testing.T) {
 		defer store.Close()
 		local, remote := net.Pipe()
 		defer remote.Close()
-		target := &link{driver: store.driver, window: writeWindow{duration: time.Minute}}
+		target := &link{driver: store.driver, window: writeWindow{queueDelay: time.Minute}}
 		target.path.Value, store.dialer.ConnectLocally = target, func(string) net.Conn { return local }
 		store.lock()
 		target.queueRequest(&api.Request{WaitMs: 1}) // It opens the connection, and holds no later request.

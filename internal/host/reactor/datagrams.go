@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/transport"
 	"github.com/epochkv/epochkv/internal/transport/datagram"
 	"github.com/epochkv/epochkv/internal/transport/eventloop"
 	"github.com/epochkv/epochkv/internal/transport/frame"
@@ -16,6 +17,8 @@ const (
 	// maxReceivesPerRound bounds the system calls that empty one socket. Joins cost more, and get one.
 	maxReceivesPerRound = 8
 	sweepInterval       = 100 * time.Millisecond
+	// heldRoundCount bounds the wait of a response for others, in intervals of the members' loop.
+	heldRoundCount = 2
 )
 
 // DatagramStats counts the use of the datagram path.
@@ -37,6 +40,8 @@ type datagramServer struct {
 	table        *datagram.Table[Identity]
 	output       datagram.Batch
 	requestCount uint64
+	// isReleasePosted is set while the loop has a releaseTask to run.
+	isReleasePosted bool
 }
 
 // datagramSource reads the socket of one lane for a datagramServer.
@@ -188,6 +193,26 @@ func (d *datagramServer) sendReplies(batches []*replyBatch) {
 			start = run.end
 		}
 	}
-	d.table.AppendResponses(&d.output, d.sender.SendBatch)
+	s := d.server
+	maxHold := heldRoundCount * s.getMemberInterval()
+	if s.isStopped.Load() {
+		maxHold = 0
+	}
+	isHolding := d.table.AppendResponses(s.clock.Now(), maxHold, &d.output, d.sender.SendBatch)
 	d.sender.SendBatch(&d.output)
+	if isHolding && !d.isReleasePosted {
+		d.isReleasePosted = true
+		s.clientPoller.Post(d.loopIndex, (*releaseTask)(d))
+	}
+}
+
+// releaseTask sends held responses in a later round, even if that has no other replies.
+type releaseTask datagramServer
+
+// Run implements eventloop.Task.
+func (t *releaseTask) Run(due *[]*transport.Outbox) (hasMoreWork bool) {
+	t.mutex.Lock()
+	t.isReleasePosted = false
+	t.mutex.Unlock()
+	return t.server.replyQueues[t.loopIndex].Run(due)
 }

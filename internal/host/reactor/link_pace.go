@@ -9,11 +9,14 @@ import (
 )
 
 // A round of the members' loop writes to each busy link, and to the log. These have a fixed cost, so the interval
-// grows with the number of links.
+// grows with the number of links. journal/wide-cluster.md has the measurements.
 const (
-	intervalPerLink   = 125 * time.Microsecond
+	// At referenceLinkCount links, the interval is that of the pace.
+	referenceLinkCount = 4
+	// The interval is at most intervalPerLink for each link but the first.
+	intervalPerLink   = 250 * time.Microsecond
 	minPacedLinkCount = 2
-	maxPacedLinkCount = 8
+	maxPacedLinkCount = 9
 )
 
 // linkCounter counts the links that carry messages in every host.TickInterval. It is safe for concurrent use.
@@ -40,8 +43,13 @@ func (c *linkCounter) countSend(previousSendAt, now time.Duration) {
 	c.count++
 }
 
-// getMemberInterval returns the interval of the members' loop while the clients' loops have clientInterval.
-func (c *linkCounter) getMemberInterval(clientInterval time.Duration) time.Duration {
-	linkCount := min(max(c.busyCount.Load(), minPacedLinkCount), maxPacedLinkCount)
-	return time.Duration(linkCount) * intervalPerLink * clientInterval / maxRoundInterval
+// scaleInterval turns the unbounded interval of the pace into that of the members' loop.
+func (c *linkCounter) scaleInterval(interval time.Duration) time.Duration {
+	linkCount := time.Duration(min(max(c.busyCount.Load(), minPacedLinkCount), maxPacedLinkCount))
+	return min(interval*linkCount/referenceLinkCount, (linkCount-1)*intervalPerLink)
+}
+
+// getMemberInterval is 0 while the event loops are not paced.
+func (s *Server) getMemberInterval() time.Duration {
+	return s.linkCounter.scaleInterval(s.pace.GetUnboundedInterval())
 }

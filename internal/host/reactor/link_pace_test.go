@@ -9,7 +9,7 @@ import (
 
 func TestMemberIntervalFollowsTheBusyLinks(t *testing.T) {
 	for busyCount, expected := range map[int]time.Duration{
-		1: 250 * time.Microsecond, 2: 250 * time.Microsecond, 6: 750 * time.Microsecond, 40: time.Millisecond,
+		1: 250 * time.Microsecond, 2: 250 * time.Microsecond, 6: 1250 * time.Microsecond, 40: 2 * time.Millisecond,
 	} {
 		var counter linkCounter
 		const heartbeatLinkCount = 20
@@ -21,12 +21,13 @@ func TestMemberIntervalFollowsTheBusyLinks(t *testing.T) {
 					sentAt[index] = now
 				}
 			}
-			if actual := counter.getMemberInterval(maxRoundInterval); now > 4*host.TickInterval && actual != expected {
+			if actual := counter.scaleInterval(time.Second); now > 4*host.TickInterval && actual != expected {
 				t.Fatalf("%d busy links at %v: interval %v, expected %v", busyCount, now, actual, expected)
 			}
 		}
-		if actual := counter.getMemberInterval(0); actual != 0 {
-			t.Errorf("%d busy links: interval %v without a pace, expected 0", busyCount, actual)
+		const fewCallers = 48 * time.Microsecond
+		if actual := counter.scaleInterval(fewCallers); actual > 3*fewCallers {
+			t.Errorf("%d busy links: interval %v at a pace of %v, expected at most 3 times that", busyCount, actual, fewCallers)
 		}
 	}
 }

@@ -92,5 +92,5 @@ func (t *iterationTask) Run(*[]*transport.Outbox) (hasMoreWork bool) {
 // stealIterations ends a round of a clients' loop. It runs the strands that have waited for more than a round of the
 // members' loop, which is therefore behind. See journal/shards.md.
 func (s *Server) stealIterations() (hasMoreWork bool) {
-	return s.runIterations(s.linkCounter.getMemberInterval(cmp.Or(s.pace.GetInterval(), maxRoundInterval)) * 6 / 5)
+	return s.runIterations(cmp.Or(s.getMemberInterval(), intervalPerLink) * 6 / 5)
 }

@@ -265,13 +265,11 @@ func (s *Server) startPollers() (err error) {
 	s.pace.MaxInterval, s.pace.HasBatchedInput = maxRoundInterval, s.config.HasBatchedInput
 	cores := &eventloop.CoreTable{}
 	// A write passes members' loops four times, and clients' loops twice.
-	members := eventloop.PollerConfig{LoopCount: 1, Pace: &s.pace, ScaleInterval: s.linkCounter.getMemberInterval, Cores: cores}
+	members := eventloop.PollerConfig{LoopCount: 1, Pace: &s.pace, GetInterval: s.getMemberInterval, Cores: cores}
 	clients := eventloop.PollerConfig{LoopCount: s.config.EventLoopCount, Pace: &s.pace, CountsCallers: true, Cores: cores}
 	if s.config.HasOneCore && s.config.EventLoopCount == 1 {
 		members.Cores = nil
-		members.ScaleInterval = func(interval time.Duration) time.Duration {
-			return max(interval, s.linkCounter.getMemberInterval(interval))
-		}
+		members.GetInterval = func() time.Duration { return max(s.pace.GetInterval(), s.getMemberInterval()) }
 		s.memberPoller, s.clientPoller, err = eventloop.NewPollerPair(members, clients, s.postBatch)
 	} else {
 		if len(s.strands) > 1 {

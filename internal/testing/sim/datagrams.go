@@ -171,7 +171,7 @@ func (n *sessionServer) sendOutput(output *datagram.Batch) {
 
 func (n *sessionServer) sendResponse(id host.Connection, payload []byte) {
 	n.table.QueueResponses(id, frame.AppendPayload(nil, payload))
-	n.table.AppendResponses(&n.output, n.sendOutput)
+	n.table.AppendResponses(0, 0, &n.output, n.sendOutput)
 	n.sendOutput(&n.output)
 	n.process.getMeter().chargeResponse(packetUDP, n.connections[id].sentPackets.addFrame(n.process.simulation.now))
 }

@@ -192,7 +192,7 @@ func (c *testCluster) exchange(n *testNode, packet []byte, source netip.AddrPort
 			}
 		}
 	}
-	n.table.AppendResponses(&output, collect)
+	n.table.AppendResponses(0, 0, &output, collect)
 	collect(&output)
 	return answers
 }

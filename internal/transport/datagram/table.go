@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
@@ -72,6 +73,7 @@ type NodeSession[Identity any] struct {
 	usedAt, expiresAt time.Duration
 	// responses, which bufferpool lends, is nil unless frames wait for AppendResponses.
 	responses *[]byte
+	group     responseGroup
 	isPending bool
 }
 
@@ -146,7 +148,9 @@ func (t *Table[Identity]) handleRequests(packet []byte, source netip.AddrPort, n
 			return nil, nil
 		case !isClose && (!s.isPending || t.activate(s)):
 			s.usedAt = now
-			return s, payload[:measureFrames(payload)]
+			frames := payload[:measureFrames(payload)]
+			s.group.addRequests(frames)
+			return s, frames
 		}
 		t.Remove(s.ID)
 	}
@@ -302,21 +306,26 @@ func (t *Table[Identity]) QueueResponses(id host.Connection, frames []byte) {
 			callID, _ := binary.Uvarint(whole[frame.HeaderBytes+1:]) // It is the first field.
 			whole = frame.AppendMessage(nil, &api.Response{CallId: callID, Status: api.Status_STATUS_TOO_LARGE, NeedsConnection: true})
 		}
+		s.group.addResponse()
 		s.responses = bufferpool.Grow(s.responses, len(whole))
 		*s.responses = append(*s.responses, whole...)
 	}
 }
 
-// AppendResponses adds the packets with all queued responses to output. It passes a full output to send.
-func (t *Table[Identity]) AppendResponses(output *Batch, send func(*Batch)) {
-	for _, s := range t.due {
+// AppendResponses adds the packets with the queued responses to output. It passes a full output to send.
+// It holds those of an incomplete responseGroup for up to maxHold. With isHolding, the caller must call it again.
+func (t *Table[Identity]) AppendResponses(now, maxHold time.Duration, output *Batch, send func(*Batch)) (isHolding bool) {
+	t.due = slices.DeleteFunc(t.due, func(s *NodeSession[Identity]) bool {
+		if isDue := s.group.takeIfDue(now, maxHold); !isDue {
+			return false
+		}
 		output.data = s.appendFrames(output.data, kindResponses, 0, *s.responses)
 		output.endRun(s.packetBytes, s.Address)
 		bufferpool.Release(s.responses)
 		if s.responses = nil; output.IsFull() {
 			send(output)
 		}
-	}
-	clear(t.due)
-	t.due = t.due[:0]
+		return true
+	})
+	return len(t.due) > 0
 }

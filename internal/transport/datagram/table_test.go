@@ -194,7 +194,7 @@ func newRoundTrip(t testing.TB) func() {
 			session, _ := n.table.HandlePacket(run.Packets, clientAddress, c.now, &output)
 			n.table.QueueResponses(session.ID, response)
 		})
-		n.table.AppendResponses(&output, nil)
+		n.table.AppendResponses(0, 0, &output, nil)
 		for run := range output.TakeRuns() {
 			p, _ := c.HandlePacket(run.Packets, c.now)
 			answered.CallId = c.lastCallID

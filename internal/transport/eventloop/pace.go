@@ -43,7 +43,14 @@ type Pace struct {
 // GetInterval returns the current interval, which is 0 while the loops wait for input.
 func (p *Pace) GetInterval() time.Duration { return p.getIntervalAt(readClock()) }
 
+// GetUnboundedInterval is GetInterval without the bound of MaxInterval.
+func (p *Pace) GetUnboundedInterval() time.Duration { return p.getUnboundedIntervalAt(readClock()) }
+
 func (p *Pace) getIntervalAt(now time.Duration) time.Duration {
+	return min(p.getUnboundedIntervalAt(now), p.MaxInterval)
+}
+
+func (p *Pace) getUnboundedIntervalAt(now time.Duration) time.Duration {
 	if int64(now) >= p.expiresAt.Load() {
 		return 0
 	}
@@ -68,7 +75,7 @@ func (p *Pace) addCallers(period int64, count int) {
 		minCount = int(p.MaxInterval / intervalPerCaller)
 	}
 	if callerCount := max(p.callerCount, p.previousCallerCount); callerCount >= minCount {
-		p.interval.Store(int64(min(time.Duration(callerCount)*intervalPerCaller, p.MaxInterval)))
+		p.interval.Store(int64(time.Duration(callerCount) * intervalPerCaller))
 	}
 	if p.callerCount >= minCount {
 		p.expiresAt.Store((p.period + 1) * int64(countingPeriod))

@@ -87,8 +87,8 @@ type PollerConfig struct {
 	LoopCount int
 	// Pace, if set, spaces the rounds of the loops. Several Pollers can share it.
 	Pace *Pace
-	// ScaleInterval, if set, turns the Pace's interval into that of these loops.
-	ScaleInterval func(time.Duration) time.Duration
+	// GetInterval, if set, replaces the Pace's interval while that is positive.
+	GetInterval func() time.Duration
 	// CountsCallers makes the input of this Poller determine the Pace.
 	CountsCallers bool
 	// Cores, if set, keeps the busy threads of all Pollers that share it on separate cores.
@@ -140,8 +140,8 @@ func NewPollerPair[T any](first, second PollerConfig, handle func(*Batch[T])) (_
 
 func (t *thread[T]) addLoop(config PollerConfig, handle func(*Batch[T])) *streamLoop[T] {
 	config.Pace = cmp.Or(config.Pace, &Pace{})
-	if config.ScaleInterval == nil {
-		config.ScaleInterval = func(interval time.Duration) time.Duration { return interval }
+	if config.GetInterval == nil {
+		config.GetInterval = config.Pace.GetInterval
 	}
 	added := &streamLoop[T]{
 		loop: loop{selector: t.selector, config: config, polledAt: readClock()}, handle: handle, ended: make(chan struct{}),

@@ -35,7 +35,7 @@ func (t *thread[T]) run() {
 		if !isQuiet {
 			t.selector.leaveRuntime()
 		}
-		pause := startedAt + config.ScaleInterval(interval) - now
+		pause := startedAt + config.GetInterval() - now
 		switch {
 		case t.reportEndedLoops():
 			return
