@@ -44,7 +44,7 @@ func (m *leaseMonitor) ObserveIncident(incident kv.LeaseIncident, lease *records
 		return
 	}
 	attributes := []any{"key", string(truncateName(lease.Key.Name))}
-	if lease.TTLMs != 0 {
+	if incident != kv.FenceReset && incident != kv.LeaseDelayShortened {
 		attributes = append(attributes, "holder", string(truncateName(lease.Holder)), "ttl_ms", lease.TTLMs, "remaining_ms", remaining.Milliseconds())
 	}
 	if len(lease.Actor) > 0 {
