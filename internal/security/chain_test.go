@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -68,17 +69,55 @@ func TestExpiryIsTheEarliestOfTheChain(t *testing.T) {
 	})
 }
 
-func TestReloadRejectsAnExpiredIntermediate(t *testing.T) {
+func appendToFile(t *testing.T, path string, content []byte) {
+	previous, err := os.ReadFile(path)
+	check(t, err)
+	check(t, os.WriteFile(path, append(previous, content...), 0o600))
+}
+
+func TestReloadAndStartRejectAnExpiredIntermediateThatIsNeeded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		expired := newCustomAuthority(t, x509.Certificate{}, time.Hour, newAuthority(t))
-		server := issue(t, newAuthority(t), Identity{Name: "n1", Role: RoleMember}, 3*time.Hour)
+		root := newCustomAuthority(t, x509.Certificate{}, 9*time.Hour, nil)
+		expired := newCustomAuthority(t, x509.Certificate{}, time.Hour, root)
+		expired.pair.Leaf.NotAfter = root.pair.Leaf.NotAfter
+		server := issue(t, root, Identity{Name: "n1", Role: RoleMember}, 3*time.Hour)
+		renewed := issue(t, expired, Identity{Name: "n1", Role: RoleMember}, 5*time.Hour).directory
 		time.Sleep(2 * time.Hour)
-		path := filepath.Join(server.directory, CertificateFile)
-		leaf, err := os.ReadFile(path)
-		check(t, err)
-		check(t, os.WriteFile(path, append(leaf, expired.bundle...), 0o600))
+		appendToFile(t, filepath.Join(renewed, CertificateFile), expired.bundle)
+		for _, name := range []string{CertificateFile, KeyFile} {
+			check(t, os.Rename(filepath.Join(renewed, name), filepath.Join(server.directory, name)))
+		}
 		if remaining := time.Until(server.GetExpiry()); remaining != time.Hour {
 			t.Errorf("expiry in %v after the reload, expected the earlier chain's 1h", remaining)
+		}
+		_, err := Load(server.directory, nil)
+		expectError(t, "a start", err, `"custom" expired`)
+	})
+}
+
+func TestSpareIntermediateExpiresWithoutEffect(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		root := newCustomAuthority(t, x509.Certificate{}, 9*time.Hour, nil)
+		intermediate := newCustomAuthority(t, x509.Certificate{}, 8*time.Hour, root)
+		earlier := *intermediate.pair.Leaf
+		earlier.NotAfter = time.Now().Add(time.Hour)
+		encoded, err := x509.CreateCertificate(rand.Reader, &earlier, root.pair.Leaf, earlier.PublicKey, root.pair.PrivateKey)
+		check(t, err)
+		unrelated := newCustomAuthority(t, x509.Certificate{}, time.Hour, root)
+		running := issue(t, intermediate, Identity{Name: "n1", Role: RoleMember}, 3*time.Hour)
+		appendToFile(t, filepath.Join(running.directory, CertificateFile),
+			slices.Concat(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), intermediate.bundle, unrelated.bundle))
+		check(t, os.WriteFile(filepath.Join(running.directory, AuthorityFile), root.bundle, 0o600))
+		time.Sleep(reloadInterval)
+		running.Reload()
+		time.Sleep(2*time.Hour - reloadInterval)
+		started, err := Load(running.directory, nil)
+		check(t, err)
+		for _, server := range []*Credentials{running, started} {
+			_, err := shakeHands(server, issue(t, root, Identity{Name: "a", Role: RoleAdmin}, time.Hour), "server")
+			if remaining := time.Until(server.GetExpiry()); err != nil || remaining != time.Hour {
+				t.Errorf("handshake error %v and expiry in %v, expected none and the leaf's 1h", err, remaining)
+			}
 		}
 	})
 }

@@ -2,6 +2,7 @@ package security
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -124,25 +125,42 @@ func readMaterial(directory string, previous *material) (_ *material, err error)
 	return loaded, nil
 }
 
-// findChainExpiry returns the first expiry in encodedChain, or that of its last issuer among roots if that is earlier.
-// It fails if a certificate of encodedChain is not valid now.
+// findChainExpiry returns the expiry of the longest-lived path from the first certificate of encodedChain through the
+// others to roots. It fails if each path has a certificate of encodedChain that is not valid now. A spare one does no harm,
+// so that files with which a server can run also let it start.
 func findChainExpiry(encodedChain [][]byte, roots []*x509.Certificate) (time.Time, error) {
 	chain, err := x509.ParseCertificates(slices.Concat(encodedChain...))
 	if err != nil {
 		return time.Time{}, err
 	}
-	for _, certificate := range chain {
-		if err := checkValidity(certificate); err != nil {
-			return time.Time{}, err
+	return findPathExpiry(chain[0], chain[1:], roots)
+}
+
+// findPathExpiry lets a path end at a certificate whose issuer is unknown, since others may trust roots of their own.
+func findPathExpiry(certificate *x509.Certificate, intermediates, roots []*x509.Certificate) (time.Time, error) {
+	if err := checkValidity(certificate); err != nil {
+		return time.Time{}, err
+	}
+	var issuerExpiries []time.Time
+	var issuerErr error
+	for _, root := range roots {
+		if certificate.CheckSignatureFrom(root) == nil {
+			issuerExpiries = append(issuerExpiries, root.NotAfter)
 		}
 	}
-	issuers := slices.DeleteFunc(slices.Clone(roots), func(root *x509.Certificate) bool {
-		return chain[len(chain)-1].CheckSignatureFrom(root) != nil
-	})
-	if len(issuers) > 0 {
-		chain = append(chain, slices.MaxFunc(issuers, compareExpiries))
+	for index, issuer := range intermediates {
+		if certificate.CheckSignatureFrom(issuer) != nil {
+			continue
+		}
+		expiry, err := findPathExpiry(issuer, slices.Concat(intermediates[:index], intermediates[index+1:]), roots)
+		if issuerErr = cmp.Or(issuerErr, err); err == nil {
+			issuerExpiries = append(issuerExpiries, expiry)
+		}
 	}
-	return slices.MinFunc(chain, compareExpiries).NotAfter, nil
+	if len(issuerExpiries) == 0 {
+		return certificate.NotAfter, issuerErr
+	}
+	return slices.MinFunc([]time.Time{certificate.NotAfter, slices.MaxFunc(issuerExpiries, time.Time.Compare)}, time.Time.Compare), nil
 }
 
 func compareExpiries(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }
