@@ -38,7 +38,9 @@ func StartController(settings ControllerSettings) (*Daemon, error) {
 		}
 		settings.AdvertisedAddress = peer.Address
 	}
-	settings.Policy.KeySource = rand.Reader
+	if settings.Policy.KeySource = rand.Reader; settings.Security != nil {
+		settings.Policy.ListAuthorities = settings.Security.ListAuthorities
+	}
 	var member *controller.Member
 	return start(settings.Settings, assembly{
 		role: RoleController,

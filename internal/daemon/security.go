@@ -41,7 +41,7 @@ func LoadSecurity(directory string, logger *slog.Logger) (*reactor.Security, err
 	}
 	return &reactor.Security{
 		ServerTLS: credentials.NewServerConfig(), DialTLS: credentials.NewClientConfig(), Authenticate: authenticate,
-		DecodeClaims: decodeClaims, Reload: credentials.Reload,
+		DecodeClaims: decodeClaims, Reload: credentials.Reload, ListAuthorities: credentials.ListAuthorities,
 		GetScopeName: credentials.GetScopeName,
 		GetExpiry:    credentials.GetExpiry,
 	}, nil

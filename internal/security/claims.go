@@ -61,5 +61,13 @@ func (c *Credentials) CheckAuthority(authority AuthorityHash) error {
 	return nil
 }
 
+// ListAuthorities returns each AuthorityHash that CheckAuthority accepts.
+func (c *Credentials) ListAuthorities() (hashes [][]byte) {
+	for _, authority := range c.current.Load().rootAuthorities {
+		hashes = append(hashes, authority[:])
+	}
+	return hashes
+}
+
 // Reload reads the files again, unless that has been done within a second.
 func (c *Credentials) Reload() { c.getMaterial() }

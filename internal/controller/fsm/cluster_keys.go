@@ -16,7 +16,11 @@ func (l *leader) exchangeClusterKeys(report *wire.Report) []*wire.ClusterKey {
 	l.clusterKeys.Merge(report.ClusterKeys, now)
 	report.ClusterKeys = nil
 	if l.ClusterVersion >= ids.ClusterVersion4 && l.policy.KeySource != nil && (!l.clusterKeys.IsEmpty() || !l.awaitsReport()) {
-		l.clusterKeys.RotateIfDue(l.policy.KeySource, now)
+		var authorities [][]byte
+		if l.policy.ListAuthorities != nil {
+			authorities = l.policy.ListAuthorities()
+		}
+		l.clusterKeys.RotateIfDue(l.policy.KeySource, authorities, now)
 	}
 	return l.clusterKeys.Export(now)
 }

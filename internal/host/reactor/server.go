@@ -59,6 +59,8 @@ type Identity struct {
 
 	// isGateway is the claim of the connection's Hello.
 	isGateway bool
+	// keyID names the cluster key of a session's ticket.
+	keyID ticket.KeyID
 }
 
 // getConnectionCost is 0 for a member's gateway, which must work while clients are at their limit.
@@ -79,6 +81,8 @@ type Security struct {
 	DecodeClaims func(claims []byte) (Identity, error)
 	// Reload, if set, is called periodically, so that DecodeClaims and its identities notice a change of the authorities.
 	Reload func()
+	// ListAuthorities returns a hash of each trusted root certificate.
+	ListAuthorities func() [][]byte
 	// GetExpiry returns the end of the validity of the server's current certificate.
 	GetExpiry func() time.Time
 	// GetScopeName returns the name of the authenticated identity that has scope, or "". It may be nil.

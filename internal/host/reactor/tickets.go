@@ -49,6 +49,7 @@ func (g *sessionGate) OpenTicket(sealed []byte) (grant datagram.Grant[Identity],
 	if err != nil {
 		return grant, datagram.RefusalTicket
 	}
+	identity.keyID = content.KeyID
 	grant.Secret, grant.Identity = content.Secret, identity
 	return grant, datagram.RefusalNone
 }
@@ -66,5 +67,5 @@ func (g *sessionGate) Acquire(identity Identity) bool {
 func (g *sessionGate) Release(identity Identity) { g.config.Sessions.Release(identity.Name, 1) }
 
 func (g *sessionGate) IsTrusted(identity Identity) bool {
-	return identity.CheckValidity == nil || identity.CheckValidity() == nil
+	return g.config.Security == nil || identity.CheckValidity() == nil && g.config.ClusterKeys.HasKey(identity.keyID)
 }

@@ -26,6 +26,9 @@ const (
 	distributionDelay = 10 * time.Second
 	// maxKeyAge outlasts the last ticket that a key has sealed.
 	maxKeyAge = rotationInterval + MaxLifetime + time.Hour
+	// withdrawalDelay exceeds the time in which a server closes the connections of a removed authority, whose members
+	// would otherwise get the new key too.
+	withdrawalDelay = 20 * time.Second
 	// maxKeyCount leaves room for a key from a new leader that has reached only restarted nodes.
 	maxKeyCount = 4
 
@@ -33,13 +36,19 @@ const (
 	keyIDBytes  = 8
 )
 
+// KeyID names a cluster key, and reveals nothing of it.
+type KeyID [keyIDBytes]byte
+
 // clusterKey is immutable.
 type clusterKey struct {
 	generation uint64
 	secret     []byte
 	createdAt  time.Duration
+	// authorities and withdrawsEarlier are as in wire.ClusterKey.
+	authorities      [][]byte
+	withdrawsEarlier bool
 	// id and aead are derived from secret.
-	id   [keyIDBytes]byte
+	id   KeyID
 	aead cipher.AEAD
 }
 
@@ -52,22 +61,24 @@ type keySet struct {
 
 // Keyring holds the keys that one process knows. One goroutine at a time may call Merge and RotateIfDue, and any may
 // call the other methods. The zero value is empty, and a nil Keyring stays empty.
-type Keyring struct{ current atomic.Pointer[keySet] }
+type Keyring struct {
+	current atomic.Pointer[keySet]
+	// withdrawAt, unless it is 0, is the time at which RotateIfDue withdraws the keys.
+	withdrawAt time.Duration
+}
 
-func deriveKey(secret []byte, label string, byteCount int) []byte {
-	derived, err := hkdf.Key(sha256.New, secret, nil, label, byteCount)
+// newClusterKey copies from received, which can refer to a network buffer.
+func newClusterKey(received *wire.ClusterKey, now time.Duration) *clusterKey {
+	material, err := hkdf.Key(sha256.New, received.Secret, nil, "epochkv ticket key", keyIDBytes+32)
 	if err != nil {
 		panic(err) // The sizes are constant.
 	}
-	return derived
-}
-
-func newClusterKey(generation uint64, secret []byte, createdAt time.Duration) *clusterKey {
-	material := deriveKey(secret, "epochkv ticket key", keyIDBytes+32)
 	block, _ := aes.NewCipher(material[keyIDBytes:]) // It fails only for another key size.
 	aead, _ := cipher.NewGCM(block)
+	received = received.CloneVT()
 	return &clusterKey{
-		generation: generation, secret: bytes.Clone(secret), createdAt: createdAt, id: [keyIDBytes]byte(material), aead: aead,
+		generation: received.Generation, secret: received.Secret, authorities: received.Authorities, withdrawsEarlier: received.WithdrawsEarlier,
+		createdAt: now - time.Duration(min(received.AgeMs, uint64(maxKeyAge.Milliseconds())))*time.Millisecond, id: KeyID(material), aead: aead,
 	}
 }
 
@@ -90,8 +101,7 @@ func (r *Keyring) Merge(received []*wire.ClusterKey, now time.Duration) {
 	for _, key := range received {
 		isKnown := slices.ContainsFunc(keys, func(known *clusterKey) bool { return bytes.Equal(known.secret, key.Secret) })
 		if !isKnown && len(key.Secret) == secretBytes {
-			age := time.Duration(min(key.AgeMs, uint64(maxKeyAge.Milliseconds()))) * time.Millisecond
-			keys = append(keys, newClusterKey(key.Generation, key.Secret, now-age))
+			keys = append(keys, newClusterKey(key, now))
 		}
 	}
 	if len(keys) == 0 {
@@ -100,6 +110,10 @@ func (r *Keyring) Merge(received []*wire.ClusterKey, now time.Duration) {
 	slices.SortFunc(keys, func(a, b *clusterKey) int {
 		return cmp.Or(cmp.Compare(b.generation, a.generation), bytes.Compare(a.secret, b.secret))
 	})
+	if index := slices.IndexFunc(keys, func(key *clusterKey) bool { return key.withdrawsEarlier }); index >= 0 {
+		minGeneration := keys[index].generation
+		keys = slices.DeleteFunc(keys, func(key *clusterKey) bool { return key.generation < minGeneration })
+	}
 	newest := keys[0]
 	keys = slices.DeleteFunc(keys, func(key *clusterKey) bool { return key != newest && now-key.createdAt >= maxKeyAge })
 	set := &keySet{keys: keys[:min(len(keys), maxKeyCount)], sealing: newest}
@@ -110,24 +124,51 @@ func (r *Keyring) Merge(received []*wire.ClusterKey, now time.Duration) {
 	r.current.Store(set)
 }
 
-// RotateIfDue creates a key from random if there is none, or if the newest is rotationInterval old.
-func (r *Keyring) RotateIfDue(random io.Reader, now time.Duration) {
-	created := &wire.ClusterKey{Generation: 1}
+// RotateIfDue creates a key from random if there is none, if the newest is rotationInterval old, or if authorities, which
+// the caller trusts, have changed. After a removal, the new key withdraws the others.
+func (r *Keyring) RotateIfDue(random io.Reader, authorities [][]byte, now time.Duration) {
+	created := &wire.ClusterKey{Generation: 1, Authorities: authorities}
 	if keys := r.listKeys(); len(keys) > 0 {
-		if now-keys[0].createdAt < rotationInterval {
+		newest := keys[0]
+		added, removed := subtractHashes(authorities, newest.authorities), subtractHashes(newest.authorities, authorities)
+		if r.withdrawAt = cmp.Or(r.withdrawAt, now+withdrawalDelay); len(removed) == 0 {
+			r.withdrawAt = 0
+		}
+		created.Generation += newest.generation
+		switch {
+		case len(removed) > 0 && now >= r.withdrawAt:
+			created.WithdrawsEarlier, r.withdrawAt = true, 0
+		case len(added) > 0 || now-newest.createdAt >= rotationInterval:
+			created.Authorities = slices.Concat(authorities, removed)
+		default:
 			return
 		}
-		created.Generation += keys[0].generation
 	}
 	created.Secret = readRandom(random, secretBytes)
 	r.Merge([]*wire.ClusterKey{created}, now)
+}
+
+func subtractHashes(hashes, excluded [][]byte) (rest [][]byte) {
+	for _, hash := range hashes {
+		if !slices.ContainsFunc(excluded, func(other []byte) bool { return bytes.Equal(hash, other) }) {
+			rest = append(rest, hash)
+		}
+	}
+	return rest
+}
+
+// HasKey reports whether the key with id is still valid.
+func (r *Keyring) HasKey(id KeyID) bool {
+	return slices.ContainsFunc(r.listKeys(), func(key *clusterKey) bool { return key.id == id })
 }
 
 // Export returns the keys for another process's Merge.
 func (r *Keyring) Export(now time.Duration) (exported []*wire.ClusterKey) {
 	for _, key := range r.listKeys() {
 		ageMs := uint64(max(now-key.createdAt, 0).Milliseconds())
-		exported = append(exported, &wire.ClusterKey{Generation: key.generation, Secret: key.secret, AgeMs: ageMs})
+		exported = append(exported, &wire.ClusterKey{
+			Generation: key.generation, Secret: key.secret, AgeMs: ageMs, Authorities: key.authorities, WithdrawsEarlier: key.withdrawsEarlier,
+		})
 	}
 	return exported
 }

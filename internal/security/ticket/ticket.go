@@ -20,6 +20,7 @@ type Content struct {
 	ExpiresAt time.Time
 	// Claims holds the client's identity and its authority, in the encoding of the package security.
 	Claims []byte
+	KeyID  KeyID
 }
 
 // Issue returns a ticket with a new secret from random, or nil if the Keyring is empty.
@@ -39,7 +40,7 @@ func (r *Keyring) Open(sealed []byte) (_ Content, isValid bool) {
 		return Content{}, false
 	}
 	for _, key := range r.listKeys() {
-		if key.id != [keyIDBytes]byte(sealed) {
+		if key.id != KeyID(sealed) {
 			continue
 		}
 		plaintext, err := key.aead.Open(nil, sealed[keyIDBytes:headerBytes], sealed[headerBytes:], key.id[:])
@@ -47,7 +48,7 @@ func (r *Keyring) Open(sealed []byte) (_ Content, isValid bool) {
 			break
 		}
 		expiresAt := time.UnixMilli(int64(binary.BigEndian.Uint64(plaintext[secretBytes:])))
-		return Content{Secret: plaintext[:secretBytes], ExpiresAt: expiresAt, Claims: plaintext[secretBytes+expiryBytes:]}, true
+		return Content{Secret: plaintext[:secretBytes], ExpiresAt: expiresAt, Claims: plaintext[secretBytes+expiryBytes:], KeyID: key.id}, true
 	}
 	return Content{}, false
 }

@@ -8,9 +8,9 @@ import (
 )
 
 // exchangeKeys is one report of node, and its answer.
-func exchangeKeys(node, leader *Keyring, now time.Duration) {
+func exchangeKeys(node, leader *Keyring, now time.Duration, authorities ...[]byte) {
 	leader.Merge(node.Export(now), now)
-	leader.RotateIfDue(rand.Reader, now)
+	leader.RotateIfDue(rand.Reader, authorities, now)
 	node.Merge(leader.Export(now), now)
 }
 
@@ -69,9 +69,32 @@ func TestTicketOutlivesRotationsAndLeadersButNotItsKey(t *testing.T) {
 	}
 }
 
+func TestRemovalOfAnAuthorityWithdrawsTheKeysThatItsMembersKnew(t *testing.T) {
+	first, second := []byte("first"), []byte("second")
+	for _, remaining := range [][]byte{first, second} {
+		var node, withdrawn Keyring
+		exchangeKeys(&node, &Keyring{}, time.Second, first)
+		early := issueTicket(&node)
+		exchangeKeys(&node, &Keyring{}, time.Minute, first, second)
+		var leader Keyring
+		exchangeKeys(&node, &leader, time.Hour, remaining)
+		exchangeKeys(&withdrawn, &leader, time.Hour+15*time.Second, remaining) // Its connection is still open.
+		if !canOpen(&node, early) {
+			t.Fatal("the ticket has ended before withdrawalDelay")
+		}
+		exchangeKeys(&node, &leader, time.Hour+withdrawalDelay, remaining)
+		node.Merge(withdrawn.Export(time.Hour), time.Hour+withdrawalDelay) // A delayed message
+		current := issueTicket(&node)
+		exchangeKeys(&node, &Keyring{}, 2*time.Hour, remaining)
+		if canOpen(&node, early) || canOpen(&node, issueTicket(&withdrawn)) || canOpen(&withdrawn, current) || !canOpen(&node, current) {
+			t.Errorf("with only the %s authority, a former member shares a key with the node, or the new ticket has ended", remaining)
+		}
+	}
+}
+
 func FuzzOpen(f *testing.F) {
 	var keys Keyring
-	keys.RotateIfDue(bytes.NewReader(make([]byte, secretBytes)), 0)
+	keys.RotateIfDue(bytes.NewReader(make([]byte, secretBytes)), nil, 0)
 	valid, _ := keys.Issue(bytes.NewReader(make([]byte, secretBytes+nonceBytes)), nil, time.UnixMilli(1))
 	f.Add(valid)
 	f.Fuzz(func(t *testing.T, sealed []byte) {

@@ -111,9 +111,14 @@ func TestTicketEndsWithItsAuthority(t *testing.T) {
 	tlsConfig, err := client.LoadTLS(identityDirectory)
 	check(t, err)
 	user := c.newTenant(identityDirectory, tlsConfig)
-	check(t, user.readEveryNode())
+	monitor, bystander := c.issue("monitor", "--role", "admin"), c.issue("bystander", "--role", "admin")
+	check(t, errors.Join(user.readEveryNode(), bystander.readEveryNode()))
 	trustAuthorities(t, c.GetIdentityDirectory(security.RoleMember), c.GetAuthorityDirectory())
 	waitUntil(t, "the ticket was refused", func() bool { return errors.Is(user.readEveryNode(), client.ErrPermissionDenied) })
+	waitUntil(t, "the withdrawal of the cluster key replaced the other ticket", func() bool {
+		check(t, bystander.readEveryNode())
+		return monitor.sumNodeMetric("tickets_issued_total") > 2
+	})
 }
 
 func TestLeasesSurviveWhileUDPIsBlocked(t *testing.T) {
