@@ -110,3 +110,19 @@ func TestSingleConnectionClosesTheOtherConnectionsOfItsSearch(t *testing.T) {
 	h.expectIdle()
 	expectEqual(t, "connection count", len(h.Links), 1)
 }
+
+func TestDelayOfAnEarlierStallDoesNotDeferTheNextFailover(t *testing.T) {
+	h := newHarness(t, 1, Config{})
+	h.warmUp()
+	h.Serve = func(sent attempt) *api.Response {
+		h.Schedule(2*time.Second, func() { h.Reply(sent, &api.Response{}) })
+		return nil
+	}
+	h.warmUp()
+	h.ServeStatuses()
+	h.Advance(2 * time.Second)
+	h.warmUp()
+	h.Silent["a"] = true
+	h.SetRoute(1, 2, "b", "c", "a")
+	expectAtMost(t, "wait", h.measureWait(h.start(newGet("k"), 0)), minTimeout+20*roundTrip)
+}

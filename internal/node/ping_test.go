@@ -43,6 +43,7 @@ func TestPingIsLeftToTheQueueByAStuckNodeAndByAnotherCluster(t *testing.T) {
 	if response := c.ping(m, clusterID+1, c.now); response != nil {
 		t.Errorf("a node of another cluster answers {%v}, expected nil", response)
 	}
+	c.checker.isDisabled = true // It expects an epoch in every answer.
 	if queued := c.sendRequest(m, &api.Request{Operation: api.Operation_OPERATION_PING}, "ping").response; queued == nil || queued.Status != 0 {
 		t.Errorf("a queued ping has the response {%v}, expected OK", queued)
 	}

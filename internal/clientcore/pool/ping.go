@@ -33,6 +33,8 @@ type pings struct {
 	silentSince time.Duration
 	// answeredPingAt is the send time of the last ping with an answer, and requestDelay is from that answer.
 	answeredPingAt, requestDelay time.Duration
+	// answeredInTimeAt is the time of the last outcome that was not overdue.
+	answeredInTimeAt time.Duration
 }
 
 // ExpectResponse records that a request whose call has ended, or whose response is overdue, was due at dueAt.
@@ -76,13 +78,14 @@ func (p *Pool) Monitor(peer *Peer, dueAt time.Duration) (nextAt time.Duration) {
 }
 
 // GetExpectedDelay returns the recent request delay of peer. A busy node would otherwise get a ping for each request.
-// Nodes are usually busy together, so that of the last one to report counts too, until peer has answered in time.
+// Nodes are usually busy together, so that of the last one to report counts too. Both end when peer answers in time,
+// except that its own lasts for its length: a node can answer renewals in time while other calls queue.
 func (p *Pool) GetExpectedDelay(peer *Peer) (delay time.Duration) {
-	now := p.scheduler.Now()
-	if now-peer.answeredPingAt < requestDelayLifetime {
+	now, promptAt := p.scheduler.Now(), peer.answeredInTimeAt
+	if now-peer.answeredPingAt < requestDelayLifetime && promptAt < peer.answeredPingAt+peer.requestDelay {
 		delay = peer.requestDelay
 	}
-	if last := p.lastReporter; last != nil && now-last.answeredPingAt < requestDelayLifetime && peer.Latency.sampledAt < last.answeredPingAt {
+	if last := p.lastReporter; last != nil && now-last.answeredPingAt < requestDelayLifetime && promptAt < last.answeredPingAt {
 		delay = max(delay, last.requestDelay)
 	}
 	return delay

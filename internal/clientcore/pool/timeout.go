@@ -46,6 +46,7 @@ func (p *Pool) addSample(peer *Peer, sentAt, now time.Duration) {
 // RecordAnswer takes the answer of peer to a call's request from sentAt. A late one measures load, and so is no sample.
 func (p *Pool) RecordAnswer(peer *Peer, sentAt, now time.Duration) {
 	if now-sentAt < MinOverdueDelay {
+		peer.answeredInTimeAt = now
 		p.addSample(peer, sentAt, now)
 	}
 }
