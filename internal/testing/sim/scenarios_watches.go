@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/node/kv"
 )
 
 // runSparseWatches injects random faults beside watches that have few events.
@@ -148,6 +149,7 @@ func runWatchAtOldOwner(s *simulation) {
 // runWatchBesideOutage kills two nodes. An idle watch must go on in the partitions that still have a quorum.
 func runWatchBesideOutage(s *simulation) {
 	s.config.nodeCount, s.config.rackCount, s.config.partitionCount = 5, 5, 30
+	s.config.nodeTuning.RecentHistoryBytes = kv.DefaultRecentHistoryBytes // The watch must not lose its history.
 	s.startCluster()
 	s.stopLoad()
 	w := s.startEstablishedWatcher(s.addClient(), "probe/")
