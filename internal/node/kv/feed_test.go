@@ -210,6 +210,18 @@ func TestRepeatedAdditionHasNoEffect(t *testing.T) {
 	}
 }
 
+func TestAdditionLeavesALongHistoryToPolls(t *testing.T) {
+	f := newTestFeed(t, 1)
+	for range maxCatchUpBlockCount {
+		f.partitions[0].put("other", strings.Repeat("x", historyBlockBytes))
+	}
+	f.partitions[0].put("a/1", "")
+	f.addWatches(&api.Positions{Partitions: []uint64{0}, Versions: []uint64{1}}, "a/", "idle/")
+	f.requireUpdates(0, "added, [1] in 0 after 1, 0 at 66")
+	f.addWatches(&api.Positions{Partitions: []uint64{0}, Versions: []uint64{10}}, "a/")
+	f.requireUpdates(0, "added, [3] in 0: 66, 0 at 66")
+}
+
 func TestUnconfirmedEpochRevealsNoVersion(t *testing.T) {
 	f := newTestFeed(t, 2)
 	f.partitions[1].isIsolated = true

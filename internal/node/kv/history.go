@@ -134,13 +134,17 @@ type eventReader struct {
 	event storedEvent
 }
 
+// findBlock returns the index of the first block with a version above after.
+func (l *eventLog) findBlock(after ids.Version) int {
+	return l.blocks.Search(func(block *historyBlock) bool { return block.lastVersion > after })
+}
+
 // readAfter returns a reader at the first event with a version above after.
 func (l *eventLog) readAfter(after ids.Version) eventReader { return l.readMatching(nil, true, after) }
 
 // readMatching is readAfter without most events of other keys than name, which is a prefix with isPrefix.
 func (l *eventLog) readMatching(name []byte, isPrefix bool, after ids.Version) eventReader {
-	firstBlock := l.blocks.Search(func(block *historyBlock) bool { return block.lastVersion > after })
-	reader := eventReader{blockFilter: blockFilter{log: l, name: name, isPrefix: isPrefix}, blockIndex: firstBlock - 1}
+	reader := eventReader{blockFilter: blockFilter{log: l, name: name, isPrefix: isPrefix}, blockIndex: l.findBlock(after) - 1}
 	reader.advance()
 	for reader.hasEvent() && reader.event.version <= after {
 		reader.advance()

@@ -13,6 +13,8 @@ import (
 const (
 	segmentBlockCount = 16
 	allBlocksMask     = 1<<segmentBlockCount - 1
+	// maxBuiltIndexCount bounds the segments that one search sorts. It scans the others, which is much faster once.
+	maxBuiltIndexCount = 64
 )
 
 // eventPosition is historyBlockBytes times an event's block within its segment, plus its offset in that block.
@@ -26,6 +28,7 @@ type blockFilter struct {
 	// mask has a bit for each selected block of the segment that ends before the block at segmentEnd.
 	segmentEnd int
 	mask       uint16
+	builtCount int
 }
 
 func (f *blockFilter) mayMatch(blockIndex int) bool {
@@ -44,6 +47,9 @@ func (f *blockFilter) searchSegment(start int) (mask uint16) {
 	}
 	blocks := f.log.blocks.Items()[start : start+segmentBlockCount]
 	if blocks[0].nameIndex == nil {
+		if f.builtCount++; f.builtCount > maxBuiltIndexCount {
+			return allBlocksMask
+		}
 		blocks[0].nameIndex = buildNameIndex(blocks)
 	}
 	positions := blocks[0].nameIndex

@@ -72,3 +72,20 @@ func TestFilteredReaderMissesNoEventWhileTheLogIsTrimmed(t *testing.T) {
 		}
 	}
 }
+
+func TestOneSearchSortsABoundedNumberOfSegments(t *testing.T) {
+	const segmentCount = maxBuiltIndexCount + 10
+	owner := newTestOwner(t)
+	for range segmentCount * segmentBlockCount {
+		owner.put("key", string(make([]byte, historyBlockBytes)))
+	}
+	owner.put("last", "")
+	for _, expectedCount := range []int{maxBuiltIndexCount, segmentCount} {
+		requireEqual(t, "event count", len(owner.call(newPrefixWatch("last", 0), statusOK).Events), 1)
+		indexCount := 0
+		for _, block := range owner.store.history.changes.blocks.Items() {
+			indexCount += int(countTrue(block.nameIndex != nil))
+		}
+		requireEqual(t, "index count", indexCount, expectedCount)
+	}
+}

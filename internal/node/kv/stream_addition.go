@@ -16,9 +16,11 @@ const (
 	partialAdditionTimeout = 500 * time.Millisecond
 	additionTimeout        = 3 * time.Second
 	// An addition searches at most maxSearchedBytes of history, and reads the events of at most maxCatchUpCount pairs of
-	// watch and partition. It leaves the others to polls, which suspend no other shard.
-	maxSearchedBytes = 32 << 20
-	maxCatchUpCount  = 512
+	// watch and partition, whose cursors are in the last maxCatchUpBlockCount blocks of changes. It leaves the others to
+	// polls, which suspend no other shard.
+	maxSearchedBytes     = 32 << 20
+	maxCatchUpCount      = 512
+	maxCatchUpBlockCount = 64
 )
 
 // addition is a change with watches, which starts once its partitions' epochs have been confirmed as for a read.
@@ -195,7 +197,9 @@ func (a *addition) readGroup(source *feedSource, group *[]startingPoint, version
 // readEvents adds the events after point to the update. Unless one poll would return them all, the watch leaves source.
 func (a *addition) readEvents(source *feedSource, point startingPoint) {
 	e, batch := source.evaluator, &eventBatch{after: point.after}
-	if a.catchUpCount > 0 && a.searchedBytes > 0 && point.after <= e.store.version {
+	changes := &e.store.history.changes
+	isRecent := changes.blocks.Len()-changes.findBlock(point.after) <= maxCatchUpBlockCount
+	if isRecent && a.catchUpCount > 0 && a.searchedBytes > 0 && point.after <= e.store.version {
 		a.catchUpCount--
 		var response api.Response
 		e.beginCall(e.now)
