@@ -199,7 +199,7 @@ func TestClientRightsCoverEveryOperation(t *testing.T) {
 	caller := NewCaller(Identity{Name: "a", Role: RoleClient, ReadPrefixes: []string{"read/"}, WritePrefixes: []string{"write/"}})
 	const anyKey, readable, writable = "write/k read/k other/k write", "write/k read/k", "write/k"
 	allowedKeys := map[string]string{
-		"ROUTES": anyKey, "PROBE": readable, "STREAM": readable,
+		"ROUTES": anyKey, "PING": anyKey, "PROBE": readable, "STREAM": readable,
 		"GET": readable, "LIST": readable, "WATCH": readable, "LOCK_WAIT": readable, "RESOLVE": readable,
 		"PUT": writable, "DELETE": writable, "LEASE_ACQUIRE": writable, "LEASE_RENEW": writable, "LEASE_RELEASE": writable,
 		"LOCK_ENQUEUE": writable, "LOCK_REFRESH": writable, "LOCK_CANCEL": writable, "TRANSACTION": writable,

@@ -48,6 +48,10 @@ type Client struct {
 
 	// heardAt is the time of the last authentic packet, or 0.
 	heardAt time.Duration
+	// resumedAt is the time of the last packet that has ended a silence of all nodes.
+	resumedAt time.Duration
+	// probed is the last path that has had a connection with purposeSilence, or nil.
+	probed *Path
 	// handshakeDuration is the time that the connection with the ticket took to open.
 	handshakeDuration time.Duration
 	// isBlocked lasts from the evidence that UDP reaches no node until the next accept.
@@ -158,6 +162,12 @@ func (c *Client) adoptTicket(p *Path, greeting *api.Greeting, now time.Duration)
 		expiresAt: p.connection.dialedAt + lifetime - lifetime/16,
 	}
 	c.handshakeDuration = now - p.connection.dialedAt
+	for _, other := range c.paths {
+		// A join is sooner than the rest of a handshake. The core repeats the requests, which count as lost.
+		if s := &other.connection; other != p && s.purpose == purposeRequests && !s.isGreeted && !s.isLasting && !c.isBlocked && !other.needsConnection {
+			c.closeConnection(other)
+		}
+	}
 	return true
 }
 

@@ -155,21 +155,41 @@ func (c *Client) checkSilence(p *Path, now time.Duration) {
 		timeout = min(max(2*c.handshakeDuration, minFirstBlockTimeout), maxFirstBlockTimeout)
 	}
 	switch {
-	case !c.isDue(min(max(c.heardAt, p.silentSince)+timeout, p.silentSince+nodeBlockTimeout), now):
+	case !c.isDue(min(max(c.heardAt, p.silentSince)+timeout, c.getNodeBlockDeadline(p)), now):
 	case p.connection.isGreeted:
 		c.moveToConnection(p, now)
-	case !p.connection.exists && now >= p.probeAt && !c.hasConnectionFor(purposeSilence):
+	case !p.connection.exists && now >= p.probeAt && !c.isProbingSilence():
+		c.probed = p
 		c.connect(p, purposeSilence, now)
 	}
 }
 
-// markHeard follows an authentic packet from p.
+func (c *Client) getNodeBlockDeadline(p *Path) time.Duration {
+	return max(p.silentSince, c.resumedAt) + nodeBlockTimeout
+}
+
+func (c *Client) isProbingSilence() bool {
+	return c.probed != nil && c.probed.connection.purpose == purposeSilence
+}
+
+// markHeard follows an authentic packet from p. It cancels the probes that this makes needless.
 func (c *Client) markHeard(p *Path, now time.Duration) {
+	if p.silentSince != 0 && now-max(p.silentSince, c.heardAt) >= blockTimeout {
+		c.resumedAt = now
+	}
 	p.silentSince, c.heardAt = 0, now
-	if s := &p.connection; s.isProbe() {
-		if s.purpose = purposeRequests; !s.hasRequests {
-			c.closeConnection(p)
-		}
+	if p.connection.isProbe() {
+		c.cancelProbe(p)
+	}
+	if c.isProbingSilence() && now < c.getNodeBlockDeadline(c.probed) {
+		c.cancelProbe(c.probed)
+		c.isDue(now+1, now) // Its join may have waited for the probe.
+	}
+}
+
+func (c *Client) cancelProbe(p *Path) {
+	if p.connection.purpose = purposeRequests; !p.connection.hasRequests {
+		c.closeConnection(p)
 	}
 }
 

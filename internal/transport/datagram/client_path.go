@@ -15,9 +15,11 @@ import (
 
 // journal/tickets.md has the reasons for these values.
 const (
-	// maxUnansweredCount bounds the requests in packets, and twice that the renewals. The excess takes TCP, which has
-	// congestion control. For largeValueDuration after a value of several packets, the bound is maxLargeValueCount.
+	// maxUnansweredCount bounds the calls in packets. The excess takes TCP, which has congestion control. Without a
+	// connection the bound is maxBurstCount, so that a backlog costs no handshake. That of renewals is the sum.
 	maxUnansweredCount = 128
+	maxBurstCount      = 512
+	// For largeValueDuration after a value of several packets, the bound for reads is maxLargeValueCount.
 	maxLargeValueCount = 8
 	largeValueDuration = 10 * time.Second
 	// maxIdleDuration replaces a session before the node's idleTimeout ends it.
@@ -99,6 +101,10 @@ func getLane(request *api.Request) lane {
 
 // hasRoom reports whether the window of p permits request.
 func (p *Path) hasRoom(request *api.Request, requestLane lane, now time.Duration) bool {
+	maxCount := maxBurstCount
+	if p.connection.exists {
+		maxCount = maxUnansweredCount
+	}
 	switch operation := request.Operation; {
 	case operation == api.Operation_OPERATION_PING:
 		return !p.connection.isGreeted || p.connection.immediateCallID == 0 // It must not overtake the requests that it is about.
@@ -106,9 +112,9 @@ func (p *Path) hasRoom(request *api.Request, requestLane lane, now time.Duration
 		now < p.largeUntil && p.largeCount == 0 && (operation == api.Operation_OPERATION_ROUTES || operation == api.Operation_OPERATION_RESOLVE):
 		return p.unanswered.Len() < p.largeCount
 	case requestLane == laneRenewals:
-		return p.unanswered.Len() < 2*maxUnansweredCount
+		return p.unanswered.Len() < maxBurstCount+maxUnansweredCount
 	default:
-		return p.unanswered.Len() < maxUnansweredCount
+		return p.unanswered.Len() < maxCount
 	}
 }
 

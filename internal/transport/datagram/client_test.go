@@ -43,6 +43,30 @@ func TestOutageCostsNoHandshake(t *testing.T) {
 	}
 }
 
+func TestTicketEndsTheOtherHandshakes(t *testing.T) {
+	c := newIdleCluster(t, 2)
+	c.nodes[0].isDown = true
+	c.sendToAll()
+	c.nodes[0].isDown = false
+	c.runFor(time.Second)
+	c.expectHandshakes(1)
+	c.expectOnlyPackets()
+}
+
+// A paused node's kernel accepts connections, so each probe that is not canceled leaves it a handshake.
+func TestAnotherNodesAnswerCancelsTheProbe(t *testing.T) {
+	c := newTestCluster(t, 2)
+	paused := c.nodes[0]
+	paused.dropsPacket = dropAll
+	for step := range 40 {
+		c.now += 100 * time.Millisecond
+		if c.send(paused, newRead(0)); step%8 == 7 {
+			c.send(c.nodes[1], newRead(0))
+		}
+	}
+	c.expectHandshakes(0)
+}
+
 func TestLossesCostNoConnection(t *testing.T) {
 	c := newTestCluster(t, 1)
 	packetCount := 0
@@ -172,7 +196,7 @@ func TestWhatDoesNotSuitPacketsTakesTCP(t *testing.T) {
 }
 
 func TestWindowFollowsTheSizeOfResponses(t *testing.T) {
-	for valueBytes, expected := range map[int]int{100: maxUnansweredCount, 5000: maxLargeValueCount, 20000: 0} {
+	for valueBytes, expected := range map[int]int{100: maxBurstCount, 5000: maxLargeValueCount, 20000: 0} {
 		c := newTestCluster(t, 1)
 		n, count := c.nodes[0], 0
 		c.send(n, newRead(valueBytes))
