@@ -12,7 +12,7 @@ type Policy struct {
 	// KeySource supplies the secrets of the cluster keys. Without it, nodes issue no tickets.
 	KeySource io.Reader
 	// ListAuthorities returns a hash of each root certificate that the process trusts. It is nil without TLS.
-	ListAuthorities func() [][]byte
+	ListAuthorities func() [][]byte `json:"-"`
 	// SilenceTimeout is the age at which a node's report no longer counts. It must exceed the report interval. Default 2 s.
 	SilenceTimeout time.Duration
 	// SettleDelay is the time for which ambiguous evidence against an owner must last. Default 200 ms.
