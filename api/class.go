@@ -26,9 +26,9 @@ func deriveClass(operation Operation, valueBytes int, requested RequestClass) Re
 
 // RequestSummary holds what a scheduler needs of a request that it does not decode.
 type RequestSummary struct {
-	Scope     uint64
-	TimeoutMs uint32
-	Class     RequestClass
+	Scope               uint64
+	TimeoutMs, QueuedMs uint32
+	Class               RequestClass
 }
 
 // SummarizeRequest reads an encoded Request, up to its first invalid field. It allocates nothing.
@@ -39,6 +39,7 @@ func SummarizeRequest(payload []byte) (summary RequestSummary) {
 		scopeTag     = 30<<3 | uint64(protowire.Fixed64Type)
 		timeoutTag   = 33 << 3
 		classTag     = 110 << 3
+		queuedTag    = 111 << 3
 	)
 	var operation, valueBytes, requested uint64
 	for len(payload) > 0 {
@@ -59,6 +60,8 @@ func SummarizeRequest(payload []byte) (summary RequestSummary) {
 			summary.Scope = value
 		case timeoutTag:
 			summary.TimeoutMs = uint32(value)
+		case queuedTag:
+			summary.QueuedMs = uint32(value)
 		case classTag:
 			requested = value
 		}

@@ -42,9 +42,6 @@ type Hello struct {
 	ReturnAddress string `protobuf:"bytes,7,opt,name=return_address,json=returnAddress,proto3" json:"return_address,omitempty"`
 	// is_gateway exempts a node's gateway from the limit on client connections. With TLS, only the certificate counts.
 	IsGateway bool `protobuf:"varint,8,opt,name=is_gateway,json=isGateway,proto3" json:"is_gateway,omitempty"`
-	// has_renewals declares that renewals of the client are in progress. A busy node then reads the connection as early
-	// as one that has carried a renewal.
-	HasRenewals bool `protobuf:"varint,9,opt,name=has_renewals,json=hasRenewals,proto3" json:"has_renewals,omitempty"`
 	// wants_ticket asks for a ticket in the greeting.
 	WantsTicket   bool `protobuf:"varint,130,opt,name=wants_ticket,json=wantsTicket,proto3" json:"wants_ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -133,13 +130,6 @@ func (x *Hello) GetReturnAddress() string {
 func (x *Hello) GetIsGateway() bool {
 	if x != nil {
 		return x.IsGateway
-	}
-	return false
-}
-
-func (x *Hello) GetHasRenewals() bool {
-	if x != nil {
-		return x.HasRenewals
 	}
 	return false
 }
@@ -246,7 +236,7 @@ var File_api_connection_proto protoreflect.FileDescriptor
 const file_api_connection_proto_rawDesc = "" +
 	"\n" +
 	"\x14api/connection.proto\x12\n" +
-	"epochkv.v1\x1a\x10api/ticket.proto\"\xae\x03\n" +
+	"epochkv.v1\x1a\x10api/ticket.proto\"\x91\x03\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1f\n" +
 	"\vmember_name\x18\x02 \x01(\tR\n" +
@@ -257,9 +247,9 @@ const file_api_connection_proto_rawDesc = "" +
 	"\x10expected_address\x18\x06 \x01(\tR\x0fexpectedAddress\x12%\n" +
 	"\x0ereturn_address\x18\a \x01(\tR\rreturnAddress\x12\x1d\n" +
 	"\n" +
-	"is_gateway\x18\b \x01(\bR\tisGateway\x12!\n" +
-	"\fhas_renewals\x18\t \x01(\bR\vhasRenewals\x12\"\n" +
-	"\fwants_ticket\x18\x82\x01 \x01(\bR\vwantsTicketJ\x05\bn\x10\x82\x01J\x06\b\x83\x01\x10\xc8\x01\"\x86\x02\n" +
+	"is_gateway\x18\b \x01(\bR\tisGateway\x12\"\n" +
+	"\fwants_ticket\x18\x82\x01 \x01(\bR\vwantsTicketJ\x05\bn\x10\x82\x01J\x06\b\x83\x01\x10\xc8\x01J\x04\b\t\x10\n" +
+	"\"\x86\x02\n" +
 	"\bGreeting\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1f\n" +
 	"\vmember_name\x18\x02 \x01(\tR\n" +

@@ -34,7 +34,6 @@ func (m *Hello) CloneVT() *Hello {
 	r.ExpectedAddress = m.ExpectedAddress
 	r.ReturnAddress = m.ReturnAddress
 	r.IsGateway = m.IsGateway
-	r.HasRenewals = m.HasRenewals
 	r.WantsTicket = m.WantsTicket
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -97,9 +96,6 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.IsGateway != that.IsGateway {
-		return false
-	}
-	if this.HasRenewals != that.HasRenewals {
 		return false
 	}
 	if this.WantsTicket != that.WantsTicket {
@@ -190,16 +186,6 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x90
-	}
-	if m.HasRenewals {
-		i--
-		if m.HasRenewals {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x48
 	}
 	if m.IsGateway {
 		i--
@@ -370,9 +356,6 @@ func (m *Hello) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsGateway {
-		n += 2
-	}
-	if m.HasRenewals {
 		n += 2
 	}
 	if m.WantsTicket {
@@ -638,26 +621,6 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsGateway = bool(v != 0)
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasRenewals", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasRenewals = bool(v != 0)
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WantsTicket", wireType)
@@ -1141,26 +1104,6 @@ func (m *Hello) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsGateway = bool(v != 0)
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasRenewals", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasRenewals = bool(v != 0)
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WantsTicket", wireType)

@@ -147,7 +147,7 @@ type Request struct {
 	// It needs the administrator role.
 	IsRestore bool `protobuf:"varint,32,opt,name=is_restore,json=isRestore,proto3" json:"is_restore,omitempty"`
 	// timeout_ms is how long the caller still waits when it sends this attempt, or 0 if it does not tell.
-	// A node answers OVERLOADED, without evaluating the request, if it has queued for longer.
+	// A node drops the request, without an answer, if it has queued for longer.
 	TimeoutMs uint32        `protobuf:"varint,33,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	Stream    *StreamChange `protobuf:"bytes,140,opt,name=stream,proto3" json:"stream,omitempty"`
 	ListKind  ListKind      `protobuf:"varint,35,opt,name=list_kind,json=listKind,proto3,enum=epochkv.v1.ListKind" json:"list_kind,omitempty"`
@@ -187,7 +187,10 @@ type Request struct {
 	// is_session makes LEASE_ACQUIRE open a session.
 	IsSession bool `protobuf:"varint,154,opt,name=is_session,json=isSession,proto3" json:"is_session,omitempty"`
 	// actor is the certificate name behind a revocation, a fence reset or an administrative call. It is set like scope.
-	Actor         string `protobuf:"bytes,158,opt,name=actor,proto3" json:"actor,omitempty"`
+	Actor string `protobuf:"bytes,158,opt,name=actor,proto3" json:"actor,omitempty"`
+	// queued_ms is the time for which a renewal has waited in its client. A node serves it as if it had arrived that much
+	// earlier. It needs protocol version 3.
+	QueuedMs      uint32 `protobuf:"varint,111,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -579,6 +582,13 @@ func (x *Request) GetActor() string {
 	return ""
 }
 
+func (x *Request) GetQueuedMs() uint32 {
+	if x != nil {
+		return x.QueuedMs
+	}
+	return 0
+}
+
 type Response struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	CallId uint64                 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
@@ -612,8 +622,8 @@ type Response struct {
 	// predecessor_cluster_ids accompanies cluster_id. It lists the clusters that this cluster has replaced, as declared
 	// by an operator's restore. A client follows another cluster only if this list has the ID of its own.
 	PredecessorClusterIds []uint64 `protobuf:"fixed64,21,rep,packed,name=predecessor_cluster_ids,json=predecessorClusterIds,proto3" json:"predecessor_cluster_ids,omitempty"`
-	// retry_after_ms comes with any status while the whole node is overloaded. For that long, the client should hold back
-	// its renewals if this answers one, and otherwise its other requests. docs/internals/load-control.md has the rules.
+	// retry_after_ms comes with any status while the node's network lacks packets. For that long, the client should hold
+	// back its requests, except for the class of renewals. docs/internals/load-control.md has the rules.
 	RetryAfterMs uint32 `protobuf:"varint,22,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// stream_update is set only in the responses that a node pushes, with call_id 2^56 - 2.
 	StreamUpdate *StreamUpdate `protobuf:"bytes,140,opt,name=stream_update,json=streamUpdate,proto3" json:"stream_update,omitempty"`
@@ -633,8 +643,6 @@ type Response struct {
 	// route_revision can come with any response for 10 s after some node has lost its last partition. It is the revision
 	// of that change, on all nodes. A client that sees a higher one than before should ask for newer routes.
 	RouteRevision uint64 `protobuf:"varint,121,opt,name=route_revision,json=routeRevision,proto3" json:"route_revision,omitempty"`
-	// batch_limit, if not 0, bounds the requests that the client should send together when retry_after_ms has passed.
-	BatchLimit uint32 `protobuf:"varint,35,opt,name=batch_limit,json=batchLimit,proto3" json:"batch_limit,omitempty"`
 	// is_seen_version_stale comes with OUTCOME_EXPIRED for a write with an idempotency_key, if its seen_version is the only
 	// reason. Without it, an earlier call has used the key. It also comes with the NEVER_APPLIED that is_ordered causes.
 	IsSeenVersionStale bool `protobuf:"varint,36,opt,name=is_seen_version_stale,json=isSeenVersionStale,proto3" json:"is_seen_version_stale,omitempty"`
@@ -647,12 +655,14 @@ type Response struct {
 	// needs_connection comes with TOO_LARGE, in place of a response that is too large for packets. The request was handled.
 	NeedsConnection bool `protobuf:"varint,130,opt,name=needs_connection,json=needsConnection,proto3" json:"needs_connection,omitempty"`
 	// These are as in Record, and come with version or token.
-	SessionKey    []byte `protobuf:"bytes,150,opt,name=session_key,json=sessionKey,proto3" json:"session_key,omitempty"`
-	SessionToken  uint64 `protobuf:"varint,151,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
-	PermitCount   uint32 `protobuf:"varint,152,opt,name=permit_count,json=permitCount,proto3" json:"permit_count,omitempty"`
-	HolderCount   uint32 `protobuf:"varint,153,opt,name=holder_count,json=holderCount,proto3" json:"holder_count,omitempty"`
-	IsSession     bool   `protobuf:"varint,154,opt,name=is_session,json=isSession,proto3" json:"is_session,omitempty"`
-	IsOffered     bool   `protobuf:"varint,155,opt,name=is_offered,json=isOffered,proto3" json:"is_offered,omitempty"`
+	SessionKey   []byte `protobuf:"bytes,150,opt,name=session_key,json=sessionKey,proto3" json:"session_key,omitempty"`
+	SessionToken uint64 `protobuf:"varint,151,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
+	PermitCount  uint32 `protobuf:"varint,152,opt,name=permit_count,json=permitCount,proto3" json:"permit_count,omitempty"`
+	HolderCount  uint32 `protobuf:"varint,153,opt,name=holder_count,json=holderCount,proto3" json:"holder_count,omitempty"`
+	IsSession    bool   `protobuf:"varint,154,opt,name=is_session,json=isSession,proto3" json:"is_session,omitempty"`
+	IsOffered    bool   `protobuf:"varint,155,opt,name=is_offered,json=isOffered,proto3" json:"is_offered,omitempty"`
+	// windows comes with the answer to PING. It has the window of each RequestClass.
+	Windows       []uint32 `protobuf:"varint,111,rep,packed,name=windows,proto3" json:"windows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -897,13 +907,6 @@ func (x *Response) GetRouteRevision() uint64 {
 	return 0
 }
 
-func (x *Response) GetBatchLimit() uint32 {
-	if x != nil {
-		return x.BatchLimit
-	}
-	return 0
-}
-
 func (x *Response) GetIsSeenVersionStale() bool {
 	if x != nil {
 		return x.IsSeenVersionStale
@@ -974,12 +977,19 @@ func (x *Response) GetIsOffered() bool {
 	return false
 }
 
+func (x *Response) GetWindows() []uint32 {
+	if x != nil {
+		return x.Windows
+	}
+	return nil
+}
+
 var File_api_request_proto protoreflect.FileDescriptor
 
 const file_api_request_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/request.proto\x12\n" +
-	"epochkv.v1\x1a\x14api/connection.proto\x1a\x0eapi/flow.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x10api/stream.proto\x1a\x11api/traffic.proto\"\xb3\x0e\n" +
+	"epochkv.v1\x1a\x14api/connection.proto\x1a\x0eapi/flow.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x10api/stream.proto\x1a\x11api/traffic.proto\"\xd0\x0e\n" +
 	"\aRequest\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x15.epochkv.v1.OperationR\toperation\x12\x1d\n" +
@@ -1042,8 +1052,9 @@ const file_api_request_proto_rawDesc = "" +
 	"\fpermit_count\x18\x98\x01 \x01(\rR\vpermitCount\x12\x1e\n" +
 	"\n" +
 	"is_session\x18\x9a\x01 \x01(\bR\tisSession\x12\x15\n" +
-	"\x05actor\x18\x9e\x01 \x01(\tR\x05actorB\x11\n" +
-	"\x0f_lease_delay_msJ\x06\b\x82\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b\"\x10#J\x04\b2\x103J\x04\b3\x104\"\xce\f\n" +
+	"\x05actor\x18\x9e\x01 \x01(\tR\x05actor\x12\x1b\n" +
+	"\tqueued_ms\x18o \x01(\rR\bqueuedMsB\x11\n" +
+	"\x0f_lease_delay_msJ\x06\b\x82\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b\"\x10#J\x04\b2\x103J\x04\b3\x104\"\xcd\f\n" +
 	"\bResponse\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12*\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x12.epochkv.v1.StatusR\x06status\x12\x14\n" +
@@ -1078,9 +1089,7 @@ const file_api_request_proto_rawDesc = "" +
 	"\rread_replicas\x18\x1c \x01(\rR\freadReplicas\x12=\n" +
 	"\rroute_changes\x18\x1d \x01(\v2\x18.epochkv.v1.RouteChangesR\frouteChanges\x12(\n" +
 	"\x10request_delay_ms\x18x \x01(\rR\x0erequestDelayMs\x12%\n" +
-	"\x0eroute_revision\x18y \x01(\x04R\rrouteRevision\x12\x1f\n" +
-	"\vbatch_limit\x18# \x01(\rR\n" +
-	"batchLimit\x121\n" +
+	"\x0eroute_revision\x18y \x01(\x04R\rrouteRevision\x121\n" +
 	"\x15is_seen_version_stale\x18$ \x01(\bR\x12isSeenVersionStale\x126\n" +
 	"\x17failed_operation_number\x18% \x01(\rR\x15failedOperationNumber\x12\x16\n" +
 	"\x06window\x18n \x01(\rR\x06window\x12*\n" +
@@ -1093,7 +1102,8 @@ const file_api_request_proto_rawDesc = "" +
 	"\n" +
 	"is_session\x18\x9a\x01 \x01(\bR\tisSession\x12\x1e\n" +
 	"\n" +
-	"is_offered\x18\x9b\x01 \x01(\bR\tisOfferedJ\x06\b\x83\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\b\x13\x10\x14J\x04\b\x17\x10\x18*\xb2\x01\n" +
+	"is_offered\x18\x9b\x01 \x01(\bR\tisOffered\x12\x18\n" +
+	"\awindows\x18o \x03(\rR\awindowsJ\x06\b\x83\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\b\x13\x10\x14J\x04\b\x17\x10\x18J\x04\b#\x10$*\xb2\x01\n" +
 	"\bListKind\x12\x12\n" +
 	"\x0eLIST_KIND_KEYS\x10\x00\x12\x14\n" +
 	"\x10LIST_KIND_LEASES\x10\x01\x12\x14\n" +

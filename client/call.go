@@ -57,8 +57,8 @@ func (c *Client) newCall() *call {
 		current.coreCall.Handler = current
 	}
 	current.client, current.coreCall.Request, current.coreCall.Timeout = c, &current.request, c.requestTimeout
-	current.coreCall.IsSheddable, current.coreCall.ReturnsOverload, current.coreCall.CallerTimeout, current.callerDeadline = true, false, 0, 0
-	current.hasNewIdempotencyKey = false
+	current.coreCall.ReturnsOverload, current.coreCall.CallerTimeout, current.callerDeadline = false, 0, 0
+	current.coreCall.MaxQueueDelay, current.hasNewIdempotencyKey = c.maxQueueDelay, false
 	return current
 }
 

@@ -48,6 +48,9 @@ type Config struct {
 	// MaxPendingRequests bounds the unfinished operations. Further ones fail with ErrTooManyRequests, except that
 	// renewals may exceed it by a quarter, and those of Lease handles are exempt. 0 means DefaultMaxPendingRequests.
 	MaxPendingRequests int
+	// MaxQueueDelay makes an operation fail with ErrTooManyRequests, without any effect, once it has waited that long for
+	// an overloaded node. Renewals and releases are exempt. With 0, operations wait until their deadlines.
+	MaxQueueDelay time.Duration
 	// SingleConnection keeps one connection, to one of Endpoints, whose node forwards every request to its owner.
 	// It saves connections, and works where only Endpoints is reachable. It is off by default because each request
 	// then takes a second round trip and CPU time on a second node. See journal/client-retries.md.
@@ -81,6 +84,7 @@ type Client struct {
 	*driver
 	identity       *identity
 	requestTimeout time.Duration
+	maxQueueDelay  time.Duration
 	ordersWrites   bool
 	maxPending     int
 	// pendingCount counts the unfinished operations. The driver's mutex guards it.
@@ -116,6 +120,7 @@ func New(config Config) (*Client, error) {
 		identity:       own,
 		requestTimeout: cmp.Or(config.RequestTimeout, DefaultRequestTimeout),
 		ordersWrites:   config.OrdersWrites,
+		maxQueueDelay:  config.MaxQueueDelay,
 		maxPending:     cmp.Or(config.MaxPendingRequests, DefaultMaxPendingRequests),
 	}
 	c.getWriteInterval = config.GetWriteInterval
@@ -130,6 +135,8 @@ func (c Config) validate() error {
 		return errors.New("config.ClusterID and config.GetClusterID are both set")
 	case c.RequestTimeout < 0:
 		return fmt.Errorf("config.RequestTimeout %v is negative", c.RequestTimeout)
+	case c.MaxQueueDelay < 0:
+		return fmt.Errorf("config.MaxQueueDelay %v is negative", c.MaxQueueDelay)
 	case c.MaxPendingRequests < 0:
 		return fmt.Errorf("config.MaxPendingRequests %d is negative", c.MaxPendingRequests)
 	}

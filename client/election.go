@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// overloadRetryDelay bounds the wait of an observer whose read has been shed.
+// overloadRetryDelay bounds the wait of an observer whose read has exceeded a limit.
 const overloadRetryDelay = 500 * time.Millisecond
 
 // Election chooses one leader among the candidates for a key. It is a lock whose holder publishes a value.

@@ -121,6 +121,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [One bound on clients' buffers](buffer-bound.md)
 - [Overload of the servers' CPUs](cpu-overload.md)
 - [Pauses and batches instead of rejections](pauses.md)
+- [One scheduler and one window](scheduler.md)
 - [Recovery after a flood](flood-recovery.md)
 - [The backlog of a gRPC flood](grpc-flood-backlog.md)
 - [Who gets a slow disk](overload-fairness.md)

@@ -57,9 +57,6 @@ func (c *Core) FindCall(callID uint64) *Call { return c.calls.FindCall(callID) }
 // ListUnresolvedKeys returns the keys with prefix that an unknown write with an idempotency key may still write.
 func (c *Core) ListUnresolvedKeys(prefix string) []string { return c.calls.ListUnresolvedKeys(prefix) }
 
-// HasRenewals reports whether a renewal has started and not ended.
-func (c *Core) HasRenewals() bool { return c.calls.CountRenewals() > 0 }
-
 // IncludeEarlierCalls returns the error of result as it applies to the write that request names.
 func IncludeEarlierCalls(request *api.Request, result Result) error {
 	return calls.IncludeEarlierCalls(request, result)

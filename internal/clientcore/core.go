@@ -83,7 +83,7 @@ func New(host Host, config Config) *Core {
 	c.router = routes.New(c.scheduler, c.pool, routes.Config{
 		GetClusterID: config.GetClusterID, FailsFast: config.FailsFast, SingleConnection: config.SingleConnection,
 	})
-	c.flow = flow.New(c.scheduler, c.pool, sendBuffer)
+	c.flow = flow.New(c.scheduler, sendBuffer)
 	behaviors := watches.GetBehaviors()
 	behaviors[api.Operation_OPERATION_ROUTES] = &calls.Behavior{Answer: c.router.Describe}
 	c.calls = calls.New(c.scheduler, c.router, c.flow, c.budget, calls.Config{

@@ -117,7 +117,7 @@ func TestThrottleWhoseCallsAreLostRecovers(t *testing.T) {
 	h.Advance(delay + roundTrip)
 	h.ServeStatuses()
 	for range 20 {
-		h.core.Start(&Call{Request: newGet("k"), IsSheddable: true, Handler: HandlerFunc(func(Result) {})})
+		h.core.Start(&Call{Request: newGet("k"), Handler: HandlerFunc(func(Result) {})})
 		h.Advance(50 * time.Millisecond)
 	}
 	expectEqual(t, "lost call has succeeded", lost.isDone && lost.Err == nil, true)
@@ -184,6 +184,6 @@ func TestHeldRedirectsStartNoThrottle(t *testing.T) {
 		h.start(newGet("k"), 0)
 	}
 	h.Advance(overloadLatency + 100*time.Millisecond)
-	h.core.Start(&Call{Request: newPut("k"), IsSheddable: true, Handler: HandlerFunc(func(Result) {})})
+	h.core.Start(&Call{Request: newPut("k"), Handler: HandlerFunc(func(Result) {})})
 	expectEqual(t, "PUT count", len(h.GetSent(api.Operation_OPERATION_PUT)), 1)
 }

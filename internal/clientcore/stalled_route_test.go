@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/clientcore/flow"
 	"github.com/epochkv/epochkv/internal/routing"
 )
 
@@ -18,6 +17,7 @@ func (h *harness) findPartition(key string) routing.Partition {
 // The owner holds the requests for its partitions without a quorum, as a node does, and answers those for one other.
 func TestPartitionsWithoutAQuorumDelayNoCallToAnotherOfTheirOwner(t *testing.T) {
 	h := newHarness(t, 16, Config{})
+	h.Serve = func(attempt) *api.Response { return &api.Response{Window: 4} } // An overload that has ended since.
 	h.warmUp()
 	healthy, hasQuorum := h.findPartition("k"), false
 	h.ServesProbes, h.Serve = true, func(sent attempt) *api.Response {
@@ -27,9 +27,6 @@ func TestPartitionsWithoutAQuorumDelayNoCallToAnotherOfTheirOwner(t *testing.T) 
 		}
 		return &api.Response{}
 	}
-	var backlog flow.Entry // Any call that has waited for a second limits the owner's window.
-	h.core.flow.Begin(&backlog, nil, &api.Request{}, false, flow.Options{IsExempt: true}, h.Time-2*time.Second)
-	h.core.flow.Hold(&backlog, h.core.router.List()[0], h.Time)
 	var longestWait time.Duration
 	var last *future
 	for index := range 20_000 {

@@ -170,6 +170,8 @@ func TestCrashAtEachDiskOperationOfASnapshotInstallation(t *testing.T) {
 
 type denyingCaller struct{}
 
+func (denyingCaller) GetScope(claimedScope uint64) uint64 { return claimedScope }
+
 func (denyingCaller) Authorize(*api.Request) error {
 	return errors.New("the administrator role is needed")
 }

@@ -32,6 +32,7 @@ func (d *Daemon) addNodeMonitoring(mux *http.ServeMux, process *node.Node) {
 		sample, err := getProcessSample()
 		sample.Process.ReceivedRequests += sample.Server.RejectedRequestCount
 		sample.Process.Rejections[admission.ReasonBuffers] += sample.Server.BufferRejectionCount
+		sample.Process.Rejections[admission.ReasonExpired] += sample.Server.ExpiredRequestCount
 		sample.Process.Rejections[admission.ReasonQueueDelay] += d.httpShedder.GetRejectionCount()
 		sample.GatewayWrites = d.httpWrites.GetCounts()
 		return sample, err

@@ -111,7 +111,7 @@ type Prefetcher interface {
 	PrefetchRequests(payloads [][]byte)
 }
 
-// QueueObserver is a FrameHandler that rejects requests when they queue for too long.
+// QueueObserver is a FrameHandler that slows its clients down when their requests queue.
 type QueueObserver interface {
 	// ObserveQueueDelay tells how long the next requests have waited, in their sockets and in the host.
 	ObserveQueueDelay(delay time.Duration)

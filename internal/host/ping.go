@@ -3,6 +3,8 @@ package host
 import (
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/epochkv/epochkv/api"
 )
 
@@ -19,4 +21,16 @@ const maxPingBytes = 64
 // IsPing reports whether payload is an encoded PING whose fields are in order.
 func IsPing(payload []byte) bool {
 	return len(payload) <= maxPingBytes && peekOperation(payload) == api.Operation_OPERATION_PING
+}
+
+func peekOperation(payload []byte) api.Operation {
+	const callIDTag, operationTag = 1 << 3, 2 << 3
+	if len(payload) > 0 && payload[0] == callIDTag {
+		_, length := protowire.ConsumeVarint(payload[1:])
+		payload = payload[1+max(length, 0):]
+	}
+	if len(payload) < 2 || payload[0] != operationTag {
+		return api.Operation_OPERATION_UNSPECIFIED
+	}
+	return api.Operation(payload[1])
 }

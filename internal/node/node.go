@@ -44,6 +44,7 @@ type Node struct {
 	log          *nodeLog
 	resources    resourceState
 	sessions     sessionChecker
+	ledger       *admission.Ledger[replyAddress]
 
 	incidentWindow incidentWindow
 	// unversionedReply is a successful RegisterReply without a cluster version, or nil.
@@ -88,11 +89,11 @@ func assembleNode(config Config, h host.StrandHost) *Node {
 	}
 	n.sessions = sessionChecker{node: n, unansweredSince: map[routing.Partition]time.Duration{}}
 	n.log.nodeWriter = n.log.addWriter(h)
-	ledger := admission.NewLedger[replyAddress](admission.Limits{
+	n.ledger = admission.NewLedger[replyAddress](admission.Limits{
 		Client: config.ClientLimits, MaxPendingCount: e.tuning.MaxPendingCount, MaxPendingBytes: e.tuning.MaxPendingBytes,
 	})
 	for index := range e.tuning.ShardCount {
-		n.shards = append(n.shards, newShard(n, index, ledger))
+		n.shards = append(n.shards, newShard(n, index))
 	}
 	n.log.environment = e.addStrand(n.log)
 	return n
@@ -191,18 +192,16 @@ func (n *Node) Tick() {
 
 // tickShards advances their admission, and returns the number of requests that the node has received.
 func (n *Node) tickShards(now time.Duration) (requestCount uint64) {
-	isOverloaded := false
 	for _, s := range n.shards {
-		s.admission.Advance(now)
-		isOverloaded = isOverloaded || s.admission.IsOverloaded()
-		s.admission.PublishPending()
+		s.admission.Publish()
 		if s.overloadDelay > 0 {
 			n.peers.delays.observeOverload(s.overloadDelay, now)
 			s.overloadDelay = 0
 		}
 		requestCount += s.counters.ReceivedRequests
 	}
-	n.background.Advance(now, isOverloaded)
+	n.ledger.Advance(now)
+	n.background.Advance(now, n.ledger.IsOverloaded())
 	return requestCount + n.counters.ReceivedRequests
 }
 

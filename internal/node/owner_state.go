@@ -116,7 +116,7 @@ func getReplyAddress(callRef kv.CallRef) replyAddress {
 }
 
 // evaluate decides a request against the log's tail, and queues its response.
-func (o *ownerState) evaluate(source replyAddress, ticket admission.Ticket, request *api.Request, pause admission.Rejection) {
+func (o *ownerState) evaluate(source replyAddress, ticket admission.Ticket, request *api.Request) {
 	p, s := o.partition, o.partition.shard
 	s.counters.countRequest(request.Operation)
 	if request.Operation == api.Operation_OPERATION_STREAM {
@@ -135,7 +135,7 @@ func (o *ownerState) evaluate(source replyAddress, ticket admission.Ticket, requ
 	pending := pendingResponse{destination: source, callID: request.CallId, ticket: ticket}
 	o.updateEvaluator()
 	decision := o.evaluator.Evaluate(request, response, callRef, p.clock.read(s.host.Now()), s.node.mayGrow(p.info))
-	pause.AddPause(response)
+	s.addCredits(source, request, response)
 	switch {
 	case decision.IsParked:
 		ticket.Park(callRef.Weight)

@@ -20,6 +20,7 @@ type pingState struct {
 	clusterID atomic.Uint64
 	// tickedAt and requestDelay hold a time.Duration.
 	tickedAt, requestDelay atomic.Int64
+	windows                [api.RequestClassCount]atomic.Uint32
 
 	// currentDelay is the longest request delay since windowStartedAt, and previousDelay that of the window before.
 	currentDelay, previousDelay time.Duration
@@ -28,7 +29,11 @@ type pingState struct {
 
 func (p *pingState) newAnswer(callID uint64) *api.Response {
 	delayMs := uint32(time.Duration(p.requestDelay.Load()).Milliseconds())
-	return &api.Response{CallId: callID, RequestDelayMs: delayMs}
+	answer := &api.Response{CallId: callID, RequestDelayMs: delayMs}
+	for class := range p.windows {
+		answer.Windows = append(answer.Windows, p.windows[class].Load())
+	}
+	return answer
 }
 
 // AnswerPing implements host.PingAnswerer.
@@ -70,6 +75,9 @@ func (n *Node) publishPingState(now time.Duration) {
 	}
 	state.currentDelay = max(state.currentDelay, queueDelay+min(now-waitingSince, api.MaxReportedCommitWait))
 	state.requestDelay.Store(int64(max(state.currentDelay, state.previousDelay)))
+	for class := range state.windows {
+		state.windows[class].Store(n.ledger.GetWindow(api.RequestClass(class)))
+	}
 	state.tickedAt.Store(int64(now))
 	state.clusterID.Store(n.clusterID)
 }

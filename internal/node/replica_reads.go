@@ -59,9 +59,9 @@ func (p *partition) queueReplicaRead(source replyAddress, request *api.Request) 
 		p.replicaReads = &replicaReadQueue{partition: p, epoch: epoch, owner: owner}
 	}
 	q := p.replicaReads
-	ticket, rejection := s.admission.Admit(source, request, &admission.Partition{Budget: &q.budget, PendingCount: q.reads.Len()})
-	if rejection.Reason != admission.ReasonNone {
-		s.sendRejection(source, request, rejection)
+	ticket, reason := s.admission.Admit(source, request, &admission.Partition{Budget: &q.budget, PendingCount: q.reads.Len()})
+	if reason != admission.ReasonNone {
+		s.sendRejection(source, request, reason)
 		return
 	}
 	s.counters.countRequest(request.Operation)

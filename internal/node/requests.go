@@ -15,11 +15,21 @@ import (
 // ObserveQueueDelay implements host.QueueObserver.
 func (s *shard) ObserveQueueDelay(delay time.Duration) {
 	s.counters.QueueDelay.Add(delay)
-	s.background.ObserveQueueDelay(delay)
-	s.longestQueueDelay = max(s.longestQueueDelay, delay)
-	s.admission.ObserveDelay(s.host.Now(), delay)
-	if s.admission.IsOverloaded() {
-		s.overloadDelay = max(s.overloadDelay, delay)
+	s.queueDelay = delay
+}
+
+// observeRequest attributes the last queue delay to class.
+func (s *shard) observeRequest(class api.RequestClass) {
+	s.admission.ObserveDelay(class, s.queueDelay)
+	if class == api.RequestClass_REQUEST_CLASS_RENEWAL || s.node.ledger.GetWindow(class) == 0 {
+		s.longestQueueDelay = max(s.longestQueueDelay, s.queueDelay) // A window tells clients that another class is slow.
+	}
+	if class == api.RequestClass_REQUEST_CLASS_BACKGROUND {
+		return
+	}
+	s.background.ObserveQueueDelay(s.queueDelay)
+	if s.node.ledger.IsOverloaded() {
+		s.overloadDelay = max(s.overloadDelay, s.queueDelay)
 	}
 }
 
@@ -36,6 +46,7 @@ func (s *shard) HandleRequest(connection host.Connection, caller host.Caller, pa
 	if err := decodeRequest(payload, request); err != nil {
 		return err
 	}
+	s.observeRequest(request.GetClass())
 	if caller != nil {
 		if err := caller.Authorize(request); err != nil {
 			s.responder.rejectRequest(source, request, api.Status_STATUS_PERMISSION_DENIED, err.Error())
@@ -105,9 +116,9 @@ func (s *partitionSet) handleRequest(source replyAddress, request *api.Request, 
 		return
 	}
 	call := newCall(source, request)
-	if request.Operation == api.Operation_OPERATION_ROUTES {
+	if request.Operation == api.Operation_OPERATION_ROUTES && request.ClusterId == 0 {
 		for _, shard := range s.node.shards {
-			call.pause = max(call.pause, shard.admission.GetLookupPause(request, s.host.Now()))
+			call.pause = max(call.pause, shard.admission.ScheduleNewClient(s.host.Now()))
 		}
 	}
 	if !s.shouldHold(call) || !s.hold(call, payload) {
@@ -151,15 +162,15 @@ func (s *shard) serveRequest(source replyAddress, request *api.Request) bool {
 	if request.Operation == api.Operation_OPERATION_GET {
 		p.serving.spreader.readCount++
 	}
-	ticket, rejection := s.admission.Admit(source, request, &admission.Partition{
+	ticket, reason := s.admission.Admit(source, request, &admission.Partition{
 		Budget: &p.serving.budget, PendingCount: p.serving.countPending(),
 		UncommittedBytes: p.copy.GetUncommittedBytes(), UnwrittenBytes: s.log.PendingBytes(),
 		LacksLogSpace: p.lacksLogSpace(request), IsRenewalDeferrable: p.isRenewalDeferrable(request),
 	})
-	if rejection.Reason == admission.ReasonNone {
-		p.serving.evaluate(source, ticket, request, rejection)
+	if reason == admission.ReasonNone {
+		p.serving.evaluate(source, ticket, request)
 	} else {
-		s.sendRejection(source, request, rejection)
+		s.sendRejection(source, request, reason)
 	}
 	isSampled := s.traffic.CountRequest()
 	if isSampled {
@@ -175,11 +186,19 @@ func (p *partition) canServe(request *api.Request) bool {
 	return p.serving.epoch == ids.Epoch(request.Epoch) && !p.serving.mustYieldQueues()
 }
 
-func (s *shard) sendRejection(source replyAddress, request *api.Request, rejection admission.Rejection) {
+func (s *shard) sendRejection(source replyAddress, request *api.Request, reason admission.Reason) {
 	s.response = api.Response{
 		CallId: request.CallId, Status: api.Status_STATUS_OVERLOADED,
-		Message: rejection.Reason.GetMessage(),
+		Message: reason.GetMessage(),
 	}
-	rejection.AddPause(&s.response)
+	s.addCredits(source, request, &s.response)
 	s.responder.sendResponse(source, &s.response)
+}
+
+// addCredits tells the sender of request how much more it may send.
+func (s *shard) addCredits(source replyAddress, request *api.Request, response *api.Response) {
+	class := request.GetClass()
+	if response.Window = s.node.ledger.GetWindow(class); class != api.RequestClass_REQUEST_CLASS_RENEWAL {
+		response.RetryAfterMs = uint32(s.admission.ScheduleCall(source, s.host.Now()).Milliseconds())
+	}
 }

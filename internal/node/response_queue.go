@@ -150,7 +150,7 @@ func (o *ownerState) sendReady(queue *responseQueue, now time.Duration) {
 		}
 	}
 	if count > 0 && queue == &o.confirming {
-		s.admission.ObserveConfirmation(now, now-queue.responses.At(count-1).queuedAt)
+		s.admission.ObserveRoundTrip(now, now-queue.responses.At(count-1).queuedAt, s.queueDelay)
 	}
 	queue.responses.Drop(count)
 }

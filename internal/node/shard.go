@@ -30,10 +30,10 @@ type shard struct {
 	// nodeCalls holds the functions of postToNode. hasPostedMessage is set if one handles a peer message.
 	nodeCalls        []func()
 	hasPostedMessage bool
-	// overloadDelay is the longest queue delay under overload since the last tick.
-	overloadDelay time.Duration
 	// longestQueueDelay is that since the last publishPingState.
 	longestQueueDelay time.Duration
+	// queueDelay is that of the next request, and overloadDelay the longest under overload since the last tick.
+	queueDelay, overloadDelay time.Duration
 
 	leaseMonitor leaseMonitor
 	traffic      traffic.Sampler
@@ -46,8 +46,8 @@ type shard struct {
 	record         wire.LogRecord
 }
 
-func newShard(n *Node, index int, ledger *admission.Ledger[replyAddress]) *shard {
-	s := &shard{index: index, node: n, partitionMap: &n.partitionMap, admission: ledger.NewController()}
+func newShard(n *Node, index int) *shard {
+	s := &shard{index: index, node: n, partitionMap: &n.partitionMap, admission: n.ledger.NewController()}
 	s.environment = n.addStrand(s)
 	s.log, s.peers = n.log.addWriter(s.host), n.peers.newOutboxSet(s.environment)
 	s.responder = responder{environment: s.environment, peers: s.peers}

@@ -80,7 +80,7 @@ func (n *Node) GetStats() Stats {
 		addCounts(&stats.Replication, &s.replication.Counters)
 		addCounts(&stats.Rejections, &s.admission.RejectionCounts)
 		stats.PendingCount += s.admission.PendingCount
-		stats.IsOverloaded = stats.IsOverloaded || s.admission.IsOverloaded()
+		stats.IsOverloaded = n.ledger.IsOverloaded()
 	}
 	n.partitions.fillStats(&stats)
 	return stats

@@ -102,6 +102,14 @@ func NewCaller(identity Identity) *Caller {
 	return &Caller{Identity: identity, scope: binary.LittleEndian.Uint64(digest[:]) | 1}
 }
 
+// GetScope returns the caller's scope, or claimedScope if the caller is a member, which forwards others' requests.
+func (c *Caller) GetScope(claimedScope uint64) uint64 {
+	if c.Role == RoleMember {
+		return claimedScope
+	}
+	return c.scope
+}
+
 // Authorize returns an error that names the missing right if the caller must not send request. Otherwise it sets the
 // request's scope to the caller's, unless a member forwards it for another caller. It allocates only for an error.
 func (c *Caller) Authorize(request *api.Request) error {

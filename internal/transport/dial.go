@@ -32,8 +32,6 @@ type Dialer struct {
 	Rotation *Rotation
 	// IsRelay declares that a node dials for its own callers, so that a server at its connection limit admits it.
 	IsRelay bool
-	// HasRenewals declares that renewals are in progress, so that a busy server reads the connection with priority.
-	HasRenewals bool
 	// WantsTicket asks for a ticket in the greeting.
 	WantsTicket bool
 	// ConnectTimeout, if positive, bounds the lookup and TCP's handshake. OnConnect, if set, is called after them.

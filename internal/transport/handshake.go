@@ -27,7 +27,7 @@ func (d Dialer) NewHello() *api.Hello {
 		ProtocolVersion: getMinVersion(d.MemberName), MaxProtocolVersion: api.MaxProtocolVersion,
 		MemberName: d.MemberName, WantsTicket: d.WantsTicket,
 		ExpectedMemberName: d.ExpectedMemberName, ExpectedAddress: d.ExpectedAddress, ExpectedClusterId: d.ExpectedClusterID,
-		ReturnAddress: d.ReturnAddress, IsGateway: d.IsRelay || d.ConnectLocally != nil, HasRenewals: d.HasRenewals,
+		ReturnAddress: d.ReturnAddress, IsGateway: d.IsRelay || d.ConnectLocally != nil,
 	}
 }
 

@@ -141,7 +141,7 @@ func (e *Engine) sendAttempt(call *Call) {
 		return
 	}
 	target := e.router.SelectTarget(&route.Route)
-	isHeld := e.flow.Hold(&call.flow, &route.Route, now)
+	isHeld := e.flow.Hold(&call.flow, route.Owner, now)
 	switch {
 	case isHeld:
 		return
@@ -167,6 +167,7 @@ func (e *Engine) sendAttempt(call *Call) {
 	request.IsRetry = call.isWrite && (call.attemptCount > 0 || call.isInDoubt)
 	target = e.router.Address(request, &route.Route, target, call.attemptCount == 0, now)
 	request.TimeoutMs = call.getRemainingMilliseconds(now)
+	call.flow.PrepareAttempt(target, now)
 	call.attemptCount++
 	call.state, call.target, call.isOutdated = stateInFlight, target, false
 	call.dueAt = now + time.Duration(request.WaitMs)*time.Millisecond

@@ -61,9 +61,10 @@ type Call struct {
 	// CallerTimeout, if Timeout is 0, is the time after which the caller will cancel the call. Nodes are told either,
 	// and no write is sent after it.
 	CallerTimeout time.Duration
-	// IsSheddable lets the Engine end the call with ErrTooManyRequests while it is held back from an overloaded node.
-	IsSheddable bool
-	// ReturnsOverload exempts the call from throttling. A response with retry_after_ms ends it with ErrTooManyRequests.
+	// MaxQueueDelay, if not 0, ends the call with ErrTooManyRequests once it has waited that long for an overloaded node.
+	// It applies neither to the class of renewals, nor to a write that may have applied.
+	MaxQueueDelay time.Duration
+	// ReturnsOverload exempts the call from the owner's window. A response with retry_after_ms ends it with ErrTooManyRequests.
 	ReturnsOverload bool
 	// Handler is called exactly once.
 	Handler Handler
@@ -114,6 +115,8 @@ type progress struct {
 	dueAt        time.Duration
 	backoffCount int
 	flow         flow.Entry
+	// queueDeadline is the end of MaxQueueDelay, or 0 until the call first waits for an overloaded node.
+	queueDeadline time.Duration
 	// retry is in the queue of route while the call waits for the retry budget.
 	retry scheduler.Item[*Call]
 	// lastError is the latest reason for a delay.

@@ -2,10 +2,8 @@ package calls
 
 import (
 	"bytes"
-	"errors"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/clientcore/flow"
 )
 
 // Concurrent GETs of one key share a request. The call that sends it is the leader, and the others are its followers.
@@ -66,7 +64,7 @@ func isSameRead(a, b *Call) bool {
 	x, y := a.Request, b.Request
 	return bytes.Equal(x.Key, y.Key) && x.KeysOnly == y.KeysOnly && x.WithLeaseTimes == y.WithLeaseTimes &&
 		x.Scope == y.Scope && x.IsRestore == y.IsRestore && (y.ClusterId == 0 || y.ClusterId == x.ClusterId) &&
-		a.ReturnsOverload == b.ReturnsOverload
+		a.ReturnsOverload == b.ReturnsOverload && a.MaxQueueDelay == b.MaxQueueDelay && a.flow.GetClass() == b.flow.GetClass()
 }
 
 // removeLeader removes call, which has ended, from the leaderTable.
@@ -77,16 +75,9 @@ func (e *Engine) removeLeader(call *Call) {
 }
 
 // releaseFollowers ends the followers of leader, each with a copy of its response. If the leader has ended without
-// one, as by its own timeout, the first follower becomes the leader of the others. Shedding applies to all.
+// one, as by its own timeout, the first follower becomes the leader of the others.
 func (e *Engine) releaseFollowers(leader *Call, response *api.Response, err error) {
 	followers := leader.followers
-	if errors.Is(err, flow.ErrShed) {
-		followers.visit(func(follower *Call) {
-			if follower.IsSheddable {
-				e.finish(follower, nil, err)
-			}
-		})
-	}
 	if successor := followers.first; successor != nil && response == nil {
 		successor.leaveSet()
 		successor.followers, successor.lastError = followers, leader.lastError

@@ -6,7 +6,6 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore/failure"
-	"github.com/epochkv/epochkv/internal/clientcore/flow"
 	"github.com/epochkv/epochkv/internal/routing"
 	"github.com/epochkv/epochkv/internal/validation"
 )
@@ -29,8 +28,7 @@ func (e *Engine) Start(call *Call) {
 	call.engine, call.state, call.isWrite, call.startedAt = e, stateBlocked, request.IsWrite(), now
 	call.deadline, call.lastTaskID = getDeadline(now, call.Timeout), e.scheduler.GetLastTaskID()
 	call.isRenewal, call.behavior = request.IsRenewal(), e.getBehavior(request.Operation)
-	options := flow.Options{IsSheddable: call.IsSheddable, IsExempt: call.ReturnsOverload}
-	e.flow.Begin(&call.flow, (*heldCall)(call), request, call.isWrite, options, now)
+	call.flow.Begin((*heldCall)(call), request, call.isWrite, call.ReturnsOverload, now)
 	e.countCall(call, 1)
 	call.timer.Value = (*timedCall)(call)
 	if e.config.OnStart != nil {
@@ -113,7 +111,7 @@ func (e *Engine) finish(call *Call, response *api.Response, err error) {
 	e.detach(call)
 	call.state = stateIdle
 	e.countCall(call, -1)
-	e.flow.End(&call.flow, response)
+	call.flow.End()
 	e.removeLeader(call)
 	if call.followers != nil {
 		e.releaseFollowers(call, response, err)
@@ -156,7 +154,7 @@ func (e *Engine) endAttempt(call *Call, mayApply bool) {
 		if e.attempts.count == 0 {
 			e.scheduler.StopTimer(&e.attemptsTimer)
 		}
-		call.flow.EndAttempt()
+		call.flow.ReturnCredit()
 		call.isInDoubt = call.isInDoubt || mayApply
 		call.state = stateBlocked
 	}

@@ -2,7 +2,6 @@ package calls
 
 import (
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/clientcore/flow"
 	"github.com/epochkv/epochkv/internal/clientcore/routes"
 )
 
@@ -12,7 +11,6 @@ const recentRequestCount = 64
 // sentRequest describes a request to an owner that is no long poll.
 type sentRequest struct {
 	routes.Attempt
-	sample flow.Sample
 }
 
 func (c *Call) describeAttempt() routes.Attempt {
@@ -33,8 +31,9 @@ func (e *Engine) rememberRequest(sent sentRequest) {
 // abandonAttempt ends the current attempt of call without a response.
 func (e *Engine) abandonAttempt(call *Call) {
 	if call.Request.WaitMs == 0 {
-		e.rememberRequest(sentRequest{call.describeAttempt(), call.flow.GetSample()})
+		e.rememberRequest(sentRequest{call.describeAttempt()})
 	}
+	call.flow.HandleSilence(e.scheduler.Now() - call.dueAt)
 	e.endAttempt(call, true)
 }
 
@@ -48,13 +47,17 @@ func (e *Engine) handleLateOutcome(response *api.Response) {
 		return
 	}
 	e.router.RecordOutcome(sent.Attempt, e.scheduler.Now())
-	e.flow.HandleLateOutcome(sent.Attempt, sent.sample, response)
 }
 
 // resendLostAttempts repeats the overdue attempts on route that are lost, oldest first, as far as the budget allows.
 func (e *Engine) resendLostAttempts(route *partition) {
 	for route.overdue.first != nil && e.router.IsLost(route.overdue.first.describeAttempt()) {
 		call := route.overdue.first
+		if call.flow.MayBeQueued() {
+			call.joinSet(&route.calls)
+			e.setCallTimer(call, e.scheduler.Now()+call.flow.GetTimeout())
+			continue
+		}
 		call.hasToken = e.budget.SpendRetry()
 		if !call.hasToken && !e.budget.SpendScopeRetry(call.Request.Scope) {
 			return

@@ -62,13 +62,7 @@ func (e *Engine) handleRejection(call *Call, response *api.Response) {
 	case api.Status_STATUS_REDIRECT, api.Status_STATUS_IN_DOUBT:
 		e.handleRedirect(call, response)
 	case api.Status_STATUS_OVERLOADED:
-		call.lastError = failure.DescribeRejection(call.target.Address, response)
-		if response.RetryAfterMs > 0 {
-			e.handleRetryAfter(call, response)
-		} else {
-			e.router.MarkFailing(&call.route.Route, call.dueAt)
-			e.backOff(call)
-		}
+		e.handleOverload(call, response)
 	case api.Status_STATUS_OUTCOME_EXPIRED:
 		e.handleExpiredOutcome(call, response)
 	default:
@@ -135,21 +129,23 @@ func (e *Engine) handleExpiredOutcome(call *Call, response *api.Response) {
 	e.backOff(call)
 }
 
-// handleRetryAfter handles the rejection of call by a node that is overloaded as a whole.
-func (e *Engine) handleRetryAfter(call *Call, response *api.Response) {
+// handleOverload handles the rejection of call for a lack of room. With retry_after_ms, it concerns the whole node.
+func (e *Engine) handleOverload(call *Call, response *api.Response) {
 	now := e.scheduler.Now()
-	call.route.MarkServing()
-	if call.ReturnsOverload && !call.mayHaveUnknownOutcome() {
-		e.finish(call, response, call.AddLastError(failure.ErrTooManyRequests))
-		return
-	}
-	if call.Request.WaitMs == 0 {
-		e.flow.HandleResponse(&call.flow, response, now-call.dueAt, now)
-	}
-	if e.flow.MayHold(&call.flow, now) {
-		e.dispatch(call)
+	call.lastError = failure.DescribeRejection(call.target.Address, response)
+	e.flow.HandleResponse(&call.flow, response, now-call.dueAt, now)
+	if response.RetryAfterMs > 0 {
+		call.route.MarkServing()
 	} else {
+		e.router.MarkFailing(&call.route.Route, call.dueAt)
+	}
+	switch {
+	case call.ReturnsOverload && response.RetryAfterMs > 0 && !call.mayHaveUnknownOutcome(), now >= call.getQueueDeadline(now):
+		e.finish(call, response, call.AddLastError(failure.ErrTooManyRequests))
+	case response.RetryAfterMs > 0:
 		e.sleep(call, now+response.GetPause())
+	default:
+		e.backOff(call)
 	}
 }
 

@@ -34,7 +34,7 @@ func (e *Engine) retryCall(call *Call) {
 	}
 	call.retry.Value = call
 	call.route.retries.Set(&call.retry, rank)
-	e.markQueued(call, scheduler.NoDeadline)
+	e.markQueued(call)
 	e.releaseRetries()
 }
 

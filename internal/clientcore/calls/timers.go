@@ -50,6 +50,11 @@ func (e *Engine) checkAttempts() {
 
 // markOverdue leaves the attempt of call to the router. Until its deadline the call costs nothing more.
 func (e *Engine) markOverdue(call *Call) {
+	if overdueAt := call.dueAt + call.flow.GetTimeout(); e.scheduler.Now() < overdueAt {
+		e.setCallTimer(call, overdueAt)
+		return
+	}
+	call.flow.HandleSilence(e.scheduler.Now() - call.dueAt)
 	call.joinSet(&call.route.overdue)
 	e.setCallTimer(call, scheduler.NoDeadline)
 	e.router.MarkOverdue(call.describeAttempt())
@@ -65,6 +70,8 @@ func (t *timedCall) HandleTimer() {
 		e.Cancel(c, failure.ErrTimeout)
 	case c.state == stateInFlight:
 		e.markOverdue(c)
+	case c.state == stateQueued:
+		e.Cancel(c, failure.ErrTooManyRequests)
 	case c.state == stateBackingOff:
 		e.retryCall(c)
 	default:

@@ -7,8 +7,8 @@ import (
 	"github.com/epochkv/epochkv/internal/clientcore/pool"
 )
 
-// A connection delivers its requests in order. While the host cannot write what it has been given, the calls of
-// classNormal therefore stay in their throttle, where renewals pass them.
+// A connection delivers its requests in order. While the host cannot write what it has been given, calls
+// therefore stay in their queues, where renewals pass them.
 
 // congestionPollInterval is the time between two checks of a congested connection that delivers no response.
 const congestionPollInterval = time.Millisecond

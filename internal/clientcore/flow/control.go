@@ -1,146 +1,178 @@
-// Package flow decides when a call may be sent to its owner, and which waiting calls fail under overload.
+// Package flow decides when a call may be sent to its owner. docs/internals/load-control.md states the rules.
 //
 // Package calls keeps an Entry in each call, and reports the call's steps to a Control: Begin, Hold before each attempt,
-// RecordAttempt, EndAttempt, the response, and End. The Control acts on the call only through the Call interface.
+// RecordAttempt, ReturnCredit and the response. The Control acts on the call only through the Call interface.
 package flow
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore/pool"
-	"github.com/epochkv/epochkv/internal/clientcore/routes"
 	"github.com/epochkv/epochkv/internal/clientcore/scheduler"
+)
+
+const (
+	classRenewal    = api.RequestClass_REQUEST_CLASS_RENEWAL
+	classCall       = api.RequestClass_REQUEST_CLASS_CALL
+	classBackground = api.RequestClass_REQUEST_CLASS_BACKGROUND
+	// overloadMemory is the time for which a window counts as a sign of overload. It spans a light client's renewals.
+	overloadMemory = 30 * time.Second
 )
 
 // Call is what a Control may do with a call, and ask about it.
 type Call interface {
-	// Wait follows the queuing of the call, which must be dispatched at wakeAt unless it has been before.
-	Wait(wakeAt time.Duration, reason error)
+	// Wait follows the queuing of the call.
+	Wait(reason error)
 	// Dispatch makes the call attempt to send. It first leaves its queue.
 	Dispatch()
-	// WaitForProbe makes the call leave its queue, and wait until a probe of its partition ends.
-	WaitForProbe()
-	// ProbePartition starts a probe of the call's partition, unless one is in progress.
-	ProbePartition()
 	// Fail ends the call with cause.
 	Fail(cause error)
 
 	GetRoutingHash() uint64
-	HasAttempts() bool
+	// GetDeadline returns the time at which the caller stops waiting, or scheduler.NoDeadline.
+	GetDeadline() time.Duration
 	// MayHaveUnknownOutcome reports whether Fail would leave a write unresolved.
 	MayHaveUnknownOutcome() bool
 }
 
-// Options holds the properties of a call that its caller chooses.
-type Options struct {
-	// IsSheddable lets the call fail with ErrTooManyRequests while it is held.
-	IsSheddable bool
-	// IsExempt keeps the call from being held.
-	IsExempt bool
-}
-
 // Entry is a Control's state for one call. It is embedded in the call, and must be zero before Begin.
 type Entry struct {
-	call      Call
-	request   *api.Request
-	startedAt time.Duration
-	// route and owner are those of the last Hold.
-	route *routes.Route
+	call    Call
+	request *api.Request
+	// waitingSince is startedAt, or that of the renewal which the call has replaced.
+	startedAt, waitingSince time.Duration
+	// owner is that of the last Hold.
 	owner *node
-
-	class                          callClass
-	isWrite, isSheddable, isExempt bool
-	// isAdmitted is true from a throttle's release of the call until its next attempt or wait.
+	// callerClass is the requested_class with which the call has started.
+	class, callerClass api.RequestClass
+	isWrite, isExempt  bool
+	// isAdmitted is true from the call's release until its next attempt or wait.
 	isAdmitted bool
-	// isShed is true from the selection of a held call for shedding until it leaves its queue.
-	isShed bool
-	// The window of owner counts the current attempt as its attemptNumber, and then had queuedCount in flight.
-	// Both are 0 for a long poll.
-	attemptNumber, queuedCount int
-	item                       scheduler.Item[*Entry]
+	// attemptNumber is that of the current attempt in its window, or 0 for a long poll.
+	attemptNumber int
+	hasCredit     bool
+	// rank orders the held calls of a class, lowest first. It is 0 until the call is first held.
+	rank time.Duration
+	item scheduler.Item[*Entry]
 }
 
-// LeaveQueue removes the call from the queue in which Hold has put it, if there is one.
-func (e *Entry) LeaveQueue() {
-	if e.item.IsSet() {
-		e.isShed = false
-		e.owner.throttles[e.class].held.entries.Remove(&e.item)
+// Begin follows the start of call, whose state is e. With isExempt, it is never held.
+func (e *Entry) Begin(call Call, request *api.Request, isWrite, isExempt bool, now time.Duration) {
+	e.call, e.request, e.startedAt, e.waitingSince = call, request, now, now
+	e.class, e.callerClass, e.isWrite, e.isExempt = request.GetClass(), request.RequestedClass, isWrite, isExempt
+}
+
+// End gives the request back as the caller has passed it.
+func (e *Entry) End() { e.request.RequestedClass, e.request.QueuedMs = e.callerClass, 0 }
+
+// GetClass returns the class of the call's next attempt.
+func (e *Entry) GetClass() api.RequestClass { return e.class }
+
+// PrepareAttempt sets the request's fields for an attempt that goes to target. They need protocol version 3, and a relay
+// would pass them on to an owner whose version is unknown.
+func (e *Entry) PrepareAttempt(target *pool.Peer, now time.Duration) {
+	request := e.request
+	request.RequestedClass, request.QueuedMs = 0, 0
+	switch {
+	case target != e.owner.peer || !target.SpeaksVersion3():
+	case e.class == classRenewal:
+		request.QueuedMs = uint32((now - e.waitingSince).Milliseconds())
+	case e.class == classBackground:
+		request.RequestedClass = classBackground
+	default:
+		request.RequestedClass = e.callerClass
 	}
 }
 
 // MarkBlocked tells that the call waits for something else. It must pass Hold again.
 func (e *Entry) MarkBlocked() { e.isAdmitted = false }
 
-// EndAttempt follows the end of the attempt that RecordAttempt has counted, with or without a response.
-func (e *Entry) EndAttempt() {
-	if e.attemptNumber != 0 {
-		e.owner.window.removeAttempt(e)
+// ReturnCredit makes the window stop counting the current attempt, because that has ended or is overdue.
+func (e *Entry) ReturnCredit() {
+	if !e.hasCredit {
+		return
+	}
+	p := e.owner
+	e.hasCredit = false
+	if p.windows[e.class].removeAttempt(e.attemptNumber); p.hasHeldCalls() {
+		p.control.scheduler.SetTimer(&p.releaseTimer, p.control.scheduler.Now())
 	}
 }
 
-// Sample is what a Control needs to know of an attempt whose outcome arrives after its end. That of a query is zero.
-type Sample struct {
-	class       callClass
-	queuedCount int
+// HandleSilence is ReturnCredit for an attempt that has had no answer for age.
+func (e *Entry) HandleSilence(age time.Duration) {
+	if w := &e.owner.windows[e.class]; e.hasCredit && e.attemptNumber > w.answeredNumber {
+		w.latency = max(w.latency, age)
+	}
+	e.ReturnCredit()
 }
 
-// GetSample describes the current attempt.
-func (e *Entry) GetSample() Sample { return Sample{e.class, e.queuedCount} }
+// GetTimeout returns the time for which the owner's queue explains that the current attempt has no answer.
+func (e *Entry) GetTimeout() time.Duration {
+	switch w := &e.owner.windows[e.class]; {
+	case w.size == 0 || e.attemptNumber <= w.answeredNumber:
+		return 0
+	case e.class == classBackground:
+		return maxTimeout
+	default:
+		return min(max(2*w.latency, minTimeout), maxTimeout)
+	}
+}
+
+// MayBeQueued reports whether the current attempt may wait in the owner's queue for longer than its pings tell.
+func (e *Entry) MayBeQueued() bool { return e.class != classRenewal && e.GetTimeout() != 0 }
 
 // Control decides for all calls of one client when they may be sent.
 type Control struct {
 	scheduler *scheduler.Scheduler
-	pool      *pool.Pool
 	// buffer is nil if no connection can be congested.
 	buffer SendBuffer
-	// sheddableCount counts the active calls with Options.IsSheddable.
-	sheddableCount int
-	overload       overloadState
-	renewals       renewalHistory
+	// overloadExpiry follows the last response with a window.
+	overloadExpiry time.Duration
+	// firstPause and pausedAt are those of PauseAll.
+	firstPause, pausedAt time.Duration
+	// lastRank is that of the newest held call.
+	lastRank time.Duration
 }
 
 // New returns a Control. buffer can be nil.
-func New(timers *scheduler.Scheduler, peers *pool.Pool, buffer SendBuffer) *Control {
-	c := &Control{scheduler: timers, pool: peers, buffer: buffer}
-	c.overload.timer.Value = scheduler.Func(c.checkBacklog)
-	return c
-}
-
-// Begin follows the start of call, whose state is entry.
-func (c *Control) Begin(entry *Entry, call Call, request *api.Request, isWrite bool, options Options, now time.Duration) {
-	entry.call, entry.request, entry.startedAt = call, request, now
-	entry.isWrite, entry.isSheddable, entry.isExempt = isWrite, options.IsSheddable, options.IsExempt
-	if request.IsRenewal() {
-		entry.class = classRenewal
-	}
-	if options.IsSheddable {
-		c.sheddableCount++
-		c.overload.hasNewCalls = true
-	}
-}
-
-// End follows the end of a call, with the owner's final response or nil.
-func (c *Control) End(entry *Entry, response *api.Response) {
-	if entry.isSheddable {
-		c.sheddableCount--
-	}
-	if entry.isWrite {
-		c.renewals.recordEnd(entry, response)
-	}
+func New(timers *scheduler.Scheduler, buffer SendBuffer) *Control {
+	return &Control{scheduler: timers, buffer: buffer}
 }
 
 // RecordAttempt follows the sending of a call that Hold has let pass. target is the node that has got it.
 func (c *Control) RecordAttempt(entry *Entry, target *pool.Peer, now time.Duration) {
-	entry.isAdmitted = false
-	if entry.request.WaitMs == 0 {
-		entry.owner.window.addAttempt(entry, now)
+	entry.isAdmitted, entry.attemptNumber, entry.hasCredit = false, 0, entry.request.WaitMs == 0
+	if entry.hasCredit {
+		entry.attemptNumber = entry.owner.windows[entry.class].addAttempt()
 	}
-	if entry.class == classRenewal && !entry.isExempt {
-		c.renewals.recordAttempt(entry, c.IsOverloadRecent(now))
+	if entry.hasCredit && entry.class != classRenewal {
+		entry.owner.pause.addAttempt(now)
 	}
 	c.recordPayload(entry.owner, target, entry.request)
 }
+
+// HandleResponse takes the owner's outcome or rejection of the last attempt of entry, which was sent latency ago.
+func (c *Control) HandleResponse(entry *Entry, response *api.Response, latency, now time.Duration) {
+	if entry.attemptNumber == 0 {
+		return
+	}
+	entry.owner.windows[entry.class].handleAnswer(entry.attemptNumber, int(response.Window), latency)
+	if entry.class == classCall && response.Window == 0 {
+		entry.owner.prefersNewReads = false
+	}
+	if entry.class != classRenewal && !entry.isExempt {
+		entry.owner.pause = pause{length: response.GetPause(), endsAt: now + response.GetPause()}
+	}
+	if response.Window != 0 || response.RetryAfterMs != 0 {
+		c.overloadExpiry = now + overloadMemory
+	}
+}
+
+// IsOverloadRecent reports whether a node has limited the client within overloadMemory.
+func (c *Control) IsOverloadRecent(now time.Duration) bool { return now < c.overloadExpiry }
 
 // ReleaseCalls follows the handling of a response for a partition of owner. It dispatches the calls that now have room.
 func (c *Control) ReleaseCalls(owner *pool.Peer) {
@@ -149,20 +181,36 @@ func (c *Control) ReleaseCalls(owner *pool.Peer) {
 	}
 }
 
-// node is a Control's state for one owner. It implements pool.Load.
+// node is a Control's state for one owner.
 type node struct {
-	control   *Control
-	peer      *pool.Peer
-	throttles [classCount]throttle
-	window    window
+	control *Control
+	peer    *pool.Peer
+	windows [api.RequestClassCount]window
+	pause   pause
+	held    [api.RequestClassCount]scheduler.Heap[*Entry]
+	// prefersNewReads is set from the first read that is moved to the background, until calls have no window.
+	prefersNewReads bool
+	// heldRenewals has the oldest held renewal of each lease.
+	heldRenewals map[leaseID]*Entry
 	// congestedTarget is the node to which the calls for this owner go, if that connection is congested, and otherwise nil.
 	congestedTarget *pool.Peer
-	// baseLatency is the lowest latency of the node as an owner, and at most overloadLatency.
-	baseLatency time.Duration
-	// readsFastUntil is the time until which slow writes are attributed to the disk, and not to a queue.
-	readsFastUntil time.Duration
 	// releaseTimer runs releaseHeldCalls.
 	releaseTimer scheduler.Timer
+}
+
+// IsLimited implements pool.Load.
+func (p *node) IsLimited() bool {
+	return p.pause.length != 0 || slices.ContainsFunc(p.windows[:], func(w window) bool { return w.size != 0 })
+}
+
+// HandlePing implements pool.Load. A ping passes the queues, so it tells the windows long before any other answer.
+func (p *node) HandlePing(response *api.Response) {
+	var sizes [api.RequestClassCount]uint32
+	copy(sizes[:], response.Windows)
+	for class, size := range sizes {
+		p.windows[class].size = int(size)
+	}
+	p.control.ReleaseCalls(p.peer)
 }
 
 func (c *Control) getNode(peer *pool.Peer) *node {
@@ -173,25 +221,8 @@ func (c *Control) getNode(peer *pool.Peer) *node {
 }
 
 func (c *Control) addNode(peer *pool.Peer) *node {
-	added := &node{control: c, peer: peer, baseLatency: overloadLatency}
+	added := &node{control: c, peer: peer, pause: c.drawFirstPause()}
 	added.releaseTimer.Value = scheduler.Func(func() { c.releaseHeldCalls(added) })
 	peer.Load = added
 	return added
 }
-
-func (p *node) GetPause() time.Duration {
-	return max(p.throttles[classNormal].pause, p.throttles[classRenewal].pause)
-}
-
-func (p *node) HandlePing(response *api.Response) {
-	if time.Duration(response.RequestDelayMs)*time.Millisecond < pool.MinOverdueDelay {
-		p.HandleRecovery(p.control.scheduler.Now())
-	}
-}
-
-// callQueue is a priority queue of calls, lowest rank first.
-type callQueue struct{ entries scheduler.Heap[*Entry] }
-
-func (q *callQueue) isEmpty() bool { return len(q.entries) == 0 }
-
-func (q *callQueue) getFirst() *Entry { return q.entries[0].Item.Value }

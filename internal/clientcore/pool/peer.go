@@ -3,7 +3,6 @@ package pool
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore/failure"
@@ -28,9 +27,12 @@ type Peer struct {
 type Load interface {
 	// HandlePing takes the node's answer to a PING.
 	HandlePing(response *api.Response)
-	// HandleRecovery follows the first response of a suspected node.
-	HandleRecovery(now time.Duration)
+	// IsLimited reports whether the node has last sent a window, so that requests may wait long in its queues.
+	IsLimited() bool
 }
+
+// IsBusy is Load.IsLimited, or false without a Load.
+func (p *Peer) IsBusy() bool { return p.Load != nil && p.Load.IsLimited() }
 
 // AreAllDown reports whether the connections to all peers have failed.
 func AreAllDown(peers []*Peer) bool {

@@ -16,6 +16,8 @@ const (
 	// For requestDelayLifetime, a node's request delay defers its pings, by at most maxPingDeferral.
 	maxPingDeferral      = 8 * time.Second
 	requestDelayLifetime = 10 * time.Second
+	// busyPingInterval spaces the pings of a node that limits its clients, all of which have overdue requests.
+	busyPingInterval = 2 * time.Second
 	// maxPendingPingCount bounds the unanswered pings that are remembered.
 	maxPendingPingCount = 8
 )
@@ -70,6 +72,9 @@ func (p *Pool) Monitor(peer *Peer, dueAt time.Duration) (nextAt time.Duration) {
 		return scheduler.NoDeadline
 	}
 	delay := p.getOverdueDelay(peer) + min(p.GetExpectedDelay(peer), maxPingDeferral)
+	if peer.IsBusy() {
+		delay = max(delay, busyPingInterval, min(2*peer.requestDelay, 4*busyPingInterval))
+	}
 	if pingAt := max(dueAt, peer.pingedAt) + delay; now < pingAt {
 		return pingAt
 	}

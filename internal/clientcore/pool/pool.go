@@ -33,9 +33,6 @@ type Pool struct {
 	ClusterID uint64
 	// LastCallID is the highest call ID that has been used.
 	LastCallID uint64
-	// OverloadEndsAt is the time of the last sign of overload, or the end of the pause that it has asked for.
-	// Flow control sets it.
-	OverloadEndsAt time.Duration
 
 	scheduler *scheduler.Scheduler
 	network   Network

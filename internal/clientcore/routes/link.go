@@ -31,9 +31,6 @@ func (r *Router) AcceptResponse(address string, response *api.Response, route *R
 	}
 	if hasRecovered := r.pool.AcceptResponse(sender, now); hasRecovered {
 		r.wake()
-		if sender.Load != nil {
-			sender.Load.HandleRecovery(now)
-		}
 	}
 	if response.RetryAfterMs > 0 {
 		r.pool.RecordPause(response.GetPause(), now)

@@ -122,7 +122,8 @@ func (r *Router) monitorRoute(route *Route) {
 // isDoubted reports whether another node may have a newer route. An owner that answers pings may have lost its quorum.
 func (r *Router) isDoubted(route *Route, now time.Duration) bool {
 	return route.failingSince != 0 &&
-		(route.isRedirecting || r.SelectTarget(route).IsSuspected() || r.hasElapsed(route.failingSince, r.getDoubtDelay(route), now))
+		(route.isRedirecting || r.SelectTarget(route).IsSuspected() ||
+			!route.Owner.IsBusy() && r.hasElapsed(route.failingSince, r.getDoubtDelay(route), now))
 }
 
 // getDoubtDelay returns the time without an outcome after which a route is doubted. A relay hides the owner's silence.

@@ -81,7 +81,7 @@ func (h *harness) startClient() {
 	peers := pool.New(timers, h, pool.Config{Endpoints: []string{"a", "b", "c"}})
 	router, behaviors := routes.New(timers, peers, routes.Config{}), GetBehaviors()
 	behaviors[api.Operation_OPERATION_ROUTES] = &calls.Behavior{Answer: router.Describe}
-	engine := calls.New(timers, router, flow.New(timers, peers, nil), retryBudget, calls.Config{Behaviors: behaviors})
+	engine := calls.New(timers, router, flow.New(timers, nil), retryBudget, calls.Config{Behaviors: behaviors})
 	engine.SetObserver(noObserver{})
 	h.core = testClient{New(timers, engine, router, noObserver{}), engine, router}
 	h.Client = h.core

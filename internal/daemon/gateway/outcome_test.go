@@ -109,6 +109,8 @@ func TestUnknownDiffersFromNotApplied(t *testing.T) {
 
 type denyingCaller struct{}
 
+func (denyingCaller) GetScope(claimedScope uint64) uint64 { return claimedScope }
+
 func (denyingCaller) Authorize(*api.Request) error { return errors.New("no right") }
 
 func TestEveryMethodIsAuthorized(t *testing.T) {

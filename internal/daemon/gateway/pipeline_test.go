@@ -103,6 +103,8 @@ type blockingCaller struct {
 	released <-chan struct{}
 }
 
+func (blockingCaller) GetScope(claimedScope uint64) uint64 { return claimedScope }
+
 func (c blockingCaller) Authorize(*api.Request) error {
 	<-c.released
 	return nil

@@ -66,7 +66,7 @@ func (w writer) writeAdmission(stats *node.Stats) {
 	}
 	w.writeHistogram("queue_delay_seconds", "Wait of a batch of requests until its admission, in sockets too.",
 		nil, &stats.QueueDelay)
-	w.writeBoolean("overloaded", "1 while the node asks for pauses because of its queue delay.", stats.IsOverloaded)
+	w.writeBoolean("overloaded", "1 while the node limits its clients because of its queue delay.", stats.IsOverloaded)
 }
 
 func (w writer) writeLeases(stats *node.Stats) {

@@ -88,7 +88,7 @@ func (s *Server) serveConnection(socket net.Conn, removePending func()) {
 	case accepted.isPipe || poller == nil:
 		s.readConnection(accepted, reader)
 	default:
-		err = poller.AddTo(loopIndex, accepted.priority.IsHigh(), conn, reader, &accepted.output, accepted)
+		err = poller.AddTo(loopIndex, conn, reader, &accepted.output, accepted)
 		if err == nil {
 			if accepted.sharedLink != nil {
 				s.runReturnLink(accepted, hello.ReturnAddress)
@@ -200,7 +200,6 @@ func (s *Server) admit(accepted *connection, hello *api.Hello, reader *frame.Rea
 	} else {
 		reader.SetLimit(api.MaxClientFrameBytes)
 		accepted.openAccounts(s.config.Buffers, reader)
-		accepted.priority.ObserveHello(hello)
 		s.stats.ClientCount++
 	}
 	s.lastConnection++

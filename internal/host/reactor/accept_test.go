@@ -1,52 +1,14 @@
 package reactor
 
 import (
-	"net"
 	"runtime"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/epochkv/epochkv/internal/host"
-	"github.com/epochkv/epochkv/internal/limiter"
 	"github.com/epochkv/epochkv/internal/transport"
-	"github.com/epochkv/epochkv/internal/transport/eventloop"
 )
-
-func TestHelloWithRenewalsGivesTheFirstReadPriority(t *testing.T) {
-	if !eventloop.CanPoll {
-		t.Skip("only event loops order their reads")
-	}
-	for _, hasRenewals := range []bool{false, true} {
-		priorities := make(chan bool, 1)
-		var firstRead sync.Once
-		poller, err := eventloop.NewPoller(eventloop.PollerConfig{LoopCount: 1}, func(batch *eventloop.Batch[*connection]) {
-			firstRead.Do(func() { priorities <- batch.Streams[0].HasPriority })
-			batch.Release()
-		})
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(poller.Close)
-		listener, err := net.Listen("tcp", anyPort)
-		if err != nil {
-			t.Fatal(err)
-		}
-		dialClient(t, transport.Dialer{HasRenewals: hasRenewals}, listener.Addr().String())
-		socket, err := listener.Accept()
-		listener.Close()
-		if err != nil {
-			t.Fatal(err)
-		}
-		s := &Server{
-			config:       Config{Connections: &limiter.Pool{}, HelloTimeout: testTimeout},
-			clientPoller: poller, closed: t.Context(), connections: map[host.Connection]*connection{},
-		}
-		s.serveConnection(socket, func() {})
-		expectValue(t, priorities, hasRenewals)
-	}
-}
 
 // countBlockedAdmissions counts the goroutines that wait for any mutex in admit, and those that wait for Server.mutex.
 func countBlockedAdmissions() (blockedCount, serverMutexCount int) {

@@ -29,8 +29,10 @@ type connection struct {
 	identity     Identity
 	// sharedLink is set if a link sends on the connection.
 	sharedLink *linkConnection
-	// priority belongs to the reader of the connection.
-	priority host.ConnectionPriority
+	// queuedBytes is the size of the requests in the dispatcher's queue, and suspended the stream while they are too large.
+	// Both belong to the connection's event loop.
+	queuedBytes int
+	suspended   *eventloop.Stream[*connection]
 	// inputAccount and outputAccount count the buffers of an admitted client.
 	inputAccount, outputAccount *limiter.Account
 }

@@ -139,7 +139,7 @@ func (s *Server) rejectSession(id host.Connection, reason rejection) {
 // ReadInput implements eventloop.Source.
 func (r *datagramSource) ReadInput(reading *eventloop.Reading) (hasMoreInput bool) {
 	d := r.owner
-	r.reading, r.collected, r.now = reading, spareInputs.Get(), d.server.clock.Now()
+	r.reading, r.collected, r.now = reading, d.server.dispatchers[d.loopIndex].getInput(), d.server.clock.Now()
 	d.mutex.Lock()
 	for range r.maxReceiveCount {
 		if hasMoreInput = r.Receive(r.handlePacket); !hasMoreInput {
@@ -148,7 +148,6 @@ func (r *datagramSource) ReadInput(reading *eventloop.Reading) (hasMoreInput boo
 	}
 	r.SendBatch(&d.output)
 	d.mutex.Unlock()
-	d.server.postInput(r.collected)
 	return hasMoreInput
 }
 

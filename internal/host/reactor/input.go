@@ -56,17 +56,19 @@ type input struct {
 	referenceCount atomic.Int64
 	// handled, if not nil, gets an element after the last frame.
 	handled chan<- struct{}
-	// batch holds the connections, which are not read again until the last frame has been handled.
-	batch *eventloop.Batch[*connection]
+	// batches holds the connections, which are not read again until the last frame has been handled.
+	batches []*eventloop.Batch[*connection]
+	// dispatcher, if not nil, has been charged with cost.
+	dispatcher *dispatcher
+	cost       int64
 }
 
 var spareInputs freelist.List[input]
 
 func (in *input) addBatch(batch *eventloop.Batch[*connection]) {
-	in.batch = batch
+	in.batches = append(in.batches, batch)
 	for _, stream := range batch.Streams {
 		in.addFrames(stream.Value, stream.Reader, stream.ArrivedAt)
-		stream.HasPriority = stream.Value.priority.IsHigh()
 		if stream.Err != nil {
 			in.endings = append(in.endings, ending{connection: stream.Value})
 		}
@@ -106,7 +108,6 @@ func (in *input) addFrames(accepted *connection, reader *frame.Reader, arrivedAt
 		}
 		source.payload = payload
 		in.frames = append(in.frames, source)
-		accepted.priority.ObserveRequest(payload)
 		if isBacklogged {
 			in.rejectLastFrame(backlogRejection)
 		} else if len(payload) > maxUncheckedBytes && !accepted.isMember {
@@ -148,13 +149,16 @@ func (s *Server) dropReferences(in *input, count int) {
 			s.startRejection(ended.connection, rejection{api.Status_STATUS_TOO_LARGE, ended.sizeErr})
 		}
 	}
-	if in.batch != nil {
-		in.batch.Release()
+	for _, batch := range in.batches {
+		batch.Release()
+	}
+	if in.dispatcher != nil {
+		in.dispatcher.release(in.cost)
 	}
 	if in.handled != nil {
 		in.handled <- struct{}{}
 	}
-	*in = input{frames: in.frames[:0], copies: in.copies[:0]}
+	*in = input{frames: in.frames[:0], copies: in.copies[:0], batches: in.batches[:0]}
 	spareInputs.Put(in, cap(in.copies)+cap(in.frames)*int(unsafe.Sizeof(inputFrame{})))
 }
 

@@ -31,7 +31,7 @@ func (s *Server) pollSharedConnection(dialed *linkConnection, reader *frame.Read
 	reader.SetLimit(host.MaxMemberFrameBytes)
 	dialed.PreferEarlyReset()
 	source := &connection{conn: dialed.Conn, isMember: true, sharedLink: dialed}
-	return s.memberPoller.AddTo(0, false, dialed.Conn, reader, &source.output, source)
+	return s.memberPoller.AddTo(0, dialed.Conn, reader, &source.output, source)
 }
 
 // runReturnLink makes accepted the link to address, in place of any other, and blocks until the connection ends.

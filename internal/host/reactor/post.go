@@ -37,7 +37,12 @@ func (s *Server) post(function func()) {
 	s.requestIterations()
 }
 
-func (s *Server) postBatch(batch *eventloop.Batch[*connection]) {
+// handleBatch posts members' messages at once, and leaves clients' requests to their loop's dispatcher.
+func (s *Server) handleBatch(batch *eventloop.Batch[*connection]) {
+	if first := batch.Streams[0].Value; !first.isMember {
+		s.dispatchers[s.getLoopIndex(first.id)].getInput().addBatch(batch)
+		return
+	}
 	collected := spareInputs.Get()
 	collected.addBatch(batch)
 	s.postInput(collected)

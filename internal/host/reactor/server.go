@@ -132,6 +132,8 @@ type Stats struct {
 	// RejectedRequestCount counts the requests that the process has not seen. BufferRejectionCount counts those of
 	// them that were rejected for a lack of buffers.
 	RejectedRequestCount, BufferRejectionCount uint64
+	// ExpiredRequestCount counts the requests that were dropped, because they had queued beyond their timeout.
+	ExpiredRequestCount uint64
 
 	ClientCount int
 	LinkCount   int
@@ -157,6 +159,8 @@ type Server struct {
 	replyTasks sync.WaitGroup
 	// replyQueues is indexed by event loop.
 	replyQueues []replyQueue
+	// dispatchers is indexed by event loop.
+	dispatchers []*dispatcher
 	// logWorker runs host.QueueLog if there are event loops.
 	logWorker      *eventloop.Worker
 	closeLogWorker sync.Once
@@ -271,17 +275,21 @@ func (s *Server) startPollers() (err error) {
 	// A write passes members' loops four times, and clients' loops twice.
 	members := eventloop.PollerConfig{LoopCount: 1, Pace: &s.pace, GetInterval: s.getMemberInterval, Cores: cores}
 	clients := eventloop.PollerConfig{LoopCount: s.config.EventLoopCount, Pace: &s.pace, CountsCallers: true, Cores: cores}
+	for loopIndex := range clients.LoopCount {
+		s.dispatchers = append(s.dispatchers, &dispatcher{server: s, loopIndex: loopIndex})
+	}
+	clients.EndInput = func(loopIndex int) bool { return s.dispatchers[loopIndex].dispatch() }
 	if s.config.HasOneCore && s.config.EventLoopCount == 1 {
 		members.Cores = nil
 		members.GetInterval = func() time.Duration { return max(s.pace.GetInterval(), s.getMemberInterval()) }
-		s.memberPoller, s.clientPoller, err = eventloop.NewPollerPair(members, clients, s.postBatch)
+		s.memberPoller, s.clientPoller, err = eventloop.NewPollerPair(members, clients, s.handleBatch)
 	} else {
 		if len(s.strands) > 1 {
 			clients.EndRound = s.stealIterations
 		}
-		s.memberPoller, err = eventloop.NewPoller(members, s.postBatch)
+		s.memberPoller, err = eventloop.NewPoller(members, s.handleBatch)
 		if err == nil {
-			s.clientPoller, err = eventloop.NewPoller(clients, s.postBatch)
+			s.clientPoller, err = eventloop.NewPoller(clients, s.handleBatch)
 		}
 	}
 	if err == nil {

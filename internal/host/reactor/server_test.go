@@ -257,6 +257,8 @@ func TestShutdownTimesOut(t *testing.T) {
 
 type denyingCaller struct{}
 
+func (denyingCaller) GetScope(claimedScope uint64) uint64 { return claimedScope }
+
 func (denyingCaller) Authorize(*api.Request) error { return errors.New("denied") }
 
 func TestTLSIdentityDecidesRights(t *testing.T) {

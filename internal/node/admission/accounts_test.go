@@ -17,7 +17,7 @@ func TestAccountsBoundConnectionsAndIdentities(t *testing.T) {
 		t.Helper()
 		request.Scope = scope
 		_, rejection := set.Admit(connection, request, &Partition{Budget: &WriteBudget{}})
-		actual := rejection.Reason.GetMessage()
+		actual := rejection.GetMessage()
 		if !strings.HasSuffix(actual, expected) || expected == "" && actual != "" {
 			t.Errorf("%v on connection %d in scope %d: rejection %q, expected %q", request.Operation, connection, scope, actual, expected)
 		}

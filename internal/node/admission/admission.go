@@ -23,6 +23,7 @@ type Ledger[Source comparable] struct {
 	table  *accountTable[Source]
 	// pendingCount and pendingBytes are the sums of what the Controllers have published.
 	pendingCount, pendingBytes atomic.Int64
+	Windows
 }
 
 // NewLedger returns a Ledger without load.
@@ -33,11 +34,11 @@ func NewLedger[Source comparable](limits Limits) *Ledger[Source] {
 
 // Controller admits the requests of one shard, and tracks what they occupy. A Ledger's Controllers can run in parallel.
 type Controller[Source comparable] struct {
-	Shedder
 	packetSchedule[Source]
 	accountSet[Source]
 	ledger *Ledger[Source]
 	limits Limits
+	delays queueDelays
 	// PendingCount and PendingBytes measure the shard's responses that wait. The latter includes held requests.
 	PendingCount, PendingBytes     int
 	publishedCount, publishedBytes int
@@ -56,6 +57,16 @@ func (c *Controller[Source]) PublishPending() {
 		c.ledger.pendingBytes.Add(int64(c.PendingBytes - c.publishedBytes))
 		c.publishedCount, c.publishedBytes = c.PendingCount, c.PendingBytes
 	}
+}
+
+// Publish is PublishPending, and also passes the observed delays to the Windows. No other Controller may run meanwhile.
+func (c *Controller[Source]) Publish() {
+	c.PublishPending()
+	for class, delay := range c.delays {
+		c.ledger.delays[class].sum += delay.sum
+		c.ledger.delays[class].count += delay.count
+	}
+	c.delays = queueDelays{}
 }
 
 // AddHeldBytes charges a held request, or reverts that if byteCount is negative.
@@ -91,20 +102,18 @@ type Ticket struct {
 }
 
 // Admit decides whether the node evaluates request, whichever interface it came through.
-func (c *Controller[Source]) Admit(source Source, request *api.Request, partition *Partition) (Ticket, Rejection) {
-	var ticket Ticket
-	rejection := c.CheckDelay(request)
-	if !request.IsRenewal() {
-		rejection.RetryAfter = max(rejection.RetryAfter, c.scheduleRequest(source, c.getRecentTime()))
+func (c *Controller[Source]) Admit(source Source, request *api.Request, partition *Partition) (Ticket, Reason) {
+	ticket, reason := c.checkQueues(source, request, partition)
+	if reason != ReasonNone {
+		c.RejectionCounts[reason]++
 	}
-	// The rejection of a GET would cost as much as its answer.
-	if rejection.Reason == ReasonNone || rejection.Reason == ReasonQueueDelay && request.Operation == api.Operation_OPERATION_GET {
-		ticket, rejection.Reason = c.checkQueues(source, request, partition)
-	}
-	if rejection.Reason != ReasonNone {
-		c.RejectionCounts[rejection.Reason]++
-	}
-	return ticket, rejection
+	return ticket, reason
+}
+
+// ObserveDelay records that a request of class has waited for delay.
+func (c *Controller[Source]) ObserveDelay(class api.RequestClass, delay time.Duration) {
+	c.delays[class].sum += delay
+	c.delays[class].count++
 }
 
 func (c *Controller[Source]) checkQueues(source Source, request *api.Request, partition *Partition) (Ticket, Reason) {
@@ -132,7 +141,7 @@ func (c *Controller[Source]) checkQueues(source Source, request *api.Request, pa
 	case 2*partition.PendingCount >= maxCount || 2*partition.UncommittedBytes >= maxBytes:
 		// One partition without a quorum must not fill the queues that all share.
 		return ticket, ReasonPartitionQueue
-	case isRenewal && c.IsOverloaded(): // Commits wait for CPU time too, which a retry would take.
+	case isRenewal && c.ledger.IsOverloaded(): // Commits wait for CPU time too, which a retry would take.
 	case (isContended || partition.Budget.throttle.roundBytes != 0) && request.IsWrite():
 		return partition.Budget.admitWrite(ticket, request.SizeVT(), isRenewal, partition.IsRenewalDeferrable, isContended)
 	}
@@ -143,20 +152,6 @@ func (c *Controller[Source]) isNearlyEmpty() bool {
 	const limitDivisor = 32
 	return c.getNodePendingCount()*limitDivisor < c.limits.Client.RequestCount &&
 		int64(c.GetNodePendingBytes()+c.shared.getByteCount())*limitDivisor < c.limits.Client.Bytes
-}
-
-// GetLookupPause returns the retry_after_ms for a ROUTES request.
-func (c *Controller[Source]) GetLookupPause(request *api.Request, now time.Duration) time.Duration {
-	pause := c.others.drawPause(c.others.meanDelay, 1)
-	if request.ClusterId == 0 {
-		pause = max(pause, c.scheduleNewClient(now))
-	}
-	return pause
-}
-
-// ObserveConfirmation takes the time for which a read has waited for a replica.
-func (c *Controller[Source]) ObserveConfirmation(now, roundTrip time.Duration) {
-	c.observeRoundTrip(now, roundTrip, c.others.meanDelay)
 }
 
 // Charge adds a waiting response and its log entry to the queues if sign is 1, and removes them if sign is -1.

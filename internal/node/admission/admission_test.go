@@ -21,7 +21,7 @@ func TestOnlyRenewalsUseTheLastQuarterOfEachQueue(t *testing.T) {
 		c.PendingCount, test.partition.Budget = test.pendingCount, &WriteBudget{}
 		_, put := c.Admit(1, &api.Request{Operation: api.Operation_OPERATION_PUT}, &test.partition)
 		_, renewal := c.Admit(1, &api.Request{Operation: api.Operation_OPERATION_LEASE_RENEW}, &test.partition)
-		if put != (Rejection{Reason: test.expected}) || renewal != (Rejection{}) || c.RejectionCounts[test.expected] != 1 {
+		if put != test.expected || renewal != ReasonNone || c.RejectionCounts[test.expected] != 1 {
 			t.Errorf("%+v: put %+v, renewal %+v, counts %v", test, put, renewal, c.RejectionCounts)
 		}
 	}

@@ -18,8 +18,8 @@ func TestLimitsApplyToTheSumOfAllControllers(t *testing.T) {
 		for index, expected := range append(make([]Reason, 6), expectedReason) {
 			c := &controllers[index%len(controllers)]
 			ticket, rejection := c.Admit(1, request, partition)
-			if rejection.Reason != expected {
-				t.Fatalf("%+v: request %d has the reason %v, expected %v", limits, index, rejection.Reason, expected)
+			if rejection != expected {
+				t.Fatalf("%+v: request %d has the reason %v, expected %v", limits, index, rejection, expected)
 			}
 			c.Charge(ticket, partition.Budget, 1, 0, 1)
 			c.PublishPending()

@@ -14,7 +14,7 @@ const (
 	// harm if the path has only become longer.
 	initialRateShare = 0.5
 	minRateShare     = 0.2
-	// A round trip becomes the base once it has stayed above the target, and within maxSteadySpread, for steadyIntervalCount
+	// A round trip becomes the base once it has stayed near or above the target, and within maxSteadySpread, for steadyIntervalCount
 	// intervals. A queue would have drained under the limit, or overflowed and caused retransmissions after 200 ms.
 	maxSteadySpread     = 150 * time.Millisecond
 	steadyIntervalCount = 50
@@ -33,7 +33,7 @@ type packetSchedule[Source comparable] struct {
 	// An interval's network delay is its minRoundTrip less baseRoundTrip, which follows the lowest one.
 	// recentDelay is the moving average of those delays.
 	minRoundTrip, baseRoundTrip, recentDelay time.Duration
-	// The minRoundTrip of the last steadyCount intervals was above the target, and from minSteady to maxSteady.
+	// The minRoundTrip of the last steadyCount intervals was near or above the target, and from minSteady to maxSteady.
 	minSteady, maxSteady time.Duration
 	steadyCount          int
 	// The rates are in batches a second. rateLimit is 0 while there is none.
@@ -44,8 +44,8 @@ type packetSchedule[Source comparable] struct {
 	lastSource Source
 }
 
-// observeRoundTrip takes the time for which a read has waited for a replica, less what a lack of CPU time explains.
-func (p *packetSchedule[Source]) observeRoundTrip(now, roundTrip, queueDelay time.Duration) {
+// ObserveRoundTrip takes the time for which a read has waited for a replica, less what a lack of CPU time explains.
+func (p *packetSchedule[Source]) ObserveRoundTrip(now, roundTrip, queueDelay time.Duration) {
 	if p.startedAt == 0 {
 		p.startedAt, p.minRoundTrip, p.baseRoundTrip = now, roundTrip, roundTrip
 	}
@@ -80,15 +80,15 @@ func (p *packetSchedule[Source]) observeRoundTrip(now, roundTrip, queueDelay tim
 // adoptSteadyRoundTrip raises baseRoundTrip if the path has become longer. It is called at the end of each interval.
 func (p *packetSchedule[Source]) adoptSteadyRoundTrip() {
 	p.minSteady, p.maxSteady = min(p.minSteady, p.minRoundTrip), max(p.maxSteady, p.minRoundTrip)
-	if p.minSteady-p.baseRoundTrip < targetNetworkDelay || p.maxSteady-p.minSteady >= maxSteadySpread || p.rateLimit == 0 {
+	if p.minSteady-p.baseRoundTrip < targetNetworkDelay*3/4 || p.maxSteady-p.minSteady >= maxSteadySpread || p.rateLimit == 0 {
 		p.minSteady, p.maxSteady, p.steadyCount = p.minRoundTrip, p.minRoundTrip, 0
 	} else if p.steadyCount++; p.steadyCount == steadyIntervalCount {
 		p.baseRoundTrip, p.recentDelay, p.reservedUntil = p.minSteady, 0, 0
 	}
 }
 
-// scheduleRequest returns the pause for the sender of a request.
-func (p *packetSchedule[Source]) scheduleRequest(source Source, now time.Duration) time.Duration {
+// ScheduleCall returns the pause for the sender of a request that is not in the class of renewals.
+func (p *packetSchedule[Source]) ScheduleCall(source Source, now time.Duration) time.Duration {
 	if source != p.lastSource {
 		p.lastSource = source
 		p.batchCount++
@@ -96,12 +96,12 @@ func (p *packetSchedule[Source]) scheduleRequest(source Source, now time.Duratio
 			p.reservedUntil = reserveSlot(p.reservedUntil, now, p.rateLimit)
 		}
 	}
-	return p.reservedUntil - now
+	return max(p.reservedUntil-now, 0)
 }
 
-// scheduleNewClient returns the pause for a client that asks for its first routes. Thousands can arrive within one round
+// ScheduleNewClient returns the pause for a client that asks for its first routes. Thousands can arrive within one round
 // trip, so they are spaced as soon as the network has any queue.
-func (p *packetSchedule[Source]) scheduleNewClient(now time.Duration) time.Duration {
+func (p *packetSchedule[Source]) ScheduleNewClient(now time.Duration) time.Duration {
 	pause := max(p.newClientsUntil-now, 0)
 	if p.recentDelay > targetNetworkDelay/8 && now-p.startedAt < api.MaxPause {
 		p.newClientsUntil = reserveSlot(p.newClientsUntil, now, initialRateShare*p.peakRate/newClientBatchCount)

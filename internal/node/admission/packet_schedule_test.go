@@ -3,25 +3,21 @@ package admission
 import (
 	"testing"
 	"time"
-
-	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // newReadLoad returns a function that admits reads for duration, each confirmed after roundTrip, and returns the last pause.
 func newReadLoad() func(duration, roundTrip time.Duration) time.Duration {
 	const period = 10 * time.Millisecond
-	c := NewLedger[int](Limits{MaxPendingCount: 800, MaxPendingBytes: 8000}).NewController()
+	var schedule packetSchedule[int]
 	now := time.Second
 	return func(duration, roundTrip time.Duration) time.Duration {
-		var rejection Rejection
+		var pause time.Duration
 		for source := range int(duration / period) {
 			now += period
-			c.Advance(now)
-			_, rejection = c.Admit(source%2, &api.Request{Operation: api.Operation_OPERATION_GET}, &Partition{Budget: &WriteBudget{}})
-			c.ObserveConfirmation(now, roundTrip)
+			pause = schedule.ScheduleCall(source%2, now)
+			schedule.ObserveRoundTrip(now, roundTrip, 0)
 		}
-		return rejection.RetryAfter
+		return pause
 	}
 }
 
@@ -35,7 +31,6 @@ func TestPacketPauseEndsIfThePathHasOnlyBecomeLonger(t *testing.T) {
 
 // The path grows by 70 ms. The pacing of writes adds a varying delay, so round trips are on both sides of targetNetworkDelay.
 func TestPacketPauseEndsIfThePathGrowsByLessThanTheTargetDelay(t *testing.T) {
-	issue := xfail.Mark(t)
 	readFor := newReadLoad()
 	readFor(time.Second, time.Millisecond)
 	var pause time.Duration
@@ -43,7 +38,7 @@ func TestPacketPauseEndsIfThePathGrowsByLessThanTheTargetDelay(t *testing.T) {
 		pause = readFor(200*time.Millisecond, time.Duration(71+index%4*15)*time.Millisecond)
 	}
 	if pause.Milliseconds() > 0 {
-		issue.Errorf("the pause after 10 s with round trips of 71 to 116 ms is %v, expected none", pause)
+		t.Errorf("the pause after 10 s with round trips of 71 to 116 ms is %v, expected none", pause)
 	}
 }
 
@@ -57,8 +52,7 @@ func TestPacketPauseLastsWhileTheNetworkDelayVaries(t *testing.T) {
 	}
 }
 
-// A host reports no queue delay for the requests that another node relays.
-func TestPacketPauseEndsOnANodeThatGetsOnlyRelayedRequests(t *testing.T) {
+func TestPacketPauseEndsWithTheNetworkDelay(t *testing.T) {
 	readFor := newReadLoad()
 	readFor(time.Second, time.Millisecond)
 	if pause := readFor(time.Second, 4*targetNetworkDelay); pause <= 0 {

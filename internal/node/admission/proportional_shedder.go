@@ -47,3 +47,55 @@ func (s *ProportionalShedder) CheckDelay(request *api.Request, now, delay time.D
 	pause := min(pauseDelayFactor*delay, maxSheddingPause)
 	return Rejection{Reason: ReasonQueueDelay, RetryAfter: pause - s.pauseJitter.drawFraction(pause/4)}
 }
+
+// isExempt reports whether request frees a lease or a ticket, keeps a ticket, or is needed to send or resolve a write.
+func isExempt(request *api.Request) bool {
+	switch request.Operation {
+	case api.Operation_OPERATION_LEASE_RELEASE, api.Operation_OPERATION_LOCK_CANCEL,
+		api.Operation_OPERATION_LOCK_REFRESH, api.Operation_OPERATION_PROBE, api.Operation_OPERATION_RESOLVE:
+		return true
+	case api.Operation_OPERATION_TRAFFIC:
+		return true // It finds the cause of an overload.
+	default:
+		return false
+	}
+}
+
+// tenantRates holds exponentially decaying counts of the requests that arrived under overload, by scope.
+type tenantRates struct {
+	counts   map[uint64]int
+	maxCount int
+}
+
+// isBusiest reports whether scope has at least half of the highest rate.
+func (r *tenantRates) isBusiest(scope uint64) bool { return 2*r.counts[scope] >= r.maxCount }
+
+// countRequest returns the rate of scope as a share of the highest one.
+func (r *tenantRates) countRequest(scope uint64) float64 {
+	if r.counts == nil {
+		r.counts = map[uint64]int{}
+	}
+	count := r.counts[scope] + 1
+	r.counts[scope], r.maxCount = count, max(r.maxCount, count)
+	return float64(count) / float64(r.maxCount)
+}
+
+func (r *tenantRates) decay() {
+	r.maxCount = r.maxCount * 7 / 8
+	for scope, count := range r.counts {
+		if count > 1 {
+			r.counts[scope] = count * 7 / 8
+		} else {
+			delete(r.counts, scope)
+		}
+	}
+}
+
+// jitter is a deterministic sequence of evenly distributed fractions.
+type jitter uint32
+
+func (j *jitter) drawFraction(whole time.Duration) time.Duration {
+	const goldenRatioStep = 0x9e3779b9
+	*j += goldenRatioStep
+	return whole * time.Duration(*j>>16) >> 16
+}

@@ -1,10 +1,6 @@
 package admission
 
-import (
-	"time"
-
-	"github.com/epochkv/epochkv/api"
-)
+import "time"
 
 // Reason tells why a request is rejected.
 type Reason uint8
@@ -56,13 +52,6 @@ func (r Reason) GetMessage() string { return reasonTexts[r].message }
 
 // Rejection is the result of an admission decision. Its zero value admits the request.
 type Rejection struct {
-	Reason Reason
-	// RetryAfter and BatchLimit are the response's retry_after_ms and batch_limit. An admitted request can have them too.
+	Reason     Reason
 	RetryAfter time.Duration
-	BatchLimit uint32
-}
-
-// AddPause tells the client of response how to reduce its load.
-func (r Rejection) AddPause(response *api.Response) {
-	response.RetryAfterMs, response.BatchLimit = uint32(r.RetryAfter.Milliseconds()), r.BatchLimit
 }

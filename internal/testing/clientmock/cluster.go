@@ -85,6 +85,8 @@ type Cluster struct {
 	ServesProbes bool
 	// GetLatency returns the time until the next request is answered.
 	GetLatency func() time.Duration
+	// ListWindows, if not nil, returns the windows for the answer to a PING.
+	ListWindows func() []uint32
 	// heldSince maps the call ID of each request whose Reply Serve has scheduled to its arrival. A PING reports the oldest.
 	heldSince map[uint64]time.Duration
 	// servedCallID is that of the request in Serve, or 0.
@@ -228,7 +230,11 @@ func (c *Cluster) Answer(sent Attempt) *api.Response {
 	case sent.Operation == api.Operation_OPERATION_PING && c.ProtocolVersion < 3:
 		return &api.Response{Status: api.Status_STATUS_INVALID}
 	case sent.Operation == api.Operation_OPERATION_PING:
-		return &api.Response{RequestDelayMs: uint32(c.measureRequestDelay().Milliseconds())}
+		answer := &api.Response{RequestDelayMs: uint32(c.measureRequestDelay().Milliseconds())}
+		if c.ListWindows != nil {
+			answer.Windows = c.ListWindows()
+		}
+		return answer
 	case len(sent.KnownRoutes.GetPartitions()) > 0:
 		return c.subscribe(sent)
 	case sent.Operation == api.Operation_OPERATION_ROUTES:

@@ -55,21 +55,17 @@ func TestNoCallOfABusyClusterFailsInFailoversDuringADrain(t *testing.T) {
 }
 
 func TestNoCallOfABusyClusterFailsInARepair(t *testing.T) {
-	issue := xfail.Mark(t)
 	t.Parallel()
 	runSeeds(t, Scenario{run: func(s *simulation) {
 		failedCount, _ := s.runFaultUnderMainJob(0.7, func() {
 			s.nodes[0].cutPower(55 * time.Second)
 			s.runFor(30 * time.Second)
 		})
-		if failedCount > 0 {
-			issue.Errorf("%d calls failed, expected none", failedCount)
-		}
+		s.require(failedCount == 0, "%d calls failed, expected none", failedCount)
 	}}, 1)
 }
 
 func TestShortLackOfCPUTimeFailsNoCall(t *testing.T) {
-	issue := xfail.Mark(t)
 	runWithTwoSeeds(t, func(s *simulation) {
 		failedCount, lostCount := s.runFaultUnderMainJob(0.7, func() {
 			s.limitCPU(0.3 * floodedSpeed)
@@ -77,9 +73,7 @@ func TestShortLackOfCPUTimeFailsNoCall(t *testing.T) {
 			s.limitCPU(floodedSpeed)
 		})
 		s.require(lostCount == 0, "%d leases were lost, expected none", lostCount)
-		if failedCount > 0 {
-			issue.Errorf("%d calls failed, expected none", failedCount)
-		}
+		s.require(failedCount == 0, "%d calls failed, expected none", failedCount)
 	})
 }
 
@@ -110,6 +104,9 @@ func TestBusyFullSizeClusterRecoversFromAClientOutage(t *testing.T) {
 			issue.Errorf("after the outage a call waited %v, %d epochs began and %d leases were lost, expected at most %v, 0 and 0",
 				maxWait, epochCount, lostCount, maxOutage)
 		}
+		// The heartbeats of an idle cluster can exceed these limits by themselves, which the final checks would notice.
+		s.limitCPU(100 * speed)
+		s.limitPackets(100 * packetsPerSecond)
 	}}, cmp.Or(*seedCount, 1))
 }
 
@@ -136,10 +133,8 @@ func TestPathThatGetsASecondLongerFailsNoCall(t *testing.T) {
 }
 
 func TestPathThatGetsMuchLongerFailsNoCall(t *testing.T) {
-	issue := xfail.Mark(t)
 	runWithTwoSeeds(t, func(s *simulation) {
-		if failedCount := s.countFailuresOnLongerPath(1500 * time.Millisecond); failedCount > 0 {
-			issue.Errorf("%d calls failed, expected none", failedCount)
-		}
+		failedCount := s.countFailuresOnLongerPath(1500 * time.Millisecond)
+		s.require(failedCount == 0, "%d calls failed, expected none", failedCount)
 	})
 }

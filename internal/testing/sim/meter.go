@@ -109,12 +109,17 @@ func (w *packetWindow) addFrame(now time.Duration) (startsPacket bool) {
 	return startsPacket
 }
 
-func (m *meter) chargeRequest(kind packetKind, startsPacket bool) {
-	if m == nil {
-		return
+// getReadCost returns the cost of receiving a request, which precedes its wait in the queue.
+func (m *meter) getReadCost(kind packetKind, startsPacket bool) time.Duration {
+	if m == nil || !startsPacket {
+		return 0
 	}
-	if m.charge(m.costs.request); startsPacket {
-		m.charge(m.costs.receivedPacket[kind])
+	return m.costs.receivedPacket[kind]
+}
+
+func (m *meter) chargeRequest(readCost time.Duration) {
+	if m != nil {
+		m.charge(m.costs.request + readCost)
 	}
 }
 

@@ -180,19 +180,20 @@ func (s *simulation) reportLinkFailure(observer *process, failed *machine) {
 
 func (p *process) receiveRequest(c *connection, kind packetKind, payload []byte) {
 	startsPacket := c.receivedPackets.addFrame(p.simulation.now)
+	readCost := p.getMeter().getReadCost(kind, startsPacket)
 	input := p.newFrameInput(payload, func(payload []byte) error {
-		p.getMeter().chargeRequest(kind, startsPacket)
+		p.getMeter().chargeRequest(0)
 		return p.program.HandleRequest(c.id, nil, payload)
 	})
 	queueRequest := func() {
 		if p.processor != nil {
-			p.processor.addRequest(c.id, payload, input)
+			p.processor.addRequest(c.id, payload, readCost, input)
 		} else {
 			p.run(input)
 		}
 	}
 	if p.node != nil && host.IsPing(payload) {
-		p.readPing(c, payload, func() { p.getMeter().chargeRequest(kind, startsPacket) }, queueRequest)
+		p.readPing(c, payload, func() { p.getMeter().chargeRequest(readCost) }, queueRequest)
 	} else {
 		queueRequest()
 	}

@@ -85,7 +85,7 @@ func TestPeakZoneRestart(t *testing.T) {
 }
 
 func TestPeakFleetReconnect(t *testing.T) {
-	runPeakScenario(t, fleetReconnect, xfail.Mark(t).Errorf)
+	runPeakScenario(t, fleetReconnect, t.Errorf)
 }
 
 func TestPeakFleetColdStart(t *testing.T) {

@@ -138,7 +138,7 @@ func (w *peakWorkload) startReads(share float64) {
 		index, _ := slices.BinarySearch(w.cumulativeWeights, w.random.Float64()*w.cumulativeWeights[len(w.leases)-1])
 		c, request := pick(w.random, w.schedulers...), &api.Request{Operation: api.Operation_OPERATION_GET, Key: getLeaseKey(index)}
 		c.run(func() {
-			c.session.Start(&clientcore.Call{Request: request, Timeout: fleetCallTimeout, IsSheddable: true, Handler: ignoreResult})
+			c.session.Start(&clientcore.Call{Request: request, Timeout: fleetCallTimeout, Handler: ignoreResult})
 		})
 	}
 	startRead()

@@ -3,8 +3,9 @@ package sim
 import (
 	"time"
 
+	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/host"
-	"github.com/epochkv/epochkv/internal/memory/fifo"
+	"github.com/epochkv/epochkv/internal/host/requestqueue"
 )
 
 // A process pays for each frame that it receives or sends. The costs are about a hundred times a real node's, so that a few
@@ -17,14 +18,13 @@ const (
 )
 
 // processor gives a process limited CPU time. As in a real host, each iteration handles all other inputs, then a bounded
-// number of requests by the priority of their connections, and then flushes.
+// number of requests in the order of the queue, and then flushes.
 type processor struct {
 	process *process
 	// speed is 1 for a whole core.
-	speed      float64
-	inputs     []func()
-	requests   fifo.PriorityQueue[queuedRequest]
-	priorities map[host.Connection]*host.ConnectionPriority
+	speed    float64
+	inputs   []func()
+	requests requestqueue.Queue[func()]
 	// cost is the CPU time of the current iteration so far.
 	cost   time.Duration
 	isBusy bool
@@ -32,14 +32,7 @@ type processor struct {
 	meter *meter
 }
 
-type queuedRequest struct {
-	arrivedAt time.Duration
-	handle    func()
-}
-
-func newProcessor(p *process) *processor {
-	return &processor{process: p, speed: 1, priorities: map[host.Connection]*host.ConnectionPriority{}}
-}
+func newProcessor(p *process) *processor { return &processor{process: p, speed: 1} }
 
 // limitCPU sets the speed of every node's running process.
 func (s *simulation) limitCPU(speed float64) {
@@ -68,18 +61,46 @@ func (c *processor) addInput(input func()) {
 	c.scheduleIteration()
 }
 
-func (c *processor) addRequest(connection host.Connection, payload []byte, handle func()) {
-	priority := c.getPriority(connection)
-	c.requests.Push(queuedRequest{c.process.simulation.now, handle}, priority.IsHigh())
-	priority.ObserveRequest(payload)
-	c.scheduleIteration()
+// addRequest charges the read of payload to the next iteration, which queues it for handle.
+func (c *processor) addRequest(connection host.Connection, payload []byte, readCost time.Duration, handle func()) {
+	request := requestqueue.Request[func()]{
+		Value: handle, Payload: payload, Connection: connection, ArrivedAt: c.process.simulation.now,
+		RequestSummary: api.SummarizeRequest(payload),
+	}
+	c.addInput(func() {
+		c.chargeRead(readCost)
+		isQueued := c.requests.Push(&request)
+		c.process.simulation.require(isQueued, "the request queue of %s is full", c.process.machine.name)
+	})
 }
 
-func (c *processor) getPriority(connection host.Connection) *host.ConnectionPriority {
-	if c.priorities[connection] == nil {
-		c.priorities[connection] = &host.ConnectionPriority{}
+// chargeRead charges the part of a request's cost that a dropped one has too. Without a meter it is half of frameCost.
+func (c *processor) chargeRead(meteredCost time.Duration) {
+	if c.meter != nil {
+		c.meter.charge(meteredCost)
+	} else {
+		c.cost += frameCost / 2
 	}
-	return c.priorities[connection]
+}
+
+// handleRequests takes the requests of one iteration from the queue.
+func (c *processor) handleRequests() {
+	p, s := c.process, c.process.simulation
+	for count := 0; !p.isDead && c.requests.Len() > 0 && c.hasRoomAfter(count); {
+		if count > 0 && c.requests.HasOnlyBackground() && !c.hasRoomAfter(requestqueue.BackgroundRoundDivisor*count) {
+			return
+		}
+		request, cost := c.requests.Pop(s.now)
+		if cost == 0 {
+			s.counters.add("node.expired_requests", 1)
+			continue
+		}
+		if count++; c.meter == nil {
+			c.cost -= frameCost / 2 // chargeRead has charged it.
+		}
+		p.program.(host.QueueObserver).ObserveQueueDelay(s.now - request.ArrivedAt)
+		request.Value()
+	}
 }
 
 func (c *processor) scheduleIteration() {
@@ -106,11 +127,7 @@ func (c *processor) runIteration() {
 			input()
 		}
 	}
-	for count := 0; !p.isDead && c.requests.Len() > 0 && c.hasRoomAfter(count); count++ {
-		request := c.requests.Pop()
-		p.program.(host.QueueObserver).ObserveQueueDelay(s.now - request.arrivedAt)
-		request.handle()
-	}
+	c.handleRequests()
 	if hasInput {
 		p.flush()
 	}

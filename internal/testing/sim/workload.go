@@ -98,7 +98,7 @@ func (c *client) startOperation(tag int, next func()) {
 	}
 	start := s.now
 	s.activeCallCount++
-	c.session.Start(&clientcore.Call{Request: request, Timeout: s.config.callTimeout, IsSheddable: true, Handler: clientcore.HandlerFunc(func(result clientcore.Result) {
+	c.session.Start(&clientcore.Call{Request: request, Timeout: s.config.callTimeout, Handler: clientcore.HandlerFunc(func(result clientcore.Result) {
 		s.activeCallCount--
 		s.longestWait = max(s.longestWait, s.now-start)
 		if result.Response == nil {

@@ -72,7 +72,7 @@ func (f *fleet) startCall(c *client, lease *fleetLease, request *api.Request) {
 		}
 	})
 	c.run(func() {
-		c.session.Start(&clientcore.Call{Request: request, Timeout: fleetCallTimeout, IsSheddable: true, Handler: handler})
+		c.session.Start(&clientcore.Call{Request: request, Timeout: fleetCallTimeout, Handler: handler})
 	})
 }
 

@@ -2,7 +2,6 @@ package eventloop
 
 import (
 	"runtime"
-	"slices"
 	"testing"
 	"time"
 
@@ -60,23 +59,4 @@ func TestQueueDelayExcludesTheTimeBeforeThePoller(t *testing.T) {
 			t.Fatalf("the queue delay is %v, expected at most the poller's age %v", arrivedAt.GetAge(), createdAt.GetAge())
 		}
 	}
-}
-
-func TestStreamWithPriorityPassesABacklog(t *testing.T) {
-	poller, senders, batches := startHoldingPoller(t, 2*maxBatchLength)
-	last := senders[len(senders)-1:]
-	sendFrames(t, last, 1)
-	held := <-batches
-	preferred := held.batch.Streams[0]
-	runWhileLoopIsBlocked(poller, func() {
-		preferred.HasPriority = true
-		held.batch.Release()
-		sendFrames(t, senders, 1)
-	})
-	first := <-batches
-	if index := slices.Index(first.batch.Streams, preferred); index != 0 {
-		t.Errorf("the stream has index %d in the first batch, expected 0", index)
-	}
-	first.batch.Release()
-	(<-batches).batch.Release()
 }

@@ -82,20 +82,25 @@ func TestAvailableFrameNeedsOneBatch(t *testing.T) {
 	}
 }
 
-func TestBusyConnectionsDoNotExcludeOthers(t *testing.T) {
-	const lightCount = 8
-	poller, senders, batches := startHoldingPoller(t, maxBatchLength+lightCount)
-	busy, light := senders[:maxBatchLength], senders[maxBatchLength:]
-	runWhileLoopIsBlocked(poller, func() { sendFrames(t, busy, 1) })
+func TestSuspendedStreamIsNotReadUntilItResumes(t *testing.T) {
+	poller, senders, batches := startHoldingPoller(t, 2)
+	sendFrames(t, senders[:1], 1)
 	first := <-batches
-	runWhileLoopIsBlocked(poller, func() { sendFrames(t, busy, 1) })
-	runWhileLoopIsBlocked(poller, func() {})
+	suspended := first.batch.Streams[0]
 	runWhileLoopIsBlocked(poller, func() {
-		sendFrames(t, light, 1)
+		suspended.Suspend()
 		first.batch.Release()
+		sendFrames(t, senders, 1)
 	})
 	second := <-batches
-	if second.batch.Release(); second.frameCount != len(senders) {
-		t.Errorf("the second batch has %d frames, expected %d", second.frameCount, len(senders))
+	if second.frameCount != 1 || second.batch.Streams[0] == suspended {
+		t.Errorf("a batch has %d frames, expected only that of the other stream", second.frameCount)
+	}
+	second.batch.Release()
+	runWhileLoopIsBlocked(poller, suspended.Resume)
+	third := <-batches
+	defer third.batch.Release()
+	if third.frameCount != 1 || third.batch.Streams[0] != suspended {
+		t.Errorf("a batch has %d frames, expected that of the resumed stream", third.frameCount)
 	}
 }

@@ -14,19 +14,10 @@ import (
 const (
 	// maxEventCount bounds the events of one poll.
 	maxEventCount = 64
-	// maxBatchLength bounds a batch's streams without priority, and so the wait of one with priority. Each stream that had
-	// more input when it was released adds one, since a few busy ones would otherwise delay all others.
+	// maxBatchLength bounds the streams of a batch.
 	maxBatchLength = 32
-	// maxExtraPriorityCount streams with priority do not count toward maxBatchLength. They mostly have one frame each,
-	// so short batches would barely keep up with their arrival rate. See journal/one-machine-figures.md.
-	maxExtraPriorityCount = 96
-	// maxHungUpCount bounds those whose remote side has closed. A close costs several reads, and clients can exit together.
+	// maxHungUpCount bounds the streams of a round whose remote side has closed. A close costs several reads, and clients can exit together.
 	maxHungUpCount = 2
-	// maxBacklogFrameCount bounds the unreleased frames that a loop with a backlog has read from streams without priority.
-	// The handler takes frames in order, so one with priority waits for all of them.
-	maxBacklogFrameCount = 1024
-	// framesPerRead frames cost about as much as the system calls for one stream.
-	framesPerRead = 16
 	// scratchBytes is the size of the buffer that the readers of a batch borrow.
 	scratchBytes = 4 * frame.MaxBorrowedBytes
 )
@@ -35,6 +26,7 @@ const (
 type loop struct {
 	selector *selector
 	config   PollerConfig
+	index    int
 	// stepper is set while Poller.Run is in progress. It belongs to the event loop.
 	stepper *stepper
 	// polledAt precedes all input that epoll has yet to report. It belongs to the event loop too.
@@ -86,12 +78,8 @@ type streamLoop[T any] struct {
 	streams     []*Stream[T]
 	streamCount int
 	// ready and hungUp hold the streams that wait for a read, and waitingCount counts the busy ones that must be read again.
-	ready             fifo.PriorityQueue[*Stream[T]]
-	hungUp            fifo.Queue[*Stream[T]]
-	waitingCount      int
-	backlogFrameCount int
-	// resumedCount counts the released streams that have joined ready since the last batch, unless that left others.
-	resumedCount  int
+	ready, hungUp fifo.Queue[*Stream[T]]
+	waitingCount  int
 	spareBatches  []*Batch[T]
 	scratch       []byte
 	spareReleased []*Batch[T]
@@ -147,12 +135,12 @@ func (l *streamLoop[T]) scheduleRead(stream *Stream[T], hasHungUp bool) {
 	switch {
 	case stream.mayHaveInput:
 		return
-	case stream.isBusy:
+	case stream.holdCount > 0:
 		l.waitingCount++
 	case hasHungUp:
 		l.hungUp.Push(stream)
 	default:
-		l.ready.Push(stream, stream.HasPriority)
+		l.ready.Push(stream)
 	}
 	stream.mayHaveInput, stream.readableAt = true, l.polledAt
 }
@@ -160,23 +148,18 @@ func (l *streamLoop[T]) scheduleRead(stream *Stream[T], hasHungUp bool) {
 func (l *streamLoop[T]) canRead() bool { return l.ready.Len()+l.hungUp.Len() > 0 }
 
 // readBatch reads the next ready streams, and hands them to the handler. It reports whether one has further input.
-func (l *streamLoop[T]) readBatch() (hasMoreInput bool) {
+func (l *streamLoop[T]) readBatch(hungUpCount int) (hasMoreInput bool) {
 	if len(l.spareBatches) == 0 {
 		l.spareBatches = append(l.spareBatches, &Batch[T]{loop: l})
 	}
 	batch := l.spareBatches[len(l.spareBatches)-1]
 	l.spareBatches = l.spareBatches[:len(l.spareBatches)-1]
-	batch.Streams = append(batch.Streams, l.hungUp.Items()[:min(l.hungUp.Len(), maxHungUpCount)]...)
-	l.hungUp.Drop(len(batch.Streams))
-	extraCount := 0
-	for l.ready.Len() > 0 && len(batch.Streams) < maxBatchLength+l.resumedCount+extraCount {
-		stream := l.ready.Pop()
-		batch.Streams = append(batch.Streams, stream)
-		if stream.HasPriority {
-			extraCount = min(extraCount+1, maxExtraPriorityCount)
-		}
+	for l.hungUp.Len() > 0 && len(batch.Streams) < hungUpCount {
+		batch.Streams = append(batch.Streams, l.hungUp.Pop())
 	}
-	l.resumedCount = 0
+	for l.ready.Len() > 0 && len(batch.Streams) < maxBatchLength {
+		batch.Streams = append(batch.Streams, l.ready.Pop())
+	}
 	if l.scratch == nil {
 		l.scratch = make([]byte, scratchBytes)
 	}
@@ -186,14 +169,11 @@ func (l *streamLoop[T]) readBatch() (hasMoreInput bool) {
 	}
 	scratch := l.scratch
 	for _, stream := range batch.Streams {
-		stream.isBusy = true
+		stream.holdCount = 1
 		// Input that this read leaves behind waits from now on: the depth of one connection's pipeline is no overload.
 		stream.ArrivedAt, stream.readableAt = ArrivalTime(stream.readableAt), l.polledAt
 		var err error
 		scratch, err = stream.fillReader(scratch)
-		if l.ready.Len() > 0 {
-			l.chargeFrames(batch, stream)
-		}
 		if stream.mayHaveInput {
 			if err != nil {
 				stream.Err = err
@@ -212,20 +192,6 @@ func (l *streamLoop[T]) readBatch() (hasMoreInput bool) {
 	return hasMoreInput
 }
 
-func (l *streamLoop[T]) chargeFrames(batch *Batch[T], stream *Stream[T]) {
-	frameCount := stream.Reader.CountFrames()
-	l.ready.Charge(frameCount/framesPerRead, stream.HasPriority)
-	if !stream.HasPriority {
-		batch.backlogFrameCount += frameCount
-		l.addBacklogFrames(frameCount)
-	}
-}
-
-func (l *streamLoop[T]) addBacklogFrames(count int) {
-	l.backlogFrameCount += count
-	l.ready.IsOrdinaryPaused = l.backlogFrameCount > maxBacklogFrameCount
-}
-
 func (l *streamLoop[T]) countCallers(batch *Batch[T]) {
 	period, count := getPeriod(l.polledAt), 0
 	for _, stream := range batch.Streams {
@@ -240,26 +206,27 @@ func (l *streamLoop[T]) countCallers(batch *Batch[T]) {
 }
 
 func (l *streamLoop[T]) takeBack(batch *Batch[T]) {
-	l.addBacklogFrames(-batch.backlogFrameCount)
-	batch.backlogFrameCount = 0
 	for _, stream := range batch.Streams {
-		stream.isBusy = false
-		if stream.mayHaveInput {
-			l.waitingCount--
-		}
-		stream.Reader.ReleaseIdleBuffer()
-		if stream.Err != nil {
-			l.remove(stream)
-		} else if stream.mayHaveInput {
-			if l.resumedCount == l.ready.Len() {
-				l.resumedCount++
-			}
-			l.ready.Push(stream, stream.HasPriority)
-		}
+		l.releaseHold(stream)
 	}
 	clear(batch.Streams)
 	batch.Streams = batch.Streams[:0]
 	l.spareBatches = append(l.spareBatches, batch)
+}
+
+func (l *streamLoop[T]) releaseHold(stream *Stream[T]) {
+	if stream.holdCount--; stream.holdCount > 0 {
+		return
+	}
+	if stream.mayHaveInput {
+		l.waitingCount--
+	}
+	stream.Reader.ReleaseIdleBuffer()
+	if stream.Err != nil {
+		l.remove(stream)
+	} else if stream.mayHaveInput {
+		l.ready.Push(stream)
+	}
 }
 
 func (l *streamLoop[T]) remove(stream *Stream[T]) {

@@ -20,22 +20,28 @@ type Stream[T any] struct {
 	Reader *frame.Reader
 	// Err is the reason for which the input has ended. The Poller closes the connection after the batch is released.
 	Err error
-	// HasPriority, which the handler may set, makes the loop read the stream before those without it.
-	HasPriority bool
 	// ArrivedAt precedes the input of the last read.
 	ArrivedAt ArrivalTime
 
 	loop       *streamLoop[T]
 	conn       *transport.Conn
 	descriptor int
-	// isBusy is set from the stream's entry into a batch until that is released. mayHaveInput is cleared by a read
-	// that exhausts the input. Both belong to the event loop.
-	isBusy, mayHaveInput bool
+	// holdCount is not 0 while the stream is busy: in a batch that has not been released, or suspended. mayHaveInput is
+	// cleared by a read that exhausts the input. Both belong to the event loop.
+	holdCount    int
+	mayHaveInput bool
 	// readableAt is the start of the stream's wait for a read.
 	readableAt time.Duration
 	// countedPeriod is the last period in which the Pace has counted the stream.
 	countedPeriod int64
 }
+
+// Suspend keeps a stream that is in a batch from being read, also after the batch's release, until Resume.
+// Only its event loop may call them.
+func (s *Stream[T]) Suspend() { s.holdCount++ }
+
+// Resume reverts Suspend.
+func (s *Stream[T]) Resume() { s.loop.releaseHold(s) }
 
 // Read collects all available input that fits, since the TLS layer returns one record at a time.
 func (s *Stream[T]) Read(buffer []byte) (int, error) {
@@ -64,9 +70,6 @@ func (s *Stream[T]) fillReader(scratch []byte) (rest []byte, err error) {
 
 // Batch holds streams whose readers have new input, or whose Err is set.
 type Batch[T any] struct {
-	// backlogFrameCount is what the batch counts toward maxBacklogFrameCount.
-	backlogFrameCount int
-
 	Streams []*Stream[T]
 	loop    *streamLoop[T]
 }
@@ -93,6 +96,8 @@ type PollerConfig struct {
 	CountsCallers bool
 	// Cores, if set, keeps the busy threads of all Pollers that share it on separate cores.
 	Cores *CoreTable
+	// EndInput, if set, is called in every round of each loop, after it has read all its sockets. It works like Task.Run.
+	EndInput func(loopIndex int) (hasMoreWork bool)
 	// EndRound, if set, is called in every round of each loop, after its input and output. It works like Task.Run.
 	EndRound func() (hasMoreWork bool)
 }
@@ -120,6 +125,7 @@ func NewPoller[T any](config PollerConfig, handle func(*Batch[T])) (*Poller[T], 
 	p := &Poller[T]{}
 	for index := range threads {
 		p.loops = append(p.loops, threads[index].addLoop(config, handle))
+		p.loops[index].index = index
 		go threads[index].run()
 	}
 	return p, nil
@@ -153,20 +159,20 @@ func (t *thread[T]) addLoop(config PollerConfig, handle func(*Batch[T])) *stream
 // Add makes an event loop read conn through reader, which may hold buffered input, and write outbox for TransmitAll.
 // No goroutine may be reading conn. After an error the caller closes it.
 func (p *Poller[T]) Add(conn *transport.Conn, reader *frame.Reader, outbox *transport.Outbox, value T) error {
-	return p.AddTo(p.ChooseLoop(), false, conn, reader, outbox, value)
+	return p.AddTo(p.ChooseLoop(), conn, reader, outbox, value)
 }
 
 // ChooseLoop returns the index of each event loop in turn.
 func (p *Poller[T]) ChooseLoop() int { return int(p.addCount.Add(1) % uint64(len(p.loops))) }
 
-// AddTo is Add with a choice of the event loop, and of Stream.HasPriority for the first read.
-func (p *Poller[T]) AddTo(loopIndex int, hasPriority bool, conn *transport.Conn, reader *frame.Reader, outbox *transport.Outbox, value T) error {
+// AddTo is Add with a choice of the event loop.
+func (p *Poller[T]) AddTo(loopIndex int, conn *transport.Conn, reader *frame.Reader, outbox *transport.Outbox, value T) error {
 	l := p.loops[loopIndex]
 	descriptor, err := conn.Detach()
 	if err != nil {
 		return err
 	}
-	stream := &Stream[T]{Value: value, Reader: reader, HasPriority: hasPriority, loop: l, conn: conn, descriptor: descriptor}
+	stream := &Stream[T]{Value: value, Reader: reader, loop: l, conn: conn, descriptor: descriptor}
 	reader.SetSource(stream)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -7,10 +7,6 @@ import (
 	"github.com/epochkv/epochkv/internal/transport"
 )
 
-// maxPacedBatchCount bounds the batches of a paced round. With only one, a backlog would cause many short rounds, each
-// with its own output.
-const maxPacedBatchCount = 8
-
 // thread runs the rounds of one loop, or of several that share a selector. The first loop's configuration times them.
 type thread[T any] struct {
 	selector *selector
@@ -72,32 +68,34 @@ func (t *thread[T]) reportEndedLoops() (haveAllEnded bool) {
 // readInput hands each loop's input to its handler, and reports whether that has left some behind.
 // The first loop is read last, so that its input is the freshest when its tasks run.
 func (t *thread[T]) readInput(isPaced bool) (hasMoreInput bool) {
-	batchCount := 1
-	if isPaced {
-		batchCount = maxPacedBatchCount
-	}
 	for index, l := range slices.Backward(t.loops) {
 		l.updateStreams()
 		if isPaced || index == len(t.loops)-1 {
 			t.collectEvents()
 		}
-		hasMoreInput = l.readInput(batchCount) || hasMoreInput
+		hasMoreInput = l.readInput() || hasMoreInput
 	}
 	return hasMoreInput
 }
 
-// readInput follows a poll, and handles up to batchCount batches.
-func (l *streamLoop[T]) readInput(batchCount int) (hasMoreInput bool) {
+// readInput follows a poll, and reads each socket that has input once.
+func (l *streamLoop[T]) readInput() (hasMoreInput bool) {
 	polledAt := readClock()
 	hasMoreInput = l.readSources()
 	l.polledAt = polledAt // The input of the sources has waited since the previous poll.
-	for ; batchCount > 0 && l.canRead(); batchCount-- {
-		hasMoreInput = l.readBatch() || hasMoreInput
+	if l.canRead() {
+		hasMoreInput = l.readBatch(maxHungUpCount) || hasMoreInput
+	}
+	for l.ready.Len() > 0 {
+		hasMoreInput = l.readBatch(0) || hasMoreInput
+	}
+	if l.config.EndInput != nil {
+		hasMoreInput = l.config.EndInput(l.index) || hasMoreInput
 	}
 	return hasMoreInput || l.canRead()
 }
 
-// collectEvents empties epoll's list, so that the loops can choose the order of the reads.
+// collectEvents empties epoll's list.
 func (t *thread[T]) collectEvents() {
 	streamCount := 0
 	for _, l := range t.loops {
@@ -170,7 +168,7 @@ func (l *streamLoop[T]) markSleeping() bool {
 	l.updateStreams()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.needsRelease = l.waitingCount > 0 || l.ready.IsOrdinaryPaused
+	l.needsRelease = l.waitingCount > 0
 	hasWork := l.canRead() || len(l.sources.ready)+len(l.outboxes)+len(l.tasks)+len(l.added) > 0 ||
 		l.needsRelease && len(l.released) > 0 || l.isClosed && (!l.isClosing || l.streamCount == 0 && !l.hasEnded)
 	l.isSleeping = !hasWork

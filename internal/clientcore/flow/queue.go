@@ -1,0 +1,165 @@
+package flow
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/clientcore/failure"
+	"github.com/epochkv/epochkv/internal/clientcore/pool"
+)
+
+// staleAge is the age from which a held read or renewal can yield to newer ones. See journal/scheduler.md.
+const staleAge = 500 * time.Millisecond
+
+var (
+	errOverloaded = errors.New("the key's owner is overloaded")
+	errReplaced   = fmt.Errorf("%w: a later renewal of the lease has replaced this one in the queue for its overloaded owner",
+		failure.ErrTooManyRequests)
+)
+
+type leaseID struct{ hash, token, ticket uint64 }
+
+func (e *Entry) getLeaseID() leaseID {
+	return leaseID{e.call.GetRoutingHash(), e.request.Token, e.request.Ticket}
+}
+
+// Hold precedes each attempt of call at owner. If it returns true, it has made the call wait instead.
+func (c *Control) Hold(call *Entry, owner *pool.Peer, now time.Duration) (isHeld bool) {
+	p := c.getNode(owner)
+	call.owner = p
+	if p.congestedTarget != nil {
+		c.checkCongestion(p)
+	}
+	if len(p.held[call.class]) == 0 && p.hasRoom(call.class, now) || call.isAdmitted || call.isExempt || call.request.WaitMs > 0 {
+		return false
+	}
+	if call.rank == 0 {
+		call.rank = c.rankCall(call, now)
+	}
+	var replaced *Entry
+	if call.request.IsRenewal() {
+		replaced = p.addRenewal(call)
+	}
+	call.item.Value = call
+	p.held[call.class].Set(&call.item, call.rank)
+	call.call.Wait(errOverloaded)
+	c.scheduleRelease(p, now)
+	if replaced != nil {
+		replaced.call.Fail(errReplaced)
+	}
+	return true
+}
+
+// rankCall orders renewals by their deadlines, which for a lease handle is the lease's, and other calls by their starts.
+func (c *Control) rankCall(call *Entry, now time.Duration) time.Duration {
+	switch {
+	case call.request.IsRenewal():
+		return min(call.call.GetDeadline(), call.startedAt+api.DefaultTTL)
+	case call.startedAt < now:
+		return call.startedAt
+	default:
+		c.lastRank = max(now, c.lastRank+1) // A heap does not keep the order of equal ranks.
+		return c.lastRank
+	}
+}
+
+// addRenewal returns a stale renewal of the same lease, whose rank call takes, or nil.
+// So each lease is renewed in turn, and by its newest call.
+func (p *node) addRenewal(call *Entry) (replaced *Entry) {
+	id := call.getLeaseID()
+	if earlier := p.heldRenewals[id]; earlier != nil {
+		if call.startedAt-earlier.startedAt < staleAge || earlier.call.MayHaveUnknownOutcome() ||
+			!bytes.Equal(earlier.request.Key, call.request.Key) {
+			return nil
+		}
+		call.rank, call.waitingSince, replaced = min(call.rank, earlier.rank), earlier.waitingSince, earlier
+	}
+	if p.heldRenewals == nil {
+		p.heldRenewals = map[leaseID]*Entry{}
+	}
+	p.heldRenewals[id] = call
+	return replaced
+}
+
+// LeaveQueue removes the call from the queue in which Hold has put it, if there is one.
+func (e *Entry) LeaveQueue() {
+	if !e.item.IsSet() {
+		return
+	}
+	e.owner.held[e.class].Remove(&e.item)
+	if e.request.IsRenewal() && e.owner.heldRenewals[e.getLeaseID()] == e {
+		delete(e.owner.heldRenewals, e.getLeaseID())
+	}
+}
+
+func (p *node) hasRoom(class api.RequestClass, now time.Duration) bool {
+	return !p.windows[class].isFull() && (class == classRenewal || p.congestedTarget == nil && !p.pause.isActive(now))
+}
+
+func (p *node) hasHeldCalls() bool {
+	return len(p.held[classRenewal])+len(p.held[classCall])+len(p.held[classBackground]) > 0
+}
+
+// scheduleRelease sets the timer for the waits that no response ends.
+func (c *Control) scheduleRelease(p *node, now time.Duration) {
+	switch {
+	case !p.hasHeldCalls() || p.releaseTimer.IsSet():
+	case p.pause.isActive(now):
+		c.scheduler.SetTimer(&p.releaseTimer, p.pause.endsAt)
+	case p.congestedTarget != nil:
+		c.scheduler.SetTimer(&p.releaseTimer, now+congestionPollInterval)
+	}
+}
+
+// releaseHeldCalls dispatches the calls for which the windows of p have room.
+func (c *Control) releaseHeldCalls(p *node) {
+	now := c.scheduler.Now()
+	c.scheduler.StopTimer(&p.releaseTimer)
+	c.checkCongestion(p)
+	for class := range api.RequestClass(api.RequestClassCount) {
+		w, held := &p.windows[class], &p.held[class]
+		for len(*held) > 0 {
+			call := (*held)[0].Item.Value
+			if class == classCall && !call.isWrite && p.isStale(call, now) {
+				p.moveToBackground(call)
+				continue
+			}
+			if !p.hasRoom(class, now) {
+				break
+			}
+			if class != classRenewal && w.size != 0 && call.isTooLate(w.latency, now) {
+				call.LeaveQueue() // It waits for its deadline unsent.
+				continue
+			}
+			call.isAdmitted = true
+			call.call.Dispatch()
+		}
+	}
+	c.scheduleRelease(p, now)
+}
+
+// isStale keeps the reads in order until one has been held for a third of its time. A batch or a fixed number of callers
+// rarely waits that long, whereas a load above the capacity soon does.
+func (p *node) isStale(read *Entry, now time.Duration) bool {
+	age := now - read.startedAt
+	return age >= staleAge && (p.prefersNewReads || 2*age >= read.call.GetDeadline()-now)
+}
+
+// isTooLate reports whether the held call is in the second half of its time, and an answer would not come in the rest.
+func (e *Entry) isTooLate(latency, now time.Duration) bool {
+	return e.call.GetDeadline()-now < min(2*latency, now-e.startedAt)
+}
+
+// moveToBackground lets newer calls pass a read, here and at the owner. They are then prompt as soon as an overload
+// ends, while its backlog takes the time that is left.
+func (p *node) moveToBackground(call *Entry) {
+	call.LeaveQueue()
+	call.class, p.prefersNewReads = classBackground, true
+	p.held[classBackground].Set(&call.item, call.rank)
+	if w := &p.windows[classBackground]; w.size == 0 && w.inFlightCount == 0 {
+		w.size = p.windows[classCall].size // The owner has not sent this class's window yet.
+	}
+}

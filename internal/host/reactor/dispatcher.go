@@ -1,0 +1,181 @@
+package reactor
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/host/requestqueue"
+	"github.com/epochkv/epochkv/internal/transport"
+	"github.com/epochkv/epochkv/internal/transport/eventloop"
+)
+
+// Costs are those of package requestqueue. See journal/scheduler.md.
+const (
+	// maxRoundCost bounds the requests that one round passes on, and so the responses that a later one must write.
+	maxRoundCost = 512
+	// maxBackgroundRoundCost replaces it for background requests, which should not lengthen the rounds of others.
+	maxBackgroundRoundCost = maxRoundCost / requestqueue.BackgroundRoundDivisor
+	// maxDispatchedCost bounds the requests of one event loop in the strands, which take them in order.
+	maxDispatchedCost = 4 * maxRoundCost
+	// maxConnectionBytes is the size of a connection's queued requests above which it is not read. With less, one client's
+	// backlog could wait in its socket, in front of its renewals, without causing a queue delay.
+	maxConnectionBytes = 1 << 20
+)
+
+var queueRejection = rejection{api.Status_STATUS_OVERLOADED, errors.New("the node has too many queued requests")}
+
+// dispatcher decides in which order the strands get the requests that one clients' loop has read.
+// It belongs to that loop, which reads all its sockets in each round.
+type dispatcher struct {
+	server    *Server
+	loopIndex int
+	// collected holds the input of the present round, or is nil.
+	collected *input
+	queue     requestqueue.Queue[inputFrame]
+	// dispatchedCost is that of the requests that the strands have yet to handle.
+	dispatchedCost atomic.Int64
+	// isBlocked is set while the queue waits for dispatchedCost to fall.
+	isBlocked atomic.Bool
+}
+
+// getInput returns the input to which the loop appends the frames that it reads.
+func (d *dispatcher) getInput() *input {
+	if d.collected == nil {
+		d.collected = spareInputs.Get()
+	}
+	return d.collected
+}
+
+// dispatch ends the reads of a round. It passes their requests on as they are, unless there are too many for one round.
+func (d *dispatcher) dispatch() (hasMoreWork bool) {
+	if in := d.collected; in != nil {
+		d.collected = nil
+		d.server.answerPings(in)
+		if d.queue.Len() > 0 || !d.admitWhole(in) {
+			d.queueFrames(in)
+		}
+		d.server.postInput(in)
+	}
+	if d.queue.Len() == 0 {
+		return false
+	}
+	d.isBlocked.Store(true)
+	if d.dispatchedCost.Load() >= maxDispatchedCost {
+		return false
+	}
+	d.isBlocked.Store(false)
+	d.server.postInput(d.takeRound())
+	return d.queue.Len() > 0
+}
+
+// admitWhole returns true, and charges in, if its requests need not wait.
+func (d *dispatcher) admitWhole(in *input) bool {
+	cost, limit := 0, min(maxRoundCost, maxDispatchedCost-int(d.dispatchedCost.Load()))
+	for index := range in.frames {
+		if cost >= limit {
+			return false
+		}
+		f := &in.frames[index]
+		cost += requestqueue.GetCost(f.payload, index == 0 || in.frames[index-1].id != f.id)
+	}
+	d.charge(in, cost)
+	return true
+}
+
+func (d *dispatcher) charge(in *input, cost int) {
+	in.dispatcher, in.cost = d, int64(cost)
+	d.dispatchedCost.Add(in.cost)
+}
+
+// release follows the handling of an input with cost. Any thread may call it.
+func (d *dispatcher) release(cost int64) {
+	if d.dispatchedCost.Add(-cost) < maxDispatchedCost && d.isBlocked.Swap(false) {
+		d.server.clientPoller.Post(d.loopIndex, d)
+	}
+}
+
+// Run implements eventloop.Task. It starts a further round.
+func (d *dispatcher) Run(*[]*transport.Outbox) (hasMoreWork bool) { return true }
+
+// queueFrames moves the requests of in to the queue. Those that the server answers itself stay.
+func (d *dispatcher) queueFrames(in *input) {
+	remaining := in.frames[:0]
+	for _, f := range in.frames {
+		if f.rejection != nil || !d.queueFrame(f) {
+			if f.rejection == nil {
+				f.rejection = &queueRejection
+			}
+			remaining = append(remaining, f)
+		}
+	}
+	clear(in.frames[len(remaining):])
+	in.frames = remaining
+	for _, batch := range in.batches {
+		for _, stream := range batch.Streams {
+			if stream.Value.queuedBytes > maxConnectionBytes {
+				stream.Value.suspended = stream
+				stream.Suspend()
+			}
+		}
+	}
+}
+
+func (d *dispatcher) queueFrame(f inputFrame) (isQueued bool) {
+	request := requestqueue.Request[inputFrame]{
+		Payload: f.payload, Connection: f.id, ArrivedAt: time.Duration(f.arrivedAt), RequestSummary: api.SummarizeRequest(f.payload),
+	}
+	if f.caller != nil {
+		request.Scope = f.caller.GetScope(request.Scope)
+	}
+	f.payload, f.input = nil, nil
+	request.Value = f
+	if isQueued = d.queue.Push(&request); isQueued && f.connection != nil {
+		f.connection.queuedBytes += getQueuedBytes(request.Payload)
+	}
+	return isQueued
+}
+
+// takeRound removes the requests for one round from the queue. It drops those whose callers have stopped waiting.
+func (d *dispatcher) takeRound() *input {
+	in, now := spareInputs.Get(), time.Duration(eventloop.GetCurrentArrivalTime())
+	totalCost, expiredCount := 0, uint64(0)
+	for d.queue.Len() > 0 && totalCost < maxRoundCost && (totalCost < maxBackgroundRoundCost || !d.queue.HasOnlyBackground()) {
+		request, cost := d.queue.Pop(now)
+		f, client := request.Value, request.Value.connection
+		switch {
+		case cost == 0:
+			expiredCount++
+		case client == nil || !client.isRejected.Load():
+			start := len(in.copies)
+			in.copies = append(in.copies, request.Payload...)
+			f.payload, f.input = in.copies[start:len(in.copies):len(in.copies)], in
+			in.frames, totalCost = append(in.frames, f), totalCost+cost
+		}
+		if client != nil {
+			client.removeQueuedBytes(getQueuedBytes(request.Payload))
+		}
+	}
+	if expiredCount > 0 {
+		d.server.updateStats(func(stats *Stats) { stats.ExpiredRequestCount += expiredCount })
+	}
+	d.charge(in, totalCost)
+	return in
+}
+
+// getQueuedBytes returns what payload counts toward maxConnectionBytes. One that stays in its reader's buffer must stop
+// the reads.
+func getQueuedBytes(payload []byte) int {
+	if len(payload) > requestqueue.MaxCopiedBytes {
+		return maxConnectionBytes + 1
+	}
+	return len(payload)
+}
+
+func (client *connection) removeQueuedBytes(byteCount int) {
+	if client.queuedBytes -= byteCount; client.suspended != nil && client.queuedBytes <= maxConnectionBytes {
+		client.suspended.Resume()
+		client.suspended = nil
+	}
+}

@@ -1,0 +1,78 @@
+package admission
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/epochkv/epochkv/api"
+)
+
+// journal/scheduler.md has the reasons for these values.
+const (
+	// controlInterval is the period at which Windows and a WriteBudget adapt.
+	controlInterval = 100 * time.Millisecond
+	// targetDelay is the mean queue delay above which a class's window shrinks.
+	targetDelay = 100 * time.Millisecond
+	// A window below batchWindow makes requests dearer, because fewer share a packet. It takes a delay of maxBatchDelay.
+	batchWindow   = 4
+	maxBatchDelay = 2 * time.Second
+	// A window beyond maxWindow is no limit.
+	maxWindow = 4096
+)
+
+// queueDelays sums the time for which the requests of each class have waited for their evaluation.
+type queueDelays [api.RequestClassCount]struct {
+	sum   time.Duration
+	count int
+}
+
+// Windows holds the number of unanswered requests that a client may have at the node, for each class. All clients get
+// the same number, so it limits only the busiest. The zero value has no limit.
+type Windows struct {
+	// sizes holds 0 for no limit.
+	sizes      [api.RequestClassCount]float64
+	delays     queueDelays
+	adjustedAt time.Duration
+}
+
+// GetWindow returns the window field of a response to a request of class.
+func (w *Windows) GetWindow(class api.RequestClass) uint32 { return uint32(w.sizes[class]) }
+
+// IsOverloaded reports whether renewals or calls queue. Background requests only take the time that is left.
+func (w *Windows) IsOverloaded() bool {
+	return w.sizes[api.RequestClass_REQUEST_CLASS_RENEWAL]+w.sizes[api.RequestClass_REQUEST_CLASS_CALL] != 0
+}
+
+// Advance scales each window, once in each controlInterval, so that its class's queue delay approaches targetDelay.
+// No Controller may run meanwhile.
+func (w *Windows) Advance(now time.Duration) {
+	if now-w.adjustedAt < controlInterval {
+		return
+	}
+	var meanDelay time.Duration
+	for class, delay := range w.delays {
+		if delay.count > 0 { // Otherwise the class is idle, or waits at least as long as the one above it.
+			meanDelay = delay.sum / time.Duration(delay.count)
+		}
+		w.sizes[class] = scaleWindow(w.sizes[class], meanDelay, delay.count)
+	}
+	w.delays, w.adjustedAt = queueDelays{}, now
+}
+
+// scaleWindow returns the size that follows an interval in which servedCount requests have waited for meanDelay.
+func scaleWindow(size float64, meanDelay time.Duration, servedCount int) float64 {
+	size = cmp.Or(size, maxWindow)
+	// The square root keeps the loop stable, although a change takes about the delay to show.
+	scale := func(target time.Duration) float64 {
+		return size * min(math.Sqrt(float64(target)/float64(meanDelay+1)), 2)
+	}
+	if meanDelay > targetDelay {
+		// No client needs more than the node serves in an interval.
+		return max(min(scale(targetDelay), float64(servedCount)), min(scale(maxBatchDelay), batchWindow), 1)
+	}
+	if size = scale(targetDelay); size >= maxWindow {
+		return 0
+	}
+	return size
+}
