@@ -25,6 +25,16 @@ const (
 	pressureBlocking
 )
 
+// The reserve has one segment beyond the largest snapshot. These give the parts of it that accepted entries can need.
+const (
+	// unallocatedSegmentDivisor is for the records that no segment has room for.
+	unallocatedSegmentDivisor = 4
+	// uncommittedSegmentDivisor is for a node's uncommitted entries, which a snapshot logs again.
+	uncommittedSegmentDivisor = 2
+	// smallSegmentDivisor is for those that each partition may have in any case.
+	smallSegmentDivisor = 32
+)
+
 // diskSpace keeps the files of a node with a disk quota within its file system.
 type diskSpace struct {
 	pressure logPressure
@@ -39,6 +49,8 @@ type diskSpace struct {
 	// isQuotaTight is set if the quota has no room for getDiskOverhead beside the data and the log. Snapshots then omit
 	// the history, and a large one takes the space of the reserve.
 	isQuotaTight bool
+	// uncommittedBytes is the sum over the partitions that the node serves.
+	uncommittedBytes int64
 	reserve      diskReserve
 }
 
@@ -59,17 +71,19 @@ func (e *environment) noteDiskError(err error) {
 	}
 }
 
-// freeReserveForLog lets a log write that did not fit use the reserve, unless the unwritten records would take the space
-// of the snapshots. Only a restart discards those. It blocks, and is safe for concurrent use.
+// freeReserveForLog lets a log write that did not fit use the reserve. It blocks, and is safe for concurrent use.
 func (n *Node) freeReserveForLog() error {
-	const unwrittenSegmentDivisor = 4
 	n.resources.disk.hasFreedReserve.Store(true)
 	n.noteDiskError(vfs.ErrNoSpace)
-	durableOffset := n.log.markedOffset.Load()
-	if int64(n.log.endOffset.Load()-durableOffset) > n.tuning.SegmentBytes/unwrittenSegmentDivisor {
-		return vfs.ErrNoSpace
-	}
 	return truncateReserve(n.config.FS)
+}
+
+// acceptsEntries reports whether byteCount further bytes have space on the disk: in a segment, or in a small part of the
+// reserve. An idle log takes any number.
+func (s *shard) acceptsEntries(byteCount int) bool {
+	maxOffset := s.node.log.allocatedOffset.Load() + uint64(s.tuning.SegmentBytes/unallocatedSegmentDivisor)
+	return !s.node.resources.disk.isBlocking() &&
+		(s.config.DiskQuotaBytes <= 0 || uint64(s.log.End())+uint64(byteCount) <= maxOffset || s.log.PendingBytes() == 0)
 }
 
 // checkDiskSpace sets the pressure, and maintains the spare segments and the reserve.
@@ -87,6 +101,9 @@ func (n *Node) checkDiskSpace(now time.Duration, usage storageUsage) {
 		d.hasFreedReserve.Store(false)
 		n.log.SetSpaceLow(true)
 		d.reserve.release(n.environment)
+	}
+	if d.uncommittedBytes = usage.uncommittedBytes; d.isFull {
+		n.log.host.RequestFlush() // It repeats a write that did not fit.
 	}
 	logBytes, limitBytes := n.log.DiskBytes(), n.getLogLimit(usage)
 	d.isQuotaTight = usage.liveBytes+limitBytes+n.getDiskOverhead(usage) > quotaBytes
@@ -158,25 +175,30 @@ func (d *diskSpace) isBlocking() bool {
 	return d.pressure == pressureBlocking || d.hasFreedReserve.Load()
 }
 
-func (d *diskSpace) shouldReject(request *api.Request) bool {
-	if d.pressure < pressureRejecting && !d.isBlocking() || !request.IsWrite() {
-		return false
-	}
+// isFreeingOrRenewing reports whether the write request is admitted for as long as any write is.
+func isFreeingOrRenewing(request *api.Request) bool {
 	switch request.Operation {
 	case api.Operation_OPERATION_DELETE, api.Operation_OPERATION_LEASE_RELEASE, api.Operation_OPERATION_LEASE_REVOKE,
 		api.Operation_OPERATION_LOCK_CANCEL, api.Operation_OPERATION_RESOLVE:
-		return d.isBlocking()
+		return true
 	default:
-		return d.isBlocking() || !request.IsRenewal()
+		return request.IsRenewal()
 	}
 }
 
-// lacksLogSpace reports whether a serving owner must reject request. It also bounds the entries that cannot commit,
-// since a snapshot logs them again, which must fit into the reserve.
+// lacksLogSpace reports whether a serving owner must reject request, because no disk space is reserved for its entry.
 func (p *partition) lacksLogSpace(request *api.Request) bool {
-	const uncommittedSegmentDivisor = 8
-	return p.shard.node.resources.disk.shouldReject(request) ||
-		int64(p.copy.GetUncommittedBytes()) > p.shard.tuning.SegmentBytes/uncommittedSegmentDivisor && request.IsWrite() && p.lacksDiskSpace()
+	if !request.IsWrite() {
+		return false
+	}
+	s := p.shard
+	d, segmentBytes, uncommittedBytes := &s.node.resources.disk, s.tuning.SegmentBytes, int64(p.copy.GetUncommittedBytes())
+	isLarge := uncommittedBytes > segmentBytes/smallSegmentDivisor && s.config.DiskQuotaBytes > 0
+	if !s.acceptsEntries(len(request.Value)) || isLarge && p.lacksDiskSpace() {
+		return true
+	}
+	isCrowded := isLarge && max(d.uncommittedBytes, uncommittedBytes) > segmentBytes/uncommittedSegmentDivisor
+	return (d.pressure >= pressureRejecting || isCrowded) && !isFreeingOrRenewing(request)
 }
 
 // lacksDiskSpace reports whether a serving owner commits nothing, because it or a replica that its quorum needs takes no entries.

@@ -33,6 +33,8 @@ type nodeLog struct {
 
 	// These offsets repeat those of Log for the writers. markedOffset is the durable offset in the marker.
 	startOffset, markedOffset, endOffset atomic.Uint64
+	// allocatedOffset repeats AllocatedEnd.
+	allocatedOffset atomic.Uint64
 	// writtenBytes repeats WrittenBytes.
 	writtenBytes atomic.Int64
 	speed        logSpeed
@@ -48,6 +50,7 @@ func (l *nodeLog) open(log *wal.Log) {
 	l.startOffset.Store(uint64(log.Start()))
 	l.markedOffset.Store(uint64(log.Durable()))
 	l.endOffset.Store(uint64(log.End()))
+	l.allocatedOffset.Store(uint64(log.AllocatedEnd()))
 }
 
 // isProvenCurrent reports whether the disk holds all that the node's previous incarnation reported.
@@ -77,6 +80,7 @@ func (l *nodeLog) Flush() {
 	l.RaiseFormat(uint32(l.clusterVersion))
 	l.Log.Flush(l.host, l.onDurable)
 	l.writtenBytes.Store(l.WrittenBytes())
+	l.allocatedOffset.Store(uint64(l.AllocatedEnd()))
 }
 
 // handleDurable updates the marker before any writer can acknowledge the write.

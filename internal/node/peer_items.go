@@ -87,11 +87,11 @@ func (s *shard) handleReplicationItems(from ids.Node, message *wire.PeerMessage)
 			p.copy.HandleAppendReply(from, reply)
 		}
 	}
-	if s.log.PendingBytes() > s.tuning.MaxPendingBytes || s.node.resources.disk.isBlocking() {
-		// The disk is behind. The owner sends the entries again.
-		return nil
-	}
 	for _, item := range message.Appends {
+		if s.log.PendingBytes() > s.tuning.MaxPendingBytes || !s.acceptsEntries(len(item.Entries)) {
+			// The disk is behind. The owner sends the entries again.
+			return nil
+		}
 		p := s.getPeerPartition(item.Partition)
 		if p == nil {
 			continue

@@ -48,6 +48,9 @@ func (s *partitionSet) unpinOffset(now time.Duration, offset wal.Offset) {
 	if s.snapshots.save == nil && now-s.snapshots.saveFailedAt >= housekeepingInterval {
 		index := slices.IndexFunc(s.partitionList, func(p *partition) bool { return p.files.pinnedOffset == offset })
 		if p := s.partitionList[index]; !p.store.IsSplitting() {
+			// The entries after the snapshot are logged again.
+			p.applyCommitted(now)
+			p.markDirty()
 			p.startSave()
 		}
 	}

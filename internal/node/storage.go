@@ -157,6 +157,8 @@ type storageUsage struct {
 	keyedOutcomeBytes, listSnapshotBytes, largestLiveBytes   int64
 	// contentBytes estimates all snapshots that the copies would save now, and largestSnapshotBytes the largest one.
 	contentBytes, largestSnapshotBytes int64
+	// uncommittedBytes is that of the served partitions.
+	uncommittedBytes int64
 	// pinnedOffset is the offset of the first log record that a copy needs, or else the log's end.
 	pinnedOffset wal.Offset
 }
@@ -177,6 +179,9 @@ func (s *partitionSet) measureStorage() storageUsage {
 		usage.keyedOutcomeBytes += store.KeyedOutcomeBytes()
 		usage.listSnapshotBytes += store.ListSnapshotBytes()
 		usage.memoryBytes += store.MemoryBytes()
+		if p.serving != nil {
+			usage.uncommittedBytes += int64(p.copy.GetUncommittedBytes())
+		}
 		if file := p.files.snapshot; !file.isInherited {
 			usage.snapshotBytes += file.byteCount
 		} else if !inheritedNames[file.name] {

@@ -21,10 +21,11 @@ func (m bytesMessage) MarshalToSizedBufferVT(buffer []byte) (int, error) { retur
 // manualHost runs disk jobs only when the test asks.
 type manualHost struct {
 	host.Host
-	queues [host.QueueCount][]func()
+	queues  [host.QueueCount][]func()
+	elapsed time.Duration
 }
 
-func (h *manualHost) Now() time.Duration { return time.Second }
+func (h *manualHost) Now() time.Duration { return time.Second + h.elapsed }
 
 func (h *manualHost) SubmitJob(queue host.Queue, work func() error, done func(error)) {
 	h.queues[queue] = append(h.queues[queue], func() { done(work()) })

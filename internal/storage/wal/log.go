@@ -17,6 +17,8 @@ const (
 	DefaultSegmentBytes = 32 << 20
 	// MaxRecordBytes bounds the encoded size of a record.
 	MaxRecordBytes = 1 << 30
+	// spaceRetryInterval is the time between two attempts to write a frame that does not fit.
+	spaceRetryInterval = 100 * time.Millisecond
 )
 
 // ErrNewerFormat reports a log that only a later release can read.
@@ -33,7 +35,8 @@ type Options struct {
 	OnFailure func(error)
 	// OnDamage, if set, is called before recovery destroys the evidence of damage. Its error ends the recovery.
 	OnDamage func() error
-	// OnNoSpace, if set, is called in place of OnFailure if a spare segment does not fit. Each later write tries again.
+	// OnNoSpace, if set, is called in place of OnFailure if a spare segment or a frame does not fit. Each later write tries
+	// the spare again. The frame stays in flight, and a Flush repeats it after each spaceRetryInterval.
 	OnNoSpace func(error)
 	// FreeSpace, if set, is called on the writing thread if a frame does not fit. Unless it fails, the frame is written once more.
 	FreeSpace func() error
@@ -65,6 +68,8 @@ type Log struct {
 
 	isWriting      bool
 	writeStartedAt time.Duration
+	// retryAt is 0 unless the write in flight waits for space.
+	retryAt time.Duration
 	// lastChecksum is the checksum of the last frame. Only the write in flight accesses it.
 	lastChecksum uint32
 	write        frameWrite
@@ -149,6 +154,16 @@ func (l *Log) SpareBytes() (byteCount int64) {
 	return byteCount
 }
 
+// AllocatedEnd returns the End up to which the next frame fits into a segment, apart from its header and padding.
+func (l *Log) AllocatedEnd() Offset {
+	current := l.segments.getCurrent()
+	freeBytes := current.fileBytes - current.usedBytes
+	if spares := l.segments.spares; len(spares) > 0 {
+		freeBytes = max(freeBytes, spares[0].fileBytes)
+	}
+	return l.end - Offset(l.pending.getPayloadBytes()) + Offset(freeBytes)
+}
+
 // SetSpaceLow keeps new segments small while isLow is set, so that they leave room for snapshots. That includes one
 // which is being prepared. The log sets it itself before it calls Options.FreeSpace.
 func (l *Log) SetSpaceLow(isLow bool) { l.segments.isSpaceLow.Store(isLow) }
@@ -187,6 +202,10 @@ func (l *Log) Release(before Offset) {
 // Flush starts a write of all buffered records on host.QueueLog, unless one is in flight.
 // When the write is durable, it advances Durable and calls onDurable.
 func (l *Log) Flush(h host.Host, onDurable func()) {
+	if l.retryAt != 0 && h.Now() >= l.retryAt && l.failure == nil {
+		l.retryAt = 0
+		h.SubmitJob(host.QueueLog, l.writeData, l.onWritten)
+	}
 	if l.isWriting || l.failure != nil || (l.end == l.durable && len(l.segments.released) == 0) {
 		return
 	}
@@ -204,6 +223,11 @@ func (l *Log) Flush(h host.Host, onDurable func()) {
 }
 
 func (l *Log) finishWrite(err error) {
+	if l.options.OnNoSpace != nil && errors.Is(err, syscall.ENOSPC) {
+		l.retryAt = l.write.host.Now() + spaceRetryInterval
+		l.options.OnNoSpace(err)
+		return
+	}
 	l.isWriting = false
 	l.recordFailure(err)
 	if l.failure == nil {
@@ -255,13 +279,19 @@ func (l *Log) writeFrame() error {
 	w := &l.write
 	w.header.previousChecksum = l.lastChecksum
 	l.lastChecksum = w.header.encode(w.data)
+	return l.writeData()
+}
+
+// writeData can be repeated after an ENOSPC: the frame shares no sector, and the file has no other unsynced data,
+// so a write replaces all that the failure left. It blocks.
+func (l *Log) writeData() error {
+	w := &l.write
 	_, err := w.file.WriteAt(w.data, w.position)
 	if errors.Is(err, syscall.ENOSPC) && l.options.FreeSpace != nil && l.freeSpace() == nil {
-		// The frame shares no sector, and the file has no other unsynced data, so this replaces all that the failure left.
 		_, err = w.file.WriteAt(w.data, w.position)
 	}
 	if w.fullFile != nil {
-		err = errors.Join(err, w.fullFile.Close())
+		err, w.fullFile = errors.Join(err, w.fullFile.Close()), nil
 	}
 	if err != nil {
 		return fmt.Errorf("write log at offset %d: %w", w.header.offset, err)

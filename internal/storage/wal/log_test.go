@@ -103,6 +103,26 @@ func TestFrameThatDoesNotFitIsWrittenAgainAfterFreeSpace(t *testing.T) {
 	}
 }
 
+func TestFrameThatDoesNotFitWaitsForSpace(t *testing.T) {
+	m := newModelTest(t, 0)
+	m.options.OnNoSpace = func(error) {}
+	m.requireOpen(false)
+	m.disk.SetFull(true)
+	m.appendRecord(2 * testSegmentBytes)
+	for _, isFull := range []bool{true, true, false} {
+		m.disk.SetFull(isFull)
+		m.host.elapsed += spaceRetryInterval
+		m.flush()
+		m.host.runAllJobs()
+		if isDurable := m.log.Durable() == m.log.End(); isDurable == isFull || m.hasFailed {
+			t.Fatalf("isFull %t: isDurable %t, hasFailed %t", isFull, isDurable, m.hasFailed)
+		}
+	}
+	m.commit(70)
+	m.disk.PowerLoss()
+	m.requireOpen(false)
+}
+
 func TestReleaseOnIdleLogRemovesSegments(t *testing.T) {
 	m := newModelTest(t, 0)
 	m.requireOpen(false)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 const testDiskQuotaBytes = 600 << 10
@@ -156,7 +155,6 @@ func TestChildrenCountTheirAncestorsSnapshotOnce(t *testing.T) {
 }
 
 func TestFullDiskHasRoomForUncommittedEntries(t *testing.T) {
-	issue := xfail.MarkIntermittent(t)
 	runWithTwoSeeds(t, func(s *simulation) {
 		stopWrites := s.startSmallDisks(1)
 		owner, first, second := s.getTargetMembers()
@@ -168,14 +166,13 @@ func TestFullDiskHasRoomForUncommittedEntries(t *testing.T) {
 		s.runFor(200 * time.Millisecond)
 		stopWrites()
 		if s.runFor(2 * maxOutage); owner.process == nil || owner.process.node.GetStats().IsDiskStalled {
-			issue.Errorf("%s takes no writes %v after its disk was full", owner.name, 2*maxOutage)
+			t.Errorf("%s takes no writes %v after its disk was full", owner.name, 2*maxOutage)
 		}
 		owner.disk.SetCapacity(0)
 	})
 }
 
 func TestFullDiskEndsNoProcessWithoutAReserve(t *testing.T) {
-	issue := xfail.MarkIntermittent(t)
 	runWithTwoSeeds(t, func(s *simulation) {
 		stopWrites := s.startSmallDisks(1)
 		_, m, _ := s.getTargetMembers()
@@ -184,14 +181,13 @@ func TestFullDiskEndsNoProcessWithoutAReserve(t *testing.T) {
 		m.disk.SetCapacity(m.disk.UsedBytes())
 		s.runFor(time.Second)
 		if stopWrites(); m.process != process {
-			issue.Errorf("%s has exited, expected it to wait for space", m.name)
+			t.Errorf("%s has exited, expected it to wait for space", m.name)
 		}
 		m.disk.SetCapacity(0)
 	})
 }
 
 func TestFullDiskEndsNoProcessThatCatchesUp(t *testing.T) {
-	issue := xfail.MarkIntermittent(t)
 	runWithTwoSeeds(t, func(s *simulation) {
 		stopWrites := s.startSmallDisks(1)
 		_, m, _ := s.getTargetMembers()
@@ -202,7 +198,7 @@ func TestFullDiskEndsNoProcessThatCatchesUp(t *testing.T) {
 		m.disk.SetCapacity(m.disk.UsedBytes())
 		s.runFor(time.Second)
 		if stopWrites(); m.process != process {
-			issue.Errorf("%s has exited, expected it to wait for space", m.name)
+			t.Errorf("%s has exited, expected it to wait for space", m.name)
 		}
 		m.disk.SetCapacity(0)
 	})
