@@ -51,7 +51,7 @@ type diskSpace struct {
 	isQuotaTight bool
 	// uncommittedBytes is the sum over the partitions that the node serves.
 	uncommittedBytes int64
-	reserve      diskReserve
+	reserve          diskReserve
 }
 
 // load resumes the handling of a full file system, so that no entry takes the reserve's space before the first tick. It blocks.

@@ -39,8 +39,6 @@ type partition struct {
 	hasRestoredPromise bool
 	// hasCaughtUp is set once this process has served, or has reached an owner's commit index.
 	hasCaughtUp bool
-	// catchUpIndex is a committed index from the last time at which the store lagged. Below it, the store's size is out of date.
-	catchUpIndex ids.LogIndex
 	// serving is nil unless the node serves the partition.
 	serving *ownerState
 	// replicaReads is nil unless the node has recently accepted a read as a replica.

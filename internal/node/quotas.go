@@ -49,7 +49,7 @@ func (n *Node) checkResources(now time.Duration, usage storageUsage) {
 	}
 	r, liveBytes := &n.resources, max(usage.liveBytes-exemptBytes, 0)
 	r.resultLimits = n.partitions.getResultLimits(usage)
-	r.memoryBytes, r.diskBytes = usage.memoryBytes, n.log.DiskBytes()+usage.snapshotBytes
+	r.memoryBytes, r.diskBytes = usage.memoryBytes+n.partitions.receiver.SumLoadedBytes(), n.log.DiskBytes()+usage.snapshotBytes
 	startedAt, isWriting := n.log.WriteStartedAt()
 	n.checkDiskSpace(now, usage)
 	isStalled := isWriting && now-startedAt >= diskStallTimeout || n.partitions.snapshots.jobs.isStalled(now) ||
@@ -68,26 +68,9 @@ func (n *Node) checkResources(now time.Duration, usage storageUsage) {
 	}
 	r.hasPeerOverQuota = slices.ContainsFunc(n.peers.detector.shared, (*peer).blocksGrowth)
 	for _, p := range n.partitions.partitionList {
-		p.updateReserve(n.mayGrow(p.info))
-	}
-}
-
-// updateReserve starts the reserve above a quota once the store has the owner's size, and ends it if mayGrow is set.
-func (p *partition) updateReserve(mayGrow bool) {
-	if p.store.IsSplitting() {
-		p.catchUpIndex = max(p.catchUpIndex, p.copy.CommitIndex())
-	}
-	if mayGrow || p.isInService() && p.hasCaughtUp && p.store.AppliedIndex() >= p.catchUpIndex {
-		p.store.SetMayGrow(mayGrow)
-	}
-}
-
-// resetReserveIfBehind follows the copy's handling of message. Committed entries that it lacked may predate the quota.
-func (p *partition) resetReserveIfBehind(message *wire.Append) {
-	commitIndex := ids.LogIndex(message.CommitIndex)
-	if min(p.copy.Log().LastIndex(), ids.LogIndex(message.PreviousIndex)) < commitIndex && ids.Epoch(message.Epoch) == p.copy.GetState().Promised {
-		p.catchUpIndex = commitIndex
-		p.store.SetMayGrow(true)
+		if p.serving != nil {
+			p.serving.evaluator.SetMayGrow(n.mayGrow(p.info))
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -138,7 +139,7 @@ func TestBackupSnapshotTakesNoQuotaAndIsBounded(t *testing.T) {
 }
 
 func TestNewOwnerHasNoFurtherReserve(t *testing.T) {
-	c := newCluster(t)
+	c := newCurrentCluster(t)
 	call := func(owner *machine, request *api.Request, expected api.Status) *api.Response {
 		t.Helper()
 		sent := c.sendRequest(owner, request, "call")
@@ -168,7 +169,7 @@ func TestNewOwnerHasNoFurtherReserve(t *testing.T) {
 
 func TestReplicaThatCatchesUpAboveAQuotaHasTheReserve(t *testing.T) {
 	for _, isRestarted := range []bool{false, true} {
-		c := newCluster(t)
+		c := newCurrentCluster(t)
 		owner, absent := c.machines[0], c.machines[2]
 		lease := c.sendRequest(owner, &api.Request{Operation: api.Operation_OPERATION_LEASE_ACQUIRE, Key: []byte("lease")}, "acquire")
 		c.settle(c.machines, settleDuration)
@@ -198,9 +199,8 @@ func TestReplicaThatCatchesUpAboveAQuotaHasTheReserve(t *testing.T) {
 }
 
 func TestCopyThatLaggedOrIsNewHasNoFurtherReserve(t *testing.T) {
-	issue := xfail.Mark(t)
 	for _, origin := range []string{"lag", "split", "snapshot"} {
-		c := newCluster(t)
+		c := newCurrentCluster(t)
 		owner, info := c.machines[0], c.partitions.List()[0]
 		var renewals []*api.Request
 		for _, key := range []string{"{tag}first", "{tag}second"} {
@@ -233,10 +233,17 @@ func TestCopyThatLaggedOrIsNewHasNoFurtherReserve(t *testing.T) {
 		}
 		c.beginEpoch(info, owner, members, origin == "split")
 		c.finishChange(info, c.machines)
-		if status := c.callOwner(owner, renewals[1]).Status; status == api.Status_STATUS_OK {
-			issue.Errorf("renewal beyond the reserve after a %s: %v, expected QUOTA_EXCEEDED", origin, status)
-		} else if status != api.Status_STATUS_QUOTA_EXCEEDED {
+		if status := c.callOwner(owner, renewals[1]).Status; status != api.Status_STATUS_QUOTA_EXCEEDED {
 			t.Errorf("renewal after a %s: %v, expected QUOTA_EXCEEDED", origin, status)
 		}
 	}
+}
+
+// newCurrentCluster returns a cluster at the highest cluster version.
+func newCurrentCluster(t *testing.T) *cluster {
+	c := newCluster(t)
+	c.clusterVersion = uint32(ids.MaxClusterVersion)
+	c.notify(c.machines)
+	c.settle(c.machines, settleDuration)
+	return c
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -58,7 +59,7 @@ func (s *partitionSet) startPreloading(names []string) (wait func() map[string]l
 		group.Go(func() error {
 			for index := worker; index < len(names); index += workerCount {
 				if !strings.HasSuffix(names[index], snapshot.TemporarySuffix) {
-					results[index], _ = s.loadSnapshot(names[index], kv.NewRecoveryLoader())
+					results[index], _ = s.loadSnapshot(names[index], kv.NewRecoveryLoader(), 0)
 				}
 			}
 			return nil
@@ -74,11 +75,11 @@ func (s *partitionSet) startPreloading(names []string) (wait func() map[string]l
 	}
 }
 
-func (s *partitionSet) loadSnapshot(name string, loader *kv.Loader) (loaded loadedSnapshot, err error) {
+func (s *partitionSet) loadSnapshot(name string, loader *kv.Loader, leaseTime time.Duration) (loaded loadedSnapshot, err error) {
 	defer loader.Close()
 	err = snapshot.Read(s.config.FS, name, func(chunk []byte) error {
 		loaded.byteCount += int64(len(chunk))
-		return loader.Add(chunk, 0)
+		return loader.Add(chunk, leaseTime)
 	})
 	if errors.Is(err, snapshot.ErrCorrupt) || errors.Is(err, kv.ErrContentHash) {
 		err = fmt.Errorf("%w: %w", err, errDamagedCopy)
@@ -93,7 +94,7 @@ func (s *partitionSet) loadSnapshot(name string, loader *kv.Loader) (loaded load
 func (l *copyLoader) installSnapshot() (err error) {
 	p, file := l.partition, &l.partition.files.snapshot
 	if l.snapshot.store == nil {
-		if l.snapshot, err = p.set.loadSnapshot(file.name, kv.NewLoader(p.hashes, false)); err != nil {
+		if l.snapshot, err = p.set.loadSnapshot(file.name, kv.NewLoader(p.hashes, false), 0); err != nil {
 			return err
 		}
 	}

@@ -75,6 +75,7 @@ func (p transferPartition) OpenSnapshot() (*kv.Cursor, *wire.SnapshotChunk) {
 	return p.store.NewCursor(), &wire.SnapshotChunk{
 		Partition: uint64(p.id), Epoch: uint64(p.copy.GetState().Promised),
 		Position: p.copy.Log().GetPosition(p.store.AppliedIndex()).Encode(), ResetEpoch: p.info.GetResetEpoch(),
+		MemoryBytes: uint64(p.store.RecordMemoryBytes()),
 	}
 }
 
@@ -82,14 +83,20 @@ func (p transferPartition) CheckCursor(cursor *kv.Cursor) (isIntact bool) {
 	return p.checkCursor(p.set.environment, cursor)
 }
 
-func (p transferPartition) CreateSnapshot(position replication.Position, queue host.Queue) (*kv.Loader, transfer.File) {
-	return kv.NewLoader(p.hashes, true), &receivedFile{p.partition, p.newSnapshotWriter(p.set.environment, position, queue)}
+// CreateSnapshot defers the records if the memory has no room for them beside those that they replace.
+func (p transferPartition) CreateSnapshot(position replication.Position, memoryBytes int64, queue host.Queue) (*kv.Loader, transfer.File) {
+	file := &receivedFile{partition: p.partition, writer: p.newSnapshotWriter(p.set.environment, position, queue)}
+	if file.defersRecords = p.store.LiveBytes() > 0 && !p.set.hasCatchUpMemory(memoryBytes); file.defersRecords {
+		return kv.NewDeferringLoader(p.hashes), file
+	}
+	return kv.NewLoader(p.hashes, true), file
 }
 
 // receivedFile implements transfer.File.
 type receivedFile struct {
-	partition *partition
-	writer    *snapshotWriter
+	partition     *partition
+	writer        *snapshotWriter
+	defersRecords bool
 }
 
 func (f *receivedFile) WriteChunks(chunks [][]byte, isLast, isUrgent bool, visit func([]byte) error, done func(error)) {
@@ -102,6 +109,16 @@ func (f *receivedFile) Install(store *kv.Store) {
 	p.abortSnapshots()
 	p.replaceStore(store, file, func() { p.copy.InstallSnapshot(file.position) })
 	p.set.counters.SnapshotsInstalled++
+	if !f.defersRecords {
+		return
+	}
+	// The old records are free now. Each remaining TTL counts from now, which is after its owner read it.
+	set, hashes, leaseTime := p.set, p.hashes, p.clock.read(p.set.host.Now())
+	loadRecords := store.DeferRecords(func() (*kv.Store, error) {
+		loaded, err := set.loadSnapshot(file.name, kv.NewLoader(hashes, true), leaseTime)
+		return loaded.store, err
+	})
+	set.addSplitJob(splitJob{parent: p.id, children: []*partition{p}, moveRecords: loadRecords})
 }
 
 func (f *receivedFile) Abort() { f.writer.abort() }

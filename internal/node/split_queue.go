@@ -1,16 +1,20 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/node/kv"
 	"github.com/epochkv/epochkv/internal/routing"
 )
 
-// splitJob divides the records of parent between children.
+// splitJob divides the records of parent between children. Or it loads those of a received snapshot, and its one child is parent.
 type splitJob struct {
-	parent      routing.Partition
-	children    [2]*partition
+	parent   routing.Partition
+	children []*partition
+	// stores are those of children that await the records.
+	stores      []*kv.Store
 	moveRecords func()
 }
 
@@ -30,8 +34,15 @@ func (p *partition) splitStore(left, right *partition) {
 		left.store, right.store = p.store.Split(left.hashes, right.hashes)
 		return
 	}
-	job := splitJob{parent: p.id, children: [2]*partition{left, right}}
+	job := splitJob{parent: p.id, children: []*partition{left, right}}
 	left.store, right.store, job.moveRecords = p.store.BeginSplit(left.hashes, right.hashes)
+	s.addSplitJob(job)
+}
+
+func (s *partitionSet) addSplitJob(job splitJob) {
+	for _, child := range job.children {
+		job.stores = append(job.stores, child.store)
+	}
 	s.splits.jobs = append(s.splits.jobs, job)
 	s.startNextSplitJob()
 }
@@ -45,9 +56,12 @@ func (s *partitionSet) startNextSplitJob() {
 	job := q.jobs[index]
 	q.jobs, q.isRunning = slices.Delete(q.jobs, index, index+1), true
 	s.host.SubmitJob(host.QueueSplits, func() error { job.moveRecords(); return nil }, func(error) {
-		for _, child := range job.children {
-			if !child.isRetired {
-				child.store.FinishSplit()
+		for index, child := range job.children {
+			if !child.isRetired && child.store == job.stores[index] {
+				if err := child.store.TakeRecords(); err != nil {
+					s.stop(fmt.Errorf("load the snapshot of partition %d: %w", job.parent, err))
+					return
+				}
 				child.startServingIfDue()
 				child.markDirty()
 			}

@@ -87,12 +87,18 @@ func (c *Copy) trackCommits(now time.Duration) {
 }
 
 // addAllowance gives f its part of appendedBytes. That is not background work: f would get those bytes if it were in sync.
-func (c *Copy) addAllowance(f *follower, appendedBytes int) {
-	if f.state == stateProbing || f.state == stateNeedsSnapshot || f.state == stateStreaming && f.sentIndex >= c.commitIndex {
-		f.allowanceBytes = 0
-		return
+func (f *follower) addAllowance(appendedBytes int) {
+	if f.state == stateStreaming || f.state == stateReceivingSnapshot {
+		f.allowanceBytes += appendedBytes + appendedBytes/gainDivisor
 	}
-	f.allowanceBytes = min(f.allowanceBytes+appendedBytes+appendedBytes/gainDivisor, 2*c.config.MaxAppendBytes)
+}
+
+// decayAllowances is called in each inSyncInterval, so that the end of a follower's stall causes no burst.
+func (o *owner) decayAllowances() {
+	for index := range o.followers {
+		f := &o.followers[index]
+		f.allowanceBytes = min(f.allowanceBytes, f.allowanceBytes/2)
+	}
 }
 
 // getBacklogBudget returns the bytes of committed entries that a background follower may be sent now.

@@ -101,7 +101,7 @@ func (c *Copy) sendToFollowers() {
 		}
 	}
 	for index := range o.followers {
-		c.addAllowance(&o.followers[index], o.appendedBytes)
+		o.followers[index].addAllowance(o.appendedBytes)
 		c.sendEntries(&o.followers[index])
 	}
 	o.hashIndex, o.appendedBytes = 0, 0

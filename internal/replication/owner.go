@@ -298,6 +298,7 @@ func (c *Copy) Tick() {
 	}
 	if now-o.inSyncCheckedAt >= inSyncInterval && o.startIndex > 0 {
 		o.inSyncIndex, o.nextInSyncIndex, o.inSyncCheckedAt = o.nextInSyncIndex, c.log.LastIndex(), now
+		o.decayAllowances()
 	}
 	c.checkActivationTimeout(now)
 	c.trackCommits(now)

@@ -37,7 +37,9 @@ type SnapshotChunk struct {
 	// reset_epoch is the latest epoch in which an operator accepted the loss of committed entries.
 	ResetEpoch uint64 `protobuf:"varint,9,opt,name=reset_epoch,json=resetEpoch,proto3" json:"reset_epoch,omitempty"`
 	// is_urgent is set if the partition cannot commit until the receiver has the snapshot.
-	IsUrgent      bool `protobuf:"varint,10,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	IsUrgent bool `protobuf:"varint,10,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	// memory_bytes is the memory of the records at the sender. Release 0.3.0 omits it.
+	MemoryBytes   uint64 `protobuf:"varint,190,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +144,13 @@ func (x *SnapshotChunk) GetIsUrgent() bool {
 	return false
 }
 
+func (x *SnapshotChunk) GetMemoryBytes() uint64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
 type SnapshotReply struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	TransferId uint64                 `protobuf:"varint,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
@@ -235,7 +244,7 @@ var File_internal_wire_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/snapshot.proto\x12\fepochkv.wire\x1a\x1finternal/wire/replication.proto\"\xc0\x02\n" +
+	"\x1cinternal/wire/snapshot.proto\x12\fepochkv.wire\x1a\x1finternal/wire/replication.proto\"\xe4\x02\n" +
 	"\rSnapshotChunk\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -250,7 +259,8 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\vreset_epoch\x18\t \x01(\x04R\n" +
 	"resetEpoch\x12\x1b\n" +
 	"\tis_urgent\x18\n" +
-	" \x01(\bR\bisUrgent\"\xde\x01\n" +
+	" \x01(\bR\bisUrgent\x12\"\n" +
+	"\fmemory_bytes\x18\xbe\x01 \x01(\x04R\vmemoryBytes\"\xde\x01\n" +
 	"\rSnapshotReply\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
 	"transferId\x12\x1f\n" +

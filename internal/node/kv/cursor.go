@@ -43,6 +43,8 @@ const (
 	itemEvent
 	// itemLeaseDelay holds the remaining lease delay in milliseconds. It needs ids.ClusterVersion4.
 	itemLeaseDelay
+	// itemReserve holds the end of the reserve above a quota. It needs ids.ClusterVersion4.
+	itemReserve
 )
 
 // maxItemOverheadBytes bounds the size of an item without its record or its outcome's detail.
@@ -90,6 +92,9 @@ func (s *Store) NewCursor() *Cursor {
 	}
 	if s.leaseDelay.isActive() {
 		header = binary.AppendUvarint(append(header, byte(itemLeaseDelay)), s.leaseDelay.remainingMs)
+	}
+	if s.reserve.isLogged {
+		header = binary.AppendUvarint(append(header, byte(itemReserve)), uint64(s.reserve.end))
 	}
 	cursor.saved.push(append(cursor.saved.reserve(len(header)), header...))
 	s.cursors = append(s.cursors, cursor)

@@ -41,6 +41,9 @@ const (
 	effectLeaseDelay
 )
 
+// effectReserve starts the reserve above a quota with its end, or ends it with 0. It needs ids.ClusterVersion4.
+const effectReserve effectKind = 64
+
 const maxVersion = validation.MaxVersion
 
 // effect is the decoded form of an effect. Its slices alias the entry. Only the fields of its kind are set.
@@ -51,7 +54,8 @@ type effect struct {
 	// data is the encoded record, the outcome's detail, or the key of effectRestartTTL.
 	data    []byte
 	outcome outcome
-	// argument is the version of an eviction, the delta of effectJump, or the time of effectWallTime.
+	// argument is the version of an eviction, the delta of effectJump, the time of effectWallTime,
+	// or the end of effectReserve.
 	argument    uint64
 	detailClass int
 	// leaseDelayMs belongs to effectJump and effectLeaseDelay.
@@ -136,7 +140,7 @@ func (e *effect) decode(reader *codec.Reader, version ids.Version) error {
 	case effectNextVersion:
 	case effectRestartTTL:
 		e.data = reader.ReadBytes()
-	case effectWallTime:
+	case effectWallTime, effectReserve:
 		e.argument = reader.ReadUvarint()
 	default:
 		return errors.New("unknown kind")

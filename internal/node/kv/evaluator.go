@@ -115,7 +115,7 @@ func (e *Evaluator) Close(visit func(CallRef, ids.Version)) {
 func (e *Evaluator) Evaluate(request *api.Request, response *api.Response, callRef CallRef, now time.Duration, mayGrow bool) Decision {
 	e.beginCall(now)
 	e.mayGrow = mayGrow
-	e.store.SetMayGrow(mayGrow)
+	e.SetMayGrow(mayGrow)
 	if key := validation.GetRoutedKey(request); key != nil {
 		e.requests.observe(key)
 	}
@@ -136,24 +136,6 @@ func (e *Evaluator) Evaluate(request *api.Request, response *api.Response, callR
 	}
 	return Decision{WaitIndex: e.finishRead(response)}
 }
-
-// At the quota, renewals and idempotency keys may still add 1/reserveDivisor of the data, and at least minReserveBytes.
-const (
-	reserveDivisor  = 16
-	minReserveBytes = 1 << 20
-)
-
-// SetMayGrow starts the reserve when mayGrow becomes false. Replicas call it too, so that a new owner gets no further one.
-func (s *Store) SetMayGrow(mayGrow bool) {
-	if mayGrow {
-		s.reserveEnd = 0
-	} else if liveBytes := s.LiveBytes(); s.reserveEnd == 0 && !s.IsSplitting() {
-		s.reserveEnd = liveBytes + max(liveBytes/reserveDivisor, minReserveBytes)
-	}
-}
-
-// hasReserve reports whether a renewal may enlarge its value, and a request may store its idempotency key.
-func (e *Evaluator) hasReserve() bool { return e.mayGrow || e.store.LiveBytes() < e.store.reserveEnd }
 
 func (e *Evaluator) beginCall(now time.Duration) {
 	e.now, e.dependency, e.hasWallTime = now, 0, false

@@ -3,6 +3,7 @@ package kv
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -23,7 +24,10 @@ type Loader struct {
 	// skippedHash is the sum of the hashes of the items outside the store's range.
 	skippedHash        uint64
 	lastOutcomeVersion ids.Version
-	err                error
+	reserveEnd         uint64
+	// skipsRecords makes the loader check and count the records, but not store them.
+	skipsRecords bool
+	err          error
 }
 
 // NewLoader returns a loader for a snapshot whose range includes hashes. It drops everything outside hashes.
@@ -34,6 +38,32 @@ func NewLoader(hashes routing.Range, keepsRemainingTTL bool) *Loader {
 
 // NewRecoveryLoader returns a loader for a snapshot from an earlier process. The store gets the snapshot's whole range.
 func NewRecoveryLoader() *Loader { return &Loader{store: New(routing.Range{}), adoptsRange: true} }
+
+// NewDeferringLoader returns a loader that takes no memory for records. Its store needs DeferRecords.
+func NewDeferringLoader(hashes routing.Range) *Loader {
+	return &Loader{store: New(hashes), skipsRecords: true}
+}
+
+// DeferRecords leaves the records of a store from NewDeferringLoader to loadRecords, as BeginSplit does to moveRecords.
+// load must return the store of an ordinary Loader for the same snapshot.
+func (s *Store) DeferRecords(load func() (*Store, error)) (loadRecords func()) {
+	hash, reserveBytes := s.getContentHash(), s.getRemainingReserve()
+	getPart := sync.OnceValue(func() recordPart {
+		loaded, err := load()
+		if err != nil {
+			return recordPart{err: err}
+		}
+		if actual := loaded.getContentHash(); actual != hash {
+			return recordPart{err: newContentHashError(actual, hash)}
+		}
+		return recordPart{table: loaded.table, totals: loaded.totals}
+	})
+	s.split = unfinishedSplit{getPart, s.LiveBytes() + int64(s.RecordCount()*records.OverheadBytes), reserveBytes}
+	return func() { getPart() }
+}
+
+// RecordMemoryBytes returns that of the store so far.
+func (l *Loader) RecordMemoryBytes() int64 { return l.store.RecordMemoryBytes() }
 
 // Add loads the next chunk, and does not retain it. After an error, every later call returns that error.
 func (l *Loader) Add(chunk []byte, now time.Duration) error {
@@ -84,8 +114,12 @@ func (l *Loader) addItem(kind itemKind, reader *codec.Reader, now time.Duration)
 	case itemLeaseDelay:
 		l.store.leaseDelay.extend(reader.ReadUvarint(), now)
 		return nil
+	case itemReserve:
+		l.reserveEnd = reader.ReadUvarint()
+		return nil
 	case itemTrailer:
 		l.hasTrailer = true
+		l.store.applyReserve(l.reserveEnd)
 		if expected, actual := reader.ReadUint64(), l.store.getContentHash()+l.skippedHash; actual != expected {
 			return newContentHashError(actual, expected)
 		}
@@ -151,6 +185,10 @@ func (l *Loader) addRecord(reader *codec.Reader, startTime records.StartTime, no
 	}
 	if !l.store.hashes.Contains(routing.HashKey(record.Key.Name)) {
 		l.skippedHash += xxh3.Hash(encoded)
+		return nil
+	}
+	if l.skipsRecords {
+		l.store.totals.include(encoded, 1)
 		return nil
 	}
 	if slot, _ := l.store.table.Find(record.Key); slot != records.NoSlot {

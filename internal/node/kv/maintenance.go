@@ -23,6 +23,7 @@ func (e *Evaluator) NextMaintenanceEntry(now time.Duration, batchBytes int) []by
 		e.writeEvictions()
 	}
 	e.advanceLeaseDelay()
+	e.writeReserve()
 	extraCount := min(e.store.table.TakeInsertCount(), maxExtraExpiryCount)
 	for len(e.entry) < batchBytes || e.hasBacklog && extraCount > 0 {
 		if len(e.entry) >= batchBytes {

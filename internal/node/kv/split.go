@@ -37,7 +37,8 @@ func (s *Store) BeginSplit(left, right routing.Range) (first, second *Store, mov
 	for childIndex, child := range [2]*Store{first, second} {
 		child.progress, child.table = s.progress, records.NewTable()
 		child.totals = recordTotals{bytes: s.totals.bytes / 2, userCount: s.totals.userCount / 2, keyedOutcomeBytes: s.totals.keyedOutcomeBytes / 2}
-		child.split = unfinishedSplit{func() recordPart { return getParts()[childIndex] }, s.RecordMemoryBytes() / 2}
+		child.split = unfinishedSplit{func() recordPart { return getParts()[childIndex] }, s.RecordMemoryBytes() / 2, s.getRemainingReserve() / 2}
+		child.reserve = s.reserve
 		child.history = newHistory()
 		child.history.budgetBytes = s.history.budgetBytes / 2
 	}
@@ -53,21 +54,28 @@ func (s *Store) BeginSplit(left, right routing.Range) (first, second *Store, mov
 type recordPart struct {
 	table  *records.Table
 	totals recordTotals
+	// err is set if DeferRecords could not load them.
+	err error
 }
 
-// unfinishedSplit is zero except between BeginSplit and FinishSplit.
+// unfinishedSplit is zero except from BeginSplit or DeferRecords until FinishSplit.
 type unfinishedSplit struct {
 	// getPart moves the records, or waits for the call that does. It is safe for concurrent use.
 	getPart     func() recordPart
 	memoryBytes int64
+	// reserveBytes is what remains of the reserve, if there is one.
+	reserveBytes int64
 }
 
 // prepareRecordSplit returns a function that divides the store's records at its first call, and does not refer to the store.
 func (s *Store) prepareRecordSplit(chooseChild func(routingHash uint64) int) func() [2]recordPart {
-	parent, getParent := recordPart{s.table, s.totals}, s.split.getPart
+	parent, getParent := recordPart{table: s.table, totals: s.totals}, s.split.getPart
 	return sync.OnceValue(func() [2]recordPart {
 		if getParent != nil {
 			parent = getParent()
+		}
+		if parent.err != nil {
+			return [2]recordPart{parent, parent}
 		}
 		var first recordTotals
 		tables := parent.table.Split(func(encoded []byte) int {
@@ -82,19 +90,34 @@ func (s *Store) prepareRecordSplit(chooseChild func(routingHash uint64) int) fun
 			hash: all.hash - first.hash, bytes: all.bytes - first.bytes, userCount: all.userCount - first.userCount,
 			keyedOutcomeBytes: all.keyedOutcomeBytes - first.keyedOutcomeBytes,
 		}
-		return [2]recordPart{{tables[0], first}, {tables[1], second}}
+		return [2]recordPart{{table: tables[0], totals: first}, {table: tables[1], totals: second}}
 	})
 }
 
-// IsSplitting reports whether the store is between BeginSplit and FinishSplit.
+// IsSplitting reports whether the store awaits its records, after BeginSplit or DeferRecords.
 func (s *Store) IsSplitting() bool { return s.split.getPart != nil }
 
-// FinishSplit gives a store for which IsSplitting holds its records. It blocks until they have been moved.
+// FinishSplit is TakeRecords for a caller that cannot go on without them. It panics on an error.
 func (s *Store) FinishSplit() {
-	if s.IsSplitting() {
-		part := s.split.getPart()
-		s.table, s.totals, s.split = part.table, part.totals, unfinishedSplit{}
+	if err := s.TakeRecords(); err != nil {
+		panic(fmt.Sprintf("load the records of range %x: %v", s.hashes, err))
 	}
+}
+
+// TakeRecords gives a store for which IsSplitting holds its records. It blocks until they have been moved or loaded.
+func (s *Store) TakeRecords() error {
+	if !s.IsSplitting() {
+		return nil
+	}
+	part := s.split.getPart()
+	if part.err != nil {
+		return part.err
+	}
+	if s.reserve.end != 0 {
+		s.reserve.end = part.totals.bytes + max(s.split.reserveBytes, 0)
+	}
+	s.table, s.totals, s.split = part.table, part.totals, unfinishedSplit{}
+	return nil
 }
 
 // AssessSplit reports whether a split would divide the data, and whether it would divide the requests too. It would not

@@ -80,8 +80,7 @@ type Store struct {
 	cursors     []*Cursor
 	evaluator   *Evaluator
 	isReplaying bool
-	// reserveEnd is the LiveBytes up to which Evaluator.hasReserve holds. It is 0 below the quota, and not replicated.
-	reserveEnd int64
+	reserve     reserve
 	// entryTimeMs is the Unix time of the entry that is being applied, or 0.
 	entryTimeMs int64
 	// effects and encoded are buffers for Apply.
@@ -213,6 +212,8 @@ func (s *Store) applyEffect(applied *effect, now time.Duration) {
 		}
 	case effectLeaseDelay:
 		s.leaseDelay.shorten(applied.leaseDelayMs, now)
+	case effectReserve:
+		s.applyReserve(applied.argument)
 	case effectNextVersion:
 		s.version++
 	case effectWallTime:

@@ -35,6 +35,8 @@ type snapshotReceipt struct {
 	isUrgent, isWriting bool
 	// hasAdvanced is set if chunks have been stored since the last tick.
 	hasAdvanced bool
+	// loadedBytes is the memory of the loader's records after the last write.
+	loadedBytes int64
 	// loader belongs to queue while isWriting is set.
 	loader *kv.Loader
 	file   File
@@ -60,10 +62,18 @@ func (s *Receiver) AbortReceipts(p Partition) {
 	s.abortReceipts(func(receipt *snapshotReceipt) bool { return receipt.partition == p })
 }
 
-// SumStoreBytes returns the record memory of the store that each transfer replaces.
+// SumStoreBytes returns the record memory that the transfers will need.
 func (s *Receiver) SumStoreBytes() (byteCount int64) {
 	for _, receipt := range s.receipts {
-		byteCount += receipt.partition.GetStore().RecordMemoryBytes()
+		byteCount += estimateMemory(receipt.partition, receipt.header)
+	}
+	return byteCount
+}
+
+// SumLoadedBytes returns the memory of the records that the transfers have received.
+func (s *Receiver) SumLoadedBytes() (byteCount int64) {
+	for _, receipt := range s.receipts {
+		byteCount += receipt.loadedBytes
 	}
 	return byteCount
 }
@@ -84,13 +94,13 @@ func (s *Receiver) HandleChunk(p Partition, sender ids.Node, incarnation ids.Inc
 		receipt.handleChunk(chunk)
 	case chunk.ChunkIndex != 0 || !p.GetCopy().AcceptSnapshot(chunk):
 		s.node.SendReply(sender, &wire.SnapshotReply{TransferId: chunk.TransferId, IsClosed: true})
-	case receipt != nil || s.canStartReceipt(p, chunk.IsUrgent):
+	case receipt != nil || s.canStartReceipt(p, chunk):
 		s.abortReceipts(func(other *snapshotReceipt) bool { return other == receipt })
 		receipt = &snapshotReceipt{
 			receiver: s, partition: p, sender: sender, senderIncarnation: incarnation, header: chunk.CloneVT(),
 			queue: s.chooseQueue(chunk.IsUrgent),
 		}
-		receipt.loader, receipt.file = p.CreateSnapshot(replication.DecodePosition(chunk.Position), receipt.queue)
+		receipt.loader, receipt.file = p.CreateSnapshot(replication.DecodePosition(chunk.Position), estimateMemory(p, chunk), receipt.queue)
 		receipt.header.Data = nil
 		s.receipts = append(s.receipts, receipt)
 		receipt.handleChunk(chunk)
@@ -99,13 +109,18 @@ func (s *Receiver) HandleChunk(p Partition, sender ids.Node, incarnation ids.Inc
 	}
 }
 
+// estimateMemory takes the larger of the two stores, since a sender of release 0.3.0 states no size.
+func estimateMemory(p Partition, chunk *wire.SnapshotChunk) int64 {
+	return max(p.GetStore().RecordMemoryBytes(), int64(chunk.MemoryBytes))
+}
+
 // canStartReceipt reports whether the limits permit a further transfer, for p. One can always run, and one urgent one.
-func (s *Receiver) canStartReceipt(p Partition, isUrgent bool) bool {
-	receipts, urgentCount := s.receipts, s.countUrgentReceipts()
+func (s *Receiver) canStartReceipt(p Partition, chunk *wire.SnapshotChunk) bool {
+	receipts, urgentCount, isUrgent := s.receipts, s.countUrgentReceipts(), chunk.IsUrgent
 	if len(receipts) == 0 || isUrgent && urgentCount == 0 {
 		return true
 	}
-	return s.node.HasMemory(p.GetStore().RecordMemoryBytes()) && (len(receipts) < maxReceiptCount || isUrgent && urgentCount < maxUrgentCount)
+	return s.node.HasMemory(estimateMemory(p, chunk)) && (len(receipts) < maxReceiptCount || isUrgent && urgentCount < maxUrgentCount)
 }
 
 // ReportProgress tells the new owners that wait for snapshots which senders have delivered chunks.
@@ -200,7 +215,7 @@ func (r *snapshotReceipt) storeChunks() {
 		}
 		clear(r.window[copy(r.window[:], r.window[len(chunks):]):])
 		r.isWriting, r.storedCount, r.spareBuffers = false, r.storedCount+uint64(len(chunks)), append(r.spareBuffers, chunks...)
-		r.hasAdvanced = true
+		r.hasAdvanced, r.loadedBytes = true, r.loader.RecordMemoryBytes()
 		if isLast {
 			r.install()
 			return

@@ -53,8 +53,9 @@ type Partition interface {
 	OpenSnapshot() (*kv.Cursor, *wire.SnapshotChunk)
 	// CheckCursor stops the node if cursor has met a corrupt record.
 	CheckCursor(cursor *kv.Cursor) (isIntact bool)
-	// CreateSnapshot returns the loader and the file for a received snapshot. The file's jobs run on queue.
-	CreateSnapshot(position replication.Position, queue host.Queue) (*kv.Loader, File)
+	// CreateSnapshot returns the loader and the file for a received snapshot, whose records take memoryBytes.
+	// The file's jobs run on queue.
+	CreateSnapshot(position replication.Position, memoryBytes int64, queue host.Queue) (*kv.Loader, File)
 	ReadLeaseClock(now time.Duration) time.Duration
 	// MarkDirty makes the node flush the copy.
 	MarkDirty()
