@@ -24,6 +24,8 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Whom a link has reached, and replacing it without a failure](link-identity.md)
 - [Serving without an activation](provisional-service.md)
 - [A learner that is slower than the writes](slow-learner.md)
+- [Catch-up as background work, paced by credits](catch-up-credits.md)
+- [Reserved disk space, received snapshots, and the budget of outcomes](disk-space-and-copies.md)
 - [A split is a fork of whatever each member has](split-as-fork.md)
 - [Hot keys](hot-keys.md)
 - [A diverged copy never becomes the owner](diverged-successor.md)

@@ -38,3 +38,18 @@ An entry's size is now the node's budget divided by the number of its partitions
 
 A limit on the number of entries was rejected without a trial: partitions that cannot commit would hold it, and stop the
 expiries of the others. The removal from the ordered index is unchanged. The size [grows with a lasting backlog](bugs/expiries-starve.md).
+
+## Two million leases
+
+Doubling the size during a backlog undid all this for a large expiry: after 1.5 s, the entries had 1 MiB. `go run ./bench/features mass-expiry` shows it.
+The doubling existed so that a steady flow of short leases cannot outrun the entries. Each inserted record now pays for one further expiry, which gives that directly, at any rate.
+The size grows only with a commit's duration beyond 10 ms, for distant replicas, and the entries count as [background work](catch-up-credits.md).
+
+Removing a record searched both ordered indexes by key. It now finds its leaf that way, and scans the leaf for its slot. `BenchmarkExpire150000` fell from 860 to 942 ms to 686 to 764 ms.
+
+Three nodes and the client shared 13 cores, with 20,000 renewals a second.
+
+| | All free after | Renewal p99 meanwhile | In the worst second |
+|---|---|---|---|
+| Short entries alone (one run) | 9.6 s | 21 ms | 25 ms |
+| With the faster removal (one run) | 8.3 s | 17 ms | 22 ms |

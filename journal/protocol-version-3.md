@@ -66,7 +66,7 @@ The node derives a request's class from its operation, so a client cannot claim 
 | `Request.precedes_renewal` | 112 | Gives a `PROBE` or `RESOLVE` the class of renewals. |
 | `Response.window` | 110 | The credits that the client may have outstanding at this node, in the class of the request. It replaces the last value. 0, which is also what version 2 sends, means no limit. |
 | `Response.retry_after_ms` | 22 | The time before the client may send again in this class. It replaces the pause of version 2; `batch_limit` is retired. |
-| `AppendReply.window_bytes`, `SnapshotReply.window_bytes` | 110 | The bytes that a follower lets its owner have in flight. |
+| `AppendReply.window_bytes`, `SnapshotReply.window_bytes` | 110 | The bytes that a follower lets its owner have in flight. [As built](catch-up-credits.md), appends also have `backlog_bytes` (111), and snapshots keep their window in chunks. |
 
 A request costs one credit for each started 1,400 bytes, and its response or timeout returns them. A client with nothing outstanding
 may always send one request, so 130,000 idle clients hold no credit. A window lapses after a second without a response.
@@ -148,5 +148,5 @@ A keep-alive is `NAMESPACE_KEEP_ALIVE` (57), which has the class of renewals. An
 
 ## Outcomes
 
-`Request.acknowledged_sequence` (180) states that the client has the outcomes of all its writes below that sequence. The owner may
+[Not built](disk-space-and-copies.md#stored-outcomes): `Request.acknowledged_sequence` (180) states that the client has the outcomes of all its writes below that sequence. The owner may
 drop their results early, but keeps what rejects a late attempt.

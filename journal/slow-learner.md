@@ -45,3 +45,5 @@ The simulator's `slow-learner` did not finish within a minute in 12 of 12 seeds 
 ## Limits
 
 Renewals alone can outrun a learner, and so can, [except in a repair](bugs/repair-waits-for-a-quick-write.md), a disk whose every write takes over 200 ms. Such a change is abandoned and planned again.
+
+[Credits](catch-up-credits.md) have since replaced the moving average and the steady intervals, and renewals count toward the limit.

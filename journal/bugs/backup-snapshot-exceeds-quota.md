@@ -26,3 +26,7 @@ In the case above, on real processes, 3 of 3 backups and all 143 acquisitions su
 ## Cost
 
 Up to 64 MiB beyond the quota. A backup still fails if, in each of its ten reads of a partition, more than that is replaced ahead of it.
+
+## Outcome
+
+The expected failure remains, for [these reasons](../disk-space-and-copies.md#a-received-snapshot).

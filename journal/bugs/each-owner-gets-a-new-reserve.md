@@ -28,3 +28,7 @@ None. A copy that has been loaded from a snapshot, has lagged or was split off s
 ## What failed
 
 At first a replica that lagged noted it too, from an outdated size. An independent test, by a model, found that it had no reserve as the owner.
+
+## Outcome
+
+Fixed from cluster version 4 on: the owner [logs the reserve](../disk-space-and-copies.md#stored-outcomes), and replicas no longer estimate it.

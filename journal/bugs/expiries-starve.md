@@ -26,3 +26,7 @@ After a restart, all records of idempotency keys share one deadline. In a store 
 ## Cost
 
 A mass expiry that lasts over 250 ms delays other writes more, and ends sooner.
+
+## Outcome
+
+The doubling is gone, since it delayed renewals by 400 ms in a [large expiry](../mass-expiry.md#two-million-leases). During a backlog, each inserted record adds one expiry to the next entry.

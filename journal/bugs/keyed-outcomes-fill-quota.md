@@ -33,3 +33,7 @@ Up to 64 MiB beyond the quota. A transaction with an idempotency key and large r
 Worked out on paper: no design removes that remainder. An outcome must last for 10 minutes, and can be larger than the deleted record. With finite memory, a client that
 creates and deletes small keys fast enough must therefore have some write rejected. A separate budget for outcomes, or an exemption only for those of
 deletes, changes only when that happens. `TestDeletesWithIdempotencyKeysMakeRoomBeyondTheExemptBytes` is an expected failure.
+
+## Outcome
+
+Still open. [A common budget and acknowledgements](../disk-space-and-copies.md#stored-outcomes) would not end it.

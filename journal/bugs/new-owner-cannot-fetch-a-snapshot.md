@@ -30,3 +30,7 @@ If a better member returns after the third attempt, the transfer still runs to i
 ## What failed
 
 The failover still lasts as long as the copy (`TestFailoverIsBoundedIfASurvivorNeedsALargeSnapshot`). Before that, only one disk could hold a write.
+
+## Outcome
+
+The expected failure remains, for [these reasons](../disk-space-and-copies.md#a-received-snapshot).

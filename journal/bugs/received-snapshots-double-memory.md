@@ -30,3 +30,7 @@ Near its quota, a replica receives large partitions one after another, also in a
 
 One partition is still held twice, which matters if a `{tag}` prevents its split (`TestSnapshotOfOneLargePartitionStaysWithinTheReceiversMemory`, an expected failure).
 Freeing the old store first was not tried: the copy counts in seals until the new one is durable, so a failed transfer would have to load it from the disk again.
+
+## Outcome
+
+Fixed: a receiver without room [loads the records after it has freed the old ones](../disk-space-and-copies.md#a-received-snapshot). The test now measures memory instead of the incomplete file.

@@ -28,3 +28,7 @@ Nine more lookups for a write with a new idempotency key, if its lease was renew
 
 The memory still follows the rate of renewals, so `TestRenewalsWithIdempotencyKeysStayWithinTheReserveAboveAQuota` is an expected failure. A bound
 must forget keys, which writes an old value again, or reject renewals for up to 11 minutes, which ends live leases.
+
+## Outcome
+
+Still open. [A common budget and acknowledgements](../disk-space-and-copies.md#stored-outcomes) would not end it.

@@ -1,4 +1,4 @@
-# A repair never ends if renewals outrun the new copy's disk (open)
+# A repair never ends if renewals outrun the new copy's disk
 
 ## Found by
 
@@ -29,3 +29,7 @@ The partition keeps two copies until the load falls or a faster node is added.
 
 Applying the limit to renewals too did not end the repair in 4 of 4 seeds. The entries that accumulate during the snapshot take the learner over 2 s
 in one write, so it reports a stalled disk, and the controller abandons the plan.
+
+## Outcome
+
+Fixed by [credits](../catch-up-credits.md). The learner bounds each of its writes, so it reports no stall, and renewals count toward the limit while their lease has over half of its TTL left. The test passes.

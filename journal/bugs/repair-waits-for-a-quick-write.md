@@ -26,3 +26,7 @@ That test, `TestRepairOutlastsOnlyAShortStallOfItsLearner` and `TestOnlyAFollowe
 
 Such a repair holds the partition's requests until the learner has stored the last 3 s. A learner whose disk stays stalled is replaced 2 s later.
 Slower disks remain a known issue: with a simulated latency of 750 ms one of two seeds fails, and with 1.5 s both do (`TestRepairEndsOnALearnerWhoseWritesTakeSeveralSeconds`).
+
+## Outcome
+
+The count of steady intervals is gone. A learner counts as in sync in a repair once its own [window](../catch-up-credits.md) reaches the end of the log. 16 of 16 seeds pass. Slower disks remain a known issue, for the reason given there.

@@ -53,3 +53,7 @@ Near the quota, snapshots are up to four times as frequent, and each large one a
   Avoiding that needs the offset of each entry's last record, which the node does not keep.
 - Still open: a node without a reserve exits when another program fills its file system (`TestFullDiskEndsNoProcessWithoutAReserve`).
   With a reserve from the first start, it still exited in 4 of 20 seeds, against 16. That was not kept, since each new node would write 32 MiB, also those of `dev` and of tests.
+
+## Outcome
+
+The three open cases are [fixed](../disk-space-and-copies.md): a write that does not fit waits for space, and a node accepts only entries for which it holds space.

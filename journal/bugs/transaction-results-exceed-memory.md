@@ -38,3 +38,7 @@ Rejecting every transaction beyond the budget was worked out on paper. It limits
 
 A budget that grows with the unused memory quota was also considered only on paper. The owner's node would choose it, so a replica with a
 smaller or fuller quota could run out of memory.
+
+## Outcome
+
+Still open. [A common budget and acknowledgements](../disk-space-and-copies.md#stored-outcomes) were not worth their cost.
