@@ -88,11 +88,10 @@ func TestReconnectingClientAddressesItsOwners(t *testing.T) {
 	for _, call := range calls {
 		expectEqual(t, "call has succeeded", call.isDone && call.Err == nil, true)
 	}
+	forwarded := slices.DeleteFunc(h.GetSent(api.Operation_OPERATION_GET), func(sent attempt) bool { return !sent.AllowForwarding })
+	expectAtMost(t, "forwarded request count", len(forwarded), 0)
 	expectAtMost(t, "ROUTES count", len(h.GetSent(api.Operation_OPERATION_ROUTES)), 2*workerKeyCount)
 	expectAtMost(t, "count of handshakes with nodes that own no key", h.countAddressesBesides(owners, oldestDialAt), 4)
-	h.Sent = nil
-	h.startWorkerReads()
-	expectEqual(t, "whether a later read is forwarded", slices.ContainsFunc(h.Sent, func(sent attempt) bool { return sent.AllowForwarding }), false)
 	h.expectIdle()
 }
 

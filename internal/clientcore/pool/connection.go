@@ -119,6 +119,9 @@ func (p *Pool) SendQuery(target *Peer, request *api.Request) {
 	if target.IsSuspected() {
 		p.replaceSilentConnection(target)
 		target.RetryAt = now + max(p.getOverdueDelay(target), min(p.GetSuspicionAge(target)/2, MaxRetryInterval))
+		if target.IsMember && target.HasLink() && !target.IsOpen() && target.Greeting == nil {
+			target.RetryAt = now + 2*UnreachableDelay // The earlier requests still wait for the dial.
+		}
 	}
 	p.LastCallID++
 	request.CallId, target.QueriedAt = p.LastCallID, now
@@ -136,6 +139,9 @@ func (p *Pool) Transmit(target *Peer, request *api.Request) {
 // AcceptResponse records that the connection to sender has delivered a response.
 func (p *Pool) AcceptResponse(sender *Peer, now time.Duration) (hasRecovered bool) {
 	if hasRecovered = sender.IsSuspected(); hasRecovered {
+		if p.GetSuspicionAge(sender) >= UnreachableDelay {
+			p.ReconnectedAt = now
+		}
 		sender.ClearSuspicion()
 	}
 	if sender.link != linkOpen {

@@ -46,6 +46,8 @@ type cluster struct {
 	Peers []*Peer
 	// Latency covers the answers of all nodes.
 	Latency TimeoutEstimator
+	// ReconnectedAt is the last time at which a node has responded that was suspected for UnreachableDelay.
+	ReconnectedAt time.Duration
 
 	peers map[string]*Peer
 	// lastSender saves a lookup in peers for each further response of a batch.

@@ -36,7 +36,9 @@ func (r *Router) selectRelay(route *Route) *pool.Peer {
 // seekRelay probes the suspected owner of route through its replicas, once a failover would have ended.
 // If none of them responds, any node that does saves a dial.
 func (r *Router) seekRelay(route *Route, now time.Duration) {
-	if owner := route.Owner; owner.IsSuspected() && (owner.Relay != nil || r.hasElapsed(owner.SuspectedAt, pool.UnreachableDelay, now)) {
+	// While other nodes return, the cause was the client's own network, and the owner is about to return too.
+	owner, since := route.Owner, max(route.Owner.SuspectedAt, r.pool.ReconnectedAt)
+	if owner.IsSuspected() && (owner.Relay != nil || r.hasElapsed(since, pool.UnreachableDelay, now)) {
 		relays := route.members[1:]
 		if other, _ := r.rankSources(r.pool.Peers, route, now); other != nil && !slices.Contains(relays, other) {
 			relays = append([]*pool.Peer{other}, relays...)
