@@ -48,6 +48,8 @@ type peakOptions struct {
 	resumesSessions bool
 	// isTCPOnly gives the clients no tickets.
 	isTCPOnly bool
+	// usesRegions puts the zones 30 to 70 ms apart, and the clients beside the first.
+	usesRegions bool
 	// handshakeScale is a factor for the costs of handshakes. A run with 0 shows which failures have another cause.
 	handshakeScale float64
 	// handshakeBurst is that of costs. It stands for a run queue full of handshakes' goroutines.
@@ -93,6 +95,9 @@ func (s *simulation) startPeak(options peakOptions, usedZoneCount, survivingZone
 
 	sites := s.newSites(usedZoneCount + 1)
 	p := &peak{options: options, clientSite: sites[0], zones: sites[1:], costs: freeCosts}
+	if options.usesRegions {
+		p.separateRegions()
+	}
 	s.launchCluster()
 	for index, m := range s.controllers {
 		m.site, m.onLog = p.zones[index%usedZoneCount], p.observeControllerLog
@@ -106,6 +111,19 @@ func (s *simulation) startPeak(options peakOptions, usedZoneCount, survivingZone
 	s.waitUntilHealthy()
 	s.runFor(time.Second - s.now%time.Second)
 	return p
+}
+
+func (p *peak) separateRegions() {
+	roundTrips := [zoneCount][zoneCount]time.Duration{{1, 30, 50}, {30, 1, 70}, {50, 70, 1}}
+	setRoundTrip := func(a, b *site, milliseconds time.Duration) {
+		a.paths[b].delay, b.paths[a].delay = milliseconds*time.Millisecond/2, milliseconds*time.Millisecond/2
+	}
+	for index, zone := range p.zones {
+		setRoundTrip(p.clientSite, zone, roundTrips[0][index])
+		for otherIndex, other := range p.zones[:index] {
+			setRoundTrip(other, zone, roundTrips[otherIndex][index])
+		}
+	}
 }
 
 func (p *peak) enableCosts(handshakeScale float64) {
