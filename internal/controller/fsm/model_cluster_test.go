@@ -37,6 +37,7 @@ type modelCluster struct {
 	leader, follower *Machine
 	index, nonce     uint64
 	machineCount     uint64
+	zoneCount        int
 
 	nodes       []*modelNode
 	nodesByName map[string]*modelNode
@@ -69,6 +70,7 @@ type sentMessage struct {
 
 type clusterShape struct {
 	nodeCount, rackCount, partitionCount int
+	zoneCount                            int
 	policy                               policy.Policy
 	// version is the cluster version at bootstrap, and the highest that the nodes support. 0 stands for the maximum.
 	version ids.ClusterVersion
@@ -85,7 +87,7 @@ func newCluster(t testing.TB, shape clusterShape) *modelCluster {
 func newUnstartedCluster(t testing.TB, shape clusterShape) *modelCluster {
 	c := &modelCluster{
 		t: t, now: time.Minute, nodesByName: map[string]*modelNode{}, nodesByID: map[uint32]*modelNode{},
-		cuts: map[[2]*modelNode]bool{}, loads: map[uint64]modelLoad{},
+		cuts: map[[2]*modelNode]bool{}, loads: map[uint64]modelLoad{}, zoneCount: shape.zoneCount,
 	}
 	identity := state.Identity{ClusterID: testClusterID, RootCount: uint32(shape.partitionCount), InitialNodeCount: shape.nodeCount}
 	identity.InitialVersion = cmp.Or(shape.version, ids.MaxClusterVersion)
@@ -100,6 +102,9 @@ func (c *modelCluster) addNodes(count, rackCount int) {
 	for range count {
 		n := &modelNode{cluster: c, name: fmt.Sprintf("n%d", len(c.nodes)+1), rack: fmt.Sprintf("r%d", len(c.nodes)%rackCount)}
 		n.maxVersion = uint32(c.leader.ClusterVersion)
+		if c.zoneCount > 0 {
+			n.zone = fmt.Sprint("z", len(c.nodes)%c.zoneCount)
+		}
 		c.nodes, c.nodesByName[n.name] = append(c.nodes, n), n
 		n.start()
 	}

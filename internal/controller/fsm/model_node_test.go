@@ -31,6 +31,7 @@ type modelNode struct {
 
 	cluster     *modelCluster
 	name, rack  string
+	zone        string
 	id          uint32
 	incarnation uint64
 	register    *wire.Register
@@ -42,6 +43,9 @@ type modelNode struct {
 	dropsInbound, dropsOutbound bool
 	responsiveness              *wire.Responsiveness
 	restore                     *wire.RestoreState
+	links                       []*wire.LinkReport
+	// memoryQuotaBytes is 0 for none. A copy takes as much memory as it has live bytes.
+	memoryQuotaBytes uint64
 
 	// stored is the node's own record on its disk, from cluster version 4 on.
 	stored              *wire.NodeInfo
@@ -75,9 +79,10 @@ func (n *modelNode) start() {
 	n.cluster.nonce++
 	*n = modelNode{
 		cluster: n.cluster, name: n.name, rack: n.rack, id: n.id, copies: n.copies, isRunning: true, reportedAt: -time.Hour,
-		register:     &wire.Register{Name: n.name, Rack: n.rack, Nonce: n.cluster.nonce, MaxClusterVersion: n.maxVersion, Stored: n.stored},
-		stored:       n.stored,
-		maxVersion:   n.maxVersion,
+		register: &wire.Register{Name: n.name, Zone: n.zone, Rack: n.rack,
+			Nonce: n.cluster.nonce, MaxClusterVersion: n.maxVersion, Stored: n.stored},
+		stored:     n.stored,
+		maxVersion: n.maxVersion, zone: n.zone, memoryQuotaBytes: n.memoryQuotaBytes,
 		storedOthers: n.listStoredOthers(), knownNodes: map[uint32]*wire.NodeInfo{}, brokenAt: map[uint32]time.Duration{},
 	}
 	for _, c := range n.copies {
@@ -329,9 +334,12 @@ func (n *modelNode) send(envelope *wire.Envelope) {
 
 func (n *modelNode) buildReport() *wire.Report {
 	report := &wire.Report{
-		MaxClusterVersion: n.maxVersion, Responsiveness: n.responsiveness, Restore: n.restore,
+		MaxClusterVersion: n.maxVersion, Responsiveness: n.responsiveness, Restore: n.restore, Zone: n.zone, Links: n.links,
 		WallTimeUs: new(uint64(n.cluster.getWallTime().Add(n.clockError).UnixMicro())),
 		Node:       n.id, Incarnation: n.incarnation, KnownRevision: n.knownRevision, IsDiskStalled: n.isStalled, IsStopping: n.isStopping,
+	}
+	if n.memoryQuotaBytes != 0 {
+		report.Quotas = &wire.QuotaReport{MemoryBytes: n.memoryQuotaBytes}
 	}
 	for _, c := range n.copies {
 		load := n.cluster.loads[c.Partition]
@@ -339,6 +347,9 @@ func (n *modelNode) buildReport() *wire.Report {
 		c.LiveBytes, c.RequestsPerSecond, c.IsSplittable = load.liveBytes, load.requestsPerSecond, !load.hasOneKey
 		if c.OwnerPhase != wire.OwnerPhase_OWNER_PHASE_SERVING {
 			c.RequestsPerSecond = 0
+		}
+		if c.MemoryBytes = c.LiveBytes; c.HasCopy && report.Quotas != nil {
+			report.Quotas.UsedMemoryBytes += c.MemoryBytes
 		}
 		report.Copies = append(report.Copies, &c.CopyReport)
 		for _, id := range replication.ListParticipants(c.info) {

@@ -39,7 +39,10 @@ func (h *View) AttributeLinkFaults() (marked []*state.Node) {
 	}
 	h.attributedAt = now
 	symptoms := map[*state.Node]string{}
-	if suspects := h.listEndsOfBadLinks(); len(suspects) > 0 {
+	if suspects := h.listEndsOfBadLinks(); len(suspects) == 0 {
+		h.BadLinks.Stop()
+	} else {
+		h.BadLinks.Start(now)
 		a := &attribution{View: h, meanRate: h.getMeanRequestRate(), zonePairs: map[[2]string]linkCount{}}
 		for _, n := range suspects {
 			if a.isNodeAtFault(n) {
@@ -59,10 +62,10 @@ func (h *View) AttributeLinkFaults() (marked []*state.Node) {
 		health := h.GetHealth(n)
 		switch {
 		case symptoms[n] == "":
-			health.Blame.Stop()
+			health.blame.Stop()
 		case health.IsSlow:
 			h.noteSymptom(n, symptoms[n])
-		case now-health.Blame.Start(now) >= h.policy.SilenceTimeout:
+		case now-health.blame.Start(now) >= h.policy.SilenceTimeout:
 			h.noteSymptom(n, symptoms[n])
 			marked = append(marked, n)
 		}

@@ -26,8 +26,7 @@ func (h *View) GetFreeSpace(n *state.Node, quotaShare float64) placement.Size {
 	used := placement.Size{MemoryBytes: int64(quotas.GetUsedMemoryBytes()), DiskBytes: int64(quotas.GetUsedDiskBytes())}
 	for _, p := range n.Partitions {
 		if own := h.FindCopy(n, p); !own.GetIsCurrent() {
-			size := h.GetCopySize(p)
-			used.MemoryBytes, used.DiskBytes = used.MemoryBytes+size.MemoryBytes, used.DiskBytes+size.DiskBytes
+			used = used.Add(h.GetCopySize(p))
 		}
 	}
 	getFreeBytes := func(quotaBytes uint64, usedBytes int64) int64 {

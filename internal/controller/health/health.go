@@ -32,7 +32,9 @@ type View struct {
 	// ListeningSince is the start of the leadership, or the end of this process's last pause.
 	// No timeout counts earlier time.
 	ListeningSince time.Duration
-	attributedAt   time.Duration
+	// BadLinks runs while a link between two reporting nodes is not up.
+	BadLinks     policy.Stopwatch
+	attributedAt time.Duration
 }
 
 // Node is what the leader knows of a node beyond the registry.
@@ -40,8 +42,8 @@ type Node struct {
 	contact
 	Slowness
 	loadHistory
-	// Blame runs while bad links point to the node or its zone.
-	Blame policy.Stopwatch
+	// blame runs while bad links point to the node or its zone.
+	blame policy.Stopwatch
 	// LastUnhealthyAt is the last time at which the node was known not to work.
 	LastUnhealthyAt time.Duration
 }

@@ -37,6 +37,14 @@ type Node struct {
 // Size is an amount of a node's quotas.
 type Size struct{ MemoryBytes, DiskBytes int64 }
 
+// Add returns the sum of s and other.
+func (s Size) Add(other Size) Size {
+	return Size{s.MemoryBytes + other.MemoryBytes, s.DiskBytes + other.DiskBytes}
+}
+
+// Subtract returns s less other.
+func (s Size) Subtract(other Size) Size { return s.Add(Size{-other.MemoryBytes, -other.DiskBytes}) }
+
 func (n *node) hasSpace(size Size) bool {
 	return size.MemoryBytes <= max(n.FreeSpace.MemoryBytes, 0) && size.DiskBytes <= max(n.FreeSpace.DiskBytes, 0)
 }
@@ -228,7 +236,7 @@ func (c *Cluster) moveCopy(p *partition, from, to *node) Move {
 	p.countOwner(-1)
 	p.members[index], from.peers = to, nil
 	p.invalidatePeers()
-	to.FreeSpace = Size{to.FreeSpace.MemoryBytes - p.Size.MemoryBytes, to.FreeSpace.DiskBytes - p.Size.DiskBytes}
+	to.FreeSpace = to.FreeSpace.Subtract(p.Size)
 	from.partitions = slices.DeleteFunc(from.partitions, func(other *partition) bool { return other == p })
 	to.partitions = append(to.partitions, p)
 	c.setCopyCount(from, from.copyCount-1)

@@ -41,7 +41,7 @@ func (r *round) balance() {
 		return
 	}
 	// The owners of a gray zone move once. A model without a zone would count on all copies leaving it.
-	if len(r.impairedZones) > 0 || slices.ContainsFunc(r.Nodes, r.isZoneInDoubt) {
+	if len(r.impairedZones) > 0 || r.isZoneInDoubt() {
 		return
 	}
 	// The model assumes that every plan succeeds. Moves that offset a plan across a cut would be reversed after each attempt.
@@ -82,11 +82,13 @@ func (r *round) getHandoverLimit() int {
 	}
 }
 
-// isZoneInDoubt reports whether the evidence against n may be the first of a fault of its whole zone.
-func (r *round) isZoneInDoubt(n *state.Node) bool {
-	condition := r.health.GetHealth(n)
-	return n.Info.Zone != "" &&
-		(condition.Blame.IsRunning && !condition.IsSlow || condition.IsSlow && !r.hasPassed(condition.DetectedAt+r.policy.SilenceTimeout))
+// isZoneInDoubt reports whether there is new evidence that may be the first of a whole zone's fault.
+func (r *round) isZoneInDoubt() bool {
+	isNew := func(since time.Duration) bool { return !r.hasPassed(since + r.policy.BalanceDelay) }
+	return len(r.health.ListZones()) > 0 && (r.health.BadLinks.IsRunning && isNew(r.health.BadLinks.StartedAt) ||
+		slices.ContainsFunc(r.Nodes, func(n *state.Node) bool {
+			return r.health.GetHealth(n).IsSlow && isNew(r.health.GetHealth(n).DetectedAt)
+		}))
 }
 
 // isReturning reports whether zone owns less than three quarters of its nodes' share of the partitions.

@@ -29,7 +29,7 @@ func (b *ModelBuilder) GetModel() *placement.Cluster {
 func (b *ModelBuilder) buildModel(
 	partitions []*state.Partition, isEligible func(*state.Node) bool, isMovable func(*state.Partition) bool, quotaShare float64,
 ) *placement.Cluster {
-	descriptions := make([]placement.Partition, len(partitions))
+	descriptions, proposedSizes := make([]placement.Partition, len(partitions)), map[uint32]placement.Size{}
 	for index, p := range partitions {
 		epoch := p.GetLatestEpoch()
 		if p.Plan != nil && p.Info.Target == nil {
@@ -40,10 +40,13 @@ func (b *ModelBuilder) buildModel(
 			Size: b.health.GetCopySize(p), IsMovable: isMovable(p),
 			IsPinned: max(p.MovePinnedUntil, b.GetProgress(p).loadPinnedUntil) > b.clock.Now() || b.GetProgress(p).hasReplicaReads,
 		}
+		if progress := b.GetProgress(p); progress.IsProposed {
+			proposedSizes[progress.proposedLearner] = proposedSizes[progress.proposedLearner].Add(descriptions[index].Size)
+		}
 	}
 	nodes := b.describeNodes(isEligible)
 	for index, n := range b.Nodes {
-		nodes[index].FreeSpace = b.health.GetFreeSpace(n, quotaShare)
+		nodes[index].FreeSpace = b.health.GetFreeSpace(n, quotaShare).Subtract(proposedSizes[n.Info.Node])
 	}
 	return placement.NewCluster(nodes, descriptions)
 }

@@ -62,6 +62,8 @@ func (c *planning) AssessHealth(p *state.Partition) health.Partition {
 type PartitionProgress struct {
 	IsProposed, isDirty, isTimed bool
 	wakeAt                       time.Duration
+	// proposedLearner is that of the proposed change, while IsProposed is set.
+	proposedLearner uint32
 	// countedOwner is the node whose OwnerCount includes the partition.
 	countedOwner *state.Node
 

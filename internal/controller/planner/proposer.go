@@ -46,7 +46,7 @@ func (b *Proposer) GetCommand() *wire.Command {
 // ProposeChange proposes a change of p, which is not reconciled again until that change has been applied or skipped.
 func (b *Proposer) ProposeChange(p *state.Partition, change *wire.PartitionChange) {
 	change.Partition, change.Revision = p.Info.Partition, p.Info.Revision
-	b.GetProgress(p).IsProposed = true
+	b.GetProgress(p).IsProposed, b.GetProgress(p).proposedLearner = true, change.Plan.GetLearner()
 	command := b.GetCommand()
 	command.PartitionChanges = append(command.PartitionChanges, change)
 }
