@@ -234,6 +234,14 @@ func TestHandoverReconnectsACutReplicaWithoutASpareNode(t *testing.T) {
 	}
 }
 
+func TestMemberThatReachesBothEndsOfACutOwnsNoMoreThanAfterANodesLoss(t *testing.T) {
+	c := newCluster(t, clusterShape{nodeCount: 3, rackCount: 3, partitionCount: 18})
+	c.cut(c.nodes[0], c.nodes[1])
+	c.run(time.Minute)
+	c.nodes[2].waitForOwnedCount(0, 9)
+	c.expectNoEpochChange(3 * time.Minute)
+}
+
 // TestEveryCutOfFourNodesEndsWithThreeCopiesIfPossible tries each combination of the six links between the members and a
 // spare node, with a dead replica or without.
 func TestEveryCutOfFourNodesEndsWithThreeCopiesIfPossible(t *testing.T) {

@@ -92,12 +92,14 @@ func TestGrayZoneHandsOverOnceAndReturnsSlowly(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newZonedCluster(t)
-			epochSum := c.sumEpochs()
+			c.run(10 * time.Second)
 			inject(c)
 			c.waitUntil(4*time.Second, "the handovers", func() bool { return c.countOwnedIn("z1") == 0 })
 			c.expectProblem("zone_slow", "network")
-			if c.run(20 * time.Second); c.sumEpochs() != epochSum+32 {
-				t.Fatalf("%d epochs began, expected one for each of the zone's 32 partitions", c.sumEpochs()-epochSum)
+			c.run(20 * time.Second)
+			hasMovedTwice := slices.ContainsFunc(c.leader.Partitions.List(), func(p *state.Partition) bool { return p.Info.Active.Number > 2 })
+			if count := c.countOwnedIn("z0"); hasMovedTwice || count < 44 || count > 52 {
+				t.Fatalf("z0 owns %d of 96 partitions, and a second move is %t, expected about half and none", count, hasMovedTwice)
 			}
 			clear(c.cuts)
 			for _, n := range c.nodes {

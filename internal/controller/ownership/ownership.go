@@ -68,9 +68,14 @@ func (s *Situation) Lacks(owner, member int) bool {
 		s.getLink(owner, member) == health.LinkUnknown && !s.isLinked(member, getThird(owner, member))
 }
 
+// LacksMember reports whether owner lacks either of the other members.
+func (s *Situation) LacksMember(owner int) bool {
+	return s.Lacks(owner, (owner+1)%placement.CopyCount) || s.Lacks(owner, (owner+2)%placement.CopyCount)
+}
+
 // GetDefects returns those that the member at the index owner has as the owner.
 func (s *Situation) GetDefects(owner int) (defects Defects) {
-	own, first, second := s.Members[owner], (owner+1)%placement.CopyCount, (owner+2)%placement.CopyCount
+	own := s.Members[owner]
 	addIf := func(condition bool, defect Defects) {
 		if condition {
 			defects |= defect
@@ -78,7 +83,7 @@ func (s *Situation) GetDefects(owner int) (defects Defects) {
 	}
 	addIf(own.IsStalled || s.IsIsolated(owner), Unavailable)
 	addIf(own.IsStopping, Stopping)
-	addIf(!own.CanReplace && (s.Lacks(owner, first) || s.Lacks(owner, second)), Unrepairable)
+	addIf(!own.CanReplace && s.LacksMember(owner), Unrepairable)
 	addIf(own.IsSlow, Slow)
 	addIf(!own.CanReplace && slices.ContainsFunc(s.Members[:], func(m Member) bool { return m.IsDraining }), Undrainable)
 	return defects

@@ -94,10 +94,17 @@ func (r *reconciler) chooseSuccessor(p *state.Partition, s *situation, report *w
 	successor := r.successors.chooseOwner(p, draft, owner, func(n *state.Node) bool {
 		return n == owner && defect == ownership.Slow || slices.Contains(indexes, slices.Index(s.nodes[:], n))
 	})
-	if successor == owner {
+	if successor == nil || successor == owner || defect == ownership.Unrepairable && r.wouldOwnTooMuch(s, successor) {
 		return nil, 0
 	}
 	return successor, defect
+}
+
+// wouldOwnTooMuch reports whether successor lacks no member, so that it would keep the partition for as long as the cut lasts,
+// and already owns what it would after the loss of a node. A cluster is sized for no more, and service matters more than a third copy.
+func (r *reconciler) wouldOwnTooMuch(s *situation, successor *state.Node) bool {
+	index := slices.Index(s.nodes[:], successor)
+	return !s.LacksMember(index) && r.GetPlanning(successor).OwnerCount*(r.CountStayingNodes(nil)-1) >= r.Partitions.Len()
 }
 
 // canReplace reports whether the member n, as the owner of p, could send a copy to a spare node that a staying member reaches.

@@ -1,0 +1,89 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/controller/placement"
+	"github.com/epochkv/epochkv/internal/controller/state"
+)
+
+const (
+	// A zone's return changes a third of all routes, and the zone can fail again. Handovers then
+	// have a pace at which all partitions would take zoneHandoverPeriod, but are at most maxZoneHandoverInterval apart.
+	zoneHandoverPeriod      = 30 * time.Second
+	maxZoneHandoverInterval = 500 * time.Millisecond
+)
+
+// balanceSurvivors evens out the owners while a zone is slow. If it is cut from one other zone, only the third can take its
+// partitions, and passes on some of its own. No copy moves, and no partition moves a second time.
+func (r *round) balanceSurvivors() {
+	index := slices.IndexFunc(r.Nodes, func(n *state.Node) bool {
+		return slices.Contains(r.impairedZones, n.Info.Zone) && r.health.GetHealth(n).IsSlow && r.health.HasSymptom(n)
+	})
+	if index < 0 {
+		return
+	}
+	faultStart := r.health.GetHealth(r.Nodes[index]).DetectedAt - 2*r.policy.BalanceDelay
+	isMovable := func(p *state.Partition) bool { return r.isWhole(p) && p.EpochChangedAt < faultStart }
+	model := r.models.buildModel(r.allPartitions, r.isStable, isMovable, 1)
+	model.IgnoreCutsOf(r.impairedZones)
+	model.MinLoad = r.getMinHandoverLoad()
+	if limit := r.getHandoverLimit(); limit > 0 {
+		r.startHandovers(model.BalanceOwners(limit), "balancing owners")
+	}
+}
+
+// getHandoverLimit returns the number of handovers that balancing may start in this round.
+func (r *round) getHandoverLimit() int {
+	limit := min(max(len(r.allPartitions)/partitionsPerHandover, minHandovers), maxHandovers)
+	switch {
+	case !slices.ContainsFunc(r.health.ListZones(), r.isReturning):
+		return limit
+	case !r.hasPassed(r.nextHandoverAt):
+		return 0
+	default:
+		return min(limit, 1+int(r.policy.PlanningInterval/r.getZoneHandoverInterval()))
+	}
+}
+
+// isZoneInDoubt reports whether there is new evidence that may be the first of a whole zone's fault.
+func (r *round) isZoneInDoubt() bool {
+	isNew := func(since time.Duration) bool { return !r.hasPassed(since + r.policy.BalanceDelay) }
+	return len(r.health.ListZones()) > 0 && (r.health.BadLinks.IsRunning && isNew(r.health.BadLinks.StartedAt) ||
+		slices.ContainsFunc(r.Nodes, func(n *state.Node) bool {
+			return r.health.GetHealth(n).IsSlow && isNew(r.health.GetHealth(n).DetectedAt)
+		}))
+}
+
+// isReturning reports whether zone owns less than three quarters of its nodes' share of the partitions.
+func (r *round) isReturning(zone string) bool {
+	nodes, ownerCount := r.health.ListZone(zone), 0
+	for _, n := range nodes {
+		ownerCount += r.GetPlanning(n).OwnerCount
+	}
+	return 4*ownerCount*(len(r.Nodes)-r.RemovedCount) < 3*len(r.allPartitions)*len(nodes)
+}
+
+// reducePeers starts exchanges of copies in a cluster with zones whose nodes are all calm, and returns false if there is none.
+func (r *round) reducePeers(model *placement.Cluster) bool {
+	if len(r.health.ListZones()) == 0 || r.Revision == r.consolidatedRevision || slices.ContainsFunc(r.Nodes, func(n *state.Node) bool {
+		return !n.Info.IsRemoved && len(n.Partitions) > 0 && (!r.isStable(n) || r.health.GetTransferLimit(n, false) < r.policy.MaxTransfersPerNode)
+	}) {
+		return false
+	}
+	hasMoves := r.startMoves(model.ReducePeers(r.policy.MaxTransfers), "reducing peers")
+	if !hasMoves {
+		r.consolidatedRevision = r.Revision
+	}
+	return hasMoves
+}
+
+func (r *round) getZoneHandoverInterval() time.Duration {
+	return min(zoneHandoverPeriod/time.Duration(len(r.allPartitions)), maxZoneHandoverInterval)
+}
+
+func (r *round) startHandovers(moves []placement.Move, reason string) (hasMoves bool) {
+	r.nextHandoverAt = r.now + time.Duration(len(moves))*r.getZoneHandoverInterval()
+	return r.startMoves(moves, reason)
+}
