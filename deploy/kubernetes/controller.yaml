@@ -69,7 +69,7 @@ spec:
           env:
             - name: EPOCHKV_ID
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
-            # Kubernetes 1.35 and later copy this label from the pod's machine. Without it, the zone is empty.
+            # The feature gate PodTopologyLabelsAdmission copies this label from the machine. Without it, the zone is empty.
             - name: EPOCHKV_ZONE
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
             - {name: EPOCHKV_TLS_DIR, value: /tls}

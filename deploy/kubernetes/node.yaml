@@ -72,7 +72,7 @@ spec:
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - name: EPOCHKV_MACHINE
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
-            # Kubernetes 1.35 and later copy this label from the pod's machine. Without it, the zone is empty.
+            # The feature gate PodTopologyLabelsAdmission copies this label from the machine. Without it, the zone is empty.
             - name: EPOCHKV_ZONE
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
             # The rack keeps the copies apart until an upgrade from release 0.3.0 is complete.

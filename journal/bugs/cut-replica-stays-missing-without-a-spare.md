@@ -25,3 +25,7 @@ None: the bug is open.
 A handover to the third member, after a cut of `RepairDelay`, passed this test and the controller's others. But with three nodes it gives that member every partition,
 and balancing moves none back across a cut. In the simulator, with limited CPU time, goodput then fell from 2,000 to 1,080 calls a second, and p99 rose from 11 ms to 15 s.
 The same cluster served all calls after the loss of a node. So the attempt was discarded. A bound on the load at the handover would not cover a later rise.
+
+## Outcome
+
+The test passes with the [health view](../health-view.md). The third member takes only as many partitions as it would own after the loss of a node, which needs no measurement of load. With three nodes, half of the partitions stay on two copies, where two thirds did.

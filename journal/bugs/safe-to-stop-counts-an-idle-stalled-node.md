@@ -31,3 +31,7 @@ A check fails, and `--wait` repeats it, if that takes a remaining node over 3 s 
 ## What failed
 
 A periodic write was rejected on paper: it misses a recent stall.
+
+## Outcome
+
+`TestIdleNodeReportsItsStalledDiskWithoutAProbe` passes: a node appends an empty record if its log has not grown for 4 s.

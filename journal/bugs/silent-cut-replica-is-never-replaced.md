@@ -25,3 +25,7 @@ None: the bug is open.
 
 Counting a silent replica as missing also failed over from two silent members that reach each other, which `TestSilentOwnerStaysBesideAWorkingReplica` rejects.
 The controller gets the same reports in both cases. A fix needs the third member to pass on its peers' views of each other.
+
+## Outcome
+
+No report showed this cut, so no rule of the controller could end it. Nodes now [report through a peer](../health-view.md). The model nodes have no such path, so the test is now `TestReplicaThatIsCutFromItsOwnerIsReplacedIfBothAreCutFromTheController`, on real nodes in the simulator.

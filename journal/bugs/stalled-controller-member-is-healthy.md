@@ -29,3 +29,7 @@ One field each in the members' messages and in their status.
 
 A second test, also by a model, found an idle member healthy and ready 12 s into a stall. The expected failure is `TestIdleMemberWithAStalledDiskIsNotReady`.
 An idle node has the same gap: `TestIdleNodeReportsItsStalledDiskWithoutAProbe`. A fix needs periodic writes on every idle process, and none was tried.
+
+## Outcome
+
+Both tests pass. The leader proposes an empty entry after 30 s without one, so snapshots reclaim it like any other. A node appends an empty record if its log has not grown for 4 s.

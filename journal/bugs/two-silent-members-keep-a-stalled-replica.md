@@ -26,3 +26,7 @@ None: the bug is open.
 Making `isCut` false for two silent members that the third reaches changed neither result: no member passes `canLead`, and `isCurrent` counts no silent replica.
 An activation needs the new owner's report, and the only member that reports cannot write. Nor does any report show whether the two others reach each other,
 so `status` could only guess. A fix needs nodes to relay their peers' reports.
+
+## Outcome
+
+No member could have reported a new epoch, so no rule of the controller could end this. Nodes now [report through a peer](../health-view.md). The model nodes have no such path, so the test is now `TestStalledReplicaIsReplacedIfBothOtherMembersAreCutFromTheController`, on real nodes in the simulator. For the first 15 to 20 s, `status` still says that the partition does not serve.

@@ -51,21 +51,13 @@ func findOwnerChain(
 				continue
 			}
 			for _, replica := range p.members[1:] {
-				other, isVisited := arrivals[replica]
-				if isVisited && (other == nil || other.members[0] != p.members[0]) ||
-					!p.canBalanceTo(replica) || isDeadEnd[replica] || !limits.hasRoom(replica, p) {
-					continue
-				}
-				if isVisited {
-					if getConcentration(p, replica) < getConcentration(other, replica) {
-						arrivals[replica] = p
-					}
+				_, isVisited := arrivals[replica]
+				if isVisited || !p.canBalanceTo(replica) || isDeadEnd[replica] || !limits.hasRoom(replica, p) {
 					continue
 				}
 				arrivals[replica] = p
 				queue = append(queue, replica)
-				if replica.ownerCount <= maxCount && replica.mayOwnMore() && (sink == nil || cmp.Or(
-					getConcentration(p, replica)-getConcentration(arrivals[sink], sink), replica.ownerCount-sink.ownerCount) < 0) {
+				if replica.ownerCount <= maxCount && replica.mayOwnMore() && (sink == nil || replica.ownerCount < sink.ownerCount) {
 					sink = replica
 				}
 			}
@@ -77,22 +69,4 @@ func findOwnerChain(
 		}
 	}
 	return sink, arrivals
-}
-
-// getConcentration returns how many more of the partitions with the members of p replica owns than its owner does.
-// If each member owns a third of them, a zone's loss adds as much load to each survivor as to any other.
-func getConcentration(p *partition, replica *node) (difference int) {
-	if replica.Zone == "" {
-		return 0
-	}
-	for _, other := range replica.partitions {
-		switch {
-		case !other.hasSameMembers(p):
-		case other.members[0] == replica:
-			difference++
-		case other.members[0] == p.members[0]:
-			difference--
-		}
-	}
-	return difference
 }

@@ -11,7 +11,7 @@ import (
 // See journal/zones.md.
 const (
 	// maxPeerCount is the number of peers above which ReducePeers exchanges a node's copies.
-	maxPeerCount = 2*copysetsPerNode + 2
+	maxPeerCount = 3 * copysetsPerNode
 	// pairCost is the cost of a pair beside the square root of its count, and minExchangeGain what an exchange must save.
 	pairCost, minExchangeGain = 2, 0.25
 )

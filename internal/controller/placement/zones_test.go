@@ -90,7 +90,7 @@ func (c *zonedCluster) getMostOwnedAfterLoss() (highest int) {
 func TestPlacementReturnsToFewPeersAndEvenFailovers(t *testing.T) {
 	for _, shape := range []struct{ nodeCount, partitionCount int }{{12, 128}, {48, 512}, {240, 2048}} {
 		c := newZonedCluster(shape.nodeCount, shape.partitionCount)
-		maxPairCount := shape.nodeCount * maxPeerCount / 2
+		maxPairCount := c.countPairs() * 23 / 20
 		maxOwnedCount := 1.25 * math.Ceil(1.5*float64(shape.partitionCount)/float64(shape.nodeCount))
 		check := func(step string) {
 			t.Logf("%+v, %s: %d moves, %d pairs, %d owned after a loss", shape, step, c.moveCount, c.countPairs(), c.getMostOwnedAfterLoss())
