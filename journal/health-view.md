@@ -26,7 +26,7 @@ A degraded link does not count while an end is overloaded, or has more load than
 Otherwise an overloaded zone, with one bad pair so far, would be excused, and its healthy partner blamed.
 
 Links to silent nodes are left out. A dead, paused or restarted zone is thus not marked as slow, and returns after 5 s and not after a probation of 30 s.
-Between regions, the backlog after a pause did mark the zone in both seeds, and its return took 51 s instead of 18.
+Between regions, the return after a pause took 51 s instead of 18 in both seeds, from which we infer that the backlog marked the zone.
 
 ## What failed
 

@@ -33,10 +33,10 @@ The table has the pairs of 48 nodes with 512 partitions in `TestPlacementReturns
 | The emptiest node, with the new cost as a tie-breaker | 212 (562) | 223 | 327 (768) | 298 (96) |
 | Any node below its share | 239 (557) | 172 | 132 (768) | 162 (96) |
 | With exchanges above 10 peers | 171 (662) | 146 | 144 (860) | 129 (174) |
-| **With exchanges above 12 peers** | 189 (629) | 156 | 165 (780) | 161 (128) |
+| **With exchanges above 12 peers** | 189 (629) | 156 | 187 (778) | 173 (134) |
 
 A limit of 10 ends at 5.3 peers for each node, from 8. That would lengthen a repair, because only peers can send a dead node's copies, and it moves the most data. A limit of 12 keeps about the initial number.
-These are results of the pure model, where all moves of a kind are planned at once. We did not measure the throughput or the repair time for these layouts.
+The first three rows still had the rule for owners that is described below. These are results of the pure model, where all moves of a kind are planned at once. We did not measure the throughput or the repair time for these layouts.
 
 We considered storing each repaired copy's former node, to undo a repair exactly. That needs replicated state, and does nothing for a resize.
 
