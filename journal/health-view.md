@@ -16,6 +16,7 @@ A node without a zone has the baseline 0, as before. We did not give such links 
 
 **Loss** is the gaps in the heartbeat datagrams' sequence. TCP hides most loss of a busy link in 10 ms of recovery. Four datagrams a second would need about 15 s to show 5% on one link,
 so after any loss a node sends 20 a second on all its links, and asks for echoes.
+The datagrams share a port with the clients', so a full receive buffer drops them too. Loss in one direction therefore counts only against a single sender, and never against the receiver.
 
 A node's own delay is now the minimum over its links, and not the median. That alone made the old rule find a slow zone, but only while all eight other nodes were fast. So it remains for pauses and a lack of CPU time.
 

@@ -119,6 +119,12 @@ func TestBadLinksChangeNoOwnerIfLoadExplainsThemOrAllHaveThem(t *testing.T) {
 	for name, inject := range map[string]func(*modelCluster){
 		"all links": func(c *modelCluster) { c.degradeLinks(c.nodes, c.nodes, lossyLink) },
 		"one link":  func(c *modelCluster) { c.degradeLinks(c.nodes[:1], c.nodes[1:2], slowLink) },
+		"full receive buffers in a zone": func(c *modelCluster) {
+			c.degradeLinks(c.listZone("z1"), c.nodes, lossyLink)
+			for _, n := range slices.Concat(c.listZone("z0"), c.listZone("z2")) {
+				n.links = nil
+			}
+		},
 		"an overloaded zone": func(c *modelCluster) {
 			c.degradeLinks(c.listZone("z1"), c.nodes, lossyLink)
 			for _, n := range c.listZone("z1") {
@@ -143,6 +149,7 @@ func TestBadLinksChangeNoOwnerIfLoadExplainsThemOrAllHaveThem(t *testing.T) {
 func TestLossyNodeHandsOver(t *testing.T) {
 	c := newLoadedCluster(t)
 	c.degradeLinks(c.nodes[:1], c.nodes[1:], lossyLink)
+	c.nodes[0].links = nil // Only its own packets are lost.
 	c.nodes[0].waitForOwnedCount(4*time.Second, 0)
 	if count := c.leader.GetStats().SlowNodeCount; count != 1 {
 		t.Errorf("SlowNodeCount is %d, expected 1", count)

@@ -76,7 +76,7 @@ func (h *View) AttributeLinkFaults() (marked []*state.Node) {
 	return marked
 }
 
-// listEndsOfBadLinks returns the reporting nodes with a link to another such node that is not up.
+// listEndsOfBadLinks returns the reporting nodes with a link to another such node that is down, slow or lossy.
 func (h *View) listEndsOfBadLinks() (ends []*state.Node) {
 	isListed := map[*state.Node]bool{}
 	addLink := func(n *state.Node, peerID uint32) {
@@ -93,7 +93,7 @@ func (h *View) listEndsOfBadLinks() (ends []*state.Node) {
 			addLink(n, id)
 		}
 		for _, link := range h.GetReport(n).GetLinks() {
-			if h.isDegraded(link) {
+			if h.isSlow(link) || isLossy(link) {
 				addLink(n, link.Peer)
 			}
 		}
@@ -101,26 +101,26 @@ func (h *View) listEndsOfBadLinks() (ends []*state.Node) {
 	return ends
 }
 
-// isDegradedWithoutCause reports whether the link is degraded, and the load of neither end explains that.
+// isExplainedByLoad reports whether the load of either end can have degraded their link.
 // Once an end is slow, the load that it has shed is no explanation.
-func (a *attribution) isDegradedWithoutCause(n, peer *state.Node) bool {
+func (a *attribution) isExplainedByLoad(n, peer *state.Node) bool {
 	isLoaded := func(end *state.Node) bool { return a.IsOverloaded(end) || a.hasUnprovenLoad(end, a.meanRate) }
-	return a.GetLink(n, peer) == LinkDegraded &&
-		(a.GetHealth(n).IsSlow || a.GetHealth(peer).IsSlow || !isLoaded(n) && !isLoaded(peer))
+	return !a.GetHealth(n).IsSlow && !a.GetHealth(peer).IsSlow && (isLoaded(n) || isLoaded(peer))
 }
 
-// isNodeAtFault reports whether most links of n are degraded, while two thirds of the other links of those peers are up.
+// isNodeAtFault reports whether most links of n are degraded or lose its packets, while
+// two thirds of the other links of those peers are up.
 // A link that is down needs no attribution: it concerns only the partitions that use it.
 func (a *attribution) isNodeAtFault(n *state.Node) bool {
 	var own, others linkCount
 	for _, peer := range a.listReportingPeers(n) {
-		isBad := a.isDegradedWithoutCause(n, peer)
+		isBad := (a.GetLink(n, peer) == LinkDegraded || isLossy(a.findLinkReport(peer, n))) && !a.isExplainedByLoad(n, peer)
 		if own = own.add(isBad); !isBad {
 			continue
 		}
 		for _, other := range a.listReportingPeers(peer) {
 			if other != n {
-				others = others.add(a.GetLink(peer, other) != LinkUp)
+				others = others.add(a.GetLink(peer, other) != LinkUp || isLossy(a.findLinkReport(peer, other)))
 			}
 		}
 	}
@@ -139,7 +139,8 @@ func (a *attribution) findZoneAtFault() string {
 		nodeCount++
 		for _, peer := range a.listReportingPeers(n) {
 			if pair := [2]string{n.Info.Zone, peer.Info.Zone}; pair[1] != pair[0] && pair[1] != "" {
-				a.zonePairs[pair] = a.zonePairs[pair].add(a.GetLink(n, peer) == LinkDown || a.isDegradedWithoutCause(n, peer))
+				link := a.GetLink(n, peer)
+				a.zonePairs[pair] = a.zonePairs[pair].add(link == LinkDown || link == LinkDegraded && !a.isExplainedByLoad(n, peer))
 			}
 		}
 	}

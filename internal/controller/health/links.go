@@ -22,7 +22,7 @@ const (
 	LinkDown
 )
 
-// A link is degraded from minLostCount lost heartbeats in one direction, if they are minLossPercent of those sent.
+// A direction of a link is lossy from minLostCount lost heartbeats, if they are minLossPercent of those sent.
 const minLostCount, minLossPercent = 2, 2
 
 // GetLink returns the state of the link between two different nodes.
@@ -30,7 +30,7 @@ func (h *View) GetLink(a, b *state.Node) LinkState {
 	switch {
 	case a.Info.IsRemoved || b.Info.IsRemoved || h.ReportsUnreachable(a, b) || h.ReportsUnreachable(b, a):
 		return LinkDown
-	case h.reportsDegraded(a, b) || h.reportsDegraded(b, a):
+	case h.isDegraded(h.findLinkReport(a, b), h.findLinkReport(b, a)):
 		return LinkDegraded
 	case h.IsSilent(a) && h.IsSilent(b):
 		return LinkUnknown
@@ -50,15 +50,27 @@ func (h *View) ReportsUnreachable(n, peer *state.Node) bool {
 	return h.GetReport(n) != nil && listsUnreachable(h.GetReport(n), peer.Info.Node) && !h.IsSilent(n)
 }
 
-func (h *View) reportsDegraded(n, peer *state.Node) bool {
-	return slices.ContainsFunc(h.GetReport(n).GetLinks(), func(link *wire.LinkReport) bool {
-		return link.Peer == peer.Info.Node && h.isDegraded(link)
-	}) && !h.IsSilent(n)
+// findLinkReport returns what n currently says of the packets from peer, or nil.
+func (h *View) findLinkReport(n, peer *state.Node) *wire.LinkReport {
+	for _, link := range h.GetReport(n).GetLinks() {
+		if link.Peer == peer.Info.Node && !h.IsSilent(n) {
+			return link
+		}
+	}
+	return nil
 }
 
-func (h *View) isDegraded(link *wire.LinkReport) bool {
-	return time.Duration(link.ExcessDelayUs)*time.Microsecond >= h.policy.SlowNodeDelay ||
-		link.LostCount >= minLostCount && 100*link.LostCount >= minLossPercent*link.ExpectedCount
+// isDegraded takes the reports of a link's two ends. Loss needs both, because a busy receiver drops datagrams too.
+func (h *View) isDegraded(a, b *wire.LinkReport) bool {
+	return h.isSlow(a) || h.isSlow(b) || isLossy(a) && b.GetLostCount() > 0 || isLossy(b) && a.GetLostCount() > 0
+}
+
+func (h *View) isSlow(link *wire.LinkReport) bool {
+	return time.Duration(link.GetExcessDelayUs())*time.Microsecond >= h.policy.SlowNodeDelay
+}
+
+func isLossy(link *wire.LinkReport) bool {
+	return link.GetLostCount() >= minLostCount && 100*link.LostCount >= minLossPercent*link.ExpectedCount
 }
 
 // listReportingPeers returns the nodes that share a partition with n and have a recent report.
