@@ -88,6 +88,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [A client keeps its cluster](client-cluster-identity.md)
 - [Suspicion belongs to the connection](client-connections.md)
 - [When the client retries, and what that costs](client-retries.md)
+- [Pings, route subscriptions and staggered dials](pings-and-route-subscriptions.md)
 - [The Python client](python-client.md)
 - [The gRPC and HTTP gateway](gateway.md)
 - [Gateway connections in rounds and classes](gateway-connections.md)

@@ -76,6 +76,9 @@ If strict priority with cheap drops does as well as credits, nodes leave `window
 
 ## Pings and routes
 
+This part is built, and [differs from the proposal below](pings-and-route-subscriptions.md): a subscription lists epochs instead of one revision,
+the answer to a ping has the node's delay, and there is no hash of the endpoints.
+
 `PING` (32) needs no cluster ID, route or credit. The thread that reads it answers it, ahead of every queue. So a node that answers
 pings is busy and not down, and the client waits; one that does not is suspected, and the client asks others for routes.
 A client pings a node only while a request to it is overdue. A relay that cannot reach the owner answers as today, with `REDIRECT` or `IN_DOUBT`.

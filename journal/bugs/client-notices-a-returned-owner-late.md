@@ -11,3 +11,7 @@ After 4 s of silence, queries to the owner and probes through replicas are 2 s a
 
 **What failed.** A query after every timeout, while other nodes answer promptly. Clients that reconnect together are in that state too:
 `TestReconnectingClientAddressesItsOwners` counted 106 queries, where it allows 90. Such storms cost leases, and this delay is within the promised 10 s.
+
+## Outcome
+
+[Pings and staggered dials](../pings-and-route-subscriptions.md) leave at most 500 ms between pings or probes. Neither scenario is an expected failure any more.

@@ -25,3 +25,7 @@ It steps through the sorted endpoints by the golden ratio, which separates both 
 ## Cost
 
 None. A client does not know the racks, so with unrelated names several endpoints of one rack can still follow each other.
+
+## Outcome
+
+[Pings and staggered dials](../pings-and-route-subscriptions.md) start the next dial after at most 1 s, and keep the earlier ones. Both tests pass.

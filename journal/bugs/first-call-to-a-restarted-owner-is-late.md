@@ -20,3 +20,7 @@ The same commit raised the test's limits from 4 ms and two requests to 22 ms and
 ## Test
 
 `TestRestartOfIdleOwnerCostsOneQueryAndOneDial` has the earlier limits, and is an expected failure. `TestRestartedIdleOwnerIsDialedOnlyIfItStillOwns` enforces the 22 ms.
+
+## Outcome
+
+[Pings and staggered dials](../pings-and-route-subscriptions.md) removed the random delay of the first query. The 10 ms in which another node may report a handover stay, because they save a dial. We accept that, and deleted the expected failure.

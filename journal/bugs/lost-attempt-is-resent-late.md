@@ -24,3 +24,7 @@ It looks for lost attempts only after an outcome. If the outcome that shows the 
 
 The call's own timer resent it at the timeout. About two in five seeds of `TestSuccessiveCutsDelayNoCallForLong` then failed, with waits of over 30 s,
 probably because resends into a cut used up the retry budget.
+
+## Outcome
+
+[Pings and staggered dials](../pings-and-route-subscriptions.md) resend an attempt about 200 ms after it was due, and only once its node has answered a ping. The test passes.

@@ -32,3 +32,7 @@ Both times are 6 s if the last answer was slow, or the node has greeted but not 
 Under load, two failed endpoints in a row take 8.2 s instead of 3.5 s. An endpoint whose handshake takes over 1.25 s is still left, unless a slow answer has preceded it.
 `TestSingleConnectionKeepsAnEndpointWhoseHandshakeIsSlow` is the expected failure: after a reset, with handshakes of 1.5 s at every endpoint, the client dials 8 times, and its call fails after 10 s.
 In the same model, a new client leaves its first two endpoints at handshakes of 0.5 s, but its call succeeds.
+
+## Outcome
+
+[Pings and staggered dials](../pings-and-route-subscriptions.md) keep a handshake that is in progress, and a busy endpoint that answers pings. `TestSingleConnectionKeepsAnEndpointWhoseHandshakeIsSlow` passes.

@@ -33,3 +33,7 @@ That passed both tests and the simulator. These are single runs with eight nodes
 | The same, without the builds | 0 | 951 | 6,885 | 23,965 |
 
 Probing only while the current endpoint responds promptly was not tried.
+
+## Outcome
+
+[Pings and staggered dials](../pings-and-route-subscriptions.md) try one more endpoint in each second, and both tests pass. The run with 2,000 clients was not repeated.

@@ -51,11 +51,6 @@ func (p *Pool) RecordAnswer(peer *Peer, sentAt, now time.Duration) {
 	}
 }
 
-// HasPromptAnswer reports whether some node has answered a ping, or a call in time, within the last UnreachableDelay.
-func (p *Pool) HasPromptAnswer() bool {
-	return p.Latency.sampledAt != 0 && p.scheduler.Now()-p.Latency.sampledAt < UnreachableDelay
-}
-
 // RecordPause takes a retry_after_ms. A node that asks for a pause may lack the capacity for packets, which no ping bypasses.
 func (p *Pool) RecordPause(pause, now time.Duration) {
 	p.pause, p.pauseExpiresAt = pause, now+pause+requestDelayLifetime
