@@ -14,7 +14,7 @@ func deriveClass(operation Operation, valueBytes int, requested RequestClass) Re
 	class := RequestClass_REQUEST_CLASS_CALL
 	switch operation {
 	case Operation_OPERATION_LEASE_RENEW, Operation_OPERATION_LEASE_RELEASE, Operation_OPERATION_LEASE_TRANSFER, Operation_OPERATION_LEASE_CLAIM,
-		Operation_OPERATION_LOCK_REFRESH, Operation_OPERATION_LOCK_CANCEL,
+		Operation_OPERATION_LOCK_REFRESH, Operation_OPERATION_LOCK_CANCEL, Operation_OPERATION_NAMESPACE_KEEP_ALIVE,
 		Operation_OPERATION_RESOLVE, Operation_OPERATION_PROBE, Operation_OPERATION_ROUTES, Operation_OPERATION_PING:
 		if valueBytes <= MaxRenewalValueBytes {
 			class = RequestClass_REQUEST_CLASS_RENEWAL

@@ -16,6 +16,8 @@ const (
 	MaxTransactionOperations = 128
 	MaxTransactionBytes      = 4 << 20
 	MaxIdempotencyKeyBytes   = 256
+	// MaxNamespaceCallBytes bounds the value of a NAMESPACE_READ or NAMESPACE_WRITE.
+	MaxNamespaceCallBytes = 3 << 20
 	// MaxClientFrameBytes bounds a request or response frame.
 	MaxClientFrameBytes = MaxTransactionBytes + 1<<20
 )

@@ -13,7 +13,8 @@ func (r *Request) IsWrite() bool {
 		Operation_OPERATION_LEASE_RELEASE, Operation_OPERATION_LEASE_REVOKE, Operation_OPERATION_LEASE_TRANSFER, Operation_OPERATION_LEASE_CLAIM,
 		Operation_OPERATION_LOCK_ENQUEUE, Operation_OPERATION_LOCK_REFRESH, Operation_OPERATION_LOCK_CANCEL,
 		Operation_OPERATION_RESOLVE, Operation_OPERATION_RAISE_VERSION, Operation_OPERATION_FENCE_RESET,
-		Operation_OPERATION_MARK_PREFIX, Operation_OPERATION_IDEMPOTENCY_RESTORE, Operation_OPERATION_SHORTEN_LEASE_DELAY:
+		Operation_OPERATION_MARK_PREFIX, Operation_OPERATION_IDEMPOTENCY_RESTORE, Operation_OPERATION_SHORTEN_LEASE_DELAY,
+		Operation_OPERATION_NAMESPACE_WRITE, Operation_OPERATION_NAMESPACE_KEEP_ALIVE:
 		return true
 	case Operation_OPERATION_TRANSACTION:
 		for _, operation := range r.Transaction.GetOperations() {
@@ -63,6 +64,7 @@ func (t *Transaction) HasFence() bool {
 func (r *Request) StartsTTL() bool {
 	return r.Operation == Operation_OPERATION_LEASE_ACQUIRE || r.Operation == Operation_OPERATION_LEASE_RENEW ||
 		r.Operation == Operation_OPERATION_LOCK_ENQUEUE || r.Operation == Operation_OPERATION_LEASE_CLAIM ||
+		r.Operation == Operation_OPERATION_NAMESPACE_KEEP_ALIVE ||
 		r.Transaction != nil && slices.ContainsFunc(r.Transaction.Operations, (*TransactionOperation).IsAcquisition)
 }
 
@@ -93,7 +95,7 @@ const MaxRenewalValueBytes = 4 << 10
 // IsRenewal reports whether the request keeps a lease or a ticket alive, and so has priority under overload.
 func (r *Request) IsRenewal() bool {
 	return r.Operation == Operation_OPERATION_LEASE_RENEW && len(r.Value) <= MaxRenewalValueBytes ||
-		r.Operation == Operation_OPERATION_LOCK_REFRESH
+		r.Operation == Operation_OPERATION_LOCK_REFRESH || r.Operation == Operation_OPERATION_NAMESPACE_KEEP_ALIVE
 }
 
 // IsIntervention reports whether the request overrides a holder or changes the cluster, so that its actor is recorded.

@@ -57,6 +57,12 @@ const (
 	Operation_OPERATION_ROUTES Operation = 17
 	// PING is answered by the thread that reads it, with request_delay_ms. It needs no route, and no cluster_id.
 	Operation_OPERATION_PING Operation = 32
+	// These carry a call of the etcd namespace whose name, in braces, is key. value holds the call, and in the response its
+	// result, in the messages of internal/wire/namespace.proto. They need the administrator role.
+	Operation_OPERATION_NAMESPACE_READ       Operation = 56
+	Operation_OPERATION_NAMESPACE_KEEP_ALIVE Operation = 57
+	Operation_OPERATION_NAMESPACE_WRITE      Operation = 58
+	Operation_OPERATION_NAMESPACE_WATCH      Operation = 59
 	// ADMIN carries an administrative call in value, and its reply in value.
 	// A node answers with the controller members' addresses in message. If key is one of them, it relays the call there.
 	Operation_OPERATION_ADMIN Operation = 18
@@ -109,6 +115,10 @@ var (
 		16: "OPERATION_PROBE",
 		17: "OPERATION_ROUTES",
 		32: "OPERATION_PING",
+		56: "OPERATION_NAMESPACE_READ",
+		57: "OPERATION_NAMESPACE_KEEP_ALIVE",
+		58: "OPERATION_NAMESPACE_WRITE",
+		59: "OPERATION_NAMESPACE_WATCH",
 		18: "OPERATION_ADMIN",
 		19: "OPERATION_RAISE_VERSION",
 		40: "OPERATION_STREAM",
@@ -122,36 +132,40 @@ var (
 		45: "OPERATION_LEASE_CLAIM",
 	}
 	Operation_value = map[string]int32{
-		"OPERATION_UNSPECIFIED":         0,
-		"OPERATION_GET":                 1,
-		"OPERATION_PUT":                 2,
-		"OPERATION_DELETE":              3,
-		"OPERATION_LEASE_ACQUIRE":       4,
-		"OPERATION_LEASE_RENEW":         5,
-		"OPERATION_LEASE_RELEASE":       6,
-		"OPERATION_LEASE_REVOKE":        7,
-		"OPERATION_LOCK_ENQUEUE":        8,
-		"OPERATION_LOCK_REFRESH":        9,
-		"OPERATION_LOCK_WAIT":           10,
-		"OPERATION_LOCK_CANCEL":         11,
-		"OPERATION_TRANSACTION":         12,
-		"OPERATION_LIST":                13,
-		"OPERATION_WATCH":               14,
-		"OPERATION_RESOLVE":             15,
-		"OPERATION_PROBE":               16,
-		"OPERATION_ROUTES":              17,
-		"OPERATION_PING":                32,
-		"OPERATION_ADMIN":               18,
-		"OPERATION_RAISE_VERSION":       19,
-		"OPERATION_STREAM":              40,
-		"OPERATION_LEASE_HISTORY":       21,
-		"OPERATION_FENCE_RESET":         22,
-		"OPERATION_TRAFFIC":             23,
-		"OPERATION_IDEMPOTENCY_RESTORE": 24,
-		"OPERATION_SHORTEN_LEASE_DELAY": 25,
-		"OPERATION_MARK_PREFIX":         26,
-		"OPERATION_LEASE_TRANSFER":      44,
-		"OPERATION_LEASE_CLAIM":         45,
+		"OPERATION_UNSPECIFIED":          0,
+		"OPERATION_GET":                  1,
+		"OPERATION_PUT":                  2,
+		"OPERATION_DELETE":               3,
+		"OPERATION_LEASE_ACQUIRE":        4,
+		"OPERATION_LEASE_RENEW":          5,
+		"OPERATION_LEASE_RELEASE":        6,
+		"OPERATION_LEASE_REVOKE":         7,
+		"OPERATION_LOCK_ENQUEUE":         8,
+		"OPERATION_LOCK_REFRESH":         9,
+		"OPERATION_LOCK_WAIT":            10,
+		"OPERATION_LOCK_CANCEL":          11,
+		"OPERATION_TRANSACTION":          12,
+		"OPERATION_LIST":                 13,
+		"OPERATION_WATCH":                14,
+		"OPERATION_RESOLVE":              15,
+		"OPERATION_PROBE":                16,
+		"OPERATION_ROUTES":               17,
+		"OPERATION_PING":                 32,
+		"OPERATION_NAMESPACE_READ":       56,
+		"OPERATION_NAMESPACE_KEEP_ALIVE": 57,
+		"OPERATION_NAMESPACE_WRITE":      58,
+		"OPERATION_NAMESPACE_WATCH":      59,
+		"OPERATION_ADMIN":                18,
+		"OPERATION_RAISE_VERSION":        19,
+		"OPERATION_STREAM":               40,
+		"OPERATION_LEASE_HISTORY":        21,
+		"OPERATION_FENCE_RESET":          22,
+		"OPERATION_TRAFFIC":              23,
+		"OPERATION_IDEMPOTENCY_RESTORE":  24,
+		"OPERATION_SHORTEN_LEASE_DELAY":  25,
+		"OPERATION_MARK_PREFIX":          26,
+		"OPERATION_LEASE_TRANSFER":       44,
+		"OPERATION_LEASE_CLAIM":          45,
 	}
 )
 
@@ -366,7 +380,9 @@ type Record struct {
 	// is_offered marks a transferred lease that its holder has not claimed yet.
 	IsOffered bool `protobuf:"varint,155,opt,name=is_offered,json=isOffered,proto3" json:"is_offered,omitempty"`
 	// actor is the certificate name that has revoked the lease. It comes in an event.
-	Actor         string `protobuf:"bytes,158,opt,name=actor,proto3" json:"actor,omitempty"`
+	Actor string `protobuf:"bytes,158,opt,name=actor,proto3" json:"actor,omitempty"`
+	// namespace_part occurs only in backups. It is a NamespaceRestore of the namespace that key names.
+	NamespacePart []byte `protobuf:"bytes,170,opt,name=namespace_part,json=namespacePart,proto3" json:"namespace_part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +527,13 @@ func (x *Record) GetActor() string {
 		return x.Actor
 	}
 	return ""
+}
+
+func (x *Record) GetNamespacePart() []byte {
+	if x != nil {
+		return x.NamespacePart
+	}
+	return nil
 }
 
 // LeaseTimes describes a lease to an observer. A holder must not derive its deadline from it.
@@ -941,7 +964,7 @@ var File_api_protocol_proto protoreflect.FileDescriptor
 const file_api_protocol_proto_rawDesc = "" +
 	"\n" +
 	"\x12api/protocol.proto\x12\n" +
-	"epochkv.v1\"\xac\x04\n" +
+	"epochkv.v1\"\xd4\x04\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -962,8 +985,9 @@ const file_api_protocol_proto_rawDesc = "" +
 	"is_session\x18\x9a\x01 \x01(\bR\tisSession\x12\x1e\n" +
 	"\n" +
 	"is_offered\x18\x9b\x01 \x01(\bR\tisOffered\x12\x15\n" +
-	"\x05actor\x18\x9e\x01 \x01(\tR\x05actorB\x13\n" +
-	"\x11_idempotency_hashJ\x05\bn\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01\"\x8c\x01\n" +
+	"\x05actor\x18\x9e\x01 \x01(\tR\x05actor\x12&\n" +
+	"\x0enamespace_part\x18\xaa\x01 \x01(\fR\rnamespacePartB\x13\n" +
+	"\x11_idempotency_hashJ\x05\bn\x10\x96\x01J\x06\b\xab\x01\x10\xc8\x01\"\x8c\x01\n" +
 	"\n" +
 	"LeaseTimes\x12!\n" +
 	"\fremaining_ms\x18\x01 \x01(\rR\vremainingMs\x12$\n" +
@@ -999,7 +1023,7 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\x05Event\x12)\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x15.epochkv.v1.EventTypeR\x04type\x12*\n" +
 	"\x06record\x18\x02 \x01(\v2\x12.epochkv.v1.RecordR\x06record\x12#\n" +
-	"\ris_revocation\x18\x03 \x01(\bR\fisRevocationJ\x05\bn\x10\xc8\x01*\xa2\x06\n" +
+	"\ris_revocation\x18\x03 \x01(\bR\fisRevocationJ\x05\bn\x10\xc8\x01*\xa2\a\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOPERATION_GET\x10\x01\x12\x11\n" +
@@ -1020,7 +1044,11 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\x11OPERATION_RESOLVE\x10\x0f\x12\x13\n" +
 	"\x0fOPERATION_PROBE\x10\x10\x12\x14\n" +
 	"\x10OPERATION_ROUTES\x10\x11\x12\x12\n" +
-	"\x0eOPERATION_PING\x10 \x12\x13\n" +
+	"\x0eOPERATION_PING\x10 \x12\x1c\n" +
+	"\x18OPERATION_NAMESPACE_READ\x108\x12\"\n" +
+	"\x1eOPERATION_NAMESPACE_KEEP_ALIVE\x109\x12\x1d\n" +
+	"\x19OPERATION_NAMESPACE_WRITE\x10:\x12\x1d\n" +
+	"\x19OPERATION_NAMESPACE_WATCH\x10;\x12\x13\n" +
 	"\x0fOPERATION_ADMIN\x10\x12\x12\x1b\n" +
 	"\x17OPERATION_RAISE_VERSION\x10\x13\x12\x14\n" +
 	"\x10OPERATION_STREAM\x10(\x12\x1b\n" +
@@ -1031,7 +1059,7 @@ const file_api_protocol_proto_rawDesc = "" +
 	"\x1dOPERATION_SHORTEN_LEASE_DELAY\x10\x19\x12\x19\n" +
 	"\x15OPERATION_MARK_PREFIX\x10\x1a\x12\x1c\n" +
 	"\x18OPERATION_LEASE_TRANSFER\x10,\x12\x19\n" +
-	"\x15OPERATION_LEASE_CLAIM\x10-\"\x04\b$\x10'\"\x04\b)\x10+\"\x04\b8\x10?\"\x04\b\x14\x10\x14*\x9e\x03\n" +
+	"\x15OPERATION_LEASE_CLAIM\x10-\"\x04\b$\x10'\"\x04\b)\x10+\"\x04\b<\x10?\"\x04\b\x14\x10\x14*\x9e\x03\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x14\n" +
 	"\x10STATUS_NOT_FOUND\x10\x01\x12\x1b\n" +

@@ -42,6 +42,8 @@ const (
 	ListKind_LIST_KIND_ATTACHED ListKind = 16
 	// SESSIONS is LEASES for only those with is_session.
 	ListKind_LIST_KIND_SESSIONS ListKind = 17
+	// NAMESPACES returns the name and the head of each etcd namespace. It needs the administrator role.
+	ListKind_LIST_KIND_NAMESPACES ListKind = 18
 )
 
 // Enum value maps for ListKind.
@@ -54,6 +56,7 @@ var (
 		4:  "LIST_KIND_IDEMPOTENCY_KEYS",
 		16: "LIST_KIND_ATTACHED",
 		17: "LIST_KIND_SESSIONS",
+		18: "LIST_KIND_NAMESPACES",
 	}
 	ListKind_value = map[string]int32{
 		"LIST_KIND_KEYS":             0,
@@ -63,6 +66,7 @@ var (
 		"LIST_KIND_IDEMPOTENCY_KEYS": 4,
 		"LIST_KIND_ATTACHED":         16,
 		"LIST_KIND_SESSIONS":         17,
+		"LIST_KIND_NAMESPACES":       18,
 	}
 )
 
@@ -1103,7 +1107,7 @@ const file_api_request_proto_rawDesc = "" +
 	"is_session\x18\x9a\x01 \x01(\bR\tisSession\x12\x1e\n" +
 	"\n" +
 	"is_offered\x18\x9b\x01 \x01(\bR\tisOffered\x12\x18\n" +
-	"\awindows\x18o \x03(\rR\awindowsJ\x06\b\x83\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\b\x13\x10\x14J\x04\b\x17\x10\x18J\x04\b#\x10$*\xb2\x01\n" +
+	"\awindows\x18o \x03(\rR\awindowsJ\x06\b\x83\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\b\x13\x10\x14J\x04\b\x17\x10\x18J\x04\b#\x10$*\xcc\x01\n" +
 	"\bListKind\x12\x12\n" +
 	"\x0eLIST_KIND_KEYS\x10\x00\x12\x14\n" +
 	"\x10LIST_KIND_LEASES\x10\x01\x12\x14\n" +
@@ -1111,7 +1115,8 @@ const file_api_request_proto_rawDesc = "" +
 	"\x12LIST_KIND_SNAPSHOT\x10\x03\x12\x1e\n" +
 	"\x1aLIST_KIND_IDEMPOTENCY_KEYS\x10\x04\x12\x16\n" +
 	"\x12LIST_KIND_ATTACHED\x10\x10\x12\x16\n" +
-	"\x12LIST_KIND_SESSIONS\x10\x11B Z\x1egithub.com/epochkv/epochkv/apib\x06proto3"
+	"\x12LIST_KIND_SESSIONS\x10\x11\x12\x18\n" +
+	"\x14LIST_KIND_NAMESPACES\x10\x12B Z\x1egithub.com/epochkv/epochkv/apib\x06proto3"
 
 var (
 	file_api_request_proto_rawDescOnce sync.Once

@@ -84,6 +84,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 
 ## Clients and interfaces
 
+- [etcd namespaces](etcd-namespaces.md)
 - [Blocking calls and lease handles](blocking-client.md)
 - [A client keeps its cluster](client-cluster-identity.md)
 - [Suspicion belongs to the connection](client-connections.md)

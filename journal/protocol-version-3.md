@@ -149,6 +149,8 @@ An attached lease ends only after an answer that its session's token has ended *
 `Response.namespace_result` (170). `key` is the namespace's reserved tag, so it is routed, retried and admitted like any request.
 A keep-alive is `NAMESPACE_KEEP_ALIVE` (57), which has the class of renewals. An etcd watch is a long poll of its own.
 
+What was built differs: four operations, 56 to 59, carry calls in `value`. [Its entry](etcd-namespaces.md#watches) says why.
+
 ## Outcomes
 
 [Not built](disk-space-and-copies.md#stored-outcomes): `Request.acknowledged_sequence` (180) states that the client has the outcomes of all its writes below that sequence. The owner may

@@ -44,7 +44,7 @@ func Create(ctx context.Context, store fanout.Requester, path string) (Summary, 
 	}
 	w.predecessors = slices.Clone(routes.PredecessorClusterIds)
 	w.summary.ClusterID, err = fanout.VisitPartitions(ctx, store, 1, func(send fanout.Sender) error {
-		return copyPartition(send, w)
+		return copyPartition(ctx, store, send, w)
 	})
 	if err != nil {
 		return Summary{}, err
@@ -64,7 +64,7 @@ func checkMarkerIsAbsent(ctx context.Context, store fanout.Requester) error {
 	return cmp.Or(err, errIncompleteSource)
 }
 
-func copyPartition(send fanout.Sender, w *writer) error {
+func copyPartition(ctx context.Context, store fanout.Requester, send fanout.Sender, w *writer) error {
 	image, err := readPartition(send)
 	for readCount := 1; errors.Is(err, client.ErrHistoryLost) && readCount < maxReadCount; readCount++ {
 		if image, err = readSnapshot(send); errors.Is(err, client.ErrHistoryLost) {
@@ -94,8 +94,12 @@ func copyPartition(send fanout.Sender, w *writer) error {
 	if err != nil {
 		return err
 	}
-	w.summary.HighestVersion = max(w.summary.HighestVersion, image.version)
-	for _, record := range slices.AppendSeq(append(idempotencyKeys, fences...), maps.Values(image.records)) {
+	namespaces, namespaceVersion, err := readNamespaces(ctx, store, send)
+	if err != nil {
+		return err
+	}
+	w.summary.HighestVersion = max(w.summary.HighestVersion, image.version, namespaceVersion)
+	for _, record := range slices.AppendSeq(slices.Concat(idempotencyKeys, fences, namespaces), maps.Values(image.records)) {
 		if err := w.addRecord(record); err != nil {
 			return err
 		}

@@ -35,7 +35,7 @@ var (
 const (
 	// A backup has the lowest version that can hold it, so that earlier releases can restore as many as possible.
 	// formatVersion has the layout of keyFormatVersion. It marks versions that follow the clock, which a restore by
-	// release 0.3.0 would put years ahead of it.
+	// release 0.3.0 would put years ahead of it. It adds the parts of namespaces.
 	formatVersion = 4
 	// keyFormatVersion adds idempotency keys, and the cluster's predecessors and their count before the footer.
 	keyFormatVersion       = 3
@@ -55,6 +55,16 @@ type Summary struct {
 	HighestVersion uint64
 	// RecordCount includes LeaseCount, and no fences.
 	RecordCount, LeaseCount uint64
+	// NamespaceCount is not stored. Those counts omit the content of the namespaces.
+	NamespaceCount uint64
+}
+
+// countNamespace takes each part of a namespace. The parts of one are adjacent, and lastName is that of the previous part.
+func (s *Summary) countNamespace(record *api.Record, lastName *string) {
+	if *lastName != string(record.Key) {
+		*lastName = string(record.Key)
+		s.NamespaceCount++
+	}
 }
 
 func (s Summary) encode() []byte {
@@ -80,7 +90,8 @@ type writer struct {
 	// version is the lowest format version that holds the records so far.
 	version uint32
 	// predecessors holds the IDs of the clusters that the backup's cluster has replaced.
-	predecessors []uint64
+	predecessors  []uint64
+	lastNamespace string
 	// output keeps its first error, and returns it from every later call.
 	output  *bufio.Writer
 	summary Summary
@@ -120,8 +131,11 @@ func createWriter(path string) (*writer, error) {
 
 func (w *writer) addRecord(record *api.Record) error {
 	switch {
+	case record.NamespacePart != nil:
+		w.version = formatVersion
+		w.summary.countNamespace(record, &w.lastNamespace)
 	case record.IdempotencyHash != nil:
-		w.version = keyFormatVersion
+		w.version = max(w.version, keyFormatVersion)
 	case record.Fence != nil:
 		w.version = max(w.version, fenceFormatVersion)
 	default:
@@ -249,7 +263,11 @@ func (f *File) verify() error {
 			return fmt.Errorf("%w: its predecessors: %w", ErrDamaged, err)
 		}
 	}
+	var lastNamespace string
 	return f.visitRecords(func(record *api.Record) error {
+		if record.NamespacePart != nil {
+			f.countNamespace(record, &lastNamespace)
+		}
 		f.LongestTTL = max(f.LongestTTL, time.Duration(record.TtlMs)*time.Millisecond)
 		return nil
 	})
@@ -273,7 +291,7 @@ func (f *File) readPredecessors() error {
 	return readBackward(f.predecessors)
 }
 
-// visitRecords calls visit with each record, fence and idempotency key, which visit may keep.
+// visitRecords calls visit with each record, fence, idempotency key and part of a namespace, which visit may keep.
 func (f *File) visitRecords(visit func(*api.Record) error) error {
 	section := io.NewSectionReader(f.content, headerBytes, f.footerOffset-headerBytes)
 	frames := frame.NewReader(section, api.MaxClientFrameBytes)
@@ -292,7 +310,7 @@ func (f *File) visitRecords(visit func(*api.Record) error) error {
 		if err := visit(record); err != nil {
 			return err
 		}
-		if record.Fence == nil && record.IdempotencyHash == nil {
+		if record.Fence == nil && record.IdempotencyHash == nil && record.NamespacePart == nil {
 			index++
 		}
 	}

@@ -94,6 +94,9 @@ func (f *File) writeBatch(ctx context.Context, store fanout.Requester, batch []*
 	group, ctx := errgroup.WithContext(ctx)
 	for _, record := range batch {
 		group.Go(func() error {
+			if record.NamespacePart != nil {
+				return restoreNamespacePart(ctx, store, record)
+			}
 			request := newCreation(record)
 			response, err := store.Do(ctx, request)
 			if isConflict(err) && request.Transaction == nil && cmp.Or(response.GetToken(), response.GetVersion()) <= f.aboveVersion {

@@ -102,5 +102,8 @@ func checkTarget(ctx context.Context, store *client.Client, checksum string) (is
 	if err == nil && len(list.Records) > 0 {
 		err = fmt.Errorf("%w: it has the key %.100q; restore into a new cluster", ErrNotEmpty, list.Records[0].Key)
 	}
+	if err == nil {
+		err = checkNoNamespace(ctx, store)
+	}
 	return false, err
 }

@@ -19,6 +19,7 @@ type backupOutput struct {
 	HighestVersion uint64    `json:"highest_version,string"`
 	RecordCount    uint64    `json:"record_count"`
 	LeaseCount     uint64    `json:"lease_count"`
+	NamespaceCount uint64    `json:"namespace_count,omitempty"`
 	// VersionFloor is set by a restore.
 	VersionFloor uint64 `json:"version_floor,string,omitempty"`
 	// LeaseDelayMs is set by a restore that the cluster awaited.
@@ -56,6 +57,7 @@ func newBackupOutput(summary backup.Summary) *backupOutput {
 	return &backupOutput{
 		ClusterID: fmt.Sprintf("%016x", summary.ClusterID), StartedAt: summary.StartedAt,
 		HighestVersion: summary.HighestVersion, RecordCount: summary.RecordCount, LeaseCount: summary.LeaseCount,
+		NamespaceCount: summary.NamespaceCount,
 	}
 }
 
@@ -63,6 +65,9 @@ func printBackup(command *cobra.Command, printResult resultPrinter, action strin
 	return printResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "%s %d records (%d leases) of cluster %s, from %s\n",
 			action, result.RecordCount, result.LeaseCount, result.ClusterID, result.StartedAt.Format(time.RFC3339))
+		if result.NamespaceCount != 0 {
+			fmt.Fprintf(output, "%s %d etcd namespaces\n", action, result.NamespaceCount)
+		}
 		if result.VersionFloor != 0 {
 			fmt.Fprintf(output, "versions and fencing tokens are now above %d\n", result.VersionFloor)
 		}

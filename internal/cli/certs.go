@@ -23,7 +23,7 @@ Roles:
   member   a node or a controller member; it has every right
   admin    every key, and the administrative commands
   monitor  /metrics and the status page
-  client   the keys with its --read and --write prefixes`
+  client   the keys with its --read and --write prefixes, and the etcd namespace in --namespace`
 
 const certsExample = `  epochkv certs create-ca ca
   epochkv certs issue n1 --ca-dir ca --role member --hosts n1.example.com,10.0.0.1
@@ -69,6 +69,7 @@ func newIssueCommand(g *globals) *cobra.Command {
 	flags.StringVar((*string)(&identity.Role), "role", "", "member, admin, monitor or client")
 	flags.StringArrayVar(&identity.ReadPrefixes, "read", nil, "key `prefix` that a client may read; repeatable; '' covers all keys")
 	flags.StringArrayVar(&identity.WritePrefixes, "write", nil, "key `prefix` that a client may read and write; repeatable")
+	flags.StringVar(&identity.Namespace, "namespace", "", "etcd namespace that a client reaches through --etcd-listen")
 	authorityDirectory := flags.String("ca-dir", "", "directory from create-ca")
 	hosts := flags.StringSlice("hosts", nil, "DNS names and IP addresses at which a member is dialed, its --advertise host included")
 	validity := flags.Duration("valid-for", security.DefaultValidity, "validity period")
@@ -112,6 +113,7 @@ type identityResult struct {
 	Role      security.Role `json:"role"`
 	Read      []string      `json:"read,omitempty"`
 	Write     []string      `json:"write,omitempty"`
+	Namespace string        `json:"namespace,omitempty"`
 	Hosts     []string      `json:"hosts,omitempty"`
 	ExpiresAt time.Time     `json:"expires_at"`
 }
@@ -122,12 +124,17 @@ func printIdentity(command *cobra.Command, g *globals, directory string) error {
 		return err
 	}
 	identity, certificate := credentials.GetIdentity(), credentials.GetCertificate()
-	result := identityResult{identity.Name, identity.Role, identity.ReadPrefixes, identity.WritePrefixes, certificate.DNSNames, certificate.NotAfter}
+	result := identityResult{
+		identity.Name, identity.Role, identity.ReadPrefixes, identity.WritePrefixes, identity.Namespace, certificate.DNSNames, certificate.NotAfter,
+	}
 	for _, ip := range certificate.IPAddresses {
 		result.Hosts = append(result.Hosts, ip.String())
 	}
 	return g.printResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "%q has role %s until %s\n", result.Name, result.Role, result.ExpiresAt.Format(time.RFC3339))
+		if result.Namespace != "" {
+			fmt.Fprintf(output, "  namespace  %q\n", result.Namespace)
+		}
 		printList := func(label string, values []string) {
 			if len(values) > 0 {
 				fmt.Fprintf(output, "  %-5s  %q\n", label, values)

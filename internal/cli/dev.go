@@ -27,7 +27,8 @@ cluster.json lists each process with its PID, addresses, log file and the comman
 dev does not restart a process that dies.
 
 Ports follow --base-port in this order: the nodes' native ports, their HTTP and gRPC ports, the controllers' native
-ports, and their HTTP ports. A directory that holds a cluster keeps that cluster's shape and ports.`
+ports, their HTTP ports, and with --etcd the nodes' etcd ports. A directory that holds a cluster keeps that cluster's
+shape and ports.`
 
 func newDevCommand() *cobra.Command {
 	config := localcluster.Config{Layout: localcluster.GetDefaultLayout()}
@@ -47,6 +48,7 @@ func newDevCommand() *cobra.Command {
 	flags.IntVar(&config.PartitionCount, "partitions", config.PartitionCount, "initial number of partitions")
 	flags.IntVar(&config.BasePort, "base-port", devBasePort, "first port, which is a node's; 0 selects free ports")
 	flags.BoolVar(&config.UsesTLS, "tls", false, "use mutual TLS, with an authority and an administrator's identity under DIR/tls")
+	flags.BoolVar(&config.ServesEtcd, "etcd", false, "serve etcd's API on each node, from the namespace \"default\"")
 	flags.StringVar(&config.Directory, "data-dir", "", "directory for data and logs (default: a temporary one, removed at exit)")
 	return command
 }
@@ -75,14 +77,17 @@ func runDev(command *cobra.Command, config localcluster.Config) error {
 
 func printDevCluster(output io.Writer, cluster *localcluster.Cluster) {
 	layout, endpoints := cluster.Layout(), cluster.ListEndpoints()
-	scheme, identityLines := "http", ""
+	scheme, optionalLines := "http", ""
 	if layout.UsesTLS {
-		scheme, identityLines = "https", fmt.Sprintf("  --tls-dir      %s\n  --ca-dir       %s\n",
+		scheme, optionalLines = "https", fmt.Sprintf("  --tls-dir      %s\n  --ca-dir       %s\n",
 			cluster.GetIdentityDirectory(security.RoleAdmin), cluster.GetAuthorityDirectory())
+	}
+	if layout.ServesEtcd {
+		optionalLines += fmt.Sprintf("  etcd           %s\n", strings.Join(cluster.ListEtcdURLs()[:3], ","))
 	}
 	fmt.Fprintf(output, "ready: %d nodes in %d racks, %d controllers, %d initial partitions\n"+
 		"  endpoints      %s\n  HTTP and gRPC  %s://%s\n  processes      %s\n%s",
 		layout.NodeCount, min(layout.RackCount, layout.NodeCount), layout.ControllerCount, layout.PartitionCount,
 		strings.Join(endpoints[:3], ","), scheme, cluster.GetProcess("n1").HTTPAddress,
-		filepath.Join(cluster.Directory(), localcluster.ManifestFile), identityLines)
+		filepath.Join(cluster.Directory(), localcluster.ManifestFile), optionalLines)
 }

@@ -46,6 +46,7 @@ func listCommands(g *globals) []*cobra.Command {
 		newTopCommand(g),
 		newSafeToStopCommand(g),
 		newPartitionCommand(g),
+		newNamespaceCommand(g),
 		newNodeCommand(g, daemon.StartNode),
 		newControllerCommand(g, daemon.StartController),
 		newBackupCommand(g),

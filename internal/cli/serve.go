@@ -60,6 +60,7 @@ func newNodeCommand(g *globals, start func(daemon.NodeSettings) (*daemon.Daemon,
 	flags.Var((*byteSize)(&settings.MemoryQuotaBytes), "memory-quota", "memory above which growth is rejected, such as 4GiB (default: 60% of the memory)")
 	flags.Var((*byteSize)(&settings.DiskQuotaBytes), "disk-quota", "disk space above which growth is rejected (default: 60% of the file system)")
 	addClientLimitFlags(flags, &settings)
+	addEtcdFlags(flags, &settings.Etcd)
 	flags.IntVar(&settings.Tuning.ShardCount, "shards", daemon.GetDefaultShardCount(),
 		"groups of partitions that can run in parallel")
 	flags.IntVar(&settings.EventLoopCount, "event-loops", daemon.GetDefaultEventLoopCount(),

@@ -17,6 +17,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/epochkv/epochkv/internal/daemon/etcdapi"
 	"github.com/epochkv/epochkv/internal/daemon/gateway"
 	"github.com/epochkv/epochkv/internal/daemon/pacedconn"
 	"github.com/epochkv/epochkv/internal/host"
@@ -102,6 +103,8 @@ type Daemon struct {
 	httpWrites   gateway.WriteCounts
 	httpValidity reactor.ValidityChecker
 	isStopping   atomic.Bool
+	// etcd is nil unless the process serves etcd's API.
+	etcd *etcdapi.Server
 	// opened is closed once server is set.
 	opened chan struct{}
 	// cleanups run in reverse order when the process has stopped.
@@ -115,6 +118,8 @@ type assembly struct {
 	newProcess func(d *Daemon, nonce uint64, h host.StrandHost) (host.Process, error)
 	// newHandlers returns what the HTTP listener serves. The gRPC server can be nil. The process is running.
 	newHandlers func(d *Daemon) (http.Handler, *grpc.Server, error)
+	// serveEtcd, if not nil, starts the etcd listener. The process is running.
+	serveEtcd func(d *Daemon) error
 }
 
 func start(settings Settings, parts assembly) (*Daemon, error) {
@@ -175,16 +180,30 @@ func (d *Daemon) open(parts assembly) error {
 		return fmt.Errorf("data directory %q: %w", d.settings.DataDirectory, err)
 	}
 	close(d.opened)
+	if err := d.serveFrontEnds(parts); err != nil {
+		d.server.Abort(err)
+		return d.server.Wait()
+	}
+	return nil
+}
+
+func (d *Daemon) serveFrontEnds(parts assembly) error {
+	if d.settings.Security != nil {
+		go d.httpValidity.Run(d.server.Context(), certificateCheckInterval, d.settings.Logger)
+	}
+	if parts.serveEtcd != nil {
+		if err := parts.serveEtcd(d); err != nil {
+			return err
+		}
+	}
 	if d.httpListener == nil {
 		return nil
 	}
 	handler, grpcServer, err := parts.newHandlers(d)
-	if err != nil {
-		d.server.Abort(err)
-		return d.server.Wait()
+	if err == nil {
+		d.serveHTTP(handler, grpcServer)
 	}
-	d.serveHTTP(handler, grpcServer)
-	return nil
+	return err
 }
 
 // Address returns the advertised address of the native protocol.

@@ -61,16 +61,22 @@ func newProbeHandler(check func() error) http.HandlerFunc {
 
 // serveHTTP serves HTTP/1.1, and gRPC unless grpcServer is nil, on the HTTP listener.
 func (d *Daemon) serveHTTP(handler http.Handler, grpcServer *grpc.Server) {
+	if d.settings.Security != nil {
+		handler = requireMonitor(handler, d.settings.Security)
+	}
+	d.serveSharedPort(d.httpPoller.WrapListener(d.httpListener), handler, grpcServer)
+}
+
+// serveSharedPort is serveHTTP for any listener.
+func (d *Daemon) serveSharedPort(listener net.Listener, handler http.Handler, grpcServer *grpc.Server) {
 	var tlsConfig *tls.Config
 	if d.settings.Security != nil {
-		tlsConfig, handler = d.settings.Security.ServerTLS, requireMonitor(handler, d.settings.Security)
-		go d.httpValidity.Run(d.server.Context(), certificateCheckInterval, d.settings.Logger)
+		tlsConfig = d.settings.Security.ServerTLS
 	} else {
 		advertisedHost, _, _ := net.SplitHostPort(d.address)
 		handler = csrf.CheckHost(handler, append([]string{advertisedHost}, d.settings.HTTPHosts...))
 	}
-	httpListener, grpcListener := portmux.Split(d.httpPoller.WrapListener(d.httpListener), tlsConfig,
-		d.connections.AddPending, d.admitHTTP)
+	httpListener, grpcListener := portmux.Split(listener, tlsConfig, d.connections.AddPending, d.admitHTTP)
 	d.runHTTPServer(handler, httpListener)
 	if grpcServer == nil {
 		grpcListener.Close()

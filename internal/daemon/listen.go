@@ -104,12 +104,17 @@ func (d *Daemon) openListeners() (err error) {
 		return err
 	}
 	d.addCleanup(d.httpPoller.Close)
-	d.httpAddress = d.httpListener.Addr().String()
-	if name, port, _ := net.SplitHostPort(d.httpAddress); isWildcard(net.ParseIP(name)) {
-		name, _, _ = net.SplitHostPort(d.address)
-		d.httpAddress = net.JoinHostPort(name, port)
-	}
+	d.httpAddress = d.getReachableAddress(d.httpListener)
 	return nil
+}
+
+// getReachableAddress returns the address of listener, with the advertised host in place of a wildcard.
+func (d *Daemon) getReachableAddress(listener net.Listener) string {
+	name, port, _ := net.SplitHostPort(listener.Addr().String())
+	if isWildcard(net.ParseIP(name)) {
+		name, _, _ = net.SplitHostPort(d.address)
+	}
+	return net.JoinHostPort(name, port)
 }
 
 func (d *Daemon) listen(flag, address string) (net.Listener, error) {

@@ -35,6 +35,9 @@ func (d *Daemon) addNodeMonitoring(mux *http.ServeMux, process *node.Node) {
 		sample.Process.Rejections[admission.ReasonExpired] += sample.Server.ExpiredRequestCount
 		sample.Process.Rejections[admission.ReasonQueueDelay] += d.httpShedder.GetRejectionCount()
 		sample.GatewayWrites = d.httpWrites.GetCounts()
+		if d.etcd != nil {
+			sample.Etcd = d.etcd.GetStats()
+		}
 		return sample, err
 	}
 	// The node names the controller's present members, which --controllers may not.

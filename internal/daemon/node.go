@@ -17,6 +17,7 @@ import (
 	"github.com/epochkv/epochkv/internal/admin"
 	"github.com/epochkv/epochkv/internal/daemon/backend"
 	"github.com/epochkv/epochkv/internal/daemon/gateway"
+	"github.com/epochkv/epochkv/internal/daemon/pacedconn"
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/node"
 	"github.com/epochkv/epochkv/internal/node/admission"
@@ -38,6 +39,7 @@ type NodeSettings struct {
 	// AllowsUnorderedWrites is as in gateway.Config.
 	AllowsUnorderedWrites bool
 	Tuning                node.Tuning
+	Etcd                  EtcdSettings
 }
 
 // StartNode recovers a storage node and starts to serve. If it succeeds, the caller must call Run.
@@ -55,6 +57,9 @@ func StartNode(settings NodeSettings) (*Daemon, error) {
 	}
 	if count := settings.Tuning.ShardCount; count < 0 || count > node.MaxShardCount {
 		return nil, newSettingsError("--shards is %d, expected 1 to %d", count, node.MaxShardCount)
+	}
+	if err := settings.Etcd.validate(&settings.Settings); err != nil {
+		return nil, err
 	}
 	var getScopeName func(scope uint64) string
 	if settings.Security != nil {
@@ -87,6 +92,7 @@ func StartNode(settings NodeSettings) (*Daemon, error) {
 			d.addNodeMonitoring(mux, process)
 			return d.newGateway(process, mux, settings.AllowsUnorderedWrites)
 		},
+		serveEtcd: func(d *Daemon) error { return d.serveEtcd(process, settings.Etcd) },
 	})
 }
 
@@ -132,20 +138,40 @@ func (d *Daemon) connectLocally(address string) net.Conn {
 	return d.server.ConnectLocally()
 }
 
-// getForwardingInterval lets the calls of one round of the HTTP poller share a write to each owner. A node that lacks CPU
+// getForwardingInterval lets the calls of one round of poller share a write to each owner. A node that lacks CPU
 // time collects them for longer, because the owners' iterations and log writes would otherwise use most of it.
-func (d *Daemon) getForwardingInterval() time.Duration {
+func (d *Daemon) getForwardingInterval(poller *pacedconn.Poller) time.Duration {
 	const maxInterval = 100 * time.Millisecond
-	return max(d.httpPoller.GetInterval()/4, min(d.httpInput.GetDelay()/2, maxInterval))
+	return max(poller.GetInterval()/4, min(d.httpInput.GetDelay()/2, maxInterval))
 }
 
-// newGateway returns the node's HTTP handler and gRPC server. Its client learns its routes from the node.
-func (d *Daemon) newGateway(process *node.Node, fallback http.Handler, allowsUnorderedWrites bool) (http.Handler, *grpc.Server, error) {
-	clientConfig := client.Config{
+// newFrontEndClients returns a client for calls and one for watches. Both learn their routes from the node.
+func (d *Daemon) newFrontEndClients(process *node.Node, poller *pacedconn.Poller) (calls, watches *client.Client, err error) {
+	config := client.Config{
 		Endpoints: []string{d.address}, GetClusterID: d.newClusterIDGetter(process), ConnectLocally: d.connectLocally,
-		GetWriteInterval: d.getForwardingInterval, SharesValues: true, TCPOnly: true,
+		GetWriteInterval: func() time.Duration { return d.getForwardingInterval(poller) }, SharesValues: true, TCPOnly: true,
+	}
+	if d.settings.Security != nil {
+		config.TLS = d.settings.Security.DialTLS
+	}
+	var clients [2]*client.Client
+	for index := range clients {
+		if clients[index], err = client.New(config); err != nil {
+			return nil, nil, err
+		}
+		d.addCleanup(clients[index].Close)
+	}
+	return clients[0], clients[1], nil
+}
+
+// newGateway returns the node's HTTP handler and gRPC server.
+func (d *Daemon) newGateway(process *node.Node, fallback http.Handler, allowsUnorderedWrites bool) (http.Handler, *grpc.Server, error) {
+	calls, watches, err := d.newFrontEndClients(process, d.httpPoller)
+	if err != nil {
+		return nil, nil, err
 	}
 	config := gateway.Config{
+		Backend:    backend.NewFromClients(calls, watches),
 		Fallback:   fallback,
 		Shedder:    d.httpShedder,
 		Buffers:    d.buffers,
@@ -156,21 +182,11 @@ func (d *Daemon) newGateway(process *node.Node, fallback http.Handler, allowsUno
 		AllowsUnorderedWrites: allowsUnorderedWrites, WriteCounts: &d.httpWrites,
 	}
 	if security := d.settings.Security; security != nil {
-		clientConfig.TLS = security.DialTLS
 		config.Authenticate = func(state *tls.ConnectionState) (host.Caller, error) {
 			identity, err := security.Authenticate(*state)
 			return identity.Caller, err
 		}
 	}
-	var clients [2]*client.Client
-	for index := range clients {
-		var err error
-		if clients[index], err = client.New(clientConfig); err != nil {
-			return nil, nil, err
-		}
-		d.addCleanup(clients[index].Close)
-	}
-	config.Backend = backend.NewFromClients(clients[0], clients[1])
 	front := gateway.New(config)
 	return front, front.NewGRPCServer(), nil
 }

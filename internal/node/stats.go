@@ -62,6 +62,8 @@ type Stats struct {
 	HistoryBytes                                      int64
 	// MemoryQuotaUsage and DiskQuotaUsage are ratios, and 0 without a quota.
 	MemoryQuotaUsage, DiskQuotaUsage float64
+	// Namespaces covers the owned partitions.
+	Namespaces kv.NamespaceUsage
 }
 
 // GetStats is called like a method of host.Process.
@@ -120,6 +122,7 @@ func (s *partitionSet) fillStats(stats *Stats) {
 		}
 		if p.serving != nil {
 			stats.OwnedCount++
+			p.serving.evaluator.AddNamespaceUsage(&stats.Namespaces)
 		}
 		if p.copy.IsServingProvisionally() {
 			stats.ProvisionalCount++

@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/ids"
 )
 
 // Role is the kind of an identity.
@@ -42,6 +43,8 @@ type Identity struct {
 	Role Role
 	// ReadPrefixes and WritePrefixes are a client's rights. Write access includes read access.
 	ReadPrefixes, WritePrefixes []string
+	// Namespace is the etcd namespace to which a client has every right, or is empty.
+	Namespace string
 }
 
 // Validate returns an error if no certificate may hold the identity.
@@ -52,8 +55,10 @@ func (i *Identity) Validate() error {
 		return errors.New("the name is empty")
 	case !slices.Contains([]Role{RoleMember, RoleAdmin, RoleMonitor, RoleClient}, i.Role):
 		return fmt.Errorf("role %q: expected member, admin, monitor or client", i.Role)
-	case i.Role == RoleClient && !hasPrefix:
-		return errors.New("role client needs a read or write prefix; the empty prefix covers all keys")
+	case i.Role == RoleClient && !hasPrefix && i.Namespace == "":
+		return errors.New("role client needs a read or write prefix, or a namespace; the empty prefix covers all keys")
+	case i.Namespace != "" && (i.Role != RoleClient || !ids.IsValidName(i.Namespace)):
+		return fmt.Errorf("namespace %q with role %s: expected role client, and %s", i.Namespace, i.Role, ids.NameRule)
 	case i.Role != RoleClient && hasPrefix:
 		return fmt.Errorf("role %s takes no prefix: only a client is limited to prefixes", i.Role)
 	}
@@ -62,6 +67,9 @@ func (i *Identity) Validate() error {
 
 func (i *Identity) encodeURI() *url.URL {
 	rights := url.Values{"read": i.ReadPrefixes, "write": i.WritePrefixes}
+	if i.Namespace != "" {
+		rights.Set("namespace", i.Namespace)
+	}
 	return &url.URL{Scheme: uriScheme, Opaque: string(i.Role), RawQuery: rights.Encode()}
 }
 
@@ -76,11 +84,13 @@ func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 	if err == nil {
 		identity.Role = Role(cmp.Or(uris[0].Opaque, strings.TrimPrefix(uris[0].Path, "/")))
 		identity.ReadPrefixes, identity.WritePrefixes = rights["read"], rights["write"]
+		identity.Namespace = strings.Join(rights["namespace"], ",") // Validate rejects more than one.
 		err = identity.Validate()
 	}
 	// An unknown parameter may be a later release's restriction.
 	delete(rights, "read")
 	delete(rights, "write")
+	delete(rights, "namespace")
 	if err == nil && len(rights) > 0 {
 		err = fmt.Errorf("unknown parameters %q", rights.Encode())
 	}
@@ -139,6 +149,9 @@ func (c *Caller) authorizeClient(request *api.Request) error {
 	}
 	if err := c.checkSession(request.SessionKey); err != nil {
 		return err
+	}
+	if request.ListKind == api.ListKind_LIST_KIND_NAMESPACES {
+		return fmt.Errorf("%q has role %s, which does not permit listing the namespaces: role admin does", c.Name, c.Role)
 	}
 	switch request.Operation {
 	case api.Operation_OPERATION_ROUTES, api.Operation_OPERATION_PING:

@@ -105,7 +105,7 @@ func checkSizes(request *api.Request) *rejection {
 	switch {
 	case len(request.Key) > api.MaxKeyBytes:
 		return rejectAsTooLarge("key", len(request.Key), "bytes", api.MaxKeyBytes)
-	case len(request.Value) > api.MaxValueBytes:
+	case len(request.Value) > api.MaxValueBytes && !isNamespaceCall(request):
 		return rejectAsTooLarge("value", len(request.Value), "bytes", api.MaxValueBytes)
 	case len(request.Holder) > api.MaxHolderBytes:
 		return rejectAsTooLarge("holder", len(request.Holder), "bytes", api.MaxHolderBytes)
@@ -153,6 +153,9 @@ func checkShape(request *api.Request) *rejection {
 		rejected = checkStreamChange(request.Stream)
 	case api.Operation_OPERATION_RAISE_VERSION, api.Operation_OPERATION_SHORTEN_LEASE_DELAY:
 		rejected = checkRecovery(request)
+	case api.Operation_OPERATION_NAMESPACE_READ, api.Operation_OPERATION_NAMESPACE_WRITE,
+		api.Operation_OPERATION_NAMESPACE_WATCH, api.Operation_OPERATION_NAMESPACE_KEEP_ALIVE:
+		rejected = checkNamespaceCall(request)
 	default:
 		return rejectAsInvalid("operation %d is unknown", int32(request.Operation))
 	}
@@ -176,8 +179,8 @@ func checkListKind(request *api.Request) *rejection {
 	case request.IdempotencyHash != 0 && request.ListKind != api.ListKind_LIST_KIND_IDEMPOTENCY_KEYS:
 		return rejectAsInvalid("%v does not accept idempotency_hash with %v", request.Operation, request.ListKind)
 	// Without a prefix, only a caller that may read every key is authorized.
-	case len(request.Key) > 0 &&
-		(request.ListKind == api.ListKind_LIST_KIND_SNAPSHOT || request.ListKind == api.ListKind_LIST_KIND_IDEMPOTENCY_KEYS):
+	case len(request.Key) > 0 && (request.ListKind == api.ListKind_LIST_KIND_NAMESPACES ||
+		request.ListKind == api.ListKind_LIST_KIND_SNAPSHOT || request.ListKind == api.ListKind_LIST_KIND_IDEMPOTENCY_KEYS):
 		return rejectAsInvalid("%v does not accept key with %v", request.Operation, request.ListKind)
 	default:
 		return nil

@@ -64,27 +64,32 @@ var storeMethodPrefix = "/" + api.Store_ServiceDesc.ServiceName + "/"
 // NewGRPCServer returns a server with the Store, health and reflection services.
 // Its listener must return plaintext connections, or TLS connections whose handshake is complete.
 func (g *Gateway) NewGRPCServer() *grpc.Server {
-	server := grpc.NewServer(
-		grpc.Creds(establishedCredentials{insecure.NewCredentials(), g.config.Buffers, g.config.Shedder.queue}),
+	server := grpc.NewServer(append(listTransportOptions(g.config.Buffers, g.config.Shedder.queue, g.config.HeartbeatInterval),
+		grpc.MaxRecvMsgSize(api.MaxClientFrameBytes),
+		grpc.InTapHandle(g.admitStream),
+		grpc.UnaryInterceptor(g.interceptUnary),
+		grpc.StreamInterceptor(g.interceptStream),
+	)...)
+	server.RegisterService(g.newCheckedService(), g.service)
+	health.RegisterHealthServer(server, &healthService{config: g.config})
+	reflection.Register(server)
+	return server
+}
+
+func listTransportOptions(buffers *limiter.Buffers, input *pacedconn.Queue, heartbeatInterval time.Duration) []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.Creds(establishedCredentials{insecure.NewCredentials(), buffers, input}),
 		grpc.ForceServerCodecV2(storeCodec{encoding.GetCodecV2(protocodec.Name)}),
 		grpc.MaxHeaderListSize(maxMetadataBytes),
 		grpc.ReadBufferSize(0), // countedConn has the buffer.
 		grpc.StaticStreamWindowSize(windowBytes),
 		grpc.StaticConnWindowSize(windowBytes),
-		grpc.MaxRecvMsgSize(api.MaxClientFrameBytes),
 		grpc.MaxConcurrentStreams(maxStreamCount),
 		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.ConnectionTimeout(prefaceTimeout),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: g.config.HeartbeatInterval, Timeout: pingTimeout}),
-		grpc.InTapHandle(g.admitStream),
-		grpc.UnaryInterceptor(g.interceptUnary),
-		grpc.StreamInterceptor(g.interceptStream),
-	)
-	server.RegisterService(g.newCheckedService(), g.service)
-	health.RegisterHealthServer(server, &healthService{config: g.config})
-	reflection.Register(server)
-	return server
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: heartbeatInterval, Timeout: pingTimeout}),
+	}
 }
 
 // establishedCredentials describes a connection whose TLS handshake, if any, took place before gRPC received it.

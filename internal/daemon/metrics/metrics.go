@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/daemon/etcdapi"
 	"github.com/epochkv/epochkv/internal/host/reactor"
 )
 
@@ -30,6 +31,8 @@ type Sample[T any] struct {
 	BufferedBytes int64
 	// GatewayWrites is the result of gateway.WriteCounts.GetCounts. It is nil on a controller member.
 	GatewayWrites map[string]uint64
+	// Etcd is nil without an etcd listener.
+	Etcd *etcdapi.Stats
 	// CertificateExpiry is zero without TLS.
 	CertificateExpiry time.Time
 }
@@ -67,6 +70,9 @@ func (c collector[T]) Collect(output chan<- prometheus.Metric) {
 	for proof, count := range sample.GatewayWrites {
 		w.writeLabeledCounter("gateway_writes_total", "HTTP and gRPC writes that need a permit, by their proof of order.",
 			prometheus.Labels{"proof": proof}, count)
+	}
+	if sample.Etcd != nil {
+		w.writeEtcd(sample.Etcd)
 	}
 	if !sample.CertificateExpiry.IsZero() {
 		w.writeGauge("certificate_expiry_timestamp_seconds", "Time at which the process's certificate expires.", float64(sample.CertificateExpiry.Unix()))

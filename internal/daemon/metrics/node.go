@@ -24,6 +24,7 @@ func NewNodeHandler(getSample func() (Sample[node.Stats], error)) http.Handler {
 		w.writeLeases(&stats)
 		w.writeCopies(&stats)
 		w.writeStorage(&stats)
+		w.writeNamespaces(&stats)
 	})
 }
 

@@ -105,6 +105,9 @@ func (c *Cluster) start(ctx context.Context) error {
 		}
 		return err
 	}
+	if err := c.createNamespace(ctx); err != nil {
+		return err
+	}
 	return writeJSON(c.getManifestPath(), Manifest{Endpoints: c.ListEndpoints(), Processes: c.ListProcesses()})
 }
 

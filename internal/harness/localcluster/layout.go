@@ -33,6 +33,8 @@ type Layout struct {
 	BasePort int `json:"base_port"`
 	// UsesTLS enables mutual TLS, with an authority in the cluster's directory.
 	UsesTLS bool `json:"tls,omitempty"`
+	// ServesEtcd gives each node an etcd listener, on the ports after the block, and creates their namespace.
+	ServesEtcd bool `json:"etcd,omitempty"`
 }
 
 // GetDefaultLayout returns a layout of three controller members and three nodes, on free ports.
@@ -59,7 +61,14 @@ func (l Layout) Validate() error {
 	return nil
 }
 
-func (l Layout) countPorts() int { return 2 * (l.NodeCount + l.ControllerCount) }
+func (l Layout) getEtcdPortOffset() int { return 2 * (l.NodeCount + l.ControllerCount) }
+
+func (l Layout) countPorts() int {
+	if l.ServesEtcd {
+		return l.getEtcdPortOffset() + l.NodeCount
+	}
+	return l.getEtcdPortOffset()
+}
 
 func (l Layout) getAddress(host string, portOffset int) string {
 	return net.JoinHostPort(host, strconv.Itoa(l.BasePort+portOffset))
@@ -75,6 +84,7 @@ type Process struct {
 	// Address is the advertised address of the native protocol.
 	Address       string `json:"address"`
 	HTTPAddress   string `json:"http_address"`
+	EtcdAddress   string `json:"etcd_address,omitempty"`
 	DataDirectory string `json:"data_dir"`
 	// Command starts the process.
 	Command []string `json:"command"`
@@ -110,6 +120,9 @@ func (l Layout) listProcesses(directory string, rackHosts []string) []Process {
 				DataDirectory: filepath.Join(directory, id),
 				LogFile:       filepath.Join(directory, id+".log"),
 			})
+			if role == RoleNode && l.ServesEtcd {
+				processes[len(processes)-1].EtcdAddress = l.getAddress(host, l.getEtcdPortOffset()+index)
+			}
 		}
 	}
 	addRole(RoleController, l.ControllerCount, 2*l.NodeCount)
@@ -135,6 +148,9 @@ func buildCommand(executable string, process Process, processes []Process) []str
 	}
 	if process.Role == RoleController {
 		return append(command, "--peers", strings.Join(peers, ","))
+	}
+	if process.EtcdAddress != "" {
+		command = append(command, "--etcd-listen", process.EtcdAddress, "--etcd-members", strings.Join(listEtcdAddresses(processes), ","))
 	}
 	return append(command, "--rack", process.Rack, "--controllers", strings.Join(listAddresses(processes, RoleController), ","))
 }

@@ -63,6 +63,7 @@ type Evaluator struct {
 	monitor       LeaseMonitor
 	listSnapshots []*listSnapshot
 	sessions      sessionState
+	namespaces    namespaceState
 	// mayGrow is the value that the last Evaluate was given.
 	mayGrow bool
 

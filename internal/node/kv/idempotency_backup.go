@@ -8,8 +8,11 @@ import (
 func (e *Evaluator) listIdempotencyKeys(read *query, response *api.Response) {
 	previous := records.Key{Space: records.SpaceIdempotency, Name: read.startAfter, Number: read.startAfterHash}
 	table, results, pageBytes := e.store.table, &e.results.records, 0
-	for slot := range table.Ascend(previous) { // No other space follows.
+	for slot := range table.Ascend(previous) {
 		key := records.DecodeKey(table.Get(slot))
+		if key.Space != previous.Space {
+			break
+		}
 		if key.Compare(previous) == 0 {
 			continue
 		}

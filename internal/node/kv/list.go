@@ -23,6 +23,8 @@ func (e *Evaluator) answerList(read *query, response *api.Response) (isFinal boo
 		e.listSnapshot(read, response)
 	case api.ListKind_LIST_KIND_IDEMPOTENCY_KEYS:
 		e.listIdempotencyKeys(read, response)
+	case api.ListKind_LIST_KIND_NAMESPACES:
+		e.listNamespaces(read, response)
 	default:
 		e.listRecords(read, response)
 	}

@@ -40,6 +40,7 @@ func (e *Evaluator) NextMaintenanceEntry(now time.Duration, batchBytes int) []by
 		e.expire(slot)
 	}
 	e.hasBacklog = len(e.entry) >= batchBytes
+	e.sweepNamespace(batchBytes)
 	if len(e.entry) == 0 {
 		return nil
 	}
@@ -77,6 +78,8 @@ func (e *Evaluator) expire(slot records.Slot) {
 	}
 	entryBytes := len(e.entry)
 	switch {
+	case current.Key.Space == records.SpaceNamespace:
+		e.expireNamespaceRecord(current.Key)
 	case isWaiter(current.Key):
 		e.removeWaiter(current.Key.Name, current.Key.Number)
 		e.resumeHandoff(current.Key.Name)

@@ -10,6 +10,7 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/memory/fifo"
+	"github.com/epochkv/epochkv/internal/node/kv/mvcc"
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 )
 
@@ -42,7 +43,8 @@ type parkedRequest struct {
 
 // hasSameAnswer reports whether two ready requests differ only in their callers.
 func (r *parkedRequest) hasSameAnswer(other *parkedRequest) bool {
-	return r.group != nil && r.group == other.group && r.after == other.after && r.limit == other.limit && r.omitsValues == other.omitsValues
+	return r.group != nil && r.group == other.group && r.after == other.after && r.limit == other.limit && r.omitsValues == other.omitsValues &&
+		r.namespaceCall == other.namespaceCall
 }
 
 // getWatchedVersion returns the version up to which a WATCH has missed no event, and 0 for any other operation.
@@ -60,6 +62,9 @@ func (r *parkedRequest) wait() {
 }
 
 func (r *parkedRequest) getTopic() topic {
+	if r.operation == api.Operation_OPERATION_NAMESPACE_WATCH {
+		return getNamespaceTopic(mvcc.GetHeadName(r.key))
+	}
 	if r.operation == api.Operation_OPERATION_LOCK_WAIT {
 		return topic{name: string(r.key), lockTicket: r.lockTicket}
 	}
@@ -77,7 +82,7 @@ type parkedSet struct {
 }
 
 func (q *query) getKeyBytes() int {
-	return len(q.key) + len(q.startAfter) + len(q.holder) + len(q.sessionKey)
+	return len(q.key) + len(q.startAfter) + len(q.holder) + len(q.sessionKey) + len(q.namespaceCall)
 }
 
 func (p *parkedSet) hasCapacity(read *query) bool {
@@ -128,6 +133,9 @@ func (p *parkedSet) wake(record *records.Record, event api.EventType) {
 	}
 	if record.Key.Space == records.SpaceUser {
 		p.topics.visitMatches(name, event, func(group *parkedGroup) { p.wakeGroup(group, record.Version-1) })
+	}
+	if record.Key.Space == records.SpaceNamespace {
+		p.wakeNamespaceWatches(name)
 	}
 }
 

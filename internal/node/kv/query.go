@@ -16,13 +16,15 @@ const (
 	maxPageBytes      = 1 << 20
 )
 
-// query is a LIST, LEASE_HISTORY, WATCH or LOCK_WAIT: a read that may have to wait.
+// query is a LIST, LEASE_HISTORY, WATCH, NAMESPACE_WATCH or LOCK_WAIT: a read that may have to wait.
 type query struct {
 	operation  api.Operation
 	listKind   api.ListKind
 	holder     string
 	key        []byte
 	startAfter []byte
+	// namespaceCall is the value of a NAMESPACE_WATCH.
+	namespaceCall string
 	// after is the cursor of a WATCH, or the version that must be applied before a LIST is answered.
 	after      ids.Version
 	lockTicket uint64
@@ -47,6 +49,7 @@ func (e *Evaluator) answerOrPark(request *api.Request, response *api.Response, c
 		isPrefix: request.IsPrefix, omitsValues: request.KeysOnly, skipsRenewals: request.SkipRenewals,
 		listKind: request.ListKind, holder: string(request.Holder),
 		sessionKey: string(request.SessionKey), sessionToken: request.SessionToken,
+		namespaceCall: string(request.Value),
 	}
 	if read.limit == 0 {
 		read.limit = defaultPageLength

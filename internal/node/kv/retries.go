@@ -58,6 +58,9 @@ func (e *Evaluator) evaluateWithRequestID(request *api.Request, response *api.Re
 			request.Operation == api.Operation_OPERATION_LEASE_CLAIM {
 			result.tag |= outcomeHasDetail
 		}
+		if request.Operation == api.Operation_OPERATION_NAMESPACE_WRITE {
+			result.tag |= outcomeHasDetail
+		}
 		e.writeOutcome(result, response)
 	}
 }

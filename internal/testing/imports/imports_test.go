@@ -27,6 +27,10 @@ var rules = []struct {
 		forbidden: `internal/(node|replication|storage|controller|daemon|harness|testing)(/.*)?`,
 	},
 	{
+		name: "the client and the node's core depend on no etcd type", field: "Deps", packages: `client|api|internal/node`,
+		forbidden: `go.etcd.io/etcd/.*`,
+	},
+	{
 		name: "the backend depends on no front end", field: "Deps", packages: `internal/daemon/backend`,
 		forbidden: `internal/daemon(/.*)?`,
 	},

@@ -72,6 +72,7 @@ func ListScenarios() []Scenario {
 		{"silent-endpoint", runSilentEndpoint},
 		{"resumed-watch", runResumedWatch},
 		{"fences", runFences},
+		{"namespaces", runNamespaces},
 		{"permits", runPermits},
 		{"sparse-watches", runSparseWatches},
 		{"reopened-streams", runReopenedStreams},

@@ -28,6 +28,8 @@ const (
 	SpaceWaiter
 	// SpaceIdempotency holds the outcomes of requests with an idempotency key.
 	SpaceIdempotency
+	// SpaceNamespace holds the records of etcd namespaces. It needs ids.ClusterVersion4.
+	SpaceNamespace Space = 0x40
 )
 
 // Key identifies a record. Name alone determines the partition.
@@ -74,7 +76,7 @@ type Record struct {
 // An encoded record is: flags, name length (2 bytes), name, number (8 bytes, hidden spaces only),
 // version, then with flagHasTTL the TTL, token, ticket and holder, with flagHasExtension the Extension, and last the value.
 const (
-	spaceMask     = 0b0011
+	spaceMask     = 0b0100_0011
 	flagHasTTL    = 0b0100
 	flagIsRemoved = 0b1000
 	// flagHasExtension needs ids.ClusterVersion4.
@@ -122,7 +124,7 @@ func (r *Record) Encode(buffer []byte) []byte {
 
 // Decode replaces the record by one whose slices alias encoded.
 func (r *Record) Decode(encoded []byte) error {
-	if len(encoded) < nameOffset || encoded[0] > spaceMask|flagHasTTL|flagIsRemoved|flagHasExtension {
+	if len(encoded) < nameOffset || encoded[0]&^(spaceMask|flagHasTTL|flagIsRemoved|flagHasExtension) != 0 || GetSpace(encoded) > SpaceNamespace {
 		return fmt.Errorf("record of %d bytes has no valid header", len(encoded))
 	}
 	flags := encoded[0]

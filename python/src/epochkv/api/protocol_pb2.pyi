@@ -30,6 +30,10 @@ OPERATION_LOCK_ENQUEUE: Operation
 OPERATION_LOCK_REFRESH: Operation
 OPERATION_LOCK_WAIT: Operation
 OPERATION_MARK_PREFIX: Operation
+OPERATION_NAMESPACE_KEEP_ALIVE: Operation
+OPERATION_NAMESPACE_READ: Operation
+OPERATION_NAMESPACE_WATCH: Operation
+OPERATION_NAMESPACE_WRITE: Operation
 OPERATION_PING: Operation
 OPERATION_PROBE: Operation
 OPERATION_PUT: Operation
@@ -105,7 +109,7 @@ class LeaseTimes(_message.Message):
     def __init__(self, remaining_ms: _Optional[int] = ..., acquired_at_ms: _Optional[int] = ..., ended_at_ms: _Optional[int] = ..., age_ms: _Optional[int] = ...) -> None: ...
 
 class Record(_message.Message):
-    __slots__ = ["actor", "fence", "holder", "holder_count", "idempotency_hash", "is_offered", "is_session", "key", "lease_times", "permit_count", "session_key", "session_token", "token", "ttl_ms", "value", "version"]
+    __slots__ = ["actor", "fence", "holder", "holder_count", "idempotency_hash", "is_offered", "is_session", "key", "lease_times", "namespace_part", "permit_count", "session_key", "session_token", "token", "ttl_ms", "value", "version"]
     ACTOR_FIELD_NUMBER: _ClassVar[int]
     FENCE_FIELD_NUMBER: _ClassVar[int]
     HOLDER_COUNT_FIELD_NUMBER: _ClassVar[int]
@@ -115,6 +119,7 @@ class Record(_message.Message):
     IS_SESSION_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     LEASE_TIMES_FIELD_NUMBER: _ClassVar[int]
+    NAMESPACE_PART_FIELD_NUMBER: _ClassVar[int]
     PERMIT_COUNT_FIELD_NUMBER: _ClassVar[int]
     SESSION_KEY_FIELD_NUMBER: _ClassVar[int]
     SESSION_TOKEN_FIELD_NUMBER: _ClassVar[int]
@@ -131,6 +136,7 @@ class Record(_message.Message):
     is_session: bool
     key: bytes
     lease_times: LeaseTimes
+    namespace_part: bytes
     permit_count: int
     session_key: bytes
     session_token: int
@@ -138,7 +144,7 @@ class Record(_message.Message):
     ttl_ms: int
     value: bytes
     version: int
-    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., version: _Optional[int] = ..., token: _Optional[int] = ..., holder: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ..., lease_times: _Optional[_Union[LeaseTimes, _Mapping]] = ..., fence: _Optional[_Union[Fence, _Mapping]] = ..., idempotency_hash: _Optional[int] = ..., session_key: _Optional[bytes] = ..., session_token: _Optional[int] = ..., permit_count: _Optional[int] = ..., holder_count: _Optional[int] = ..., is_session: bool = ..., is_offered: bool = ..., actor: _Optional[str] = ...) -> None: ...
+    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., version: _Optional[int] = ..., token: _Optional[int] = ..., holder: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ..., lease_times: _Optional[_Union[LeaseTimes, _Mapping]] = ..., fence: _Optional[_Union[Fence, _Mapping]] = ..., idempotency_hash: _Optional[int] = ..., session_key: _Optional[bytes] = ..., session_token: _Optional[int] = ..., permit_count: _Optional[int] = ..., holder_count: _Optional[int] = ..., is_session: bool = ..., is_offered: bool = ..., actor: _Optional[str] = ..., namespace_part: _Optional[bytes] = ...) -> None: ...
 
 class Transaction(_message.Message):
     __slots__ = ["conditions", "operations"]

@@ -1,0 +1,254 @@
+package etcdapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochkv/epochkv/internal/daemon/gateway"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+const (
+	// maxJSONBytes bounds one request message, whose values are in base64.
+	maxJSONBytes = 2 * maxMessageBytes
+	// bodyTimeout bounds the reading of a unary request.
+	bodyTimeout = 30 * time.Second
+)
+
+// httpRoute serves a request whose context has its caller.
+type httpRoute func(http.ResponseWriter, *http.Request)
+
+func (s *Server) newRoutes() map[string]httpRoute {
+	routes := map[string]httpRoute{
+		"GET /version": s.serveVersion,
+		"GET /livez":   func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") },
+		"GET /readyz":  s.serveReadiness,
+		"GET /health":  s.serveHealth,
+
+		"POST /v3/kv/range":            newUnaryRoute(s, s.Range),
+		"POST /v3/kv/put":              newUnaryRoute(s, s.Put),
+		"POST /v3/kv/deleterange":      newUnaryRoute(s, s.DeleteRange),
+		"POST /v3/kv/txn":              newUnaryRoute(s, s.Txn),
+		"POST /v3/kv/compaction":       newUnaryRoute(s, s.Compact),
+		"POST /v3/watch":               newStreamRoute(s, s.serveWatches),
+		"POST /v3/lease/grant":         newUnaryRoute(s, s.LeaseGrant),
+		"POST /v3/lease/revoke":        newUnaryRoute(s, s.LeaseRevoke),
+		"POST /v3/lease/keepalive":     newStreamRoute(s, s.serveKeepAlives),
+		"POST /v3/lease/timetolive":    newUnaryRoute(s, s.LeaseTimeToLive),
+		"POST /v3/lease/leases":        newUnaryRoute(s, s.LeaseLeases),
+		"POST /v3/cluster/member/list": newUnaryRoute(s, s.MemberList),
+		"POST /v3/maintenance/status":  newUnaryRoute(s, s.Status),
+		"POST /v3/maintenance/alarm":   newUnaryRoute(s, s.Alarm),
+	}
+	for _, name := range []string{"revoke", "timetolive", "leases"} {
+		routes["POST /v3/kv/lease/"+name] = routes["POST /v3/lease/"+name]
+	}
+	return routes
+}
+
+// ServeHTTP serves etcd's JSON gateway and probes.
+func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	ctx, err := s.withCaller(request.Context(), request.TLS, gateway.GetHTTPClassifier(request.Context()))
+	name := request.Method + " " + strings.Replace(request.URL.Path, "/v3beta/", "/v3/", 1)
+	route := s.routes[name]
+	if err == nil && route == nil {
+		err = newUnimplementedError(name)
+	}
+	if err != nil {
+		writeError(writer, err)
+		return
+	}
+	getCaller(ctx).requiresLeader = request.Header.Get("Grpc-Metadata-"+rpctypes.MetadataRequireLeaderKey) == rpctypes.MetadataHasLeader
+	route(writer, request.WithContext(ctx))
+}
+
+func writeJSON(writer http.ResponseWriter, httpStatus int, body any) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(httpStatus)
+	_ = json.NewEncoder(writer).Encode(body) // It fails if the caller has gone.
+}
+
+func (s *Server) serveVersion(writer http.ResponseWriter, _ *http.Request) {
+	writeJSON(writer, http.StatusOK, map[string]string{"etcdserver": Version, "etcdcluster": Version, "storage": Version})
+}
+
+// checkHealth runs a linearizable read.
+func (s *Server) checkHealth(ctx context.Context) error {
+	return s.runUnary(ctx, 0, func(ctx context.Context) error {
+		_, _, err := s.read(ctx, &wire.NamespaceRead{})
+		return err
+	})
+}
+
+func (s *Server) serveHealth(writer http.ResponseWriter, request *http.Request) {
+	if err := s.checkHealth(request.Context()); err != nil {
+		writeJSON(writer, http.StatusServiceUnavailable, map[string]string{"health": "false", "reason": status.Convert(err).Message()})
+		return
+	}
+	writeJSON(writer, http.StatusOK, map[string]string{"health": "true", "reason": ""})
+}
+
+func (s *Server) serveReadiness(writer http.ResponseWriter, request *http.Request) {
+	if err := s.checkHealth(request.Context()); err != nil {
+		http.Error(writer, status.Convert(err).Message(), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(writer, "ok")
+}
+
+var httpStatuses = map[codes.Code]int{
+	codes.InvalidArgument: http.StatusBadRequest, codes.OutOfRange: http.StatusBadRequest, codes.FailedPrecondition: http.StatusBadRequest,
+	codes.NotFound: http.StatusNotFound, codes.PermissionDenied: http.StatusForbidden, codes.ResourceExhausted: http.StatusTooManyRequests,
+	codes.Unimplemented: http.StatusNotImplemented,
+}
+
+// describeError returns the fields that any release of etcd's gateway has for err, because clients expect different ones.
+func describeError(err error) (httpStatus int, fields map[string]any) {
+	described := status.Convert(err)
+	httpStatus, isListed := httpStatuses[described.Code()]
+	if !isListed {
+		httpStatus = http.StatusServiceUnavailable
+	}
+	return httpStatus, map[string]any{
+		"error": described.Message(), "message": described.Message(),
+		"code": uint32(described.Code()), "grpc_code": uint32(described.Code()), "http_code": httpStatus,
+	}
+}
+
+func writeError(writer http.ResponseWriter, err error) {
+	httpStatus, fields := describeError(err)
+	writeJSON(writer, httpStatus, fields)
+}
+
+// messageReader reads a body's JSON messages, each of at most maxJSONBytes.
+type messageReader struct {
+	input   io.LimitedReader
+	decoder *json.Decoder
+}
+
+func newMessageReader(body io.Reader) *messageReader {
+	reader := &messageReader{input: io.LimitedReader{R: body}}
+	reader.decoder = json.NewDecoder(&reader.input)
+	return reader
+}
+
+// readMessage returns io.EOF at the end of the body. Like etcd, it ignores unknown fields.
+func (r *messageReader) readMessage(message proto.Message) error {
+	var encoded json.RawMessage
+	r.input.N = maxJSONBytes
+	err := r.decoder.Decode(&encoded)
+	switch {
+	case err == nil:
+		err = protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, message)
+	case r.input.N == 0:
+		return rpctypes.ErrGRPCRequestTooLarge
+	case errors.Is(err, io.EOF):
+		return err
+	}
+	if err != nil {
+		return status.Errorf(codes.InvalidArgument, "epochkv: the request is no %s: %v", proto.MessageName(message), err)
+	}
+	return nil
+}
+
+func encodeMessage(message proto.Message) (json.RawMessage, error) {
+	return protojson.MarshalOptions{UseProtoNames: true}.Marshal(message)
+}
+
+func newUnaryRoute[Request, Response any](s *Server, method func(context.Context, *Request) (*Response, error)) httpRoute {
+	return func(writer http.ResponseWriter, httpRequest *http.Request) {
+		var encoded json.RawMessage
+		request, controller := new(Request), http.NewResponseController(writer)
+		_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout)) // It fails if the caller has gone.
+		err := newMessageReader(httpRequest.Body).readMessage(any(request).(proto.Message))
+		if err == nil || errors.Is(err, io.EOF) {
+			err = s.runUnary(httpRequest.Context(), proto.Size(any(request).(proto.Message)), func(ctx context.Context) error {
+				response, err := method(ctx, request)
+				if err == nil {
+					encoded, err = encodeMessage(any(response).(proto.Message))
+				}
+				return err
+			})
+		}
+		if s.counters.countCall(err); err != nil {
+			writeError(writer, err)
+			return
+		}
+		defer s.holdResponse(httpRequest.Context(), controller, len(encoded))()
+		writeJSON(writer, http.StatusOK, encoded)
+	}
+}
+
+// holdResponse counts a response toward the node's buffers until release. To make room, those end the write.
+func (s *Server) holdResponse(ctx context.Context, controller *http.ResponseController, byteCount int) (release func()) {
+	account := s.config.Buffers.NewAccount(getCaller(ctx).calls.Name(), func() { _ = controller.SetWriteDeadline(time.Now()) })
+	account.ForceResize(byteCount)
+	return account.Close
+}
+
+// jsonStream implements messageStream. Each response is a line.
+type jsonStream[Request, Response any] struct {
+	ctx          context.Context
+	server       *Server
+	reader       *messageReader
+	writer       http.ResponseWriter
+	controller   *http.ResponseController
+	hasResponded bool
+}
+
+func (j *jsonStream[Request, Response]) Context() context.Context { return j.ctx }
+
+func (j *jsonStream[Request, Response]) Recv() (*Request, error) {
+	request := new(Request)
+	return request, j.reader.readMessage(any(request).(proto.Message))
+}
+
+func (j *jsonStream[Request, Response]) Send(response *Response) error {
+	encoded, err := encodeMessage(any(response).(proto.Message))
+	if err != nil {
+		return err
+	}
+	defer j.server.holdResponse(j.ctx, j.controller, len(encoded))()
+	return j.writeLine(http.StatusOK, map[string]any{"result": encoded})
+}
+
+func (j *jsonStream[Request, Response]) writeLine(httpStatus int, body any) error {
+	if j.hasResponded {
+		_ = json.NewEncoder(j.writer).Encode(body) // Flush returns its error.
+	} else {
+		writeJSON(j.writer, httpStatus, body)
+	}
+	j.hasResponded = true
+	return j.controller.Flush()
+}
+
+func newStreamRoute[Request, Response any](s *Server, serve func(messageStream[Request, Response]) error) httpRoute {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		stream := &jsonStream[Request, Response]{
+			server: s, reader: newMessageReader(request.Body), writer: writer, controller: http.NewResponseController(writer),
+		}
+		_ = stream.controller.EnableFullDuplex() // It fails only for a writer of another server.
+		err := s.runStream(request.Context(), func(ctx context.Context) error {
+			stream.ctx = ctx
+			return serve(stream)
+		})
+		if err != nil {
+			httpStatus, fields := describeError(err)
+			writer.Header().Set("Connection", "close")
+			_ = stream.writeLine(httpStatus, map[string]any{"error": fields}) // It fails if the caller has gone.
+			_ = stream.controller.SetReadDeadline(time.Now())                 // It ends a Recv that still waits.
+		}
+	}
+}

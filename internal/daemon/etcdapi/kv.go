@@ -1,0 +1,148 @@
+package etcdapi
+
+import (
+	"context"
+	"fmt"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/namespace"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// maxReadAttemptCount bounds the repetitions of a read whose revision is compacted between two of its pages.
+const maxReadAttemptCount = 3
+
+// Range implements etcdserverpb.KVServer.
+func (s *Server) Range(ctx context.Context, request *etcdserverpb.RangeRequest) (*etcdserverpb.RangeResponse, error) {
+	request.Revision = max(request.Revision, 0)
+	response, err := s.runOperation(ctx, &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestRange{RequestRange: request}})
+	if err != nil {
+		return nil, err
+	}
+	single := response.Responses[0].GetResponseRange()
+	single.Header = response.Header
+	return single, nil
+}
+
+// Put implements etcdserverpb.KVServer.
+func (s *Server) Put(ctx context.Context, request *etcdserverpb.PutRequest) (*etcdserverpb.PutResponse, error) {
+	response, err := s.runOperation(ctx, &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: request}})
+	if err != nil {
+		return nil, err
+	}
+	single := response.Responses[0].GetResponsePut()
+	single.Header = response.Header
+	return single, nil
+}
+
+// DeleteRange implements etcdserverpb.KVServer.
+func (s *Server) DeleteRange(ctx context.Context, request *etcdserverpb.DeleteRangeRequest) (*etcdserverpb.DeleteRangeResponse, error) {
+	operation := &etcdserverpb.RequestOp_RequestDeleteRange{RequestDeleteRange: request}
+	response, err := s.runOperation(ctx, &etcdserverpb.RequestOp{Request: operation})
+	if err != nil {
+		return nil, err
+	}
+	single := response.Responses[0].GetResponseDeleteRange()
+	single.Header = response.Header
+	return single, nil
+}
+
+func (s *Server) runOperation(ctx context.Context, operation *etcdserverpb.RequestOp) (*etcdserverpb.TxnResponse, error) {
+	return s.Txn(ctx, &etcdserverpb.TxnRequest{Success: []*etcdserverpb.RequestOp{operation}})
+}
+
+// Txn implements etcdserverpb.KVServer.
+func (s *Server) Txn(ctx context.Context, request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
+	var converter transactionConverter
+	transaction, err := converter.convertTransaction(request, maxTransactionOperations)
+	if err == nil && converter.writeCount > 1 {
+		_, err = checkOverlaps(transaction)
+	}
+	if err != nil {
+		return nil, err
+	}
+	run := s.readTransaction
+	if converter.writeCount > 0 {
+		run = s.writeTransaction
+	}
+	result, header, err := run(ctx, transaction)
+	if err != nil {
+		return nil, err
+	}
+	response := newTransactionResponse(request, result)
+	response.Header = header
+	return response, nil
+}
+
+func (s *Server) writeTransaction(ctx context.Context, transaction *wire.NamespaceTransaction,
+) (*wire.OperationResult, *etcdserverpb.ResponseHeader, error) {
+	result, header, err := s.write(ctx, &wire.NamespaceWrite{Transaction: transaction})
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := s.completeScans(ctx, result.Transaction); err != nil {
+		return nil, nil, fmt.Errorf("%w: the write has applied, but its results are unavailable: %w", client.ErrUnknown, err)
+	}
+	return result.Transaction, header, nil
+}
+
+func (s *Server) readTransaction(ctx context.Context, transaction *wire.NamespaceTransaction,
+) (*wire.OperationResult, *etcdserverpb.ResponseHeader, error) {
+	for attemptCount := 1; ; attemptCount++ {
+		result, header, err := s.read(ctx, &wire.NamespaceRead{Transaction: transaction})
+		if err != nil {
+			return nil, nil, err
+		}
+		err = s.completeScans(ctx, result.Transaction)
+		if namespace.GetFailure(err) != wire.NamespaceFailure_NAMESPACE_FAILURE_COMPACTED {
+			return result.Transaction, header, err
+		}
+		if attemptCount == maxReadAttemptCount {
+			return nil, nil, rpctypes.ErrGRPCTimeout
+		}
+	}
+}
+
+// completeScans reads the pages that the owner has left out of result, within the node's bound on buffers.
+func (s *Server) completeScans(ctx context.Context, result *wire.OperationResult) error {
+	if !hasRemainder(result) {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	handle, totalBytes := getCaller(ctx).calls, 0
+	account := s.config.Buffers.NewAccount(handle.Name(), cancel)
+	defer account.Close()
+	return handle.CompleteScans(ctx, result, func(byteCount int) error {
+		totalBytes += byteCount
+		if err := account.Resize(totalBytes); err != nil {
+			return fmt.Errorf("%w: %w", client.ErrTooManyRequests, err)
+		}
+		account.MarkProgress()
+		return nil
+	})
+}
+
+func hasRemainder(result *wire.OperationResult) bool {
+	for _, child := range result.Results {
+		if hasRemainder(child) {
+			return true
+		}
+	}
+	return result.Remainder != nil
+}
+
+// Compact implements etcdserverpb.KVServer.
+func (s *Server) Compact(ctx context.Context, request *etcdserverpb.CompactionRequest) (*etcdserverpb.CompactionResponse, error) {
+	_, header, err := s.write(ctx, &wire.NamespaceWrite{CompactRevision: &request.Revision})
+	if err != nil {
+		return nil, err
+	}
+	if request.Physical && getCaller(ctx).calls.WaitForSweep(ctx, request.Revision) != nil {
+		return nil, rpctypes.ErrGRPCTimeout
+	}
+	return &etcdserverpb.CompactionResponse{Header: header}, nil
+}

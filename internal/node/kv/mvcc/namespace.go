@@ -1,0 +1,172 @@
+// Package mvcc evaluates the calls of an etcd namespace: revisions, ranges, transactions, leases and compaction.
+//
+// It has no state of its own. A namespace is a set of hidden records in its partition's store, so the store's log entries,
+// snapshots, state hash and splits cover it. docs/internals/namespaces.md has the layout.
+package mvcc
+
+import (
+	"bytes"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/node/kv/records"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// Table is a view of a partition's records. Slices that it returns are valid throughout a call.
+type Table interface {
+	// Get returns the value of key and the version that wrote it, which is 0 if key is absent.
+	Get(key records.Key) ([]byte, ids.Version)
+	// Ascend yields the records of records.SpaceNamespace from first on. No write may occur meanwhile.
+	// Among the uncommitted creations, it has only those of Insert.
+	Ascend(first records.Key) iter.Seq2[records.Key, []byte]
+	// GetRemainingTime returns the time until the committed record of key expires.
+	GetRemainingTime(key records.Key) time.Duration
+	// Put stores a record. If ttl is not 0, its end leads to a call of Expire.
+	Put(key records.Key, value []byte, ttl time.Duration)
+	// Insert stores a record whose key is absent.
+	Insert(key records.Key, value []byte)
+	Delete(key records.Key)
+}
+
+// Partition is what a call knows of the partition that holds its namespace.
+type Partition struct {
+	Table
+	// Version is that of the call's writes. No revision may exceed it.
+	Version ids.Version
+	// CommitVersion is that of the last entry applied.
+	CommitVersion ids.Version
+	// JumpVersion is the version that the last restore or accepted loss has reached.
+	JumpVersion ids.Version
+	// MayGrow is false if a member of the partition exceeds its quota.
+	MayGrow bool
+}
+
+// kind is the first byte of a record's name. The namespace's tag follows it, and routes the record.
+type kind byte
+
+// The kinds, in key order. The head is first, so that the heads of all namespaces are adjacent.
+const (
+	// kindHead holds a wire.NamespaceHead.
+	kindHead kind = 'a' + iota
+	// kindKey is followed by an existing key, and holds its last wire.KeyVersion without the key and the value.
+	kindKey
+	// kindTombstone is kindKey for a key whose last change is a deletion that no sweep has removed.
+	kindTombstone
+	// kindLease is numbered by the lease's ID, holds its TTL in seconds, and expires with it.
+	kindLease
+	// kindLeaseSize is numbered likewise, and holds the number and the length of a lease's keys, if it has any.
+	kindLeaseSize
+	// kindAttachment is followed by a lease's ID and one of its keys.
+	kindAttachment
+	// kindSweepTimer expires when a sweep is to start, and exists until that ends.
+	kindSweepTimer
+	// kindChange is numbered by a sequence, and holds that wire.KeyVersion.
+	kindChange
+)
+
+// recordOverheadBytes estimates the memory of a record without the user's key and value, and the namespace's tag.
+const recordOverheadBytes = records.OverheadBytes + 48
+
+// namespace is the state of one call.
+type namespace struct {
+	*Partition
+	// tag is the name in braces.
+	tag  []byte
+	head wire.NamespaceHead
+	// hasChanges is set once the call has taken a revision.
+	hasChanges bool
+	budget     budget
+}
+
+// GetHeadName returns the name of the record that every change of the namespace with tag writes.
+func GetHeadName(tag []byte) []byte { return append([]byte{byte(kindHead)}, tag...) }
+
+// IsHead reports whether name is a result of GetHeadName.
+func IsHead(name []byte) bool { return kind(name[0]) == kindHead }
+
+// getTag returns the tag in the name of a record.
+func getTag(name []byte) []byte { return name[1 : bytes.IndexByte(name, '}')+1] }
+
+// openNamespace returns the namespace with tag. Its head's Id is 0 if it is absent.
+func openNamespace(partition *Partition, tag []byte) *namespace {
+	n := &namespace{Partition: partition, tag: tag}
+	if encoded, version := n.Get(n.getKey(kindHead, nil, 0)); version != 0 {
+		n.decodeHead(encoded, version)
+	}
+	return n
+}
+
+func (n *namespace) decodeHead(encoded []byte, version ids.Version) {
+	mustDecode(&n.head, encoded)
+	if version < n.JumpVersion {
+		// Clients can have seen revisions that are lost, but none above JumpVersion.
+		revision := int64(n.JumpVersion)
+		n.head.Revision, n.head.CompactRevision, n.head.FloorRevision = revision, revision, revision
+	}
+}
+
+func (n *namespace) exists() bool { return n.head.Id != 0 && !n.head.IsDeleted }
+
+func (n *namespace) saveHead() { n.Put(n.getKey(kindHead, nil, 0), mustEncode(&n.head), 0) }
+
+func (n *namespace) getKey(recordKind kind, suffix []byte, number uint64) records.Key {
+	name := append(make([]byte, 0, 1+len(n.tag)+len(suffix)), byte(recordKind))
+	return records.Key{Space: records.SpaceNamespace, Name: append(append(name, n.tag...), suffix...), Number: number}
+}
+
+// ascend yields the records of one kind from first on, with keys whose names lack the kind and the tag.
+func (n *namespace) ascend(first records.Key) iter.Seq2[records.Key, []byte] {
+	prefix := first.Name[:1+len(n.tag)]
+	return func(yield func(records.Key, []byte) bool) {
+		for key, value := range n.Ascend(first) {
+			var hasPrefix bool
+			if key.Name, hasPrefix = bytes.CutPrefix(key.Name, prefix); !hasPrefix || !yield(key, value) {
+				return
+			}
+		}
+	}
+}
+
+// chargeRecord adds a record with userBytes to the namespace's usage if sign is 1, and subtracts it if sign is -1.
+func (n *namespace) chargeRecord(userBytes, sign int) {
+	n.head.UsedBytes += int64(sign * (recordOverheadBytes + len(n.tag) + userBytes))
+}
+
+func (n *namespace) hasSpace(addedBytes int) bool {
+	return n.MayGrow && n.head.UsedBytes+int64(addedBytes) <= n.head.Settings.QuotaBytes
+}
+
+// ListHeads visits the name and head of each namespace whose name follows startAfter, until visit returns false.
+func ListHeads(partition *Partition, startAfter []byte, visit func(name []byte, head *wire.NamespaceHead) bool) {
+	first := records.Key{Space: records.SpaceNamespace, Name: []byte{byte(kindHead)}}
+	if len(startAfter) > 0 {
+		first.Name, first.Number = GetHeadName(fmt.Appendf(nil, "{%s}", startAfter)), 1
+	}
+	for key := range partition.Ascend(first) {
+		if !IsHead(key.Name) {
+			return
+		}
+		n := openNamespace(partition, getTag(key.Name))
+		if !visit(n.tag[1:len(n.tag)-1], &n.head) {
+			return
+		}
+	}
+}
+
+func mustEncode(message interface{ MarshalVT() ([]byte, error) }) []byte {
+	encoded, err := message.MarshalVT()
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", message, err))
+	}
+	return encoded
+}
+
+// mustDecode makes message refer to encoded.
+func mustDecode(message interface{ UnmarshalVTUnsafe([]byte) error }, encoded []byte) {
+	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
+		panic(fmt.Sprintf("stored %T of %d bytes is invalid: %v", message, len(encoded), err))
+	}
+}
