@@ -33,11 +33,18 @@ type fleet struct {
 	response   api.Response
 }
 
+// shareHistory gives a new store the history of one of storeCount equally busy stores on a node.
+func shareHistory(store *Store, storeCount int) {
+	store.SetHistoryLimit(nodeHistoryBytes / storeCount)
+	store.history.maxChangeBytes /= storeCount
+	store.history.maxRenewalBytes /= storeCount
+}
+
 func newFleet(t reporter, storeCount, leaseCount int) *fleet {
 	f := &fleet{t: t, leaseCount: leaseCount, random: rand.New(rand.NewPCG(1, 1)), key: []byte("lease/0000000000000000"), value: make([]byte, 2048)}
 	for range storeCount {
 		store := New(allHashes)
-		store.SetHistoryLimit(nodeHistoryBytes / max(storeCount, 16))
+		shareHistory(store, max(storeCount, 16))
 		store.NewEvaluator(0)
 		f.stores = append(f.stores, store)
 	}

@@ -111,7 +111,7 @@ func BenchmarkIterations(b *testing.B) {
 	d := &iterationDriver{fleet: newFleet(b, 16, fleetLeaseCount), durations: map[string][]float64{}}
 	for _, store := range d.stores {
 		replica := copyStore(b, store, 0, allHashes, true)
-		replica.SetHistoryLimit(nodeHistoryBytes / len(d.stores))
+		shareHistory(replica, len(d.stores))
 		d.replicas = append(d.replicas, replica)
 	}
 	for end := d.now + api.OutcomeRetention + api.MaxSeenVersionAge + 3*time.Second; d.now < end; {
