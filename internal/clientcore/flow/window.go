@@ -15,6 +15,8 @@ type window struct {
 	// inFlightCount counts the active attempts after number answeredNumber, which is the last with an answer.
 	// The owner has evaluated the earlier ones, or they are lost.
 	inFlightCount, sentCount, answeredNumber int
+	// activeCount includes the earlier ones. It bounds inFlightCount, which cannot tell which of them have ended.
+	activeCount int
 	// latency is that of the last answer, or the age of an attempt that has had none since.
 	latency time.Duration
 }
@@ -24,6 +26,7 @@ func (w *window) isFull() bool { return w.size != 0 && w.inFlightCount >= w.size
 func (w *window) addAttempt() (number int) {
 	w.sentCount++
 	w.inFlightCount++
+	w.activeCount++
 	return w.sentCount
 }
 
@@ -31,6 +34,8 @@ func (w *window) removeAttempt(number int) {
 	if number > w.answeredNumber {
 		w.inFlightCount = max(w.inFlightCount-1, 0)
 	}
+	w.activeCount--
+	w.inFlightCount = min(w.inFlightCount, w.activeCount)
 }
 
 func (w *window) handleAnswer(number, size int, latency time.Duration) {
