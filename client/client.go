@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/clientcore"
@@ -65,6 +66,9 @@ type Config struct {
 	// TCPOnly keeps all requests off UDP, at the cost of a connection to each owner. A network that blocks UDP does not
 	// need it. SingleConnection implies it.
 	TCPOnly bool
+	// SourceIP, if valid, is the local address of the Client's sockets. A Client takes one UDP port, of which Linux has
+	// 28,000 for each address.
+	SourceIP netip.Addr
 	// Poller, if not nil, reads the Client's connections and runs its callbacks. It is off by default because it
 	// gains nothing for a few Clients. See journal/event-loop.md.
 	Poller *Poller
@@ -104,8 +108,8 @@ func New(config Config) (*Client, error) {
 	own := &identity{}
 	dialer := transport.Dialer{
 		TLS: own.observeHandshakes(config.TLS), UserTimeout: dialTimeout, ConnectTimeout: connectTimeout,
-		WantsTicket: !config.TCPOnly && !config.SingleConnection && datagram.IsSupported,
-		Rotation:    &transport.Rotation{}, ConnectLocally: config.ConnectLocally,
+		SourceIP: config.SourceIP, WantsTicket: !config.TCPOnly && !config.SingleConnection && datagram.IsSupported,
+		Rotation: &transport.Rotation{}, ConnectLocally: config.ConnectLocally,
 	}
 	c := &Client{
 		driver: newDriver(dialer, config.Poller, clientcore.Config{

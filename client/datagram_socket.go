@@ -36,7 +36,11 @@ func (d *driver) openDatagramSockets(targets []netip.AddrPort) {
 			continue
 		}
 		s.driver = d
-		socket, err := datagram.Listen(datagram.SocketConfig{Network: network, IsDetached: d.poller != nil, HandleClosedPort: s.handleClosedPort})
+		config := datagram.SocketConfig{Network: network, IsDetached: d.poller != nil, HandleClosedPort: s.handleClosedPort}
+		if d.dialer.SourceIP.IsValid() {
+			config.Address = netip.AddrPortFrom(d.dialer.SourceIP, 0).String()
+		}
+		socket, err := datagram.Listen(config)
 		if err != nil {
 			continue
 		}

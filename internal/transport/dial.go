@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/transport/frame"
@@ -32,6 +33,8 @@ type Dialer struct {
 	Rotation *Rotation
 	// IsRelay declares that a node dials for its own callers, so that a server at its connection limit admits it.
 	IsRelay bool
+	// SourceIP, if valid, is the local address.
+	SourceIP netip.Addr
 	// WantsTicket asks for a ticket in the greeting.
 	WantsTicket bool
 	// ConnectTimeout, if positive, bounds the lookup and TCP's handshake. OnConnect, if set, is called after them.

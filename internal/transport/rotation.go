@@ -44,6 +44,9 @@ func (d Dialer) connect(ctx context.Context, address string) (net.Conn, error) {
 		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
 	}
 	dialer := &net.Dialer{Control: newSocketControl(d.UserTimeout)}
+	if d.SourceIP.IsValid() {
+		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(d.SourceIP, 0))
+	}
 	if len(targets) == 1 {
 		return dialer.DialContext(ctx, "tcp", targets[0])
 	}

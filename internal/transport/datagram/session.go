@@ -25,9 +25,9 @@ type session struct {
 	id   sessionID
 	// sent holds the last sequence number of each lane, and windows those received. The node's packets have lane 0.
 	sent        [requestLaneCount]uint32
-	windows     [requestLaneCount]replayWindow
 	iv, nonce   [ivBytes]byte
 	packetBytes int
+	windows     [requestLaneCount]replayWindow
 }
 
 // deriveSession derives the key from the ticket's secret and the clear part of an accept, which has both sides' nonces.

@@ -2,6 +2,7 @@ package datagram
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"testing"
@@ -31,6 +32,34 @@ func TestReplayDeliversNoRequestAgain(t *testing.T) {
 		if len(n.callIDs) > 0 {
 			t.Errorf("%s: the calls %v arrived again", name, n.callIDs)
 		}
+	}
+}
+
+func TestReplayWindowAgreesWithASet(t *testing.T) {
+	random, window, seen, highest := rand.New(rand.NewPCG(1, 1)), replayWindow{}, map[int]bool{}, 0
+	for range 200_000 {
+		sequence := max(highest-random.IntN(1100)+random.IntN(1<<random.IntN(12)), 0)
+		highest = max(highest, sequence)
+		expected := !seen[sequence] && highest-sequence < replayWindowLength
+		if seen[sequence] = true; window.markSeen(uint32(sequence)) != expected {
+			t.Fatalf("sequence number %d with the highest at %d: expected isNew %t", sequence, highest, expected)
+		}
+	}
+}
+
+func TestFullWindowOfPacketsArrivesInReverse(t *testing.T) {
+	c := newTestCluster(t, 1)
+	n := c.nodes[0]
+	n.dropsPacket, n.callIDs, c.sent = dropAll, nil, nil
+	for c.queue(n, &api.Request{Operation: api.Operation_OPERATION_LEASE_RENEW}) {
+		c.SealRequests(n.path)
+	}
+	c.settle()
+	for _, packet := range slices.Backward(c.sent) {
+		c.exchange(n, packet, clientAddress)
+	}
+	if expected := maxBurstCount + maxUnansweredCount; len(n.callIDs) != expected {
+		t.Errorf("%d requests arrived, expected %d", len(n.callIDs), expected)
 	}
 }
 
