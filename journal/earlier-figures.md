@@ -123,7 +123,7 @@ The first row is from `bench/compare lock`, and the others from `go run ./bench/
 ## The cost of the safety changes and the restructuring
 
 `bench/run --rates 520000 -- --warmup 5s` ran alternately on `53f6f53` and on the new code, for 60 s each, in two series. The first series had `81134238`, and the
-second `646365ab` with [a patch](bugs/emptied-former-member-joins-a-former-owner.patch) that only changes reports. Steal time was not recorded for 0.3.0 in the first.
+second `646365ab` with [a patch](bugs/emptied-former-member-joins-a-former-owner.md) that only changes reports. Steal time was not recorded for 0.3.0 in the first.
 
 | | 0.3.0, first series | New | 0.3.0, second series | New |
 |---|---|---|---|---|

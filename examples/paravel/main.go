@@ -29,6 +29,14 @@ const (
 	doneSuffix = "/done"
 )
 
+const (
+	workerPrefix = "paravel/workers/"
+	dispatchKey  = "paravel/dispatch"
+	// outputLimitKey is a semaphore that bounds the concurrent jobs at the output store.
+	outputLimitKey = "paravel/output"
+	outputLimit    = 8
+)
+
 func getJobKey(job, suffix string) string { return jobPrefix + "{" + job + "}" + suffix }
 
 func parseJobKey(key string) (job, suffix string) {

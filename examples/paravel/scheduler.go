@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/examples/recipes"
 )
 
 // runScheduler waits until it leads, submits the jobs that no earlier leader has, and returns when all are done.
@@ -26,13 +27,19 @@ func runScheduler(ctx context.Context, store *client.Client, options client.Leas
 			return err
 		}
 	}
+	workers, err := recipes.FollowGroup(ctx, store, workerPrefix)
+	if err != nil {
+		return err
+	}
+	defer workers.Close()
 	for {
 		jobs, cursor, err := listPendingJobs(leadership.Context(), store)
-		log.Printf("%d jobs are pending", len(jobs))
+		names, _ := workers.ListMembers() // They are only logged.
+		log.Printf("%d jobs are pending, with the workers %q", len(jobs), names)
 		if err != nil || len(jobs) == 0 {
 			return err
 		}
-		if err := waitForChange(leadership.Context(), store, cursor); err != nil {
+		if err := recipes.WaitForChange(leadership.Context(), store, jobPrefix, cursor); err != nil {
 			return err
 		}
 	}
@@ -47,17 +54,4 @@ func listPendingJobs(ctx context.Context, store *client.Client) (jobs []string, 
 		}
 	}
 	return jobs, list.Cursor, err
-}
-
-// waitForChange returns once a job may have changed its state or its holder after cursor.
-func waitForChange(ctx context.Context, store *client.Client, cursor client.Cursor) error {
-	watcher, err := store.Watch(ctx, jobPrefix, client.WatchOptions{Prefix: true, SkipRenewals: true, After: cursor})
-	if err == nil {
-		defer watcher.Close()
-		_, err = watcher.Next(ctx)
-	}
-	if errors.Is(err, client.ErrHistoryLost) {
-		return nil // The caller lists again.
-	}
-	return err
 }

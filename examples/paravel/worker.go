@@ -9,8 +9,10 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/examples/recipes"
 )
 
 type worker struct {
@@ -19,39 +21,56 @@ type worker struct {
 	outputAddress string
 }
 
-// run takes each pending job that has no holder, until an error other than the loss of a job.
+// run serves one session after another, until an error other than the end of a session.
 func (w *worker) run(ctx context.Context) error {
 	for {
-		jobs, cursor, err := listPendingJobs(ctx, w.store)
-		if err != nil {
+		session, err := recipes.Join(ctx, w.store, workerPrefix, w.options)
+		if errors.Is(err, client.ErrLeaseHeld) {
+			time.Sleep(w.options.TTL / 4) // The previous session has yet to expire.
+			continue
+		} else if err != nil {
 			return err
 		}
-		for _, job := range jobs {
-			lease, err := w.store.TryLock(ctx, getJobKey(job, leaseSuffix), w.options)
-			if errors.Is(err, client.ErrLeaseHeld) {
-				continue
-			} else if err != nil {
-				return err
-			}
-			if err := w.runJob(job, lease); err != nil {
-				// The lease expires after its TTL, which also delays the next attempt.
-				lease.Detach()
-				log.Printf("%s abandoned %s: %v", w.options.Holder, job, err)
-			}
-		}
-		if err := waitForChange(ctx, w.store, cursor); err != nil {
+		if err := w.runJobs(session); session.Err() == nil {
 			return err
 		}
 	}
 }
 
-// runJob stops when the lease's context ends. That is only an economy, because the process can be paused right after any
+// runJobs takes one pending job after another. Their leases end with session, and so need no renewals.
+func (w *worker) runJobs(session *client.Session) error {
+	options := w.options
+	options.Session = session
+	queue := recipes.JobQueue{Store: w.store, DispatchKey: dispatchKey, Prefix: jobPrefix, GetLeaseKey: func(key string) string {
+		if job, suffix := parseJobKey(key); suffix == pendingSuffix {
+			return getJobKey(job, leaseSuffix)
+		}
+		return ""
+	}}
+	for {
+		lease, err := queue.ClaimAny(session.Context(), options)
+		if err != nil {
+			return err
+		}
+		job, _ := parseJobKey(lease.Key())
+		err = recipes.RunWithinLimit(lease.Context(), w.store, outputLimitKey, outputLimit, options, func(ctx context.Context) error {
+			return w.runJob(ctx, job, lease)
+		})
+		if err != nil {
+			log.Printf("%s abandoned %s: %v", w.options.Holder, job, err)
+			time.Sleep(w.options.TTL / 4) // It delays the next attempt.
+		}
+		_ = lease.Release(context.Background()) // If it fails, the client repeats it while the session lasts.
+	}
+}
+
+// runJob stops when ctx ends. That is only an economy, because the process can be paused right after any
 // check. What protects the job is the token, which the output store and the final transaction both test.
-func (w *worker) runJob(job string, lease *client.Lease) error {
-	ctx, pendingKey := lease.Context(), getJobKey(job, pendingSuffix)
+func (w *worker) runJob(ctx context.Context, job string, lease *client.Lease) error {
+	pendingKey := getJobKey(job, pendingSuffix)
 	pending, err := w.store.Get(ctx, pendingKey)
 	if errors.Is(err, client.ErrNotFound) {
-		return lease.Release(context.WithoutCancel(ctx)) // Another worker has finished it since the list.
+		return nil // Another worker has finished it since the list.
 	} else if err != nil {
 		return err
 	}
@@ -70,7 +89,7 @@ func (w *worker) runJob(job string, lease *client.Lease) error {
 		return err
 	}
 	log.Printf("%s finished %s with token %d", w.options.Holder, job, lease.Token())
-	return lease.Release(context.WithoutCancel(ctx))
+	return nil
 }
 
 func (w *worker) appendOutput(ctx context.Context, job string, token uint64, text string) error {
