@@ -1,7 +1,7 @@
 // Features measures lease expiry, watches, lists, and single operations on each interface, against a real cluster.
 // It checks every answer. docs/internals/benchmarking.md has the method.
 //
-//	go run ./bench/features [FLAGS] [idle|interfaces|throughput|watch|watch-prefix|watch-keys|watch-grpc|expiry|mass-expiry|list]...
+//	go run ./bench/features [FLAGS] [idle|interfaces|throughput|watch|watch-prefix|watch-keys|watch-grpc|expiry|mass-expiry|sessions|list]...
 package main
 
 import (
@@ -34,15 +34,16 @@ type environment struct {
 	executable string
 	endpoints  []string
 	// httpAddresses has one element for each node. gateway and httpClient call the first.
-	httpAddresses []string
-	store         *client.Client
-	gateway       *grpc.ClientConn
-	httpClient    *http.Client
+	httpAddresses  []string
+	nodeProcessIDs []int
+	store          *client.Client
+	gateway        *grpc.ClientConn
+	httpClient     *http.Client
 	// prefix starts every key, and differs between runs.
 	prefix string
 
 	leaseCount, massLeaseCount     int
-	renewalRate                    int
+	renewalRate, hostCount         int
 	watcherCount, watchClientCount int
 	listKeyCount, otherKeyCount    int
 }
@@ -54,6 +55,7 @@ func main() {
 	flag.IntVar(&e.leaseCount, "leases", 150_000, "expiry: leases that expire at once")
 	flag.IntVar(&e.massLeaseCount, "mass-leases", 2_000_000, "mass-expiry: leases that expire at once")
 	flag.IntVar(&e.renewalRate, "renewal-rate", 20_000, "expiry, mass-expiry: renewals of other leases per second")
+	flag.IntVar(&e.hostCount, "hosts", 40_000, "sessions: hosts, each with 15 leases")
 	flag.IntVar(&e.watcherCount, "watchers", 10_000, "watch: watchers of the key")
 	flag.IntVar(&e.watchClientCount, "watch-clients", 5_000, "watch: clients, each with its own connections, that share the watchers")
 	flag.IntVar(&e.listKeyCount, "keys", 10_000_000, "list: keys of the second measurement; the first has a tenth")
@@ -73,9 +75,10 @@ func (e *environment) run(ctx context.Context, manifestPath string, names []stri
 		"idle": e.measureIdleClient, "interfaces": e.measureInterfaces, "throughput": e.measureThroughput,
 		"watch": e.measureKeyWatchers, "watch-prefix": e.measurePrefixWatchers, "watch-keys": e.measureSeparateWatchers,
 		"watch-grpc": e.measureGRPCWatchers, "expiry": e.measureExpiry, "mass-expiry": e.measureMassExpiry, "list": e.measureList,
+		"sessions": e.measureSessions,
 	}
 	allNames := []string{
-		"idle", "interfaces", "throughput", "watch", "watch-prefix", "watch-keys", "watch-grpc", "expiry", "mass-expiry", "list",
+		"idle", "interfaces", "throughput", "watch", "watch-prefix", "watch-keys", "watch-grpc", "expiry", "mass-expiry", "sessions", "list",
 	}
 	if len(names) == 0 {
 		names = allNames
@@ -83,8 +86,8 @@ func (e *environment) run(ctx context.Context, manifestPath string, names []stri
 	if index := slices.IndexFunc(names, func(name string) bool { return benchmarks[name] == nil }); index >= 0 {
 		return fmt.Errorf("benchmark %q: expected one of %q", names[index], allNames)
 	}
-	if min(e.leaseCount, e.massLeaseCount, e.renewalRate, e.watcherCount, e.watchClientCount) < 1 || e.listKeyCount < 20*maxPageLength {
-		return fmt.Errorf("every count must be positive, and -keys at least %d", 20*maxPageLength)
+	if min(e.leaseCount, e.massLeaseCount, e.renewalRate, e.hostCount/(3*hostsPerClient), e.watcherCount, e.watchClientCount) < 1 || e.listKeyCount < 20*maxPageLength {
+		return fmt.Errorf("every count must be positive, -hosts at least %d, and -keys at least %d", 3*hostsPerClient, 20*maxPageLength)
 	}
 
 	directory, err := os.MkdirTemp("", "epochkv-features-")
@@ -137,7 +140,7 @@ func (e *environment) connect(manifestPath string) error {
 	}
 	for _, process := range manifest.Processes {
 		if process.Role == localcluster.RoleNode {
-			e.httpAddresses = append(e.httpAddresses, process.HTTPAddress)
+			e.httpAddresses, e.nodeProcessIDs = append(e.httpAddresses, process.HTTPAddress), append(e.nodeProcessIDs, process.PID)
 		}
 	}
 	if len(e.httpAddresses) == 0 {
