@@ -17,6 +17,7 @@ import (
 	"github.com/epochkv/epochkv/internal/harness/loadgen"
 	"github.com/epochkv/epochkv/internal/harness/loadgen/gatewaydriver"
 	"github.com/epochkv/epochkv/internal/harness/loadgen/launch"
+	"github.com/epochkv/epochkv/internal/transport/datagram"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -32,6 +33,7 @@ const (
 type benchClientFlags struct {
 	interfaceName     string
 	gateways          []string
+	sourceIPs         []net.IP
 	adminTLSDirectory string
 }
 
@@ -40,6 +42,7 @@ func addBenchClientFlags(command *cobra.Command) *benchClientFlags {
 	flags.StringVar(&f.interfaceName, "interface", interfaceNative,
 		"native or blocking (the Go client, with callbacks or blocking calls), grpc, grpc-stream or http")
 	flags.StringSliceVar(&f.gateways, "gateways", nil, "`addresses` for grpc and http (default: each node's HTTP address)")
+	flags.IPSliceVar(&f.sourceIPs, "source-ips", nil, "local `addresses` that Go clients use in turn; one has ports for about 25,000")
 	flags.StringVar(&f.adminTLSDirectory, "admin-tls-dir", "",
 		"`directory` of an identity that may list the nodes and read their metrics (default: --tls-dir)")
 	return f
@@ -82,9 +85,9 @@ func (f *benchClientFlags) newDriver(g *globals) (loadgen.Driver, error) {
 	config.FailFast = false
 	switch {
 	case f.interfaceName == interfaceNative:
-		return loadgen.NewDriver(config), nil
+		return loadgen.NewDriver(config, f.sourceIPs...), nil
 	case f.interfaceName == interfaceBlocking:
-		return loadgen.NewBlockingDriver(config), nil
+		return loadgen.NewBlockingDriver(config, f.sourceIPs...), nil
 	case len(f.gateways) == 0:
 		return nil, errors.New("no node's HTTP address is known: pass --gateways")
 	case f.interfaceName == interfaceGRPC:
@@ -119,6 +122,7 @@ func (f *benchClientFlags) findTarget(command *cobra.Command, g *globals) (launc
 		target.ConnectionsPerClient = gatewaydriver.MaxHTTPConnectionCount
 	} else if f.usesGoClient() && !g.isSingleConnection {
 		target.ConnectionsPerClient = max(len(nodes), len(g.endpoints), 3) + 1 // One more is its UDP socket.
+		target.UsesDatagrams = datagram.IsSupported
 	}
 	target.Driver, err = f.newDriver(g)
 	if err != nil {
@@ -149,6 +153,9 @@ func (f *benchClientFlags) listChildArguments(command *cobra.Command, g *globals
 	arguments := []string{
 		"bench", "--child", "--endpoints=" + strings.Join(g.endpoints, ","), "--interface=" + f.interfaceName,
 		"--gateways=" + strings.Join(f.gateways, ","),
+	}
+	for _, ip := range f.sourceIPs {
+		arguments = append(arguments, "--source-ips="+ip.String())
 	}
 	command.Flags().Visit(func(flag *pflag.Flag) {
 		if flag.Name != "endpoints" && command.Root().PersistentFlags().Lookup(flag.Name) != nil {

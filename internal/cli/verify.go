@@ -69,6 +69,7 @@ func newVerifyCommand(g *globals) *cobra.Command {
 	flags.Float64Var(&f.Rate, "rate", 0, "operations per second of a scenario at peak (default: 75% of the measured capacity)")
 	flags.BoolVar(&f.SearchesRate, "search", false, "find the highest rate at which a scenario at peak passes")
 	flags.IntVar(&f.ZoneCoreCount, "zone-cores", faulttest.DefaultZoneCoreCount, "cores for the four nodes of each zone, in a full scenario at peak")
+	flags.IntVar(&f.WorkerCount, "workers", 0, "workers of a scenario at peak, whose TTL then follows from the rate (default: up to 10,000)")
 	flags.IntVar(&f.parallelCount, "parallel", 0, "scenarios to run at once (default: 1, or with --short one for each 6 cores)")
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("scenario",
 		cobra.FixedCompletions(append(listScenarioNames(), allScenarios), cobra.ShellCompDirectiveNoFileComp)))
@@ -167,9 +168,12 @@ func (f *verifyFlags) validatePeakFlags(command *cobra.Command, scenarios []faul
 	if f.ZoneCoreCount < 1 || f.ZoneCoreCount > faulttest.MaxZoneCoreCount {
 		return newUsageError("--zone-cores %d: expected 1 to %d", f.ZoneCoreCount, faulttest.MaxZoneCoreCount)
 	}
+	if f.WorkerCount < 0 || f.WorkerCount > faulttest.MaxWorkerCount {
+		return newUsageError("--workers %d: expected 1 to %d", f.WorkerCount, faulttest.MaxWorkerCount)
+	}
 	for _, scenario := range scenarios {
-		if (hasRate || f.SearchesRate) && !scenario.IsAtPeak() {
-			return newUsageError("--rate and --search need a scenario at peak, such as zone-loss, not %s", scenario.Name)
+		if (hasRate || f.SearchesRate || f.WorkerCount > 0) && !scenario.IsAtPeak() {
+			return newUsageError("--workers, --rate and --search need a scenario at peak, such as zone-loss, not %s", scenario.Name)
 		}
 	}
 	return nil

@@ -31,6 +31,8 @@ type jobSpec struct {
 	// With a ttl of 0, bench chooses it.
 	ttl, warmup, duration, timeout time.Duration
 	cores                          []int
+	// sourceHosts holds the clients' addresses, if one is not enough.
+	sourceHosts []string
 	// With a processCount of 0, bench chooses it.
 	processCount int
 	startsCold   bool
@@ -75,6 +77,9 @@ func (f *fleet) buildJobCommand(j *job) []string {
 	}
 	for _, endpoint := range f.cluster.ListEndpoints() {
 		command = append(command, "--endpoints", endpoint)
+	}
+	for _, host := range j.sourceHosts {
+		command = append(command, "--source-ips", host)
 	}
 	if j.startsCold {
 		command = append(command, "--cold-start")

@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -18,6 +19,9 @@ const (
 	wideLeasesPerWorker = 15
 	// ratePerWorker is the rate of the main job for each worker that renews its leases four times in the default TTL.
 	ratePerWorker = 13
+	// MaxWorkerCount is the highest Options.WorkerCount. Each workersPerHost get an address, for its ports.
+	MaxWorkerCount = 1_000_000
+	workersPerHost = 10_000
 )
 
 // peak is a fleet with TLS in three zones, under the wide profile's load. It runs in a process of its own; see runIsolated.
@@ -64,7 +68,7 @@ func (r *run) startPeak(zoneCount int) *peak {
 	}
 	r.peak = p
 	p.fleet = r.startFleetCluster(s, interfaceNative, layout.generatorCores)
-	p.ttl = api.DefaultTTL
+	p.ttl = max(api.DefaultTTL, time.Duration(float64(api.DefaultTTL)*float64(r.WorkerCount*ratePerWorker)/r.Rate).Round(time.Second))
 	p.tlsDirectory, err = r.cluster.IssueClientIdentity()
 	r.requireNoError(err)
 	r.addFigure("rate_per_second", r.Rate)
@@ -90,7 +94,10 @@ func (p *peak) getLeaderZone() zonenet.Site { return p.getZoneOf(p.getStatus().L
 // newMainJobSpec returns the wide profile at the run's rate. A rate that is too low for four renewals in a TTL has fewer workers.
 func (p *peak) newMainJobSpec() jobSpec {
 	spec := p.newJobSpec(p.Rate, mainJobReadShare)
-	spec.workerCount, spec.schedulerCount = min(wideWorkerCount, int(p.Rate/ratePerWorker)), wideSchedulerCount
+	spec.workerCount, spec.schedulerCount = cmp.Or(p.WorkerCount, min(wideWorkerCount, int(p.Rate/ratePerWorker))), wideSchedulerCount
+	if spec.workerCount > workersPerHost {
+		spec.sourceHosts = zonenet.ListClientHosts((spec.workerCount-1)/workersPerHost + 1)
+	}
 	spec.leaseCount, spec.warmup = wideLeasesPerWorker*spec.workerCount, chooseForm(p.run, time.Second, recoveryDelay)
 	// Handshakes need far more of the generators' cores than the rate does.
 	spec.processCount = min(len(spec.cores), spec.workerCount)

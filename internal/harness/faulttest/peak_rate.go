@@ -58,7 +58,7 @@ func runPeakScenario(ctx context.Context, s peakScenario, options Options) *repo
 		d.result.InvalidReasons = slices.Concat(search.InvalidReasons, d.result.InvalidReasons)
 	}
 	d.result.Scenario, d.result.Seed, d.result.IsShort, d.result.Duration = s.name, options.Seed, options.IsShort, time.Since(d.start)
-	d.result.Rate, d.result.SearchesRate = options.Rate, options.SearchesRate
+	d.result.Rate, d.result.SearchesRate, d.result.WorkerCount = options.Rate, options.SearchesRate, options.WorkerCount
 	return d.result
 }
 

@@ -123,6 +123,8 @@ type Options struct {
 	SearchesRate bool
 	// ZoneCoreCount, if not 0, replaces DefaultZoneCoreCount in the full form of such a scenario.
 	ZoneCoreCount int
+	// WorkerCount, if not 0, replaces the number of workers in such a scenario. A TTL then spans four renewals at any rate.
+	WorkerCount int
 	// Capacities, if not nil, keeps the measured capacity of each count of zones for later runs, which must not be concurrent.
 	Capacities map[int]float64
 	// OnTrial, if not nil, is called after each run of a search for a rate.

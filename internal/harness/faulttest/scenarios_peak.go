@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/admin"
 	"github.com/epochkv/epochkv/internal/harness/faulttest/zonenet"
 	"github.com/epochkv/epochkv/internal/harness/history"
@@ -41,6 +42,8 @@ func listPeakScenarios() []peakScenario {
 		{"zone-restart", "at peak load, all processes of each zone restart together, zone by zone", survivorZoneCount, runZoneRestart},
 		{"fleet-reconnect", "at peak load, all clients are cut off for 5 s, and lose their connections", zonenet.ZoneCount, runFleetReconnect},
 		{"fleet-cold-start", "all clients start together, and acquire their leases", zonenet.ZoneCount, runFleetColdStart},
+		{"fleet-without-udp", "a firewall blocks the clients' UDP from the start", survivorZoneCount, runFleetWithoutUDP},
+		{"fleet-udp-block", "a firewall starts to block the clients' UDP under load", survivorZoneCount, runFleetUDPBlock},
 		{"peak-capacity", "measures the capacities from which those scenarios derive their load", 0, nil},
 	}
 }
@@ -204,8 +207,13 @@ func runFleetReconnect(p *peak) {
 	goodput := p.mainJob.measure(outage).Goodput
 	p.expect(goodput < p.Rate/10, "the goodput in the outage was %.0f, expected almost none", goodput)
 	renewedAt, missingCount := p.findCompleteWrite(outage.end)
-	p.expectUnlessKnown(symptomSlowService, missingCount == 0 && renewedAt-outage.end <= maxPeakRenewalWait,
-		"the last lease was renewed %v after the outage, and %d never, expected all within %v", renewedAt-outage.end, missingCount, maxPeakRenewalWait)
+	// With the default TTL, each lease is due in the outage. With a longer one, some are due only later.
+	maxDelay := maxPeakRenewalWait + (p.ttl-api.DefaultTTL)/renewalsPerTTL
+	p.expectUnlessKnown(symptomSlowService, missingCount == 0 && renewedAt-outage.end <= maxDelay,
+		"the last lease was renewed %v after the outage, and %d never, expected all within %v", renewedAt-outage.end, missingCount, maxDelay)
+	if p.ttl > api.DefaultTTL {
+		p.expectRenewalsWithin(outage.end-outage.start+maxPeakRenewalWait, period{outage.start, renewedAt})
+	}
 	p.addDuration("outage", outage.end-outage.start)
 	p.addDuration("all_renewed_after", renewedAt-outage.end)
 	p.addCount("unrenewed_lease_count", missingCount)

@@ -2,7 +2,7 @@ package loadgen
 
 import (
 	"context"
-	"math"
+	"net"
 	"sync"
 
 	"github.com/epochkv/epochkv/client"
@@ -14,10 +14,10 @@ const maxCallerCount = 4096
 
 // NewBlockingDriver returns the Driver that calls the public client like an ordinary program: without a Poller, and with
 // blocking calls from up to maxCallerCount goroutines. Only this Driver supports PhaseHandles.
-func NewBlockingDriver(config client.Config) Driver {
-	config.MaxPendingRequests = math.MaxInt // The generator has its own bound.
+func NewBlockingDriver(config client.Config, sourceIPs ...net.IP) Driver {
+	getConfig := newConfigSource(config, sourceIPs)
 	return func(*client.Poller) (Client, error) {
-		created, err := client.New(config)
+		created, err := client.New(getConfig())
 		return &blockingClient{Client: created, hasWork: sync.NewCond(&sync.Mutex{})}, err
 	}
 }

@@ -3,7 +3,10 @@ package loadgen
 import (
 	"errors"
 	"math"
+	"net"
+	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochkv/epochkv/client"
@@ -39,14 +42,28 @@ type Client interface {
 // Driver creates a Client. poller is the event loop from which the Client's requests start, or nil if there is none.
 type Driver func(poller *client.Poller) (Client, error)
 
-// NewDriver returns the Driver for epochkv's public client.
-func NewDriver(config client.Config) Driver {
-	config.MaxPendingRequests = math.MaxInt // The generator has its own bound.
+// NewDriver returns the Driver for epochkv's public client. Its clients use sourceIPs in turn.
+func NewDriver(config client.Config, sourceIPs ...net.IP) Driver {
+	getConfig := newConfigSource(config, sourceIPs)
 	return func(poller *client.Poller) (Client, error) {
-		config := config
+		config := getConfig()
 		config.Poller = poller
 		created, err := client.New(config)
 		return nativeClient{created}, err
+	}
+}
+
+// newConfigSource returns a function that returns the settings of the next client.
+func newConfigSource(config client.Config, sourceIPs []net.IP) func() client.Config {
+	config.MaxPendingRequests = math.MaxInt // The generator has its own bound.
+	var clientCount atomic.Uint64
+	return func() client.Config {
+		next := config
+		if len(sourceIPs) > 0 {
+			ip, _ := netip.AddrFromSlice(sourceIPs[clientCount.Add(1)%uint64(len(sourceIPs))])
+			next.SourceIP = ip.Unmap()
+		}
+		return next
 	}
 }
 

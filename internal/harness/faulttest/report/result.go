@@ -29,7 +29,8 @@ type Result struct {
 	InvalidReasons []string `json:"invalid_reasons,omitempty"`
 	// Trials holds the runs of a search for a rate.
 	Trials []Trial `json:"trials,omitempty"`
-	// Rate and SearchesRate are the values of those flags.
+	// WorkerCount, Rate and SearchesRate are the values of those flags.
+	WorkerCount  int     `json:"-"`
 	Rate         float64 `json:"-"`
 	SearchesRate bool    `json:"-"`
 	// LogDirectory holds the servers' logs after a failure.
@@ -133,6 +134,9 @@ func (r *Result) FormatCommand() string {
 	}
 	if r.Rate != 0 {
 		command += fmt.Sprintf(" --rate %.0f", r.Rate)
+	}
+	if r.WorkerCount != 0 {
+		command += fmt.Sprint(" --workers ", r.WorkerCount)
 	}
 	if r.SearchesRate {
 		command += " --search"

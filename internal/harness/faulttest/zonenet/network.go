@@ -35,10 +35,20 @@ const (
 	// tunnelQueueLength is so high that a slow relay shows as late packets long before it loses any.
 	tunnelQueueLength = 32_000
 	tunnelName        = "relay"
+	// clientPrefix holds the addresses of ListClientHosts.
+	clientPrefix = "10.201.128.0/17"
 )
 
 // GetHost returns the site's IP address, which exists only in the Network's namespaces.
 func (s Site) GetHost() string { return fmt.Sprintf("10.201.0.%d", s+1) }
+
+// ListClientHosts returns count further addresses of Clients, up to 128.
+func ListClientHosts(count int) (hosts []string) {
+	for index := range count {
+		hosts = append(hosts, fmt.Sprintf("10.201.%d.%d", 128+index, Clients+1))
+	}
+	return hosts
+}
 
 // getDestination returns the site to which an IP packet is addressed.
 func getDestination(packet []byte) (_ Site, exists bool) {
@@ -116,6 +126,9 @@ func (n *Network) createSites() (err error) {
 			"link set lo up", "address add " + site.GetHost() + " dev lo",
 			fmt.Sprintf("link set %s txqueuelen %d up", tunnelName, tunnelQueueLength),
 		}
+		if site == Clients {
+			commands = append(commands, "route add local "+clientPrefix+" dev lo")
+		}
 		for other := range Site(siteCount) {
 			n.faults[site][other].Store(&Fault{})
 			if other != site {
@@ -148,7 +161,13 @@ func formatRoute(from, to Site, device string) string {
 // routeClients sends the packets between zone and the clients through device.
 func (n *Network) routeClients(zone Site, device string) error {
 	return errors.Join(
-		n.configure(Clients, formatRoute(Clients, zone, device)), n.configure(zone, formatRoute(zone, Clients, device)))
+		n.configure(Clients, formatRoute(Clients, zone, device)),
+		n.configure(zone, formatRoute(zone, Clients, device), fmt.Sprintf("route replace %s dev %s src %s", clientPrefix, device, zone.GetHost())))
+}
+
+// BlockClientDatagrams discards the UDP packets from the clients to the zones from now on.
+func (n *Network) BlockClientDatagrams() error {
+	return n.configure(Clients, "rule add ipproto udp blackhole")
 }
 
 func (n *Network) getNamespacePath(site Site) string {

@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -35,6 +36,8 @@ type Target struct {
 	Driver loadgen.Driver
 	// ConnectionsPerClient is the most connections that one client opens.
 	ConnectionsPerClient int
+	// UsesDatagrams is set if a client needs those connections only where UDP is blocked.
+	UsesDatagrams bool
 	// ChildArguments makes this program call RunChild with the same Driver.
 	ChildArguments []string
 	// MetricsURLs lists the nodes whose stages are measured, with MetricsClient.
@@ -55,7 +58,7 @@ func Run(ctx context.Context, plan Plan, target Target, log io.Writer) (*loadgen
 	if _, err := ReadUsage(plan.ServerPIDs); err != nil {
 		return nil, err
 	}
-	processCount, err := chooseProcessCount(&plan, target.ConnectionsPerClient)
+	processCount, err := chooseProcessCount(&plan, target.ConnectionsPerClient, target.UsesDatagrams)
 	if err != nil {
 		return nil, err
 	}
@@ -112,12 +115,17 @@ func countNeededProcesses(plan *Plan, connectionsPerClient, fileLimit int) int {
 	return (total + perProcess - 1) / perProcess
 }
 
-func chooseProcessCount(plan *Plan, connectionsPerClient int) (int, error) {
+func chooseProcessCount(plan *Plan, connectionsPerClient int, usesDatagrams bool) (int, error) {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return 0, fmt.Errorf("read the open-file limit: %w", err)
 	}
-	needed := countNeededProcesses(plan, connectionsPerClient, int(min(limit.Cur, math.MaxInt32)))
+	fileLimit := int(min(limit.Cur, math.MaxInt32))
+	needed := countNeededProcesses(plan, connectionsPerClient, fileLimit)
+	if usesDatagrams && needed > cmp.Or(plan.ProcessCount, runtime.GOMAXPROCS(0)) {
+		connectionsPerClient = 2 // Its UDP socket, and the connection for its ticket
+		needed = countNeededProcesses(plan, connectionsPerClient, fileLimit)
+	}
 	count, workerCount := plan.ProcessCount, plan.Shard.GetWorkerCount()
 	if count == 0 {
 		// A sender with a process and a core of its own never waits for another sender, and shares no memory with one.
