@@ -33,7 +33,8 @@ type connection struct {
 	// link has this connection until it has failed or has been closed.
 	link *link
 	// cancel closes the connection.
-	cancel context.CancelFunc
+	cancel          context.CancelFunc
+	skipsResumption bool
 	// socket is set once the dial has succeeded.
 	socket *transport.Conn
 	// hasResponded belongs to the reader of socket.
@@ -56,6 +57,9 @@ func (c *connection) dial(ctx context.Context, handshakeDelay time.Duration) (*t
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	dialer := d.dialer
+	if c.skipsResumption {
+		dialer.Resumption = nil
+	}
 	dialer.OnConnect = func() {
 		d.lock()
 		if c.link.connection == c && d.paths.HandleConnected(path, d.now) {

@@ -37,8 +37,9 @@ type driver struct {
 	// now is sampled when the mutex is taken.
 	now time.Duration
 	// paths decides how the requests of links travel.
-	paths *datagram.Client
-	links map[string]*link
+	paths     *datagram.Client
+	links     map[string]*link
+	hasDialed bool
 	// issuer is nil unless paths has a ticket from a verified node.
 	issuer *issuerCheck
 	// datagramSockets holds the sockets for IPv4 and IPv6.

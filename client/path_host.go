@@ -36,6 +36,8 @@ func (h pathHost) Connect(p *datagram.Path, handshakeDelay time.Duration) {
 	c := &connection{link: p.Value.(*link), cancel: cancel}
 	c.output.Pacer, c.output.SendDelay = &c.pacer, &latency.ClientSend
 	c.link.connection = c
+	// The first connection is usually the last, and then needs no session.
+	c.skipsResumption, h.hasDialed = !h.hasDialed && h.dialer.WantsTicket, true
 	go c.run(ctx, handshakeDelay)
 }
 

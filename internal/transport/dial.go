@@ -18,6 +18,8 @@ type Dialer struct {
 	TLS *tls.Config
 	// SkipsReverification leaves that to the caller, who calls Conn.ReverifyServer.
 	SkipsReverification bool
+	// Resumption, if not nil, lets a dial resume the TLS session of an earlier one.
+	Resumption *Resumption
 	// MemberName is the ID of the dialing member. It is empty for a client.
 	MemberName string
 	// ExpectedMemberName, ExpectedAddress and ExpectedClusterID, if set, make any other server reject the connection
@@ -70,6 +72,9 @@ func (d Dialer) shakeHands(ctx context.Context, plain net.Conn, address string) 
 	certificates := &certificateRecord{}
 	if d.TLS != nil {
 		config = newDialConfig(d.TLS, address, certificates)
+		if d.Resumption != nil {
+			d.Resumption.configure(config, certificates)
+		}
 		if d.MemberName != "" {
 			config.NextProtos = []string{linkProtocol}
 		}

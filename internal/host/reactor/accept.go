@@ -144,7 +144,13 @@ func (s *Server) authenticate(accepted *connection) error {
 		s.rejectHandshake(secured.NetConn(), err)
 		return err
 	}
-	accepted.identity, err = s.config.Security.Authenticate(secured.ConnectionState())
+	state := secured.ConnectionState()
+	s.updateStats(func(stats *Stats) {
+		if stats.HandshakeCount++; state.DidResume {
+			stats.ResumptionCount++
+		}
+	})
+	accepted.identity, err = s.config.Security.Authenticate(state)
 	if err != nil {
 		return rejection{api.Status_STATUS_PERMISSION_DENIED, err}
 	}

@@ -135,6 +135,9 @@ type Stats struct {
 	// ExpiredRequestCount counts the requests that were dropped, because they had queued beyond their timeout.
 	ExpiredRequestCount uint64
 
+	// HandshakeCount counts the completed TLS handshakes, and ResumptionCount those of them that resumed a session.
+	HandshakeCount, ResumptionCount uint64
+
 	ClientCount int
 	LinkCount   int
 	// DroppedMessageCount counts the member messages that found their link's queue full or closed.
@@ -226,7 +229,8 @@ func Start(config Config, newProcess func(host.StrandHost) (host.Process, error)
 		links:       map[linkKey]*link{},
 	}
 	if config.Security != nil {
-		s.serverTLS = transport.LimitHandshakes(config.Security.ServerTLS, max(config.EventLoopCount, 1), config.HelloTimeout)
+		resuming := transport.AllowResumption(config.Security.ServerTLS, config.ClusterKeys)
+		s.serverTLS = transport.LimitHandshakes(resuming, max(config.EventLoopCount, 1), config.HelloTimeout)
 	}
 	s.stopped, s.markStopped = context.WithCancel(context.Background())
 	s.closed, s.closeAll = context.WithCancel(context.Background())

@@ -1,6 +1,7 @@
 package ticket
 
 import (
+	"crypto/rand"
 	"encoding/binary"
 	"io"
 	"slices"
@@ -23,32 +24,53 @@ type Content struct {
 	KeyID  KeyID
 }
 
-// Issue returns a ticket with a new secret from random, or nil if the Keyring is empty.
-func (r *Keyring) Issue(random io.Reader, claims []byte, expiresAt time.Time) (sealed, secret []byte) {
+// purpose is authenticated with what a cluster key seals, so that neither kind passes for the other.
+type purpose byte
+
+const (
+	purposeTicket purpose = iota + 1
+	purposeTLSSession
+)
+
+// seal returns nil if the Keyring is empty.
+func (r *Keyring) seal(random io.Reader, kind purpose, plaintext []byte) []byte {
 	if r.IsEmpty() {
-		return nil, nil
+		return nil
 	}
-	key := r.current.Load().sealing
-	secret, nonce := readRandom(random, secretBytes), readRandom(random, nonceBytes)
-	plaintext := slices.Concat(secret, binary.BigEndian.AppendUint64(nil, uint64(expiresAt.UnixMilli())), claims)
-	return key.aead.Seal(slices.Concat(key.id[:], nonce), nonce, plaintext, key.id[:]), secret
+	key, nonce := r.current.Load().sealing, readRandom(random, nonceBytes)
+	return key.aead.Seal(slices.Concat(key.id[:], nonce), nonce, plaintext, append(key.id[:], byte(kind)))
+}
+
+// open returns nil unless a key of the Keyring has sealed the plaintext for kind.
+func (r *Keyring) open(kind purpose, sealed []byte) (plaintext []byte) {
+	for _, key := range r.listKeys() {
+		if len(sealed) >= headerBytes && key.id == KeyID(sealed) {
+			plaintext, _ = key.aead.Open(nil, sealed[keyIDBytes:headerBytes], sealed[headerBytes:], append(key.id[:], byte(kind)))
+		}
+	}
+	return plaintext
+}
+
+// Issue returns a ticket with a new secret from random. sealed is nil if the Keyring is empty.
+func (r *Keyring) Issue(random io.Reader, claims []byte, expiresAt time.Time) (sealed, secret []byte) {
+	secret = readRandom(random, secretBytes)
+	return r.seal(random, purposeTicket, slices.Concat(secret, binary.BigEndian.AppendUint64(nil, uint64(expiresAt.UnixMilli())), claims)), secret
 }
 
 // Open returns the content of a ticket that a key of the Keyring has sealed. It does not check the expiry.
 func (r *Keyring) Open(sealed []byte) (_ Content, isValid bool) {
-	if len(sealed) < headerBytes {
+	plaintext := r.open(purposeTicket, sealed)
+	if len(plaintext) < secretBytes+expiryBytes {
 		return Content{}, false
 	}
-	for _, key := range r.listKeys() {
-		if key.id != KeyID(sealed) {
-			continue
-		}
-		plaintext, err := key.aead.Open(nil, sealed[keyIDBytes:headerBytes], sealed[headerBytes:], key.id[:])
-		if err != nil || len(plaintext) < secretBytes+expiryBytes {
-			break
-		}
-		expiresAt := time.UnixMilli(int64(binary.BigEndian.Uint64(plaintext[secretBytes:])))
-		return Content{Secret: plaintext[:secretBytes], ExpiresAt: expiresAt, Claims: plaintext[secretBytes+expiryBytes:], KeyID: key.id}, true
-	}
-	return Content{}, false
+	expiresAt := time.UnixMilli(int64(binary.BigEndian.Uint64(plaintext[secretBytes:])))
+	return Content{Secret: plaintext[:secretBytes], ExpiresAt: expiresAt, Claims: plaintext[secretBytes+expiryBytes:], KeyID: KeyID(sealed)}, true
 }
+
+// SealSession implements transport.SessionSealer.
+func (r *Keyring) SealSession(state []byte) []byte {
+	return r.seal(rand.Reader, purposeTLSSession, state)
+}
+
+// OpenSession implements transport.SessionSealer.
+func (r *Keyring) OpenSession(sealed []byte) []byte { return r.open(purposeTLSSession, sealed) }

@@ -37,6 +37,9 @@ func TestAnotherNodeOpensOnlyTheUnchangedTicket(t *testing.T) {
 	if canOpen(&foreign, sealed) || canOpen(nil, sealed) || bytes.Contains(sealed, secret) {
 		t.Error("the ticket can be read without its cluster's key")
 	}
+	if other.OpenSession(sealed) != nil || canOpen(&other, issuer.SealSession(sealed)) {
+		t.Error("a ticket and a TLS session pass for each other")
+	}
 	for index := range sealed {
 		changed := bytes.Clone(sealed)
 		changed[index] ^= 1

@@ -126,12 +126,12 @@ func TestLeasesSurviveWhileUDPIsBlocked(t *testing.T) {
 	f, config := &firewall{t: t}, localcluster.Config{Layout: localcluster.GetDefaultLayout()}
 	config.UsesTLS, config.Advertise = true, f.addProcess
 	c := startClusterWithConfig(t, config)
-	tlsConfig := c.issue("user", "--role=admin").tlsConfig
+	user := c.issue("user", "--role=admin")
 	var leases []*client.Lease
 	for phase, isBlocking := range []bool{false, true, false} {
 		f.isBlocking.Store(isBlocking)
 		returnedCount := f.returnedCount.Load()
-		worker := c.newClient(client.Config{Endpoints: f.nodeAddresses, TLS: tlsConfig})
+		worker := c.newClient(client.Config{Endpoints: f.nodeAddresses, TLS: user.tlsConfig})
 		for index := range 15 {
 			lease, err := worker.Lock(c.ctx, fmt.Sprint("lease/", phase, "/", index), client.LeaseOptions{TTL: 8 * time.Second})
 			check(t, err)
@@ -146,5 +146,8 @@ func TestLeasesSurviveWhileUDPIsBlocked(t *testing.T) {
 		if hasReturned := f.returnedCount.Load() > returnedCount+10; hasReturned == isBlocking {
 			t.Errorf("in phase %d with isBlocking %t, hasReturned is %t", phase, isBlocking, hasReturned)
 		}
+	}
+	if user.sumNodeMetric("tls_resumptions_total") == 0 {
+		t.Error("no connection resumed a TLS session")
 	}
 }
