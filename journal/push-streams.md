@@ -74,8 +74,11 @@ One run of the old code with 10,000 watchers reached its time limit too.
 | The same: a read, which touches no history, ns | 572, 507, 610 | 609, 645, 621 |
 | `bench/run` at 300,000 operations a second on 3 x 2 cores: CPU time for each, µs | 13.7, 13.3, 14.7 | 14.6, 13.6, 15.2 |
 | The same: a node's peak memory, MiB | 506, 506, 475 | 531, 598, 624 |
+| At 150,000 a second: CPU time, µs | 27.0, 26.2, 26.5 | 25.3, 25.6, 27.8 |
+| At 150,000 a second: peak memory, MiB | 454, 453, 458 | 487, 491, 491 |
+| At 150,000 a second: whether the run was valid | yes, no, no | no, yes, no |
 
-None of those six runs of `bench/run` was valid, because the generator fell behind, and three had failed calls. They also lie within 30 s of the 600,000 acquisitions, whose events then fill
+None of the six runs at 300,000 was valid, because the generator fell behind, and three had failed calls. All runs lie within 30 s of the 600,000 acquisitions, whose events then fill
 the 52 MiB for changes. In a steady state, renewals take 12 MiB instead of 8.
 
 ## What it costs
