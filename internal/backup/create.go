@@ -28,6 +28,7 @@ var errIncompleteSource = fmt.Errorf("the cluster has the key %q or a lock under
 // Create writes the records of store's cluster to path, which it replaces atomically.
 // Each partition appears as it was at one version, committed after the call began.
 func Create(ctx context.Context, store fanout.Requester, path string) (Summary, error) {
+	store = backgroundRequester{store}
 	w, err := createWriter(path)
 	if err != nil {
 		return Summary{}, err
