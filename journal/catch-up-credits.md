@@ -45,9 +45,11 @@ The owner still gives up on a learner with under a quarter of the rate. So a rep
 ## What failed
 
 - **A window from the measured throughput alone** stayed small on a disk whose writes take a second, since each step of its growth takes a write. It now has a minimum that grows with the latency.
+  With a window of four writes, 2 of 24 such repairs still met a stall twice, and were too late. With eight, 48 of 48 ended.
 - **A cap on the allowance** of two appends let a healthy replica fall far behind in a burst of writes. It now halves every 100 ms instead.
 - **The first interval of a slow learner counted the last chunks of its snapshot,** and limited the writes needlessly in 6 of 30 seeds of `too-slow-learner`. We first blamed acknowledgements in bursts.
   Intervals now also end at an acknowledgement, which by itself changed little.
+- **Progress was a new lowest lag in entries.** Beside many small entries, a learner that gained 36 KB a second seemed to lose, and 2 of 9 further seeds abandoned its repair. It now counts bytes.
 - **Scaling the stall timeout** to four times the disk's latency ([patch](catch-up-credits/scaled-stall-timeout.patch)) let 1 of 8 repairs end on a disk whose writes take 3 s, within two minutes.
   The others never caught up, or met longer writes. That one needed four epoch changes, each of which holds the partition's requests. The node thus has no timeout that is worth scaling:
   such a disk should be reported and replaced. `TestRepairEndsOnALearnerWhoseWritesTakeSeveralSeconds` stays an expected failure.

@@ -20,6 +20,20 @@ A log write that did not fit ended the process, unless it was small and the node
 The first version left a node without space for good in 2 of 90 seeds of `TestFullDiskHasRoomForSnapshotsWithALargeHistory`. It had counted all spare segments, although one write goes
 to one segment, and not the size of the entry that it admitted. Then 1 of 120 failed: a replica applies lazily, and its snapshot logged the unapplied entries again. It now applies them first, and 120 of 120 pass.
 
+On real processes, three nodes on a shared tmpfs that was full for 10 s under load all resumed, with no violation. Those of 0.3.0 did too in three such runs, so only the simulator shows the difference.
+
+## Write amplification
+
+Short runs of the main job had written up to three times its values. We measured one node for 70 s at 120,000 renewals a second, whose values are 38 MB/s.
+
+| Part | MB/s | Times the values |
+|---|---|---|
+| The log: values, keys, outcomes, headers, and about 4 MB/s of padding | 56 | 1.46 |
+| Snapshots: 335 MB for each 900 MB of log | 21 | 0.55 |
+| Both, from 20 s on | 77 | 2.0 |
+
+The rest was the zeros of new segments: about 1.2 GB once, in the first 20 s. Segments are recycled afterwards. So nothing was changed: a longer log would save at most a quarter, and lengthen restarts.
+
 ## A received snapshot
 
 A receiver built the new store beside the old one.

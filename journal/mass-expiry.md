@@ -53,3 +53,11 @@ Three nodes and the client shared 13 cores, with 20,000 renewals a second.
 |---|---|---|---|
 | Short entries alone (one run) | 9.6 s | 21 ms | 25 ms |
 | With the faster removal (one run) | 8.3 s | 17 ms | 22 ms |
+| **This design, three runs** | 8.8, 8.9, 10.0 s | 16, 26, 27 ms | 18, 48, 62 ms |
+| 0.3.0, three runs in turn with those | 5.3, 5.3, 5.4 s | 392, 428, 444 ms | 433, 482, 486 ms |
+| This design on 16 cores of an idle machine, three runs | 8.5 to 9.5 s | 16.2 to 17.7 ms | 17.7 to 20.2 ms |
+
+The first rows' machine was busy on its other cores. The price is an expiry that takes 1.7 times as long. An acquisition still does not wait for it.
+
+A replica applies its entries at each tick, so we expected its batches to dominate the remaining delay. [Applying large entries at once](mass-expiry/eager-apply.patch) gave
+15.1 to 16.2 ms on the idle machine, in turn with the last row. That 4% was not worth another rule.

@@ -12,7 +12,7 @@ const (
 	minWindowDivisor = 8
 	// A window is what the log stores in windowDuration, or in windowWriteCount times its latency if that is longer.
 	windowDuration   = 50 * time.Millisecond
-	windowWriteCount = 4
+	windowWriteCount = 8
 	// entryCostBytes is the size below which an entry takes no less CPU time.
 	entryCostBytes = 512
 )

@@ -21,8 +21,10 @@ const (
 // catchUp is an owner's record of a follower that is not nearly in sync.
 type catchUp struct {
 	snapshotCount int
-	// lowestLag is the smallest number of entries that the follower has lacked since its last snapshot began, or 0.
-	lowestLag ids.LogIndex
+	// lossBytes is what the follower's lag has grown since its lowest point after its last snapshot.
+	// isTracked is false until it has stored an entry after that snapshot.
+	lossBytes int
+	isTracked bool
 	// storedBytes is the size of the chunks and entries that it has acknowledged in the present paceInterval.
 	storedBytes int
 }
@@ -72,10 +74,10 @@ func (c *Copy) countStoredEntries(f *follower, index ids.LogIndex) {
 	hasGained := false
 	if index >= c.owner.nextInSyncIndex {
 		f.catchUp = catchUp{}
-	} else if index < c.owner.inSyncIndex {
-		f.catchUp.storedBytes += c.countBytes(f.node, f.matchIndex, index)
-		if lag := c.log.LastIndex() - index; f.catchUp.lowestLag == 0 || lag < f.catchUp.lowestLag {
-			f.catchUp.lowestLag, hasGained = lag, !f.isMember || f.catchUp.snapshotCount > 0
+	} else if u := &f.catchUp; index < c.owner.inSyncIndex && f.state == stateStreaming {
+		byteCount := c.countBytes(f.node, f.matchIndex, index)
+		if u.storedBytes, u.lossBytes = u.storedBytes+byteCount, u.lossBytes-byteCount; u.lossBytes < 0 || !u.isTracked {
+			u.lossBytes, u.isTracked, hasGained = 0, true, !f.isMember || u.snapshotCount > 0
 		}
 	}
 	c.countProgress(f, hasGained)

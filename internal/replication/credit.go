@@ -86,8 +86,9 @@ func (c *Copy) trackCommits(now time.Duration) {
 	}
 }
 
-// addAllowance gives f its part of appendedBytes. That is not background work: f would get those bytes if it were in sync.
-func (f *follower) addAllowance(appendedBytes int) {
+// countAppended gives f its allowance for appendedBytes. That is not background work: f would get those bytes if it were in sync.
+func (f *follower) countAppended(appendedBytes int) {
+	f.catchUp.lossBytes += appendedBytes
 	if f.state == stateStreaming || f.state == stateReceivingSnapshot {
 		f.allowanceBytes += appendedBytes + appendedBytes/gainDivisor
 	}

@@ -101,7 +101,7 @@ func (c *Copy) sendToFollowers() {
 		}
 	}
 	for index := range o.followers {
-		o.followers[index].addAllowance(o.appendedBytes)
+		o.followers[index].countAppended(o.appendedBytes)
 		c.sendEntries(&o.followers[index])
 	}
 	o.hashIndex, o.appendedBytes = 0, 0
@@ -292,7 +292,7 @@ func (c *Copy) StartSnapshot(node ids.Node, index ids.LogIndex) {
 	}
 	f := c.owner.findFollower(node)
 	f.state, f.sentIndex = stateReceivingSnapshot, index
-	f.catchUp.snapshotCount, f.catchUp.lowestLag = f.catchUp.snapshotCount+1, 0
+	f.catchUp.snapshotCount, f.catchUp.isTracked = f.catchUp.snapshotCount+1, false
 	c.releaseIndex = min(c.releaseIndex, index)
 }
 

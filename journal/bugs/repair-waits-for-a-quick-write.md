@@ -29,4 +29,4 @@ Slower disks remain a known issue: with a simulated latency of 750 ms one of two
 
 ## Outcome
 
-The count of steady intervals is gone. A learner counts as in sync in a repair once its own [window](../catch-up-credits.md) reaches the end of the log. 16 of 16 seeds pass. Slower disks remain a known issue, for the reason given there.
+The count of steady intervals is gone. A learner counts as in sync in a repair once its own [window](../catch-up-credits.md) reaches the end of the log. 48 of 48 seeds pass. Slower disks remain a known issue, for the reason given there.
