@@ -96,7 +96,7 @@ func TestLaterProtocolAndBackupVersionsAreRejected(t *testing.T) {
 	ctx, c, file := t.Context(), startCluster(t), filepath.Join(t.TempDir(), "backup")
 	for _, server := range []process{c.nodes["n1"], c.controllers[0]} {
 		connection := dialNative(t, server.Address, nil, &api.Hello{ProtocolVersion: laterVersion})
-		if response, err := connection.readResponse(); err != nil || response.CallId != 0 || !hasBothVersions(response.Message, 2) {
+		if response, err := connection.readResponse(); err != nil || response.CallId != 0 || !hasBothVersions(response.Message, api.MaxProtocolVersion) {
 			t.Fatalf("%s: response {%v}, error %v, expected a rejection with both versions", server.ID, response, err)
 		}
 		_, err := connection.readResponse()

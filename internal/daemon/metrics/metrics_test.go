@@ -14,6 +14,7 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/controller"
 	"github.com/epochkv/epochkv/internal/controller/fsm"
+	"github.com/epochkv/epochkv/internal/daemon/etcdapi"
 	"github.com/epochkv/epochkv/internal/latency"
 	"github.com/epochkv/epochkv/internal/node"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -25,12 +26,15 @@ func scrape[T any](newHandler func(func() (Sample[T], error)) http.Handler, samp
 	return response
 }
 
-// scrapeAll returns the metrics of a node with TLS and of a leader.
+// scrapeAll returns the metrics of a node with TLS and an etcd listener, and of a leader.
 func scrapeAll() string {
 	zones := []*wire.ZoneStatus{{Name: "z1", LossChecks: []*wire.LossCheck{{Subject: "load"}}}}
 	leader := Sample[controller.Stats]{Process: controller.Stats{Control: fsm.Stats{IsLeader: true, Zones: zones}}}
-	return scrape(NewNodeHandler, Sample[node.Stats]{CertificateExpiry: time.Now(), GatewayWrites: map[string]uint64{"permit": 0}}, nil).Body.String() +
-		scrape(NewControllerHandler, leader, nil).Body.String()
+	sample := Sample[node.Stats]{
+		CertificateExpiry: time.Now(), GatewayWrites: map[string]uint64{"permit": 0},
+		Etcd: &etcdapi.Stats{CallCounts: map[string]uint64{"OK": 0}},
+	}
+	return scrape(NewNodeHandler, sample, nil).Body.String() + scrape(NewControllerHandler, leader, nil).Body.String()
 }
 
 func readFile(t *testing.T, path string) string {
