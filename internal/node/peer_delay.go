@@ -79,7 +79,9 @@ func (t *roundTripTimer) stampMessage(message *wire.PeerMessage, now time.Durati
 // See journal/slow-node.md.
 type delayMonitor struct {
 	// delays starts with the latest complete interval.
-	delays                   [delayIntervalCount]time.Duration
+	delays [delayIntervalCount]time.Duration
+	// typicalDelays has the median link's instead, so that a node with many busy peers is no example of a fast one.
+	typicalDelays            [peakIntervalCount]time.Duration
 	tickedAt, intervalEndsAt time.Duration
 	// localDelay is the present interval's longest delay of a tick, or of a request under overload.
 	localDelay time.Duration
@@ -120,6 +122,7 @@ func (m *delayMonitor) tick(peers []*peer, requestCount uint64, now time.Duratio
 	previous := m.getSustainedDelay()
 	shiftIn(m.requestCounts[:], requestCount)
 	shiftIn(m.delays[:], commonDelay)
+	shiftIn(m.typicalDelays[:], typicalDelay)
 	m.localDelay = 0
 	for _, p := range peers {
 		p.timer.endInterval(m.baselines.get(p), typicalDelay)
@@ -144,7 +147,7 @@ func (m *delayMonitor) buildReport(now time.Duration) *wire.Responsiveness {
 	const peakSeconds = uint64(peakIntervalCount * delayInterval / time.Second)
 	return &wire.Responsiveness{
 		SustainedDelayUs:  uint64(m.getSustainedDelay().Microseconds()),
-		PeakDelayUs:       uint64(slices.Max(m.delays[:peakIntervalCount]).Microseconds()),
+		PeakDelayUs:       uint64(slices.Max(m.typicalDelays[:]).Microseconds()),
 		IsOverloaded:      now < m.overloadExpiry,
 		RequestsPerSecond: (m.requestCounts[0] - m.requestCounts[peakIntervalCount]) / peakSeconds,
 	}
