@@ -14,11 +14,12 @@
 **The baseline belongs to the peer's zone, not to the link.** A link's own minimum would take a node that is slow from its start for normal, and a link that begins during the fault.
 A node without a zone has the baseline 0, as before. We did not give such links a baseline, because a cluster across regions without `--zone` would then have moved its owners after an upgrade.
 
-**Loss** is the gaps in the heartbeat datagrams' sequence. TCP hides most loss of a busy link in 10 ms of recovery. Four datagrams a second would need about 15 s to show 5% on one link,
-so after any loss a node sends 20 a second on all its links, and asks for echoes.
+**Loss** is the gaps in the heartbeat datagrams' sequence. TCP hides most loss of a busy link in 10 ms of recovery. One datagram a second would need a minute to show 5% on one link,
+so after any loss a node sends 20 a second on all its links, and asks for echoes. It leaves out a link with a queue, whose loss more packets would sustain.
 The datagrams share a port with the clients', so a full receive buffer drops them too. Loss in one direction therefore counts only against a single sender, and never against the receiver.
 
 A node's own delay is now the minimum over its links, and not the median. That alone made the old rule find a slow zone, but only while all eight other nodes were fast. So it remains for pauses and a lack of CPU time.
+A node counts as fast only by its median link, which is the cautious choice on both sides of the comparison.
 
 ## Blame
 
@@ -65,3 +66,31 @@ The short `TestPeak` scenarios of zones, with free handshakes and before tickets
 | 48 nodes, 512 partitions, 519 workers, a quarter of the reads | 1 | 1.57 | 1.29 | 0.28 | None |
 
 With all reads, 48 nodes did not sustain the load before any fault. We assume that the owner of the hottest key was the limit.
+
+With tickets and the full cost of handshakes, on seed 1, all seven also passed between regions, and on 240 nodes with 512 partitions. Those had only 120 workers, so they test the controller and not the peak.
+Their longest renewal was 2.65 s, in the lossy zone. On 12 nodes, the full `zone-loss`, with its repair and return, and the full cut passed too.
+
+These are the short forms on real processes, at 26,000 ops/s with 2,000 workers, once each on a shared machine. None lost a lease. They predate the last changes to the measurement of loss.
+
+| Scenario | Longest renewal, s | Return, s |
+|---|---|---|
+| `zone-loss` | 0.76 | 10 |
+| `zone-gray-slow` | 0.51 | 47 |
+| `zone-gray-lossy` | 0.81 | 46 |
+| `zone-gray-cut` | 0.14 | 45 |
+| `zone-gray-paused` | 0.64 | 9 |
+
+## Load can still change an owner
+
+In `TestBusyFullSizeClusterRecoversFromAClientOutage`, 48 nodes are limited to 250 packets a second each. A full packet queue is no overload to the node, and hides the requests that it drops.
+Nodes are then marked as slow, or become unreachable. These are the epochs that began, for seeds from 1 on, with the balancing that followed.
+
+| Variant | Epochs |
+|---|---|
+| The median link on both sides, as before; 4 datagrams a second | 26, 20, 7 |
+| The minimum on both sides | 25, 11, 13 |
+| The minimum for the suspect, and the median for the fast nodes | 15, 15, 0 |
+| The same without any probes for loss | 18, 22, 20, 17 |
+| **The same with 1 datagram a second** | 2, 20, 18, 18 |
+
+We suspected the probes, and they are not the cause. The differences are within the variation between seeds. The test remains an expected failure.

@@ -16,9 +16,10 @@ const (
 	stallDelay = 2 * heartbeatInterval
 	// stalledLinkTimeout ends the reachability of a peer that answers only datagrams. The link is redialed before then.
 	stalledLinkTimeout = 3 * time.Second
-	// Each link also carries a datagram every delayInterval, whose sequence shows packet loss.
+	// Each link also carries a datagram every probeInterval, whose sequence shows packet loss.
 	// While the node has a recent loss on any link, it sends one every lossProbeInterval, and asks for an echo.
-	lossProbeInterval = 50 * time.Millisecond
+	// A link with a queue is left out, because more packets would sustain its loss.
+	probeInterval, lossProbeInterval = time.Second, 50 * time.Millisecond
 )
 
 // heartbeatExchange is the state of the datagrams to and from one peer.
@@ -45,7 +46,7 @@ func (d *failureDetector) sendDueDatagram(p *peer, now time.Duration) {
 	if !isStalled && !exchange.isEchoDue && !isProbeDue || !p.isAddressable() || d.clusterVersion < ids.ClusterVersion4 {
 		return
 	}
-	interval, hasRecentLoss := delayInterval, now < d.lossExpiresAt && p.isReachable
+	interval, hasRecentLoss := probeInterval, now < d.lossExpiresAt && p.isReachable && !p.timer.quality.hasQueue
 	if hasRecentLoss {
 		interval = lossProbeInterval
 	}
@@ -75,7 +76,7 @@ func (n *Node) HandleHeartbeat(payload []byte) {
 	if p.timer.quality.observeHeartbeat(gap) {
 		exchange.receivedSequence = heartbeat.Sequence
 	}
-	if gap > 1 && gap <= maxLossGap {
+	if gap > 1 && gap <= maxLossGap && !p.timer.quality.hasQueue {
 		n.peers.detector.lossExpiresAt = n.host.Now() + delayIntervalCount*delayInterval
 	}
 	exchange.isEchoDue = exchange.isEchoDue || heartbeat.NeedsEcho

@@ -16,6 +16,7 @@ const (
 	floorIntervalCount = 4
 	// minReportedDelay is the least excess delay that a report lists.
 	minReportedDelay = 5 * time.Millisecond
+	minQueueDelay    = 20 * time.Millisecond
 	// A baseline forgets a round trip after one or two baselinePeriods, so a lasting change of a route becomes normal.
 	baselinePeriod = time.Hour
 	// maxLossGap is the longest gap in the heartbeats' sequence that counts as loss. A longer one is an outage.
@@ -27,6 +28,8 @@ type linkQuality struct {
 	// shortestRoundTrips has 0 for an interval without a round trip.
 	shortestRoundTrips         [floorIntervalCount + 1]time.Duration
 	expectedCounts, lostCounts [delayIntervalCount]uint16
+	// hasQueue is set if the shortest round trip of the last interval was minQueueDelay above the baseline.
+	hasQueue bool
 }
 
 func (q *linkQuality) observeRoundTrip(roundTrip time.Duration) {
@@ -48,7 +51,10 @@ func (q *linkQuality) observeHeartbeat(gap int64) (isLatest bool) {
 	return true
 }
 
-func (q *linkQuality) endInterval() {
+func (q *linkQuality) endInterval(baseline time.Duration) {
+	if shortest := q.shortestRoundTrips[0]; shortest > 0 {
+		q.hasQueue = shortest-baseline >= minQueueDelay
+	}
 	shiftIn(q.shortestRoundTrips[:], 0)
 	shiftIn(q.expectedCounts[:], 0)
 	shiftIn(q.lostCounts[:], 0)

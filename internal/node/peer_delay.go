@@ -48,7 +48,7 @@ func (t *roundTripTimer) endInterval(baseline, typicalDelay time.Duration) {
 		t.slowIntervals |= 1
 	}
 	t.longestRoundTrip = 0
-	t.quality.endInterval()
+	t.quality.endInterval(baseline)
 }
 
 // observeMessage reads the timestamps of a message to this incarnation. It returns 0 if they show no round trip.
