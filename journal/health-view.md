@@ -79,6 +79,7 @@ These are the short forms on real processes, at 26,000 ops/s with 2,000 workers,
 | `zone-gray-lossy` | 0.81 | 46 |
 | `zone-gray-cut` | 0.14 | 45 |
 | `zone-gray-paused` | 0.64 | 9 |
+| `zone-restart` | 0.29 | |
 
 ## Load can still change an owner
 

@@ -57,6 +57,7 @@ The first version lacked the latter, and two passes of one round filled the same
 A zone's copies stop at 75% of a quota, so that the survivors can still grow and no alert fires. Without a node that has space, a partition stays on two copies.
 The fixed pace is gone. Each node takes two transfers, one while it reports a delay, and for a zone's repair one, or none while it is overloaded. The nodes pace the bytes themselves.
 A tenth of 1,000 model nodes is now repaired in 2.1 s instead of 8.5 s. Its 1,225 changes of epoch are as much closer together, which [the old pace](balancing.md#the-pace-of-a-repair) was meant to prevent.
+The short `rack-loss` then had a p99 of 6.4 ms in its repair, and 5.4 ms before it, in one run. The full form was not run.
 
 ## Could the cluster lose a zone?
 

@@ -519,7 +519,7 @@ type Responsiveness struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// sustained_delay_us is a delay that has recurred about every second for about three seconds.
 	SustainedDelayUs uint64 `protobuf:"varint,1,opt,name=sustained_delay_us,json=sustainedDelayUs,proto3" json:"sustained_delay_us,omitempty"`
-	// peak_delay_us is the longest delay of the last two seconds.
+	// peak_delay_us is the longest delay of the last two seconds, for which the median link counts.
 	PeakDelayUs uint64 `protobuf:"varint,2,opt,name=peak_delay_us,json=peakDelayUs,proto3" json:"peak_delay_us,omitempty"`
 	// is_overloaded is set if the node has lacked CPU time for its requests within the last four seconds.
 	IsOverloaded bool `protobuf:"varint,3,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
