@@ -4,6 +4,7 @@ package main
 
 import (
 	"encoding/binary"
+	"log"
 	"math/rand/v2"
 	"unsafe"
 
@@ -51,13 +52,12 @@ func (b *messageBatch) setAddress(index int, address *unix.RawSockaddrInet4) {
 	b[index].Name, b[index].Namelen = (*byte)(unsafe.Pointer(address)), unix.SizeofSockaddrInet4
 }
 
-// transfer calls sendmmsg or recvmmsg, and returns the number of messages.
-func (b *messageBatch) transfer(call uintptr, descriptor, count int) int {
-	transferredCount, _, errno := unix.RawSyscall6(call, uintptr(descriptor), uintptr(unsafe.Pointer(b)), uintptr(count), 0, 0, 0)
-	if errno != 0 {
-		return 0
+// transfer calls sendmmsg or recvmmsg, and fails unless that handles count messages.
+func (b *messageBatch) transfer(call uintptr, descriptor, count int) {
+	actualCount, _, errno := unix.RawSyscall6(call, uintptr(descriptor), uintptr(unsafe.Pointer(b)), uintptr(count), 0, 0, 0)
+	if int(actualCount) != count {
+		log.Fatalf("system call %d handled %d messages, expected %d: %v", call, int(actualCount), count, errno)
 	}
-	return int(transferredCount)
 }
 
 // measureDatagrams exchanges packets with random ones of clientCount sockets, which epoll watches.
@@ -108,6 +108,10 @@ func measureDatagrams(remote *remoteCore, clientCount int) {
 	printCost("datagram in, 130 bytes, 32 in a call", datagramBatchLength, func() { remote.run(sendRequests) }, func() {
 		received.transfer(unix.SYS_RECVMMSG, server.descriptor, datagramBatchLength)
 	})
-	drainServer := func() { received.transfer(unix.SYS_RECVMMSG, server.descriptor, datagramBatchLength) }
+	drainServer := func() {
+		for transfer(unix.SYS_RECVFROM, server.descriptor, buffer) > 0 {
+			continue
+		}
+	}
 	printCost("datagram out of a client's own socket", datagramBatchLength, func() { remote.run(drainServer) }, sendRequests)
 }

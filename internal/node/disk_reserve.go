@@ -17,6 +17,9 @@ const (
 	reserveStepBytes = 256 << 10
 )
 
+// zeroStep is never written. A buffer for each step would cause a garbage collection every few seconds.
+var zeroStep [reserveStepBytes]byte
+
 // diskReserve is a file of zeros, which a node truncates when its file system is full: the log can shrink only after
 // a snapshot has been written. An empty file tells the next start that the file system was full.
 type diskReserve struct {
@@ -117,6 +120,6 @@ func writeZeros(open func(name string) (vfs.File, error), name string, offset, b
 	if err != nil {
 		return err
 	}
-	_, err = vfs.SyncOnWrite(file).WriteAt(make([]byte, byteCount), offset)
+	_, err = vfs.SyncOnWrite(file).WriteAt(zeroStep[:byteCount], offset)
 	return errors.Join(err, file.Close())
 }
