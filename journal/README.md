@@ -116,6 +116,8 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Datagrams on a saturated node](datagram-saturation.md)
 - [One handshake for each worker](tickets.md)
 - [Where a request's time goes on separate machines](peer-packets.md)
+- [The roofline of a request](roofline.md)
+- [The speed of a wide cluster](wide-cluster.md)
 - [Making the client and the generator cheap](client-cost.md)
 - [The CPU cost of gRPC workers](gateway-speed.md)
 - [The cost of each interface](interface-costs.md)
