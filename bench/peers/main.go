@@ -12,7 +12,7 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "peers", Short: "Benchmark etcd as epochkv is benchmarked", SilenceUsage: true}
-	root.AddCommand(newServerCommand(), newBenchCommand(), newLockCommand())
+	root.AddCommand(newServerCommand(), newBenchCommand(), newLockCommand(), newKubernetesCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	if stop(); err != nil {

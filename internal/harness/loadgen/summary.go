@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// MaxStealPercent and maxLagP99Ms are the exclusive limits of a valid run.
+	// MaxStealPercent and MaxLagP99Ms are the exclusive limits of a valid run.
 	MaxStealPercent = 1
-	maxLagP99Ms     = 2
+	MaxLagP99Ms     = 2
 )
 
 // Summary is the output of a run. Scripts compare it between versions, so fields are only ever added.
@@ -115,7 +115,7 @@ func (m *Measurement) Summarize() Summary {
 	s.ServerCPUCores, s.ServerCPUUsPerOp = divide(m.ServerCPU.Seconds(), seconds), divide(m.ServerCPU.Seconds()*1e6, count)
 	s.SentPacketsPerOp, s.Stages = divide(float64(m.SentPacketCount), count), m.summarizeStages()
 	s.StealPercent = divide(m.StealPercent, 1)
-	s.IsValid = s.StealPercent < MaxStealPercent && s.LagP99Ms < maxLagP99Ms
+	s.IsValid = s.StealPercent < MaxStealPercent && s.LagP99Ms < MaxLagP99Ms
 	return s
 }
 
@@ -133,7 +133,7 @@ func (s *Summary) WriteText(output io.Writer) {
 		s.ProcessCount, s.GeneratorCPUCores, s.GeneratorCPUUsPerOp, s.GeneratorAllocationsPerOp, s.GeneratorGCCount, s.SetupSeconds)
 	fmt.Fprintf(output, "send lag    p50 %.3f ms, p99 %.3f ms, p99.9 %.3f ms\n", s.LagP50Ms, s.LagP99Ms, s.LagP999Ms)
 	fmt.Fprintf(output, "valid       %v: steal time %.2f%%, expected under %d%%, and a lag p99 under %d ms\n",
-		s.IsValid, s.StealPercent, MaxStealPercent, maxLagP99Ms)
+		s.IsValid, s.StealPercent, MaxStealPercent, MaxLagP99Ms)
 	if s.ServerRSSBytes != 0 {
 		fmt.Fprintf(output, "servers     %.2f cores, %.2f µs/op, largest peak RSS %d MiB\n", s.ServerCPUCores, s.ServerCPUUsPerOp, s.ServerRSSBytes>>20)
 	}

@@ -74,7 +74,7 @@ func (o *observer) addTo(measurement *loadgen.Measurement, log io.Writer) {
 	if o.packetCount.err == nil {
 		measurement.SentPacketCount = o.packetCount.last - o.packetCount.first
 	}
-	measurement.StealPercent = getStealPercent(o.machineCPU.first, o.machineCPU.last)
+	measurement.StealPercent = GetStealPercent(o.machineCPU.first, o.machineCPU.last)
 	var errs []error
 	for _, node := range o.nodeStages {
 		if node.err != nil {
@@ -94,8 +94,8 @@ func readMachineCPU() (procfs.CPUStat, error) {
 	return stat.CPUTotal, err
 }
 
-// getStealPercent returns 0 if no time lies between the readings.
-func getStealPercent(first, last procfs.CPUStat) float64 {
+// GetStealPercent returns 0 if no time lies between the readings.
+func GetStealPercent(first, last procfs.CPUStat) float64 {
 	sumTimes := func(s procfs.CPUStat) float64 {
 		return s.User + s.Nice + s.System + s.Idle + s.Iowait + s.IRQ + s.SoftIRQ + s.Steal
 	}
