@@ -17,7 +17,6 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
-	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -34,7 +33,7 @@ var (
 // startEtcd starts a real etcd, and returns its URL.
 func startEtcd(t *testing.T) string {
 	config, anyPort := embed.NewConfig(), []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
-	config.Dir, config.UnsafeNoFsync, config.ZapLoggerBuilder = t.TempDir(), true, embed.NewZapLoggerBuilder(zap.NewNop())
+	config.Dir, config.UnsafeNoFsync, config.LogLevel = t.TempDir(), true, "panic"
 	config.ListenClientUrls, config.AdvertiseClientUrls, config.ListenPeerUrls, config.AdvertisePeerUrls = anyPort, anyPort, anyPort, anyPort
 	config.InitialCluster = config.InitialClusterFromName(config.Name)
 	etcd, err := embed.StartEtcd(config)
@@ -172,6 +171,8 @@ type comparison struct {
 	counts map[string]int
 	// lastStartRevision is the highest start revision of any watch. Until it is reached, etcd reports no progress.
 	lastStartRevision int64
+	// repeatingRevisions holds those that change a key twice. A compaction at one of them can corrupt etcd 3.7.5.
+	repeatingRevisions []int64
 }
 
 // compare requires call to have the same result on both subjects.
@@ -227,6 +228,7 @@ func (c *comparison) compareEvents() {
 			}
 		}
 	}
+	c.findRepeatedKeys(expected[0])
 	for _, messages := range expected {
 		for _, message := range messages {
 			if event, isEvent := message.(*mvccpb.Event); isEvent {
@@ -238,6 +240,18 @@ func (c *comparison) compareEvents() {
 	}
 	clear(expected)
 	clear(actual)
+}
+
+// findRepeatedKeys takes the next events of all keys.
+func (c *comparison) findRepeatedKeys(events []proto.Message) {
+	lastRevisions := map[string]int64{}
+	for _, event := range events {
+		key := event.(*mvccpb.Event).Kv
+		if lastRevisions[string(key.Key)] == key.ModRevision {
+			c.repeatingRevisions = append(c.repeatingRevisions, key.ModRevision)
+		}
+		lastRevisions[string(key.Key)] = key.ModRevision
+	}
 }
 
 func (c *comparison) createWatch(request *pb.WatchCreateRequest) {
@@ -263,7 +277,9 @@ func (c *comparison) runStep() {
 	case choice < 168:
 		c.compareEvents() // A compaction can end a watch that is behind, which depends on timing.
 		request := &pb.CompactionRequest{Revision: c.drawRevision(0.95), Physical: c.isDrawn(0.15)}
-		c.compareUnary(pb.KV_Compact_FullMethodName, request, new(pb.CompactionResponse))
+		if !slices.Contains(c.repeatingRevisions, request.Revision) {
+			c.compareUnary(pb.KV_Compact_FullMethodName, request, new(pb.CompactionResponse))
+		}
 	case choice < 196:
 		c.runLeaseStep()
 	default:

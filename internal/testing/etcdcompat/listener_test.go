@@ -24,7 +24,6 @@ import (
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/harness/localcluster"
 	"github.com/epochkv/epochkv/internal/namespace"
-	"github.com/epochkv/epochkv/internal/security"
 )
 
 func requireText(t *testing.T, subject, text string, expectedParts ...string) {
@@ -181,21 +180,14 @@ func TestNamespaceCommandsQuotaAndRetention(t *testing.T) {
 
 func TestCertificateSelectsTheNamespace(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, func(config *localcluster.Config) { config.UsesTLS = true })
-	issue := func(name string, arguments ...string) *tls.Config {
-		directory := filepath.Join(t.TempDir(), name)
-		c.runCommand(0, append([]string{"certs", "issue", directory, "--ca-dir", c.GetAuthorityDirectory()}, arguments...)...)
-		credentials, err := security.Load(directory, nil)
-		check(t, err)
-		return credentials.NewClientConfig()
-	}
+	c := startCluster(t, withTLS)
 	connect := func(config *tls.Config) *clientv3.Client {
 		return newEtcdClient(t, clientv3.Config{Endpoints: c.ListEtcdURLs(), TLS: config})
 	}
-	configs := map[string]*tls.Config{"default": issue("admin", "--role", "admin")}
+	configs := map[string]*tls.Config{"default": c.issue("admin", "--role", "admin")}
 	for _, name := range []string{"a", "b"} {
 		c.runCommand(0, "namespace", "create", name)
-		configs[name] = issue(name, "--role", "client", "--namespace", name)
+		configs[name] = c.issue(name, "--role", "client", "--namespace", name)
 	}
 	for name, config := range configs {
 		response, err := connect(config).Put(c.ctx, "k", name, clientv3.WithPrevKV())
@@ -203,8 +195,8 @@ func TestCertificateSelectsTheNamespace(t *testing.T) {
 			t.Fatalf("namespace %q: previous key %v at revision %d, expected an empty namespace", name, response.PrevKv, response.Header.Revision)
 		}
 	}
-	writer := issue("writer", "--role", "client", "--write", "")
-	for _, config := range []*tls.Config{writer, issue("monitor", "--role", "monitor")} {
+	writer := c.issue("writer", "--role", "client", "--write", "")
+	for _, config := range []*tls.Config{writer, c.issue("monitor", "--role", "monitor")} {
 		_, err := connect(config).Get(c.ctx, "k")
 		requireCode(t, "a certificate without a namespace", err, codes.PermissionDenied, "names no namespace")
 	}

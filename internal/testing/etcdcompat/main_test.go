@@ -5,7 +5,9 @@ package etcdcompat
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -66,6 +68,18 @@ func startCluster(t *testing.T, options ...func(*localcluster.Config)) *testClus
 
 // withFourNodes leaves a node without a copy of the namespace, to which it can move.
 func withFourNodes(config *localcluster.Config) { config.NodeCount, config.RackCount = 4, 4 }
+
+func withTLS(config *localcluster.Config) { config.UsesTLS = true }
+
+// issue returns a new identity. arguments are flags of `certs issue`.
+func (c *testCluster) issue(name string, arguments ...string) *tls.Config {
+	c.t.Helper()
+	directory := filepath.Join(c.t.TempDir(), name)
+	c.runCommand(0, append([]string{"certs", "issue", directory, "--ca-dir", c.GetAuthorityDirectory()}, arguments...)...)
+	credentials, err := security.Load(directory, nil)
+	check(c.t, err)
+	return credentials.NewClientConfig()
+}
 
 func newEtcdClient(t *testing.T, config clientv3.Config) *clientv3.Client {
 	t.Helper()

@@ -42,7 +42,7 @@ func listMutants() []mutant {
 	return slices.Concat(listCommitAndReadMutants(), listEpochChangeMutants(), listProvisionalMutants(), listRestartMutants(),
 		listAbsenceMutants(), listMoveAndSplitMutants(), listStateMutants(), listStreamMutants(),
 		listShardMutants(), listDatagramMutants(), listClientMutants(),
-		listReplicaReadMutants(), listRollbackMutants(), listRecoveryMutants(), listSessionMutants())
+		listReplicaReadMutants(), listRollbackMutants(), listRecoveryMutants(), listSessionMutants(), listNamespaceMutants())
 }
 
 func listCommitAndReadMutants() []mutant {

@@ -34,6 +34,12 @@ type namespaceLoad struct {
 	isStopped   bool
 }
 
+func (n *namespaceLoad) requirePromise(isKept bool, format string, arguments ...any) {
+	if !isKept {
+		n.fail("namespace %s has broken a promise: %s", n.tag, fmt.Sprintf(format, arguments...))
+	}
+}
+
 type encodable interface{ MarshalVT() ([]byte, error) }
 
 func (n *namespaceLoad) newRequest(operation api.Operation, call encodable) *api.Request {
@@ -174,7 +180,7 @@ func (n *namespaceLoad) runWatch(c *client, watch *revisions.Watch) {
 	request.WaitMs = 1000
 	c.session.Do(request, namespaceCallTimeout, func(result clientcore.Result) {
 		if answer := n.decodeResult(result); answer != nil {
-			n.require(answer.Failure == 0 && answer.NextSequence == 0, "the watch after revision %d has result {%v}", watch.LastRevision, answer)
+			n.requirePromise(answer.Failure == 0 && answer.NextSequence == 0, "the watch after revision %d has result {%v}", watch.LastRevision, answer)
 			for _, event := range answer.Events {
 				if watch.Events = append(watch.Events, convertKeyVersion(event.Current)); watch == n.history.Watches[0] {
 					n.trackLease(event.Current)
@@ -230,10 +236,10 @@ func (n *namespaceLoad) checkHistory(c *client) {
 	})
 	n.history.Events = n.history.Watches[0].Events
 	err := n.history.Check()
-	n.require(err == nil, "namespace %s: %v", n.tag, err)
+	n.requirePromise(err == nil, "%v", err)
 	for lease := range int64(len(n.leaseDeadlines) + 1) {
 		end, hasEnded := n.leaseEnds[lease]
-		n.require(!hasEnded || end >= n.leaseDeadlines[lease]-n.recorder.clockJumpAllowance,
+		n.requirePromise(!hasEnded || end >= n.leaseDeadlines[lease]-n.recorder.clockJumpAllowance,
 			"the keys of lease %d were deleted by %v, but its holder relied on it until %v", lease, end, n.leaseDeadlines[lease])
 	}
 	n.counters.add("namespace.events", uint64(len(n.history.Events)))

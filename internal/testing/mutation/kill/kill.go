@@ -47,6 +47,7 @@ func listChecks() []check {
 		{"retries", `the retry of .* got`, true},
 		{"write order", `ordered write \d+ of`, true},
 		{"leases", `two holders: token|ended before its session|the holder was told|the resumed waiter|granted to an expired ticket|renewed grant|(a|the) repetition`, true},
+		{"namespaces", `namespace \S+ has broken a promise`, true},
 		{"unique epochs", `was issued twice|one revision has two contents|the active epoch fell`, false},
 		{"state hash", `has state hash|state hash differs`, false},
 		{"ownership", `serves epoch|leads epoch`, false},
