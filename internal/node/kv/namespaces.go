@@ -32,6 +32,8 @@ type pendingInsertion struct {
 
 // namespaceState is what an Evaluator keeps for the namespaces of its partition.
 type namespaceState struct {
+	partition mvcc.Partition
+	table     namespaceTable
 	// insertedNames orders the names in insertions, and maps each to its last version.
 	insertedNames btree.Map[string, ids.Version]
 	insertions    fifo.Queue[pendingInsertion]
@@ -56,10 +58,12 @@ func (e *Evaluator) getNamespacePartition(isTail bool) *mvcc.Partition {
 			state.insertedNames.Delete(applied.name)
 		}
 	}
-	return &mvcc.Partition{
-		Table: namespaceTable{e, isTail}, Version: e.getNextVersion(), CommitVersion: e.store.version,
-		JumpVersion: e.store.jumpVersion, MayGrow: e.mayGrow,
-	}
+	partition := &state.partition
+	state.table = namespaceTable{e, isTail}
+	partition.Table, partition.Version, partition.CommitVersion = &state.table, e.getNextVersion(), e.store.version
+	partition.JumpVersion, partition.MayGrow = e.store.jumpVersion, e.mayGrow
+	partition.BeginCall()
+	return partition
 }
 
 func (t namespaceTable) Get(key records.Key) ([]byte, ids.Version) {

@@ -46,7 +46,7 @@ func (n *namespace) encodeResult(result *wire.NamespaceResult, failed *failure) 
 	if result.Revision = n.head.Revision; failed != nil {
 		result.Failure, result.Message = failed.code, failed.message
 	}
-	return mustEncode(result)
+	return n.encode(result)
 }
 
 // Write evaluates an encoded wire.NamespaceWrite for the namespace with tag, and returns the encoded wire.NamespaceResult.

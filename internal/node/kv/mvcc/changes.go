@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"fmt"
-	"slices"
 	"sort"
 
 	"github.com/epochkv/epochkv/internal/wire"
@@ -21,7 +20,7 @@ func (n *namespace) getVersionRecord(recordKind kind, key []byte, sequence uint6
 	if version == 0 {
 		return nil
 	}
-	change := new(wire.KeyVersion)
+	change := n.newKeyVersion()
 	mustDecode(change, encoded)
 	return change
 }
@@ -119,11 +118,12 @@ func (n *namespace) newChange(key []byte, last *wire.KeyVersion) *wire.KeyVersio
 		n.head.Revision++
 	}
 	n.head.Sequence++
-	change := &wire.KeyVersion{Key: key, ModRevision: n.head.Revision, Sequence: n.head.Sequence}
+	change := n.newKeyVersion()
+	change.Key, change.ModRevision, change.Sequence = key, n.head.Revision, n.head.Sequence
 	if last == nil {
 		return change
 	}
-	change.Depth, change.EarlierSequences = last.Depth+1, slices.Clone(last.EarlierSequences)
+	change.Depth, change.EarlierSequences = last.Depth+1, append(change.EarlierSequences, last.EarlierSequences...)
 	for level := 0; level < skipLevelCount && last.Depth%(1<<(level*skipLevelBits)) == 0; level++ {
 		if level < len(change.EarlierSequences) {
 			change.EarlierSequences[level] = last.Sequence
@@ -137,18 +137,18 @@ func (n *namespace) newChange(key []byte, last *wire.KeyVersion) *wire.KeyVersio
 // storeChange makes change the last one of its key, in place of last. It clears the key and value of change.
 func (n *namespace) storeChange(change, last *wire.KeyVersion) {
 	key := change.Key
-	n.Put(n.getKey(kindChange, nil, change.Sequence), mustEncode(change), 0)
+	n.Put(n.getKey(kindChange, nil, change.Sequence), n.encode(change), 0)
 	n.chargeRecord(len(key)+len(change.Value), 1)
 	change.Key, change.Value = nil, nil
 	switch indexKey := n.getKey(getIndexKind(change), key, 0); {
 	case last == nil:
-		n.Insert(indexKey, mustEncode(change))
+		n.Insert(indexKey, n.encode(change))
 		n.chargeRecord(len(key), 1)
 	case isLive(last) == isLive(change):
-		n.Put(indexKey, mustEncode(change), 0)
+		n.Put(indexKey, n.encode(change), 0)
 	default:
 		n.Delete(n.getKey(getIndexKind(last), key, 0))
-		n.Insert(indexKey, mustEncode(change))
+		n.Insert(indexKey, n.encode(change))
 	}
 	if !isLive(change) {
 		n.head.KeyCount--
@@ -170,6 +170,6 @@ func getIndexKind(change *wire.KeyVersion) kind {
 
 // stripLinks removes the fields that only stored records have from change, and returns it.
 func stripLinks(change *wire.KeyVersion) *wire.KeyVersion {
-	change.Sequence, change.Depth, change.EarlierSequences = 0, 0, nil
+	change.Sequence, change.Depth, change.EarlierSequences = 0, 0, change.EarlierSequences[:0]
 	return change
 }

@@ -31,7 +31,7 @@ type Table interface {
 	Delete(key records.Key)
 }
 
-// Partition is what a call knows of the partition that holds its namespace.
+// Partition is what a call knows of the partition that holds its namespace. BeginCall must precede each call.
 type Partition struct {
 	Table
 	// Version is that of the call's writes. No revision may exceed it.
@@ -42,6 +42,7 @@ type Partition struct {
 	JumpVersion ids.Version
 	// MayGrow is false if a member of the partition exceeds its quota.
 	MayGrow bool
+	workspace
 }
 
 // kind is the first byte of a record's name. The namespace's tag follows it, and routes the record.
@@ -110,10 +111,10 @@ func (n *namespace) decodeHead(encoded []byte, version ids.Version) {
 
 func (n *namespace) exists() bool { return n.head.Id != 0 && !n.head.IsDeleted }
 
-func (n *namespace) saveHead() { n.Put(n.getKey(kindHead, nil, 0), mustEncode(&n.head), 0) }
+func (n *namespace) saveHead() { n.Put(n.getKey(kindHead, nil, 0), n.encode(&n.head), 0) }
 
 func (n *namespace) getKey(recordKind kind, suffix []byte, number uint64) records.Key {
-	name := append(make([]byte, 0, 1+len(n.tag)+len(suffix)), byte(recordKind))
+	name := append(n.allocate(1 + len(n.tag) + len(suffix))[:0], byte(recordKind))
 	return records.Key{Space: records.SpaceNamespace, Name: append(append(name, n.tag...), suffix...), Number: number}
 }
 
@@ -154,14 +155,6 @@ func ListHeads(partition *Partition, startAfter []byte, visit func(name []byte, 
 			return
 		}
 	}
-}
-
-func mustEncode(message interface{ MarshalVT() ([]byte, error) }) []byte {
-	encoded, err := message.MarshalVT()
-	if err != nil {
-		panic(fmt.Sprintf("encode %T: %v", message, err))
-	}
-	return encoded
 }
 
 // mustDecode makes message refer to encoded.
