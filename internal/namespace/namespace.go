@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/fanout"
 	"github.com/epochkv/epochkv/internal/wire"
@@ -63,6 +65,8 @@ type Handle struct {
 	tag   []byte
 	scope uint64
 	store fanout.Requester
+	// limit is nil unless the Handle comes from WithLimit.
+	limit *semaphore.Weighted
 }
 
 // NewHandle returns the Handle of the namespace with name.
@@ -87,6 +91,13 @@ func (h *Handle) call(ctx context.Context, request *api.Request, call encodable)
 	request.Key, request.Scope = h.tag, h.scope
 	if request.Value, err = call.MarshalVT(); err != nil {
 		return nil, err
+	}
+	if h.limit != nil {
+		weight := getWeight(call, len(request.Value))
+		if err := h.limit.Acquire(ctx, weight); err != nil {
+			return nil, fmt.Errorf("namespace %q: waiting for its earlier calls: %w", h.name, err)
+		}
+		defer h.limit.Release(weight)
 	}
 	response, err := h.store.Do(ctx, request)
 	if err != nil {

@@ -116,8 +116,8 @@ func (s *Server) withCaller(ctx context.Context, state *tls.ConnectionState, con
 	stored, exists := s.tenants.Load(name)
 	if !exists {
 		stored, _ = s.tenants.LoadOrStore(name, &tenant{
-			calls:      namespace.NewHandle(retryingRequester{s.config.Calls}, name),
-			keepAlives: namespace.NewHandle(s.config.Calls, name),
+			calls:      namespace.NewHandle(retryingRequester{s.config.Calls}, name).WithLimit(),
+			keepAlives: namespace.NewHandle(s.config.Calls, name).WithLimit(),
 			watches:    namespace.NewHandle(s.config.Watches, name),
 		})
 	}

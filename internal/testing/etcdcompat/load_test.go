@@ -5,12 +5,16 @@ import (
 	"crypto/tls"
 	"flag"
 	"fmt"
+	"os"
+	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/epochkv/epochkv/client"
@@ -115,71 +119,91 @@ func (c *testCluster) holdLeases() (finish func()) {
 	}
 }
 
-// Each flood goes to every listener, without a pause after an error. All namespaces and leases share one partition.
+// flood is a call that callerCount goroutines repeat at all listeners, without a pause after an error.
+type flood struct {
+	name        string
+	callerCount int
+	call        func(ctx context.Context, etcd *clientv3.Client, key string) (any, error)
+}
+
+const floodLease = 1
+
+func listFloods() []flood {
+	small, large := strings.Repeat("v", 500), strings.Repeat("v", 1<<20)
+	return []flood{
+		{"puts", 12_000, func(ctx context.Context, etcd *clientv3.Client, key string) (any, error) {
+			return etcd.Put(ctx, key, small)
+		}},
+		{"large puts", 300, func(ctx context.Context, etcd *clientv3.Client, key string) (any, error) {
+			return etcd.Put(ctx, key, large)
+		}},
+		{"ranges", 600, func(ctx context.Context, etcd *clientv3.Client, _ string) (any, error) {
+			return etcd.Get(ctx, "k", clientv3.WithPrefix())
+		}},
+		{"counts", 6000, func(ctx context.Context, etcd *clientv3.Client, _ string) (any, error) {
+			return etcd.Get(ctx, "k", clientv3.WithPrefix(), clientv3.WithCountOnly())
+		}},
+		{"comparisons", 6000, func(ctx context.Context, etcd *clientv3.Client, _ string) (any, error) {
+			return etcd.Txn(ctx).If(clientv3.Compare(clientv3.Value("k"), "!=", "").WithPrefix()).Then(clientv3.OpDelete("none")).Commit()
+		}},
+		{"keep-alives", 12_000, func(ctx context.Context, etcd *clientv3.Client, _ string) (any, error) {
+			return etcd.KeepAliveOnce(ctx, floodLease)
+		}},
+	}
+}
+
+// TestFloodProcess is a child process, so that its goroutines do not delay the lease holders. Its arguments are the
+// flood's name, an identity and the listeners.
+func TestFloodProcess(t *testing.T) {
+	if flag.NArg() == 0 {
+		t.Skip("needs arguments")
+	}
+	selected := listFloods()[slices.IndexFunc(listFloods(), func(f flood) bool { return f.name == flag.Arg(0) })]
+	identity, err := client.LoadTLS(flag.Arg(1))
+	check(t, err)
+	var clients []*clientv3.Client
+	for index := range 30 {
+		clients = append(clients, newEtcdClient(t, clientv3.Config{Endpoints: []string{flag.Arg(2 + index%3)}, TLS: identity}))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	var callers sync.WaitGroup
+	var successCount, errorCount atomic.Int64
+	for index := range selected.callerCount {
+		callers.Go(func() {
+			for ctx.Err() == nil {
+				if _, err := selected.call(ctx, clients[index%len(clients)], fmt.Sprint("flood", index)); err == nil {
+					successCount.Add(1)
+				} else {
+					errorCount.Add(1)
+				}
+			}
+		})
+	}
+	callers.Wait()
+	if fmt.Printf("%d calls have succeeded, and %d have failed\n", successCount.Load(), errorCount.Load()); successCount.Load() == 0 {
+		t.Error("expected some successes")
+	}
+}
+
+// All namespaces and leases share one partition.
 func TestFloodInOneNamespaceEndsNoLeaseElsewhere(t *testing.T) {
 	skipUnlessLoad(t)
-	type floodCall func(ctx context.Context, etcd *clientv3.Client, lease clientv3.LeaseID, key string) error
-	newPutCall := func(valueBytes int) floodCall {
-		value := strings.Repeat("v", valueBytes)
-		return func(ctx context.Context, etcd *clientv3.Client, _ clientv3.LeaseID, key string) error {
-			_, err := etcd.Put(ctx, key, value)
-			return err
-		}
-	}
-	for _, flood := range []struct {
-		name        string
-		callerCount int
-		call        floodCall
-	}{
-		{"puts", 12_000, newPutCall(500)},
-		{"large puts", 300, newPutCall(1 << 20)},
-		{"ranges", 600, func(ctx context.Context, etcd *clientv3.Client, _ clientv3.LeaseID, _ string) error {
-			_, err := etcd.Get(ctx, "k", clientv3.WithPrefix())
-			return err
-		}},
-		{"counts", 6000, func(ctx context.Context, etcd *clientv3.Client, _ clientv3.LeaseID, _ string) error {
-			_, err := etcd.Get(ctx, "k", clientv3.WithPrefix(), clientv3.WithCountOnly())
-			return err
-		}},
-		{"comparisons", 6000, func(ctx context.Context, etcd *clientv3.Client, _ clientv3.LeaseID, _ string) error {
-			_, err := etcd.Txn(ctx).If(clientv3.Compare(clientv3.Value("k"), "!=", "").WithPrefix()).Then(clientv3.OpDelete("none")).Commit()
-			return err
-		}},
-		{"keep-alives", 12_000, func(ctx context.Context, etcd *clientv3.Client, lease clientv3.LeaseID, _ string) error {
-			_, err := etcd.KeepAliveOnce(ctx, lease)
-			return err
-		}},
-	} {
-		t.Run(flood.name, func(t *testing.T) {
+	for _, selected := range listFloods() {
+		t.Run(selected.name, func(t *testing.T) {
 			c := startCluster(t, withTLS, func(config *localcluster.Config) { config.PartitionCount = 1 })
-			identity, epoch := c.createNamespace("flooded", "--quota", "2GiB", "--retain-revisions", "500"), c.locateNamespace().Epoch
-			var clients []*clientv3.Client
-			for index := range 30 {
-				clients = append(clients, c.connectWith(identity, index))
-			}
-			c.putKeys(clients[0], "k", 10_000, strings.Repeat("v", 500))
-			lease, err := clients[0].Grant(c.ctx, 60)
+			etcd := c.connectWith(c.createNamespace("flooded", "--quota", "2GiB", "--retain-revisions", "500"), 0)
+			c.putKeys(etcd, "k", 10_000, strings.Repeat("v", 500))
+			_, err := pb.NewLeaseClient(etcd.ActiveConnection()).LeaseGrant(c.ctx, &pb.LeaseGrantRequest{ID: floodLease, TTL: 60})
 			check(t, err)
 			defer c.holdLeases()()
-			ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
-			defer cancel()
-			var callers sync.WaitGroup
-			var successCount, errorCount atomic.Int64
-			for index := range flood.callerCount {
-				callers.Go(func() {
-					for ctx.Err() == nil {
-						if flood.call(ctx, clients[index%len(clients)], lease.ID, fmt.Sprint("flood", index)) == nil {
-							successCount.Add(1)
-						} else {
-							errorCount.Add(1)
-						}
-					}
-				})
-			}
-			callers.Wait()
-			t.Logf("%d calls have succeeded, and %d have failed", successCount.Load(), errorCount.Load())
-			if current := c.locateNamespace().Epoch; current != epoch || successCount.Load() == 0 {
-				t.Errorf("the partition is in epoch %d, expected %d and some successes", current, epoch)
+			epoch, arguments := c.locateNamespace().Epoch, []string{"-test.run=^TestFloodProcess$", selected.name, c.getIdentityPath("flooded")}
+			command := exec.CommandContext(c.ctx, os.Args[0], append(arguments, c.ListEtcdURLs()...)...)
+			command.Env = []string{} // The inherited environment would make it run as epochkv.
+			output, err := command.CombinedOutput()
+			t.Logf("%s", output)
+			if current := c.locateNamespace().Epoch; current != epoch || err != nil {
+				t.Errorf("the partition is in epoch %d, and the flood has error %v, expected epoch %d", current, err, epoch)
 			}
 		})
 	}

@@ -71,10 +71,14 @@ func withFourNodes(config *localcluster.Config) { config.NodeCount, config.RackC
 
 func withTLS(config *localcluster.Config) { config.UsesTLS = true }
 
+func (c *testCluster) getIdentityPath(name string) string {
+	return filepath.Join(c.Directory(), "identities", name)
+}
+
 // issue returns a new identity. arguments are flags of `certs issue`.
 func (c *testCluster) issue(name string, arguments ...string) *tls.Config {
 	c.t.Helper()
-	directory := filepath.Join(c.t.TempDir(), name)
+	directory := c.getIdentityPath(name)
 	c.runCommand(0, append([]string{"certs", "issue", directory, "--ca-dir", c.GetAuthorityDirectory()}, arguments...)...)
 	credentials, err := security.Load(directory, nil)
 	check(c.t, err)
