@@ -12,8 +12,12 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// maxReadAttemptCount bounds the repetitions of a read whose revision is compacted between two of its pages.
-const maxReadAttemptCount = 3
+const (
+	// maxReadAttemptCount bounds the repetitions of a read whose revision is compacted between two of its pages.
+	maxReadAttemptCount = 3
+	// maxPagedCallCount bounds a namespace's calls that read further pages. If hundreds took turns, none would end in time.
+	maxPagedCallCount = 4
+)
 
 // Range implements etcdserverpb.KVServer.
 func (s *Server) Range(ctx context.Context, request *etcdserverpb.RangeRequest) (*etcdserverpb.RangeResponse, error) {
@@ -83,7 +87,15 @@ func (s *Server) writeTransaction(ctx context.Context, transaction *wire.Namespa
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := s.completeScans(ctx, result.Transaction); err != nil {
+	if !hasRemainder(result.Transaction) {
+		return result.Transaction, header, nil
+	}
+	pagedCalls := getCaller(ctx).pagedCalls
+	if err = pagedCalls.Acquire(ctx, 1); err == nil {
+		defer pagedCalls.Release(1)
+		err = s.completeScans(ctx, result.Transaction)
+	}
+	if err != nil {
 		return nil, nil, fmt.Errorf("%w: the write has applied, but its results are unavailable: %w", client.ErrUnknown, err)
 	}
 	return result.Transaction, header, nil
@@ -91,26 +103,38 @@ func (s *Server) writeTransaction(ctx context.Context, transaction *wire.Namespa
 
 func (s *Server) readTransaction(ctx context.Context, transaction *wire.NamespaceTransaction,
 ) (*wire.OperationResult, *etcdserverpb.ResponseHeader, error) {
-	for attemptCount := 1; ; attemptCount++ {
-		result, header, err := s.read(ctx, &wire.NamespaceRead{Transaction: transaction})
-		if err != nil {
+	read, pagedCalls := &wire.NamespaceRead{Transaction: transaction}, getCaller(ctx).pagedCalls
+	result, header, err := s.read(ctx, read)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !hasRemainder(result.Transaction) {
+		return result.Transaction, header, nil
+	}
+	if !pagedCalls.TryAcquire(1) {
+		result = nil // Thousands of waiting calls must not hold a page each.
+		if err := pagedCalls.Acquire(ctx, 1); err != nil {
 			return nil, nil, err
+		}
+	}
+	defer pagedCalls.Release(1)
+	for range maxReadAttemptCount {
+		if result == nil {
+			if result, header, err = s.read(ctx, read); err != nil {
+				return nil, nil, err
+			}
 		}
 		err = s.completeScans(ctx, result.Transaction)
 		if namespace.GetFailure(err) != wire.NamespaceFailure_NAMESPACE_FAILURE_COMPACTED {
 			return result.Transaction, header, err
 		}
-		if attemptCount == maxReadAttemptCount {
-			return nil, nil, rpctypes.ErrGRPCTimeout
-		}
+		result = nil
 	}
+	return nil, nil, rpctypes.ErrGRPCTimeout
 }
 
 // completeScans reads the pages that the owner has left out of result, within the node's bound on buffers.
 func (s *Server) completeScans(ctx context.Context, result *wire.OperationResult) error {
-	if !hasRemainder(result) {
-		return nil
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	handle, totalBytes := getCaller(ctx).calls, 0

@@ -13,6 +13,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -89,6 +90,7 @@ func New(config Config) *Server {
 type tenant struct {
 	// calls retries after an overload, keepAlives leaves that to the client, and watches sends the long polls.
 	calls, keepAlives, watches *namespace.Handle
+	pagedCalls                 *semaphore.Weighted
 
 	// mutex guards feed, and all state of its streams and watches that the feed uses.
 	mutex sync.Mutex
@@ -119,6 +121,7 @@ func (s *Server) withCaller(ctx context.Context, state *tls.ConnectionState, con
 			calls:      namespace.NewHandle(retryingRequester{s.config.Calls}, name).WithLimit(),
 			keepAlives: namespace.NewHandle(s.config.Calls, name).WithLimit(),
 			watches:    namespace.NewHandle(s.config.Watches, name),
+			pagedCalls: semaphore.NewWeighted(maxPagedCallCount),
 		})
 	}
 	if connection.GetClass() == pacedconn.ClassNew {
