@@ -190,6 +190,16 @@ func (e *Evaluator) AddNamespaceUsage(usage *NamespaceUsage) {
 	})
 }
 
+// hasDominantNamespace reports whether one namespace has over three quarters of the bytes. A sample can miss its large values.
+func (e *Evaluator) hasDominantNamespace() bool {
+	var totalBytes, largestBytes int64
+	mvcc.ListHeads(e.getNamespacePartition(false), nil, func(_ []byte, head *wire.NamespaceHead) bool {
+		totalBytes, largestBytes = totalBytes+head.UsedBytes, max(largestBytes, head.UsedBytes)
+		return true
+	})
+	return 4*largestBytes > 3*max(totalBytes, e.store.LiveBytes())
+}
+
 // expireNamespaceRecord handles a lease or a timer whose deadline has passed.
 func (e *Evaluator) expireNamespaceRecord(key records.Key) {
 	if len(e.entry) > 0 {

@@ -303,3 +303,20 @@ func FuzzNamespaceAcceptsAnyCall(f *testing.F) {
 		}
 	})
 }
+
+func TestNamespaceWithAFewLargeValuesIsNotSplittable(t *testing.T) {
+	o := newNamespaceOwner(t)
+	for index := range 3000 {
+		o.write(newPutWrite(fmt.Sprint(index), "", 0), failureNone)
+	}
+	for range 10 {
+		o.write(newPutWrite("large", string(make([]byte, 1<<20)), 0), failureNone)
+	}
+	dividesData, _ := o.store.AssessSplit()
+	requireEqual(t, "a split divides one namespace", dividesData, false)
+	for index := range 10_000 {
+		o.put(fmt.Sprint(index), string(make([]byte, 1000)))
+	}
+	dividesData, _ = o.store.AssessSplit()
+	requireEqual(t, "a split divides as many bytes of other keys", dividesData, true)
+}

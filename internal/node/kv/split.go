@@ -128,7 +128,7 @@ func (s *Store) AssessSplit() (dividesData, dividesRequests bool) {
 		encoded := s.table.GetUnverified(slot)
 		samples = append(samples, loadSample{routing.HashKey(records.DecodeKey(encoded).Name), len(encoded)})
 	}
-	if len(samples) == 0 || s.hasDominantData(samples) {
+	if len(samples) == 0 || s.hasDominantData(samples) || s.evaluator != nil && s.evaluator.hasDominantNamespace() {
 		return false, false
 	}
 	return true, s.evaluator == nil || findDominantSamples(s.evaluator.requests.samples) == nil

@@ -203,8 +203,6 @@ func TestFloodInOneNamespaceEndsNoLeaseElsewhere(t *testing.T) {
 			output, err := command.CombinedOutput()
 			t.Logf("%s", output)
 			if current := c.locateNamespace().Epoch; current != epoch || err != nil {
-				log, _ := os.ReadFile(c.GetProcess("c1").LogFile)
-				t.Logf("%s", log[max(len(log)-2500, 0):])
 				t.Errorf("the partition is in epoch %d, and the flood has error %v, expected epoch %d", current, err, epoch)
 			}
 		})
