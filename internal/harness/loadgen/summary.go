@@ -8,9 +8,10 @@ import (
 )
 
 const (
-	// MaxStealPercent and MaxLagP99Ms are the exclusive limits of a valid run.
+	// MaxStealPercent is the exclusive limit on the steal time of a valid run.
 	MaxStealPercent = 1
-	MaxLagP99Ms     = 2
+	// MaxLagP99Ms is that on the generator's lag.
+	MaxLagP99Ms = 2
 )
 
 // Summary is the output of a run. Scripts compare it between versions, so fields are only ever added.

@@ -114,8 +114,9 @@ func (n *namespace) exists() bool { return n.head.Id != 0 && !n.head.IsDeleted }
 func (n *namespace) saveHead() { n.Put(n.getKey(kindHead, nil, 0), n.encode(&n.head), 0) }
 
 func (n *namespace) getKey(recordKind kind, suffix []byte, number uint64) records.Key {
-	name := append(n.allocate(1 + len(n.tag) + len(suffix))[:0], byte(recordKind))
-	return records.Key{Space: records.SpaceNamespace, Name: append(append(name, n.tag...), suffix...), Number: number}
+	name := n.allocate(1 + len(n.tag) + len(suffix))[:0]
+	name = append(append(append(name, byte(recordKind)), n.tag...), suffix...)
+	return records.Key{Space: records.SpaceNamespace, Name: name, Number: number}
 }
 
 // ascend yields the records of one kind from first on, with keys whose names lack the kind and the tag.
