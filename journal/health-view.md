@@ -70,7 +70,7 @@ With all reads, 48 nodes did not sustain the load before any fault. We assume th
 With tickets and the full cost of handshakes, on seed 1, all seven also passed between regions, and on 240 nodes with 512 partitions. Those had only 120 workers, so they test the controller and not the peak.
 Their longest renewal was 2.65 s, in the lossy zone. On 12 nodes, the full `zone-loss`, with its repair and return, and the full cut passed too.
 
-These are the short forms on real processes, at 26,000 ops/s with 2,000 workers, once each on a shared machine. None lost a lease. They predate the last changes to the measurement of loss.
+These are the short forms on real processes, at 26,000 ops/s with 2,000 workers, once each on a shared machine. None lost a lease. They predate the last changes to the measurement of loss. After those, the slow and the lossy zone passed again, with 0.53 and 0.82 s.
 
 | Scenario | Longest renewal, s | Return, s |
 |---|---|---|
