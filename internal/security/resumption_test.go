@@ -103,3 +103,21 @@ func TestSessionResumesAtAnotherNodeOnlyWhileItsCertificatesHold(t *testing.T) {
 		})
 	}
 }
+
+// Whoever has a cluster key can forge a session under it, and must not exchange that for one under a later key.
+func TestResumptionsEndWithTheKeyOfTheFirstSession(t *testing.T) {
+	authority := newAuthority(t)
+	node, _ := newResumingNodes(t, authority)
+	client := issue(t, authority, Identity{Name: "a", Role: RoleAdmin}, time.Hour)
+	dialer := transport.Dialer{TLS: client.NewClientConfig(), Resumption: &transport.Resumption{}}
+	node.accept(t, dialer)
+	// Only the keyring's clock advances, so the dialer's own limit does not apply.
+	for hourCount := 1; hourCount <= 26; hourCount++ {
+		now := time.Duration(hourCount) * time.Hour
+		node.keys.RotateIfDue(rand.Reader, nil, now)
+		node.keys.Merge(node.keys.Export(now), now)
+		if _, didResume := node.accept(t, dialer); didResume != (hourCount != 25) {
+			t.Errorf("didResume %t after %d hours, expected a full handshake only after 25", didResume, hourCount)
+		}
+	}
+}

@@ -77,19 +77,13 @@ func (d *resumingDial) Put(_ string, state *tls.ClientSessionState) {
 
 // SessionSealer protects the state of TLS sessions with a key that all nodes have. Its methods return nil if they cannot.
 type SessionSealer interface {
-	SealSession(state []byte) []byte
+	// SealSession gets the sealed session that the handshake has resumed, or nil. The result ends no later than that.
+	SealSession(state, resumed []byte) []byte
 	OpenSession(sealed []byte) []byte
 }
 
 // AllowResumption returns config with session tickets from sealer, for the dialers that have a Resumption.
 func AllowResumption(config *tls.Config, sealer SessionSealer) *tls.Config {
-	wrap := func(_ tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
-		state, err := session.Bytes()
-		if sealed := sealer.SealSession(state); sealed != nil {
-			return sealed, err
-		}
-		return []byte{0}, err // TLS requires a ticket. No node opens this one.
-	}
 	allowing := config.Clone()
 	allowing.GetConfigForClient = func(hello *tls.ClientHelloInfo) (selected *tls.Config, err error) {
 		if selected = config; config.GetConfigForClient != nil {
@@ -99,12 +93,35 @@ func AllowResumption(config *tls.Config, sealer SessionSealer) *tls.Config {
 			return selected, err
 		}
 		selected = selected.Clone()
-		selected.SessionTicketsDisabled, selected.WrapSession = false, wrap
-		selected.UnwrapSession = func(sealed []byte, _ tls.ConnectionState) (*tls.SessionState, error) {
-			session, _ := tls.ParseSessionState(sealer.OpenSession(sealed)) // Without one, the handshake is a full one.
-			return session, nil
-		}
+		handshake := &resumingHandshake{sealer: sealer}
+		selected.SessionTicketsDisabled, selected.WrapSession, selected.UnwrapSession = false, handshake.wrapSession, handshake.unwrapSession
 		return selected, err
 	}
 	return allowing
+}
+
+// resumingHandshake is the server's side of one handshake.
+type resumingHandshake struct {
+	sealer SessionSealer
+	// offered is the last sealed session that crypto/tls has tried. It stops at the one that it resumes.
+	offered []byte
+}
+
+func (h *resumingHandshake) unwrapSession(sealed []byte, _ tls.ConnectionState) (*tls.SessionState, error) {
+	h.offered = sealed
+	session, _ := tls.ParseSessionState(h.sealer.OpenSession(sealed)) // Without one, the handshake is a full one.
+	return session, nil
+}
+
+func (h *resumingHandshake) wrapSession(connection tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
+	var resumed []byte
+	if connection.DidResume {
+		resumed = h.offered
+	}
+	h.offered = nil // It refers to the whole ClientHello.
+	state, err := session.Bytes()
+	if sealed := h.sealer.SealSession(state, resumed); sealed != nil {
+		return sealed, err
+	}
+	return []byte{0}, err // TLS requires a ticket. No node opens this one.
 }

@@ -139,6 +139,7 @@ func (s *Server) authenticate(accepted *connection) error {
 		accepted.identity = Identity{IsMember: true}
 		return nil
 	}
+	withdrawalCount := s.config.ClusterKeys.GetWithdrawalCount()
 	err := secured.Handshake()
 	if err != nil {
 		s.rejectHandshake(secured.NetConn(), err)
@@ -153,6 +154,9 @@ func (s *Server) authenticate(accepted *connection) error {
 	accepted.identity, err = s.config.Security.Authenticate(state)
 	if err != nil {
 		return rejection{api.Status_STATUS_PERMISSION_DENIED, err}
+	}
+	if state.DidResume {
+		s.limitResumedIdentity(&accepted.identity, withdrawalCount)
 	}
 	return nil
 }
@@ -181,6 +185,10 @@ func (s *Server) admit(accepted *connection, hello *api.Hello, reader *frame.Rea
 	if accepted.isMember && !accepted.identity.IsMember {
 		return rejection{api.Status_STATUS_PERMISSION_DENIED,
 			fmt.Errorf("the certificate does not permit messages as member %q", hello.MemberName)}
+	}
+	if accepted.isMember && accepted.identity.isResumed {
+		return rejection{api.Status_STATUS_PERMISSION_DENIED,
+			fmt.Errorf("a resumed TLS session does not permit messages as member %q", hello.MemberName)}
 	}
 	var issued *api.Ticket
 	if hello.WantsTicket && !accepted.isMember {

@@ -59,6 +59,8 @@ type Identity struct {
 
 	// isGateway is the claim of the connection's Hello.
 	isGateway bool
+	// isResumed is set if a cluster key vouches for the connection, and no signature. Members' messages carry later keys.
+	isResumed bool
 	// keyID names the cluster key of a session's ticket.
 	keyID ticket.KeyID
 }

@@ -2,12 +2,38 @@ package reactor
 
 import (
 	"crypto/rand"
+	"errors"
+	mathrand "math/rand/v2"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/security/ticket"
 	"github.com/epochkv/epochkv/internal/transport/datagram"
 )
+
+// A resumed connection lasts for one to two times minResumedLifetime, so that a fleet's connections do not end together.
+const minResumedLifetime = 12 * time.Hour
+
+var (
+	errKeyWithdrawn      = errors.New("the cluster key of the resumed TLS session has been withdrawn")
+	errResumptionExpired = errors.New("the connection with a resumed TLS session has reached its maximum age")
+)
+
+// limitResumedIdentity bounds the validity of a connection, whose session any holder of its cluster key could have forged.
+// withdrawalCount is from before the handshake.
+func (s *Server) limitResumedIdentity(identity *Identity, withdrawalCount int) {
+	checkChains, expiresAt := identity.CheckValidity, time.Now().Add(minResumedLifetime+mathrand.N(minResumedLifetime))
+	identity.isResumed, identity.CheckValidity = true, func() error {
+		switch {
+		case s.config.ClusterKeys.GetWithdrawalCount() != withdrawalCount:
+			return errKeyWithdrawn
+		case time.Now().After(expiresAt):
+			return errResumptionExpired
+		default:
+			return checkChains()
+		}
+	}
+}
 
 // issueTicket returns nil if the client cannot join nodes, as before the server has a cluster key.
 func (s *Server) issueTicket(identity Identity) *api.Ticket {
@@ -20,6 +46,9 @@ func (s *Server) issueTicket(identity Identity) *api.Ticket {
 		now := time.Now()
 		lifetime = min(lifetime, expiry.Sub(now))
 		issued.Sealed, issued.Secret = s.config.ClusterKeys.Issue(rand.Reader, claims, now.Add(lifetime))
+		if identity.isResumed && identity.CheckValidity() != nil {
+			return nil // The ticket may have the key that has withdrawn the session's.
+		}
 	}
 	if lifetime <= 0 || len(issued.Sealed) > datagram.MaxTicketBytes {
 		return nil

@@ -57,6 +57,8 @@ type keySet struct {
 	// keys starts with the highest generation.
 	keys    []*clusterKey
 	sealing *clusterKey
+	// withdrawalCount counts the calls of Merge that have withdrawn a key of this process.
+	withdrawalCount int
 }
 
 // Keyring holds the keys that one process knows. One goroutine at a time may call Merge and RotateIfDue, and any may
@@ -89,6 +91,32 @@ func (r *Keyring) listKeys() []*clusterKey {
 	return r.current.Load().keys
 }
 
+// getSealingKey returns nil if the Keyring is empty.
+func (r *Keyring) getSealingKey() *clusterKey {
+	if r.IsEmpty() {
+		return nil
+	}
+	return r.current.Load().sealing
+}
+
+// findKey returns the key whose ID is at the start of data, or nil.
+func (r *Keyring) findKey(data []byte) *clusterKey {
+	for _, key := range r.listKeys() {
+		if bytes.HasPrefix(data, key.id[:]) {
+			return key
+		}
+	}
+	return nil
+}
+
+// GetWithdrawalCount returns a number that rises with each withdrawal of keys, but not with their regular expiry.
+func (r *Keyring) GetWithdrawalCount() int {
+	if r.IsEmpty() {
+		return 0
+	}
+	return r.current.Load().withdrawalCount
+}
+
 // IsEmpty reports whether the process has yet to receive a key.
 func (r *Keyring) IsEmpty() bool { return r == nil || r.current.Load() == nil }
 
@@ -110,13 +138,17 @@ func (r *Keyring) Merge(received []*wire.ClusterKey, now time.Duration) {
 	slices.SortFunc(keys, func(a, b *clusterKey) int {
 		return cmp.Or(cmp.Compare(b.generation, a.generation), bytes.Compare(a.secret, b.secret))
 	})
+	withdrawalCount := r.GetWithdrawalCount()
 	if index := slices.IndexFunc(keys, func(key *clusterKey) bool { return key.withdrawsEarlier }); index >= 0 {
 		minGeneration := keys[index].generation
-		keys = slices.DeleteFunc(keys, func(key *clusterKey) bool { return key.generation < minGeneration })
+		isWithdrawn := func(key *clusterKey) bool { return key.generation < minGeneration }
+		if keys = slices.DeleteFunc(keys, isWithdrawn); slices.ContainsFunc(r.listKeys(), isWithdrawn) {
+			withdrawalCount++
+		}
 	}
 	newest := keys[0]
 	keys = slices.DeleteFunc(keys, func(key *clusterKey) bool { return key != newest && now-key.createdAt >= maxKeyAge })
-	set := &keySet{keys: keys[:min(len(keys), maxKeyCount)], sealing: newest}
+	set := &keySet{keys: keys[:min(len(keys), maxKeyCount)], sealing: newest, withdrawalCount: withdrawalCount}
 	isDistributed := func(key *clusterKey) bool { return now-key.createdAt >= distributionDelay }
 	if index := slices.IndexFunc(set.keys, isDistributed); index >= 0 {
 		set.sealing = set.keys[index]
@@ -158,9 +190,7 @@ func subtractHashes(hashes, excluded [][]byte) (rest [][]byte) {
 }
 
 // HasKey reports whether the key with id is still valid.
-func (r *Keyring) HasKey(id KeyID) bool {
-	return slices.ContainsFunc(r.listKeys(), func(key *clusterKey) bool { return key.id == id })
-}
+func (r *Keyring) HasKey(id KeyID) bool { return r.findKey(id[:]) != nil }
 
 // Export returns the keys for another process's Merge.
 func (r *Keyring) Export(now time.Duration) (exported []*wire.ClusterKey) {

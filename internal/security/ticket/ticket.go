@@ -32,21 +32,19 @@ const (
 	purposeTLSSession
 )
 
-// seal returns nil if the Keyring is empty.
-func (r *Keyring) seal(random io.Reader, kind purpose, plaintext []byte) []byte {
-	if r.IsEmpty() {
+// seal returns nil if key is nil.
+func (key *clusterKey) seal(random io.Reader, kind purpose, plaintext []byte) []byte {
+	if key == nil {
 		return nil
 	}
-	key, nonce := r.current.Load().sealing, readRandom(random, nonceBytes)
+	nonce := readRandom(random, nonceBytes)
 	return key.aead.Seal(slices.Concat(key.id[:], nonce), nonce, plaintext, append(key.id[:], byte(kind)))
 }
 
 // open returns nil unless a key of the Keyring has sealed the plaintext for kind.
 func (r *Keyring) open(kind purpose, sealed []byte) (plaintext []byte) {
-	for _, key := range r.listKeys() {
-		if len(sealed) >= headerBytes && key.id == KeyID(sealed) {
-			plaintext, _ = key.aead.Open(nil, sealed[keyIDBytes:headerBytes], sealed[headerBytes:], append(key.id[:], byte(kind)))
-		}
+	if key := r.findKey(sealed); key != nil && len(sealed) >= headerBytes {
+		plaintext, _ = key.aead.Open(nil, sealed[keyIDBytes:headerBytes], sealed[headerBytes:], append(key.id[:], byte(kind)))
 	}
 	return plaintext
 }
@@ -54,7 +52,8 @@ func (r *Keyring) open(kind purpose, sealed []byte) (plaintext []byte) {
 // Issue returns a ticket with a new secret from random. sealed is nil if the Keyring is empty.
 func (r *Keyring) Issue(random io.Reader, claims []byte, expiresAt time.Time) (sealed, secret []byte) {
 	secret = readRandom(random, secretBytes)
-	return r.seal(random, purposeTicket, slices.Concat(secret, binary.BigEndian.AppendUint64(nil, uint64(expiresAt.UnixMilli())), claims)), secret
+	plaintext := slices.Concat(secret, binary.BigEndian.AppendUint64(nil, uint64(expiresAt.UnixMilli())), claims)
+	return r.getSealingKey().seal(random, purposeTicket, plaintext), secret
 }
 
 // Open returns the content of a ticket that a key of the Keyring has sealed. It does not check the expiry.
@@ -67,9 +66,14 @@ func (r *Keyring) Open(sealed []byte) (_ Content, isValid bool) {
 	return Content{Secret: plaintext[:secretBytes], ExpiresAt: expiresAt, Claims: plaintext[secretBytes+expiryBytes:], KeyID: KeyID(sealed)}, true
 }
 
-// SealSession implements transport.SessionSealer.
-func (r *Keyring) SealSession(state []byte) []byte {
-	return r.seal(rand.Reader, purposeTLSSession, state)
+// SealSession implements transport.SessionSealer. Whoever has a key can forge sessions under it, so the successor of a
+// resumed session gets no later key.
+func (r *Keyring) SealSession(state, resumed []byte) []byte {
+	key := r.getSealingKey()
+	if resumed != nil {
+		key = r.findKey(resumed)
+	}
+	return key.seal(rand.Reader, purposeTLSSession, state)
 }
 
 // OpenSession implements transport.SessionSealer.

@@ -37,7 +37,7 @@ func TestAnotherNodeOpensOnlyTheUnchangedTicket(t *testing.T) {
 	if canOpen(&foreign, sealed) || canOpen(nil, sealed) || bytes.Contains(sealed, secret) {
 		t.Error("the ticket can be read without its cluster's key")
 	}
-	if other.OpenSession(sealed) != nil || canOpen(&other, issuer.SealSession(sealed)) {
+	if other.OpenSession(sealed) != nil || canOpen(&other, issuer.SealSession(sealed, nil)) {
 		t.Error("a ticket and a TLS session pass for each other")
 	}
 	for index := range sealed {
