@@ -42,3 +42,20 @@ Releasing that would make two holders. The client now resolves only its own writ
 
 The simulator found the other mistake, in one of its first 300 seeds. A put of a host's earlier session was still being retried, and replaced the record that its next session had written.
 That is linearizable, but the record then vanished while the host was alive. A put now fails if the record has a later token of the same session key.
+
+## What sessions save
+
+`bench/features sessions` holds 600,000 leases of 40,000 hosts on three nodes, first with separate renewals and then with sessions. The target is a fifth of the CPU time. It is missed.
+
+| Run, each once, on 13 cores shared with the clients | Separate renewals | Sessions | Ratio |
+|---|---|---|---|
+| 40,000 hosts, 13 threads a node | 5.13 cores | 5.69 | 1.11 |
+| 40,000 hosts, 3 threads a node | 3.27 | 3.12 | 0.96 |
+| 3,000 hosts, on 3 cores | 1.12 | 0.55 | 0.49 |
+
+The leases of dead hosts are free in time: p50 189 ms and p99 363 ms after their TTL.
+
+I had assumed that CPU time follows the number of renewals, which falls to a fifteenth. It does not at these rates. In a profile of the second run, a node handled 3,150 renewals and 10,800 questions a second
+on 1.3 cores. Context switches took 28% of that, most of them from the event loop's paced sleeps, and log writes 15%. Each renewal arrives alone, and so pays for its own wake-ups, its own sync on three disks and its own messages.
+With fifteen times as many, they share those. The questions, which I had feared, are not among the first 90 entries of the profile.
+So the cost is the node's at any low rate, and the remedy belongs in the event loop and the log: a renewal that is not urgent could wait some milliseconds for others.
