@@ -42,7 +42,7 @@ const (
 	ListKind_LIST_KIND_ATTACHED ListKind = 16
 	// SESSIONS is LEASES for only those with is_session.
 	ListKind_LIST_KIND_SESSIONS ListKind = 17
-	// NAMESPACES returns the name and the head of each etcd namespace. It needs the administrator role.
+	// NAMESPACES returns the name and the head of each etcd namespace.
 	ListKind_LIST_KIND_NAMESPACES ListKind = 18
 )
 

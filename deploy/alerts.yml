@@ -168,7 +168,7 @@ groups:
           runbook: docs/operations/runbooks.md#epochkvrenewalslate
 
       - alert: EpochkvQuotaNearlyFull
-        expr: epochkv_memory_quota_usage_ratio > 0.8 or epochkv_disk_quota_usage_ratio > 0.8
+        expr: epochkv_memory_quota_usage_ratio > 0.8 or epochkv_disk_quota_usage_ratio > 0.8 or epochkv_namespace_quota_usage_ratio > 0.8
         for: 15m
         labels: {severity: warning}
         annotations:

@@ -19,7 +19,7 @@ func readNamespaces(ctx context.Context, store fanout.Requester, send fanout.Sen
 	for _, description := range descriptions {
 		parts, version, err := exportNamespace(ctx, namespace.NewHandle(store, description.Name))
 		if err != nil {
-			return nil, 0, err
+			return nil, 0, fmt.Errorf("read namespace %q: %w", description.Name, err)
 		}
 		highestVersion = max(highestVersion, version)
 		for _, part := range parts {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -129,6 +130,9 @@ func (g *globals) withNamespace(write func(context.Context, *cobra.Command, *nam
 			return withExitStatus(exitConditionFailed, err)
 		case wire.NamespaceFailure_NAMESPACE_FAILURE_INVALID:
 			return withExitStatus(exitUsage, err)
+		}
+		if errors.Is(err, client.ErrInvalid) {
+			return fmt.Errorf("%w: namespaces need cluster version 4, which `epochkv status` shows", err)
 		}
 		if err != nil {
 			return err

@@ -150,9 +150,6 @@ func (c *Caller) authorizeClient(request *api.Request) error {
 	if err := c.checkSession(request.SessionKey); err != nil {
 		return err
 	}
-	if request.ListKind == api.ListKind_LIST_KIND_NAMESPACES {
-		return fmt.Errorf("%q has role %s, which does not permit listing the namespaces: role admin does", c.Name, c.Role)
-	}
 	switch request.Operation {
 	case api.Operation_OPERATION_ROUTES, api.Operation_OPERATION_PING:
 		return nil

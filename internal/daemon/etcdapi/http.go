@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/epochkv/epochkv/internal/daemon/gateway"
+	"github.com/epochkv/epochkv/internal/limiter"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -134,27 +135,44 @@ func writeError(writer http.ResponseWriter, err error) {
 
 // messageReader reads a body's JSON messages, each of at most maxJSONBytes.
 type messageReader struct {
-	input   io.LimitedReader
+	body    io.Reader
 	decoder *json.Decoder
+	// account holds the size of the largest message, because the decoder keeps its buffer.
+	account                    *limiter.Account
+	messageBytes, largestBytes int
 }
 
-func newMessageReader(body io.Reader) *messageReader {
-	reader := &messageReader{input: io.LimitedReader{R: body}}
-	reader.decoder = json.NewDecoder(&reader.input)
+// newMessageReader returns a reader whose account the caller must close.
+func (s *Server) newMessageReader(request *http.Request, controller *http.ResponseController) *messageReader {
+	abort := func() { _ = controller.SetReadDeadline(time.Now()) } // It fails if the caller has gone.
+	reader := &messageReader{body: request.Body, account: s.config.Buffers.NewAccount(getCaller(request.Context()).calls.Name(), abort)}
+	reader.decoder = json.NewDecoder(reader)
 	return reader
+}
+
+// Read implements io.Reader for the decoder.
+func (r *messageReader) Read(buffer []byte) (int, error) {
+	count, err := r.body.Read(buffer)
+	if r.messageBytes += count; r.messageBytes > maxJSONBytes {
+		return 0, rpctypes.ErrGRPCRequestTooLarge
+	}
+	if r.messageBytes > max(r.largestBytes, limiter.UncountedBytes) {
+		if r.largestBytes = r.messageBytes; r.account.Resize(r.largestBytes) != nil {
+			return 0, rpctypes.ErrGRPCRequestTooManyRequests
+		}
+	}
+	return count, err
 }
 
 // readMessage returns io.EOF at the end of the body. Like etcd, it ignores unknown fields.
 func (r *messageReader) readMessage(message proto.Message) error {
 	var encoded json.RawMessage
-	r.input.N = maxJSONBytes
+	r.messageBytes = 0
 	err := r.decoder.Decode(&encoded)
-	switch {
-	case err == nil:
+	if err == nil {
+		r.account.MarkProgress()
 		err = protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, message)
-	case r.input.N == 0:
-		return rpctypes.ErrGRPCRequestTooLarge
-	case errors.Is(err, io.EOF):
+	} else if _, isStatus := status.FromError(err); isStatus || errors.Is(err, io.EOF) {
 		return err
 	}
 	if err != nil {
@@ -172,7 +190,9 @@ func newUnaryRoute[Request, Response any](s *Server, method func(context.Context
 		var encoded json.RawMessage
 		request, controller := new(Request), http.NewResponseController(writer)
 		_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout)) // It fails if the caller has gone.
-		err := newMessageReader(httpRequest.Body).readMessage(any(request).(proto.Message))
+		reader := s.newMessageReader(httpRequest, controller)
+		err := reader.readMessage(any(request).(proto.Message))
+		reader.account.Close()
 		if err == nil || errors.Is(err, io.EOF) {
 			err = s.runUnary(httpRequest.Context(), proto.Size(any(request).(proto.Message)), func(ctx context.Context) error {
 				response, err := method(ctx, request)
@@ -236,9 +256,9 @@ func (j *jsonStream[Request, Response]) writeLine(httpStatus int, body any) erro
 
 func newStreamRoute[Request, Response any](s *Server, serve func(messageStream[Request, Response]) error) httpRoute {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		stream := &jsonStream[Request, Response]{
-			server: s, reader: newMessageReader(request.Body), writer: writer, controller: http.NewResponseController(writer),
-		}
+		controller := http.NewResponseController(writer)
+		stream := &jsonStream[Request, Response]{server: s, reader: s.newMessageReader(request, controller), writer: writer, controller: controller}
+		defer stream.reader.account.Close()
 		_ = stream.controller.EnableFullDuplex() // It fails only for a writer of another server.
 		err := s.runStream(request.Context(), func(ctx context.Context) error {
 			stream.ctx = ctx

@@ -20,8 +20,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/backup"
 	"github.com/epochkv/epochkv/internal/harness/localcluster"
 	"github.com/epochkv/epochkv/internal/namespace"
 )
@@ -184,6 +184,17 @@ func TestCertificateSelectsTheNamespace(t *testing.T) {
 	connect := func(config *tls.Config) *clientv3.Client {
 		return newEtcdClient(t, clientv3.Config{Endpoints: c.ListEtcdURLs(), TLS: config})
 	}
+	c.issue("reader", "--role", "client", "--read", "")
+	c.runCommand(0, "namespace", "delete", "default")
+	reader, err := client.LoadTLS(c.getIdentityPath("reader"))
+	check(t, err)
+	store, err := client.New(client.Config{Endpoints: c.ListEndpoints(), TLS: reader})
+	check(t, err)
+	defer store.Close()
+	_, err = backup.Create(c.ctx, store, filepath.Join(t.TempDir(), "backup")) // Without a namespace, a reader may.
+	check(t, err)
+	c.runCommand(0, "namespace", "create", "default")
+
 	configs := map[string]*tls.Config{"default": c.issue("admin", "--role", "admin")}
 	for _, name := range []string{"a", "b"} {
 		c.runCommand(0, "namespace", "create", name)
@@ -206,8 +217,8 @@ func TestCertificateSelectsTheNamespace(t *testing.T) {
 		defer store.Close()
 		_, err = namespace.NewHandle(store, "b").ReadHead(c.ctx)
 		requireError(t, "a client's native read of a namespace", err, client.ErrPermissionDenied)
-		_, err = store.Do(c.ctx, &api.Request{Operation: api.Operation_OPERATION_LIST, ListKind: api.ListKind_LIST_KIND_NAMESPACES})
-		requireError(t, "a client's list of the namespaces", err, client.ErrPermissionDenied)
+		_, err = backup.Create(c.ctx, store, filepath.Join(t.TempDir(), "backup"))
+		requireError(t, "a client's backup, which would lack the namespaces", err, client.ErrPermissionDenied)
 	}
 	if keys := c.runCommand(0, "list", ""); keys != "" {
 		t.Fatalf("the native list has %q, expected no key", keys)
