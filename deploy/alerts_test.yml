@@ -190,12 +190,14 @@ tests:
       - {series: 'epochkv_memory_quota_usage_ratio{instance="bad"}', values: '0.9x30'}
       - {series: 'epochkv_memory_quota_usage_ratio{instance="good"}', values: '0.7x30'}
       - {series: 'epochkv_disk_quota_usage_ratio{instance="disk"}', values: '0.9x30'}
+      - {series: 'epochkv_namespace_quota_usage_ratio{instance="namespace"}', values: '0.9x30'}
     promql_expr_test:
       - expr: count without (alertname, alertstate, severity) (ALERTS{alertname="EpochkvQuotaNearlyFull", alertstate="firing"})
         eval_time: 20m
         exp_samples:
           - {labels: '{instance="bad"}', value: 1}
           - {labels: '{instance="disk"}', value: 1}
+          - {labels: '{instance="namespace"}', value: 1}
 
   - interval: 1m
     input_series:

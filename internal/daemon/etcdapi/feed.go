@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// feedWait is the duration of a long poll, and so of an idle feed's period.
-	feedWait = 5 * time.Second
+	// A long poll ends at the first multiple of feedPeriod after minFeedWait, so that those of idle feeds share their batches.
+	feedPeriod  = 5 * time.Second
+	minFeedWait = 500 * time.Millisecond
 	// leaderTimeout is the further time after which a namespace counts as having no leader.
 	leaderTimeout  = 3 * time.Second
 	feedRetryDelay = 100 * time.Millisecond
@@ -77,9 +78,10 @@ func (s *Server) joinFeedLocked(stream *watchStream, result *namespace.Result) {
 // run polls until the feed has no stream at the end of a poll.
 func (f *feed) run(ctx context.Context, nextRevision int64) {
 	for isNeeded := true; isNeeded && ctx.Err() == nil; {
-		pollContext, cancel := context.WithTimeout(ctx, feedWait+leaderTimeout)
+		wait := minFeedWait + feedPeriod - time.Duration(time.Now().Add(minFeedWait).UnixNano())%feedPeriod
+		pollContext, cancel := context.WithTimeout(ctx, wait+leaderTimeout)
 		watch := &wire.NamespaceWatch{Keys: allKeys, FirstRevision: nextRevision, AcceptsCompacted: true, NamespaceId: f.namespaceID}
-		result, err := f.tenant.watches.Watch(pollContext, watch, feedWait)
+		result, err := f.tenant.watches.Watch(pollContext, watch, wait)
 		cancel()
 		if nextRevision, isNeeded = f.handlePoll(result, err); result == nil {
 			time.Sleep(feedRetryDelay)
