@@ -19,7 +19,7 @@ const (
 // dialer is the state that the Go client's driver keeps between dials. Its handshakes are free at servers without meters.
 type dialer struct {
 	client *client
-	// resumesSessions models TLS resumption across nodes, which the product lacks: each handshake after the client's
+	// resumesSessions models TLS resumption across nodes: each handshake after the client's
 	// first costs costs.resumedHandshake.
 	resumesSessions bool
 	hasSession      bool

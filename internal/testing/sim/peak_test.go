@@ -24,7 +24,7 @@ var (
 	peakHandshakeScale = flag.Float64("handshakes", 1, "at peak: a factor for the cost of handshakes")
 	peakHandshakeBurst = flag.Duration("handshake-burst", 0, "at peak: the time for which queued handshakes can delay a node's other work")
 	isPeakTCPOnly      = flag.Bool("tcp-only", false, "at peak: the clients get no tickets")
-	isPeakResuming     = flag.Bool("resumption", false, "at peak: each handshake after a client's first is resumed")
+	isPeakResuming     = flag.Bool("resumption", true, "at peak: each handshake after a client's first is resumed")
 	usesPeakRegions    = flag.Bool("regions", false, "at peak: the zones are regions, 30 to 70 ms apart")
 	isPeakFull         = flag.Bool("full", false, "at peak: run the full length of each fault")
 	printsTimeline     = flag.Bool("timeline", false, "at peak: print a line for each second")
