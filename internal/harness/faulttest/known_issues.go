@@ -42,6 +42,8 @@ var knownIssues = map[string]knownIssue{
 	"zone-restart":          {floodSymptoms, floodSymptoms},
 	"fleet-reconnect":       {floodSymptoms, floodSymptoms},
 	"fleet-cold-start":      {floodSymptoms, floodSymptoms},
+	"fleet-without-udp":     {floodSymptoms, floodSymptoms},
+	"fleet-udp-block":       {floodSymptoms, floodSymptoms},
 	"slow-node":             {full: symptomSlowService},
 	"rack-loss":             {full: symptomSlowService},
 }
