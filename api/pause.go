@@ -9,3 +9,6 @@ const MaxPause = 3 * time.Second
 func (r *Response) GetPause() time.Duration {
 	return min(time.Duration(r.GetRetryAfterMs())*time.Millisecond, MaxPause)
 }
+
+// IsFromBusyNode reports whether the response limits its client, by a window or a pause.
+func (r *Response) IsFromBusyNode() bool { return r.Window != 0 || len(r.Windows) != 0 || r.RetryAfterMs != 0 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -30,8 +31,12 @@ type pingState struct {
 func (p *pingState) newAnswer(callID uint64) *api.Response {
 	delayMs := uint32(time.Duration(p.requestDelay.Load()).Milliseconds())
 	answer := &api.Response{CallId: callID, RequestDelayMs: delayMs}
-	for class := range p.windows {
-		answer.Windows = append(answer.Windows, p.windows[class].Load())
+	var windows [api.RequestClassCount]uint32
+	for class := range windows {
+		windows[class] = p.windows[class].Load()
+	}
+	if slices.Max(windows[:]) != 0 {
+		answer.Windows = windows[:]
 	}
 	return answer
 }

@@ -166,7 +166,7 @@ func (c *Control) HandleResponse(entry *Entry, response *api.Response, latency, 
 	if entry.class != classRenewal && !entry.isExempt {
 		entry.owner.pause = pause{length: response.GetPause(), endsAt: now + response.GetPause()}
 	}
-	if response.Window != 0 || response.RetryAfterMs != 0 {
+	if response.IsFromBusyNode() {
 		c.overloadExpiry = now + overloadMemory
 	}
 }
@@ -208,7 +208,8 @@ func (p *node) HandlePing(response *api.Response) {
 	var sizes [api.RequestClassCount]uint32
 	copy(sizes[:], response.Windows)
 	for class, size := range sizes {
-		p.windows[class].size = int(size)
+		w := &p.windows[class]
+		w.size, w.latency = int(size), max(w.latency, time.Duration(response.RequestDelayMs)*time.Millisecond)
 	}
 	p.control.ReleaseCalls(p.peer)
 }

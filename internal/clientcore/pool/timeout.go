@@ -51,7 +51,7 @@ func (p *Pool) RecordAnswer(peer *Peer, sentAt, now time.Duration) {
 	}
 }
 
-// RecordPause takes a retry_after_ms. A node that asks for a pause may lack the capacity for packets, which no ping bypasses.
+// RecordPause takes a window or a retry_after_ms. Such a node may lack the time or the packets to answer a ping promptly.
 func (p *Pool) RecordPause(pause, now time.Duration) {
 	p.pause, p.pauseExpiresAt = pause, now+pause+requestDelayLifetime
 }

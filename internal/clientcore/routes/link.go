@@ -32,7 +32,7 @@ func (r *Router) AcceptResponse(address string, response *api.Response, route *R
 	if hasRecovered := r.pool.AcceptResponse(sender, now); hasRecovered {
 		r.wake()
 	}
-	if response.RetryAfterMs > 0 {
+	if response.IsFromBusyNode() {
 		r.pool.RecordPause(response.GetPause(), now)
 	}
 	if response.RouteRevision > r.routeRevision {

@@ -151,7 +151,9 @@ func (c *Client) checkSilence(p *Path, now time.Duration) {
 		return
 	}
 	timeout := blockTimeout
-	if c.heardAt == 0 {
+	if now < p.busyUntil {
+		timeout = nodeBlockTimeout // A probe would take the CPU time that the node lacks.
+	} else if c.heardAt == 0 {
 		timeout = min(max(2*c.handshakeDuration, minFirstBlockTimeout), maxFirstBlockTimeout)
 	}
 	switch {

@@ -22,6 +22,8 @@ const (
 	// For largeValueDuration after a value of several packets, the bound for reads is maxLargeValueCount.
 	maxLargeValueCount = 8
 	largeValueDuration = 10 * time.Second
+	// busyDuration is the time for which a window or a pause explains a silence.
+	busyDuration = 10 * time.Second
 	// maxIdleDuration replaces a session before the node's idleTimeout ends it.
 	maxIdleDuration = idleTimeout * 3 / 4
 	// previousSessionDuration is the time for which a replaced session still receives responses.
@@ -54,6 +56,8 @@ type Path struct {
 	// Until largeUntil, the calls in packets are at most largeCount.
 	largeUntil time.Duration
 	largeCount int
+	// Until busyUntil, the node may keep any request but a ping for seconds.
+	busyUntil time.Duration
 	// hasSent is set once a request may have left.
 	hasSent bool
 
@@ -148,7 +152,7 @@ func (c *Client) QueueRequest(p *Path, request *api.Request, now time.Duration) 
 	**queued = frame.AppendSizedMessage(**queued, request, size)
 	p.unanswered.Push(request.CallId)
 	p.queuedCount++
-	c.expectPacket(p, request.WaitMs == 0, now)
+	c.expectPacket(p, request.Operation == api.Operation_OPERATION_PING || request.WaitMs == 0 && now >= p.busyUntil, now)
 	switch s := p.session; {
 	case s == nil:
 		c.awaitJoin(p, now)
@@ -223,6 +227,9 @@ func (p *Path) releaseQueued() {
 func (p *Path) ObserveResponse(response *api.Response, now time.Duration) {
 	for p.unanswered.Len() > p.queuedCount && *p.unanswered.At(0) <= response.CallId {
 		p.unanswered.Pop()
+	}
+	if response.IsFromBusyNode() {
+		p.busyUntil = now + busyDuration
 	}
 	switch {
 	case response.NeedsConnection:
