@@ -17,6 +17,8 @@ const (
 	// A window below batchWindow makes requests dearer, because fewer share a packet. It takes a delay of maxBatchDelay.
 	batchWindow   = 4
 	maxBatchDelay = 2 * time.Second
+	// idleTimeout is the time without a request that ends all windows.
+	idleTimeout = 2 * time.Second
 	// A window beyond maxWindow is no limit.
 	maxWindow = 4096
 )
@@ -48,6 +50,12 @@ func (w *Windows) IsOverloaded() bool {
 // No Controller may run meanwhile.
 func (w *Windows) Advance(now time.Duration) {
 	if now-w.adjustedAt < controlInterval {
+		return
+	}
+	if w.delays == (queueDelays{}) { // The node is idle, or so starved that it has served nothing.
+		if now-w.adjustedAt >= idleTimeout {
+			w.sizes = [api.RequestClassCount]float64{}
+		}
 		return
 	}
 	var meanDelay time.Duration

@@ -41,11 +41,16 @@ func TestWindowKeepsTheQueueDelayNearItsTarget(t *testing.T) {
 			t.Errorf("%d clients: delay %v and a window of %d for renewals, expected %v to %v and none",
 				clientCount, delay, ledger.GetWindow(renewalClass), targetDelay, maxDelay)
 		}
-		for end := now + 1500*time.Millisecond; now < end; now += controlInterval {
+		// A starved node can take this long from one round to the next.
+		window := ledger.GetWindow(callClass)
+		for end := now + time.Second; now < end; now += controlInterval {
 			ledger.Advance(now)
 		}
-		if ledger.IsOverloaded() {
-			t.Errorf("%d clients: the window is %d after 1.5 s without a queue, expected none", clientCount, ledger.GetWindow(callClass))
+		if ledger.GetWindow(callClass) != window {
+			t.Errorf("%d clients: the window is %d after 1 s without service, expected %d", clientCount, ledger.GetWindow(callClass), window)
+		}
+		if runClosedLoop(ledger, &now, 0); ledger.IsOverloaded() {
+			t.Errorf("%d clients: the window is %d after 3 s without a queue, expected none", clientCount, ledger.GetWindow(callClass))
 		}
 	}
 }
