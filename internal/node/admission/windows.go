@@ -14,9 +14,11 @@ const (
 	controlInterval = 100 * time.Millisecond
 	// targetDelay is the mean queue delay above which a class's window shrinks.
 	targetDelay = 100 * time.Millisecond
+	// From collapseDelay on, a window falls at once. Every request that clients send meanwhile costs a read.
+	collapseDelay = 3 * targetDelay
 	// A window below batchWindow makes requests dearer, because fewer share a packet. It takes a delay of maxBatchDelay.
 	batchWindow   = 4
-	maxBatchDelay = 2 * time.Second
+	maxBatchDelay = time.Second
 	// idleTimeout is the time without a request that ends all windows.
 	idleTimeout = 2 * time.Second
 	// A window beyond maxWindow is no limit.
@@ -63,24 +65,23 @@ func (w *Windows) Advance(now time.Duration) {
 		if delay.count > 0 { // Otherwise the class is idle, or waits at least as long as the one above it.
 			meanDelay = delay.sum / time.Duration(delay.count)
 		}
-		w.sizes[class] = scaleWindow(w.sizes[class], meanDelay, delay.count)
+		w.sizes[class] = scaleWindow(w.sizes[class], meanDelay)
 	}
 	w.delays, w.adjustedAt = queueDelays{}, now
 }
 
-// scaleWindow returns the size that follows an interval in which servedCount requests have waited for meanDelay.
-func scaleWindow(size float64, meanDelay time.Duration, servedCount int) float64 {
+// scaleWindow returns the size that follows an interval in which requests have waited for meanDelay.
+func scaleWindow(size float64, meanDelay time.Duration) float64 {
 	size = cmp.Or(size, maxWindow)
 	// The square root keeps the loop stable, although a change takes about the delay to show.
-	scale := func(target time.Duration) float64 {
-		return size * min(math.Sqrt(float64(target)/float64(meanDelay+1)), 2)
-	}
-	if meanDelay > targetDelay {
-		// No client needs more than the node serves in an interval.
-		return max(min(scale(targetDelay), float64(servedCount)), min(scale(maxBatchDelay), batchWindow), 1)
-	}
-	if size = scale(targetDelay); size >= maxWindow {
+	scale := func(target time.Duration) float64 { return size * min(math.Sqrt(float64(target)/float64(meanDelay+1)), 2) }
+	lowest := max(min(scale(maxBatchDelay), batchWindow), 1)
+	switch scaled := scale(targetDelay); {
+	case meanDelay > collapseDelay:
+		return lowest
+	case scaled >= maxWindow:
 		return 0
+	default:
+		return max(scaled, lowest)
 	}
-	return size
 }
