@@ -11,4 +11,6 @@ func (r *Response) GetPause() time.Duration {
 }
 
 // IsFromBusyNode reports whether the response limits its client, by a window or a pause.
-func (r *Response) IsFromBusyNode() bool { return r.Window != 0 || len(r.Windows) != 0 || r.RetryAfterMs != 0 }
+func (r *Response) IsFromBusyNode() bool {
+	return r.Window != 0 || len(r.Windows) != 0 || r.RetryAfterMs != 0
+}

@@ -665,7 +665,7 @@ type Response struct {
 	HolderCount  uint32 `protobuf:"varint,153,opt,name=holder_count,json=holderCount,proto3" json:"holder_count,omitempty"`
 	IsSession    bool   `protobuf:"varint,154,opt,name=is_session,json=isSession,proto3" json:"is_session,omitempty"`
 	IsOffered    bool   `protobuf:"varint,155,opt,name=is_offered,json=isOffered,proto3" json:"is_offered,omitempty"`
-	// windows comes with the answer to PING. It has the window of each RequestClass.
+	// windows comes with the answer to PING. It has the window of each RequestClass, or is empty if all are 0.
 	Windows       []uint32 `protobuf:"varint,111,rep,packed,name=windows,proto3" json:"windows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -74,7 +74,9 @@ func (w *Windows) Advance(now time.Duration) {
 func scaleWindow(size float64, meanDelay time.Duration) float64 {
 	size = cmp.Or(size, maxWindow)
 	// The square root keeps the loop stable, although a change takes about the delay to show.
-	scale := func(target time.Duration) float64 { return size * min(math.Sqrt(float64(target)/float64(meanDelay+1)), 2) }
+	scale := func(target time.Duration) float64 {
+		return size * min(math.Sqrt(float64(target)/float64(meanDelay+1)), 2)
+	}
 	lowest := max(min(scale(maxBatchDelay), batchWindow), 1)
 	switch scaled := scale(targetDelay); {
 	case meanDelay > collapseDelay:
