@@ -3,11 +3,11 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore"
+	"github.com/epochkv/epochkv/internal/harness/history"
 )
 
 // hostPrefix starts the keys of the hosts' workload. The history has no model of them, so hostWorkload checks them.
@@ -19,7 +19,7 @@ const hostLockCount = 3
 type hostWorkload struct {
 	*simulation
 	hosts     []*sessionHost
-	holds     []sharedHold
+	holds     []history.Hold
 	isStopped bool
 }
 
@@ -29,14 +29,6 @@ type sessionHost struct {
 	// session is nil between two sessions. hasMemberRecord is set once its put has succeeded.
 	session         *clientcore.Lease
 	hasMemberRecord bool
-}
-
-// sharedHold is a time in which a client relied on a lease.
-type sharedHold struct {
-	key         string
-	token       uint64
-	permitCount uint32
-	start, end  time.Duration
 }
 
 // runRandomSessions adds a hostWorkload to the random scenario.
@@ -152,9 +144,9 @@ func (h *sessionHost) acquire(options clientcore.LeaseOptions, onEnd func()) {
 			onEnd()
 			return
 		}
-		hold := sharedHold{key: string(options.Key), token: lease.Token(), permitCount: options.PermitCount, start: w.now}
+		hold := history.Hold{Key: string(options.Key), Token: lease.Token(), PermitCount: options.PermitCount, Start: w.now}
 		lease.OnEnd = func(error) {
-			hold.end = min(w.now, h.clock.toSimulationTime(lease.Deadline())) - w.recorder.clockJumpAllowance
+			hold.End = min(w.now, h.clock.toSimulationTime(lease.Deadline())) - w.recorder.clockJumpAllowance
 			w.holds = append(w.holds, hold)
 			w.counters.add("hosts.holds", 1)
 			onEnd()
@@ -197,24 +189,6 @@ func (w *hostWorkload) finish() {
 			w.runFor(w.config.leaseTTL / 4)
 		}
 	}
-	w.checkHolds()
-}
-
-// checkHolds compares each hold with those that were in progress at its start, and with the exclusive ones before it.
-func (w *hostWorkload) checkHolds() {
-	w.holds = slices.DeleteFunc(w.holds, func(hold sharedHold) bool { return hold.end <= hold.start })
-	for index, hold := range w.holds {
-		holderCount := uint32(1)
-		for otherIndex, other := range w.holds {
-			if otherIndex == index || other.key != hold.key || other.start > hold.start {
-				continue
-			}
-			isConcurrent, isExclusive := other.end > hold.start, other.permitCount != hold.permitCount || hold.permitCount == 0
-			if isConcurrent {
-				holderCount++
-			}
-			w.require(other.token != hold.token && (!isExclusive || !isConcurrent && other.token < hold.token) && holderCount <= max(hold.permitCount, 1),
-				"two holders: token %d of %+v is holder %d, beside or after %+v", hold.token, hold, holderCount, other)
-		}
-	}
+	err := history.CheckHolders(w.holds)
+	w.require(err == nil, "%v", err)
 }
