@@ -62,8 +62,9 @@ func StartNode(settings NodeSettings) (*Daemon, error) {
 		return nil, err
 	}
 	var getScopeName func(scope uint64) string
+	var listAuthorities func() [][]byte
 	if settings.Security != nil {
-		getScopeName = settings.Security.GetScopeName
+		getScopeName, listAuthorities = settings.Security.GetScopeName, settings.Security.ListAuthorities
 	}
 	var process *node.Node
 	return start(settings.Settings, assembly{
@@ -82,6 +83,7 @@ func StartNode(settings NodeSettings) (*Daemon, error) {
 				ReadWallClock:    time.Now,
 				RelayAdmin:       d.newAdminRelay(),
 				ClusterKeys:      &d.clusterKeys,
+				ListAuthorities:  listAuthorities,
 				GetScopeName:     getScopeName,
 				HandoverTimeout:  d.settings.ShutdownTimeout + time.Second, // Run ends the handover first, with a warning.
 			}, h)

@@ -34,6 +34,8 @@ type Config struct {
 	GetScopeName func(scope uint64) string
 	// ClusterKeys, if set, gets the keys that the controller distributes.
 	ClusterKeys *ticket.Keyring
+	// ListAuthorities returns a hash of each root certificate that the process trusts. It is nil without TLS.
+	ListAuthorities func() [][]byte
 	// RelayAdmin, if set, serves the administrators who can reach only this node.
 	RelayAdmin AdminRelay
 	// MemoryQuotaBytes and DiskQuotaBytes are the usage above which growth is rejected. 0 means no quota.

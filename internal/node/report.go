@@ -63,6 +63,9 @@ func (n *Node) sendReport(now time.Duration) {
 	}
 	report.Copies, report.SplitPartitions = n.partitions.listCopyReports(), n.partitionMap.listLostSplits()
 	report.ClusterKeys = n.config.ClusterKeys.Export(now)
+	if n.config.ListAuthorities != nil {
+		report.Authorities = n.config.ListAuthorities()
+	}
 	n.addRegistry(report)
 	n.sendToController(&wire.Envelope{Report: report})
 }

@@ -129,6 +129,8 @@ type Report struct {
 	Departures      []*Departure `protobuf:"bytes,28,rep,name=departures,proto3" json:"departures,omitempty"`
 	// cluster_keys are those that the node holds. A new leader has no other source.
 	ClusterKeys []*ClusterKey `protobuf:"bytes,130,rep,name=cluster_keys,json=clusterKeys,proto3" json:"cluster_keys,omitempty"`
+	// authorities holds the hashes of the roots that the node trusts. Their members can get the keys through it.
+	Authorities [][]byte `protobuf:"bytes,131,rep,name=authorities,proto3" json:"authorities,omitempty"`
 	// zone is the node's --zone. The leader records it from cluster version 4 on.
 	Zone string `protobuf:"bytes,180,opt,name=zone,proto3" json:"zone,omitempty"`
 	// links lists the monitored peers whose link has an excess delay or has lost a heartbeat.
@@ -341,6 +343,13 @@ func (x *Report) GetDepartures() []*Departure {
 func (x *Report) GetClusterKeys() []*ClusterKey {
 	if x != nil {
 		return x.ClusterKeys
+	}
+	return nil
+}
+
+func (x *Report) GetAuthorities() [][]byte {
+	if x != nil {
+		return x.Authorities
 	}
 	return nil
 }
@@ -850,7 +859,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\x1a\x1ainternal/wire/ticket.proto\"\xac\n" +
+	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\x1a\x1ainternal/wire/ticket.proto\"\xcf\n" +
 	"\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
@@ -883,7 +892,8 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
 	"departures\x18\x1c \x03(\v2\x17.epochkv.wire.DepartureR\n" +
 	"departures\x12<\n" +
-	"\fcluster_keys\x18\x82\x01 \x03(\v2\x18.epochkv.wire.ClusterKeyR\vclusterKeys\x12\x13\n" +
+	"\fcluster_keys\x18\x82\x01 \x03(\v2\x18.epochkv.wire.ClusterKeyR\vclusterKeys\x12!\n" +
+	"\vauthorities\x18\x83\x01 \x03(\fR\vauthorities\x12\x13\n" +
 	"\x04zone\x18\xb4\x01 \x01(\tR\x04zone\x12/\n" +
 	"\x05links\x18\xb5\x01 \x03(\v2\x18.epochkv.wire.LinkReportR\x05links\x122\n" +
 	"\x06quotas\x18\xb6\x01 \x01(\v2\x19.epochkv.wire.QuotaReportR\x06quotas\x12'\n" +

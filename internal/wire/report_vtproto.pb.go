@@ -89,6 +89,15 @@ func (m *Report) CloneVT() *Report {
 		}
 		r.ClusterKeys = tmpContainer
 	}
+	if rhs := m.Authorities; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Authorities = tmpContainer
+	}
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*LinkReport, len(rhs))
 		for k, v := range rhs {
@@ -356,6 +365,15 @@ func (this *Report) EqualVT(that *Report) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if len(this.Authorities) != len(that.Authorities) {
+		return false
+	}
+	for i, vx := range this.Authorities {
+		vy := that.Authorities[i]
+		if string(vx) != string(vy) {
+			return false
 		}
 	}
 	if this.Zone != that.Zone {
@@ -649,6 +667,17 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xb
 		i--
 		dAtA[i] = 0xa2
+	}
+	if len(m.Authorities) > 0 {
+		for iNdEx := len(m.Authorities) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Authorities[iNdEx])
+			copy(dAtA[i:], m.Authorities[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Authorities[iNdEx])))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0x9a
+		}
 	}
 	if len(m.ClusterKeys) > 0 {
 		for iNdEx := len(m.ClusterKeys) - 1; iNdEx >= 0; iNdEx-- {
@@ -1422,6 +1451,12 @@ func (m *Report) SizeVT() (n int) {
 	if len(m.ClusterKeys) > 0 {
 		for _, e := range m.ClusterKeys {
 			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Authorities) > 0 {
+		for _, b := range m.Authorities {
+			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -2380,6 +2415,38 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			if err := m.ClusterKeys[len(m.ClusterKeys)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 131:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Authorities", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Authorities = append(m.Authorities, make([]byte, postIndex-iNdEx))
+			copy(m.Authorities[len(m.Authorities)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 180:
 			if wireType != 2 {
@@ -4325,6 +4392,37 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.ClusterKeys[len(m.ClusterKeys)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 131:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Authorities", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Authorities = append(m.Authorities, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 180:
 			if wireType != 2 {

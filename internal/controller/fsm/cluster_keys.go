@@ -15,12 +15,12 @@ func (l *leader) exchangeClusterKeys(report *wire.Report) []*wire.ClusterKey {
 	now := l.clock.Now()
 	l.clusterKeys.Merge(report.ClusterKeys, now)
 	report.ClusterKeys = nil
+	l.authorities.Add(report.Authorities, now)
 	if l.ClusterVersion >= ids.ClusterVersion4 && l.policy.KeySource != nil && (!l.clusterKeys.IsEmpty() || !l.awaitsReport()) {
-		var authorities [][]byte
 		if l.policy.ListAuthorities != nil {
-			authorities = l.policy.ListAuthorities()
+			l.authorities.Add(l.policy.ListAuthorities(), now)
 		}
-		l.clusterKeys.RotateIfDue(l.policy.KeySource, authorities, now)
+		l.clusterKeys.RotateIfDue(l.policy.KeySource, l.authorities.List(now), now)
 	}
 	return l.clusterKeys.Export(now)
 }

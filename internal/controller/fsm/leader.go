@@ -27,6 +27,7 @@ type leader struct {
 	heldVersions map[*state.Node]ids.ClusterVersion
 
 	clusterKeys ticket.Keyring
+	authorities ticket.TrustedAuthorities
 
 	flushedAt time.Duration
 	// hintedAt is the time at which silent nodes were last told of the leader.

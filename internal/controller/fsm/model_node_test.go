@@ -26,6 +26,9 @@ const (
 
 // modelNode imitates a storage node toward the controller. It reads and writes its peers' copies directly.
 type modelNode struct {
+	// authorities are those that the node trusts.
+	authorities [][]byte
+
 	// clockError is the lead of the node's wall clock.
 	clockError time.Duration
 
@@ -338,6 +341,7 @@ func (n *modelNode) buildReport() *wire.Report {
 		WallTimeUs: new(uint64(n.cluster.getWallTime().Add(n.clockError).UnixMicro())),
 		Node:       n.id, Incarnation: n.incarnation, KnownRevision: n.knownRevision, IsDiskStalled: n.isStalled, IsStopping: n.isStopping,
 	}
+	report.Authorities = n.authorities
 	if n.memoryQuotaBytes != 0 {
 		report.Quotas = &wire.QuotaReport{MemoryBytes: n.memoryQuotaBytes}
 	}

@@ -1,11 +1,14 @@
 package reactor
 
 import (
+	"crypto/tls"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/transport/datagram"
 )
 
@@ -37,5 +40,20 @@ func TestHeartbeatFollowsTheMainLinkInEitherDirection(t *testing.T) {
 			sender.Call(func() { sender.host.Send(receiver.address, channel, &api.Request{Value: []byte("hello")}) })
 			expectValue(t, receiver.messages, "hello")
 		}
+	}
+}
+
+func TestServerWithTLSDiscardsAForgedHeartbeat(t *testing.T) {
+	if eventLoopCount == 0 {
+		t.Skip("datagrams need event loops")
+	}
+	issue, server := xfail.MarkIntermittent(t), startServerWithDatagrams(t, Config{Security: &Security{ServerTLS: &tls.Config{}}})
+	socket, err := net.Dial("udp", server.address)
+	_, err = newTestClient(t, socket, err).Write(datagram.EncodeHeartbeat(&api.Request{Value: []byte("forged")}))
+	requireNoError(t, err)
+	select {
+	case message := <-server.messages:
+		issue.Errorf("the process received %q from a sender without a certificate", message)
+	case <-time.After(time.Second):
 	}
 }

@@ -146,9 +146,12 @@ func (r *Keyring) Merge(received []*wire.ClusterKey, now time.Duration) {
 			withdrawalCount++
 		}
 	}
-	newest := keys[0]
-	keys = slices.DeleteFunc(keys, func(key *clusterKey) bool { return key != newest && now-key.createdAt >= maxKeyAge })
-	set := &keySet{keys: keys[:min(len(keys), maxKeyCount)], sealing: newest, withdrawalCount: withdrawalCount}
+	// A key seals until it has a successor, which an outage of the controller delays.
+	if index := slices.IndexFunc(keys, func(key *clusterKey) bool { return now-key.createdAt >= maxKeyAge-rotationInterval }); index >= 0 {
+		superseded := slices.DeleteFunc(keys[index+1:], func(key *clusterKey) bool { return now-key.createdAt >= maxKeyAge })
+		keys = keys[:index+1+len(superseded)]
+	}
+	set := &keySet{keys: keys[:min(len(keys), maxKeyCount)], sealing: keys[0], withdrawalCount: withdrawalCount}
 	isDistributed := func(key *clusterKey) bool { return now-key.createdAt >= distributionDelay }
 	if index := slices.IndexFunc(set.keys, isDistributed); index >= 0 {
 		set.sealing = set.keys[index]

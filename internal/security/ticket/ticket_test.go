@@ -3,8 +3,12 @@ package ticket
 import (
 	"bytes"
 	"crypto/rand"
+	"math"
 	"testing"
 	"time"
+
+	"github.com/epochkv/epochkv/internal/testing/xfail"
+	"github.com/epochkv/epochkv/internal/wire"
 )
 
 // exchangeKeys is one report of node, and its answer.
@@ -91,6 +95,38 @@ func TestRemovalOfAnAuthorityWithdrawsTheKeysThatItsMembersKnew(t *testing.T) {
 		exchangeKeys(&node, &Keyring{}, 2*time.Hour, remaining)
 		if canOpen(&node, early) || canOpen(&node, issueTicket(&withdrawn)) || canOpen(&withdrawn, current) || !canOpen(&node, current) {
 			t.Errorf("with only the %s authority, a former member shares a key with the node, or the new ticket has ended", remaining)
+		}
+	}
+}
+
+func TestTicketOutlivesTheEndOfALongOutageOfTheController(t *testing.T) {
+	const outageEnd = 30 * time.Hour
+	var node, leader Keyring
+	exchangeKeys(&node, &Keyring{}, 0)
+	sealed := issueTicket(&node) // The node seals with this key until outageEnd.
+	for elapsed := time.Duration(0); elapsed <= 2*MaxLifetime; elapsed += time.Hour {
+		exchangeKeys(&node, &leader, outageEnd+elapsed)
+		if isValid := canOpen(&node, sealed); isValid != (elapsed <= MaxLifetime) {
+			t.Errorf("isValid is %t at %v after the outage", isValid, elapsed)
+		}
+	}
+}
+
+func TestForgedKeyIsWithdrawnWithItsAuthority(t *testing.T) {
+	issue, removed, remaining := xfail.Mark(t), []byte("removed"), []byte("remaining")
+	for name, forged := range map[string]*wire.ClusterKey{
+		"omits the authority":        {Generation: 2, Authorities: [][]byte{remaining}},
+		"has the highest generation": {Generation: math.MaxUint64, Authorities: [][]byte{removed, remaining}},
+	} {
+		var node, leader, former Keyring
+		exchangeKeys(&node, &leader, time.Second, removed, remaining)
+		forged.Secret = readRandom(rand.Reader, secretBytes)
+		former.Merge([]*wire.ClusterKey{forged}, time.Minute)
+		for _, sender := range []*Keyring{&former, &node, &node} {
+			exchangeKeys(sender, &leader, max(leader.withdrawAt, time.Minute), remaining)
+		}
+		if canOpen(&node, issueTicket(&former)) {
+			issue.Errorf("the node accepts a ticket under a key that %s", name)
 		}
 	}
 }
