@@ -31,9 +31,11 @@ type session struct {
 }
 
 // deriveSession derives the key from the ticket's secret and the clear part of an accept, which has both sides' nonces.
+// They are not yet authenticated, so they must not be the salt (RFC 5869, section 3.4).
 func deriveSession(secret, accept []byte, packetBytes int) session {
 	info := binary.BigEndian.AppendUint16([]byte("epochkv session"), uint16(packetBytes))
-	material, err := hkdf.Key(sha256.New, secret, accept[headerBytes:acceptClearBytes], string(info), keyBytes+ivBytes)
+	info = append(info, accept[headerBytes:acceptClearBytes]...)
+	material, err := hkdf.Key(sha256.New, secret, nil, string(info), keyBytes+ivBytes)
 	if err != nil {
 		panic(err) // The sizes are constant.
 	}
