@@ -54,3 +54,47 @@ It does not reproduce these:
 - etcd reports no progress on a stream until the client has cancelled each compacted watch. The first run of the comparison hung on that.
 - etcd 3.7 omits the lease from a keys-only range, and 3.6 does not. The namespace reports 3.6.0.
 - By its source, etcd crashes on a put with `ignore_value` whose key the same transaction has deleted. That was not run. The namespace takes the value from before the transaction.
+- etcd 3.7.5 exited at seed 26 with "range failed to find revision pair". The seed passes once it compacts at no revision that changes a key twice, so the test now omits those compactions.
+  The exit was silent at first, because the test had discarded etcd's log.
+
+## Floods
+
+The first flood test shared a process with the lease holders, whose goroutines it starved, so its failures for puts and keep-alives showed little. Two of its failures were real.
+All nodes and the flood shared 2 cores, and the leases had a TTL of 3 s.
+
+| Flood | Before | Cause | Change | After |
+|---|---|---|---|---|
+| 6,000 callers count, or compare, 10,000 keys | Keep-alives timed out after 7 s, native leases ended, and the partition failed over | The scheduler counts requests, and hundreds of them took milliseconds each | A weighted limit on each namespace's requests in flight | No lease ended. The slowest keep-alive of the counts took 71 ms. |
+| 600 callers list 5 MB | No list of 834 ended in time | Their pages took turns, and each waiting call held 1 MiB | Four calls at a time read pages | 119 lists in 10 s |
+| 300 callers put 1 MiB | The partition split, although one namespace filled it | The sample of 32 records missed the few large ones | The heads' exact sizes decide | No split |
+
+The limit is for each listener, so a flood through dozens of listeners puts that many times the work into the owner's queue. That was not tested. Charging tenants by time in the
+owner's scheduler would remove the dependence.
+
+## Idle namespaces
+
+Three nodes with TLS and 16 partitions, over 15 s, in cores for all three:
+
+| | No namespace | 1,000, each with an idle connection | Each also with a watch |
+|---|---|---|---|
+| Polls of 5 s | 0.109 | 0.149 | 0.239 |
+| Polls that end at the same multiple of 5 s | 0.089 | 0.133 | 0.184 |
+
+A poll that ends alone wakes several threads in two processes. Ending them together halved the cost of the watches.
+
+## The owner's time
+
+`BenchmarkNamespaceUpdate` has an update's evaluation, application, sweep and share of one poll. It took 11.6 µs, with 55 allocations and 5.8 KB. Reusing the memory for
+record names, encodings and decoded changes gave 10.2 to 10.8 µs, 33 allocations and 2.9 KB. The rest is spread over hash lookups that miss the cache, checksums and decoding.
+In the profile of a node that only forwards and replicates, gRPC and the garbage collector take most of the time, and applying entries a tenth.
+
+## Failover
+
+`bench/run --kubernetes --server-cores 2 --kill-after 2 --rates 1000`, or `--pause-after`, with clients of the two other servers. The longest time without an answer, in three alternating runs:
+
+| Fault of the owner or leader | Namespace | etcd 3.7.5, default timeouts | Ratio of the medians |
+|---|---|---|---|
+| SIGKILL | 33, 26 and 32 ms | 1,153, 961 and 1,546 ms | 36 |
+| SIGSTOP | 523, 528 and 530 ms | 1,445, 1,117 and 989 ms | 2.1 |
+
+The aim was five times. A silent owner misses it, because its peers wait 500 ms before they suspect it. A machine that loses power is silent too.

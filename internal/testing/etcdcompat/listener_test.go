@@ -355,3 +355,28 @@ func TestJSONGateway(t *testing.T) {
 	check(t, err)
 	requireText(t, "the metrics", string(text), `epochkv_etcd_calls_total{code="NotFound"} 1`, "epochkv_etcd_watches 1", "epochkv_etcd_watch_events_total 1")
 }
+
+func TestAcceptedLossRaisesTheRevisionAndEndsTheWatches(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, func(config *localcluster.Config) { config.NodeCount, config.RackCount, config.PartitionCount = 5, 5, 1 })
+	partition := c.locateNamespace()
+	owner, replica, survivor := partition.Members[0].Name, partition.Members[1].Name, partition.Members[2].Name
+	etcd := newEtcdClient(t, clientv3.Config{Endpoints: []string{c.GetProcess(survivor).EtcdAddress}})
+	events := etcd.Watch(c.ctx, "quiet", clientv3.WithCreatedNotify())
+	<-events
+	revision := c.putKeys(etcd, "k", 1, "v")
+	c.Kill(owner, replica)
+	c.waitUntil("the failure of two nodes", func() bool {
+		status, err := c.Admin().GetStatus(c.ctx)
+		return err == nil && status.UpNodeCount == 3
+	})
+	for _, node := range []string{owner, replica} {
+		c.runCommand(0, "node", "remove", node, "--lost", "--force")
+	}
+	c.runCommand(0, "partition", "accept-loss", fmt.Sprint(partition.Partition), "--lease-delay", "1s")
+	response := <-events
+	requireError(t, "a watch across the loss", response.Err(), rpctypes.ErrCompacted)
+	if next := c.putKeys(etcd, "k", 1, "v"); next != response.CompactRevision+1 || next < 1<<50 {
+		t.Fatalf("revision %d follows %d and the compact revision %d, expected one that comes from the clock", next, revision, response.CompactRevision)
+	}
+}
