@@ -67,10 +67,11 @@ Each ran once, on three nodes and three controller members with TLS.
 | Two clusters with one authority | A node of the other cluster refused the ticket. |
 | A restore at the same addresses | The first write failed with the wrong cluster, and later ones succeeded. Over UDP its outcome was unknown, since a packet had left. |
 | `--max-client-connections=2` | Two clients got sessions, two more used TCP, and the fifth was rejected. |
+| `--max-client-requests=8`, with 200 writers of one tenant for 3 s | One node rejected 1,413 requests for the tenant's limit with UDP, and 1,395 with TCP. Another tenant's slowest put took 18 and 23 ms. |
 | A rolling upgrade from 0.3.0 | Every put succeeded, a lease of 10 s survived, and clients then used UDP. |
 | The four fuzz tests of tickets and packets, for 15 s each | No failure |
 
 The existing tests of expired certificates, removed authorities, rights and blocked UDP passed too.
 
-Not checked: a controller's outage of hours on real processes, clock steps, IPv6, the limits on a tenant's requests and bytes over UDP, floods, and timing side channels.
+Not checked: a controller's outage of hours on real processes, clock steps, IPv6, the limits on a tenant's bytes over UDP, the memory of queued datagram requests while a node stalls, floods, and timing side channels.
 Of the RFCs, only the three passages above were opened, as quoted by others. The usage limits of GCM were not checked against RFC 9001 or RFC 5116.
