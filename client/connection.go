@@ -70,6 +70,7 @@ func (c *connection) dial(ctx context.Context, handshakeDelay time.Duration) (*t
 			select {
 			case <-ctx.Done():
 			case <-time.After(handshakeDelay):
+				d.receiveWaitingPackets()
 			}
 		}
 	}

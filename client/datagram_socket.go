@@ -46,7 +46,7 @@ func (d *driver) openDatagramSockets(targets []netip.AddrPort) {
 		}
 		s.socket.Store(socket)
 		if d.poller != nil {
-			s.stopReading = d.poller.loops.AddSource(d.poller.loops.ChooseLoop(), s)
+			s.stopReading = d.poller.loops.AddSource(d.loopIndex, s)
 		} else {
 			s.stopReading = func() { _ = socket.Close() }
 			go socket.ReceiveUntilClosed(func(packet []byte, _ netip.AddrPort) { s.handlePacket(packet, nil) })
@@ -60,6 +60,15 @@ func (d *driver) closeDatagramSockets() {
 		if s := &d.datagramSockets[index]; s.stopReading != nil {
 			s.stopReading()
 			s.stopReading = nil
+		}
+	}
+}
+
+// receiveWaitingPackets keeps a busy process from taking its own unread packets for silence.
+func (d *driver) receiveWaitingPackets() {
+	for index := range d.datagramSockets {
+		if s := &d.datagramSockets[index]; s.socket.Load() != nil {
+			s.ReadInput(nil)
 		}
 	}
 }
@@ -78,7 +87,7 @@ func (d *driver) sealLater(target *link) {
 		return
 	}
 	if d.poller != nil {
-		d.poller.loops.Post(0, (*sealingTask)(d))
+		d.poller.loops.Post(d.loopIndex, (*sealingTask)(d))
 	} else {
 		go (*sealingTask)(d).Run(nil)
 	}

@@ -19,9 +19,11 @@ import (
 type driver struct {
 	dialer transport.Dialer
 	// poller is nil if each connection has a goroutine.
-	poller  *Poller
-	machine *clock.Machine
-	clock   *clock.Clock
+	poller *Poller
+	// loopIndex selects the loop of poller that reads the UDP sockets and runs the timers.
+	loopIndex int
+	machine   *clock.Machine
+	clock     *clock.Clock
 	// getWriteInterval is Config.GetWriteInterval.
 	getWriteInterval func() time.Duration
 	// ctx ends when the driver closes.
@@ -59,6 +61,9 @@ type driver struct {
 func newDriver(dialer transport.Dialer, poller *Poller, config clientcore.Config) *driver {
 	d := &driver{dialer: dialer, poller: poller, links: map[string]*link{}}
 	d.paths = datagram.NewClient(pathHost{d}, rand.Reader)
+	if poller != nil {
+		d.loopIndex = poller.loops.ChooseLoop()
+	}
 	d.setMachine(clock.System)
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.core = clientcore.New(coreHost{d}, config)
@@ -155,11 +160,28 @@ func (d *driver) updateTimer() {
 		d.timerDeadline = max(deadline, 1)
 		// The mutex can have been held for long since d.now.
 		if delay := deadline - d.readClock(); d.timer == nil {
-			d.timer = time.AfterFunc(delay, d.handleTimer)
+			d.timer = time.AfterFunc(delay, d.getTimerFunction())
 		} else {
 			d.timer.Reset(delay)
 		}
 	}
+}
+
+// getTimerFunction leaves the timers to the Poller, if there is one, where they follow the input. In an outage, a
+// goroutine for each of thousands of clients would keep it from reading the responses that end their timeouts.
+func (d *driver) getTimerFunction() func() {
+	if d.poller == nil {
+		return d.handleTimer
+	}
+	return func() { d.poller.loops.Post(d.loopIndex, (*timerTask)(d)) }
+}
+
+type timerTask driver
+
+// Run implements eventloop.Task.
+func (t *timerTask) Run(*[]*transport.Outbox) (hasMoreWork bool) {
+	(*driver)(t).handleTimer()
+	return false
 }
 
 // handleTimer runs the core's due timers, and sets the runtime timer again. It may be called at any time.

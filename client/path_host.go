@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/latency"
@@ -59,32 +60,37 @@ func (h pathHost) ReportFailure(p *datagram.Path, mayHaveSent bool, cause error)
 
 // issuerCheck drops the ticket once the node that has issued it fails verification, as its connection would be closed.
 type issuerCheck struct {
-	driver *driver
-	verify func() error
-	timer  *time.Timer
+	driver    *driver
+	verify    func() error
+	timer     *time.Timer
+	isStopped atomic.Bool
 }
 
 // watchIssuer replaces the check of the ticket's issuer. verify can be nil. The caller holds the driver's mutex.
 func (d *driver) watchIssuer(verify func() error) {
 	if d.issuer != nil {
+		d.issuer.isStopped.Store(true)
 		d.issuer.timer.Stop()
 		d.issuer = nil
 	}
 	if verify != nil {
 		d.issuer = &issuerCheck{driver: d, verify: verify}
-		d.issuer.timer = time.AfterFunc(transport.ReverifyInterval, d.issuer.run)
+		d.issuer.timer = time.AfterFunc(time.Hour, d.issuer.run)
+		d.issuer.timer.Reset(transport.ReverifyInterval) // This orders the assignment before run.
 	}
 }
 
 func (c *issuerCheck) run() {
-	d, err := c.driver, c.verify()
+	if c.verify() == nil {
+		if !c.isStopped.Load() {
+			c.timer.Reset(transport.ReverifyInterval)
+		}
+		return
+	}
+	d := c.driver
 	d.lock()
 	defer d.unlock()
-	switch {
-	case d.issuer != c:
-	case err == nil:
-		c.timer.Reset(transport.ReverifyInterval)
-	default:
+	if d.issuer == c {
 		d.issuer = nil
 		d.paths.DropTicket()
 	}

@@ -7,7 +7,8 @@ import (
 	"github.com/epochkv/epochkv/internal/transport/eventloop"
 )
 
-// Poller reads the connections of many Clients with a few event loops, instead of a goroutine for each connection.
+// Poller reads the connections of many Clients with a few event loops, instead of a goroutine for each connection,
+// and runs their timers.
 // It is for a process with thousands of Clients, such as a load generator. It needs Linux.
 type Poller struct {
 	loops *eventloop.Poller[*connection]

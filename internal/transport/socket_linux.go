@@ -30,11 +30,15 @@ func ReplaceLocalBBR(connection net.Conn) {
 }
 
 // newSocketControl returns a net.Dialer.Control function that sets TCP_USER_TIMEOUT, or nil if userTimeout is 0.
+// It also leaves the choice of a bound socket's port to connect, since bind searches thousands of ports for a free one.
 func newSocketControl(userTimeout time.Duration) func(network, address string, socket syscall.RawConn) error {
 	if userTimeout <= 0 {
 		return nil
 	}
 	return func(_, _ string, socket syscall.RawConn) error {
+		_ = socket.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
+		})
 		return setTCPOption(socket, unix.TCP_USER_TIMEOUT, int(userTimeout.Milliseconds()))
 	}
 }

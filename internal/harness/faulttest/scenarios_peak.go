@@ -223,7 +223,7 @@ func runFleetColdStart(p *peak) {
 	spec := p.newMainJobSpec()
 	spec.startsCold, spec.warmup = true, 0
 	p.startMainJob(spec)
-	p.sleep(chooseForm(p.run, p.ttl, 2*p.ttl))
+	p.sleep(chooseForm(p.run, p.ttl, p.ttl+api.DefaultTTL))
 	// No period precedes a cold start, so the last one is the reference for its recovery.
 	reference := p.observePeriod()
 	p.stopMainJob()

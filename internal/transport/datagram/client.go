@@ -54,6 +54,8 @@ type Client struct {
 	probed *Path
 	// handshakeDuration is the time that the connection with the ticket took to open.
 	handshakeDuration time.Duration
+	// blockPermille is the part of a timeout that getBlockTimeout uses. It is random, to spread the probes of a fleet.
+	blockPermille time.Duration
 	// isBlocked lasts from the evidence that UDP reaches no node until the next accept.
 	isBlocked bool
 }
@@ -161,7 +163,7 @@ func (c *Client) adoptTicket(p *Path, greeting *api.Greeting, now time.Duration)
 		renewAt:   now + max(c.drawBetween(lifetime/2, lifetime*3/4), minRenewalInterval),
 		expiresAt: p.connection.dialedAt + lifetime - lifetime/16,
 	}
-	c.handshakeDuration = now - p.connection.dialedAt
+	c.handshakeDuration, c.blockPermille = now-p.connection.dialedAt, c.drawBetween(time.Second/3, time.Second/2)/time.Millisecond
 	for _, other := range c.paths {
 		// A join is sooner than the rest of a handshake. The core repeats the requests, which count as lost.
 		if s := &other.connection; other != p && s.purpose == purposeRequests && !s.isGreeted && !s.isLasting && !c.isBlocked && !other.needsConnection {
@@ -186,6 +188,7 @@ func (c *Client) Close() {
 	c.ticket, c.deadline = nil, 0
 	for _, p := range c.paths {
 		c.Disconnect(p)
+		c.closeConnection(p)
 	}
 }
 

@@ -11,16 +11,16 @@ import (
 
 // journal/tickets.md has the reasons for these values.
 const (
-	// A probe follows once no node has answered for blockTimeout, or one node not for nodeBlockTimeout.
-	blockTimeout     = 500 * time.Millisecond
+	// A probe follows once no node has answered for a third to half of an unanswered request's timeout, within these
+	// bounds. Outages are far more common than a new firewall, and most end sooner.
+	minBlockTimeout = 500 * time.Millisecond
+	maxBlockTimeout = 8 * time.Second
+	// nodeBlockTimeout is the least silence of one node that causes a probe while others answer.
 	nodeBlockTimeout = 5 * time.Second
-	// A client that has never had a packet waits for twice the time of its handshake, within these bounds.
+	// A client that has never had a packet waits only for four times its handshake, but at least for minFirstBlockTimeout.
 	minFirstBlockTimeout = 250 * time.Millisecond
-	maxFirstBlockTimeout = 2 * time.Second
 	// maxRequestGap ends a silence. The core asks a silent node that it needs more often.
 	maxRequestGap = 2500 * time.Millisecond
-	// probeHandshakeDelay lets joins show that an outage has ended, before the probe costs the node a handshake.
-	probeHandshakeDelay = 500 * time.Millisecond
 	// probeTimeout bounds the wait for the greeting of a connection without requests.
 	probeTimeout = 10 * time.Second
 	// connectionIdleTimeout closes a connection that a request has needed. It exceeds the longest wait_ms.
@@ -65,8 +65,8 @@ func (c *Client) hasConnectionFor(expected purpose) bool {
 func (c *Client) connect(p *Path, reason purpose, now time.Duration) {
 	p.connection = connectionState{exists: true, purpose: reason, dialedAt: now, usedAt: now}
 	var handshakeDelay time.Duration
-	if reason == purposeSilence && c.heardAt != 0 {
-		handshakeDelay = probeHandshakeDelay
+	if reason == purposeSilence { // Joins can then show that an outage has ended, before the node pays for a handshake.
+		handshakeDelay = c.getBlockTimeout(p) / 4
 	}
 	if c.host.Connect(p, handshakeDelay); reason != purposeRequests {
 		c.CheckConnection(p, now)
@@ -129,20 +129,33 @@ func (c *Client) CheckConnection(p *Path, now time.Duration) {
 	}
 }
 
-// expectPacket follows a request for a packet. A node answers it at once if isImmediate.
-func (c *Client) expectPacket(p *Path, isImmediate bool, now time.Duration) {
+// expectPacket follows the queueing of request for a packet.
+func (c *Client) expectPacket(p *Path, request *api.Request, now time.Duration) {
 	if now-p.usedAt > maxRequestGap {
 		p.silentSince = 0
 	}
 	p.usedAt = now
-	switch {
-	case p.silentSince == 0 && isImmediate:
-		if p.silentSince = now; p.session == nil {
-			c.checkSilence(p, now)
+	if p.silentSince == 0 {
+		if request.Operation != api.Operation_OPERATION_PING && (request.WaitMs > 0 || now < p.busyUntil) {
+			return
 		}
-	case p.silentSince != 0 && now-p.silentSince >= minJoinInterval: // A prompt answer needs no timer.
+		p.silentSince, p.shortestTimeout = now, 2*maxBlockTimeout
+	}
+	if request.TimeoutMs > 0 {
+		p.shortestTimeout = min(p.shortestTimeout, now-p.silentSince+time.Duration(request.TimeoutMs)*time.Millisecond)
+	}
+	if p.session == nil || now-p.silentSince >= minJoinInterval { // A prompt answer needs no timer.
 		c.checkSilence(p, now)
 	}
+}
+
+// getBlockTimeout returns the silence of p and all other nodes after which the Client tries TCP.
+func (c *Client) getBlockTimeout(p *Path) time.Duration {
+	timeout := max(p.shortestTimeout/1000*c.blockPermille, minBlockTimeout)
+	if c.heardAt == 0 {
+		return min(max(4*c.handshakeDuration, minFirstBlockTimeout), timeout)
+	}
+	return timeout
 }
 
 // checkSilence tries TCP if the packets to p have had no answer for long.
@@ -150,11 +163,9 @@ func (c *Client) checkSilence(p *Path, now time.Duration) {
 	if p.silentSince == 0 || now-p.usedAt > maxRequestGap {
 		return
 	}
-	timeout := blockTimeout
+	timeout := c.getBlockTimeout(p)
 	if now < p.busyUntil {
-		timeout = nodeBlockTimeout // A probe would take the CPU time that the node lacks.
-	} else if c.heardAt == 0 {
-		timeout = min(max(2*c.handshakeDuration, minFirstBlockTimeout), maxFirstBlockTimeout)
+		timeout = max(timeout, nodeBlockTimeout) // A probe would take the CPU time that the node lacks.
 	}
 	switch {
 	case !c.isDue(min(max(c.heardAt, p.silentSince)+timeout, c.getNodeBlockDeadline(p)), now):
@@ -167,7 +178,7 @@ func (c *Client) checkSilence(p *Path, now time.Duration) {
 }
 
 func (c *Client) getNodeBlockDeadline(p *Path) time.Duration {
-	return max(p.silentSince, c.resumedAt) + nodeBlockTimeout
+	return max(p.silentSince, c.resumedAt) + max(nodeBlockTimeout, c.getBlockTimeout(p))
 }
 
 func (c *Client) isProbingSilence() bool {
@@ -176,7 +187,7 @@ func (c *Client) isProbingSilence() bool {
 
 // markHeard follows an authentic packet from p. It cancels the probes that this makes needless.
 func (c *Client) markHeard(p *Path, now time.Duration) {
-	if p.silentSince != 0 && now-max(p.silentSince, c.heardAt) >= blockTimeout {
+	if p.silentSince != 0 && now-max(p.silentSince, c.heardAt) >= minBlockTimeout {
 		c.resumedAt = now
 	}
 	p.silentSince, c.heardAt = 0, now

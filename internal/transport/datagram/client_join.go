@@ -56,7 +56,7 @@ func (c *Client) checkJoin(p *Path, now time.Duration) {
 		c.moveToConnection(p, now)
 	case isAwaited && !isProbing && c.isDue(p.joinDeadline, now):
 		c.fail(p, os.ErrDeadlineExceeded)
-	case isAwaited || isProbing && p.connection.isConnected:
+	case isAwaited || isProbing && p.connection.isConnected && c.ticket != nil:
 		p.joinInterval = min(p.joinInterval, maxAwaitedJoinInterval/2)
 		c.sendJoinIfDue(p, now)
 		c.isDue(p.joinAt, now)

@@ -53,6 +53,8 @@ type Path struct {
 	queuedCount int
 	// usedAt is the time of the last request for a packet, and silentSince that of the first since the last packet, or 0.
 	usedAt, silentSince time.Duration
+	// shortestTimeout is the time from silentSince at which the first caller gives up.
+	shortestTimeout time.Duration
 	// Until largeUntil, the calls in packets are at most largeCount.
 	largeUntil time.Duration
 	largeCount int
@@ -152,7 +154,7 @@ func (c *Client) QueueRequest(p *Path, request *api.Request, now time.Duration) 
 	**queued = frame.AppendSizedMessage(**queued, request, size)
 	p.unanswered.Push(request.CallId)
 	p.queuedCount++
-	c.expectPacket(p, request.Operation == api.Operation_OPERATION_PING || request.WaitMs == 0 && now >= p.busyUntil, now)
+	c.expectPacket(p, request, now)
 	switch s := p.session; {
 	case s == nil:
 		c.awaitJoin(p, now)
@@ -239,11 +241,14 @@ func (p *Path) ObserveResponse(response *api.Response, now time.Duration) {
 	}
 }
 
-// Disconnect ends the session and the connection of p, and drops its queued requests. It keeps what is known of the path.
+// Disconnect ends the session and the connection of p, and drops its queued requests. It keeps what is known of the path,
+// and a probe that is to tell more.
 func (c *Client) Disconnect(p *Path) {
 	c.closeSession(p, &p.session)
 	c.closeSession(p, &p.previous)
-	c.closeConnection(p)
+	if p.connection.purpose != purposeSilence || p.connection.hasRequests {
+		c.closeConnection(p)
+	}
 	p.releaseQueued()
 	p.unanswered.Truncate(0)
 	p.joinState, p.hasSent = joinState{joinCount: p.joinCount}, false

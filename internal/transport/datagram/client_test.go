@@ -43,6 +43,18 @@ func TestOutageCostsNoHandshake(t *testing.T) {
 	}
 }
 
+func TestShortOutageCostsNoDial(t *testing.T) {
+	c := newTestCluster(t, 1)
+	n := c.nodes[0]
+	n.dropsPacket, n.isDown = dropAll, true
+	for start := c.now; !n.path.connection.exists; c.now += 100 * time.Millisecond {
+		c.send(n, &api.Request{Operation: api.Operation_OPERATION_GET, TimeoutMs: 15_000})
+		if elapsed := c.now - start; n.path.connection.exists && elapsed < 4900*time.Millisecond || elapsed > 7600*time.Millisecond {
+			t.Fatalf("after %v, hasConnection is %t, expected a probe after 5 to 7.5 s", elapsed, n.path.connection.exists)
+		}
+	}
+}
+
 func TestTicketEndsTheOtherHandshakes(t *testing.T) {
 	c := newIdleCluster(t, 2)
 	c.nodes[0].isDown = true
@@ -84,8 +96,8 @@ func TestBlockedPacketsMoveToTCPAndBack(t *testing.T) {
 		blockedCount int
 		delay        time.Duration
 	}{
-		{"from the start", newIdleCluster, 3, 500 * time.Millisecond},
-		{"in mid-run", newTestCluster, 3, 1500 * time.Millisecond},
+		{"from the start", newIdleCluster, 3, 600 * time.Millisecond},
+		{"in mid-run", newTestCluster, 3, 2500 * time.Millisecond},
 		{"to one node", newTestCluster, 1, 6 * time.Second},
 	}
 	for _, test := range tests {

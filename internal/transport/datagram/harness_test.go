@@ -116,7 +116,7 @@ func (c *testCluster) queue(n *testNode, request *api.Request) bool {
 }
 
 func newRead(valueBytes int) *api.Request {
-	return &api.Request{Operation: api.Operation_OPERATION_GET, Limit: uint32(valueBytes)}
+	return &api.Request{Operation: api.Operation_OPERATION_GET, Limit: uint32(valueBytes), TimeoutMs: 3000}
 }
 
 func (c *testCluster) send(n *testNode, request *api.Request) {

@@ -97,11 +97,11 @@ func (l *streamLoop[T]) readInput() (hasMoreInput bool) {
 
 // collectEvents empties epoll's list.
 func (t *thread[T]) collectEvents() {
-	streamCount := 0
+	socketCount := 0
 	for _, l := range t.loops {
-		streamCount += l.streamCount
+		socketCount += l.streamCount + l.sources.count
 	}
-	for range 1 + streamCount/maxEventCount {
+	for range 1 + socketCount/maxEventCount {
 		eventCount := t.selector.poll()
 		t.selector.visitEvents(eventCount, t.dispatchEvent)
 		if eventCount < maxEventCount {

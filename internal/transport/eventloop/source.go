@@ -38,6 +38,7 @@ func (r *Reading) CountCallers(countedPeriod *int64, frameCount int) {
 type sourceSet struct {
 	// readings is indexed by descriptor.
 	readings, ready []*Reading
+	count           int
 }
 
 // taskFunc is a function as a Task.
@@ -55,12 +56,14 @@ func (p *Poller[T]) AddSource(loopIndex int, source Source) (remove func()) {
 	p.Post(loopIndex, taskFunc(func() {
 		set.readings = append(set.readings, make([]*Reading, max(descriptor+1-len(set.readings), 0))...)
 		set.readings[descriptor] = reading
+		set.count++
 		_ = l.selector.add(descriptor) // After a failure the source gets no input, as if that were lost.
 	}))
 	return func() {
 		p.Post(loopIndex, taskFunc(func() {
 			l.selector.remove(descriptor)
 			set.readings[descriptor] = nil
+			set.count--
 			set.ready = slices.DeleteFunc(set.ready, func(other *Reading) bool { return other == reading })
 			_ = source.Close()
 		}))
