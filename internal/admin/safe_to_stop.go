@@ -26,9 +26,13 @@ var (
 
 // WaitUntilSafeToStop repeats CheckSafeToStop until it succeeds, through controller outages too.
 func (c *Client) WaitUntilSafeToStop(ctx context.Context, names []string, wait Wait) error {
+	return repeatStopCheck(ctx, wait, func() error { return c.CheckSafeToStop(ctx, names, wait.CallTimeout) })
+}
+
+func repeatStopCheck(ctx context.Context, wait Wait, check func() error) error {
 	lastProgress := ""
 	for {
-		err := c.CheckSafeToStop(ctx, names, wait.CallTimeout)
+		err := check()
 		if _, isRejected := errors.AsType[*RejectedError](err); isRejected || err == nil || errors.Is(err, ErrUnknownMember) {
 			return err
 		}

@@ -35,13 +35,11 @@ stop processes.`,
 			return cobra.MinimumNArgs(1)(command, names)
 		},
 		RunE: g.withAdminClient(func(command *cobra.Command, client *admin.Client, names []string) (err error) {
-			if zone != "" {
-				var members []string
-				members, err = client.ListZoneMembers(command.Context(), zone, g.getWait(command))
-				names = append(names, members...)
-			}
 			switch {
-			case err != nil:
+			case zone != "" && waits:
+				names, err = client.WaitUntilZoneIsSafeToStop(command.Context(), zone, names, g.getWait(command))
+			case zone != "":
+				names, err = client.CheckZoneIsSafeToStop(command.Context(), zone, names, g.getWait(command))
 			case waits:
 				err = client.WaitUntilSafeToStop(command.Context(), names, g.getWait(command))
 			default:
