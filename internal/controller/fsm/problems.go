@@ -109,7 +109,9 @@ func (s *statusReporter) listProblems(unhealthy []health.Partition, zones []*wir
 	for _, n := range s.Nodes {
 		s.addNodeProblems(list, n)
 	}
-	s.addDegradedPartitions(list, degraded)
+	space := s.newSpaceCheck()
+	s.addDegradedPartitions(list, degraded, space)
+	s.addBlockedDrains(list, space)
 	return list.encode()
 }
 
@@ -201,7 +203,7 @@ func (s *statusReporter) addNodeProblems(list *problemList, n *state.Node) {
 	}
 }
 
-func (s *statusReporter) addDegradedPartitions(list *problemList, partitions []*state.Partition) {
+func (s *statusReporter) addDegradedPartitions(list *problemList, partitions []*state.Partition, space spaceCheck) {
 	if len(partitions) == 0 {
 		return
 	}
@@ -220,6 +222,9 @@ func (s *statusReporter) addDegradedPartitions(list *problemList, partitions []*
 		case s.planner.GetProgress(p).MissingMember != 0 && hasSpareNode && s.planner.IsDiverged(p):
 			list.add(p, "partition_degraded", "two current copies that differ, and the third is missing",
 				"start the missing node; its copy is rebuilt elsewhere only once it is declared lost")
+		case s.planner.GetProgress(p).MissingMember != 0 && space.preventsRepair(p, s.GetNode(s.planner.GetProgress(p).MissingMember)):
+			list.add(p, "partition_degraded", "two current copies, and the third is missing",
+				"start the missing node, or "+spaceRemedy+": no other node has space for the copy")
 		case s.planner.GetProgress(p).MissingMember != 0:
 			list.add(p, "partition_degraded", "two current copies, and the third is missing", missingRemedy)
 		default:

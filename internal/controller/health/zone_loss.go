@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochkv/epochkv/internal/controller/placement"
 	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -45,38 +46,60 @@ func (h *View) CheckZoneLoss(zone string) []*wire.LossCheck {
 	return []*wire.LossCheck{h.checkCopies(zone), h.checkSpace(zone, survivors), h.checkLoad(zone, survivors)}
 }
 
+// checkCopies counts on no node without a zone, because that one may be in zone too.
 func (h *View) checkCopies(zone string) *wire.LossCheck {
-	stoppedCount := state.CountFunc(h.Partitions.List(), func(p *state.Partition) bool {
-		report := h.FindServingReport(p)
-		return state.CountFunc(p.Info.Active.GetMembers(), func(id uint32) bool {
-			return h.GetNode(id).Info.Zone != zone && h.IsUpToDate(p, report, h.GetNode(id))
-		}) < QuorumSize
-	})
-	if stoppedCount > 0 {
-		return wire.NewLossCheck("copies", wire.VerdictNo, fmt.Sprintf("%d partitions lack two copies in sync in the other zones", stoppedCount))
+	stoppedCount, uncertainCount := 0, 0
+	for _, p := range h.Partitions.List() {
+		report, otherCount, unzonedCount := h.FindServingReport(p), 0, 0
+		for _, id := range p.Info.Active.GetMembers() {
+			if n := h.GetNode(id); n.Info.Zone != zone && h.IsUpToDate(p, report, n) {
+				otherCount, unzonedCount = otherCount+1, unzonedCount+state.CountIf(n.Info.Zone == "")
+			}
+		}
+		stoppedCount += state.CountIf(otherCount < QuorumSize)
+		uncertainCount += state.CountIf(otherCount-unzonedCount < QuorumSize)
 	}
-	return wire.NewLossCheck("copies", wire.VerdictYes, "")
+	switch {
+	case stoppedCount > 0:
+		return wire.NewLossCheck("copies", wire.VerdictNo, fmt.Sprintf("%d partitions lack two copies in sync in the other zones", stoppedCount))
+	case uncertainCount > 0:
+		return wire.NewLossCheck("copies", wire.VerdictUnknown, fmt.Sprintf("%d partitions would depend on a node that has no --zone", uncertainCount))
+	default:
+		return wire.NewLossCheck("copies", wire.VerdictYes, "")
+	}
 }
 
+// checkSpace counts a survivor's space only up to the size of the lost copies of which it is no member.
+// A copy that no survivor could take, as with one node in each zone, needs none.
 func (h *View) checkSpace(zone string, survivors []*state.Node) *wire.LossCheck {
-	var neededMemory, neededDisk, freeMemory, freeDisk float64
+	receivers := slices.DeleteFunc(slices.Clone(survivors), func(n *state.Node) bool { return n.IsDraining })
+	var needed placement.Size
+	heldSizes := map[uint32]placement.Size{}
 	for _, n := range h.ListZone(zone) {
 		for _, p := range n.Partitions {
-			size := h.GetCopySize(p)
-			neededMemory, neededDisk = neededMemory+float64(size.MemoryBytes), neededDisk+float64(size.DiskBytes)
+			members, size := p.Info.Active.GetMembers(), h.GetCopySize(p)
+			if slices.ContainsFunc(receivers, func(other *state.Node) bool { return !slices.Contains(members, other.Info.Node) }) {
+				needed = needed.Add(size)
+				for _, id := range members {
+					heldSizes[id] = heldSizes[id].Add(size)
+				}
+			}
 		}
 	}
-	for _, n := range survivors {
-		if free := h.GetFreeSpace(n, BackgroundQuotaShare); !n.IsDraining {
-			freeMemory, freeDisk = freeMemory+float64(max(free.MemoryBytes, 0)), freeDisk+float64(max(free.DiskBytes, 0))
-		}
+	var spare placement.Size
+	for _, n := range receivers {
+		free, usable := h.GetFreeSpace(n, BackgroundQuotaShare), needed.Subtract(heldSizes[n.Info.Node])
+		spare.MemoryBytes += min(max(free.MemoryBytes, 0), usable.MemoryBytes)
+		spare.DiskBytes += min(max(free.DiskBytes, 0), usable.DiskBytes)
 	}
 	const format = "partitions would stay on two copies: rebuilding the third needs %.1f MB of %s, and the other zones can spare %.1f MB"
 	switch {
-	case neededMemory > freeMemory:
-		return wire.NewLossCheck("memory", wire.VerdictNo, fmt.Sprintf(format, neededMemory/1e6, "memory", freeMemory/1e6))
-	case neededDisk > freeDisk:
-		return wire.NewLossCheck("memory", wire.VerdictNo, fmt.Sprintf(format, neededDisk/1e6, "disk space", freeDisk/1e6))
+	case needed.MemoryBytes > spare.MemoryBytes:
+		return wire.NewLossCheck("memory", wire.VerdictNo,
+			fmt.Sprintf(format, float64(needed.MemoryBytes)/1e6, "memory", float64(spare.MemoryBytes)/1e6))
+	case needed.DiskBytes > spare.DiskBytes:
+		return wire.NewLossCheck("memory", wire.VerdictNo,
+			fmt.Sprintf(format, float64(needed.DiskBytes)/1e6, "disk space", float64(spare.DiskBytes)/1e6))
 	default:
 		return wire.NewLossCheck("memory", wire.VerdictYes, "")
 	}

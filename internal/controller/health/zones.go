@@ -27,8 +27,12 @@ func (h *View) ListZone(zone string) (nodes []*state.Node) {
 	return nodes
 }
 
+// holdsForMostOf ignores the nodes whose drain has ended, unless zone has no others.
 func (h *View) holdsForMostOf(zone string, condition func(*state.Node) bool) bool {
-	nodes := h.ListZone(zone)
+	nodes := slices.DeleteFunc(h.ListZone(zone), func(n *state.Node) bool { return n.IsDraining && len(n.Partitions) == 0 })
+	if len(nodes) == 0 {
+		nodes = h.ListZone(zone)
+	}
 	return 2*state.CountFunc(nodes, condition) > len(nodes)
 }
 

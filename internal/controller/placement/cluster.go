@@ -45,9 +45,12 @@ func (s Size) Add(other Size) Size {
 // Subtract returns s less other.
 func (s Size) Subtract(other Size) Size { return s.Add(Size{-other.MemoryBytes, -other.DiskBytes}) }
 
-func (n *node) hasSpace(size Size) bool {
-	return size.MemoryBytes <= max(n.FreeSpace.MemoryBytes, 0) && size.DiskBytes <= max(n.FreeSpace.DiskBytes, 0)
+// FitsIn reports whether s is at most free, in which a negative number counts as 0.
+func (s Size) FitsIn(free Size) bool {
+	return s.MemoryBytes <= max(free.MemoryBytes, 0) && s.DiskBytes <= max(free.DiskBytes, 0)
 }
+
+func (n *node) hasSpace(size Size) bool { return size.FitsIn(n.FreeSpace) }
 
 // Partition describes where a partition is, or will be once its current change is done.
 type Partition struct {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // startWithSpareNode returns the members of the only partition, of which the first two are cut from the controller.
@@ -35,6 +37,25 @@ func TestStalledReplicaIsReplacedIfBothOtherMembersAreCutFromTheController(t *te
 	runWithTwoSeeds(t, func(s *simulation) {
 		_, _, stalled := s.startWithSpareNode()
 		stalled.stallDisk(2 * time.Minute)
-		s.waitUntil(90*time.Second, "the repair", func() bool { return !s.isTargetMember(stalled) })
+		s.runFor(25 * time.Second)
+		s.require(s.countServingPartitions() == 1, "status counts no serving partition 25 s after the cut")
+		s.waitUntil(65*time.Second, "the repair", func() bool { return !s.isTargetMember(stalled) })
+	})
+}
+
+func (s *simulation) countServingPartitions() int {
+	return int(s.fetchClusterStatus().GetServingPartitionCount())
+}
+
+func TestStatusCountsAPartitionThatServesWithoutTheController(t *testing.T) {
+	issue := xfail.Mark(t)
+	runWithTwoSeeds(t, func(s *simulation) {
+		_, _, stalled := s.startWithSpareNode()
+		stalled.stallDisk(time.Minute)
+		s.runFor(8 * time.Second)
+		s.requireAnswer(s.addClient(), s.newPutRequest(targetKey))
+		if count := s.countServingPartitions(); count != 1 {
+			issue.Errorf("status counts %d serving partitions after a write, expected 1", count)
+		}
 	})
 }

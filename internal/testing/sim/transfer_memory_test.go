@@ -94,9 +94,8 @@ func TestSnapshotOfOneLargePartitionStaysWithinTheReceiversMemory(t *testing.T) 
 		s.waitUntil(settleTimeout, "the snapshot", func() bool {
 			stats := receiver.process.node.GetStats()
 			peakBytes = max(peakBytes, stats.MemoryBytes)
-			return stats.SnapshotsInstalled > 0
+			return stats.SnapshotsInstalled > 0 && !receiver.findCopy(s.getTarget().Partition).IsSplitting && s.areCopiesCurrent()
 		})
-		s.waitUntil(settleTimeout, "the catch-up", s.areCopiesCurrent)
 		excessBytes := peakBytes - initialBytes
 		s.require(excessBytes <= liveBytes/4,
 			"the transfer took %d bytes of memory beside %d bytes of records, expected at most a quarter", excessBytes, liveBytes)
