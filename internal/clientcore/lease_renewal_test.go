@@ -40,6 +40,21 @@ func TestHandlesOfOneOwnerRenewTogether(t *testing.T) {
 	}
 }
 
+func TestHandlesThatStartTogetherRenewEvenly(t *testing.T) {
+	const period, leaseCount, slotCount = testTTL / 4, 6400, 4
+	h := newHarness(t, 1, Config{})
+	h.Serve = serveToken
+	for index := range leaseCount {
+		options := LeaseOptions{Key: fmt.Append(nil, index), Holder: []byte("h"), TTL: testTTL}
+		h.core.Acquire(options, func(_ *Lease, result Result) { expectError(t, result.Err, nil) })
+	}
+	for range 3 * slotCount {
+		h.Sent = nil
+		h.Advance(period / slotCount)
+		expectAtMost(t, "renewals in a quarter of a period", len(h.GetSent(api.Operation_OPERATION_LEASE_RENEW)), leaseCount/2)
+	}
+}
+
 func TestOverdueHandlesRenewOverSeveralTicks(t *testing.T) {
 	const leaseCount = 3000
 	h := newHarness(t, 1, Config{})
@@ -49,7 +64,7 @@ func TestOverdueHandlesRenewOverSeveralTicks(t *testing.T) {
 		h.Advance(roundTrip)
 	}
 	h.Advance(roundTrip)
-	h.Time += testTTL / 4
+	h.Sent, h.Time = nil, h.Time+testTTL/4
 	h.core.Tick()
 	expectAtMost(t, "renewals in one Tick", len(h.GetSent(api.Operation_OPERATION_LEASE_RENEW)), leaseCount/2)
 	h.Advance(roundTrip / 2)

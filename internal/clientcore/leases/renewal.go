@@ -28,12 +28,18 @@ type renewalGroup struct {
 // renewalGroups holds an owner's newest group for the TTLs of each bit length.
 type renewalGroups map[int]renewalGroup
 
-// chooseRenewalTime returns a time in the second half of the renewal period that starts at confirmedAt.
+// chooseRenewalTime returns a time in the second half of the renewal period that starts at confirmedAt. The first
+// renewal can have any time in it, so that a fleet that has started together does not stay in phase.
 func (l *Lease) chooseRenewalTime(confirmedAt time.Duration) time.Duration {
 	m, period := l.manager, l.ttl/renewalsPerTTL
+	minDelay, newDelay := period/2, m.scheduler.AddJitter(period)
+	if !l.hasPhase {
+		l.hasPhase = true
+		minDelay, newDelay = 0, time.Duration(m.scheduler.Random.Int64N(int64(period)))+1
+	}
 	owner := m.owners.FindOwner(routing.HashKey(l.key))
 	if owner == nil {
-		return confirmedAt + m.scheduler.AddJitter(period)
+		return confirmedAt + newDelay
 	}
 	groups, hasGroups := owner.LeaseState.(renewalGroups)
 	if !hasGroups {
@@ -42,8 +48,8 @@ func (l *Lease) chooseRenewalTime(confirmedAt time.Duration) time.Duration {
 	}
 	class := bits.Len64(uint64(l.ttl))
 	group := groups[class]
-	if delay := group.renewAt - confirmedAt; delay < period/2 || delay > period || group.size == maxRenewalGroupSize {
-		group = renewalGroup{renewAt: confirmedAt + m.scheduler.AddJitter(period)}
+	if delay := group.renewAt - confirmedAt; delay <= minDelay || delay > period || group.size == maxRenewalGroupSize {
+		group = renewalGroup{renewAt: confirmedAt + newDelay}
 	}
 	group.size++
 	groups[class] = group

@@ -14,12 +14,14 @@ import (
 )
 
 const (
-	// maxReceivesPerRound bounds the system calls that empty one socket. Joins cost more, and get one.
-	maxReceivesPerRound = 8
-	sweepInterval       = 100 * time.Millisecond
+	sweepInterval = 100 * time.Millisecond
 	// heldRoundCount bounds the wait of a response for others, in intervals of the members' loop.
 	heldRoundCount = 2
 )
+
+// maxReceivesPerRound bounds the system calls that empty the socket of each lane. Renewals share theirs with pings, which
+// must not wait for several rounds. Joins cost most.
+var maxReceivesPerRound = [datagram.LaneCount]int{64, 8, 1}
 
 // DatagramStats counts the use of the datagram path.
 type DatagramStats struct {
@@ -66,10 +68,7 @@ func (s *Server) startDatagramServers() {
 		s.replyQueues[loopIndex].datagrams = s.datagrams[loopIndex]
 	}
 	for index, socket := range sockets {
-		source := &datagramSource{Socket: socket, owner: s.datagrams[index%loopCount], maxReceiveCount: maxReceivesPerRound}
-		if index/loopCount == datagram.LaneCount-1 {
-			source.maxReceiveCount = 1
-		}
+		source := &datagramSource{Socket: socket, owner: s.datagrams[index%loopCount], maxReceiveCount: maxReceivesPerRound[index/loopCount]}
 		s.clientPoller.AddSource(index%loopCount, source)
 	}
 	s.networkTasks.Go(s.sweepSessions)
