@@ -57,6 +57,11 @@ It does not reproduce these:
 - etcd 3.7.5 exited at seed 26 with "range failed to find revision pair". The seed passes once it compacts at no revision that changes a key twice, so the test now omits those compactions.
   The exit was silent at first, because the test had discarded etcd's log.
 
+Seeds 1 to 62, of 2,500 calls each, agree.
+
+The simulator's scenario passed seeds 1 to 630 but one. In seed 516 the namespace's creation got no answer within 10 s, before any fault. With 10% of the messages lost, a request that a
+relay had lost waited that long, because the relay answered pings. A native transaction in the same run did too.
+
 ## Floods
 
 The first flood test shared a process with the lease holders, whose goroutines it starved, so its failures for puts and keep-alives showed little. Two of its failures were real.
