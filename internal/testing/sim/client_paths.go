@@ -55,7 +55,7 @@ func (h *clientPaths) sendOutput() {
 	c, s := h.owner, h.owner.simulation
 	datagram.SendOutput(h.TakeOutput(), func(run datagram.Run) {
 		m := s.machines[decodeAddress(run.Destination)]
-		s.sendPackets(c.getLink(&m.endpoint), m, run, func(packet []byte) { m.receivePacket(c, packet) })
+		s.sendPackets(c.getLink(&m.endpoint), run, func(packet []byte) { m.receivePacket(c, packet) })
 	})
 }
 

@@ -32,8 +32,8 @@ type datagramConfig struct {
 	// evictionProbability is that with which a node ends a session after a packet. The network then repeats the
 	// client's last join and that packet.
 	evictionProbability float64
-	// blocksPackets, if set, selects the clients' packets that a firewall drops, in both directions.
-	blocksPackets func(*machine) bool
+	// blocksPackets makes a firewall drop the clients' packets, in both directions.
+	blocksPackets bool
 }
 
 // newRandomBytes returns a source of keys and nonces.
@@ -52,9 +52,9 @@ func decodeAddress(address netip.AddrPort) int {
 	return int(binary.BigEndian.Uint32(address.Addr().AsSlice()))
 }
 
-// sendPackets calls deliver with a copy of each packet of run that arrives over l, which joins m and a client.
-func (s *simulation) sendPackets(l *link, m *machine, run datagram.Run, deliver func(packet []byte)) {
-	if s.blocksPackets != nil && s.blocksPackets(m) {
+// sendPackets calls deliver with a copy of each packet of run that arrives over l.
+func (s *simulation) sendPackets(l *link, run datagram.Run, deliver func(packet []byte)) {
+	if s.blocksPackets {
 		return
 	}
 	for packet := range run.Split() {
@@ -165,7 +165,7 @@ func (n *sessionServer) sendOutput(output *datagram.Batch) {
 	s, m := n.process.simulation, n.process.machine
 	for run := range output.TakeRuns() {
 		c := s.clients[decodeAddress(run.Destination)]
-		s.sendPackets(m.getLink(&c.endpoint), m, run, func(packet []byte) { c.run(func() { c.paths.handlePacket(m, packet) }) })
+		s.sendPackets(m.getLink(&c.endpoint), run, func(packet []byte) { c.run(func() { c.paths.handlePacket(m, packet) }) })
 	}
 }
 

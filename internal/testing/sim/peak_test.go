@@ -89,6 +89,10 @@ func TestPeakFleetReconnect(t *testing.T) {
 	runPeakScenario(t, fleetReconnect, t.Errorf)
 }
 
+func TestPeakFleetUDPBlock(t *testing.T) {
+	runPeakScenario(t, fleetUDPBlock, xfail.MarkIntermittent(t).Errorf)
+}
+
 func TestPeakFleetColdStart(t *testing.T) {
 	runPeakScenario(t, fleetColdStart, xfail.MarkIntermittent(t).Errorf)
 }

@@ -43,6 +43,7 @@ var (
 	pausedZone        = peakScenario{survivingZoneCount: zoneCount - 1, run: runZonePause}
 	zoneRestart       = peakScenario{survivingZoneCount: zoneCount - 1, run: runZoneRestart}
 	fleetReconnect    = peakScenario{survivingZoneCount: zoneCount, run: runFleetReconnect}
+	fleetUDPBlock     = peakScenario{survivingZoneCount: zoneCount - 1, run: runFleetUDPBlock}
 	fleetColdStart    = peakScenario{survivingZoneCount: zoneCount, run: runFleetColdStart}
 )
 
@@ -181,6 +182,14 @@ func runFleetReconnect(p *peak) {
 		"the last lease was renewed %v after the outage, and %d never, expected all within %v", duration, missingCount, maxPeakRenewalWait)
 	p.addFigure("all_renewed", duration)
 	p.addFigure("never_renewed", missingCount)
+}
+
+// runFleetUDPBlock expects only that no lease is lost, and no owner failed over.
+func runFleetUDPBlock(p *peak) {
+	p.startSustainedLoad()
+	p.blocksPackets = true
+	p.runFor(p.config.leaseTTL + renewalPeriod)
+	p.finishLoad(p.now)
 }
 
 func runFleetColdStart(p *peak) {

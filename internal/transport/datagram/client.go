@@ -53,11 +53,13 @@ type Client struct {
 	// probed is the last path that has had a connection with purposeSilence, or nil.
 	probed *Path
 	// handshakeDuration is the time that the connection with the ticket took to open.
-	handshakeDuration time.Duration
+	handshakeDuration, shortestHandshake time.Duration
 	// blockPermille is the part of a timeout that getBlockTimeout uses. It is random, to spread the probes of a fleet.
 	blockPermille time.Duration
 	// isBlocked lasts from the evidence that UDP reaches no node until the next accept.
 	isBlocked bool
+	// dialAt is the time before which a blocked Client opens no further connection for small requests.
+	dialAt time.Duration
 }
 
 type indexedSession struct {

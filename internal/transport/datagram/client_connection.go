@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"slices"
@@ -21,6 +22,11 @@ const (
 	minFirstBlockTimeout = 250 * time.Millisecond
 	// maxRequestGap ends a silence. The core asks a silent node that it needs more often.
 	maxRequestGap = 2500 * time.Millisecond
+	// A blocked client dials one node at a time, unless that takes maxDialTurn, and then pauses for dialPauseFactor times
+	// the delay beyond its shortest handshake. Its core meanwhile relays through the nodes that it has reached.
+	maxDialTurn     = 3 * time.Second
+	dialPauseFactor = 4
+	maxDialPause    = 30 * time.Second
 	// probeTimeout bounds the wait for the greeting of a connection without requests.
 	probeTimeout = 10 * time.Second
 	// connectionIdleTimeout closes a connection that a request has needed. It exceeds the longest wait_ms.
@@ -44,7 +50,8 @@ const (
 
 // connectionState describes the TCP connection of a path.
 type connectionState struct {
-	dialedAt, usedAt time.Duration
+	// handshakeAt is dialedAt plus the delay of the handshake.
+	dialedAt, handshakeAt, usedAt time.Duration
 	// immediateCallID is that of the last request without wait_ms, until it or a later one is answered.
 	immediateCallID uint64
 	// owedCount counts the requests without a response. It is exact unless isLasting.
@@ -62,12 +69,30 @@ func (c *Client) hasConnectionFor(expected purpose) bool {
 	return slices.ContainsFunc(c.paths, func(p *Path) bool { return p.connection.purpose == expected })
 }
 
+// prefersConnection reports whether the requests for p, which has no session, take TCP instead of waiting for a join.
+func (c *Client) prefersConnection(p *Path, now time.Duration) bool {
+	if c.isBlocked {
+		return p.connection.exists || c.isDue(c.dialAt, now)
+	}
+	return p.needsConnection || p.connection.isGreeted
+}
+
+// endDialTurn lets a blocked Client dial again after pause.
+func (c *Client) endDialTurn(pause, now time.Duration) {
+	if c.isBlocked {
+		c.dialAt = now + max(pause, 1)
+		c.isDue(c.dialAt, now)
+	}
+}
+
 func (c *Client) connect(p *Path, reason purpose, now time.Duration) {
 	p.connection = connectionState{exists: true, purpose: reason, dialedAt: now, usedAt: now}
+	c.dialAt = max(c.dialAt, now+maxDialTurn)
 	var handshakeDelay time.Duration
 	if reason == purposeSilence { // Joins can then show that an outage has ended, before the node pays for a handshake.
 		handshakeDelay = c.getBlockTimeout(p) / 4
 	}
+	p.connection.handshakeAt = now + handshakeDelay
 	if c.host.Connect(p, handshakeDelay); reason != purposeRequests {
 		c.CheckConnection(p, now)
 	}
@@ -171,7 +196,7 @@ func (c *Client) checkSilence(p *Path, now time.Duration) {
 	case !c.isDue(min(max(c.heardAt, p.silentSince)+timeout, c.getNodeBlockDeadline(p)), now):
 	case p.connection.isGreeted:
 		c.moveToConnection(p, now)
-	case !p.connection.exists && now >= p.probeAt && !c.isProbingSilence():
+	case !p.connection.exists && !c.isBlocked && now >= p.probeAt && !c.isProbingSilence():
 		c.probed = p
 		c.connect(p, purposeSilence, now)
 	}
@@ -228,9 +253,11 @@ func (c *Client) HandleGreeting(p *Path, greeting *api.Greeting, now time.Durati
 	if reason == purposeSilence && c.heardAt < s.dialedAt {
 		c.isBlocked = true
 		for _, other := range c.paths {
-			c.moveToConnection(other, now)
+			c.retireSession(other, now)
 		}
 	}
+	c.shortestHandshake = min(cmp.Or(c.shortestHandshake, now-s.handshakeAt), now-s.handshakeAt)
+	c.endDialTurn(min(dialPauseFactor*(now-s.handshakeAt-c.shortestHandshake), maxDialPause), now)
 	if reason == purposeRenewal && !s.hasRequests {
 		c.closeConnection(p)
 	}
@@ -252,6 +279,9 @@ func (p *Path) ObserveConnectionResponse(response *api.Response, now time.Durati
 func (c *Client) HandleConnectionFailure(p *Path, mayHaveSent bool, cause error, now time.Duration) {
 	s := p.connection
 	p.connection, p.probeAt = connectionState{}, now+nodeBlockTimeout
+	if !s.isGreeted {
+		c.endDialTurn(0, now)
+	}
 	networkErr, _ := errors.AsType[net.Error](cause)
 	isTimeout := networkErr != nil && networkErr.Timeout()
 	if !s.hasRequests && (s.purpose == purposeRenewal || s.isProbe() && isTimeout) {

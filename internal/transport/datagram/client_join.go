@@ -52,7 +52,7 @@ func (c *Client) awaitJoin(p *Path, now time.Duration) {
 func (c *Client) checkJoin(p *Path, now time.Duration) {
 	isAwaited, isProbing := p.session == nil && p.queuedCount > 0, p.connection.isProbe()
 	switch {
-	case isAwaited && c.ticket == nil:
+	case isAwaited && (c.ticket == nil || c.prefersConnection(p, now)):
 		c.moveToConnection(p, now)
 	case isAwaited && !isProbing && c.isDue(p.joinDeadline, now):
 		c.fail(p, os.ErrDeadlineExceeded)

@@ -141,7 +141,7 @@ func (c *Client) QueueRequest(p *Path, request *api.Request, now time.Duration) 
 		p.connection.isLasting = p.connection.isLasting || request.Operation != api.Operation_OPERATION_PING
 		return false
 	}
-	if p.session == nil && (c.isBlocked || p.needsConnection || p.connection.isGreeted) {
+	if p.session == nil && p.queuedCount == 0 && c.prefersConnection(p, now) {
 		c.useConnection(p, request, now)
 		c.sendJoinIfDue(p, now)
 		return false

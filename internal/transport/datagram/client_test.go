@@ -123,6 +123,23 @@ func TestBlockedPacketsMoveToTCPAndBack(t *testing.T) {
 	}
 }
 
+func TestBlockedClientDialsOneNodeAtATime(t *testing.T) {
+	c := newTestCluster(t, 4)
+	for index, n := range c.nodes {
+		n.dropsPacket, n.isDown = dropAll, index > 0
+	}
+	c.runFor(3 * time.Second)
+	dialCount := 0
+	for _, n := range c.nodes[1:] {
+		if n.path.connection.exists {
+			dialCount++
+		}
+	}
+	if !c.isBlocked || dialCount != 1 {
+		t.Errorf("isBlocked is %t with %d dials in progress, expected true and 1", c.isBlocked, dialCount)
+	}
+}
+
 func TestSmallPathMTUShrinksTheSession(t *testing.T) {
 	c := newIdleCluster(t, 2)
 	n := c.nodes[1]
