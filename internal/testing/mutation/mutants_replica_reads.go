@@ -13,7 +13,7 @@ func listReplicaReadMutants() []mutant {
 			substitution{"replication", "if c.matchIndex < index {", "if c.log.LastIndex() < index {"},
 		).withScenario("read-at-divergent-replica"),
 		newMutant("read-index-is-reused",
-			substitution{"node", " && q.reads.At(q.indexedCount).round <= round", ""}).withScenario("slow-node-starved"),
+			substitution{"node", " && q.reads.At(q.indexedCount).round <= round", ""}).withScenario("read-behind-late-index"),
 		newMutant("read-index-is-uncommitted",
 			substitution{"replication", "return 0\n\t}\n\treturn c.commitIndex", "return 0 }\nreturn c.log.LastIndex()"},
 		).withScenario("read-before-commit"),

@@ -35,6 +35,7 @@ func ListScenarios() []Scenario {
 		{"lost-registrations", runLostRegistrations},
 		{"read-at-old-replica", runReadAtOldReplica},
 		{"read-before-commit", runReadBeforeCommit},
+		{"read-behind-late-index", runReadBehindLateIndex},
 		{"read-at-divergent-replica", runReadAtDivergentReplica},
 		{"hot-key", runHotKey},
 		{"owner-pause", runOwnerPause},

@@ -177,3 +177,17 @@ func runHotKey(s *simulation) {
 	s.require(counts[0] > 1300, "%s answered %d of 3,000 reads, expected half", second.name, counts[0])
 	s.runFor(promptWait)
 }
+
+// runReadBehindLateIndex reads at a replica after a write, while the read index of a read before it is on its way.
+func runReadBehindLateIndex(s *simulation) {
+	owner, replica, _ := s.startThreeNodes()
+	reader := s.addReplicaReader()
+	s.requireAnswer(reader.client, s.newPutRequest(probeKey))
+	s.runFor(time.Second)
+	s.delayLink(&owner.endpoint, &replica.endpoint, 80*time.Millisecond, time.Second)
+	reader.sendRead(replica, s.getTarget(), probeKey)
+	s.runFor(10 * time.Millisecond)
+	s.requireAnswer(reader.client, s.newPutRequest(probeKey))
+	reader.sendRead(replica, s.getTarget(), probeKey)
+	s.runFor(time.Second)
+}
