@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"sync/atomic"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,8 +16,12 @@ import (
 	"github.com/epochkv/epochkv/internal/fanout"
 )
 
-// sessionRevocationConcurrency is the number of partitions whose sessions are revoked at a time.
-const sessionRevocationConcurrency = 64
+const (
+	// sessionRevocationConcurrency is the number of partitions whose sessions are revoked at a time.
+	sessionRevocationConcurrency = 64
+	// partitionPollInterval applies while a partition with sessions to revoke is unavailable.
+	partitionPollInterval = 200 * time.Millisecond
+)
 
 func newSessionCommand(g *globals) *cobra.Command {
 	command := &cobra.Command{
@@ -149,37 +155,45 @@ func (r skippingRequester) Do(ctx context.Context, request *api.Request) (*api.R
 // endSessionsAfterLoss follows an accepted loss in partition. That may have lost attached leases, whose holders would
 // rely on them for as long as their sessions last.
 func (g *globals) endSessionsAfterLoss(command *cobra.Command, controller *admin.Client, partition, leaseDelayMs uint64) error {
-	unavailable := map[uint64]bool{}
 	err := g.withClient(func(command *cobra.Command, store *client.Client, _ string) error {
-		ctx, cancel := g.withTimeout(command)
-		defer cancel()
-		partitions, err := controller.ListPartitions(ctx)
-		if err != nil {
-			return err
-		}
-		for _, other := range partitions {
-			if !other.IsServing && other.Partition != partition {
-				unavailable[other.Partition] = true
+		visited := map[uint64]bool{}
+		for deadline := time.Now().Add(g.timeout); ; time.Sleep(partitionPollInterval) {
+			ctx, cancel := g.withTimeout(command)
+			partitions, err := controller.ListPartitions(ctx)
+			if cancel(); err != nil {
+				return err
+			}
+			skipped, unavailableCount := maps.Clone(visited), 0
+			for _, other := range partitions {
+				if visited[other.Partition] || other.IsServing || other.Partition == partition {
+					visited[other.Partition] = true
+					continue
+				}
+				// A lost partition renews no session before its own accept-loss. Any other can return within a TTL.
+				if skipped[other.Partition] = true; !other.IsLost {
+					unavailableCount++
+				}
+			}
+			count, err := revokeAllSessions(command.Context(), store, skipped)
+			if count > 0 {
+				fmt.Fprintf(command.ErrOrStderr(), "revoked %d sessions, whose leases may have been lost\n", count)
+				// The delay must outlast the last renewal before a revocation.
+				_, delayErr := store.Do(command.Context(), &api.Request{
+					Operation: api.Operation_OPERATION_RAISE_VERSION, Partition: partition, LeaseDelayMs: &leaseDelayMs,
+				})
+				err = errors.Join(err, delayErr)
+			}
+			if err != nil || unavailableCount == 0 {
+				return err
+			}
+			if time.Now().After(deadline) {
+				return fmt.Errorf("%d other partitions did not serve within --timeout %v", unavailableCount, g.timeout)
 			}
 		}
-		count, err := revokeAllSessions(command.Context(), store, unavailable)
-		if count == 0 || err != nil {
-			return err
-		}
-		fmt.Fprintf(command.ErrOrStderr(), "revoked %d sessions, whose leases may have been lost\n", count)
-		// The delay must outlast the last renewal before a revocation.
-		_, err = store.Do(command.Context(), &api.Request{
-			Operation: api.Operation_OPERATION_RAISE_VERSION, Partition: partition, LeaseDelayMs: &leaseDelayMs,
-		})
-		return err
 	})(command, nil)
-	const remedy = "If programs use sessions, run 'epochkv session revoke-all' before the lease delay ends"
 	if err != nil {
-		return fmt.Errorf("the loss is accepted, but sessions were not revoked: %w. %s", err, remedy)
-	}
-	if len(unavailable) > 0 {
-		fmt.Fprintf(command.ErrOrStderr(), "%d other partitions do not serve. %s, for any that returns without accept-loss.\n",
-			len(unavailable), remedy)
+		return fmt.Errorf("the loss is accepted, but not all sessions were revoked: %w. "+
+			"If programs use sessions, run 'epochkv session revoke-all' before the lease delay ends", err)
 	}
 	return nil
 }

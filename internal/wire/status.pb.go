@@ -751,8 +751,10 @@ type PartitionStatus struct {
 	RequestsPerSecond uint64 `protobuf:"varint,12,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
 	// excluded_member is the absent replica whose exclusion is confirmed, or empty.
 	ExcludedMember string `protobuf:"bytes,13,opt,name=excluded_member,json=excludedMember,proto3" json:"excluded_member,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// is_lost is set if the partition serves again only after an accepted loss.
+	IsLost        bool `protobuf:"varint,14,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionStatus) Reset() {
@@ -874,6 +876,13 @@ func (x *PartitionStatus) GetExcludedMember() string {
 		return x.ExcludedMember
 	}
 	return ""
+}
+
+func (x *PartitionStatus) GetIsLost() bool {
+	if x != nil {
+		return x.IsLost
+	}
+	return false
 }
 
 type MemberStatus struct {
@@ -1026,7 +1035,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\x0fprobed_revision\x18\x13 \x01(\x04H\x00R\x0eprobedRevision\x88\x01\x01\x12%\n" +
 	"\x0fis_ahead_of_map\x18\x14 \x01(\bR\fisAheadOfMap\x12\x13\n" +
 	"\x04zone\x18\xb4\x01 \x01(\tR\x04zoneB\x12\n" +
-	"\x10_probed_revision\"\xc2\x03\n" +
+	"\x10_probed_revision\"\xdb\x03\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -1044,7 +1053,8 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	" \x01(\x04R\tliveBytes\x12!\n" +
 	"\frecord_count\x18\v \x01(\x04R\vrecordCount\x12.\n" +
 	"\x13requests_per_second\x18\f \x01(\x04R\x11requestsPerSecond\x12'\n" +
-	"\x0fexcluded_member\x18\r \x01(\tR\x0eexcludedMember\"b\n" +
+	"\x0fexcluded_member\x18\r \x01(\tR\x0eexcludedMember\x12\x17\n" +
+	"\ais_lost\x18\x0e \x01(\bR\x06isLost\"b\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

@@ -228,6 +228,7 @@ func (m *PartitionStatus) CloneVT() *PartitionStatus {
 	r.RecordCount = m.RecordCount
 	r.RequestsPerSecond = m.RequestsPerSecond
 	r.ExcludedMember = m.ExcludedMember
+	r.IsLost = m.IsLost
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*MemberStatus, len(rhs))
 		for k, v := range rhs {
@@ -663,6 +664,9 @@ func (this *PartitionStatus) EqualVT(that *PartitionStatus) bool {
 		return false
 	}
 	if this.ExcludedMember != that.ExcludedMember {
+		return false
+	}
+	if this.IsLost != that.IsLost {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1362,6 +1366,16 @@ func (m *PartitionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLost {
+		i--
+		if m.IsLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if len(m.ExcludedMember) > 0 {
 		i -= len(m.ExcludedMember)
 		copy(dAtA[i:], m.ExcludedMember)
@@ -1834,6 +1848,9 @@ func (m *PartitionStatus) SizeVT() (n int) {
 	l = len(m.ExcludedMember)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsLost {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3974,6 +3991,26 @@ func (m *PartitionStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExcludedMember = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6337,6 +6374,26 @@ func (m *PartitionStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ExcludedMember = stringValue
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

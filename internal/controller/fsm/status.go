@@ -133,6 +133,8 @@ func (s *statusReporter) newPartitionsReply(partitions ...*state.Partition) *wir
 		}
 		if p.Info.Active != nil {
 			status.Owner = s.GetNode(p.Info.Active.Owner).Info.Name
+			status.IsLost = !status.IsServing && len(s.health.ListAbsentMembers(p)) == 0 && s.health.HasLostWrites(p) &&
+				!s.planner.Successors.CanAnyMemberSeal(p)
 		}
 		if exclusion := p.Info.Exclusion; exclusion.GetIsConfirmed() {
 			status.ExcludedMember = s.GetNode(exclusion.Member).Info.Name

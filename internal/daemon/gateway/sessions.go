@@ -64,8 +64,8 @@ func (s *service) checkSession(ctx context.Context, request *api.Request, key []
 		return nil
 	case session.Token == token || token > session.CommitVersion:
 		return newInvalidError("key %.100q with token %d is no session: acquire it with is_session", key, token)
-	case len(request.IdempotencyKey) > 0:
-		return nil // An earlier call may have applied. What this one attaches ends at once.
+	case len(request.IdempotencyKey) > 0 && (request.Transaction != nil || !request.StartsTTL()):
+		return nil // An earlier call may have written values. What this one attaches ends at once.
 	default:
 		return fmt.Errorf("%w: session %.100q with token %d has ended", client.ErrLeaseLost, key, token)
 	}

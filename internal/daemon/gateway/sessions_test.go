@@ -27,6 +27,9 @@ func TestAttachedLeaseEndsWithItsSession(t *testing.T) {
 	_, err = e.store.ReleaseLease(ctx, &api.ReleaseLeaseRequest{Key: "host", Token: session.Token})
 	check(t, err)
 	e.expect(412, "LEASE_LOST", "POST", "/v1/lease/acquire", attach("host", session.Token))
+	keyed := `{"key": "other", "holder": "h", "idempotency_key": "k", "session": "mistyped", "session_token": "1"}`
+	e.expect(412, "LEASE_LOST", "POST", "/v1/lease/acquire", keyed)
+	e.expect(412, "LEASE_LOST", "POST", "/v1/lock", keyed)
 	e.expect(200, `"token"`, "POST", "/v1/lock?timeout=10s", `{"key": "job", "holder": "next"}`)
 }
 

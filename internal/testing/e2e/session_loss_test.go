@@ -1,0 +1,91 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochkv/epochkv/client"
+	"github.com/epochkv/epochkv/internal/harness/localcluster"
+	"github.com/epochkv/epochkv/internal/wire"
+)
+
+// locatedKey is a key with its partition, and the nodes that hold it.
+type locatedKey struct {
+	key       string
+	partition uint64
+	nodes     []string
+}
+
+func (c *testCluster) locate(key string) *wire.PartitionStatus {
+	c.t.Helper()
+	status, err := c.Admin().LocatePartition(c.ctx, []byte(key))
+	check(c.t, err)
+	return status
+}
+
+// findKeysOnDisjointNodes returns count keys, no two of which have a copy on the same node.
+func (c *testCluster) findKeysOnDisjointNodes(count int) (keys []locatedKey) {
+	var usedNodes []string
+	for index := 0; len(keys) < count; index++ {
+		if index == 100 {
+			c.t.Fatalf("only keys %v are on disjoint nodes, expected %d", keys, count)
+		}
+		found := locatedKey{key: fmt.Sprint("key", index)}
+		status := c.locate(found.key)
+		for _, member := range status.Members {
+			found.partition, found.nodes = status.Partition, append(found.nodes, member.Name)
+		}
+		if !slices.ContainsFunc(found.nodes, func(node string) bool { return slices.Contains(usedNodes, node) }) {
+			keys, usedNodes = append(keys, found), append(usedNodes, found.nodes...)
+		}
+	}
+	return keys
+}
+
+// The session's partition is unavailable for less than its TTL, and a third partition stays lost.
+func TestAcceptedLossRevokesASessionWhosePartitionIsBrieflyUnavailable(t *testing.T) {
+	c := startClusterWithLayout(t, localcluster.Layout{ControllerCount: 1, NodeCount: 9, RackCount: 3, PartitionCount: 3})
+	keys := c.findKeysOnDisjointNodes(3)
+	job, host, lostNodes := keys[0], keys[1], slices.Concat(keys[0].nodes, keys[2].nodes)
+	session, err := c.client.OpenSession(c.ctx, host.key, client.LeaseOptions{TTL: time.Hour})
+	check(t, err)
+	lease, err := c.client.TryLock(c.ctx, job.key, client.LeaseOptions{Session: session})
+	check(t, err)
+
+	c.Kill(slices.Concat(lostNodes, host.nodes)...)
+	for _, id := range lostNodes {
+		check(t, os.RemoveAll(c.GetProcess(id).DataDirectory))
+	}
+	c.restart(lostNodes...)
+	waitUntil(t, "the session's partition was unavailable", func() bool { return !c.locate(host.key).IsServing })
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for c.ctx.Err() == nil {
+			if status, err := c.Admin().LocatePartition(c.ctx, []byte(job.key)); err == nil && status.IsServing {
+				time.Sleep(time.Second) // The command lists the partitions meanwhile.
+				for _, id := range host.nodes {
+					if err := c.Restart(id); err != nil {
+						t.Error(err)
+					}
+				}
+				return
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+	}()
+	c.runUntilAccepted("partition", "accept-loss", fmt.Sprint(job.partition), "--lease-delay=150m", "--timeout=1m")
+	<-done
+
+	if _, err := session.SetValue(c.ctx, nil); !errors.Is(err, client.ErrLeaseLost) {
+		t.Errorf("renewal of the session: error %v, expected %v", err, client.ErrLeaseLost)
+	}
+	if err := lease.Err(); !errors.Is(err, client.ErrLeaseLost) {
+		t.Errorf("the lost lease has error %v, expected %v", err, client.ErrLeaseLost)
+	}
+	expectFailure(t, 1, "lease delay", "", "lease", "acquire", job.key, "--holder=next", "--timeout=1s", c.getEndpointsFlag())
+}
