@@ -34,6 +34,12 @@ Its price is that a listener with any watch receives all of the namespace's even
 The proposal also had one operation with etcd's own encoding in new fields. The calls instead travel in `value`, in messages of our own. `Request` and `Response` do not grow, admission
 already counts that field, and the node's core imports nothing of etcd. Four operations replace the one, because the client and the scheduler derive retries and classes from the operation.
 
+## A name that is used again
+
+At first a namespace always started at revision 1, like a new etcd cluster. An independent test killed a watcher's listener, deleted and created the namespace, and wrote eight keys.
+The watcher resumed at its old revision, and missed five of them without an error. Fencing tokens fell too. Always starting at the partition's version would end that, but a first
+namespace would then differ from etcd, and could not be compared with it. So a deletion leaves one small record for ever, and only a name with that record, or a partition with a version jump, starts high.
+
 ## Members
 
 Patroni replaces its endpoints with the member list. The nodes do not know each other's etcd listeners, and a listener's address need not lead to the same namespace, or be the one

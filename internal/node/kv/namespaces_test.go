@@ -169,7 +169,7 @@ func TestSweepsFreeAllRecordsOfANamespace(t *testing.T) {
 	o.resign()
 	o = namespaceOwner{takeOver(t, copyStore(t, o.store, o.now, allHashes, true), 0)}
 	o.finishSweeps()
-	requireEqual(t, "records after the next owner's sweep", o.store.table.Len(), 0)
+	requireEqual(t, "records after the next owner's sweep, which leaves the mark of the deletion", o.store.table.Len(), 1)
 }
 
 func TestReadAtAnEarlyRevisionSkipsTheChangesOfAHotKey(t *testing.T) {
@@ -319,4 +319,28 @@ func TestNamespaceWithAFewLargeValuesIsNotSplittable(t *testing.T) {
 	}
 	dividesData, _ = o.store.AssessSplit()
 	requireEqual(t, "a split divides as many bytes of other keys", dividesData, true)
+}
+
+func TestNamespaceThatMayHaveHadAPredecessorRepeatsNoRevision(t *testing.T) {
+	creation := &wire.NamespaceWrite{Creation: &wire.NamespaceSettings{QuotaBytes: 1 << 20}}
+	requireLaterRevisions := func(o namespaceOwner, oldRevision int64) {
+		t.Helper()
+		if revision := o.write(creation, failureNone).Revision; revision <= oldRevision {
+			t.Fatalf("the namespace starts at revision %d, expected above %d", revision, oldRevision)
+		}
+		watch := &wire.NamespaceWatch{Keys: allNamespaceKeys, FirstRevision: oldRevision + 1}
+		requireEqual(t, "a resumed watch", o.submitCall(api.Operation_OPERATION_NAMESPACE_WATCH, watch).Failure, failureCompacted)
+		watch.FirstRevision = o.write(newPutWrite("k", "new", 0), failureNone).Revision
+		requireEqual(t, "events of a new watch", len(o.submitCall(api.Operation_OPERATION_NAMESPACE_WATCH, watch).Events), 1)
+	}
+	deleted := newNamespaceOwner(t)
+	revision := deleted.write(newPutWrite("k", "old", 0), failureNone).Revision
+	deleted.write(&wire.NamespaceWrite{IsDeletion: true}, failureNone)
+	deleted.finishSweeps()
+	requireLaterRevisions(deleted, revision)
+
+	// A restore or an accepted loss can have lost the whole namespace.
+	restored := namespaceOwner{newTestOwner(t)}
+	restored.call(&api.Request{Operation: api.Operation_OPERATION_RAISE_VERSION, AfterVersion: 1000, LeaseDelayMs: new(uint64(0))}, statusOK)
+	requireLaterRevisions(restored, 1000)
 }

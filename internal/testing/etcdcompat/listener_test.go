@@ -173,9 +173,11 @@ func TestNamespaceCommandsQuotaAndRetention(t *testing.T) {
 	}
 	c.runCommand(0, "namespace", "create", "default")
 	listed, err := etcd.Get(c.ctx, "", clientv3.WithPrefix())
-	if check(t, err); listed.Count != 0 || listed.Header.Revision != 1 {
-		t.Fatalf("the new namespace has %d keys at revision %d", listed.Count, listed.Header.Revision)
+	if check(t, err); listed.Count != 0 || listed.Header.Revision <= revision {
+		t.Fatalf("the new namespace has %d keys at revision %d, expected none above %d", listed.Count, listed.Header.Revision, revision)
 	}
+	response := <-etcd.Watch(c.ctx, "k", clientv3.WithRev(revision))
+	requireError(t, "a watch from a revision of the deleted namespace", response.Err(), rpctypes.ErrCompacted)
 }
 
 func TestCertificateSelectsTheNamespace(t *testing.T) {
@@ -202,7 +204,7 @@ func TestCertificateSelectsTheNamespace(t *testing.T) {
 	}
 	for name, config := range configs {
 		response, err := connect(config).Put(c.ctx, "k", name, clientv3.WithPrevKV())
-		if check(t, err); response.PrevKv != nil || response.Header.Revision != 2 {
+		if check(t, err); response.PrevKv != nil {
 			t.Fatalf("namespace %q: previous key %v at revision %d, expected an empty namespace", name, response.PrevKv, response.Header.Revision)
 		}
 	}

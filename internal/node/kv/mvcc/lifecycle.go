@@ -23,6 +23,9 @@ func (n *namespace) create(settings *wire.NamespaceSettings) *failure {
 	}
 	n.head.Id, n.head.Settings = uint64(n.Version), settings
 	n.head.Revision, n.head.CompactRevision, n.head.FloorSequence = 1, -1, 1
+	if _, markVersion := n.Get(n.getKey(kindDeletionMark, nil, 0)); markVersion != 0 || n.JumpVersion != 0 {
+		n.continueAt(n.Version) // Clients can remember the revisions of a deleted or lost namespace with this name.
+	}
 	return nil
 }
 
@@ -41,9 +44,8 @@ func (n *namespace) restore(part *wire.NamespaceRestore) *failure {
 		return failed
 	}
 	if n.head.Id == 0 {
-		revision := int64(n.Version)
+		n.continueAt(n.Version)
 		n.head.Id, n.head.Settings = uint64(n.Version), part.Settings
-		n.head.Revision, n.head.CompactRevision, n.head.FloorRevision = revision, revision, revision
 		n.head.Sequence, n.head.FloorSequence = part.KeyCount, part.KeyCount+1
 	}
 	for _, lease := range part.Leases {

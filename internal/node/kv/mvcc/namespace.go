@@ -64,6 +64,8 @@ const (
 	kindAttachment
 	// kindSweepTimer expires when a sweep is to start, and exists until that ends.
 	kindSweepTimer
+	// kindDeletionMark outlasts a deleted namespace, so that the next one with its name repeats no revision.
+	kindDeletionMark
 	// kindChange is numbered by a sequence, and holds that wire.KeyVersion.
 	kindChange
 )
@@ -103,10 +105,14 @@ func openNamespace(partition *Partition, tag []byte) *namespace {
 func (n *namespace) decodeHead(encoded []byte, version ids.Version) {
 	mustDecode(&n.head, encoded)
 	if version < n.JumpVersion {
-		// Clients can have seen revisions that are lost, but none above JumpVersion.
-		revision := int64(n.JumpVersion)
-		n.head.Revision, n.head.CompactRevision, n.head.FloorRevision = revision, revision, revision
+		n.continueAt(n.JumpVersion) // Clients can have seen revisions that are lost.
 	}
+}
+
+// continueAt makes version the revision, and compacts all below it. No revision before that version has reached it.
+func (n *namespace) continueAt(version ids.Version) {
+	revision := int64(version)
+	n.head.Revision, n.head.CompactRevision, n.head.FloorRevision = revision, revision, revision
 }
 
 func (n *namespace) exists() bool { return n.head.Id != 0 && !n.head.IsDeleted }

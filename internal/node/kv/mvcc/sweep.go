@@ -121,6 +121,7 @@ func (n *namespace) sweepDeletedNamespace(maxCount int) (isFinished bool) {
 	// A pending change is invisible to ascend, so the head must have been committed since the deletion.
 	if _, headVersion := n.Get(n.getKey(kindHead, nil, 0)); len(keys) == 0 && headVersion <= n.CommitVersion {
 		keys, isFinished = []records.Key{n.getKey(kindSweepTimer, nil, 0), n.getKey(kindHead, nil, 0)}, true
+		n.Put(n.getKey(kindDeletionMark, nil, 0), nil, 0)
 	}
 	for _, key := range keys {
 		n.Delete(key)
