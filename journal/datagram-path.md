@@ -121,3 +121,7 @@ These remain:
 - Renewals in packets have no priority in the socket's buffer, only after it. Anyone who reaches the port can fill that buffer, and so move clients to TCP.
 - One tenant can take all sessions of a socket, within its limit on connections. Their 32 KiB of responses do not count toward `--max-buffered-bytes`.
 - The window has no slow start: a new session may send 32 packets at once.
+
+## Outcome
+
+[Tickets](tickets.md) replaced these sessions, their repetition on TCP, and their dependence on a connection. Commit `ce73889b` has the code.

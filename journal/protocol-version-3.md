@@ -98,6 +98,8 @@ learns of a change from `REDIRECT` and its own queries.
 
 ## Tickets
 
+This part is built, with the changes in [tickets.md](tickets.md#the-design). What follows is the first proposal.
+
 `TICKET` (36), on a TLS connection to any node, returns `sealed_ticket`, a `secret` of 32 bytes and `expires_in_ms`. The ticket holds the
 secret, the identity and rights, the hash of the certificate's authority, and an expiry no later than the certificate's. It is sealed with
 AES-GCM under a cluster key, which the controller rotates and sends in the map. The client may then close the connection.

@@ -29,5 +29,68 @@ These were the choices. The alternatives were not built unless a section below s
 Both look like silence, and a wrong guess is expensive in either direction. A timeout that moves a client to TCP turns every network cut into the
 handshake storm that tickets exist to prevent. No fallback loses leases behind a firewall.
 
-The evidence for a block is that TCP works while UDP does not, at the same time. So one probe for each client competes with joins, and waits 500 ms between
-the SYN-ACK and the ClientHello. When a cut ends, the node pays for an accept of TCP and a join, and for no handshake.
+The evidence for a block is that TCP works while UDP does not, at the same time. So one probe for each client competes with joins, and waits between
+the SYN-ACK and the ClientHello. When a cut ends, the node pays at most for an accept of TCP and a join.
+
+**The first version probed after 500 ms, and that was wrong.** It passed the simulator, whose clients have unlimited CPU time. With 130,000 real workers at 400,000 ops/s, a cut of 5 s
+saturated the generators for good, and 27,551 leases ended (one invalid run). These are single runs of 8,000 workers on one shared core, at 9,000 ops/s with a cut of about 5 s:
+
+| Change, each on top of the last | Nodes | Further handshakes | Failed calls | Recovery |
+|---|---|---|---|---|
+| A probe after 500 ms | 12 | About 2,300 | 171,123 | None in 15 s |
+| After a third to half of the call's timeout; `IP_BIND_ADDRESS_NO_PORT`, since `bind` had 20% of the samples | 6 | About 600 | 184,434 | None in 15 s |
+| A `Poller` runs its clients' timers after their input, and polls more than 64 UDP sockets in a round | 6 | 2 with a ticket | 0 | 3 s |
+
+So the probes were not the main cause. Thousands of timers' goroutines ran before the loop that would have read the answers, and each timeout caused more work.
+The handshakes of the first two rows include up to 150 for reading the metrics.
+
+**The later probe leaves less time when UDP really is blocked,** and all clients then dial all owners. `TestPeakFleetUDPBlock` has 1,935 leases at half of the capacity, and 2,850 at 73%:
+
+| A blocked client dials | Lost leases at half | At 73% |
+|---|---|---|
+| Every owner at once (2 seeds) | 484 to 641 | 1,151 to 1,252 |
+| **One at a time, pausing 4 times the excess over its shortest handshake** (4 seeds) | 0 | 8 to 26 |
+| 10 times | 0 to 19 | 3 to 31 |
+| 25 times | 19 to 84 | 78 to 140 |
+
+Renewals still wait for up to 14.5 s of their 15. The core relays meanwhile, but each new connection postpones its search for a relay by a second.
+The complete remedy is probably to carry joins and packets on plain TCP connections, which would cost an accept instead of a handshake. We did not build it.
+
+## Tickets against resumption
+
+A resumed handshake takes 400 to 460 µs of a server's CPU time, a full one 650 to 750, and a join 6. That is without system calls, in three runs on a shared core.
+Without the hybrid key exchange a resumption takes 310 to 320 µs; we kept the exchange, because a refused resumption would lose it too.
+
+These are the short simulated scenarios on 12 nodes, with seeds 1 to 3. The model charges 2 ms, 1.4 ms and 30 µs.
+
+| | Full handshakes | Resumption | Tickets |
+|---|---|---|---|
+| Zone loss: longest renewal wait, s | 4.1 to 4.6 | 2.4 to 3.2 | 0.6 |
+| Reconnect: lost leases of 2,490 | 94 to 252 | 13 to 45 | 0 |
+| Reconnect: all renewed after, s | 15 to 19 | 13.5 to 17 | 2.2 to 2.3 |
+| Cold start: failed calls | 6,627 to 9,807 | 7,212 to 9,273 | 0 |
+| Cold start of 168 clients: completed handshakes | 1,244 to 1,395 | 1,535 to 1,543 | 168 to 178 |
+
+Resumption saves at most 40%, where an owner had to become 20 times cheaper. It stays for networks without UDP.
+
+## The cost of a worker
+
+One run of `bench/run --wide --worker-cost 10000` on a quiet machine, beside [0.3.0's one run](peak-scenarios.md#the-cost-of-a-worker):
+
+| With 12 nodes | 0.3.0 | Tickets | Target |
+|---|---|---|---|
+| Server CPU time, ms | 11.8 | 3.3 | 2.4 |
+| A node's memory, KiB | 21.3 | 3.0 | 4, with 48 nodes |
+
+**The CPU time misses its target.** It includes the worker's 15 acquisitions, and about 14 probes for their seen versions, none of which batch.
+In a profile on shared cores, the handshake had 14% of the samples, and all reading of packets, joins included, under 5%. What remains to save is the probes, each of which is a confirmed read.
+
+A client with 15 leases on 12 nodes holds 39 KB of heap and one socket. Its sessions are a quarter of that. A packet and its answer take 0.8 µs in both sides' sessions, and allocate nothing.
+
+## What else failed
+
+- **A window of 128 requests** sent a scheduler's backlog to TCP after each outage: 24 handshakes in the simulated reconnect, and none with 512.
+- **A replay window of 64** then lost all but the end of that backlog whenever the network reordered it. It is now 960.
+- **A slow first handshake** made a client dial further nodes, so 168 clients completed 377 handshakes. A ticket now closes the others.
+- **A new leader created a key at its first report.** If that came from a restarted node, such keys displaced the real one. It now waits for the nodes that are not silent.
+- **Replacing an authority did not end a former member's access,** because it knew the cluster key, and could name any authority in a ticket. Keys now list their authorities.

@@ -26,3 +26,7 @@ after it has been read. Lost packets are repeated on the connection, so no call 
 ## Cost
 
 A cluster with one tenant has a quarter fewer sessions. Its other connections use TCP.
+
+## Outcome
+
+Sessions [no longer belong to connections](../tickets.md), and have the same limits for each tenant as those. `TestTenantBeyondItsSessionsUsesTCP` replaces the test.

@@ -62,6 +62,20 @@ func TestDatagramsHaveTheRightsOfTheirTicket(t *testing.T) {
 	}
 }
 
+func TestTenantBeyondItsSessionsUsesTCP(t *testing.T) {
+	t.Parallel()
+	const maxCount = 3
+	c := startSecureCluster(t, fmt.Sprint("--max-client-connections=", maxCount))
+	monitor, heavy := c.issue("monitor", "--role", "admin"), c.issue("heavy", "--role", "admin")
+	// A client that is past its first connection has a session with each node, unless that is refused.
+	readTwice := func(u tenant) { check(t, errors.Join(u.readEveryNode(), u.readEveryNode())) }
+	for range maxCount + 1 {
+		readTwice(c.newTenant(heavy.directory, heavy.tlsConfig))
+	}
+	readTwice(monitor)
+	monitor.waitForSessions(3 * (maxCount + 1))
+}
+
 func TestRestartsOfNodesAndControllersCostNoTicket(t *testing.T) {
 	t.Parallel()
 	c := startSecureCluster(t)
