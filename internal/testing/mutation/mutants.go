@@ -162,7 +162,8 @@ func listRestartMutants() []mutant {
 			substitution{"node", "n.startStorage()", ""},
 			substitution{"node", "if isProven {", "n.startStorage()\nif isProven {"}).withScenario("double-restart"),
 		newMutant("controller-skips-old-disk-rule",
-			substitution{"controller", "if m.isConfirmingMarker() {\n\t\tm.advanceRecovery()", "if m.store.state.IsRecovering = false; m.isConfirmingMarker() {\nm.resumeWithMarker()"}),
+			substitution{"controller", "if m.isConfirmingMarker() {\n\t\tm.advanceRecovery()", "if m.store.state.IsRecovering = false; m.isConfirmingMarker() {\nm.resumeWithMarker()"},
+		).withScenario("reused-shutdown"),
 	}
 }
 

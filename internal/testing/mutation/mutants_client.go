@@ -6,7 +6,7 @@ func listClientMutants() []mutant {
 		newMutant("waiter-trusts-expired-grant",
 			substitution{"clientcore/leases", "a.token = result.Response.Token\n\t\t\ta.confirm()",
 				"result.FirstAttemptAt = a.manager.scheduler.Now()\n" +
-					"a.finish(a.manager.newLease(a.options.Key, a.options.TTL, result.Response.Token, result), result)"},
+					"a.finish(a.manager.newLease(&a.options, result.Response.Token, result), result)"},
 		).withScenario("exited-waiter"),
 		newMutant("keyed-write-is-not-resolved",
 			substitution{"clientcore/calls", "e.addKeyedWrite(call.Request)", ""}).withScenario("unknown-keyed-write"),

@@ -5,7 +5,7 @@ func listDatagramMutants() []mutant {
 	const directory = "transport/datagram"
 	return []mutant{
 		newMutant("datagram-skips-replay-window",
-			substitution{directory, "*word |= bit", ""}),
+			substitution{directory, "*word |= bit", ""}).withScenario("random-datagrams"),
 		newMutant("datagram-join-repeats-node-nonce",
 			substitution{directory, "fillRandom(t.random, random[:])", ""}),
 	}

@@ -36,6 +36,7 @@ func ListScenarios() []Scenario {
 		{"read-at-old-replica", runReadAtOldReplica},
 		{"read-before-commit", runReadBeforeCommit},
 		{"read-behind-late-index", runReadBehindLateIndex},
+		{"read-in-provisional-epoch", runReadInProvisionalEpoch},
 		{"read-at-divergent-replica", runReadAtDivergentReplica},
 		{"hot-key", runHotKey},
 		{"owner-pause", runOwnerPause},

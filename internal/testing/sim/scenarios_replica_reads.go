@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore"
+	"github.com/epochkv/epochkv/internal/harness/epochtrace"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -190,4 +191,21 @@ func runReadBehindLateIndex(s *simulation) {
 	s.requireAnswer(reader.client, s.newPutRequest(probeKey))
 	reader.sendRead(replica, s.getTarget(), probeKey)
 	s.runFor(time.Second)
+}
+
+// runReadInProvisionalEpoch reads at every node in an epoch that its owner serves, but that is not activated.
+func runReadInProvisionalEpoch(s *simulation) {
+	_, replica, _ := s.startThreeNodes()
+	reader := s.addReplicaReader()
+	s.requireAnswer(reader.client, s.newPutRequest(probeKey))
+	s.runUntilStep(epochtrace.StepSeal, func() { s.requestMove(replica) })
+	route := &wire.PartitionInfo{Partition: s.getTarget().Partition, Active: s.getTarget().Target}
+	s.cutLinks(getEndpoints(s.controllers), []*endpoint{&replica.endpoint}, 3*time.Second)
+	for range 20 {
+		s.runFor(100 * time.Millisecond)
+		for _, m := range s.nodes {
+			reader.sendRead(m, route, probeKey)
+		}
+	}
+	s.require(replica.process.node.GetStats().ProvisionalEpochs > 0, "%s has not served provisionally", replica.name)
 }
