@@ -50,29 +50,12 @@ to a session, and `0x20` for a shared lock.
 
 ## Load control
 
-The node derives a request's class from its operation, so a client cannot claim one.
+This part is [built](../docs/internals/protocol.md#overload), and [scheduler.md](scheduler.md) has the reasons. What changed from the proposal:
 
-| Class | Requests |
-|---|---|
-| Members | Heartbeats, replication, confirmations, and catch-up that a quorum needs |
-| Renewals | `LEASE_RENEW` with at most 4 KiB, `LEASE_RELEASE`, `LOCK_REFRESH`, `LOCK_CANCEL`, and the `RESOLVE` and `PROBE` that they wait for |
-| Calls | All others |
-| Background | A request with `is_background`, such as a backup's; snapshots, repair, expiry and handshakes |
-
-| Field | Number | Meaning |
-|---|---|---|
-| `Request.queued_count` | 110 | The requests of this class that the client holds back for this node. It is the demand by which the node divides its credits. |
-| `Request.is_background` | 111 | Lowers the class. |
-| `Request.precedes_renewal` | 112 | Gives a `PROBE` or `RESOLVE` the class of renewals. |
-| `Response.window` | 110 | The credits that the client may have outstanding at this node, in the class of the request. It replaces the last value. 0, which is also what version 2 sends, means no limit. |
-| `Response.retry_after_ms` | 22 | The time before the client may send again in this class. It replaces the pause of version 2; `batch_limit` is retired. |
-| `AppendReply.window_bytes`, `SnapshotReply.window_bytes` | 110 | The bytes that a follower lets its owner have in flight. [As built](catch-up-credits.md), appends also have `backlog_bytes` (111), and snapshots keep their window in chunks. |
-
-A request costs one credit for each started 1,400 bytes, and its response or timeout returns them. A client with nothing outstanding
-may always send one request, so 130,000 idle clients hold no credit. A window lapses after a second without a response.
-A node that drops a request answers `OVERLOADED`, or nothing if it is a datagram.
-
-If strict priority with cheap drops does as well as credits, nodes leave `window` at 0, and clients need no change.
+- `queued_count` is not needed, because every client gets the same window. A credit is one request, not 1,400 bytes.
+- `requested_class` replaces `is_background` and `precedes_renewal`. Probes and route queries always have the class of renewals.
+- `queued_ms` and the windows in a ping's answer are new. A window does not lapse; its credits return when their attempts are overdue.
+- A dropped request gets no answer over TCP either.
 
 ## Pings and routes
 

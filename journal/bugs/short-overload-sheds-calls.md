@@ -48,3 +48,7 @@ At 66,000 calls a second it was 3.5 to 8.1 s, against 3.2 to 4.6 s.
 - Shedding at once from a pause of 1 s on kept that test's limit, but failed 155,236 and 19,641 calls on one core.
 - Waiting until a held call is 1.5 s old changed almost nothing in the simulator.
 - Requiring 4 s of growth for all calls passed two returns at 58,000 calls a second, and the longer path. It was dropped because it also delays the skipping of renewals.
+
+## Outcome
+
+Fixed by [the scheduler](../scheduler.md): the client no longer sheds. `TestShortLackOfCPUTimeFailsNoCall` passes.

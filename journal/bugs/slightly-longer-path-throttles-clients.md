@@ -36,3 +36,7 @@ None.
 
 After that rise, the lowest 12 intervals spanned a median of 7 to 10 ms, and those of a simulated queue as little as 6.5 ms, so a larger tolerance has little margin.
 The simulated queue has 400 packets a second. A faster one presumably varies less, and could meet even the tolerance of 3 ms.
+
+## Outcome
+
+A steady round trip now becomes the base from three quarters of the target on, and the test passes. Until then a pause only delays calls, because [nothing is shed](../scheduler.md).

@@ -39,3 +39,8 @@ Counting distance changed no goodput in 12 seeds of each simulated flood, CPU st
 
 Adding the whole delay to the target kept a stall's length in the queue of a later overload: after a stall of 2 s, renewals waited 2 s instead of 0.7 s.
 Bounding it only while calls are shed left that cost for a closed loop.
+
+## Outcome
+
+The client no longer derives a window from latency: [the node grants it](../scheduler.md). `TestPathThatGetsMuchLongerFailsNoCall` and `TestNoCallOfABusyClusterFailsInARepair` pass.
+`TestNoCallOfABusyClusterFailsInFailoversDuringADrain` still failed calls on 4 of 30 seeds, and lost no lease.
