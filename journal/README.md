@@ -51,6 +51,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [A revocation keeps the key until the holder's deadline](revocation.md)
 - [Sessions](sessions.md)
 - [Semaphores, read locks and transfers](shared-locks.md)
+- [Sessions and shared locks on real processes](sessions-on-real-processes.md)
 - [Replayed acquisitions and renewals](replayed-leases.md)
 - [Renewals with idempotency keys at a quota](renewals-at-the-quota.md)
 - [Renewals during a mass expiry](mass-expiry.md)

@@ -13,8 +13,10 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/admin"
+	"github.com/epochkv/epochkv/internal/harness/faulttest/faultnet"
 	"github.com/epochkv/epochkv/internal/harness/history"
 	"github.com/epochkv/epochkv/internal/harness/localcluster"
+	"github.com/epochkv/epochkv/internal/wire"
 )
 
 const (
@@ -175,7 +177,14 @@ func (l *holderLoad) waitForHolds() {
 }
 
 func TestSessionsSharedKeysAndTransfersKeepTheirPromisesUnderFaults(t *testing.T) {
-	c := startClusterWithLayout(t, localcluster.Layout{ControllerCount: 1, NodeCount: 4, RackCount: 4, PartitionCount: 4})
+	network := faultnet.New(func(faultnet.Link, *wire.Envelope) {})
+	t.Cleanup(network.Close)
+	c := startClusterWithConfig(t, localcluster.Config{
+		Layout: localcluster.Layout{ControllerCount: 1, NodeCount: 4, RackCount: 4, PartitionCount: 4},
+		Advertise: func(process localcluster.Process) (string, error) {
+			return network.AddProcess(process.ID, process.ListenAddress)
+		},
+	})
 	l := &holderLoad{cluster: c, origin: time.Now(), ownerships: map[string][]history.Ownership{}, counts: map[string]int{}}
 	var hosts, watchers sync.WaitGroup
 	defer watchers.Wait()
@@ -198,7 +207,7 @@ func TestSessionsSharedKeysAndTransfersKeepTheirPromisesUnderFaults(t *testing.T
 			}
 		})
 	}
-	for _, inject := range c.listHolderFaults(getHolderKey(rand.N(holderKeyCount))) {
+	for _, inject := range c.listHolderFaults(network, getHolderKey(rand.N(holderKeyCount))) {
 		inject()
 		l.waitForHolds()
 	}
@@ -218,7 +227,7 @@ func TestSessionsSharedKeysAndTransfersKeepTheirPromisesUnderFaults(t *testing.T
 }
 
 // listHolderFaults returns functions that each disturb the partition of key, and then repair the cluster.
-func (c *testCluster) listHolderFaults(key string) []func() {
+func (c *testCluster) listHolderFaults(network *faultnet.Network, key string) []func() {
 	change := func(apply func(partition uint64, replica string) error) func() {
 		return func() {
 			waitUntil(c.t, "the partition changed", func() bool {
@@ -244,6 +253,12 @@ func (c *testCluster) listHolderFaults(key string) []func() {
 			check(c.t, c.Signal(owner, syscall.SIGSTOP))
 			waitUntil(c.t, "the paused owner was replaced", func() bool { return c.getOwner(key) != owner })
 			check(c.t, c.Signal(owner, syscall.SIGCONT))
+		},
+		func() {
+			owner := c.getOwner(key)
+			network.Isolate(owner)
+			waitUntil(c.t, "the isolated owner was replaced", func() bool { return c.getOwner(key) != owner })
+			network.Heal(owner)
 		},
 		func() {
 			owner := c.getOwner(key)
