@@ -139,7 +139,15 @@ func TestBackupSnapshotTakesNoQuotaAndIsBounded(t *testing.T) {
 }
 
 func TestNewOwnerHasNoFurtherReserve(t *testing.T) {
-	c := newCurrentCluster(t)
+	checkReserveOfNewOwner(t, newCurrentCluster(t), t.Errorf)
+}
+
+func TestNewOwnerHasNoFurtherReserveAtClusterVersion3(t *testing.T) {
+	issue := xfail.Mark(t)
+	checkReserveOfNewOwner(t, newCluster(t), issue.Errorf)
+}
+
+func checkReserveOfNewOwner(t *testing.T, c *cluster, report func(string, ...any)) {
 	call := func(owner *machine, request *api.Request, expected api.Status) *api.Response {
 		t.Helper()
 		sent := c.sendRequest(owner, request, "call")
@@ -164,7 +172,9 @@ func TestNewOwnerHasNoFurtherReserve(t *testing.T) {
 	info := c.partitions.List()[0]
 	c.beginEpoch(info, c.machines[1], c.listMembers(info), false)
 	c.finishChange(info, c.machines)
-	call(c.machines[1], renewals[1], api.Status_STATUS_QUOTA_EXCEEDED)
+	if status := c.callOwner(c.machines[1], renewals[1]).Status; status != api.Status_STATUS_QUOTA_EXCEEDED {
+		report("renewal beyond the reserve at the new owner: %v, expected QUOTA_EXCEEDED", status)
+	}
 }
 
 func TestReplicaThatCatchesUpAboveAQuotaHasTheReserve(t *testing.T) {
