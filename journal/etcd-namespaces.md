@@ -109,3 +109,17 @@ In the profile of a node that only forwards and replicates, gRPC and the garbage
 | SIGSTOP | 523, 528 and 530 ms | 1,445, 1,117 and 989 ms | 2.1 |
 
 The aim was five times. A silent owner misses it, because its peers wait 500 ms before they suspect it. A machine that loses power is silent too.
+
+## Rate
+
+`bench/run --kubernetes --server-cores 2`, three alternating rounds of 4 s, with 10,000 Lease objects and a watch at each of three servers. **Every run was invalid:** the machine's load
+average was about 75, the disk was shared, and the generator's lag p99 was 4 to 36 ms. Neither store kept its p99 within 10 ms at any rate, so these runs do not give the rate within that limit.
+
+| Updates a second | Namespace: p99 of updates; of events, in ms | etcd 3.7.5 |
+|---|---|---|
+| 2,000 | 12 to 14; 13 to 15 | 19 to 37; 19 to 37 |
+| 5,000 | 14 to 18; 20 to 22 | 42 to 78; 44 to 132 |
+| 12,000 | 38 to 59; 49 to 76 | 373 to 1,708; 2,107 to 3,834. It served 10,400 to 11,800. |
+| 18,000 | It served 14,400 to 17,600. | Not run |
+
+The servers' CPU time for an update was about equal at 5,000 a second, where idle wake-ups dominate: 549 to 612 µs against 450 to 561. At saturation it was 166 to 174 µs against 297 to 330.
