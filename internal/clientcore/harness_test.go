@@ -73,7 +73,7 @@ func (h *harness) suspect(address string) {
 	h.Silent[address] = true
 	h.core.pool.Ping(peer)
 	h.Advance(h.core.pool.GetTimeout(peer))
-	h.core.pool.Monitor(peer, 0)
+	h.core.pool.Monitor(peer, 0, 0)
 	h.Advance(roundTrip)
 	h.Silent[address] = wasSilent
 }

@@ -86,6 +86,7 @@ func (e *Engine) block(call *Call, set *callSet) {
 func (e *Engine) waitForTarget(call *Call, cause error) {
 	call.lastError = cause
 	e.block(call, &call.route.blocked)
+	e.reportWaitingRenewal(call)
 	e.router.MarkFailing(&call.route.Route, e.scheduler.Now())
 }
 

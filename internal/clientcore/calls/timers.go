@@ -50,14 +50,26 @@ func (e *Engine) checkAttempts() {
 
 // markOverdue leaves the attempt of call to the router. Until its deadline the call costs nothing more.
 func (e *Engine) markOverdue(call *Call) {
-	if overdueAt := call.dueAt + call.flow.GetTimeout(); e.scheduler.Now() < overdueAt {
+	timeout := call.flow.GetTimeout()
+	if call.isRenewal {
+		timeout = min(timeout, pool.GetMaxRenewalDeferral(call.getCallerDeadline()-call.dueAt))
+	}
+	if overdueAt := call.dueAt + timeout; e.scheduler.Now() < overdueAt {
 		e.setCallTimer(call, overdueAt)
 		return
 	}
 	call.flow.HandleSilence(e.scheduler.Now() - call.dueAt)
 	call.joinSet(&call.route.overdue)
 	e.setCallTimer(call, scheduler.NoDeadline)
+	e.reportWaitingRenewal(call)
 	e.router.MarkOverdue(call.describeAttempt())
+}
+
+// reportWaitingRenewal gives the router the deadline of call, if that is a renewal.
+func (e *Engine) reportWaitingRenewal(call *Call) {
+	if call.isRenewal {
+		call.route.MarkRenewalWaiting(call.getCallerDeadline(), e.scheduler.Now())
+	}
 }
 
 // timedCall is a Call as a scheduler.Handler.

@@ -18,6 +18,8 @@ const (
 	requestDelayLifetime = 10 * time.Second
 	// busyPingInterval spaces the pings of a node that limits its clients, all of which have overdue requests.
 	busyPingInterval = 2 * time.Second
+	// renewalDeferralDivisor leaves a renewal most of its time for a failover, whatever delay a node has reported.
+	renewalDeferralDivisor = 3
 	// maxPendingPingCount bounds the unanswered pings that are remembered.
 	maxPendingPingCount = 8
 )
@@ -47,8 +49,9 @@ func (p *Peer) ExpectResponse(dueAt time.Duration) {
 }
 
 // Monitor pings peer while it is suspected or owes a response, and suspects it if a ping has timed out. dueAt is the due
-// time of its oldest unanswered request, or scheduler.NoDeadline. It returns the time of the next call that is needed.
-func (p *Pool) Monitor(peer *Peer, dueAt time.Duration) (nextAt time.Duration) {
+// time of its oldest unanswered request, or scheduler.NoDeadline. renewalDeadline is that of a renewal that waits for
+// the response, or 0. It returns the time of the next call that is needed.
+func (p *Pool) Monitor(peer *Peer, dueAt, renewalDeadline time.Duration) (nextAt time.Duration) {
 	now, timeout := p.scheduler.Now(), p.getPingTimeout(peer)
 	if !peer.IsSuspected() && peer.silentSince != 0 {
 		if now < peer.silentSince+timeout {
@@ -75,11 +78,21 @@ func (p *Pool) Monitor(peer *Peer, dueAt time.Duration) (nextAt time.Duration) {
 	if peer.IsBusy() {
 		delay = max(delay, busyPingInterval, min(2*peer.requestDelay, 4*busyPingInterval))
 	}
-	if pingAt := max(dueAt, peer.pingedAt) + delay; now < pingAt {
+	since := max(dueAt, peer.pingedAt)
+	if renewalDeadline != 0 {
+		delay = min(delay, GetMaxRenewalDeferral(renewalDeadline-since))
+	}
+	if pingAt := since + delay; now < pingAt {
 		return pingAt
 	}
 	p.Ping(peer)
 	return now + timeout
+}
+
+// GetMaxRenewalDeferral returns the longest time for which load may explain the silence of a node, if a renewal that
+// waits for it has remainingTime.
+func GetMaxRenewalDeferral(remainingTime time.Duration) time.Duration {
+	return max(busyPingInterval, remainingTime/renewalDeferralDivisor)
 }
 
 // GetExpectedDelay returns the recent request delay of peer. A busy node would otherwise get a ping for each request.

@@ -36,6 +36,13 @@ func (r *Router) MarkOverdue(sent Attempt) {
 	r.MarkFailing(sent.Route, sent.DueAt)
 }
 
+// MarkRenewalWaiting records that a renewal with deadline is overdue, or waits for a suspected node.
+func (r *Route) MarkRenewalWaiting(deadline, now time.Duration) {
+	if r.renewalDeadline <= now || deadline < r.renewalDeadline {
+		r.renewalDeadline = deadline
+	}
+}
+
 // markStalled makes the monitor look after route for at least another pool.UnreachableDelay.
 func (r *Router) markStalled(route *Route, now time.Duration) {
 	route.neededAt = now
@@ -96,6 +103,9 @@ func (r *Router) runMonitor() {
 
 func (r *Router) isStillStalled(route *Route, now time.Duration) bool {
 	overdueCount, blockedCount, otherCount := route.Waiters.GetCounts()
+	if overdueCount+blockedCount == 0 {
+		route.renewalDeadline = 0
+	}
 	if overdueCount+blockedCount > 0 || route.failingSince != 0 && otherCount > 0 {
 		route.neededAt = now
 	} else if route.failingSince == 0 && route.Owner.Relay == nil {
@@ -108,11 +118,11 @@ func (r *Router) isStillStalled(route *Route, now time.Duration) bool {
 func (r *Router) monitorRoute(route *Route) {
 	r.wakeBy(route.neededAt + pool.UnreachableDelay)
 	if oldest, exists := route.Waiters.GetOldestOverdue(); exists {
-		r.wakeBy(r.pool.Monitor(oldest.Target, oldest.DueAt))
+		r.wakeBy(r.pool.Monitor(oldest.Target, oldest.DueAt, route.renewalDeadline))
 	}
-	r.wakeBy(r.pool.Monitor(r.SelectTarget(route), scheduler.NoDeadline))
+	r.wakeBy(r.pool.Monitor(r.SelectTarget(route), scheduler.NoDeadline, route.renewalDeadline))
 	if route.Owner.IsSuspected() && !r.isSingleConnection {
-		r.wakeBy(r.pool.Monitor(route.Owner, scheduler.NoDeadline))
+		r.wakeBy(r.pool.Monitor(route.Owner, scheduler.NoDeadline, 0))
 	}
 	if !r.SelectTarget(route).IsSuspected() {
 		route.Waiters.DispatchWaiting()

@@ -34,7 +34,7 @@ func (r *Router) isAwaited(q *query) bool {
 	if q.callID == 0 {
 		return false
 	}
-	r.wakeBy(r.pool.Monitor(q.target, q.dueAt))
+	r.wakeBy(r.pool.Monitor(q.target, q.dueAt, 0))
 	return q.callID != 0 && q.target.IsResponsive() && !q.target.IsLost(q.dueAt)
 }
 

@@ -26,6 +26,8 @@ type Route struct {
 	isRedirecting bool
 	// failingSince is the due time of the first attempt since the last outcome that has brought none, or 0.
 	failingSince time.Duration
+	// renewalDeadline is the earliest of the renewals that are overdue or blocked, or 0.
+	renewalDeadline time.Duration
 	// isStalled is true while the monitor has the route, which a call has last needed at neededAt.
 	isStalled bool
 	neededAt  time.Duration
