@@ -78,6 +78,9 @@ func (c *connection) IsDown() bool { return c.health >= healthDown }
 
 func (c *connection) IsFull() bool { return c.health == healthFull }
 
+// IsDialing reports whether the address has yet to accept the connection.
+func (c *connection) IsDialing() bool { return c.link == linkDialing }
+
 // IsHandshaking reports whether the address has accepted the connection, and has yet to send its first response.
 func (c *connection) IsHandshaking() bool { return c.link == linkConnected }
 

@@ -30,6 +30,9 @@ func (r *Router) AcceptResponse(address string, response *api.Response, route *R
 		}
 	}
 	if hasRecovered := r.pool.AcceptResponse(sender, now); hasRecovered {
+		if r.isSingleConnection && sender == r.endpoint && r.pool.ReconnectedAt == now {
+			r.endSearch()
+		}
 		r.wake()
 	}
 	if response.IsFromBusyNode() {

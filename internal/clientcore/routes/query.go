@@ -62,6 +62,7 @@ func (r *Router) selectSource(q *query, route *Route) *pool.Peer {
 	}
 	dialed, nextAt := r.pool.SelectDial(candidates, cmp.Or(q.startedAt, now))
 	if r.wakeBy(nextAt); dialed != nil {
+		r.abandonUnansweredDials(dialed, now)
 		return dialed
 	}
 	return best

@@ -50,9 +50,10 @@ func (r *Router) seekRelay(route *Route, now time.Duration) {
 // seekEndpoint tries the other endpoints if the one in use responds, and delivers no outcome on route.
 // One that is suspected is replaced by the first that answers the subscription.
 func (r *Router) seekEndpoint(route *Route, now time.Duration) {
+	since := max(route.failingSince, r.endpointFoundAt)
 	switch endpoint := r.endpoint; {
-	case endpoint.IsSuspected() || !r.hasElapsed(route.failingSince, pool.UnreachableDelay, now):
-	case !r.hasElapsed(route.failingSince, 2*(pool.UnreachableDelay+endpoint.GetRequestDelay()), now):
+	case endpoint.IsSuspected() || !r.hasElapsed(since, pool.UnreachableDelay, now):
+	case !r.hasElapsed(since, 2*(pool.UnreachableDelay+endpoint.GetRequestDelay()), now):
 		// An outcome would show that the endpoint reaches the owner, and that the calls only wait for their commits.
 		r.probeThrough([]*pool.Peer{endpoint}, route, now)
 	case len(r.pool.ListEndpoints()) == 1 && !endpoint.IsMember && r.hasElapsed(endpoint.DialedAt, 2*pool.UnreachableDelay, now):
@@ -128,13 +129,34 @@ func (r *Router) replaceEndpoint(endpoint *pool.Peer) {
 	if previous := r.endpoint; previous != endpoint {
 		r.endpoint = endpoint
 		r.pool.Abandon(previous)
+		r.endSearch()
 	}
+}
+
+// endSearch follows the first response of the endpoint in use, or its first after an outage. The time before that is no
+// evidence against it, and the pending dials would only delay the other clients that return.
+func (r *Router) endSearch() {
+	r.endpointFoundAt = r.scheduler.Now()
+	r.closeSurplusConnections()
 }
 
 // closeSurplusConnections follows the end of a search by a client with one connection.
 func (r *Router) closeSurplusConnections() {
 	for _, other := range r.pool.ListEndpoints() {
 		if r.isSingleConnection && other != r.endpoint && other.HasLink() {
+			r.pool.Abandon(other)
+		}
+	}
+}
+
+// abandonUnansweredDials precedes the dial of next by a client with one connection, which knows its round-trip time.
+// When a network returns, every pending dial of every client would become a connection.
+func (r *Router) abandonUnansweredDials(next *pool.Peer, now time.Duration) {
+	if !r.isSingleConnection || r.table == nil {
+		return
+	}
+	for _, other := range r.pool.ListEndpoints() {
+		if other != next && other != r.endpoint && other.IsDialing() && now-other.DialedAt >= r.pool.GetTimeout(other) {
 			r.pool.Abandon(other)
 		}
 	}

@@ -80,6 +80,8 @@ type cluster struct {
 	monitor       monitor
 	// endpoint is the target of all calls with Config.SingleConnection.
 	endpoint *pool.Peer
+	// endpointFoundAt is the time of the last endSearch.
+	endpointFoundAt time.Duration
 	// unusedCheckAt is the earliest time at which CloseUnusedConnections searches again.
 	unusedCheckAt time.Duration
 }
