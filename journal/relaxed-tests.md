@@ -80,3 +80,29 @@ A model that wrote none of these changes checked them, mostly by planting the fa
 Thirteen fixes had tests that nobody had seen fail. Each was undone, part by part, and a test failed. The trimming of idle history had no test, and
 now has one. Three parts can be undone alone without a failure: either half of the [refresh of routes](bugs/forwarding-follows-a-failover-slowly.md),
 since the other suffices, and the size that a [fetch reply](bugs/fetches-saturate-the-link.md) reserves in its message, since their window is below the frame limit.
+
+## Pings and push streams
+
+A model that wrote neither change compared each changed test with its earlier form. It ran the earlier forms of the first five on the new code, and read the others.
+
+| Test | Change | Outcome |
+|---|---|---|
+| `TestReconnectingClientAddressesItsOwners` | It counts only the dials of the last 3 s | Weaker: 6 nodes for a limit of 4. The earlier count is `TestIsolatedClientDialsFewNodesThatOwnNoKey`, an expected failure. Slower dials would not find a survivor within 10 s. The same surplus [ended leases](breaking-the-new-mechanisms.md#single-connections-after-a-cut) of single connections. |
+| `TestSingleConnectionIsServedByNodesThatAreAllSlow` | The 3 s delay calls, and not the path | Weaker: the earlier form has 3 and 5 dials for a limit of 1, though no call fails. It is `TestSingleConnectionKeepsItsEndpointOnAPathThatBecomesSlow`, an expected failure. |
+| `TestRestartOfIdleOwnerCostsOneQueryAndOneDial` | Deleted, although it still failed | Restored as an expected failure: 13 ms and 4 requests |
+| `TestPartitionsWithoutAQuorumDelayNoCallToAnotherOfTheirOwner` | The mock redirects after 4 s | Needless: the earlier form passes. It now has both. |
+| `TestLateAnswerLengthensOnlyOneTimeout` | The client idles for 2 s after the late answer | Weaker, because the idle time ends the longer timeout. It measures the second lost attempt again, without that time, and passes. |
+| Simulated `idle-watchers` | 14 responses from a node instead of 8 | Accepted: the period of progress is now 2 s, which the manual promises, and it counts more kinds of response. But the limit followed the product's constant, so a shorter period would have passed. It is now fixed. The real scenario has 0.29 responses a second for each client and node, for its unchanged limit of 1. |
+| Two tests of a redialed owner's greeting | One test, of the ping's answer | As strict: it also requires the put, and allows no query |
+| `TestLateRedirectOfARelayIsNoSignOfLoad`, and one line on `IsLatencyLow` | Deleted | Right: they read a state that no longer exists |
+| `TestOnlyFormerOwnersAndContactsAreUnused` | Connections stay for 10 s | A change of design. It still requires that the same two are closed. |
+| Route notices in the client and the node; slow handshakes; `TestNodeThatOwesAResponseIsNotUnused` | Renamed, or another mock | As strict |
+| `TestRenewalThatHasWaitedForItsOwnerNeedsNoProbe` | It ignores probes of relays | As strict for its subject: a probe for a seen version always has a timeout |
+| Two tests of the throttle | Another mock | The throttle has since been deleted with them |
+| `TestPeakFleetColdStart` | Its expected failure is intermittent | No limit changed |
+| Repeated polls, subscriptions and pins, in the client, `kv` and `validation` | Tests of streams | As strict, or stricter: reordering, a lost update, splits, denial, scopes and budgets keep their checks |
+| Two tests of a redirect after a missed response | Deleted | Right: a poll has one response, and `TestLostUpdateLeavesNoGap` covers streams |
+| `TestPollsForALargeEventExtendItsPinUpToALimit` | Deleted | A narrower promise, and accepted: 30 s for every event replace 5 s, or 60 s for a large one that was being fetched |
+| `TestSnapshotHasEveryEventThatItsSourceKeeps` | Retention is off | As strict as before. But the guide promised 30 s of history without this exception, and a recorded watch met it. The guide now names it. |
+| `overflowHistory`, `TestBackupIsAtomicBesideWritesThatOutrunTheHistory`, `TestPeriodicBurstsReuseBlocks` | More writes, no retention, or a warm-up | Right: the earlier set-ups no longer reach the state under test |
+| Simulated `watch-beside-outage` | The product's size of the history | Right: the scaled size was new, and the scenario had run with the product's grace period |

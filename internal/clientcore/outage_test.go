@@ -11,6 +11,7 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/clientcore/pool"
 	"github.com/epochkv/epochkv/internal/routing"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 const workerKeyCount = 15
@@ -93,6 +94,15 @@ func TestReconnectingClientAddressesItsOwners(t *testing.T) {
 	expectAtMost(t, "ROUTES count", len(h.GetSent(api.Operation_OPERATION_ROUTES)), 2*workerKeyCount)
 	expectAtMost(t, "count of handshakes with nodes that own no key", h.countAddressesBesides(owners, oldestDialAt), 4)
 	h.expectIdle()
+}
+
+func TestIsolatedClientDialsFewNodesThatOwnNoKey(t *testing.T) {
+	issue := xfail.Mark(t)
+	h, owners := newWorkerHarness(t)
+	h.isolateWorker(owners)
+	if count := h.countAddressesBesides(owners, 0); count > 4 {
+		issue.Errorf("the client addressed %d nodes that own no key, expected at most 4", count)
+	}
 }
 
 func TestOwnerThatDoesNotReturnAfterOutageIsLeft(t *testing.T) {

@@ -163,14 +163,17 @@ func TestLateAnswerLengthensOnlyOneTimeout(t *testing.T) {
 		return nil
 	}
 	expectError(t, h.do(newGet("k")).Err, nil)
-	h.Advance(2 * time.Second)
-	h.Sent, h.Serve = nil, serveNothing
-	read := h.start(newGet("k"), 0)
-	sentAt := h.Time
-	h.Advance(roundTrip)
-	h.ServeStatuses()
-	expectError(t, h.wait(read).Err, nil)
-	expectAtMost(t, "wait for a lost attempt after a late answer", h.Time-sentAt, 1300*time.Millisecond)
+	measureLostRead := func() time.Duration {
+		h.Serve = serveNothing
+		read := h.start(newGet("k"), 0)
+		sentAt := h.Time
+		h.Advance(roundTrip)
+		h.ServeStatuses()
+		expectError(t, h.wait(read).Err, nil)
+		return h.Time - sentAt
+	}
+	measureLostRead()
+	expectAtMost(t, "wait for the second lost attempt after a late answer", measureLostRead(), 1300*time.Millisecond)
 }
 
 func TestHeldRedirectsStartNoThrottle(t *testing.T) {

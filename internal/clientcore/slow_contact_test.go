@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // singleConnectionHost counts the dials. A node greets at once.
@@ -48,6 +49,20 @@ func TestSingleConnectionIsServedByNodesThatAreAllSlow(t *testing.T) {
 			}
 			expectAtMost(t, "dial count", h.dialCount, 1)
 		})
+	}
+}
+
+func TestSingleConnectionKeepsItsEndpointOnAPathThatBecomesSlow(t *testing.T) {
+	issue := xfail.Mark(t)
+	for _, endpoints := range [][]string{{"a", "b", "c"}, {"x", "y", "z"}} {
+		h := newSingleConnectionHost(t, endpoints...)
+		h.GetLatency = func() time.Duration { return 3 * time.Second }
+		for range 5 {
+			expectError(t, h.do(newPut("k")).Err, nil)
+		}
+		if h.dialCount > 1 {
+			issue.Errorf("endpoints %v: %d dials, expected at most 1", endpoints, h.dialCount)
+		}
 	}
 }
 

@@ -16,13 +16,20 @@ func (h *harness) findPartition(key string) routing.Partition {
 
 // The owner holds the requests for its partitions without a quorum, as a node does, and answers those for one other.
 func TestPartitionsWithoutAQuorumDelayNoCallToAnotherOfTheirOwner(t *testing.T) {
+	t.Run("redirected", func(t *testing.T) { testPartitionsWithoutAQuorum(t, true) })
+	t.Run("unanswered", func(t *testing.T) { testPartitionsWithoutAQuorum(t, false) })
+}
+
+func testPartitionsWithoutAQuorum(t *testing.T, isRedirected bool) {
 	h := newHarness(t, 16, Config{})
 	h.Serve = func(attempt) *api.Response { return &api.Response{Window: 4} } // An overload that has ended since.
 	h.warmUp()
 	healthy, hasQuorum := h.findPartition("k"), false
 	h.ServesProbes, h.Serve = true, func(sent attempt) *api.Response {
 		if !hasQuorum && routing.Partition(sent.Partition) != healthy {
-			h.Schedule(4*time.Second, func() { h.Reply(sent, &api.Response{Status: api.Status_STATUS_REDIRECT}) })
+			if isRedirected {
+				h.Schedule(4*time.Second, func() { h.Reply(sent, &api.Response{Status: api.Status_STATUS_REDIRECT}) })
+			}
 			return nil
 		}
 		return &api.Response{}

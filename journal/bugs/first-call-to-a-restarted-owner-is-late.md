@@ -23,4 +23,4 @@ The same commit raised the test's limits from 4 ms and two requests to 22 ms and
 
 ## Outcome
 
-[Pings and staggered dials](../pings-and-route-subscriptions.md) removed the random delay of the first query. The 10 ms in which another node may report a handover stay, because they save a dial. We accept that, and deleted the expected failure.
+[Pings and staggered dials](../pings-and-route-subscriptions.md) removed the random delay of the first query. The 10 ms in which another node may report a handover stay, because they save a dial. The call takes 13 ms. The expected failure was deleted, and [a review](../relaxed-tests.md#pings-and-push-streams) restored it.

@@ -50,8 +50,8 @@ func runIdleWatchers(s *simulation) {
 		return false
 	}
 	s.runFor(idleDuration)
-	// Each node sends its progress once in each interval, and answers at most two acknowledgments.
-	maxResponseCount := len(s.nodes) * (int(idleDuration/api.StreamProgressInterval) + 4)
+	// Each node sends its progress every 2 s, and answers at most two acknowledgments, each with a further update.
+	maxResponseCount := len(s.nodes) * (int(idleDuration/(2*time.Second)) + 4)
 	s.require(responseCount <= maxResponseCount, "the idle watches had %d responses, expected at most %d", responseCount, maxResponseCount)
 	for _, w := range s.watchers {
 		s.requireEvent(s.clients[0], w, w.prefix+"{0}")
