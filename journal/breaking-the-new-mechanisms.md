@@ -25,6 +25,8 @@ Each release used its own client. The runs alternated, and `check` linearized ea
 | New epochs | 0; 0; 5 | 0; 4; 0 |
 
 Both recover. The scheduler fails a quarter as many of the holders' calls, but only it lost leases. Two earlier trials of it lost 2 and 0. We did not find out why.
+Three further runs followed later changes of the scheduler, and the two fixes below. They had no violation, lost lease or new epoch, and 23,885, 32,764 and 30,365 failed calls of the holders.
+That is too few to show that the loss has ended.
 
 ## A failure right after a reported delay
 
@@ -83,3 +85,5 @@ splits, drains, restarts, pauses, cuts and the loss of all nodes. The watches go
 The full `idle-watchers` passed once: 2.20 cores before and 2.18 with the watches, and a longest wait of 0.5 s in the failover.
 
 In another run, with random faults and a recorded history, one watch ended with `HISTORY_LOST`, one version below its new owner's history. We infer a snapshot that had caught up that member, which has no history.
+That run's checker predated [revocations that wait](revocation.md), and reported 128 violations. Those that it printed were all on revoked keys. With immediate revocations, and the two fixes above,
+it found none in 453,782 calls and 14 episodes of faults.
