@@ -141,7 +141,7 @@ func (r *datagramSource) ReadInput(reading *eventloop.Reading) (hasMoreInput boo
 	r.reading, r.collected, r.now = reading, d.server.dispatchers[d.loopIndex].getInput(), d.server.clock.Now()
 	d.mutex.Lock()
 	for range r.maxReceiveCount {
-		if hasMoreInput = r.Receive(r.handlePacket); !hasMoreInput {
+		if hasMoreInput = r.Receive(r.handlePacket, d.table.PrefetchSession, d.table.PrefetchKey); !hasMoreInput {
 			break
 		}
 	}

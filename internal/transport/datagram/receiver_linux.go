@@ -34,13 +34,19 @@ func newReceiver(messageCount, messageBytes int) *receiver {
 }
 
 // Receive passes a bounded number of waiting packets to handle, and reports whether more may wait.
-func (s *Socket) Receive(handle Handler) (hasMoreInput bool) {
+// Before that, each of prefetchers in turn sees all messages.
+func (s *Socket) Receive(handle Handler, prefetchers ...func(packet []byte)) (hasMoreInput bool) {
 	r := s.receiveMessages()
 	defer s.receiveErrors()
 	if r == nil {
 		return false
 	}
 	hasMoreInput = r.count == len(r.headers)
+	for _, prefetch := range prefetchers {
+		for index := range r.count {
+			prefetch(r.buffers[index][:r.headers[index].byteCount])
+		}
+	}
 	s.deliverPackets(r, handle)
 	return hasMoreInput
 }
