@@ -14,9 +14,10 @@ import (
 // Costs are those of package requestqueue. See journal/scheduler.md.
 const (
 	// maxRoundCost bounds the requests that one round passes on, and so the responses that a later one must write.
-	maxRoundCost = 512
+	// Half of it limited the rate of a node whose rounds take 2 ms. See journal/wide-cluster.md.
+	maxRoundCost = 1024
 	// maxBackgroundRoundCost replaces it for background requests, which should not lengthen the rounds of others.
-	maxBackgroundRoundCost = maxRoundCost / requestqueue.BackgroundRoundDivisor
+	maxBackgroundRoundCost = maxRoundCost / 2 / requestqueue.BackgroundRoundDivisor
 	// maxDispatchedCost bounds the requests of one event loop in the strands, which take them in order.
 	maxDispatchedCost = 4 * maxRoundCost
 	// maxConnectionBytes is the size of a connection's queued requests above which it is not read. With less, one client's
