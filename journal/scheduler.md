@@ -76,7 +76,23 @@ A credit also leaked when attempts ended out of order, which stopped a client wi
 
 Before the last fix, every short run lost 300 to 19,000 leases. Its first 2 to 4 s went to the clients' reaction to the first silence: a ping, a route query and a join from each of them, before any had a window.
 Readers then sent thousands of reads a second for a further 2 s, for a reason that was not found. With the fix, one run lost 1,587 leases and the next three none.
-**The full form has not passed.** Its one run, before that fix and with a generator lag p99 of 1.8 s, lost 17,768 of 43,789 leases.
+
+## Results
+
+| Simulator, seeds 2001 to 2201 | Passed | The others |
+|---|---|---|
+| `renewal-overload`, `TestShortLackOfCPUTimeFailsNoCall`, `TestPathThatGetsMuchLongerFailsNoCall` | 201 each | |
+| `read-flood` | 198 | p99 afterwards was just over twice its earlier value: 19 to 22 ms. |
+| `cpu-starvation` | 197 | The same: 67 to 133 ms. No seed lost a lease. |
+
+| Real processes, the last builds | Short form | Full form |
+|---|---|---|
+| `cpu-starvation` | 3 of 3 | **0 of 1:** 1,582 of 65,684 leases lost. Before the last fix, 17,768 of 43,789. |
+| `renewal-overload` | 2 of 2 | **0 of 1:** 69,061 of 168,652 lost. The nodes served 15,500 renewals a second, where the trial had 22,500. |
+| `read-flood` | 1 of 2 | Not run |
+| `read-flood-http`, `read-flood-grpc`, `overload`, `slow-node`, `node-return` | 1 of 1 each | Not run |
+
+In that `renewal-overload`, a connection has 28 leases but presumably a window below 4, so larger batches are the next thing to try. `maxBatchDelay` was lowered from 2 s to 1 s for the short form's TTL of 8 s.
 
 ## What failed, and wrong guesses
 
