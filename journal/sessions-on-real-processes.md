@@ -32,11 +32,14 @@ It passed 20 runs before the cut was added, and 8 after. Five planted bugs had o
 | A late duplicate of an attached acquisition holds its key until the session ends, not for one TTL | The guide asks for an idempotency key. |
 | A namespace that was created again reused its revisions, so a watcher that had been disconnected missed events without an error. So did one that was created after an accepted loss. | It now starts at the partition's version. |
 
-## Left open
+## The order of the revocation
 
-`accept-loss` revokes the sessions only after the partition serves. If the command is interrupted, or the revocation takes longer than the lease delay, a lost attached lease can have two holders.
+`accept-loss` revoked the sessions only after the partition served. If the command was interrupted, or the revocation took longer than the lease delay, a lost attached lease could have two holders.
 Revoking first would close that, since a lost partition grants nothing. But a command that is then rejected would have ended every session for nothing, and one unavailable partition would block every recovery.
-The better place is the controller, which could hold the delay until all partitions have confirmed.
+The controller could hold the delay until all partitions have confirmed, but it knows nothing of sessions.
+
+It now revokes first. A dry run at the controller removes the first objection. The second stays as the price: an operator must start the nodes of an unavailable partition, or declare them lost, as that partition needs anyway.
+The restart of the lease delay after the revocation is gone, since the delay now begins later by itself.
 
 ## Checked once, with no finding
 

@@ -108,7 +108,7 @@ func newPartitionAcceptLossCommand(g *globals) *cobra.Command {
 Each member must be up or declared lost. The command is rejected if the partition can recover without loss.
 Versions jump to a number that comes from the clocks of the nodes, so no version or fencing token is issued again.
 The partition grants and renews no lease for --lease-delay, so that the holders of lost leases reach their deadlines.
-A lease in a session has no deadline of its own, so every session of the cluster is revoked.`,
+A lease in a session has no deadline of its own, so every session of the cluster is revoked first.`,
 		Example: "  epochkv partition accept-loss 6 --lease-delay 1m",
 		Args:    cobra.ExactArgs(1),
 		RunE: g.withPartitionID(func(command *cobra.Command, client *admin.Client, id uint64) error {
@@ -119,10 +119,15 @@ A lease in a session has no deadline of its own, so every session of the cluster
 			if _, err := g.getRecoverableStatus(command, client); err != nil {
 				return err
 			}
+			if err := client.CheckAcceptLoss(command.Context(), id, recovery, g.getWait(command)); err != nil {
+				return err
+			}
+			if err := g.endSessionsBeforeLoss(command, client, id); err != nil {
+				return err
+			}
 			partition, err := client.AcceptLoss(command.Context(), id, recovery, g.getWait(command))
 			if err == nil {
 				flags.warnOfVersionAheadOfClock(command)
-				err = g.endSessionsAfterLoss(command, client, id, recovery.LeaseDelayMs)
 			}
 			return printPartition(command, g.printWriteResult, partition, err)
 		}),

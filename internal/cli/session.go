@@ -152,9 +152,9 @@ func (r skippingRequester) Do(ctx context.Context, request *api.Request) (*api.R
 	return r.store.Do(ctx, request)
 }
 
-// endSessionsAfterLoss follows an accepted loss in partition. That may have lost attached leases, whose holders would
-// rely on them for as long as their sessions last.
-func (g *globals) endSessionsAfterLoss(command *cobra.Command, controller *admin.Client, partition, leaseDelayMs uint64) error {
+// endSessionsBeforeLoss precedes an accepted loss in partition. That may lose attached leases, whose holders would
+// rely on them for as long as their sessions last. A later session has none there, since partition does not serve.
+func (g *globals) endSessionsBeforeLoss(command *cobra.Command, controller *admin.Client, partition uint64) error {
 	err := g.withClient(func(command *cobra.Command, store *client.Client, _ string) error {
 		visited := map[uint64]bool{}
 		for deadline := time.Now().Add(g.timeout); ; time.Sleep(partitionPollInterval) {
@@ -165,23 +165,18 @@ func (g *globals) endSessionsAfterLoss(command *cobra.Command, controller *admin
 			}
 			skipped, unavailableCount := maps.Clone(visited), 0
 			for _, other := range partitions {
-				if visited[other.Partition] || other.IsServing || other.Partition == partition {
+				if visited[other.Partition] || other.IsServing {
 					visited[other.Partition] = true
 					continue
 				}
-				// A lost partition renews no session before its own accept-loss. Any other can return within a TTL.
-				if skipped[other.Partition] = true; !other.IsLost {
+				// A lost partition renews no session before its lease delay ends. Any other can return within a TTL.
+				if skipped[other.Partition] = true; !other.IsLost && other.Partition != partition {
 					unavailableCount++
 				}
 			}
 			count, err := revokeAllSessions(command.Context(), store, skipped)
 			if count > 0 {
 				fmt.Fprintf(command.ErrOrStderr(), "revoked %d sessions, whose leases may have been lost\n", count)
-				// The delay must outlast the last renewal before a revocation.
-				_, delayErr := store.Do(command.Context(), &api.Request{
-					Operation: api.Operation_OPERATION_RAISE_VERSION, Partition: partition, LeaseDelayMs: &leaseDelayMs,
-				})
-				err = errors.Join(err, delayErr)
 			}
 			if err != nil || unavailableCount == 0 {
 				return err
@@ -192,8 +187,8 @@ func (g *globals) endSessionsAfterLoss(command *cobra.Command, controller *admin
 		}
 	})(command, nil)
 	if err != nil {
-		return fmt.Errorf("the loss is accepted, but not all sessions were revoked: %w. "+
-			"If programs use sessions, run 'epochkv session revoke-all' before the lease delay ends", err)
+		return fmt.Errorf("the loss is not accepted, because not all sessions were revoked: %w. "+
+			"Repeat the command once every other partition serves or is lost", err)
 	}
 	return nil
 }

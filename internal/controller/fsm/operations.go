@@ -82,7 +82,7 @@ func (a *adminHandler) checkPlannable(p *state.Partition) error {
 	}
 }
 
-func (a *adminHandler) acceptLoss(p *state.Partition, recovery *wire.Recovery) error {
+func (a *adminHandler) acceptLoss(p *state.Partition, recovery *wire.Recovery, isDryRun bool) error {
 	if p.IsRolledBack {
 		return fmt.Errorf("partition %d is frozen: see `epochkv status`", p.Info.Partition)
 	}
@@ -113,7 +113,7 @@ func (a *adminHandler) acceptLoss(p *state.Partition, recovery *wire.Recovery) e
 		return fmt.Errorf("partition %d needs two working nodes that reach each other: add nodes, or repair the network", info.Partition)
 	}
 	versionFloor, err := a.planner.ChooseVersionFloor(recovery, a.planner.GetKnownVersion(p))
-	if err != nil {
+	if err != nil || isDryRun {
 		return err
 	}
 	epoch.VersionFloor, epoch.LeaseDelayMs = versionFloor, recovery.LeaseDelayMs

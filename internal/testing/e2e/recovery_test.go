@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -150,7 +151,10 @@ func TestAcceptedLossFencesTheLostWrites(t *testing.T) {
 			lostNodes = append(lostNodes, member.Name)
 		}
 	}
+	// Two replicas can commit a write before it is on their owner's disk, but one cannot.
+	check(t, c.Signal(lostNodes[0], syscall.SIGSTOP))
 	c.put(stateKey, "kept")
+	check(t, c.Signal(lostNodes[0], syscall.SIGCONT))
 	c.Kill(survivor)
 	lost := c.createLostState()
 	c.Kill(lostNodes...)

@@ -62,23 +62,22 @@ func TestAcceptedLossRevokesASessionWhosePartitionIsBrieflyUnavailable(t *testin
 	}
 	c.restart(lostNodes...)
 	waitUntil(t, "the session's partition was unavailable", func() bool { return !c.locate(host.key).IsServing })
+	waitUntil(t, "the job's partition was lost", func() bool { return c.locate(job.key).IsLost })
+	arguments := []string{"partition", "accept-loss", fmt.Sprint(job.partition), "--lease-delay=150m"}
+	expectFailure(t, 1, "the loss is not accepted", "", append(arguments, "--timeout=3s", c.getEndpointsFlag())...)
+	if status := c.locate(job.key); !status.IsLost {
+		t.Fatalf("partition %v is no longer lost, although a session was not revoked", status)
+	}
 	done := make(chan struct{})
-	go func() {
+	time.AfterFunc(time.Second, func() { // The command lists the partitions meanwhile.
 		defer close(done)
-		for c.ctx.Err() == nil {
-			if status, err := c.Admin().LocatePartition(c.ctx, []byte(job.key)); err == nil && status.IsServing {
-				time.Sleep(time.Second) // The command lists the partitions meanwhile.
-				for _, id := range host.nodes {
-					if err := c.Restart(id); err != nil {
-						t.Error(err)
-					}
-				}
-				return
+		for _, id := range host.nodes {
+			if err := c.Restart(id); err != nil {
+				t.Error(err)
 			}
-			time.Sleep(10 * time.Millisecond)
 		}
-	}()
-	c.runUntilAccepted("partition", "accept-loss", fmt.Sprint(job.partition), "--lease-delay=150m", "--timeout=1m")
+	})
+	c.runUntilAccepted(append(arguments, "--timeout=1m")...)
 	<-done
 
 	if _, err := session.SetValue(c.ctx, nil); !errors.Is(err, client.ErrLeaseLost) {
