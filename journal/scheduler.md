@@ -84,6 +84,10 @@ Readers then sent thousands of reads a second for a further 2 s, for a reason th
 | `renewal-overload`, `TestShortLackOfCPUTimeFailsNoCall`, `TestPathThatGetsMuchLongerFailsNoCall` | 201 each | |
 | `read-flood` | 198 | p99 afterwards was just over twice its earlier value: 19 to 22 ms. |
 | `cpu-starvation` | 197 | The same: 67 to 133 ms. No seed lost a lease. |
+| `TestNoCallOfABusyClusterFailsInARepair` | 187 of 200 | 400 to 1,800 reads failed, so it is an intermittent expected failure. |
+
+Those reads had gone to the background class in the repair's first seconds. Their owner then stayed busy, so that it had few rounds without other requests, and they left at about 60 a second.
+A larger share would serve them, at the price of the recovery after a flood. The repair's burst itself, in which goodput falls to a third for 2 s, is the first thing to remove.
 
 | Real processes, the last builds | Short form | Full form |
 |---|---|---|

@@ -42,5 +42,5 @@ Bounding it only while calls are shed left that cost for a closed loop.
 
 ## Outcome
 
-The client no longer derives a window from latency: [the node grants it](../scheduler.md). `TestPathThatGetsMuchLongerFailsNoCall` and `TestNoCallOfABusyClusterFailsInARepair` pass.
+The client no longer derives a window from latency: [the node grants it](../scheduler.md). `TestPathThatGetsMuchLongerFailsNoCall` passes, and `TestNoCallOfABusyClusterFailsInARepair` on nine seeds in ten.
 `TestNoCallOfABusyClusterFailsInFailoversDuringADrain` still failed calls on 4 of 30 seeds, and lost no lease.

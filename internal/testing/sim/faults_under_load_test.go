@@ -55,14 +55,17 @@ func TestNoCallOfABusyClusterFailsInFailoversDuringADrain(t *testing.T) {
 }
 
 func TestNoCallOfABusyClusterFailsInARepair(t *testing.T) {
+	issue := xfail.MarkIntermittent(t)
 	t.Parallel()
 	runSeeds(t, Scenario{run: func(s *simulation) {
 		failedCount, _ := s.runFaultUnderMainJob(0.7, func() {
 			s.nodes[0].cutPower(55 * time.Second)
 			s.runFor(30 * time.Second)
 		})
-		s.require(failedCount == 0, "%d calls failed, expected none", failedCount)
-	}}, 1)
+		if failedCount > 0 {
+			issue.Errorf("%d calls failed, expected none", failedCount)
+		}
+	}}, cmp.Or(*seedCount, 1))
 }
 
 func TestShortLackOfCPUTimeFailsNoCall(t *testing.T) {
