@@ -106,11 +106,12 @@ func (c *Copy) sendFetch(afterIndex uint64) {
 
 // repeatFetch follows a timeout. It waits until the source has answered a later message, since the reply may
 // otherwise still be queued on the link, where each repetition would add another.
+// A source that is no member sends no heartbeats, so it is never reachable and would never answer.
 func (c *Copy) repeatFetch() {
 	switch a := &c.owner.adoption; {
 	case a.echoRound == 0:
 		a.echoRound = c.config.Peers.RequestEcho(a.source)
-	case c.config.Peers.HasEchoed(a.source, a.echoRound):
+	case c.config.Peers.HasEchoed(a.source, a.echoRound) || !c.config.Peers.IsReachable(a.source):
 		c.continueAdoption()
 	}
 }
