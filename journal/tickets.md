@@ -54,6 +54,7 @@ The handshakes of the first two rows include up to 150 for reading the metrics.
 | 25 times | 19 to 84 | 78 to 140 |
 
 Renewals still wait for up to 14.5 s of their 15. The core relays meanwhile, but each new connection postpones its search for a relay by a second.
+**Real processes still lose leases.** `fleet-udp-block` at 87,000 ops/s lost 5,513 of 100,380 in one valid run, without a failover. An invalid run before these changes, at 130,000, had lost 146,706 of 150,000.
 The complete remedy is probably to carry joins and packets on plain TCP connections, which would cost an accept instead of a handshake. We did not build it.
 
 ## Tickets against resumption
@@ -91,6 +92,7 @@ A client with 15 leases on 12 nodes holds 39 KB of heap and one socket. Its sess
 
 - **A window of 128 requests** sent a scheduler's backlog to TCP after each outage: 24 handshakes in the simulated reconnect, and none with 512.
 - **A replay window of 64** then lost all but the end of that backlog whenever the network reordered it. It is now 960.
+- **Packets and TCP side by side** cost a `batched` client on one shared core a read p99 of 26 to 77 ms, against 11 to 27 with TCP alone. Calls now stay on a busy connection, which gave 13 to 31 (three noisy runs each).
 - **A slow first handshake** made a client dial further nodes, so 168 clients completed 377 handshakes. A ticket now closes the others.
 - **A new leader created a key at its first report.** If that came from a restarted node, such keys displaced the real one. It now waits for the nodes that are not silent.
 - **Replacing an authority did not end a former member's access,** because it knew the cluster key, and could name any authority in a ticket. Keys now list their authorities.

@@ -65,6 +65,11 @@ type connectionState struct {
 
 func (s *connectionState) isProbe() bool { return s.purpose >= purposeSilence }
 
+// isBusy reports whether the connection carries batches, which further calls can share for less than a packet costs.
+func (s *connectionState) isBusy() bool {
+	return s.isGreeted && s.immediateCallID != 0 && s.owedCount >= maxUnansweredCount/4
+}
+
 func (c *Client) hasConnectionFor(expected purpose) bool {
 	return slices.ContainsFunc(c.paths, func(p *Path) bool { return p.connection.purpose == expected })
 }

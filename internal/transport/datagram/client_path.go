@@ -117,6 +117,8 @@ func (p *Path) hasRoom(request *api.Request, requestLane lane, now time.Duration
 	case now < p.largeUntil && (operation == api.Operation_OPERATION_GET || operation == api.Operation_OPERATION_TRANSACTION),
 		now < p.largeUntil && p.largeCount == 0 && (operation == api.Operation_OPERATION_ROUTES || operation == api.Operation_OPERATION_RESOLVE):
 		return p.unanswered.Len() < p.largeCount
+	case requestLane == laneCalls && p.connection.isBusy():
+		return false
 	case requestLane == laneRenewals:
 		return p.unanswered.Len() < maxBurstCount+maxUnansweredCount
 	default:

@@ -238,6 +238,20 @@ func TestWindowFollowsTheSizeOfResponses(t *testing.T) {
 	}
 }
 
+func TestCallsShareABusyConnectionUntilItDrains(t *testing.T) {
+	c := newTestCluster(t, 1)
+	n := c.nodes[0]
+	c.send(n, &api.Request{Operation: api.Operation_OPERATION_LIST})
+	for range maxUnansweredCount / 4 {
+		c.queue(n, &api.Request{Operation: api.Operation_OPERATION_LIST})
+	}
+	wasQueued := c.queue(n, newRead(0))
+	c.settle()
+	if isQueued := c.queue(n, newRead(0)); wasQueued || !isQueued {
+		t.Errorf("a read was queued for a packet: %t beside a busy connection and %t afterwards, expected only afterwards", wasQueued, isQueued)
+	}
+}
+
 func TestKeyIsReplacedBeforeItsLimit(t *testing.T) {
 	c := newTestCluster(t, 1)
 	p := c.nodes[0].path
