@@ -137,6 +137,7 @@ func TestSignalDuringTheStartOfLockGivesItsStatus(t *testing.T) {
 	for range 100 {
 		command := exec.CommandContext(t.Context(), os.Args[0], "lock", "k", "--", "true")
 		command.Env = append(s.getLockEnvironment(), "GORACE=atexit_sleep_ms=0")
+		command.Stderr = t.Output()
 		if err := command.Start(); err != nil {
 			t.Fatal(err)
 		}

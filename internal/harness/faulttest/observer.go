@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -25,6 +26,8 @@ type observer struct {
 
 	mutex  sync.Mutex
 	counts controlCounts
+	// clusterID is that of the first message. A process of another cluster can dial a proxy that has reused its peer's port.
+	clusterID uint64
 	// tracker is set before the first process starts.
 	tracker *epochtrace.Tracker
 	// onStep runs once, before the delivery of the next message that reveals awaitedStep.
@@ -59,6 +62,9 @@ func (o *observer) observeEnvelope(link faultnet.Link, envelope *wire.Envelope) 
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	if o.clusterID = cmp.Or(o.clusterID, envelope.ClusterId); envelope.ClusterId != 0 && envelope.ClusterId != o.clusterID {
+		return
+	}
 	o.noteStepsLocked(epochtrace.ListMessageSteps(envelope))
 	if envelope.Report != nil || envelope.RouteQuery != nil {
 		o.counts.messageCount++

@@ -2,7 +2,9 @@ package reactor
 
 import (
 	"crypto/tls"
+	"errors"
 	"net"
+	"syscall"
 	"testing"
 	"time"
 
@@ -20,6 +22,10 @@ func startServerWithDatagrams(t *testing.T, config Config) testServer {
 	requireNoError(t, err)
 	address := reservation.Addr().String()
 	sockets, err := datagram.ListenGroup(address, eventLoopCount)
+	if errors.Is(err, syscall.EADDRINUSE) {
+		defer reservation.Close()
+		return startServerWithDatagrams(t, config)
+	}
 	requireNoError(t, err)
 	for _, opened := range sockets {
 		t.Cleanup(func() { _ = opened.Close() })

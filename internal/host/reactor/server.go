@@ -242,6 +242,9 @@ func Start(config Config, newProcess func(host.StrandHost) (host.Process, error)
 	own.RequestFlush()
 	s.runQueue.startNext(0)
 	process, err := newProcess(own)
+	// The pollers read these from their start.
+	s.router, _ = process.(host.Router)
+	s.pings, _ = process.(host.PingAnswerer)
 	if err == nil && len(config.DatagramSockets) > 0 {
 		s.heartbeats.sender, err = net.ListenUDP("udp", nil)
 	}
@@ -252,8 +255,6 @@ func Start(config Config, newProcess func(host.StrandHost) (host.Process, error)
 		s.stop(err)
 	} else {
 		s.process = process
-		s.router, _ = process.(host.Router)
-		s.pings, _ = process.(host.PingAnswerer)
 		own.setTarget(process)
 	}
 	own.runIteration(pending)
