@@ -106,3 +106,14 @@ A model that wrote neither change compared each changed test with its earlier fo
 | `TestSnapshotHasEveryEventThatItsSourceKeeps` | Retention is off | As strict as before. But the guide promised 30 s of history without this exception, and a recorded watch met it. The guide now names it. |
 | `overflowHistory`, `TestBackupIsAtomicBesideWritesThatOutrunTheHistory`, `TestPeriodicBurstsReuseBlocks` | More writes, no retention, or a warm-up | Right: the earlier set-ups no longer reach the state under test |
 | Simulated `watch-beside-outage` | The product's size of the history | Right: the scaled size was new, and the scenario had run with the product's grace period |
+
+## The scheduler and tickets
+
+A model that wrote neither change read the authors' lists of changed tests. It compared only the first test with its earlier source, and ran no earlier form.
+
+| Test | Change | Outcome |
+|---|---|---|
+| `TestOverloadByRenewalsLosesNoLease` | The longest renewal may take half of the TTL, not 2 s | Weaker in that figure, which came from the deleted rule that failed a waiting renewal early. The check that no lease expires is unchanged, and runs twice as long. |
+| `TestPartitionsWithoutAQuorumDelayNoCallToAnotherOfTheirOwner` | Its window is left over from an overload that has ended | Weaker, and open: with a lasting window of 4 and 15 of 16 partitions stalled, its author saw a wait of 3.9 s for a limit of 3 s. No test covers that. |
+| Tests of pauses, shedding, connection priority, and datagram sessions within a connection | Deleted with those mechanisms | Right, as far as the lists show: each behavior that remains has a named successor. |
+| `TestQueuedDatagramRequestsAreBoundedAcrossTimeouts` | Deleted | Open: the dispatcher is said to bound queued datagrams, but no test measures their memory while a node stalls. |
