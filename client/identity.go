@@ -4,15 +4,20 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"github.com/epochkv/epochkv/internal/security"
 )
 
 // identity is the name under which the cluster stores a Client's outcomes.
-type identity struct{ name atomic.Value }
+type identity struct {
+	mutex sync.Mutex
+	name  string
+	// certificate is the last one that was presented, or nil.
+	certificate *tls.Certificate
+}
 
-// observeHandshakes returns a copy of config, which can be nil, that records the certificate that it presents.
+// observeHandshakes returns a copy of config, which can be nil, whose certificates all have one name.
 func (i *identity) observeHandshakes(config *tls.Config) *tls.Config {
 	if config == nil {
 		return nil
@@ -20,10 +25,10 @@ func (i *identity) observeHandshakes(config *tls.Config) *tls.Config {
 	observed := config.Clone()
 	observed.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		certificate, err := selectCertificate(config, request)
-		if err == nil {
-			i.name.Store(parseName(certificate))
+		if err != nil || certificate == nil || len(certificate.Certificate) == 0 {
+			return certificate, err
 		}
-		return certificate, err
+		return i.keepName(certificate), nil
 	}
 	return observed
 }
@@ -40,16 +45,26 @@ func selectCertificate(config *tls.Config, request *tls.CertificateRequestInfo) 
 	return &tls.Certificate{}, nil
 }
 
-func (i *identity) getName() string {
-	name, _ := i.name.Load().(string)
-	return name
+// keepName returns certificate, or the previous one if that has another name. Under a new name, a retry would not find
+// the outcome of its write, and would apply again.
+func (i *identity) keepName(certificate *tls.Certificate) *tls.Certificate {
+	name := parseName(certificate)
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.certificate == nil || name == i.name {
+		i.name, i.certificate = name, certificate
+	}
+	return i.certificate
 }
 
-// parseName returns "" without a certificate, and for members, which share their outcomes.
+func (i *identity) getName() string {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.name
+}
+
+// parseName returns "" for members, which share their outcomes.
 func parseName(certificate *tls.Certificate) string {
-	if certificate == nil || len(certificate.Certificate) == 0 {
-		return ""
-	}
 	leaf := certificate.Leaf
 	if leaf == nil {
 		if leaf, _ = x509.ParseCertificate(certificate.Certificate[0]); leaf == nil {

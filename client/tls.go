@@ -8,6 +8,7 @@ import (
 
 // LoadTLS returns a value for Config.TLS from a directory that "epochkv certs issue" has written: ca.crt, tls.crt and
 // tls.key. New connections use the files' current content, so a renewed certificate needs no restart.
+// A Client ignores a certificate with another name than its first.
 // A Client closes a connection within 3 seconds once its server's certificate has expired or its authority has left ca.crt.
 // The value also suits net/http and gRPC. Leave its ClientSessionCache and SessionTicketsDisabled as they are: through
 // them it learns a dialed IP address, which the server's certificate must name.
