@@ -56,6 +56,8 @@ Against that median the ratio is 2.5. And 600,000 is at the edge: it passed twic
 | Read p50, ms | 2.9 to 3.3 | 5.6 to 6.8 |
 | Generator cores | 6.8 to 8.0 | 12.9 to 13.6 |
 
+A separate run at 560,000 ops/s recorded its history. `check` linearized all 11.7 million operations, and found no violation. The runs above checked each answer, but kept no history.
+
 ## Each change
 
 These are single runs of about 10 s. The host's other tenants changed the speed between runs by up to 15%, so only large differences and packet counts mean much.
@@ -69,7 +71,26 @@ These are single runs of about 10 s. The host's other tenants changed the speed 
 | 7, the round | 680,000: read p99; p99 of `node_input` | 55; 118 ms | 41; 68 ms |
 | 7, loading ahead | 680,000: the core's share for reading packets | 7.6% | 6.8% |
 
+A series that switched off each change in the final build had over 30% steal time, and showed nothing. **So the gain of the single thread in that build is not known.**
+
 A node with a short round uses all of its core at any high rate, because its batches shrink to fit. So CPU time shows the room for a stall, and not the capacity.
+
+## Costs elsewhere
+
+| Case | 0.3.0 | Now |
+|---|---|---|
+| Three one-core nodes at 200 ops/s, two pairs with up to 2.4% steal time: renewal p50; read p50, ms | 2.9, 2.4; 1.4, 1.1 | 2.7, 1.9; 1.3, 0.9 |
+| The same: server µs/op, which is mostly the idle cost; RSS, MiB | 2,400, 2,268; 32 | 2,480, 2,352; 35 |
+| `fleet` on 3 x 4 cores at 700,000, one pair, before the scheduler: read p50; p99; µs/op; packets/op | 4.8; 12.3; 14.0; 0.98 | 5.5; 11.3; 12.7; 0.87 |
+| The same load in the final build, three pairs with 15 to 41% steal time: thousands answered each second | 484, 321, 216 | 559, 127, 165 |
+| Those runs: read p99, s | 1.6, 2.4, 1.4 | 4.1, 15.7, 15.1 |
+
+- **Three nodes do not reach a million operations a second.** Before the scheduler they saturated at 790,000 under that load, in one run, and carried 850,000 with TLS at a p99 of 17 ms.
+  With it, runs at 750,000 had a p99 of 14 to 15 ms. The nodes then use only three of their four cores: a shard waits 0.7 ms for a thread, and the node's tick stops all shards 100 times a second.
+- **The median read is slower,** on three nodes and on twelve.
+- The last two rows are an overload of the generator too. Reads now queue where they were rejected. We did not find why two of the runs answered fewer.
+- The larger round, in the short forms of two scenarios with one seed: `cpu-starvation` failed with the smaller bound, and failed and passed once each with the larger.
+  `read-flood` failed in all three runs. The two scenarios ran side by side, and only one run had a quiet host. Failover times were not compared.
 
 ## What lost, and what was not built
 
