@@ -98,6 +98,9 @@ A larger share would serve them, at the price of the recovery after a flood. The
 
 In that `renewal-overload`, a connection has 28 leases but presumably a window below 4, so larger batches are the next thing to try. `maxBatchDelay` was lowered from 2 s to 1 s for the short form's TTL of 8 s.
 
+**Steady throughput has had no valid measurement.** Three alternating runs against `ce73889b`, on 3 x 2 busy cores, were all limited by their generators. `fleet` served 303,000 to 419,000 ops/s against 276,000 to 399,000,
+and `batched` 0.89 to 1.21 million against 0.94 to 1.34. Those builds also differ in their datagrams and pacing.
+
 ## What failed, and wrong guesses
 
 - **Deleting the packet schedule.** Windows cannot go below one request, and 200 clients with one packet each overflow the queue. `packet-flood` lost 592 and 853 of 853 leases, with 13 and 31 epochs.
