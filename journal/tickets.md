@@ -88,6 +88,19 @@ In a profile on shared cores, the handshake had 14% of the samples, and all read
 
 A client with 15 leases on 12 nodes holds 39 KB of heap and one socket. Its sessions are a quarter of that. A packet and its answer take 0.8 µs in both sides' sessions, and allocate nothing.
 
+## 130,000 workers
+
+`bench/peak --workers 130000 --zone-cores 4` holds 1,950,000 leases on 12 nodes and one 32-core machine. **No run has passed, and none was valid.**
+
+| Scenario | ops/s, TTL | Steal | Result |
+|---|---|---|---|
+| `fleet-reconnect`, with the first probes and timers | 400,000, 85 s | 2.5% | 27,551 leases lost, no recovery |
+| `fleet-reconnect` | 240,000, 141 s | 9.8% | No lease lost, and the history passed. A renewal waited 12.9 s against a limit of 8, 74,307 reads failed, 6 healthy owners were failed over, and the p99 was 11 s when it should have recovered. |
+| Both scenarios | 200,000, 169 s | | Our own limits of 290 and 260 s ended them without a result. A run takes over 6 minutes. |
+
+The generators' cores were full in both finished runs, and the second had a p99 of 410 ms before its fault. In a cut, each worker sends about four packets a second, most of them pings.
+A repetition needs a lower rate and a quiet host. `fleet-cold-start` has no result at this size; 8,000 workers on one core acquired their leases from 6 nodes within 13 s, with one ticket each and no failure.
+
 ## What else failed
 
 - **A window of 128 requests** sent a scheduler's backlog to TCP after each outage: 24 handshakes in the simulated reconnect, and none with 512.
