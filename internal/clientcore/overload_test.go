@@ -193,6 +193,23 @@ func TestHeldRenewalsLeaveByTheirDeadlines(t *testing.T) {
 	expectEqual(t, "next key", string(h.Sent[sentCount].Key), "urgent")
 }
 
+func TestHeldRenewalWithAValueIsNotReplacedByOneWithout(t *testing.T) {
+	h := newOverloadHarness(t)
+	for _, count := range []int{4 * testWindow, 2000} { // The owner grants its window in between.
+		for range count {
+			h.start(newRenewal(h.newKey()), 10*time.Second)
+		}
+		h.Advance(10 * serviceTime)
+	}
+	withValue := newRenewal("lease")
+	withValue.Value, withValue.HasValue = []byte("value"), true
+	h.startCounted(withValue, h.renewals, func() {})
+	h.Advance(time.Second)
+	h.startCounted(newRenewal("lease"), h.renewals, func() {})
+	h.Advance(5 * time.Second)
+	expectEqual(t, "successful renewals of the lease", h.renewals.successCount, 2)
+}
+
 func TestHeldWritesKeepTheirOrder(t *testing.T) {
 	h := newOverloadHarness(t)
 	var expected, actual []string

@@ -72,7 +72,7 @@ func (p *node) addRenewal(call *Entry) (replaced *Entry) {
 	id := call.getLeaseID()
 	if earlier := p.heldRenewals[id]; earlier != nil {
 		if call.startedAt-earlier.startedAt < staleAge || earlier.call.MayHaveUnknownOutcome() ||
-			!bytes.Equal(earlier.request.Key, call.request.Key) {
+			!bytes.Equal(earlier.request.Key, call.request.Key) || earlier.request.HasValue && !call.request.HasValue {
 			return nil
 		}
 		call.rank, call.waitingSince, replaced = min(call.rank, earlier.rank), earlier.waitingSince, earlier
