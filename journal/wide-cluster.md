@@ -82,11 +82,14 @@ A node with a short round uses all of its core at any high rate, because its bat
 | Three one-core nodes at 200 ops/s, two pairs with up to 2.4% steal time: renewal p50; read p50, ms | 2.9, 2.4; 1.4, 1.1 | 2.7, 1.9; 1.3, 0.9 |
 | The same: server µs/op, which is mostly the idle cost; RSS, MiB | 2,400, 2,268; 32 | 2,480, 2,352; 35 |
 | `fleet` on 3 x 4 cores at 700,000, one pair, before the scheduler: read p50; p99; µs/op; packets/op | 4.8; 12.3; 14.0; 0.98 | 5.5; 11.3; 12.7; 0.87 |
-| The same load in the final build, three pairs with 15 to 41% steal time: thousands answered each second | 484, 321, 216 | 559, 127, 165 |
+| `fleet` at 650,000 in the final build, three pairs, all invalid: steal time, % | 13, 5, 8 | 12, 9, 9 |
+| Those runs: read p99, ms; µs/op | 1,054, 25, 21; 14.6 to 15.5 | 200, 69, 48; 12.4 to 13.1 |
+| 700,000 in the final build, three pairs with 15 to 41% steal time: thousands answered each second | 484, 321, 216 | 559, 127, 165 |
 | Those runs: read p99, s | 1.6, 2.4, 1.4 | 4.1, 15.7, 15.1 |
 
 - **Three nodes do not reach a million operations a second.** Before the scheduler they saturated at 790,000 under that load, in one run, and carried 850,000 with TLS at a p99 of 17 ms.
   With it, runs at 750,000 had a p99 of 14 to 15 ms. The nodes then use only three of their four cores: a shard waits 0.7 ms for a thread, and the node's tick stops all shards 100 times a second.
+- **No valid series shows that three nodes have not lost.** They use a tenth less CPU time, but two of the three pairs at 650,000 had a worse p99, with more steal time.
 - **The median read is slower,** on three nodes and on twelve.
 - The last two rows are an overload of the generator too. Reads now queue where they were rejected. We did not find why two of the runs answered fewer.
 - The larger round, in the short forms of two scenarios with one seed: `cpu-starvation` failed with the smaller bound, and failed and passed once each with the larger.
