@@ -38,6 +38,8 @@ type Request[T any] struct {
 	Payload    []byte
 	Connection host.Connection
 	ArrivedAt  time.Duration
+	// ExtraCost is added to the result of GetCost.
+	ExtraCost int32
 	// The summary's Scope identifies the tenant.
 	api.RequestSummary
 }
@@ -189,7 +191,7 @@ func (q *Queue[T]) Pop(now time.Duration) (request Request[T], cost int) {
 		source.copies.Drop(removed.copiedBytes)
 	}
 	if !request.IsExpired(now) {
-		cost = GetCost(request.Payload, startsTurn)
+		cost = GetCost(request.Payload, startsTurn) + int(request.ExtraCost)
 	}
 	source.deficit, owner.deficit = source.deficit-cost, owner.deficit-cost
 	q.virtualTime, c.virtualTime = c.virtualTime, c.virtualTime+int64(cost)*strides[classIndex]
