@@ -63,8 +63,8 @@ type Config struct {
 	// Execute, Commit, the methods for one key and bulk removals, and suits short-lived commands. It is off by default because
 	// each such write then stores an idempotency key, and can starve on a contended key. See journal/write-order-audit.md.
 	OrdersWrites bool
-	// TCPOnly keeps all requests off UDP, at the cost of a connection to each owner. A network that blocks UDP does not
-	// need it. SingleConnection implies it.
+	// TCPOnly keeps all requests off UDP and uses no ticket, at the cost of a connection and a TLS handshake with each
+	// owner. A network that blocks UDP does not need it. SingleConnection implies it.
 	TCPOnly bool
 	// SourceIP, if valid, is the local address of the Client's sockets. A Client takes one UDP port, of which Linux has
 	// 28,000 for each address.

@@ -26,7 +26,7 @@ const (
 	maxResponseBatch = 64
 )
 
-// connection is one TCP or TLS connection. A goroutine of its own, or a Poller, reads it.
+// connection is one TCP connection. A goroutine of its own, or a Poller, reads it.
 type connection struct {
 	output transport.Outbox
 	pacer  transport.Pacer
@@ -35,6 +35,8 @@ type connection struct {
 	// cancel closes the connection.
 	cancel          context.CancelFunc
 	skipsResumption bool
+	// ticket, if not nil, replaces the TLS handshake.
+	ticket *api.Ticket
 	// socket is set once the dial has succeeded.
 	socket *transport.Conn
 	// hasResponded belongs to the reader of socket.
@@ -57,6 +59,7 @@ func (c *connection) dial(ctx context.Context, handshakeDelay time.Duration) (*t
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	dialer := d.dialer
+	dialer.Ticket = c.ticket
 	if c.skipsResumption {
 		dialer.Resumption = nil
 	}

@@ -6,9 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/latency"
 	"github.com/epochkv/epochkv/internal/transport"
 	"github.com/epochkv/epochkv/internal/transport/datagram"
+	"github.com/epochkv/epochkv/internal/transport/frame"
 )
 
 // pathHost implements datagram.ClientHost without exporting its methods from Client.
@@ -32,14 +34,33 @@ func (h pathHost) Resolve(p *datagram.Path) []netip.AddrPort {
 	return nil
 }
 
-func (h pathHost) Connect(p *datagram.Path, handshakeDelay time.Duration) {
+func (h pathHost) Connect(p *datagram.Path, ticket *api.Ticket, handshakeDelay time.Duration) {
 	ctx, cancel := context.WithCancel(h.ctx)
-	c := &connection{link: p.Value.(*link), cancel: cancel}
+	c := &connection{link: p.Value.(*link), cancel: cancel, ticket: ticket}
 	c.output.Pacer, c.output.SendDelay = &c.pacer, &latency.ClientSend
 	c.link.connection = c
 	// The first connection is usually the last, and then needs no session.
 	c.skipsResumption, h.hasDialed = !h.hasDialed && h.dialer.WantsTicket, true
 	go c.run(ctx, handshakeDelay)
+}
+
+func (h pathHost) FetchTicket(p *datagram.Path) {
+	go func(dialer transport.Dialer, dialedAt time.Duration) {
+		ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
+		defer cancel()
+		dialer.Resumption = nil
+		socket, err := dialer.Dial(ctx, p.Address)
+		if err != nil {
+			return
+		}
+		context.AfterFunc(ctx, func() { socket.Close() })
+		response, _ := transport.ReadResponseOrGreeting(frame.NewReader(socket, api.MaxClientFrameBytes))
+		h.lock()
+		defer h.unlock()
+		if ctx.Err() == nil && h.paths.HandleTicket(response.GetGreeting(), dialedAt, h.now) {
+			h.watchIssuer(socket.GetServerVerifier())
+		}
+	}(h.dialer, h.now)
 }
 
 func (h pathHost) SendFrames(p *datagram.Path, frames []byte) {

@@ -19,13 +19,14 @@ const (
 	writeTimeout    = 10 * time.Second
 )
 
-// Conn is a TCP connection, with or without TLS. It is an ordinary net.Conn until an Outbox takes over its writes,
+// Conn is a TCP connection: in plaintext, with TLS, or joined. It is an ordinary net.Conn until an Outbox takes over its writes,
 // or a Poller its reads.
 type Conn struct {
-	// Conn is socket, or secure on top of it.
+	// Conn is socket, or secure or joined on top of it.
 	net.Conn
 	socket socket
 	secure *tls.Conn
+	joined *recordLayer
 	// certificates is nil for an accepted connection.
 	certificates *certificateRecord
 	isClosed     atomic.Bool
@@ -56,9 +57,12 @@ func (c *Conn) Close() error {
 	return c.socket.Close()
 }
 
-// encrypt appends the TLS records that carry plaintext to records. From its first call on, the TLS layer writes
+// encrypt appends the records that carry plaintext to records. From its first call on, the TLS layer writes
 // nothing to the socket itself: what it sends in answer to its peer leaves with the next records.
 func (c *Conn) encrypt(records, plaintext []byte) ([]byte, error) {
+	if c.joined != nil {
+		return c.joined.appendRecords(records, plaintext), nil
+	}
 	s := &c.socket
 	s.mutex.Lock()
 	s.captured, s.isCapturing = append(records, s.captured...), true
@@ -95,6 +99,8 @@ type socket struct {
 	isReadable, hasHungUp bool
 	isSecure              bool
 	records               recordCounter
+	// unread is the start of a TLS handshake, which ReadJoin has taken from the socket.
+	unread []byte
 }
 
 type writeAttempt struct {
@@ -104,8 +110,13 @@ type writeAttempt struct {
 	writtenBytes int
 }
 
-func (s *socket) Read(buffer []byte) (int, error) {
-	count, err := s.readRaw(buffer)
+func (s *socket) Read(buffer []byte) (count int, err error) {
+	if len(s.unread) > 0 {
+		count = copy(buffer, s.unread)
+		s.unread = s.unread[count:]
+	} else {
+		count, err = s.readRaw(buffer)
+	}
 	if s.isSecure {
 		s.records.add(buffer[:count])
 	}

@@ -31,11 +31,16 @@ func (c *Conn) MarkReadable(hasHungUp bool) {
 func (c *Conn) PrefetchTLS() {
 	if c.secure != nil {
 		prefetch.Object(c.secure)
+	} else if c.joined != nil {
+		prefetch.Object(c.joined)
 	}
 }
 
 // ReadAvailable reads a detached connection once. It returns frame.ErrWouldBlock if there is no input.
 func (c *Conn) ReadAvailable(buffer []byte) (int, error) {
+	if c.joined != nil && (c.socket.isReadable || c.joined.hasBufferedInput()) {
+		return c.joined.Read(buffer)
+	}
 	if c.secure == nil {
 		return c.socket.readRaw(buffer)
 	}

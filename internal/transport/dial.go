@@ -3,11 +3,13 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"time"
 
+	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/transport/frame"
 )
 
@@ -20,6 +22,8 @@ type Dialer struct {
 	SkipsReverification bool
 	// Resumption, if not nil, lets a dial resume the TLS session of an earlier one.
 	Resumption *Resumption
+	// Ticket, if not nil, replaces the TLS handshake by a join. If that fails at a node that runs, Dial connects again for TLS.
+	Ticket *api.Ticket
 	// MemberName is the ID of the dialing member. It is empty for a client.
 	MemberName string
 	// ExpectedMemberName, ExpectedAddress and ExpectedClusterID, if set, make any other server reject the connection
@@ -52,19 +56,32 @@ type Dialer struct {
 // Dial connects to address and sends Hello, without waiting for the greeting.
 // ctx bounds only the dial and the TLS handshake.
 func (d Dialer) Dial(ctx context.Context, address string) (*Conn, error) {
+	var plain net.Conn
 	if d.ConnectLocally != nil {
-		if plain := d.ConnectLocally(address); plain != nil {
-			return d.shakeHands(ctx, plain, address)
+		plain = d.ConnectLocally(address)
+	}
+	if plain == nil {
+		var err error
+		if plain, err = d.connect(ctx, address); err != nil {
+			return nil, err
+		}
+		if d.OnConnect != nil {
+			d.OnConnect()
 		}
 	}
-	plain, err := d.connect(ctx, address)
-	if err != nil {
-		return nil, err
+	if d.Ticket == nil {
+		return d.shakeHands(ctx, plain, address)
 	}
-	if d.OnConnect != nil {
-		d.OnConnect()
+	connection, err := joinNode(ctx, plain, d.Ticket)
+	switch {
+	case err == nil:
+		return d.sendHello(connection, address)
+	case errors.Is(err, ErrNodeUnavailable) || ctx.Err() != nil:
+		return nil, fmt.Errorf("joining %s: %w", address, err)
+	default:
+		d.Ticket, d.OnConnect = nil, nil
+		return d.Dial(ctx, address)
 	}
-	return d.shakeHands(ctx, plain, address)
 }
 
 func (d Dialer) shakeHands(ctx context.Context, plain net.Conn, address string) (*Conn, error) {
@@ -87,12 +104,16 @@ func (d Dialer) shakeHands(ctx context.Context, plain net.Conn, address string) 
 			return nil, err
 		}
 	}
+	if certificates.verifyServer != nil && !d.SkipsReverification {
+		connection.scheduleReverification()
+	}
+	return d.sendHello(connection, address)
+}
+
+func (d Dialer) sendHello(connection *Conn, address string) (*Conn, error) {
 	if _, err := connection.Write(frame.AppendMessage(nil, d.NewHello())); err != nil {
 		connection.Close()
 		return nil, fmt.Errorf("sending Hello to %s: %w", address, err)
-	}
-	if certificates.verifyServer != nil && !d.SkipsReverification {
-		connection.scheduleReverification()
 	}
 	return connection, nil
 }

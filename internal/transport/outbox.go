@@ -170,7 +170,7 @@ func (o *Outbox) takeQueue() (buffer *[]byte, isEnd bool) {
 	}
 	o.hasWriter, isEnd = buffer != nil || o.isFinished, buffer == nil && o.isFinished
 	o.mutex.Unlock()
-	if buffer == nil || len(*buffer) == 0 || o.conn.secure == nil {
+	if buffer == nil || len(*buffer) == 0 || o.conn.secure == nil && o.conn.joined == nil {
 		return buffer, isEnd
 	}
 	defer bufferpool.Release(buffer)

@@ -139,8 +139,14 @@ func (s *Server) authenticate(accepted *connection) error {
 		accepted.identity = Identity{IsMember: true}
 		return nil
 	}
+	join, err := accepted.conn.ReadJoin()
+	if join != nil {
+		return s.acceptJoin(accepted, join)
+	}
 	withdrawalCount := s.config.ClusterKeys.GetWithdrawalCount()
-	err := secured.Handshake()
+	if err == nil {
+		err = secured.Handshake()
+	}
 	if err != nil {
 		s.rejectHandshake(secured.NetConn(), err)
 		return err
@@ -186,12 +192,12 @@ func (s *Server) admit(accepted *connection, hello *api.Hello, reader *frame.Rea
 		return rejection{api.Status_STATUS_PERMISSION_DENIED,
 			fmt.Errorf("the certificate does not permit messages as member %q", hello.MemberName)}
 	}
-	if accepted.isMember && accepted.identity.isResumed {
+	if accepted.isMember && accepted.identity.isFromClusterKey {
 		return rejection{api.Status_STATUS_PERMISSION_DENIED,
-			fmt.Errorf("a resumed TLS session does not permit messages as member %q", hello.MemberName)}
+			fmt.Errorf("a ticket or a resumed TLS session does not permit messages as member %q", hello.MemberName)}
 	}
 	var issued *api.Ticket
-	if hello.WantsTicket && !accepted.isMember {
+	if hello.WantsTicket && !accepted.isMember && !accepted.conn.IsJoined() {
 		issued = s.issueTicket(accepted.identity)
 	}
 	if !accepted.isMember {
@@ -214,7 +220,9 @@ func (s *Server) admit(accepted *connection, hello *api.Hello, reader *frame.Rea
 	} else {
 		reader.SetLimit(api.MaxClientFrameBytes)
 		accepted.openAccounts(s.config.Buffers, reader)
-		s.stats.ClientCount++
+		if s.stats.ClientCount++; accepted.conn.IsJoined() {
+			s.stats.JoinedConnectionCount++
+		}
 	}
 	s.lastConnection++
 	accepted.id, s.connections[s.lastConnection] = s.lastConnection, accepted

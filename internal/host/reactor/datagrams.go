@@ -90,9 +90,7 @@ func (s *Server) sweepSessions() {
 		case <-s.Stopped():
 			return
 		}
-		if security := s.config.Security; security != nil && security.Reload != nil {
-			security.Reload()
-		}
+		s.reloadAuthorities()
 		s.visitTables(func(d *datagramServer) { d.table.Sweep(s.clock.Now()) })
 	}
 }

@@ -34,7 +34,8 @@ type datagramClient struct {
 func (c *datagramClient) Resolve(p *datagram.Path) []netip.AddrPort {
 	return []netip.AddrPort{netip.MustParseAddrPort(p.Address)}
 }
-func (c *datagramClient) Connect(*datagram.Path, time.Duration)               {}
+func (c *datagramClient) FetchTicket(*datagram.Path)                          {}
+func (c *datagramClient) Connect(*datagram.Path, *api.Ticket, time.Duration)  {}
 func (c *datagramClient) SendFrames(*datagram.Path, []byte)                   {}
 func (c *datagramClient) CloseConnection(*datagram.Path)                      {}
 func (c *datagramClient) ReportFailure(_ *datagram.Path, _ bool, cause error) { c.failure = cause }

@@ -16,8 +16,11 @@ import (
 
 func (p *echoProcess) HandleHeartbeat(payload []byte) { _ = p.HandleMessage(payload) }
 
-// startServerWithDatagrams returns a server whose TCP and UDP ports have the same number.
+// startServerWithDatagrams returns a server whose TCP and UDP ports have the same number. UDP needs event loops.
 func startServerWithDatagrams(t *testing.T, config Config) testServer {
+	if eventLoopCount == 0 {
+		return startServer(t, anyPort, config)
+	}
 	reservation, err := net.Listen("tcp", anyPort)
 	requireNoError(t, err)
 	address := reservation.Addr().String()

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
-	"os"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,9 +26,12 @@ func startResumingServer(t *testing.T, keys *ticket.Keyring) (testServer, transp
 	credentials, err := security.Load(directory, nil)
 	requireNoError(t, err)
 	keys.RotateIfDue(rand.Reader, nil, 0)
-	server := startServer(t, anyPort, Config{ClusterKeys: keys, ValidityCheckInterval: time.Millisecond, Security: &Security{
+	server := startServerWithDatagrams(t, Config{ClusterKeys: keys, ValidityCheckInterval: time.Millisecond, Security: &Security{
 		ServerTLS: credentials.NewServerConfig(),
 		Authenticate: func(tls.ConnectionState) (Identity, error) {
+			return Identity{IsMember: true, CheckValidity: func() error { return nil }}, nil
+		},
+		DecodeClaims: func([]byte) (Identity, error) {
 			return Identity{IsMember: true, CheckValidity: func() error { return nil }}, nil
 		},
 	}})
@@ -79,9 +81,7 @@ func TestWithdrawalOfKeysClosesOnlyResumedConnections(t *testing.T) {
 	resumed := dialClient(t, dialer, server.address)
 	resumed.expectOpenConnection(t)
 	withdrawKeys(keys)
-	if response, err := resumed.receive(); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Errorf("after the withdrawal: response %v, error %v, expected a closed connection", response, err)
-	}
+	resumed.expectClosedConnection(t)
 	full.expectOpenConnection(t)
 }
 

@@ -59,8 +59,8 @@ type Identity struct {
 
 	// isGateway is the claim of the connection's Hello.
 	isGateway bool
-	// isResumed is set if a cluster key vouches for the connection, and no signature. Members' messages carry later keys.
-	isResumed bool
+	// isFromClusterKey is set if a cluster key vouches for the connection, and no signature. Members' messages carry later keys.
+	isFromClusterKey bool
 	// keyID names the cluster key of a session's ticket.
 	keyID ticket.KeyID
 }
@@ -139,6 +139,8 @@ type Stats struct {
 
 	// HandshakeCount counts the completed TLS handshakes, and ResumptionCount those of them that resumed a session.
 	HandshakeCount, ResumptionCount uint64
+	// JoinedConnectionCount counts the connections that a ticket has opened instead.
+	JoinedConnectionCount uint64
 
 	ClientCount int
 	LinkCount   int

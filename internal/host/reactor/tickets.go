@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/security/ticket"
+	"github.com/epochkv/epochkv/internal/transport"
 	"github.com/epochkv/epochkv/internal/transport/datagram"
 )
 
@@ -16,6 +17,8 @@ const minResumedLifetime = 12 * time.Hour
 
 var (
 	errKeyWithdrawn      = errors.New("the cluster key of the resumed TLS session has been withdrawn")
+	errTicketEnded       = errors.New("the ticket of the connection has expired, or its cluster key has been withdrawn")
+	errJoinRefused       = errors.New("the join has been refused")
 	errResumptionExpired = errors.New("the connection with a resumed TLS session has reached its maximum age")
 )
 
@@ -23,7 +26,7 @@ var (
 // withdrawalCount is from before the handshake.
 func (s *Server) limitResumedIdentity(identity *Identity, withdrawalCount int) {
 	checkChains, expiresAt := identity.CheckValidity, time.Now().Add(minResumedLifetime+mathrand.N(minResumedLifetime))
-	identity.isResumed, identity.CheckValidity = true, func() error {
+	identity.isFromClusterKey, identity.CheckValidity = true, func() error {
 		switch {
 		case s.config.ClusterKeys.GetWithdrawalCount() != withdrawalCount:
 			return errKeyWithdrawn
@@ -46,7 +49,7 @@ func (s *Server) issueTicket(identity Identity) *api.Ticket {
 		now := time.Now()
 		lifetime = min(lifetime, expiry.Sub(now))
 		issued.Sealed, issued.Secret = s.config.ClusterKeys.Issue(rand.Reader, claims, now.Add(lifetime))
-		if identity.isResumed && identity.CheckValidity() != nil {
+		if identity.isFromClusterKey && identity.CheckValidity() != nil {
 			return nil // The ticket may have the key that has withdrawn the session's.
 		}
 	}
@@ -56,6 +59,38 @@ func (s *Server) issueTicket(identity Identity) *api.Ticket {
 	issued.LifetimeMs = uint64(lifetime.Milliseconds())
 	s.ticketCount.Add(1)
 	return issued
+}
+
+// reloadAuthorities can block. It lets the checks of tickets notice a change of the files.
+func (s *Server) reloadAuthorities() {
+	if security := s.config.Security; security != nil && security.Reload != nil {
+		security.Reload()
+	}
+}
+
+// acceptJoin gives a connection the identity in the ticket of join, for as long as that is valid.
+func (s *Server) acceptJoin(accepted *connection, join *transport.Join) error {
+	s.reloadAuthorities()
+	grant, refusal := (*sessionGate)(s).OpenTicket(join.Ticket)
+	switch refusal {
+	case datagram.RefusalNone:
+	case datagram.RefusalUnavailable:
+		accepted.conn.RefuseJoin(transport.JoinUnavailable)
+		return errJoinRefused
+	default:
+		accepted.conn.RefuseJoin(transport.JoinNeedsTLS)
+		return errJoinRefused
+	}
+	checkAuthority, keyID, expiresAt := grant.Identity.CheckValidity, grant.Identity.keyID, time.Now().Add(grant.Lifetime)
+	accepted.identity = grant.Identity
+	accepted.identity.isFromClusterKey, accepted.identity.CheckValidity = true, func() error {
+		if time.Now().After(expiresAt) || !s.config.ClusterKeys.HasKey(keyID) {
+			return errTicketEnded
+		}
+		s.reloadAuthorities()
+		return checkAuthority()
+	}
+	return accepted.conn.AcceptJoin(join, grant.Secret)
 }
 
 // sessionGate implements datagram.Gate.

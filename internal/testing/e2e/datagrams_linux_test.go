@@ -161,7 +161,7 @@ func TestLeasesSurviveWhileUDPIsBlocked(t *testing.T) {
 			t.Errorf("in phase %d with isBlocking %t, hasReturned is %t", phase, isBlocking, hasReturned)
 		}
 	}
-	if user.sumNodeMetric("tls_resumptions_total") == 0 {
-		t.Error("no connection resumed a TLS session")
+	if user.sumNodeMetric("joined_connections_total") == 0 {
+		t.Error("no connection was opened by a join")
 	}
 }

@@ -126,7 +126,7 @@ func (c *client) Send(address string, request *api.Request) {
 		return
 	}
 	if c.paths == nil && c.connections[address] == nil {
-		c.connections[address] = c.dial(address, 0)
+		c.connections[address] = c.dial(address)
 	}
 	if request.Operation != api.Operation_OPERATION_ROUTES {
 		c.noteLowestEpoch(request)
@@ -191,7 +191,7 @@ func (c *client) observeResponse(address string, sender *machine, response *api.
 	return c.dropsResponse == nil || !c.dropsResponse(sender, response)
 }
 
-func (c *client) dial(address string, handshakeDelay time.Duration) *connection {
+func (c *client) dial(address string) *connection {
 	target := c.resolveAddress(address)
 	dialed := &connection{simulation: c.simulation, client: &c.endpoint, machine: target}
 	var path *datagram.Path
@@ -245,7 +245,7 @@ func (c *client) dial(address string, handshakeDelay time.Duration) *connection 
 		c.session.HandleGreeting(address, greeting)
 	}
 	c.dialer.startHandshake(&handshake{
-		connection: dialed, delay: handshakeDelay, onConnect: func() { runIfConnected(onConnect) },
+		connection: dialed, onConnect: func() { runIfConnected(onConnect) },
 		onGreeting: func(issued *api.Ticket) { runIfConnected(func() { onGreeting(issued) }) },
 	})
 	return dialed

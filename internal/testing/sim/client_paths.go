@@ -82,8 +82,18 @@ func (h *clientPaths) Resolve(p *datagram.Path) []netip.AddrPort {
 	return []netip.AddrPort{encodeAddress(slices.Index(h.owner.simulation.machines, h.owner.resolveAddress(p.Address)))}
 }
 
-func (h *clientPaths) Connect(p *datagram.Path, handshakeDelay time.Duration) {
-	h.owner.connections[p.Address] = h.owner.dial(p.Address, handshakeDelay)
+func (h *clientPaths) Connect(p *datagram.Path, ticket *api.Ticket, handshakeDelay time.Duration) {
+	dialed := h.owner.dial(p.Address)
+	h.owner.connections[p.Address], dialed.handshake.ticket, dialed.handshake.delay = dialed, ticket, handshakeDelay
+}
+
+func (h *clientPaths) FetchTicket(p *datagram.Path) {
+	c, dialedAt := h.owner, h.owner.getPathTime()
+	dialed := &connection{simulation: c.simulation, client: &c.endpoint, machine: c.resolveAddress(p.Address), onFailure: func(bool, error) {}}
+	c.dialer.startHandshake(&handshake{connection: dialed, onConnect: func() {}, onGreeting: func(issued *api.Ticket) {
+		dialed.isClosed = true
+		c.run(func() { h.HandleTicket(&api.Greeting{Ticket: issued}, dialedAt, c.getPathTime()) })
+	}})
 }
 
 func (h *clientPaths) SendFrames(p *datagram.Path, frames []byte) {

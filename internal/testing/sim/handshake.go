@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/transport"
+	"github.com/epochkv/epochkv/internal/transport/datagram"
 )
 
 const (
@@ -25,13 +27,15 @@ type dialer struct {
 	hasSession      bool
 }
 
-// handshake is the TCP and TLS setup of a connection. The server pays half of its cost for the ClientHello, even if
+// handshake is the TCP and TLS setup of a connection, or its join. The server pays half of its cost for the ClientHello, even if
 // the client has given up by then, and half for the client's certificate and Hello.
 type handshake struct {
 	*connection
 	dialer *dialer
 	// delay is the time between the SYN-ACK and the ClientHello.
-	delay      time.Duration
+	delay time.Duration
+	// ticket is nil unless the client joins. The server's first step clears it if it needs TLS.
+	ticket     *api.Ticket
 	onConnect  func()
 	onGreeting func(*api.Ticket)
 	// isConnected is set by the SYN-ACK, isDialed by the server's first flight, and isAccepted by its last step.
@@ -98,6 +102,9 @@ func (h *handshake) runStep(isFirst bool, onDone func()) {
 		if queue, h.stepCost = &meter.listenQueue, meter.costs.fullHandshake/2; h.dialer.resumesSessions && h.dialer.hasSession {
 			h.stepCost = meter.costs.resumedHandshake / 2
 		}
+		if h.ticket != nil {
+			h.stepCost = meter.costs.joinedConnection / 2
+		}
 	}
 	meter.addHandshakeStep(queue, h.stepCost, onDone)
 }
@@ -107,8 +114,20 @@ func (h *handshake) sendClientHello() {
 		return
 	}
 	h.sendToServer(func() {
+		if h.ticket != nil && h.server.sessions != nil {
+			switch _, refusal := h.server.sessions.OpenTicket(h.ticket.Sealed); refusal {
+			case datagram.RefusalNone:
+			case datagram.RefusalUnavailable:
+				h.sendToClient(func() { h.fail(false, transport.ErrNodeUnavailable) })
+				return
+			default:
+				h.ticket = nil
+			}
+		}
 		h.runStep(true, func() {
-			h.simulation.counters.add("handshake.begun", 1)
+			if h.ticket == nil {
+				h.simulation.counters.add("handshake.begun", 1)
+			}
 			h.sendToClient(h.finishDial)
 		})
 	})
@@ -124,9 +143,13 @@ func (h *handshake) finishDial() {
 }
 
 func (h *handshake) accept() {
-	h.simulation.counters.add("handshake.completed", 1)
-	h.isAccepted = true
-	issued := h.server.sessions.issueTicket()
+	var issued *api.Ticket
+	if h.isAccepted = true; h.ticket == nil {
+		h.simulation.counters.add("handshake.completed", 1)
+		issued = h.server.sessions.issueTicket()
+	} else {
+		h.simulation.counters.add("handshake.joined", 1)
+	}
 	h.sendToClient(func() {
 		h.handshake, h.dialer.hasSession = nil, true
 		h.onGreeting(issued)

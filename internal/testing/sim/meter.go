@@ -30,6 +30,7 @@ type costs struct {
 	receivedPeerPacket, sentPeerPacket    time.Duration
 	request, frameByte                    time.Duration
 	fullHandshake, resumedHandshake, join time.Duration
+	joinedConnection                      time.Duration
 	maxRequestCount, maxListenQueueCount  int
 	// logEntry is what each copy pays to replicate, log and apply an entry.
 	logEntry time.Duration
@@ -50,7 +51,7 @@ func newCosts(slowdown float64) costs {
 		receivedPeerPacket: scale(5, min(slowdown, 1)), sentPeerPacket: scale(15, min(slowdown, 1)),
 		request: scale(6, slowdown), frameByte: scale(0.002, slowdown), logEntry: scale(8, slowdown),
 		fullHandshake: scale(2000, slowdown), resumedHandshake: scale(1400, slowdown), join: scale(30, slowdown),
-		maxRequestCount: int(512 / slowdown), maxListenQueueCount: int(4096 / slowdown),
+		joinedConnection: scale(300, slowdown), maxRequestCount: int(512 / slowdown), maxListenQueueCount: int(4096 / slowdown),
 	}
 }
 

@@ -129,7 +129,7 @@ func (p *peak) separateRegions() {
 func (p *peak) enableCosts(handshakeScale float64) {
 	p.costs = newCosts(p.options.slowdown)
 	p.costs.handshakeBurst = p.options.handshakeBurst
-	for _, cost := range []*time.Duration{&p.costs.fullHandshake, &p.costs.resumedHandshake} {
+	for _, cost := range []*time.Duration{&p.costs.fullHandshake, &p.costs.resumedHandshake, &p.costs.joinedConnection} {
 		*cost = time.Duration(float64(*cost) * handshakeScale)
 	}
 }

@@ -90,7 +90,7 @@ func TestPeakFleetReconnect(t *testing.T) {
 }
 
 func TestPeakFleetUDPBlock(t *testing.T) {
-	runPeakScenario(t, fleetUDPBlock, xfail.MarkIntermittent(t).Errorf)
+	runPeakScenario(t, fleetUDPBlock, t.Errorf)
 }
 
 func TestPeakFleetColdStart(t *testing.T) {

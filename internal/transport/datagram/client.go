@@ -2,7 +2,6 @@ package datagram
 
 import (
 	"encoding/binary"
-	"errors"
 	"io"
 	"net/netip"
 	"slices"
@@ -12,16 +11,16 @@ import (
 	"github.com/epochkv/epochkv/api"
 )
 
-// ErrTicketRevoked is the cause of the link failures that follow DropTicket.
-var ErrTicketRevoked = errors.New("the certificate of the node that issued the ticket is no longer trusted")
-
 // ClientHost provides a Client with name lookups and TCP connections, at most one for each Path.
 // No method blocks or calls the Client.
 type ClientHost interface {
 	// Resolve returns the IP addresses of p, or nil if the host is to pass them to HandleResolution later.
 	Resolve(p *Path) []netip.AddrPort
-	// Connect dials p, and waits for handshakeDelay between TCP's handshake and that of TLS.
-	Connect(p *Path, handshakeDelay time.Duration)
+	// Connect dials p, waits for handshakeDelay after TCP's handshake, and then joins with ticket. Without one, or if
+	// the node refuses it, the connection has a TLS handshake.
+	Connect(p *Path, ticket *api.Ticket, handshakeDelay time.Duration)
+	// FetchTicket passes the greeting of a further TLS connection with p to HandleTicket, unless that fails.
+	FetchTicket(p *Path)
 	// SendFrames copies request frames to the connection of p.
 	SendFrames(p *Path, frames []byte)
 	// CloseConnection closes the connection of p. The host reports nothing further from it.
@@ -53,25 +52,17 @@ type Client struct {
 	// probed is the last path that has had a connection with purposeSilence, or nil.
 	probed *Path
 	// handshakeDuration is the time that the connection with the ticket took to open.
-	handshakeDuration, shortestHandshake time.Duration
+	handshakeDuration time.Duration
 	// blockPermille is the part of a timeout that getBlockTimeout uses. It is random, to spread the probes of a fleet.
 	blockPermille time.Duration
 	// isBlocked lasts from the evidence that UDP reaches no node until the next accept.
 	isBlocked bool
-	// dialAt is the time before which a blocked Client opens no further connection for small requests.
-	dialAt time.Duration
 }
 
 type indexedSession struct {
 	id      sessionID
 	session *clientSession
 	path    *Path
-}
-
-type heldTicket struct {
-	sealed, secret     []byte
-	clusterID          uint64
-	renewAt, expiresAt time.Duration
 }
 
 var spareBatches = sync.Pool{New: func() any { return &Batch{} }}
@@ -143,46 +134,6 @@ func (c *Client) drawBetween(low, high time.Duration) time.Duration {
 	var random [2]byte
 	fillRandom(c.random, random[:])
 	return low + (high-low)>>16*time.Duration(binary.BigEndian.Uint16(random[:]))
-}
-
-// adoptTicket takes the ticket of greeting, unless the present one is as good: a change costs a join with each node.
-func (c *Client) adoptTicket(p *Path, greeting *api.Greeting, now time.Duration) (isAdopted bool) {
-	offered := greeting.Ticket
-	if offered == nil || len(offered.Sealed) > MaxTicketBytes {
-		return false
-	}
-	if held := c.ticket; held != nil {
-		isNeeded := p.connection.purpose == purposeRenewal || p.connection.purpose == purposeTicket || now >= held.renewAt
-		if isSameCluster := greeting.ClusterId == held.clusterID; isSameCluster && !isNeeded ||
-			!isSameCluster && c.clusterID != 0 && c.clusterID != greeting.ClusterId {
-			return false
-		}
-	}
-	// The node has measured the lifetime after the dial. The margin is for the difference between nodes' clocks.
-	lifetime := time.Duration(offered.LifetimeMs) * time.Millisecond
-	c.ticket = &heldTicket{
-		sealed: offered.Sealed, secret: offered.Secret, clusterID: greeting.ClusterId,
-		renewAt:   now + max(c.drawBetween(lifetime/2, lifetime*3/4), minRenewalInterval),
-		expiresAt: p.connection.dialedAt + lifetime - lifetime/16,
-	}
-	c.handshakeDuration, c.blockPermille = now-p.connection.dialedAt, c.drawBetween(time.Second/3, time.Second/2)/time.Millisecond
-	for _, other := range c.paths {
-		// A join is sooner than the rest of a handshake. The core repeats the requests, which count as lost.
-		if s := &other.connection; other != p && s.purpose == purposeRequests && !s.isGreeted && !s.isLasting && !c.isBlocked && !other.needsConnection {
-			c.closeConnection(other)
-		}
-	}
-	return true
-}
-
-// DropTicket discards the ticket, and fails every link that depends on it.
-func (c *Client) DropTicket() {
-	c.ticket = nil
-	for _, p := range c.paths {
-		if p.HasSession() || p.join != nil {
-			c.fail(p, ErrTicketRevoked)
-		}
-	}
 }
 
 // Close tells each node that its session has ended, and closes the connections.

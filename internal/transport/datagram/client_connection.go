@@ -1,7 +1,6 @@
 package datagram
 
 import (
-	"cmp"
 	"errors"
 	"net"
 	"slices"
@@ -22,16 +21,10 @@ const (
 	minFirstBlockTimeout = 250 * time.Millisecond
 	// maxRequestGap ends a silence. The core asks a silent node that it needs more often.
 	maxRequestGap = 2500 * time.Millisecond
-	// A blocked client dials one node at a time, unless that takes maxDialTurn, and then pauses for dialPauseFactor times
-	// the delay beyond its shortest handshake. Its core meanwhile relays through the nodes that it has reached.
-	maxDialTurn     = 3 * time.Second
-	dialPauseFactor = 4
-	maxDialPause    = 30 * time.Second
 	// probeTimeout bounds the wait for the greeting of a connection without requests.
 	probeTimeout = 10 * time.Second
 	// connectionIdleTimeout closes a connection that a request has needed. It exceeds the longest wait_ms.
 	connectionIdleTimeout = 30 * time.Second
-	minRenewalInterval    = time.Second
 )
 
 // purpose is the reason for a connection that has no greeting yet.
@@ -39,8 +32,6 @@ type purpose uint8
 
 const (
 	purposeRequests purpose = iota
-	// purposeRenewal fetches a ticket before the present one expires.
-	purposeRenewal
 	// The others are probes. A probe competes with the joins of its path: a packet closes it, and its greeting moves
 	// the path to TCP. So an outage or a slow node, which delay both, cost no handshake.
 	purposeSilence
@@ -50,8 +41,9 @@ const (
 
 // connectionState describes the TCP connection of a path.
 type connectionState struct {
-	// handshakeAt is dialedAt plus the delay of the handshake.
-	dialedAt, handshakeAt, usedAt time.Duration
+	dialedAt, usedAt time.Duration
+	// ticket is nil unless the connection is joined, or is trying to. The node closes it when that expires.
+	ticket *heldTicket
 	// immediateCallID is that of the last request without wait_ms, until it or a later one is answered.
 	immediateCallID uint64
 	// owedCount counts the requests without a response. It is exact unless isLasting.
@@ -75,30 +67,21 @@ func (c *Client) hasConnectionFor(expected purpose) bool {
 }
 
 // prefersConnection reports whether the requests for p, which has no session, take TCP instead of waiting for a join.
-func (c *Client) prefersConnection(p *Path, now time.Duration) bool {
-	if c.isBlocked {
-		return p.connection.exists || c.isDue(c.dialAt, now)
-	}
-	return p.needsConnection || p.connection.isGreeted
-}
-
-// endDialTurn lets a blocked Client dial again after pause.
-func (c *Client) endDialTurn(pause, now time.Duration) {
-	if c.isBlocked {
-		c.dialAt = now + max(pause, 1)
-		c.isDue(c.dialAt, now)
-	}
+func (c *Client) prefersConnection(p *Path) bool {
+	return c.isBlocked || p.needsConnection || p.connection.isGreeted
 }
 
 func (c *Client) connect(p *Path, reason purpose, now time.Duration) {
 	p.connection = connectionState{exists: true, purpose: reason, dialedAt: now, usedAt: now}
-	c.dialAt = max(c.dialAt, now+maxDialTurn)
+	var offered *api.Ticket
+	if held := c.ticket; held != nil && len(held.Sealed) > 0 && reason != purposeTicket { // Without TLS, the ticket is empty.
+		p.connection.ticket, offered = held, held.Ticket
+	}
 	var handshakeDelay time.Duration
-	if reason == purposeSilence { // Joins can then show that an outage has ended, before the node pays for a handshake.
+	if reason == purposeSilence { // Packets can then show that an outage has ended, before the client moves to TCP.
 		handshakeDelay = c.getBlockTimeout(p) / 4
 	}
-	p.connection.handshakeAt = now + handshakeDelay
-	if c.host.Connect(p, handshakeDelay); reason != purposeRequests {
+	if c.host.Connect(p, offered, handshakeDelay); reason != purposeRequests {
 		c.CheckConnection(p, now)
 	}
 }
@@ -152,6 +135,8 @@ func (c *Client) CheckConnection(p *Path, now time.Duration) {
 			p.probeAt = now + nodeBlockTimeout
 			c.closeConnection(p)
 		}
+	case s.ticket != nil && s.ticket != c.ticket && !s.isLasting && s.owedCount <= 0:
+		c.closeConnection(p)
 	case !c.UsesPackets() || p.needsConnection:
 	case !s.isLasting && s.owedCount <= 0 && c.heardAt >= s.dialedAt && (p.session != nil || p.join == nil),
 		c.isDue(s.usedAt+connectionIdleTimeout, now):
@@ -247,10 +232,13 @@ func (c *Client) HandleConnected(p *Path, now time.Duration) (hasRequests bool) 
 
 // HandleGreeting takes the greeting of the connection to p, and reports whether the Client now uses its ticket.
 func (c *Client) HandleGreeting(p *Path, greeting *api.Greeting, now time.Duration) (isTicketAdopted bool) {
-	isTicketAdopted = c.adoptTicket(p, greeting, now)
 	s := &p.connection
-	reason, isProbe := s.purpose, s.isProbe()
+	reason, isProbe, isTicketRefused := s.purpose, s.isProbe(), s.purpose == purposeTicket
 	s.purpose, s.isGreeted = purposeRequests, true
+	if greeting.Ticket != nil { // A joined connection gets none.
+		isTicketRefused, s.ticket = isTicketRefused || s.ticket == c.ticket, nil
+	}
+	isTicketAdopted = c.adoptTicket(greeting, isTicketRefused, s.dialedAt, now)
 	if isProbe {
 		p.needsConnection, p.joinAt = true, 0
 		c.moveToConnection(p, now)
@@ -260,11 +248,6 @@ func (c *Client) HandleGreeting(p *Path, greeting *api.Greeting, now time.Durati
 		for _, other := range c.paths {
 			c.retireSession(other, now)
 		}
-	}
-	c.shortestHandshake = min(cmp.Or(c.shortestHandshake, now-s.handshakeAt), now-s.handshakeAt)
-	c.endDialTurn(min(dialPauseFactor*(now-s.handshakeAt-c.shortestHandshake), maxDialPause), now)
-	if reason == purposeRenewal && !s.hasRequests {
-		c.closeConnection(p)
 	}
 	c.CheckConnection(p, now)
 	return isTicketAdopted
@@ -284,12 +267,9 @@ func (p *Path) ObserveConnectionResponse(response *api.Response, now time.Durati
 func (c *Client) HandleConnectionFailure(p *Path, mayHaveSent bool, cause error, now time.Duration) {
 	s := p.connection
 	p.connection, p.probeAt = connectionState{}, now+nodeBlockTimeout
-	if !s.isGreeted {
-		c.endDialTurn(0, now)
-	}
 	networkErr, _ := errors.AsType[net.Error](cause)
 	isTimeout := networkErr != nil && networkErr.Timeout()
-	if !s.hasRequests && (s.purpose == purposeRenewal || s.isProbe() && isTimeout) {
+	if !s.hasRequests && s.isProbe() && isTimeout {
 		c.isDue(now+1, now) // The session may still work.
 		return
 	}

@@ -1,10 +1,11 @@
 package datagram
 
 import (
-	"errors"
 	"net/netip"
 	"os"
 	"time"
+
+	"github.com/epochkv/epochkv/internal/transport"
 )
 
 // journal/tickets.md has the reasons for these values.
@@ -16,8 +17,6 @@ const (
 	// joinTimeout fails the link whose requests have waited that long for a session, as a dial's timeout does.
 	joinTimeout = 3 * time.Second
 )
-
-var errUnavailable = errors.New("the node is starting or stopping")
 
 // joinState is the progress toward a path's next session.
 type joinState struct {
@@ -52,7 +51,7 @@ func (c *Client) awaitJoin(p *Path, now time.Duration) {
 func (c *Client) checkJoin(p *Path, now time.Duration) {
 	isAwaited, isProbing := p.session == nil && p.queuedCount > 0, p.connection.isProbe()
 	switch {
-	case isAwaited && (c.ticket == nil || c.prefersConnection(p, now)):
+	case isAwaited && (c.ticket == nil || c.prefersConnection(p)):
 		c.moveToConnection(p, now)
 	case isAwaited && !isProbing && c.isDue(p.joinDeadline, now):
 		c.fail(p, os.ErrDeadlineExceeded)
@@ -87,7 +86,7 @@ func (c *Client) sendJoinIfDue(p *Path, now time.Duration) {
 	if p.join.sentCount++; p.join.sentCount > 1 {
 		packetBytes = minPacketBytes // The path's MTU may have dropped the first.
 	}
-	output.data = appendJoin(output.data, p.join.nonce, c.ticket.sealed, packetBytes)
+	output.data = appendJoin(output.data, p.join.nonce, c.ticket.Sealed, packetBytes)
 	output.endRun(packetBytes, p.join.destination)
 	p.joinInterval = min(max(2*p.joinInterval, minJoinInterval), maxJoinInterval)
 	p.joinAt = now + c.drawBetween(p.joinInterval, p.joinInterval*3/2)
@@ -115,7 +114,7 @@ func (c *Client) handleAccept(packet []byte, now time.Duration) (*Path, []byte) 
 	if p == nil {
 		return nil, nil
 	}
-	opened, greeting := openAccept(packet, p.join.ticket.secret)
+	opened, greeting := openAccept(packet, p.join.ticket.Secret)
 	if opened == nil {
 		return nil, nil
 	}
@@ -160,7 +159,7 @@ func (c *Client) handleRefusal(p *Path, reason Refusal, now time.Duration) {
 	p.silentSince = 0
 	switch {
 	case reason == RefusalUnavailable:
-		c.fail(p, errUnavailable)
+		c.fail(p, transport.ErrNodeUnavailable)
 	case p.connection.exists && !p.connection.isProbe():
 		c.moveToConnection(p, now)
 	case p.connection.exists:

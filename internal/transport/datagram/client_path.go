@@ -143,7 +143,7 @@ func (c *Client) QueueRequest(p *Path, request *api.Request, now time.Duration) 
 		p.connection.isLasting = p.connection.isLasting || request.Operation != api.Operation_OPERATION_PING
 		return false
 	}
-	if p.session == nil && p.queuedCount == 0 && c.prefersConnection(p, now) {
+	if p.session == nil && p.queuedCount == 0 && c.prefersConnection(p) {
 		c.useConnection(p, request, now)
 		c.sendJoinIfDue(p, now)
 		return false
@@ -164,21 +164,6 @@ func (c *Client) QueueRequest(p *Path, request *api.Request, now time.Duration) 
 		c.sendJoinIfDue(p, now)
 	}
 	return true
-}
-
-// checkTicket precedes each request. It drops what has expired, and renews the ticket through a node that answers.
-func (c *Client) checkTicket(p *Path, now time.Duration) {
-	if s := p.session; s != nil && (now >= s.ticket.expiresAt || now-p.usedAt >= maxIdleDuration) {
-		c.retireSession(p, now)
-	}
-	switch held := c.ticket; {
-	case held == nil || now < held.renewAt && now < held.expiresAt:
-	case now >= held.expiresAt:
-		c.ticket = nil
-	case p.session != nil && !p.connection.exists:
-		held.renewAt = now + max(c.drawBetween(0, (held.expiresAt-now)/4), minRenewalInterval)
-		c.connect(p, purposeRenewal, now)
-	}
 }
 
 // retireSession stops sending with the session of p. Queued requests wait for the next one.

@@ -11,7 +11,7 @@ import (
 func TestOneHandshakeReachesEveryNode(t *testing.T) {
 	c := newIdleCluster(t, 12)
 	c.runFor(time.Minute)
-	c.expectHandshakes(1)
+	c.expectConnections(1, 0)
 	c.expectOnlyPackets()
 	c.Close()
 	c.settle()
@@ -37,7 +37,7 @@ func TestOutageCostsNoHandshake(t *testing.T) {
 				}
 				c.runFor(duration / 3)
 			}
-			c.expectHandshakes(0)
+			c.expectConnections(0, 0)
 			c.expectOnlyPackets()
 		}
 	}
@@ -61,7 +61,7 @@ func TestTicketEndsTheOtherHandshakes(t *testing.T) {
 	c.sendToAll()
 	c.nodes[0].isDown = false
 	c.runFor(time.Second)
-	c.expectHandshakes(1)
+	c.expectConnections(1, 0)
 	c.expectOnlyPackets()
 }
 
@@ -76,7 +76,7 @@ func TestAnotherNodesAnswerCancelsTheProbe(t *testing.T) {
 			c.send(c.nodes[1], newRead(0))
 		}
 	}
-	c.expectHandshakes(0)
+	c.expectConnections(0, 0)
 }
 
 func TestLossesCostNoConnection(t *testing.T) {
@@ -84,21 +84,21 @@ func TestLossesCostNoConnection(t *testing.T) {
 	packetCount := 0
 	c.nodes[0].dropsPacket = func([]byte) bool { packetCount++; return packetCount%5 == 0 }
 	c.runFor(10 * time.Minute)
-	if c.handshakeCount > 0 || c.connectionRequestCount > 0 || len(c.responses) < 1000 {
+	if c.handshakeCount+c.joinedCount > 0 || c.connectionRequestCount > 0 || len(c.responses) < 1000 {
 		t.Errorf("%d handshakes, %d requests on TCP and %d responses in packets", c.handshakeCount, c.connectionRequestCount, len(c.responses))
 	}
 }
 
 func TestBlockedPacketsMoveToTCPAndBack(t *testing.T) {
 	tests := []struct {
-		name         string
-		start        func(testing.TB, int) *testCluster
-		blockedCount int
-		delay        time.Duration
+		name                         string
+		start                        func(testing.TB, int) *testCluster
+		blockedCount, handshakeCount int
+		delay                        time.Duration
 	}{
-		{"from the start", newIdleCluster, 3, 600 * time.Millisecond},
-		{"in mid-run", newTestCluster, 3, 2500 * time.Millisecond},
-		{"to one node", newTestCluster, 1, 6 * time.Second},
+		{"from the start", newIdleCluster, 3, 1, 600 * time.Millisecond},
+		{"in mid-run", newTestCluster, 3, 0, 2500 * time.Millisecond},
+		{"to one node", newTestCluster, 1, 0, 6 * time.Second},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
@@ -117,26 +117,52 @@ func TestBlockedPacketsMoveToTCPAndBack(t *testing.T) {
 				n.dropsPacket = nil
 			}
 			c.runFor(2*maxJoinInterval + connectionIdleTimeout)
-			c.expectHandshakes(test.blockedCount)
+			c.expectConnections(test.handshakeCount, test.blockedCount-test.handshakeCount)
 			c.expectOnlyPackets()
 		})
 	}
 }
 
-func TestBlockedClientDialsOneNodeAtATime(t *testing.T) {
-	c := newTestCluster(t, 4)
-	for index, n := range c.nodes {
-		n.dropsPacket, n.isDown = dropAll, index > 0
+// A node closes a joined connection when its ticket expires.
+func TestBlockedClientRenewsItsTicketAndReplacesItsConnections(t *testing.T) {
+	c := newIdleCluster(t, 3)
+	c.ticketLifetime = 20 * time.Second
+	for _, n := range c.nodes {
+		n.dropsPacket = dropAll
 	}
-	c.runFor(3 * time.Second)
-	dialCount := 0
-	for _, n := range c.nodes[1:] {
-		if n.path.connection.exists {
-			dialCount++
+	c.runFor(time.Second)
+	for range 60 {
+		c.runFor(time.Second)
+		for index, n := range c.nodes {
+			if held := n.path.connection.ticket; c.ticket == nil || held != nil && c.now >= held.expiresAt {
+				t.Fatalf("at %v, the client or its connection to node %d has no valid ticket", c.now, index)
+			}
 		}
 	}
-	if !c.isBlocked || dialCount != 1 {
-		t.Errorf("isBlocked is %t with %d dials in progress, expected true and 1", c.isBlocked, dialCount)
+	if c.handshakeCount > 7 || len(c.failures) > 0 {
+		t.Errorf("%d handshakes and %d link failures, expected at most 7 and none", c.handshakeCount, len(c.failures))
+	}
+}
+
+func TestRefusedConnectionReplacesTheTicket(t *testing.T) {
+	c := newTestCluster(t, 2)
+	c.nodes[0].refusal = RefusalTicket
+	refused := c.ticket
+	for _, n := range c.nodes {
+		c.send(n, &api.Request{Operation: api.Operation_OPERATION_LIST})
+	}
+	if c.expectConnections(1, 1); c.ticket == refused || c.nodes[1].path.connection.ticket != c.ticket {
+		t.Error("the second connection has joined with the refused ticket")
+	}
+}
+
+func TestDroppedTicketEndsAJoinedConnection(t *testing.T) {
+	c := newTestCluster(t, 1)
+	n := c.nodes[0]
+	c.Disconnect(n.path)
+	c.send(n, &api.Request{Operation: api.Operation_OPERATION_LIST})
+	if c.DropTicket(); n.path.connection.exists || !slices.Equal(c.failures, []bool{true}) {
+		t.Errorf("hasConnection is %t, and the link failures have mayHaveSent %v, expected false and [true]", n.path.connection.exists, c.failures)
 	}
 }
 
@@ -149,7 +175,7 @@ func TestSmallPathMTUShrinksTheSession(t *testing.T) {
 	if last := c.responses[len(c.responses)-1]; len(last.Value) != 5000 {
 		t.Errorf("the last response has %d bytes, expected 5000", len(last.Value))
 	}
-	c.expectHandshakes(1)
+	c.expectConnections(1, 0)
 }
 
 func TestRestartedNodeNeedsOnlyAJoin(t *testing.T) {
@@ -163,7 +189,7 @@ func TestRestartedNodeNeedsOnlyAJoin(t *testing.T) {
 	}
 	n.refusal = RefusalNone
 	c.expectOnlyPackets()
-	c.expectHandshakes(0)
+	c.expectConnections(0, 0)
 }
 
 func TestRefusedTicketIsReplacedOnce(t *testing.T) {
@@ -178,7 +204,7 @@ func TestRefusedTicketIsReplacedOnce(t *testing.T) {
 	}
 	c.settle()
 	c.runFor(time.Second)
-	c.expectHandshakes(1)
+	c.expectConnections(1, 0)
 	c.expectOnlyPackets()
 }
 

@@ -26,10 +26,10 @@ type testNode struct {
 	isDown, isUntrusted           bool
 	sessionCount, maxSessionCount int
 	// handshakeAt is the time at which the client's connection gets its greeting, or 0.
-	handshakeAt time.Duration
-	isConnected bool
-	delay       time.Duration
-	callIDs     []uint64
+	handshakeAt                        time.Duration
+	isConnected, isJoining, isFetching bool
+	delay                              time.Duration
+	callIDs                            []uint64
 }
 
 func (n *testNode) OpenTicket(sealed []byte) (Grant[string], Refusal) {
@@ -61,8 +61,8 @@ type testCluster struct {
 	sent      [][]byte
 	responses []*api.Response
 	// failures holds mayHaveSent of each link failure.
-	failures                               []bool
-	handshakeCount, connectionRequestCount int
+	failures                                            []bool
+	handshakeCount, joinedCount, connectionRequestCount int
 }
 
 // newTestCluster returns a cluster whose client has a ticket from its first node, and a session with each.
@@ -90,9 +90,18 @@ func (c *testCluster) Resolve(p *Path) []netip.AddrPort {
 	return []netip.AddrPort{netip.MustParseAddrPort(p.Address)}
 }
 
-func (c *testCluster) Connect(p *Path, handshakeDelay time.Duration) {
+func (c *testCluster) Connect(p *Path, ticket *api.Ticket, handshakeDelay time.Duration) {
 	n := p.Value.(*testNode)
-	n.isConnected, n.delay, n.handshakeAt = false, handshakeDelay, 0
+	n.isConnected, n.isJoining, n.delay, n.handshakeAt = false, ticket != nil, handshakeDelay, 0
+}
+
+func (c *testCluster) FetchTicket(p *Path) { p.Value.(*testNode).isFetching = true }
+
+// completeHandshake returns the greeting of a TLS connection.
+func (c *testCluster) completeHandshake() *api.Greeting {
+	c.handshakeCount++
+	secret := fmt.Appendf(nil, "secret from %v", c.now)
+	return &api.Greeting{Ticket: &api.Ticket{Sealed: secret, Secret: secret, LifetimeMs: uint64(c.ticketLifetime.Milliseconds())}}
 }
 
 func (c *testCluster) SendFrames(_ *Path, frames []byte) {
@@ -162,12 +171,18 @@ func (c *testCluster) advanceConnection(n *testNode) {
 		n.isConnected, n.handshakeAt = true, c.now+n.delay
 		c.HandleConnected(n.path, c.now)
 	}
+	if n.isFetching && !n.isDown {
+		n.isFetching = false
+		c.HandleTicket(c.completeHandshake(), c.now, c.now)
+	}
 	if n.handshakeAt != 0 && c.now >= n.handshakeAt {
-		n.handshakeAt = 0
-		c.handshakeCount++
-		secret := fmt.Appendf(nil, "secret from %v", c.now)
-		offered := &api.Ticket{Sealed: secret, Secret: secret, LifetimeMs: uint64(c.ticketLifetime.Milliseconds())}
-		c.HandleGreeting(n.path, &api.Greeting{Ticket: offered}, c.now)
+		greeting := &api.Greeting{}
+		if n.handshakeAt = 0; n.isJoining && n.refusal != RefusalTicket {
+			c.joinedCount++
+		} else {
+			greeting = c.completeHandshake()
+		}
+		c.HandleGreeting(n.path, greeting, c.now)
 	}
 	for n.path.connection.isGreeted && n.path.connection.owedCount > 0 {
 		n.path.ObserveConnectionResponse(&api.Response{CallId: c.lastCallID}, c.now)
@@ -243,9 +258,10 @@ func (c *testCluster) expectOnlyPackets() {
 	}
 }
 
-func (c *testCluster) expectHandshakes(expected int) {
+// expectConnections counts the connections with TLS, and those with a join.
+func (c *testCluster) expectConnections(handshakeCount, joinedCount int) {
 	c.t.Helper()
-	if c.handshakeCount != expected {
-		c.t.Errorf("%d handshakes, expected %d", c.handshakeCount, expected)
+	if c.handshakeCount != handshakeCount || c.joinedCount != joinedCount {
+		c.t.Errorf("%d handshakes and %d joined connections, expected %d and %d", c.handshakeCount, c.joinedCount, handshakeCount, joinedCount)
 	}
 }

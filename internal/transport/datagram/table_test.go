@@ -65,7 +65,7 @@ func TestFullWindowOfPacketsArrivesInReverse(t *testing.T) {
 
 func TestEachJoinGetsAnotherKey(t *testing.T) {
 	c := newTestCluster(t, 1)
-	join, secret := c.findSent(kindJoin), c.ticket.secret
+	join, secret := c.findSent(kindJoin), c.ticket.Secret
 	first := deriveSession(secret, c.exchange(c.nodes[0], join, clientAddress)[0], len(join))
 	second := deriveSession(secret, c.exchange(c.nodes[0], join, clientAddress)[0], len(join))
 	second.id = first.id
