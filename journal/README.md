@@ -26,6 +26,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [A learner that is slower than the writes](slow-learner.md)
 - [Catch-up as background work, paced by credits](catch-up-credits.md)
 - [Reserved disk space, received snapshots, and the budget of outcomes](disk-space-and-copies.md)
+- [One budget for stored outcomes](outcome-budget.md)
 - [A split is a fork of whatever each member has](split-as-fork.md)
 - [Hot keys](hot-keys.md)
 - [A diverged copy never becomes the owner](diverged-successor.md)

@@ -64,4 +64,4 @@ One budget for all outcomes was worked out on paper, and not built:
 - A budget from the unused memory quota would only move the threshold, and needs one more signal from replicas.
 - The outcomes of idempotency keys have no acknowledgement, and are promised for 10 minutes. A common budget changes only which write is rejected first.
 
-So three tests of that known issue remain expected failures.
+So three tests of that known issue remained expected failures, until [a later design](outcome-budget.md).

@@ -13,15 +13,10 @@ import (
 const (
 	// diskStallTimeout is the duration of one write from which the disk is reported as stalled.
 	diskStallTimeout = 2 * time.Second
-	// exemptKeyedOutcomeBytes is the memory for outcomes of idempotency keys that counts toward no quota,
-	// so that deletes with such keys make room.
-	exemptKeyedOutcomeBytes = 64 << 20
 	// maxUsageWithSparePages is below the usage at which deploy/alerts.yml warns.
 	maxUsageWithSparePages = 0.75
 	// maxUsageWithCatchUps bounds the usage of the memory quota by the records and by what hasCatchUpMemory counts.
 	maxUsageWithCatchUps = 1.125
-	// maxOutcomeDetailBytes bounds the responses that all copies together store for request IDs.
-	maxOutcomeDetailBytes = 64 << 20
 	// exemptListSnapshotBytes is the memory that the snapshots of backups may take beyond what the quota leaves.
 	exemptListSnapshotBytes = 64 << 20
 )
@@ -39,7 +34,7 @@ type resourceState struct {
 
 // checkResources compares usage with the quotas, and detects a stalled disk.
 func (n *Node) checkResources(now time.Duration, usage storageUsage) {
-	exemptBytes := min(usage.keyedOutcomeBytes, exemptKeyedOutcomeBytes)
+	exemptBytes := getExemptBytes(usage.keyedOutcomes)
 	if getQuotaUsage(usage.recordMemoryBytes-exemptBytes, n.config.MemoryQuotaBytes) > maxUsageWithSparePages {
 		usage = n.partitions.releaseSparePages()
 	}
@@ -68,9 +63,7 @@ func (n *Node) checkResources(now time.Duration, usage storageUsage) {
 	}
 	r.hasPeerOverQuota = slices.ContainsFunc(n.peers.detector.shared, (*peer).blocksGrowth)
 	for _, p := range n.partitions.partitionList {
-		if p.serving != nil {
-			p.serving.evaluator.SetMayGrow(n.mayGrow(p.info))
-		}
+		p.updateReserve(n.mayGrow(p.info))
 	}
 }
 
@@ -86,18 +79,6 @@ func (s *partitionSet) dropLargestListSnapshots() {
 	slices.MaxFunc(s.partitionList, func(a, b *partition) int {
 		return cmp.Compare(a.store.ListSnapshotBytes(), b.store.ListSnapshotBytes())
 	}).store.DropListSnapshots()
-}
-
-func (s *partitionSet) getResultLimits(usage storageUsage) kv.ResultLimits {
-	s.detailSizes = s.detailSizes[:0]
-	for _, p := range s.partitionList {
-		s.detailSizes = append(s.detailSizes, p.store.GetDetailSizes())
-	}
-	return kv.ResultLimits{
-		Details: kv.GetDetailLimit(s.detailSizes, maxOutcomeDetailBytes),
-		// No call removes such results, so they must leave half of the quota for data.
-		RejectsLargeKeyedResults: 2*getQuotaUsage(usage.keyedOutcomeBytes-exemptKeyedOutcomeBytes, s.config.MemoryQuotaBytes) > 1,
-	}
 }
 
 // hasCatchUpMemory reports whether the catch-up of a copy may take byteCount more bytes. The store of each transfer counts

@@ -8,7 +8,6 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/ids"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -78,7 +77,6 @@ func TestDeletesMakeRoomUnderTheMemoryQuota(t *testing.T) {
 }
 
 func TestDeletesWithIdempotencyKeysMakeRoomBeyondTheExemptBytes(t *testing.T) {
-	issue := xfail.Mark(t)
 	c := newCluster(t)
 	// The results of these transactions take just under the exempt 64 MiB.
 	key := []byte("large")
@@ -99,7 +97,7 @@ func TestDeletesWithIdempotencyKeysMakeRoomBeyondTheExemptBytes(t *testing.T) {
 	c.requirePut(c.machines, "before", api.Status_STATUS_OK)
 	c.machines[0].node.SetMemoryQuota(0)
 	if status := c.fillAndEmptyStore(3000, 0, "once"); status != api.Status_STATUS_OK {
-		issue.Errorf("put after deletes with idempotency keys: %v, expected OK", status)
+		t.Errorf("put after deletes with idempotency keys: %v, expected OK", status)
 	}
 }
 
@@ -139,15 +137,14 @@ func TestBackupSnapshotTakesNoQuotaAndIsBounded(t *testing.T) {
 }
 
 func TestNewOwnerHasNoFurtherReserve(t *testing.T) {
-	checkReserveOfNewOwner(t, newCurrentCluster(t), t.Errorf)
+	checkReserveOfNewOwner(t, newCurrentCluster(t))
 }
 
 func TestNewOwnerHasNoFurtherReserveAtClusterVersion3(t *testing.T) {
-	issue := xfail.Mark(t)
-	checkReserveOfNewOwner(t, newCluster(t), issue.Errorf)
+	checkReserveOfNewOwner(t, newCluster(t))
 }
 
-func checkReserveOfNewOwner(t *testing.T, c *cluster, report func(string, ...any)) {
+func checkReserveOfNewOwner(t *testing.T, c *cluster) {
 	call := func(owner *machine, request *api.Request, expected api.Status) *api.Response {
 		t.Helper()
 		sent := c.sendRequest(owner, request, "call")
@@ -173,13 +170,21 @@ func checkReserveOfNewOwner(t *testing.T, c *cluster, report func(string, ...any
 	c.beginEpoch(info, c.machines[1], c.listMembers(info), false)
 	c.finishChange(info, c.machines)
 	if status := c.callOwner(c.machines[1], renewals[1]).Status; status != api.Status_STATUS_QUOTA_EXCEEDED {
-		report("renewal beyond the reserve at the new owner: %v, expected QUOTA_EXCEEDED", status)
+		t.Errorf("renewal beyond the reserve at the new owner: %v, expected QUOTA_EXCEEDED", status)
 	}
 }
 
 func TestReplicaThatCatchesUpAboveAQuotaHasTheReserve(t *testing.T) {
+	checkReserveAfterCatchUp(t, newCurrentCluster)
+}
+
+func TestReplicaThatCatchesUpAboveAQuotaHasTheReserveAtClusterVersion3(t *testing.T) {
+	checkReserveAfterCatchUp(t, func(t *testing.T) *cluster { return newCluster(t) })
+}
+
+func checkReserveAfterCatchUp(t *testing.T, startCluster func(*testing.T) *cluster) {
 	for _, isRestarted := range []bool{false, true} {
-		c := newCurrentCluster(t)
+		c := startCluster(t)
 		owner, absent := c.machines[0], c.machines[2]
 		lease := c.sendRequest(owner, &api.Request{Operation: api.Operation_OPERATION_LEASE_ACQUIRE, Key: []byte("lease")}, "acquire")
 		c.settle(c.machines, settleDuration)

@@ -9,7 +9,6 @@ import (
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/node/kv"
 	"github.com/epochkv/epochkv/internal/routing"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // resultOwner owns partitions that store transaction results, with a node's limits and a clock that does not advance.
@@ -32,7 +31,7 @@ func newResultOwner(t *testing.T, partitionCount int, quotaBytes int64) *resultO
 
 func (o *resultOwner) measureResults() (usage storageUsage, detailBytes int) {
 	for _, p := range o.set.partitionList {
-		usage.keyedOutcomeBytes += p.store.KeyedOutcomeBytes()
+		usage.keyedOutcomes = usage.keyedOutcomes.Add(p.store.GetKeyedOutcomeSizes())
 		for _, classBytes := range p.store.GetDetailSizes() {
 			detailBytes += classBytes
 		}
@@ -79,15 +78,15 @@ func TestTransactionResultsAreBoundedForTheWholeNode(t *testing.T) {
 			owner.commitLargeRead(sequence, idempotencyKey)
 		}
 		usage, detailBytes := owner.measureResults()
-		if detailBytes > maxOutcomeDetailBytes*9/8 || usage.keyedOutcomeBytes > exemptKeyedOutcomeBytes+quotaBytes*3/4 {
+		keyedBytes := usage.keyedOutcomes.SmallBytes + usage.keyedOutcomes.ResultBytes
+		if detailBytes > resultBudgetBytes*9/8 || keyedBytes > resultBudgetBytes+quotaBytes*3/4 {
 			t.Errorf("results take %d bytes for request IDs and %d for idempotency keys, expected about %d and %d at most",
-				detailBytes, usage.keyedOutcomeBytes, maxOutcomeDetailBytes, exemptKeyedOutcomeBytes+quotaBytes/2)
+				detailBytes, keyedBytes, resultBudgetBytes, resultBudgetBytes+quotaBytes/2)
 		}
 	}
 }
 
 func TestRetryOfALargeTransactionIsAnsweredAboveTheNodeLimit(t *testing.T) {
-	issue := xfail.Mark(t)
 	// Each partition stores 20 MiB of results, which is within its own limit.
 	const partitionCount, transactionCount = 4, 80
 	owner := newResultOwner(t, partitionCount, 1<<30)
@@ -101,6 +100,6 @@ func TestRetryOfALargeTransactionIsAnsweredAboveTheNodeLimit(t *testing.T) {
 		t.Fatal("the retry has an entry, expected it to apply nothing")
 	}
 	if response.Status != api.Status_STATUS_OK {
-		issue.Errorf("an immediate retry has status %v, expected OK", response.Status)
+		t.Errorf("an immediate retry has status %v, expected OK", response.Status)
 	}
 }

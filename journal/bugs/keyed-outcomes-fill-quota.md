@@ -36,4 +36,4 @@ deletes, changes only when that happens. `TestDeletesWithIdempotencyKeysMakeRoom
 
 ## Outcome
 
-Still open. [A common budget and acknowledgements](../disk-space-and-copies.md#stored-outcomes) would not end it.
+The test passes since [the common budget](../outcome-budget.md), which also states the limit that remains.

@@ -31,4 +31,4 @@ must forget keys, which writes an old value again, or reject renewals for up to 
 
 ## Outcome
 
-Still open. [A common budget and acknowledgements](../disk-space-and-copies.md#stored-outcomes) would not end it.
+The test passes since [the common budget](../outcome-budget.md), which also states the limit that remains.

@@ -41,4 +41,4 @@ smaller or fuller quota could run out of memory.
 
 ## Outcome
 
-Still open. [A common budget and acknowledgements](../disk-space-and-copies.md#stored-outcomes) were not worth their cost.
+The test passes since [the common budget](../outcome-budget.md), which also states the limit that remains.

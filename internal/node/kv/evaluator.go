@@ -116,7 +116,7 @@ func (e *Evaluator) Close(visit func(CallRef, ids.Version)) {
 func (e *Evaluator) Evaluate(request *api.Request, response *api.Response, callRef CallRef, now time.Duration, mayGrow bool) Decision {
 	e.beginCall(now)
 	e.mayGrow = mayGrow
-	e.SetMayGrow(mayGrow)
+	e.store.SetMayGrow(mayGrow)
 	if key := validation.GetRoutedKey(request); key != nil {
 		e.requests.observe(key)
 	}

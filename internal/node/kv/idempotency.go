@@ -82,6 +82,10 @@ func (e *Evaluator) executeWithIdempotencyKey(request *api.Request, key records.
 		rejectIdempotencyKey(response)
 		return
 	}
+	if e.mustDeferRenewal(request) {
+		rejectIdempotencyKey(response)
+		return
+	}
 	if request.IsOrdered && e.rejectOvertakenWrite(request, response) {
 		return
 	}

@@ -16,6 +16,8 @@ import (
 const (
 	recentRenewalCount = 4
 	recentRenewalBytes = 3 * 8
+	// maxRenewalsPerTTL is twice the rate of the project's clients.
+	maxRenewalsPerTTL = 8
 )
 
 // getRecentRenewalsKey uses a number that no ticket reaches. In records.SpaceIdempotency, clients choose the numbers.
@@ -38,6 +40,19 @@ func (e *Evaluator) addRecentRenewal(request *api.Request, keyHash, fingerprint 
 	if !isPlainRenewal(request) {
 		e.addToRenewalKeySet(request.Key, keyHash)
 	}
+}
+
+// mustDeferRenewal reports whether request would add a key to its lease's key set although the reserve is nearly used
+// up, and although the lease does not need it yet. The key set then follows the TTL, and not the rate of renewals.
+func (e *Evaluator) mustDeferRenewal(request *api.Request) bool {
+	if e.mayGrow || request.Operation != api.Operation_OPERATION_LEASE_RENEW || isPlainRenewal(request) ||
+		e.store.getRemainingReserve() >= minReserveBytes/2 {
+		return false
+	}
+	var lease tailRecord
+	e.lookUpLease(request.Key, request.Token, &lease)
+	return lease.isLease() && lease.Token == request.Token && !isAttached(&lease.Record) && !isUnrenewedGrant(&lease.Record) &&
+		request.TtlMs <= lease.TTLMs && lease.getTTL()-e.getRemainingTTL(&lease) < lease.getTTL()/maxRenewalsPerTTL
 }
 
 // isPlainRenewal reports whether request is a renewal that leaves the same value and TTL if it is applied again.

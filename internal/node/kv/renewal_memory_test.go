@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestRenewalsWithIdempotencyKeysStayWithinTheReserveAboveAQuota(t *testing.T) {
@@ -14,7 +13,6 @@ func TestRenewalsWithIdempotencyKeysStayWithinTheReserveAboveAQuota(t *testing.T
 	if testing.Short() {
 		t.Skip("has 300,000 renewals")
 	}
-	issue := xfail.Mark(t)
 	owner, key := newTestOwner(t), []byte("lease")
 	token := owner.call(&api.Request{Operation: opAcquire, Key: key, TtlMs: uint32(time.Hour.Milliseconds())}, statusOK).Token
 	owner.isAtQuota = true
@@ -25,6 +23,27 @@ func TestRenewalsWithIdempotencyKeysStayWithinTheReserveAboveAQuota(t *testing.T
 		owner.commit()
 	}
 	if growth := owner.store.LiveBytes() - earlierBytes; growth > maxGrowthBytes {
-		issue.Errorf("%d renewals added %d bytes above the quota, expected at most %d", renewalCount, growth, maxGrowthBytes)
+		t.Errorf("%d renewals added %d bytes above the quota, expected at most %d", renewalCount, growth, maxGrowthBytes)
 	}
+}
+
+func TestOnlyEarlyRenewalsWithIdempotencyKeysAreRejectedWithoutAReserve(t *testing.T) {
+	owner, key := newTestOwner(t), []byte("lease")
+	lease, filler := owner.acquire(opAcquire, "lease"), owner.acquire(opAcquire, "filler")
+	renew := func(idempotencyKey string, token uint64, expected api.Status) {
+		t.Helper()
+		owner.call(&api.Request{Operation: opRenew, Key: key, Token: token, HasValue: true, IdempotencyKey: []byte(idempotencyKey)}, expected)
+	}
+	owner.isAtQuota = true
+	renew("first", lease.Token, statusOK)
+	renew("within the reserve", lease.Token, statusOK)
+	owner.call(&api.Request{
+		Operation: opRenew, Key: []byte("filler"), Token: filler.Token, HasValue: true, Value: make([]byte, minReserveBytes),
+	}, statusOK)
+
+	renew("early", lease.Token, api.Status_STATUS_OVERLOADED)
+	renew("within the reserve", lease.Token, statusOK)
+	renew("with another token", filler.Token, statusLeaseLost)
+	owner.advanceClock(time.Duration(lease.TtlMs) * time.Millisecond / maxRenewalsPerTTL)
+	renew("early", lease.Token, statusOK)
 }

@@ -29,8 +29,8 @@ func (s *Store) getRemainingReserve() int64 {
 }
 
 // SetMayGrow starts the reserve when mayGrow becomes false, and ends it when it becomes true.
-func (e *Evaluator) SetMayGrow(mayGrow bool) {
-	if s := e.store; mayGrow {
+func (s *Store) SetMayGrow(mayGrow bool) {
+	if mayGrow {
 		s.reserve.end = 0
 	} else if s.reserve.end == 0 {
 		s.reserve.end = s.getLargestReserveEnd()

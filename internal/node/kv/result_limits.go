@@ -1,5 +1,7 @@
 package kv
 
+import "github.com/epochkv/epochkv/internal/node/kv/records"
+
 // maxSmallResultBytes is the size up to which no ResultLimits reject a transaction for its results.
 const maxSmallResultBytes = 4 << 10
 
@@ -13,6 +15,30 @@ type ResultLimits struct {
 
 // SetResultLimits applies limits to later calls.
 func (e *Evaluator) SetResultLimits(limits ResultLimits) { e.resultLimits = limits }
+
+// KeyedOutcomeSizes estimates the memory of the records in records.SpaceIdempotency.
+type KeyedOutcomeSizes struct {
+	// ResultBytes counts the records above maxSmallResultBytes, and SmallBytes the others.
+	SmallBytes, ResultBytes int64
+}
+
+// include adds a record of encodedBytes if sign is 1, and subtracts it if sign is -1.
+func (s *KeyedOutcomeSizes) include(encodedBytes, sign int) {
+	sum := &s.SmallBytes
+	if encodedBytes > maxSmallResultBytes {
+		sum = &s.ResultBytes
+	}
+	*sum += int64(sign * (encodedBytes + records.OverheadBytes))
+}
+
+// Add returns the sum of s and other.
+func (s KeyedOutcomeSizes) Add(other KeyedOutcomeSizes) KeyedOutcomeSizes {
+	return KeyedOutcomeSizes{s.SmallBytes + other.SmallBytes, s.ResultBytes + other.ResultBytes}
+}
+
+func (s KeyedOutcomeSizes) subtract(other KeyedOutcomeSizes) KeyedOutcomeSizes {
+	return KeyedOutcomeSizes{s.SmallBytes - other.SmallBytes, s.ResultBytes - other.ResultBytes}
+}
 
 // DetailSizes holds the bytes of the responses that are stored for request IDs, by size class.
 type DetailSizes [detailClassCount]int

@@ -33,10 +33,10 @@ func (s *Store) BeginSplit(left, right routing.Range) (first, second *Store, mov
 		return 1
 	}
 	first, second = &Store{hashes: left}, &Store{hashes: right}
-	getParts := s.prepareRecordSplit(chooseChild)
+	getParts, keyed := s.prepareRecordSplit(chooseChild), s.totals.keyedOutcomes
 	for childIndex, child := range [2]*Store{first, second} {
 		child.progress, child.table = s.progress, records.NewTable()
-		child.totals = recordTotals{bytes: s.totals.bytes / 2, userCount: s.totals.userCount / 2, keyedOutcomeBytes: s.totals.keyedOutcomeBytes / 2}
+		child.totals = recordTotals{bytes: s.totals.bytes / 2, userCount: s.totals.userCount / 2, keyedOutcomes: KeyedOutcomeSizes{keyed.SmallBytes / 2, keyed.ResultBytes / 2}}
 		child.split = unfinishedSplit{func() recordPart { return getParts()[childIndex] }, s.RecordMemoryBytes() / 2, s.getRemainingReserve() / 2}
 		child.reserve = s.reserve
 		child.history = newHistory()
@@ -88,7 +88,7 @@ func (s *Store) prepareRecordSplit(chooseChild func(routingHash uint64) int) fun
 		all := parent.totals
 		second := recordTotals{
 			hash: all.hash - first.hash, bytes: all.bytes - first.bytes, userCount: all.userCount - first.userCount,
-			keyedOutcomeBytes: all.keyedOutcomeBytes - first.keyedOutcomeBytes,
+			keyedOutcomes: all.keyedOutcomes.subtract(first.keyedOutcomes),
 		}
 		return [2]recordPart{{table: tables[0], totals: first}, {table: tables[1], totals: second}}
 	})

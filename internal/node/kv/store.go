@@ -50,11 +50,10 @@ type progress struct {
 
 // recordTotals holds sums over a store's records.
 type recordTotals struct {
-	hash      uint64
-	bytes     int64
-	userCount int
-	// keyedOutcomeBytes estimates the memory of the records in records.SpaceIdempotency.
-	keyedOutcomeBytes int64
+	hash          uint64
+	bytes         int64
+	userCount     int
+	keyedOutcomes KeyedOutcomeSizes
 }
 
 // include adds an encoded record to the sums if sign is 1, and subtracts it if sign is -1.
@@ -64,7 +63,7 @@ func (t *recordTotals) include(encoded []byte, sign int) {
 	if space := records.GetSpace(encoded); space == records.SpaceUser {
 		t.userCount += sign
 	} else if space == records.SpaceIdempotency {
-		t.keyedOutcomeBytes += int64(sign * (len(encoded) + records.OverheadBytes))
+		t.keyedOutcomes.include(len(encoded), sign)
 	}
 }
 
@@ -130,8 +129,8 @@ func (s *Store) RecordMemoryBytes() int64 {
 	return int64(s.table.MemoryBytes()) + s.split.memoryBytes
 }
 
-// KeyedOutcomeBytes estimates the part of RecordMemoryBytes that holds the outcomes of writes with idempotency keys.
-func (s *Store) KeyedOutcomeBytes() int64 { return s.totals.keyedOutcomeBytes }
+// GetKeyedOutcomeSizes estimates the part of RecordMemoryBytes that holds the outcomes of writes with idempotency keys.
+func (s *Store) GetKeyedOutcomeSizes() KeyedOutcomeSizes { return s.totals.keyedOutcomes }
 
 // GetDetailSizes returns the size of the responses that are stored for request IDs.
 func (s *Store) GetDetailSizes() DetailSizes { return s.outcomes.details.sizes }
