@@ -12,6 +12,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Which time counts against a lease](lease-clock.md)
 - [The simulator](simulator.md)
 - [Twice the rate on 48 machines](full-size.md)
+- [The target on separate machines](target-size.md)
 - [Native protocol version 3](protocol-version-3.md)
 
 ## Replication and failover

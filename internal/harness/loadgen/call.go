@@ -176,9 +176,7 @@ func (c *call) handleRejection(l *lease, outcome history.Outcome, now time.Durat
 		wrongAnswer = fmt.Errorf("%q %v before the holder's deadline", outcome, l.validUntil-now)
 	}
 	if isLost {
-		if c.generator.endHold(c.index, now) {
-			c.generator.lossCount.Add(1)
-		}
+		c.generator.endLostHold(c.index, now)
 		l.token = 0
 	}
 	return wrongAnswer

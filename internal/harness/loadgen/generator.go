@@ -7,7 +7,6 @@ import (
 	"iter"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/epochkv/epochkv/client"
@@ -45,7 +44,8 @@ type Generator struct {
 	workers, schedulers []Client
 	senders             []*sender
 	callPool            sync.Pool
-	lossCount           atomic.Int64
+	lossMutex           sync.Mutex
+	lossTimes           []time.Duration
 	// untimed counts the failures of the set-up's renewals and of the final read.
 	untimed       tally
 	setupDuration time.Duration
@@ -139,6 +139,10 @@ func (g *Generator) Run(ctx context.Context, startAt time.Time) (*Measurement, e
 		g.readFinalState(context.WithoutCancel(ctx))
 	}
 	measurement := g.Measure()
+	for _, lossTime := range g.getLossTimes() {
+		offset := max(0, min(lossTime, loadEnd-1)-window.start)
+		measurement.getInterval(int(offset/g.config.Interval)).LeaseLossCount++
+	}
 	measurement.Stages.AddProcess(stagesAtStart, stagesAtEnd)
 	measurement.StartTime, measurement.Duration, measurement.GeneratorCost = time.Unix(0, int64(window.start)).UTC(), loadEnd-window.start, cost
 	return measurement, nil
@@ -156,7 +160,7 @@ func (g *Generator) Measure() *Measurement {
 	total := newMeasurement(g.config.Settings)
 	total.Workers, total.ProcessCount, total.SetupDuration = []Range{g.config.Shard.Workers}, 1, g.setupDuration
 	total.Counts = g.untimed.getCounts()
-	total.LeaseLossCount = g.lossCount.Load()
+	total.LeaseLossCount = int64(len(g.getLossTimes()))
 	for _, l := range g.senders {
 		l.recorder.addTo(total)
 	}

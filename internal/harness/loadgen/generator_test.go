@@ -154,6 +154,10 @@ func TestUnansweredRenewalsLoseTheLeaseOnce(t *testing.T) {
 	if measurement.LeaseLossCount != 1 || measurement.UnknownCount == 0 || measurement.WrongCount != 0 || report.Err() != nil {
 		t.Errorf("failures %+v and check %v, expected one loss, unknown outcomes and no wrong answer", measurement.Counts, report.Err())
 	}
+	intervals := measurement.Summarize().Intervals
+	if index := slices.IndexFunc(intervals, func(interval Interval) bool { return interval.LeaseLossCount == 1 }); index < 1 {
+		t.Errorf("the loss is in interval %d of %+v, expected it at the end of the TTL", index, intervals)
+	}
 }
 
 func TestShardsCoverTheRunAndMerge(t *testing.T) {

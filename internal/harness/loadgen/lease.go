@@ -71,9 +71,25 @@ func (g *Generator) endHold(index int, now time.Duration) (wasHeld bool) {
 // endLapsedHold counts a loss if the worker's deadline for lease index has passed. The caller holds the lease's mutex.
 func (g *Generator) endLapsedHold(index int, now time.Duration) {
 	g.followHandle(index)
-	if now > g.leases[index].validUntil && g.endHold(index, now) {
-		g.lossCount.Add(1)
+	if now > g.leases[index].validUntil {
+		g.endLostHold(index, now)
 	}
+}
+
+// endLostHold counts a loss if lease index is held. The caller holds the lease's mutex.
+func (g *Generator) endLostHold(index int, now time.Duration) {
+	lossTime := min(now, g.leases[index].validUntil)
+	if g.endHold(index, now) {
+		g.lossMutex.Lock()
+		defer g.lossMutex.Unlock()
+		g.lossTimes = append(g.lossTimes, lossTime)
+	}
+}
+
+func (g *Generator) getLossTimes() []time.Duration {
+	g.lossMutex.Lock()
+	defer g.lossMutex.Unlock()
+	return g.lossTimes
 }
 
 // endAllHolds ends each of the shard's holds. It counts those that had lapsed when the load ended.

@@ -73,6 +73,8 @@ type intervalMeasurement struct {
 	FailureCount int64 `json:"failure_count"`
 	// WriteFailureCount counts the failed writes that were started.
 	WriteFailureCount int64 `json:"write_failure_count"`
+	// LeaseLossCount of the first interval includes the losses before it.
+	LeaseLossCount int64 `json:"lease_loss_count,omitempty"`
 	latencies
 }
 
@@ -80,6 +82,7 @@ func (m *intervalMeasurement) addInterval(other *intervalMeasurement) {
 	m.SuccessCount += other.SuccessCount
 	m.FailureCount += other.FailureCount
 	m.WriteFailureCount += other.WriteFailureCount
+	m.LeaseLossCount += other.LeaseLossCount
 	m.merge(&other.latencies)
 }
 

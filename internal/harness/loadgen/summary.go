@@ -66,7 +66,8 @@ type Interval struct {
 	OffsetSeconds float64 `json:"offset_seconds"`
 	OpsPerSecond  float64 `json:"ops_per_second"`
 	Percentiles
-	FailureCount int64 `json:"failure_count"`
+	FailureCount   int64 `json:"failure_count"`
+	LeaseLossCount int64 `json:"lease_loss_count"`
 }
 
 // divide returns the quotient to three decimals, or 0 if the denominator is not positive.
@@ -106,7 +107,7 @@ func (m *Measurement) Summarize() Summary {
 		s.OperationCount += interval.SuccessCount
 		s.Intervals[index] = Interval{
 			OffsetSeconds: offset.Seconds(), OpsPerSecond: divide(float64(interval.SuccessCount), length.Seconds()),
-			Percentiles: interval.getPercentiles(), FailureCount: interval.FailureCount,
+			Percentiles: interval.getPercentiles(), FailureCount: interval.FailureCount, LeaseLossCount: interval.LeaseLossCount,
 		}
 	}
 	count, seconds := float64(s.OperationCount), m.Duration.Seconds()
