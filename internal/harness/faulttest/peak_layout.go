@@ -14,8 +14,6 @@ const (
 	// DefaultZoneCoreCount leaves the generators of a 32-core machine enough CPU time for a storm of handshakes.
 	// journal/peak-scenarios.md has the measurements.
 	DefaultZoneCoreCount = 2
-	// minPeakGeneratorCoreCount is for the full form.
-	minPeakGeneratorCoreCount = 12
 )
 
 // peakLayout divides the cores of a scenario at peak.
@@ -27,7 +25,11 @@ type peakLayout struct {
 
 func newPeakLayout(options Options) (peakLayout, error) {
 	layout, zoneCoreCount := peakLayout{nodesPerZone: MaxZoneCoreCount}, cmp.Or(options.ZoneCoreCount, DefaultZoneCoreCount)
-	relayCoreCount, controllerCoreCount, generatorCoreCount := 2, 1, minPeakGeneratorCoreCount
+	relayCoreCount, controllerCoreCount, generatorCoreCount := 2, 1, 12
+	if zoneCoreCount == 1 {
+		// Half of the nodes' CPU time carries under half of the load. The checks of a run's validity are the same.
+		relayCoreCount, generatorCoreCount = 1, 5
+	}
 	if options.IsShort {
 		// The controller members share the generators' cores.
 		layout.nodesPerZone, zoneCoreCount, relayCoreCount, controllerCoreCount, generatorCoreCount = 2, 1, 1, 0, 2
