@@ -41,6 +41,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [The time to repair a rack](repair-time.md)
 - [A node's return with 2,048 partitions](node-return.md)
 - [A node that is slow, but not dead](slow-node.md)
+- [Epoch changes on disks whose writes take seconds](slow-disks.md)
 - [One health view, and one choice of the owner](health-view.md)
 - [Zones: placement, repair and the return](zones.md)
 - [Checks before an operator proceeds](safe-to-stop.md)

@@ -55,6 +55,15 @@ Two inputs keep a memory: the retained evidence of a cut to a spare node, and th
 Two of the three known combinations had two members that were cut from the controller. In one, no report showed the fault. In the other, no working member could have reported a new epoch. No planner can end those.
 A node now sends its reports through a peer after 15 s without an answer, with the relay that the controller's followers already had. Only a repair needs that, so a short outage of the controller sees no new traffic.
 
+The 15 s left `status` wrong for as long. Peers now say in each message whether they lack the controller, which costs no byte while they have it. A node therefore needs no delay to tell its own cut from an outage,
+and tries a peer in its first round of attempts through others, after about 6 s. `status` then names it as `node_relayed`.
+
+## Loss in one direction
+
+A full receive buffer and a lossy path into a zone gave the same reports, so the view ignored both. The kernel knows the difference: it counts the datagrams that a full buffer drops.
+A node now marks a link's loss as the network's if that count stood still, and the link had no queue. Such a loss degrades the link by itself, and the usual attribution follows.
+The count is that of the network namespace, so another program's overflow only brings back the old rule. `TestPeakZoneThatLosesInboundPackets` passed on seeds 1 to 4.
+
 ## Results
 
 The short `TestPeak` scenarios of zones, with free handshakes and before tickets. Each row ran all seven.

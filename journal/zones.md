@@ -59,6 +59,9 @@ The fixed pace is gone. Each node takes two transfers, one while it reports a de
 A tenth of 1,000 model nodes is now repaired in 2.1 s instead of 8.5 s. Its 1,225 changes of epoch are as much closer together, which [the old pace](balancing.md#the-pace-of-a-repair) was meant to prevent.
 The short `rack-loss` then had a p99 of 6.4 ms in its repair, and 5.4 ms before it, in one run. The full form was not run.
 
+The rate of those epochs still has a bound, which a review had missed: a round starts at most two transfers for each owner, and rounds are 200 ms apart. So a node has at most two partitions in a repair's change
+at once, and ten in a second. `TestOwnerBeginsAtMostTenRepairEpochsInASecond` checks that with instant transfers. The owner stays, so no client needs a new route.
+
 ## Could the cluster lose a zone?
 
 CPU time alone cannot answer that: nodes are 100% busy from under half of their capacity on, because batches shrink with the load. For the same reason a linear projection is an upper bound, so it can prove a `yes`.

@@ -85,7 +85,10 @@ func StartNode(settings NodeSettings) (*Daemon, error) {
 				ClusterKeys:      &d.clusterKeys,
 				ListAuthorities:  listAuthorities,
 				GetScopeName:     getScopeName,
-				HandoverTimeout:  d.settings.ShutdownTimeout + time.Second, // Run ends the handover first, with a warning.
+
+				CountDroppedDatagrams: countDroppedDatagrams,
+
+				HandoverTimeout: d.settings.ShutdownTimeout + time.Second, // Run ends the handover first, with a warning.
 			}, h)
 			return process, err
 		},

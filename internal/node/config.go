@@ -18,6 +18,8 @@ type Config struct {
 	Name, Zone, Rack, Machine string
 	// ReadCPUTime, if not nil, returns the CPU time of the process, divided by the number of its cores.
 	ReadCPUTime func() time.Duration
+	// CountDroppedDatagrams, if not nil, returns the number of datagrams that the kernel has dropped at full receive buffers.
+	CountDroppedDatagrams func() (uint64, error)
 	// Address and HTTPAddress are the addresses at which others reach the node.
 	Address, HTTPAddress string
 	// Controllers holds the address of at least one controller member.

@@ -40,6 +40,8 @@ type controllerLink struct {
 	leader, target string
 	// relayPeer is the address of a node that follows the members in the order of attempts, or empty.
 	relayPeer string
+	// isDirect is set while the leader answers without a relay.
+	isDirect bool
 	// returnsToPeer is set while the leader is tried again in place of a relayPeer that has answered.
 	returnsToPeer bool
 	knownRevision uint64
@@ -47,8 +49,8 @@ type controllerLink struct {
 	challenge    uint64
 	waitLoggedAt time.Duration
 
-	sequence                    uint64
-	sentAt, heardAt, answeredAt time.Duration
+	sequence        uint64
+	sentAt, heardAt time.Duration
 	// isAwaitingAnswer is set from the first unanswered message, sent at awaitedSince, until an answer or timeoutAt.
 	isAwaitingAnswer        bool
 	awaitedSince, timeoutAt time.Duration
@@ -63,6 +65,7 @@ type controllerLink struct {
 	isMapShared bool
 	queries     queryLimiter
 	cpu         cpuUsage
+	drops       dropMonitor
 }
 
 func newControllerLink(addresses []string) controllerLink {
@@ -145,7 +148,7 @@ func (l *controllerLink) handleMapUpdate(update *wire.MapUpdate, now time.Durati
 		if l.isAwaitingAnswer && l.target == l.leader && now-l.awaitedSince < controllerTimeout {
 			l.leaderTimeoutCount, l.relayPeer, l.returnsToPeer = 0, "", false
 		}
-		l.isAwaitingAnswer, l.answeredAt = false, now
+		l.isAwaitingAnswer = false
 	}
 	l.heardAt, l.hasSeenStopping = now, l.hasReportedStopping
 	l.isMapShared = update.IsMapShared

@@ -30,6 +30,8 @@ type linkQuality struct {
 	expectedCounts, lostCounts [delayIntervalCount]uint16
 	// hasQueue is set if the shortest round trip of the last interval was minQueueDelay above the baseline.
 	hasQueue bool
+	// queueIntervals has a bit with the value of hasQueue for each of the last delayIntervalCount intervals.
+	queueIntervals uint16
 }
 
 func (q *linkQuality) observeRoundTrip(roundTrip time.Duration) {
@@ -54,6 +56,9 @@ func (q *linkQuality) observeHeartbeat(gap int64) (isLatest bool) {
 func (q *linkQuality) endInterval(baseline time.Duration) {
 	if shortest := q.shortestRoundTrips[0]; shortest > 0 {
 		q.hasQueue = shortest-baseline >= minQueueDelay
+	}
+	if q.queueIntervals <<= 1; q.hasQueue {
+		q.queueIntervals |= 1
 	}
 	shiftIn(q.shortestRoundTrips[:], 0)
 	shiftIn(q.expectedCounts[:], 0)
@@ -103,8 +108,27 @@ func (t *baselineTable) get(p *peer) time.Duration {
 	return minNonzero(t.present[p.info.GetZone()], t.previous[p.info.GetZone()])
 }
 
+// dropMonitor follows the kernel's count of the datagrams that a full receive buffer has dropped.
+type dropMonitor struct {
+	count                uint64
+	readDueAt, expiresAt time.Duration
+}
+
+// hasRecentDrops reports whether such a drop can explain a loss that a linkQuality still counts. countDrops can be nil.
+func (m *dropMonitor) hasRecentDrops(countDrops func() (uint64, error), now time.Duration) bool {
+	if countDrops != nil && now >= m.readDueAt {
+		count, err := countDrops()
+		if err != nil || count != m.count {
+			// A loss is noticed only with the next heartbeat.
+			m.expiresAt = now + delayIntervalCount*delayInterval + maxLossGap*probeInterval
+		}
+		m.count, m.readDueAt = count, now+delayInterval
+	}
+	return countDrops == nil || now < m.expiresAt
+}
+
 // listLinkReports describes the links to peers that have an excess delay or have lost a heartbeat.
-func (m *delayMonitor) listLinkReports(peers []*peer) (reports []*wire.LinkReport) {
+func (m *delayMonitor) listLinkReports(peers []*peer, hasLocalDrops bool) (reports []*wire.LinkReport) {
 	for _, p := range peers {
 		quality, excess := &p.timer.quality, time.Duration(0)
 		if baseline := m.baselines.get(p); baseline > 0 {
@@ -114,6 +138,7 @@ func (m *delayMonitor) listLinkReports(peers []*peer) (reports []*wire.LinkRepor
 			reports = append(reports, &wire.LinkReport{
 				Peer: uint32(p.node), ExcessDelayUs: uint64(excess.Microseconds()),
 				ExpectedCount: sumCounts(quality.expectedCounts[:]), LostCount: lostCount,
+				IsNetworkLoss: lostCount > 0 && !hasLocalDrops && quality.queueIntervals == 0,
 			})
 		}
 	}

@@ -37,7 +37,7 @@ func TestDelayCountsFromTheBaselineOfThePeersZone(t *testing.T) {
 			}
 			monitor.tick(peers, 0, now)
 		}
-		return monitor.listLinkReports(peers)
+		return monitor.listLinkReports(peers, false)
 	}
 	if links := run(50*millisecond, 70*millisecond, 70*millisecond, 170*millisecond); len(links) != 1 || links[0].ExcessDelayUs != 100_000 {
 		t.Errorf("links %v, expected 100 ms for the peer that was slow from the start", links)
@@ -48,4 +48,29 @@ func TestDelayCountsFromTheBaselineOfThePeersZone(t *testing.T) {
 	if run(150*millisecond, 170*millisecond, 170*millisecond, 170*millisecond); monitor.getSustainedDelay() != 100*millisecond {
 		t.Errorf("the own delay is %v, expected 100 ms", monitor.getSustainedDelay())
 	}
+}
+
+func TestLossIsTheNetworksOnlyWithoutAQueueOrALocalDrop(t *testing.T) {
+	var monitor delayMonitor
+	var drops dropMonitor
+	p, now, dropCount := &peer{node: 1, info: &wire.NodeInfo{Zone: "z"}}, time.Duration(0), uint64(0)
+	expect := func(condition string, duration, roundTrip time.Duration, expected bool) {
+		t.Helper()
+		var links []*wire.LinkReport
+		for end := now + duration; now < end; now += host.TickInterval {
+			p.timer.quality.observeRoundTrip(roundTrip)
+			p.timer.quality.observeHeartbeat(2)
+			monitor.tick([]*peer{p}, 0, now)
+			links = monitor.listLinkReports([]*peer{p}, drops.hasRecentDrops(func() (uint64, error) { return dropCount, nil }, now))
+		}
+		if links[0].IsNetworkLoss != expected {
+			t.Errorf("IsNetworkLoss is %t %s, expected %t", links[0].IsNetworkLoss, condition, expected)
+		}
+	}
+	expect("on a calm link", time.Second, time.Millisecond, true)
+	dropCount++
+	expect("4 s after a local drop", 4*time.Second, time.Millisecond, false)
+	expect("9 s after a local drop", 5*time.Second, time.Millisecond, true)
+	expect("with a queue", time.Second, 30*time.Millisecond, false)
+	expect("3 s after a queue", 3*time.Second, time.Millisecond, false)
 }

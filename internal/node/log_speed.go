@@ -20,10 +20,11 @@ type logSpeed struct {
 	// smallWrites holds the durations of the last writes whose size was negligible, the oldest first.
 	smallWrites [3]time.Duration
 
-	bytesPerSecond, latency atomic.Int64
+	bytesPerSecond, latency, lastDuration atomic.Int64
 }
 
 func (s *logSpeed) addWrite(byteCount int, duration time.Duration, maxSmallBytes int) {
+	s.lastDuration.Store(int64(duration))
 	s.byteCount = s.byteCount*speedDecay + float64(byteCount)
 	s.seconds = s.seconds*speedDecay + max(duration, time.Microsecond).Seconds()
 	s.bytesPerSecond.Store(int64(s.byteCount / s.seconds))

@@ -171,5 +171,5 @@ func (n *Node) fillStatus(message *wire.PeerMessage) {
 	message.GrantsReadLeases, message.ClusterVersion = n.config.UsesReadLeases, uint32(n.clusterVersion)
 	message.RequestsPerSecond = max(n.peers.delays.getRequestRate(), 1)
 	message.LacksDiskSpace, message.IsDiskStalled = n.resources.disk.isBlocking(), n.resources.isDiskStalled
-	message.UnavailablePartitions = n.partitions.unavailablePartitions
+	message.UnavailablePartitions, message.LacksController = n.partitions.unavailablePartitions, !n.controller.isDirect
 }

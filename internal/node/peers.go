@@ -21,6 +21,7 @@ type peer struct {
 	// address is that of incarnation, from the controller or from the peer itself. It is empty if unknown.
 	address                                                string
 	isOverQuota, isStopping, lacksDiskSpace, isDiskStalled bool
+	lacksController                                        bool
 	// unavailablePartitions are those that the peer owns but cannot serve, as of its newest message.
 	unavailablePartitions []uint64
 	// relayedRound and relayedBulkRound are the highest rounds whose relayed requests have been handled, on each channel.
@@ -50,7 +51,8 @@ func (p *peer) isStatusChangedBy(message *wire.PeerMessage) bool {
 
 func (p *peer) hasFlagsOf(message *wire.PeerMessage) bool {
 	return p.isOverQuota == message.IsOverQuota && p.isStopping == message.IsStopping && p.lacksDiskSpace == message.LacksDiskSpace &&
-		p.isDiskStalled == message.IsDiskStalled && slices.Equal(p.unavailablePartitions, message.UnavailablePartitions)
+		p.isDiskStalled == message.IsDiskStalled && p.lacksController == message.LacksController &&
+		slices.Equal(p.unavailablePartitions, message.UnavailablePartitions)
 }
 
 func (p *peer) isAddressable() bool { return p.address != "" && !p.info.GetIsRemoved() }
@@ -151,6 +153,7 @@ func (s *outboxSet) observe(p *peer, message *wire.PeerMessage) {
 	if !p.hasFlagsOf(message) {
 		p.isOverQuota, p.isStopping, p.lacksDiskSpace = message.IsOverQuota, message.IsStopping, message.LacksDiskSpace
 		p.isDiskStalled, p.unavailablePartitions = message.IsDiskStalled, slices.Clone(message.UnavailablePartitions)
+		p.lacksController = message.LacksController
 	}
 }
 

@@ -59,8 +59,9 @@ func (n *Node) sendReport(now time.Duration) {
 		MemoryBytes:       uint64(n.resources.memoryBytes), DiskBytes: uint64(n.resources.diskBytes),
 		Responsiveness: n.peers.delays.buildReport(now), Restore: n.restore, WallTimeUs: new(uint64(n.readWallClock().UnixMicro())),
 		ProbedRevision: new(n.resources.probe.revision), Zone: n.config.Zone,
-		Links: n.peers.delays.listLinkReports(n.peers.detector.shared), Quotas: n.buildQuotaReport(), CpuPermille: n.measureCPUUsage(now),
+		Quotas: n.buildQuotaReport(), CpuPermille: n.measureCPUUsage(now), WriteLatencyMs: uint32(n.getWriteLatency(now).Milliseconds()),
 	}
+	report.Links = n.peers.delays.listLinkReports(n.peers.detector.shared, l.drops.hasRecentDrops(n.config.CountDroppedDatagrams, now))
 	report.Copies, report.SplitPartitions = n.partitions.listCopyReports(), n.partitionMap.listLostSplits()
 	report.ClusterKeys = n.config.ClusterKeys.Export(now)
 	if n.config.ListAuthorities != nil {
@@ -68,6 +69,14 @@ func (n *Node) sendReport(now time.Duration) {
 	}
 	n.addRegistry(report)
 	n.sendToController(&wire.Envelope{Report: report})
+}
+
+func (n *Node) getWriteLatency(now time.Duration) time.Duration {
+	latency := time.Duration(n.log.speed.lastDuration.Load())
+	if startedAt, isWriting := n.log.WriteStartedAt(); isWriting {
+		return max(latency, now-startedAt)
+	}
+	return latency
 }
 
 // cpuUsage is the result of the last complete period of cpuUsagePeriod, and the start of the present one.

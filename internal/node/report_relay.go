@@ -12,25 +12,25 @@ import (
 // A partition serves while its members are cut from every controller member, but no repair can start. Such a node
 // therefore exchanges its reports and map updates through a peer.
 
-// peerRelayDelay is the time without an answer after which a node tries a peer. It is below the delay of a repair.
-const peerRelayDelay = 15 * time.Second
-
-// selectRelayPeer offers the controllerLink another reachable peer for each round of attempts.
+// selectRelayPeer offers the controllerLink another peer that reaches the leader for each round of attempts.
+// In an outage of the controller there is none, so the peers get no new traffic.
 func (n *Node) selectRelayPeer(now time.Duration) {
 	l := &n.controller
-	if l.target == l.relayPeer || n.clusterVersion < ids.ClusterVersion4 || !l.needsRelay() || now-l.answeredAt < peerRelayDelay {
+	l.isDirect = !l.isSilent(now) && !l.needsRelay() && l.target != l.relayPeer
+	if l.target == l.relayPeer || n.clusterVersion < ids.ClusterVersion4 || !l.needsRelay() {
 		return
 	}
-	if reachable := n.peers.detector.listPeers(func(p *peer) bool { return p.isReachable }); len(reachable) > 0 {
-		l.relayPeer = n.peers.find(ids.Node(reachable[l.leaderTimeoutCount%len(reachable)])).address
+	l.relayPeer = ""
+	if relays := n.peers.detector.listPeers(func(p *peer) bool { return p.isReachable && !p.lacksController }); len(relays) > 0 {
+		l.relayPeer = n.peers.find(ids.Node(relays[l.leaderTimeoutCount%len(relays)])).address
 	}
 }
 
 // relayReport passes a peer's report on, if this node reaches the leader directly.
 func (n *Node) relayReport(envelope *wire.Envelope) {
-	if l := &n.controller; !l.isSilent(n.host.Now()) && !l.needsRelay() && l.target != l.relayPeer {
+	if n.controller.isDirect {
 		envelope.AsksForRelay, envelope.RelayAddress = false, n.config.Address
-		n.host.Send(l.target, host.ChannelMain, envelope.CloneVT())
+		n.host.Send(n.controller.target, host.ChannelMain, envelope.CloneVT())
 	}
 }
 

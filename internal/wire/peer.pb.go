@@ -79,6 +79,8 @@ type PeerMessage struct {
 	LacksDiskSpace bool `protobuf:"varint,47,opt,name=lacks_disk_space,json=lacksDiskSpace,proto3" json:"lacks_disk_space,omitempty"`
 	// is_disk_stalled is as in Report. The receiver passes it on, since the sender may not reach the controller.
 	IsDiskStalled bool `protobuf:"varint,48,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
+	// lacks_controller is set while the sender has no direct exchange with the controller's leader, and so relays no report.
+	LacksController bool `protobuf:"varint,49,opt,name=lacks_controller,json=lacksController,proto3" json:"lacks_controller,omitempty"`
 	// session_queries asks the owners of sessions whether those have ended. An owner sends session_answers at once, and
 	// again if a session ends within 20 s.
 	SessionQueries []*SessionCheck `protobuf:"bytes,150,rep,name=session_queries,json=sessionQueries,proto3" json:"session_queries,omitempty"`
@@ -348,6 +350,13 @@ func (x *PeerMessage) GetIsDiskStalled() bool {
 	return false
 }
 
+func (x *PeerMessage) GetLacksController() bool {
+	if x != nil {
+		return x.LacksController
+	}
+	return false
+}
+
 func (x *PeerMessage) GetSessionQueries() []*SessionCheck {
 	if x != nil {
 		return x.SessionQueries
@@ -507,7 +516,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\fepochkv.wire\x1a\x1finternal/wire/replication.proto\x1a\x1cinternal/wire/snapshot.proto\"\xdb\f\n" +
+	"\x18internal/wire/peer.proto\x12\fepochkv.wire\x1a\x1finternal/wire/replication.proto\x1a\x1cinternal/wire/snapshot.proto\"\x86\r\n" +
 	"\vPeerMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12)\n" +
 	"\x10from_incarnation\x18\x02 \x01(\x04R\x0ffromIncarnation\x12\x0e\n" +
@@ -545,7 +554,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"bulk_round\x18- \x01(\x04R\tbulkRound\x12*\n" +
 	"\x11echoed_bulk_round\x18. \x01(\x04R\x0fechoedBulkRound\x12(\n" +
 	"\x10lacks_disk_space\x18/ \x01(\bR\x0elacksDiskSpace\x12&\n" +
-	"\x0fis_disk_stalled\x180 \x01(\bR\risDiskStalled\x12D\n" +
+	"\x0fis_disk_stalled\x180 \x01(\bR\risDiskStalled\x12)\n" +
+	"\x10lacks_controller\x181 \x01(\bR\x0flacksController\x12D\n" +
 	"\x0fsession_queries\x18\x96\x01 \x03(\v2\x1a.epochkv.wire.SessionCheckR\x0esessionQueries\x12D\n" +
 	"\x0fsession_answers\x18\x97\x01 \x03(\v2\x1a.epochkv.wire.SessionCheckR\x0esessionAnswersJ\x05\bn\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01\"A\n" +
 	"\x05Relay\x12\x1e\n" +

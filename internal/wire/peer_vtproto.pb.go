@@ -45,6 +45,7 @@ func (m *PeerMessage) CloneVT() *PeerMessage {
 	r.EchoedBulkRound = m.EchoedBulkRound
 	r.LacksDiskSpace = m.LacksDiskSpace
 	r.IsDiskStalled = m.IsDiskStalled
+	r.LacksController = m.LacksController
 	if rhs := m.Appends; rhs != nil {
 		tmpContainer := make([]*Append, len(rhs))
 		for k, v := range rhs {
@@ -467,6 +468,9 @@ func (this *PeerMessage) EqualVT(that *PeerMessage) bool {
 	if this.IsDiskStalled != that.IsDiskStalled {
 		return false
 	}
+	if this.LacksController != that.LacksController {
+		return false
+	}
 	if len(this.SessionQueries) != len(that.SessionQueries) {
 		return false
 	}
@@ -624,6 +628,18 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xb2
 		}
+	}
+	if m.LacksController {
+		i--
+		if m.LacksController {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.IsDiskStalled {
 		i--
@@ -1351,6 +1367,9 @@ func (m *PeerMessage) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsDiskStalled {
+		n += 3
+	}
+	if m.LacksController {
 		n += 3
 	}
 	if len(m.SessionQueries) > 0 {
@@ -2589,6 +2608,26 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiskStalled = bool(v != 0)
+		case 49:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksController", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksController = bool(v != 0)
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SessionQueries", wireType)
@@ -4156,6 +4195,26 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDiskStalled = bool(v != 0)
+		case 49:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksController", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksController = bool(v != 0)
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SessionQueries", wireType)

@@ -137,9 +137,11 @@ type Report struct {
 	Links  []*LinkReport `protobuf:"bytes,181,rep,name=links,proto3" json:"links,omitempty"`
 	Quotas *QuotaReport  `protobuf:"bytes,182,opt,name=quotas,proto3" json:"quotas,omitempty"`
 	// cpu_permille is the share of its cores that the process has used in the last seconds.
-	CpuPermille   *uint32 `protobuf:"varint,183,opt,name=cpu_permille,json=cpuPermille,proto3,oneof" json:"cpu_permille,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CpuPermille *uint32 `protobuf:"varint,183,opt,name=cpu_permille,json=cpuPermille,proto3,oneof" json:"cpu_permille,omitempty"`
+	// write_latency_ms is the duration of the log's last write, or the age of the running write if that is longer.
+	WriteLatencyMs uint32 `protobuf:"varint,184,opt,name=write_latency_ms,json=writeLatencyMs,proto3" json:"write_latency_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -382,6 +384,13 @@ func (x *Report) GetCpuPermille() uint32 {
 	return 0
 }
 
+func (x *Report) GetWriteLatencyMs() uint32 {
+	if x != nil {
+		return x.WriteLatencyMs
+	}
+	return 0
+}
+
 // QuotaReport holds a node's quotas, where 0 stands for none, and what counts toward them.
 type QuotaReport struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -461,6 +470,8 @@ type LinkReport struct {
 	// lost_count of expected_count heartbeat datagrams were lost in the last four seconds.
 	ExpectedCount uint32 `protobuf:"varint,3,opt,name=expected_count,json=expectedCount,proto3" json:"expected_count,omitempty"`
 	LostCount     uint32 `protobuf:"varint,4,opt,name=lost_count,json=lostCount,proto3" json:"lost_count,omitempty"`
+	// is_network_loss is set if the link had no queue, and the node's kernel dropped no datagram, in that time.
+	IsNetworkLoss bool `protobuf:"varint,5,opt,name=is_network_loss,json=isNetworkLoss,proto3" json:"is_network_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -521,6 +532,13 @@ func (x *LinkReport) GetLostCount() uint32 {
 		return x.LostCount
 	}
 	return 0
+}
+
+func (x *LinkReport) GetIsNetworkLoss() bool {
+	if x != nil {
+		return x.IsNetworkLoss
+	}
+	return false
 }
 
 // Responsiveness describes a node's delays: what all its links have above their baselines, its pauses, and its queue under overload.
@@ -859,7 +877,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\x1a\x1ainternal/wire/ticket.proto\"\xcf\n" +
+	"\x1ainternal/wire/report.proto\x12\fepochkv.wire\x1a\x17internal/wire/map.proto\x1a internal/wire/registration.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/restore.proto\x1a\x1ainternal/wire/ticket.proto\"\xfa\n" +
 	"\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
@@ -897,7 +915,8 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x04zone\x18\xb4\x01 \x01(\tR\x04zone\x12/\n" +
 	"\x05links\x18\xb5\x01 \x03(\v2\x18.epochkv.wire.LinkReportR\x05links\x122\n" +
 	"\x06quotas\x18\xb6\x01 \x01(\v2\x19.epochkv.wire.QuotaReportR\x06quotas\x12'\n" +
-	"\fcpu_permille\x18\xb7\x01 \x01(\rH\x02R\vcpuPermille\x88\x01\x01B\x12\n" +
+	"\fcpu_permille\x18\xb7\x01 \x01(\rH\x02R\vcpuPermille\x88\x01\x01\x12)\n" +
+	"\x10write_latency_ms\x18\xb8\x01 \x01(\rR\x0ewriteLatencyMsB\x12\n" +
 	"\x10_probed_revisionB\x0f\n" +
 	"\r_wall_time_usB\x0f\n" +
 	"\r_cpu_permilleJ\x05\bn\x10\x82\x01J\x06\b\x8c\x01\x10\xb4\x01J\x04\b\x12\x10\x13\"\xa3\x01\n" +
@@ -906,14 +925,15 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x11used_memory_bytes\x18\x02 \x01(\x04R\x0fusedMemoryBytes\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\x03 \x01(\x04R\tdiskBytes\x12&\n" +
-	"\x0fused_disk_bytes\x18\x04 \x01(\x04R\rusedDiskBytes\"\x8e\x01\n" +
+	"\x0fused_disk_bytes\x18\x04 \x01(\x04R\rusedDiskBytes\"\xb6\x01\n" +
 	"\n" +
 	"LinkReport\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\rR\x04peer\x12&\n" +
 	"\x0fexcess_delay_us\x18\x02 \x01(\x04R\rexcessDelayUs\x12%\n" +
 	"\x0eexpected_count\x18\x03 \x01(\rR\rexpectedCount\x12\x1d\n" +
 	"\n" +
-	"lost_count\x18\x04 \x01(\rR\tlostCount\"\xb7\x01\n" +
+	"lost_count\x18\x04 \x01(\rR\tlostCount\x12&\n" +
+	"\x0fis_network_loss\x18\x05 \x01(\bR\risNetworkLoss\"\xb7\x01\n" +
 	"\x0eResponsiveness\x12,\n" +
 	"\x12sustained_delay_us\x18\x01 \x01(\x04R\x10sustainedDelayUs\x12\"\n" +
 	"\rpeak_delay_us\x18\x02 \x01(\x04R\vpeakDelayUs\x12#\n" +

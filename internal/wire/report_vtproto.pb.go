@@ -45,6 +45,7 @@ func (m *Report) CloneVT() *Report {
 	r.DepartureDigest = m.DepartureDigest
 	r.Zone = m.Zone
 	r.Quotas = m.Quotas.CloneVT()
+	r.WriteLatencyMs = m.WriteLatencyMs
 	if rhs := m.UnreachablePeers; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -149,6 +150,7 @@ func (m *LinkReport) CloneVT() *LinkReport {
 	r.ExcessDelayUs = m.ExcessDelayUs
 	r.ExpectedCount = m.ExpectedCount
 	r.LostCount = m.LostCount
+	r.IsNetworkLoss = m.IsNetworkLoss
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -402,6 +404,9 @@ func (this *Report) EqualVT(that *Report) bool {
 	if p, q := this.CpuPermille, that.CpuPermille; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.WriteLatencyMs != that.WriteLatencyMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -456,6 +461,9 @@ func (this *LinkReport) EqualVT(that *LinkReport) bool {
 		return false
 	}
 	if this.LostCount != that.LostCount {
+		return false
+	}
+	if this.IsNetworkLoss != that.IsNetworkLoss {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -625,6 +633,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WriteLatencyMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteLatencyMs))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.CpuPermille != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CpuPermille))
@@ -1016,6 +1031,16 @@ func (m *LinkReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsNetworkLoss {
+		i--
+		if m.IsNetworkLoss {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.LostCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostCount))
@@ -1477,6 +1502,9 @@ func (m *Report) SizeVT() (n int) {
 	if m.CpuPermille != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.CpuPermille))
 	}
+	if m.WriteLatencyMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WriteLatencyMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1520,6 +1548,9 @@ func (m *LinkReport) SizeVT() (n int) {
 	}
 	if m.LostCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostCount))
+	}
+	if m.IsNetworkLoss {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2570,6 +2601,25 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CpuPermille = &v
+		case 184:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteLatencyMs", wireType)
+			}
+			m.WriteLatencyMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteLatencyMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2824,6 +2874,26 @@ func (m *LinkReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsNetworkLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsNetworkLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4550,6 +4620,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CpuPermille = &v
+		case 184:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteLatencyMs", wireType)
+			}
+			m.WriteLatencyMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteLatencyMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4804,6 +4893,26 @@ func (m *LinkReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsNetworkLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsNetworkLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

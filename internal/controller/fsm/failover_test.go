@@ -3,12 +3,12 @@ package fsm
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/epochkv/epochkv/internal/controller/planner"
 	"github.com/epochkv/epochkv/internal/controller/state"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -303,13 +303,27 @@ func TestFailoverEndsIfAStepOutlastsChangeTimeout(t *testing.T) {
 }
 
 func TestFailoverIsBoundedIfASurvivorsWritesTakeSeconds(t *testing.T) {
-	issue := xfail.Mark(t)
 	c := newSinglePartitionCluster(t, 3)
 	_, owner, _, _ := c.getMembers()
-	c.activationDelay = 2 * 2300 * time.Millisecond // The running write, and that of the start entry.
+	c.writeLatency = 2300 * time.Millisecond
+	c.activationDelay = 2 * c.writeLatency // The running write, and that of the start entry.
 	owner.kill()
 	if c.run(10 * time.Second); !c.isAllServed() {
-		issue.Errorf("no service after 10 s, although an activation takes %v", c.activationDelay)
+		t.Errorf("no service after 10 s, although an activation takes %v", c.activationDelay)
 	}
 	c.waitUntilServed(10 * time.Second)
+}
+
+func TestEpochIsLoggedOnlyOnceItIsCommitted(t *testing.T) {
+	c := newSinglePartitionCluster(t, 3)
+	_, owner, _, _ := c.getMembers()
+	c.holdsProposals = true
+	owner.kill()
+	for _, expectedCount := range []int{0, 1} {
+		c.run(time.Second)
+		if count := strings.Count(c.log.String(), `reason="failover`); count != expectedCount {
+			t.Errorf("the log has %d failovers while holdsProposals is %t, expected %d", count, c.holdsProposals, expectedCount)
+		}
+		c.holdsProposals = false
+	}
 }

@@ -21,7 +21,12 @@ func (l *leader) OnRestoreCommitted() { l.planner.OnRestoreCommitted() }
 
 func (l *leader) OnPlanChanged(p *state.Partition) { l.planner.OnPlanChanged(p) }
 
-func (l *leader) OnEpochBegun(p *state.Partition) { l.planner.OnEpochBegun(p) }
+// OnEpochBegun logs only a committed epoch. A leader that was paused proposes others before it learns of its successor.
+func (l *leader) OnEpochBegun(p *state.Partition) {
+	l.logger.Info("beginning epoch", "partition", p.Info.Partition, "epoch", p.Info.Target.Number,
+		"owner", l.GetNode(p.Info.Target.Owner).Info.Name, "reason", p.Reason)
+	l.planner.OnEpochBegun(p)
+}
 
 func (l *leader) OnChildAdded(parent, child *state.Partition) { l.planner.OnChildAdded(parent, child) }
 

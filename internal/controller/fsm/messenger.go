@@ -2,6 +2,7 @@ package fsm
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/epochkv/epochkv/api"
@@ -41,6 +42,12 @@ func (m *messenger) trackRelay(envelope *wire.Envelope) {
 	} else {
 		m.relayAddresses[strings.Clone(envelope.ReplyAddress)] = strings.Clone(envelope.RelayAddress)
 	}
+}
+
+// isRelayedByPeer reports whether the last message of the node at address came through another node.
+func (m *messenger) isRelayedByPeer(address string) bool {
+	relay := m.relayAddresses[address]
+	return relay != "" && !slices.Contains(m.controllerAddresses, relay)
 }
 
 func (m *messenger) send(address string, envelope *wire.Envelope) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -28,6 +29,8 @@ type modelCluster struct {
 	transferTime time.Duration
 	// activationDelay is the time for which a new owner waits for the members' disks, without any progress.
 	activationDelay time.Duration
+	// writeLatency is what the nodes report of their disks.
+	writeLatency time.Duration
 	// splitDuration is the time in which a node divides the records of one partition.
 	splitDuration time.Duration
 
@@ -49,6 +52,7 @@ type modelCluster struct {
 	// holdsProposals leaves the leader's proposals uncommitted.
 	holdsProposals bool
 
+	log       bytes.Buffer
 	outbox    []sentMessage
 	responses []*api.Response
 	hasInput  bool
@@ -366,5 +370,5 @@ func newRemoval(n *modelNode, isLost, isForced bool) *wire.AdminRequest {
 
 func (c *modelCluster) newMachine(identity Identity, policy Policy) *Machine {
 	c.machineCount++
-	return New(c, identity, policy, nil, rand.New(rand.NewPCG(c.machineCount, 0)))
+	return New(c, identity, policy, slog.New(slog.NewTextHandler(&c.log, nil)), rand.New(rand.NewPCG(c.machineCount, 0)))
 }

@@ -341,7 +341,7 @@ func (n *modelNode) buildReport() *wire.Report {
 		WallTimeUs: new(uint64(n.cluster.getWallTime().Add(n.clockError).UnixMicro())),
 		Node:       n.id, Incarnation: n.incarnation, KnownRevision: n.knownRevision, IsDiskStalled: n.isStalled, IsStopping: n.isStopping,
 	}
-	report.Authorities = n.authorities
+	report.Authorities, report.WriteLatencyMs = n.authorities, uint32(n.cluster.writeLatency.Milliseconds())
 	if n.memoryQuotaBytes != 0 {
 		report.Quotas = &wire.QuotaReport{MemoryBytes: n.memoryQuotaBytes}
 	}

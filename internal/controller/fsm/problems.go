@@ -191,6 +191,10 @@ func (s *statusReporter) addNodeProblems(list *problemList, n *state.Node) {
 		list.add(nil, "disk_stalled", fmt.Sprintf("the disk of node %s does not complete writes", name),
 			fmt.Sprintf("check the disk; run `epochkv node drain %s` if it does not recover", name))
 	}
+	if s.health.HasRecentReport(n) && s.messenger.isRelayedByPeer(n.Info.Address) {
+		list.add(nil, "node_relayed", fmt.Sprintf("node %s reaches no controller member, and reports through a peer", name),
+			"repair the network between it and the controller")
+	}
 	if s.health.HasRecentReport(n) && s.health.GetHealth(n).IsSlow {
 		s.addSlowNodeProblem(list, n)
 	}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -102,14 +101,13 @@ func TestAdoptingTheRacksAsZonesMovesNoCopy(t *testing.T) {
 }
 
 func TestZoneThatLosesOnlyInboundPacketsHandsOver(t *testing.T) {
-	issue := xfail.Mark(t)
 	c := newZonedCluster(t)
 	for _, n := range c.listZone("z0") {
 		for _, peer := range slices.Concat(c.listZone("z1"), c.listZone("z2")) {
-			n.links = append(n.links, &wire.LinkReport{Peer: peer.id, ExpectedCount: 100, LostCount: 10})
+			n.links = append(n.links, &wire.LinkReport{Peer: peer.id, ExpectedCount: 100, LostCount: 10, IsNetworkLoss: true})
 		}
 	}
 	if c.run(15 * time.Second); c.countOwnedIn("z0") != 0 {
-		issue.Errorf("z0 owns %d partitions, expected none", c.countOwnedIn("z0"))
+		t.Errorf("z0 owns %d partitions, expected none", c.countOwnedIn("z0"))
 	}
 }

@@ -60,9 +60,14 @@ func (h *View) findLinkReport(n, peer *state.Node) *wire.LinkReport {
 	return nil
 }
 
-// isDegraded takes the reports of a link's two ends. Loss needs both, because a busy receiver drops datagrams too.
+// isDegraded takes the reports of a link's two ends.
 func (h *View) isDegraded(a, b *wire.LinkReport) bool {
-	return h.isSlow(a) || h.isSlow(b) || isLossy(a) && b.GetLostCount() > 0 || isLossy(b) && a.GetLostCount() > 0
+	return h.isSlow(a) || h.isSlow(b) || hasNetworkLoss(a, b) || hasNetworkLoss(b, a)
+}
+
+// hasNetworkLoss reports whether link is lossy, and a busy receiver does not explain that.
+func hasNetworkLoss(link, reverse *wire.LinkReport) bool {
+	return isLossy(link) && (link.IsNetworkLoss || reverse.GetLostCount() > 0)
 }
 
 func (h *View) isSlow(link *wire.LinkReport) bool {

@@ -2,6 +2,7 @@ package health
 
 import (
 	"slices"
+	"time"
 
 	"github.com/epochkv/epochkv/internal/controller/placement"
 	"github.com/epochkv/epochkv/internal/controller/state"
@@ -72,6 +73,22 @@ func (h *View) FindServingReport(p *state.Partition) *wire.CopyReport {
 		return nil
 	}
 	return report
+}
+
+// GetQuorumWriteLatency returns the longest write latency of the owner of epoch and of the fastest replica that can acknowledge.
+func (h *View) GetQuorumWriteLatency(epoch *wire.EpochInfo) time.Duration {
+	owner := h.GetNode(epoch.Owner)
+	var replicaLatencies []uint32
+	for _, id := range epoch.Members {
+		if member := h.GetNode(id); member != owner && !h.IsCut(owner, member) {
+			replicaLatencies = append(replicaLatencies, h.GetReport(member).GetWriteLatencyMs())
+		}
+	}
+	latencyMs := h.GetReport(owner).GetWriteLatencyMs()
+	if len(replicaLatencies) > 0 {
+		latencyMs = max(latencyMs, slices.Min(replicaLatencies))
+	}
+	return time.Duration(latencyMs) * time.Millisecond
 }
 
 // GetHighestPromise returns the highest epoch that a participant of p has promised.

@@ -70,8 +70,6 @@ func (b *Proposer) ProposeBegin(p *state.Partition, change *wire.PartitionChange
 	b.GetProgress(p).Suspicion.Stop()
 	b.countOwner(p, epoch.Owner)
 	b.ProposeChange(p, change)
-	b.logger.Info("beginning epoch", "partition", p.Info.Partition, "epoch", epoch.Number,
-		"owner", b.GetNode(epoch.Owner).Info.Name, "reason", change.Reason)
 }
 
 // ProposePlan proposes plan for p.

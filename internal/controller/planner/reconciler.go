@@ -14,6 +14,8 @@ const (
 	MaxImmediateAttempts = 3
 	// maxTimeoutDoublings lets a step wait for several writes of a disk that is too fast to count as stalled.
 	maxTimeoutDoublings = 2
+	// writesPerStep counts the running write and the step's own, on the owner and then on a replica.
+	writesPerStep = 4
 	// knownVersionStep is the distance at which the controller records a partition's version.
 	// It is far below the jump of an accepted loss.
 	knownVersionStep = 1 << 32
@@ -86,7 +88,8 @@ func (r *reconciler) reconcileTarget(p *state.Partition) {
 	timeout, mayBeSlow := r.policy.ChangeTimeout, fault == "" && report != nil &&
 		r.successors.canActivate(p, r.GetNode(target.Owner), target)
 	if mayBeSlow {
-		timeout <<= min(r.GetProgress(p).timeoutCount, maxTimeoutDoublings)
+		timeout = min(timeout<<min(r.GetProgress(p).timeoutCount, maxTimeoutDoublings)+writesPerStep*r.health.GetQuorumWriteLatency(target),
+			timeout<<maxTimeoutDoublings)
 	}
 	if fault == "" || r.GetProgress(p).attemptCount >= MaxImmediateAttempts {
 		if !r.queue.hasElapsed(p, r.GetProgress(p).epochProgress.changedAt, timeout) {

@@ -77,6 +77,20 @@ func TestFailoverEndsIfEachWriteOfASnapshotExceedsTheChangeTimeout(t *testing.T)
 	})
 }
 
+func TestFailoverOnDisksWhoseWritesTakeSecondsNeedsOneEpoch(t *testing.T) {
+	runWithTwoSeeds(t, func(s *simulation) {
+		s.config.policy.ChangeTimeout = 0
+		owner, first, second := s.startThreeNodes()
+		first.slowDisk(900*time.Millisecond, time.Minute)
+		second.slowDisk(900*time.Millisecond, time.Minute)
+		s.runFor(10 * time.Second)
+		beginCount := s.observer.beginCount
+		owner.kill(indefinitely)
+		s.waitUntil(2*maxOutage, "the failover", func() bool { return s.getOwner(s.getTarget()) != owner })
+		s.require(s.observer.beginCount == beginCount+1, "%d epochs began, expected 1", s.observer.beginCount-beginCount)
+	})
+}
+
 // splitUntil splits a single partition into partitionCount, which is a power of two.
 func (s *simulation) splitUntil(partitionCount int) {
 	for count := 1; count < partitionCount; count *= 2 {

@@ -136,6 +136,7 @@ func (p *process) createProgram() (err error) {
 			FS: m.disk, Marker: &m.marker, Nonce: s.random.Uint64(), Logger: logger, Tuning: s.config.getNodeTuning(),
 			UsesReadLeases: s.config.usesReadLeases, DiskQuotaBytes: s.config.diskQuotaBytes, MemoryQuotaBytes: s.config.memoryQuotaBytes,
 			ReadWallClock: s.readWallClock, ClusterKeys: clusterKeys,
+			CountDroppedDatagrams: func() (uint64, error) { return 0, nil }, // Simulated sockets have no limit.
 		})
 	}
 	config := controller.Config{

@@ -73,6 +73,10 @@ func TestPeakLossyZone(t *testing.T) {
 	runPeakScenario(t, lossyZone, t.Errorf)
 }
 
+func TestPeakZoneThatLosesInboundPackets(t *testing.T) {
+	runPeakScenario(t, inboundLossyZone, t.Errorf)
+}
+
 func TestPeakCutZone(t *testing.T) {
 	runPeakScenario(t, cutZone, t.Errorf)
 }

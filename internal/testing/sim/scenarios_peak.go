@@ -39,6 +39,7 @@ var (
 	permanentZoneLoss = peakScenario{zoneCount - 1, runPermanentZoneLoss, fsm.Policy{RepairDelay: 8 * time.Second}}
 	slowZone          = peakScenario{zoneCount - 1, runSlowZone, fsm.Policy{BalanceDelay: 2 * time.Second}}
 	lossyZone         = peakScenario{survivingZoneCount: zoneCount - 1, run: runLossyZone}
+	inboundLossyZone  = peakScenario{survivingZoneCount: zoneCount - 1, run: runInboundLossyZone}
 	cutZone           = peakScenario{survivingZoneCount: zoneCount - 1, run: runZoneCut}
 	pausedZone        = peakScenario{survivingZoneCount: zoneCount - 1, run: runZonePause}
 	zoneRestart       = peakScenario{survivingZoneCount: zoneCount - 1, run: runZoneRestart}
@@ -97,6 +98,20 @@ func (p *peak) runGrayPaths(fault pathFault, zone *site, others ...*site) {
 func runSlowZone(p *peak) { p.runGrayZone(pathFault{extraDelay: 50 * time.Millisecond}) }
 
 func runLossyZone(p *peak) { p.runGrayZone(pathFault{lossProbability: 0.05}) }
+
+func runInboundLossyZone(p *peak) {
+	p.startSustainedLoad()
+	zone := p.findLeader().site
+	setLoss := func(probability float64) {
+		for other := range zone.paths {
+			other.paths[zone].fault.lossProbability = probability
+		}
+	}
+	setLoss(0.1)
+	p.runFor(chooseForm(p, 8*time.Second, 30*time.Second))
+	setLoss(0)
+	p.finishGrayZone(zone)
+}
 
 func (p *peak) runGrayZone(fault pathFault) {
 	p.startSustainedLoad()

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochkv/epochkv/internal/testing/xfail"
+	"github.com/epochkv/epochkv/internal/wire"
 )
 
 // startWithSpareNode returns the members of the only partition, of which the first two are cut from the controller.
@@ -48,14 +48,14 @@ func (s *simulation) countServingPartitions() int {
 }
 
 func TestStatusCountsAPartitionThatServesWithoutTheController(t *testing.T) {
-	issue := xfail.Mark(t)
 	runWithTwoSeeds(t, func(s *simulation) {
 		_, _, stalled := s.startWithSpareNode()
 		stalled.stallDisk(time.Minute)
 		s.runFor(8 * time.Second)
 		s.requireAnswer(s.addClient(), s.newPutRequest(targetKey))
-		if count := s.countServingPartitions(); count != 1 {
-			issue.Errorf("status counts %d serving partitions after a write, expected 1", count)
-		}
+		status := s.fetchClusterStatus()
+		s.require(status.ServingPartitionCount == 1, "status counts %d serving partitions after a write, expected 1", status.ServingPartitionCount)
+		relayedCount := len(filter(status.Problems, func(problem *wire.Problem) bool { return problem.Code == "node_relayed" }))
+		s.require(relayedCount == 2, "status has the problems %v, expected node_relayed twice", status.Problems)
 	})
 }
