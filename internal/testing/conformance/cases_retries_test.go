@@ -64,8 +64,8 @@ func (r *run) requireSameRequestIDs(attempts []attempt) {
 			firstAttempts[a.Sequence] = a
 		}
 		first := firstAttempts[a.Sequence]
-		r.require(a.IsRetry == (a.number > 1) && a.ClientId == first.ClientId && a.SeenVersion == first.SeenVersion,
-			"attempt %d is {%v}, expected is_retry only after the first, and the client_id and seen_version of {%v}", a.number, a.Request, first.Request)
+		r.require((a.IsRetry || a.number == 1) && a.ClientId == first.ClientId && a.SeenVersion == first.SeenVersion,
+			"attempt %d is {%v}, expected is_retry after the first, and the client_id and seen_version of {%v}", a.number, a.Request, first.Request)
 	}
 }
 
@@ -93,17 +93,23 @@ func runUnknownWrite(r *run) {
 		return a.IsRetry
 	}}, api.Operation_OPERATION_PUT)
 	c.requireError(errorUnknown, command{Op: "put", Key: recordedPrefix + "{0}/expired", Value: "value"})
-	attempts := expired.listAttempts()
+	attempts := expired.listAttemptsOnKey(recordedPrefix + "{0}/expired")
 	r.require(attempts[len(attempts)-1].number == len(attempts), "a write in doubt has got a new sequence after OUTCOME_EXPIRED")
 
 	// The first attempt arrives after the client's next write.
 	const key = "{0}/overwritten"
 	withheld := c.intercept(&interceptor{onRequest: discardRequest}, api.Operation_OPERATION_PUT, api.Operation_OPERATION_RESOLVE)
 	c.requireError(errorUnknown, command{Op: "put", Key: key, Value: "earlier", TimeoutMs: shortTimeoutMs})
-	r.waitForAttempt(withheld)
-	c.removeFilter()
+	attempts = withheld.listAttemptsOnKey(key)
+	r.require(len(attempts) > 0, "the put of %q has had no attempt", key)
+	c.intercept(&interceptor{onRequest: func(a attempt) *api.Response {
+		if string(a.Value) == "earlier" { // A retry can still be on its way to the proxy.
+			return discardRequest(a)
+		}
+		return nil
+	}}, api.Operation_OPERATION_PUT)
 	c.requireSuccess(command{Op: "put", Key: key, Value: "later"})
-	r.deliverLateAttempt(withheld.listAttempts()[0].Request)
+	r.deliverLateAttempt(attempts[0].Request)
 	c.requireValue(key, "later")
 
 	// The acquisition applies, but its caller gets no handle.

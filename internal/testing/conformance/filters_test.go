@@ -101,6 +101,11 @@ func (i *interceptor) listAttempts() []attempt {
 	return slices.Clone(i.attempts)
 }
 
+// listAttemptsOnKey omits the requests that continue earlier calls in the background.
+func (i *interceptor) listAttemptsOnKey(key string) []attempt {
+	return slices.DeleteFunc(i.listAttempts(), func(a attempt) bool { return string(a.Key) != key })
+}
+
 func (r *run) waitForAttempt(i *interceptor) {
 	r.waitUntil("a request with "+i.operations[0].String(), func() bool { return len(i.listAttempts()) > 0 })
 }
