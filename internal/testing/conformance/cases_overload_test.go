@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -16,21 +17,23 @@ func runOverload(r *run) {
 		pause                            = 600 * time.Millisecond
 	)
 	c := r.connect()
+	// No attempt is in doubt, so the client may change the request ID.
+	var overloadEnd time.Duration
 	puts := c.intercept(&interceptor{onRequest: func(a attempt) *api.Response {
-		if a.arrivedAt < a.firstArrivedAt+overloadDuration {
+		if overloadEnd = cmp.Or(overloadEnd, a.arrivedAt+overloadDuration); a.arrivedAt < overloadEnd {
 			return rejectAsOverloaded(a)
 		}
 		return nil
 	}}, api.Operation_OPERATION_PUT)
 	c.requireSuccess(command{Op: "put", Key: key, Value: "after rejections"})
 	attempts := puts.listAttempts()
-	r.requireSameRequestIDs(attempts)
 	r.require(len(attempts) <= maxRejectCount, "%d attempts in %v, expected a backoff to at most %d", len(attempts), overloadDuration, maxRejectCount)
 
 	// Over UDP a rejection can be lost, so one obeyed pause suffices.
 	const pauseCount = 2
+	attemptCount := 0
 	puts = c.intercept(&interceptor{onRequest: func(a attempt) *api.Response {
-		if a.number > pauseCount {
+		if attemptCount++; attemptCount > pauseCount {
 			return nil
 		}
 		return &api.Response{CallId: a.CallId, Status: api.Status_STATUS_OVERLOADED, RetryAfterMs: uint32(pause.Milliseconds())}
