@@ -11,8 +11,8 @@ It found five faults in the life cycle and the derivation of keys, of which one 
 | A former member got the key that was to exclude it, if `ca.crt` changed on the controller first | Fixed | `TestKeysAreWithdrawnOnceNoRunningNodeTrustsTheAuthority` |
 | The end of a controller's outage could end all tickets at once, if the sealing key was 25 hours old by then | Fixed | `TestTicketOutlivesTheEndOfALongOutageOfTheController` |
 | Unauthenticated nonces were HKDF's salt, against RFC 5869, section 3.4. No attack is known. | They are now in its info | `TestKeyDerivationMatchesTheProtocol` |
-| A member can plant a key that no withdrawal removes | [Open](../docs/known-issues.md#security) | `TestForgedKeyIsWithdrawnWithItsAuthority` |
-| Anyone can forge a heartbeat | [Open](../docs/known-issues.md#security) | `TestServerWithTLSDiscardsAForgedHeartbeat` |
+| A member can plant a key that no withdrawal removes | [Fixed later](key-withdrawal.md) | `TestForgedKeyIsWithdrawnWithItsAuthority` |
+| Anyone can forge a heartbeat | [Fixed later](key-withdrawal.md) | `TestServerWithTLSDiscardsAForgedHeartbeat` |
 
 ### Resumption
 

@@ -100,7 +100,7 @@ type Process interface {
 	Shutdown()
 }
 
-// HeartbeatHandler is a Process that receives the messages of ChannelHeartbeat. They are not authenticated.
+// HeartbeatHandler is a Process that receives the messages of ChannelHeartbeat. With TLS, only members can send them.
 type HeartbeatHandler interface {
 	HandleHeartbeat(payload []byte)
 }

@@ -22,7 +22,7 @@ func (n *Node) handleMapUpdate(update *wire.MapUpdate) error {
 	}
 	n.clusterVersion = max(n.clusterVersion, ids.ClusterVersion(update.ClusterVersion))
 	n.learnRestoreState(update.Restore)
-	n.config.ClusterKeys.Merge(update.ClusterKeys, n.host.Now())
+	n.mergeClusterKeys(update.ClusterKeys)
 	n.controller.handleMapUpdate(update, n.host.Now())
 	if update.RequestsDiskProbe {
 		n.probeDisk(update.Revision)

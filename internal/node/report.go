@@ -63,10 +63,8 @@ func (n *Node) sendReport(now time.Duration) {
 	}
 	report.Links = n.peers.delays.listLinkReports(n.peers.detector.shared, l.drops.hasRecentDrops(n.config.CountDroppedDatagrams, now))
 	report.Copies, report.SplitPartitions = n.partitions.listCopyReports(), n.partitionMap.listLostSplits()
+	report.Authorities = n.mergeClusterKeys(nil)
 	report.ClusterKeys = n.config.ClusterKeys.Export(now)
-	if n.config.ListAuthorities != nil {
-		report.Authorities = n.config.ListAuthorities()
-	}
 	n.addRegistry(report)
 	n.sendToController(&wire.Envelope{Report: report})
 }
@@ -77,6 +75,15 @@ func (n *Node) getWriteLatency(now time.Duration) time.Duration {
 		return max(latency, now-startedAt)
 	}
 	return latency
+}
+
+// mergeClusterKeys also marks the keys that the node has with the authorities that it trusts, which it returns.
+func (n *Node) mergeClusterKeys(received []*wire.ClusterKey) (trusted [][]byte) {
+	if n.config.ListAuthorities != nil {
+		trusted = n.config.ListAuthorities()
+	}
+	n.config.ClusterKeys.Merge(received, trusted, n.host.Now())
+	return trusted
 }
 
 // cpuUsage is the result of the last complete period of cpuUsagePeriod, and the start of the present one.

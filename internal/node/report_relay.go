@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/ids"
+	"github.com/epochkv/epochkv/internal/security/ticket"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -30,6 +31,7 @@ func (n *Node) selectRelayPeer(now time.Duration) {
 func (n *Node) relayReport(envelope *wire.Envelope) {
 	if n.controller.isDirect {
 		envelope.AsksForRelay, envelope.RelayAddress = false, n.config.Address
+		ticket.MarkRelayed(envelope, n.config.ListAuthorities)
 		n.host.Send(n.controller.target, host.ChannelMain, envelope.CloneVT())
 	}
 }
@@ -38,6 +40,7 @@ func (n *Node) relayReport(envelope *wire.Envelope) {
 func (n *Node) relayToPeer(relayed *wire.RelayedEnvelope) {
 	isPeer := slices.ContainsFunc(n.peers.detector.shared, func(p *peer) bool { return p.isAddressable() && p.address == relayed.Address })
 	if envelope := (&wire.Envelope{}); isPeer && envelope.UnmarshalVT(relayed.Payload) == nil {
+		ticket.MarkRelayed(envelope, n.config.ListAuthorities)
 		n.host.Send(relayed.Address, host.ChannelMain, envelope)
 	}
 }

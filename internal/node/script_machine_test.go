@@ -8,6 +8,7 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/host"
 	"github.com/epochkv/epochkv/internal/node"
+	"github.com/epochkv/epochkv/internal/security/ticket"
 	"github.com/epochkv/epochkv/internal/storage/restartmarker"
 	"github.com/epochkv/epochkv/internal/storage/vfs"
 	"github.com/epochkv/epochkv/internal/testing/serialhost"
@@ -24,11 +25,13 @@ type machine struct {
 	// node is nil once the machine is destroyed.
 	node *node.Node
 	// process takes the input for node.
-	process  *serialhost.Process
-	disk     *vfs.Memory
-	backup   *vfs.Memory
-	marker   restartmarker.Memory
-	diskJobs []func()
+	process     *serialhost.Process
+	disk        *vfs.Memory
+	backup      *vfs.Memory
+	marker      restartmarker.Memory
+	clusterKeys ticket.Keyring
+	authorities [][]byte
+	diskJobs    []func()
 	// isDiskStalled keeps syncDisk from running diskJobs.
 	isDiskStalled bool
 	// stopCause is the error with which the node has stopped itself.
@@ -51,7 +54,7 @@ func (m *machine) start() {
 	var err error
 	m.node, m.process, err = startNode(node.Config{
 		Name: m.name, Address: m.name, Controllers: []string{controllerName}, FS: m.disk, Marker: &m.marker,
-		Logger: slog.New(slog.DiscardHandler),
+		Logger: slog.New(slog.DiscardHandler), ClusterKeys: &m.clusterKeys, ListAuthorities: func() [][]byte { return m.authorities },
 		Tuning: node.Tuning{SegmentBytes: 64 << 10, ActivationTimeout: activationTimeout, ShardCount: 2},
 	}, m)
 	if err != nil {
@@ -111,7 +114,7 @@ func (m *machine) Send(address string, channel host.Channel, message host.Messag
 		return
 	}
 	switch envelope := message.(*wire.Envelope); {
-	case envelope.Peer != nil, envelope.AsksForRestore, envelope.Restore != nil:
+	case envelope.Peer != nil, envelope.AsksForRestore, envelope.Restore != nil, envelope.MapUpdate != nil:
 		m.cluster.enqueue(m.name, address, envelope)
 	case envelope.RouteQuery != nil:
 		m.cluster.enqueue(controllerName, m.name, m.cluster.buildMapUpdate(m.cluster.partitions.List(), true))

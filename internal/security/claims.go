@@ -61,10 +61,38 @@ func (c *Credentials) CheckAuthority(authority AuthorityHash) error {
 	return nil
 }
 
-// ListAuthorities returns each AuthorityHash that CheckAuthority accepts.
+// removalDelay exceeds the time in which a server closes the connections of a removed authority.
+const removalDelay = 20 * time.Second
+
+type removedAuthority struct {
+	hash      AuthorityHash
+	removedAt time.Time
+}
+
+func (a removedAuthority) hasEnded() bool { return time.Since(a.removedAt) >= removalDelay }
+
+// listRemovedAuthorities returns the removedAuthorities of the material that follows m, and has remaining.
+func (m *material) listRemovedAuthorities(remaining []AuthorityHash) []removedAuthority {
+	removed := slices.DeleteFunc(slices.Clone(m.removedAuthorities), removedAuthority.hasEnded)
+	for _, hash := range m.rootAuthorities {
+		if !slices.Contains(remaining, hash) {
+			removed = append(removed, removedAuthority{hash, time.Now()})
+		}
+	}
+	return removed
+}
+
+// ListAuthorities returns the AuthorityHash of each root whose members can have a connection with the process: those
+// that CheckAuthority accepts, and those that it has accepted within removalDelay.
 func (c *Credentials) ListAuthorities() (hashes [][]byte) {
-	for _, authority := range c.current.Load().rootAuthorities {
+	current := c.current.Load()
+	for _, authority := range current.rootAuthorities {
 		hashes = append(hashes, authority[:])
+	}
+	for _, authority := range current.removedAuthorities {
+		if !authority.hasEnded() {
+			hashes = append(hashes, authority.hash[:])
+		}
 	}
 	return hashes
 }

@@ -58,7 +58,9 @@ type material struct {
 	// roots holds the certificates of authorities.
 	roots           []*x509.Certificate
 	rootAuthorities []AuthorityHash
-	expiry          time.Time
+	// removedAuthorities includes those that earlier files had within removalDelay.
+	removedAuthorities []removedAuthority
+	expiry             time.Time
 	// serverConfig is shared by the accepted connections.
 	serverConfig *tls.Config
 	// serverChains maps the serverKey of each member that authorities have verified to its chain.
@@ -105,6 +107,7 @@ func readMaterial(directory string, previous *material) (_ *material, err error)
 		loaded.authorities.AddCert(root)
 		loaded.rootAuthorities = append(loaded.rootAuthorities, hashAuthority(root))
 	}
+	loaded.removedAuthorities = previous.listRemovedAuthorities(loaded.rootAuthorities)
 	if loaded.certificate, err = tls.X509KeyPair(files[1], files[2]); err != nil {
 		return nil, fmt.Errorf("%s: expected a certificate in %s and its unencrypted key in %s: %w", directory, CertificateFile, KeyFile, err)
 	}

@@ -115,7 +115,7 @@ func TestResumptionsEndWithTheKeyOfTheFirstSession(t *testing.T) {
 	for hourCount := 1; hourCount <= 26; hourCount++ {
 		now := time.Duration(hourCount) * time.Hour
 		node.keys.RotateIfDue(rand.Reader, nil, now)
-		node.keys.Merge(node.keys.Export(now), now)
+		node.keys.Merge(node.keys.Export(now), nil, now)
 		if _, didResume := node.accept(t, dialer); didResume != (hourCount != 25) {
 			t.Errorf("didResume %t after %d hours, expected a full handshake only after 25", didResume, hourCount)
 		}

@@ -143,6 +143,12 @@ func TestFilesReloadAndEndEstablishedTrust(t *testing.T) {
 		replace(server, nextServer, CertificateFile, AuthorityFile)
 		_, err = server.Authenticate(state)
 		expectError(t, "the earlier connection", err, "no longer in ca.crt")
+		for _, expectedCount := range []int{2, 1} {
+			if count := len(server.ListAuthorities()); count != expectedCount {
+				t.Errorf("%d authorities are listed, expected %d: the removed one only for %v", count, expectedCount, removalDelay)
+			}
+			time.Sleep(removalDelay)
+		}
 
 		replace(client, issue(t, second, admin, time.Minute), KeyFile, CertificateFile, AuthorityFile)
 		state, err = shakeHands(server, client, "server")

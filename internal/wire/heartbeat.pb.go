@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Heartbeat is a datagram between two nodes whose link has stalled. It is not authenticated, and can only delay a failover.
+// Heartbeat is a datagram between two nodes, which tells a stalled link from a failed peer, and shows packet loss.
 type Heartbeat struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId       uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`

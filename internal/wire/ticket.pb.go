@@ -25,18 +25,14 @@ const (
 
 // ClusterKey exists only in memory, and in the messages between nodes and the controller's leader.
 type ClusterKey struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// generation is one more than the highest that its creator knew.
-	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	Secret     []byte `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Secret []byte                 `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
 	// age_ms is the time since its creation, by the monotonic clocks of those that have passed it on.
 	AgeMs uint64 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	// authorities holds the hashes of the roots whose members may know this key or an earlier one.
-	Authorities [][]byte `protobuf:"bytes,4,rep,name=authorities,proto3" json:"authorities,omitempty"`
-	// withdraws_earlier ends all keys of lower generations, because one of their authorities has been removed.
-	WithdrawsEarlier bool `protobuf:"varint,5,opt,name=withdraws_earlier,json=withdrawsEarlier,proto3" json:"withdraws_earlier,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// authorities holds the hashes of the roots whose members may know this key. Each process adds those that it trusts.
+	Authorities   [][]byte `protobuf:"bytes,4,rep,name=authorities,proto3" json:"authorities,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterKey) Reset() {
@@ -69,13 +65,6 @@ func (*ClusterKey) Descriptor() ([]byte, []int) {
 	return file_internal_wire_ticket_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *ClusterKey) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
 func (x *ClusterKey) GetSecret() []byte {
 	if x != nil {
 		return x.Secret
@@ -97,27 +86,16 @@ func (x *ClusterKey) GetAuthorities() [][]byte {
 	return nil
 }
 
-func (x *ClusterKey) GetWithdrawsEarlier() bool {
-	if x != nil {
-		return x.WithdrawsEarlier
-	}
-	return false
-}
-
 var File_internal_wire_ticket_proto protoreflect.FileDescriptor
 
 const file_internal_wire_ticket_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/ticket.proto\x12\fepochkv.wire\"\xaf\x01\n" +
+	"\x1ainternal/wire/ticket.proto\x12\fepochkv.wire\"b\n" +
 	"\n" +
-	"ClusterKey\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\x12\x1b\n" +
+	"ClusterKey\x12\x1b\n" +
 	"\x06secret\x18\x02 \x01(\fB\x03\x80\x01\x01R\x06secret\x12\x15\n" +
 	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\x12 \n" +
-	"\vauthorities\x18\x04 \x03(\fR\vauthorities\x12+\n" +
-	"\x11withdraws_earlier\x18\x05 \x01(\bR\x10withdrawsEarlierB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
+	"\vauthorities\x18\x04 \x03(\fR\vauthoritiesB*Z(github.com/epochkv/epochkv/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_ticket_proto_rawDescOnce sync.Once

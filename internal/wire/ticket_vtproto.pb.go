@@ -24,9 +24,7 @@ func (m *ClusterKey) CloneVT() *ClusterKey {
 		return (*ClusterKey)(nil)
 	}
 	r := new(ClusterKey)
-	r.Generation = m.Generation
 	r.AgeMs = m.AgeMs
-	r.WithdrawsEarlier = m.WithdrawsEarlier
 	if rhs := m.Secret; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -58,9 +56,6 @@ func (this *ClusterKey) EqualVT(that *ClusterKey) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Generation != that.Generation {
-		return false
-	}
 	if string(this.Secret) != string(that.Secret) {
 		return false
 	}
@@ -75,9 +70,6 @@ func (this *ClusterKey) EqualVT(that *ClusterKey) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
-	}
-	if this.WithdrawsEarlier != that.WithdrawsEarlier {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -119,16 +111,6 @@ func (m *ClusterKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.WithdrawsEarlier {
-		i--
-		if m.WithdrawsEarlier {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x28
-	}
 	if len(m.Authorities) > 0 {
 		for iNdEx := len(m.Authorities) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Authorities[iNdEx])
@@ -150,11 +132,6 @@ func (m *ClusterKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x12
 	}
-	if m.Generation != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
-		i--
-		dAtA[i] = 0x8
-	}
 	return len(dAtA) - i, nil
 }
 
@@ -164,9 +141,6 @@ func (m *ClusterKey) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Generation != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
-	}
 	l = len(m.Secret)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -179,9 +153,6 @@ func (m *ClusterKey) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.WithdrawsEarlier {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -216,25 +187,6 @@ func (m *ClusterKey) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: ClusterKey: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
-			}
-			m.Generation = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Generation |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 2:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Secret", wireType)
@@ -320,26 +272,6 @@ func (m *ClusterKey) UnmarshalVT(dAtA []byte) error {
 			m.Authorities = append(m.Authorities, make([]byte, postIndex-iNdEx))
 			copy(m.Authorities[len(m.Authorities)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WithdrawsEarlier", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.WithdrawsEarlier = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -391,25 +323,6 @@ func (m *ClusterKey) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: ClusterKey: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
-			}
-			m.Generation = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Generation |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 2:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Secret", wireType)
@@ -491,26 +404,6 @@ func (m *ClusterKey) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Authorities = append(m.Authorities, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WithdrawsEarlier", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.WithdrawsEarlier = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,14 +13,15 @@ import (
 // clients with a ticket expect every node to answer a join.
 func (l *leader) exchangeClusterKeys(report *wire.Report) []*wire.ClusterKey {
 	now := l.clock.Now()
-	l.clusterKeys.Merge(report.ClusterKeys, now)
-	report.ClusterKeys = nil
 	l.authorities.Add(report.Authorities, now)
+	if l.policy.ListAuthorities != nil {
+		l.authorities.Add(l.policy.ListAuthorities(), now)
+	}
+	trusted := l.authorities.List(now)
+	l.clusterKeys.Merge(report.ClusterKeys, trusted, now)
+	report.ClusterKeys = nil
 	if l.ClusterVersion >= ids.ClusterVersion4 && l.policy.KeySource != nil && (!l.clusterKeys.IsEmpty() || !l.awaitsReport()) {
-		if l.policy.ListAuthorities != nil {
-			l.authorities.Add(l.policy.ListAuthorities(), now)
-		}
-		l.clusterKeys.RotateIfDue(l.policy.KeySource, l.authorities.List(now), now)
+		l.clusterKeys.RotateIfDue(l.policy.KeySource, trusted, now)
 	}
 	return l.clusterKeys.Export(now)
 }

@@ -55,7 +55,7 @@ func New(h host.Host, identity state.Identity, policy policy.Policy, logger *slo
 		core: &core{State: state.New(h, identity, &policy, logger), clock: h, policy: &policy, logger: logger, random: random},
 		messenger: &messenger{
 			host: h, clusterID: identity.ClusterID, groupGeneration: identity.GroupGeneration,
-			relayAddresses: map[string]string{},
+			relayAddresses: map[string]string{}, listAuthorities: policy.ListAuthorities,
 		},
 	}
 	m.publisher = &mapPublisher{core: m.core, messenger: m.messenger}

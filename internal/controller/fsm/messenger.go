@@ -8,6 +8,7 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/controller/state"
 	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/security/ticket"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -23,6 +24,8 @@ type messenger struct {
 	// relayAddresses maps the address of a node to that of the follower through which it reports.
 	// It is empty on a follower.
 	relayAddresses map[string]string
+	// listAuthorities is as in policy.Policy.
+	listAuthorities func() [][]byte
 }
 
 // relayToLeader handles a node's Register or Report on a follower.
@@ -32,6 +35,7 @@ func (m *messenger) relayToLeader(envelope *wire.Envelope) {
 		return
 	}
 	envelope.AsksForRelay, envelope.RelayAddress = false, m.memberAddress
+	ticket.MarkRelayed(envelope, m.listAuthorities)
 	m.host.Send(m.leaderAddress, host.ChannelMain, envelope)
 }
 
@@ -61,6 +65,7 @@ func (m *messenger) send(address string, envelope *wire.Envelope) {
 
 func (m *messenger) relayToNode(relayed *wire.RelayedEnvelope) {
 	if envelope := (&wire.Envelope{}); relayed.Address != "" && envelope.UnmarshalVT(relayed.Payload) == nil {
+		ticket.MarkRelayed(envelope, m.listAuthorities)
 		m.host.Send(relayed.Address, host.ChannelMain, envelope)
 	}
 }

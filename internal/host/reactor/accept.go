@@ -215,6 +215,7 @@ func (s *Server) admit(accepted *connection, hello *api.Hello, reader *frame.Rea
 	}
 	if accepted.isMember {
 		reader.SetLimit(host.MaxMemberFrameBytes)
+		accepted.heartbeatKeys = s.heartbeats.addKeys(accepted.conn, false)
 	} else if err := s.config.Connections.Acquire(accepted.identity.Name, accepted.identity.getConnectionCost()); err != nil {
 		return rejection{api.Status_STATUS_OVERLOADED, fmt.Errorf("%s: %w", s.config.Name, err)}
 	} else {

@@ -27,6 +27,8 @@ type connection struct {
 	// isBacklogged makes the server reject requests until the client has read its responses.
 	isBacklogged atomic.Bool
 	identity     Identity
+	// heartbeatKeys is set for an admitted member.
+	heartbeatKeys heartbeatKeys
 	// sharedLink is set if a link sends on the connection.
 	sharedLink *linkConnection
 	// queuedBytes is the size of the requests in the dispatcher's queue, and suspended the stream while they are too large.
@@ -90,6 +92,7 @@ func (s *Server) removeConnection(accepted *connection) {
 	if _, exists := s.connections[accepted.id]; exists {
 		delete(s.connections, accepted.id)
 		s.validity.Remove(accepted.conn)
+		s.heartbeats.removeKeys(accepted.heartbeatKeys)
 		if !accepted.isMember {
 			s.stats.ClientCount--
 			accepted.inputAccount.Close()

@@ -150,8 +150,7 @@ func (r *datagramSource) ReadInput(reading *eventloop.Reading) (hasMoreInput boo
 
 func (r *datagramSource) handlePacket(packet []byte, source netip.AddrPort) {
 	d, in := r.owner, r.collected
-	if payload, isHeartbeat := datagram.CutHeartbeat(packet); isHeartbeat {
-		d.server.heartbeats.addReceived(payload)
+	if keyID, isHeartbeat := datagram.ParseHeartbeat(packet); isHeartbeat && d.server.receiveHeartbeat(packet, keyID) {
 		return
 	}
 	session, frames := d.table.HandlePacket(packet, source, r.now, &d.output)

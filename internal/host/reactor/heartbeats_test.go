@@ -1,7 +1,7 @@
 package reactor
 
 import (
-	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"net"
 	"syscall"
@@ -10,7 +10,6 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/host"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/transport/datagram"
 )
 
@@ -38,17 +37,50 @@ func startServerWithDatagrams(t *testing.T, config Config) testServer {
 	return startServer(t, address, config)
 }
 
+// expectHeartbeat repeats a heartbeat until it arrives, since those before the link's greeting are dropped.
+func expectHeartbeat(t *testing.T, sender, receiver testServer, value string) {
+	t.Helper()
+	for deadline := time.After(testTimeout); ; {
+		sender.Call(func() { sender.host.Send(receiver.address, host.ChannelHeartbeat, &api.Request{Value: []byte(value)}) })
+		select {
+		case message := <-receiver.messages:
+			if message == value {
+				return
+			}
+		case <-time.After(10 * host.TickInterval):
+		case <-deadline:
+			t.Fatalf("the heartbeat %q has not arrived", value)
+		}
+	}
+}
+
+func isLinkAccepted(sender, receiver testServer) (isAccepted bool) {
+	sender.Call(func() { isAccepted = sender.getLink(linkKey{receiver.address, host.ChannelMain}).isAccepted })
+	return isAccepted
+}
+
 func TestHeartbeatFollowsTheMainLinkInEitherDirection(t *testing.T) {
 	if eventLoopCount == 0 {
 		t.Skip("datagrams need event loops")
 	}
-	first, second := startServerWithDatagrams(t, Config{}), startServerWithDatagrams(t, Config{})
-	for _, pair := range [][2]testServer{{first, second}, {second, first}} {
-		sender, receiver := pair[0], pair[1]
-		for _, channel := range []host.Channel{host.ChannelMain, host.ChannelHeartbeat} {
-			sender.Call(func() { sender.host.Send(receiver.address, channel, &api.Request{Value: []byte("hello")}) })
-			expectValue(t, receiver.messages, "hello")
-		}
+	for name, security := range map[string]*Security{"plaintext": nil, "TLS": newMemberSecurity(t)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			first, second := startServerWithDatagrams(t, Config{Security: security}), startServerWithDatagrams(t, Config{Security: security})
+			exchangeHeartbeats := func(phase string) {
+				for _, pair := range [][2]testServer{{first, second}, {second, first}} {
+					pair[0].send(pair[1].address, host.ChannelMain, "message")
+					expectHeartbeat(t, pair[0], pair[1], phase)
+				}
+			}
+			exchangeHeartbeats("on two connections")
+			for deadline := time.Now().Add(testTimeout); !isLinkAccepted(first, second) && !isLinkAccepted(second, first); time.Sleep(host.TickInterval) {
+				if time.Now().After(deadline) {
+					t.Fatal("the links share no connection")
+				}
+			}
+			exchangeHeartbeats("on a shared connection")
+		})
 	}
 }
 
@@ -56,13 +88,27 @@ func TestServerWithTLSDiscardsAForgedHeartbeat(t *testing.T) {
 	if eventLoopCount == 0 {
 		t.Skip("datagrams need event loops")
 	}
-	issue, server := xfail.MarkIntermittent(t), startServerWithDatagrams(t, Config{Security: &Security{ServerTLS: &tls.Config{}}})
-	socket, err := net.Dial("udp", server.address)
-	_, err = newTestClient(t, socket, err).Write(datagram.EncodeHeartbeat(&api.Request{Value: []byte("forged")}))
-	requireNoError(t, err)
-	select {
-	case message := <-server.messages:
-		issue.Errorf("the process received %q from a sender without a certificate", message)
-	case <-time.After(time.Second):
+	config := Config{Security: newMemberSecurity(t)}
+	member, server := startServerWithDatagrams(t, config), startServerWithDatagrams(t, config)
+	member.send(server.address, host.ChannelMain, "message")
+	expectHeartbeat(t, member, server, "authentic")
+	key, message := member.getLink(linkKey{server.address, host.ChannelMain}).heartbeatRoute.Load().key, &api.Request{Value: []byte("forged")}
+	otherSecret := datagram.NewHeartbeatKey(append(binary.BigEndian.AppendUint64(nil, key.ID), make([]byte, datagram.HeartbeatKeyBytes-8)...))
+	forgeries := map[string][][]byte{server.address: {(*datagram.HeartbeatKey)(nil).Seal(message), otherSecret.Seal(message)}, member.address: {key.Seal(message)}}
+	for address, packets := range forgeries {
+		socket, err := net.Dial("udp", address)
+		for _, packet := range packets {
+			_, err = newTestClient(t, socket, err).Write(packet)
+			requireNoError(t, err)
+		}
+	}
+	for deadline := time.Now().Add(testTimeout); ; time.Sleep(host.TickInterval) {
+		count, reflectedCount := server.getDatagramStats().DiscardedCount, member.getDatagramStats().DiscardedCount
+		if count == 2 && reflectedCount == 1 {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("%d forged and %d reflected heartbeats were discarded, expected 2 and 1", count, reflectedCount)
+		}
 	}
 }

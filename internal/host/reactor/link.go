@@ -1,7 +1,6 @@
 package reactor
 
 import (
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,8 +29,8 @@ type link struct {
 	rotation transport.Rotation
 	// isAccepted is set if the member has dialed the connection.
 	isAccepted bool
-	// remoteAddress is where heartbeats go. It is nil until the link has connected.
-	remoteAddress atomic.Pointer[netip.AddrPort]
+	// heartbeatRoute is nil until the link has had a greeting.
+	heartbeatRoute atomic.Pointer[heartbeatRoute]
 
 	mutex sync.Mutex
 	// isClosed is set once the link has been replaced, or idle for linkIdleTimeout.

@@ -28,6 +28,8 @@ type linkConnection struct {
 	// ended is canceled, with the cause, when the connection fails. end closes the connection.
 	ended context.Context
 	end   context.CancelCauseFunc
+	// heartbeatKeys is set if this server has dialed.
+	heartbeatKeys heartbeatKeys
 	// greeted is closed when the greeting has arrived. The remaining fields are valid from then on.
 	greeted    chan struct{}
 	isVerified bool
@@ -60,8 +62,9 @@ func (s *Server) dialLink(ctx context.Context, target *link, offersSharing bool)
 	if err != nil {
 		return nil, err
 	}
-	target.setRemoteAddress(socket)
 	c := s.newLinkConnection(socket)
+	c.heartbeatKeys = s.heartbeats.addKeys(socket, true)
+	context.AfterFunc(c.ended, func() { s.heartbeats.removeKeys(c.heartbeatKeys) })
 	go func() {
 		if err := s.readLink(c, target, clusterID, offersSharing); err != nil {
 			c.end(err)
@@ -108,8 +111,12 @@ func (s *Server) runLink(target *link, output *transport.Outbox) (lifetime time.
 	}
 	connectedAt := time.Now()
 	output.Attach(current.Conn)
-	for interval := linkCheckInterval; ; {
+	for interval, greeted := linkCheckInterval, current.greeted; ; {
 		select {
+		case <-greeted:
+			target.routeHeartbeats(current, current.heartbeatKeys)
+			greeted = nil
+			continue
 		case <-time.After(interval):
 		case <-current.ended.Done():
 			return time.Since(connectedAt), context.Cause(current.ended)
@@ -122,7 +129,7 @@ func (s *Server) runLink(target *link, output *transport.Outbox) (lifetime time.
 		}
 		interval = min(2*interval, maxLinkCheckInterval)
 		if replacement := s.replaceConnection(current.ended, target); replacement != nil {
-			current = replacement
+			current, greeted = replacement, replacement.greeted
 		} else if verificationErr != nil {
 			current.end(verificationErr)
 		}

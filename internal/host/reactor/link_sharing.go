@@ -38,7 +38,7 @@ func (s *Server) pollSharedConnection(dialed *linkConnection, reader *frame.Read
 // It sends the greeting only after that change, because the dialer answers that by ending the previous shared connection.
 func (s *Server) runReturnLink(accepted *connection, address string) {
 	target := &link{linkKey: linkKey{address, host.ChannelMain}, output: &accepted.output, isAccepted: true}
-	target.setRemoteAddress(accepted.conn)
+	target.routeHeartbeats(accepted.conn, accepted.heartbeatKeys)
 	startedAt, ended := time.Now(), accepted.sharedLink.ended
 	s.Call(func() {
 		s.linkMutex.Lock()

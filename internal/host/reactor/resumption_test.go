@@ -17,25 +17,28 @@ import (
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// startResumingServer returns a server with keys, and a member's dialer that has a TLS session and a full connection.
-func startResumingServer(t *testing.T, keys *ticket.Keyring) (testServer, transport.Dialer, testClient) {
+// newMemberSecurity returns the settings of a member, for which every certificate and ticket is a member's.
+func newMemberSecurity(t *testing.T) *Security {
 	authority, err := security.CreateAuthority(t.TempDir(), time.Hour)
 	requireNoError(t, err)
 	directory := t.TempDir()
 	requireNoError(t, authority.Issue(directory, security.Identity{Name: "m", Role: security.RoleMember}, []string{"127.0.0.1"}, time.Minute*30))
 	credentials, err := security.Load(directory, nil)
 	requireNoError(t, err)
+	member := Identity{IsMember: true, CheckValidity: func() error { return nil }}
+	return &Security{
+		ServerTLS: credentials.NewServerConfig(), DialTLS: credentials.NewClientConfig(),
+		Authenticate: func(tls.ConnectionState) (Identity, error) { return member, nil },
+		DecodeClaims: func([]byte) (Identity, error) { return member, nil },
+	}
+}
+
+// startResumingServer returns a server with keys, and a member's dialer that has a TLS session and a full connection.
+func startResumingServer(t *testing.T, keys *ticket.Keyring) (testServer, transport.Dialer, testClient) {
 	keys.RotateIfDue(rand.Reader, nil, 0)
-	server := startServerWithDatagrams(t, Config{ClusterKeys: keys, ValidityCheckInterval: time.Millisecond, Security: &Security{
-		ServerTLS: credentials.NewServerConfig(),
-		Authenticate: func(tls.ConnectionState) (Identity, error) {
-			return Identity{IsMember: true, CheckValidity: func() error { return nil }}, nil
-		},
-		DecodeClaims: func([]byte) (Identity, error) {
-			return Identity{IsMember: true, CheckValidity: func() error { return nil }}, nil
-		},
-	}})
-	dialer := transport.Dialer{TLS: credentials.NewClientConfig(), Resumption: &transport.Resumption{}}
+	config := Config{ClusterKeys: keys, ValidityCheckInterval: time.Millisecond, Security: newMemberSecurity(t)}
+	server := startServerWithDatagrams(t, config)
+	dialer := transport.Dialer{TLS: config.Security.DialTLS, Resumption: &transport.Resumption{}}
 	full := dialClient(t, dialer, server.address)
 	full.expectOpenConnection(t)
 	return server, dialer, full
@@ -116,5 +119,6 @@ func TestHelloAfterAWithdrawalGetsNoTicketForAResumedSession(t *testing.T) {
 }
 
 func withdrawKeys(keys *ticket.Keyring) {
-	keys.Merge([]*wire.ClusterKey{{Generation: 2, Secret: bytes.Repeat([]byte{2}, 32), WithdrawsEarlier: true}}, 0)
+	keys.Merge(nil, [][]byte{[]byte("removed")}, 0)
+	keys.Merge([]*wire.ClusterKey{{Secret: bytes.Repeat([]byte{2}, 32)}}, nil, 0)
 }

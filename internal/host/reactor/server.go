@@ -231,6 +231,7 @@ func Start(config Config, newProcess func(host.StrandHost) (host.Process, error)
 		clock:       clock.System.NewNodeClock(),
 		connections: map[host.Connection]*connection{},
 		links:       map[linkKey]*link{},
+		heartbeats:  heartbeatSocket{keys: map[uint64]*datagram.HeartbeatKey{}},
 	}
 	if config.Security != nil {
 		resuming := transport.AllowResumption(config.Security.ServerTLS, config.ClusterKeys)

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"time"
+
+	"github.com/epochkv/epochkv/internal/wire"
 )
 
 // authorityTimeout spans several reports, so that only the removal of an authority, or a node's failure, ends its listing.
@@ -38,4 +40,42 @@ func (t *TrustedAuthorities) List(now time.Duration) (hashes [][]byte) {
 		hashes = append(hashes, entry.hash)
 	}
 	return hashes
+}
+
+// MarkRelayed prepares envelope for its relay by a process whose authorities list returns; list is nil without TLS.
+// The receiver must know that their members can have sent the keys in it, or can get those in the answer.
+func MarkRelayed(envelope *wire.Envelope, list func() [][]byte) {
+	envelope.Relayed = nil // No relay needs another, and it would hide keys.
+	if list == nil {
+		return
+	}
+	if report := envelope.Report; report != nil {
+		report.Authorities = uniteHashes(report.Authorities, list())
+	}
+	for _, key := range envelope.MapUpdate.GetClusterKeys() {
+		key.Authorities = uniteHashes(key.Authorities, list())
+	}
+}
+
+func containsHash(hashes [][]byte, hash []byte) bool {
+	return slices.ContainsFunc(hashes, func(other []byte) bool { return bytes.Equal(hash, other) })
+}
+
+// uniteHashes returns hashes followed by a copy of each further one in added. It changes neither.
+func uniteHashes(hashes, added [][]byte) [][]byte {
+	for _, hash := range added {
+		if !containsHash(hashes, hash) {
+			hashes = append(slices.Clip(hashes), bytes.Clone(hash))
+		}
+	}
+	return hashes
+}
+
+func subtractHashes(hashes, excluded [][]byte) (rest [][]byte) {
+	for _, hash := range hashes {
+		if !containsHash(excluded, hash) {
+			rest = append(rest, hash)
+		}
+	}
+	return rest
 }

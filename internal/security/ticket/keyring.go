@@ -26,11 +26,10 @@ const (
 	distributionDelay = 10 * time.Second
 	// maxKeyAge outlasts the last ticket that a key has sealed.
 	maxKeyAge = rotationInterval + MaxLifetime + time.Hour
-	// withdrawalDelay exceeds the time in which a server closes the connections of a removed authority, whose members
-	// would otherwise get the new key too.
-	withdrawalDelay = 20 * time.Second
-	// maxKeyCount leaves room for a key from a new leader that has reached only restarted nodes.
-	maxKeyCount = 4
+	// withdrawalDelay lets a new leader hear of the authorities that only some nodes trust.
+	withdrawalDelay = 5 * time.Second
+	// maxKeyCount leaves room for keys from new leaders that have reached only restarted nodes.
+	maxKeyCount = 6
 
 	secretBytes = 32
 	keyIDBytes  = 8
@@ -41,23 +40,21 @@ type KeyID [keyIDBytes]byte
 
 // clusterKey is immutable.
 type clusterKey struct {
-	generation uint64
-	secret     []byte
-	createdAt  time.Duration
-	// authorities and withdrawsEarlier are as in wire.ClusterKey.
-	authorities      [][]byte
-	withdrawsEarlier bool
+	secret    []byte
+	createdAt time.Duration
+	// authorities is as in wire.ClusterKey. It is the same for all keys of a keySet.
+	authorities [][]byte
 	// id and aead are derived from secret.
 	id   KeyID
 	aead cipher.AEAD
 }
 
-// keySet is immutable, and not empty.
+// keySet is immutable.
 type keySet struct {
-	// keys starts with the highest generation.
+	// keys starts with the newest. sealing is nil if it is empty.
 	keys    []*clusterKey
 	sealing *clusterKey
-	// withdrawalCount counts the calls of Merge that have withdrawn a key of this process.
+	// withdrawalCount counts the calls of Merge that have withdrawn the keys of this process.
 	withdrawalCount int
 }
 
@@ -77,31 +74,33 @@ func newClusterKey(received *wire.ClusterKey, now time.Duration) *clusterKey {
 	}
 	block, _ := aes.NewCipher(material[keyIDBytes:]) // It fails only for another key size.
 	aead, _ := cipher.NewGCM(block)
-	received = received.CloneVT()
-	return &clusterKey{
-		generation: received.Generation, secret: received.Secret, authorities: received.Authorities, withdrawsEarlier: received.WithdrawsEarlier,
-		createdAt: now - time.Duration(min(received.AgeMs, uint64(maxKeyAge.Milliseconds())))*time.Millisecond, id: KeyID(material), aead: aead,
-	}
+	age := time.Duration(min(received.AgeMs, uint64(maxKeyAge.Milliseconds()))) * time.Millisecond
+	return &clusterKey{secret: bytes.Clone(received.Secret), createdAt: now - age, id: KeyID(material), aead: aead}
 }
 
-func (r *Keyring) listKeys() []*clusterKey {
-	if r.IsEmpty() {
-		return nil
+// addAuthorities returns key, or a copy of it, with hashes among its authorities.
+func (key *clusterKey) addAuthorities(hashes [][]byte) *clusterKey {
+	united := uniteHashes(key.authorities, hashes)
+	if len(united) == len(key.authorities) {
+		return key
 	}
-	return r.current.Load().keys
+	extended := *key
+	extended.authorities = united
+	return &extended
 }
 
-// getSealingKey returns nil if the Keyring is empty.
-func (r *Keyring) getSealingKey() *clusterKey {
-	if r.IsEmpty() {
-		return nil
+func (r *Keyring) getSet() keySet {
+	if r != nil {
+		if set := r.current.Load(); set != nil {
+			return *set
+		}
 	}
-	return r.current.Load().sealing
+	return keySet{}
 }
 
 // findKey returns the key whose ID is at the start of data, or nil.
 func (r *Keyring) findKey(data []byte) *clusterKey {
-	for _, key := range r.listKeys() {
+	for _, key := range r.getSet().keys {
 		if bytes.HasPrefix(data, key.id[:]) {
 			return key
 		}
@@ -110,86 +109,91 @@ func (r *Keyring) findKey(data []byte) *clusterKey {
 }
 
 // GetWithdrawalCount returns a number that rises with each withdrawal of keys, but not with their regular expiry.
-func (r *Keyring) GetWithdrawalCount() int {
-	if r.IsEmpty() {
-		return 0
-	}
-	return r.current.Load().withdrawalCount
-}
+func (r *Keyring) GetWithdrawalCount() int { return r.getSet().withdrawalCount }
 
 // IsEmpty reports whether the process has yet to receive a key.
-func (r *Keyring) IsEmpty() bool { return r == nil || r.current.Load() == nil }
+func (r *Keyring) IsEmpty() bool { return len(r.getSet().keys) == 0 }
 
-// Merge adds the keys that are new, and drops the oldest. The result does not depend on the order of the calls.
-func (r *Keyring) Merge(received []*wire.ClusterKey, now time.Duration) {
-	if r == nil || len(received) == 0 {
+// Merge adds the keys that are new, and drops those that have expired or are withdrawn. trusted holds the authorities
+// whose members can reach the process. Such a member can have sent or can get any of the keys, so each gets them all,
+// whatever its sender claims. A key is withdrawn by any other that lacks one of its authorities.
+func (r *Keyring) Merge(received []*wire.ClusterKey, trusted [][]byte, now time.Duration) {
+	if r == nil {
 		return
 	}
-	keys := slices.Clone(r.listKeys())
+	set := r.getSet()
+	keys := slices.Clone(set.keys)
 	for _, key := range received {
-		isKnown := slices.ContainsFunc(keys, func(known *clusterKey) bool { return bytes.Equal(known.secret, key.Secret) })
-		if !isKnown && len(key.Secret) == secretBytes {
-			keys = append(keys, newClusterKey(key, now))
+		if len(key.Secret) != secretBytes {
+			continue
 		}
+		index := slices.IndexFunc(keys, func(known *clusterKey) bool { return bytes.Equal(known.secret, key.Secret) })
+		if index < 0 {
+			index, keys = len(keys), append(keys, newClusterKey(key, now))
+		}
+		keys[index] = keys[index].addAuthorities(key.Authorities)
 	}
 	if len(keys) == 0 {
 		return
 	}
+	for index, key := range keys {
+		keys[index] = key.addAuthorities(trusted)
+	}
 	slices.SortFunc(keys, func(a, b *clusterKey) int {
-		return cmp.Or(cmp.Compare(b.generation, a.generation), bytes.Compare(a.secret, b.secret))
+		return cmp.Or(cmp.Compare(b.createdAt, a.createdAt), bytes.Compare(a.secret, b.secret))
 	})
-	withdrawalCount := r.GetWithdrawalCount()
-	if index := slices.IndexFunc(keys, func(key *clusterKey) bool { return key.withdrawsEarlier }); index >= 0 {
-		minGeneration := keys[index].generation
-		isWithdrawn := func(key *clusterKey) bool { return key.generation < minGeneration }
-		if keys = slices.DeleteFunc(keys, isWithdrawn); slices.ContainsFunc(r.listKeys(), isWithdrawn) {
-			withdrawalCount++
-		}
+	keys = dropWithdrawnKeys(dropExpiredKeys(keys, now))
+	if len(set.keys) > 0 && (len(keys) == 0 || len(subtractHashes(set.sealing.authorities, keys[0].authorities)) > 0) {
+		set.withdrawalCount++
 	}
-	// A key seals until it has a successor, which an outage of the controller delays.
-	if index := slices.IndexFunc(keys, func(key *clusterKey) bool { return now-key.createdAt >= maxKeyAge-rotationInterval }); index >= 0 {
-		superseded := slices.DeleteFunc(keys[index+1:], func(key *clusterKey) bool { return now-key.createdAt >= maxKeyAge })
-		keys = keys[:index+1+len(superseded)]
+	set.keys, set.sealing = keys[:min(len(keys), maxKeyCount)], nil
+	if len(keys) > 0 {
+		isDistributed := func(key *clusterKey) bool { return now-key.createdAt >= distributionDelay }
+		set.sealing = keys[max(slices.IndexFunc(set.keys, isDistributed), 0)]
 	}
-	set := &keySet{keys: keys[:min(len(keys), maxKeyCount)], sealing: keys[0], withdrawalCount: withdrawalCount}
-	isDistributed := func(key *clusterKey) bool { return now-key.createdAt >= distributionDelay }
-	if index := slices.IndexFunc(set.keys, isDistributed); index >= 0 {
-		set.sealing = set.keys[index]
-	}
-	r.current.Store(set)
+	r.current.Store(&set)
 }
 
-// RotateIfDue creates a key from random if there is none, if the newest is rotationInterval old, or if authorities, which
-// the caller trusts, have changed. After a removal, the new key withdraws the others.
-func (r *Keyring) RotateIfDue(random io.Reader, authorities [][]byte, now time.Duration) {
-	created := &wire.ClusterKey{Generation: 1, Authorities: authorities}
-	if keys := r.listKeys(); len(keys) > 0 {
-		newest := keys[0]
-		added, removed := subtractHashes(authorities, newest.authorities), subtractHashes(newest.authorities, authorities)
+// dropExpiredKeys takes keys that start with the newest. A key seals until it has a successor, which an outage of the
+// controller delays.
+func dropExpiredKeys(keys []*clusterKey, now time.Duration) []*clusterKey {
+	index := slices.IndexFunc(keys, func(key *clusterKey) bool { return now-key.createdAt >= maxKeyAge-rotationInterval })
+	if index < 0 {
+		return keys
+	}
+	superseded := slices.DeleteFunc(keys[index+1:], func(key *clusterKey) bool { return now-key.createdAt >= maxKeyAge })
+	return keys[:index+1+len(superseded)]
+}
+
+// dropWithdrawnKeys keeps the keys whose authorities are those that all have.
+func dropWithdrawnKeys(keys []*clusterKey) []*clusterKey {
+	common := keys[0].authorities
+	for _, key := range keys[1:] {
+		common = subtractHashes(common, subtractHashes(common, key.authorities))
+	}
+	return slices.DeleteFunc(keys, func(key *clusterKey) bool { return len(key.authorities) > len(common) })
+}
+
+// RotateIfDue creates a key from random if there is none, or if the newest is rotationInterval old. It also creates one,
+// which withdraws the others, once they have an authority that is not in trusted, the authorities of all processes.
+func (r *Keyring) RotateIfDue(random io.Reader, trusted [][]byte, now time.Duration) {
+	created := &wire.ClusterKey{}
+	if keys := r.getSet().keys; len(keys) > 0 {
+		removed := subtractHashes(keys[0].authorities, trusted)
 		if r.withdrawAt = cmp.Or(r.withdrawAt, now+withdrawalDelay); len(removed) == 0 {
 			r.withdrawAt = 0
 		}
-		created.Generation += newest.generation
 		switch {
 		case len(removed) > 0 && now >= r.withdrawAt:
-			created.WithdrawsEarlier, r.withdrawAt = true, 0
-		case len(added) > 0 || now-newest.createdAt >= rotationInterval:
-			created.Authorities = slices.Concat(authorities, removed)
+			r.withdrawAt = 0
+		case now-keys[0].createdAt >= rotationInterval:
+			created.Authorities = removed
 		default:
 			return
 		}
 	}
 	created.Secret = readRandom(random, secretBytes)
-	r.Merge([]*wire.ClusterKey{created}, now)
-}
-
-func subtractHashes(hashes, excluded [][]byte) (rest [][]byte) {
-	for _, hash := range hashes {
-		if !slices.ContainsFunc(excluded, func(other []byte) bool { return bytes.Equal(hash, other) }) {
-			rest = append(rest, hash)
-		}
-	}
-	return rest
+	r.Merge([]*wire.ClusterKey{created}, trusted, now)
 }
 
 // HasKey reports whether the key with id is still valid.
@@ -197,11 +201,9 @@ func (r *Keyring) HasKey(id KeyID) bool { return r.findKey(id[:]) != nil }
 
 // Export returns the keys for another process's Merge.
 func (r *Keyring) Export(now time.Duration) (exported []*wire.ClusterKey) {
-	for _, key := range r.listKeys() {
+	for _, key := range r.getSet().keys {
 		ageMs := uint64(max(now-key.createdAt, 0).Milliseconds())
-		exported = append(exported, &wire.ClusterKey{
-			Generation: key.generation, Secret: key.secret, AgeMs: ageMs, Authorities: key.authorities, WithdrawsEarlier: key.withdrawsEarlier,
-		})
+		exported = append(exported, &wire.ClusterKey{Secret: key.secret, AgeMs: ageMs, Authorities: key.authorities})
 	}
 	return exported
 }

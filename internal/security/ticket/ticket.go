@@ -53,7 +53,7 @@ func (r *Keyring) open(kind purpose, sealed []byte) (plaintext []byte) {
 func (r *Keyring) Issue(random io.Reader, claims []byte, expiresAt time.Time) (sealed, secret []byte) {
 	secret = readRandom(random, secretBytes)
 	plaintext := slices.Concat(secret, binary.BigEndian.AppendUint64(nil, uint64(expiresAt.UnixMilli())), claims)
-	return r.getSealingKey().seal(random, purposeTicket, plaintext), secret
+	return r.getSet().sealing.seal(random, purposeTicket, plaintext), secret
 }
 
 // Open returns the content of a ticket that a key of the Keyring has sealed. It does not check the expiry.
@@ -69,7 +69,7 @@ func (r *Keyring) Open(sealed []byte) (_ Content, isValid bool) {
 // SealSession implements transport.SessionSealer. Whoever has a key can forge sessions under it, so the successor of a
 // resumed session gets no later key.
 func (r *Keyring) SealSession(state, resumed []byte) []byte {
-	key := r.getSealingKey()
+	key := r.getSet().sealing
 	if resumed != nil {
 		key = r.findKey(resumed)
 	}

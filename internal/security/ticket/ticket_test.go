@@ -3,19 +3,17 @@ package ticket
 import (
 	"bytes"
 	"crypto/rand"
-	"math"
 	"testing"
 	"time"
 
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
-// exchangeKeys is one report of node, and its answer.
+// exchangeKeys is one report of node, and its answer. Both processes trust authorities.
 func exchangeKeys(node, leader *Keyring, now time.Duration, authorities ...[]byte) {
-	leader.Merge(node.Export(now), now)
+	leader.Merge(node.Export(now), authorities, now)
 	leader.RotateIfDue(rand.Reader, authorities, now)
-	node.Merge(leader.Export(now), now)
+	node.Merge(leader.Export(now), authorities, now)
 }
 
 func issueTicket(r *Keyring) []byte {
@@ -85,12 +83,12 @@ func TestRemovalOfAnAuthorityWithdrawsTheKeysThatItsMembersKnew(t *testing.T) {
 		exchangeKeys(&node, &Keyring{}, time.Minute, first, second)
 		var leader Keyring
 		exchangeKeys(&node, &leader, time.Hour, remaining)
-		exchangeKeys(&withdrawn, &leader, time.Hour+15*time.Second, remaining) // Its connection is still open.
+		exchangeKeys(&withdrawn, &leader, time.Hour+withdrawalDelay/2, remaining)
 		if !canOpen(&node, early) {
 			t.Fatal("the ticket has ended before withdrawalDelay")
 		}
 		exchangeKeys(&node, &leader, time.Hour+withdrawalDelay, remaining)
-		node.Merge(withdrawn.Export(time.Hour), time.Hour+withdrawalDelay) // A delayed message
+		node.Merge(withdrawn.Export(time.Hour), [][]byte{remaining}, time.Hour+withdrawalDelay) // A delayed message
 		current := issueTicket(&node)
 		exchangeKeys(&node, &Keyring{}, 2*time.Hour, remaining)
 		if canOpen(&node, early) || canOpen(&node, issueTicket(&withdrawn)) || canOpen(&withdrawn, current) || !canOpen(&node, current) {
@@ -113,20 +111,64 @@ func TestTicketOutlivesTheEndOfALongOutageOfTheController(t *testing.T) {
 }
 
 func TestForgedKeyIsWithdrawnWithItsAuthority(t *testing.T) {
-	issue, removed, remaining := xfail.Mark(t), []byte("removed"), []byte("remaining")
-	for name, forged := range map[string]*wire.ClusterKey{
-		"omits the authority":        {Generation: 2, Authorities: [][]byte{remaining}},
-		"has the highest generation": {Generation: math.MaxUint64, Authorities: [][]byte{removed, remaining}},
-	} {
-		var node, leader, former Keyring
-		exchangeKeys(&node, &leader, time.Second, removed, remaining)
-		forged.Secret = readRandom(rand.Reader, secretBytes)
-		former.Merge([]*wire.ClusterKey{forged}, time.Minute)
-		for _, sender := range []*Keyring{&former, &node, &node} {
-			exchangeKeys(sender, &leader, max(leader.withdrawAt, time.Minute), remaining)
+	removed, remaining := []byte("removed"), []byte("remaining")
+	both := [][]byte{removed, remaining}
+	listBoth := func() [][]byte { return both }
+	// Only the process that the former member reaches still trusts it.
+	paths := map[string]func(forged []*wire.ClusterKey, node, leader *Keyring){
+		"to the leader": func(forged []*wire.ClusterKey, _, leader *Keyring) { leader.Merge(forged, both, time.Minute) },
+		"to the node":   func(forged []*wire.ClusterKey, node, _ *Keyring) { node.Merge(forged, both, time.Minute) },
+		"through a relay to the node": func(forged []*wire.ClusterKey, node, _ *Keyring) {
+			envelope := &wire.Envelope{MapUpdate: &wire.MapUpdate{ClusterKeys: forged}}
+			MarkRelayed(envelope, listBoth)
+			node.Merge(envelope.MapUpdate.ClusterKeys, both[1:], time.Minute)
+		},
+		"through a relay to the leader": func(forged []*wire.ClusterKey, _, leader *Keyring) {
+			envelope := &wire.Envelope{Report: &wire.Report{ClusterKeys: forged}}
+			MarkRelayed(envelope, listBoth)
+			leader.Merge(forged, envelope.Report.Authorities, time.Minute)
+		},
+	}
+	for path, send := range paths {
+		for _, claimed := range [][][]byte{nil, {remaining}, {removed}, both, {remaining, remaining, remaining}, {[]byte("unknown")}} {
+			var node, leader, former Keyring
+			exchangeKeys(&node, &leader, time.Second, both...)
+			forged := []*wire.ClusterKey{{Secret: readRandom(rand.Reader, secretBytes), Authorities: claimed}}
+			former.Merge(forged, nil, time.Minute)
+			send(forged, &node, &leader)
+			for _, elapsed := range []time.Duration{0, withdrawalDelay} {
+				exchangeKeys(&node, &leader, time.Minute+elapsed, remaining)
+			}
+			if canOpen(&node, issueTicket(&former)) || !canOpen(&node, issueTicket(&leader)) || node.GetWithdrawalCount() == 0 {
+				t.Errorf("a key that claims %q and is sent %s is valid, or the leader's is not", claimed, path)
+			}
 		}
-		if canOpen(&node, issueTicket(&former)) {
-			issue.Errorf("the node accepts a ticket under a key that %s", name)
+	}
+}
+
+func TestForgedKeyExpires(t *testing.T) {
+	var node, leader, former Keyring
+	former.RotateIfDue(rand.Reader, nil, 0)
+	leader.Merge(former.Export(0), nil, 0)
+	for now := time.Duration(0); now <= maxKeyAge; now += time.Hour {
+		exchangeKeys(&node, &leader, now)
+	}
+	if canOpen(&node, issueTicket(&former)) {
+		t.Errorf("a member's key is valid %v after its last message", maxKeyAge)
+	}
+}
+
+func TestNewAuthorityEndsNoTicket(t *testing.T) {
+	first, second := []byte("first"), []byte("second")
+	var early, late, leader Keyring
+	exchangeKeys(&late, &leader, 0, first)
+	for now := time.Duration(0); now < 3*maxKeyAge; now += time.Hour {
+		sealed := issueTicket(&late)
+		exchangeKeys(&early, &leader, now, first, second)
+		leader.Merge(late.Export(now), [][]byte{first, second}, now)
+		late.Merge(leader.Export(now), [][]byte{first}, now)
+		if !canOpen(&early, sealed) || !canOpen(&late, sealed) || late.GetWithdrawalCount() > 0 {
+			t.Fatalf("at %v, a ticket has ended while only one node trusts the second authority", now)
 		}
 	}
 }

@@ -29,11 +29,12 @@ const (
 	maxResponseBytes = 16 << 10
 )
 
-// kind is the first byte of a packet. That of a heartbeat is 0.
+// kind is the first byte of a packet.
 type kind byte
 
 const (
-	kindJoin kind = iota + 1
+	kindHeartbeat kind = iota
+	kindJoin
 	kindAccept
 	kindRefusal
 	kindReset
