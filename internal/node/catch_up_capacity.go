@@ -13,8 +13,10 @@ const (
 	// A window is what the log stores in windowDuration, or in windowWriteCount times its latency if that is longer.
 	windowDuration   = 50 * time.Millisecond
 	windowWriteCount = 8
-	// entryCostBytes is the size below which an entry takes no less CPU time.
-	entryCostBytes = 512
+	// costDivisor is the multiple of Tuning.LearnerBytesPerSecond that one core sends or stores.
+	costDivisor = 4
+	// entryCostBytes is the size below which applying an entry takes no less CPU time.
+	entryCostBytes = 1024
 )
 
 // catchUpCapacity implements replication.Background.
@@ -27,7 +29,7 @@ func (c catchUpCapacity) MayRun() bool { return c.background.MayRun() }
 
 func (c catchUpCapacity) Charge(byteCount, entryCount int) {
 	byteCount = max(byteCount, entryCount*entryCostBytes)
-	c.background.Charge(time.Duration(byteCount) * time.Second / time.Duration(c.tuning.LearnerBytesPerSecond))
+	c.background.Charge(time.Duration(byteCount) * time.Second / time.Duration(costDivisor*c.tuning.LearnerBytesPerSecond))
 }
 
 // GrantCredits grants the backlog that takes half of a tick's share, or only one entry while the disk or the CPU is behind.

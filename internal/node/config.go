@@ -74,8 +74,8 @@ type Tuning struct {
 	AppendBytes int
 	// ChunkBytes is the size of a snapshot chunk.
 	ChunkBytes int
-	// LearnerBytesPerSecond limits the snapshots that the node sends to learners. Any catch-up at that rate counts as one core
-	// of background work.
+	// LearnerBytesPerSecond limits the snapshots that the node sends to learners. Any catch-up at that rate counts as a
+	// quarter of a core of background work.
 	LearnerBytesPerSecond int
 	// MaxPendingCount bounds the requests that wait for a commit, a confirmation or an epoch change.
 	MaxPendingCount int

@@ -192,7 +192,10 @@ func (n *Node) Tick() {
 
 // tickShards advances their admission, and returns the number of requests that the node has received.
 func (n *Node) tickShards(now time.Duration) (requestCount uint64) {
+	queueDelaySum, queuedCount := time.Duration(0), 0
 	for _, s := range n.shards {
+		queueDelaySum, queuedCount = queueDelaySum+s.queueDelaySum, queuedCount+s.queuedCount
+		s.queueDelaySum, s.queuedCount = 0, 0
 		s.admission.Publish()
 		if s.overloadDelay > 0 {
 			n.peers.delays.observeOverload(s.overloadDelay, now)
@@ -201,6 +204,8 @@ func (n *Node) tickShards(now time.Duration) (requestCount uint64) {
 		requestCount += s.counters.ReceivedRequests
 	}
 	n.ledger.Advance(now)
+	// Single requests are late on any shared machine, however little background work runs.
+	n.background.ObserveQueueDelay(queueDelaySum / time.Duration(max(queuedCount, 1)))
 	n.background.Advance(now, n.ledger.IsOverloaded())
 	return requestCount + n.counters.ReceivedRequests
 }

@@ -27,7 +27,7 @@ func (s *shard) observeRequest(class api.RequestClass) {
 	if class == api.RequestClass_REQUEST_CLASS_BACKGROUND {
 		return
 	}
-	s.background.ObserveQueueDelay(s.queueDelay)
+	s.queueDelaySum, s.queuedCount = s.queueDelaySum+s.queueDelay, s.queuedCount+1
 	if s.node.ledger.IsOverloaded() {
 		s.overloadDelay = max(s.overloadDelay, s.queueDelay)
 	}

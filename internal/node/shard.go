@@ -34,6 +34,9 @@ type shard struct {
 	longestQueueDelay time.Duration
 	// queueDelay is that of the next request, and overloadDelay the longest under overload since the last tick.
 	queueDelay, overloadDelay time.Duration
+	// queueDelaySum is that of the queuedCount renewals and calls since the last tick.
+	queueDelaySum time.Duration
+	queuedCount   int
 
 	leaseMonitor leaseMonitor
 	traffic      traffic.Sampler

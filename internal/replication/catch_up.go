@@ -27,6 +27,8 @@ type catchUp struct {
 	isTracked bool
 	// storedBytes is the size of the chunks and entries that it has acknowledged in the present paceInterval.
 	storedBytes int
+	// hasFilledWindow is set if its own window, and not the owner's pace, has held back entries in that time.
+	hasFilledWindow bool
 }
 
 // hasOnlyLatency reports whether f is a learner whose window, which is a few of its writes, reaches the log's end,
@@ -119,10 +121,11 @@ func (c *Copy) mayLimitWrites(f *follower) bool {
 
 // measurePace ends a paceInterval, which lasts only while some follower may limit the writes.
 func (c *Copy) measurePace(now time.Duration) {
-	o, storedBytes := c.owner, math.MaxInt
+	o, storedBytes, isFollowerTheLimit := c.owner, math.MaxInt, false
 	for index := range o.followers {
 		if f := &o.followers[index]; c.mayLimitWrites(f) {
 			storedBytes = min(storedBytes, f.catchUp.storedBytes)
+			isFollowerTheLimit = isFollowerTheLimit || f.catchUp.hasFilledWindow || f.state == stateReceivingSnapshot
 		}
 	}
 	p, offset := &o.pace, c.log.data.getEnd()
@@ -133,12 +136,13 @@ func (c *Copy) measurePace(now time.Duration) {
 		// A slow disk acknowledges a whole window at a time, so an interval ends at an acknowledgement.
 		p.storedBytes = storedBytes
 		return
-	default:
+	case p.limit != 0 || isFollowerTheLimit: // A follower that only gets its allowance would get less under a limit.
 		p.adjust(int(float64(offset-p.measuredOffset)/elapsed.Seconds()), int(float64(storedBytes)/elapsed.Seconds()))
 	}
 	p.measuredAt, p.measuredOffset, p.storedBytes = now, offset, 0
 	for index := range o.followers {
-		o.followers[index].catchUp.storedBytes = 0
+		u := &o.followers[index].catchUp
+		u.storedBytes, u.hasFilledWindow = 0, false
 	}
 }
 

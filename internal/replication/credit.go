@@ -22,7 +22,7 @@ const (
 type Background interface {
 	// MayRun reports whether background work may run now.
 	MayRun() bool
-	// Charge counts the handling of byteCount bytes, which hold entryCount entries, as such work.
+	// Charge counts the handling of byteCount bytes, of which the node applies entryCount entries, as such work.
 	Charge(byteCount, entryCount int)
 	// GrantCredits returns the values of wire.AppendReply's window_bytes and backlog_bytes. Both are above 0.
 	GrantCredits() (windowBytes, backlogBytes int)
@@ -115,14 +115,14 @@ func (c *Copy) getBacklogBudget(f *follower) int {
 }
 
 // spendBacklogBudget follows getBacklogBudget.
-func (c *Copy) spendBacklogBudget(f *follower, byteCount, entryCount int) {
+func (c *Copy) spendBacklogBudget(f *follower, byteCount int) {
 	if f.allowanceBytes > 0 {
 		f.allowanceBytes -= byteCount
 		return
 	}
 	credit := c.config.getBacklogCredit(f.node)
 	credit.usedBytes, credit.round = credit.usedBytes+byteCount, c.config.Peers.RequestEcho(f.node)
-	c.config.Background.Charge(byteCount, entryCount)
+	c.config.Background.Charge(byteCount, 0)
 }
 
 // TakeAllowance reports whether the owner's writes have paid for a snapshot chunk of byteCount for node, and spends them.

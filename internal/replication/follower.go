@@ -133,6 +133,7 @@ func (c *Copy) streamEntries(f *follower) {
 	for f.sentIndex < c.log.LastIndex() {
 		isBackground := c.isBackground(f)
 		maxBytes, isBacklog := min(c.getFreeWindow(f, isBackground), c.config.MaxAppendBytes), isBackground && f.sentIndex < c.commitIndex
+		f.catchUp.hasFilledWindow = f.catchUp.hasFilledWindow || maxBytes <= 0
 		if isBacklog && maxBytes > 0 {
 			maxBytes = min(maxBytes, c.getBacklogBudget(f))
 		}
@@ -145,7 +146,7 @@ func (c *Copy) streamEntries(f *follower) {
 		}
 		c.sendAppend(f, entries)
 		if isBacklog {
-			c.spendBacklogBudget(f, len(entries), int(last-f.sentIndex))
+			c.spendBacklogBudget(f, len(entries))
 		}
 		f.sentIndex = last
 	}

@@ -276,3 +276,20 @@ func TestClusterAdoptsZonesInARollingUpgrade(t *testing.T) {
 	c.leader.RaiseClusterVersion(ids.MaxClusterVersion)
 	c.waitUntil(time.Minute, "one copy in each zone", c.hasOneCopyInEachZone)
 }
+
+func TestReturningZoneGetsOwnersWhileItsCopiesMoveBack(t *testing.T) {
+	c := newZonedCluster(t)
+	c.transferTime = 20 * time.Second
+	for _, n := range c.listZone("z0") {
+		n.kill()
+	}
+	c.run(55 * time.Second)
+	repairedCount := c.transferCount
+	for _, n := range c.listZone("z0") {
+		n.start()
+	}
+	c.waitUntil(18*time.Second, "the return of the owners", func() bool { return c.countOwnedIn("z0") >= 24 })
+	if repairedCount == 0 || c.transferCount != repairedCount {
+		t.Errorf("%d copies were rebuilt before the return and %d after it, expected some and none", repairedCount, c.transferCount-repairedCount)
+	}
+}

@@ -45,18 +45,19 @@ func (r *round) balance() {
 	// The model assumes that every plan succeeds. Moves that offset a plan across a cut would be reversed after each attempt.
 	isRestoringDiversity := slices.ContainsFunc(r.allPartitions, func(p *state.Partition) bool { return p.Plan.GetReason() == diversityReason })
 	model := r.models.buildModel(r.allPartitions, r.isStable, r.isWhole, 1)
+	handoverCount := r.getHandoverLimit()
+	model.MinLoad = r.getMinHandoverLoad()
+	// The other zones carry a returning zone's load until it has owners again, so those wait for no move of a copy.
+	if handoverCount > 0 && r.isAnyZoneReturning() && r.startHandovers(model.BalanceOwners(handoverCount), "balancing owners") {
+		handoverCount = 0
+	}
 	if !r.health.HasMassFailure() &&
 		(r.startMoves(model.RestoreDiversity(r.policy.MaxTransfers), diversityReason) || isRestoringDiversity ||
 			r.startMoves(model.BalanceCopies(r.policy.MaxTransfers), "balancing copies") ||
 			r.transferCount == 0 && r.reducePeers(model)) {
 		return
 	}
-	handoverCount := r.getHandoverLimit()
-	if handoverCount == 0 {
-		return
-	}
-	model.MinLoad = r.getMinHandoverLoad()
-	if r.transferCount > 0 || r.startHandovers(model.BalanceOwners(handoverCount), "balancing owners") {
+	if handoverCount == 0 || r.transferCount > 0 || r.startHandovers(model.BalanceOwners(handoverCount), "balancing owners") {
 		return
 	}
 	loadMoves := model.BalanceLoad(handoverCount)

@@ -19,6 +19,10 @@ func (r *reconciler) reconcilePlan(p *state.Partition, report *wire.CopyReport) 
 		r.abandonPlan(p, fault)
 		return true
 	}
+	if report != nil && r.hasReplacedMemberReturned(p) {
+		r.proposer.ProposeChange(p, &wire.PartitionChange{AbortReason: "the missing member has returned"})
+		return true
+	}
 	if report != nil && r.isLearnerUnreachable(p, r.GetNode(epoch.Owner)) {
 		r.abandonPlan(p, "the present or the planned owner does not reach "+r.GetNode(p.Plan.Learner).Info.Name)
 		return true
@@ -43,6 +47,15 @@ func (r *reconciler) abandonPlan(p *state.Partition, fault string) {
 	r.noteAbort(p)
 	r.proposer.ProposeChange(p, &wire.PartitionChange{AbortReason: fault})
 	r.logger.Warn("abandoning planned change", "partition", p.Info.Partition, "plan", p.Plan.Reason, "reason", fault)
+}
+
+// hasReplacedMemberReturned reports whether the plan of p repairs a member that has been back, with its copy, for
+// ChangeTimeout. The transfer would delay that member's catch-up, and balancing would move the copy back.
+func (r *reconciler) hasReplacedMemberReturned(p *state.Partition) bool {
+	member, progress := r.FindNode(p.Plan.Replaced), r.GetProgress(p)
+	return member != nil && progress.MissingMember == 0 && p.Plan.Reason == fmt.Sprintf(missingReason, member.Info.Name) &&
+		r.CanReceive(member) && health.HasWholeCopy(r.health.FindCopy(member, p)) &&
+		r.queue.hasElapsed(p, progress.missingAt, r.policy.ChangeTimeout)
 }
 
 // isLearnerUnreachable reports whether the automatic plan of p has stalled for ChangeTimeout, because the owner or

@@ -38,7 +38,7 @@ func (r *round) balanceSurvivors() {
 func (r *round) getHandoverLimit() int {
 	limit := min(max(len(r.allPartitions)/partitionsPerHandover, minHandovers), maxHandovers)
 	switch {
-	case !slices.ContainsFunc(r.health.ListZones(), r.isReturning):
+	case !r.isAnyZoneReturning():
 		return limit
 	case !r.hasPassed(r.nextHandoverAt):
 		return 0
@@ -54,6 +54,10 @@ func (r *round) isZoneInDoubt() bool {
 		slices.ContainsFunc(r.Nodes, func(n *state.Node) bool {
 			return r.health.GetHealth(n).IsSlow && isNew(r.health.GetHealth(n).DetectedAt)
 		}))
+}
+
+func (r *round) isAnyZoneReturning() bool {
+	return slices.ContainsFunc(r.health.ListZones(), r.isReturning)
 }
 
 // isReturning reports whether zone owns less than three quarters of its nodes' share of the partitions.
