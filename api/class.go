@@ -29,6 +29,8 @@ type RequestSummary struct {
 	Scope               uint64
 	TimeoutMs, QueuedMs uint32
 	Class               RequestClass
+	// IsQuery is set for ROUTES and PROBE, which have the class of renewals because a renewal can depend on them.
+	IsQuery bool
 }
 
 // SummarizeRequest reads an encoded Request, up to its first invalid field. It allocates nothing.
@@ -67,6 +69,7 @@ func SummarizeRequest(payload []byte) (summary RequestSummary) {
 		}
 	}
 	summary.Class = deriveClass(Operation(operation), int(valueBytes), RequestClass(requested))
+	summary.IsQuery = Operation(operation) == Operation_OPERATION_ROUTES || Operation(operation) == Operation_OPERATION_PROBE
 	return summary
 }
 

@@ -25,7 +25,7 @@ func TestEncodedRequestHasTheClassOfTheDecodedOne(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		expected := RequestSummary{Scope: 7, TimeoutMs: 900, Class: test.expected}
+		expected := RequestSummary{Scope: 7, TimeoutMs: 900, Class: test.expected, IsQuery: request.Operation == Operation_OPERATION_PROBE}
 		if summary := SummarizeRequest(payload); summary != expected || request.GetClass() != test.expected {
 			t.Errorf("%v: summary %+v and class %v, expected %+v", request.Operation, summary, request.GetClass(), expected)
 		}

@@ -46,8 +46,8 @@ func (c catchUpCapacity) GrantCredits() (windowBytes, backlogBytes int) {
 }
 
 // isRenewalDeferrable reports whether request is a renewal that counts toward the write limit of a serving owner.
-// A lease with half of its TTL left survives a rejection, so a slow follower can halve the renewals, and end no lease.
+// That is one far ahead of a holder's usual period, so only a flood of renewals is limited.
 func (p *partition) isRenewalDeferrable(request *api.Request) bool {
 	return request.Operation == api.Operation_OPERATION_LEASE_RENEW && p.copy.GetWriteLimit() != 0 &&
-		p.serving.evaluator.HasHalfOfTTL(request.Key, p.clock.read(p.shard.host.Now()))
+		p.serving.evaluator.IsRecentlyRenewed(request.Key, p.clock.read(p.shard.host.Now()))
 }

@@ -198,7 +198,7 @@ func (s *shard) sendRejection(source replyAddress, request *api.Request, reason 
 // addCredits tells the sender of request how much more it may send.
 func (s *shard) addCredits(source replyAddress, request *api.Request, response *api.Response) {
 	class := request.GetClass()
-	if response.Window = s.node.ledger.GetWindow(class); class != api.RequestClass_REQUEST_CLASS_RENEWAL {
+	if response.Window = s.node.ledger.GrantWindow(class, s.queueDelay); class != api.RequestClass_REQUEST_CLASS_RENEWAL {
 		response.RetryAfterMs = uint32(s.admission.ScheduleCall(source, s.host.Now()).Milliseconds())
 	}
 }

@@ -39,7 +39,7 @@ func (s *partitionSet) tickScrubber(now time.Duration) {
 			r.cursor, r.nextIndex = r.partition.store.NewScrubCursor(), r.nextIndex+1
 		}
 		r.buffer, _ = r.cursor.Next(r.buffer, stepBytes, 0)
-		r.dueAt += time.Duration(max(len(r.buffer), stepBytes/4)) * time.Second / scrubBytesPerSecond
+		r.dueAt += time.Duration(max(len(r.buffer), stepBytes/4)) * s.node.background.Stretch(time.Second) / scrubBytesPerSecond
 		if !r.partition.checkCursor(s.environment, r.cursor) {
 			return
 		}

@@ -92,7 +92,7 @@ func (save *snapshotSave) writeDueChunk(now time.Duration) {
 	}
 	var isLast bool
 	save.chunk, isLast = save.cursor.Next(save.chunk[:0], s.tuning.ChunkBytes, p.clock.read(now))
-	save.isWriting, save.dueAt = true, now+host.TickInterval
+	save.isWriting, save.dueAt = true, now+s.background.Stretch(host.TickInterval)
 	if !p.checkCursor(s.environment, save.cursor) {
 		return
 	}

@@ -75,12 +75,13 @@ func (e *Engine) removeLeader(call *Call) {
 }
 
 // releaseFollowers ends the followers of leader, each with a copy of its response. If the leader has ended without
-// one, as by its own timeout, the first follower becomes the leader of the others.
+// one, as by its own timeout, the newest follower becomes the leader of the others. The oldest would soon time out too.
 func (e *Engine) releaseFollowers(leader *Call, response *api.Response, err error) {
 	followers := leader.followers
-	if successor := followers.first; successor != nil && response == nil {
+	if successor := followers.last; successor != nil && response == nil {
 		successor.leaveSet()
 		successor.followers, successor.lastError = followers, leader.lastError
+		successor.flow.InheritClass(&leader.flow)
 		e.dispatch(successor)
 		return
 	}

@@ -50,6 +50,7 @@ func (e *Engine) checkAttempts() {
 
 // markOverdue leaves the attempt of call to the router. Until its deadline the call costs nothing more.
 func (e *Engine) markOverdue(call *Call) {
+	call.flow.HandleDelay()
 	timeout := call.flow.GetTimeout()
 	if call.isRenewal {
 		timeout = min(timeout, pool.GetMaxRenewalDeferral(call.getCallerDeadline()-call.dueAt))
@@ -58,7 +59,7 @@ func (e *Engine) markOverdue(call *Call) {
 		e.setCallTimer(call, overdueAt)
 		return
 	}
-	call.flow.HandleSilence(e.scheduler.Now() - call.dueAt)
+	call.flow.HandleTimeout(e.scheduler.Now() - call.dueAt)
 	call.joinSet(&call.route.overdue)
 	e.setCallTimer(call, scheduler.NoDeadline)
 	e.reportWaitingRenewal(call)

@@ -70,6 +70,9 @@ func (e *Entry) End() { e.request.RequestedClass, e.request.QueuedMs = e.callerC
 // GetClass returns the class of the call's next attempt.
 func (e *Entry) GetClass() api.RequestClass { return e.class }
 
+// InheritClass gives a read that has never been held the class of the one whose request it has shared.
+func (e *Entry) InheritClass(leader *Entry) { e.class = leader.class }
+
 // PrepareAttempt sets the request's fields for an attempt that goes to target. They need protocol version 3, and a relay
 // would pass them on to an owner whose version is unknown.
 func (e *Entry) PrepareAttempt(target *pool.Peer, now time.Duration) {
@@ -101,12 +104,27 @@ func (e *Entry) ReturnCredit() {
 	}
 }
 
+// HandleDelay follows pool.MinOverdueDelay without an answer to the current attempt.
+func (e *Entry) HandleDelay() {
+	if w := &e.owner.windows[e.class]; e.attemptNumber > w.answeredNumber {
+		w.markSilent()
+	}
+}
+
 // HandleSilence is ReturnCredit for an attempt that has had no answer for age.
 func (e *Entry) HandleSilence(age time.Duration) {
 	if w := &e.owner.windows[e.class]; e.hasCredit && e.attemptNumber > w.answeredNumber {
 		w.latency = max(w.latency, age)
 	}
 	e.ReturnCredit()
+}
+
+// HandleTimeout is HandleSilence for an attempt that goes on. Until the owner has sent a window, that keeps its credit:
+// the timeout says nothing about the owner's queue then, and thousands of new clients would fill that without a bound.
+func (e *Entry) HandleTimeout(age time.Duration) {
+	if e.owner.windows[e.class].isSizeKnown {
+		e.HandleSilence(age)
+	}
 }
 
 // GetTimeout returns the time for which the owner's queue explains that the current attempt has no answer.
@@ -209,7 +227,9 @@ func (p *node) HandlePing(response *api.Response) {
 	copy(sizes[:], response.Windows)
 	for class, size := range sizes {
 		w := &p.windows[class]
-		w.size, w.latency = int(size), max(w.latency, time.Duration(response.RequestDelayMs)*time.Millisecond)
+		w.setSize(int(size))
+		w.markSilent() // The client pings only while a response is overdue.
+		w.latency = max(w.latency, time.Duration(response.RequestDelayMs)*time.Millisecond)
 	}
 	p.control.ReleaseCalls(p.peer)
 }

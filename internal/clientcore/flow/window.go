@@ -8,6 +8,9 @@ const (
 	maxTimeout = 8 * time.Second
 )
 
+// silentSize bounds a window while its owner is silent. A larger one dates from before the present queue delay.
+const silentSize = 4
+
 // window bounds the attempts of one class in flight to one owner.
 type window struct {
 	// size is what the owner has last sent. 0 is no limit.
@@ -19,9 +22,18 @@ type window struct {
 	activeCount int
 	// latency is that of the last answer, or the age of an attempt that has had none since.
 	latency time.Duration
+	// isSilent is set from an attempt's delay until the owner next sends a size. isSizeKnown is set by the first.
+	isSilent, isSizeKnown bool
 }
 
-func (w *window) isFull() bool { return w.size != 0 && w.inFlightCount >= w.size }
+func (w *window) isFull() bool {
+	return w.size != 0 && w.inFlightCount >= w.size || w.isSilent && w.inFlightCount >= silentSize
+}
+
+// markSilent has no effect if the owner has sent no limit. The attempt may then wait for one partition's quorum.
+func (w *window) markSilent() { w.isSilent = w.size != 0 || !w.isSizeKnown }
+
+func (w *window) setSize(size int) { w.size, w.isSilent, w.isSizeKnown = size, false, true }
 
 func (w *window) addAttempt() (number int) {
 	w.sentCount++
@@ -41,5 +53,6 @@ func (w *window) removeAttempt(number int) {
 func (w *window) handleAnswer(number, size int, latency time.Duration) {
 	w.answeredNumber = max(w.answeredNumber, number)
 	w.inFlightCount = min(w.inFlightCount, w.sentCount-w.answeredNumber)
-	w.size, w.latency = size, latency
+	w.latency = latency
+	w.setSize(size)
 }

@@ -16,8 +16,8 @@ const (
 	// maxRoundCost bounds the requests that one round passes on, and so the responses that a later one must write.
 	// Half of it limited the rate of a node whose rounds take 2 ms. See journal/wide-cluster.md.
 	maxRoundCost = 1024
-	// maxBackgroundRoundCost replaces it for background requests, which should not lengthen the rounds of others.
-	maxBackgroundRoundCost = maxRoundCost / 2 / requestqueue.BackgroundRoundDivisor
+	// backgroundRoundCost is what a round takes of background requests once no other waits.
+	backgroundRoundCost = 32
 	// maxDispatchedCost bounds the requests of one event loop in the strands, which take them in order.
 	maxDispatchedCost = 4 * maxRoundCost
 	// maxConnectionBytes is the size of a connection's queued requests above which it is not read. With less, one client's
@@ -142,7 +142,7 @@ func (d *dispatcher) queueFrame(f inputFrame) (isQueued bool) {
 func (d *dispatcher) takeRound() *input {
 	in, now := spareInputs.Get(), time.Duration(eventloop.GetCurrentArrivalTime())
 	totalCost, expiredCount := 0, uint64(0)
-	for d.queue.Len() > 0 && totalCost < maxRoundCost && (totalCost < maxBackgroundRoundCost || !d.queue.HasOnlyBackground()) {
+	for d.queue.StartRound(backgroundRoundCost); totalCost < maxRoundCost && d.queue.CanContinueRound(); {
 		request, cost := d.queue.Pop(now)
 		f, client := request.Value, request.Value.connection
 		switch {

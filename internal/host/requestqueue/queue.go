@@ -22,9 +22,8 @@ const (
 	maxClassBytes = 32 << 20
 	// entryBytes is about the size of an entry.
 	entryBytes = 128
-	// BackgroundRoundDivisor divides the requests that a host passes on at once, if only background requests wait.
-	// They then hardly delay those that arrive next.
-	BackgroundRoundDivisor = 8
+	// queryStride is the inverse of the weight of a tenant's queries, relative to its other requests of their class.
+	queryStride = 8
 	// MaxCopiedBytes is the size of the largest payload that a Queue copies.
 	MaxCopiedBytes = 256 << 10
 )
@@ -55,11 +54,13 @@ func (r *Request[T]) IsExpired(now time.Duration) bool {
 type Queue[T any] struct {
 	classes [api.RequestClassCount]class[T]
 	// virtualTime is that of the class that was served last.
-	virtualTime  int64
-	length       int
-	lastSequence uint64
-	spareFlows   freelist.List[flow[T]]
-	spareTenants freelist.List[tenant[T]]
+	virtualTime int64
+	// backgroundCredit is the cost for which the current round still takes background requests, if no others wait.
+	backgroundCredit int
+	length           int
+	lastSequence     uint64
+	spareFlows       freelist.List[flow[T]]
+	spareTenants     freelist.List[tenant[T]]
 }
 
 type class[T any] struct {
@@ -67,11 +68,18 @@ type class[T any] struct {
 	virtualTime int64
 	byteCount   int
 	turns       fifo.Queue[*tenant[T]]
-	tenants     map[uint64]*tenant[T]
+	tenants     map[tenantKey]*tenant[T]
+}
+
+// tenantKey gives a tenant's queries turns of their own. So those of thousands of new clients do not delay its renewals,
+// and a backlog of renewals does not delay a failover.
+type tenantKey struct {
+	scope   uint64
+	isQuery bool
 }
 
 type tenant[T any] struct {
-	scope              uint64
+	key                tenantKey
 	deficit, byteCount int
 	// current has the turn, unless it is nil. turns holds the other flows.
 	current *flow[T]
@@ -101,7 +109,8 @@ func (q *Queue[T]) Len() int { return q.length }
 // Push copies a payload of up to MaxCopiedBytes, and keeps a larger one. It returns false if the class is full.
 func (q *Queue[T]) Push(request *Request[T]) (isQueued bool) {
 	c := &q.classes[request.Class]
-	owner := c.tenants[request.Scope]
+	key := tenantKey{request.Scope, request.IsQuery}
+	owner := c.tenants[key]
 	if owner != nil && c.byteCount > maxClassBytes && owner.byteCount*c.turns.Len() > maxClassBytes {
 		return false
 	}
@@ -109,7 +118,7 @@ func (q *Queue[T]) Push(request *Request[T]) (isQueued bool) {
 		c.virtualTime = max(c.virtualTime, q.virtualTime) // An idle class saves no time for later.
 	}
 	if owner == nil {
-		owner = q.addTenant(c, request.Scope)
+		owner = q.addTenant(c, key)
 	}
 	target := owner.flows[request.Connection]
 	if target == nil {
@@ -128,16 +137,16 @@ func (q *Queue[T]) Push(request *Request[T]) (isQueued bool) {
 	return true
 }
 
-func (q *Queue[T]) addTenant(c *class[T], scope uint64) *tenant[T] {
+func (q *Queue[T]) addTenant(c *class[T], key tenantKey) *tenant[T] {
 	added := q.spareTenants.Get()
-	added.scope, added.deficit = scope, quantum
+	added.key, added.deficit = key, quantum
 	if added.flows == nil {
 		added.flows = map[host.Connection]*flow[T]{}
 	}
 	if c.tenants == nil {
-		c.tenants = map[uint64]*tenant[T]{}
+		c.tenants = map[tenantKey]*tenant[T]{}
 	}
-	c.tenants[scope] = added
+	c.tenants[key] = added
 	c.turns.Push(added)
 	return added
 }
@@ -150,8 +159,18 @@ func (q *Queue[T]) scheduleTurn(owner *tenant[T], target *flow[T], now time.Dura
 	heap.Push(&owner.turns, target)
 }
 
-// HasOnlyBackground reports whether no renewal or call waits.
-func (q *Queue[T]) HasOnlyBackground() bool {
+// StartRound precedes the requests that a host passes on at once. Once no other request waits, the round still takes
+// backgroundCost of background ones. They so get all the time that is left, and delay the next round only by that much.
+func (q *Queue[T]) StartRound(backgroundCost int) {
+	q.backgroundCredit = min(q.backgroundCredit, 0) + backgroundCost
+}
+
+// CanContinueRound reports whether a round that has room should take a further request.
+func (q *Queue[T]) CanContinueRound() bool {
+	return q.length > 0 && (q.backgroundCredit > 0 || !q.hasOnlyBackground())
+}
+
+func (q *Queue[T]) hasOnlyBackground() bool {
 	return q.classes[api.RequestClass_REQUEST_CLASS_RENEWAL].turns.Len()+q.classes[api.RequestClass_REQUEST_CLASS_CALL].turns.Len() == 0
 }
 
@@ -194,6 +213,12 @@ func (q *Queue[T]) Pop(now time.Duration) (request Request[T], cost int) {
 		cost = GetCost(request.Payload, startsTurn) + int(request.ExtraCost)
 	}
 	source.deficit, owner.deficit = source.deficit-cost, owner.deficit-cost
+	if request.IsQuery {
+		owner.deficit -= (queryStride - 1) * cost
+	}
+	if classIndex == api.RequestClass_REQUEST_CLASS_BACKGROUND {
+		q.backgroundCredit -= cost
+	}
 	q.virtualTime, c.virtualTime = c.virtualTime, c.virtualTime+int64(cost)*strides[classIndex]
 	byteCount := entryBytes + removed.copiedBytes
 	q.length, c.byteCount, owner.byteCount = q.length-1, c.byteCount-byteCount, owner.byteCount-byteCount
@@ -210,7 +235,7 @@ func (q *Queue[T]) removeFlow(c *class[T], owner *tenant[T], connection host.Con
 	owner.current = nil
 	q.spareFlows.Put(empty, entryBytes*(1+empty.entries.SpareCount())+empty.copies.SpareCount())
 	if len(owner.turns) == 0 {
-		delete(c.tenants, owner.scope)
+		delete(c.tenants, owner.key)
 		q.spareTenants.Put(c.turns.Pop(), entryBytes+32*cap(owner.turns))
 	}
 }

@@ -128,3 +128,27 @@ func TestSteadyFlowAllocatesNothing(t *testing.T) {
 		t.Errorf("200 requests caused %v allocations, expected none", allocationCount)
 	}
 }
+
+func TestQueriesAndRenewalsDoNotWaitForEachOthersBacklog(t *testing.T) {
+	var q Queue[byte]
+	for connection := range host.Connection(10_000) {
+		push(&q, 'q', 1, connection, api.RequestSummary{Class: renewal, IsQuery: true})
+		push(&q, 'r', 1, connection, api.RequestSummary{Class: renewal, QueuedMs: 5000})
+	}
+	expectShares(t, pop(t, &q, 5000), map[byte]float64{'r': 0.89, 'q': 0.11})
+}
+
+func TestEachRoundTakesBackgroundRequestsAfterTheOthers(t *testing.T) {
+	var q Queue[byte]
+	push(&q, 'b', 1000, 1, api.RequestSummary{Class: background})
+	for _, callCount := range []int{0, 1, 100, 1} {
+		push(&q, 'c', callCount, 2, api.RequestSummary{Class: call})
+		var labels []byte
+		for q.StartRound(16); q.CanContinueRound(); {
+			labels = append(labels, pop(t, &q, 1)...)
+		}
+		if count := bytes.Count(labels, []byte{'b'}); count < 16-turnCost || count > 16 || len(labels) != callCount+count {
+			t.Errorf("the round is %s, expected %d calls and about 16 background requests", labels, callCount)
+		}
+	}
+}

@@ -141,7 +141,6 @@ func (c *Controller[Source]) checkQueues(source Source, request *api.Request, pa
 	case 2*partition.PendingCount >= maxCount || 2*partition.UncommittedBytes >= maxBytes:
 		// One partition without a quorum must not fill the queues that all share.
 		return ticket, ReasonPartitionQueue
-	case isRenewal && c.ledger.IsOverloaded(): // Commits wait for CPU time too, which a retry would take.
 	case (isContended || partition.Budget.throttle.roundBytes != 0) && request.IsWrite():
 		return partition.Budget.admitWrite(ticket, request.SizeVT(), isRenewal, partition.IsRenewalDeferrable, isContended)
 	}

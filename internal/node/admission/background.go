@@ -15,6 +15,8 @@ const (
 	maxDelayBesideBackground = 8 * time.Millisecond
 	// backgroundIdleTimeout is the time without work after which the share starts at its minimum again.
 	backgroundIdleTimeout = time.Second
+	// overloadSlowdown divides the rate of work that follows the clock, while requests queue.
+	overloadSlowdown = 16
 	// maxBackgroundDebt bounds the pause after work that could not be deferred.
 	maxBackgroundDebt = 50 * time.Millisecond
 )
@@ -27,6 +29,7 @@ type BackgroundShare struct {
 	hasRun, hasQueued atomic.Bool
 	// Advance sets the remaining fields.
 	share             float64
+	isOverloaded      bool
 	advancedAt, ranAt time.Duration
 }
 
@@ -36,6 +39,15 @@ func (b *BackgroundShare) MayRun() bool { return b.debt.Load() <= 0 }
 
 // GetShare returns the cores that the work may use. Any strand may call it.
 func (b *BackgroundShare) GetShare() float64 { return max(b.share, minBackgroundShare) }
+
+// Stretch returns the time for work that the clock would pace at interval. At that pace it could take all the CPU time
+// of a starved node. Any strand may call it.
+func (b *BackgroundShare) Stretch(interval time.Duration) time.Duration {
+	if b.isOverloaded {
+		return overloadSlowdown * interval
+	}
+	return interval
+}
 
 // Charge takes the estimated CPU time of a slice. Any strand may call it.
 func (b *BackgroundShare) Charge(cost time.Duration) {
@@ -68,5 +80,5 @@ func (b *BackgroundShare) Advance(now time.Duration, isOverloaded bool) {
 	}
 	debt := min(max(b.debt.Load(), 0), int64(maxBackgroundDebt))
 	b.debt.Store(debt - int64(float64(min(now-b.advancedAt, maxBackgroundDebt))*b.GetShare()))
-	b.advancedAt = now
+	b.advancedAt, b.isOverloaded = now, isOverloaded
 }

@@ -18,7 +18,9 @@ const (
 	collapseDelay = 3 * targetDelay
 	// A window below batchWindow makes requests dearer, because fewer share a packet. It takes a delay of maxBatchDelay.
 	batchWindow   = 4
-	maxBatchDelay = time.Second
+	maxBatchDelay = 2 * time.Second
+	// maxWindowFactor bounds the ratio of a response's window to that of its class.
+	maxWindowFactor = 16
 	// idleTimeout is the time without a request that ends all windows.
 	idleTimeout = 2 * time.Second
 	// A window beyond maxWindow is no limit.
@@ -35,13 +37,24 @@ type queueDelays [api.RequestClassCount]struct {
 // the same number, so it limits only the busiest. The zero value has no limit.
 type Windows struct {
 	// sizes holds 0 for no limit.
-	sizes      [api.RequestClassCount]float64
+	sizes [api.RequestClassCount]float64
+	// meanDelays is that of the last interval, and delays belongs to the current one.
+	meanDelays [api.RequestClassCount]time.Duration
 	delays     queueDelays
 	adjustedAt time.Duration
 }
 
-// GetWindow returns the window field of a response to a request of class.
+// GetWindow returns the window of class, or 0 for no limit.
 func (w *Windows) GetWindow(class api.RequestClass) uint32 { return uint32(w.sizes[class]) }
+
+// GrantWindow returns the window field of the response to a request of class that has queued for delay. If that is below
+// the mean, the queue has preferred the request's client, as for its older renewals. A common window would undo that.
+func (w *Windows) GrantWindow(class api.RequestClass, delay time.Duration) uint32 {
+	if w.sizes[class] == 0 {
+		return 0
+	}
+	return uint32(w.sizes[class] * min(max(float64(w.meanDelays[class])/float64(delay+1), 1), maxWindowFactor))
+}
 
 // IsOverloaded reports whether renewals or calls queue. Background requests only take the time that is left.
 func (w *Windows) IsOverloaded() bool {
@@ -65,7 +78,7 @@ func (w *Windows) Advance(now time.Duration) {
 		if delay.count > 0 { // Otherwise the class is idle, or waits at least as long as the one above it.
 			meanDelay = delay.sum / time.Duration(delay.count)
 		}
-		w.sizes[class] = scaleWindow(w.sizes[class], meanDelay)
+		w.sizes[class], w.meanDelays[class] = scaleWindow(w.sizes[class], meanDelay), meanDelay
 	}
 	w.delays, w.adjustedAt = queueDelays{}, now
 }
@@ -73,9 +86,9 @@ func (w *Windows) Advance(now time.Duration) {
 // scaleWindow returns the size that follows an interval in which requests have waited for meanDelay.
 func scaleWindow(size float64, meanDelay time.Duration) float64 {
 	size = cmp.Or(size, maxWindow)
-	// The square root keeps the loop stable, although a change takes about the delay to show.
+	// The exponent keeps the loop stable, although a change takes about the target to show.
 	scale := func(target time.Duration) float64 {
-		return size * min(math.Sqrt(float64(target)/float64(meanDelay+1)), 2)
+		return size * min(math.Pow(float64(target)/float64(meanDelay+1), min(float64(controlInterval)/float64(target), 0.5)), 2)
 	}
 	lowest := max(min(scale(maxBatchDelay), batchWindow), 1)
 	switch scaled := scale(targetDelay); {

@@ -54,3 +54,16 @@ func TestWindowKeepsTheQueueDelayNearItsTarget(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestThatHasQueuedLessThanOthersGetsALargerWindow(t *testing.T) {
+	ledger, now := NewLedger[int](Limits{}), time.Duration(0)
+	meanDelay := runClosedLoop(ledger, &now, 100_000)
+	for delay, expected := range map[time.Duration]uint32{2 * meanDelay: 1, meanDelay: 1, meanDelay * 2 / 9: 4, 0: maxWindowFactor} {
+		if window := ledger.GrantWindow(callClass, delay); window != expected {
+			t.Errorf("the window is %d after %v, with a mean of %v, expected %d", window, delay, meanDelay, expected)
+		}
+	}
+	if window := ledger.GrantWindow(renewalClass, 0); window != 0 {
+		t.Errorf("a class without a queue has a window of %d, expected none", window)
+	}
+}

@@ -8,8 +8,12 @@ import (
 const (
 	// maxCommitDelay is the wait for a commit beyond which a partition takes fewer writes.
 	maxCommitDelay = 200 * time.Millisecond
-	minWindowBytes = 64 << 10
-	maxWindowBytes = math.MaxInt32
+	// maxRenewalCommitDelay replaces it for the renewals of a connection with under lightConnectionBytes in flight.
+	// Their rate does not fall with rejections, which only add requests.
+	maxRenewalCommitDelay = 2 * time.Second
+	lightConnectionBytes  = 16 << 10
+	minWindowBytes        = 64 << 10
+	maxWindowBytes        = math.MaxInt32
 )
 
 // WriteBudget bounds a partition's uncommitted entries by what its members' disks commit within maxCommitDelay,
@@ -20,8 +24,9 @@ type WriteBudget struct {
 	limitBytes int
 	throttle   writeThrottle
 	// admitted holds the entries whose responses are pending.
-	admitted   rankedBytes
-	adjustedAt time.Duration
+	admitted rankedBytes
+	// delay was the longest wait for a commit at adjustedAt.
+	delay, adjustedAt time.Duration
 	// resumedAt is the end of the node's last pause, whose length says nothing about the load.
 	resumedAt time.Duration
 }
@@ -36,7 +41,8 @@ func (w *WriteBudget) admitWrite(ticket Ticket, byteCount int, isRenewal, isDefe
 	account := ticket.account
 	if isContended {
 		ticket.rank = rankWrite(account.getIdentityUsage().getByteCount()+byteCount, account.getByteCount()+byteCount, isRenewal)
-		if w.admitted.countCompeting(ticket.rank) >= w.limitBytes {
+		isExempt := isRenewal && account.getByteCount()+byteCount < lightConnectionBytes && w.delay < maxRenewalCommitDelay
+		if !isExempt && w.admitted.countCompeting(ticket.rank) >= w.limitBytes {
 			return ticket, ReasonCommitDelay
 		}
 	}
@@ -48,7 +54,7 @@ func (w *WriteBudget) admitWrite(ticket Ticket, byteCount int, isRenewal, isDefe
 
 // adjust shrinks the window by a quarter while delay exceeds maxCommitDelay, and otherwise grows it by an eighth.
 func (w *WriteBudget) adjust(now, delay time.Duration, uncommittedBytes int) {
-	w.adjustedAt = now
+	w.delay, w.adjustedAt = delay, now
 	if delay <= maxCommitDelay {
 		w.limitBytes = min(w.limitBytes+w.limitBytes/8, maxWindowBytes)
 		return

@@ -56,12 +56,12 @@ func (e *Evaluator) getRemainingTTL(lease *tailRecord) time.Duration {
 	return max(min(e.store.table.GetDeadline(lease.slot)-e.now, lease.getTTL()), 0)
 }
 
-// HasHalfOfTTL reports whether the key name is a lease with more than half of its TTL remaining.
-func (e *Evaluator) HasHalfOfTTL(name []byte, now time.Duration) bool {
+// IsRecentlyRenewed reports whether the key name is a lease that has used under a sixteenth of its TTL.
+func (e *Evaluator) IsRecentlyRenewed(name []byte, now time.Duration) bool {
 	e.beginCall(now)
 	var lease tailRecord
 	e.lookUp(records.Key{Name: name}, &lease)
-	return lease.isLease() && !isUnrenewedGrant(&lease.Record) && e.getRemainingTTL(&lease) > lease.getTTL()/2
+	return lease.isLease() && !isUnrenewedGrant(&lease.Record) && e.getRemainingTTL(&lease) > lease.getTTL()-lease.getTTL()/16
 }
 
 func (e *Evaluator) isRenewalLate(lease *tailRecord) bool {

@@ -15,6 +15,7 @@ const (
 	byteCost  = 2500 * time.Nanosecond
 	// maxIterationRequestCount is a real host's bound, scaled by about the same factor.
 	maxIterationRequestCount = 8
+	backgroundIterationCost  = 1
 )
 
 // processor gives a process limited CPU time. As in a real host, each iteration handles all other inputs, then a bounded
@@ -86,10 +87,8 @@ func (c *processor) chargeRead(meteredCost time.Duration) {
 // handleRequests takes the requests of one iteration from the queue.
 func (c *processor) handleRequests() {
 	p, s := c.process, c.process.simulation
-	for count := 0; !p.isDead && c.requests.Len() > 0 && c.hasRoomAfter(count); {
-		if count > 0 && c.requests.HasOnlyBackground() && !c.hasRoomAfter(requestqueue.BackgroundRoundDivisor*count) {
-			return
-		}
+	c.requests.StartRound(backgroundIterationCost)
+	for count := 0; !p.isDead && c.requests.CanContinueRound() && c.hasRoomAfter(count); {
 		request, cost := c.requests.Pop(s.now)
 		if cost == 0 {
 			s.counters.add("node.expired_requests", 1)
