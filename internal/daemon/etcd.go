@@ -78,7 +78,7 @@ func (d *Daemon) serveEtcd(process *node.Node, settings EtcdSettings) error {
 		config.MemberURLs = append(config.MemberURLs, scheme+member)
 	}
 	d.etcd = etcdapi.New(config)
-	d.serveSharedPort(poller.WrapListener(listener), d.etcd, d.etcd.NewGRPCServer())
+	d.serveSharedPort(poller.WrapListener(listener), d.etcd, d.etcd.NewGRPCServer(), nil)
 	return nil
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/epochkv/epochkv/internal/daemon/csrf"
 	"github.com/epochkv/epochkv/internal/daemon/gateway"
+	"github.com/epochkv/epochkv/internal/daemon/pacedconn"
 	"github.com/epochkv/epochkv/internal/daemon/portmux"
 )
 
@@ -59,16 +60,24 @@ func newProbeHandler(check func() error) http.HandlerFunc {
 	}
 }
 
-// serveHTTP serves HTTP/1.1, and gRPC unless grpcServer is nil, on the HTTP listener.
+// serveHTTP serves HTTP/1.1, and on a node, whose grpcServer is not nil, also gRPC and the native protocol.
 func (d *Daemon) serveHTTP(handler http.Handler, grpcServer *grpc.Server) {
 	if d.settings.Security != nil {
 		handler = requireMonitor(handler, d.settings.Security)
 	}
-	d.serveSharedPort(d.httpPoller.WrapListener(d.httpListener), handler, grpcServer)
+	var serveNative portmux.ServeNative
+	if grpcServer != nil {
+		serveNative = func(connection net.Conn, removePending func()) {
+			// The node's own request queue sheds these requests, by their classes.
+			pacedconn.FindClassifier(connection).SetClass(pacedconn.ClassPriority, 0)
+			d.server.ServeShared(connection, removePending)
+		}
+	}
+	d.serveSharedPort(d.httpPoller.WrapListener(d.httpListener), handler, grpcServer, serveNative)
 }
 
 // serveSharedPort is serveHTTP for any listener.
-func (d *Daemon) serveSharedPort(listener net.Listener, handler http.Handler, grpcServer *grpc.Server) {
+func (d *Daemon) serveSharedPort(listener net.Listener, handler http.Handler, grpcServer *grpc.Server, serveNative portmux.ServeNative) {
 	var tlsConfig *tls.Config
 	if d.settings.Security != nil {
 		tlsConfig = d.settings.Security.ServerTLS
@@ -76,7 +85,7 @@ func (d *Daemon) serveSharedPort(listener net.Listener, handler http.Handler, gr
 		advertisedHost, _, _ := net.SplitHostPort(d.address)
 		handler = csrf.CheckHost(handler, append([]string{advertisedHost}, d.settings.HTTPHosts...))
 	}
-	httpListener, grpcListener := portmux.Split(listener, tlsConfig, d.connections.AddPending, d.admitHTTP)
+	httpListener, grpcListener := portmux.Split(listener, tlsConfig, d.connections.AddPending, d.admitHTTP, serveNative)
 	d.runHTTPServer(handler, httpListener)
 	if grpcServer == nil {
 		grpcListener.Close()

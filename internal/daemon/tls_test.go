@@ -16,6 +16,8 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/host/reactor"
+	"github.com/epochkv/epochkv/internal/transport"
+	"github.com/epochkv/epochkv/internal/transport/frame"
 )
 
 func TestGatewayAuthenticatesWithConnectionState(t *testing.T) {
@@ -50,6 +52,15 @@ func TestGatewayAuthenticatesWithConnectionState(t *testing.T) {
 	defer response.Body.Close()
 	if body, _ := io.ReadAll(response.Body); !strings.Contains(string(body), "rejected over http/1.1") {
 		t.Errorf("HTTP: status %d, body %q, expected the rejection", response.StatusCode, body)
+	}
+
+	native, err := transport.Dialer{TLS: &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"epochkv"}}}.Dial(t.Context(), d.HTTPAddress())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer native.Close()
+	if payload, err := frame.NewReader(native, api.MaxClientFrameBytes).ReadFrame(); !strings.Contains(string(payload), "rejected over epochkv") {
+		t.Errorf("native protocol: frame %q, error %v, expected the rejection", payload, err)
 	}
 
 	connection, err := grpc.NewClient("passthrough:///"+d.HTTPAddress(),

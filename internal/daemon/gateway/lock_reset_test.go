@@ -27,7 +27,7 @@ func startPacedGateway(t *testing.T, config gateway.Config) (*http.Server, strin
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	httpListener, _ := portmux.Split(poller.WrapListener(listener), nil, func(io.Closer) func() { return func() {} },
-		func(net.Conn, *tls.ConnectionState) (func(), error) { return func() {}, nil })
+		func(net.Conn, *tls.ConnectionState) (func(), error) { return func() {}, nil }, nil)
 	server := &http.Server{Handler: gateway.New(config), ConnContext: gateway.WithConnection, ReadHeaderTimeout: time.Minute}
 	go func() { _ = server.Serve(httpListener) }() // It ends with the test.
 	t.Cleanup(func() {

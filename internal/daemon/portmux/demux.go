@@ -1,4 +1,4 @@
-// Package portmux divides the connections of one port between an HTTP/1 server and a gRPC server.
+// Package portmux divides the connections of one port between an HTTP/1 server, a gRPC server and the native protocol.
 package portmux
 
 import (
@@ -19,6 +19,9 @@ import (
 const (
 	// http2Prefix starts HTTP/2's connection preface, and no HTTP/1 method.
 	http2Prefix = "PRI"
+	// nativePrefix starts the length of a native Hello. With TLS, the client offers nativeProtocol.
+	nativePrefix   = "\x00"
+	nativeProtocol = "epochkv"
 	// detectionTimeout bounds the wait for the first bytes or the TLS handshake.
 	detectionTimeout = 10 * time.Second
 	acceptRetryDelay = 100 * time.Millisecond
@@ -32,6 +35,9 @@ type Admit func(connection net.Conn, state *tls.ConnectionState) (release func()
 
 // AddPending counts a connection until it is admitted or closed, when remove is called. It may block, or close the connection.
 type AddPending func(connection io.Closer) (remove func())
+
+// ServeNative takes over a connection that has not been admitted, and calls removePending once it has been, or is closed.
+type ServeNative func(connection net.Conn, removePending func())
 
 // admittedConn calls release when it closes.
 type admittedConn struct {
@@ -70,16 +76,20 @@ func (c *admittedConn) NetConn() net.Conn { return c.Conn }
 //
 // A plaintext connection goes to http2 if it starts with HTTP/2's preface. If tlsConfig is not nil, the listeners return
 // a *tls.Conn whose handshake is complete. It goes to http2 only if its client does not offer HTTP/1.1,
-// as gRPC's clients never do and browsers always do.
-func Split(listener net.Listener, tlsConfig *tls.Config, addPending AddPending, admit Admit) (http1, http2 net.Listener) {
+// as gRPC's clients never do and browsers always do. A native client goes to serveNative instead, unless that is nil.
+func Split(listener net.Listener, tlsConfig *tls.Config, addPending AddPending, admit Admit, serveNative ServeNative) (http1, http2 net.Listener) {
 	if tlsConfig != nil {
 		tlsConfig = withProtocols(tlsConfig)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	branches := map[bool]*branch{false: newBranch(ctx, listener.Addr()), true: newBranch(ctx, listener.Addr())}
 	route := func(socket *admittedConn, removePending func()) {
+		connection, protocol, err := detectProtocol(ctx, socket, tlsConfig)
+		if err == nil && protocol == nativeProtocol && serveNative != nil {
+			serveNative(connection, removePending)
+			return
+		}
 		defer removePending()
-		connection, isHTTP2, err := detectProtocol(ctx, socket, tlsConfig)
 		if transport.IsPlaintextPeer(err) {
 			reject(socket, http.StatusBadRequest, "this port requires HTTPS with a client certificate")
 			return
@@ -99,7 +109,7 @@ func Split(listener net.Listener, tlsConfig *tls.Config, addPending AddPending, 
 			return
 		}
 		removePending()
-		if socket.release.Store(&release); !branches[isHTTP2].deliver(connection) {
+		if socket.release.Store(&release); !branches[protocol == "h2"].deliver(connection) {
 			socket.Close()
 		}
 	}
@@ -136,7 +146,7 @@ func reject(connection net.Conn, status int, reason string) {
 // withProtocols returns a copy of config that prefers HTTP/1.1, also in the configurations that it selects for each client.
 func withProtocols(config *tls.Config) *tls.Config {
 	config = config.Clone()
-	config.NextProtos = []string{"http/1.1", "h2"}
+	config.NextProtos = []string{"http/1.1", "h2", nativeProtocol}
 	if selectConfig := config.GetConfigForClient; selectConfig != nil {
 		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			selected, err := selectConfig(hello)
@@ -149,17 +159,23 @@ func withProtocols(config *tls.Config) *tls.Config {
 	return config
 }
 
-func detectProtocol(ctx context.Context, socket *admittedConn, tlsConfig *tls.Config) (_ net.Conn, isHTTP2 bool, _ error) {
+// detectProtocol returns the name of an application protocol of TLS. The empty one is HTTP/1.
+func detectProtocol(ctx context.Context, socket *admittedConn, tlsConfig *tls.Config) (_ net.Conn, protocol string, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, detectionTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
 	if tlsConfig == nil {
 		err := socket.readPrefix()
-		return socket, string(socket.prefix) == http2Prefix, err
+		if string(socket.prefix) == http2Prefix {
+			protocol = "h2"
+		} else if strings.HasPrefix(string(socket.prefix), nativePrefix) {
+			protocol = nativeProtocol
+		}
+		return socket, protocol, err
 	}
 	secured := tls.Server(socket, tlsConfig)
 	err := secured.Handshake()
-	return secured, secured.ConnectionState().NegotiatedProtocol == "h2", err
+	return secured, secured.ConnectionState().NegotiatedProtocol, err
 }
 
 // readPrefix reads until the input is http2Prefix, or differs from it.

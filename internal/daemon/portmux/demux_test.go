@@ -18,13 +18,21 @@ func startServers(t *testing.T, tlsConfig *tls.Config) string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	http1, http2 := Split(listener, tlsConfig, new(limiter.Pool).AddPending, func(net.Conn, *tls.ConnectionState) (func(), error) { return func() {}, nil })
+	answer := func(name string, connection net.Conn) {
+		input, _ := io.ReadAll(io.LimitReader(connection, 4))
+		_, _ = connection.Write(append([]byte(name), input...))
+		connection.Close()
+	}
+	http1, http2 := Split(listener, tlsConfig, new(limiter.Pool).AddPending,
+		func(net.Conn, *tls.ConnectionState) (func(), error) { return func() {}, nil },
+		func(connection net.Conn, removePending func()) {
+			removePending()
+			answer("native ", connection)
+		})
 	for name, accepting := range map[string]net.Listener{"http1 ": http1, "http2 ": http2} {
 		go func() {
 			for connection, err := accepting.Accept(); err == nil; connection, err = accepting.Accept() {
-				input, _ := io.ReadAll(io.LimitReader(connection, 4))
-				_, _ = connection.Write(append([]byte(name), input...))
-				connection.Close()
+				answer(name, connection)
 			}
 		}()
 	}
@@ -52,7 +60,7 @@ func expectAnswer(t *testing.T, connection net.Conn, input, expectedName string)
 
 func TestPlaintextIsSplitByPreface(t *testing.T) {
 	address := startServers(t, nil)
-	for input, name := range map[string]string{"GET ": "http1", "PUT ": "http1", "PROP": "http1", "PRI ": "http2"} {
+	for input, name := range map[string]string{"GET ": "http1", "PUT ": "http1", "PROP": "http1", "PRI ": "http2", "\x00\x00\x00\x02": "native"} {
 		connection, err := net.Dial("tcp", address)
 		if err != nil {
 			t.Fatal(err)
@@ -70,7 +78,7 @@ func TestTLSIsSplitByOfferedProtocols(t *testing.T) {
 	for _, test := range []struct {
 		protocols []string
 		name      string
-	}{{nil, "http1"}, {[]string{"h2", "http/1.1"}, "http1"}, {[]string{"h2"}, "http2"}} {
+	}{{nil, "http1"}, {[]string{"h2", "http/1.1"}, "http1"}, {[]string{"h2"}, "http2"}, {[]string{"epochkv"}, "native"}} {
 		connection, err := tls.Dial("tcp", address, &tls.Config{InsecureSkipVerify: true, NextProtos: test.protocols})
 		if err != nil {
 			t.Fatal(err)

@@ -22,7 +22,7 @@ func TestRejectionDoesNotPrecedeTheRequest(t *testing.T) {
 	certificateSource := httptest.NewTLSServer(nil)
 	certificateSource.Close()
 	Split(listener, &tls.Config{Certificates: certificateSource.TLS.Certificates}, func(io.Closer) func() { return func() {} },
-		func(net.Conn, *tls.ConnectionState) (func(), error) { return nil, errors.New("limit reached") })
+		func(net.Conn, *tls.ConnectionState) (func(), error) { return nil, errors.New("limit reached") }, nil)
 	connection, err := tls.Dial("tcp", listener.Addr().String(), &tls.Config{InsecureSkipVerify: true})
 	if err != nil {
 		t.Fatal(err)

@@ -55,14 +55,23 @@ func (s *Server) acceptConnections() {
 // It calls removePending once the connection is admitted or closed.
 func (s *Server) serveConnection(socket net.Conn, removePending func()) {
 	defer removePending()
-	conn := transport.NewServerConn(socket, s.serverTLS)
+	config := s.serverTLS
+	shared, isShared := socket.(sharedPortConn)
+	if isShared {
+		config = nil
+	}
+	conn := transport.NewServerConn(socket, config)
 	defer context.AfterFunc(s.closed, func() { conn.Close() })()
 	accepted := &connection{conn: conn, output: transport.Outbox{MaxBytes: maxQueuedBytes}}
 	accepted.output.Attach(conn)
 	_, accepted.isPipe = socket.(*transport.Pipe)
 	reader := frame.NewReader(conn, transport.MaxHelloBytes)
 
-	hello, err := s.shakeHands(accepted, reader)
+	authenticate := s.authenticate
+	if isShared {
+		authenticate = shared.authenticate
+	}
+	hello, err := s.shakeHands(accepted, reader, authenticate)
 	if err == nil {
 		err = s.admit(accepted, hello, reader)
 	}
@@ -85,7 +94,7 @@ func (s *Server) serveConnection(socket net.Conn, removePending func()) {
 		s.reject(accepted, reason)
 		_, _ = io.Copy(io.Discard, socket)
 	case err != nil:
-	case accepted.isPipe || poller == nil:
+	case accepted.isPipe || isShared || poller == nil:
 		s.readConnection(accepted, reader)
 	default:
 		err = poller.AddTo(loopIndex, conn, reader, &accepted.output, accepted)
@@ -104,11 +113,11 @@ func (s *Server) serveConnection(socket net.Conn, removePending func()) {
 }
 
 // shakeHands authenticates a connection and reads its Hello.
-func (s *Server) shakeHands(accepted *connection, reader *frame.Reader) (*api.Hello, error) {
+func (s *Server) shakeHands(accepted *connection, reader *frame.Reader, authenticate func(*connection) error) (*api.Hello, error) {
 	if err := accepted.conn.SetDeadline(time.Now().Add(s.config.HelloTimeout)); err != nil {
 		return nil, err
 	}
-	if err := s.authenticate(accepted); err != nil {
+	if err := authenticate(accepted); err != nil {
 		return nil, err
 	}
 	payload, err := reader.ReadFrame()
