@@ -25,7 +25,7 @@ type Python struct {
 	results *json.Decoder
 }
 
-// StartPython starts interpreter with a client of the gRPC addresses. The caller must call Close.
+// StartPython starts interpreter with a client of addresses. The caller must call Close.
 func StartPython(interpreter string, addresses []string) (*Python, error) {
 	process := exec.Command(interpreter, "-B", "-c", pythonExecutor, strings.Join(addresses, ","))
 	process.Stderr = os.Stderr

@@ -6,7 +6,7 @@ from typing import Any
 
 import epochkv
 
-client = epochkv.Client(sys.argv[1], timeout=float(sys.argv[2]))
+client = epochkv.Client(sys.argv[1], timeout=float(sys.argv[2]), endpoints_only=True)
 leases: dict[str, epochkv.Lease] = {}
 
 

@@ -140,7 +140,7 @@ func (r *Record) startCaller(ctx context.Context, name string, p *proxy) (caller
 		invoke, err := newGRPCInvoker(ctx, p.listenForHTTP(ctx))
 		return newGatewayCaller(invoke), err
 	case "python":
-		return startPythonCaller(ctx, r.cluster.Python, p.listenForHTTP(ctx))
+		return startPythonCaller(ctx, r.cluster.Python, p.listenForNative(ctx))
 	case "go":
 		store, err := client.New(client.Config{Endpoints: []string{p.listenForNative(ctx)}, SingleConnection: true, TCPOnly: true})
 		if err == nil {

@@ -62,7 +62,7 @@ def take_job(client: epochkv.Client, job: str, arguments: argparse.Namespace) ->
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--endpoints", default="127.0.0.1:7403,127.0.0.1:7404,127.0.0.1:7405", help="gRPC addresses")
+    parser.add_argument("--endpoints", default="127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402", help="node addresses")
     parser.add_argument("--tls-dir", help="directory with ca.crt, tls.crt and tls.key")
     parser.add_argument("--output", default="127.0.0.1:7480", help="address of the output store")
     parser.add_argument("--name", default=f"python-{os.getpid()}", help="name of this worker")

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import signal
+import socket
 import subprocess
 import time
 
@@ -45,16 +46,22 @@ def start_process(*command, **options):
 class Cluster:
     def __init__(self, manifest):
         self.nodes = [process for process in manifest["processes"] if process["role"] == "node"]
-        self._native_endpoints = ",".join(manifest["endpoints"])
+        self.native_endpoints = ",".join(manifest["endpoints"])
 
     @property
     def endpoints(self):
+        """The HTTP addresses, which programs for the package of 0.3.0 have."""
         return [node["http_address"] for node in self.nodes]
+
+    def run_command(self, *arguments):
+        return subprocess.check_output([BINARY, *arguments, "--endpoints", self.native_endpoints])
+
+    def locate_key(self, key):
+        return json.loads(self.run_command("partition", "locate", key, "-o", "json"))
 
     def move_owner_first(self, key):
         """Makes the owner of key the first endpoint, and returns its process ID."""
-        command = [BINARY, "partition", "locate", key, "-o", "json", "--endpoints", self._native_endpoints]
-        owner = json.loads(subprocess.check_output(command))["owner"]
+        owner = self.locate_key(key)["owner"]
         self.nodes.sort(key=lambda node: node["id"] != owner)
         return self.nodes[0]["pid"]
 
@@ -66,3 +73,26 @@ def start_cluster(directory, *flags):
     with start_process(*command, env=environment) as process:
         assert any(line.startswith("ready") for line in process.stdout), f"{command} exited before it was ready"
         yield Cluster(json.loads((directory / "data/cluster.json").read_text()))
+
+
+@contextlib.contextmanager
+def start_successor(directory, backup_path):
+    """Yields a cluster that has been restored from backup_path, which `epochkv dev` cannot create."""
+    with contextlib.ExitStack() as stack:
+        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(4)]
+        controller, *nodes = (f"127.0.0.1:{listener.getsockname()[1]}" for listener in listeners)
+    commands = [["controller", "--id", "c1", "--listen", controller, "--peers", f"c1={controller}"]]
+    for index, address in enumerate(nodes):
+        commands.append(
+            ["node", "--id", f"n{index}", "--listen", address, "--rack", f"r{index}", "--controllers", controller]
+        )
+    environment = {**os.environ, "EPOCHKV_MARKER_DIR": str(directory / "markers")}
+    with contextlib.ExitStack() as stack:
+        for command in commands:
+            flags = ["--data-dir", directory / command[2], "--http-listen", "127.0.0.1:0", "--unsafe-volatile-storage"]
+            process = stack.enter_context(start_process(BINARY, *command, *flags, env=environment))
+            stack.callback(process.kill)
+        cluster = Cluster({"processes": [], "endpoints": nodes})
+        subprocess.run([BINARY, "bootstrap", "--controllers", controller, "--await-restore"], check=True)
+        cluster.run_command("restore", backup_path, "--lease-delay", "0s")
+        yield cluster

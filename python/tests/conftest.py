@@ -35,7 +35,7 @@ def proxy(cluster):
 
 @pytest.fixture
 def proxied_client(proxy):
-    with epochkv.Client(proxy.address) as client:
+    with epochkv.Client(proxy.address, endpoints_only=True) as client:
         yield client
 
 

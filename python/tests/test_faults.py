@@ -48,9 +48,10 @@ def test_clients_survive_fault_of_endpoint_and_owner(tmp_path, executor, key, in
 
 def test_idle_watch_leaves_paused_endpoint(tmp_path, executor, key):
     with start_cluster(tmp_path) as cluster, epochkv.Client(cluster.endpoints) as watcher:
+        process_id = cluster.move_owner_first(key)
         event = executor.submit(next, watcher.watch(key))
-        time.sleep(7)  # By default, gRPC stops after two pings on an idle connection.
-        with pause_process(cluster.nodes[0]["pid"]), epochkv.Client(cluster.endpoints[1:]) as writer:
+        time.sleep(7)  # This exceeds one long poll.
+        with pause_process(process_id), epochkv.Client(cluster.endpoints[1:]) as writer:
             version = writer.put(key, b"")
             assert event.result(TIMEOUT_SECONDS / 2).entry.version == version
 

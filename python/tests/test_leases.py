@@ -8,10 +8,10 @@ import weakref
 import pytest
 
 import epochkv
-from cluster import TIMEOUT_SECONDS, wait_until
+from cluster import TIMEOUT_SECONDS
 from epochkv import Transaction
-from epochkv.api.service_pb2 import Entry, Failure
-from proxy import drop_response, forward_call, reject_call
+from epochkv.api import protocol_pb2 as protocol
+from proxy import drop_response, forward_attempt, reject_with
 
 # No renewal falls within a test.
 LONG_TTL = 3600
@@ -132,8 +132,8 @@ def test_with_block_reports_undetected_loss(client, other_client, key):
 
 
 def test_validity_counts_from_the_send(proxied_client, proxy, key):
-    def delay_response(forward, _context):
-        response = forward()
+    def delay_response(attempt):
+        response = attempt.forward()
         time.sleep(0.5)
         return response
 
@@ -143,15 +143,15 @@ def test_validity_counts_from_the_send(proxied_client, proxy, key):
 
 def test_renewal_without_validity_ends_handle(proxied_client, proxy, key):
     lease = proxied_client.acquire_lease(key, ttl=LONG_TTL)
-    proxy.faults = [lambda *_: Entry(key=key, token=lease.token).SerializeToString()]
+    proxy.faults = [reject_with(protocol.STATUS_OK, token=lease.token)]
     lease.set_value(b"")
     assert not lease.is_held()
 
 
 def test_repeated_acquisition_of_ended_lease_returns_no_handle(client, proxied_client, proxy, key):
-    def revoke_before_retry(forward, _context):
+    def revoke_before_retry(attempt):
         client.revoke_lease(key)
-        return forward()
+        return attempt.forward()
 
     proxy.faults = [drop_response, revoke_before_retry]
     with pytest.raises(epochkv.LeaseLostError):
@@ -185,11 +185,15 @@ def test_suspend_runs_loss_callback(client, key, monkeypatch):
     assert lost.wait(TIMEOUT_SECONDS)
 
 
-def test_renewal_waits_for_pushback(proxied_client, proxy, key):
-    proxy.faults = [forward_call, lambda _, context: reject_call(context, Failure.OVERLOADED, pushback_ms=500)]
-    with proxied_client.acquire_lease(key, ttl=4):
-        wait_until(lambda: len(proxy.call_times) > 2)
-    assert proxy.call_times[2] - proxy.call_times[1] >= 0.5
+def test_renewal_passes_the_pause_of_other_calls(proxied_client, proxy, executor, key):
+    lease = proxied_client.acquire_lease(key, ttl=2)
+    proxy.default_fault = lambda attempt: (
+        reject_with(protocol.STATUS_OVERLOADED, retry_after_ms=5000)
+        if attempt.request.operation == protocol.OPERATION_GET
+        else forward_attempt
+    )(attempt)
+    executor.submit(proxied_client.get, key)
+    assert not lease.wait_until_ended(3)
 
 
 def test_thousands_of_leases_share_threads(client, executor, key):
@@ -234,9 +238,9 @@ def test_close_ends_handles_waiters_and_watches(client, executor, key):
 
 @pytest.mark.parametrize("is_transaction", [False, True])
 def test_handle_ends_before_its_own_delete_is_sent(proxied_client, proxy, key, is_transaction):
-    def record_validity(forward, _context):
+    def record_validity(attempt):
         validities.append(lease.is_held())
-        return forward()
+        return attempt.forward()
 
     lease, validities = proxied_client.acquire_lease(key, ttl=LONG_TTL), []
     proxy.faults.append(record_validity)

@@ -2,13 +2,12 @@ import contextlib
 import socket
 import time
 
-import grpc
 import pytest
 
 import epochkv
-from cluster import wait_until
-from epochkv.api.service_pb2 import Failure
-from proxy import Proxy, drop_response, reject_call
+from cluster import TIMEOUT_SECONDS
+from epochkv.api import protocol_pb2 as protocol
+from proxy import REJECTIONS, Proxy, drop_response, ignore_attempt, reject_with
 
 
 def test_write_applies_once_after_lost_responses(client, proxied_client, proxy, key):
@@ -16,34 +15,31 @@ def test_write_applies_once_after_lost_responses(client, proxied_client, proxy, 
     with client.watch(key) as watch:
         versions = [proxied_client.put(key, b"a"), client.put(key, b"b")]
         assert [next(watch).entry.version, next(watch).entry.version] == versions
-    assert not proxy.faults
+    requests = [attempt.request for attempt in proxy.attempts]
+    assert len({(request.client_id, request.sequence, request.seen_version) for request in requests}) == 1
+    assert [request.is_retry for request in requests] == [False, True, True]
 
 
-@pytest.mark.parametrize("reason", [Failure.UNAVAILABLE, Failure.OVERLOADED, Failure.PERMISSION_DENIED])
-def test_rejected_retry_leaves_outcome_unknown(client, proxied_client, proxy, key, reason):
-    proxy.faults = [drop_response]
-    proxy.default_fault = lambda _, context: reject_call(context, reason, pushback_ms=-1)
+@pytest.mark.parametrize("status", REJECTIONS)
+@pytest.mark.parametrize("idempotency_key", [None, "own"])
+def test_rejected_retry_leaves_outcome_unknown(client, proxied_client, proxy, key, status, idempotency_key):
+    proxy.faults, proxy.default_fault = [drop_response], reject_with(status)
     with pytest.raises(epochkv.OutcomeUnknownError):
-        proxied_client.put(key, b"a", idempotency_key=key)
+        proxied_client.with_timeout(1).put(key, b"a", idempotency_key=idempotency_key)
+    if idempotency_key:
+        assert client.get(key).version == client.put(key, b"a", idempotency_key=idempotency_key)
     with pytest.raises(epochkv.NotAppliedError):
-        proxied_client.put(key, b"b")
-    assert client.get(key).version == client.put(key, b"a", idempotency_key=key)
+        proxied_client.with_timeout(1).put(key, b"b")
+    assert client.get(key).value == b"a"
 
 
 def test_delayed_attempt_cannot_apply_after_failed_condition(client, proxied_client, proxy, key):
-    delayed_attempts = []
-
-    def delay_request(forward, context):
-        delayed_attempts.append(forward)
-        reject_call(context, Failure.OUTCOME_UNKNOWN)
-
     client.put(key, b"a")
-    proxy.faults = [delay_request]
+    proxy.faults = [ignore_attempt]
     with pytest.raises(epochkv.ConditionFailedError):
         proxied_client.put(key, b"b", if_absent=True)
     client.delete(key)
-    with pytest.raises(grpc.RpcError):
-        delayed_attempts[0]()
+    assert proxy.attempts[0].forward().status == protocol.STATUS_CONDITION_FAILED
     assert client.get(key) is None
 
 
@@ -51,40 +47,45 @@ def test_write_without_connection_is_not_applied(key):
     with socket.socket() as unlistening_socket:
         unlistening_socket.bind(("127.0.0.1", 0))
         address = f"127.0.0.1:{unlistening_socket.getsockname()[1]}"
-        with epochkv.Client(address, timeout=0.5) as client, pytest.raises(epochkv.UnavailableError):
+        with epochkv.Client(address, timeout=0.5) as client, pytest.raises(epochkv.UnavailableError, match="Refused"):
             client.put(key, b"a")
 
 
-def test_failed_endpoint_reconnects_without_a_call(cluster, key):
+def test_failed_endpoint_is_used_once_it_returns(cluster, key):
     with socket.socket() as unlistening_socket:
         unlistening_socket.bind(("127.0.0.1", 0))
         port = unlistening_socket.getsockname()[1]
-        with epochkv.Client(f"127.0.0.1:{port}", timeout=0.5) as client:
+        with epochkv.Client(f"127.0.0.1:{port}") as client:
             with pytest.raises(epochkv.UnavailableError):
-                client.get(key)
+                client.with_timeout(0.5).get(key)
             unlistening_socket.close()
-            with contextlib.closing(Proxy(cluster.endpoints[0], port)) as proxy:
-                wait_until(lambda: proxy.health_check_count > 0)
+            with contextlib.closing(Proxy(cluster.endpoints[0], port)):
+                assert client.get(key) is None
 
 
-def test_retry_waits_for_pushback(proxied_client, proxy, key):
-    proxy.faults = [lambda _, context: reject_call(context, Failure.OVERLOADED, pushback_ms=400)]
+def test_retry_waits_for_the_pause(proxied_client, proxy, key):
+    proxy.faults = [reject_with(protocol.STATUS_OVERLOADED, retry_after_ms=400)]
     proxied_client.put(key, b"a")
-    assert proxy.call_times[1] - proxy.call_times[0] >= 0.4
+    assert proxy.attempts[1].time - proxy.attempts[0].time >= 0.4
 
 
-@pytest.mark.parametrize("pushback_ms", [-1, 60_000])
-def test_pushback_prevents_retry(proxied_client, proxy, key, pushback_ms):
-    proxy.faults = [lambda _, context: reject_call(context, Failure.OVERLOADED, pushback_ms)]
-    with pytest.raises(epochkv.OverloadedError):
-        proxied_client.put(key, b"a")
-    assert len(proxy.call_times) == 1
+def test_pause_beyond_the_timeout_prevents_retry(proxied_client, proxy, executor, key):
+    proxy.faults = [reject_with(protocol.STATUS_OVERLOADED, retry_after_ms=600_000)]
+    call = executor.submit(proxied_client.with_timeout(300).put, key, b"a")
+    assert isinstance(call.exception(TIMEOUT_SECONDS), epochkv.OverloadedError)
+    assert len(proxy.attempts) == 1
 
 
-def test_budget_bounds_retries_of_all_threads(proxy, executor, key):
-    proxy.default_fault = lambda _, context: reject_call(context, Failure.OVERLOADED)
+def test_budget_bounds_retries_of_all_threads(proxied_client, proxy, executor, key):
+    proxy.default_fault = reject_with(protocol.STATUS_OVERLOADED)
     start_time, call_count = time.monotonic(), 100
-    with epochkv.Client(proxy.address, timeout=1) as client:
-        calls = [executor.submit(client.get, key) for _ in range(call_count)]
-        assert all(isinstance(call.exception(), epochkv.NotAppliedError) for call in calls)
-    assert len(proxy.call_times) - call_count <= 50 + 10 * (time.monotonic() - start_time)
+    calls = [executor.submit(proxied_client.with_timeout(1).get, key) for _ in range(call_count)]
+    assert all(isinstance(call.exception(), epochkv.NotAppliedError) for call in calls)
+    assert len(proxy.attempts) - call_count <= 10 + 10 * (time.monotonic() - start_time)
+
+
+def test_successful_retry_returns_its_budget(proxied_client, proxy, key, monkeypatch):
+    for _ in range(70):
+        proxy.faults = [reject_with(protocol.STATUS_OVERLOADED)]
+        assert proxied_client.get(key) is None
+        monkeypatch.setattr("epochkv._native.routes._RETRIES_PER_SECOND", 0)

@@ -1,9 +1,16 @@
+import gc
+import itertools
+import json
+import sys
+import time
+import urllib.request
+
 import pytest
 
 import epochkv
-from cluster import TIMEOUT_SECONDS
-from epochkv.api.service_pb2 import Failure
-from proxy import forward_call, reject_call
+from cluster import TIMEOUT_SECONDS, start_cluster, wait_until
+from epochkv.api import protocol_pb2 as protocol
+from proxy import forward_attempt, reject_with
 
 
 def test_watch_resumes_from_cursor(client, key):
@@ -36,8 +43,11 @@ def test_malformed_cursor_is_rejected(client, key):
 
 
 def test_start_of_watch_times_out(proxy, key):
-    proxy.default_fault = lambda _, context: reject_call(context, Failure.UNAVAILABLE)
-    with epochkv.Client(proxy.address, timeout=0.2) as client, pytest.raises(epochkv.UnavailableError):
+    proxy.default_fault = reject_with(protocol.STATUS_REDIRECT)
+    with (
+        epochkv.Client(proxy.address, timeout=0.2, endpoints_only=True) as client,
+        pytest.raises(epochkv.UnavailableError),
+    ):
         client.watch(key)
 
 
@@ -54,38 +64,91 @@ def test_cache_follows_changes(client, key):
 
 
 def test_cache_lists_again_after_lost_history(client, proxied_client, proxy, key):
-    def lose_history(_forward, context):
+    def lose_history(attempt):
         client.commit(epochkv.Transaction().delete(key + "a").put(key + "b", b""))
-        reject_call(context, Failure.HISTORY_LOST)
+        return reject_with(protocol.STATUS_HISTORY_LOST)(attempt)
 
     client.put(key + "a", b"")
-    proxy.faults = [forward_call, lose_history]
+    proxy.faults = [forward_attempt, lose_history]
     with proxied_client.cache_prefix(key) as cache:
         assert cache.wait_until(lambda entries: set(entries) == {key + "b"}, TIMEOUT_SECONDS)
         client.delete(key + "b")
         assert cache.wait_until(lambda entries: not entries, TIMEOUT_SECONDS)
 
 
-def interrupt_decoding(stream, monkeypatch):
-    def raise_interrupt(_entry):
-        raise KeyboardInterrupt
+def interrupt_at_call(call_number, function):
+    """Raises KeyboardInterrupt at an entry of a function, where CPython can run a signal handler."""
+    numbers = itertools.count()
 
-    with monkeypatch.context() as patch:
-        patch.setattr("epochkv._watch.decode_entry", raise_interrupt)
-        with pytest.raises(KeyboardInterrupt):
-            next(stream)
+    def raise_interrupt(_frame, event, _argument):
+        if event == "call" and next(numbers) == call_number:
+            raise KeyboardInterrupt
+
+    gc.disable()  # A finalizer would swallow the exception.
+    sys.settrace(raise_interrupt)
+    try:
+        return function()
+    except KeyboardInterrupt:
+        return None
+    finally:
+        sys.settrace(None)
+        gc.enable()
 
 
-def test_watch_skips_no_event_after_interrupted_decoding(client, key, monkeypatch):
+def test_interrupted_next_skips_no_event_and_blocks_no_other_watch(client, executor, key):
+    interrupt_count = 0
     with client.watch(key) as watch:
-        client.put(key, b"a")
-        interrupt_decoding(watch, monkeypatch)
-        client.put(key, b"b")
-        assert next(watch).entry.value == b"a"
-        assert next(watch).entry.value == b"b"
+        for call_number in range(30):
+            version = executor.submit(lambda: time.sleep(0.02) or client.put(key, b""))
+            event = interrupt_at_call(call_number, lambda: next(watch))
+            interrupt_count += event is None
+            assert (event or next(watch)).entry.version == version.result()
+    assert 1 < interrupt_count < 30
+    with client.watch(key) as new_watch:
+        assert client.put(key, b"") == next(new_watch).entry.version
 
 
-def test_observer_reports_the_state_after_interrupted_decoding(client, executor, key, monkeypatch):
+@pytest.mark.parametrize("call_number", range(5))
+def test_observer_reports_the_state_after_an_interrupted_next(client, executor, key, call_number):
     with client.acquire_lease(key) as lease, client.observe_leader(key) as observer:
-        interrupt_decoding(observer, monkeypatch)
+        assert interrupt_at_call(call_number, lambda: next(observer)) is None
         assert executor.submit(next, observer).result(TIMEOUT_SECONDS).token == lease.token
+
+
+def test_unread_watch_buffers_a_bounded_amount_and_skips_nothing(client, key):
+    with client.watch(key) as watch:
+        versions = [client.put(key, bytes(1 << 20)) for _ in range(10)]
+        assert len(watch._stream._items) <= 6
+        assert [next(watch).entry.version for _ in versions] == versions
+
+
+def test_cursors_span_splits_and_other_clients(tmp_path):
+    keys = [f"split/{index}" for index in range(40)]
+    with (
+        start_cluster(tmp_path) as cluster,
+        epochkv.Client(cluster.endpoints) as writer,
+        epochkv.Client(cluster.endpoints) as stale_client,
+    ):
+        first_cursor = stale_client.list_prefix("split/").cursor
+        watch = writer.watch("split/", prefix=True)
+        for key in keys[:20]:
+            writer.put(key, b"")
+        partition = cluster.locate_key(keys[0])["partition"]
+        cluster.run_command("partition", "split", str(partition))
+        wait_until(lambda: cluster.locate_key(keys[0])["partition"] != partition)
+        for key in keys[20:]:
+            writer.put(key, b"")
+        wait_until(lambda: len(watch._stream._items) == len(keys))
+        read_keys = [next(watch).entry.key for _ in range(5)]
+        for cursor, expected_keys in ((watch.cursor, set(keys) - set(read_keys)), (first_cursor, set(keys))):
+            with stale_client.watch("split/", prefix=True, cursor=cursor) as resumed:
+                assert {next(resumed).entry.key for _ in expected_keys} == expected_keys
+
+        url = f"http://{cluster.endpoints[0]}/v1/list"
+        request = urllib.request.Request(url, b'{"prefix": "split/"}', {"Content-Type": "application/json"})
+        with urllib.request.urlopen(request) as response:
+            gateway_cursor = json.load(response)["cursor"]
+        version = writer.put(keys[0], b"")
+        assert next(writer.watch("split/", prefix=True, cursor=gateway_cursor)).entry.version == version
+        with pytest.raises(epochkv.InvalidError):
+            writer.watch("other/", prefix=True, cursor=gateway_cursor)

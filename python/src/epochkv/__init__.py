@@ -1,9 +1,8 @@
 """Client of epochkv, a replicated key-value store for locks, leases and ownership records."""
 
-from ._bulk import BulkResult
-from ._cache import Cache
-from ._client import Client
-from ._entry import Entry, Event, EventType, Listing
+from . import aio
+from ._blocking import Cache, Client, LeaderObserver, Lease, Session, Watch
+from ._entry import BulkResult, Entry, Event, EventType, Listing
 from ._errors import (
     ClosedError,
     ConditionFailedError,
@@ -22,11 +21,9 @@ from ._errors import (
     UnavailableError,
     WrongClusterError,
 )
-from ._lease import Lease
 from ._lease_info import LeaseHistory, LeaseInfo, LeaseState
-from ._tls import load_tls
+from ._tls import Credentials, load_tls
 from ._transaction import CommitResult, Transaction
-from ._watch import LeaderObserver, Watch
 
 __all__ = [
     "BulkResult",
@@ -35,6 +32,7 @@ __all__ = [
     "ClosedError",
     "CommitResult",
     "ConditionFailedError",
+    "Credentials",
     "Entry",
     "Error",
     "Event",
@@ -55,10 +53,12 @@ __all__ = [
     "OverloadedError",
     "PermissionDeniedError",
     "QuotaExceededError",
+    "Session",
     "TooLargeError",
     "Transaction",
     "UnavailableError",
     "Watch",
     "WrongClusterError",
+    "aio",
     "load_tls",
 ]

@@ -3,12 +3,16 @@
 import enum
 from dataclasses import dataclass
 
-from .api import protocol_pb2, service_pb2
+from .api import protocol_pb2
+from .api.request_pb2 import Response
 
 
 @dataclass(frozen=True, slots=True)
 class Entry:
-    """The state of a key. token, holder and ttl (in seconds) are set only for a lease."""
+    """The state of a key. token, holder and ttl (in seconds) are set only for a lease.
+
+    session_key names the session with which the key ends. A shared key has holder_count in place of a token.
+    """
 
     key: str
     value: bytes
@@ -16,6 +20,8 @@ class Entry:
     token: int = 0
     holder: str = ""
     ttl: float = 0.0
+    session_key: str = ""
+    holder_count: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -55,10 +61,28 @@ class Event:
         return self.type in (EventType.DELETE, EventType.RELEASE, EventType.EXPIRE)
 
 
+@dataclass(frozen=True, slots=True)
+class BulkResult:
+    """skipped_lease_count is the number of leases that delete_prefix has left."""
+
+    removed_count: int
+    skipped_lease_count: int
+
+
 def encode_key(key: str) -> bytes:
-    return key.encode(errors="surrogateescape")
+    return key.encode("utf-8", "surrogateescape")
 
 
-def decode_entry(message: service_pb2.Entry) -> Entry:
-    key = message.key or message.key_bytes.decode(errors="surrogateescape")
-    return Entry(key, message.value, message.version, message.token, message.holder, message.ttl_ms / 1000)
+def decode_key(key: bytes) -> str:
+    return key.decode("utf-8", "surrogateescape")
+
+
+def decode_entry(key: str, state: protocol_pb2.Record | Response) -> Entry:
+    holder, session_key = decode_key(state.holder), decode_key(state.session_key)
+    return Entry(
+        key, state.value, state.version, state.token, holder, state.ttl_ms / 1000, session_key, state.holder_count
+    )
+
+
+def decode_record(record: protocol_pb2.Record) -> Entry:
+    return decode_entry(decode_key(record.key), record)

@@ -27,7 +27,7 @@ class UnavailableError(NotAppliedError):
 
 
 class WrongClusterError(UnavailableError):
-    """The call timed out, and its last attempt reached a node of another cluster."""
+    """The call reached only nodes of another cluster, or a restore has replaced the cluster in which it began."""
 
 
 class OverloadedError(NotAppliedError):
@@ -77,14 +77,8 @@ class ClosedError(NotAppliedError):
     """The client, the stream or the cache is closed."""
 
 
-class StalePermitError(NotAppliedError):
-    """No attempt with the write's permit can apply. The client repeats the write with permit, and never raises this."""
-
-    permit = ""
-
-
 def reject_empty(**arguments: int | str | None) -> None:
-    """Raises InvalidError for an argument that is 0 or "", which gRPC would transmit as absent."""
+    """Raises InvalidError for an argument that is 0 or "", which protobuf would transmit as absent."""
     for name, value in arguments.items():
         if value is not None and not value:
             raise InvalidError(f"{name} must not be {value!r}")

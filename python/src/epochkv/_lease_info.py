@@ -4,22 +4,18 @@ import enum
 from dataclasses import dataclass
 from datetime import UTC, datetime
 
-from ._entry import Entry, decode_entry
-from .api import service_pb2
+from ._entry import Entry, decode_record
+from .api import protocol_pb2
 
 
 class LeaseState(enum.Enum):
     """Whether a lease is held, or why it ended. UNKNOWN stands for the states of newer servers."""
 
-    UNKNOWN = service_pb2.LeaseInfo.STATE_UNSPECIFIED
-    HELD = service_pb2.LeaseInfo.HELD
-    RELEASED = service_pb2.LeaseInfo.RELEASED
-    EXPIRED = service_pb2.LeaseInfo.EXPIRED
-    REVOKED = service_pb2.LeaseInfo.REVOKED
-
-    @classmethod
-    def _missing_(cls, value: object) -> "LeaseState":
-        return cls.UNKNOWN
+    UNKNOWN = 0
+    HELD = 1
+    RELEASED = 2
+    EXPIRED = 3
+    REVOKED = 4
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,11 +38,22 @@ class LeaseHistory:
     is_complete: bool
 
 
-def decode_lease_info(message: service_pb2.LeaseInfo) -> LeaseInfo:
-    times = message.times
+_STATES_BY_EVENT_TYPE = {
+    protocol_pb2.EVENT_TYPE_ACQUIRE: LeaseState.HELD,
+    protocol_pb2.EVENT_TYPE_RELEASE: LeaseState.RELEASED,
+    protocol_pb2.EVENT_TYPE_EXPIRE: LeaseState.EXPIRED,
+}
+
+
+def decode_history_event(event: protocol_pb2.Event) -> LeaseInfo:
+    state = LeaseState.REVOKED if event.is_revocation else _STATES_BY_EVENT_TYPE.get(event.type, LeaseState.UNKNOWN)
+    return decode_lease_info(decode_record(event.record), event.record.lease_times, state)
+
+
+def decode_lease_info(entry: Entry, times: protocol_pb2.LeaseTimes, state: LeaseState = LeaseState.HELD) -> LeaseInfo:
     return LeaseInfo(
-        decode_entry(message.entry),
-        LeaseState(message.state),
+        entry,
+        state,
         remaining=times.remaining_ms / 1000,
         age=times.age_ms / 1000 if times.acquired_at_ms else None,
         acquired_at=_decode_time(times.acquired_at_ms),

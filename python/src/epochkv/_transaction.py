@@ -3,13 +3,11 @@
 from dataclasses import dataclass
 from typing import Self
 
-from ._entry import Entry, decode_entry, encode_key
-from ._errors import ConditionFailedError, Error, LeaseHeldError, LeaseLostError, NotFoundError, reject_empty
-from ._lease import Lease
-from ._renewer import Renewer
-from ._transport import Transport
-from ._write import send_write
-from .api.service_pb2 import CommitRequest, CommitResponse
+from ._arguments import DEFAULT_TTL_SECONDS, SessionHandle, attach_session, encode_holder, encode_ttl
+from ._entry import Entry, encode_key
+from ._errors import reject_empty
+from .api import protocol_pb2 as protocol
+from .api.request_pb2 import Request
 
 
 @dataclass(frozen=True, slots=True)
@@ -24,22 +22,22 @@ class Transaction:
     """Conditions and operations for Client.commit. Each method returns the transaction, so that calls chain."""
 
     def __init__(self) -> None:
-        self._conditions: list[tuple[str, CommitRequest.Condition]] = []
-        self._operations: list[tuple[str, CommitRequest.Operation]] = []
+        self._message = protocol.Transaction()
+        self._sessions: list[SessionHandle] = []
 
     def if_version(self, key: str, version: int) -> Self:
         reject_empty(version=version)
-        self._conditions.append((key, CommitRequest.Condition(key_bytes=encode_key(key), version=version)))
+        self._message.conditions.add(key=encode_key(key), version=version)
         return self
 
     def if_absent(self, key: str) -> Self:
-        self._conditions.append((key, CommitRequest.Condition(key_bytes=encode_key(key), absent=True)))
+        self._message.conditions.add(key=encode_key(key), absent=True)
         return self
 
     def if_token(self, key: str, token: int) -> Self:
-        """Requires that key is a lease with the fencing token."""
+        """Requires that key is a lease with the fencing token. It also lets the operations write that key."""
         reject_empty(token=token)
-        self._conditions.append((key, CommitRequest.Condition(key_bytes=encode_key(key), token=token)))
+        self._message.conditions.add(key=encode_key(key), token=token)
         return self
 
     def if_fence(self, key: str, lease_key: str, token: int) -> Self:
@@ -48,79 +46,59 @@ class Transaction:
         lease_key may have any tag. The condition does not test whether its lease is still held.
         """
         reject_empty(token=token)
-        fence = CommitRequest.Fence(lease_key_bytes=encode_key(lease_key), token=token)
-        self._conditions.append((key, CommitRequest.Condition(key_bytes=encode_key(key), fence=fence)))
+        fence = protocol.Fence(lease_key=encode_key(lease_key), token=token)
+        self._message.conditions.add(key=encode_key(key), fence=fence)
         return self
 
     def get(self, key: str) -> Self:
-        self._operations.append((key, CommitRequest.Operation(get={"key_bytes": encode_key(key)})))
-        return self
+        return self._add_operation(protocol.OPERATION_GET, key)
 
-    def put(self, key: str, value: bytes) -> Self:
-        self._operations.append((key, CommitRequest.Operation(put={"key_bytes": encode_key(key), "value": value})))
-        return self
+    def put(self, key: str, value: bytes, *, session: SessionHandle | None = None) -> Self:
+        return self._add_operation(protocol.OPERATION_PUT, key, session, value=value)
 
     def delete(self, key: str) -> Self:
-        self._operations.append((key, CommitRequest.Operation(delete={"key_bytes": encode_key(key)})))
+        return self._add_operation(protocol.OPERATION_DELETE, key)
+
+    def acquire(
+        self,
+        key: str,
+        *,
+        holder: str | None = None,
+        ttl: float = DEFAULT_TTL_SECONDS,
+        value: bytes = b"",
+        session: SessionHandle | None = None,
+    ) -> Self:
+        """Acquires the free key. Its result has the token, from which Client.resume_lease makes a handle."""
+        operation, encoded_holder, ttl_ms = protocol.OPERATION_LEASE_ACQUIRE, encode_holder(holder), encode_ttl(ttl)
+        return self._add_operation(operation, key, session, holder=encoded_holder, ttl_ms=ttl_ms, value=value)
+
+    def release(self, key: str, token: int) -> Self:
+        """Ends the lease with token, or else the transaction fails with LeaseLostError. Its handle ends either way."""
+        reject_empty(token=token)
+        return self._add_operation(protocol.OPERATION_DELETE, key, token=token)
+
+    def transfer(self, key: str, token: int, successor: str) -> Self:
+        """Like release, but passes the lease to the holder named successor."""
+        reject_empty(token=token, successor=successor)
+        return self._add_operation(protocol.OPERATION_LEASE_TRANSFER, key, token=token, holder=encode_key(successor))
+
+    def _add_operation(
+        self, operation: int, key: str, session: SessionHandle | None = None, **fields: int | bytes
+    ) -> Self:
+        added = self._message.operations.add(operation=operation, key=encode_key(key), **fields)
+        if session is not None:
+            attach_session(added, session)
+            self._sessions.append(session)
         return self
 
-    def _commit(self, transport: Transport, renewer: Renewer, idempotency_key: str | None) -> CommitResult:
-        """Sends the transaction, and ends each handle whose loss the outcome shows."""
-        request = CommitRequest(
-            conditions=[condition for _, condition in self._conditions],
-            operations=[operation for _, operation in self._operations],
-        )
-        leases = {key: renewer.get_lease(key) for key, _ in (*self._conditions, *self._operations)}
-        deleted_keys = {key for key, operation in self._operations if operation.HasField("delete")}
-        for key, condition in self._conditions:
-            if key in deleted_keys:
-                renewer.end_before_delete(key, condition.token)
-        try:
-            response = send_write(
-                transport, "Commit", request, CommitResponse, next(iter(leases), None), idempotency_key
-            )
-        except Error as error:
-            if error.failed_condition is not None:
-                key, condition = self._conditions[error.failed_condition]
-                token_conditions = [pair for pair in self._conditions if pair[1].token]
-                if error.is_lease_lost and len(token_conditions) == 1:
-                    key, condition = token_conditions[0]
-                lease = leases[key]
-                if lease and lease.token == condition.token:
-                    lease._end(str(error))
-            if isinstance(error, ConditionFailedError | LeaseHeldError | LeaseLostError | NotFoundError):
-                self._verify_leases(renewer, leases, error)
-            raise
-        results = [decode_entry(result) for result in response.results]
-        fenced_keys = {key for key, condition in self._conditions if condition.token}
-        absent_keys = [key for key, condition in self._conditions if condition.absent]
-        for (key, operation), result in zip(self._operations, results, strict=True):
-            if operation.HasField("delete") or (operation.HasField("get") and result.version == 0):
-                absent_keys.append(key)
-            elif operation.HasField("get"):
-                renewer.observe_entry(result)
-            elif key not in fenced_keys:
-                renewer.observe_entry(Entry(key, b"", response.version))
-        for key, condition in self._conditions:
-            if condition.token:
-                renewer.observe_entry(Entry(key, b"", version=condition.token, token=condition.token))
-        absent_leases = filter(None, map(leases.get, absent_keys))
-        if idempotency_key:  # A replayed outcome can precede the acquisitions.
-            renewer.verify_leases(absent_leases, is_any_lost=True)
-        else:
-            for lease in absent_leases:
-                lease._end("a transaction deleted the key or found it absent")
-        return CommitResult(response.version, results)
-
-    def _verify_leases(self, renewer: Renewer, leases: dict[str, Lease | None], error: Error) -> None:
-        """Checks the handles that error, the owner's rejection, can concern. It names no token."""
-        tested_leases = [
-            lease for key, condition in self._conditions if (lease := leases[key]) and lease.token == condition.token
-        ]
-        if error.is_lease_lost:
-            renewer.verify_leases(tested_leases, is_any_lost=True)
-        suspects = [lease for lease in leases.values() if lease and lease not in tested_leases]
-        if error.failed_condition is not None:
-            fence = self._conditions[error.failed_condition][1].fence
-            suspects += filter(None, [renewer.get_lease(fence.lease_key_bytes.decode(errors="surrogateescape"))])
-        renewer.verify_leases(suspects)
+    def _build_request(self) -> tuple[Request, bool]:
+        """Returns the request, and whether it is a write."""
+        for session in self._sessions:
+            session.check_held()
+        request = Request(operation=protocol.OPERATION_TRANSACTION, transaction=self._message)
+        conditions = request.transaction.conditions
+        tokens = {condition.key: condition.token for condition in conditions if condition.token}
+        writes = [write for write in request.transaction.operations if write.operation != protocol.OPERATION_GET]
+        for write in writes:
+            write.token = write.token or tokens.get(write.key, 0)
+        return request, bool(writes) or any(condition.HasField("fence") for condition in conditions)

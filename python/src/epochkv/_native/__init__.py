@@ -1,0 +1,1 @@
+"""The native protocol: connections, routes and retries. docs/internals/python-client.md describes the parts."""

@@ -1,0 +1,452 @@
+"""Attempts and retries. A write applies at most once, and its error says whether it may have applied."""
+
+import asyncio
+import functools
+import itertools
+import math
+import os
+import random
+import time
+import weakref
+from collections.abc import Callable, Sequence
+
+from .. import _errors
+from .._errors import ClosedError, Error, OutcomeUnknownError, OverloadedError, UnavailableError, WrongClusterError
+from .._tls import Credentials
+from ..api import protocol_pb2 as protocol
+from ..api.request_pb2 import Request, Response
+from .call import POLL_QUEUE, RENEWAL_QUEUE, Call, list_keys
+from .connection import MAX_FRAME_BYTES
+from .node import OVERDUE_SECONDS, Node, describe_response
+from .router import Router
+from .routes import Route, hash_key
+from .unresolved import UnresolvedWrites, is_plain_renewal
+
+_REVIEW_INTERVAL_SECONDS = 0.05
+# Reviews take at most this share of the time, however many calls wait.
+_MAX_REVIEW_SHARE = 0.2
+_STALL_SECONDS = 1.25
+# The node of a long poll is pinged after this long without a response.
+_POLL_SILENCE_SECONDS = 1.0
+# An older seen version leaves a write too little time for its retries. A plain renewal can start again instead.
+_MAX_SEEN_VERSION_AGE_SECONDS = 7.0
+_MAX_RENEWAL_SEEN_VERSION_AGE_SECONDS = 20.0
+_IDEMPOTENCY_GRACE_SECONDS = 60.0
+_CLOSE_TIMEOUT_SECONDS = 0.5
+# The fields that the engine adds to a request fit in this.
+_MAX_HEADER_BYTES = 128
+
+_OUTCOMES = frozenset(
+    (
+        protocol.STATUS_OK,
+        protocol.STATUS_NOT_FOUND,
+        protocol.STATUS_CONDITION_FAILED,
+        protocol.STATUS_LEASE_HELD,
+        protocol.STATUS_LEASE_LOST,
+        protocol.STATUS_NEVER_APPLIED,
+        protocol.STATUS_QUOTA_EXCEEDED,
+        protocol.STATUS_HISTORY_LOST,
+    )
+)
+_FINAL_REJECTIONS: dict[int, type[Error]] = {
+    protocol.STATUS_INVALID: _errors.InvalidError,
+    protocol.STATUS_TOO_LARGE: _errors.TooLargeError,
+    protocol.STATUS_PERMISSION_DENIED: _errors.PermissionDeniedError,
+}
+
+_engines: weakref.WeakSet["Engine"] = weakref.WeakSet()
+
+
+class PartitionSplitError(Exception):
+    """The partition that a call addresses as a whole has been replaced by its children."""
+
+
+class Engine:
+    """Runs on one event loop, that of its first call. A response advances its call, and a review all that wait."""
+
+    def __init__(
+        self, addresses: Sequence[str], tls: Credentials | None, cluster_id: int, endpoints_only: bool
+    ) -> None:
+        self.router = Router(self, addresses, tls, cluster_id, endpoints_only)
+        self.unresolved = UnresolvedWrites(self)
+        # The message of the ClosedError of each new call. It is empty while the client is open.
+        self.closed_error = ""
+        self.on_succession: Callable[[str], object] = lambda _: None
+        self._client_id = int.from_bytes(os.urandom(8)) | 1
+        self._sequences = itertools.count(1)
+        self._calls: dict[Call, None] = {}
+        self._review_timer: asyncio.TimerHandle | None = None
+        self._needs_full_review = False
+        self._earliest_review_time = 0.0
+        _engines.add(self)
+
+    @functools.cached_property
+    def loop(self) -> asyncio.AbstractEventLoop:
+        return asyncio.get_running_loop()
+
+    async def execute(
+        self, request: Request, timeout: float, *, is_write: bool = False, partition: int = 0, is_ordered: bool = True
+    ) -> Response:
+        """Returns the owner's outcome, a failed one too. The engine owns request until then.
+
+        A request with cluster_id fails in any other cluster. One with partition addresses it as a whole, and can
+        raise PartitionSplitError. With is_ordered, it follows the unresolved writes of its keys.
+        """
+        loop = self.loop
+        if self.closed_error or loop is not asyncio.get_running_loop():
+            raise ClosedError(self.closed_error or "the client belongs to the event loop of its first call")
+        operation = request.operation
+        if partition or operation == protocol.OPERATION_PROBE:
+            key_hash = request.route_hash
+        elif operation == protocol.OPERATION_TRANSACTION:
+            key_hash = hash_key(next(iter(list_keys(request)), b""))
+        else:
+            key_hash = hash_key(request.key)
+        if request.ByteSize() > MAX_FRAME_BYTES - _MAX_HEADER_BYTES:
+            raise _errors.TooLargeError(f"the request has {request.ByteSize()} bytes, expected under {MAX_FRAME_BYTES}")
+        now = time.monotonic()
+        call = Call(request, key_hash, is_write, now, timeout, loop.create_future())
+        if partition:
+            call.partition = partition
+        try:
+            if self.unresolved.barriers and is_ordered:
+                await self.wait_for_earlier_writes(request, timeout, is_write)
+                now = time.monotonic()
+            self._calls[call] = None
+            if self._review_timer is None:
+                self._review_timer = loop.call_later(_REVIEW_INTERVAL_SECONDS, self._review_calls)
+            self._dispatch_call(call, now)
+            return await call.future
+        except BaseException as error:
+            self._remove_call(call)
+            if is_write:
+                self.unresolved.record_end(call)
+            is_malformed = isinstance(error, _errors.InvalidError | _errors.TooLargeError)
+            if isinstance(error, _errors.NotAppliedError) and is_write:
+                if call.unknown_count:
+                    raise OutcomeUnknownError(f"the write may have applied: {error}") from error
+                if request.idempotency_key and not is_malformed:
+                    message = f"an earlier call with this idempotency_key may have applied: {error}"
+                    raise OutcomeUnknownError(message) from error
+            raise
+
+    async def wait_for_earlier_writes(self, request: Request, timeout: float, is_write: bool) -> None:
+        if tasks := self.unresolved.list_blocking_tasks(request, is_write):
+            _, pending = await asyncio.wait(tasks, timeout=None if timeout == math.inf else timeout)
+            if pending:
+                raise UnavailableError(f"an earlier write of the key is still unresolved after {timeout:g} s")
+
+    async def close(self) -> None:
+        """Gives the resolutions, and the withdrawals of abandoned acquisitions, a short time."""
+        if not self.closed_error and (resolutions := self.unresolved.list_tasks()):
+            await asyncio.wait(resolutions, timeout=_CLOSE_TIMEOUT_SECONDS)
+        if self.closed_error:
+            return
+        self.closed_error = "the client is closed"
+        tasks = set(self.router.tasks)
+        for call in list(self._calls):
+            self._fail_call(call, ClosedError(self.closed_error))
+        for task in tasks:
+            task.cancel()
+        for node in self.router.nodes.values():
+            node.disconnect()
+        if tasks:
+            await asyncio.wait(tasks)
+
+    def schedule_review(self) -> None:
+        """Follows a change of a route or a node."""
+        if self._calls and not self._needs_full_review:
+            self._needs_full_review = True
+            if self._review_timer:
+                self._review_timer.cancel()
+            delay = max(self._earliest_review_time - time.monotonic(), 0)
+            self._review_timer = self.loop.call_later(delay, self._review_calls)
+
+    def detach_calls(self, node: Node) -> None:
+        """Follows the end of the connection to node."""
+        for call in self._calls:
+            if call.node is node:
+                self._leave_node(call)
+                call.last_error = node.last_error
+        node.attempts.clear()
+        self.schedule_review()
+
+    def fail_unrouted_calls(self, error: Error) -> None:
+        for call in [call for call in self._calls if call.route is None]:
+            self._fail_call(call, error)
+
+    def handle_succession(self, error: Error, has_reached_predecessor: bool) -> None:
+        """Ends the handles and the calls of the replaced cluster. Reads of one key continue in its successor."""
+        self.unresolved.record_succession(has_reached_predecessor)
+        self.on_succession(str(error))
+        for call in list(self._calls):
+            if call.request.operation == protocol.OPERATION_GET:
+                self._leave_node(call)
+                call.request.cluster_id, call.route, call.retry_time = 0, None, math.inf
+            elif call.request.cluster_id:
+                self._fail_call(call, error)
+
+    def expire_call(self, call: Call) -> None:
+        route, router = call.route, self.router
+        causes = [call.last_error, route.owner.last_error if route else router.lookup_error]
+        if call.node and not call.attempt_id:
+            causes.insert(0, OverloadedError(f"{call.node.address} had no room for the request"))
+        elif call.node is None:
+            causes += [node.last_error for node in router.endpoints]
+        cause = next(filter(None, causes), UnavailableError("no response"))
+        self._fail_call(call, type(cause)(f"no outcome within {call.deadline - call.start_time:.3g} s: {cause}"))
+
+    def handle_response(self, call: Call, node: Node, response: Response, now: float) -> None:
+        status = response.status
+        if node is not call.node or response.call_id != call.attempt_id:
+            # After a retry, only the success of an earlier attempt is the outcome.
+            if status == protocol.STATUS_OK:
+                self._finish_call(call, response)
+            return
+        route = call.route
+        assert route is not None
+        call.node, call.attempt_id = None, 0
+        if status not in _OUTCOMES:
+            self._handle_rejection(call, route, node, response, now)
+            return
+        node.outcome_time, route.stall_time = now, math.inf
+        if call.queue_index != POLL_QUEUE and response.commit_version >= route.seen_version:
+            route.seen_version, route.seen_time = response.commit_version, now
+        if call.failure_count:
+            route.record_retry_success()
+            self.schedule_review()
+        self._finish_call(call, response)
+
+    def _handle_rejection(self, call: Call, route: Route, node: Node, response: Response, now: float) -> None:
+        request, status, description = call.request, response.status, describe_response(node.address, response)
+        if status in _FINAL_REJECTIONS:
+            call.unknown_count -= call.is_write
+            self._fail_call(call, _FINAL_REJECTIONS[status](response.message))
+            return
+        call.last_error = (OverloadedError if status == protocol.STATUS_OVERLOADED else UnavailableError)(description)
+        if status in (protocol.STATUS_REDIRECT, protocol.STATUS_OVERLOADED, protocol.STATUS_WRONG_CLUSTER):
+            call.unknown_count -= call.is_write
+        elif status == protocol.STATUS_OUTCOME_EXPIRED:
+            call.unknown_count -= call.is_write
+            is_key_used = request.idempotency_key and not (response.is_seen_version_stale and self._is_new(call, now))
+            if call.unknown_count or is_key_used or not call.is_write:
+                self._fail_call(call, call.last_error)
+                return
+            route.seen_version, route.seen_time, call.seen_time = response.commit_version, now, -math.inf
+        if status == protocol.STATUS_REDIRECT and request.operation == protocol.OPERATION_WATCH:
+            request.after_version = max(request.after_version, response.commit_version)
+        call.failure_count += 1
+        call.review_time = 0.0
+        call.retry_time = now + min(0.002 * 2 ** min(call.failure_count, 8), 0.512) * random.uniform(0.5, 1)
+        self.router.learn_routes(node, response, now)
+        if status == protocol.STATUS_WRONG_CLUSTER:
+            call.last_error = WrongClusterError(description)
+        elif response.retry_after_ms and now + response.retry_after_ms / 1000 > call.deadline:
+            if call.queue_index != RENEWAL_QUEUE:
+                self.expire_call(call)
+        elif status == protocol.STATUS_OVERLOADED:
+            if request.allow_forwarding and call.failure_count > 2:
+                route.record_relay_failure(node, now)  # Each node has its own limits on relayed requests.
+        elif route.is_current and status in (protocol.STATUS_REDIRECT, protocol.STATUS_IN_DOUBT):
+            if request.allow_forwarding:
+                route.record_relay_failure(node, now)
+            elif node.name != route.owner_name and node.connection:
+                node.fail_connection(UnavailableError(f"{node.address} is {node.name}, expected {route.owner_name}"))
+
+    def _is_new(self, call: Call, now: float) -> bool:
+        """Reports whether the write may take a new request ID and seen version.
+
+        An earlier call can have used its idempotency key, whose outcome is certain to outlast only the grace period.
+        """
+        return call.unknown_count == 0 and (
+            now - call.start_time < _IDEMPOTENCY_GRACE_SECONDS or not call.request.idempotency_key
+        )
+
+    def _dispatch_call(self, call: Call, now: float) -> None:
+        """Passes call, which no node has, to a node if it can. Otherwise the next review tries again."""
+        router, request = self.router, call.request
+        if self.closed_error:
+            self._fail_call(call, ClosedError(self.closed_error))
+            return
+        route = call.route = router.table.find_route(call.key_hash)
+        if route is None:
+            self._schedule_first_review(call, now)
+            return
+        if request.cluster_id != router.cluster_id:
+            if request.cluster_id:
+                message = f"the client is in cluster {router.cluster_id:016x}, expected {request.cluster_id:016x}"
+                self._fail_call(call, WrongClusterError(message))
+                return
+            request.cluster_id = router.cluster_id
+        if request.operation == protocol.OPERATION_ROUTES:
+            self._finish_call(call, Response())  # The caller has waited for the route of its key.
+            return
+        if call.partition and call.partition != route.partition:
+            lost = _errors.HistoryLostError(f"partition {call.partition} is not a partition of the cluster")
+            self._fail_call(call, PartitionSplitError() if route.partition > call.partition else lost)
+            return
+        is_relayed = request.allow_forwarding = not route.owner.is_responsive or router.endpoints_only
+        node = router.select_relay(route, now) if is_relayed else route.owner
+        if node is None:
+            self._schedule_first_review(call, now)
+        elif not call.is_write or self._identify_write(call, route, now):
+            request.partition, request.epoch = route.partition, route.epoch
+            node.submit_call(call, now)
+
+    def _schedule_first_review(self, call: Call, now: float) -> None:
+        if now == call.start_time:
+            self.schedule_review()
+
+    def _identify_write(self, call: Call, route: Route, now: float) -> bool:
+        """Sets the request ID and the seen version, and returns False if the write cannot be sent now."""
+        request = call.request
+        idempotency_key = request.idempotency_key
+        if idempotency_key and self.unresolved.is_outcome_lost(idempotency_key, now):
+            self._fail_call(call, UnavailableError("a restore has dropped the outcomes of idempotency keys"))
+            return False
+        if now - call.seen_time > _MAX_SEEN_VERSION_AGE_SECONDS and self._is_new(call, now):
+            age = now - route.seen_time
+            if age > _MAX_SEEN_VERSION_AGE_SECONDS and (
+                age > _MAX_RENEWAL_SEEN_VERSION_AGE_SECONDS or not is_plain_renewal(request)
+            ):
+                self._wait_for_probe(call, route)
+                return False
+            request.sequence, request.seen_version, call.seen_time = 0, route.seen_version, route.seen_time
+        request.is_retry = request.sequence != 0
+        if request.sequence == 0:
+            request.client_id, request.sequence = self._client_id, next(self._sequences)
+        if idempotency_key:
+            request.seen_version = max(request.seen_version, 1)  # 0 would turn the owner's check off.
+        return True
+
+    def _wait_for_probe(self, call: Call, route: Route) -> None:
+        async def fetch_seen_version(waiters: list[Call]) -> None:
+            request = Request(operation=protocol.OPERATION_PROBE, route_hash=call.key_hash)
+            try:
+                await self.execute(request, _MAX_SEEN_VERSION_AGE_SECONDS, partition=route.partition)
+            except (Error, PartitionSplitError) as error:
+                for waiter in waiters:
+                    if isinstance(error, _errors.PermissionDeniedError | _errors.InvalidError):
+                        self._fail_call(waiter, error)
+                    elif isinstance(error, UnavailableError | OverloadedError):
+                        waiter.last_error = error
+            route.probe_waiters, now = None, time.monotonic()
+            for waiter in waiters:
+                if waiter in self._calls and waiter.node is None and waiter.retry_time == math.inf:
+                    self._dispatch_call(waiter, now)
+
+        if route.probe_waiters is None:
+            route.probe_waiters = []
+            self.router.start_task(fetch_seen_version(route.probe_waiters))
+        route.probe_waiters.append(call)
+
+    def _review_calls(self) -> None:
+        now = time.monotonic()
+        is_full, self._needs_full_review, self._review_timer = self._needs_full_review, False, None
+        calls = [call for call in self._calls if is_full or call.review_time <= now or call.deadline <= now]
+        calls.sort(key=lambda call: call.queue_index)  # Renewals get their partition's retries first.
+        unrouted_hashes: dict[int, None] = {}
+        stalled_routes: set[Route] = set()
+        nodes: dict[Node, bool] = {}
+        try:
+            for call in calls:
+                if call not in self._calls:
+                    continue
+                if call.deadline <= now:
+                    self.expire_call(call)
+                elif self._review_call(call, nodes, now) and call.route and call.route.is_current:
+                    stalled_routes.add(call.route)
+                elif call.route is None and call in self._calls:
+                    unrouted_hashes[call.key_hash] = None
+            for node, is_overdue in nodes.items():
+                node.release_calls(now)
+                if is_overdue:
+                    node.check_health(now)
+            if unrouted_hashes:
+                self.router.look_up_routes(list(unrouted_hashes), now)
+            if stalled_routes:
+                self.router.subscribe_to_routes(stalled_routes, now)
+        finally:
+            pause = (time.monotonic() - now) / _MAX_REVIEW_SHARE
+            self._earliest_review_time = now + pause
+            if self._calls and self._review_timer is None:
+                self._review_timer = self.loop.call_later(max(pause, _REVIEW_INTERVAL_SECONDS), self._review_calls)
+
+    def _review_call(self, call: Call, nodes: dict[Node, bool], now: float) -> bool:
+        """Advances call, and reports whether it waits for a newer route. It marks an overdue node in nodes."""
+        route, node = call.route, call.node
+        if route is not None and route.is_current:
+            if node is not None:
+                if node.is_responsive:
+                    return self._review_attempt(call, route, node, nodes, now)
+                nodes[node] = True
+                other = route.owner if route.owner.is_responsive else self.router.select_relay(route, now)
+                if other is None:
+                    return True
+            elif call.retry_time != math.inf:
+                if now < call.retry_time or not route.take_retry(now):
+                    return not isinstance(call.last_error, OverloadedError) or now - call.start_time > _STALL_SECONDS
+            elif route.probe_waiters is not None and call.is_write and call.unknown_count == 0:
+                return False
+        self._leave_node(call)
+        self._dispatch_call(call, now)
+        if call.route is None or call.node is not None:
+            return call.failure_count > 1
+        # A dial that has just begun is no reason to doubt the route.
+        owner = call.route.owner
+        return owner.last_error is not None or now - owner.failure_time > OVERDUE_SECONDS
+
+    def _review_attempt(self, call: Call, route: Route, node: Node, nodes: dict[Node, bool], now: float) -> bool:
+        overdue_time = now - call.due_time - node.request_delay - node.round_trip
+        if call.attempt_id == 0 or overdue_time < OVERDUE_SECONDS:
+            nodes[node] = nodes.get(node, False) or now - node.heard_time > _POLL_SILENCE_SECONDS
+            if call.attempt_id and call.queue_index == POLL_QUEUE:
+                call.review_time = min(now + _POLL_SILENCE_SECONDS / 2, call.due_time + OVERDUE_SECONDS)
+            return False
+        nodes[node] = True
+        # The attempt is lost if the node has answered a ping that left long after it.
+        loss_delay = max(2 * OVERDUE_SECONDS, 2 * node.request_delay) * 2 ** min(len(call.earlier_attempts), 3)
+        if node.confirmed_time > call.due_time + loss_delay and route.take_retry(now):
+            if call.request.allow_forwarding:
+                route.record_relay_failure(node, now)
+            call.failure_count += 1
+            self._leave_node(call)
+            self._dispatch_call(call, now)
+        return overdue_time > _STALL_SECONDS or call.failure_count > 0
+
+    def _leave_node(self, call: Call) -> None:
+        if node := call.node:
+            if call.attempt_id:
+                call.earlier_attempts += ((node, call.attempt_id),)
+            else:
+                node.remove_held_call(call)
+        call.node, call.attempt_id, call.review_time, call.retry_time = None, 0, 0.0, math.inf
+
+    def _remove_call(self, call: Call) -> None:
+        self._calls.pop(call, None)
+        if call.node:
+            self._leave_node(call)
+        for node, attempt_id in call.earlier_attempts:
+            node.attempts.pop(attempt_id, None)
+
+    def _finish_call(self, call: Call, response: Response) -> None:
+        self._remove_call(call)
+        call.response = response
+        if call.is_write and call.request.idempotency_key:
+            self.unresolved.record_outcome(call.request, response)
+        if not call.future.done():
+            call.future.set_result(response)
+
+    def _fail_call(self, call: Call, error: Exception) -> None:
+        self._remove_call(call)
+        if not call.future.done():
+            call.future.set_exception(type(error)(*error.args))
+
+
+def _close_inherited_engines() -> None:
+    for engine in _engines:
+        engine.closed_error = engine.closed_error or "the client belongs to the process that has forked this one"
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_close_inherited_engines)

@@ -1,0 +1,287 @@
+"""The connection to one address, with its health and its flow control."""
+
+import asyncio
+import collections
+import math
+import random
+import ssl
+import time
+from typing import TYPE_CHECKING
+
+from .._errors import Error, UnavailableError
+from ..api import protocol_pb2 as protocol
+from ..api.connection_pb2 import Hello
+from ..api.request_pb2 import Request, Response
+from .call import CALL_QUEUE, POLL_QUEUE, RENEWAL_QUEUE, Call
+from .connection import Connection, open_connection
+
+if TYPE_CHECKING:
+    from .router import Router
+
+OVERDUE_SECONDS = 0.2
+_HELLO = Hello(protocol_version=3).SerializeToString()
+_DIAL_TIMEOUT_SECONDS = 10.0
+_PING_TIMEOUT_SECONDS = 0.15
+# A silent connection is replaced after this long. An endpoint can be a load balancer, which may choose another node.
+_MEMBER_SILENCE_SECONDS = 7.0
+_ENDPOINT_SILENCE_SECONDS = 2.0
+# An unanswered request stops counting toward the window after this long, plus the node's request delay.
+_WINDOW_EXPIRY_SECONDS = 1.0
+
+
+def describe_response(address: str, response: Response) -> str:
+    name = protocol.Status.DESCRIPTOR.values_by_number.get(response.status)
+    return f"{address} answered {name.name if name else response.status}: {response.message}".removesuffix(": ")
+
+
+class Node:
+    """Takes calls only while is_responsive, which needs a greeting from the client's cluster. Times are monotonic."""
+
+    def __init__(self, address: str, router: "Router") -> None:
+        self.address = address
+        self.name = ""
+        self.connection: Connection | None = None
+        self.is_responsive = False
+        # The time since which the node has been needed, and has not been responsive.
+        self.failure_time = math.inf
+        self.last_error: Error | None = None
+        self.dial_task: asyncio.Task[None] | None = None
+        self.dial_time = self.heard_time = self.outcome_time = -math.inf
+        # The time at which the last answered ping was sent.
+        self.confirmed_time = -math.inf
+        self.round_trip = self.request_delay = 0.0
+        self.attempts: dict[int, Call] = {}
+        self._router = router
+        self._last_call_id = self._dial_count = self._dial_failure_count = 0
+        self._next_dial_time = self._last_ping_time = self._pause_end = -math.inf
+        self._ping_times: dict[int, float] = {}
+        self._queries: dict[int, asyncio.Future[Response | None]] = {}
+        # Each of these has one element for each queue. A window of 0 is unlimited.
+        self._held: list[collections.OrderedDict[Call, None]] = [collections.OrderedDict() for _ in range(3)]
+        self._windows = [0, 0, 0]
+        self._counted: list[collections.deque[tuple[int, float]]] = [collections.deque() for _ in range(3)]
+        self.is_limited = False
+
+    def can_dial(self, now: float) -> bool:
+        return self.dial_task is None and now >= self._next_dial_time
+
+    def start_dial(self, now: float) -> None:
+        """Dials unless a dial is in progress or backing off. An existing connection stays until the new one works."""
+        if not self.is_responsive:
+            self.failure_time = min(self.failure_time, now)
+        if self.can_dial(now):
+            self.dial_time = now
+            self.dial_task = self._router.start_task(self._dial())
+
+    def disconnect(self, error: Error | None = None) -> None:
+        if self.connection:
+            self.connection.close()
+        self.connection, self.is_responsive, self.last_error = None, False, error
+        self._ping_times.clear()
+        for future in self._queries.values():
+            if not future.done():
+                future.set_result(None)
+        self._windows, self._pause_end = [0, 0, 0], -math.inf
+        self._router.engine.detach_calls(self)
+
+    def check_health(self, now: float) -> None:
+        """Pings the node, suspects it, or dials it. It runs repeatedly while a response is overdue."""
+        if self.connection is None:
+            self.start_dial(now)
+            return
+        if self._ping_times:
+            silence = now - max(next(iter(self._ping_times.values())), self.heard_time)
+            if self.is_responsive and silence > _PING_TIMEOUT_SECONDS + 2 * self.round_trip:
+                self.is_responsive, self.failure_time = False, now
+                self.last_error = UnavailableError(f"{self.address} does not answer a ping")
+                self._router.engine.schedule_review()
+        max_silence = _ENDPOINT_SILENCE_SECONDS if self in self._router.endpoints else _MEMBER_SILENCE_SECONDS
+        if now - self.failure_time > max_silence + 4 * self.round_trip:
+            self.start_dial(now)
+        if now - self._last_ping_time >= (2.0 if self.is_limited else 1.0 if self._ping_times else OVERDUE_SECONDS):
+            self._last_ping_time = self._ping_times[self._send_request(Request(operation=protocol.OPERATION_PING))] = (
+                now
+            )
+
+    async def send_query(self, request: Request, timeout: float) -> Response | None:
+        """Makes one attempt, outside the flow control. Returns None if the node fails or is silent."""
+        if self.connection is None:
+            return None
+        call_id, send_time = self._send_request(request), time.monotonic()
+        deadline = send_time + request.wait_ms / 1000 + timeout
+        future = self._queries[call_id] = asyncio.get_running_loop().create_future()
+        try:
+            while not future.done() and self.is_responsive and (now := time.monotonic()) < deadline:
+                if self.heard_time < send_time < now - OVERDUE_SECONDS - self.round_trip:
+                    self.check_health(now)
+                await asyncio.wait([future], timeout=0.05)
+            return future.result() if future.done() else None
+        finally:
+            del self._queries[call_id]
+
+    def submit_call(self, call: Call, now: float) -> None:
+        """Sends call, or holds it until the node has room."""
+        call.node = self
+        if self.is_limited:
+            call.review_time = 0.0
+            self._held[call.queue_index][call] = None
+            self.release_calls(now)
+        else:
+            self._send_attempt(call, now)
+
+    def remove_held_call(self, call: Call) -> None:
+        self._held[call.queue_index].pop(call, None)
+
+    def release_calls(self, now: float) -> None:
+        """Sends the held calls for which there is room. Renewals pass a pause and a full connection."""
+        connection = self.connection
+        if connection is None or not self.is_responsive:
+            return
+        for index, held in enumerate(self._held):
+            window, counted = self._windows[index], self._counted[index]
+            while counted and now - counted[0][1] > _WINDOW_EXPIRY_SECONDS + self.request_delay:
+                counted.popleft()
+            while held and (window == 0 or len(counted) < window):
+                if index != RENEWAL_QUEUE and (connection.is_full or now < self._pause_end):
+                    break
+                call, _ = held.popitem(last=False)
+                if index == RENEWAL_QUEUE:
+                    call.request.queued_ms = int((now - call.start_time) * 1000) & 0xFFFFFFFF
+                self._send_attempt(call, now)
+                if window and call.attempt_id:
+                    counted.append((call.attempt_id, now))
+        self.is_limited = any(self._held) or any(self._windows) or connection.is_full or now < self._pause_end
+
+    def _send_attempt(self, call: Call, now: float) -> None:
+        request, connection = call.request, self.connection
+        assert connection is not None
+        if call.deadline != math.inf:
+            if now >= call.deadline:
+                self._router.engine.expire_call(call)
+                return
+            request.timeout_ms = int((call.deadline - now) * 1000) + 1
+        call.attempt_id = request.call_id = self._last_call_id = self._last_call_id + 1
+        self.attempts[call.attempt_id] = call
+        call.unknown_count += call.is_write
+        call.due_time = now + request.wait_ms / 1000 if call.queue_index == POLL_QUEUE else now
+        call.review_time = now + OVERDUE_SECONDS
+        connection.send_frame(request.SerializeToString())
+        if connection.is_full:
+            self.is_limited = True
+
+    def _send_request(self, request: Request) -> int:
+        assert self.connection is not None
+        request.call_id = self._last_call_id = self._last_call_id + 1
+        self.connection.send_frame(request.SerializeToString())
+        return request.call_id
+
+    def _handle_input(self, responses: list[Response]) -> None:
+        now = self.heard_time = time.monotonic()
+        engine, connection = self._router.engine, self.connection
+        if not self.is_responsive:
+            if self.dial_task:
+                self.dial_task.cancel()
+            self._mark_responsive()
+        for response in responses:
+            call = self.attempts.pop(response.call_id, None)
+            if response.retry_after_ms:
+                self._pause_end, self.is_limited = now + response.retry_after_ms / 1000, True
+            if call is None:
+                self._handle_other_response(response, now)
+            else:
+                if response.window or self.is_limited:
+                    self._update_window(call.queue_index, response)
+                engine.handle_response(call, self, response, now)
+            if self.connection is not connection:
+                return
+        if self.is_limited:
+            self.release_calls(now)
+
+    def _update_window(self, queue_index: int, response: Response) -> None:
+        if queue_index != POLL_QUEUE:
+            self._windows[queue_index], self.is_limited = response.window, True
+            counted = self._counted[queue_index]
+            while counted and counted[0][0] <= response.call_id:
+                counted.popleft()
+
+    def _handle_other_response(self, response: Response, now: float) -> None:
+        if response.call_id in self._ping_times:
+            self.confirmed_time = self._ping_times[response.call_id]
+            self._ping_times.clear()
+            self.round_trip += (min(now - self.confirmed_time, 2 * self.round_trip + 0.05) - self.round_trip) / 4
+            self.request_delay = response.request_delay_ms / 1000
+            self._windows[:2] = response.windows[: CALL_QUEUE + 1] or (0, 0)
+            self.is_limited = True
+        elif (future := self._queries.get(response.call_id)) and not future.done():
+            future.set_result(response)
+        elif response.call_id == 0 and response.status != protocol.STATUS_OK:
+            self.fail_connection(UnavailableError(describe_response(self.address, response)))
+
+    def _mark_responsive(self) -> None:
+        self.is_responsive, self.failure_time, self.last_error = True, math.inf, None
+        self._router.engine.schedule_review()
+
+    def fail_connection(self, error: Error) -> None:
+        self._delay_dial()
+        self.disconnect(error)
+
+    def _delay_dial(self) -> None:
+        if self.outcome_time > self.dial_time:
+            self._dial_failure_count = 0
+        self._dial_failure_count += 1
+        backoff = min(0.025 * 2 ** min(self._dial_failure_count, 8), 2.0)
+        self._next_dial_time = time.monotonic() + backoff * random.uniform(0.25, 1)
+
+    async def _dial(self) -> None:
+        connection = None
+        try:
+            async with asyncio.timeout(_DIAL_TIMEOUT_SECONDS):
+                self._dial_count += 1
+                tls_context = self._router.tls.get_context() if self._router.tls else None
+                connection = await open_connection(self.address, tls_context, self._dial_count - 1)
+                name = await self._shake_hands(connection)
+        except BaseException as error:
+            if connection:
+                connection.close()
+            if not isinstance(error, Exception):
+                raise
+            self.last_error = error if isinstance(error, Error) else UnavailableError(f"{self.address}: {error!r}")
+            self._delay_dial()
+            if isinstance(error, ssl.SSLCertVerificationError):
+                self.disconnect(self.last_error)  # The same server may be behind the existing connection.
+        else:
+            self.disconnect()
+            self.connection, self.name, self.heard_time = connection, name, time.monotonic()
+            connection.on_input = self._handle_input
+            connection.on_drain = lambda: self.release_calls(time.monotonic())
+            connection.on_close = lambda cause: self.fail_connection(UnavailableError(f"{self.address}: {cause!r}"))
+            self._mark_responsive()
+        finally:
+            self.dial_task = None
+            self._router.engine.schedule_review()
+
+    async def _shake_hands(self, connection: Connection) -> str:
+        """Returns the node's name once it has greeted from the client's cluster, or from its successor."""
+        inputs: asyncio.Queue[Response | Exception] = asyncio.Queue()
+        connection.on_input = lambda responses: [*map(inputs.put_nowait, responses)]
+        connection.on_close = inputs.put_nowait
+
+        async def exchange_frames(payload: bytes) -> Response:
+            connection.send_frame(payload)
+            if isinstance(response := await inputs.get(), Exception):
+                raise response
+            if response.call_id == 0 and response.status != protocol.STATUS_OK:
+                raise UnavailableError(describe_response(self.address, response))
+            return response
+
+        router, start_time = self._router, time.monotonic()
+        greeting = (await exchange_frames(_HELLO)).greeting
+        self.round_trip = min(time.monotonic() - start_time, 1.0)
+        if not router.accept_cluster(greeting.cluster_id, ()):
+            query = Request(call_id=1, operation=protocol.OPERATION_ROUTES, cluster_id=router.cluster_id)
+            response = await exchange_frames(query.SerializeToString())
+            if not router.accept_cluster(greeting.cluster_id, response.predecessor_cluster_ids):
+                raise router.describe_foreign_node(self, greeting.cluster_id)
+        if not inputs.empty():
+            raise ConnectionError(f"the connection has ended after the greeting: {inputs.get_nowait()}")
+        return greeting.member_name

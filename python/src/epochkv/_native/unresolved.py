@@ -1,0 +1,167 @@
+"""The writes that may still apply, and that later calls on their keys must follow."""
+
+import asyncio
+import math
+import time
+from collections.abc import Coroutine
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any
+
+from .._errors import Error, OutcomeUnknownError, PermissionDeniedError
+from ..api import protocol_pb2 as protocol
+from ..api.request_pb2 import Request, Response
+from .call import Call, list_keys
+
+if TYPE_CHECKING:
+    from .engine import Engine
+
+_IDEMPOTENCY_RETENTION_SECONDS = 600.0
+# A denied request is repeated once a second, until the write's outcome would have expired.
+_MAX_DENIAL_COUNT = 60
+_ACQUISITIONS = (protocol.OPERATION_LEASE_ACQUIRE, protocol.OPERATION_LOCK_ENQUEUE, protocol.OPERATION_LEASE_CLAIM)
+
+
+def is_plain_renewal(request: Request) -> bool:
+    """Reports whether request only restarts a TTL, so that neither a late attempt nor a repetition does harm."""
+    operation = request.operation
+    return operation == protocol.OPERATION_LOCK_REFRESH or (
+        operation == protocol.OPERATION_LEASE_RENEW and not request.has_value
+    )
+
+
+@dataclass(eq=False)
+class _Barrier:
+    """Without a task, it belongs to a write with an idempotency key, which its caller may still repeat."""
+
+    keys: list[bytes]
+    resolution: Request | None = None
+    task: asyncio.Task[None] | None = None
+    timer: asyncio.TimerHandle | None = None
+
+
+class UnresolvedWrites:
+    def __init__(self, engine: "Engine") -> None:
+        self.barriers: dict[bytes, list[_Barrier]] = {}
+        self._engine = engine
+        # The cluster and the expiry of each idempotency key with an unknown write, oldest first.
+        self._unknown_keys: dict[bytes, tuple[int, float]] = {}
+        self._all_keys_lost_until = -math.inf
+
+    def record_end(self, call: Call) -> None:
+        """Follows a write whose caller has got no outcome."""
+        request = call.request
+        if call.response is not None:
+            if request.operation in _ACQUISITIONS and call.response.status == protocol.STATUS_OK:
+                self.give_back(request.key, request.cluster_id, call.response.ticket, call.response.token)
+            return
+        if call.unknown_count == 0 or is_plain_renewal(request) or not (keys := list_keys(request)):
+            return
+        resolution = Request(
+            operation=protocol.OPERATION_RESOLVE,
+            key=keys[0],
+            cluster_id=request.cluster_id,
+            client_id=request.client_id,
+            sequence=request.sequence,
+            seen_version=request.seen_version,
+            idempotency_key=request.idempotency_key,
+        )
+        barrier = self._add_barrier(keys, resolution)
+        if not request.idempotency_key:
+            self._start_task(barrier, self._resolve_write(resolution, request.operation in _ACQUISITIONS))
+            return
+        barrier.timer = self._engine.loop.call_later(_IDEMPOTENCY_RETENTION_SECONDS, self._start_resolution, barrier)
+        now, unknown_keys = time.monotonic(), self._unknown_keys
+        unknown_keys.pop(request.idempotency_key, None)
+        unknown_keys[request.idempotency_key] = request.cluster_id, now + _IDEMPOTENCY_RETENTION_SECONDS
+        while unknown_keys[oldest := next(iter(unknown_keys))][1] < now:
+            del unknown_keys[oldest]
+
+    def record_outcome(self, request: Request, response: Response) -> None:
+        """Follows a write with an idempotency key. Late attempts repeat its outcome, unless a quota has rejected it."""
+        if response.status != protocol.STATUS_QUOTA_EXCEEDED:
+            for barrier in self._list_barriers(list_keys(request)):
+                if self._is_repeated(barrier, request):
+                    self._remove_barrier(barrier)
+
+    def record_succession(self, has_reached_predecessor: bool) -> None:
+        """A client that has not reached the predecessor may belong to a new process, which can repeat any write."""
+        if not has_reached_predecessor:
+            self._all_keys_lost_until = time.monotonic() + _IDEMPOTENCY_RETENTION_SECONDS
+
+    def is_outcome_lost(self, idempotency_key: bytes, now: float) -> bool:
+        """Reports whether the key may have been used before a restore, which keeps no outcomes."""
+        cluster_id, expiry = self._unknown_keys.get(idempotency_key, (0, -math.inf))
+        return now < self._all_keys_lost_until or (now < expiry and cluster_id != self._engine.router.cluster_id)
+
+    def give_back(self, key: bytes, cluster_id: int, ticket: int, token: int) -> asyncio.Task[None]:
+        """Cancels ticket, or else releases token, in the background. Later calls on key wait for that."""
+        return self._start_task(self._add_barrier([key], None), self._give_back(key, cluster_id, ticket, token))
+
+    def list_blocking_tasks(self, request: Request, is_write: bool) -> list[asyncio.Task[None]]:
+        """Returns the tasks that must end before request is sent. It starts those of idempotency keys for a write."""
+        if request.operation == protocol.OPERATION_LIST:
+            keys = [key for key in self.barriers if key.startswith(request.key)]
+        elif request.operation in (protocol.OPERATION_WATCH, protocol.OPERATION_PROBE) or is_plain_renewal(request):
+            return []
+        else:
+            keys = list_keys(request)
+        barriers = self._list_barriers(keys)
+        for barrier in barriers:
+            if is_write and not self._is_repeated(barrier, request):
+                self._start_resolution(barrier)
+        return [barrier.task for barrier in barriers if barrier.task]
+
+    def list_tasks(self) -> list[asyncio.Task[None]]:
+        return [barrier.task for barrier in self._list_barriers(list(self.barriers)) if barrier.task]
+
+    def _list_barriers(self, keys: list[bytes]) -> set[_Barrier]:
+        return {barrier for key in keys for barrier in self.barriers.get(key, ())}
+
+    def _is_repeated(self, barrier: _Barrier, request: Request) -> bool:
+        resolution = barrier.resolution
+        return barrier.task is None and resolution is not None and resolution.idempotency_key == request.idempotency_key
+
+    def _add_barrier(self, keys: list[bytes], resolution: Request | None) -> _Barrier:
+        barrier = _Barrier(keys, resolution)
+        for key in keys:
+            self.barriers.setdefault(key, []).append(barrier)
+        return barrier
+
+    def _remove_barrier(self, barrier: _Barrier) -> None:
+        if barrier.timer:
+            barrier.timer.cancel()
+        for key in barrier.keys:
+            self.barriers[key].remove(barrier)
+            if not self.barriers[key]:
+                del self.barriers[key]
+
+    def _start_resolution(self, barrier: _Barrier) -> None:
+        if barrier.task is None and barrier.resolution is not None:
+            self._start_task(barrier, self._resolve_write(barrier.resolution, is_acquisition=False))
+
+    def _start_task(self, barrier: _Barrier, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        barrier.task = self._engine.router.start_task(coroutine)
+        barrier.task.add_done_callback(lambda _: self._remove_barrier(barrier))
+        return barrier.task
+
+    async def _resolve_write(self, resolution: Request, is_acquisition: bool) -> None:
+        outcome = await self._fetch_outcome(resolution, is_write=False)
+        if is_acquisition and outcome is not None and outcome.status == protocol.STATUS_OK:
+            await self._give_back(resolution.key, resolution.cluster_id, outcome.ticket, outcome.token)
+
+    async def _give_back(self, key: bytes, cluster_id: int, ticket: int, token: int) -> None:
+        request = Request(operation=protocol.OPERATION_LOCK_CANCEL, key=key, cluster_id=cluster_id, ticket=ticket)
+        if ticket == 0:
+            request.operation, request.token = protocol.OPERATION_LEASE_RELEASE, token
+        await self._fetch_outcome(request, is_write=True)
+
+    async def _fetch_outcome(self, request: Request, is_write: bool) -> Response | None:
+        """Has no timeout. Returns None after an expired outcome or a restore, when no attempt can apply any more."""
+        for _ in range(_MAX_DENIAL_COUNT):
+            try:
+                return await self._engine.execute(request, math.inf, is_write=is_write, is_ordered=False)
+            except (PermissionDeniedError, OutcomeUnknownError):
+                await asyncio.sleep(1)
+            except Error:
+                break
+        return None

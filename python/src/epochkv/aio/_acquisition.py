@@ -1,0 +1,160 @@
+"""The steps from a request for a lease to its handle."""
+
+import asyncio
+import contextlib
+import math
+from typing import Any
+
+from .._arguments import attach_session
+from .._clock import Deadline, Instant, read_clocks
+from .._entry import decode_entry, decode_key
+from .._errors import (
+    ClosedError,
+    HistoryLostError,
+    InvalidError,
+    LeaseHeldError,
+    LeaseLostError,
+    NotAppliedError,
+    OutcomeUnknownError,
+    OverloadedError,
+    UnavailableError,
+)
+from ..api import protocol_pb2 as protocol
+from ..api.request_pb2 import Request, Response
+from ._caller import Caller
+from ._lease import RENEWALS_PER_TTL, Lease, Session
+from ._watch import start_watch
+
+_LONG_POLL_SECONDS = 2.0
+_WITHDRAWAL_SECONDS = 0.5
+# A claim checks its session at least this often.
+_MAX_TRANSFER_WAIT_SECONDS = 10.0
+
+
+class Acquisition:
+    """Gives back its ticket or its token in the background if its caller does not get the handle."""
+
+    def __init__(self, caller: Caller, request: Request, session: Session | None, timeout: float) -> None:
+        self._caller = caller
+        self._template = self._request = request
+        self._session = session
+        if session is not None and request.operation != protocol.OPERATION_LEASE_RENEW:
+            attach_session(request, session)
+        if session is not None and session._caller.engine is not caller.engine:
+            raise InvalidError(f"session {session.key!r} belongs to another client")
+        self._deadline = Deadline(read_clocks(), timeout)
+        self._ticket = self._token = 0
+
+    async def acquire_lease(self) -> Lease:
+        """Sends the request once. A waiter that has expired raises LeaseLostError."""
+        request, send_time = Request(), read_clocks()
+        request.CopyFrom(self._template)
+        self._request = request
+        try:
+            grant = await self._caller.write(request, self._get_timeout())
+            self._ticket, self._token = grant.ticket, grant.token
+            if grant.token == 0:
+                self._token = await self._wait_for_grant(send_time.boot)
+                send_time, grant = await self._renew_grant()
+            return await self._start_lease(send_time, grant)
+        except BaseException as error:
+            has_ended = isinstance(error, LeaseLostError) and (self._session is None or self._session.is_held())
+            if self._ticket | self._token and not has_ended and request.operation != protocol.OPERATION_LEASE_RENEW:
+                self._caller.engine.unresolved.give_back(request.key, request.cluster_id, self._ticket, self._token)
+            self._ticket = self._token = 0
+            raise
+
+    async def wait_for_lock(self) -> Lease:
+        """Joins the queue again whenever its waiter or its grant has expired. No outcome stays unknown."""
+        engine, template = self._caller.engine, self._template
+        while True:
+            try:
+                return await self.acquire_lease()
+            except (LeaseLostError, OutcomeUnknownError, UnavailableError, OverloadedError) as error:
+                if engine.closed_error:
+                    raise ClosedError(engine.closed_error) from error
+                if self._session:
+                    self._session.check_held()
+                if self._deadline.get_remaining() == 0:
+                    if withdrawals := engine.unresolved.list_blocking_tasks(template, is_write=False):
+                        await asyncio.wait(withdrawals, timeout=_WITHDRAWAL_SECONDS)
+                    message = f"lock {decode_key(template.key)!r}: no grant within {self._deadline.duration:g} s"
+                    raise UnavailableError(f"{message}: {error}") from error
+            await asyncio.sleep(0.05)
+
+    async def wait_for_transfer(self) -> Lease:
+        """Repeats the claim after each change of the key."""
+        caller, key = self._caller, self._template.key
+        while True:
+            watch = await start_watch(
+                caller, key, is_prefix=False, skip_renewals=True, cursor=None, timeout=self._get_timeout()
+            )
+            with contextlib.closing(watch), contextlib.suppress(HistoryLostError, TimeoutError):
+                while True:
+                    with contextlib.suppress(LeaseHeldError):
+                        return await self.acquire_lease()
+                    async with asyncio.timeout(min(self._get_timeout(), _MAX_TRANSFER_WAIT_SECONDS)):
+                        await anext(watch)
+
+    def _get_timeout(self) -> float:
+        if self._session:
+            self._session.check_held()
+        if (remaining := self._deadline.get_remaining()) == 0:
+            raise UnavailableError(f"the key is still held after {self._deadline.duration:g} s")
+        return remaining
+
+    def _build_request(self, operation: protocol.Operation, **fields: Any) -> Request:
+        return Request(operation=operation, cluster_id=self._request.cluster_id, key=self._request.key, **fields)
+
+    async def _wait_for_grant(self, refresh_time: float) -> int:
+        period = self._request.ttl_ms / 1000 / RENEWALS_PER_TTL
+        while True:
+            wait = min(refresh_time + period - read_clocks().boot, _LONG_POLL_SECONDS)
+            request = self._build_request(protocol.OPERATION_LOCK_WAIT, ticket=self._ticket)
+            request.wait_ms = math.ceil(max(wait, 0) * 1000)
+            if token := (await self._caller.read(request, self._get_timeout())).token:
+                return int(token)
+            if wait < _LONG_POLL_SECONDS:
+                refresh_time = read_clocks().boot
+                await self._restart_ttl(protocol.OPERATION_LOCK_REFRESH, ticket=self._ticket)
+
+    async def _restart_ttl(self, operation: protocol.Operation, **fields: Any) -> Response:
+        """Repeats the write if its outcome has expired."""
+        while True:
+            try:
+                return await self._caller.write(self._build_request(operation, **fields), self._get_timeout())
+            except OutcomeUnknownError:
+                if self._deadline.get_remaining() == 0:
+                    raise
+
+    async def _renew_grant(self) -> tuple[Instant, Response]:
+        return read_clocks(), await self._restart_ttl(protocol.OPERATION_LEASE_RENEW, token=self._token)
+
+    async def _start_lease(self, send_time: Instant, grant: Response) -> Lease:
+        """Returns a handle with at least half its TTL left."""
+        request, caller, session = self._request, self._caller, self._session
+        while grant.ttl_ms and session is None and send_time.get_elapsed() > grant.ttl_ms / 1000 / 2:
+            try:
+                send_time, grant = await self._renew_grant()
+            except NotAppliedError as error:
+                raise OutcomeUnknownError(f"the lease was granted, but its first renewal failed: {error}") from error
+        if grant.ttl_ms == 0:
+            ended = LeaseLostError(f"lease {decode_key(request.key)!r} has ended since an earlier attempt acquired it")
+            ended.current = decode_entry(decode_key(request.key), grant)
+            raise ended
+        if request.operation == protocol.OPERATION_LEASE_RENEW and grant.session_token != (
+            session.token if session else 0
+        ):
+            raise InvalidError(
+                f"the lease has the session {decode_key(grant.session_key)!r}, expected {session and session.key!r}"
+            )
+        if session:
+            session.check_held()
+        if caller.engine.closed_error or request.cluster_id != caller.engine.router.cluster_id:
+            raise OutcomeUnknownError("the lease was granted, but the client has left its cluster")
+        lease = (Session if request.is_session or grant.is_session else Lease)(
+            caller, request, grant, send_time, session
+        )
+        newest_token = max(other.token for other in caller.handles.leases.get(request.key, [lease]))
+        caller.handles.observe_state(request.key, newest_token, newest_token)
+        return lease

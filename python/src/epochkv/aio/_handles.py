@@ -1,0 +1,77 @@
+"""A client's valid lease handles, and the answers that end them."""
+
+import asyncio
+import random
+import time
+from collections.abc import Iterable
+from typing import TYPE_CHECKING
+
+from .._clock import read_clocks
+from .._native.engine import Engine
+from ..api import protocol_pb2 as protocol
+
+if TYPE_CHECKING:
+    from ._lease import Lease
+
+_SUSPEND_CHECK_SECONDS = 0.05
+
+
+class Handles:
+    """A token is the version at which its lease began. So a later state without it shows the end of the lease."""
+
+    def __init__(self, engine: Engine) -> None:
+        self.leases: dict[bytes, dict[Lease, None]] = {}
+        # Renewal times are rounded to a grid with this offset, so that the clients of a fleet are out of phase.
+        self.phase = random.random()
+        self._engine = engine
+        self._is_checking_clocks = False
+        engine.on_succession = self.end_all
+
+    def add_lease(self, lease: "Lease") -> None:
+        self.leases.setdefault(lease._key, {})[lease] = None
+        if not self._is_checking_clocks:
+            self._is_checking_clocks = True
+            self._engine.router.start_task(self._detect_suspends(read_clocks().boot - time.monotonic()))
+
+    def remove_lease(self, lease: "Lease") -> None:
+        del self.leases[lease._key][lease]
+        if not self.leases[lease._key]:
+            del self.leases[lease._key]
+
+    def list_leases(self, prefix: bytes = b"") -> list["Lease"]:
+        return [lease for key, leases in self.leases.items() if key.startswith(prefix) for lease in leases]
+
+    def end_all(self, reason: str) -> None:
+        for lease in self.list_leases():
+            lease._end(reason)
+
+    def end_token(self, key: bytes, token: int, reason: str) -> None:
+        for lease in [lease for lease in self.leases.get(key, ()) if lease.token == token]:
+            lease._end(reason)
+
+    def observe_state(self, key: bytes, version: int, token: int) -> None:
+        """Takes the token that key had at version, or 0. It shows nothing about the holders of a shared key."""
+        for lease in tuple(self.leases.get(key, ())):
+            if token != lease.token < version and not lease._is_shared:
+                lease._end(f"the lease had ended by version {version}")
+
+    def observe_absence(self, key: bytes, version: int) -> None:
+        for lease in [lease for lease in self.leases.get(key, ()) if lease.token < version]:
+            lease._end(f"the key was absent at version {version}")
+
+    def observe_events(self, events: Iterable[protocol.Event]) -> None:
+        for event in events if self.leases else ():
+            record = event.record
+            if event.type in (protocol.EVENT_TYPE_RELEASE, protocol.EVENT_TYPE_EXPIRE):
+                self.end_token(record.key, record.token, f"the lease has ended at version {record.version}")
+            self.observe_state(record.key, record.version, record.token)
+
+    async def _detect_suspends(self, clock_offset: float) -> None:
+        """The event loop's timers stop during a suspend, so this sets them again afterwards."""
+        while self.leases:
+            await asyncio.sleep(_SUSPEND_CHECK_SECONDS)
+            if (offset := read_clocks().boot - time.monotonic()) > clock_offset + _SUSPEND_CHECK_SECONDS:
+                clock_offset = offset
+                for lease in self.list_leases():
+                    lease._advance()
+        self._is_checking_clocks = False

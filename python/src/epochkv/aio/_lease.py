@@ -1,0 +1,231 @@
+"""The handle of a lease, a lock, a leadership or a session."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import random
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Self
+
+from .._arguments import check_timeout
+from .._clock import Deadline, Instant, read_clocks
+from .._entry import decode_key, encode_key
+from .._errors import ClosedError, Error, InvalidError, LeaseLostError, NotFoundError
+from ..api import protocol_pb2 as protocol
+from ..api.request_pb2 import Request, Response
+
+if TYPE_CHECKING:
+    from ._caller import Caller
+
+logger = logging.getLogger("epochkv")
+
+RENEWALS_PER_TTL = 4
+# Renewal times are rounded down to this fraction of the TTL, so that many leases share a write to each node.
+_GRID_INTERVALS_PER_TTL = 16
+# The margin covers clocks whose rates differ by 1%, and the latency of the signal that a handle has ended.
+_VALID_FRACTION, _MARGIN_SECONDS = 0.99, 0.015
+# A time daemon can slow the timers' clock by a tenth, so a deadline's timer fires early and is set again.
+_DEADLINE_TIMER_FRACTION = 0.85
+_MAX_RETRY_DELAY_SECONDS = 0.5
+_MAX_HOLDER_BYTES = 1024
+
+
+class Lease:
+    """A lease that renews itself until it is released or lost. An ended handle never becomes valid again.
+
+    Leaving its `async with` block releases it, and raises LeaseLostError if it was lost inside the block.
+    Any thread may call get_remaining, is_held and check_held.
+    """
+
+    def __init__(
+        self, caller: "Caller", request: Request, grant: Response, send_time: Instant, session: "Lease | None"
+    ) -> None:
+        """grant is the success of a write that was first sent after send_time, and has started the lease's TTL."""
+        self.key = decode_key(request.key)
+        self.token: int = grant.token
+        self.ttl: float = grant.ttl_ms / 1000
+        self._key: bytes = request.key
+        self._holder: bytes = grant.holder
+        self._is_shared = bool(request.permit_count or grant.permit_count)
+        self._cluster_id: int = request.cluster_id
+        self._caller = caller
+        self._session = session
+        self._attached: dict[Lease, None] = {}
+        self._deadline = Deadline(send_time, self.ttl * _VALID_FRACTION - _MARGIN_SECONDS)
+        # The first element ends the handle, and is None if the holder has ended it. A list needs no mutex.
+        self._end_reasons: list[str | None] = []
+        self._ended = asyncio.Event()
+        self._loss_callbacks: list[Callable[[], object]] = []
+        self._timer: asyncio.TimerHandle | None = None
+        self._renewal: asyncio.Task[None] | None = None
+        # The first renewal has a random time, so that leases that began together do not stay in phase.
+        self._renewal_time = self._round_time(send_time.boot + self.ttl / RENEWALS_PER_TTL * random.uniform(0.5, 1))
+        caller.handles.add_lease(self)
+        if session:
+            session._attached[self] = None
+        self._advance()
+
+    def get_remaining(self) -> float:
+        """Returns the seconds for which the holder may still rely on the lease, or 0 once the handle has ended."""
+        remaining = self._session.get_remaining() if self._session else self._deadline.get_remaining()
+        if not self._end_reasons:
+            if reason := self._caller.engine.closed_error:
+                self._end_reasons.append(reason)
+            elif remaining == 0:
+                cause = "its session has ended" if self._session else "no renewal succeeded before the deadline"
+                self._end_reasons.append(cause)
+        return 0.0 if self._end_reasons else remaining
+
+    def is_held(self) -> bool:
+        """Reads the clocks, so the result is correct right after a pause or a suspend."""
+        return self.get_remaining() > 0
+
+    def check_held(self) -> None:
+        """Raises LeaseLostError if the handle has ended."""
+        if not self.is_held():
+            raise LeaseLostError(f"lease {self.key!r} with token {self.token}: {self._end_reasons[0] or 'released'}")
+
+    async def wait_until_ended(self, timeout: float | None = None) -> bool:
+        """Waits up to timeout seconds for a loss, a release or a detach. Returns whether the handle has ended."""
+        if self.is_held():
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(timeout):
+                    await self._ended.wait()
+        return not self.is_held()
+
+    def add_loss_callback(self, callback: Callable[[], object]) -> None:
+        """Calls callback once, on the event loop, if the lease is lost. It must not block."""
+        if not self._ended.is_set():
+            self._loss_callbacks.append(callback)
+        elif self._end_reasons[0] is not None:
+            self._caller.engine.loop.call_soon(callback)
+
+    async def set_value(self, value: bytes) -> None:
+        """Replaces the lease's value, which an election's observers see."""
+        self.check_held()
+        request, send_time = self._build_request(protocol.OPERATION_LEASE_RENEW), read_clocks()
+        request.value, request.has_value = value, True
+        self._extend(send_time, await self._caller.write(request))
+
+    def detach(self) -> None:
+        """Ends the handle without a release, so that the lease expires after its TTL."""
+        self.get_remaining()
+        self._end(None)
+
+    async def release(self, *, timeout: float | None = None) -> None:
+        """Ends the handle, and then the lease if it still exists. timeout defaults to the client's."""
+        with contextlib.suppress(LeaseLostError):
+            await self._give_up(self._build_request(protocol.OPERATION_LEASE_RELEASE), timeout)
+
+    async def transfer(self, successor: str, *, timeout: float | None = None) -> None:
+        """Ends the handle, and then passes the lease to the holder named successor, which must claim it."""
+        request = self._build_request(protocol.OPERATION_LEASE_TRANSFER)
+        request.holder = encode_key(successor)
+        if self._is_shared or isinstance(self, Session) or not 0 < len(request.holder) <= _MAX_HOLDER_BYTES:
+            raise InvalidError(
+                f"a transfer needs an exclusive lease, and a successor of 1 to {_MAX_HOLDER_BYTES} bytes"
+            )
+        await self._give_up(request, timeout)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
+        if self.is_held():
+            try:
+                await self.release()
+            except Error as error:
+                logger.warning("lease %r will expire, because its release failed: %s", self.key, error)
+        if exception_type is None and self._end_reasons[0] is not None:
+            self.check_held()
+
+    def _build_request(self, operation: protocol.Operation) -> Request:
+        return Request(operation=operation, cluster_id=self._cluster_id, key=self._key, token=self.token)
+
+    async def _give_up(self, request: Request, timeout: float | None) -> None:
+        timeout = self._caller.timeout if timeout is None else check_timeout(timeout)
+        was_held = self.is_held()
+        self.detach()
+        try:
+            await self._caller.write(request, timeout)
+        except LeaseLostError as error:
+            if was_held:
+                self._end_reasons[0] = str(error)
+            raise
+        except BaseException:
+            if self._session and self._session.is_held():
+                self._abandon()  # No TTL would free the key.
+            raise
+
+    def _abandon(self) -> None:
+        """Ends the handle, and releases the lease in the background."""
+        self.detach()
+        self._caller.engine.unresolved.give_back(self._key, self._cluster_id, 0, self.token)
+
+    def _round_time(self, boot_time: float) -> float:
+        interval = self.ttl / _GRID_INTERVALS_PER_TTL
+        return boot_time - (boot_time - self._caller.handles.phase * interval) % interval
+
+    def _advance(self) -> None:
+        """Ends the handle or starts its renewal if that is due, and sets the timer for the next of those."""
+        if self._timer:
+            self._timer.cancel()
+        remaining, engine = self.get_remaining(), self._caller.engine
+        if remaining == 0:
+            self._end(None)
+        elif self._session is None:
+            delay = math.inf if self._renewal else self._renewal_time - read_clocks().boot
+            if delay <= 0.001:
+                self._renewal, delay = engine.router.start_task(self._renew(remaining)), math.inf
+            self._timer = engine.loop.call_later(min(delay, remaining * _DEADLINE_TIMER_FRACTION), self._advance)
+
+    async def _renew(self, timeout: float) -> None:
+        send_time = read_clocks()
+        try:
+            self._extend(
+                send_time, await self._caller.write(self._build_request(protocol.OPERATION_LEASE_RENEW), timeout)
+            )
+            # The grid's last interval ends just before the renewal's start, which must not move it to an earlier one.
+            self._renewal_time = self._round_time(send_time.boot + self.ttl / RENEWALS_PER_TTL + 0.002)
+        except (NotFoundError, ClosedError) as error:
+            self._end(str(error))
+        except Error as error:
+            logger.debug("the renewal of lease %r failed: %s", self.key, error)
+            delay = min(self.ttl / _GRID_INTERVALS_PER_TTL, _MAX_RETRY_DELAY_SECONDS)
+            self._renewal_time = read_clocks().boot + delay * random.uniform(0.5, 1)
+        self._renewal = None
+        self._advance()
+
+    def _extend(self, send_time: Instant, renewal: Response) -> None:
+        if renewal.ttl_ms == 0:
+            self._end("the lease had ended when its renewal was answered")
+        elif self.is_held() and send_time > self._deadline.start:
+            self._deadline = Deadline(send_time, self._deadline.duration)
+
+    def _end(self, reason: str | None) -> None:
+        """Runs on the event loop. reason is None if the holder ends the handle, and counts only if it is the first."""
+        if self._ended.is_set():
+            return
+        self._end_reasons.append(reason)
+        self._ended.set()
+        self._caller.handles.remove_lease(self)
+        if self._timer:
+            self._timer.cancel()
+        if self._renewal and self._renewal is not asyncio.current_task():
+            self._renewal.cancel()
+        if self._session:
+            del self._session._attached[self]
+        for lease in list(self._attached):
+            lease._end(f"its session has ended: {self._end_reasons[0] or 'closed'}")
+        for callback in self._loss_callbacks:
+            self.add_loss_callback(callback)
+        self._loss_callbacks.clear()
+
+
+class Session(Lease):
+    """A lease with which any number of attached leases and keys end. Those need no renewals."""
+
+    async def close(self) -> None:
+        """Ends the attached handles, and then releases the session. Its keys are free shortly afterwards."""
+        await self.release()

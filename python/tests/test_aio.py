@@ -1,0 +1,83 @@
+import asyncio
+import functools
+
+import pytest
+
+import epochkv
+from epochkv import aio
+from epochkv.api import protocol_pb2 as protocol
+from proxy import forward_attempt, ignore_attempt
+
+
+def run_on_loop(test):
+    @functools.wraps(test)
+    def run_test(*arguments, **options):
+        asyncio.run(test(*arguments, **options), debug=True)
+
+    return run_test
+
+
+@run_on_loop
+async def test_closed_client_leaves_no_task(cluster, key):
+    async with aio.Client(cluster.native_endpoints) as client:
+        lease, lost = await client.lock(key, value=b"a"), asyncio.Event()
+        lease.add_loss_callback(lost.set)
+        async with await client.cache_prefix(key) as cache, client.observe_leader(key) as leaders:
+            assert (await anext(leaders)).value == b"a"
+            await lease.set_value(b"b")
+            assert await cache.wait_until(lambda entries: entries[key].value == b"b")
+            assert not await cache.wait_until(lambda entries: not entries, timeout=0.1)
+        assert [info.entry.token async for info in client.list_leases(key)] == [lease.token]
+        watch = await client.watch(key)
+    await lost.wait()
+    with pytest.raises(epochkv.ClosedError):
+        await anext(watch)
+    assert asyncio.all_tasks() == {asyncio.current_task()}
+
+
+@run_on_loop
+async def test_cancelled_write_does_not_overwrite_the_next(proxy, key):
+    async with aio.Client(proxy.address, endpoints_only=True) as client:
+        await client.put(key, b"first")
+        proxy.default_fault = ignore_attempt
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(client.put(key, b"cancelled"), 0.2)
+        proxy.default_fault = forward_attempt
+        await client.put(key, b"last")
+        assert proxy.attempts[1].forward().status == protocol.STATUS_NEVER_APPLIED
+        assert (await client.get(key)).value == b"last"
+
+
+@pytest.mark.parametrize("is_contended", [False, True])
+@run_on_loop
+async def test_lock_that_is_cancelled_at_any_time_leaves_the_key_free(cluster, key, is_contended):
+    async with aio.Client(cluster.endpoints) as client, await client.open_session(key + "session") as session:
+        for step in range(200):
+            holder = await client.acquire_lease(key, ttl=3600) if is_contended else None
+            waiter = asyncio.create_task(client.lock(key, session=session))
+            release = asyncio.create_task(holder.release() if holder else asyncio.sleep(0))
+            for _ in range(step):
+                await asyncio.sleep(0)
+            waiter.cancel()
+            [lease] = await asyncio.gather(waiter, return_exceptions=True)
+            await release
+            if isinstance(lease, aio.Lease):
+                await lease.release()
+            assert await client.get(key) is None
+
+
+@run_on_loop
+async def test_cancelled_wait_for_an_event_skips_none(cluster, key):
+    async with aio.Client(cluster.endpoints) as client, await client.watch(key) as watch:
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(anext(watch), 0.1)
+        assert await client.put(key, b"") == (await anext(watch)).entry.version
+
+
+def test_client_rejects_another_event_loop(cluster, key):
+    client = aio.Client(cluster.endpoints)
+    with asyncio.Runner() as runner:
+        runner.run(client.get(key))
+        with pytest.raises(epochkv.ClosedError, match="event loop"):
+            asyncio.run(client.get(key))
+        runner.run(client.close())
