@@ -1,0 +1,63 @@
+package io.github.epochkv;
+
+import java.util.function.Consumer;
+
+/** One operation, through all its attempts. Only the event loop uses it. */
+final class Call {
+    final Request request;
+    final long deadline;
+    final Consumer<Call> handler;
+    State state = State.WAITING;
+    long startedAt;
+    boolean skipsBarriers;
+
+    /** The result: a successful response, or an error. */
+    Response response;
+    EpochKvException error;
+    /** A lease's TTL has started no earlier than this. */
+    long firstAttemptAt;
+
+    /** It is true once an attempt may have applied, or may still apply. */
+    boolean isInDoubt;
+    boolean hasExpiredOutcome;
+    int attemptCount;
+    int failureCount;
+    /** The last reason for which the call has been delayed, or null. */
+    String lastError;
+    Route route;
+    Link link;
+    /** The time at which the response to the current attempt is due. */
+    long dueAt;
+    EventLoop.Timer retryTimer;
+
+    /** The Throttle that holds the call back, or null. The remaining fields belong to that class too. */
+    Throttle holder;
+    Throttle.Window window;
+    long attemptNumber;
+    boolean hasCredit;
+
+    enum State {
+        /** The call lacks a route, a link, a seen version, or the resolution of an earlier write. */
+        WAITING,
+        HELD,
+        IN_FLIGHT,
+        BACKING_OFF,
+        ENDED
+    }
+
+    Call(Request request, long deadline, Consumer<Call> handler) {
+        this.request = request;
+        this.deadline = deadline;
+        this.handler = handler;
+    }
+
+    /** Reports whether the route has changed since the last attempt. */
+    boolean isOutdated() {
+        return route.isReplaced || route.epoch != request.epoch;
+    }
+
+    /** Reports whether the owner has decided the call, so that no attempt is left in doubt. */
+    boolean hasOutcome() {
+        return error == null || error.response != null && error.response.status.isOutcome();
+    }
+}

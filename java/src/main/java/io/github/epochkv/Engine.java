@@ -1,0 +1,446 @@
+package io.github.epochkv;
+
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Sends calls to their owners, and retries them by "Retries" in docs/internals/protocol.md. Only the event loop uses it. */
+final class Engine implements Pool.Listener {
+    private static final long TICK_INTERVAL = 20 * Clock.MILLISECOND;
+    private static final long MIN_BACKOFF = 4 * Clock.MILLISECOND;
+    private static final long MAX_BACKOFF = 512 * Clock.MILLISECOND;
+    private static final long MAX_SEEN_VERSION_AGE = 7 * Clock.SECOND;
+    private static final long PROBE_TIMEOUT = 8 * Clock.SECOND;
+    private static final long STALL_DELAY = 1250 * Clock.MILLISECOND;
+    /** A partition whose ancestor still serves after this long was lost with a split. */
+    private static final long MAX_SPLIT_DELAY = 10 * Clock.SECOND;
+
+    final EventLoop loop;
+    final Completions completions;
+    final LeaseTable leases;
+    final Barriers barriers = new Barriers();
+
+    private final Pool pool;
+    private final Router router;
+    private final Set<Call> calls = new LinkedHashSet<>();
+    private final Map<Long, Call> attempts = new HashMap<>();
+    private final EventLoop.Timer tickTimer;
+    private final EventLoop.Batch wakeup;
+    private final Consumer<Call> heldCallSender = call -> dispatch(call, true);
+    private final long clientId = new SecureRandom().nextLong() | 1;
+    private long lastSequence;
+    private EpochKvException closeError;
+
+    Engine(Clock clock, List<String> endpoints, long clusterId, Credentials credentials) {
+        loop = new EventLoop(clock);
+        completions = new Completions(loop);
+        leases = new LeaseTable(this);
+        pool = new Pool(loop, this, endpoints, clusterId, credentials);
+        router = new Router(pool);
+        tickTimer = loop.createTimer(this::checkCalls);
+        wakeup = loop.createBatch(this::resumeCalls);
+    }
+
+    int getCallCount() {
+        return calls.size();
+    }
+
+    /** Begins call. Its handler runs once, possibly before this returns. */
+    void start(Call call) {
+        call.startedAt = loop.now;
+        call.isInDoubt = call.request.operation == Operation.RESOLVE; // Only an outcome says anything about the write.
+        calls.add(call);
+        if (!tickTimer.isSet()) {
+            tickTimer.set(loop.now + TICK_INTERVAL);
+        }
+        if (call.request.arguments.getSize() > Request.MAX_FRAME_BYTES - Request.MAX_HEADER_BYTES) {
+            fail(call, ErrorCode.TOO_LARGE, call.request.arguments.getSize() + " bytes exceed the limit of a frame");
+        } else {
+            leases.observeStart(call.request);
+            dispatch(call, false);
+        }
+    }
+
+    /** Ends call, which can be null or have ended, with cause. If it is a write that may apply, that is resolved. */
+    void cancel(Call call, EpochKvException cause) {
+        if (call == null || call.state == Call.State.ENDED) {
+            return;
+        }
+        leaveState(call);
+        String detail = call.lastError == null ? "" : "; last error: " + call.lastError;
+        EpochKvException error = new EpochKvException(cause.getCode(), call.request + ": " + cause.getMessage() + detail, cause.getCause());
+        if (call.request.isWrite && call.isInDoubt) {
+            error = error.toUnknown();
+            error.resolution = call.request.operation == Operation.RESOLVE ? null : resolve(call.request);
+        }
+        finish(call, null, error);
+    }
+
+    /** Ends all calls and handles, and stops the event loop. */
+    void close(EpochKvException cause) {
+        if (closeError == null) {
+            closeError = cause;
+            loop.stop();
+            completions.startDrainingWorker();
+            abandonCluster(cause);
+            pool.closeLinks();
+        }
+    }
+
+    void removeBarriers(List<String> keys) {
+        barriers.remove(keys);
+        wakeCalls();
+    }
+
+    @Override
+    public void wakeCalls() {
+        wakeup.request();
+    }
+
+    @Override
+    public void handleSuccession(EpochKvException cause) {
+        router.forgetRoutes();
+        abandonCluster(cause);
+    }
+
+    @Override
+    public void handleLinkEnd(Link link) {
+        for (Call call : List.copyOf(attempts.values())) {
+            if (call.link == link) {
+                leaveState(call);
+            }
+        }
+        wakeCalls();
+    }
+
+    @Override
+    public void handleResponse(Link link, Response response) {
+        Call call = attempts.get(response.callId);
+        boolean isAnswer = call != null && call.link == link;
+        router.handleResponse(link, response, !isAnswer);
+        if (!isAnswer) {
+            return;
+        }
+        endAttempt(call, response.status == Status.IN_DOUBT);
+        Throttle throttle = call.route.getOwner().throttle;
+        if (response.status.isOutcome()) {
+            throttle.recordResponse(call, response);
+            handleOutcome(call, response);
+        } else {
+            call.lastError = link.peer.address + ": " + response.describeStatus();
+            handleRejection(call, response);
+        }
+        throttle.releaseCalls(heldCallSender);
+    }
+
+    private void abandonCluster(EpochKvException cause) {
+        leases.endAll(cause);
+        List.copyOf(calls).forEach(call -> cancel(call, cause));
+    }
+
+    /** Sends the next attempt of call, or lets it wait for what it lacks. With isAdmitted, the Throttle has released it. */
+    private void dispatch(Call call, boolean isAdmitted) {
+        Request request = call.request;
+        leaveState(call);
+        if (closeError != null) {
+            cancel(call, closeError);
+        } else if (loop.now >= call.deadline) {
+            failByTimeout(call);
+        } else if (request.clusterId != 0 && request.clusterId != pool.clusterId && pool.hasReachedCluster) {
+            fail(call, ErrorCode.WRONG_CLUSTER, String.format("the client uses cluster %016x, expected %016x", pool.clusterId, request.clusterId));
+        } else if (call.attemptCount == 0 && !call.skipsBarriers && barriers.isBlocked(request)) {
+            call.lastError = "an earlier write to the key is still unresolved";
+        } else if (findRoute(call) && findLink(call)) {
+            if (needsProbe(call)) {
+                fetchSeenVersion(call.route);
+            } else if (!isAdmitted && call.route.getOwner().throttle.hold(call)) {
+                call.state = Call.State.HELD;
+                call.lastError = "the owner is overloaded";
+            } else {
+                sendAttempt(call);
+            }
+        }
+    }
+
+    /** Sets call.route, and returns true, unless the call must wait or has ended. */
+    private boolean findRoute(Call call) {
+        RouteTable table = router.table;
+        long partition = call.request.addressedPartition;
+        long hash = call.request.routingHash;
+        call.route = null;
+        if (table != null && partition == 0) {
+            call.route = table.findByHash(hash);
+        } else if (table != null && (partition == Scope.ALL_PARTITIONS || table.isSplit(partition))) {
+            Response split = new Response();
+            split.children = partition == Scope.ALL_PARTITIONS ? table.listRoots() : List.of(2 * partition, 2 * partition + 1);
+            finish(call, split, null);
+            return false;
+        } else if (table != null) {
+            Route covering = table.findCovering(partition);
+            if (covering != null && covering.partition == partition) {
+                call.route = covering;
+            } else if (!table.isValid(partition) || covering != null && loop.now - call.startedAt > MAX_SPLIT_DELAY) {
+                fail(call, ErrorCode.HISTORY_LOST, "the cluster has no partition " + partition);
+                return false;
+            } else {
+                hash = table.computeFirstHash(partition);
+            }
+        }
+        if (call.route == null) {
+            router.reportMissing(hash);
+            call.lastError = router.lookupError;
+            checkPeers(call, pool.endpoints);
+        }
+        return call.route != null;
+    }
+
+    /** Sets call.link, and returns true, unless the call must wait or has ended. */
+    private boolean findLink(Call call) {
+        Peer owner = call.route.getOwner();
+        call.link = owner.selectLink(call.request);
+        if (owner.relay != null && (owner.lastError == null || owner.relay.lastError != null)) {
+            owner.relay = null;
+        } else if (call.link == null && owner.relay != null) {
+            call.link = owner.relay.selectLink(call.request);
+        }
+        if (call.link == null) {
+            if (owner.lastError != null || loop.now - call.startedAt > Link.OVERDUE_DELAY) {
+                router.reportStalled(call.route);
+            }
+            checkPeers(call, call.route.members);
+        }
+        return call.link != null;
+    }
+
+    /** Notes why call waits for candidates. It ends the call if they reject the client, unless that leaves it unresolved. */
+    private void checkPeers(Call call, List<Peer> candidates) {
+        EpochKvException denial = Pool.findDenial(candidates, call.startedAt);
+        if (denial != null && !(call.request.isWrite && call.isInDoubt)) {
+            call.lastError = null;
+            cancel(call, denial);
+        } else {
+            candidates.stream().filter(peer -> peer.lastError != null).findFirst()
+                    .ifPresent(peer -> call.lastError = peer.lastError.getMessage());
+        }
+    }
+
+    private boolean needsProbe(Call call) {
+        return call.request.isWrite && !call.isInDoubt && loop.now - call.route.seenAt >= MAX_SEEN_VERSION_AGE;
+    }
+
+    private void fetchSeenVersion(Route route) {
+        if (route.isProbing) {
+            return;
+        }
+        route.isProbing = true;
+        Request request = new Request(Operation.PROBE, "");
+        request.addressedPartition = route.partition;
+        start(new Call(request, loop.now + PROBE_TIMEOUT, probe -> {
+            route.isProbing = false;
+            wakeCalls();
+            if (probe.error != null && probe.error.response != null) {
+                calls.stream().filter(call -> call.route == route && needsProbe(call) && call.state == Call.State.WAITING).toList()
+                        .forEach(call -> cancel(call, probe.error));
+            }
+        }));
+    }
+
+    private void sendAttempt(Call call) {
+        Request request = call.request;
+        Route route = call.route;
+        // All attempts with one request ID have one seen version, and a write in doubt keeps both.
+        if (request.isWrite && !call.isInDoubt && (call.attemptCount == 0 || request.seenVersion != route.seenVersion)) {
+            request.clientId = clientId;
+            request.sequence = ++lastSequence;
+            request.seenVersion = route.seenVersion;
+        }
+        if (call.attemptCount == 0) {
+            call.firstAttemptAt = loop.now;
+        }
+        request.isRetry = call.attemptCount++ > 0 || call.isInDoubt;
+        request.partition = route.partition;
+        request.epoch = route.epoch;
+        request.allowsForwarding = call.link.peer != route.getOwner();
+        request.timeoutMillis = call.deadline == Clock.NEVER ? 0 : Clock.convertToMillis(call.deadline - loop.now) + 1;
+        request.queuedMillis = request.hasPriority ? Clock.convertToMillis(loop.now - call.startedAt) : 0;
+        call.link.send(request);
+        call.state = Call.State.IN_FLIGHT;
+        call.dueAt = loop.now + request.waitMillis * Clock.MILLISECOND;
+        call.lastError = null;
+        attempts.put(request.callId, call);
+        route.getOwner().throttle.recordAttempt(call);
+    }
+
+    private void handleOutcome(Call call, Response response) {
+        Request request = call.request;
+        Route route = call.route;
+        route.isRedirecting = false;
+        if (request.operation != Operation.WATCH) {
+            route.seenVersion = Math.max(route.seenVersion, response.commitVersion);
+            route.seenAt = loop.now;
+        }
+        response.entry.key = request.findDescribedKey(response);
+        leases.observeOutcome(request, response);
+        finish(call, response, response.status == Status.OK ? null : EpochKvException.createFromResponse(request, response));
+    }
+
+    /** Handles a response that covers only the current attempt. */
+    private void handleRejection(Call call, Response response) {
+        switch (response.status) {
+            case REDIRECT, IN_DOUBT -> handleRedirect(call, response);
+            case OVERLOADED -> {
+                call.route.getOwner().throttle.recordResponse(call, response);
+                backOff(call, call.request.hasPriority ? 0 : response.getPause());
+            }
+            case OUTCOME_EXPIRED -> {
+                if (call.isInDoubt) {
+                    call.hasExpiredOutcome = true;
+                    fail(call, ErrorCode.UNAVAILABLE, "the owner no longer has the outcome");
+                } else {
+                    call.route.seenVersion = response.commitVersion;
+                    call.route.seenAt = loop.now;
+                    call.attemptCount = 0;
+                    backOff(call, 0);
+                }
+            }
+            default -> {
+                if (call.request.isWrite && call.isInDoubt) {
+                    fail(call, response.status.errorCode, "a retry was rejected");
+                } else {
+                    finish(call, response, EpochKvException.createFromResponse(call.request, response));
+                }
+            }
+        }
+    }
+
+    private void handleRedirect(Call call, Response response) {
+        if (call.request.operation == Operation.WATCH) {
+            call.request.afterVersion = Math.max(call.request.afterVersion, response.commitVersion);
+        }
+        if (call.isOutdated()) {
+            dispatch(call, false);
+            return;
+        }
+        Route route = call.route;
+        route.isRedirecting = true;
+        router.reportStalled(route);
+        backOff(call, 0);
+        if (call.request.allowsForwarding) {
+            route.getOwner().relay = null;
+        } else if (!route.ownerName.isEmpty() && !route.ownerName.equals(call.link.memberName)) {
+            call.link.fail(ErrorCode.UNAVAILABLE, "the address leads to \"" + call.link.memberName + "\", expected \"" + route.ownerName + "\"");
+        }
+    }
+
+    private void backOff(Call call, long minDelay) {
+        call.state = Call.State.BACKING_OFF;
+        call.retryTimer = loop.createTimer(() -> dispatch(call, false));
+        call.retryTimer.set(loop.now + Math.max(Clock.computeBackoff(MIN_BACKOFF, MAX_BACKOFF, call.failureCount++), minDelay));
+    }
+
+    /** Holds back the calls on the keys of write until it has applied or never can. An expired outcome also means that. */
+    private CompletableFuture<Call> resolve(Request write) {
+        CompletableFuture<Call> result = new CompletableFuture<>();
+        List<String> keys = write.listKeys();
+        barriers.add(keys);
+        start(new Call(write.createResolution(), Clock.NEVER, resolution -> {
+            removeBarriers(keys);
+            result.complete(resolution);
+        }));
+        return result;
+    }
+
+    private void resumeCalls() {
+        for (Call call : List.copyOf(calls)) {
+            boolean isReady = switch (call.state) {
+                case WAITING -> true;
+                case HELD -> call.route.isReplaced || call.holder != call.route.getOwner().throttle || !call.link.isUsable();
+                case BACKING_OFF -> call.isOutdated();
+                // A former owner that responds ends a watch by itself, with a cursor that the new one has in its history.
+                case IN_FLIGHT -> call.isOutdated() && (call.request.operation != Operation.WATCH || !call.link.isUsable());
+                case ENDED -> false;
+            };
+            if (isReady) {
+                dispatch(call, false);
+            }
+        }
+    }
+
+    private void checkCalls() {
+        for (Call call : List.copyOf(calls)) {
+            if (call.state != Call.State.ENDED && loop.now >= call.deadline) {
+                failByTimeout(call);
+            } else if (call.state == Call.State.IN_FLIGHT) {
+                checkAttempt(call);
+            } else if (call.state == Call.State.BACKING_OFF && (call.route.isRedirecting || loop.now - call.startedAt > STALL_DELAY)) {
+                router.reportStalled(call.route);
+            }
+        }
+        List.copyOf(pool.listPeers()).forEach(peer -> peer.throttle.releaseCalls(heldCallSender));
+        wakeCalls();
+        if (!calls.isEmpty()) {
+            tickTimer.set(loop.now + TICK_INTERVAL);
+        }
+    }
+
+    /** Pings the node of an overdue attempt, and resends the attempt once a later ping has shown that it is lost. */
+    private void checkAttempt(Call call) {
+        Link link = call.link;
+        long delay = loop.now - call.dueAt;
+        long queueTimeout = call.window.getTimeout(call);
+        if (delay > Math.max(queueTimeout, link.getTimeout())) {
+            call.lastError = link.peer.address + ": no answer";
+            call.window.returnCredit(call);
+            link.ping();
+        }
+        if (!link.isUsable() || delay > Math.max(STALL_DELAY, 2 * link.requestDelay)) {
+            router.reportStalled(call.route);
+        }
+        long lossDelay = Math.max(Link.OVERDUE_DELAY << Math.min(call.attemptCount - 1, 2), Math.max(2 * link.requestDelay, queueTimeout));
+        if (link.confirmedAt >= call.dueAt + lossDelay || !link.isUsable() && call.route.getOwner().hasOtherPath(link)) {
+            dispatch(call, false);
+        }
+    }
+
+    private void failByTimeout(Call call) {
+        fail(call, ErrorCode.UNAVAILABLE, "no outcome within " + (call.deadline - call.startedAt) / Clock.MILLISECOND + " ms");
+    }
+
+    private void fail(Call call, ErrorCode code, String message) {
+        cancel(call, new EpochKvException(code, message));
+    }
+
+    private void finish(Call call, Response response, EpochKvException error) {
+        if (call.state == Call.State.ENDED) {
+            return; // The response has ended a lease, which has cancelled its renewal.
+        }
+        call.state = Call.State.ENDED;
+        call.response = response;
+        call.error = error;
+        calls.remove(call);
+        call.handler.accept(call);
+    }
+
+    /** Makes call wait. An unanswered attempt leaves it in doubt, and a later response to that is ignored. */
+    private void leaveState(Call call) {
+        if (call.state == Call.State.IN_FLIGHT) {
+            endAttempt(call, true);
+        } else if (call.state == Call.State.BACKING_OFF) {
+            call.retryTimer.set(Clock.NEVER);
+        }
+        call.state = Call.State.WAITING;
+        call.holder = null;
+    }
+
+    private void endAttempt(Call call, boolean mayApply) {
+        attempts.remove(call.request.callId);
+        call.window.returnCredit(call);
+        call.isInDoubt |= mayApply;
+        call.state = Call.State.WAITING;
+    }
+}

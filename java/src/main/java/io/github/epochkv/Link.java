@@ -1,0 +1,193 @@
+package io.github.epochkv;
+
+/**
+ * A path to one node, with its health. It is opened when a call needs it. A silent node is pinged and then suspected,
+ * as "Failures" in docs/internals/protocol.md describes.
+ */
+abstract class Link {
+    static final long OVERDUE_DELAY = 200 * Clock.MILLISECOND;
+
+    private static final long PING_TIMEOUT = 50 * Clock.MILLISECOND;
+    private static final long MIN_PING_INTERVAL = 100 * Clock.MILLISECOND;
+    private static final long MAX_PING_INTERVAL = 500 * Clock.MILLISECOND;
+    private static final long REPLACEMENT_DELAY = 7 * Clock.SECOND;
+    private static final long MIN_REDIAL_DELAY = 20 * Clock.MILLISECOND;
+    private static final long MAX_REDIAL_DELAY = Clock.SECOND;
+
+    final Pool pool;
+    final EventLoop loop;
+    final Peer peer;
+    String memberName = "";
+    long openedAt;
+    long heardAt;
+    /** The time at which the last answered ping was sent. */
+    long confirmedAt;
+    long requestDelay;
+
+    private final EventLoop.Timer silenceTimer;
+    private State state = State.CLOSED;
+    private long foreignClusterId;
+    private long roundTrip;
+    private long pingCallId;
+    private long pingedAt;
+    private long suspectedAt;
+    private long redialAt;
+    private int failureCount;
+
+    private enum State { CLOSED, OPENING, RESPONSIVE, SUSPECTED }
+
+    Link(Pool pool, Peer peer) {
+        this.pool = pool;
+        this.loop = pool.loop;
+        this.peer = peer;
+        silenceTimer = loop.createTimer(this::checkSilence);
+    }
+
+    /** Starts to connect. That ends with a greeting for receive, or with fail. */
+    abstract void connect();
+
+    abstract void transmit(Request request);
+
+    abstract void disconnect();
+
+    /** Reports whether so much is unsent that only renewals should be added. */
+    abstract boolean isCongested();
+
+    final boolean isUsable() {
+        return state == State.RESPONSIVE;
+    }
+
+    final boolean isOpening() {
+        return state == State.OPENING;
+    }
+
+    final boolean isClosed() {
+        return state == State.CLOSED;
+    }
+
+    final boolean canOpen() {
+        return isClosed() && loop.now >= redialAt && !loop.isStopping();
+    }
+
+    /** Returns the time after which a response is overdue. */
+    final long getTimeout() {
+        return OVERDUE_DELAY + 2 * roundTrip + requestDelay;
+    }
+
+    final void open() {
+        if (canOpen()) {
+            state = State.OPENING;
+            openedAt = loop.now;
+            foreignClusterId = 0;
+            connect();
+        }
+    }
+
+    /** Sends request under a new call ID. */
+    final void send(Request request) {
+        request.callId = ++pool.lastCallId;
+        request.clusterId = pool.clusterId;
+        transmit(request);
+    }
+
+    /** Tests whether the node responds, unless that has just been done. A busy node is pinged less often. */
+    final void ping() {
+        if (isUsable() && !silenceTimer.isSet() && loop.now >= pingedAt + MIN_PING_INTERVAL + Math.min(requestDelay, Clock.SECOND)) {
+            sendPing(PING_TIMEOUT + 2 * roundTrip + (peer.throttle.isLimited() ? Clock.SECOND : 0));
+        }
+    }
+
+    final void recordRoundTrip(long sample) {
+        roundTrip = roundTrip == 0 ? sample : (3 * roundTrip + sample) / 4;
+    }
+
+    /** Follows the arrival of any bytes from the node. */
+    final void markHeard() {
+        heardAt = loop.now;
+        if (state == State.SUSPECTED) {
+            becomeResponsive();
+        }
+    }
+
+    final void receive(Response response) {
+        if (response.callId == 0 && response.status != Status.OK) {
+            fail(response.status == Status.PERMISSION_DENIED ? ErrorCode.PERMISSION_DENIED : ErrorCode.UNAVAILABLE, response.describeStatus());
+        } else if (response.callId == 0 && response.greeting != null) {
+            handleGreeting(response.greeting);
+        } else if (foreignClusterId != 0 || response.status == Status.WRONG_CLUSTER || !pool.acceptCluster(response.clusterId)) {
+            handleForeignResponse(response);
+        } else if (response.callId == pingCallId) {
+            confirmedAt = pingedAt;
+            requestDelay = response.requestDelayMillis * Clock.MILLISECOND;
+            recordRoundTrip(loop.now - pingedAt);
+        } else {
+            failureCount = 0;
+            pool.listener.handleResponse(this, response);
+        }
+    }
+
+    final void fail(ErrorCode code, String message) {
+        if (!isClosed()) {
+            redialAt = loop.now + Clock.computeBackoff(MIN_REDIAL_DELAY, MAX_REDIAL_DELAY, failureCount++);
+            peer.recordFailure(new EpochKvException(code, peer.address + ": " + message));
+            close();
+        }
+    }
+
+    final void close() {
+        if (!isClosed()) {
+            state = State.CLOSED;
+            silenceTimer.set(Clock.NEVER);
+            disconnect();
+            pool.listener.handleLinkEnd(this);
+        }
+    }
+
+    private void handleGreeting(Response.Greeting greeting) {
+        memberName = greeting.memberName();
+        if (pool.acceptCluster(greeting.clusterId())) {
+            becomeResponsive();
+        } else {
+            foreignClusterId = greeting.clusterId();
+            send(new Request(Operation.ROUTES, "")); // Its rejection tells whether that cluster has replaced the client's.
+        }
+    }
+
+    private void handleForeignResponse(Response response) {
+        if (response.clusterId != 0 && response.predecessorClusterIds.contains(pool.clusterId)) {
+            pool.followSuccessor(response.clusterId);
+        } else {
+            long reachedId = response.clusterId == 0 ? foreignClusterId : response.clusterId;
+            fail(ErrorCode.UNAVAILABLE, String.format("the node is in cluster %016x, expected %016x", reachedId, pool.clusterId));
+        }
+    }
+
+    private void becomeResponsive() {
+        state = State.RESPONSIVE;
+        silenceTimer.set(Clock.NEVER);
+        peer.lastError = null;
+        pool.listener.wakeCalls();
+    }
+
+    private void sendPing(long timeout) {
+        Request request = new Request(Operation.PING, "");
+        send(request);
+        pingCallId = request.callId;
+        pingedAt = loop.now;
+        silenceTimer.set(loop.now + timeout);
+    }
+
+    private void checkSilence() {
+        if (isUsable() && heardAt <= pingedAt) {
+            state = State.SUSPECTED;
+            suspectedAt = loop.now;
+            peer.recordFailure(new EpochKvException(ErrorCode.UNAVAILABLE, peer.address + ": no answer to a ping"));
+        }
+        long silence = loop.now - suspectedAt;
+        if (state == State.SUSPECTED && silence >= REPLACEMENT_DELAY) {
+            fail(ErrorCode.UNAVAILABLE, "no answer for " + silence / Clock.MILLISECOND + " ms");
+        } else if (state == State.SUSPECTED) {
+            sendPing(Clock.addJitter(Math.min(MIN_PING_INTERVAL + silence, MAX_PING_INTERVAL)));
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package io.github.epochkv;
+
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The nodes that a client knows, and the cluster to which they must belong. */
+final class Pool {
+    private static final long CERTIFICATE_CHECK_INTERVAL = 2 * Clock.SECOND;
+
+    final EventLoop loop;
+    final Listener listener;
+    /** It is null without TLS. */
+    final Credentials credentials;
+    final List<Peer> endpoints;
+    /** It is 0 until a node has answered, unless the program has set it. */
+    long clusterId;
+    boolean hasReachedCluster;
+    long lastCallId;
+
+    private final Map<String, Peer> peers = new LinkedHashMap<>();
+    private final EventLoop.Timer certificateTimer;
+
+    /** Receives what happens on the links. */
+    interface Listener {
+        void handleResponse(Link link, Response response);
+
+        void handleLinkEnd(Link link);
+
+        /** Follows any change that can let a waiting call proceed. */
+        void wakeCalls();
+
+        /** Follows the replacement of a cluster that the client has used. */
+        void handleSuccession(EpochKvException cause);
+    }
+
+    Pool(EventLoop loop, Listener listener, List<String> addresses, long clusterId, Credentials credentials) {
+        this.loop = loop;
+        this.listener = listener;
+        this.clusterId = clusterId;
+        this.credentials = credentials;
+        endpoints = addresses.stream().map(this::getPeer).toList();
+        certificateTimer = loop.createTimer(this::checkCertificates);
+        if (credentials != null) {
+            certificateTimer.set(loop.now + CERTIFICATE_CHECK_INTERVAL);
+        }
+    }
+
+    Peer getPeer(String address) {
+        return peers.computeIfAbsent(address, absent -> new Peer(this, address));
+    }
+
+    Collection<Peer> listPeers() {
+        return peers.values();
+    }
+
+    /** Forgets the disconnected nodes that are not in current. */
+    void retainPeers(Set<Peer> current) {
+        peers.values().removeIf(peer -> peer.connection.isClosed() && !current.contains(peer));
+    }
+
+    /** Reports whether a node that names the cluster reportedId, or none, may be used. The first ID is kept. */
+    boolean acceptCluster(long reportedId) {
+        if (reportedId != 0 && (clusterId == 0 || clusterId == reportedId)) {
+            clusterId = reportedId;
+            hasReachedCluster = true;
+        }
+        return reportedId == 0 || reportedId == clusterId;
+    }
+
+    /** Changes to the cluster that a restore has declared the successor of the client's. */
+    void followSuccessor(long successorId) {
+        String message = String.format("a restore has replaced cluster %016x by %016x", clusterId, successorId);
+        clusterId = successorId;
+        closeLinks();
+        if (hasReachedCluster) {
+            listener.handleSuccession(new EpochKvException(ErrorCode.WRONG_CLUSTER, message));
+        }
+    }
+
+    void closeLinks() {
+        List.copyOf(peers.values()).forEach(peer -> peer.connection.close());
+    }
+
+    /** Returns the rejection of a certificate if all candidates have failed since startTime, one of them in that way. */
+    static EpochKvException findDenial(List<Peer> candidates, long startTime) {
+        EpochKvException denial = null;
+        for (Peer peer : candidates) {
+            if (peer.lastError == null || peer.failedAt < startTime) {
+                return null;
+            }
+            denial = peer.lastError.getCode() == ErrorCode.PERMISSION_DENIED ? peer.lastError : denial;
+        }
+        return denial;
+    }
+
+    /** Closes the connections whose server's certificate has expired, or whose authority has left ca.crt. */
+    private void checkCertificates() {
+        Map<TcpLink, X509Certificate[]> chains = new LinkedHashMap<>();
+        for (Peer peer : peers.values()) {
+            if (peer.connection.serverChain != null) {
+                chains.put(peer.connection, peer.connection.serverChain);
+            }
+        }
+        EventLoop.WORKERS.execute(() -> {
+            chains.forEach(this::checkCertificate);
+            loop.execute(() -> certificateTimer.set(loop.now + CERTIFICATE_CHECK_INTERVAL));
+        });
+    }
+
+    private void checkCertificate(TcpLink link, X509Certificate[] chain) {
+        try {
+            credentials.verifyServer(chain);
+        } catch (CertificateException e) {
+            loop.execute(() -> {
+                if (link.serverChain == chain) {
+                    link.fail(ErrorCode.UNAVAILABLE, e.toString());
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,228 @@
+package io.github.epochkv;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLException;
+
+/** A connection to a node. A worker resolves the address, connects and makes the TLS handshake, and the event loop does the rest. */
+final class TcpLink extends Link {
+    private static final int PROTOCOL_VERSION = 3;
+    private static final int HELLO_PROTOCOL_VERSION = 1;
+    private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+    private static final long GREETING_TIMEOUT = 15 * Clock.SECOND;
+    private static final int INPUT_BYTES = 64 << 10;
+    private static final int OUTPUT_BYTES = 4 << 10;
+    private static final int CONGESTION_BYTES = 512 << 10;
+
+    /** The server's certificates, or null unless a TLS handshake has succeeded. */
+    X509Certificate[] serverChain;
+
+    private final EventLoop.Timer greetingTimer = loop.createTimer(this::checkGreeting);
+    private final EventLoop.Batch flush = loop.createBatch(this::writeOutput);
+    private SocketChannel socket;
+    private SelectionKey key;
+    private TlsStream tls;
+    private ByteBuffer input;
+    private Encoder output;
+    private int sentBytes;
+    private long helloSentAt;
+    private volatile boolean isConnected;
+
+    TcpLink(Pool pool, Peer peer) {
+        super(pool, peer);
+    }
+
+    /** Reports whether the node has accepted the connection, and has yet to greet. */
+    boolean isHandshaking() {
+        return isOpening() && isConnected;
+    }
+
+    @Override
+    boolean isCongested() {
+        return output != null && output.getSize() - sentBytes >= CONGESTION_BYTES;
+    }
+
+    @Override
+    void connect() {
+        isConnected = false;
+        greetingTimer.set(loop.now + GREETING_TIMEOUT);
+        try {
+            SocketChannel dialed = SocketChannel.open();
+            socket = dialed;
+            EventLoop.WORKERS.execute(() -> dial(dialed));
+        } catch (IOException e) {
+            failWith(e);
+        }
+    }
+
+    @Override
+    void transmit(Request request) {
+        request.encodeFrame(output);
+        flush.request();
+    }
+
+    @Override
+    void disconnect() {
+        greetingTimer.set(Clock.NEVER);
+        closeChannel(socket);
+        socket = null;
+        key = null;
+        tls = null;
+        input = null;
+        output = null;
+        serverChain = null;
+    }
+
+    private void dial(SocketChannel dialed) {
+        Runnable next;
+        try {
+            InetSocketAddress target = peer.resolveAddress();
+            dialed.setOption(StandardSocketOptions.TCP_NODELAY, true).socket().connect(target, CONNECT_TIMEOUT_MILLIS);
+            isConnected = true;
+            if (pool.credentials == null) {
+                next = () -> sendHello(null, null);
+            } else {
+                TlsStream stream = new TlsStream(dialed, pool.credentials.createEngine(peer.getHost(), target.getPort()));
+                X509Certificate[] chain = stream.performHandshake();
+                pool.credentials.verifyServer(chain);
+                next = () -> sendHello(stream, chain);
+            }
+        } catch (IOException | CertificateException | IllegalArgumentException e) {
+            next = () -> failWith(e);
+        }
+        Runnable step = next;
+        loop.execute(() -> {
+            if (socket == dialed) {
+                step.run();
+            }
+        });
+    }
+
+    private void sendHello(TlsStream stream, X509Certificate[] chain) {
+        tls = stream;
+        serverChain = chain;
+        input = ByteBuffer.allocate(INPUT_BYTES);
+        output = new Encoder(OUTPUT_BYTES);
+        sentBytes = 0;
+        helloSentAt = loop.now;
+        int start = output.beginFrame();
+        output.putNumber(HELLO_PROTOCOL_VERSION, PROTOCOL_VERSION).endFrame(start);
+        try {
+            key = loop.register(socket, this::handleReadySocket);
+            flush.request();
+        } catch (IOException e) {
+            failWith(e);
+        }
+    }
+
+    private void checkGreeting() {
+        if (isOpening()) {
+            fail(ErrorCode.UNAVAILABLE, "no greeting within " + GREETING_TIMEOUT / Clock.SECOND + " s");
+        }
+    }
+
+    private void handleReadySocket() {
+        if (key.isWritable()) {
+            flush.request();
+        }
+        try {
+            if (key.isReadable()) {
+                readInput();
+            }
+        } catch (IOException e) {
+            failWith(e);
+        }
+    }
+
+    private void readInput() throws IOException {
+        ByteBuffer buffer = input;
+        if ((tls == null ? socket.read(buffer) : tls.read(buffer)) < 0) {
+            throw new EOFException("the node has closed the connection");
+        }
+        if (isOpening()) {
+            recordRoundTrip(loop.now - helloSentAt);
+        }
+        markHeard();
+        buffer.flip();
+        while (input == buffer && hasFrame(buffer)) {
+            receive(readFrame(buffer));
+        }
+        if (input != buffer) {
+            return; // A response has closed the link.
+        }
+        int pendingBytes = buffer.remaining() < Integer.BYTES ? Integer.BYTES : Integer.BYTES + buffer.getInt(buffer.position());
+        int capacity = Math.max(pendingBytes + TlsStream.BUFFER_BYTES, INPUT_BYTES);
+        if (capacity != buffer.capacity()) {
+            input = ByteBuffer.allocate(capacity).put(buffer);
+        } else if (buffer.position() == 0) {
+            buffer.position(buffer.limit()).limit(capacity);
+        } else {
+            buffer.compact();
+        }
+    }
+
+    private void writeOutput() {
+        if (key == null) {
+            return;
+        }
+        try {
+            ByteBuffer unsent = output.getView(sentBytes);
+            unsent.limit(Math.min(unsent.limit(), sentBytes + CONGESTION_BYTES)); // The JDK copies all of it for each write.
+            boolean isFlushed = tls == null ? socket.write(unsent) >= 0 : tls.write(unsent);
+            sentBytes = unsent.position();
+            isFlushed &= sentBytes == output.getSize();
+            if (isFlushed && sentBytes > CONGESTION_BYTES) {
+                output = new Encoder(OUTPUT_BYTES);
+                sentBytes = 0;
+            } else if (sentBytes >= output.getSize() / 2) {
+                output.discard(sentBytes);
+                sentBytes = 0;
+            }
+            key.interestOps(isFlushed ? SelectionKey.OP_READ : SelectionKey.OP_READ | SelectionKey.OP_WRITE);
+        } catch (IOException e) {
+            failWith(e);
+        }
+    }
+
+    private void failWith(Exception cause) {
+        boolean isRejection = isOpening() && (cause instanceof SSLException || cause instanceof CertificateException);
+        fail(isRejection ? ErrorCode.PERMISSION_DENIED : ErrorCode.UNAVAILABLE, cause.toString());
+    }
+
+    /** Reports whether buffer starts with a complete frame. */
+    static boolean hasFrame(ByteBuffer buffer) throws ProtocolException {
+        if (buffer.remaining() < Integer.BYTES) {
+            return false;
+        }
+        int length = buffer.getInt(buffer.position());
+        if (length < 0 || length > Request.MAX_FRAME_BYTES) {
+            throw new ProtocolException("a frame has " + Integer.toUnsignedString(length) + " bytes; is this a node's native port?");
+        }
+        return buffer.remaining() >= Integer.BYTES + length;
+    }
+
+    static Response readFrame(ByteBuffer buffer) throws ProtocolException {
+        int length = buffer.getInt();
+        int start = buffer.position();
+        buffer.position(start + length);
+        return Response.decode(new Decoder(buffer.array(), start, start + length));
+    }
+
+    static void closeChannel(java.nio.channels.Channel channel) {
+        try {
+            if (channel != null) {
+                channel.close();
+            }
+        } catch (IOException e) {
+            System.getLogger(TcpLink.class.getName()).log(System.Logger.Level.DEBUG, "closing a socket has failed", e);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package io.github.epochkv;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/** Holds the calls for one owner back while it is overloaded, as "Overload" in docs/internals/protocol.md describes. */
+final class Throttle {
+    private static final long MIN_TIMEOUT = Clock.SECOND;
+    private static final long MAX_TIMEOUT = 8 * Clock.SECOND;
+
+    private final EventLoop loop;
+    private final Window renewals = new Window(new PriorityQueue<>(Comparator.comparingLong(call -> call.deadline)));
+    private final Window others = new Window(new ArrayDeque<>());
+    private long pausedUntil;
+
+    /** The limit on the unanswered attempts of one request class, and the calls that wait for it. */
+    static final class Window {
+        private final Queue<Call> heldCalls;
+        /** It is 0 without a limit. */
+        private int size;
+        private long sentCount;
+        /** The attempts up to this number have been evaluated by the owner, or are lost. */
+        private long answeredNumber;
+        /** The attempts after answeredNumber that still count. */
+        private long inFlightCount;
+        private long activeCount;
+        private long latency;
+
+        private Window(Queue<Call> heldCalls) {
+            this.heldCalls = heldCalls;
+        }
+
+        /** Stops counting the attempt of call, which has ended or is overdue. */
+        void returnCredit(Call call) {
+            if (call.hasCredit) {
+                call.hasCredit = false;
+                activeCount--;
+                inFlightCount = Math.min(Math.max(inFlightCount - (call.attemptNumber > answeredNumber ? 1 : 0), 0), activeCount);
+            }
+        }
+
+        /** Returns the time for which the owner's queue explains that the attempt of call has no answer. */
+        long getTimeout(Call call) {
+            return size == 0 || call.attemptNumber <= answeredNumber ? 0 : Math.min(Math.max(2 * latency, MIN_TIMEOUT), MAX_TIMEOUT);
+        }
+    }
+
+    Throttle(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    boolean isLimited() {
+        return renewals.size != 0 || others.size != 0 || loop.now < pausedUntil;
+    }
+
+    /** Queues call, and returns true, if it must not be sent on call.link now. */
+    boolean hold(Call call) {
+        Window window = getWindow(call);
+        if (call.request.waitMillis != 0 || window.heldCalls.isEmpty() && hasRoom(window, call)) {
+            return false;
+        }
+        call.holder = this;
+        return window.heldCalls.add(call);
+    }
+
+    /** Passes the held calls that may be sent now to sender. */
+    void releaseCalls(Consumer<Call> sender) {
+        releaseCalls(renewals, sender);
+        releaseCalls(others, sender);
+    }
+
+    void recordAttempt(Call call) {
+        call.window = getWindow(call);
+        call.hasCredit = call.request.waitMillis == 0;
+        if (call.hasCredit) {
+            call.attemptNumber = ++call.window.sentCount;
+            call.window.inFlightCount++;
+            call.window.activeCount++;
+        }
+    }
+
+    /** Takes the owner's outcome or OVERLOADED for the last attempt of call. */
+    void recordResponse(Call call, Response response) {
+        Window window = getWindow(call);
+        if (window == call.window && call.request.waitMillis == 0) {
+            window.answeredNumber = Math.max(window.answeredNumber, call.attemptNumber);
+            window.inFlightCount = Math.min(window.inFlightCount, window.sentCount - window.answeredNumber);
+            window.size = response.window;
+            window.latency = loop.now - call.dueAt;
+            pausedUntil = window == others ? loop.now + response.getPause() : pausedUntil;
+        }
+    }
+
+    private Window getWindow(Call call) {
+        return call.request.hasPriority ? renewals : others;
+    }
+
+    private boolean hasRoom(Window window, Call call) {
+        return (window.size == 0 || window.inFlightCount < window.size)
+                && (window == renewals || loop.now >= pausedUntil && !call.link.isCongested());
+    }
+
+    private void releaseCalls(Window window, Consumer<Call> sender) {
+        for (Call call = window.heldCalls.peek(); call != null; call = window.heldCalls.peek()) {
+            boolean isHeld = call.holder == this;
+            if (isHeld && !hasRoom(window, call)) {
+                return;
+            }
+            window.heldCalls.remove();
+            if (isHeld) {
+                sender.accept(call);
+            }
+        }
+    }
+}
