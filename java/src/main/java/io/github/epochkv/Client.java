@@ -44,6 +44,7 @@ public final class Client implements AutoCloseable {
         private final List<String> endpoints;
         private long clusterId;
         private Path tlsDirectory;
+        private boolean usesDatagrams = true;
         private long requestTimeout = 15 * Clock.SECOND;
 
         private Builder(String addresses) {
@@ -71,6 +72,12 @@ public final class Client implements AutoCloseable {
             return this;
         }
 
+        /** Sends nothing over UDP. The client then makes a TLS handshake with each owner, and not one with the whole cluster. */
+        public Builder tcpOnly() {
+            usesDatagrams = false;
+            return this;
+        }
+
         /** Limits each operation, retries included, except the waits for a lock, a transfer or an event. The default is 15 seconds. */
         public Builder requestTimeout(Duration duration) {
             requestTimeout = Clock.convertTimeout(duration);
@@ -83,7 +90,8 @@ public final class Client implements AutoCloseable {
          * @throws IllegalArgumentException if the TLS directory holds no valid identity
          */
         public Client build() {
-            Engine created = new Engine(clock, endpoints, clusterId, tlsDirectory == null ? null : new Credentials(tlsDirectory));
+            Credentials credentials = tlsDirectory == null ? null : new Credentials(tlsDirectory);
+            Engine created = new Engine(clock, endpoints, clusterId, credentials, usesDatagrams);
             created.loop.start(cause -> created.close(new EpochKvException(ErrorCode.CLOSED, "the client has failed: " + cause, cause)));
             return new Client(created, requestTimeout);
         }

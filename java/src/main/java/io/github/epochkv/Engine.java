@@ -36,11 +36,11 @@ final class Engine implements Pool.Listener {
     private long lastSequence;
     private EpochKvException closeError;
 
-    Engine(Clock clock, List<String> endpoints, long clusterId, Credentials credentials) {
+    Engine(Clock clock, List<String> endpoints, long clusterId, Credentials credentials, boolean usesDatagrams) {
         loop = new EventLoop(clock);
         completions = new Completions(loop);
         leases = new LeaseTable(this);
-        pool = new Pool(loop, this, endpoints, clusterId, credentials);
+        pool = new Pool(loop, this, endpoints, clusterId, credentials, usesDatagrams);
         router = new Router(pool);
         tickTimer = loop.createTimer(this::checkCalls);
         wakeup = loop.createBatch(this::resumeCalls);
@@ -58,7 +58,7 @@ final class Engine implements Pool.Listener {
         if (!tickTimer.isSet()) {
             tickTimer.set(loop.now + TICK_INTERVAL);
         }
-        if (call.request.arguments.getSize() > Request.MAX_FRAME_BYTES - Request.MAX_HEADER_BYTES) {
+        if (call.request.arguments.getSize() > Request.MAX_ARGUMENT_BYTES) {
             fail(call, ErrorCode.TOO_LARGE, call.request.arguments.getSize() + " bytes exceed the limit of a frame");
         } else {
             leases.observeStart(call.request);
@@ -122,15 +122,21 @@ final class Engine implements Pool.Listener {
     public void handleResponse(Link link, Response response) {
         Call call = attempts.get(response.callId);
         boolean isAnswer = call != null && call.link == link;
+        if (response.needsConnection) {
+            link.peer.recordLargeResponse();
+        }
         router.handleResponse(link, response, !isAnswer);
         if (!isAnswer) {
             return;
         }
-        endAttempt(call, response.status == Status.IN_DOUBT);
+        endAttempt(call, response.status == Status.IN_DOUBT || response.needsConnection);
         Throttle throttle = call.route.getOwner().throttle;
         if (response.status.isOutcome()) {
             throttle.recordResponse(call, response);
             handleOutcome(call, response);
+        } else if (response.needsConnection) {
+            call.request.needsConnection = true;
+            dispatch(call, false);
         } else {
             call.lastError = link.peer.address + ": " + response.describeStatus();
             handleRejection(call, response);
@@ -202,11 +208,11 @@ final class Engine implements Pool.Listener {
     /** Sets call.link, and returns true, unless the call must wait or has ended. */
     private boolean findLink(Call call) {
         Peer owner = call.route.getOwner();
-        call.link = owner.selectLink(call.request);
-        if (owner.relay != null && (owner.lastError == null || owner.relay.lastError != null)) {
+        call.link = owner.selectLink(call);
+        if (owner.relay != null && owner.relay.findUsableLink() == null) {
             owner.relay = null;
         } else if (call.link == null && owner.relay != null) {
-            call.link = owner.relay.selectLink(call.request);
+            call.link = owner.relay.selectLink(call);
         }
         if (call.link == null) {
             if (owner.lastError != null || loop.now - call.startedAt > Link.OVERDUE_DELAY) {
@@ -273,6 +279,7 @@ final class Engine implements Pool.Listener {
         call.dueAt = loop.now + request.waitMillis * Clock.MILLISECOND;
         call.lastError = null;
         attempts.put(request.callId, call);
+        call.link.attemptCount += request.waitMillis == 0 ? 1 : 0;
         route.getOwner().throttle.recordAttempt(call);
     }
 
@@ -402,9 +409,15 @@ final class Engine implements Pool.Listener {
             router.reportStalled(call.route);
         }
         long lossDelay = Math.max(Link.OVERDUE_DELAY << Math.min(call.attemptCount - 1, 2), Math.max(2 * link.requestDelay, queueTimeout));
-        if (link.confirmedAt >= call.dueAt + lossDelay || !link.isUsable() && call.route.getOwner().hasOtherPath(link)) {
+        if (link.confirmedAt >= call.dueAt + lossDelay || !link.isUsable() && hasOtherPath(call)) {
             dispatch(call, false);
         }
+    }
+
+    /** Reports whether the attempt of call, whose link is suspected, could be repeated on another. */
+    private static boolean hasOtherPath(Call call) {
+        Peer owner = call.route.getOwner();
+        return owner.selectLink(call) != null || owner.relay != null && owner.relay != call.link.peer;
     }
 
     private void failByTimeout(Call call) {
@@ -439,6 +452,7 @@ final class Engine implements Pool.Listener {
 
     private void endAttempt(Call call, boolean mayApply) {
         attempts.remove(call.request.callId);
+        call.link.attemptCount -= call.request.waitMillis == 0 ? 1 : 0;
         call.window.returnCredit(call);
         call.isInDoubt |= mayApply;
         call.state = Call.State.WAITING;

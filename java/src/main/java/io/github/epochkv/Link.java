@@ -1,5 +1,14 @@
 package io.github.epochkv;
 
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channel;
+import java.security.cert.X509Certificate;
+
 /**
  * A path to one node, with its health. It is opened when a call needs it. A silent node is pinged and then suspected,
  * as "Failures" in docs/internals/protocol.md describes.
@@ -18,11 +27,15 @@ abstract class Link {
     final EventLoop loop;
     final Peer peer;
     String memberName = "";
+    /** The certificates on which the trust in the node rests: its own, or those of the ticket's issuer. It is null without TLS. */
+    X509Certificate[] serverChain;
     long openedAt;
     long heardAt;
     /** The time at which the last answered ping was sent. */
     long confirmedAt;
     long requestDelay;
+    /** The number of unanswered attempts, without long polls. */
+    int attemptCount;
 
     private final EventLoop.Timer silenceTimer;
     private State state = State.CLOSED;
@@ -33,6 +46,7 @@ abstract class Link {
     private long suspectedAt;
     private long redialAt;
     private int failureCount;
+    private volatile int addressIndex;
 
     private enum State { CLOSED, OPENING, RESPONSIVE, SUSPECTED }
 
@@ -49,6 +63,8 @@ abstract class Link {
     abstract void transmit(Request request);
 
     abstract void disconnect();
+
+    abstract int getMaxArgumentBytes();
 
     /** Reports whether so much is unsent that only renewals should be added. */
     abstract boolean isCongested();
@@ -109,7 +125,7 @@ abstract class Link {
         }
     }
 
-    final void receive(Response response) {
+    final void receive(Response response) throws ProtocolException {
         if (response.callId == 0 && response.status != Status.OK) {
             fail(response.status == Status.PERMISSION_DENIED ? ErrorCode.PERMISSION_DENIED : ErrorCode.UNAVAILABLE, response.describeStatus());
         } else if (response.callId == 0 && response.greeting != null) {
@@ -129,7 +145,8 @@ abstract class Link {
     final void fail(ErrorCode code, String message) {
         if (!isClosed()) {
             redialAt = loop.now + Clock.computeBackoff(MIN_REDIAL_DELAY, MAX_REDIAL_DELAY, failureCount++);
-            peer.recordFailure(new EpochKvException(code, peer.address + ": " + message));
+            addressIndex++;
+            peer.recordFailure(this, new EpochKvException(code, peer.address + ": " + message));
             close();
         }
     }
@@ -138,15 +155,59 @@ abstract class Link {
         if (!isClosed()) {
             state = State.CLOSED;
             silenceTimer.set(Clock.NEVER);
+            serverChain = null;
             disconnect();
             pool.listener.handleLinkEnd(this);
         }
     }
 
-    private void handleGreeting(Response.Greeting greeting) {
+    final String getHost() {
+        return peer.address.substring(0, Math.max(peer.address.lastIndexOf(':'), 0)).replaceAll("^\\[|]$", "");
+    }
+
+    /** Blocks, and returns one of the addresses that the host name stands for. Each failure moves on to the next. */
+    final InetSocketAddress resolveAddress() throws UnknownHostException {
+        InetAddress[] candidates = InetAddress.getAllByName(getHost());
+        int port = Integer.parseInt(peer.address.substring(peer.address.lastIndexOf(':') + 1));
+        return new InetSocketAddress(candidates[Math.floorMod(addressIndex, candidates.length)], port);
+    }
+
+    /** Reports whether buffer starts with a complete frame. */
+    static boolean hasFrame(ByteBuffer buffer) throws ProtocolException {
+        if (buffer.remaining() < Integer.BYTES) {
+            return false;
+        }
+        int length = buffer.getInt(buffer.position());
+        if (length < 0 || length > Request.MAX_FRAME_BYTES) {
+            throw new ProtocolException("a frame has " + Integer.toUnsignedString(length) + " bytes; is this a node's native port?");
+        }
+        return buffer.remaining() >= Integer.BYTES + length;
+    }
+
+    static Response readFrame(ByteBuffer buffer) throws ProtocolException {
+        int length = buffer.getInt();
+        int start = buffer.position();
+        buffer.position(start + length);
+        return Response.decode(new Decoder(buffer.array(), start, start + length));
+    }
+
+    static void closeChannel(Channel channel) {
+        try {
+            if (channel != null) {
+                channel.close();
+            }
+        } catch (IOException e) {
+            System.getLogger(Link.class.getName()).log(System.Logger.Level.DEBUG, "closing a socket has failed", e);
+        }
+    }
+
+    private void handleGreeting(Response.Greeting greeting) throws ProtocolException {
         memberName = greeting.memberName();
         if (pool.acceptCluster(greeting.clusterId())) {
             becomeResponsive();
+            if (this instanceof TcpLink connection) {
+                pool.tickets.handleOffer(connection, greeting.ticket());
+            }
         } else {
             foreignClusterId = greeting.clusterId();
             send(new Request(Operation.ROUTES, "")); // Its rejection tells whether that cluster has replaced the client's.
@@ -165,7 +226,7 @@ abstract class Link {
     private void becomeResponsive() {
         state = State.RESPONSIVE;
         silenceTimer.set(Clock.NEVER);
-        peer.lastError = null;
+        peer.recordRecovery(this);
         pool.listener.wakeCalls();
     }
 
@@ -181,7 +242,7 @@ abstract class Link {
         if (isUsable() && heardAt <= pingedAt) {
             state = State.SUSPECTED;
             suspectedAt = loop.now;
-            peer.recordFailure(new EpochKvException(ErrorCode.UNAVAILABLE, peer.address + ": no answer to a ping"));
+            peer.recordFailure(this, new EpochKvException(ErrorCode.UNAVAILABLE, peer.address + ": no answer to a ping"));
         }
         long silence = loop.now - suspectedAt;
         if (state == State.SUSPECTED && silence >= REPLACEMENT_DELAY) {

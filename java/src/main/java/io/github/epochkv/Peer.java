@@ -1,16 +1,27 @@
 package io.github.epochkv;
 
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
-import java.util.concurrent.atomic.AtomicInteger;
-
-/** What the client knows about one address. */
+/** What the client knows about one address. It chooses between the connection and the datagram session. */
 final class Peer {
+    /** A busy client is cheaper on a connection. Packets take this many unanswered requests, or more until that is open. */
+    private static final int DATAGRAM_LOAD = 128;
+    private static final int MAX_DATAGRAM_LOAD = 512;
+    /** While the connection has this many, it takes all requests, so that they share its writes. */
+    private static final int CONNECTION_LOAD = 32;
+    private static final long LARGE_RESPONSE_MEMORY = 10 * Clock.SECOND;
+    private static final long REFUSAL_MEMORY = 2 * Clock.SECOND;
+    private static final long MIN_FALLBACK_DELAY = 500 * Clock.MILLISECOND;
+    private static final long MAX_FALLBACK_DELAY = 8 * Clock.SECOND;
+    /** While a connection works, a failed join is repeated this rarely. */
+    private static final long REJOIN_INTERVAL = 30 * Clock.SECOND;
+    private static final long MAX_CONNECTION_IDLE_TIME = 30 * Clock.SECOND;
+    /** A node ends a session after two minutes without a packet. */
+    private static final long MAX_SESSION_IDLE_TIME = 100 * Clock.SECOND;
+
     final String address;
     final TcpLink connection;
+    final DatagramLink datagrams;
     final Throttle throttle;
-    /** The last failure since the node has responded, or null. */
+    /** The last failure since a link has become usable, or null. */
     EpochKvException lastError;
     long failedAt;
     long failingSince;
@@ -19,56 +30,124 @@ final class Peer {
     /** A node that has been shown to reach this one while the client does not, or null. */
     Peer relay;
 
-    private final AtomicInteger resolutionCount = new AtomicInteger();
+    private final EventLoop loop;
+    private final Tickets tickets;
+    /** It is true if silence over UDP has caused the current dial. */
+    private boolean isFallback;
 
     Peer(Pool pool, String address) {
         this.address = address;
-        throttle = new Throttle(pool.loop);
+        loop = pool.loop;
+        tickets = pool.tickets;
+        throttle = new Throttle(loop);
         connection = new TcpLink(pool, this);
+        datagrams = new DatagramLink(pool, this);
     }
 
-    /** Returns a link that can carry a small request now, or null. */
+    /** Returns a link that can carry a query now, or null. */
     Link findUsableLink() {
-        return connection.isUsable() ? connection : null;
+        return datagrams.isUsable() && !(connection.isUsable() && hasLargeResponses()) ? datagrams : findUsableConnection();
     }
 
-    /** Returns the link for request. If none is usable, it starts to open one, and returns null. */
-    Link selectLink(Request request) {
-        connection.open();
-        return findUsableLink();
-    }
-
-    /** Reports whether an attempt on the suspected link could be repeated on another. */
-    boolean hasOtherPath(Link suspected) {
-        return findUsableLink() != null || relay != null && relay != suspected.peer;
+    /** Returns the link for the next attempt of call. If none is usable, it starts to open one, and returns null. */
+    Link selectLink(Call call) {
+        if (tickets.current == null || !datagrams.canCarry(call.request) || !call.request.isWrite && hasLargeResponses()) {
+            openConnection(false);
+            return findUsableConnection();
+        }
+        tickets.renewIfDue(this);
+        if (!datagrams.isUsable()) {
+            long fallbackDelay = Math.min(Math.max((call.deadline - call.startedAt) / 3, MIN_FALLBACK_DELAY), MAX_FALLBACK_DELAY);
+            open(loop.now - call.startedAt > fallbackDelay);
+            return findUsableConnection();
+        }
+        if (datagrams.attemptCount >= DATAGRAM_LOAD || connection.attemptCount >= CONNECTION_LOAD) {
+            openConnection(false);
+            return connection.isUsable() || datagrams.attemptCount >= MAX_DATAGRAM_LOAD ? findUsableConnection() : datagrams;
+        }
+        return datagrams;
     }
 
     boolean canOpen() {
-        return connection.canOpen();
+        return findUsableLink() == null && (tickets.prefersDatagrams() ? datagrams.canOpen() : connection.canOpen());
     }
 
     boolean isOpening() {
-        return connection.isOpening();
+        return connection.isOpening() || datagrams.isOpening();
     }
 
-    void open() {
-        connection.open();
+    boolean isClosed() {
+        return connection.isClosed() && datagrams.isClosed();
     }
 
-    void recordFailure(EpochKvException error) {
-        failedAt = connection.loop.now;
-        failingSince = lastError == null ? failedAt : failingSince;
-        lastError = error;
+    /** Starts to open a link for small requests. With hasWaited, UDP has been tried for long enough to suspect that it is blocked. */
+    void open(boolean hasWaited) {
+        if (tickets.isValid() && (!connection.isUsable() || loop.now - datagrams.openedAt > REJOIN_INTERVAL)) {
+            datagrams.open();
+        } else if (!tickets.isValid()) {
+            tickets.renewIfDue(this);
+        }
+        if (!tickets.prefersDatagrams() || loop.now - datagrams.refusedAt < REFUSAL_MEMORY) {
+            openConnection(false);
+        } else if (hasWaited && connection.canOpen() && tickets.admitFallback()) {
+            openConnection(true);
+        }
     }
 
-    String getHost() {
-        return address.substring(0, Math.max(address.lastIndexOf(':'), 0)).replaceAll("^\\[|]$", "");
+    void closeLinks() {
+        connection.close();
+        datagrams.close();
     }
 
-    /** Blocks, and returns the next of the addresses that the host name stands for. */
-    InetSocketAddress resolveAddress() throws UnknownHostException {
-        InetAddress[] candidates = InetAddress.getAllByName(getHost());
-        int port = Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
-        return new InetSocketAddress(candidates[Math.floorMod(resolutionCount.getAndIncrement(), candidates.length)], port);
+    /** Closes a connection that UDP can replace, and a session that the node is about to end. */
+    void closeUnusedLinks() {
+        if (connection.isUsable() && loop.now - connection.heardAt > MAX_CONNECTION_IDLE_TIME && tickets.prefersDatagrams()
+                && connection.attemptCount == 0) {
+            connection.close();
+        }
+        if (datagrams.needsNewSession() || datagrams.isUsable() && loop.now - datagrams.heardAt > MAX_SESSION_IDLE_TIME) {
+            datagrams.close();
+        }
+    }
+
+    /** Follows a response that was too large for packets. */
+    void recordLargeResponse() {
+        datagrams.largeResponseAt = loop.now;
+        openConnection(false);
+    }
+
+    void recordRecovery(Link link) {
+        lastError = null;
+        relay = null;
+        if (isFallback && link == connection) {
+            isFallback = false;
+            tickets.recordBlocking();
+        } else if (isFallback && link == datagrams) {
+            isFallback = false;
+            connection.close();
+        }
+    }
+
+    void recordFailure(Link link, EpochKvException error) {
+        if (link != datagrams || !connection.isUsable()) {
+            failedAt = loop.now;
+            failingSince = lastError == null ? failedAt : failingSince;
+            lastError = error;
+        }
+    }
+
+    private Link findUsableConnection() {
+        return connection.isUsable() ? connection : null;
+    }
+
+    private boolean hasLargeResponses() {
+        return loop.now - datagrams.largeResponseAt < LARGE_RESPONSE_MEMORY;
+    }
+
+    private void openConnection(boolean isCausedBySilence) {
+        if (connection.canOpen()) {
+            isFallback = isCausedBySilence;
+            connection.open();
+        }
     }
 }

@@ -3,19 +3,22 @@ package io.github.epochkv;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** The nodes that a client knows, and the cluster to which they must belong. */
 final class Pool {
-    private static final long CERTIFICATE_CHECK_INTERVAL = 2 * Clock.SECOND;
+    private static final long CHECK_INTERVAL = 2 * Clock.SECOND;
 
     final EventLoop loop;
     final Listener listener;
     /** It is null without TLS. */
     final Credentials credentials;
+    final Tickets tickets;
     final List<Peer> endpoints;
     /** It is 0 until a node has answered, unless the program has set it. */
     long clusterId;
@@ -23,7 +26,7 @@ final class Pool {
     long lastCallId;
 
     private final Map<String, Peer> peers = new LinkedHashMap<>();
-    private final EventLoop.Timer certificateTimer;
+    private final EventLoop.Timer checkTimer;
 
     /** Receives what happens on the links. */
     interface Listener {
@@ -38,16 +41,15 @@ final class Pool {
         void handleSuccession(EpochKvException cause);
     }
 
-    Pool(EventLoop loop, Listener listener, List<String> addresses, long clusterId, Credentials credentials) {
+    Pool(EventLoop loop, Listener listener, List<String> addresses, long clusterId, Credentials credentials, boolean usesDatagrams) {
         this.loop = loop;
         this.listener = listener;
         this.clusterId = clusterId;
         this.credentials = credentials;
+        tickets = new Tickets(this, usesDatagrams);
         endpoints = addresses.stream().map(this::getPeer).toList();
-        certificateTimer = loop.createTimer(this::checkCertificates);
-        if (credentials != null) {
-            certificateTimer.set(loop.now + CERTIFICATE_CHECK_INTERVAL);
-        }
+        checkTimer = loop.createTimer(this::checkLinks);
+        checkTimer.set(loop.now + CHECK_INTERVAL);
     }
 
     Peer getPeer(String address) {
@@ -60,7 +62,7 @@ final class Pool {
 
     /** Forgets the disconnected nodes that are not in current. */
     void retainPeers(Set<Peer> current) {
-        peers.values().removeIf(peer -> peer.connection.isClosed() && !current.contains(peer));
+        peers.values().removeIf(peer -> peer.isClosed() && !current.contains(peer));
     }
 
     /** Reports whether a node that names the cluster reportedId, or none, may be used. The first ID is kept. */
@@ -83,7 +85,8 @@ final class Pool {
     }
 
     void closeLinks() {
-        List.copyOf(peers.values()).forEach(peer -> peer.connection.close());
+        tickets.discardTicket();
+        List.copyOf(peers.values()).forEach(Peer::closeLinks);
     }
 
     /** Returns the rejection of a certificate if all candidates have failed since startTime, one of them in that way. */
@@ -98,29 +101,40 @@ final class Pool {
         return denial;
     }
 
-    /** Closes the connections whose server's certificate has expired, or whose authority has left ca.crt. */
-    private void checkCertificates() {
-        Map<TcpLink, X509Certificate[]> chains = new LinkedHashMap<>();
+    /** Also closes the links whose server's certificate has expired, or whose authority has left ca.crt. */
+    private void checkLinks() {
+        checkTimer.set(loop.now + CHECK_INTERVAL);
+        Map<X509Certificate[], Consumer<String>> closers = new HashMap<>();
         for (Peer peer : peers.values()) {
-            if (peer.connection.serverChain != null) {
-                chains.put(peer.connection, peer.connection.serverChain);
-            }
+            peer.closeUnusedLinks();
+            addCloser(closers, peer.connection);
+            addCloser(closers, peer.datagrams);
         }
-        EventLoop.WORKERS.execute(() -> {
-            chains.forEach(this::checkCertificate);
-            loop.execute(() -> certificateTimer.set(loop.now + CERTIFICATE_CHECK_INTERVAL));
-        });
+        Tickets.Ticket ticket = tickets.current;
+        if (ticket != null && ticket.issuerChain() != null) {
+            closers.merge(ticket.issuerChain(), message -> tickets.revokeTicket(ticket), Consumer::andThen);
+        }
+        if (!closers.isEmpty()) {
+            EventLoop.WORKERS.execute(() -> closers.forEach(this::verifyChain));
+        }
     }
 
-    private void checkCertificate(TcpLink link, X509Certificate[] chain) {
+    private static void addCloser(Map<X509Certificate[], Consumer<String>> closers, Link link) {
+        X509Certificate[] chain = link.serverChain;
+        if (chain != null) {
+            closers.merge(chain, message -> {
+                if (link.serverChain == chain) {
+                    link.fail(ErrorCode.UNAVAILABLE, message);
+                }
+            }, Consumer::andThen);
+        }
+    }
+
+    private void verifyChain(X509Certificate[] chain, Consumer<String> closer) {
         try {
             credentials.verifyServer(chain);
         } catch (CertificateException e) {
-            loop.execute(() -> {
-                if (link.serverChain == chain) {
-                    link.fail(ErrorCode.UNAVAILABLE, e.toString());
-                }
-            });
+            loop.execute(() -> closer.accept(e.toString()));
         }
     }
 }

@@ -26,7 +26,8 @@ final class Request {
     static final int IS_SESSION = 154;
     static final int MAX_FRAME_BYTES = 5 << 20;
     /** The largest size of the fields that are not arguments, with the frame's length. */
-    static final int MAX_HEADER_BYTES = 128;
+    static final int MAX_HEADER_BYTES = 160;
+    static final int MAX_ARGUMENT_BYTES = MAX_FRAME_BYTES - MAX_HEADER_BYTES;
 
     private static final int CALL_ID = 1;
     private static final int OPERATION = 2;
@@ -56,6 +57,8 @@ final class Request {
     long addressedPartition;
     boolean isWrite;
     boolean hasPriority;
+    /** It is true if the response can be too large for packets. */
+    boolean needsConnection;
     long token;
     long waitMillis;
     long afterVersion;
@@ -81,6 +84,7 @@ final class Request {
         routingHash = Keys.computeRoutingHash(encodedKey);
         isWrite = operation.isWrite();
         hasPriority = operation.hasPriority();
+        needsConnection = operation == Operation.LIST;
     }
 
     Request setValue(byte[] value) {

@@ -105,7 +105,7 @@ final class RouteQuery {
         pool.retainPeers(candidates);
         Comparator<Peer> order = Comparator.comparingLong(peer -> peer.lastError == null ? 0 : peer.failedAt);
         candidates.stream().filter(Peer::canOpen).min(order).ifPresent(peer -> {
-            peer.open();
+            peer.open(peer.lastError != null);
             dialed = peer;
             dialedAt = loop.now;
         });

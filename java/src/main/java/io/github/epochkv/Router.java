@@ -8,12 +8,15 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntSupplier;
 
 /** Fetches the routes that calls lack or doubt, and finds a relay to an owner that only this client cannot reach. */
 final class Router {
     private static final int PAGE_LENGTH = 64;
     private static final int MAX_LOOKUP_COUNT = 960;
     private static final int MAX_KNOWN_ROUTE_COUNT = 1024;
+    /** It exceeds the encoded size of a hash, a partition or an epoch. */
+    private static final int MAX_ELEMENT_BYTES = 11;
     private static final long SUBSCRIPTION_WAIT_MILLIS = 1000;
     private static final long RELAY_DELAY = Clock.SECOND;
     private static final long RELAY_PROBE_INTERVAL = 500 * Clock.MILLISECOND;
@@ -161,7 +164,8 @@ final class Router {
         Request request = new Request(Operation.ROUTES, "");
         request.arguments.putFixed64(Request.ROUTE_HASH, missingHashes.get(0)).putNumber(Request.LIMIT, PAGE_LENGTH)
                 .putMessage(Request.KNOWN_ROUTES, new Encoder(0));
-        missingHashes.stream().skip(1).distinct().forEach(hash -> request.arguments.putFixed64(Request.OTHER_ROUTE_HASHES, hash));
+        missingHashes.stream().skip(1).distinct().limit(link.getMaxArgumentBytes() / MAX_ELEMENT_BYTES)
+                .forEach(hash -> request.arguments.putFixed64(Request.OTHER_ROUTE_HASHES, hash));
         if (outdated != null) {
             request.partition = outdated.partition();
             request.epoch = outdated.epoch();
@@ -175,7 +179,8 @@ final class Router {
         listed.addAll(listRoutes());
         Encoder partitions = new Encoder(listed.size());
         Encoder epochs = new Encoder(listed.size());
-        listed.stream().limit(MAX_KNOWN_ROUTE_COUNT).forEach(route -> {
+        IntSupplier freeBytes = () -> link.getMaxArgumentBytes() - partitions.getSize() - epochs.getSize();
+        listed.stream().limit(MAX_KNOWN_ROUTE_COUNT).takeWhile(route -> freeBytes.getAsInt() > 4 * MAX_ELEMENT_BYTES).forEach(route -> {
             partitions.putVarint(route.partition);
             epochs.putVarint(route.epoch);
         });

@@ -3,7 +3,6 @@ package io.github.epochkv;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.ProtocolException;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
@@ -16,14 +15,12 @@ import javax.net.ssl.SSLException;
 final class TcpLink extends Link {
     private static final int PROTOCOL_VERSION = 3;
     private static final int HELLO_PROTOCOL_VERSION = 1;
+    private static final int HELLO_WANTS_TICKET = 130;
     private static final int CONNECT_TIMEOUT_MILLIS = 2000;
     private static final long GREETING_TIMEOUT = 15 * Clock.SECOND;
     private static final int INPUT_BYTES = 64 << 10;
     private static final int OUTPUT_BYTES = 4 << 10;
     private static final int CONGESTION_BYTES = 512 << 10;
-
-    /** The server's certificates, or null unless a TLS handshake has succeeded. */
-    X509Certificate[] serverChain;
 
     private final EventLoop.Timer greetingTimer = loop.createTimer(this::checkGreeting);
     private final EventLoop.Batch flush = loop.createBatch(this::writeOutput);
@@ -43,6 +40,11 @@ final class TcpLink extends Link {
     /** Reports whether the node has accepted the connection, and has yet to greet. */
     boolean isHandshaking() {
         return isOpening() && isConnected;
+    }
+
+    @Override
+    int getMaxArgumentBytes() {
+        return Request.MAX_ARGUMENT_BYTES;
     }
 
     @Override
@@ -78,19 +80,18 @@ final class TcpLink extends Link {
         tls = null;
         input = null;
         output = null;
-        serverChain = null;
     }
 
     private void dial(SocketChannel dialed) {
         Runnable next;
         try {
-            InetSocketAddress target = peer.resolveAddress();
+            InetSocketAddress target = resolveAddress();
             dialed.setOption(StandardSocketOptions.TCP_NODELAY, true).socket().connect(target, CONNECT_TIMEOUT_MILLIS);
             isConnected = true;
             if (pool.credentials == null) {
                 next = () -> sendHello(null, null);
             } else {
-                TlsStream stream = new TlsStream(dialed, pool.credentials.createEngine(peer.getHost(), target.getPort()));
+                TlsStream stream = new TlsStream(dialed, pool.credentials.createEngine(getHost(), target.getPort()));
                 X509Certificate[] chain = stream.performHandshake();
                 pool.credentials.verifyServer(chain);
                 next = () -> sendHello(stream, chain);
@@ -114,7 +115,7 @@ final class TcpLink extends Link {
         sentBytes = 0;
         helloSentAt = loop.now;
         int start = output.beginFrame();
-        output.putNumber(HELLO_PROTOCOL_VERSION, PROTOCOL_VERSION).endFrame(start);
+        output.putNumber(HELLO_PROTOCOL_VERSION, PROTOCOL_VERSION).putFlag(HELLO_WANTS_TICKET, pool.tickets.isEnabled).endFrame(start);
         try {
             key = loop.register(socket, this::handleReadySocket);
             flush.request();
@@ -195,34 +196,5 @@ final class TcpLink extends Link {
     private void failWith(Exception cause) {
         boolean isRejection = isOpening() && (cause instanceof SSLException || cause instanceof CertificateException);
         fail(isRejection ? ErrorCode.PERMISSION_DENIED : ErrorCode.UNAVAILABLE, cause.toString());
-    }
-
-    /** Reports whether buffer starts with a complete frame. */
-    static boolean hasFrame(ByteBuffer buffer) throws ProtocolException {
-        if (buffer.remaining() < Integer.BYTES) {
-            return false;
-        }
-        int length = buffer.getInt(buffer.position());
-        if (length < 0 || length > Request.MAX_FRAME_BYTES) {
-            throw new ProtocolException("a frame has " + Integer.toUnsignedString(length) + " bytes; is this a node's native port?");
-        }
-        return buffer.remaining() >= Integer.BYTES + length;
-    }
-
-    static Response readFrame(ByteBuffer buffer) throws ProtocolException {
-        int length = buffer.getInt();
-        int start = buffer.position();
-        buffer.position(start + length);
-        return Response.decode(new Decoder(buffer.array(), start, start + length));
-    }
-
-    static void closeChannel(java.nio.channels.Channel channel) {
-        try {
-            if (channel != null) {
-                channel.close();
-            }
-        } catch (IOException e) {
-            System.getLogger(TcpLink.class.getName()).log(System.Logger.Level.DEBUG, "closing a socket has failed", e);
-        }
     }
 }

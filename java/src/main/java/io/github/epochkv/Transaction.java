@@ -136,6 +136,7 @@ public final class Transaction {
         request.steps = steps;
         request.routingHash = Keys.computeRoutingHash(Keys.encode(request.listKeys().get(0)));
         request.isWrite = isWrite;
+        request.needsConnection = isWrite && operations.stream().anyMatch(operation -> operation.operation == Operation.GET);
         request.clusterId = clusterId;
         return request;
     }
