@@ -174,9 +174,10 @@ final class Acquisition {
         }
         options = kind == Kind.RESUME ? options.adopt(current) : options;
         long sessionToken = options.session == null ? 0 : options.session.getToken();
-        if (kind == Kind.RESUME && (current.sessionToken != sessionToken || sessionToken != 0 && !current.sessionKey.equals(options.session.getKey()))) {
+        String sessionKey = options.session == null ? "" : options.session.getKey();
+        if (kind == Kind.RESUME && (current.sessionToken != sessionToken || !current.sessionKey.equals(sessionKey))) {
             withdraw(new EpochKvException(ErrorCode.INVALID, "the lease \"" + key + "\" has the session \"" + current.sessionKey
-                    + "\" with token " + current.sessionToken + ", expected token " + sessionToken));
+                    + "\" with token " + current.sessionToken + ", expected \"" + sessionKey + "\" with token " + sessionToken));
         } else if (findSessionEnd() != null) {
             withdraw(findSessionEnd());
         } else if (options.session == null && loop.now - ended.firstAttemptAt > options.ttl / 2) {

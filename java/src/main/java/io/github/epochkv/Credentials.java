@@ -65,7 +65,11 @@ final class Credentials {
     /** Requires that chain is a member's, has not expired, and has an authority that ca.crt lists now. */
     void verifyServer(X509Certificate[] chain) throws CertificateException {
         loadMaterial().trustManager.checkServerTrusted(chain, "UNKNOWN");
-        List<String> rights = Objects.requireNonNullElse(chain[0].getSubjectAlternativeNames(), List.<List<?>>of()).stream()
+        checkMemberRole(chain[0]);
+    }
+
+    static void checkMemberRole(X509Certificate certificate) throws CertificateException {
+        List<String> rights = Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.<List<?>>of()).stream()
                 .map(name -> name.get(1).toString()).filter(name -> name.startsWith("epochkv:")).toList();
         if (rights.size() != 1 || !MEMBER_URI.matcher(rights.get(0)).matches()) {
             throw new CertificateException("the server's certificate has the rights " + rights + ", expected [epochkv:member]");
@@ -145,11 +149,12 @@ final class Credentials {
         } catch (IllegalArgumentException e) {
             throw new GeneralSecurityException("tls.key is not Base64", e);
         }
-        Signature signature = Signature.getInstance(switch (algorithm) {
+        String signatureAlgorithm = switch (algorithm) {
             case "EC" -> "SHA256withECDSA";
             case "RSA" -> "SHA256withRSA";
             default -> algorithm;
-        });
+        };
+        Signature signature = Signature.getInstance(signatureAlgorithm);
         signature.initSign(key);
         byte[] proof = signature.sign();
         signature.initVerify(certificate.getPublicKey());

@@ -24,8 +24,8 @@ final class Engine implements Pool.Listener {
     final Completions completions;
     final LeaseTable leases;
     final Barriers barriers = new Barriers();
+    final Pool pool;
 
-    private final Pool pool;
     private final Router router;
     private final Set<Call> calls = new LinkedHashSet<>();
     private final Map<Long, Call> attempts = new HashMap<>();

@@ -19,13 +19,13 @@ final class Pool {
     /** It is null without TLS. */
     final Credentials credentials;
     final Tickets tickets;
+    final Map<String, Peer> peers = new LinkedHashMap<>();
     final List<Peer> endpoints;
     /** It is 0 until a node has answered, unless the program has set it. */
     long clusterId;
     boolean hasReachedCluster;
     long lastCallId;
 
-    private final Map<String, Peer> peers = new LinkedHashMap<>();
     private final EventLoop.Timer checkTimer;
 
     /** Receives what happens on the links. */

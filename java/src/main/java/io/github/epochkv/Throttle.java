@@ -68,8 +68,8 @@ final class Throttle {
 
     /** Passes the held calls that may be sent now to sender. */
     void releaseCalls(Consumer<Call> sender) {
-        releaseCalls(renewals, sender);
-        releaseCalls(others, sender);
+        releaseQueue(renewals, sender);
+        releaseQueue(others, sender);
     }
 
     void recordAttempt(Call call) {
@@ -103,7 +103,7 @@ final class Throttle {
                 && (window == renewals || loop.now >= pausedUntil && !call.link.isCongested());
     }
 
-    private void releaseCalls(Window window, Consumer<Call> sender) {
+    private void releaseQueue(Window window, Consumer<Call> sender) {
         for (Call call = window.heldCalls.peek(); call != null; call = window.heldCalls.peek()) {
             boolean isHeld = call.holder == this;
             if (isHeld && !hasRoom(window, call)) {
