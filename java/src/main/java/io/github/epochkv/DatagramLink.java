@@ -93,6 +93,7 @@ final class DatagramLink extends Link {
         ticket = pool.tickets.current;
         serverChain = ticket.issuerChain();
         joinCount = 0;
+        pool.tickets.recordJoin();
         EventLoop.WORKERS.execute(() -> {
             try {
                 InetSocketAddress target = resolveAddress();

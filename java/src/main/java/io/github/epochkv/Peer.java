@@ -34,6 +34,7 @@ final class Peer {
     private final Tickets tickets;
     /** It is true if silence over UDP has caused the current dial. */
     private boolean isFallback;
+    private long failedJoinAt;
 
     Peer(Pool pool, String address) {
         this.address = address;
@@ -51,7 +52,7 @@ final class Peer {
 
     /** Returns the link for the next attempt of call. If none is usable, it starts to open one, and returns null. */
     Link selectLink(Call call) {
-        if (tickets.current == null || !datagrams.canCarry(call.request) || !call.request.isWrite && hasLargeResponses()) {
+        if (!tickets.isValid() || !datagrams.canCarry(call.request) || !call.request.isWrite && hasLargeResponses()) {
             openConnection(false);
             return findUsableConnection();
         }
@@ -82,10 +83,8 @@ final class Peer {
 
     /** Starts to open a link for small requests. With hasWaited, UDP has been tried for long enough to suspect that it is blocked. */
     void open(boolean hasWaited) {
-        if (tickets.isValid() && (!connection.isUsable() || loop.now - datagrams.openedAt > REJOIN_INTERVAL)) {
+        if (tickets.isValid() && (!connection.isUsable() || loop.now - failedJoinAt > REJOIN_INTERVAL)) {
             datagrams.open();
-        } else if (!tickets.isValid()) {
-            tickets.renewIfDue(this);
         }
         if (!tickets.prefersDatagrams() || loop.now - datagrams.refusedAt < REFUSAL_MEMORY) {
             openConnection(false);
@@ -129,6 +128,7 @@ final class Peer {
     }
 
     void recordFailure(Link link, EpochKvException error) {
+        failedJoinAt = link == datagrams && link.isOpening() ? loop.now : failedJoinAt;
         if (link != datagrams || !connection.isUsable()) {
             failedAt = loop.now;
             failingSince = lastError == null ? failedAt : failingSince;

@@ -15,7 +15,7 @@ final class Tickets {
     private static final long FALLBACK_INTERVAL = 4 * Clock.SECOND;
 
     final boolean isEnabled;
-    /** It is null until a node has issued one, and can have expired. */
+    /** It is null until a node has issued one, and after its end. */
     Ticket current;
 
     private final Pool pool;
@@ -25,6 +25,8 @@ final class Tickets {
     private long fetchAt;
     /** From this time on, UDP counts as blocked. Any packet makes it Clock.NEVER. */
     private long blockedAt;
+    /** The time that the first join may take before that, or 0 once it has been sent. */
+    private long firstJoinTimeout;
     private long fallbackAt;
 
     /** issuerChain is null without TLS. */
@@ -38,12 +40,13 @@ final class Tickets {
     }
 
     boolean isValid() {
-        return current != null && loop.now < current.expiresAt;
+        current = current != null && loop.now < current.expiresAt ? current : null;
+        return current != null;
     }
 
     /** Reports whether small requests should wait for a datagram session, and open no connection. */
     boolean prefersDatagrams() {
-        return current != null && loop.now < blockedAt;
+        return isValid() && loop.now < blockedAt;
     }
 
     /** Reports whether a request that has waited in vain for a session may open a connection now. */
@@ -51,6 +54,11 @@ final class Tickets {
         boolean isAdmitted = loop.now >= fallbackAt;
         fallbackAt = isAdmitted ? loop.now + Clock.addJitter(FALLBACK_INTERVAL) : fallbackAt;
         return isAdmitted;
+    }
+
+    void recordJoin() {
+        blockedAt = firstJoinTimeout == 0 ? blockedAt : loop.now + firstJoinTimeout;
+        firstJoinTimeout = 0;
     }
 
     void recordPacket() {
@@ -63,7 +71,7 @@ final class Tickets {
     }
 
     void renewIfDue(Peer peer) {
-        if (current != null && loop.now >= current.renewAt) {
+        if (loop.now >= current.renewAt) {
             fetchTicket(peer);
         }
     }
@@ -82,7 +90,8 @@ final class Tickets {
     void handleOffer(TcpLink link, Decoder offer) throws ProtocolException {
         if (link == fetcher || current == null || loop.now >= current.renewAt) {
             if (current == null) {
-                blockedAt = loop.now + Math.max(MIN_FIRST_JOIN_TIMEOUT, 2 * (loop.now - link.openedAt));
+                blockedAt = Clock.NEVER;
+                firstJoinTimeout = Math.max(MIN_FIRST_JOIN_TIMEOUT, 2 * (loop.now - link.openedAt));
             }
             current = offer == null ? null : decodeTicket(offer, link);
         }
@@ -91,9 +100,9 @@ final class Tickets {
         }
     }
 
-    /** Lets ticket expire now, unless it has been replaced. */
+    /** Discards ticket, unless it has been replaced. */
     void revokeTicket(Ticket ticket) {
-        current = current == ticket ? new Ticket(Entry.NO_BYTES, Entry.NO_BYTES, 0, 0, null) : current;
+        current = current == ticket ? null : current;
     }
 
     void discardTicket() {

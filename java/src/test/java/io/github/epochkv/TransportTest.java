@@ -7,7 +7,6 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNotSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -60,20 +59,21 @@ class TransportTest extends ClusterTestBase {
     void connectionsReplaceSessionsWhosePacketsDoNotArrive() throws Exception {
         // With another secret, no accept is authentic.
         replaceTicket(ticket -> new Tickets.Ticket(ticket.sealed(), new byte[32], ticket.renewAt(), ticket.expiresAt(), null));
-        writeToAllPartitions(client);
-        assertEquals(3, countPeers(client, peer -> !peer.datagrams.isUsable() && peer.connection.isUsable()));
+        waitUntil(() -> writeToAllPartitions(client) && countPeers(client, peer -> peer.connection.isUsable()) == 3);
+        assertEquals(0, countPeers(client, peer -> peer.datagrams.isUsable()));
     }
 
     @Test
-    void refusedOrExpiredTicketIsReplaced() throws Exception {
+    void refusedOldOrExpiredTicketIsReplaced() throws Exception {
         List<UnaryOperator<Tickets.Ticket>> changes = List.of(
                 ticket -> new Tickets.Ticket(new byte[100], ticket.secret(), ticket.renewAt(), ticket.expiresAt(), null),
+                ticket -> new Tickets.Ticket(ticket.sealed(), ticket.secret(), 0, ticket.expiresAt(), null),
                 ticket -> new Tickets.Ticket(ticket.sealed(), ticket.secret(), 0, 0, null));
         for (UnaryOperator<Tickets.Ticket> change : changes) {
             Tickets.Ticket replaced = replaceTicket(change);
-            writeToAllPartitions(client.withTimeout(Duration.ofMinutes(1)));
-            assertNotSame(replaced, callOnLoop(client, () -> client.engine.pool.tickets.current));
-            assertEquals(3, countPeers(client, peer -> peer.datagrams.isUsable()));
+            waitUntil(() -> writeToAllPartitions(client) && countPeers(client, peer -> peer.datagrams.isUsable()) == 3
+                    && callOnLoop(client, () -> client.engine.pool.tickets.current != replaced));
+            assertTrue(callOnLoop(client, client.engine.pool.tickets::prefersDatagrams));
         }
     }
 
