@@ -169,7 +169,7 @@ func (g *globals) endSessionsBeforeLoss(command *cobra.Command, controller *admi
 					visited[other.Partition] = true
 					continue
 				}
-				// A lost partition renews no session before its lease delay ends. Any other can return within a TTL.
+				// A lost partition never renews its sessions again. Any other can return within a TTL.
 				if skipped[other.Partition] = true; !other.IsLost && other.Partition != partition {
 					unavailableCount++
 				}

@@ -87,6 +87,10 @@ func (e *Evaluator) renew(request *api.Request, current *tailRecord, response *a
 	if status := checkWrite(request, current); status != api.Status_STATUS_OK {
 		return status
 	}
+	if e.isSessionBeforeLoss(current) {
+		response.Message = "the session is from before an accepted loss, in which its leases may have been lost"
+		return api.Status_STATUS_LEASE_LOST
+	}
 	if request.HasValue && !e.hasReserve() && getGrowth(current, request.Value) > 0 {
 		return api.Status_STATUS_QUOTA_EXCEEDED
 	}

@@ -158,3 +158,24 @@ func TestExtensionsNeedClusterVersion4(t *testing.T) {
 		owner.call(request, statusInvalid)
 	}
 }
+
+// A restart gives the session a full TTL, so it outlasts the lease delay. Its holder would then rely on lost leases again.
+func TestSessionThatSurvivesAnAcceptedLossIsNeverRenewed(t *testing.T) {
+	owner := newTestOwner(t)
+	newOpening := func() *api.Request {
+		return &api.Request{Operation: opAcquire, Key: []byte("host"), TtlMs: 60_000, IsSession: true, IdempotencyKey: []byte("once")}
+	}
+	token := owner.call(newOpening(), statusOK).Token
+	leaseToken := owner.call(&api.Request{Operation: opAcquire, Key: []byte("lease"), TtlMs: 60_000}, statusOK).Token
+	owner.beginLeaseDelay(time.Minute)
+	owner.advanceClock(30 * time.Second)
+	owner = takeOver(t, copyStore(t, owner.store, 0, allHashes, false), 0)
+	owner.advanceClock(31 * time.Second)
+
+	owner.call(&api.Request{Operation: opRenew, Key: []byte("lease"), Token: leaseToken}, statusOK)
+	owner.call(&api.Request{Operation: opRenew, Key: []byte("host"), Token: token}, statusLeaseLost)
+	owner.call(newOpening(), statusLeaseLost)
+	owner.advanceClock(30 * time.Second)
+	token = owner.call(&api.Request{Operation: opAcquire, Key: []byte("host"), IsSession: true}, statusOK).Token
+	owner.call(&api.Request{Operation: opRenew, Key: []byte("host"), Token: token}, statusOK)
+}

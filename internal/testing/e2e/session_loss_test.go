@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -87,4 +88,31 @@ func TestAcceptedLossRevokesASessionWhosePartitionIsBrieflyUnavailable(t *testin
 		t.Errorf("the lost lease has error %v, expected %v", err, client.ErrLeaseLost)
 	}
 	expectFailure(t, 1, "lease delay", "", "lease", "acquire", job.key, "--holder=next", "--timeout=1s", c.getEndpointsFlag())
+}
+
+// No command can revoke a session in the lost partition itself. The lease delay of 0 represents one that the session has outlasted.
+func TestAcceptedLossEndsASessionInTheRemainingCopy(t *testing.T) {
+	c := startClusterWithLayout(t, localcluster.Layout{ControllerCount: 1, NodeCount: 5, RackCount: 5, PartitionCount: 1})
+	host := c.findKeysOnDisjointNodes(1)[0]
+	survivor := c.locate(host.key).Owner
+	lostNodes := slices.DeleteFunc(host.nodes, func(node string) bool { return node == survivor })
+	check(t, c.Signal(lostNodes[0], syscall.SIGSTOP))
+	session, err := c.client.OpenSession(c.ctx, host.key, client.LeaseOptions{TTL: time.Hour})
+	check(t, err)
+	check(t, c.Signal(lostNodes[0], syscall.SIGCONT))
+	c.Kill(survivor)
+	_, err = c.client.TryLock(c.ctx, "job", client.LeaseOptions{Session: session})
+	check(t, err)
+	c.Kill(lostNodes...)
+	c.restart(survivor)
+	for _, name := range lostNodes {
+		c.runUntilAccepted("node", "remove", name, "--lost", "--force")
+	}
+	c.runUntilAccepted("partition", "accept-loss", fmt.Sprint(host.partition), "--lease-delay=0")
+
+	_, err = c.client.TryLock(c.ctx, "job", client.LeaseOptions{})
+	check(t, err)
+	if _, err := session.SetValue(c.ctx, nil); !errors.Is(err, client.ErrLeaseLost) {
+		t.Errorf("renewal of a session whose lease has another holder: error %v, expected %v", err, client.ErrLeaseLost)
+	}
 }
