@@ -12,6 +12,8 @@ import java.util.function.Consumer;
 /** Sends calls to their owners, and retries them by "Retries" in docs/internals/protocol.md. Only the event loop uses it. */
 final class Engine implements Pool.Listener {
     private static final long TICK_INTERVAL = 20 * Clock.MILLISECOND;
+    /** A scan of all calls delays the next by this much for each, so that a large backlog leaves time for the responses. */
+    private static final long SCAN_DELAY_PER_CALL = 2000;
     private static final long MIN_BACKOFF = 4 * Clock.MILLISECOND;
     private static final long MAX_BACKOFF = 512 * Clock.MILLISECOND;
     private static final long MAX_SEEN_VERSION_AGE = 7 * Clock.SECOND;
@@ -30,10 +32,11 @@ final class Engine implements Pool.Listener {
     private final Set<Call> calls = new LinkedHashSet<>();
     private final Map<Long, Call> attempts = new HashMap<>();
     private final EventLoop.Timer tickTimer;
-    private final EventLoop.Batch wakeup;
+    private final EventLoop.Timer wakeTimer;
     private final Consumer<Call> heldCallSender = call -> dispatch(call, true);
     private final long clientId = new SecureRandom().nextLong() | 1;
     private long lastSequence;
+    private long resumedAt;
     private EpochKvException closeError;
 
     Engine(Clock clock, List<String> endpoints, long clusterId, Credentials credentials, boolean usesDatagrams) {
@@ -43,7 +46,7 @@ final class Engine implements Pool.Listener {
         pool = new Pool(loop, this, endpoints, clusterId, credentials, usesDatagrams);
         router = new Router(pool);
         tickTimer = loop.createTimer(this::checkCalls);
-        wakeup = loop.createBatch(this::resumeCalls);
+        wakeTimer = loop.createTimer(this::resumeCalls);
     }
 
     int getCallCount() {
@@ -99,7 +102,9 @@ final class Engine implements Pool.Listener {
 
     @Override
     public void wakeCalls() {
-        wakeup.request();
+        if (!wakeTimer.isSet()) {
+            wakeTimer.set(Math.max(loop.now, resumedAt + 1 + calls.size() * SCAN_DELAY_PER_CALL));
+        }
     }
 
     @Override
@@ -363,6 +368,7 @@ final class Engine implements Pool.Listener {
     }
 
     private void resumeCalls() {
+        resumedAt = loop.now;
         for (Call call : List.copyOf(calls)) {
             boolean isReady = switch (call.state) {
                 case WAITING -> true;
@@ -391,7 +397,7 @@ final class Engine implements Pool.Listener {
         List.copyOf(pool.listPeers()).forEach(peer -> peer.throttle.releaseCalls(heldCallSender));
         wakeCalls();
         if (!calls.isEmpty()) {
-            tickTimer.set(loop.now + TICK_INTERVAL);
+            tickTimer.set(loop.now + TICK_INTERVAL + calls.size() * SCAN_DELAY_PER_CALL);
         }
     }
 

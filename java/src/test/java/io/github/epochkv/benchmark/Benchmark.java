@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 
 /**
  * The load of {@code epochkv bench} from one client: renewals with new values, and reads with a Zipf distribution. It checks
- * every answer, and exits with status 1 after a wrong one or a failure. docs/guide/java.md lists its system properties.
+ * every answer, and exits with status 1 after a wrong one or a failure. The script java/benchmark runs it.
  */
 public final class Benchmark {
     private static final double READ_SHARE = 10.0 / 13;
