@@ -11,9 +11,11 @@ import java.util.function.Consumer;
 
 /** Sends calls to their owners, and retries them by "Retries" in docs/internals/protocol.md. Only the event loop uses it. */
 final class Engine implements Pool.Listener {
-    private static final long TICK_INTERVAL = 20 * Clock.MILLISECOND;
-    /** A scan of all calls delays the next by this much for each, so that a large backlog leaves time for the responses. */
-    private static final long SCAN_DELAY_PER_CALL = 2000;
+    private static final long SCAN_INTERVAL = 20 * Clock.MILLISECOND;
+    /** A scan of all calls is followed by a pause of this many times its duration, so that a backlog leaves time for responses. */
+    private static final long SCAN_PAUSE_FACTOR = 8;
+    /** It bounds that pause after a scan that a garbage collection has interrupted. */
+    private static final long MAX_SCAN_PAUSE_PER_CALL = 10_000;
     private static final long MIN_BACKOFF = 4 * Clock.MILLISECOND;
     private static final long MAX_BACKOFF = 512 * Clock.MILLISECOND;
     private static final long MAX_SEEN_VERSION_AGE = 7 * Clock.SECOND;
@@ -31,12 +33,11 @@ final class Engine implements Pool.Listener {
     private final Router router;
     private final Set<Call> calls = new LinkedHashSet<>();
     private final Map<Long, Call> attempts = new HashMap<>();
-    private final EventLoop.Timer tickTimer;
-    private final EventLoop.Timer wakeTimer;
+    private final EventLoop.Timer scanTimer;
     private final Consumer<Call> heldCallSender = call -> dispatch(call, true);
     private final long clientId = new SecureRandom().nextLong() | 1;
     private long lastSequence;
-    private long resumedAt;
+    private long scanPauseEnd;
     private EpochKvException closeError;
 
     Engine(Clock clock, List<String> endpoints, long clusterId, Credentials credentials, boolean usesDatagrams) {
@@ -45,8 +46,7 @@ final class Engine implements Pool.Listener {
         leases = new LeaseTable(this);
         pool = new Pool(loop, this, endpoints, clusterId, credentials, usesDatagrams);
         router = new Router(pool);
-        tickTimer = loop.createTimer(this::checkCalls);
-        wakeTimer = loop.createTimer(this::resumeCalls);
+        scanTimer = loop.createTimer(this::scanCalls);
     }
 
     int getCallCount() {
@@ -58,9 +58,7 @@ final class Engine implements Pool.Listener {
         call.startedAt = loop.now;
         call.isInDoubt = call.request.operation == Operation.RESOLVE; // Only an outcome says anything about the write.
         calls.add(call);
-        if (!tickTimer.isSet()) {
-            tickTimer.set(loop.now + TICK_INTERVAL);
-        }
+        scheduleScan(loop.now + SCAN_INTERVAL);
         if (call.request.arguments.getSize() > Request.MAX_ARGUMENT_BYTES) {
             fail(call, ErrorCode.TOO_LARGE, call.request.arguments.getSize() + " bytes exceed the limit of a frame");
         } else {
@@ -102,9 +100,7 @@ final class Engine implements Pool.Listener {
 
     @Override
     public void wakeCalls() {
-        if (!wakeTimer.isSet()) {
-            wakeTimer.set(Math.max(loop.now, resumedAt + 1 + calls.size() * SCAN_DELAY_PER_CALL));
-        }
+        scheduleScan(loop.now);
     }
 
     @Override
@@ -367,27 +363,19 @@ final class Engine implements Pool.Listener {
         return result;
     }
 
-    private void resumeCalls() {
-        resumedAt = loop.now;
-        for (Call call : List.copyOf(calls)) {
-            boolean isReady = switch (call.state) {
-                case WAITING -> true;
-                case HELD -> call.route.isReplaced || call.holder != call.route.getOwner().throttle || !call.link.isUsable();
-                case BACKING_OFF -> call.isOutdated();
-                // A former owner that responds ends a watch by itself, with a cursor that the new one has in its history.
-                case IN_FLIGHT -> call.isOutdated() && (call.request.operation != Operation.WATCH || !call.link.isUsable());
-                case ENDED -> false;
-            };
-            if (isReady) {
-                dispatch(call, false);
-            }
-        }
+    private void scheduleScan(long time) {
+        scanTimer.setNoLaterThan(Math.max(time, scanPauseEnd));
     }
 
-    private void checkCalls() {
-        for (Call call : List.copyOf(calls)) {
+    private void scanCalls() {
+        long startTime = loop.clock.getTime();
+        scanPauseEnd = startTime + 1; // A change during this scan must not start another in the same turn.
+        List<Call> scanned = List.copyOf(calls);
+        for (Call call : scanned) {
             if (call.state != Call.State.ENDED && loop.now >= call.deadline) {
                 failByTimeout(call);
+            } else if (canProceed(call)) {
+                dispatch(call, false);
             } else if (call.state == Call.State.IN_FLIGHT) {
                 checkAttempt(call);
             } else if (call.state == Call.State.BACKING_OFF && (call.route.isRedirecting || loop.now - call.startedAt > STALL_DELAY)) {
@@ -395,19 +383,34 @@ final class Engine implements Pool.Listener {
             }
         }
         List.copyOf(pool.listPeers()).forEach(peer -> peer.throttle.releaseCalls(heldCallSender));
-        wakeCalls();
+        long endTime = loop.clock.getTime();
+        scanPauseEnd = endTime + 1 + Math.min(SCAN_PAUSE_FACTOR * (endTime - startTime), MAX_SCAN_PAUSE_PER_CALL * scanned.size());
         if (!calls.isEmpty()) {
-            tickTimer.set(loop.now + TICK_INTERVAL + calls.size() * SCAN_DELAY_PER_CALL);
+            scanTimer.set(Math.max(scanPauseEnd, scanTimer.isSet() ? 0 : endTime + SCAN_INTERVAL));
         }
+    }
+
+    private static boolean canProceed(Call call) {
+        return switch (call.state) {
+            case WAITING -> true;
+            case HELD -> call.route.isReplaced || call.holder != call.route.getOwner().throttle || !call.link.isUsable();
+            case BACKING_OFF -> call.isOutdated();
+            // A former owner that responds ends a watch by itself, with a cursor that the new one has in its history.
+            case IN_FLIGHT -> call.isOutdated() && (call.request.operation != Operation.WATCH || !call.link.isUsable());
+            case ENDED -> false;
+        };
     }
 
     /** Pings the node of an overdue attempt, and resends the attempt once a later ping has shown that it is lost. */
     private void checkAttempt(Call call) {
         Link link = call.link;
         long delay = loop.now - call.dueAt;
+        if (delay < Link.OVERDUE_DELAY && link.isUsable()) {
+            return;
+        }
         long queueTimeout = call.window.getTimeout(call);
         if (delay > Math.max(queueTimeout, link.getTimeout())) {
-            call.lastError = link.peer.address + ": no answer";
+            call.lastError = link.silenceMessage;
             call.window.returnCredit(call);
             link.ping();
         }

@@ -61,6 +61,12 @@ final class EventLoop {
             }
         }
 
+        void setNoLaterThan(long latestTime) {
+            if (latestTime < time) {
+                set(latestTime);
+            }
+        }
+
         boolean isSet() {
             return time != Clock.NEVER;
         }

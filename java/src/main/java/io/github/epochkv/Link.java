@@ -26,6 +26,7 @@ abstract class Link {
     final Pool pool;
     final EventLoop loop;
     final Peer peer;
+    final String silenceMessage;
     String memberName = "";
     /** The certificates on which the trust in the node rests: its own, or those of the ticket's issuer. It is null without TLS. */
     X509Certificate[] serverChain;
@@ -54,6 +55,7 @@ abstract class Link {
         this.pool = pool;
         this.loop = pool.loop;
         this.peer = peer;
+        silenceMessage = peer.address + ": no answer";
         silenceTimer = loop.createTimer(this::checkSilence);
     }
 

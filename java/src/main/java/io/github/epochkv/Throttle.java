@@ -8,6 +8,8 @@ import java.util.function.Consumer;
 
 /** Holds the calls for one owner back while it is overloaded, as "Overload" in docs/internals/protocol.md describes. */
 final class Throttle {
+    /** A larger backlog waits in the client, where renewals can pass it, and not in the sockets. */
+    private static final int MAX_WINDOW = 4096;
     private static final long MIN_TIMEOUT = Clock.SECOND;
     private static final long MAX_TIMEOUT = 8 * Clock.SECOND;
 
@@ -19,7 +21,7 @@ final class Throttle {
     /** The limit on the unanswered attempts of one request class, and the calls that wait for it. */
     static final class Window {
         private final Queue<Call> heldCalls;
-        /** It is 0 without a limit. */
+        /** It is what the owner has last sent, or 0 if that sets no limit. */
         private int size;
         private long sentCount;
         /** The attempts up to this number have been evaluated by the owner, or are lost. */
@@ -99,7 +101,7 @@ final class Throttle {
     }
 
     private boolean hasRoom(Window window, Call call) {
-        return (window.size == 0 || window.inFlightCount < window.size)
+        return window.inFlightCount < (window.size == 0 ? MAX_WINDOW : window.size)
                 && (window == renewals || loop.now >= pausedUntil && !call.link.isCongested());
     }
 
