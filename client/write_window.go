@@ -25,6 +25,10 @@ const (
 	maxHeldCount = 32
 	// sampleTimeout replaces a sample whose response is lost.
 	sampleTimeout = time.Second
+	// A lasting queue delay above congestedQueueDelay suggests a lack of packets, which no priority at a node relieves.
+	// Reads are then held for the excess, up to maxCongestedWindow. See journal/target-size.md.
+	congestedQueueDelay = 8 * time.Millisecond
+	maxCongestedWindow  = 200 * time.Millisecond
 )
 
 // writeWindow lets the concurrent requests of a connection share a write, and so their responses, while requests queue
@@ -42,6 +46,8 @@ type writeWindow struct {
 	queuedCount             int
 	// The minimum latencies are 0 until they are measured. The queue delay is a latency less its minimum.
 	minReadLatency, minWriteLatency time.Duration
+	// previousQueueDelay is the sample before queueDelay.
+	previousQueueDelay time.Duration
 }
 
 // trackedRequest is a request that a node answers as soon as it can. The zero value stands for none.
@@ -70,7 +76,15 @@ func (w *writeWindow) getDelay(now time.Duration) time.Duration {
 	if w.queuedCount < minBatchCount && w.remainingWriteCount > 0 && !w.hasQueuedWrite {
 		window = max(window, min(sparseWindowFactor*(w.queueDelay-minSparseQueueDelay), maxSparseWindow))
 	}
-	return max(w.writtenAt+window-now, 0)
+	return max(w.writtenAt+max(window, w.getCongestedWindow())-now, 0)
+}
+
+// getCongestedWindow needs two samples, so that a single stall, such as a failover, delays no later read.
+func (w *writeWindow) getCongestedWindow() time.Duration {
+	if w.queuedCount >= maxHeldCount || w.remainingWriteCount == 0 || w.hasQueuedWrite {
+		return 0
+	}
+	return min(min(w.queueDelay, w.previousQueueDelay)-congestedQueueDelay, maxCongestedWindow)
 }
 
 func (w *writeWindow) observeWrite(now time.Duration) {
@@ -99,6 +113,6 @@ func (w *writeWindow) observeResponse(response *api.Response, now time.Duration)
 		if *minLatency == 0 || latency < *minLatency {
 			*minLatency = latency
 		}
-		w.queueDelay = latency - *minLatency - toleratedQueueDelay
+		w.previousQueueDelay, w.queueDelay = w.queueDelay, latency-*minLatency-toleratedQueueDelay
 	}
 }

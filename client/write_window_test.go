@@ -2,6 +2,7 @@ package client
 
 import (
 	"net"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -108,6 +109,36 @@ func TestWindowHoldsFewReadsLongerOnlyForConcurrentCallersOfABusyCluster(t *test
 		for range test.sequentialCount {
 			w.exchange(get, ok, 0)
 		}
+		for _, operation := range test.queued {
+			w.queue(&api.Request{Operation: operation})
+		}
+		if delay := w.getDelay(w.now); delay != test.expectedDelay {
+			t.Errorf("%s: delay %v, expected %v", name, delay, test.expectedDelay)
+		}
+	}
+}
+
+func TestWindowHoldsReadsForALastingQueueDelay(t *testing.T) {
+	const get, renew, ok = api.Operation_OPERATION_GET, api.Operation_OPERATION_LEASE_RENEW, api.Status_STATUS_OK
+	const delay = 40 * time.Millisecond
+	for name, test := range map[string]struct {
+		queueDelays   []time.Duration
+		queued        []api.Operation
+		expectedDelay time.Duration
+	}{
+		"lasting delay": {[]time.Duration{delay, 2 * delay}, slices.Repeat([]api.Operation{get}, maxHeldCount-1), delay - congestedQueueDelay},
+		"long delay":    {[]time.Duration{time.Second, time.Second}, []api.Operation{get}, maxCongestedWindow},
+		"single stall":  {[]time.Duration{0, time.Second}, []api.Operation{get}, maxSparseWindow},
+		"delay is over": {[]time.Duration{time.Second, time.Second, 0}, []api.Operation{get}, 0},
+		"renewal":       {[]time.Duration{delay, delay}, []api.Operation{get, renew}, maxWindow},
+		"full batch":    {[]time.Duration{delay, delay}, slices.Repeat([]api.Operation{get}, maxHeldCount), 0},
+	} {
+		w := &windowTest{}
+		w.exchange(get, ok, testMinLatency)
+		for _, queueDelay := range test.queueDelays {
+			w.exchange(get, ok, testMinLatency+toleratedQueueDelay+queueDelay)
+		}
+		w.write(&api.Request{Operation: get})
 		for _, operation := range test.queued {
 			w.queue(&api.Request{Operation: operation})
 		}
