@@ -7,3 +7,77 @@ One machine has 32 cores for nodes and generators together, and its packets cros
 1. Do tickets, windows and the zone rules work when every packet crosses a network with a limited packet rate? 12 nodes at a quarter of the load have the same packet rate for each node as the target, so they are the smallest cluster that shows it.
 2. Where does the time go at full size: 48 nodes with 4 cores, 130,000 workers, 1,950,000 leases, 65 GB and TLS? How far is that from the limit of these machines?
 3. Does that cluster keep every lease when a zone fails with the controller's leader, when the zone returns, and when all clients reconnect?
+
+## The machines
+
+The nodes had 4 cores and 16 GiB, the generators 3 cores, and the controller's three members 2. All were KVM guests on AMD EPYC hosts with other tenants. Their packets pass a tunnel in user space,
+which costs each guest more CPU time than the store does. An idle round trip takes 2 ms, so we added no delay between the zones. TLS was on, and all settings were the defaults.
+
+**No run is valid by the benchmark's rule.** Steal time was 14% on the mean machine, and over 45% on about four nodes and five generators at any time. That turned out to be the useful part.
+
+## Twelve nodes at a quarter of the load
+
+`5e3b1cbf` with 32,500 workers, 81 schedulers, 16.7 GB and 422,500 ops/s, on 18 generators. Each row is one run.
+
+| Case | Result |
+|---|---|
+| Steady, 20 s | Renewals 27 / 61 ms (p50 / p99), reads 30 / 71, an echo between nodes 6.4 / 19. A node received 21,600 packets a second. |
+| Cold start | No call failed. Waits of up to 10 s. |
+| All clients cut off for 5 s | No lease lost. 3,857 reads timed out, although newer ones were prompt. |
+| Reads double the load | No lease lost |
+| A zone and the leader lost, twice | Failovers in 0.8 s. No lease lost, but renewals waited up to 5 s: owners rejected them for their commit delay. |
+| The zone returns, twice | No lease lost, but renewals waited **10 and 12 s**, and 108 and 67 of 128 partitions were still degraded after 45 and 55 s. |
+
+The history of the first fault run has 69 million operations, of which 71% were linearized, and no violation.
+
+The return was the surprise. The share of background work halved whenever a request had queued for 8 ms, and this network's calm p99 is 15 ms. So catch-up ran at its minimum
+on nodes with 60% of their cores idle. Followers fell off the log and needed a second snapshot, for which the owner throttled its renewals. No local scenario had shown that, since they have little data and short queues.
+
+## Where the time goes at full size
+
+`bba4c170` with 48 nodes in three zones, 512 partitions, 66 GB, 130,000 workers with 1,950,000 leases, 325 schedulers and 96 generators. Each figure is from one run, with every answer checked, but no history.
+
+| | Steady, 1,690,000 ops/s | Cold start at that rate | All clients return after 5 s | A zone is lost, at 1,690,000 | The same at 790,000, with all renewals |
+|---|---|---|---|---|---|
+| Took | 1,682,000 ops/s. The median generator: renewals 72 / 406 ms, reads 82 / 828 ms (p50 / p99) | The backlog ended after 20 s | The backlog ended after 13 s | Never recovered: 1,450,000 ops/s | Renewal p99 of 5 to 10 s throughout |
+| The limit | Two echoes: 50 / 172 ms under this load, and 4.4 ms idle | 2.5 s: 3.7 million exchanges for joins and acquisitions, at 1.5 million a second | 1.3 s to renew every lease, at that rate | 0.5 s to detect it. Then 53,000 exchanges a second for each survivor, unless reads share packets. | 25,000 for each survivor |
+| Half, 90% and all were done | Read p50 by generator: 82, 147, 14,100 ms | Generators with both medians under 400 ms: 12, 33, over 35 s | The same: 7, 24, over 25 s | Partitions that serve again: 0.8, 2.2, 3.8 s | The same: 0.8, 1.8, 8.0 s |
+| Leases lost | 192, all in the warm-up's cold start | 178 | 40 | **180,104**, with the return | **4,047**, with the return |
+| Why the last were last | Five generators lagged by seconds | One node had a queue of 2.2 s; 75 generators lost 1 to 6 leases each | The slow generators | Three nodes had 27 to 50% steal time, and all others were near their limit | One node with 54% steal time, and its peers |
+
+The limit of this hardware is packets. A typical node moved 35,000 to 45,000 a second each way with its cores 80% busy, and a slow one 25,000 to 33,000. We count 31,000 exchanges
+a second for each node, or 1.5 million in all, which leaves room for the peers' packets. A bare echo from all generators reached 1.63 million, but had too few messages in flight to saturate the network.
+
+A node's four cores in the steady run, from `top` on all 48 and profiles of four:
+
+| Share | Use |
+|---|---|
+| 32% | The tunnel's two processes |
+| 5% | Other work of the kernel |
+| 28% | The store. Of that, 36% evaluates, replicates and applies; 24% sends; 14% receives; 11% writes the log. |
+| 14% | Steal time |
+| 1% | Idle, waiting for the disk |
+| 20% | Idle otherwise |
+
+A read's mean of 125 ms, on the 76 generators whose lag p99 was under 50 ms:
+
+| Stage | ms | It waits for |
+|---|---|---|
+| The generator's lag, and the client's hold | 3 | |
+| The client's queue | 13 | The windows of the few overloaded nodes |
+| The client's two hops, and the packet's other reads | 31 | The tunnels; this is the remainder |
+| The node's input | 18 | A core: 129 ms on the slowest node, and under 10 on most |
+| The confirmation | 58 | The tunnels, and 14 ms in which the two links collect fuller packets |
+| The response's queue | 2 | |
+
+So the machines were busy, with packets and not with the store. And the tail belongs to a few slow machines. That gave three tasks:
+
+1. **Fewer packets.** Twelve nodes had the same rate for each node and a third of the latency, with 21,600 packets a second against 30,000. A scheduler has a quarter of the reads for each of 48 nodes, so they hardly shared packets.
+2. **Move work off slow nodes, above all in a zone's loss.** The failover gave 16 partitions to a node that had just been relieved of all for being slow, and no rule moved them while the zone was down.
+3. **No rejection of renewals.** Owners whose only follower was slow rejected 102,000 renewals a second, whose retries doubled their packets.
+
+## What we had wrong
+
+- **"Twelve nodes at a quarter of the load show the packet limit."** They do only with the full number of schedulers, and they rarely include a very slow machine.
+- **"Failovers should spread evenly."** Machines that are alike on paper differed by a factor of two for minutes.
+- **"The generators' set-up scales."** It lets 128 workers connect at a time, and had not finished after 45 s. All full-size runs therefore start cold.
