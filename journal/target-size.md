@@ -76,6 +76,23 @@ So the machines were busy, with packets and not with the store. And the tail bel
 2. **Move work off slow nodes, above all in a zone's loss.** The failover gave 16 partitions to a node that had just been relieved of all for being slow, and no rule moved them while the zone was down.
 3. **No rejection of renewals.** Owners whose only follower was slow rejected 102,000 renewals a second, whose retries doubled their packets.
 
+## Fewer packets for reads
+
+A client already held four reads for up to 8 ms. Now, if two samples in a row show a longer queue delay, it holds up to 32 for the excess. A hold counts from the previous write, and is shorter than
+the latency, so callers that wait for their answers are never held. Twelve nodes with all 325 schedulers, and no records, alternately without and with it:
+
+| Run | Steal time of the nodes: mean, worst | Packets for each node: in, out | Renewals, p50 / p99 ms | Reads |
+|---|---|---|---|---|
+| Without | 24, 64% | 31,500; 29,400 | 52 / 257 | 53 / 344 |
+| With | 29, 61% | 23,400; 27,000 | 57 / 490 | 70 / 682 |
+| Without | 18, 57% | 30,800; 30,000 | 35 / 355 | 37 / 608 |
+| With | 16, 58% | 28,500; 30,300 | 34 / 169 | 36 / 221 |
+| A zone's loss and return, without | 12, 31% | 27,100; 27,700 | 49 / 675 | 51 / 2,132 |
+| The same, with | 14, 57% | 21,800; 26,300 | 53 / 1,310 | 74 / 13,222 |
+
+It saves 7 to 26% of the received packets, and hardly any sent ones, because four values fill a response. The latencies follow the worst machine, and show nothing about the hold.
+In the last row one survivor had 55% steal time and kept its partitions; 139,000 reads timed out. Neither zone's loss ended a lease.
+
 ## What we had wrong
 
 - **"Twelve nodes at a quarter of the load show the packet limit."** They do only with the full number of schedulers, and they rarely include a very slow machine.
