@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -169,7 +168,6 @@ func (d *Daemon) open(parts assembly) error {
 		Buffers:         d.buffers,
 		MaxUnsentBytes:  d.settings.MaxUnsentBytes,
 		EventLoopCount:  d.settings.EventLoopCount,
-		HasOneCore:      runtime.NumCPU() == 1,
 		// HTTP and gRPC clients spread over the nodes, so the other gateways have rounds if this one has.
 		HasBatchedInput: func() bool { return d.httpPoller != nil && d.httpPoller.GetInterval() > 0 },
 	}, func(h host.StrandHost) (_ host.Process, err error) {

@@ -10,13 +10,12 @@ import (
 // spareProcessorCount is for the members' event loop, the iterations, the log writer, the file writer and timers.
 const spareProcessorCount = 5
 
-// GetDefaultEventLoopCount returns one loop for each core but one, which is left to the members' loop and the disks.
-// It returns 0 where there are no event loops.
+// GetDefaultEventLoopCount returns one loop for each core, or 0 where there are no event loops.
 func GetDefaultEventLoopCount() int {
 	if !eventloop.CanPoll {
 		return 0
 	}
-	return min(max(runtime.GOMAXPROCS(0)-1, 1), node.MaxShardCount-1)
+	return min(runtime.GOMAXPROCS(0), node.MaxShardCount)
 }
 
 // GetDefaultShardCount returns 1 for a single core, and otherwise the maximum. Busy partitions that share a shard

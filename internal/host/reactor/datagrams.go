@@ -15,7 +15,7 @@ import (
 
 const (
 	sweepInterval = 100 * time.Millisecond
-	// heldRoundCount bounds the wait of a response for others, in intervals of the members' loop.
+	// heldRoundCount bounds the wait of a response for others, in units of getMemberInterval.
 	heldRoundCount = 2
 )
 

@@ -66,7 +66,7 @@ func (s *Server) runDiskJob(queue *diskQueue) {
 	queue.err = queue.running.work()
 	queue.running.submitter.addCall(queue.finish)
 	if s.isOnLogWorker(queue) && s.isPaced() {
-		s.runIterations(unlimitedWait) // A strand without frames starts the next write at once.
+		s.runIterations(urgentStrands) // A strand without frames starts the next write at once.
 	} else {
 		s.requestIterations()
 	}

@@ -77,7 +77,7 @@ type testServer struct {
 
 var eventLoopCount int
 
-// TestMain runs every test with a goroutine per connection, with two clients' loops, and with one thread for all loops.
+// TestMain runs every test with a goroutine per connection, and with two clients' loops and one.
 func TestMain(m *testing.M) {
 	for _, eventLoopCount = range []int{0, 2, 1} {
 		if m.Run() != 0 || !eventloop.CanPoll {
@@ -93,7 +93,6 @@ func startServer(t testing.TB, address string, config Config) testServer {
 		t.Fatal(err)
 	}
 	config.EventLoopCount, config.Address = eventLoopCount, cmp.Or(config.Address, listener.Addr().String())
-	config.HasOneCore = eventLoopCount == 1
 	config.Name, config.Listener, config.Logger = "n1", listener, slog.New(slog.DiscardHandler)
 	process := &echoProcess{messages: make(chan string, 1000), linkFailures: make(chan string, 1000)}
 	server, err := Start(config, func(h host.StrandHost) (host.Process, error) {

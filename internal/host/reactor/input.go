@@ -3,6 +3,7 @@ package reactor
 import (
 	"errors"
 	"math/bits"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -21,6 +22,8 @@ const (
 	maxPrefetchBytes = 640
 	// maxRetainedFrameCount bounds the capacity that a strand keeps for requests after a backlog.
 	maxRetainedFrameCount = 16 << 10
+	// maxDetachedBytes bounds the members' messages that wait for a strand while their connections are read further.
+	maxDetachedBytes = 1 << 20
 )
 
 // inputFrame repeats what an iteration needs from a frame's connection.
@@ -61,6 +64,8 @@ type input struct {
 	// dispatcher, if not nil, has been charged with cost.
 	dispatcher *dispatcher
 	cost       int64
+	// detachedBytes is the part of Server.detachedBytes that frames holds.
+	detachedBytes int64
 }
 
 var spareInputs freelist.List[input]
@@ -102,9 +107,8 @@ func (in *input) addFrames(accepted *connection, reader *frame.Reader, arrivedAt
 		if !isComplete {
 			return
 		}
-		if start := len(in.copies); reader.IsBorrowing() {
-			in.copies = append(in.copies, payload...)
-			payload = in.copies[start:len(in.copies):len(in.copies)]
+		if reader.IsBorrowing() {
+			payload = in.copyPayload(payload)
 		}
 		source.payload = payload
 		in.frames = append(in.frames, source)
@@ -136,6 +140,41 @@ func (in *input) routeFrames(router host.Router) (receivers host.StrandSet) {
 	return receivers
 }
 
+// detachInput copies the members' messages of in and releases their connections, which can then be read again before
+// every strand has run. It does nothing if that would exceed maxDetachedBytes.
+func (s *Server) detachInput(in *input) {
+	byteCount := 0
+	for index := range in.frames {
+		byteCount += len(in.frames[index].payload)
+	}
+	if len(in.endings) > 0 || s.detachedBytes.Load()+int64(byteCount) > maxDetachedBytes {
+		return
+	}
+	if len(in.copies) < byteCount {
+		in.copies = slices.Grow(in.copies, byteCount)
+		for index := range in.frames {
+			in.frames[index].payload = in.copyPayload(in.frames[index].payload)
+		}
+	}
+	in.detachedBytes = int64(byteCount)
+	s.detachedBytes.Add(in.detachedBytes)
+	in.releaseBatches()
+}
+
+// copyPayload returns a copy that is valid as long as in.
+func (in *input) copyPayload(payload []byte) []byte {
+	start := len(in.copies)
+	in.copies = append(in.copies, payload...)
+	return slices.Clip(in.copies[start:])
+}
+
+func (in *input) releaseBatches() {
+	for _, batch := range in.batches {
+		batch.Release()
+	}
+	in.batches = in.batches[:0]
+}
+
 // dropReferences lowers the referenceCount of in. At 0 it handles the endings, and releases in.
 func (s *Server) dropReferences(in *input, count int) {
 	remainingCount := in.referenceCount.Add(-int64(count))
@@ -149,11 +188,12 @@ func (s *Server) dropReferences(in *input, count int) {
 			s.startRejection(ended.connection, rejection{api.Status_STATUS_TOO_LARGE, ended.sizeErr})
 		}
 	}
-	for _, batch := range in.batches {
-		batch.Release()
-	}
+	in.releaseBatches()
 	if in.dispatcher != nil {
 		in.dispatcher.release(in.cost)
+	}
+	if in.detachedBytes > 0 {
+		s.detachedBytes.Add(-in.detachedBytes)
 	}
 	if in.handled != nil {
 		in.handled <- struct{}{}

@@ -31,26 +31,29 @@ type effects struct {
 	queuedRunCounts []int
 }
 
-// runIterations runs the strands that runQueue.startNext returns for minWait, and then performs their effects.
-// It reports whether maxEffectDelay has made it leave one behind.
-func (s *Server) runIterations(minWait time.Duration) (hasBacklog bool) {
-	pending, startedAt, currentMinWait := s.takeEffects(), time.Now(), minWait
-	for next := s.runQueue.startNext(minWait); next != nil; next = s.runQueue.startNext(currentMinWait) {
+// runIterations runs the selected strands, and then performs their effects. It reports whether it has left one behind.
+func (s *Server) runIterations(selected selection) (hasBacklog bool) {
+	next := s.runQueue.startNext(selected)
+	if next == nil {
+		return false
+	}
+	pending, startedAt, current := s.takeEffects(), time.Now(), selected
+	for ; next != nil; next = s.runQueue.startNext(current) {
 		// Nothing is deferred: a process that has panicked must send nothing more.
 		next.runIteration(pending)
 		s.runQueue.markFinished(next)
 		if time.Since(startedAt) >= maxEffectDelay {
-			currentMinWait = unlimitedWait
+			current = urgentStrands
 			if next.isProcess() {
-				break // It is exempt from minWait, and can have a backlog.
+				break // It is urgent, and can have a backlog.
 			}
 		}
 	}
 	s.performEffects(pending)
-	if s.runQueue.hasNext(0) {
+	if !s.isPaced() && s.runQueue.hasNext(selection{}) {
 		s.postIterations()
 	}
-	return currentMinWait != minWait && s.runQueue.hasNext(minWait)
+	return current != selected && s.runQueue.hasNext(selected)
 }
 
 // runIteration passes the strand its members' messages, then its calls, then some of its requests, and flushes it.

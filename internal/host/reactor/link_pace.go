@@ -8,7 +8,7 @@ import (
 	"github.com/epochkv/epochkv/internal/host"
 )
 
-// A round of the members' loop writes to each busy link, and to the log. These have a fixed cost, so the interval
+// A round writes to each busy link, and to the log. These have a fixed cost, so the interval
 // grows with the number of links. journal/wide-cluster.md has the measurements.
 const (
 	// At referenceLinkCount links, the interval is that of the pace.
@@ -43,7 +43,7 @@ func (c *linkCounter) countSend(previousSendAt, now time.Duration) {
 	c.count++
 }
 
-// scaleInterval turns the unbounded interval of the pace into that of the members' loop.
+// scaleInterval turns the unbounded interval of the pace into that between rounds.
 func (c *linkCounter) scaleInterval(interval time.Duration) time.Duration {
 	linkCount := time.Duration(min(max(c.busyCount.Load(), minPacedLinkCount), maxPacedLinkCount))
 	return min(interval*linkCount/referenceLinkCount, (linkCount-1)*intervalPerLink)
@@ -52,4 +52,12 @@ func (c *linkCounter) scaleInterval(interval time.Duration) time.Duration {
 // getMemberInterval is 0 while the event loops are not paced.
 func (s *Server) getMemberInterval() time.Duration {
 	return s.linkCounter.scaleInterval(s.pace.GetUnboundedInterval())
+}
+
+// getRoundInterval is longer for a single thread, since no request then waits for a second thread's round.
+func (s *Server) getRoundInterval(activeCount int) time.Duration {
+	if activeCount == 1 {
+		return max(s.pace.GetInterval(), s.getMemberInterval())
+	}
+	return s.getMemberInterval()
 }

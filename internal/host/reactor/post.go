@@ -1,9 +1,8 @@
 package reactor
 
 import (
-	"cmp"
+	"time"
 
-	"github.com/epochkv/epochkv/internal/transport"
 	"github.com/epochkv/epochkv/internal/transport/eventloop"
 )
 
@@ -28,7 +27,7 @@ func (t *strand) addFrames(frames []inputFrame) {
 		}
 	}
 	t.mutex.Unlock()
-	t.RequestFlush()
+	t.server.runQueue.markPending(t, false)
 }
 
 // post runs function as a call of the process: now if that is idle, and otherwise in its next iteration.
@@ -45,6 +44,9 @@ func (s *Server) handleBatch(batch *eventloop.Batch[*connection]) {
 	}
 	collected := spareInputs.Get()
 	collected.addBatch(batch)
+	if s.isPaced() {
+		s.detachInput(collected)
+	}
 	s.postInput(collected)
 }
 
@@ -68,34 +70,27 @@ func (s *Server) postInput(in *input) {
 // costs no wake-up. Otherwise the goroutine that has the work does it, to the same end.
 func (s *Server) isPaced() bool { return s.pace.GetInterval() > 0 }
 
-// requestIterations runs the pending strands in the calling goroutine, or at the end of a round of the members' loop.
+// requestIterations runs the pending strands in the calling goroutine, or leaves them to the next rounds.
 func (s *Server) requestIterations() {
-	if s.isPaced() {
-		s.postIterations()
-	} else {
-		s.runIterations(0)
+	if !s.isPaced() {
+		s.runIterations(selection{})
 	}
 }
 
+// postIterations makes another goroutine run the pending strands.
 func (s *Server) postIterations() {
 	if s.memberPoller == nil {
-		go s.runIterations(0)
-	} else if !s.isIterationTaskPosted.Swap(true) {
-		s.memberPoller.Post(0, (*iterationTask)(s))
+		go s.runIterations(selection{})
+	} else {
+		s.memberPoller.Wake(0)
 	}
 }
 
-// iterationTask runs the pending strands on the members' loop.
-type iterationTask Server
-
-// Run implements eventloop.Task.
-func (t *iterationTask) Run(*[]*transport.Outbox) (hasMoreWork bool) {
-	t.isIterationTaskPosted.Store(false)
-	return (*Server)(t).runIterations(0)
-}
-
-// stealIterations ends a round of a clients' loop. It runs the strands that have waited for more than a round of the
-// members' loop, which is therefore behind. See journal/shards.md.
-func (s *Server) stealIterations() (hasMoreWork bool) {
-	return s.runIterations(cmp.Or(s.getMemberInterval(), intervalPerLink) * 6 / 5)
+// runShare runs the strands of one thread of the event loops, and those that have waited for more than an interval.
+func (s *Server) runShare(share eventloop.Share) (hasMoreWork bool) {
+	if share.Count == 0 {
+		return s.runIterations(selection{})
+	}
+	now := time.Now()
+	return s.runIterations(selection{share: share, ownBefore: now, othersBefore: now.Add(-s.getRoundInterval(share.Count))})
 }

@@ -125,7 +125,7 @@ func (s *Server) queueReplies(pending *effects) {
 }
 
 // sendReplies writes a few replies itself, unless it has more iterations to run, and otherwise leaves them to their loops.
-// The caller may be the members' loop, which must neither copy large batches nor wait for a Run that does.
+// The caller may be the thread of the members' loop, which must neither copy large batches nor wait for a Run that does.
 func (s *Server) sendReplies(pending *effects) {
 	for loopIndex, runCount := range pending.queuedRunCounts {
 		switch q := &s.replyQueues[loopIndex]; {

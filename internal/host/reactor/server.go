@@ -1,8 +1,8 @@
 // Package reactor runs a host.Process on real sockets, clocks and disks.
 //
 // The process and each of its strands run in iterations, which a runQueue orders. A goroutine that has input posts it.
-// If the event loops are paced, the members' loop runs the pending strands in its next round, and the clients' loops take
-// those that wait too long. Otherwise that goroutine runs them. An iteration samples the clock, hands over the posted
+// If the event loops are paced, each of their threads runs its share of the pending strands in its next round, between
+// reading and writing. Otherwise that goroutine runs them. An iteration samples the clock, hands over the posted
 // input and calls Flush. The thread performs the requested system calls afterwards, so that they never block a strand.
 package reactor
 
@@ -123,8 +123,6 @@ type Config struct {
 	// EventLoopCount is the number of event loops that read the clients' connections. It needs eventloop.CanPoll.
 	// With 0, each connection has a goroutine.
 	EventLoopCount int
-	// HasOneCore makes a single clients' loop share the thread of the members' loop.
-	HasOneCore bool
 	// HasBatchedInput is as in eventloop.Pace.
 	HasBatchedInput func() bool
 }
@@ -171,7 +169,7 @@ type Server struct {
 	// logWorker runs host.QueueLog if there are event loops.
 	logWorker      *eventloop.Worker
 	closeLogWorker sync.Once
-	// pace is that of all event loops. linkCounter adapts it for the members' loop.
+	// pace is that of all event loops. linkCounter adapts it to the number of peers.
 	pace        eventloop.Pace
 	linkCounter linkCounter
 	// clientPoller and memberPoller are nil if each connection has its own goroutine.
@@ -198,8 +196,8 @@ type Server struct {
 	disks     [host.QueueCount]diskQueue
 
 	runQueue runQueue
-	// isIterationTaskPosted is set while the members' loop has an iterationTask to run.
-	isIterationTaskPosted atomic.Bool
+	// detachedBytes is the size of the members' messages that wait for a strand, and no longer hold their connection.
+	detachedBytes atomic.Int64
 
 	linkMutex sync.Mutex
 	links     map[linkKey]*link
@@ -243,7 +241,7 @@ func Start(config Config, newProcess func(host.StrandHost) (host.Process, error)
 	own, pending := s.addStrand(), s.takeEffects()
 	own.effects = pending
 	own.RequestFlush()
-	s.runQueue.startNext(0)
+	s.runQueue.startNext(selection{})
 	process, err := newProcess(own)
 	// The pollers read these from their start.
 	s.router, _ = process.(host.Router)
@@ -274,34 +272,22 @@ func Start(config Config, newProcess func(host.StrandHost) (host.Process, error)
 	return s, nil
 }
 
-// startPollers gives members an event loop of their own, in which no client's input or reply comes before theirs.
+// startPollers gives members an event loop of their own, which every thread reads just before it runs the strands.
 func (s *Server) startPollers() (err error) {
 	s.logWorker, err = eventloop.StartWorker()
 	if err != nil {
 		return err
 	}
 	s.pace.MaxInterval, s.pace.HasBatchedInput = maxRoundInterval, s.config.HasBatchedInput
-	cores := &eventloop.CoreTable{}
-	// A write passes members' loops four times, and clients' loops twice.
-	members := eventloop.PollerConfig{LoopCount: 1, Pace: &s.pace, GetInterval: s.getMemberInterval, Cores: cores}
-	clients := eventloop.PollerConfig{LoopCount: s.config.EventLoopCount, Pace: &s.pace, CountsCallers: true, Cores: cores}
-	for loopIndex := range clients.LoopCount {
+	for loopIndex := range s.config.EventLoopCount {
 		s.dispatchers = append(s.dispatchers, &dispatcher{server: s, loopIndex: loopIndex})
 	}
-	clients.EndInput = func(loopIndex int) bool { return s.dispatchers[loopIndex].dispatch() }
-	if s.config.HasOneCore && s.config.EventLoopCount == 1 {
-		members.Cores = nil
-		members.GetInterval = func() time.Duration { return max(s.pace.GetInterval(), s.getMemberInterval()) }
-		s.memberPoller, s.clientPoller, err = eventloop.NewPollerPair(members, clients, s.handleBatch)
-	} else {
-		if len(s.strands) > 1 {
-			clients.EndRound = s.stealIterations
-		}
-		s.memberPoller, err = eventloop.NewPoller(members, s.handleBatch)
-		if err == nil {
-			s.clientPoller, err = eventloop.NewPoller(clients, s.handleBatch)
-		}
-	}
+	s.clientPoller, s.memberPoller, err = eventloop.NewPollerPool(eventloop.PollerConfig{
+		LoopCount: s.config.EventLoopCount, Pace: &s.pace, GetInterval: s.getRoundInterval, CountsCallers: true,
+		Cores:    &eventloop.CoreTable{},
+		EndInput: func(loopIndex int) bool { return s.dispatchers[loopIndex].dispatch() },
+		RunWork:  s.runShare,
+	}, s.handleBatch)
 	if err == nil {
 		s.startDatagramServers()
 	}

@@ -67,7 +67,7 @@ func (t *strand) AddStrand(target host.Strand) host.StrandHost {
 }
 
 // RequestFlush relies on its caller's thread, which checks the runQueue after its iteration.
-func (t *strand) RequestFlush() { t.server.runQueue.markPending(t) }
+func (t *strand) RequestFlush() { t.server.runQueue.markPending(t, true) }
 
 func (t *strand) Now() time.Duration {
 	if t.server.process == nil {

@@ -16,7 +16,7 @@ const (
 	// core. The kernel charges a yield as a whole time slice, so that program would otherwise get nearly all of it.
 	moveIntervalFactor  = 10
 	yieldIntervalFactor = 2
-	// starvationTimeout is the time without a round after which a thread that is not running counts as starved.
+	// starvationTimeout is the time without a round, and then without CPU time, after which a thread counts as starved.
 	starvationTimeout = 1500 * time.Microsecond
 	// contentionPeriod is the time for which no thread moves to a core on which one has starved.
 	contentionPeriod = 10 * time.Millisecond
@@ -48,6 +48,8 @@ type coreClaim struct {
 	nextMoveAt, nextYieldAt time.Duration
 	// allowedCores is the thread's affinity outside a move.
 	allowedCores []int
+	// observedCPUTime is the thread's at observedAt. The table's mutex guards both.
+	observedAt, observedCPUTime time.Duration
 }
 
 func (c *coreClaim) setActive(isActive bool) {
@@ -122,7 +124,7 @@ func (c *coreClaim) pullStarvedThread(now time.Duration, core int) {
 	}
 	defer c.table.mutex.Unlock()
 	for _, other := range c.table.claims {
-		if now-time.Duration(other.roundAt.Load()) < starvationTimeout || isThreadRunning(other.threadID) {
+		if !other.isStarved(now) {
 			continue
 		}
 		c.table.cores[other.expectedCore.Load()].contendedUntil.Store(int64(now + contentionPeriod))
@@ -131,6 +133,17 @@ func (c *coreClaim) pullStarvedThread(now time.Duration, core int) {
 		moveThread(other.threadID, core, c.allowedCores)
 		return
 	}
+}
+
+// isStarved reports whether an overdue thread has not run since an earlier call. A shorter preemption is no reason to
+// share a core: a thread with a backlog has long rounds, and the log's thread preempts it in each.
+func (c *coreClaim) isStarved(now time.Duration) bool {
+	if now-max(time.Duration(c.roundAt.Load()), c.observedAt) < starvationTimeout {
+		return false
+	}
+	previousCPUTime := c.observedCPUTime
+	c.observedAt, c.observedCPUTime = now, readThreadCPUTime(c.threadID)
+	return c.observedCPUTime == previousCPUTime
 }
 
 func (c *coreClaim) moveToFreeCore() {

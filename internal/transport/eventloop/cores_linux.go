@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -40,12 +41,12 @@ func setThreadCores(threadID int, cores ...int) {
 	_ = unix.SchedSetaffinity(threadID, &set)
 }
 
-// isThreadRunning reports whether the CPU time of a thread of this process advances.
-func isThreadRunning(threadID int) bool {
+// readThreadCPUTime returns the CPU time of a thread of this process.
+func readThreadCPUTime(threadID int) time.Duration {
 	const threadSchedulerClock = 6 // CPUCLOCK_PERTHREAD_MASK | CPUCLOCK_SCHED, as in pthread_getcpuclockid
-	clockID := int32(^threadID<<3 | threadSchedulerClock)
-	var first, second unix.Timespec
-	return unix.ClockGettime(clockID, &first) != nil || unix.ClockGettime(clockID, &second) != nil || first != second
+	var now unix.Timespec
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, uintptr(^threadID<<3|threadSchedulerClock), uintptr(unsafe.Pointer(&now)), 0)
+	return time.Duration(now.Nano())
 }
 
 func yieldCore() { _, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }

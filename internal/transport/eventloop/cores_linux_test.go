@@ -64,8 +64,13 @@ func TestClaimPullsOnlyStarvedThread(t *testing.T) {
 	if starved.roundAt.Load() != int64(roundAt) || own.roundAt.Load() != 0 {
 		t.Fatal("pulled a thread that is running, or within starvationTimeout")
 	}
-	for table.cores[starvedCore].contendedUntil.Load() == 0 { // The thread can still be on its way to block.
-		own.pullStarvedThread(roundAt+starvationTimeout, ownCore)
+	own.pullStarvedThread(roundAt+starvationTimeout, ownCore)
+	if starved.roundAt.Load() != int64(roundAt) {
+		t.Fatal("pulled a thread that has had CPU time since its last observation")
+	}
+	// The thread can still be on its way to block.
+	for now := roundAt + 2*starvationTimeout; table.cores[starvedCore].contendedUntil.Load() == 0; now += starvationTimeout {
+		own.pullStarvedThread(now, ownCore)
 	}
 	close(proceed)
 	if actual, core := <-affinities, int(starved.expectedCore.Load()); core != ownCore || !slices.Equal(actual, allowed) {

@@ -27,6 +27,10 @@ type loop struct {
 	selector *selector
 	config   PollerConfig
 	index    int
+	// roundMutex is held by the thread that serves the loop, and guards all that belongs to the event loop.
+	roundMutex sync.Mutex
+	// needsRound is set if the last round has left work behind. Its thread may not be the one that waits for the loop.
+	needsRound bool
 	// stepper is set while Poller.Run is in progress. It belongs to the event loop.
 	stepper *stepper
 	// polledAt precedes all input that epoll has yet to report. It belongs to the event loop too.
@@ -83,9 +87,11 @@ type streamLoop[T any] struct {
 	spareBatches  []*Batch[T]
 	scratch       []byte
 	spareReleased []*Batch[T]
-	// hasEnded is set, and ended is closed, once a closing loop has no stream.
-	isClosing, hasEnded bool
-	ended               chan struct{}
+	// ended is closed once a closing loop has no stream.
+	isClosing bool
+	ended     chan struct{}
+	// unparked wakes the loop's own thread.
+	unparked chan struct{}
 }
 
 // updateStreams takes over the streams that have been released or added, and ends all once the Poller is closed.
@@ -119,7 +125,6 @@ func (l *streamLoop[T]) register(stream *Stream[T]) {
 	l.handleEvent(descriptor, hasFailed)
 }
 
-// handleEvent ignores a descriptor of another loop.
 func (l *streamLoop[T]) handleEvent(descriptor int, hasHungUp bool) {
 	isSource := l.sources.handleEvent(descriptor)
 	if isSource || descriptor >= len(l.streams) || l.streams[descriptor] == nil {

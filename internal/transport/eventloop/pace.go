@@ -57,6 +57,9 @@ func (p *Pace) getUnboundedIntervalAt(now time.Duration) time.Duration {
 	return time.Duration(p.interval.Load())
 }
 
+// getExpiry returns the earliest time at which the interval can become 0.
+func (p *Pace) getExpiry() time.Duration { return time.Duration(p.expiresAt.Load()) }
+
 // getPeriod numbers the counting periods from 1.
 func getPeriod(now time.Duration) int64 { return 1 + int64(now/countingPeriod) }
 

@@ -90,16 +90,16 @@ type PollerConfig struct {
 	LoopCount int
 	// Pace, if set, spaces the rounds of the loops. Several Pollers can share it.
 	Pace *Pace
-	// GetInterval, if set, replaces the Pace's interval while that is positive.
-	GetInterval func() time.Duration
+	// GetInterval, if set, replaces the Pace's interval while that is positive. It takes the number of active threads.
+	GetInterval func(activeCount int) time.Duration
 	// CountsCallers makes the input of this Poller determine the Pace.
 	CountsCallers bool
 	// Cores, if set, keeps the busy threads of all Pollers that share it on separate cores.
 	Cores *CoreTable
 	// EndInput, if set, is called in every round of each loop, after it has read all its sockets. It works like Task.Run.
 	EndInput func(loopIndex int) (hasMoreWork bool)
-	// EndRound, if set, is called in every round of each loop, after its input and output. It works like Task.Run.
-	EndRound func() (hasMoreWork bool)
+	// RunWork, if set, is called in every round of each thread, between input and output. It works like Task.Run.
+	RunWork func(share Share) (hasMoreWork bool)
 }
 
 // Poller reads many connections with a few event loops, and needs neither a goroutine for each nor a failed read
@@ -112,48 +112,54 @@ type Poller[T any] struct {
 // NewPoller starts the event loops. Each passes its batches to handle, which must take all complete frames and not block.
 // The batch can be released later, by another goroutine. Meanwhile the loop serves its other connections.
 func NewPoller[T any](config PollerConfig, handle func(*Batch[T])) (*Poller[T], error) {
-	threads := make([]thread[T], config.LoopCount)
-	for index := range threads {
-		var err error
-		if threads[index].selector, err = newSelector(); err != nil {
-			for _, opened := range threads[:index] {
-				opened.selector.close()
-			}
-			return nil, err
-		}
+	p, err := openLoops(config, handle)
+	if err != nil {
+		return nil, err
 	}
-	p := &Poller[T]{}
-	for index := range threads {
-		p.loops = append(p.loops, threads[index].addLoop(config, handle))
-		p.loops[index].index = index
-		go threads[index].run()
+	for index := range p.loops {
+		startPool(p.loops[index:index+1], nil)
 	}
 	return p, nil
 }
 
-// NewPollerPair is NewPoller for two Pollers with one loop each, whatever their LoopCount, which share a thread and its
-// rounds. A round reads both, and then runs the tasks of the first and of the second. first times the rounds.
-func NewPollerPair[T any](first, second PollerConfig, handle func(*Batch[T])) (_, _ *Poller[T], _ error) {
-	selector, err := newSelector()
-	if err != nil {
+// NewPollerPool is NewPoller for loops that share their threads. It also returns a Poller with one further loop, which
+// every thread serves in each paced round, and whose input is not for EndInput or the Pace.
+func NewPollerPool[T any](config PollerConfig, handle func(*Batch[T])) (divided, common *Poller[T], err error) {
+	if divided, err = openLoops(config, handle); err != nil {
 		return nil, nil, err
 	}
-	shared := &thread[T]{selector: selector}
-	firstLoop, secondLoop := shared.addLoop(first, handle), shared.addLoop(second, handle)
-	go shared.run()
-	return &Poller[T]{loops: []*streamLoop[T]{firstLoop}}, &Poller[T]{loops: []*streamLoop[T]{secondLoop}}, nil
+	if common, err = openLoops(PollerConfig{LoopCount: 1, Pace: config.Pace}, handle); err != nil {
+		divided.closeSelectors()
+		return nil, nil, err
+	}
+	startPool(divided.loops, common.loops[0])
+	return divided, common, nil
 }
 
-func (t *thread[T]) addLoop(config PollerConfig, handle func(*Batch[T])) *streamLoop[T] {
+func openLoops[T any](config PollerConfig, handle func(*Batch[T])) (*Poller[T], error) {
 	config.Pace = cmp.Or(config.Pace, &Pace{})
 	if config.GetInterval == nil {
-		config.GetInterval = config.Pace.GetInterval
+		config.GetInterval = func(int) time.Duration { return config.Pace.GetInterval() }
 	}
-	added := &streamLoop[T]{
-		loop: loop{selector: t.selector, config: config, polledAt: readClock()}, handle: handle, ended: make(chan struct{}),
+	p := &Poller[T]{}
+	for index := range config.LoopCount {
+		opened, err := newSelector()
+		if err != nil {
+			p.closeSelectors()
+			return nil, err
+		}
+		p.loops = append(p.loops, &streamLoop[T]{
+			loop:   loop{selector: opened, config: config, index: index, polledAt: readClock()},
+			handle: handle, ended: make(chan struct{}), unparked: make(chan struct{}, 1),
+		})
 	}
-	t.loops = append(t.loops, added)
-	return added
+	return p, nil
+}
+
+func (p *Poller[T]) closeSelectors() {
+	for _, l := range p.loops {
+		l.selector.close()
+	}
 }
 
 // Add makes an event loop read conn through reader, which may hold buffered input, and write outbox for TransmitAll.
@@ -214,3 +220,6 @@ func (p *Poller[T]) Close() {
 		<-l.ended
 	}
 }
+
+// Wake makes a loop that waits for work run a round.
+func (p *Poller[T]) Wake(loopIndex int) { p.Post(loopIndex, taskFunc(func() {})) }

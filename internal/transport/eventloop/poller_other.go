@@ -30,7 +30,7 @@ func getCurrentCore() int                 { return 0 }
 func AppendThreadCores(cores []int) []int { return cores }
 func getThreadID() int                    { return 0 }
 func moveThread(int, int, []int)          {}
-func isThreadRunning(int) bool            { return true }
+func readThreadCPUTime(int) time.Duration { return 0 }
 func yieldCore()                          {}
 
 // Worker needs Linux.

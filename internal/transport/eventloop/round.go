@@ -7,79 +7,129 @@ import (
 	"github.com/epochkv/epochkv/internal/transport"
 )
 
-// thread runs the rounds of one loop, or of several that share a selector. The first loop's configuration times them.
+// thread runs the rounds of its own loop, or those that its pool assigns to it.
 type thread[T any] struct {
-	selector *selector
-	loops    []*streamLoop[T]
+	pool *threadPool[T]
+	own  *streamLoop[T]
+	// index is that of own in the pool's loops. It is their number for the common loop, whose thread is never active.
+	index int
+	// served holds the loops of the current round.
+	served    []*streamLoop[T]
+	claim     coreClaim
+	activity  activityMeter
+	parkTimer *time.Timer
 }
 
-// run repeats rounds until all loops are closed. Between two rounds it follows the Pace, or else waits for work.
+// run repeats rounds until its own loop has ended. Between two rounds it follows the Pace, or else waits for work.
 func (t *thread[T]) run() {
-	config := &t.loops[0].config
-	claim := coreClaim{table: config.Cores}
-	var activity activityMeter
-	defer claim.setActive(false)
-	for interval := time.Duration(0); ; {
+	defer t.claim.setActive(false)
+	config := t.pool.config
+	for hasSpareTime := false; !t.own.endIfDrained(); {
 		startedAt := readClock()
-		hasMoreInput := t.readInput(interval > 0)
-		hasMoreWork := t.runTasks()
-		timeout := t.loops[0].runStep()
-		now := readClock()
-		interval = config.Pace.getIntervalAt(now)
-		claim.setActive(interval > 0 && interval == config.Pace.MaxInterval)
-		isQuiet := activity.recordRound(now, interval > 0 || timeout != noTimeout)
-		if !isQuiet {
-			t.selector.leaveRuntime()
+		share := t.pool.getShare(t.index, startedAt)
+		if share.Count > 0 && share.Index >= share.Count {
+			t.park(startedAt)
+			continue
 		}
-		pause := startedAt + config.GetInterval() - now
+		t.selectLoops(share, hasSpareTime)
+		hasMoreWork := t.runRound(share)
+		timeout := t.own.runStep()
+		now := readClock()
+		interval := config.Pace.getIntervalAt(now)
+		t.claim.setActive(share.Count > 1 && interval == config.Pace.MaxInterval)
+		isQuiet := t.activity.recordRound(now, interval > 0 || timeout != noTimeout)
+		if !isQuiet {
+			t.own.selector.leaveRuntime()
+		}
+		if share.Count > 0 {
+			t.pool.recordRound(startedAt, now)
+		}
+		pause := startedAt + config.GetInterval(share.Count) - now
+		hasSpareTime = !hasMoreWork && pause > 0
 		switch {
-		case t.reportEndedLoops():
-			return
-		case hasMoreInput || hasMoreWork || timeout == 0 || interval > 0 && pause <= 0:
-			claim.yield()
+		case hasMoreWork || timeout == 0 || (interval > 0) != (share.Count > 0) || interval > 0 && pause <= 0:
+			t.claim.yield()
 		case interval > 0:
-			claim.postponeRound(now + pause)
+			t.claim.postponeRound(now + pause)
 			sleep(pause)
 		default:
-			t.waitForWork(timeout, isQuiet)
+			t.own.waitForWork(timeout, isQuiet)
 		}
-		claim.maintain()
+		t.claim.maintain()
 	}
 }
 
-// reportEndedLoops releases the Close of each loop whose last stream has ended. The thread still serves the others.
-func (t *thread[T]) reportEndedLoops() (haveAllEnded bool) {
-	haveAllEnded = true
-	for _, l := range t.loops {
-		haveAllEnded = haveAllEnded && l.isClosing && l.streamCount == 0
+// park leaves the thread's loop to the active threads, until the pool needs the thread or the pace may have ended.
+func (t *thread[T]) park(now time.Duration) {
+	t.claim.setActive(false)
+	t.activity.recordRound(now, true)
+	t.own.selector.leaveRuntime()
+	t.pool.wakeActiveThreads()
+	t.parkTimer.Reset(t.pool.config.Pace.getExpiry() - now)
+	select {
+	case <-t.parkTimer.C:
+	case <-t.own.unparked:
 	}
-	if haveAllEnded {
-		t.selector.close()
-	}
-	for _, l := range t.loops {
-		if l.isClosing && l.streamCount == 0 && !l.hasEnded {
-			l.hasEnded = true
-			close(l.ended)
-		}
-	}
-	return haveAllEnded
 }
 
-// readInput hands each loop's input to its handler, and reports whether that has left some behind.
-// The first loop is read last, so that its input is the freshest when its tasks run.
-func (t *thread[T]) readInput(isPaced bool) (hasMoreInput bool) {
-	for index, l := range slices.Backward(t.loops) {
-		l.updateStreams()
-		if isPaced || index == len(t.loops)-1 {
-			t.collectEvents()
+// runRound reads the served loops, runs the pool's work, and writes the loops' output. It skips a loop that another
+// thread has locked.
+func (t *thread[T]) runRound(share Share) (hasMoreWork bool) {
+	for _, l := range t.served {
+		if l.roundMutex.TryLock() {
+			l.needsRound = l.readInput()
+			hasMoreWork = hasMoreWork || l.needsRound
+			l.roundMutex.Unlock()
 		}
-		hasMoreInput = l.readInput() || hasMoreInput
 	}
-	return hasMoreInput
+	if runWork := t.pool.config.RunWork; runWork != nil {
+		hasMoreWork = runWork(share) || hasMoreWork
+	}
+	for _, l := range slices.Backward(t.served) {
+		if l.roundMutex.TryLock() {
+			l.needsRound = l.runPosted() || l.needsRound
+			hasMoreWork = hasMoreWork || l.needsRound
+			l.roundMutex.Unlock()
+		}
+	}
+	return hasMoreWork
 }
 
-// readInput follows a poll, and reads each socket that has input once.
+// selectLoops sets served. A thread with spare time serves all loops, which shortens their waits and relieves a busier
+// thread. The common loop is last, so that its input is the freshest when the work runs.
+func (t *thread[T]) selectLoops(share Share, hasSpareTime bool) {
+	if t.served = t.served[:0]; share.Count == 0 {
+		t.served = append(t.served, t.own)
+		return
+	}
+	for index, l := range t.pool.loops {
+		if hasSpareTime || share.Contains(index) {
+			t.served = append(t.served, l)
+		}
+	}
+	if t.pool.commonLoop != nil {
+		t.served = append(t.served, t.pool.commonLoop)
+	}
+}
+
+// endIfDrained ends a closed loop after its last stream. roundMutex then stays locked.
+func (l *streamLoop[T]) endIfDrained() (hasEnded bool) {
+	if !l.roundMutex.TryLock() {
+		return false
+	}
+	if !l.isClosing || l.streamCount > 0 {
+		l.roundMutex.Unlock()
+		return false
+	}
+	l.selector.close()
+	close(l.ended)
+	return true
+}
+
+// readInput reads each socket that has input once, and reports whether that has left some behind.
 func (l *streamLoop[T]) readInput() (hasMoreInput bool) {
+	l.updateStreams()
+	l.collectEvents()
 	polledAt := readClock()
 	hasMoreInput = l.readSources()
 	l.polledAt = polledAt // The input of the sources has waited since the previous poll.
@@ -96,34 +146,14 @@ func (l *streamLoop[T]) readInput() (hasMoreInput bool) {
 }
 
 // collectEvents empties epoll's list.
-func (t *thread[T]) collectEvents() {
-	socketCount := 0
-	for _, l := range t.loops {
-		socketCount += l.streamCount + l.sources.count
-	}
-	for range 1 + socketCount/maxEventCount {
-		eventCount := t.selector.poll()
-		t.selector.visitEvents(eventCount, t.dispatchEvent)
+func (l *streamLoop[T]) collectEvents() {
+	for range 1 + (l.streamCount+l.sources.count)/maxEventCount {
+		eventCount := l.selector.poll()
+		l.selector.visitEvents(eventCount, l.handleEvent)
 		if eventCount < maxEventCount {
 			break
 		}
 	}
-}
-
-func (t *thread[T]) dispatchEvent(descriptor int, hasHungUp bool) {
-	for _, l := range t.loops {
-		l.handleEvent(descriptor, hasHungUp)
-	}
-}
-
-func (t *thread[T]) runTasks() (hasMoreWork bool) {
-	for _, l := range t.loops {
-		hasMoreWork = l.runPosted() || hasMoreWork
-		if l.config.EndRound != nil {
-			hasMoreWork = l.config.EndRound() || hasMoreWork
-		}
-	}
-	return hasMoreWork
 }
 
 // runPosted runs the tasks, and transmits the outboxes, that have been left to the loop.
@@ -142,25 +172,19 @@ func (l *loop) runPosted() (hasMoreWork bool) {
 	return hasMoreWork
 }
 
-// waitForWork blocks until the next round has something to do, or for timeout.
-func (t *thread[T]) waitForWork(timeout time.Duration, isQuiet bool) {
-	for index, l := range t.loops {
-		if canSleep := l.markSleeping(); !canSleep {
-			for _, earlier := range t.loops[:index] {
-				earlier.markAwake(earlier.polledAt)
-			}
-			return
-		}
+// waitForWork blocks until the next round has something to do, or for timeout. Meanwhile no other thread serves the loop.
+func (l *streamLoop[T]) waitForWork(timeout time.Duration, isQuiet bool) {
+	l.roundMutex.Lock()
+	defer l.roundMutex.Unlock()
+	if canSleep := l.markSleeping(); !canSleep {
+		return
 	}
 	if isQuiet {
-		t.selector.waitInRuntime()
+		l.selector.waitInRuntime()
 	} else {
-		t.selector.waitUntilReady(timeout)
+		l.selector.waitUntilReady(timeout)
 	}
-	now := readClock()
-	for _, l := range t.loops {
-		l.markAwake(now)
-	}
+	l.markAwake(readClock())
 }
 
 // markSleeping makes further work wake the thread. It returns false, instead, if the loop has work already.
@@ -169,8 +193,9 @@ func (l *streamLoop[T]) markSleeping() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.needsRelease = l.waitingCount > 0
-	hasWork := l.canRead() || len(l.sources.ready)+len(l.outboxes)+len(l.tasks)+len(l.added) > 0 ||
-		l.needsRelease && len(l.released) > 0 || l.isClosed && (!l.isClosing || l.streamCount == 0 && !l.hasEnded)
+	hasWork := l.needsRound || l.canRead() || len(l.sources.ready)+len(l.outboxes)+len(l.tasks)+len(l.added) > 0 ||
+		l.needsRelease && len(l.released) > 0 || l.isClosed && (!l.isClosing || l.streamCount == 0) ||
+		l.config.Pace.GetInterval() > 0
 	l.isSleeping = !hasWork
 	return l.isSleeping
 }
