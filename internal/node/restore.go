@@ -66,8 +66,11 @@ func (e *environment) listPredecessors() []uint64 {
 	return e.restore.GetPredecessorClusterIds()
 }
 
-// encodeLossEntry returns the first entry of an epoch that accepts loss.
+// encodeLossEntry returns the first entry of an epoch that accepts loss, or that ends sessions for the loss of another partition.
 func encodeLossEntry(epoch *wire.EpochInfo) []byte {
+	if !epoch.AcceptsLoss {
+		return kv.EncodeVersionJump(0, 1)
+	}
 	if epoch.VersionFloor == 0 { // A controller of release 0.3.0 has begun the epoch.
 		return kv.EncodeVersionJump(ids.Version(epoch.KnownVersion), 1<<40)
 	}

@@ -580,7 +580,7 @@ type AcceptLossRequest struct {
 	Partition uint64                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	// recovery is missing in the calls of commands before release 0.4.0.
 	Recovery *Recovery `protobuf:"bytes,2,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	// is_dry_run gives the call's verdict, and changes nothing. It needs cluster version 4.
+	// is_dry_run gives the call's verdict, and accepts no loss. It needs cluster version 4.
 	IsDryRun      bool `protobuf:"varint,3,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -113,7 +113,10 @@ func (a *adminHandler) acceptLoss(p *state.Partition, recovery *wire.Recovery, i
 		return fmt.Errorf("partition %d needs two working nodes that reach each other: add nodes, or repair the network", info.Partition)
 	}
 	versionFloor, err := a.planner.ChooseVersionFloor(recovery, a.planner.GetKnownVersion(p))
-	if err != nil || isDryRun {
+	if err != nil {
+		return err
+	}
+	if err := a.endSessionsOfLostPartitions(p); err != nil || isDryRun {
 		return err
 	}
 	epoch.VersionFloor, epoch.LeaseDelayMs = versionFloor, recovery.LeaseDelayMs
@@ -123,6 +126,20 @@ func (a *adminHandler) acceptLoss(p *state.Partition, recovery *wire.Recovery, i
 	}
 	a.proposer.ProposeBegin(p, change)
 	return planner.ErrNotYet
+}
+
+// endSessionsOfLostPartitions returns planner.ErrNotYet until each lost partition but accepted has EndsSessions.
+// The command cannot revoke their sessions. It skips them after its dry run, which therefore marks them too.
+func (a *adminHandler) endSessionsOfLostPartitions(accepted *state.Partition) (err error) {
+	for _, p := range a.Partitions.List() {
+		if p == accepted || p.Info.EndsSessions || p.Info.Active == nil || a.planner.AssessHealth(p).IsServing || !a.status.isLost(p) {
+			continue
+		}
+		if err = planner.ErrNotYet; !a.planner.GetProgress(p).IsProposed {
+			a.proposer.ProposeChange(p, &wire.PartitionChange{EndsSessions: true})
+		}
+	}
+	return err
 }
 
 // checkSameRecovery returns an error if epoch accepts a loss with less than recovery states.

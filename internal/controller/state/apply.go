@@ -126,6 +126,7 @@ func (s *State) applyPartitionChange(change *wire.PartitionChange) {
 	}
 	p.KnownVersion = max(p.KnownVersion, change.KnownVersion)
 	p.IsRolledBack = p.IsRolledBack && change.Begin == nil
+	p.Info.EndsSessions = p.Info.EndsSessions || change.EndsSessions
 	if change.MayLackEpoch {
 		p.forgetOwners()
 	}
@@ -179,7 +180,7 @@ func (s *State) applyBegin(p *Partition, change *wire.PartitionChange) {
 
 func (s *State) applyActivation(p *Partition) {
 	target := p.Info.Target
-	p.Info.Target = nil
+	p.Info.Target, p.Info.EndsSessions = nil, false
 	if p.Plan != nil && IsPlanFulfilled(p.Plan, target) {
 		if p.Plan.IsRequested {
 			p.MovePinnedUntil = s.clock.Now() + s.policy.PinDuration

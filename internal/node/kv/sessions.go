@@ -125,8 +125,8 @@ func (s *Store) findSession(name []byte, token uint64) records.Slot {
 	return records.NoSlot
 }
 
-// isSessionBeforeLoss reports whether lease is a session that has survived an accepted loss in its own partition, where no
-// command could revoke it beforehand. It must expire, because a renewal would tell its holder that lost leases are valid.
+// isSessionBeforeLoss reports whether lease is a session that has survived an accepted loss, because its partition was lost
+// too and no command could revoke it. It must expire, because a renewal would tell its holder that lost leases are valid.
 func (e *Evaluator) isSessionBeforeLoss(lease *tailRecord) bool {
 	return lease.Marks&records.MarkSession != 0 && lease.Token < uint64(e.store.jumpVersion)
 }

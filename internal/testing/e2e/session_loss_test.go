@@ -116,3 +116,44 @@ func TestAcceptedLossEndsASessionInTheRemainingCopy(t *testing.T) {
 		t.Errorf("renewal of a session whose lease has another holder: error %v, expected %v", err, client.ErrLeaseLost)
 	}
 }
+
+func TestAcceptedLossEndsASessionWhoseLostPartitionReturns(t *testing.T) {
+	c := startClusterWithLayout(t, localcluster.Layout{ControllerCount: 1, NodeCount: 9, RackCount: 3, PartitionCount: 3})
+	keys := c.findKeysOnDisjointNodes(3)
+	job, host, lostNodes := keys[0], keys[1], slices.Concat(keys[0].nodes, keys[1].nodes)
+	session, err := c.client.OpenSession(c.ctx, host.key, client.LeaseOptions{TTL: time.Hour})
+	check(t, err)
+	_, err = c.client.TryLock(c.ctx, job.key, client.LeaseOptions{Session: session})
+	check(t, err)
+	c.Kill(lostNodes...)
+	for _, id := range lostNodes {
+		directory := c.GetProcess(id).DataDirectory
+		check(t, os.Rename(directory, directory+".saved"))
+	}
+	c.restart(lostNodes...)
+	waitUntil(t, "both partitions were lost", func() bool { return c.locate(job.key).IsLost && c.locate(host.key).IsLost })
+	c.runUntilAccepted("partition", "accept-loss", fmt.Sprint(job.partition), "--lease-delay=150m")
+
+	c.Kill(host.nodes...)
+	for _, id := range host.nodes {
+		directory := c.GetProcess(id).DataDirectory
+		check(t, os.RemoveAll(directory))
+		check(t, os.Rename(directory+".saved", directory))
+	}
+	c.restart(host.nodes...)
+	_, err = c.client.Get(c.ctx, host.key)
+	check(t, err)
+	if _, err := session.SetValue(c.ctx, nil); !errors.Is(err, client.ErrLeaseLost) {
+		t.Errorf("renewal of a session whose lease is lost: error %v, expected %v", err, client.ErrLeaseLost)
+	}
+
+	// A later epoch ends no session.
+	c.mustRun("lease", "revoke", host.key, "--immediate")
+	session, err = c.client.OpenSession(c.ctx, host.key, client.LeaseOptions{})
+	check(t, err)
+	owner := c.locate(host.key).Owner
+	successor := slices.DeleteFunc(host.nodes, func(node string) bool { return node == owner })[0]
+	c.runUntilAccepted("partition", "move", fmt.Sprint(host.partition), "--to", successor)
+	_, err = session.SetValue(c.ctx, nil)
+	check(t, err)
+}
