@@ -24,7 +24,7 @@ func runLostReply(r *run) {
 			return true
 		},
 	} {
-		writes := c.intercept(&interceptor{onResponse: func(a attempt, response *api.Response) bool { return a.IsRetry || withholdOutcome(response) }},
+		writes := c.intercept(&interceptor{onResponse: func(a attempt, response *api.Response) bool { return a.number > 1 || withholdOutcome(response) }},
 			writeOperations...)
 		version := c.requireSuccess(command{Op: "put", Key: key, Value: r.newName("value"), IfAbsent: true}).Version
 		c.requireSuccess(command{
@@ -35,6 +35,19 @@ func runLostReply(r *run) {
 		c.acquire(longTTL, command{Key: lockKey, Waits: true}).release()
 		r.requireSameRequestIDs(writes.listAttempts())
 	}
+
+	// A rejection permits a new request ID only if no earlier attempt is in doubt.
+	c.intercept(&interceptor{
+		onRequest: func(a attempt) *api.Response {
+			if a.number == 2 {
+				return rejectAsOverloaded(a)
+			}
+			return nil
+		},
+		onResponse: func(a attempt, _ *api.Response) bool { return a.number > 1 },
+	}, api.Operation_OPERATION_PUT)
+	c.requireSuccess(command{Op: "put", Key: key, Value: "after a rejected retry", IfAbsent: true})
+	c.requireSuccess(command{Op: "delete", Key: key})
 
 	// The first attempt's failure arrives in place of the retry's success.
 	var firstCallID uint64

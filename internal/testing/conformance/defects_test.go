@@ -7,6 +7,7 @@ import (
 	"net"
 	"regexp"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,6 +44,11 @@ var defects = map[string]defect{
 			}
 		},
 	},
+	"new-request-id-marked-as-retry": {
+		caseName: "lost-reply", failurePattern: "condition_failed",
+		changeRequest: func(request *api.Request) { request.ClientId, request.IsRetry = rand.Uint64(), true },
+	},
+	"new-request-id-after-rejection": newIDChangerAfterRejections(),
 	"no-resolve": {
 		caseName: "unknown-write", failurePattern: `value "earlier", expected "later"`,
 		changeRequest: func(request *api.Request) {
@@ -107,6 +113,20 @@ func newClusterForgetter() func(*goAdapter, command) {
 		case "put":
 			_ = a.connect(loadNamed[command](&a.handles, request.Client)) // The same call has succeeded before.
 		}
+	}
+}
+
+// newIDChangerAfterRejections returns the defect of a client that forgets its attempts in doubt at each OVERLOADED.
+func newIDChangerAfterRejections() defect {
+	var rejectionCount atomic.Uint64
+	return defect{
+		caseName: "lost-reply", failurePattern: "condition_failed",
+		changeRequest: func(request *api.Request) { request.ClientId += rejectionCount.Load() },
+		changeResponse: func(response *api.Response) {
+			if response.Status == api.Status_STATUS_OVERLOADED {
+				rejectionCount.Add(1)
+			}
+		},
 	}
 }
 
