@@ -66,7 +66,7 @@ It does not reproduce these:
 Seeds 1 to 62, of 2,500 calls each, agree.
 
 The simulator's scenario passed seeds 1 to 630 but one. In seed 516 the namespace's creation got no answer within 10 s, before any fault. With 10% of the messages lost, a request that a
-relay had lost waited that long, because the relay answered pings. A native transaction in the same run did too.
+relay had lost waited that long, because the relay answered pings. A native transaction in the same run did too. [That is fixed](bugs/lost-relay-delays-all-clients.md).
 
 ## Floods
 

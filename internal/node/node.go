@@ -181,6 +181,7 @@ func (n *Node) Tick() {
 		n.publishPingState(now)
 	}
 	n.answerLostRelays("")
+	n.router.pingRelayedOwners(now)
 	n.partitions.releaseHeld(now, false)
 	n.router.releaseLookups(now)
 	n.router.expireSubscriptions(now)

@@ -145,8 +145,9 @@ func (n *Node) handleNodeItems(message *wire.PeerMessage) error {
 
 func (n *Node) handleRelayedResponses(message *wire.PeerMessage) {
 	for _, relay := range message.RelayedResponses {
-		isAnswered := n.router.relays.removeRequest(relay.Connection, relay.Payload)
-		if !isAnswered {
+		if relay.Connection == relayPingConnection {
+			n.router.relays.handlePingAnswer(ids.Node(message.From), relay.Payload)
+		} else if isAnswered := n.router.relays.removeRequest(relay.Connection, relay.Payload); !isAnswered {
 			n.router.sendPayload(replyAddress{connection: relay.Connection}, relay.Payload)
 		}
 	}

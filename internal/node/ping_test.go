@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/host"
 )
 
 // ping returns the answer that the host's reader gets from m at now, or nil.
@@ -73,5 +74,30 @@ func TestRelayAnswersARequestThatItsOwnerHasNeverReceived(t *testing.T) {
 	f.settle(f.machines, 12*time.Second)
 	if status := put.response.GetStatus(); status != api.Status_STATUS_IN_DOUBT {
 		t.Errorf("the lost write has status %v, expected IN_DOUBT", status)
+	}
+}
+
+func TestRelayReportsNoDelayForARequestThatItsOwnerDoesNotHave(t *testing.T) {
+	for _, isLost := range []bool{true, false} {
+		f := newRelayFixture(t)
+		f.settle(f.machines, time.Second)
+		put := f.sendRequest(f.relay, &api.Request{Operation: api.Operation_OPERATION_PUT, Key: f.key, AllowForwarding: true}, "put")
+		if isLost {
+			f.inFlight = nil
+		}
+		// No disk writes, so a put that has arrived waits for its commit.
+		for end := f.now + 900*time.Millisecond; f.now < end; {
+			f.now += host.TickInterval
+			for _, m := range f.machines {
+				m.run(func() { m.process.Tick() })
+			}
+			for len(f.inFlight) > 0 {
+				f.deliver(func(message) bool { return true })
+			}
+		}
+		expected := map[bool]uint32{true: 0, false: 900}[isLost]
+		if delayMs := f.ping(f.relay, 0, f.now).RequestDelayMs; delayMs != expected || put.response != nil {
+			t.Errorf("isLost=%t: request_delay_ms is %d and the response {%v}, expected %d and none", isLost, delayMs, put.response, expected)
+		}
 	}
 }

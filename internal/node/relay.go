@@ -33,7 +33,8 @@ type relayLink struct {
 	incarnation ids.Incarnation
 	calls       map[relayKey]relayedCall
 	// recent holds the requests of the last api.MaxReportedCommitWait that are no long polls, from the oldest unanswered one on.
-	recent fifo.Queue[relayedRequest]
+	recent   fifo.Queue[relayedRequest]
+	pingedAt time.Duration
 }
 
 type relayedRequest struct {
@@ -69,16 +70,19 @@ func (t *relayTable) addRequest(owner *peer, c call, request *api.Request, now t
 func (t *relayTable) getOldestSendTime(now time.Duration) time.Duration {
 	oldest := now
 	for _, l := range t.active {
-		for l.recent.Len() > 0 {
-			first := l.recent.Items()[0]
-			if _, isUnanswered := l.calls[first.key]; isUnanswered && now-first.sentAt <= api.MaxReportedCommitWait {
-				oldest = min(oldest, first.sentAt)
-				break
-			}
-			l.recent.Pop()
-		}
+		oldest = min(oldest, l.getOldestSendTime(now))
 	}
 	return oldest
+}
+
+func (l *relayLink) getOldestSendTime(now time.Duration) time.Duration {
+	for ; l.recent.Len() > 0; l.recent.Pop() {
+		first := l.recent.At(0)
+		if _, isUnanswered := l.calls[first.key]; isUnanswered && now-first.sentAt <= api.MaxReportedCommitWait {
+			return first.sentAt
+		}
+	}
+	return now
 }
 
 // removeRequest takes the encoded response for connection, and reports whether its request has been answered as lost.

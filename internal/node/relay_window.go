@@ -108,7 +108,7 @@ func (s *outboxSet) reserveMainWindow(p *peer, byteCount int, isRequest bool) (i
 		if !isRequest {
 			return false
 		}
-		maxBytes -= byteCount // It must fit whole. host.ChannelBulk is no substitute where only p can dial.
+		maxBytes -= byteCount // It must fit whole. Where only p can dial, host.ChannelBulk first waits for a dial to fail.
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -6,7 +6,6 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/host"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -161,14 +160,6 @@ func TestRelayedRequestWithinTheMainWindowNeedsNoBulkLink(t *testing.T) {
 		if !newRelayFixture(t).relayPutWithoutBulkLink(valueBytes) {
 			t.Errorf("the put of %d bytes has not succeeded", valueBytes)
 		}
-	}
-}
-
-func TestRelayedRequestBeyondTheMainWindowNeedsNoBulkLink(t *testing.T) {
-	const valueBytes = 500_000
-	issue := xfail.Mark(t)
-	if !newRelayFixture(t).relayPutWithoutBulkLink(valueBytes) {
-		issue.Errorf("the put of %d bytes has not succeeded", valueBytes)
 	}
 }
 

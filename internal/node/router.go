@@ -52,7 +52,7 @@ func isForRouter(request *api.Request) bool {
 func (r *router) redirectRequest(c call, request *api.Request, payload []byte) {
 	switch {
 	case request.Operation == api.Operation_OPERATION_PING:
-		r.sendResponse(c.source, r.pings.newAnswer(request.CallId))
+		r.answerPing(c.source, request.CallId)
 		return
 	case request.Operation == api.Operation_OPERATION_ROUTES && len(request.KnownRoutes.GetPartitions()) > 0:
 		r.subscribeToRoutes(c.source, request)

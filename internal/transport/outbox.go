@@ -83,6 +83,21 @@ func (o *Outbox) AddMessage(message frame.Message) (isQueued, needsTransmit bool
 	return true, needsTransmit
 }
 
+// MoveFrames sends the frames of an outbox that has never had a connection through target, as AddFrames does.
+func (o *Outbox) MoveFrames(target *Outbox) {
+	o.mutex.Lock()
+	frames := o.queued
+	o.queued = nil
+	o.mutex.Unlock()
+	if frames == nil {
+		return
+	}
+	defer bufferpool.Release(frames)
+	if needsTransmit := target.AddFrames(*frames); needsTransmit {
+		go target.Transmit()
+	}
+}
+
 // GetBatchNumber returns a counter. While it keeps that value, no frame that was added after the call has been written.
 func (o *Outbox) GetBatchNumber() uint64 { return o.batchNumber.Load() }
 

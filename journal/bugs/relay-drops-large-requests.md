@@ -19,7 +19,7 @@ Every request that fits in the 256 KiB of the shared connection takes it. **Open
 
 ## Test
 
-`TestRelayedRequestWithinTheMainWindowNeedsNoBulkLink`. `TestRelayedRequestBeyondTheMainWindowNeedsNoBulkLink` is an expected failure.
+`TestRelayedRequestWithinTheMainWindowNeedsNoBulkLink`.
 
 ## Cost
 
@@ -28,3 +28,11 @@ Small payloads share their window with larger requests.
 ## What failed
 
 With the same rule for responses, 150 clients that read 50,000 bytes at 300 Mbit/s caused 15 failovers in one run, against none in two without it.
+
+## Outcome
+
+The cause was in the host, and affected snapshots too. After a failed dial, the connection for snapshots now passes its messages to the shared connection that the peer has dialed,
+until a dial succeeds. Behind a firewall that drops packets, the first large message of each minute without any waits 2 s for that failure.
+
+`TestBulkMessagesTakeTheSharedConnectionOfAMemberThatCannotBeDialed` replaces the node's expected failure, which discarded those messages above the host and so could not see such a fix.
+Splitting large payloads to fit the shared connection was rejected on paper: its window would limit every relay between regions to 4 MB a second.

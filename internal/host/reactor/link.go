@@ -1,6 +1,7 @@
 package reactor
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,8 @@ type link struct {
 	// redialDelay is 0 until a connection has failed.
 	redialDelay time.Duration
 	redialAt    time.Duration
+	// substitute carries the messages of a host.ChannelBulk link from a failed dial until a successful one. It can be nil.
+	substitute *link
 }
 
 func (s *Server) getLink(key linkKey) *link {
@@ -66,15 +69,16 @@ func (s *Server) sendMessage(pending *effects, key linkKey, message host.Message
 	}
 	s.linkCounter.countSend(target.lastSendAt, now)
 	target.lastSendAt = max(target.lastSendAt, now)
-	isQueued, needsTransmit := target.output.AddMessage(message)
+	output := cmp.Or(target.substitute.getAcceptedOutput(), target.output)
+	isQueued, needsTransmit := output.AddMessage(message)
 	switch {
 	case !isQueued:
 		s.updateStats(func(stats *Stats) { stats.DroppedMessageCount++ })
 	case needsTransmit && key.channel == host.ChannelBulk:
 		// The socket write costs over half as much as encoding a snapshot, so it runs in parallel with the iteration.
-		go target.output.Transmit()
+		go output.Transmit()
 	case needsTransmit:
-		pending.links = append(pending.links, target.output)
+		pending.links = append(pending.links, output)
 	}
 }
 
@@ -116,6 +120,9 @@ func (s *Server) failLink(target *link, lifetime time.Duration, err error) {
 		s.config.Logger.Info("link failed", "address", target.address, "error", err)
 	}
 	s.updateStats(func(stats *Stats) { stats.LinkFailureCount++ })
+	if target.channel == host.ChannelBulk && lifetime == 0 {
+		s.substituteSharedLink(target)
+	}
 	target.output, target.isAccepted = nil, false // The next connection is dialed.
 	target.redialDelay = min(max(2*target.redialDelay, minRedialDelay), maxRedialDelay)
 	target.redialAt = s.strands[0].now + target.redialDelay

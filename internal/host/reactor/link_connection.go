@@ -110,6 +110,7 @@ func (s *Server) runLink(target *link, output *transport.Outbox) (lifetime time.
 		return 0, err
 	}
 	connectedAt := time.Now()
+	target.setSubstitute(nil)
 	output.Attach(current.Conn)
 	for interval, greeted := linkCheckInterval, current.greeted; ; {
 		select {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/transport"
 	"github.com/epochkv/epochkv/internal/transport/frame"
 )
 
@@ -60,4 +61,35 @@ func (l *link) detachOutput() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.output = nil
+}
+
+// substituteSharedLink follows a failed dial of bulk. If only the member can dial, its shared connection carries the
+// queued messages, and the later ones. It is a call of the process.
+func (s *Server) substituteSharedLink(bulk *link) {
+	s.linkMutex.Lock()
+	shared := s.links[linkKey{bulk.address, host.ChannelMain}]
+	s.linkMutex.Unlock()
+	if output := shared.getAcceptedOutput(); output != nil {
+		bulk.output.MoveFrames(output)
+		bulk.setSubstitute(shared)
+	}
+}
+
+func (l *link) setSubstitute(substitute *link) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.substitute = substitute
+}
+
+// getAcceptedOutput returns nil unless l is an open link whose connection the member has dialed.
+func (l *link) getAcceptedOutput() *transport.Outbox {
+	if l == nil {
+		return nil
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.isAccepted || l.isClosed {
+		return nil
+	}
+	return l.output
 }

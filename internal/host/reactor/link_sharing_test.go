@@ -1,6 +1,8 @@
 package reactor
 
 import (
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/epochkv/epochkv/api"
@@ -103,5 +105,20 @@ func TestReplacementOfASharedConnectionIsNoFailure(t *testing.T) {
 		if _, err := current.reader.ReadFrame(); err != nil || len(acceptor.linkFailures) > 0 {
 			t.Fatalf("connection %d: error %v and %d link failures, expected none", index, err, len(acceptor.linkFailures))
 		}
+	}
+}
+
+func TestBulkMessagesTakeTheSharedConnectionOfAMemberThatCannotBeDialed(t *testing.T) {
+	dialer, acceptor := startSharingPair(t)
+	dialer.config.Listener.Close()
+	for index := range 3 {
+		large := strings.Repeat(strconv.Itoa(index), 500_000)
+		acceptor.send(dialer.address, host.ChannelBulk, large)
+		acceptor.send(dialer.address, host.ChannelBulk, "next")
+		expectValue(t, dialer.messages, large)
+		expectValue(t, dialer.messages, "next")
+	}
+	if failureCount := len(dialer.linkFailures) + len(acceptor.linkFailures); failureCount != 0 {
+		t.Errorf("%d link failures, expected none", failureCount)
 	}
 }
