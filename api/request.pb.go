@@ -194,7 +194,10 @@ type Request struct {
 	Actor string `protobuf:"bytes,158,opt,name=actor,proto3" json:"actor,omitempty"`
 	// queued_ms is the time for which a renewal has waited in its client. A node serves it as if it had arrived that much
 	// earlier. It needs protocol version 3.
-	QueuedMs      uint32 `protobuf:"varint,111,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`
+	QueuedMs uint32 `protobuf:"varint,111,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`
+	// max_value_bytes, unless it is 0, makes GET return omitted_value_bytes in place of a larger value. An owner of
+	// release 0.3.0 answers INVALID.
+	MaxValueBytes uint32 `protobuf:"varint,57,opt,name=max_value_bytes,json=maxValueBytes,proto3" json:"max_value_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -593,6 +596,13 @@ func (x *Request) GetQueuedMs() uint32 {
 	return 0
 }
 
+func (x *Request) GetMaxValueBytes() uint32 {
+	if x != nil {
+		return x.MaxValueBytes
+	}
+	return 0
+}
+
 type Response struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	CallId uint64                 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
@@ -666,9 +676,11 @@ type Response struct {
 	IsSession    bool   `protobuf:"varint,154,opt,name=is_session,json=isSession,proto3" json:"is_session,omitempty"`
 	IsOffered    bool   `protobuf:"varint,155,opt,name=is_offered,json=isOffered,proto3" json:"is_offered,omitempty"`
 	// windows comes with the answer to PING. It has the window of each RequestClass, or is empty if all are 0.
-	Windows       []uint32 `protobuf:"varint,111,rep,packed,name=windows,proto3" json:"windows,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Windows []uint32 `protobuf:"varint,111,rep,packed,name=windows,proto3" json:"windows,omitempty"`
+	// omitted_value_bytes is the size of a value that exceeds the request's max_value_bytes.
+	OmittedValueBytes uint32 `protobuf:"varint,57,opt,name=omitted_value_bytes,json=omittedValueBytes,proto3" json:"omitted_value_bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -988,12 +1000,19 @@ func (x *Response) GetWindows() []uint32 {
 	return nil
 }
 
+func (x *Response) GetOmittedValueBytes() uint32 {
+	if x != nil {
+		return x.OmittedValueBytes
+	}
+	return 0
+}
+
 var File_api_request_proto protoreflect.FileDescriptor
 
 const file_api_request_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/request.proto\x12\n" +
-	"epochkv.v1\x1a\x14api/connection.proto\x1a\x0eapi/flow.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x10api/stream.proto\x1a\x11api/traffic.proto\"\xd0\x0e\n" +
+	"epochkv.v1\x1a\x14api/connection.proto\x1a\x0eapi/flow.proto\x1a\x12api/protocol.proto\x1a\x0fapi/route.proto\x1a\x10api/stream.proto\x1a\x11api/traffic.proto\"\xf8\x0e\n" +
 	"\aRequest\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x15.epochkv.v1.OperationR\toperation\x12\x1d\n" +
@@ -1057,8 +1076,9 @@ const file_api_request_proto_rawDesc = "" +
 	"\n" +
 	"is_session\x18\x9a\x01 \x01(\bR\tisSession\x12\x15\n" +
 	"\x05actor\x18\x9e\x01 \x01(\tR\x05actor\x12\x1b\n" +
-	"\tqueued_ms\x18o \x01(\rR\bqueuedMsB\x11\n" +
-	"\x0f_lease_delay_msJ\x06\b\x82\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b\"\x10#J\x04\b2\x103J\x04\b3\x104\"\xcd\f\n" +
+	"\tqueued_ms\x18o \x01(\rR\bqueuedMs\x12&\n" +
+	"\x0fmax_value_bytes\x189 \x01(\rR\rmaxValueBytesB\x11\n" +
+	"\x0f_lease_delay_msJ\x06\b\x82\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\bd\x10eJ\x04\be\x10fJ\x04\b\"\x10#J\x04\b2\x103J\x04\b3\x104\"\xfd\f\n" +
 	"\bResponse\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12*\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x12.epochkv.v1.StatusR\x06status\x12\x14\n" +
@@ -1107,7 +1127,8 @@ const file_api_request_proto_rawDesc = "" +
 	"is_session\x18\x9a\x01 \x01(\bR\tisSession\x12\x1e\n" +
 	"\n" +
 	"is_offered\x18\x9b\x01 \x01(\bR\tisOffered\x12\x18\n" +
-	"\awindows\x18o \x03(\rR\awindowsJ\x06\b\x83\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\b\x13\x10\x14J\x04\b\x17\x10\x18J\x04\b#\x10$*\xcc\x01\n" +
+	"\awindows\x18o \x03(\rR\awindows\x12.\n" +
+	"\x13omitted_value_bytes\x189 \x01(\rR\x11omittedValueBytesJ\x06\b\x83\x01\x10\x8c\x01J\x06\b\x8d\x01\x10\x96\x01J\x06\b\xaa\x01\x10\xc8\x01J\x04\b\x13\x10\x14J\x04\b\x17\x10\x18J\x04\b#\x10$*\xcc\x01\n" +
 	"\bListKind\x12\x12\n" +
 	"\x0eLIST_KIND_KEYS\x10\x00\x12\x14\n" +
 	"\x10LIST_KIND_LEASES\x10\x01\x12\x14\n" +

@@ -70,6 +70,7 @@ func (m *Request) CloneVT() *Request {
 	r.IsSession = m.IsSession
 	r.Actor = m.Actor
 	r.QueuedMs = m.QueuedMs
+	r.MaxValueBytes = m.MaxValueBytes
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -156,6 +157,7 @@ func (m *Response) CloneVT() *Response {
 	r.HolderCount = m.HolderCount
 	r.IsSession = m.IsSession
 	r.IsOffered = m.IsOffered
+	r.OmittedValueBytes = m.OmittedValueBytes
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -364,6 +366,9 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.IsImmediate != that.IsImmediate {
 		return false
 	}
+	if this.MaxValueBytes != that.MaxValueBytes {
+		return false
+	}
 	if this.RequestedClass != that.RequestedClass {
 		return false
 	}
@@ -548,6 +553,9 @@ func (this *Response) EqualVT(that *Response) bool {
 	if this.FailedOperationNumber != that.FailedOperationNumber {
 		return false
 	}
+	if this.OmittedValueBytes != that.OmittedValueBytes {
+		return false
+	}
 	if this.Window != that.Window {
 		return false
 	}
@@ -711,6 +719,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.MaxValueBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxValueBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.IsImmediate {
 		i--
@@ -1231,6 +1246,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.OmittedValueBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OmittedValueBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.FailedOperationNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedOperationNumber))
 		i--
@@ -1627,6 +1649,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.IsImmediate {
 		n += 3
 	}
+	if m.MaxValueBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxValueBytes))
+	}
 	if m.RequestedClass != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestedClass))
 	}
@@ -1775,6 +1800,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.FailedOperationNumber != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailedOperationNumber))
+	}
+	if m.OmittedValueBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OmittedValueBytes))
 	}
 	if m.Window != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Window))
@@ -2763,6 +2791,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsImmediate = bool(v != 0)
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxValueBytes", wireType)
+			}
+			m.MaxValueBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxValueBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RequestedClass", wireType)
@@ -3849,6 +3896,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FailedOperationNumber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedValueBytes", wireType)
+			}
+			m.OmittedValueBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OmittedValueBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5121,6 +5187,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsImmediate = bool(v != 0)
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxValueBytes", wireType)
+			}
+			m.MaxValueBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxValueBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RequestedClass", wireType)
@@ -6203,6 +6288,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FailedOperationNumber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedValueBytes", wireType)
+			}
+			m.OmittedValueBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OmittedValueBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

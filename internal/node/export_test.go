@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/epochkv/epochkv/api"
+	"github.com/epochkv/epochkv/internal/node/kv"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -28,7 +29,7 @@ func (n *Node) MeasureMemory() (storeBytes int64, logBytes int) {
 // FlipValueBit changes the stored value of key in the first partition, as faulty memory does.
 func (n *Node) FlipValueBit(key string) {
 	var response api.Response
-	n.partitions.partitionList[0].store.Get([]byte(key), false, &response)
+	n.partitions.partitionList[0].store.Get([]byte(key), kv.ValueFilter{}, &response)
 	response.Value[0] ^= 1
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/epochkv/epochkv/internal/ids"
 	"github.com/epochkv/epochkv/internal/memory/fifo"
 	"github.com/epochkv/epochkv/internal/node/admission"
+	"github.com/epochkv/epochkv/internal/node/kv"
 	"github.com/epochkv/epochkv/internal/wire"
 )
 
@@ -27,7 +28,7 @@ type replicaRead struct {
 	// ticket is charged chargedBytes, the size of the key and of its value when the read arrived.
 	ticket                 admission.Ticket
 	chargedBytes, keyBytes int
-	isKeysOnly             bool
+	filter                 kv.ValueFilter
 }
 
 // replicaReadQueue holds the reads that a replica has accepted for one epoch, oldest first.
@@ -65,10 +66,10 @@ func (p *partition) queueReplicaRead(source replyAddress, request *api.Request) 
 		return
 	}
 	s.counters.countRequest(request.Operation)
-	p.store.Get(request.Key, request.KeysOnly, &s.response)
+	p.store.Get(request.Key, kv.GetValueFilter(request), &s.response)
 	read := replicaRead{
 		source: source, callID: request.CallId, round: s.peers.getNextRound(), queuedAt: s.host.Now(), ticket: ticket,
-		chargedBytes: len(request.Key) + len(s.response.Value), keyBytes: len(request.Key), isKeysOnly: request.KeysOnly,
+		chargedBytes: len(request.Key) + len(s.response.Value), keyBytes: len(request.Key), filter: kv.GetValueFilter(request),
 	}
 	q.charge(&read, 1)
 	q.reads.Push(read)
@@ -112,7 +113,7 @@ func (q *replicaReadQueue) flush(now time.Duration) {
 
 func (q *replicaReadQueue) answerOldest(now time.Duration) {
 	s, read := q.partition.shard, q.reads.At(0)
-	q.partition.store.Get(q.keys.Items()[:read.keyBytes], read.isKeysOnly, &s.response)
+	q.partition.store.Get(q.keys.Items()[:read.keyBytes], read.filter, &s.response)
 	s.response.CallId, s.response.Epoch = read.callID, uint64(q.epoch)
 	if len(s.response.Value) > read.chargedBytes+maxReadGrowthBytes {
 		s.counters.RedirectedReplicaReads++

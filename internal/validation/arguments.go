@@ -39,6 +39,7 @@ const (
 	argumentSession
 	argumentPermitCount
 	argumentIsSession
+	argumentMaxValueBytes
 )
 
 // argumentNames is in the order of the constants.
@@ -46,7 +47,7 @@ var argumentNames = [...]string{
 	"key", "value", "token", "if_version", "if_absent", "holder", "ttl_ms", "ticket", "wait_ms", "transaction",
 	"start_after", "limit", "keys_only", "is_prefix", "after_version", "skip_renewals", "repeat_count", "stream",
 	"list_kind", "with_lease_times", "fence", "other_route_hashes", "idempotency_hash", "is_immediate", "lease_delay_ms",
-	"session", "permit_count", "is_session",
+	"session", "permit_count", "is_session", "max_value_bytes",
 }
 
 const (
@@ -58,7 +59,7 @@ const (
 
 // acceptedArguments holds the arguments that each operation enforces. An operation that is missing accepts none.
 var acceptedArguments = [...]argumentSet{
-	api.Operation_OPERATION_GET:           argumentKey | argumentKeysOnly | argumentLeaseTimes,
+	api.Operation_OPERATION_GET:           argumentKey | argumentKeysOnly | argumentLeaseTimes | argumentMaxValueBytes,
 	api.Operation_OPERATION_PUT:           writeArguments | argumentValue | argumentIfAbsent | argumentSession,
 	api.Operation_OPERATION_DELETE:        writeArguments,
 	api.Operation_OPERATION_LEASE_ACQUIRE: acquireArguments | argumentIsSession | argumentIfAbsent, // It always requires a free key.
@@ -128,6 +129,7 @@ func getArguments(request *api.Request) argumentSet {
 		includeIf(request.SessionToken != 0 || len(request.SessionKey) > 0, argumentSession) |
 		includeIf(request.PermitCount != 0, argumentPermitCount) |
 		includeIf(request.IsSession, argumentIsSession) |
+		includeIf(request.MaxValueBytes != 0, argumentMaxValueBytes) |
 		includeIf(request.LeaseDelayMs != nil, argumentLeaseDelay)
 }
 

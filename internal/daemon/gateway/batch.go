@@ -2,8 +2,8 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,124 +13,129 @@ import (
 	"github.com/epochkv/epochkv/client"
 )
 
-// maxBatchValueBytes bounds the values of one batch's response. It is above a transaction's limit on reads.
-const maxBatchValueBytes = 16 << 20
-
-// callsPerWait is the number of a batch's goroutines that start for each pass through the queue of input.
-const callsPerWait = 32
-
-// Batches share maxConcurrentReads, because each read can return 1 MiB. None gets less than minBatchConcurrency.
 const (
-	maxConcurrentReads  = 1024
-	minBatchConcurrency = 8
+	// maxBatchValueBytes bounds the values of one batch's response. It is above a transaction's limit on reads.
+	maxBatchValueBytes = 16 << 20
+	// callsPerWait is the number of a batch's goroutines that start for each pass through the queue of input.
+	callsPerWait = 32
+	// maxSizeWait bounds the time for which a batch's large values wait for the sizes of its others, which an
+	// unavailable partition does not tell.
+	maxSizeWait = 250 * time.Millisecond
 )
 
-// firstRoundTimeout limits each read of a batch whose reads cannot all run at once, so that those of an unavailable
-// partition do not block the others. The reads that exceed it run again in the next round, with twice the time.
-const firstRoundTimeout = 100 * time.Millisecond
-
 func (s *service) BatchGet(ctx context.Context, request *api.BatchGetRequest) (*api.BatchResponse, error) {
-	return runBatch(ctx, s, s.pools.others, request.Requests, func(ctx context.Context, read *api.GetRequest) (*api.Entry, error) {
-		return s.forwardElement(ctx, newGetCall(read), "")
+	return s.runBatch(ctx, s.pools.others, len(request.Requests), func(index int) (keyCall, string) {
+		return newGetCall(request.Requests[index]), ""
 	})
 }
 
 func (s *service) BatchRenew(ctx context.Context, request *api.BatchRenewRequest) (*api.BatchResponse, error) {
-	isRetry := isRetriedWrite(ctx, api.Store_BatchRenew_FullMethodName)
-	return runBatch(ctx, s, s.pools.renewals, request.Requests, func(ctx context.Context, renewal *api.RenewLeaseRequest) (*api.Entry, error) {
-		entry, err := s.forwardElement(ctx, newRenewalCall(renewal), renewal.Permit)
-		if isRetry {
-			err = coverEarlierAttempts(err)
-		}
-		return entry, err
+	return s.runBatch(ctx, s.pools.renewals, len(request.Requests), func(index int) (keyCall, string) {
+		return newRenewalCall(request.Requests[index]), request.Requests[index].Permit
 	})
 }
 
-// forwardElement is forward for an element of a batch, which has come with permitText.
-func (s *service) forwardElement(ctx context.Context, call keyCall, permitText string) (*api.Entry, error) {
-	// A strict JSON decoder with the schema of 0.3.0 would reject the field, and an element has no header.
-	call.omitsPermit = getSender(ctx).httpMethod != "" && permitText == ""
-	call.isElement = true
-	return s.forward(ctx, call)
+// batch is one call of runBatch.
+type batch struct {
+	service *service
+	pool    *callPool
+	// isRetry is set for a batch of writes that gRPC has repeated.
+	isRetry bool
+	// valueBytes is the size of all values that are known. They count toward pool.
+	valueBytes atomic.Int64
+	// sized is closed by markSized, once unsizedCount is 0 or maxSizeWait has passed.
+	unsizedCount atomic.Int64
+	sized        chan struct{}
+	markSized    func()
 }
 
-// runBatch runs call for all requests concurrently. It abandons them as soon as their values exceed a limit.
-// Only reads return values, so a batch of writes never fails as a whole once it has started.
-func runBatch[Request any](ctx context.Context, s *service, pool *callPool, requests []Request,
-	call func(context.Context, Request) (*api.Entry, error),
-) (*api.BatchResponse, error) {
-	release, err := reserve(ctx, &pool.calls, len(requests))
+// runBatch runs count calls concurrently. getCall returns one, with the permit that it has come with. It fetches no
+// large value if their sum exceeds a limit. Only reads return values, so a batch of writes never fails as a whole once
+// it has started.
+func (s *service) runBatch(ctx context.Context, pool *callPool, count int, getCall func(index int) (keyCall, string)) (*api.BatchResponse, error) {
+	release, err := reserve(ctx, &pool.calls, count)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	name := getSenderName(ctx)
-	var valueBytes atomic.Int64
-	defer func() { pool.bytes.Release(name, valueBytes.Load()) }()
-	response := &api.BatchResponse{Results: make([]*api.BatchResponse_Result, len(requests))}
-	count := int64(len(requests))
-	otherCount := pool.batchedCount.Add(count) - count
-	defer pool.batchedCount.Add(-count)
-	concurrency := len(requests)
-	if pool != s.pools.renewals {
-		concurrency = int(max(maxConcurrentReads-otherCount, minBatchConcurrency))
+	b := &batch{service: s, pool: pool, sized: make(chan struct{})}
+	b.isRetry = pool == s.pools.renewals && isRetriedWrite(ctx, api.Store_BatchRenew_FullMethodName)
+	b.markSized = sync.OnceFunc(func() { close(b.sized) })
+	b.unsizedCount.Store(int64(count))
+	defer func() { pool.bytes.Release(getSenderName(ctx), b.valueBytes.Load()) }()
+	results := make([]*api.BatchResponse_Result, count)
+	group, groupContext := errgroup.WithContext(ctx)
+	// The elements of a batch that has timed out still need their results.
+	for index := 0; index < count && (groupContext.Err() == nil || ctx.Err() != nil); index++ {
+		if index%callsPerWait == callsPerWait-1 {
+			waitForNextTurn(ctx, pool == s.pools.renewals)
+		}
+		group.Go(func() (err error) {
+			call, permitText := getCall(index)
+			// A strict JSON decoder with the schema of 0.3.0 would reject the field, and an element has no header.
+			call.omitsPermit, call.isElement = getSender(ctx).httpMethod != "" && permitText == "", true
+			results[index], err = b.runElement(groupContext, &call)
+			return err
+		})
 	}
-	// runCall leaves the result nil if the call has taken longer than timeout. 0 means no limit.
-	runCall := func(ctx context.Context, index int, timeout time.Duration) error {
-		callContext := ctx
-		if timeout > 0 {
-			var cancel context.CancelFunc
-			callContext, cancel = context.WithTimeout(ctx, timeout)
-			defer cancel()
-		}
-		entry, err := call(callContext, requests[index])
-		if err != nil {
-			if callContext.Err() == nil || ctx.Err() != nil {
-				response.Results[index] = &api.BatchResponse_Result{Error: toFailure(err).message}
-			}
-			return nil
-		}
-		size := int64(len(entry.Value))
-		if err := pool.bytes.Acquire(name, size); err != nil {
-			return newOverloadedError(err)
-		}
-		if valueBytes.Add(size) > maxBatchValueBytes {
-			return fmt.Errorf("%w: the values of the batch exceed the limit of %d bytes: read fewer keys at once",
-				client.ErrTooLarge, maxBatchValueBytes)
-		}
-		response.Results[index] = &api.BatchResponse_Result{Entry: entry}
-		return nil
+	defer time.AfterFunc(maxSizeWait, b.markSized).Stop()
+	if err := group.Wait(); err != nil {
+		return nil, err
 	}
-	for timeout := firstRoundTimeout; ; timeout *= 2 {
-		indexes := listUnfinished(response)
-		if len(indexes) <= concurrency {
-			timeout = 0
+	return &api.BatchResponse{Results: results}, nil
+}
+
+// runElement returns an error only if the whole batch fails.
+func (b *batch) runElement(ctx context.Context, call *keyCall) (*api.BatchResponse_Result, error) {
+	if err := b.service.prepareCall(ctx, call); err != nil {
+		b.countSized()
+		return b.newResult(nil, err), nil
+	}
+	response, callErr := b.service.backend.TryDo(ctx, call.request)
+	byteCount := len(response.GetValue()) + int(response.GetOmittedValueBytes())
+	if err := b.addValueBytes(ctx, byteCount); err != nil {
+		return nil, err
+	}
+	b.countSized()
+	if response.GetOmittedValueBytes() != 0 {
+		select {
+		case <-b.sized:
+		case <-ctx.Done():
 		}
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(concurrency)
-		for position, index := range indexes {
-			if valueBytes.Load() > maxBatchValueBytes || errors.Is(context.Cause(ctx), errOverloaded) {
-				break
-			}
-			if position%callsPerWait == callsPerWait-1 {
-				waitForNextTurn(ctx, pool == s.pools.renewals)
-			}
-			group.Go(func() error { return runCall(ctx, index, timeout) })
-		}
-		if err := group.Wait(); err != nil {
+		response, callErr = b.service.fetchValue(ctx, call.request, response)
+		if err := b.addValueBytes(ctx, max(len(response.GetValue())-byteCount, 0)); err != nil {
 			return nil, err
 		}
-		if timeout == 0 {
-			return response, nil
-		}
+	}
+	return b.newResult(call.convertResponse(response, callErr)), nil
+}
+
+func (b *batch) countSized() {
+	if b.unsizedCount.Add(-1) == 0 {
+		b.markSized()
 	}
 }
 
-func listUnfinished(response *api.BatchResponse) (indexes []int) {
-	for index, result := range response.Results {
-		if result == nil {
-			indexes = append(indexes, index)
-		}
+func (b *batch) addValueBytes(ctx context.Context, byteCount int) error {
+	if byteCount == 0 {
+		return nil
 	}
-	return indexes
+	if err := b.pool.bytes.Acquire(getSenderName(ctx), int64(byteCount)); err != nil {
+		return newOverloadedError(err)
+	}
+	if b.valueBytes.Add(int64(byteCount)) > maxBatchValueBytes {
+		return fmt.Errorf("%w: the values of the batch exceed the limit of %d bytes: read fewer keys at once",
+			client.ErrTooLarge, maxBatchValueBytes)
+	}
+	return nil
+}
+
+func (b *batch) newResult(entry *api.Entry, err error) *api.BatchResponse_Result {
+	if b.isRetry {
+		err = coverEarlierAttempts(err)
+	}
+	if err != nil {
+		return &api.BatchResponse_Result{Error: toFailure(err).message}
+	}
+	return &api.BatchResponse_Result{Entry: entry}
 }

@@ -12,7 +12,6 @@ import (
 )
 
 func TestSilentReadsOfABatchDoNotBlockItsOthers(t *testing.T) {
-	// The batches exceed the node's limit on concurrent reads, so the later ones run only eight at a time.
 	const batchCount, silentCount = 8, 16
 	e := startFakeCluster(t, gateway.Config{})
 	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)

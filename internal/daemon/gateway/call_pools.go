@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"sync/atomic"
 
 	"github.com/epochkv/epochkv/internal/limiter"
 )
@@ -20,8 +19,6 @@ const maxPollCount = 128 << 10
 // callPool bounds the unfinished calls of one kind.
 type callPool struct {
 	calls, bytes limiter.Pool
-	// batchedCount counts the calls that belong to batches.
-	batchedCount atomic.Int64
 }
 
 func newCallPool(kind string, maxBytes int64) *callPool {

@@ -48,6 +48,9 @@ type clusterChecker struct {
 	name atomic.Pointer[clusterName]
 	// successionTime is the time of the first call that has named a predecessor, or nil. The restore precedes it.
 	successionTime atomic.Pointer[time.Time]
+	// hasVersion4 is set once the cluster has had that version. versionCheckedAt is a Unix time in seconds.
+	hasVersion4      atomic.Bool
+	versionCheckedAt atomic.Int64
 }
 
 // waitForName waits for the node's first registration, as long as a forwarded call would.
@@ -61,6 +64,7 @@ func (c *clusterChecker) waitForName(ctx context.Context) (*clusterName, error) 
 		cluster, err := c.getCluster()
 		if err == nil {
 			text := fmt.Sprintf("%016x", cluster.ID)
+			c.hasVersion4.Store(cluster.Version >= ids.ClusterVersion4)
 			c.name.Store(&clusterName{cluster.ID, text, metadata.Pairs(clusterHeader, text)})
 			return c.name.Load(), nil
 		}
@@ -123,6 +127,19 @@ func (c *clusterChecker) setHeader(ctx context.Context) {
 
 // recordsActors reports whether every owner accepts api.Request.Actor.
 func (c *clusterChecker) recordsActors() bool {
-	cluster, _ := c.getCluster()
-	return cluster.Version >= ids.ClusterVersion4
+	if !c.hasVersion4.Load() {
+		if cluster, _ := c.getCluster(); cluster.Version >= ids.ClusterVersion4 {
+			c.hasVersion4.Store(true)
+		}
+	}
+	return c.hasVersion4.Load()
+}
+
+// omitsLargeValues reports whether every owner accepts api.Request.MaxValueBytes. It can be a second late.
+func (c *clusterChecker) omitsLargeValues() bool {
+	if c.hasVersion4.Load() {
+		return true
+	}
+	now := time.Now().Unix()
+	return c.versionCheckedAt.Swap(now) != now && c.recordsActors()
 }

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/epochkv/epochkv/internal/daemon/backend"
 	"github.com/epochkv/epochkv/internal/daemon/pacedconn"
 	"github.com/epochkv/epochkv/internal/host"
@@ -74,6 +76,7 @@ func New(config Config) *Gateway {
 	g.cluster.getCluster = config.GetCluster
 	g.service = &service{
 		backend: config.Backend, stopping: config.Stopping, pools: g.pools, buffers: config.Buffers, lists: newListQueue(),
+		fetching: semaphore.NewWeighted(maxFetchingBytes),
 	}
 	return g
 }

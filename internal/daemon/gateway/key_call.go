@@ -72,6 +72,7 @@ func (c *keyCall) admitRequest(ctx context.Context, message any) error {
 		return err
 	}
 	if c.sender = getSender(ctx); !c.request.IsWrite() {
+		c.limitValue()
 		return nil
 	}
 	var permitText string

@@ -127,18 +127,29 @@ func (p *pipeline) startCall(call *api.PipelineRequest_Call, timeout time.Durati
 	if err := forwarded.prepareRequest(ctx); err != nil {
 		return err
 	}
-	timeout -= time.Since(getSender(ctx).arrival.earliestTime)
-	if timeout <= 0 {
+	deadline := getSender(ctx).arrival.earliestTime.Add(timeout)
+	if timeout = time.Until(deadline); timeout <= 0 {
 		return errCallExpired
 	}
 	reserved, err := pool.reserveCall(ctx, call.SizeVT())
 	if err != nil {
 		return err
 	}
-	p.service.backend.TryStart(forwarded.request, timeout, func(response *api.Response, err error) {
+	finish := func(response *api.Response, err error) {
 		reserved.release()
 		entry, err := forwarded.convertResponse(response, err)
 		p.finishCall(call.Id, entry, err)
+	}
+	p.service.backend.TryStart(forwarded.request, timeout, func(response *api.Response, err error) {
+		if response.GetOmittedValueBytes() == 0 {
+			finish(response, err)
+			return
+		}
+		go func(omitted *api.Response) {
+			fetchContext, cancel := context.WithDeadline(ctx, deadline)
+			defer cancel()
+			finish(p.service.fetchValue(fetchContext, forwarded.request, omitted))
+		}(response.CloneVT())
 	})
 	return nil
 }

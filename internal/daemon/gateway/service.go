@@ -7,6 +7,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/daemon/backend"
@@ -21,6 +23,8 @@ type service struct {
 	pools    callPools
 	buffers  *limiter.Buffers
 	lists    *listQueue
+	// fetching counts toward maxFetchingBytes.
+	fetching *semaphore.Weighted
 }
 
 // keyedMessage is a message that names a key.
@@ -61,13 +65,21 @@ func newEntry(record client.Record) *api.Entry {
 
 // forward runs a call on one key.
 func (s *service) forward(ctx context.Context, call keyCall) (*api.Entry, error) {
+	if err := s.prepareCall(ctx, &call); err != nil {
+		return nil, err
+	}
+	response, err := s.backend.TryDo(ctx, call.request)
+	if response.GetOmittedValueBytes() != 0 {
+		response, err = s.fetchValue(ctx, call.request, response)
+	}
+	return call.convertResponse(response, err)
+}
+
+func (s *service) prepareCall(ctx context.Context, call *keyCall) error {
 	if err := call.prepareRequest(ctx); err != nil {
-		return nil, err
+		return err
 	}
-	if err := s.checkSessions(ctx, call.request); err != nil {
-		return nil, err
-	}
-	return call.convertResponse(s.backend.TryDo(ctx, call.request))
+	return s.checkSessions(ctx, call.request)
 }
 
 func toDuration(milliseconds uint32) time.Duration {

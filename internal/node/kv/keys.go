@@ -7,22 +7,33 @@ import (
 	"github.com/epochkv/epochkv/internal/node/kv/records"
 )
 
+// ValueFilter holds the fields of a GET that omit its value. The zero value omits none.
+type ValueFilter struct {
+	IsKeysOnly bool
+	MaxBytes   uint32
+}
+
+// GetValueFilter returns that of request.
+func GetValueFilter(request *api.Request) ValueFilter {
+	return ValueFilter{request.KeysOnly, request.MaxValueBytes}
+}
+
 // Get overwrites response with the answer to a GET of key from the applied entries, without call_id and epoch.
 // The response is valid until the next Apply.
-func (s *Store) Get(key []byte, isKeysOnly bool, response *api.Response) {
+func (s *Store) Get(key []byte, filter ValueFilter, response *api.Response) {
 	s.FinishSplit()
 	var record records.Record
 	if _, encoded := s.table.Find(records.Key{Name: key}); encoded != nil {
 		record.MustDecode(encoded)
 	}
 	*response = api.Response{CommitVersion: uint64(s.version)}
-	s.answerGet(&record, isKeysOnly, response)
+	s.answerGet(&record, filter, response)
 }
 
 func (e *Evaluator) get(request *api.Request, response *api.Response) {
 	var current tailRecord
 	e.lookUp(records.Key{Name: request.Key}, &current)
-	e.store.answerGet(&current.Record, request.KeysOnly, response)
+	e.store.answerGet(&current.Record, GetValueFilter(request), response)
 	if request.WithLeaseTimes && current.isLease() {
 		response.LeaseTimes = e.getLeaseTimes(&current, e.readWallTime())
 	} else if request.WithLeaseTimes {
@@ -31,14 +42,18 @@ func (e *Evaluator) get(request *api.Request, response *api.Response) {
 }
 
 // answerGet adds record, whose Version is 0 if the key is absent, to response.
-func (s *Store) answerGet(record *records.Record, isKeysOnly bool, response *api.Response) {
+func (s *Store) answerGet(record *records.Record, filter ValueFilter, response *api.Response) {
 	if record.Version == 0 {
 		response.Status = api.Status_STATUS_NOT_FOUND
 		return
 	}
 	response.Version = uint64(record.Version)
 	describeLease(record, response)
-	if !isKeysOnly {
+	switch {
+	case filter.IsKeysOnly:
+	case filter.MaxBytes != 0 && uint32(len(record.Value)) > filter.MaxBytes:
+		response.OmittedValueBytes = uint32(len(record.Value))
+	default:
 		s.table.VerifyValue(record)
 		response.Value = record.Value
 	}

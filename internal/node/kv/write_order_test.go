@@ -228,7 +228,7 @@ func (m *orderMachine) drawIndex(count int) int {
 func (m *orderMachine) drawWrite() *api.Request {
 	key := []string{"{t}a", "{t}b"}[m.drawIndex(2)]
 	var current api.Response
-	m.store.Get([]byte(key), true, &current)
+	m.store.Get([]byte(key), ValueFilter{IsKeysOnly: true}, &current)
 	token := current.Token
 	requests := []*api.Request{
 		{Operation: opPut, Token: token}, {Operation: opPut, IfAbsent: true}, {Operation: opDelete}, {Operation: opAcquire},

@@ -13,12 +13,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/epochkv/epochkv/api"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 func TestGatewayReadsOfOneLargeValueStayWithinTheMemoryBound(t *testing.T) {
 	skipUnlessHeavy(t)
-	issue := xfail.MarkIntermittent(t)
 	c := startSmallCluster(t, 1)
 	c.put("key", largestValue)
 	store := c.issue("reader", "--role=client", "--read=key").newStoreClient()
@@ -33,7 +31,7 @@ func TestGatewayReadsOfOneLargeValueStayWithinTheMemoryBound(t *testing.T) {
 	})
 	check(t, c.checkMemoryBound())
 	if count := disconnectedCount.Load(); count > 0 {
-		issue.Errorf("%d reads have lost their connection, expected a value or a rejection", count)
+		t.Errorf("%d reads have lost their connection, expected a value or a rejection", count)
 	} else if successCount.Load() == 0 {
 		t.Error("no read has succeeded, expected those that fit the buffers")
 	}
@@ -51,7 +49,6 @@ func TestGatewayListsOfAnEmptyPrefixStayWithinTheMemoryBound(t *testing.T) {
 
 func TestBatchesOfLargeValuesBeginNoEpoch(t *testing.T) {
 	skipUnlessHeavy(t)
-	issue := xfail.MarkIntermittent(t)
 	c := startSmallCluster(t, 16)
 	request := &api.BatchGetRequest{}
 	for index := range api.MaxBatchRequests {
@@ -79,7 +76,7 @@ func TestBatchesOfLargeValuesBeginNoEpoch(t *testing.T) {
 		for epoch := earlierEpochs[partition.Partition] + 1; epoch <= partition.Epoch; epoch++ {
 			pattern := fmt.Sprintf(` partition=%d epoch=%d owner=\S+ reason="handover: \S+ is slow"`, partition.Partition, epoch)
 			if regexp.MustCompile(pattern).Match(log) {
-				issue.Errorf("partition %d left a slow node in epoch %d, expected no handover", partition.Partition, epoch)
+				t.Errorf("partition %d left a slow node in epoch %d, expected no handover", partition.Partition, epoch)
 			} else {
 				t.Errorf("partition %d began epoch %d without a slow node, expected no new epoch", partition.Partition, epoch)
 			}
