@@ -96,12 +96,12 @@ type Daemon struct {
 	connections            *limiter.Pool
 	buffers                *limiter.Buffers
 	// httpPoller is nil if httpListener is.
-	httpPoller   *pacedconn.Poller
-	httpInput    *pacedconn.Queue
-	httpShedder  *gateway.Shedder
-	httpWrites   gateway.WriteCounts
-	httpValidity reactor.ValidityChecker
-	isStopping   atomic.Bool
+	httpPoller        *pacedconn.Poller
+	httpInput         *pacedconn.Queue
+	httpLateCallCount atomic.Uint64
+	httpWrites        gateway.WriteCounts
+	httpValidity      reactor.ValidityChecker
+	isStopping        atomic.Bool
 	// etcd is nil unless the process serves etcd's API.
 	etcd *etcdapi.Server
 	// opened is closed once server is set.
@@ -127,7 +127,6 @@ func start(settings Settings, parts assembly) (*Daemon, error) {
 	}
 	settings.Logger = limitRepeats(settings.Logger).With(string(parts.role), settings.Name)
 	d := &Daemon{httpInput: pacedconn.NewQueue(nil), settings: settings, connections: newConnectionPool(settings)}
-	d.httpShedder = gateway.NewShedder(d.httpInput)
 	d.opened = make(chan struct{})
 	d.buffers = limiter.NewBuffers(settings.MaxBufferedBytes)
 	if err := d.open(parts); err != nil {

@@ -65,7 +65,7 @@ func (d *Daemon) serveEtcd(process *node.Node, settings EtcdSettings) error {
 		return err
 	}
 	config := etcdapi.Config{
-		Calls: calls, Watches: watches, Buffers: d.buffers, Input: d.httpInput, Stopping: d.server.Context(),
+		Calls: calls, Watches: watches, Buffers: d.buffers, Stopping: d.server.Context(),
 		SelectNamespace: func(state *tls.ConnectionState) (string, error) { return d.selectNamespace(state, settings.Namespace) },
 	}
 	scheme := "http://"

@@ -69,7 +69,7 @@ func (d *Daemon) serveHTTP(handler http.Handler, grpcServer *grpc.Server) {
 	if grpcServer != nil {
 		serveNative = func(connection net.Conn, removePending func()) {
 			// The node's own request queue sheds these requests, by their classes.
-			pacedconn.FindClassifier(connection).SetClass(pacedconn.ClassPriority, 0)
+			pacedconn.FindFlow(connection).RecordCall(0, true)
 			d.server.ServeShared(connection, removePending)
 		}
 	}

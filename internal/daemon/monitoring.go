@@ -33,7 +33,7 @@ func (d *Daemon) addNodeMonitoring(mux *http.ServeMux, process *node.Node) {
 		sample.Process.ReceivedRequests += sample.Server.RejectedRequestCount
 		sample.Process.Rejections[admission.ReasonBuffers] += sample.Server.BufferRejectionCount
 		sample.Process.Rejections[admission.ReasonExpired] += sample.Server.ExpiredRequestCount
-		sample.Process.Rejections[admission.ReasonQueueDelay] += d.httpShedder.GetRejectionCount()
+		sample.Process.Rejections[admission.ReasonQueueDelay] += d.httpLateCallCount.Load()
 		sample.GatewayWrites = d.httpWrites.GetCounts()
 		if d.etcd != nil {
 			sample.Etcd = d.etcd.GetStats()

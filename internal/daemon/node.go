@@ -178,13 +178,12 @@ func (d *Daemon) newGateway(process *node.Node, fallback http.Handler, allowsUno
 	config := gateway.Config{
 		Backend:    backend.NewFromClients(calls, watches),
 		Fallback:   fallback,
-		Shedder:    d.httpShedder,
 		Buffers:    d.buffers,
 		CheckReady: func() error { return d.checkReady(process.CheckReady) },
 		GetCluster: func() (gateway.Cluster, error) { return d.getCluster(process) },
 		Stopping:   d.server.Context(),
 
-		AllowsUnorderedWrites: allowsUnorderedWrites, WriteCounts: &d.httpWrites,
+		AllowsUnorderedWrites: allowsUnorderedWrites, WriteCounts: &d.httpWrites, LateCallCount: &d.httpLateCallCount,
 	}
 	if security := d.settings.Security; security != nil {
 		config.Authenticate = func(state *tls.ConnectionState) (host.Caller, error) {

@@ -24,7 +24,7 @@ func newUnimplementedError(subject string) error {
 // NewGRPCServer returns a server of etcd's services. Its listener must return plaintext connections, or TLS connections
 // whose handshake is complete.
 func (s *Server) NewGRPCServer() *grpc.Server {
-	server := gateway.NewCountedGRPCServer(s.config.Buffers, s.config.Input,
+	server := gateway.NewCountedGRPCServer(s.config.Buffers,
 		grpc.MaxRecvMsgSize(maxMessageBytes),
 		grpc.UnaryInterceptor(s.interceptUnary),
 		grpc.StreamInterceptor(s.interceptStream),

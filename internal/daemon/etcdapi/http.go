@@ -61,7 +61,7 @@ func (s *Server) newRoutes() map[string]httpRoute {
 
 // ServeHTTP serves etcd's JSON gateway and probes.
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	ctx, err := s.withCaller(request.Context(), request.TLS, gateway.GetHTTPClassifier(request.Context()))
+	ctx, err := s.withCaller(request.Context(), request.TLS, gateway.GetHTTPFlow(request.Context()))
 	name := request.Method + " " + strings.Replace(request.URL.Path, "/v3beta/", "/v3/", 1)
 	route := s.routes[name]
 	if err == nil && route == nil {

@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/epochkv/epochkv/internal/daemon/pacedconn"
 	"github.com/epochkv/epochkv/internal/namespace"
 	"github.com/epochkv/epochkv/internal/wire"
 )
@@ -148,7 +147,7 @@ func (s *Server) keepAlive(ctx context.Context, id int64) (*etcdserverpb.LeaseKe
 	response := &etcdserverpb.LeaseKeepAliveResponse{Header: s.newHeader(sender.tenant, result, result.Revision), ID: id}
 	if err == nil {
 		response.TTL = result.Leases[0].TtlSeconds
-		sender.connection.SetClass(pacedconn.ClassPriority, 0)
+		sender.flow.RecordCall(sender.calls.Scope(), true)
 	}
 	return response, nil
 }

@@ -49,8 +49,6 @@ type Config struct {
 	MemberURLs []string
 	// Buffers bounds partly received requests and unread responses.
 	Buffers *limiter.Buffers
-	// Input releases the input of the connections.
-	Input *pacedconn.Queue
 	// Stopping ends when the node shuts down. It ends all streams.
 	Stopping context.Context
 }
@@ -100,7 +98,7 @@ type tenant struct {
 // caller describes the sender of a call.
 type caller struct {
 	*tenant
-	connection *pacedconn.Classifier
+	flow *pacedconn.Flow
 	// requiresLeader ends a stream while its namespace is unavailable.
 	requiresLeader bool
 }
@@ -110,7 +108,7 @@ type callerKey struct{}
 func getCaller(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*caller) }
 
 // withCaller authorizes a call, and returns its context.
-func (s *Server) withCaller(ctx context.Context, state *tls.ConnectionState, connection *pacedconn.Classifier) (context.Context, error) {
+func (s *Server) withCaller(ctx context.Context, state *tls.ConnectionState, flow *pacedconn.Flow) (context.Context, error) {
 	name, err := s.config.SelectNamespace(state)
 	if err != nil {
 		return nil, status.Errorf(codes.PermissionDenied, "epochkv: %v", err)
@@ -124,10 +122,9 @@ func (s *Server) withCaller(ctx context.Context, state *tls.ConnectionState, con
 			pagedCalls: semaphore.NewWeighted(maxPagedCallCount),
 		})
 	}
-	if connection.GetClass() == pacedconn.ClassNew {
-		connection.SetClass(pacedconn.ClassEstablished, 0)
-	}
-	return context.WithValue(ctx, callerKey{}, &caller{tenant: stored.(*tenant), connection: connection}), nil
+	sender := &caller{tenant: stored.(*tenant), flow: flow}
+	flow.RecordCall(sender.calls.Scope(), false)
+	return context.WithValue(ctx, callerKey{}, sender), nil
 }
 
 // runUnary runs handle within the limits of the caller in ctx, and returns an error of etcd's API.

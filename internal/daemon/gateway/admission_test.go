@@ -16,13 +16,18 @@ import (
 
 func dialStore(t *testing.T, g *Gateway) api.StoreClient {
 	t.Helper()
+	return dialWrappedStore(t, g, func(listener net.Listener) net.Listener { return listener })
+}
+
+func dialWrappedStore(t *testing.T, g *Gateway, wrap func(net.Listener) net.Listener) api.StoreClient {
+	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	server := g.NewGRPCServer()
 	t.Cleanup(server.Stop)
-	go func() { _ = server.Serve(listener) }()
+	go func() { _ = server.Serve(wrap(listener)) }()
 	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	if err != nil {
 		t.Fatal(err)

@@ -68,7 +68,7 @@ func (s *service) runBatch(ctx context.Context, pool *callPool, count int, getCa
 	// The elements of a batch that has timed out still need their results.
 	for index := 0; index < count && (groupContext.Err() == nil || ctx.Err() != nil); index++ {
 		if index%callsPerWait == callsPerWait-1 {
-			waitForNextTurn(ctx, pool == s.pools.renewals)
+			getSender(ctx).flow.WaitForTurn()
 		}
 		group.Go(func() (err error) {
 			call, permitText := getCall(index)

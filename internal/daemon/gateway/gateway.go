@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -35,8 +36,8 @@ type Config struct {
 	Authenticate func(state *tls.ConnectionState) (host.Caller, error)
 	// Buffers bounds partly received requests and unread responses. nil selects the default bound.
 	Buffers *limiter.Buffers
-	// Shedder rejects calls while the input of connections waits for CPU time. nil selects one without connections.
-	Shedder *Shedder
+	// LateCallCount, if not nil, counts the calls that are rejected because the node lacks CPU time.
+	LateCallCount *atomic.Uint64
 	// GetCluster returns the node's cluster, or an error while it has none. If it is nil, the cluster's ID is 0.
 	GetCluster func() (Cluster, error)
 	// AllowsUnorderedWrites treats each write that has no permit as if it had the unorderedHeader.
@@ -66,7 +67,7 @@ type Gateway struct {
 func New(config Config) *Gateway {
 	config.Stopping = cmp.Or(config.Stopping, context.Background())
 	config.Buffers = cmp.Or(config.Buffers, limiter.NewBuffers(0))
-	config.Shedder = cmp.Or(config.Shedder, NewShedder(pacedconn.NewQueue(nil)))
+	config.LateCallCount = cmp.Or(config.LateCallCount, new(atomic.Uint64))
 	config.WriteCounts = cmp.Or(config.WriteCounts, new(WriteCounts))
 	config.HeartbeatInterval = cmp.Or(config.HeartbeatInterval, defaultHeartbeatInterval)
 	if config.GetCluster == nil {
@@ -103,7 +104,7 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	connection := getHTTPConnection(request.Context())
 	arrival := newArrival(pacedconn.FindInput(connection))
-	ctx := g.withSender(request.Context(), request.TLS, pacedconn.FindClassifier(connection), arrival)
+	ctx := g.withSender(request.Context(), request.TLS, pacedconn.FindFlow(connection), arrival)
 	err := g.serveAPI(ctx, writer, request)
 	if mayBeProxyRetry(request) {
 		err = coverEarlierAttempts(err)

@@ -64,7 +64,7 @@ var storeMethodPrefix = "/" + api.Store_ServiceDesc.ServiceName + "/"
 // NewGRPCServer returns a server with the Store, health and reflection services.
 // Its listener must return plaintext connections, or TLS connections whose handshake is complete.
 func (g *Gateway) NewGRPCServer() *grpc.Server {
-	server := grpc.NewServer(append(listTransportOptions(g.config.Buffers, g.config.Shedder.queue, g.config.HeartbeatInterval),
+	server := grpc.NewServer(append(listTransportOptions(g.config.Buffers, g.config.HeartbeatInterval),
 		grpc.MaxRecvMsgSize(api.MaxClientFrameBytes),
 		grpc.InTapHandle(g.admitStream),
 		grpc.UnaryInterceptor(g.interceptUnary),
@@ -76,9 +76,9 @@ func (g *Gateway) NewGRPCServer() *grpc.Server {
 	return server
 }
 
-func listTransportOptions(buffers *limiter.Buffers, input *pacedconn.Queue, heartbeatInterval time.Duration) []grpc.ServerOption {
+func listTransportOptions(buffers *limiter.Buffers, heartbeatInterval time.Duration) []grpc.ServerOption {
 	return []grpc.ServerOption{
-		grpc.Creds(establishedCredentials{insecure.NewCredentials(), buffers, input}),
+		grpc.Creds(establishedCredentials{insecure.NewCredentials(), buffers}),
 		grpc.ForceServerCodecV2(storeCodec{encoding.GetCodecV2(protocodec.Name)}),
 		grpc.MaxHeaderListSize(maxMetadataBytes),
 		grpc.ReadBufferSize(0), // countedConn has the buffer.
@@ -96,16 +96,15 @@ func listTransportOptions(buffers *limiter.Buffers, input *pacedconn.Queue, hear
 type establishedCredentials struct {
 	credentials.TransportCredentials
 	buffers *limiter.Buffers
-	input   *pacedconn.Queue
 }
 
 // connectionInfo is the credentials.AuthInfo of every connection.
 type connectionInfo struct {
 	// state is nil for plaintext.
-	state      *tls.ConnectionState
-	counted    *countedConn
-	classifier *pacedconn.Classifier
-	input      pacedconn.Input
+	state   *tls.ConnectionState
+	counted *countedConn
+	flow    *pacedconn.Flow
+	input   pacedconn.Input
 }
 
 func (*connectionInfo) AuthType() string { return "established" }
@@ -115,8 +114,8 @@ func (c establishedCredentials) ServerHandshake(connection net.Conn) (net.Conn, 
 	if secured, isSecured := connection.(*tls.Conn); isSecured {
 		state = new(secured.ConnectionState())
 	}
-	counted := newCountedConn(connection, c.buffers, c.input, getCertificateName(state))
-	return counted, &connectionInfo{state, counted, pacedconn.FindClassifier(connection), pacedconn.FindInput(connection)}, nil
+	counted := newCountedConn(connection, c.buffers, getCertificateName(state))
+	return counted, &connectionInfo{state, counted, pacedconn.FindFlow(connection), pacedconn.FindInput(connection)}, nil
 }
 
 func getConnectionInfo(ctx context.Context) *connectionInfo {
@@ -142,7 +141,7 @@ func (g *Gateway) interceptUnary(ctx context.Context, request any, info *grpc.Un
 		timeout = deadline.Sub(started.readAt)
 		timeout = max(timeout-getDeadlineMargin(info.FullMethod, timeout), time.Nanosecond)
 	}
-	ctx, cancel := withCallTimeout(g.withSender(ctx, connection.state, connection.classifier, started.arrival), timeout)
+	ctx, cancel := withCallTimeout(g.withSender(ctx, connection.state, connection.flow, started.arrival), timeout)
 	defer cancel()
 	if message, isStoreMessage := request.(host.Message); isStoreMessage {
 		if isRetriedWrite(ctx, info.FullMethod) && hasUnkeyedWrite(request) {
@@ -196,7 +195,7 @@ func (g *Gateway) scheduleHeader(ctx context.Context) *time.Timer {
 
 func (g *Gateway) interceptStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 	connection := getConnectionInfo(stream.Context())
-	ctx := g.withSender(stream.Context(), connection.state, connection.classifier, getStreamStart(stream.Context()).arrival)
+	ctx := g.withSender(stream.Context(), connection.state, connection.flow, getStreamStart(stream.Context()).arrival)
 	release, err := reserve(ctx, &g.pools.waiting.calls, 1)
 	if err != nil {
 		return g.toStatusError(ctx, info.FullMethod, err)

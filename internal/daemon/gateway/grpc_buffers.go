@@ -83,10 +83,10 @@ type countedConn struct {
 	frameArrivals *messageArrivals
 }
 
-func newCountedConn(connection net.Conn, buffers *limiter.Buffers, input *pacedconn.Queue, identity string) *countedConn {
+func newCountedConn(connection net.Conn, buffers *limiter.Buffers, identity string) *countedConn {
 	abort := func() { connection.Close() }
 	c := &countedConn{
-		Conn: connection, turn: readTurn{queue: input, connection: pacedconn.FindClassifier(connection)},
+		Conn: connection, turn: readTurn{flow: pacedconn.FindFlow(connection)},
 		received: frameScanner{skipBytes: prefaceBytes}, streams: map[uint32]*countedStream{},
 		requests: buffers.NewMultiplexedAccount(identity, abort), responses: buffers.NewMultiplexedAccount(identity, abort),
 	}

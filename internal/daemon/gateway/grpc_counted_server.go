@@ -15,11 +15,11 @@ import (
 
 // NewCountedGRPCServer returns a server for another front end's services, with the transport of NewGRPCServer. buffers
 // bounds its partly received requests, and the responses that pass through EncodeCountedResponse.
-func NewCountedGRPCServer(buffers *limiter.Buffers, input *pacedconn.Queue, options ...grpc.ServerOption) *grpc.Server {
+func NewCountedGRPCServer(buffers *limiter.Buffers, options ...grpc.ServerOption) *grpc.Server {
 	adoptStream := func(ctx context.Context, _ *tap.Info) (context.Context, error) {
 		return context.WithValue(ctx, countedStreamKey{}, getConnectionInfo(ctx).counted.adoptStream(false, nil)), nil
 	}
-	shared := append(listTransportOptions(buffers, input, defaultHeartbeatInterval), grpc.InTapHandle(adoptStream))
+	shared := append(listTransportOptions(buffers, defaultHeartbeatInterval), grpc.InTapHandle(adoptStream))
 	return grpc.NewServer(append(shared, options...)...)
 }
 
@@ -29,12 +29,12 @@ func EncodeCountedResponse(ctx context.Context, message proto.Message, isRead bo
 }
 
 // GetGRPCConnection describes the connection of the gRPC call with ctx. The state is nil for plaintext.
-func GetGRPCConnection(ctx context.Context) (*tls.ConnectionState, *pacedconn.Classifier) {
+func GetGRPCConnection(ctx context.Context) (*tls.ConnectionState, *pacedconn.Flow) {
 	connection := getConnectionInfo(ctx)
-	return connection.state, connection.classifier
+	return connection.state, connection.flow
 }
 
-// GetHTTPClassifier returns that of the connection of an HTTP request with ctx.
-func GetHTTPClassifier(ctx context.Context) *pacedconn.Classifier {
-	return pacedconn.FindClassifier(getHTTPConnection(ctx))
+// GetHTTPFlow returns that of the connection of an HTTP request with ctx.
+func GetHTTPFlow(ctx context.Context) *pacedconn.Flow {
+	return pacedconn.FindFlow(getHTTPConnection(ctx))
 }

@@ -68,7 +68,7 @@ func runWithLargeValues(t *testing.T, test func(*testing.T, context.Context, *se
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), client.DefaultRequestTimeout)
 		defer cancel()
-		ctx = g.withSender(ctx, nil, pacedconn.FindClassifier(nil), newArrival(pacedconn.FindInput(nil)))
+		ctx = g.withSender(ctx, nil, pacedconn.FindFlow(nil), newArrival(pacedconn.FindInput(nil)))
 		if _, err := g.cluster.waitForName(ctx); err != nil {
 			t.Fatal(err)
 		}

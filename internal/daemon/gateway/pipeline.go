@@ -95,7 +95,7 @@ func (p *pipeline) receiveCalls() error {
 		timeout := min(cmp.Or(toDuration(message.TimeoutMs), client.DefaultRequestTimeout), client.DefaultRequestTimeout)
 		for index, call := range message.Requests {
 			if index%callsPerWait == callsPerWait-1 {
-				waitForNextTurn(p.stream.Context(), call.Renew != nil)
+				getSender(p.stream.Context()).flow.WaitForTurn()
 			}
 			if err := p.startCall(call, timeout); err != nil {
 				p.finishCall(call.Id, nil, err)

@@ -33,7 +33,7 @@ func (c *bufferedConn) Read(buffer []byte) (int, error) { return c.input.Read(bu
 
 func checkArrivalTimes(t *testing.T, payloadBytes, readBytes int, padBytes byte) {
 	var socket bufferedConn
-	connection := newCountedConn(&socket, limiter.NewBuffers(0), pacedconn.NewQueue(nil), "")
+	connection := newCountedConn(&socket, limiter.NewBuffers(0), "")
 	receiveInput := func(data []byte) {
 		socket.input.Write(data)
 		if _, err := io.ReadFull(connection, make([]byte, len(data))); err != nil {

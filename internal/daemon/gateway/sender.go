@@ -17,11 +17,11 @@ type senderContext struct {
 	// name is the name in the sender's certificate.
 	name string
 	// caller is nil if the sender has every right, or if denial is set.
-	caller     host.Caller
-	denial     error
-	connection *pacedconn.Classifier
-	gateway    *Gateway
-	arrival    arrival
+	caller  host.Caller
+	denial  error
+	flow    *pacedconn.Flow
+	gateway *Gateway
+	arrival arrival
 	// isInCluster is set once checkExpected has accepted the call.
 	isInCluster bool
 	// mayRepeatLostOutcome is set if the call names a predecessor, whose outcomes may still be expected.
@@ -44,12 +44,12 @@ func (s *senderContext) Value(key any) any {
 	return s.Context.Value(key)
 }
 
-// withSender returns the context of a call that arrived on connection, whose state is nil for plaintext.
+// withSender returns the context of a call that arrived on the connection with flow and state. That is nil for plaintext.
 func (g *Gateway) withSender(ctx context.Context, state *tls.ConnectionState,
-	connection *pacedconn.Classifier, arrived arrival,
+	flow *pacedconn.Flow, arrived arrival,
 ) context.Context {
 	s := &senderContext{
-		Context: ctx, name: getCertificateName(state), connection: connection, gateway: g, arrival: arrived,
+		Context: ctx, name: getCertificateName(state), flow: flow, gateway: g, arrival: arrived,
 	}
 	if g.config.Authenticate != nil {
 		s.caller, s.denial = g.config.Authenticate(state)
@@ -91,7 +91,7 @@ func authorize(ctx context.Context, request *api.Request) error {
 	if request.Actor != "" && !sender.gateway.cluster.recordsActors() {
 		request.Actor = ""
 	}
-	if err := sender.gateway.config.Shedder.admitRequest(request, sender.connection); err != nil || !request.IsWrite() {
+	if err := sender.admitRequest(request); err != nil || !request.IsWrite() {
 		return err
 	}
 	return sender.arrival.checkWrite(ctx)
@@ -107,14 +107,4 @@ func getScope(ctx context.Context) uint64 {
 		_ = caller.Authorize(request) // Every role that may list or watch may ask for routes.
 	}
 	return request.Scope
-}
-
-// waitForNextTurn makes the rest of a message with many calls queue like further input of its connection.
-func waitForNextTurn(ctx context.Context, isRenewal bool) {
-	sender := getSender(ctx)
-	class := sender.connection.GetClass()
-	if isRenewal {
-		class = pacedconn.ClassPriority
-	}
-	sender.gateway.config.Shedder.queue.Wait(class)
 }

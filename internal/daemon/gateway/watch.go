@@ -11,7 +11,6 @@ import (
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/client"
 	"github.com/epochkv/epochkv/internal/daemon/backend"
-	"github.com/epochkv/epochkv/internal/daemon/pacedconn"
 	"github.com/epochkv/epochkv/internal/limiter"
 )
 
@@ -131,7 +130,7 @@ func (s *watchSender) scheduleCursor() {
 // sendCursor sends only keepalives on a lease holder's connection. After a network cut, TCP's backoff for a lost cursor
 // would delay the response to its next renewal. See journal/bugs/gateway-stop-ends-idle-watches.md.
 func (s *watchSender) sendCursor() error {
-	hasLeases := getSender(s.stream.Context()).connection.GetClass() == pacedconn.ClassPriority
+	hasLeases := getSender(s.stream.Context()).flow.HoldsLeases()
 	if time.Since(s.sentAt) >= keepaliveInterval || !hasLeases && s.watcher.Cursor().String() != s.cursor {
 		return s.send(nil)
 	}

@@ -26,7 +26,7 @@ const (
 
 // conn is a net.Conn on a socket that a Poller watches instead of the Go runtime.
 type conn struct {
-	Classifier
+	Flow
 	poller                      *Poller
 	localAddress, remoteAddress net.Addr
 	// countedPeriod belongs to the Poller's goroutine.
@@ -63,7 +63,7 @@ type direction struct {
 }
 
 func newConn(poller *Poller, accepted net.Conn) *conn {
-	c := &conn{poller: poller, localAddress: accepted.LocalAddr(), remoteAddress: accepted.RemoteAddr()}
+	c := &conn{Flow: Flow{queue: poller.queue}, poller: poller, localAddress: accepted.LocalAddr(), remoteAddress: accepted.RemoteAddr()}
 	c.reading.changed.L, c.writing.changed.L = &c.mutex, &c.mutex
 	return c
 }
@@ -164,7 +164,7 @@ func (c *conn) Read(buffer []byte) (int, error) {
 	}
 	count, needsQueuing, err := c.readReleased(buffer)
 	if needsQueuing {
-		c.poller.queue.addInput(input{c, c.GetClass()})
+		c.poller.queue.addInput(c.newInput(c))
 	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		err = c.newError("read", err)

@@ -88,10 +88,10 @@ func TestCloseDeliversOutputThatAFullSocketHasNotAccepted(t *testing.T) {
 	}
 }
 
-func TestFindClassifierPassesThroughTLS(t *testing.T) {
+func TestFindFlowPassesThroughTLS(t *testing.T) {
 	connection := &conn{}
-	if FindClassifier(tls.Server(connection, nil)) != &connection.Classifier {
-		t.Error("FindClassifier did not return the Classifier below the TLS layer")
+	if FindFlow(tls.Server(connection, nil)) != &connection.Flow {
+		t.Error("FindFlow did not return the Flow below the TLS layer")
 	}
 }
 

@@ -118,13 +118,14 @@ func (p *Poller) queueInput(events []unix.EpollEvent, pollStart time.Time) {
 		c := p.connections[int(event.Fd)]
 		p.mutex.Unlock()
 		needsQueuing := c != nil && c.handleEvents(event.Events, earliestTime)
-		if needsQueuing {
-			p.pace.countConnection(&c.countedPeriod)
-			class := c.GetClass()
-			if event.Events&hangUpEvents != 0 {
-				class = classClosing
-			}
-			p.inputs = append(p.inputs, input{c, class})
+		if !needsQueuing {
+			continue
+		}
+		p.pace.countConnection(&c.countedPeriod)
+		if event.Events&hangUpEvents != 0 {
+			p.inputs = append(p.inputs, newClosingInput(c))
+		} else {
+			p.inputs = append(p.inputs, c.newInput(c))
 		}
 	}
 	if len(p.inputs) > 0 {
@@ -220,7 +221,7 @@ type pacedListener struct {
 func (l *pacedListener) Accept() (net.Conn, error) {
 	l.acceptCount++
 	if l.acceptCount%acceptsPerWait == 0 {
-		l.poller.queue.Wait(ClassNew)
+		l.poller.queue.NewFlow().WaitForTurn()
 	}
 	accepted, err := l.Listener.Accept()
 	if err != nil {

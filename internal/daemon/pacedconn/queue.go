@@ -2,31 +2,26 @@
 //
 // Those servers run goroutines for each connection and call, and Go's scheduler has no priorities. A Queue therefore
 // leaves input in its socket until the process has CPU time for it, and a Poller serves many connections in rounds.
-// journal/gateway-connections.md has the measurements behind the constants.
+// journal/gateway-connections.md and journal/gateway-scheduler.md have the measurements behind the constants.
 package pacedconn
 
 import (
 	"runtime"
 	"runtime/metrics"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/epochkv/epochkv/internal/memory/fifo"
-)
-
-// turnOrder divides the releases among the classes that have input.
-var turnOrder = slices.Concat(
-	slices.Repeat([]Class{ClassEstablished}, 8), []Class{ClassNew, ClassProbation},
-	slices.Repeat([]Class{ClassEstablished}, 8), []Class{ClassNew, classClosing},
+	"github.com/epochkv/epochkv/internal/host"
+	"github.com/epochkv/epochkv/internal/host/requestqueue"
 )
 
 const (
-	// Input waits while the process has this many running and runnable goroutines for each core.
-	maxRunQueueLength         = 6
-	maxPriorityRunQueueLength = 64
-	retryInterval             = 100 * time.Microsecond
+	// Input waits while the process has maxRunQueueLength running and runnable goroutines for each core. Releases then
+	// fill the run queues to burstLength, so that their calls share wake-ups.
+	maxRunQueueLength = 6
+	burstLength       = 16
+	retryInterval     = 100 * time.Microsecond
 	// maxStallDuration bounds the time without a release, because an embedding test can keep the run queues long.
 	maxStallDuration = 20 * time.Millisecond
 )
@@ -37,25 +32,21 @@ type waiter interface {
 	release()
 }
 
-type entry struct {
-	waiter   waiter
-	queuedAt time.Duration
-	// queueLength is the number of entries of its class, this one included, at queuedAt.
-	queueLength int
-}
-
 // Queue releases input while Go's run queues are short, so that a flood's goroutines never delay the event loops and
-// the log writer by more than a few calls. It is safe for concurrent use.
+// the log writer by more than a few calls. Its order is that of native requests. It is safe for concurrent use.
 type Queue struct {
 	createdAt time.Time
 	coreCount int
-	delays    [classCount]atomic.Int64
+	delay     atomic.Int64
+	// lateAt is the time of the last late turn. overloadedAt is that of the first one after probationDuration without any.
+	lateAt, overloadedAt atomic.Int64
 
 	mutex         sync.Mutex
 	countRunnable func() int
-	entries       [classCount]fifo.Queue[entry]
-	// turnCount counts the turns that have passed in turnOrder.
-	turnCount int
+	inputs        requestqueue.Queue[turn]
+	// inputCount numbers the inputs. A connection has few at a time, so each is a flow of its own.
+	inputCount  host.Connection
+	longestWait recentMaximum
 	// progressAt is the time of the last release, or the start of the backlog if that is later.
 	progressAt time.Duration
 	isRetrying bool
@@ -73,51 +64,31 @@ func NewQueue(countRunnable func() int) *Queue {
 			return int(samples[0].Value.Uint64() + samples[1].Value.Uint64())
 		}
 	}
-	q := &Queue{createdAt: time.Now(), coreCount: min(runtime.NumCPU(), runtime.GOMAXPROCS(0)), countRunnable: countRunnable}
-	return q
+	return &Queue{createdAt: time.Now(), coreCount: min(runtime.NumCPU(), runtime.GOMAXPROCS(0)), countRunnable: countRunnable}
 }
 
-// GetDelay returns the longest GetClassDelay.
-func (q *Queue) GetDelay() (delay time.Duration) {
-	for class := range classClosing {
-		delay = max(delay, q.GetClassDelay(class))
-	}
-	return delay
-}
+// NewFlow returns the Flow of a new connection.
+func (q *Queue) NewFlow() *Flow { return &Flow{queue: q} }
 
-// GetClassDelay estimates the wait of further input of class. It is the wait of the oldest input so far, reduced in
-// proportion if the queue has become shorter meanwhile.
-func (q *Queue) GetClassDelay(class Class) time.Duration {
-	return time.Duration(q.delays[class].Load())
-}
+// GetDelay returns the longest recent wait of an input, or 0 if none waits.
+func (q *Queue) GetDelay() time.Duration { return time.Duration(q.delay.Load()) }
 
-// channelWaiter is closed by its release.
-type channelWaiter chan struct{}
-
-func (w channelWaiter) release() { close(w) }
-
-// Wait blocks for as long as input of class would.
-func (q *Queue) Wait(class Class) {
-	released := make(channelWaiter)
-	q.addInput(input{released, class})
-	<-released
-}
-
-type input struct {
-	waiter waiter
-	class  Class
-}
+func (q *Queue) readClock() time.Duration { return time.Since(q.createdAt) }
 
 func (q *Queue) addInput(inputs ...input) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	now := time.Since(q.createdAt)
-	if q.countEntriesLocked() == 0 {
+	now := q.readClock()
+	if q.inputs.Len() == 0 {
 		q.progressAt = now
 	}
-	for _, added := range inputs {
-		entries := &q.entries[added.class]
-		entries.Push(entry{added.waiter, now, entries.Len() + 1})
+	for index := range inputs {
+		added := &inputs[index]
+		q.inputCount++
+		added.Connection, added.ArrivedAt = q.inputCount, now
+		if !q.inputs.Push(added) { // The limits on connections and calls are lower than the queue's.
+			added.Value.waiter.release()
+		}
 	}
 	q.releaseInputLocked(now)
 }
@@ -126,51 +97,44 @@ func (q *Queue) handleRetryTimer() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.isRetrying = false
-	q.releaseInputLocked(time.Since(q.createdAt))
+	q.releaseInputLocked(q.readClock())
 }
 
 func (q *Queue) releaseInputLocked(now time.Duration) {
-	maxCount, runnableCount := maxRunQueueLength*q.coreCount, q.countRunnable()
-	if now-q.progressAt >= maxStallDuration {
-		runnableCount = min(runnableCount, maxCount-1)
+	releaseCount, runnableCount := 0, q.countRunnable()
+	if runnableCount < maxRunQueueLength*q.coreCount {
+		releaseCount = burstLength*q.coreCount - runnableCount
+	} else if now-q.progressAt >= maxStallDuration {
+		releaseCount = 1
 	}
-	for ; runnableCount < maxPriorityRunQueueLength*q.coreCount && q.entries[ClassPriority].Len() > 0; runnableCount++ {
-		q.releaseFirstLocked(ClassPriority, now)
+	for ; releaseCount > 0 && q.inputs.Len() > 0; releaseCount-- {
+		q.releaseNextLocked(now)
 	}
-	for runnableCount < maxCount && q.countEntriesLocked() > 0 {
-		q.turnCount++
-		if class := turnOrder[q.turnCount%len(turnOrder)]; q.entries[class].Len() > 0 {
-			q.releaseFirstLocked(class, now)
-			runnableCount++
-		}
+	if q.inputs.Len() == 0 {
+		q.delay.Store(0)
+		return
 	}
-	q.updateDelaysLocked(now)
-	if q.countEntriesLocked() > 0 && !q.isRetrying {
+	q.delay.Store(int64(q.longestWait.getValue(q.createdAt.Add(now))))
+	if !q.isRetrying {
 		q.isRetrying = true
 		time.AfterFunc(retryInterval, q.handleRetryTimer)
 	}
 }
 
-func (q *Queue) releaseFirstLocked(class Class, now time.Duration) {
-	q.entries[class].Pop().waiter.release()
+func (q *Queue) releaseNextLocked(now time.Duration) {
+	next, _ := q.inputs.Pop(now)
+	if flow, wait := next.Value.flow, now-next.ArrivedAt; flow != nil {
+		q.longestWait.addValue(wait, q.createdAt.Add(now))
+		if isLate := flow.startTurn(wait); isLate {
+			q.recordLateTurn(now)
+		}
+	}
+	next.Value.waiter.release()
 	q.progressAt = now
 }
 
-func (q *Queue) countEntriesLocked() (count int) {
-	for class := range classCount {
-		count += q.entries[class].Len()
-	}
-	return count
-}
-
-func (q *Queue) updateDelaysLocked(now time.Duration) {
-	for class := range classCount {
-		var delay time.Duration
-		if entries := &q.entries[class]; entries.Len() > 0 {
-			oldest := entries.At(0)
-			delay = (now - oldest.queuedAt) * time.Duration(min(entries.Len(), oldest.queueLength))
-			delay /= time.Duration(oldest.queueLength)
-		}
-		q.delays[class].Store(int64(delay))
+func (q *Queue) recordLateTurn(now time.Duration) {
+	if previous := time.Duration(q.lateAt.Swap(int64(now))); previous == 0 || now-previous >= probationDuration {
+		q.overloadedAt.Store(int64(now))
 	}
 }

@@ -22,20 +22,24 @@ func newTestQueue() (_ *Queue, isFull *atomic.Bool) {
 	return queue, isFull
 }
 
-// recordingWaiter sends its class to releases.
+// recordingWaiter sends its flow to releases.
 type recordingWaiter struct {
-	class    Class
-	releases chan<- Class
+	flow     *Flow
+	releases chan<- *Flow
 }
 
-func (w recordingWaiter) release() { w.releases <- w.class }
+func (w recordingWaiter) release() { w.releases <- w.flow }
 
-// addInputs adds one input of each of classes, and returns the order of their releases.
-func addInputs(queue *Queue, classes ...Class) <-chan Class {
-	releases := make(chan Class, len(classes))
+// addInputs adds one input of each of flows, and returns the order of their releases. nil is a closed connection.
+func addInputs(queue *Queue, flows ...*Flow) <-chan *Flow {
+	releases := make(chan *Flow, len(flows))
 	var inputs []input
-	for _, class := range classes {
-		inputs = append(inputs, input{recordingWaiter{class, releases}, class})
+	for _, flow := range flows {
+		if waiting := (recordingWaiter{flow, releases}); flow == nil {
+			inputs = append(inputs, newClosingInput(waiting))
+		} else {
+			inputs = append(inputs, flow.newInput(waiting))
+		}
 	}
 	queue.addInput(inputs...)
 	return releases
@@ -45,12 +49,12 @@ func TestFullRunQueuesReleaseOneInputForEachStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue, isFull := newTestQueue()
 		isFull.Store(true)
-		releases := addInputs(queue, ClassNew, ClassNew, ClassNew, ClassPriority)
-		const elapsed = maxStallDuration * 3 / 2
-		time.Sleep(elapsed)
+		holder := &Flow{queue: queue, stage: stageHolder}
+		releases := addInputs(queue, queue.NewFlow(), queue.NewFlow(), queue.NewFlow(), holder)
+		time.Sleep(maxStallDuration * 3 / 2)
 		synctest.Wait()
-		if len(releases) != 1 || <-releases != ClassPriority || queue.GetDelay() != elapsed {
-			t.Errorf("delay %v, expected %v and only the release of ClassPriority", queue.GetDelay(), elapsed)
+		if len(releases) != 1 || <-releases != holder || queue.GetDelay() != maxStallDuration {
+			t.Errorf("delay %v, expected %v and only the release of the holder", queue.GetDelay(), maxStallDuration)
 		}
 		isFull.Store(false)
 		time.Sleep(2 * retryInterval)
@@ -60,25 +64,32 @@ func TestFullRunQueuesReleaseOneInputForEachStall(t *testing.T) {
 	})
 }
 
-func TestBacklogOfOneClassStarvesNoOther(t *testing.T) {
-	for backlogClass := range ClassPriority {
-		for otherClass := range classCount {
-			synctest.Test(t, func(t *testing.T) {
+func TestBacklogOfOneStageOrTenantStarvesNoOther(t *testing.T) {
+	const otherScope, maxIndex = 77, 20
+	for backlogStage := range stageHolder + 1 {
+		synctest.Test(t, func(t *testing.T) {
+			queue, _ := newTestQueue()
+			others := []*Flow{nil, {queue: queue, stage: max(backlogStage, stageProbation), scope: otherScope}}
+			for otherStage := range stageHolder + 1 {
+				if otherStage != backlogStage {
+					others = append(others, &Flow{queue: queue, stage: otherStage})
+				}
+			}
+			for _, other := range others {
 				queue, _ := newTestQueue()
-				classes := append(slices.Repeat([]Class{backlogClass}, 100), otherClass)
-				releases := addInputs(queue, classes...)
-				if len(releases) != maxRunQueueLength {
-					t.Errorf("%d releases at once, expected %d", len(releases), maxRunQueueLength)
+				flows := append(slices.Repeat([]*Flow{{queue: queue, stage: backlogStage}}, 100), other)
+				releases := addInputs(queue, flows...)
+				if len(releases) != burstLength {
+					t.Errorf("%d releases at once, expected %d", len(releases), burstLength)
 				}
-				for index := range classes {
-					classes[index] = <-releases
+				for index := range flows {
+					flows[index] = <-releases
 				}
-				if index := slices.Index(classes, otherClass); index >= len(turnOrder) {
-					t.Errorf("class %d had release %d behind class %d, expected one in the first %d",
-						otherClass, index, backlogClass, len(turnOrder))
+				if index := slices.Index(flows, other); index >= maxIndex {
+					t.Errorf("%+v had release %d behind stage %d, expected one in the first %d", other, index, backlogStage, maxIndex)
 				}
-			})
-		}
+			}
+		})
 	}
 }
 
@@ -86,8 +97,9 @@ func TestClosingConnectionsAddNoDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue, isFull := newTestQueue()
 		isFull.Store(true)
-		releases := addInputs(queue, classClosing)
-		time.Sleep(maxStallDuration / 2)
+		releases := addInputs(queue, nil, nil)
+		<-releases
+		synctest.Wait()
 		if delay := queue.GetDelay(); delay != 0 {
 			t.Errorf("delay %v, expected 0", delay)
 		}
