@@ -30,6 +30,9 @@ func (b *Buffers) NewMultiplexedAccount(identity string, abort func()) *Multiple
 	return &MultiplexedAccount{account: &Account{buffers: b, identity: identity, abort: abort, isMultiplexed: true}}
 }
 
+// GetTotalBytes returns the sum of all streams.
+func (m *MultiplexedAccount) GetTotalBytes() int { return m.totalBytes }
+
 // AddBytes changes the size of stream by byteCount, as Resize does if mayReject, and otherwise as ForceResize does.
 // A negative byteCount is progress of stream.
 func (m *MultiplexedAccount) AddBytes(stream *StreamUsage, byteCount int, mayReject bool) error {
@@ -48,14 +51,22 @@ func (m *MultiplexedAccount) AddBytes(stream *StreamUsage, byteCount int, mayRej
 		stream.element = nil
 	case stream.element == nil:
 		stream.element, stream.progressAt = m.streams.PushBack(stream), time.Now()
-	case byteCount < 0:
+	}
+	if byteCount < 0 {
+		m.MarkProgress(stream)
+	}
+	return nil
+}
+
+// MarkProgress records that a part of stream has passed, although its size may be unchanged.
+func (m *MultiplexedAccount) MarkProgress(stream *StreamUsage) {
+	if stream.element != nil {
 		stream.progressAt = time.Now()
 		m.streams.MoveToBack(stream.element)
 	}
-	if byteCount < 0 && m.totalBytes > UncountedBytes {
+	if m.totalBytes > UncountedBytes {
 		m.account.advanceProgress(m.findSlowStream().progressAt)
 	}
-	return nil
 }
 
 // findSlowStream skips the slowest streams while they hold less than half of the bytes.

@@ -28,8 +28,8 @@ type countedStreamKey struct{}
 // admitStream is a tap.ServerInHandle. It reserves a call's metadata until the end of its stream.
 func (g *Gateway) admitStream(ctx context.Context, info *tap.Info) (context.Context, error) {
 	connection := getConnectionInfo(ctx)
-	pool := &g.pools.getPool(strings.TrimPrefix(info.FullMethodName, storeMethodPrefix)).bytes
-	name := getCertificateName(connection.state)
+	calls := g.pools.getPool(strings.TrimPrefix(info.FullMethodName, storeMethodPrefix))
+	pool, name := &calls.bytes, getCertificateName(connection.state)
 	byteCount := int64(max(len(info.FullMethodName)+estimateHeaderBytes(info.Header)-uncountedMetadataBytes, 0))
 	release := func() {}
 	if byteCount > 0 {
@@ -39,6 +39,11 @@ func (g *Gateway) admitStream(ctx context.Context, info *tap.Info) (context.Cont
 		release = func() { pool.Release(name, byteCount) }
 	}
 	stream := connection.counted.adoptStream(strings.HasPrefix(info.FullMethodName, reflectionMethodPrefix), release)
+	if calls != g.pools.renewals {
+		if err := stream.admitRequest(); err != nil {
+			return ctx, g.toStatusError(ctx, info.FullMethodName, newOverloadedError(err))
+		}
+	}
 	if strings.TrimPrefix(info.FullMethodName, "/") == api.Store_Pipeline_FullMethodName[1:] { // gRPC can accept a path without the slash.
 		stream.recordMessageArrivals(connection.input)
 	}

@@ -26,6 +26,10 @@ const (
 	// streamOverheadBytes and frameOverheadBytes estimate gRPC's memory for a call, with its goroutine, and for a frame.
 	streamOverheadBytes = 6 << 10
 	frameOverheadBytes  = 64
+	// minRejectingRequestBytes is the size of a connection's partly received requests from which a new call needs room.
+	minRejectingRequestBytes = 1 << 20
+	// minProgressBytes is the size of a frame that shows that its client reads.
+	minProgressBytes = 4 << 10
 	// minReturnedBytes is a capacity from which gRPC returns a buffer to its pool.
 	minReturnedBytes = 2 << 10
 	// maxPooledBytes is the size above which gRPC's pool would return a buffer of 1 MiB.
@@ -169,7 +173,11 @@ func (c *countedConn) countReceivedLocked(frame frameHeader) {
 }
 
 func (c *countedConn) countSentLocked(frame frameHeader) {
-	switch stream := c.streams[frame.streamID]; {
+	stream := c.streams[frame.streamID]
+	if stream != nil && frame.kind == dataFrame && frame.length >= minProgressBytes {
+		c.responses.MarkProgress(&stream.response) // gRPC interleaves large responses, so none may end for seconds.
+	}
+	switch {
 	case stream == nil:
 	case frame.isLast:
 		stream.endLocked()
@@ -204,6 +212,22 @@ type countedStream struct {
 	onEnd                     func()
 	// arrivals is nil unless the method is Pipeline.
 	arrivals *messageArrivals
+}
+
+// admitRequest ends a new stream that has no room, if its connection has many partly received requests. A client can
+// send the headers of thousands of calls before any of their messages.
+func (s *countedStream) admitRequest() error {
+	c := s.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if s.hasEnded || c.requests.GetTotalBytes() < minRejectingRequestBytes {
+		return nil
+	}
+	err := c.requests.AddBytes(&s.request, frameOverheadBytes, true)
+	if err != nil {
+		s.endLocked()
+	}
+	return err
 }
 
 func (s *countedStream) endLocked() {
