@@ -32,8 +32,9 @@ const (
 	ListKind_LIST_KIND_LEASES ListKind = 1
 	// FENCES returns the key and the fence of each key that has one, also if the key is absent.
 	ListKind_LIST_KIND_FENCES ListKind = 2
-	// SNAPSHOT returns all keys as they were at one version. The first page has it in version, and the requests for the
-	// others pass it as after_version. They get HISTORY_LOST if the owner has dropped the snapshot.
+	// SNAPSHOT returns all keys as they were at one version, in no order. The first page has it in version, and the requests
+	// for the others pass it as after_version, and next_start_after as start_after. They get HISTORY_LOST if the owner has
+	// dropped the snapshot. A page can be empty, or exceed limit.
 	ListKind_LIST_KIND_SNAPSHOT ListKind = 3
 	// IDEMPOTENCY_KEYS returns the routing key and the idempotency_hash of each stored outcome.
 	// The next page follows the last of them, which it passes as start_after and idempotency_hash.

@@ -28,6 +28,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [Catch-up as background work, paced by credits](catch-up-credits.md)
 - [Reserved disk space, received snapshots, and the budget of outcomes](disk-space-and-copies.md)
 - [One budget for stored outcomes](outcome-budget.md)
+- [A backup's snapshot as a stream](backup-stream.md)
 - [A split is a fork of whatever each member has](split-as-fork.md)
 - [Hot keys](hot-keys.md)
 - [A diverged copy never becomes the owner](diverged-successor.md)
@@ -134,6 +135,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 
 - [Admission by queue delay](admission.md)
 - [One bound on clients' buffers](buffer-bound.md)
+- [Room for a large value before it is read](large-responses.md)
 - [Overload of the servers' CPUs](cpu-overload.md)
 - [Pauses and batches instead of rejections](pauses.md)
 - [One scheduler and one window](scheduler.md)

@@ -167,7 +167,7 @@ func readPartition(send fanout.Sender) (*partitionImage, error) {
 	}
 }
 
-// readSnapshot returns the state of a partition at the version of its first page. It needs no history, but memory in
+// readSnapshot returns the state of a partition at the version of its first page. It needs no history, but disk space in
 // the owner, and it ends with the owner's epoch.
 func readSnapshot(send fanout.Sender) (*partitionImage, error) {
 	image := &partitionImage{records: map[string]*api.Record{}}

@@ -49,11 +49,13 @@ func TestBackupFailsIfARestoreCompletesWhileItRuns(t *testing.T) {
 
 func TestBackupIsAtomicBesideWritesThatOutrunTheHistory(t *testing.T) {
 	source := startWithThreePages(t).Client
-	states := [][]client.Record{}
+	states, snapshotVersion := [][]client.Record{}, uint64(0)
 	file := createAndOpen(t, interceptor{source, func(request *api.Request) error {
-		if string(request.StartAfter) != "{t}m1" {
+		isSecondSnapshotPage := request.ListKind == api.ListKind_LIST_KIND_SNAPSHOT && request.AfterVersion > snapshotVersion
+		if string(request.StartAfter) != "{t}m1" && !isSecondSnapshotPage {
 			return nil
 		}
+		snapshotVersion = request.AfterVersion
 		states = append(states, listContent(t, source))
 		value := fmt.Append(nil, len(states))
 		for range 60 { // The history keeps up to 52 MiB of recent changes.

@@ -1,14 +1,12 @@
 package node_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/epochkv/epochkv/api"
 	"github.com/epochkv/epochkv/internal/ids"
-	"github.com/epochkv/epochkv/internal/testing/xfail"
 )
 
 // callOwner returns the response of owner to a copy of request.
@@ -53,34 +51,6 @@ func TestRepetitionAfterARestoreAppliesOnce(t *testing.T) {
 	stored := target.requireSuccess(targetOwner, &api.Request{Operation: api.Operation_OPERATION_GET, Key: key})
 	if value := string(stored.Value); value != "second" {
 		t.Errorf("value %q after the repetition, expected %q", value, "second")
-	}
-}
-
-// This is one of the ten reads after which backup fails.
-func TestBackupReadSurvivesOverwritesBeyondTheOwnersMemory(t *testing.T) {
-	if testing.Short() {
-		t.Skip("replicates 68 MiB")
-	}
-	issue := xfail.Mark(t)
-	const keyCount = 68
-	c := newCluster(t)
-	owner := c.machines[0]
-	putValues := func(valueBytes int) {
-		for index := range keyCount {
-			c.requireSuccess(owner, &api.Request{Operation: api.Operation_OPERATION_PUT, Key: fmt.Append(nil, index), Value: make([]byte, valueBytes)})
-		}
-	}
-	putValues(api.MaxValueBytes)
-	owner.node.SetMemoryQuota(1 << 20) // The replaced values exceed this and the exempt 64 MiB.
-	list := &api.Request{Operation: api.Operation_OPERATION_LIST, ListKind: api.ListKind_LIST_KIND_SNAPSHOT, Limit: 1}
-	firstPage := c.requireSuccess(owner, list)
-	list.AfterVersion, list.StartAfter = firstPage.Version, firstPage.NextStartAfter
-	putValues(0)
-	c.settle(c.machines, settleDuration)
-	if status := c.callOwner(owner, list).Status; status == api.Status_STATUS_HISTORY_LOST {
-		issue.Errorf("second page after %d overwrites: %v, expected OK", keyCount, status)
-	} else if status != api.Status_STATUS_OK {
-		t.Errorf("second page: %v, expected OK", status)
 	}
 }
 

@@ -146,6 +146,14 @@ func (n *Node) getDiskOverhead(usage storageUsage) int64 {
 	return n.getReserveBytes(usage.largestLiveBytes) + usage.largestLiveBytes + 2*historyBytes
 }
 
+// getUnusedDiskBytes returns the part of the quota that neither the copies nor the log can come to need.
+func (n *Node) getUnusedDiskBytes(usage storageUsage) int64 {
+	if n.resources.disk.pressure != pressureNone {
+		return 0
+	}
+	return getUnusedBytes(usage.liveBytes+n.getLogLimit(usage)+n.getDiskOverhead(usage), n.config.DiskQuotaBytes)
+}
+
 // shrinkReserve makes room for a snapshot of liveBytes if the quota is tight, and reports whether it has done so.
 func (n *Node) shrinkReserve(liveBytes int64) bool {
 	d := &n.resources.disk

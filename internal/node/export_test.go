@@ -18,6 +18,12 @@ func (n *Node) ListCopyReports() (reports []*wire.CopyReport) {
 // SetMemoryQuota replaces Config.MemoryQuotaBytes.
 func (n *Node) SetMemoryQuota(quotaBytes int64) { n.config.MemoryQuotaBytes = quotaBytes }
 
+// SetDiskQuota replaces Config.DiskQuotaBytes.
+func (n *Node) SetDiskQuota(quotaBytes int64) { n.config.DiskQuotaBytes = quotaBytes }
+
+// CountExports returns the number of snapshots that the node streams to readers.
+func (n *Node) CountExports() int { return len(n.partitions.listExports()) }
+
 // MeasureMemory returns the memory of all stores, and the size of all logs.
 func (n *Node) MeasureMemory() (storeBytes int64, logBytes int) {
 	for _, p := range n.partitions.partitionList {

@@ -30,6 +30,8 @@ type ownerState struct {
 	hashSharedAt           time.Duration
 	wokenBytes             int
 	maintenance            maintenance
+	exports                []*snapshotExport
+	exportCount            int
 	// feedRound is the last round whose confirmation the feed awaits, or 0. It has been told of notifiedRound.
 	feedRound, notifiedRound uint64
 	// visitReady is queueWoken, bound once.
@@ -77,6 +79,9 @@ func (p *partition) stopServing() {
 	}
 	p.serving = nil
 	o.endMaintenance()
+	for len(o.exports) > 0 {
+		o.exports[0].close()
+	}
 	var calls []call
 	redirect := func(c call) {
 		c.partition, c.epoch = p.id, o.epoch
@@ -133,6 +138,12 @@ func (o *ownerState) evaluate(source replyAddress, ticket admission.Ticket, requ
 	*response = api.Response{}
 	callRef := newCallRef(source, request)
 	pending := pendingResponse{destination: source, callID: request.CallId, ticket: ticket}
+	if request.ListKind == api.ListKind_LIST_KIND_SNAPSHOT {
+		o.answerExport(request, response)
+		s.addCredits(source, request, response)
+		o.queueRead(pending, response, 0)
+		return
+	}
 	o.updateEvaluator()
 	decision := o.evaluator.Evaluate(request, response, callRef, p.clock.read(s.host.Now()), s.node.mayGrow(p.info))
 	s.addCredits(source, request, response)
@@ -173,6 +184,9 @@ func (o *ownerState) advance(now time.Duration) {
 	o.sendReady(&o.confirming, now)
 	o.sendReady(&o.committing, now)
 	o.advanceFeed()
+	for _, x := range o.exports {
+		x.submitJobs()
+	}
 	o.budget.Advance(now, o.committing.getOldestQueuedAt(now), p.copy)
 	leaseTime := p.clock.read(now)
 	o.proposeMaintenance(now, leaseTime)

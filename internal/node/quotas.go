@@ -1,7 +1,7 @@
 package node
 
 import (
-	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -17,8 +17,8 @@ const (
 	maxUsageWithSparePages = 0.75
 	// maxUsageWithCatchUps bounds the usage of the memory quota by the records and by what hasCatchUpMemory counts.
 	maxUsageWithCatchUps = 1.125
-	// exemptListSnapshotBytes is the memory that the snapshots of backups may take beyond what the quota leaves.
-	exemptListSnapshotBytes = 64 << 20
+	// exemptExportBytes is the memory that the snapshots of backups may take beyond what the quota leaves.
+	exemptExportBytes = 64 << 20
 )
 
 // resourceState is the node's use of memory and disk, as of the last call of checkResources.
@@ -38,15 +38,13 @@ func (n *Node) checkResources(now time.Duration, usage storageUsage) {
 	if getQuotaUsage(usage.recordMemoryBytes-exemptBytes, n.config.MemoryQuotaBytes) > maxUsageWithSparePages {
 		usage = n.partitions.releaseSparePages()
 	}
-	if excessBytes := usage.listSnapshotBytes - exemptListSnapshotBytes; excessBytes > 0 &&
-		getQuotaUsage(usage.recordMemoryBytes-exemptBytes+excessBytes, n.config.MemoryQuotaBytes) > 1 {
-		n.partitions.dropLargestListSnapshots()
-	}
 	r, liveBytes := &n.resources, max(usage.liveBytes-exemptBytes, 0)
 	r.resultLimits = n.partitions.getResultLimits(usage)
 	r.memoryBytes, r.diskBytes = usage.memoryBytes+n.partitions.receiver.SumLoadedBytes(), n.log.DiskBytes()+usage.snapshotBytes
 	startedAt, isWriting := n.log.WriteStartedAt()
 	n.checkDiskSpace(now, usage)
+	unusedMemoryBytes := getUnusedBytes(max(usage.recordMemoryBytes-exemptBytes, 0), n.config.MemoryQuotaBytes)
+	n.partitions.checkExports(now, exemptExportBytes+unusedMemoryBytes, n.getUnusedDiskBytes(usage))
 	isStalled := isWriting && now-startedAt >= diskStallTimeout || n.partitions.snapshots.jobs.isStalled(now) ||
 		r.disk.isBlocking() && now-r.disk.unblockedAt >= diskStallTimeout
 	// The disk quota is compared with the snapshots and the log that the data will come to need,
@@ -75,17 +73,19 @@ func (s *partitionSet) releaseSparePages() storageUsage {
 	return s.measureStorage()
 }
 
-func (s *partitionSet) dropLargestListSnapshots() {
-	slices.MaxFunc(s.partitionList, func(a, b *partition) int {
-		return cmp.Compare(a.store.ListSnapshotBytes(), b.store.ListSnapshotBytes())
-	}).store.DropListSnapshots()
-}
-
 // hasCatchUpMemory reports whether the catch-up of a copy may take byteCount more bytes. The store of each transfer counts
 // twice: a receiver builds a new one, and a sender saves the records that are overwritten meanwhile.
 func (s *partitionSet) hasCatchUpMemory(byteCount int64) bool {
 	byteCount += s.receiver.SumStoreBytes() + s.sender.SumStoreBytes()
 	return min(s.node.resources.memoryQuotaUsage, 1)+getQuotaUsage(byteCount, s.config.MemoryQuotaBytes) <= maxUsageWithCatchUps
+}
+
+// getUnusedBytes is very large without a quota.
+func getUnusedBytes(usedBytes, quotaBytes int64) int64 {
+	if quotaBytes <= 0 {
+		return math.MaxInt64 / 2
+	}
+	return max(quotaBytes-usedBytes, 0)
 }
 
 func getQuotaUsage(usedBytes, quotaBytes int64) float64 {

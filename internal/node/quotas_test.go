@@ -105,7 +105,8 @@ func TestBackupSnapshotTakesNoQuotaAndIsBounded(t *testing.T) {
 	if testing.Short() {
 		t.Skip("replicates 160 MiB")
 	}
-	const keyCount, quotaBytes = 80, 84 << 20
+	// The disk quota has room for the data and its log, but not for a snapshot beside them.
+	const keyCount, quotaBytes, diskQuotaBytes = 80, 84 << 20, 360 << 20
 	c := newCluster(t)
 	owner := c.machines[0]
 	call := func(request *api.Request) *api.Response {
@@ -122,8 +123,8 @@ func TestBackupSnapshotTakesNoQuotaAndIsBounded(t *testing.T) {
 	}
 	putValues(0, keyCount)
 	owner.node.SetMemoryQuota(quotaBytes)
-	list := &api.Request{Operation: api.Operation_OPERATION_LIST, ListKind: api.ListKind_LIST_KIND_SNAPSHOT, Limit: 1}
-	list.AfterVersion = call(list.CloneVT()).GetVersion()
+	owner.node.SetDiskQuota(diskQuotaBytes)
+	list := newSnapshotList(call(newSnapshotList(nil)))
 	for _, step := range []struct {
 		first, end int
 		expected   api.Status

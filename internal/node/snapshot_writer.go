@@ -72,6 +72,27 @@ func (w *snapshotWriter) writeChunks(chunks [][]byte, isLast bool, visit func([]
 	})
 }
 
+// readChunk reads the next chunk that writeChunks has stored, which must not have been the last.
+// It calls done unless abort is called first.
+func (w *snapshotWriter) readChunk(done func([]byte, error)) {
+	var chunk []byte
+	w.host.SubmitJob(w.queue, func() (err error) {
+		if w.writer == nil {
+			return fmt.Errorf("snapshot %q could not be created", w.file.name)
+		}
+		chunk, err = w.writer.ReadChunk()
+		return err
+	}, func(err error) {
+		if w.isAborted {
+			return
+		}
+		if err != nil {
+			w.logger.Warn("cannot read snapshot", "file", w.file.name, "error", err)
+		}
+		done(chunk, err)
+	})
+}
+
 // abort removes the file, to which no state record may refer.
 func (w *snapshotWriter) abort() {
 	w.isAborted = true

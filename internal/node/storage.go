@@ -154,7 +154,7 @@ func (s *partitionSet) removeOrphans() {
 // storageUsage is what the node's copies occupy.
 type storageUsage struct {
 	liveBytes, recordMemoryBytes, memoryBytes, snapshotBytes int64
-	listSnapshotBytes, largestLiveBytes                      int64
+	largestLiveBytes                                         int64
 	keyedOutcomes                                            kv.KeyedOutcomeSizes
 	// contentBytes estimates all snapshots that the copies would save now, and largestSnapshotBytes the largest one.
 	contentBytes, largestSnapshotBytes int64
@@ -178,7 +178,6 @@ func (s *partitionSet) measureStorage() storageUsage {
 		usage.largestSnapshotBytes = max(usage.largestSnapshotBytes, contentBytes, p.files.snapshot.byteCount)
 		usage.recordMemoryBytes += store.RecordMemoryBytes()
 		usage.keyedOutcomes = usage.keyedOutcomes.Add(store.GetKeyedOutcomeSizes())
-		usage.listSnapshotBytes += store.ListSnapshotBytes()
 		usage.memoryBytes += store.MemoryBytes()
 		if p.serving != nil {
 			usage.uncommittedBytes += int64(p.copy.GetUncommittedBytes())

@@ -29,4 +29,4 @@ Up to 64 MiB beyond the quota. A backup still fails if, in each of its ten reads
 
 ## Outcome
 
-The expected failure remains, for [these reasons](../disk-space-and-copies.md#a-received-snapshot).
+The test passes since [the snapshot is a stream](../backup-stream.md).

@@ -29,3 +29,7 @@ than a slow node. With one core for each node, 3 of 11 runs of that load showed 
 Adding the gateway's calls to the reported rate, rejected ones and batch elements included. The flood then marked no node in 8 runs, against 2 of 8.
 But 20 new HTTP calls a second also explained the delay of a node that was stopped for 200 ms of each second: it was marked in 0 of 3 runs, against 3 of 3.
 That is worse than a needless handover, so the change was discarded. A fix needs a measure of load that follows CPU time.
+
+## Outcome
+
+The test passes since [a value needs room before it is read](../large-responses.md).

@@ -26,3 +26,7 @@ as in 1 of 10 runs while two shared four cores: 695 MiB against 688.
 
 Rejecting reads at their headers while their connection has over 8 MiB of partly received requests. That kept a connection with 6,000 incomplete calls,
 but it is another cause: 8 of 30 runs still had no successful read. It was discarded.
+
+## Outcome
+
+The test passes since [a value needs room before it is read](../large-responses.md).

@@ -21,6 +21,8 @@ type byteBlock struct {
 type byteQueue struct {
 	items  fifo.Queue[[]byte]
 	blocks fifo.Queue[byteBlock]
+	// byteCount is the size of the items.
+	byteCount int
 	// spare, if not nil, is the block that was emptied last.
 	spare []byte
 }
@@ -50,6 +52,7 @@ func (q *byteQueue) push(item []byte) {
 	block := q.blocks.At(q.blocks.Len() - 1)
 	block.data = block.data[:len(block.data)+len(item)]
 	block.itemCount++
+	q.byteCount += len(item)
 	q.items.Push(item)
 }
 
@@ -60,6 +63,7 @@ func (q *byteQueue) pop() []byte {
 	if block.itemCount == 0 {
 		q.recycleBlock(q.blocks.Pop().data)
 	}
+	q.byteCount -= len(*q.items.At(0))
 	return q.items.Pop()
 }
 

@@ -60,10 +60,9 @@ type Evaluator struct {
 	source   *feedSource
 	requests requestSampler
 	// monitor is nil until SetLeaseMonitor.
-	monitor       LeaseMonitor
-	listSnapshots []*listSnapshot
-	sessions      sessionState
-	namespaces    namespaceState
+	monitor    LeaseMonitor
+	sessions   sessionState
+	namespaces namespaceState
 	// mayGrow is the value that the last Evaluate was given.
 	mayGrow bool
 

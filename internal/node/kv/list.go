@@ -19,8 +19,6 @@ const (
 // answerList reads the committed state.
 func (e *Evaluator) answerList(read *query, response *api.Response) (isFinal bool) {
 	switch read.listKind {
-	case api.ListKind_LIST_KIND_SNAPSHOT:
-		e.listSnapshot(read, response)
 	case api.ListKind_LIST_KIND_IDEMPOTENCY_KEYS:
 		e.listIdempotencyKeys(read, response)
 	case api.ListKind_LIST_KIND_NAMESPACES:

@@ -16,7 +16,6 @@ const maxExtraExpiryCount = 16 << 10
 // The call takes O(1) time when nothing is due.
 func (e *Evaluator) NextMaintenanceEntry(now time.Duration, batchBytes int) []byte {
 	e.beginCall(now)
-	e.expireListSnapshots()
 	e.expireMarks()
 	e.expireSessionState()
 	if e.evictionVersion <= e.store.version {

@@ -31,13 +31,12 @@ type query struct {
 	// sessionKey and sessionToken select the records of a LIST of attached ones.
 	sessionKey   string
 	sessionToken uint64
-	// snapshotVersion and startAfterHash continue a LIST of a snapshot and of idempotency keys.
-	snapshotVersion ids.Version
-	startAfterHash  uint64
-	limit           int
-	isPrefix        bool
-	omitsValues     bool
-	skipsRenewals   bool
+	// startAfterHash continues a LIST of idempotency keys.
+	startAfterHash uint64
+	limit          int
+	isPrefix       bool
+	omitsValues    bool
+	skipsRenewals  bool
 }
 
 func (e *Evaluator) answerOrPark(request *api.Request, response *api.Response, callRef CallRef) (isParked bool) {
@@ -56,7 +55,7 @@ func (e *Evaluator) answerOrPark(request *api.Request, response *api.Response, c
 	}
 	wait := min(time.Duration(request.WaitMs)*time.Millisecond, api.MaxWait)
 	if read.readsCommittedState() {
-		read.after, read.snapshotVersion, read.startAfterHash = e.tailVersion, read.after, request.IdempotencyHash
+		read.after, read.startAfterHash = e.tailVersion, request.IdempotencyHash
 	}
 	if e.answer(read, response) || wait == 0 && !read.readsCommittedState() {
 		return false

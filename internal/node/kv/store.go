@@ -138,13 +138,16 @@ func (s *Store) GetDetailSizes() DetailSizes { return s.outcomes.details.sizes }
 // ReleaseSparePages lowers RecordMemoryBytes by the memory that the store keeps for future records.
 func (s *Store) ReleaseSparePages() { s.table.ReleaseSparePages() }
 
-// MemoryBytes returns the memory held by records, indexes, list snapshots, outcomes, marks and history.
+// MemoryBytes returns the memory held by records, indexes, cursors, outcomes, marks and history.
 func (s *Store) MemoryBytes() int64 {
 	otherBytes := s.outcomes.getMemoryBytes() + s.history.getMemoryBytes()
 	if s.evaluator != nil {
 		otherBytes += s.evaluator.marks.getMemoryBytes()
 	}
-	return s.RecordMemoryBytes() + s.ListSnapshotBytes() + int64(otherBytes)
+	for _, cursor := range s.cursors {
+		otherBytes += cursor.GetSavedBytes()
+	}
+	return s.RecordMemoryBytes() + int64(otherBytes)
 }
 
 // SetHistoryLimit sets the memory for watch history. The next Apply drops any excess.
@@ -248,9 +251,6 @@ func (s *Store) applyWrite(write *effect, now time.Duration) {
 	if slot != records.NoSlot {
 		for _, cursor := range s.cursors {
 			cursor.saveRecord(slot, old, now)
-		}
-		if s.evaluator != nil {
-			s.evaluator.saveForListSnapshots(old)
 		}
 		s.totals.include(old, -1)
 		if write.kind == effectWriteKeepingValue {

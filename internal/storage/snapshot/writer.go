@@ -29,6 +29,8 @@ type Writer struct {
 	size                          int64
 	syncedBytes, writtenBackBytes int64
 	err                           error
+	// reader is nil until ReadChunk.
+	reader *reader
 }
 
 // Create starts a snapshot, which replaces any file of that name at Commit.
@@ -107,6 +109,19 @@ func (w *Writer) WriteChunks(chunks ...[]byte) error {
 		w.run(w.sync)
 	}
 	return w.err
+}
+
+// ReadChunk returns the next chunk that has been written, after verifying its checksum. It must precede Commit.
+func (w *Writer) ReadChunk() (chunk []byte, _ error) {
+	w.run(func() (err error) {
+		if w.reader == nil {
+			w.reader = &reader{file: w.file, position: fileHeaderBytes, chain: newChecksumChain(w.name)}
+		}
+		w.reader.size, w.reader.buffer = w.size, nil // The caller keeps the chunk.
+		chunk, _, err = w.reader.readChunk()
+		return err
+	})
+	return chunk, w.err
 }
 
 // Commit makes the snapshot and its name durable.
