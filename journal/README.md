@@ -141,6 +141,7 @@ An entry describes its own time. [The manual](../README.md#documentation) descri
 - [One scheduler and one window](scheduler.md)
 - [Recovery after a flood](flood-recovery.md)
 - [The backlog of a gRPC flood](grpc-flood-backlog.md)
+- [The gateway on the node's scheduler](gateway-scheduler.md)
 - [Who gets a slow disk](overload-fairness.md)
 - [Overload and a slow node on separate machines](overload-on-separate-machines.md)
 - [Failures at peak load, in the simulator](simulated-peak.md)
