@@ -73,7 +73,9 @@ type Cursor struct {
 	// visitedHash is the sum of the hashes of the items that have been emitted or saved.
 	visitedHash         uint64
 	isFinished, isScrub bool
-	err                 error
+	// verifiesRecords is set if a chunk is served before the last one has shown the content hash.
+	verifiesRecords bool
+	err             error
 }
 
 // NewCursor starts a snapshot of the state at AppliedIndex.
@@ -183,6 +185,11 @@ func (c *Cursor) appendRecords(chunk []byte, maxBytes int, now time.Duration) []
 }
 
 func (c *Cursor) appendRecord(chunk []byte, slot records.Slot, encoded []byte, now time.Duration) []byte {
+	if c.verifiesRecords {
+		var record records.Record
+		record.MustDecode(c.store.table.Get(slot))
+		c.store.table.VerifyValue(&record)
+	}
 	c.visitedHash += xxh3.Hash(encoded)
 	var remaining time.Duration
 	if deadline := c.store.table.GetDeadline(slot); deadline != records.NoDeadline {

@@ -16,7 +16,7 @@ func TestValueWithAFlippedBitInMemoryIsNotServed(t *testing.T) {
 		for name, request := range map[string]*api.Request{
 			"get":           {Operation: opGet, Key: key},
 			"list":          {Operation: opList, Key: key},
-			"snapshot list": newSnapshotList(nil),
+			"snapshot list": {Operation: opList, ListKind: api.ListKind_LIST_KIND_SNAPSHOT},
 			"transaction":   newTransaction(&api.TransactionOperation{Operation: opGet, Key: key}),
 			"renewal":       {Operation: api.Operation_OPERATION_LEASE_RENEW, Key: key},
 		} {
@@ -37,7 +37,11 @@ func TestValueWithAFlippedBitInMemoryIsNotServed(t *testing.T) {
 						t.Errorf("panic with %v, expected %v", err, records.ErrCorrupt)
 					}
 				}()
-				owner.submit(request)
+				if request.ListKind == api.ListKind_LIST_KIND_SNAPSHOT {
+					owner.store.NewRecordCursor().Next(nil, maxPageBytes, 0)
+				} else {
+					owner.submit(request)
+				}
 			})
 		}
 	}

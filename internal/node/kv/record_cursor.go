@@ -11,7 +11,7 @@ import (
 // NewRecordCursor returns a cursor over only the records. Its chunks are for DecodeUserRecords, in any order.
 func (s *Store) NewRecordCursor() *Cursor {
 	s.FinishSplit()
-	cursor := &Cursor{store: s, version: s.version, contentHash: s.totals.hash, outcomePosition: s.version}
+	cursor := &Cursor{store: s, version: s.version, contentHash: s.totals.hash, outcomePosition: s.version, verifiesRecords: true}
 	s.cursors = append(s.cursors, cursor)
 	return cursor
 }
